@@ -1,18 +1,54 @@
-# Nodes that `recover` gave up can serve behind a cut
+# Nodes that `recover` gave up could serve behind a cut
 
-**Open.** If an operator says `--they-are-off` of a majority of the sites, and those run again where they reach no survivor, they serve stale reads and acknowledge writes that are then lost.
+**Fixed in part.** Nodes that were off, paused or alone while `recover` ran no longer serve afterwards; a majority that runs on still does, and so may keys that no survivor had.
 
-**How it shows.** Three sites of five are given up behind a cut. Either they were all paused and now wake, or one ran on alone and the other two
-restart beside it. `TestNodesThatWereGivenUpServeNothingWhenTheyWakeBehindACut` and `TestNodesThatWereGivenUpServeNothingWhenTheyRestartBesideOneThatRanOn`
-in `test/faults` are marked as expected to fail. They give the operator's word, and go on to the end.
+## How it showed
 
-**The cause.** Only a survivor can tell a node that it is fenced. One that wakes waits 1.5 s for that (`heartbeat/active.go`), and any voter that
-never restarted vouches for those that did (`replica/rollback`).
+Three sites of five are given up behind a cut. Either they were all paused and now wake, or one ran on alone and the other two restart beside it.
+They served stale reads, and acknowledged writes that were then lost.
 
-**What cannot be fixed.** A majority of the sites that runs on, connected, cannot tell this from the loss of a minority, which it must survive.
-That is why the command [asks for the operator's word](bug-recover-takes-a-cut-for-a-loss.md).
+## The cause
 
-**What could be, and has not been tried.** Let a node have *continuity* until it boots, or goes a time T (say 60 s) without a majority of the sites, paused or not.
-Without it, it takes no part in its groups and vouches for nobody, until a node that has it, or one in every site, has answered. `recover` would give
-up a majority of the sites only after T of silence. Lost nodes would then serve nothing unless a majority of the sites among them was connected at least once in every T.
-The price: after more than T with no majority anywhere, service would need every site or `recover`, and every such recovery would take T longer.
+Only a survivor could tell a node that it was fenced. One that woke waited 1.5 s for that, and any voter that had never restarted vouched for those that had.
+
+## The fix
+
+A node takes part only while it has *continuity*, a lease of 30 s on its own membership (`liveness/continuity.go`, `spec/continuity.pml`). It begins when every peer
+answers, and a majority of the sites renews it, but only until it has run out. A peer may share what is left of its own, which is how a minority comes back. A node
+without it has *lapsed*: it votes, vouches and answers for nobody. In a cluster of one site, the majority is of the voters of any one of the node's groups.
+
+A `recover` that needs `--they-are-off` returns only 32 s after its fence. The survivors serve meanwhile. It does not count the silence before it was run, since
+the lost nodes may have been serving behind the cut until a moment ago. So the operator's word need hold only while the command runs.
+
+A node that has just booted is on probation: it has the same 30 s, and cannot share them. Its replicas already wait for all the others, unless a voter vouches for them.
+
+Two siblings are fixed too. A node that waited for a majority after a boot kept a survivor's confirmation for ever, and used it after the recovery. And a node that
+was a group's only voter answered for 1.2 s after a pause, however long, even in a minority of the sites.
+
+## The tests
+
+`TestNodesThatWereGivenUpServeNothingWhenTheyWakeBehindACut` and `...WhenTheyRestartBesideOneThatRanOn`, in `test/faults`. In the simulation, the seeds of `TestGivenUp` draw
+the cluster, the voters and what becomes of each lost node, and `TestAnAnswerFromBeforeARecoveryLetsNoRestartedNodeServe` has the first sibling.
+`TestLongOutagesNeedNoOperator` has what must not wait, and `TestAMajorityThatHasLapsed...` what must.
+
+## What it cost
+
+- **A new wait, `lapse`.** After 25 to 30 s in which no majority was in touch anywhere, service needs every peer back, or `recover --lost` for those that are not.
+  With one of three sites down, a pause or cut of a second does that, as its restart already did. The absent site could have given up both.
+- A node that returns from over 30 s away takes part a round trip later.
+- Such a `recover` takes about 35 s, where it took 15. So may any other in a cluster that has been recovered before. No key is down for longer.
+- Heartbeats have two new fields, which are sent only when a node is short of continuity, and a recovery's report has one. An older node shares none, and cannot read the new reason in a listing of groups.
+
+## What is left
+
+**A majority of the sites that runs on,** connected at least once in every 30 s, cannot tell this from the loss of a minority, which it must survive. No fix is possible.
+That is why the command [asks for the operator's word](bug-recover-takes-a-cut-for-a-loss.md). `faults.TestNodesThatWereGivenUpServeNothingWhenTheyRunOnBehindACut` is
+expected to fail. Machines that are frozen with their monotonic clocks stopped count as running on. Only their wall clocks show the gap, and those may step at any time.
+
+**Lost nodes that all restart serve a group of which no survivor had a replica.** Its keys are down on the survivors, or empty after `--allow-empty`.
+`sim.TestGivenUpNodesThatAllRestartServeNoKeysThatCameBackEmpty` is expected to fail. To those nodes it is a power cut after which an unrelated site has not come back.
+Doing without probation was tried, and closes this. But then one absent node, even one with no replica, stops every group after a power cut, and five older tests of restarts and founding fail.
+
+**A node's peers are those that it exchanges heartbeats with:** all that share a group with it, and two in each site. With more nodes than that in a site, a lost node may
+have no survivor among them, unless one site survives whole. It then regains its continuity once all its peers run. To ask every member would let one dead machine in hundreds stop a
+cluster after any long outage. Nor does a node wait for a peer whose machine it finds with an empty or old disk. Neither has a test.

@@ -88,7 +88,7 @@ func confirmRecovery(ctx context.Context, command *cobra.Command, asked admin.Re
 	select {
 	case line := <-typed:
 		if line == "yes" {
-			fmt.Fprintln(out, "Recovering, which takes about 15 seconds.")
+			fmt.Fprintln(out, "Recovering, which takes 15 to 40 seconds. Keep the lost nodes off meanwhile.")
 			return true
 		}
 	case <-ctx.Done():

@@ -243,7 +243,7 @@ func (s *session) deliver(call *recovery.Call, end func(*recovery.Report, error)
 	if changes && !s.applying {
 		s.fail(Unannounced, "showing the plan sent %+v", request)
 	}
-	if p == nil || p.id != call.To.ID {
+	if p == nil || p.id != call.To.ID || p.machine.disk.lost {
 		end(nil, recovery.ErrSilent)
 		return
 	}

@@ -2,11 +2,13 @@ package faults
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
@@ -49,9 +51,6 @@ const servedBehindACut = `after "after" was acknowledged|given up has acknowledg
 
 func TestNodesThatWereGivenUpServeNothingWhenTheyWakeBehindACut(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "bug-given-up-nodes-serve.md", servedBehindACut) {
-		return
-	}
 	s, key, voters, others := ownersSites(t)
 	must(t, errors.Join(on(s.lab.Pause, voters...)(), s.lab.Cut(voters...)))
 	s.giveUp(key, voters, others)
@@ -62,13 +61,46 @@ func TestNodesThatWereGivenUpServeNothingWhenTheyWakeBehindACut(t *testing.T) {
 // Two of the three are off, as the guide asks. The third is alone, serves nothing, and so seems harmless.
 func TestNodesThatWereGivenUpServeNothingWhenTheyRestartBesideOneThatRanOn(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "bug-given-up-nodes-serve.md", servedBehindACut) {
-		return
-	}
 	s, key, voters, others := ownersSites(t)
 	off := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return site == owner })
 	must(t, errors.Join(on(s.lab.Kill, off...)(), s.lab.Cut(voters...)))
 	s.giveUp(key, voters, others)
 	must(t, on(s.lab.Start, off...)())
 	s.expectRefusals(key)
+}
+
+// The three cannot tell this from the loss of the other two sites, which they must survive.
+func TestNodesThatWereGivenUpServeNothingWhenTheyRunOnBehindACut(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-given-up-nodes-serve.md", servedBehindACut) {
+		return
+	}
+	s, key, voters, others := ownersSites(t)
+	must(t, s.lab.Cut(voters...))
+	s.giveUp(key, voters, others)
+	s.expectRefusals(key)
+}
+
+// Sydney is down, and the other two lose each other for longer than a recovery takes. Sydney could have given both up.
+func TestAMajorityThatHasLapsedSaysWhomItWaitsFor(t *testing.T) {
+	t.Parallel()
+	s := newCoasts(t)
+	s.put(s.node("virginia-1"), "key", "value")
+	must(t, errors.Join(s.lab.Kill("sydney"), s.lab.Pause("ohio")))
+	time.Sleep(liveness.Continuity + time.Second)
+	must(t, s.lab.Resume("ohio"))
+	for _, n := range s.running() {
+		must(t, s.await(n.Name+" names the command", timeout, func() error {
+			var status struct{ Problem string }
+			err := admin(n).Get(t.Context(), "status", &status)
+			if err == nil && !strings.Contains(status.Problem, "`shapeshift recover --lost sydney-1`") {
+				err = fmt.Errorf("its problem is %q", status.Problem)
+			}
+			return err
+		}))
+	}
+	if done, err := s.recover(s.node("ohio-1"), "--yes", "--lost", "sydney-1"); err != nil || len(done.Spans) > 0 {
+		t.Fatalf("recover gave %+v, %v", done, err)
+	}
+	s.expectValue("key", "value")
 }

@@ -39,8 +39,11 @@ func (r *View) Explain(b plan.Blocker) string {
 		awaited = append(awaited[:most], fmt.Sprintf("and %d more", len(awaited)-most))
 	}
 	text := b.Kind.Text() + "; waiting for " + strings.Join(awaited, ", ")
-	if b.Kind == plan.DiskCheck {
+	switch b.Kind {
+	case plan.DiskCheck:
 		text += "; if a disk is lost for good, run `" + r.recovery(b.Nodes, most) + "`"
+	case plan.Lapse:
+		text += "; if they are gone for good, and `recover` was not run there, run `" + r.recovery(b.Nodes, most) + "`"
 	}
 	return text
 }

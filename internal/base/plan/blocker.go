@@ -32,6 +32,7 @@ const (
 	DiskFull                           // the disk of a replica is nearly full, so puts are refused
 	Provisional                        // the group began with one voter, and holds writes until it has enough
 	History                            // a replica that is to leave is the last with some revisions that are retained
+	Lapse                              // the node was long without a majority, so silent peers may have given it up
 )
 
 var blockerKinds = [...]struct {
@@ -51,6 +52,7 @@ var blockerKinds = [...]struct {
 	DiskFull:    {"disk-full", "puts are refused, as the disk of a replica is nearly full", false},
 	Provisional: {"provisional", "the group is new or recovered, and holds writes until more replicas vote", false},
 	History:     {"history", "a replica stays until the old revisions that it alone has expire, or `etcdctl compact` gives them up", false},
+	Lapse:       {"lapse", "the node was long without a majority, and a recovery elsewhere may have given it up", true},
 }
 
 // BlockerKinds lists them all.

@@ -23,10 +23,13 @@ func (rep *localReplica) blocker() plan.Blocker {
 
 // blocker returns what the node as a whole is waiting for.
 func (h *Host) blocker() plan.Blocker {
-	if h.node.Peers.Rollback.Passed() {
-		return plan.Blocker{}
+	switch peers := h.node.Peers; {
+	case !peers.Rollback.Passed():
+		return plan.Blocker{Kind: plan.NodeCheck, Nodes: peers.Unconfirmed()}
+	case peers.Lapsed() && peers.MostAnswer(h.groupAnswers): // or else what it lacks is a majority
+		return plan.Blocker{Kind: plan.Lapse, Nodes: peers.PossibleSurvivors()}
 	}
-	return plan.Blocker{Kind: plan.NodeCheck, Nodes: h.node.Peers.Unconfirmed()}
+	return plan.Blocker{}
 }
 
 // noteBlocker counts a replica among those that wait for the same thing. Past a bound, it is counted

@@ -101,6 +101,7 @@ type Host struct {
 	boot        rollback.Boot
 	soughtKey   string // the last that boot has had looked up
 	soughtAt    clock.Instant
+	fencedAt    clock.Instant // when it booted, or last learned of a node that a recovery has given up
 
 	// A request passes through these, in order.
 	coordinator *txn.Coordinator
@@ -152,7 +153,7 @@ func Found(store *mvcc.Store, self plan.NodeID, expected ...plan.Site) error {
 
 // New returns the host of a node that has just booted, with all that its log says is stable applied.
 func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
-	h := &Host{store: config.Store, witness: config.Witness, proposed: config.Proposed}
+	h := &Host{store: config.Store, witness: config.Witness, proposed: config.Proposed, fencedAt: now}
 	h.node = node{
 		Self: config.Self, Clock: new(clock.Clock), Knobs: cmp.Or(config.Knobs, new(knobs.Default())), Rand: config.Rand,
 		Logger: config.Logger, Logs: config.Recovery, env: config.Env, events: event.NewRecorder(config.Logger),
@@ -230,6 +231,9 @@ func (h *Host) SetMembership(r *membership.View) { h.setMembership(r) }
 func (h *Host) setMembership(r *membership.View) bool {
 	if !r.Supersedes(h.node.Peers.Membership()) {
 		return false
+	}
+	if !h.node.Peers.Membership().Fences(r.Fenced) {
+		h.fencedAt = h.node.Clock.Now()
 	}
 	h.node.Peers.SetMembership(r)
 	h.node.takeSlot()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -129,6 +130,9 @@ func (h *Host) continueTransactions() {
 		}
 		h.answers = h.coordinator.TakeAnswers(h.answers)
 		for _, answer := range h.answers {
+			if answer.Err == nil && !h.heartbeater.Active() { // a group of which it is the only voter needs no peer
+				answer.Result, answer.Err = kv.Result{}, kv.ErrUnknown
+			}
 			answer.Done(answer.Result, answer.Err)
 		}
 		more = len(h.answers)+len(completions) > 0 // a caller may have submitted its next transaction
@@ -185,6 +189,7 @@ func (h *Host) tick() {
 	}
 	h.heartbeater.SeekDetours()
 	h.checkDisk()
+	h.node.Peers.RenewContinuity(h.groupAnswers)
 	h.node.events.Tick(h.node.Clock.Now())
 	h.node.record(h.node.Admission.Report()...)
 	h.node.record(h.heartbeater.Time.Report()...)

@@ -38,6 +38,19 @@ func (h *Host) checkDisk() {
 	}
 }
 
+// groupAnswers reports whether a majority of the voters of one of the node's groups answers its heartbeats.
+func (h *Host) groupAnswers() bool {
+	return slices.ContainsFunc(h.replicas.All(), func(rep *localReplica) bool {
+		voters, answering := rep.state().Plan.Voters, 0
+		for _, id := range voters {
+			if h.node.Peers.Answering(id) {
+				answering++
+			}
+		}
+		return answering >= voters.Majority()
+	})
+}
+
 // trustedToVote reports whether the node can have forgotten nothing of a group that it lacks, and that starts at a key.
 func (h *Host) trustedToVote(start string) bool {
 	passed := func(rep *localReplica) bool { return rep.replica.RollbackCheck().Passed() }
@@ -56,9 +69,12 @@ func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.Rollback.NoteEmpty(id)
 func (h *Host) ExcuseOld(id plan.NodeID) { h.node.Peers.Rollback.NoteOld(id) }
 
 // witnessesAwaited returns the voters whose reports are wanted by a replica's check, by a new leader, or before the
-// node may vote in a group that it lacks.
+// node may vote in a group that it lacks, and the peers that it waits for if it has lapsed.
 func (h *Host) witnessesAwaited(blocked []Blocked) plan.Nodes {
 	awaited := h.absent.Awaited()
+	if h.node.Peers.Lapsed() {
+		awaited = append(awaited, h.node.Peers.PossibleSurvivors()...)
+	}
 	for _, b := range blocked {
 		if b.Kind == plan.DiskCheck {
 			awaited = append(awaited, b.Nodes...)

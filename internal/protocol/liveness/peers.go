@@ -31,6 +31,7 @@ type peer struct {
 
 	// What its newest heartbeat says.
 	leaving, inMinority bool
+	wantsContinuity     bool
 	disk                DiskReport
 	syncTime            time.Duration
 
@@ -61,10 +62,11 @@ type Peers struct {
 	byID map[plan.NodeID]*peer
 	all  []*peer // in order of ID
 
-	timing    timing
-	reach     reach
-	leaving   bool
-	ownHealth Health // as the last Tick found it
+	timing     timing
+	reach      reach
+	continuity continuity
+	leaving    bool
+	ownHealth  Health // as the last Tick found it
 
 	failureAt clock.Instant
 	suspicion kv.Revision // the last time, on the cluster's clock, at which any node found a peer Down
@@ -165,6 +167,11 @@ func (p *Peers) Advance(gap time.Duration) {
 	invariant.Check(gap >= 0, "the monotonic clock does not go back")
 	p.OwnDisk.advance(gap)
 	p.timing.advance(gap)
+	if !p.Rollback.passed {
+		p.expireConfirmations()
+	} else if p.Lapsed() {
+		p.regainContinuity()
+	}
 	if gap < Interval {
 		return
 	}
@@ -194,12 +201,14 @@ func (p *Peers) Admit(from plan.NodeID, packet *wire.Packet) (rebooted bool, not
 // Heartbeat returns a heartbeat for a node. The caller adds the lease, and whether this node is ready.
 func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 	peer, now, disk := p.peer(to), p.clock.Now(), p.OwnDisk.report()
-	return &wire.Heartbeat{
+	h := &wire.Heartbeat{
 		Sent: now, Echo: peer.sent, EchoNonce: p.Nonce(to), Held: now.Sub(peer.heardAt),
 		Wanted: now < peer.watchedUntil, Leaving: p.leaving, Membership: p.members.Revision,
 		Sync: p.OwnDisk.recent.Truncate(time.Millisecond), Slow: disk.Slow, Full: disk.Full, LowSpace: disk.LowSpace,
 		InMinority: p.reach.inMinority, Suspicion: p.recentSuspicion(), DiskShortBy: disk.ShortBy,
 	}
+	p.offerContinuity(peer, h)
+	return h
 }
 
 // Hear takes in a heartbeat from a packet that Admit has passed, and whether it came through a third node. It reports
@@ -218,12 +227,15 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 		peer.heardAt, peer.sent, peer.ready = now, h.Sent, h.Ready
 		peer.leaving, peer.inMinority, peer.syncTime = h.Leaving, h.InMinority, h.Sync
 		peer.disk = DiskReport{Slow: h.Slow, StillSlow: stillSlow(h.Slow, h.Sync), Full: h.Full, LowSpace: h.LowSpace}
-		peer.disk.ShortBy = h.DiskShortBy
+		peer.disk.ShortBy, peer.wantsContinuity = h.DiskShortBy, h.WantsContinuity
 	}
 	if h.EchoNonce != p.Rollback.boot.Nonce || h.Echo == 0 {
 		return false
 	}
-	p.Rollback.peer(from).confirmed = true
+	if now.Sub(h.Echo) < Continuity {
+		p.Rollback.peer(from).confirmed = true
+	}
+	p.takeContinuity(h)
 	if h.Echo > peer.echo {
 		peer.echo, peer.answeredAt = h.Echo, max(peer.answeredAt, now.Add(-h.Held))
 		p.timing.measure(from, peer.site, now.Sub(h.Echo)-h.Held)

@@ -133,6 +133,21 @@ func (p *Peers) Unconfirmed() (nodes plan.Nodes) {
 // that a majority of the sites have, if the caller has found that a majority of one of the node's groups has too.
 func (p *Peers) CheckRollback(groupConfirmed bool) {
 	r := &p.Rollback
+	if r.passed {
+		return
+	}
 	mostConfirmed := groupConfirmed && p.mostSites(func(peer *peer) bool { return p.Confirmed(peer.id) })
-	r.passed = r.passed || len(p.Unconfirmed()) == 0 || p.clock.Since(r.bootedAt) > RollbackCheckTime && mostConfirmed
+	if r.passed = len(p.Unconfirmed()) == 0 || p.clock.Since(r.bootedAt) > RollbackCheckTime && mostConfirmed; r.passed {
+		p.continuity.probationUntil = p.renewal()
+	}
+}
+
+// expireConfirmations has a boot that is still being checked forget those of peers which have long been silent. They
+// may have given this node up since.
+func (p *Peers) expireConfirmations() {
+	for _, peer := range p.all {
+		if p.Confirmed(peer.id) && p.clock.Since(peer.echo) >= Continuity {
+			p.Rollback.peer(peer.id).confirmed = false
+		}
+	}
 }

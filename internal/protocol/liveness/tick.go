@@ -190,7 +190,9 @@ func (p *Peers) updateReach(now moment) {
 	}
 	r, hearsNow := &p.reach, hears(downAfter)
 	r.deaf = !hearsNow && (r.deaf || r.connected && p.timing.punctual())
-	if connected := hearsNow || hears(cutOffAfter); connected != r.connected {
+	// After a pause its clients wait for the first answers, as they always do in a cluster of one site.
+	lapsed := p.Lapsed() && len(p.sites) > 1 && !p.Paused(RollbackCheckTime)
+	if connected := !lapsed && (hearsNow || hears(cutOffAfter)); connected != r.connected {
 		r.connected, r.inMinority = connected, !connected
 	}
 }

@@ -29,7 +29,8 @@
 //     cluster;
 //   - timing, which has the round trips and how late heartbeats are;
 //   - a [Disk], which judges this node's own disk;
-//   - a [RollbackCheck], which catches a node that boots from an old disk. This one does bear on safety.
+//   - a [RollbackCheck], which catches a node that boots from an old disk. This one does bear on safety;
+//   - continuity, which stops a node that a recovery may have given up. So does this.
 package liveness
 
 import (

@@ -9,6 +9,8 @@
 //  3. Exhaust. The best replica applies its log, less any writes that the lost voters may have refused.
 //  4. Force. That replica becomes the only voter of a group in a new era, with the outcomes of the
 //     transactions that it had missed. The other survivors are sent its snapshot, as learners.
+//  5. Outlast. If the lost nodes could serve by themselves, Run ends only once they have lapsed (package liveness).
+//     The survivors serve meanwhile.
 //
 // The controller then repairs each group to its policy. Every member either takes part or is fenced.
 //
@@ -34,12 +36,15 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 )
 
 const (
 	// quiesce outlasts any lease that a survivor granted to a lost node, and any attempt at a transaction
 	// that had a lost node's prepare record. The groups that have kept their majority settle meanwhile.
 	quiesce = lease.MaxTerm + knobs.DefaultTimeout
+	// outlast is a lost node's continuity, by a clock that is as slow as any may be.
+	outlast = liveness.Continuity + liveness.Continuity/16
 
 	// betweenSurveys is the pause while there is nothing to do but wait.
 	betweenSurveys = 400 * time.Millisecond
@@ -134,6 +139,7 @@ type run struct {
 	fenced     bool        // by this run, which is how it knows that every survivor's fence is durable
 	since      kv.Revision // when that was
 	quiesced   bool
+	outlasts   bool // the lost nodes could serve, or an earlier run's could, which may have been interrupted
 	last       *decision
 	agreed     int // surveys in a row that have had the same decision
 	waited     int
@@ -150,18 +156,19 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 		return nil, err
 	}
 	r.known.learn(s)
+	r.outlasts = r.Apply && (r.MayServe || len(r.Membership.Fenced) > 0)
 	d := decide(s, r.AllowEmpty)
 	if !r.Apply || len(r.Lost) == 0 && len(d.forced) == 0 {
 		caught, _ := settle(d.pieces, r.known, s.reading)
 		r.record(d, d.pieces, caught)
 		r.recall(d)
 		r.findSuspects(d)
-		return &r.Result, nil
+		return &r.Result, r.awaitLapse(s)
 	}
 	for surveys := 0; ; surveys++ {
 		if err == nil {
 			if err = r.step(s); err == nil {
-				return &r.Result, nil
+				return &r.Result, r.awaitLapse(s)
 			}
 		}
 		if surveys == mostSurveys {
@@ -174,6 +181,22 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 		}
 		s, err = r.survey()
 	}
+}
+
+// awaitLapse waits until the lost nodes can never serve again, provided that they have been off since they were fenced.
+func (r *run) awaitLapse(s *survey) error {
+	var left time.Duration
+	for _, report := range s.reports {
+		left = max(left, outlast-report.FencedFor)
+	}
+	if !r.outlasts || left == 0 {
+		return nil
+	}
+	if stopped := r.Sleep(left); stopped != nil {
+		return fmt.Errorf("the recovery was stopped (%w): the groups are back, but the lost nodes could still serve; "+
+			"keep them off, and run it again", stopped)
+	}
+	return nil
 }
 
 // errProgress means that a step has been taken, and that the next needs a new survey.

@@ -18,6 +18,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host/hosttest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -177,7 +178,9 @@ func (s *script) Sleep(d time.Duration) error {
 	if s.interrupted {
 		return errors.New("interrupted")
 	}
-	if d > time.Second {
+	if d > liveness.Continuity {
+		s.Printf("wait for the lost nodes to lapse")
+	} else if d > time.Second {
 		s.Printf("wait for the lost nodes' leases and transactions to end")
 	}
 	return nil

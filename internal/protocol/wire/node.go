@@ -35,6 +35,9 @@ type (
 		Clock      ClockSample
 
 		DiskShortBy int64 // see liveness.DiskReport.ShortBy
+
+		WantsContinuity bool          // the sender has little or none left (see liveness.Continuity)
+		Continuity      time.Duration // how much it has, if the receiver wants some
 	}
 	// A ClockSample is the part of a heartbeat that concerns the cluster time.
 	ClockSample struct {
@@ -134,6 +137,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, 32, &m.Lease.WantsHighest)
 	codec.Int(c, 33, &m.Lease.Highest)
 	codec.Int(c, 48, &m.DiskShortBy)
+	codec.Bool(c, 49, &m.WantsContinuity)
+	codec.Int(c, 50, &m.Continuity)
 }
 
 // Code implements codec.Value.

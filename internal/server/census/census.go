@@ -159,7 +159,7 @@ func compareReplicas(a, b *wire.ReplicaStatus) int {
 		switch {
 		case r.Leads:
 			return 3
-		case r.Blocker.Kind == plan.NodeCheck:
+		case r.Blocker.Kind == plan.NodeCheck, r.Blocker.Kind == plan.Lapse:
 			return 0
 		case r.Blocker.Kind == plan.NoLeader:
 			return 1

@@ -1,0 +1,129 @@
+/*
+ * How nodes that a recovery has given up come to serve nothing, though no survivor can tell them.
+ *
+ * Three nodes, each a site, are given up by a fourth and a fifth. They pause and restart, and answers are late. While
+ * the recovery runs, no node of the three hears from both the others: that is the operator's word. Afterwards they may.
+ *
+ * Once the recovery has ended, none of them may count towards a majority of a group of which they are the voters, and
+ * a survivor is a learner.
+ */
+
+#include "rules.pml"
+
+mtype = {
+	continuity_runs_out,    /* A node that has no continuity takes no part. */
+	renew_by_majority,      /* It is renewed only by a majority of the sites, */
+	renew_before_the_end,   /* and only before it has run out. */
+	regain_by_every_peer,   /* Otherwise it takes every peer, */
+	answers_grow_old,       /* by answers to recent heartbeats, */
+	share_what_is_left,     /* or a peer that shares what it has left, */
+	share_from_ask,         /* counted from when it was asked. */
+	probation_is_not_shared, /* A node that boots has as long, but cannot share it, */
+	confirmations_expire,   /* and cannot start it with old confirmations. */
+	lapsed_do_not_vouch,    /* Its replica counts on the word of one that takes part, or of every other replica. */
+	outlast_continuity      /* The recovery lasts longer than any of that. */
+}
+
+/* Bounds: LEASE, in ticks; BOOTS, in all. An answer is recent in the tick in which it was asked for. */
+
+#define NODES 3
+
+typedef Node {
+	byte left, probation; /* in ticks */
+	bool checking;        /* it has booted, and has yet to pass its rollback check */
+	bool trusted;         /* its replica counts */
+	byte accepted         /* for how much longer the survivors' confirmation of this boot counts */
+}
+
+Node node[NODES];
+byte boots;
+bool fenced, ended;
+byte waited; /* since the fence */
+
+/* One answer may be under way for any time. */
+bool late, late_from_all;
+byte late_to, late_share, late_age;
+
+#define takes_part(i) (!node[i].checking && (node[i].left > 0 || node[i].probation > 0 || !keeps(continuity_runs_out)))
+#define offer(i)      (keeps(probation_is_not_shared) -> node[i].left : max(node[i].left, node[i].probation))
+#define less(a, b)    ((a) > (b) -> (a) - (b) : 0)
+#define may_gather    (!fenced || ended)
+#define me            node[_pid]
+#define other(k)      ((_pid + k) % NODES)
+
+inline ask(k) {
+	d_step {
+		!late && offer(other(k)) > 0;
+		late = true; late_to = _pid; late_share = (keeps(share_what_is_left) -> offer(other(k)) : LEASE)
+	}
+}
+
+inline vouch(k) {
+	d_step {
+		takes_part(_pid) && !me.trusted && node[other(k)].trusted && implies(keeps(lapsed_do_not_vouch), takes_part(other(k)));
+		printf("node %d vouches for node %d\n", other(k), _pid);
+		me.trusted = true
+	}
+}
+
+active [NODES] proctype Lost() {
+	d_step { me.left = LEASE; me.trusted = true };
+	do
+	:: d_step {
+		may_gather || !keeps(renew_by_majority);
+		printf("a majority answers node %d\n", _pid);
+		me.left = (me.left > 0 || !keeps(renew_before_the_end) -> LEASE : 0);
+		me.probation = (me.probation > 0 -> LEASE : 0)
+	}
+	:: d_step { !fenced || ended && !keeps(regain_by_every_peer); me.left = LEASE }
+	:: d_step { !fenced && !late; late = true; late_to = _pid; late_from_all = true }
+	:: ask(1)
+	:: ask(2)
+	:: d_step {
+		late && late_to == _pid;
+		printf("node %d gets an answer after %d ticks\n", _pid, late_age);
+		if
+		:: late_from_all && (late_age == 0 || !keeps(answers_grow_old)) -> me.left = LEASE
+		:: else -> me.left = max(me.left, less(late_share, (keeps(share_from_ask) -> late_age : 0)))
+		fi;
+		late = false; late_from_all = false; late_to = 0; late_share = 0; late_age = 0
+	}
+	:: d_step {
+		boots < BOOTS;
+		printf("node %d boots\n", _pid);
+		boots++; me.left = 0; me.probation = 0; me.checking = true; me.trusted = false; me.accepted = 0;
+		if
+		:: late && late_to == _pid -> late_from_all = false; late_share = 0 /* an answer names the boot */
+		:: else
+		fi
+	}
+	:: d_step { !fenced && !me.trusted; me.accepted = LEASE }
+	:: d_step { me.checking && may_gather; printf("node %d passes its check\n", _pid); me.checking = false; me.probation = LEASE }
+	:: d_step { takes_part(_pid) && !me.trusted && me.accepted > 0; me.trusted = true }
+	:: vouch(1)
+	:: vouch(2)
+	od
+}
+
+#define counts(i) (takes_part(i) && node[i].trusted)
+
+inline age(n) {
+	n.left = less(n.left, 1);
+	n.probation = less(n.probation, 1);
+	n.accepted = less(n.accepted, (n.checking && keeps(confirmations_expire) -> 1 : 0))
+}
+
+active proctype Survivors() {
+	node[0].trusted && node[1].trusted && node[2].trusted;
+	do
+	:: d_step {
+		printf("a tick\n");
+		age(node[0]); age(node[1]); age(node[2]);
+		late_age = (late && late_age < LEASE -> late_age + 1 : late_age);
+		waited = (fenced && waited < LEASE -> waited + 1 : waited)
+	}
+	:: d_step { !fenced; printf("the survivors fence the others\n"); fenced = true }
+	:: d_step { fenced && !ended && waited >= LEASE - !keeps(outlast_continuity); printf("the recovery ends\n"); ended = true }
+	:: d_step { ended; assert(!counts(0) && !counts(1) && !counts(2)) }
+	od
+}
