@@ -46,7 +46,9 @@ trace of the group believed that, voted unchecked, and a committed entry was ove
 But a node is a learner before it is a voter. So it now votes unchecked in a group that it lacks only if this boot has had the group's first key, in a
 replica that had passed its check. The same goes for a snapshot in which it is already a voter. A request for a vote carries that key, in a new field.
 
-## What is left
+## A stale snapshot
 
-A node that has been misled like that does not check a snapshot in which it is only a learner. To do harm, it must also be sent one from before its own
-promotion, by a leader that has been deposed unawares or by a replica that is as far behind. That has not been reproduced.
+A node that had been misled like that still did not check a snapshot in which it was only a learner. A leader that had been deposed unawares sent it one from
+before its own promotion. It then voted with that log, and a committed entry was overwritten: `TestASnapshotFromBeforeItsPromotionLetsNoOldDiskElectOneWhoLacksAWrite`.
+
+Now every snapshot of keys that this boot has never had is checked. So a new replica takes a round trip to half of the voters before it acknowledges anything, on any node.

@@ -319,3 +319,74 @@ func TestAStaleDirectoryLetsNoOldDiskElectOneWhoLacksAWrite(t *testing.T) {
 	}
 	s.checkAnswers()
 }
+
+// As above, and node 1 then sends node 3 a snapshot from before its promotion. It has been deposed unawares since.
+func TestASnapshotFromBeforeItsPromotionLetsNoOldDiskElectOneWhoLacksAWrite(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 5)
+	old := s.byID[3].disk.clone()
+	s.ownedBy(1, 2, 4)
+	s.tryGet(5)
+	announce := s.network.censor(func(to *machine, m wire.Message) bool {
+		news, ok := m.(*wire.Located)
+		return ok && slices.ContainsFunc(news.Groups, func(d plan.Descriptor) bool { return d.Replicas.Has(3) })
+	})
+	offer := s.network.censor(func(_ *machine, m wire.Message) bool {
+		o, ok := m.(*wire.Offer)
+		return ok && o.Leader == 1
+	})
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: plan.Nodes{1, 2, 3, 4}, Voters: plan.Nodes{1, 2, 4}})
+	s.sleep(time.Second)
+	firstTerm := s.leaders()[keys.Users.Start].Term()
+	tell1 := s.network.censor(func(to *machine, m wire.Message) bool {
+		raft, ok := m.(*wire.Raft)
+		_, about := m.(wire.ToGroup)
+		return to.disk.id == 1 && (about && !ok || ok && raft.Term > firstTerm || is[*wire.Located](m) || is[*wire.Depose](m))
+	})
+	resume := s.suspend(s.byID[1])
+	s.sleep(2 * time.Second)
+	voters := plan.Nodes{2, 3, 4}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Owner, Leader: 4, Replicas: voters, Voters: voters, Readers: plan.Nodes{4}})
+	s.sleep(3 * time.Second)
+	mend := s.sever(2)
+	s.put(4, 0, bound)
+	s.crash(s.byID[4])
+	s.crash(s.byID[3])
+	s.sleep(2 * time.Second)
+	mend()
+	s.byID[3].disk = old
+	s.byID[3].disk.unseen, s.byID[3].disk.otherSyncs = true, 1000
+	tell4 := s.network.censor(func(to *machine, m wire.Message) bool {
+		about, ok := m.(wire.ToGroup)
+		return ok && about.GroupID() == plan.FirstGroup && to.disk.id == 4
+	})
+	tell3 := s.network.censor(func(to *machine, m wire.Message) bool {
+		raft, ok := m.(*wire.Raft)
+		notice, redirects := m.(*wire.Notice)
+		return to.disk.id == 3 && (ok && raft.Term > firstTerm || redirects && notice.Redirect != nil)
+	})
+	resume()
+	s.bootAll(3, 4)
+	s.sleep(8 * time.Second)
+	if !s.byID[3].process.host.DiskTrusted() {
+		t.Fatal("node 3 has not been misled")
+	}
+	offer()
+	s.sleep(8 * time.Second)
+	if len(s.byID[3].process.host.Replicas()) == 0 {
+		t.Fatal("node 3 has not had the snapshot")
+	}
+	s.crash(s.byID[1])
+	tell3()
+	s.sleep(5 * time.Second)
+	s.expectNoFailure()
+	s.boot(s.byID[1], false)
+	tell1()
+	tell4()
+	announce()
+	s.sleep(3 * time.Second)
+	if o := s.tryGet(2); o.err != nil {
+		t.Error(o)
+	}
+	s.checkAnswers()
+}

@@ -99,10 +99,10 @@ func (in *installer) install(s *snapshot.Incoming) {
 	if h.busy(planned.Change.Clear) {
 		return
 	}
-	i := installation{Installation: planned, check: h.boot.NewCheck()}
+	i := installation{Installation: planned}
 	if own := h.replicas.Get(s.State.ID); own != nil {
 		i.check = own.replica.RollbackCheck()
-	} else if s.State.Plan.Votes(h.node.Self) && !h.trustedToVote(s.State.Span.Start) {
+	} else if !h.trustedToVote(s.State.Span.Start) { // even as a learner: it may be from before a promotion
 		i.check = rollback.NewCheck()
 	}
 	h.save(mvcc.Change{}, displaced...)

@@ -20,8 +20,8 @@ import (
 // every peer has accepted the boot, and every key is accounted for. The keys that the disk has are not enough: an
 // earlier boot may have skipped a split, or the copy may be older than the node's first replica, or its first boot.
 //
-// That the node is no part of a group is only hearsay, and may be from before it joined. But a node is a learner before
-// it is a voter. So if a group takes it for a voter of keys that this boot has never had, it checks all the same.
+// That the node is no part of a group is only hearsay, and may be from before it joined. So if it is sent a
+// snapshot of keys that this boot has never had, or asked for its vote on them, it checks all the same.
 type Boot struct {
 	trusted bool
 	doubted keys.Set // the keys that have yet to be accounted for
