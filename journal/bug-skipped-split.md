@@ -51,4 +51,6 @@ replica that had passed its check. The same goes for a snapshot in which it is a
 A node that had been misled like that still did not check a snapshot in which it was only a learner. A leader that had been deposed unawares sent it one from
 before its own promotion. It then voted with that log, and a committed entry was overwritten: `TestASnapshotFromBeforeItsPromotionLetsNoOldDiskElectOneWhoLacksAWrite`.
 
-Now every snapshot of keys that this boot has never had is checked. So a new replica takes a round trip to half of the voters before it acknowledges anything, on any node.
+Now every snapshot of keys that this boot has never had is checked. So a new replica takes a round trip to half of the voters before it acknowledges anything.
+Only a process that was itself given its ID is spared that, as it can have had no earlier boot. Without that exception, two tests of thin links that depend on timing
+(`TestAThinHubDoesNotCollapse` and `TestAFarLeaderLeavesBeforeAnythingFails`) passed on some versions of the code and failed on another.

@@ -109,7 +109,7 @@ func (p *process) open(founds bool) (err error) {
 	now, wall := p.clocks()
 	p.knobs = p.tuning.knobs
 	p.host, err = host.New(host.Config{
-		Self: p.id, Membership: d.members, Store: p.store, Recovery: recovery, Env: p,
+		Self: p.id, Membership: d.members, Store: p.store, Recovery: recovery, Env: p, NewID: p.machine.boots == 0,
 		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: keep,
 		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes, Knobs: &p.knobs,
 		Control:       control.Settings{Manual: !p.scenario.controlled},

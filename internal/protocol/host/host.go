@@ -71,6 +71,9 @@ type Config struct {
 	Env        Env
 	Rand       *rand.Rand
 	Logger     *slog.Logger
+	// NewID says that this very process was given Self, so that no earlier boot can have been promoted. An empty disk
+	// does not show that, since it may be a copy from before the first boot.
+	NewID bool
 	// Retention is how long a version stays readable after it has been replaced.
 	Retention time.Duration
 	// CheckInterval is how often the replicas of each group are compared. Zero means only on request.
@@ -99,6 +102,7 @@ type Host struct {
 	store       *mvcc.Store
 	heartbeater *heartbeat.Heartbeater
 	boot        rollback.Boot
+	newID       bool
 	soughtKey   string // the last that boot has had looked up
 	soughtAt    clock.Instant
 	fencedAt    clock.Instant // when it booted, or last learned of a node that a recovery has given up
@@ -155,7 +159,7 @@ func Found(store *mvcc.Store, self plan.NodeID, expected ...plan.Site) error {
 
 // New returns the host of a node that has just booted, with all that its log says is stable applied.
 func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
-	h := &Host{store: config.Store, witness: config.Witness, proposed: config.Proposed, fencedAt: now}
+	h := &Host{store: config.Store, witness: config.Witness, proposed: config.Proposed, fencedAt: now, newID: config.NewID}
 	h.node = node{
 		Self: config.Self, Clock: new(clock.Clock), Knobs: cmp.Or(config.Knobs, new(knobs.Default())), Rand: config.Rand,
 		Logger: config.Logger, Logs: config.Recovery, env: config.Env, events: event.NewRecorder(config.Logger),

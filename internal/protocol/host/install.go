@@ -102,6 +102,8 @@ func (in *installer) install(s *snapshot.Incoming) {
 	i := installation{Installation: planned}
 	if own := h.replicas.Get(s.State.ID); own != nil {
 		i.check = own.replica.RollbackCheck()
+	} else if h.newID && !s.State.Plan.Votes(h.node.Self) {
+		i.check = h.boot.NewCheck()
 	} else if !h.trustedToVote(s.State.Span.Start) { // even as a learner: it may be from before a promotion
 		i.check = rollback.NewCheck()
 	}
