@@ -45,6 +45,20 @@ func MayFailUnderLoad(t *testing.T, journal, symptom string) bool {
 	return knownbug.MayFail(t, journal, symptom)
 }
 
+// UnderLoad gives a test that must pass its place among those of MayFailUnderLoad, until it ends.
+func UnderLoad(t *testing.T) {
+	t.Helper()
+	if knownbug.Unmarked() {
+		return
+	}
+	if cap(loads) == 0 {
+		t.Skipf("takes %d cores", coresPerLoad)
+	}
+	prepareMarked(t)
+	loads <- struct{}{}
+	t.Cleanup(func() { <-loads })
+}
+
 func prepareMarked(t *testing.T) {
 	t.Helper()
 	if knownbug.Unmarked() {

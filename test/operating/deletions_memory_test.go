@@ -30,9 +30,7 @@ func peakMiB(t *testing.T, p *process) int {
 
 // Every recorded deletion stays in memory, with both its bounds, until it is collected, and is loaded again at each start.
 func TestRangeDeletesStayWithinTheMemoryLimit(t *testing.T) {
-	if labtest.MayFailUnderLoad(t, "bug-range-delete-memory.md", `the node has taken|just to start again`) {
-		return
-	}
+	labtest.UnderLoad(t)
 	const limitMiB = 1088
 	data, flags := filepath.Join(t.TempDir(), "data"), []string{"--cache-mib", "64", "--memory-mib", fmt.Sprint(limitMiB)}
 	p := start(t, data, flags...).serving()

@@ -21,6 +21,19 @@ type deletions struct {
 	// These bound the whole subtree, so that a search can pass it by.
 	end            string
 	oldest, newest kv.Revision
+
+	bytes int // of the whole subtree
+}
+
+// size returns about the memory that a deletion takes in a tree.
+func (d deletion) size() int { return 128 + len(d.span.Start) + len(d.span.End) }
+
+// memory returns about what t takes.
+func (t *deletions) memory() int {
+	if t == nil {
+		return 0
+	}
+	return t.bytes
 }
 
 // compareDeletions orders by start, and then newest first. No two deletions in a tree are equal by it.
@@ -30,7 +43,7 @@ func compareDeletions(a, b deletion) int {
 
 // over returns a copy of t's root with other children.
 func (t *deletions) over(left, right *deletions) *deletions {
-	n := &deletions{t.deletion, left, right, t.priority, t.span.End, t.rev, t.rev}
+	n := &deletions{t.deletion, left, right, t.priority, t.span.End, t.rev, t.rev, t.size() + left.memory() + right.memory()}
 	for _, child := range [...]*deletions{left, right} {
 		if child != nil {
 			n.end, n.oldest, n.newest = max(n.end, child.end), min(n.oldest, child.oldest), max(n.newest, child.newest)
@@ -73,6 +86,7 @@ func (t *deletions) with(d deletion) (*deletions, deletion) {
 	if equal != nil {
 		d.span.End = max(d.span.End, equal.span.End)
 	}
+	d.span = keys.Span{Start: strings.Clone(d.span.Start), End: strings.Clone(d.span.End)} // or it might keep a whole entry
 	added := &deletions{deletion: d, priority: rand.Uint32()}
 	return before.join(added.over(nil, nil)).join(after), d
 }

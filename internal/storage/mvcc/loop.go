@@ -3,6 +3,7 @@ package mvcc
 import (
 	"cmp"
 	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -168,19 +169,51 @@ func (s *Store) Delete(span keys.Span, rev kv.Revision) error {
 	return s.drained(func() error { return s.deleteSpan(deletion{span, rev}) })
 }
 
-// deleteSpan gives a few keys tombstones of their own, and otherwise records the deletion itself.
+// deleteSpan gives a few keys tombstones of their own, and otherwise records the deletion itself, if that is worth
+// its memory. No reader can tell which was done, so replicas need not agree.
 func (s *Store) deleteSpan(d deletion) error {
 	found, all, err := s.live().few(d.span, d.rev-1)
 	if err != nil {
 		return err
 	}
 	if !all {
-		return s.editDeletions(func(e *edit) { e.add(d) })
+		return s.deleteMany(d)
 	}
 	for _, key := range found {
 		err = cmp.Or(err, s.write(key, version{rev: d.rev}, nil))
 	}
 	return err
+}
+
+func (s *Store) deleteMany(d deletion) (err error) {
+	r, cheap := s.live(), false
+	if steps := s.worth(d, r.deletions.memory()); steps > 0 {
+		if cheap, err = r.within(steps, d.span, d.rev-1); err != nil {
+			return err
+		}
+	}
+	if !cheap {
+		return s.editDeletions(func(e *edit) { e.add(d) })
+	}
+	var failed error
+	err = r.scan(d.span, d.rev-1, func(record kv.Record, _ func() ([]byte, error)) bool {
+		failed = s.write(record.Key, version{rev: d.rev}, nil)
+		return failed == nil
+	})
+	return cmp.Or(failed, err)
+}
+
+// worth returns the steps that a deletion must spare the loop to be recorded beside others that take so many bytes.
+//
+// Each stays in memory until it is collected, and is loaded at every start. An entry cannot be refused, and
+// tombstones for a million keys would hold the loop for seconds. So the price of a kibibyte doubles with each
+// treeBytes, and memory grows as the logarithm of the rows that have been written: 256 MiB would take billions.
+func (s *Store) worth(d deletion, taken int) int {
+	doublings := min(taken/s.tuning.treeBytes, 40)
+	if doublings == 0 {
+		return 0
+	}
+	return int(min(int64(d.size())<<doublings>>10, math.MaxInt32))
 }
 
 // commit applies b unless filling it failed, and releases it.

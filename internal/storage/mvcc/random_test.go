@@ -23,11 +23,18 @@ var everything = keys.Span{Start: "", End: "\xff\xff\xff\xff"}
 // TestAgainstModel does everything that can be done to a store, in random order and with crashes,
 // and compares every answer with a model's.
 func TestAgainstModel(t *testing.T) {
+	againstModel(t, tuningFor(Options{Small: true}).treeBytes)
+}
+
+// Deletions soon become too dear to record, and cheap again as they are collected, so a replay may choose otherwise.
+func TestAgainstModelWithLittleRoomForDeletions(t *testing.T) { againstModel(t, 48) }
+
+func againstModel(t *testing.T, treeBytes int) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := &world{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), fs: vfs.NewCrashableMem()}
-			w.model, w.rev = newModel(), 1
+			w.model, w.rev, w.treeBytes = newModel(), 1, treeBytes
 			w.open()
 			defer func() { must(t, w.store.Close()) }()
 			for range 500 {
@@ -48,6 +55,7 @@ type world struct {
 	rng         *rand.Rand
 	fs          *vfs.MemFS
 	store       *Store
+	treeBytes   int
 	model       model
 	rev         kv.Revision
 	gcThreshold kv.Revision
@@ -84,6 +92,7 @@ func (w *world) open() {
 	tuning.purgeKeys = w.rng.IntN(8)
 	tuning.pieceBytes = 1 << w.rng.IntN(14)
 	tuning.gapSteps = w.rng.IntN(3 * seekSteps)
+	tuning.treeBytes = w.treeBytes
 	var err error
 	w.store, err = open("data/store", o, tuning)
 	must(w.t, err)

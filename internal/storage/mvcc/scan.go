@@ -47,14 +47,27 @@ func (r reader) few(span keys.Span, at kv.Revision) (found []string, all bool, e
 	return found, end == finished, err
 }
 
+// within reports whether it takes at most about so many steps to find the keys of span that exist at a revision.
+func (r reader) within(steps int, span keys.Span, at kv.Revision) (bool, error) {
+	w := walker{reader: r, at: at, stamina: int64(steps)}
+	w.visit = func(record kv.Record, _ func() ([]byte, error)) bool {
+		w.stamina -= int64(1 + len(record.Key)/BytesPerStep)
+		return w.skipped <= w.stamina
+	}
+	w.takeGaps()
+	end, err := w.walk(span)
+	return end == finished, err
+}
+
 // A walker is one pass over the keys of a span as of a revision.
 type walker struct {
 	reader
 	at    kv.Revision
 	visit visitor
 
-	patient   bool // it goes on to the next key that exists, however far that is
-	searching bool // it is after a gap, so a key that is put above at is visited too
+	patient   bool  // it goes on to the next key that exists, however far that is
+	stamina   int64 // no run wearies it until it has skipped more steps than this
+	searching bool  // it is after a gap, so a key that is put above at is visited too
 
 	visited bool
 	last    string // the last key visited, if any
@@ -122,7 +135,7 @@ func (w *walker) pass(steps int) bool {
 	w.run.steps += steps
 	w.skipped += int64(steps)
 	brief := w.current && w.meter != nil // it may not take the time to find where a gap ends
-	return !w.patient && !brief && w.run.steps > w.store.tuning.gapSteps
+	return !w.patient && !brief && w.run.steps > w.store.tuning.gapSteps && w.skipped > w.stamina
 }
 
 // walkPart walks a span in which every version below floor is deleted, and no other.
