@@ -98,7 +98,7 @@ func Handler(config Config) http.Handler {
 	mux.HandleFunc("GET /readyz", s.readyz)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
 	mux.Handle("/", Guard(config.Hosts, adminsOnly(s.ownOnly(api))))
-	return mux
+	return inTurns(mux)
 }
 
 // ownOnly refuses a request that says that it is meant for another cluster.

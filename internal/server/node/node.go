@@ -210,6 +210,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 				socket.Distrust(c.LocalAddr())
 			}
 		},
+		MaxHeaderBytes:    admin.MaxHeaderBytes,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
