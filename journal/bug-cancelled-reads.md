@@ -1,13 +1,17 @@
 # Reads that are cancelled leak the memory for answers
 
-**Open.** After some seconds of reads that hit their deadlines, up to 54 MiB stay charged to their connections, with no request open.
+**Fixed.** An answer's room is released as soon as it has been handed to gRPC, if its stream has been reset by then.
 
-A read of 60 MB that worked before then waits 30 s, and gets "too many requests". By reading, that lasts until the connection closes, further leaks shut out smaller
-answers too, and the connection counts as stuck.
+**How it showed.** After some seconds of reads that hit their deadlines, up to 54 MiB stayed charged to their connections, with no request open.
+A read of 60 MB that worked before then waited 30 s, and got "too many requests".
 
-**The cause.** `memory/codec.go` releases an answer's room when gRPC frees its buffer. gRPC's `preprocessData` drops the frame of a stream that has just been reset, and does not free it.
+**The cause.** An answer's room was released when gRPC freed its buffer. gRPC's `preprocessData` drops the frame of a stream that has just been reset, and does not free it.
 
-**A fix.** Put `runtime.AddCleanup` on the buffer as a backstop; `Release` may be repeated. A trial of five lines passed the test. It depends on a garbage collection, so an
-idle node could hold the memory for two minutes.
+**The fix.** gRPC ends a stream's context before it queues the reset. So if the context is still live after the answer has been queued, the answer
+is ahead of the reset and will be freed. Otherwise `passage.SendMsg` releases it. To see that moment, the gate registers unary methods as streams of one message.
 
 **The test.** `limits.TestCancelledReadsGiveBackTheirMemory`. It is a race, which the test runs often.
+
+**What it cost.** Nothing that we know of. It rests on that order within gRPC, which the test would notice changing.
+
+**What we did not choose.** `runtime.AddCleanup` on the buffer. An idle node could hold the memory for two minutes, until its next garbage collection.

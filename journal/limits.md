@@ -130,4 +130,4 @@ Those refusals do not tighten the shared throttle. `TestWideRequestsTakeTurnsAnd
 - **The first scan across a run of tombstones holds up that group's writes** for as long as it takes: 0.26 s for 500,000. Some two million would pass a second.
 - **Long scans share one queue.** Behind 100 counts of a million keys, ten waited out their 8 s and got `no leader`. Another client's long scan would wait likewise.
 - **A write of 30 records or fewer is not rehearsed.** Of 300 at once that each returned 15 MB, 264 failed. Those whose answers found no memory had been applied, and were told that they might have been.
-- **The limit on memory is a sum of budgets, and not a fence.** Each connection may still have 8,192 requests open, with 64 KiB of each received.
+- **The limit on memory is a sum of budgets, and not a fence.** Open requests [have since been given one](bug-client-memory.md).

@@ -14,9 +14,7 @@ import (
 
 // gRPC drops, without freeing it, an answer whose stream is reset just as it is queued. It is a race, so this tries often.
 func TestCancelledReadsGiveBackTheirMemory(t *testing.T) {
-	if labtest.MayFailUnderLoad(t, "bug-cancelled-reads.md", `still held for answers`) {
-		return
-	}
+	labtest.UnderLoad(t)
 	s, _ := startSmall(t)
 	s.fill("big", 2, 1<<20)
 	var readers sync.WaitGroup

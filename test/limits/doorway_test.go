@@ -17,16 +17,14 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// These tests are of what a node holds for requests that it has not weighed.
+// These tests are of what a node holds for requests before they run, or beside that.
 
-// A stream keeps its request for as long as it lasts, and streams do not pass the gate.
+// A stream keeps its request for as long as it lasts.
 func TestOpenStreamsStayWithinMemory(t *testing.T) {
 	t.Parallel()
 	const n, size = 1200, 1900 << 10
 	t.Run("RangeStream", func(t *testing.T) {
-		if labtest.MayFailUnderLoad(t, "bug-client-memory.md", `a node took \d+ MiB`) {
-			return
-		}
+		labtest.UnderLoad(t)
 		s, _ := startSmall(t)
 		s.fill("big", 4, 1<<20)
 		request := &pb.RangeRequest{Key: all("big").Key, RangeEnd: append(all("big").RangeEnd, make([]byte, size)...)}
@@ -42,9 +40,7 @@ func TestOpenStreamsStayWithinMemory(t *testing.T) {
 		})
 	})
 	t.Run("health", func(t *testing.T) {
-		if labtest.MayFailUnderLoad(t, "bug-client-memory.md", `a node took \d+ MiB`) {
-			return
-		}
+		labtest.UnderLoad(t)
 		s, _ := startSmall(t)
 		request := &healthpb.HealthCheckRequest{Service: strings.Repeat("x", size)}
 		s.expectHarmless(30*time.Second, smallRequests, func(ctx context.Context) (failed int64) {
@@ -63,22 +59,18 @@ func TestOpenStreamsStayWithinMemory(t *testing.T) {
 	})
 }
 
-// An empty comparison is two bytes on the wire and some hundred in memory. Operations are counted only after decoding.
+// An empty comparison is two bytes on the wire and some hundred in memory.
 func TestATxnOfTooManyOperationsIsRefusedCheaply(t *testing.T) {
-	if labtest.MayFailUnderLoad(t, "bug-client-memory.md", `a node took \d+ MiB`) {
-		return
-	}
+	labtest.UnderLoad(t)
 	s, _ := startSmall(t)
 	request := new(pb.TxnRequest)
 	request.ProtoReflect().SetUnknown(bytes.Repeat([]byte{0x0a, 0}, 1_000_000)) // field 1, Compare, as it is encoded
 	s.expectHarmless(20*time.Second, smallRequests, s.flood(1, 32, sendTxn(request)))
 }
 
-// Each connection may have 8,192 streams with 64 KiB of each received, and nothing bounds their sum.
+// Each connection may have 8,192 streams with 64 KiB of each received.
 func TestPutsOnFiveConnectionsStayWithinMemory(t *testing.T) {
-	if labtest.MayFailUnderLoad(t, "bug-client-memory.md", `a node took \d+ MiB`) {
-		return
-	}
+	labtest.UnderLoad(t)
 	s, _ := startSmall(t)
 	request := &pb.PutRequest{Key: []byte("a"), Value: make([]byte, 60<<10)}
 	encoded, err := proto.Marshal(request)

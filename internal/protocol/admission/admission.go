@@ -9,6 +9,7 @@
 //	where        rule                  refuses or holds a request when                          reason
 //	gRPC server  Throttle              many requests are already being refused further in       Throttled
 //	             (bounded semaphore)   MaxReceivedWeight of large requests is in memory         RequestMemory
+//	             (bounded account)     open requests fill their memory, and its sender has many RequestMemory
 //	             (bounded queue)       no memory for a large answer comes free in time          AnswerMemory
 //	event loop   (bounded channel)     MaxLoopQueue requests wait for the loop                  LoopQueue
 //	             Controller.Start      the node is overloaded, and it has waited too long       Late
@@ -34,8 +35,8 @@
 //	coordinator  Gate.Contended        it has lost its locks to others for too long             Contention
 //	anywhere     Gate.MayRetry         it is late, and too many others have been sent again     (only held)
 //
-// The three bounds in parentheses are enforced by blocking primitives, which a pure package cannot hold. Their limits
-// and reasons are here, and the server reports their refusals through [Controller.Add].
+// The four bounds in parentheses are enforced by blocking primitives, which a pure package cannot hold. Their reasons
+// and fixed limits are here, and the server reports their refusals through [Controller.Add].
 //
 // A node has one [Controller], which measures its load and keeps its budgets and counts. Each handler asks through a
 // [Gate] of its own, which only reads the controller, so handlers share no mutable state.

@@ -2,11 +2,13 @@ package etcdapi
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
@@ -20,6 +22,75 @@ const (
 	// A tree is applied in one piece, while other requests wait.
 	maxTree = 2048
 )
+
+// screen refuses a request that would take far more memory than its encoding, before it is decoded.
+func screen(request any, encoded []byte) error {
+	// Those of the other services have a name at most. Reflection sends each one back, and more.
+	const maxOtherBytes = 16 << 10
+	switch request.(type) {
+	case *pb.TxnRequest: // an empty comparison is two bytes, and some hundred once it is decoded
+		if len(encoded) > 2*maxTree && countEncoded(encoded, maxTree) < 0 {
+			return rpctypes.ErrGRPCTooManyOps
+		}
+	case *pb.RangeRequest, *pb.PutRequest, *pb.DeleteRangeRequest:
+	default:
+		if len(encoded) > maxOtherBytes {
+			return rpctypes.ErrGRPCRequestTooLarge
+		}
+	}
+	return nil
+}
+
+// countEncoded takes the comparisons and operations of an encoded transaction from left, until that is negative.
+func countEncoded(txn []byte, left int) int {
+	const compare, failure, nestedTxn = 1, 3, 4 // the numbers of fields; success is between the first two
+	for field, op := range messagesOf(txn) {
+		if field > failure {
+			continue
+		}
+		if left--; left < 0 {
+			break
+		}
+		if field == compare {
+			continue
+		}
+		first := true // an operation has one request, but each of any others would be decoded too
+		for field, request := range messagesOf(op) {
+			if field <= nestedTxn && !first {
+				left--
+			}
+			if first = first && field > nestedTxn; field == nestedTxn {
+				left = countEncoded(request, left)
+			}
+			if left < 0 {
+				return left
+			}
+		}
+	}
+	return left
+}
+
+// messagesOf yields the fields of an encoding that have a length. It stops where that is broken, as decoding will.
+func messagesOf(encoded []byte) iter.Seq2[protowire.Number, []byte] {
+	return func(yield func(protowire.Number, []byte) bool) {
+		for rest := encoded; len(rest) > 0; {
+			field, kind, n := protowire.ConsumeTag(rest)
+			if n < 0 {
+				return
+			}
+			rest = rest[n:]
+			if n = protowire.ConsumeFieldValue(field, kind, rest); n < 0 {
+				return
+			}
+			if kind == protowire.BytesType {
+				if value, _ := protowire.ConsumeBytes(rest); !yield(field, value) {
+					return
+				}
+			}
+			rest = rest[n:]
+		}
+	}
+}
 
 func checkKey(key []byte) error {
 	if len(key) == 0 {

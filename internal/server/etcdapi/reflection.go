@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
@@ -16,7 +15,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
-func registerReflection(server *grpc.Server) {
+func registerReflection(server reflection.GRPCServer) {
 	options := reflection.ServerOptions{Services: server, DescriptorResolver: schema()}
 	reflectionpb.RegisterServerReflectionServer(server, reflection.NewServerV1(options))
 	oldreflectionpb.RegisterServerReflectionServer(server, reflection.NewServer(options))

@@ -83,6 +83,9 @@ func (o Options) refuse(reason admission.Reason) error {
 
 func (o Options) maxRequestBytes() int { return cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes) }
 
+// largestMessage lets a write that is a little too large be read, so that it gets etcd's error and not gRPC's.
+func (o Options) largestMessage() int { return o.maxRequestBytes() + 512<<10 }
+
 // NewServer returns a server of etcd's services, and of gRPC's own health and reflection services.
 // A client may watch the node's health for ever, so a graceful stop needs a time limit.
 func NewServer(backend Backend, opts Options, extra ...grpc.ServerOption) *grpc.Server {
@@ -90,35 +93,38 @@ func NewServer(backend Backend, opts Options, extra ...grpc.ServerOption) *grpc.
 		opts.Memory = memory.NewBudget(DefaultAnswerBytes)
 	}
 	throttled := &throttledBackend{Backend: backend, refuse: opts.refuse}
+	gate := memory.NewGate(memory.Rules{
+		Largest: opts.largestMessage(), Screen: screen, Weigh: weigh,
+		Refuse: func() error { return opts.refuse(admission.RequestMemory) },
+	})
 	admit := func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		if opts.Requested != nil {
 			opts.Requested(ctx)
 		}
-		return throttled.admit(ctx, call)
+		if _, err := throttled.admit(ctx, call); err != nil {
+			return ctx, err
+		}
+		return gate.Announce(ctx, call)
 	}
 	server := grpc.NewServer(append(append(settings(opts), grpc.InTapHandle(admit)), extra...)...)
-	register(server, service{backend: throttled, opts: opts})
+	register(gated{server, gate}, service{backend: throttled, opts: opts})
 	return server
 }
 
 func settings(opts Options) []grpc.ServerOption {
-	const (
-		// Windows that grow by themselves are measured with pings, which cost a quarter of the CPU
-		// of a lightly loaded server.
-		window = 4 << 20
-		// A write that is a little too large is read, so that it gets etcd's error and not gRPC's.
-		slack = 512 << 10
-	)
+	// Windows that grow by themselves are measured with pings, which cost a quarter of the CPU
+	// of a lightly loaded server.
+	const window = 4 << 20
 	return []grpc.ServerOption{
 		// A worker's stack has already grown to what a request needs. Past these, each gets a new goroutine.
 		grpc.NumStreamWorkers(128),
 		grpc.StaticStreamWindowSize(memory.StreamWindow),
 		grpc.StaticConnWindowSize(window),
-		grpc.MaxRecvMsgSize(opts.maxRequestBytes() + slack),
+		grpc.MaxRecvMsgSize(opts.largestMessage()),
 		grpc.MaxHeaderListSize(16 << 10), // a byte of compressed headers can take forty once it is decoded
 		grpc.MaxSendMsgSize(math.MaxInt32),
 		grpc.MaxConcurrentStreams(memory.MaxStreams),
-		grpc.ForceServerCodecV2(opts.Memory.Codec()),
+		grpc.ForceServerCodecV2(memory.Codec()),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{
 			MinTime:             5 * time.Second,
 			PermitWithoutStream: true,
@@ -127,10 +133,18 @@ func settings(opts Options) []grpc.ServerOption {
 	}
 }
 
-func register(server *grpc.Server, s service) {
-	refuse := func() error { return s.opts.refuse(admission.RequestMemory) }
-	admitting := memory.Admitting(pb.KV_ServiceDesc, weigh, refuse)
-	server.RegisterService(admitting, &kvService{service: s})
+// gated is a server that puts every service behind a gate.
+type gated struct {
+	*grpc.Server
+	gate *memory.Gate
+}
+
+func (g gated) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	g.Server.RegisterService(g.gate.Admitting(*service), implementation)
+}
+
+func register(server gated, s service) {
+	pb.RegisterKVServer(server, &kvService{service: s})
 	server.RegisterService(only(pb.Maintenance_ServiceDesc, noMaintenance, "Status", "Alarm"),
 		&maintenanceService{service: s})
 	server.RegisterService(only(pb.Cluster_ServiceDesc, noMembership, "MemberList"),

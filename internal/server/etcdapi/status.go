@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -109,6 +110,27 @@ const healthInterval = 250 * time.Millisecond
 type healthService struct {
 	service
 	healthpb.UnimplementedHealthServer
+
+	// Watches share their readings, or thousands of them would fill the node's loop.
+	mu      sync.Mutex
+	reading *healthpb.HealthCheckResponse
+	readAt  time.Time
+}
+
+func (s *healthService) recentHealth(ctx context.Context, name string) *healthpb.HealthCheckResponse {
+	if name != "" {
+		return s.health(ctx, name)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.readAt) < healthInterval/4 {
+		return s.reading
+	}
+	reading := s.health(ctx, "")
+	if ctx.Err() == nil {
+		s.reading, s.readAt = reading, time.Now()
+	}
+	return reading
 }
 
 func (s *healthService) health(ctx context.Context, name string) *healthpb.HealthCheckResponse {
@@ -136,7 +158,7 @@ func (s *healthService) Watch(r *healthpb.HealthCheckRequest, stream healthpb.He
 	defer ticker.Stop()
 	sent := healthpb.HealthCheckResponse_UNKNOWN
 	for {
-		if now := s.health(ctx, r.Service); now.Status != sent {
+		if now := s.recentHealth(ctx, r.Service); now.Status != sent {
 			sent = now.Status
 			if err := stream.Send(now); err != nil {
 				return err

@@ -1,5 +1,5 @@
-// Package memory bounds what clients can make a node hold: their requests (request.go), and their answers,
-// from before those are read until gRPC has written them to the socket.
+// Package memory bounds what clients can make a node hold: their requests (request.go, account.go), and their
+// answers, from before those are read until gRPC has written them to the socket.
 //
 // An answer's size is not known until it has been read. So a small one is read first and counted
 // afterwards, and a large one waits for a reservation and is then read. The two have separate pools, so
@@ -28,7 +28,7 @@ const (
 // ErrFull means that no memory became free in time.
 var ErrFull = errors.New("no memory for the answer")
 
-// A Budget is the memory for answers. It is safe for concurrent use.
+// A Budget is the memory for answers and for open requests. It is safe for concurrent use.
 type Budget struct {
 	mu        sync.Mutex
 	limits    [pools]int
@@ -40,6 +40,8 @@ type Budget struct {
 	stranger Connection
 
 	attached sync.Map // from a response to its *Allocation, until it is encoded
+
+	requests ledger
 }
 
 // The pools.
@@ -49,10 +51,16 @@ const (
 	pools
 )
 
-// NewBudget returns a budget of so many bytes.
+// NewBudget returns a budget of so many bytes for answers, and of five eighths as many again for open requests.
 func NewBudget(bytes int) *Budget {
-	return &Budget{limits: [pools]int{small: bytes / 6, large: bytes - bytes/6}, debtors: make(map[*Connection]bool)}
+	return &Budget{
+		limits: [pools]int{small: bytes / 6, large: bytes - bytes/6}, debtors: make(map[*Connection]bool),
+		requests: ledger{limit: int64(bytes) / 8 * 5},
+	}
 }
+
+// RequestBytes returns what open requests hold.
+func (b *Budget) RequestBytes() int64 { return b.requests.held.Load() }
 
 // Largest returns the size of the largest answer that can be reserved for. It leaves room for some others.
 func (b *Budget) Largest() int { return (b.limits[small] + b.limits[large]) / (copies + 1) }

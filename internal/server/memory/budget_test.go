@@ -16,7 +16,7 @@ const mib = 1 << 20
 // connect returns a connection, and the context of its requests.
 func connect(t *testing.T, b *Budget) (*Connection, context.Context) {
 	ours, _ := net.Pipe()
-	c := &Connection{Conn: ours, budget: b}
+	c := &Connection{Conn: ours, budget: b, account: account{ledger: &b.requests}}
 	return c, peer.NewContext(t.Context(), &peer.Peer{Addr: c.RemoteAddr()})
 }
 

@@ -9,7 +9,7 @@ import (
 
 // A gRPC handler is done once it has returned its response, but the memory is not: gRPC queues the encoded
 // bytes, without limit, for as long as the client does not read. The only sign that they have gone is that
-// their buffer is freed. So the responses that have an allocation are encoded into a buffer that releases it.
+// their buffer is freed. So each response is encoded into a buffer that releases its memory.
 
 // Attach passes an allocation to the response that it is for, which must then be sent.
 func (h *Allocation) Attach(response proto.Message) {
@@ -22,48 +22,84 @@ func (h *Allocation) Attach(response proto.Message) {
 	}
 }
 
-// Codec returns gRPC's usual codec, but for the responses that have an allocation attached.
-func (b *Budget) Codec() encoding.CodecV2 { return codec{encoding.GetCodecV2(protocodec.Name), b} }
+// Codec returns the codec that a server with a Gate needs.
+func Codec() encoding.CodecV2 { return codec{encoding.GetCodecV2(protocodec.Name)} }
 
-type codec struct {
-	encoding.CodecV2
-	budget *Budget
+// A codec is gRPC's usual one, but for what a passage gives it in place of a message.
+type codec struct{ encoding.CodecV2 }
+
+// An incoming is a request that is to be decoded only if it passes its service's screen.
+type incoming struct {
+	request proto.Message
+	screen  func(request any, encoded []byte) error
+
+	bytes   int
+	refusal error // not returned to gRPC, which would make it Internal
+}
+
+func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
+	in, ok := v.(*incoming)
+	if !ok {
+		return c.CodecV2.Unmarshal(data, v)
+	}
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	in.bytes = buffer.Len()
+	if in.refusal = in.screen(in.request, buffer.ReadOnlyData()); in.refusal != nil {
+		return nil
+	}
+	return proto.Unmarshal(buffer.ReadOnlyData(), in.request)
+}
+
+const (
+	// gRPC does not free a buffer that is smaller than leastBuffer.
+	leastBuffer = 1<<10 + 1
+	// Its pool rounds anything over smallBuffer up to a mebibyte.
+	smallBuffer = 32 << 10
+)
+
+// An outgoing is a response on its way. As a pool of buffers, it releases its memory when it gets one back.
+type outgoing struct {
+	mem.BufferPool
+	response   proto.Message
+	passage    *passage
+	allocation *Allocation // nil if it has none
+
+	// Guarded by the account's lock.
+	unsent bool
+	bytes  int
 }
 
 func (c codec) Marshal(v any) (mem.BufferSlice, error) {
-	attached, found := c.budget.attached.LoadAndDelete(v)
-	if !found {
+	out, ok := v.(*outgoing)
+	if !ok {
 		return c.CodecV2.Marshal(v)
 	}
-	h, response := attached.(*Allocation), v.(proto.Message)
+	response := out.response
+	out.response = nil
 	size := proto.Size(response)
-	buffer := h.buffers(size).Get(size)
-	_, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], response)
-	if err != nil || mem.IsBelowBufferPoolingThreshold(cap(*buffer)) { // gRPC does not free so small a buffer
-		h.Release()
+	// A buffer that is kept for reuse is counted nowhere, so a large one is not.
+	if out.BufferPool = mem.DefaultBufferPool(); size > 1<<20 || size > smallBuffer && out.allocation == nil {
+		out.BufferPool = mem.NopBufferPool{}
 	}
-	if err != nil {
+	buffer := out.Get(max(size, leastBuffer))
+	*buffer = (*buffer)[:size]
+	if _, err := (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend((*buffer)[:0], response); err != nil {
+		out.release()
 		return nil, err
 	}
-	h.Ready(cap(*buffer))
-	return mem.BufferSlice{mem.NewBuffer(buffer, releasing{h.buffers(size), h})}, nil
+	out.allocation.Ready(cap(*buffer))
+	out.passage.queued(out, cap(*buffer))
+	return mem.BufferSlice{mem.NewBuffer(buffer, out)}, nil
 }
 
-// buffers returns where to get a buffer. One that is kept for reuse is counted nowhere, so a large one is not.
-func (*Allocation) buffers(size int) mem.BufferPool {
-	if size > 1<<20 {
-		return mem.NopBufferPool{}
-	}
-	return mem.DefaultBufferPool()
+func (out *outgoing) Put(buffer *[]byte) {
+	out.BufferPool.Put(buffer)
+	out.release()
 }
 
-// releasing is a pool of buffers that releases an allocation when it gets one back.
-type releasing struct {
-	mem.BufferPool
-	allocation *Allocation
-}
-
-func (r releasing) Put(buffer *[]byte) {
-	r.BufferPool.Put(buffer)
-	r.allocation.Release()
+// release may be repeated.
+func (out *outgoing) release() {
+	out.allocation.Release()
+	out.passage.sent(out)
 }

@@ -21,7 +21,8 @@ const (
 // A Connection is a client's connection, with its account.
 type Connection struct {
 	net.Conn
-	budget *Budget
+	budget  *Budget
+	account account
 
 	slots chan struct{}       // has a token for each request that is being received, or waits for heavy
 	heavy *semaphore.Weighted // the weight of the heavy requests under way
@@ -49,10 +50,12 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Connection{
-		Conn: c, budget: l.budget,
+	conn := &Connection{
+		Conn: c, budget: l.budget, account: account{ledger: &l.budget.requests},
 		slots: make(chan struct{}, ownSlots), heavy: semaphore.NewWeighted(connectionWeight),
-	}, nil
+	}
+	l.budget.requests.connections.Store(conn, nil)
+	return conn, nil
 }
 
 // An address leads from a request's context back to its connection, at no cost to the requests that do not ask.
@@ -81,9 +84,18 @@ func (b *Budget) connectionOf(ctx context.Context) *Connection {
 	return &b.stranger
 }
 
+// Read implements net.Conn.
+func (c *Connection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.account.read(n)
+	return n, err
+}
+
 // Write implements net.Conn.
 func (c *Connection) Write(p []byte) (int, error) {
+	c.account.writing.Store(true)
 	n, err := c.Conn.Write(p)
+	c.account.wrote()
 	if total := c.written.Add(int64(n)); total/progressBytes != (total-int64(n))/progressBytes {
 		c.progressedAt.Store(new(time.Now()))
 	}
@@ -103,12 +115,20 @@ func (c *Connection) Close() error {
 	}
 	b.grant()
 	b.mu.Unlock()
+	b.requests.connections.Delete(c)
+	c.account.mu.Lock()
+	c.account.closed = true
+	c.account.settle()
 	return c.Conn.Close()
 }
 
-func (c *Connection) stuck(now time.Time) bool {
+func (c *Connection) stalled(now time.Time) bool {
 	progressedAt := c.progressedAt.Load()
-	stalled := progressedAt == nil || now.Sub(*progressedAt) > stuckAfter
+	return progressedAt == nil || now.Sub(*progressedAt) > stuckAfter
+}
+
+func (c *Connection) stuck(now time.Time) bool {
+	stalled := c.stalled(now)
 	for h := range c.allocations {
 		waited := now.Sub(h.readyAt)
 		if !h.readyAt.IsZero() && (stalled && waited > stuckAfter || waited > neglectedAfter) {

@@ -36,7 +36,7 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *g
 			}
 		}
 	}
-	listener = limit(socket.Listener(listener), connectionPlaces().client, l.Logger)
+	listener = limit(socket.Listener(listener), min(connectionPlaces().client, l.mostClients()), l.Logger)
 	server := etcdapi.NewServer(backend{l, running}, options, settings...)
 	go func() {
 		if err := server.Serve(l.answers.Listener(listener)); err != nil && !l.leaving.Load() {

@@ -45,6 +45,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	held, waiting := l.answers.Usage()
 	s.add("memory_limit_bytes", "The most memory that this node is to use.", float64(l.memoryBytes()), nil)
 	s.add("answer_memory_bytes", "Memory held for answers that clients have yet to take.", float64(held), nil)
+	s.add("request_memory_bytes", "Memory held for clients' open requests.", float64(l.answers.RequestBytes()), nil)
 	s.add("answers_waiting", "Requests that wait for memory for a large answer.", float64(waiting), nil)
 	s.host(running.Status(), running.Membership())
 	s.link("in", running.Status().Link.In)
