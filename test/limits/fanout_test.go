@@ -20,9 +20,7 @@ func (s *store) now() int64 {
 }
 
 func TestAFloodOfCompactionsHoldsUpNobody(t *testing.T) {
-	if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
-		return
-	}
+	labtest.UnderLoad(t)
 	s, _ := startSmall(t)
 	s.splitInto(300)
 	var revision atomic.Int64

@@ -109,24 +109,34 @@ func (c *Coordinator) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 			c.fail(op, err)
 			return
 		}
-		id := c.tickets.issue()
-		result := kv.ErrCompacted
-		job := &route.Job{Keys: keys.Set{keys.Users}, Origin: c.Self, Deadline: op.deadline}
-		job.Body = func(span keys.Span) wire.Body {
-			return &wire.Propose{Request: &group.Compact{Request: id, Keys: keys.Set{span}, Revision: rev}}
-		}
-		job.Each = func(_ keys.Span, reply *wire.Reply) {
-			if reply.Outcome.Status == group.Done {
-				result = nil
-			}
-		}
-		job.Done = func(err error) {
-			c.tickets.close(id)
-			if err != nil {
-				result = doubtful(job, err)
-			}
-			c.fail(op, result)
-		}
-		c.Router.Start(job)
+		c.compact(op, rev)
 	})
+}
+
+// compact logs a compaction in every group, so it takes its turn among the wide requests however few those are.
+func (c *Coordinator) compact(op *operation, rev kv.Revision) {
+	all := keys.Set{keys.Users}
+	width := max(len(c.Router.Groups(all, c.Knobs.MaxWideParts)), c.Knobs.WideFrom)
+	if !c.admitWidth(op, width, func(op *operation) { c.compact(op, rev) }) {
+		return
+	}
+	id := c.tickets.issue()
+	result := kv.ErrCompacted
+	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline}
+	job.Body = func(span keys.Span) wire.Body {
+		return &wire.Propose{Request: &group.Compact{Request: id, Keys: keys.Set{span}, Revision: rev}}
+	}
+	job.Each = func(_ keys.Span, reply *wire.Reply) {
+		if reply.Outcome.Status == group.Done {
+			result = nil
+		}
+	}
+	job.Done = func(err error) {
+		c.tickets.close(id)
+		if err != nil {
+			result = doubtful(job, err)
+		}
+		c.fail(op, result)
+	}
+	c.Router.Start(job)
 }
