@@ -11,7 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// These tests are of small requests that each become many parts, and that the queue of wide requests does not see.
+// These tests are of small requests that each become many parts.
 
 func (s *store) now() int64 {
 	response, err := s.Put(s.tb.Context(), &pb.PutRequest{Key: []byte("a")})
@@ -35,9 +35,7 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 	t.Parallel()
 	const parts, n = 60, 8000
 	t.Run("deletes", func(t *testing.T) {
-		if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
-			return
-		}
+		labtest.UnderLoad(t)
 		s, _ := startSmall(t)
 		s.splitInto(parts)
 		s.expectHarmless(20*time.Second, smallRequests, s.flood(1, n, func(ctx context.Context, c pb.KVClient) error {
@@ -46,9 +44,7 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 		}))
 	})
 	t.Run("gets", func(t *testing.T) {
-		if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
-			return
-		}
+		labtest.UnderLoad(t)
 		s, _ := startSmall(t)
 		s.splitInto(parts)
 		request := new(pb.TxnRequest)
@@ -58,9 +54,7 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 		s.expectHarmless(20*time.Second, smallRequests, s.flood(1, n, sendTxn(request)))
 	})
 	t.Run("gets-at-a-revision", func(t *testing.T) { // in one group, but each is a job of its own
-		if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
-			return
-		}
+		labtest.UnderLoad(t)
 		s, _ := startSmall(t)
 		request, revision := new(pb.TxnRequest), s.now()
 		for i := range parts {
@@ -68,4 +62,21 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 		}
 		s.expectHarmless(20*time.Second, smallRequests, s.flood(1, n, sendTxn(request)))
 	})
+}
+
+// Requests of five parts or more share a queue, in order of arrival.
+func TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne(t *testing.T) {
+	if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
+		return
+	}
+	s, _ := startSmall(t)
+	revision := s.now()
+	gets := func(prefix string, n int) sender {
+		request := new(pb.TxnRequest)
+		for i := range n {
+			request.Success = append(request.Success, get(&pb.RangeRequest{Key: key(prefix, i), Revision: revision}))
+		}
+		return sendTxn(request)
+	}
+	s.expectHarmless(5*time.Second, gets("z", 5), s.flood(1, 8000, gets("a", 60)))
 }

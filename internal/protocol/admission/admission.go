@@ -15,6 +15,7 @@
 //	             Controller.Start      the node is overloaded, and it has waited too long       Late
 //	coordinator  Gate.OpenTxns         too many transactions, or bytes of them, are open        OpenTxns
 //	             Gate.Wide             it spans many groups, and so do others that are running  WideTxns
+//	             Gate.Wide             likewise, for five parts or more, in a second queue      WideTxns
 //	outbox       Gate.Window           a thin link has all the requests that it can carry       ThinLink
 //	replica's    Queue.Push            too many requests wait to be started                     NodeQueue
 //	node         Queue.Pop             the node is overloaded, and it has waited too long       Late

@@ -27,10 +27,20 @@ func (g *Gate) OpenTxns(open, bytes int) Verdict {
 // it arrives, and then thousands of messages in the queues that all clients share.
 func (g *Gate) IsWide(groups int) bool { return groups >= g.node.knobs.WideFrom }
 
-// Wide decides on a new wide transaction, given the groups that those already running span between them, and how
-// many others are waiting. Those that are held must be offered to WideWaiter in order of arrival.
+// IsBroad reports whether a transaction of so many parts is not wide, but is subject to Wide all the same, in a queue
+// of its own. One connection's worth of narrower ones fits in a node's Queue.
+func (g *Gate) IsBroad(parts int) bool { return parts > 4 && !g.IsWide(parts) }
+
+// Busy reports whether the node's loop works for more than half of the time.
+func (g *Gate) Busy() bool { return g.node.busy > 0.5 }
+
+// Wide decides on a new wide or broad transaction, given the groups that those of its kind already running span between
+// them, and how many others are waiting. Those that are held must be offered to WideWaiter in order of arrival.
 func (g *Gate) Wide(groups, running, waiting int) Verdict {
-	const maxWaiting = 1024
+	maxWaiting := 1024
+	if g.IsBroad(groups) {
+		maxWaiting = 8192
+	}
 	switch {
 	case waiting == 0 && g.wideFits(groups, running):
 		return Admit

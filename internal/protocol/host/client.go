@@ -29,6 +29,9 @@ func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, 
 	h.Submit(caller, t, done)
 }
 
+// Queued returns how many transactions wait for their turn because of their width.
+func (h *Host) Queued() int { return h.coordinator.Queued() }
+
 // Compact gives up the history below a revision, and passes done the present one.
 func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 	h.coordinator.Compact(rev, done)

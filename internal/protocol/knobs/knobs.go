@@ -25,7 +25,7 @@ type Knobs struct {
 	ShedBehind int
 	ShedAfter  time.Duration
 	// A request over WideFrom groups or more is wide. Those that one node runs at once span at most
-	// MaxWideParts groups between them, unless there is only one.
+	// MaxWideParts groups between them, unless there is only one. So do the narrower ones of over four parts.
 	WideFrom, MaxWideParts int
 
 	// Routing.

@@ -149,13 +149,15 @@ func (r *Router) Scattered(set keys.Set) bool {
 // Groups returns the groups that are believed to hold set, up to a limit, or nil if some are unknown.
 func (r *Router) Groups(set keys.Set, limit int) []plan.Descriptor {
 	var groups []plan.Descriptor
-	for end := set.Bounds().End; len(set) > 0 && len(groups) < limit; {
-		d, known := r.Directory.Lookup(set[0].Start)
+	for from := ""; len(set) > 0 && len(groups) < limit; {
+		d, known := r.Directory.Lookup(max(from, set[0].Start))
 		if !known {
 			return nil
 		}
 		groups = append(groups, d)
-		set = set.Within(keys.Span{Start: d.Span.End, End: end})
+		for from = d.Span.End; len(set) > 0 && set[0].End <= from; {
+			set = set[1:]
+		}
 	}
 	return groups
 }

@@ -148,6 +148,9 @@ func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 				return
 			}
 			op.footprint, op.given = op.txn.Footprint(), op.held
+			if len(op.footprint.Writes) > 0 {
+				op.dropPermit() // a write is admitted by its own width
+			}
 			if len(op.footprint.All) == 0 && c.Clock.Adrift() {
 				c.catchUp(op, first)
 			} else {

@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	requestsPerIteration = 256 // a few milliseconds of work
+	requestsPerIteration = 256  // a few milliseconds of work
+	queuedPerIteration   = 2048 // with those that are only queued
 	maxWaitingTasks      = 1024
 	statusInterval       = 100 * time.Millisecond
 )
@@ -181,7 +182,9 @@ func (l *Loop) iterate() bool {
 	for range tasks {
 		(<-l.tasks)(l.host)
 	}
-	for range min(requests, requestsPerIteration) {
+	// One that only joins a queue of the coordinator's is little work, and thousands of those may be ahead of one that need not.
+	taken, queued := 0, l.host.Queued()
+	for ; taken < min(requests, queuedPerIteration) && taken-(l.host.Queued()-queued) < requestsPerIteration; taken++ {
 		r := <-l.requests
 		l.host.SubmitLate(r.caller, r.txn, began.Sub(r.at), r.finish)
 	}
@@ -194,7 +197,7 @@ func (l *Loop) iterate() bool {
 	took := now().Sub(began)
 	l.worked += took
 	l.config.Metrics.noteIteration(took)
-	return more || requests > requestsPerIteration
+	return more || requests > taken
 }
 
 func (l *Loop) publish(at clock.Instant) {
