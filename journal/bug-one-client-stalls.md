@@ -1,11 +1,49 @@
 # One client stalls the others for 2 to 25 s
 
-**Open.** There are three ways. In each a bystander, on a connection of its own and with other keys, should wait at most 1 s.
+**Fixed in part.** Three kinds of flood no longer hold up a bystander. Two kinds of bystander still wait, because their requests are like the flood's.
 
-| how | it waited | the cause | a fix | test, in `test/limits` |
+In each test a bystander, on a connection of its own and with other keys, should wait at most 1 s. All are in `test/limits`. The times after were taken on a crowded machine.
+
+| how | it waited | now | test |
+| --- | --- | --- | --- |
+| 2,000 `Compact`s at once, over 300 groups | 9 to 11.5 s | 0.3 s | `TestAFloodOfCompactionsHoldsUpNobody` |
+| 8,000 requests at once, of 60 parts each | 2 to 6 s | 0.3 to 0.8 s | `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody` |
+| Four connections that read 400 KB answers steadily, at 1.6 MB/s | 20 s | 0.3 s | `TestSlowReadersHoldUpNoOtherClientsGet` |
+| 100 that read 40 MB so, before a range of 10 MB | 25 s | 0.2 s | `TestSlowReadersOfLargeRangesHoldUpNoOtherClientsRange` |
+
+## Compactions
+
+Each logs an entry in every group, and passed no admission. They now queue with the wide requests (`txn/write.go`), so one may wait 4 s and be refused.
+
+## Requests of under 64 parts
+
+They were light at the door, and not wide. So 480,000 parts met a queue of 32,768, and the shared throttle refused the bystander. Reads at a revision were not counted at all.
+
+Those of 5 to 63 parts, the **broad** ones, now have a second queue of 2,048 parts, whose refusals leave the throttle alone (`txn/wide.go`; the scripts `broad` and `broad-history`).
+Three things more were needed:
+
+- With 8,192 parts the bystander still waited 2.6 s. That is most of a second of the loop's work.
+- The loop took 256 requests in an iteration, so the bystander waited for 30 busy iterations behind requests that only joined the queue. Those no longer count.
+- Finding a request's groups was quadratic in its keys.
+
+A broad request that waits for a lock, a link or a group that is down must not keep out the others. So it stops counting after 0.3 s, unless the loop is over half busy and no node is suspected.
+
+**The cost.** A node starts about 7,000 parts of broad requests a second if each takes 0.3 s, and fewer if they take longer while it is busy. By their rates, the workloads in
+`workloads/` stay below that; `harbourline` has at most four keys in a transaction. No benchmark was run.
+
+## Slow readers
+
+Two connections could fill a pool of the memory for answers, and one that reads 256 KiB a second is not stuck for 20 s. Now answers that may be left waiting take
+only five eighths of a pool (`memory/budget.go`, `TestSlowReadersLeaveRoomForOthers`). The rest is for building them, for connections that hold little, and for those that took
+their last large answer promptly. So fewer slow readers are served at once: six of 40 MB, where there were eight.
+
+We did not choose to close the largest debtor. A hundred honest readers on thin links would close each other, and none would finish.
+
+## What is open
+
+| how | it waits | the cause | a fix, not tried | test |
 | --- | --- | --- | --- | --- |
-| 2,000 `Compact`s at once, over 300 groups | 9 to 11.5 s | Each logs an entry in every group, and passes neither `admitWidth` nor the throttle (`txn/write.go`). | Queue it with the wide requests. In a trial the wait was 0.33 s. | `TestAFloodOfCompactionsHoldsUpNobody` |
-| 8,000 requests at once, of 60 parts each | 2 to 6 s | They are light at the door, and not wide (`txn/wide.go`). So 480,000 parts meet a queue of 32,768, and the shared throttle refuses the bystander. Reads at a revision are a job each, and are not counted. | Not tried: a second queue, of about 8,192 parts, for requests of 4 to 63, whose refusals leave the throttle alone. Check that `harbourline`'s night fits in it. | `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody` |
-| Four connections that read large answers steadily, at 1.6 MB/s | 20 s for a get of 400 KB; 25 s for a range of 10 MB, behind 100 such | Two connections can fill a pool, each is sure of only 256 KiB (`memory/budget.go`), and one that reads 256 KiB a second is not stuck for 20 s. | Not tried: keep a quarter of each pool for connections that hold nothing. If one of those has waited 0.5 s, close the largest debtor, stuck or not. | `TestSlowReadersHoldUpNoOtherClientsGet`, `TestSlowReadersOfLargeRangesHoldUpNoOtherClientsRange` |
+| A request of five parts or more, behind a flood of broad ones | up to 4 s, and may be refused | One queue, in order of arrival, as for wide requests. | Tell the coordinator each request's connection, and take those in turn. | `TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne` |
+| The first answer over 8 MiB on a connection, behind 100 slow readers | until one of them ends | It cannot be told from one more of them. With the least memory, the part that is kept is too small for it on any connection. | Reserve by the answer's size, and serve the smaller first. | `TestSlowReadersOfLargeRangesHoldUpNoNewClientsRange` |
 
-By reading, behind slow readers a put with a `prev_kv` of over 256 KB is applied, and answered `Unavailable`.
+By reading, slow readers on a hundred connections or more can also fill the part that is kept. A put with a `prev_kv` of over 256 KB is then applied, and answered `Unavailable`.

@@ -44,11 +44,9 @@ func (s *store) readThinly(connections, n int, r *pb.RangeRequest) func(context.
 	}
 }
 
-// Readers that are slow but steady are not "stuck", and keep all the memory for answers for 20 s.
+// Readers that are slow but steady are not "stuck" for 20 s, so they must not get all the memory for answers.
 func TestSlowReadersHoldUpNoOtherClientsGet(t *testing.T) {
-	if labtest.MayFail(t, "bug-one-client-stalls.md", `the bystander waited`) {
-		return
-	}
+	labtest.UnderLoad(t)
 	s, _ := startSmall(t)
 	s.fill("big", 1, 400<<10)
 	s.fill("zz", 1, 400<<10)
@@ -56,13 +54,27 @@ func TestSlowReadersHoldUpNoOtherClientsGet(t *testing.T) {
 		s.readThinly(4, 500, &pb.RangeRequest{Key: key("big", 0)}))
 }
 
-// A hundred of them keep it from a large range too.
+// Nor may a hundred of them keep it from a large range, of a client that has been seen to read promptly.
 func TestSlowReadersOfLargeRangesHoldUpNoOtherClientsRange(t *testing.T) {
-	if labtest.MayFail(t, "bug-one-client-stalls.md", `the bystander waited`) {
+	labtest.UnderLoad(t)
+	s, _ := startSmall(t)
+	s.fill("big", 40, 1<<20)
+	s.fill("zz", 10, 1<<20)
+	s.expectHarmless(8*time.Second, sendRange(all("zz")), s.readThinly(100, 1, all("big")))
+}
+
+// A new connection cannot be told from one more of them.
+func TestSlowReadersOfLargeRangesHoldUpNoNewClientsRange(t *testing.T) {
+	if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
 		return
 	}
 	s, _ := startSmall(t)
 	s.fill("big", 40, 1<<20)
 	s.fill("zz", 10, 1<<20)
-	s.expectHarmless(8*time.Second, sendRange(all("zz")), s.readThinly(100, 1, all("big")))
+	afresh := func(ctx context.Context, _ pb.KVClient) error {
+		conn := s.dial(0)
+		defer conn.Close()
+		return sendRange(all("zz"))(ctx, pb.NewKVClient(conn))
+	}
+	s.expectHarmless(4*time.Second, afresh, s.readThinly(100, 1, all("big")))
 }

@@ -4,7 +4,8 @@
 // An answer's size is not known until it has been read. So a small one is read first and counted
 // afterwards, and a large one waits for a reservation and is then read. The two have separate pools, so
 // that small answers never wait behind large ones. One connection may take about half of each, and a
-// connection that does not take its answers while others wait for the memory is closed.
+// connection that does not take its answers while others wait for the memory is closed. One that takes them
+// slowly is not, so a part of each pool is kept for those that are likely to give it back soon.
 package memory
 
 import (
@@ -23,6 +24,8 @@ const (
 	copies = 3
 	// A connection can always have this much, whatever the others hold. Its socket's buffers take more.
 	ownBytes = 256 << 10
+	// A connection is prompt if it took its last answer of promptBytes or more within promptWithin.
+	promptBytes, promptWithin = 2 << 20, 500 * time.Millisecond
 )
 
 // ErrFull means that no memory became free in time.
@@ -33,6 +36,7 @@ type Budget struct {
 	mu        sync.Mutex
 	limits    [pools]int
 	used      [pools]int
+	lasting   [pools]int           // what of that may be left waiting for clients
 	waiting   []*waiter            // in order of arrival
 	debtors   map[*Connection]bool // those that hold anything
 	evictedAt time.Time            // when the debtors were last looked through
@@ -78,6 +82,7 @@ type Allocation struct {
 	conn    *Connection
 	pool    int
 	bytes   int
+	lasting int       // the most that it will take once it is ready
 	readyAt time.Time // since when it has waited only for the client; zero until then
 }
 
@@ -89,7 +94,7 @@ type waiter struct {
 // Charge counts an answer that has been read without a reservation. It reports false if there is no room
 // now, and the answer must then be dropped.
 func (b *Budget) Charge(ctx context.Context, size int) (*Allocation, bool) {
-	h := &Allocation{budget: b, conn: b.connectionOf(ctx), bytes: size}
+	h := &Allocation{budget: b, conn: b.connectionOf(ctx), bytes: size, lasting: size}
 	if b.takeAny(h) {
 		return h, true
 	}
@@ -112,7 +117,7 @@ func (b *Budget) takeAny(h *Allocation) bool {
 
 // Reserve waits for room to build an answer of up to size bytes, which is at most Largest.
 func (b *Budget) Reserve(ctx context.Context, size int) (*Allocation, error) {
-	h := &Allocation{budget: b, conn: b.connectionOf(ctx), pool: large, bytes: copies * size}
+	h := &Allocation{budget: b, conn: b.connectionOf(ctx), pool: large, bytes: copies * size, lasting: size}
 	w := &waiter{allocation: h, granted: make(chan struct{})}
 	b.mu.Lock()
 	taken := b.take(h)
@@ -164,9 +169,17 @@ func (b *Budget) withinShare(h *Allocation) bool {
 	return held == 0 || held+h.bytes <= b.limits[h.pool]/2
 }
 
+// leavesRoom reports whether an allocation leaves the part of its pool that is kept, or else may have some of that.
+// Three eighths of the large pool are enough to build the largest answer of one group.
+func (b *Budget) leavesRoom(h *Allocation) bool {
+	limit, held := b.limits[h.pool], h.conn.held[h.pool]
+	return b.lasting[h.pool]+h.lasting <= limit/8*5 || held+h.lasting <= limit/128 ||
+		held == 0 && (h.conn.prompt || h.lasting <= limit/32)
+}
+
 // take grants an allocation if there is room. The caller has the lock, as for all that follow.
 func (b *Budget) take(h *Allocation) bool {
-	fits := b.used[h.pool]+h.bytes <= b.limits[h.pool] && b.withinShare(h)
+	fits := b.used[h.pool]+h.bytes <= b.limits[h.pool] && b.withinShare(h) && b.leavesRoom(h)
 	if h.conn.closed || !fits && h.conn.held[h.pool]+h.bytes > ownBytes {
 		return false
 	}
@@ -174,12 +187,13 @@ func (b *Budget) take(h *Allocation) bool {
 		h.conn.allocations = make(map[*Allocation]bool)
 	}
 	h.conn.allocations[h], b.debtors[h.conn] = true, true
-	b.add(h, h.bytes)
+	b.add(h, h.bytes, h.lasting)
 	return true
 }
 
-func (b *Budget) add(h *Allocation, bytes int) {
+func (b *Budget) add(h *Allocation, bytes, lasting int) {
 	b.used[h.pool] += bytes
+	b.lasting[h.pool] += lasting
 	h.conn.held[h.pool] += bytes
 }
 
@@ -203,7 +217,10 @@ func (b *Budget) release(h *Allocation) {
 	if !h.conn.allocations[h] {
 		return
 	}
-	b.add(h, -h.bytes)
+	b.add(h, -h.bytes, -h.lasting)
+	if !h.readyAt.IsZero() && h.bytes >= promptBytes {
+		h.conn.prompt = time.Since(h.readyAt) < promptWithin
+	}
 	delete(h.conn.allocations, h)
 	if len(h.conn.allocations) == 0 {
 		delete(b.debtors, h.conn)
@@ -231,8 +248,8 @@ func (h *Allocation) Ready(bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if h.conn.allocations[h] {
-		b.add(h, bytes-h.bytes)
-		h.bytes, h.readyAt = bytes, time.Now()
+		b.add(h, bytes-h.bytes, bytes-h.lasting)
+		h.bytes, h.lasting, h.readyAt = bytes, bytes, time.Now()
 	}
 	if h.conn.closed {
 		b.release(h)

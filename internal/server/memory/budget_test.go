@@ -84,3 +84,37 @@ func TestAWaiterThatLeavesHoldsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowReadersLeaveRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(512 * mib)
+		// now reserves only if that takes no wait.
+		now := func(ctx context.Context, size int) *Allocation {
+			ctx, cancel := context.WithTimeout(ctx, time.Millisecond)
+			defer cancel()
+			h, _ := b.Reserve(ctx, size)
+			return h
+		}
+		_, prompt := connect(t, b)
+		h := now(prompt, 48*mib)
+		h.Ready(10 * mib)
+		h.Release()
+		for range 4 {
+			_, slow := connect(t, b)
+			for h, fits := b.Charge(slow, mib); fits && b.used[large] < 100*mib; h, fits = b.Charge(slow, mib) {
+				h.Ready(mib)
+			}
+		}
+		for range 20 {
+			_, slow := connect(t, b)
+			now(slow, 48*mib).Ready(40 * mib)
+		}
+		_, modest := connect(t, b)
+		if h, fits := b.Charge(modest, mib); !fits || h.pool != small {
+			t.Error("there is no room for a small answer")
+		}
+		if now(prompt, 48*mib) == nil {
+			t.Error("there is no room for a prompt client's large answer")
+		}
+	})
+}

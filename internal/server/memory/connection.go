@@ -34,6 +34,7 @@ type Connection struct {
 	allocations map[*Allocation]bool
 	held        [pools]int
 	waiting     int
+	prompt      bool
 	closed      bool
 }
 
