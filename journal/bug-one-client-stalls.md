@@ -20,10 +20,11 @@ Each logs an entry in every group, and passed no admission. They now queue with 
 They were light at the door, and not wide. So 480,000 parts met a queue of 32,768, and the shared throttle refused the bystander. Reads at a revision were not counted at all.
 
 Those of 5 to 63 parts, the **broad** ones, now have a second queue of 2,048 parts, whose refusals leave the throttle alone (`txn/wide.go`; the scripts `broad` and `broad-history`).
-Three things more were needed:
+Four things more were needed:
 
 - With 8,192 parts the bystander still waited 2.6 s. That is most of a second of the loop's work.
 - The loop took 256 requests in an iteration, so the bystander waited for 30 busy iterations behind requests that only joined the queue. Those no longer count.
+- Writes that contend cost more than their parts, since each group with a waiter asks all the others for their records. A write over n groups counts for n + n²/16.
 - Finding a request's groups was quadratic in its keys.
 
 A broad request that waits for a lock, a link or a group that is down must not keep out the others. So it stops counting after 0.3 s, unless the loop is over half busy and no node is suspected.

@@ -119,6 +119,9 @@ func (c *Coordinator) admitWidth(op *operation, parts int, resume func(*operatio
 	// The cluster's own records are not kept waiting, or an operator could not mend what is wrong.
 	case c.Gate.IsBroad(parts) && op.permit == nil && !op.footprint.All.Touches(keys.System):
 		queue = &c.broad
+		if len(op.footprint.Writes) > 0 { // each group in which another waits for its locks asks all the rest about it
+			parts += parts * parts / 16
+		}
 	default:
 		return true
 	}
