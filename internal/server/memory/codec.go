@@ -58,6 +58,9 @@ const (
 	smallBuffer = 32 << 10
 )
 
+// leastBuffers is for most responses. gRPC's pool would clear four times as much for each.
+var leastBuffers = mem.NewTieredBufferPool(leastBuffer)
+
 // An outgoing is a response on its way. As a pool of buffers, it releases its memory when it gets one back.
 type outgoing struct {
 	mem.BufferPool
@@ -78,8 +81,12 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 	response := out.response
 	out.response = nil
 	size := proto.Size(response)
-	// A buffer that is kept for reuse is counted nowhere, so a large one is not.
-	if out.BufferPool = mem.DefaultBufferPool(); size > 1<<20 || size > smallBuffer && out.allocation == nil {
+	switch {
+	case size <= leastBuffer:
+		out.BufferPool = leastBuffers
+	case size <= smallBuffer, size <= 1<<20 && out.allocation != nil:
+		out.BufferPool = mem.DefaultBufferPool()
+	default: // a buffer that is kept for reuse is counted nowhere, so a large one is not
 		out.BufferPool = mem.NopBufferPool{}
 	}
 	buffer := out.Get(max(size, leastBuffer))
