@@ -34,15 +34,15 @@ each connection, or not at all.
   No request is ended once it has been given to the store, but for a stream, which only reads.
 - A `Txn`'s operations are counted in its encoding. A request to any other service may have 16 KiB.
 - `Watch`es share their readings of the node's health, and connections are bounded by memory as well as by files.
-- On the admin port, 1,200 unfinished bodies took 931 MiB, and there is room for 2,048. Now 16 large bodies, 16 reads and 16
+- On the admin port, 1,200 unfinished bodies took 931 MiB, and there is room for 2,048. Now they take 201 MiB: 16 large bodies, 16 reads and 16
   scrapes run at once, and headers may have 32 KiB (`admin/turns.go`, `TestRequestsThatMayBeLargeTakeTurns`).
 
 `etcdapi/gate_test.go` checks that 24,000 small puts are all taken while the store stalls, and that one which is refused never reaches it.
 
 ## What it cost
 
-One connection used to be able to queue 8,192 large puts. Past about 3,300 they are now refused. Each request takes its connection's lock about
-ten times, which was not measured. To refuse a request that is half received, the gate calls a method of gRPC's stream that is not in its public
+One connection used to be able to queue 8,192 large puts. Past about 3,300 they are now refused. A small get takes about 44 µs of the node's processor time,
+against 41, in six runs each on a crowded machine. To refuse a request that is half received, the gate calls a method of gRPC's stream that is not in its public
 interface; without that it would close the connection, and the tests would fail.
 
 ## What we did not choose
@@ -52,7 +52,7 @@ interface; without that it would close the connection, and the tests would fail.
 
 ## What is left
 
-The limit is still a sum of budgets, and not a fence. An attack on all of them at once was not tried. While the requests' budget
+The limit is still a sum of budgets, and not a fence. Slow readers, large puts, half-sent puts and `Watch`es all at once took 1,284 MiB; the least `--memory-mib` was not tried so. While the requests' budget
 is full, another client's large request may be refused.
 
 [Range deletes](bug-range-delete-memory.md) were one more way.
