@@ -7,7 +7,7 @@ In each test a bystander, on a connection of its own and with other keys, should
 | how | it waited | now | test |
 | --- | --- | --- | --- |
 | 2,000 `Compact`s at once, over 300 groups | 9 to 11.5 s | 0.3 s | `TestAFloodOfCompactionsHoldsUpNobody` |
-| 8,000 requests at once, of 60 parts each | 2 to 6 s | 0.3 to 0.8 s | `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody` |
+| 8,000 requests at once, of 60 parts each | 2 to 6 s | 0.2 to 0.9 s | `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody` |
 | Four connections that read 400 KB answers steadily, at 1.6 MB/s | 20 s | 0.3 s | `TestSlowReadersHoldUpNoOtherClientsGet` |
 | 100 that read 40 MB so, before a range of 10 MB | 25 s | 0.2 s | `TestSlowReadersOfLargeRangesHoldUpNoOtherClientsRange` |
 
@@ -23,7 +23,7 @@ Those of 5 to 63 parts, the **broad** ones, now have a second queue of 2,048 par
 Four things more were needed:
 
 - With 8,192 parts the bystander still waited 2.6 s. That is most of a second of the loop's work.
-- The loop took 256 requests in an iteration, so the bystander waited for 30 busy iterations behind requests that only joined the queue. Those no longer count.
+- The loop took 256 requests in an iteration, so the bystander waited for 30 busy iterations behind requests that were only queued or refused. Those no longer count.
 - Writes that contend cost more than their parts, since each group with a waiter asks all the others for their records. A write over n groups counts for n + n²/16.
 - Finding a request's groups was quadratic in its keys.
 

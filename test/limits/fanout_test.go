@@ -32,10 +32,9 @@ func TestAFloodOfCompactionsHoldsUpNobody(t *testing.T) {
 }
 
 func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
-	t.Parallel()
+	alone(t)
 	const parts, n = 60, 8000
 	t.Run("deletes", func(t *testing.T) {
-		labtest.UnderLoad(t)
 		s, _ := startSmall(t)
 		s.splitInto(parts)
 		s.expectHarmless(20*time.Second, smallRequests, s.flood(1, n, func(ctx context.Context, c pb.KVClient) error {
@@ -44,7 +43,6 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 		}))
 	})
 	t.Run("gets", func(t *testing.T) {
-		labtest.UnderLoad(t)
 		s, _ := startSmall(t)
 		s.splitInto(parts)
 		request := new(pb.TxnRequest)
@@ -54,7 +52,6 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 		s.expectHarmless(20*time.Second, smallRequests, s.flood(1, n, sendTxn(request)))
 	})
 	t.Run("gets-at-a-revision", func(t *testing.T) { // in one group, but each is a job of its own
-		labtest.UnderLoad(t)
 		s, _ := startSmall(t)
 		request, revision := new(pb.TxnRequest), s.now()
 		for i := range parts {

@@ -29,8 +29,8 @@ func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, 
 	h.Submit(caller, t, done)
 }
 
-// Queued returns how many transactions wait for their turn because of their width.
-func (h *Host) Queued() int { return h.coordinator.Queued() }
+// NotStarted returns how many transactions have ever been queued or refused for their width.
+func (h *Host) NotStarted() int { return h.coordinator.NotStarted }
 
 // Compact gives up the history below a revision, and passes done the present one.
 func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {

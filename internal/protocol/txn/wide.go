@@ -126,14 +126,14 @@ func (c *Coordinator) admitWidth(op *operation, parts int, resume func(*operatio
 		return true
 	}
 	verdict := queue.enter(op, parts, resume)
+	if verdict != admission.Admit {
+		c.NotStarted++
+	}
 	if verdict == admission.Refuse {
 		c.fail(op, kv.ErrTooManyWide)
 	}
 	return verdict == admission.Admit
 }
-
-// Queued returns how many operations wait for a permit.
-func (c *Coordinator) Queued() int { return len(c.wide.waiting) + len(c.broad.waiting) }
 
 func (op *operation) dropPermit() {
 	op.permit.release()

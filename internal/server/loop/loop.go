@@ -182,9 +182,9 @@ func (l *Loop) iterate() bool {
 	for range tasks {
 		(<-l.tasks)(l.host)
 	}
-	// One that only joins a queue of the coordinator's is little work, and thousands of those may be ahead of one that need not.
-	taken, queued := 0, l.host.Queued()
-	for ; taken < min(requests, queuedPerIteration) && taken-(l.host.Queued()-queued) < requestsPerIteration; taken++ {
+	// One that is queued or refused for its width is little work, and thousands of those may be ahead of a narrow one.
+	taken, before := 0, l.host.NotStarted()
+	for ; taken < min(requests, queuedPerIteration) && taken-(l.host.NotStarted()-before) < requestsPerIteration; taken++ {
 		r := <-l.requests
 		l.host.SubmitLate(r.caller, r.txn, began.Sub(r.at), r.finish)
 	}

@@ -25,7 +25,7 @@ const (
 	// A connection can always have this much, whatever the others hold. Its socket's buffers take more.
 	ownBytes = 256 << 10
 	// A connection is prompt if it took its last answer of promptBytes or more within promptWithin.
-	promptBytes, promptWithin = 2 << 20, 500 * time.Millisecond
+	promptBytes, promptWithin = 2 << 20, time.Second
 )
 
 // ErrFull means that no memory became free in time.
