@@ -1,8 +1,9 @@
-# The simulation's seeds never have many groups, or time a voter in the background
+# The simulation's seeds seldom have many groups, and never time a voter in the background
 
 **Open.** This is a gap in the checks. It has no test of its own: the bugs that it hid have scripts, which fail while every seed passes.
 
-- No seed has more than a few dozen groups, and no run at full size may crash a node. That hid [the election storm](bug-election-storm.md) and [the refill's queue](bug-refill-burst.md).
+- Only the seeds of `TestManyGroups` have more than a few dozen groups. They time one failover, check no answers, and restart no node. The want of them hid
+  [the election storm](bug-election-storm.md), and they would still miss [the refill's queue](bug-refill-burst.md).
 - Bulk is never starved on a link with no cap, and no timed seed has a replica in the background. That hid [the stuck switch](bug-stuck-switch.md) and [the wait for a voter](bug-background-voter.md).
 - Timed seeds have no contention, relay or full disk, and the simulation has no system group, `init`, transport or disk errors.
 

@@ -15,6 +15,9 @@ func (s *script) saturate(iteration time.Duration) {
 	for _, m := range s.machines {
 		var stall func()
 		stall = func() {
+			if m.process == nil {
+				return
+			}
 			length := s.between(iteration/2, 3*iteration/2)
 			m.process.pause.until = s.now + length
 			s.after(length+time.Millisecond, stall)

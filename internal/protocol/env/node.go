@@ -65,3 +65,12 @@ type Links interface {
 	// Distance returns the round trip between any two nodes.
 	Distance(a, b plan.NodeID) time.Duration
 }
+
+// Patience returns how long to wait for an answer before asking again, given the usual time. On a saturated node the
+// answer is most likely queueing, and if every group asked again it would queue for ever.
+func (n *Node) Patience(usual time.Duration) time.Duration {
+	if n.Load.Saturated() {
+		return 4 * usual
+	}
+	return usual
+}

@@ -32,6 +32,7 @@ type localReplica struct {
 	handler *serve.Handler
 	counter *control.Counter
 	scheduling
+	pacing
 	size      upkeep.Size
 	orphansAt clock.Instant // when its leader last looked for abandoned prepare records
 	effort    uint64        // the entries that it has applied, a large one counting as several
@@ -153,7 +154,7 @@ func (rep *localReplica) flush() (more bool, err error) {
 // tick drives the timers of the replica, its merge and its handler. It returns when the next is wanted, or zero if
 // the replica can sleep until something happens.
 func (rep *localReplica) tick() time.Duration {
-	next := rep.replica.Tick()
+	next := rep.host.replicas.pacer.tick(rep)
 	rep.drain()
 	if rep.state().Diverged {
 		if rep.host.checker.Repair(rep.replica) {
@@ -265,6 +266,7 @@ func (rep *localReplica) updateNode(out *replica.Output) {
 		rep.host.node.record(e)
 	}
 	for _, command := range out.Reshapes {
+		rep.host.replicas.pacer.reshaped(rep)
 		if rep.host.proposed != nil {
 			rep.host.proposed(rep.state(), command)
 		}
@@ -280,6 +282,9 @@ func (h *Host) Drain() {
 
 // Pressed implements replica.Surroundings.
 func (rep *localReplica) Pressed() bool { return rep.handler.Pressed() }
+
+// HasTurn implements replica.Surroundings.
+func (rep *localReplica) HasTurn() bool { return rep.host.replicas.pacer.mayReplan(rep) }
 
 // CanSurrender implements replica.Surroundings.
 func (rep *localReplica) CanSurrender(merge *group.Merge) bool {

@@ -22,6 +22,8 @@ type replicaSet struct {
 	gathering []*localReplica // leaders that hold proposals back
 	unclosed  []*localReplica // those with reads that wait for closings
 
+	pacer pacer
+
 	counted   Census
 	countedAt clock.Instant
 }
@@ -48,6 +50,7 @@ func (s *replicaSet) holding(set keys.Set) *localReplica {
 
 // schedule has a replica flushed in this iteration, and ticked soon.
 func (s *replicaSet) schedule(rep *localReplica) {
+	rep.roused = false
 	s.queue(rep)
 	s.wake(rep, replica.Soon/2)
 }
@@ -69,9 +72,17 @@ func (s *replicaSet) wake(rep *localReplica, d time.Duration) {
 	rep.tickAt = min(rep.tickAt, at)
 }
 
+// rouse is wake for one of many replicas. If it was idle, it may have to wait for its turn.
+func (s *replicaSet) rouse(rep *localReplica) {
+	if rep.tickAt == 0 || rep.tickAt.Sub(s.clock.Now()) > replica.Seldom/2 {
+		rep.roused = true
+	}
+	s.wake(rep, 0)
+}
+
 func (s *replicaSet) wakeAll() {
 	for _, rep := range s.All() {
-		s.wake(rep, 0)
+		s.rouse(rep)
 	}
 }
 
@@ -79,7 +90,7 @@ func (s *replicaSet) wakeAll() {
 func (s *replicaSet) wakeSharedWith(id plan.NodeID) {
 	for _, rep := range s.All() {
 		if p := rep.state().Plan; p.Replicas.Has(id) || p.Goal.Replicas.Has(id) || rep.replica.Leader() == id {
-			s.wake(rep, 0)
+			s.rouse(rep)
 		}
 	}
 }
@@ -87,18 +98,22 @@ func (s *replicaSet) wakeSharedWith(id plan.NodeID) {
 func (s *replicaSet) wakeLedBy(id plan.NodeID) {
 	for _, rep := range s.All() {
 		if rep.replica.Leader() == id {
-			s.wake(rep, 0)
+			s.rouse(rep)
 		}
 	}
 }
 
-// tick ticks the replicas that are due, up to a bound. Thousands in one iteration would hold up the node's
+// maxTicks bounds the replicas that are ticked at once. Thousands in one iteration would hold up the node's
 // heartbeats, and the elections that followed would do the same to every other node.
+const maxTicks = 384
+
+// tick ticks the replicas whose turn has come, and those that are due.
 func (s *replicaSet) tick() {
-	const most = 384
+	s.pacer.begin(s.clock.Now())
+	s.pacer.serve(s)
 	var due []*localReplica
 	s.awake = slices.DeleteFunc(s.awake, func(rep *localReplica) bool {
-		taken := !rep.gone && rep.tickAt <= s.clock.Now() && len(due) < most
+		taken := !rep.gone && rep.tickAt <= s.clock.Now() && len(due) < maxTicks
 		if taken {
 			due = append(due, rep)
 		}
@@ -109,10 +124,13 @@ func (s *replicaSet) tick() {
 			continue
 		}
 		rep.tickAt = 0
+		busy := rep.handler.Busy()
 		if next := rep.tick(); next > 0 {
 			s.wake(rep, next-replica.Soon/2) // behind those that were left over
 		}
-		s.queue(rep)
+		if busy || !rep.putOff {
+			s.queue(rep)
+		}
 	}
 }
 

@@ -41,6 +41,9 @@ func (c *consensus) LikelyLeader() plan.NodeID {
 // Orphaned reports whether this replica has long looked for a leader in vain. It may have been removed.
 func (c *consensus) Orphaned() bool { return c.election.Leader() == 0 && c.election.Attempts() > 2 }
 
+// Attempts returns how many campaigns have been due since this replica last knew a leader.
+func (c *consensus) Attempts() int { return c.election.Attempts() }
+
 var roles = map[raft.StateType]election.Role{
 	raft.StateFollower: election.Follower, raft.StatePreCandidate: election.PreCandidate,
 	raft.StateCandidate: election.Candidate, raft.StateLeader: election.Leader,

@@ -218,6 +218,7 @@ func (n *node) publish() {
 func (n *node) Released(id plan.GroupID, since plan.Epoch) bool { return since <= n.released[id] }
 func (n *node) BatchDelay() time.Duration                       { return n.cluster.gather }
 func (n *node) Saturated() bool                                 { return n.cluster.saturated }
+func (n *node) HasTurn() bool                                   { return true }
 func (n *node) Pressed() bool                                   { return n.cluster.pressed }
 
 func (n *node) CanSurrender(m *group.Merge) bool {

@@ -43,7 +43,7 @@ func (f *follower) tick() time.Duration {
 	// A leader with no entry of its own here is unproven: the first leader of a split may never take over.
 	applied := f.state.Applied
 	behind := len(f.tail.entries) > 0 || f.stable() > applied.Index || applied.Term < f.Term()
-	if now.Sub(f.progressAt) > askAfter && (behind || released) {
+	if now.Sub(f.progressAt) > f.node.Patience(askAfter) && (behind || released) {
 		f.progressAt = now
 		f.send(leader, f.notice(true))
 		if released { // a new leader does not know, and would never add this reader afresh

@@ -58,6 +58,7 @@ func (l *lone) Send(_ plan.NodeID, _ wire.Lane, p *wire.Packet) {
 	l.sent = append(l.sent, p.Messages...)
 }
 func (*lone) Queued(plan.NodeID, wire.Lane) int       { return 0 }
+func (*lone) HasTurn() bool                           { return true }
 func (*lone) Pressed() bool                           { return false }
 func (*lone) CanSurrender(*group.Merge) bool          { return false }
 func (*lone) Full(plan.NodeID) bool                   { return false }

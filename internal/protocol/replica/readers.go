@@ -36,6 +36,7 @@ type readers struct {
 type readerNotes struct {
 	id           plan.NodeID
 	askedAt      clock.Instant // when it was first asked to stop reading; zero while it keeps up
+	sentAt       clock.Instant // when it was last asked
 	released     plan.Epoch    // it has promised that its readers up to this one have stopped
 	backoffUntil clock.Instant // it is not made a reader again before this
 }
@@ -102,7 +103,9 @@ func (rs *readers) excuseLate(starved bool) {
 		} else if holdsUp && n.askedAt == 0 {
 			n.askedAt = now
 		}
-		if holdsUp || needed && rs.flow.Background().Has(f.ID) {
+		again := !rs.node.Load.Saturated() || now.Sub(n.sentAt) > evictAfter
+		if (holdsUp || needed && rs.flow.Background().Has(f.ID)) && (again || n.askedAt == now) {
+			n.sentAt = now
 			rs.send(f.ID, &wire.Release{Group: rs.state.ID, Since: reader.Since})
 		}
 		unanswered := n.askedAt != 0 && now.Sub(n.askedAt) > rs.node.Peers.RTT(f.ID)+evictAfter

@@ -91,6 +91,8 @@ type Surroundings interface {
 	CanSurrender(*group.Merge) bool
 	// Pressed reports whether some request is short of time, and could ill afford a pause of the group.
 	Pressed() bool
+	// HasTurn reports whether the node has the time for this group to change its readers now. See Unrest.
+	HasTurn() bool
 }
 
 // An Output is what a replica has asked of its node, and what has come into its log. The host must act on it, and

@@ -46,6 +46,7 @@ type steeringTerm struct {
 
 	due       bool // there may be a step to take
 	held      bool // when it last looked, plan.Need.Permits forbade the next step
+	putOff    bool // it found only readers to change, and had no turn
 	steeredAt clock.Instant
 	durableAt clock.Instant // when it first found that a provisional plan could be confirmed
 	pauses    pauses
@@ -161,7 +162,7 @@ func (s *Steering) step() {
 	if s.lead == nil || !s.due || s.transferUrgently() || !s.canReshape() || s.state.Frozen() {
 		return
 	}
-	s.due = false
+	s.due, s.putOff = false, false
 	s.lead.flow.Prune()
 	s.lead.readers.prune()
 	p := s.state.Plan
@@ -184,6 +185,8 @@ func (s *Steering) step() {
 		confirmed.Epoch, confirmed.Provisional, confirmed.Expected = p.Epoch+1, false, nil
 		s.reshape(&group.Replan{Plan: &confirmed})
 		s.due = true
+	case next.Plan != nil && p == s.state.Plan && len(s.splits) == 0 && sameMembers(p, next.Plan) && !s.around.HasTurn():
+		s.putOff, s.out.Wake = true, true // for the next tick
 	case next.Plan != nil:
 		s.reshape(&group.Replan{Plan: next.Plan})
 	case p != s.state.Plan:
@@ -193,6 +196,12 @@ func (s *Steering) step() {
 	default:
 		s.transferTo(next.Handover, "goal")
 	}
+}
+
+// sameMembers reports whether two plans have the same replicas and voters.
+func sameMembers(a, b *plan.Plan) bool {
+	return slices.Equal(a.Replicas, b.Replicas) && slices.Equal(a.Voters, b.Voters) && slices.Equal(a.Outgoing, b.Outgoing) &&
+		slices.Equal(a.Gone, b.Gone)
 }
 
 // dropsDisputant reports whether a plan would drop a replica that may be the only sound one, and is not lost already.

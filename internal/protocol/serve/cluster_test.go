@@ -368,6 +368,7 @@ func (n *node) Full(plan.NodeID) bool                            { return false 
 func (n *node) ThinUplink(plan.NodeID) bool                      { return false }
 func (n *node) Distance(_, _ plan.NodeID) time.Duration          { return 0 }
 func (n *node) CanSurrender(*group.Merge) bool                   { return false }
+func (n *node) HasTurn() bool                                    { return true }
 func (n *node) Pressed() bool                                    { return n.handler.Pressed() }
 func (n *node) Cheap(*kv.Txn, kv.Revision) (cheap, tried bool)   { return !n.flags["costly"], true }
 

@@ -55,7 +55,7 @@ type lane struct {
 // NewNode returns a node whose clock reads one hour.
 func NewNode() *Node {
 	n := new(Node)
-	n.Node = env.Node{Self: 1, Knobs: new(knobs.Default()), Clock: &n.clock, Peers: n, Lanes: n, Links: n}
+	n.Node = env.Node{Self: 1, Knobs: new(knobs.Default()), Clock: &n.clock, Peers: n, Lanes: n, Links: n, Load: n}
 	n.Advance(time.Hour)
 	for id := 1; id < len(n.peers); id++ {
 		p := &n.peers[id]
@@ -71,6 +71,12 @@ func NewNode() *Node {
 	}
 	return n
 }
+
+// Saturated implements admission.Load, for a node that is idle.
+func (n *Node) Saturated() bool { return false }
+
+// BatchDelay implements admission.Load.
+func (n *Node) BatchDelay() time.Duration { return 0 }
 
 // Advance moves the clock on.
 func (n *Node) Advance(d time.Duration) { n.clock.Advance(n.clock.Now().Add(d), time.Time{}) }

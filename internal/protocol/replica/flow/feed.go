@@ -182,7 +182,7 @@ func (f *Follower) tick() bool {
 	switch wait := max(f.nudgeAfter, minNudge); {
 	case f.waiting() && len(f.inflight) == 0:
 		f.progressAt = now // nothing can have been lost
-	case now.Sub(f.progressAt) > f.roundTrip()+wait:
+	case now.Sub(f.progressAt) > f.roundTrip()+l.Patience(wait):
 		f.progressAt, f.nudgeAfter = now, min(2*wait, maxNudge)
 		f.nudge()
 		if f.via != 0 && len(f.inflight) > 0 && f.nudgeAfter == maxNudge {

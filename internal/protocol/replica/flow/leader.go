@@ -176,6 +176,10 @@ func (l *Leader) redirect(f *Follower) {
 		l.Peers.Health(f.ID) == liveness.Down {
 		return
 	}
+	// On a saturated node every group is late. Telling each replica so would only make them later.
+	if l.Load.Saturated() && (f.Lateness() < stragglerAfter/2 || now.Sub(f.redirectedAt) < RedirectLasts*2/3) {
+		return
+	}
 	f.redirectedAt = now
 	notice := l.Notice()
 	notice.Redirect = new(l.State.Descriptor())
