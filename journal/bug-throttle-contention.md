@@ -1,6 +1,6 @@
 # Contention on some keys made a node refuse others
 
-**Fixed in part.** A long queue for locks no longer throttles a node. One group's full log or request queue still does.
+**Fixed.** Neither a long queue for locks nor one group's full log or request queue throttles a node that has time for others.
 
 **How it showed.** While 100 writers overloaded eight keys, requests for other keys, reads among them, were refused at once with "too many requests", on nodes that were two thirds idle.
 
@@ -12,5 +12,7 @@
 
 **Cost.** One new value of `kv.Failure` on the wire. An older node takes it for no reason at all, as before.
 
-**Still open.** `replica_queue` and `log_backlog` are one group's trouble too, and feed the throttle. They are also how a hot range's overload is first seen, and the throttle is what keeps that from
-collapsing the node, so they cannot simply be ignored. They should count only while the node's own loop is busy. `TestOneGroupsBacklogIsNoSignOfANodesOverload` is marked as expected to fail.
+**One group's backlog.** `replica_queue` and `log_backlog` are one group's trouble too. They are also how a hot range's overload is first seen, and the throttle is what keeps that from
+collapsing the node, so they cannot simply be ignored. While the refusing node's loop is under two thirds busy they are now named `Backlogged`, a second new value, which the throttle ignores.
+`TestOneGroupsBacklogIsNoSignOfANodesOverload` failed before, and `TestABacklogOnABusyNodeIsASignOfOverload` has the other side. This was not run on real processes.
+A node that really is overloaded still has its clients' nodes throttle all their requests ([overload.md](overload.md)).

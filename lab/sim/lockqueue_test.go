@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // The gRPC server throttles all of a node's transactions when some end with an ErrOverloaded that is no ErrContended.
@@ -53,9 +52,6 @@ func TestALongQueueForLocksIsNoSignOfOverload(t *testing.T) {
 
 // One group's log is full, on nodes that have all the time in the world for the others.
 func TestOneGroupsBacklogIsNoSignOfANodesOverload(t *testing.T) {
-	if knownbug.Fails(t, "bug-throttle-contention.md", "would throttle") {
-		return
-	}
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.cutAt(2)
@@ -68,6 +64,36 @@ func TestOneGroupsBacklogIsNoSignOfANodesOverload(t *testing.T) {
 	for _, o := range s.clients.history {
 		if o.err == kv.ErrOverloaded {
 			t.Fatalf("%v, which would throttle the node's requests to the other group", o)
+		}
+	}
+}
+
+// The same refusals are how a hot group's overload of its leader is first seen. The throttle must hear of those.
+func TestABacklogOnABusyNodeIsASignOfOverload(t *testing.T) {
+	t.Parallel()
+	for _, busy := range []bool{false, true} {
+		s := newScript(t, 1, 1, 1)
+		s.quorum(1, 2, 3)
+		want := kv.ErrBacklogged
+		if busy {
+			s.byID[1].busyTill, want = s.now+time.Minute, kv.ErrOverloaded
+		}
+		s.sleep(2 * time.Second)
+		s.tuning.knobs.MaxTailEntries = 20
+		for range 200 {
+			s.startPuts(2, 0)
+		}
+		s.expect(20*time.Second, s.clients.idle)
+		refused := 0
+		for _, o := range s.clients.history {
+			if o.err == want {
+				refused++
+			} else if o.err != nil {
+				t.Fatalf("busy %v: %v", busy, o)
+			}
+		}
+		if refused == 0 {
+			t.Errorf("busy %v: nothing was refused", busy)
 		}
 	}
 }

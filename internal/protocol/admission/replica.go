@@ -14,6 +14,10 @@ func (g *Gate) ReplicaQueue(waiting int) Verdict {
 	return g.refuseIf(waiting >= g.node.knobs.MaxRequests, ReplicaQueue)
 }
 
+// HasTimeForOthers reports whether a refusal by ReplicaQueue or LogBacklog is one group's trouble alone. On a busy node
+// it is the first sign of an overload, and must start the throttle before the loop is saturated.
+func (g *Gate) HasTimeForOthers() bool { return g.node.busy < 0.75*saturated }
+
 // Forward decides on passing a request of some size to another replica, given the bytes that are queued on its lane.
 //
 // A request that waits here is sent only once, and delays none of the acknowledgements that share the lane. Its own

@@ -73,8 +73,9 @@ func (b *throttledBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, erro
 
 // showsOverload reports whether a transaction's error is a reason to let fewer others in. Costly transactions are
 // limited by each group, and wide ones by their coordinator. A contended one has only waited for its own keys, as it
-// does on an idle node while some group is down. Those that keep values are limited by their leader.
+// does on an idle node while some group is down. Those that keep values are limited by their leader. A backlogged one
+// has met a full group on a node that has time for others.
 func showsOverload(txn *kv.Txn, err error) bool {
 	return errors.Is(err, kv.ErrOverloaded) && !errors.Is(err, kv.ErrTooManyWide) && !errors.Is(err, kv.ErrContended) &&
-		!txn.MayBeCostly() && !txn.KeepsValues()
+		!errors.Is(err, kv.ErrBacklogged) && !txn.MayBeCostly() && !txn.KeepsValues()
 }
