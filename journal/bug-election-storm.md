@@ -27,6 +27,7 @@ before it repeats those (`env.Node.Patience`). No timer that safety rests on has
 | cost 30, and 90% | 15 s, and 4,051 | 9.2 s, and 306 |
 | three nodes, one of them 12 times slower | over 40 s | 3.5 s |
 | real processes, 8,000 groups, four survivors on one core: until 40 keys are written | 5.5 s | 3.4 s |
+| the same, 400 keys; one run each, on a shared machine | 18 s, and 45 writes failed | 3.2 s, and none |
 
 **Cost.** After a failure, idle groups drop and add readers later than they did. A node that is cut off gives up its groups' leaders at 40 a second. On a saturated node, a
 lost message that no broken connection explains is repeated up to four times later. No format or protocol has changed.
