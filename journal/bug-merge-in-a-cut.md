@@ -1,9 +1,14 @@
-# While a site is cut off, `merge` hangs for 30 s and names no node
+# While a site was cut off, `merge` hung for 30 s and named no node
 
-**Open.** It ends with "the outcome is unknown", although nothing was proposed. The keys are served meanwhile.
+**Fixed.** It is refused after 2 s, and names the nodes that it needs.
 
-**The cause.** `Freeze` declines while a replica lags (`replica/splitmerge.go`). The leader answers "later" with no reason (`host/orders.go`), and the order runs to its limit.
+**How it showed.** It ended with "the outcome is unknown", although nothing had been proposed. The keys were served meanwhile.
 
-**A fix,** not tried. `Host.Merge` has just inspected the group. If a replica is not live, it should refuse at once and name it.
+**The cause.** `Freeze` declines while a replica lags (`replica/splitmerge.go`). The leader answers "later" with no reason (`host/orders.go`), and the order ran to its limit.
+
+**The fix.** A group is merged on its left neighbour's nodes. So the admin API first asks that group's leader whom it hears (`admin/groups.go`). If a node fails after that, the order
+still runs for 30 s, and its error then names the node.
+
+**Cost.** One more round trip. A merge no longer waits out an outage of between 2 and 30 s, and must be asked for again.
 
 **The test.** `limits.TestAMergeInACutNamesTheNodeThatItNeeds`.

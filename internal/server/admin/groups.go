@@ -3,11 +3,15 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
@@ -132,7 +136,47 @@ func merge(ctx context.Context, l *loop.Loop, request KeyRequest) error {
 	if span := g.Descriptor.Span; span.Start > keys.Users.Start && reconfig.BarredNeighbour(l.Membership(), span) {
 		return bad("its left neighbour may have replicas in sites that its own policy bars: change that first")
 	}
-	return l.Do(ctx, func(h *host.Host, done func(error)) { h.Merge(key, done) })
+	// Nor would it say for which node it was waiting.
+	if err := awaitNeighbour(ctx, l, g.Descriptor.Span.Start); err != nil {
+		return err
+	}
+	err = l.Do(ctx, func(h *host.Host, done func(error)) { h.Merge(key, done) })
+	if errors.Is(err, kv.ErrUnknown) {
+		if missing, _ := unheardBefore(ctx, l, g.Descriptor.Span.Start); missing != "" {
+			return fmt.Errorf("%w: a merge needs every replica, and %s cannot be reached", err, missing)
+		}
+	}
+	return err
+}
+
+// awaitNeighbour gives the nodes that a merge needs a moment to be heard from, and then names those that are not.
+func awaitNeighbour(ctx context.Context, l *loop.Loop, start string) error {
+	const patience, pause = 2 * time.Second, 200 * time.Millisecond
+	for began := time.Now(); ; time.Sleep(pause) {
+		missing, err := unheardBefore(ctx, l, start)
+		switch {
+		case err != nil:
+			return fmt.Errorf("its left neighbour does not answer (see `shapeshift groups`): %w", err)
+		case missing == "":
+			return nil
+		case time.Since(began) > patience:
+			return fmt.Errorf("a merge needs every replica, and %s cannot be reached; nothing was changed", missing)
+		}
+	}
+}
+
+// unheardBefore names the replicas of the group that ends at start which its leader does not hear from. A group is merged
+// on those nodes, wherever it is now. One that has been removed is about to be replaced.
+func unheardBefore(ctx context.Context, l *loop.Loop, start string) (string, error) {
+	if start <= keys.Users.Start {
+		return "", nil
+	}
+	left, err := loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Inspect(reconfig.KeyBefore(start), done) })
+	members := l.Membership()
+	missing := slices.DeleteFunc(slices.Clone(left.Plan.Replicas), func(id plan.NodeID) bool {
+		return left.Heard.Has(id) || members.Removed(id)
+	})
+	return strings.Join(members.Names(missing), ", "), err
 }
 
 func (r KeyRequest) key() (string, error) {
