@@ -1,9 +1,14 @@
-# `check` takes 0.4 s for each group, however empty
+# `check` took 0.4 s for each group, however empty
 
-**Open.** 302 empty groups in the five regions, all led by one node, took 104 to 115 s.
+**Fixed.** A leader checks up to 16 small groups at once.
 
-**The cause.** A node leads one round at a time (`consistency/schedule.go`), and each waits for a commit and for the farthest replica's sum. Hashing is not the limit.
+**How it showed.** 302 empty groups in the five regions, all led by one node, took 104 to 115 s.
 
-**A fix,** not tried. Allow up to eight ordered rounds at once, and still one periodic one. Replicas skip a hash beyond `maxHashes`, and must queue it instead, or checks would come out incomplete.
+**The cause.** A node led one round at a time (`consistency/schedule.go`), and each waits for a commit and for the farthest replica's sum. Hashing was not the limit.
+
+**The fix.** Rounds that an operator has ordered overlap, if their groups hold at most 64 KiB. Larger groups and periodic checks still go one at a time: a replica skips a hash
+beyond `maxHashes`, and cannot queue it without pinning a view of the store. Sizes are estimates, so the last round must have been small too.
+
+**Cost.** Up to 40 checks a second from each leader while `check` runs. Groups that are larger than that, but still quick to hash, take 0.4 s each as before.
 
 **The test.** `limits.TestACheckOfManyEmptyGroupsIsQuick`.

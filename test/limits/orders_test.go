@@ -15,9 +15,10 @@ import (
 
 // A merge needs every replica, so while a site is cut off it should say so, and leave the keys alone.
 func TestAMergeInACutNamesTheNodeThatItNeeds(t *testing.T) {
-	if labtest.Fails(t, "bug-merge-in-a-cut.md", `after [\d.]+s: .*(timed out|deadline exceeded)`) {
-		return
+	if testing.Short() || labtest.Race() {
+		t.Skip("takes up to a minute, and counts time")
 	}
+	t.Parallel()
 	s, lab := startSmall(t, "genoa", "newark", "rotterdam")
 	s.split([]byte("m"))
 	s.must(lab.WaitSettled(t.Context()))
@@ -50,9 +51,10 @@ func TestAMergeInACutNamesTheNodeThatItNeeds(t *testing.T) {
 
 // The groups are empty, so there is nothing to hash, and the time is all round trips.
 func TestACheckOfManyEmptyGroupsIsQuick(t *testing.T) {
-	if labtest.MayFail(t, "bug-slow-check.md", `groups, led by`) {
-		return
+	if testing.Short() || labtest.Race() {
+		t.Skip("takes up to a minute, and counts time")
 	}
+	t.Parallel()
 	lab := labtest.Start(t, cluster.Options{NodeFlags: []string{"--cache-mib=64", "--no-merging"}})
 	s := &store{tb: t, nodes: lab.Nodes()}
 	s.splitInto(300)

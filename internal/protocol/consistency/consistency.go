@@ -42,10 +42,12 @@ type Config struct {
 	Evidence EvidenceKeeper
 	// Busy returns the share of the time for which the event loop has lately been working.
 	Busy func() float64
+	// Bytes returns about how much a local replica holds.
+	Bytes func(plan.GroupID) int64
 }
 
-// A Checker is one node's part in all consistency checks. It leads at most one check, runs at most one hashing
-// task and writes at most one file of evidence at a time.
+// A Checker is one node's part in all consistency checks. It leads one check, or a few of small groups. It runs at most
+// one hashing task and writes at most one file of evidence at a time.
 type Checker struct {
 	// Effects is for the host to drain.
 	Effects effect.Queue
@@ -83,7 +85,7 @@ func (c *Checker) notesOn(r Replica) *notes {
 // Remove forgets a replica that has left the node, or that a snapshot is replacing.
 func (c *Checker) Remove(id plan.GroupID) {
 	delete(c.notes, id)
-	if round := c.schedule.round; round != nil && round.group == id {
+	if round := c.schedule.roundOf(id); round != nil {
 		round.leader = nil
 	}
 }
@@ -93,7 +95,7 @@ func (c *Checker) Applied(r Replica, command group.Command, replaying bool) {
 	switch command := command.(type) {
 	case *group.Check:
 		state := r.State()
-		if round := c.schedule.round; round != nil && round.leader == r && round.entry == state.Applied {
+		if round := c.schedule.roundOf(state.ID); round != nil && round.leader == r && round.entry == state.Applied {
 			round.compare.Span, round.compare.Replicas = state.Span, state.Plan.Replicas
 		}
 		c.hashes.cancel(state.ID)

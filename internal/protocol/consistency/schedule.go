@@ -20,6 +20,9 @@ const (
 	// checkGap is the least time between a node's periodic checks, however small its groups. Each check
 	// wakes a group that would otherwise send nothing.
 	checkGap = 250 * time.Millisecond
+	// A node leads up to maxRounds checks at once, if an operator is waiting and the groups have at most smallGroup bytes.
+	// Those take two round trips and next to no hashing, so they do not add up to maxHashes on any replica's node.
+	maxRounds, smallGroup = 16, hashStep / 4
 	// silenceTimeout is how long a leader waits for a replica that says nothing.
 	silenceTimeout = 5 * time.Second
 	// retryAfter is the least time between two checks of one group.
@@ -35,13 +38,15 @@ const agreed, incomplete, mismatch = "agreed", "incomplete", "mismatch"
 // Results lists them.
 var Results = []string{agreed, incomplete, mismatch}
 
-// A schedule checks the groups that its node leads, one at a time, the most overdue first. The time of a
-// group's last check is in its replicated state, so the schedule outlasts restarts and changes of leader.
+// A schedule checks the groups that its node leads, the most overdue first, and one at a time but for small ones. The
+// time of a group's last check is in its replicated state, so the schedule outlasts restarts and changes of leader.
 type schedule struct {
 	interval    time.Duration // zero if groups are checked only on request
 	pausedUntil clock.Instant // no periodic check starts before then
 	requested   bool          // an operator may be waiting for some group
-	round       *round        // nil between checks
+	rounds      []*round      // those in progress
+	starting    *round        // the one whose first entry is being proposed
+	wasSmall    bool          // the last was, by what was hashed; sizes are only estimates, and unknown after a boot
 }
 
 // A round is one check, from its first entry until its second is proposed.
@@ -53,6 +58,7 @@ type round struct {
 	awaited []awaitedSum
 	sources map[plan.NodeID]plan.Nodes // of those that have answered
 	bytes   int64
+	small   bool
 }
 
 type awaitedSum struct {
@@ -84,13 +90,23 @@ func (c *Checker) Trusted(state *group.State) plan.NodeID {
 // ordered reports whether an operator's order has yet to be carried out.
 func (c *Checker) ordered(r Replica) bool { return c.notesOn(r).order.Since > r.State().Comparison.At }
 
+// Hurried reports whether several checks may be in progress, so that Tick should be called twice: to end one, and to
+// start another.
+func (c *Checker) Hurried() bool { return c.schedule.requested && c.schedule.wasSmall }
+
 // Tick is given the node's replicas in a fixed order. If it returns a command, the host must propose that in
 // the group, which this node leads, and pass the entry's position to Proposed.
 func (c *Checker) Tick(replicas iter.Seq[Replica]) (plan.GroupID, group.Command) {
 	c.tickHashes()
 	s, now := &c.schedule, c.node.Clock.Now()
-	if round := s.round; round != nil {
-		return round.group, c.conclude(round)
+	s.starting = nil
+	for _, round := range s.rounds {
+		if c.ended(round) {
+			return round.group, c.conclude(round)
+		}
+	}
+	if len(s.rounds) > 0 {
+		return c.startBeside(replicas)
 	}
 	periodic := s.interval > 0 && now >= s.pausedUntil
 	if !periodic && !s.requested {
@@ -103,10 +119,33 @@ func (c *Checker) Tick(replicas iter.Seq[Replica]) (plan.GroupID, group.Command)
 	return 0, nil
 }
 
+// startBeside starts a check of a small group that an operator is waiting for, if those in progress leave room.
+func (c *Checker) startBeside(replicas iter.Seq[Replica]) (plan.GroupID, group.Command) {
+	s := &c.schedule
+	slow := func(r *round) bool { return !r.small }
+	if !s.requested || !s.wasSmall || len(s.rounds) >= maxRounds || slices.ContainsFunc(s.rounds, slow) {
+		return 0, nil
+	}
+	if r := c.next(replicas, false); r != nil && c.small(r) {
+		return r.State().ID, c.start(r)
+	}
+	return 0, nil
+}
+
+func (c *Checker) small(r Replica) bool { return c.node.Bytes(r.State().ID) <= smallGroup }
+
+// roundOf returns the check of a group that is in progress, or nil.
+func (s *schedule) roundOf(id plan.GroupID) *round {
+	if i := slices.IndexFunc(s.rounds, func(r *round) bool { return r.group == id }); i >= 0 {
+		return s.rounds[i]
+	}
+	return nil
+}
+
 // Proposed takes the position of the command that Tick has just returned.
 func (c *Checker) Proposed(entry group.Position) {
-	if c.schedule.round != nil {
-		c.schedule.round.entry = entry
+	if c.schedule.starting != nil {
+		c.schedule.starting.entry = entry
 	}
 }
 
@@ -120,6 +159,7 @@ func (c *Checker) next(replicas iter.Seq[Replica], periodic bool) (next Replica)
 		ordered, overdue := c.ordered(r), c.overdue(r.State())
 		switch {
 		case !ordered && (!periodic || overdue <= most):
+		case c.schedule.roundOf(r.State().ID) != nil:
 		case r.Blocker().Kind.Down(): // the entry would only wait in the log
 		case ordered:
 			return r
@@ -152,14 +192,15 @@ func (c *Checker) start(r Replica) *group.Check {
 	for _, id := range r.Newest().Replicas.With(c.node.Self) {
 		round.awaited = append(round.awaited, awaitedSum{id, c.node.Clock.Now()})
 	}
-	c.schedule.round = round
+	round.small = c.small(r)
+	c.schedule.rounds, c.schedule.starting = append(c.schedule.rounds, round), round
 	return check
 }
 
 // Receive takes in a replica's checksum, or word of its progress.
 func (c *Checker) Receive(from plan.NodeID, m *wire.Checksum) {
-	round := c.schedule.round
-	if round == nil || round.group != m.Group || round.entry != m.Entry {
+	round := c.schedule.roundOf(m.Group)
+	if round == nil || round.entry != m.Entry {
 		return
 	}
 	i := slices.IndexFunc(round.awaited, func(a awaitedSum) bool { return a.node == from })
@@ -167,7 +208,7 @@ func (c *Checker) Receive(from plan.NodeID, m *wire.Checksum) {
 	case i < 0:
 		return
 	case m.Progress == wire.Hashing:
-		round.awaited[i].heardAt = c.node.Clock.Now()
+		round.awaited[i].heardAt, round.small = c.node.Clock.Now(), false
 		return
 	case m.Progress == wire.Hashed:
 		round.compare.Sums = append(round.compare.Sums, group.Sum{Node: from, Value: m.Sum, Secondhand: m.Secondhand})
@@ -176,21 +217,26 @@ func (c *Checker) Receive(from plan.NodeID, m *wire.Checksum) {
 	round.awaited = slices.Delete(round.awaited, i, i+1)
 }
 
-// conclude ends the round once no more checksums are to be expected, and returns the Compare if there is one.
-func (c *Checker) conclude(round *round) group.Command {
+// ended reports whether no more checksums are to be expected.
+func (c *Checker) ended(round *round) bool {
 	now := c.node.Clock.Now()
 	round.awaited = slices.DeleteFunc(round.awaited, func(a awaitedSum) bool {
 		return now.Sub(a.heardAt) > silenceTimeout || c.node.Peers.Health(a.node) == liveness.Down
 	})
+	return len(round.awaited) == 0 || round.leader == nil || !round.leader.Leads()
+}
+
+// conclude forgets a round that has ended, and returns the Compare if there is one.
+func (c *Checker) conclude(round *round) group.Command {
+	s, now := &c.schedule, c.node.Clock.Now()
 	leads := round.leader != nil && round.leader.Leads()
-	if leads && len(round.awaited) > 0 {
-		return nil
-	}
 	if round.leader != nil {
 		c.notesOn(round.leader).triedAt = now
 	}
 	pause := max(checkGap, time.Duration(float64(round.bytes)/checkRate*float64(time.Second)))
-	c.schedule.round, c.schedule.pausedUntil = nil, now.Add(pause)
+	i := slices.Index(s.rounds, round)
+	s.rounds, s.pausedUntil = slices.Delete(s.rounds, i, i+1), now.Add(pause)
+	s.wasSmall = round.bytes <= smallGroup*int64(len(round.compare.Sums))
 	compare, result := &round.compare, agreed
 	switch {
 	case !leads || len(compare.Sums) == 0 || compare.Span.Empty():

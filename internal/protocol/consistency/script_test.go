@@ -31,6 +31,7 @@ func TestScripts(t *testing.T) {
 		s := &script{Host: hosttest.New(t, 1), replicas: make(map[plan.GroupID]*hosttest.Replica)}
 		s.checker = consistency.New(consistency.Config{
 			Node: &s.Node, Out: s.Out, Store: s.Store, Evidence: s.keepEvidence, Busy: func() float64 { return 0 },
+			Bytes: func(plan.GroupID) int64 { return 1 << 20 },
 		})
 		return s.run
 	})

@@ -19,6 +19,13 @@ func (h *Host) Check(key string, order wire.CheckOrder, done func(wire.GroupStat
 }
 
 func (h *Host) tickChecker() {
+	if h.stepChecker() && h.checker.Hurried() {
+		h.stepChecker()
+	}
+}
+
+// stepChecker reports whether the checker had an entry to propose.
+func (h *Host) stepChecker() bool {
 	id, command := h.checker.Tick(func(yield func(consistency.Replica) bool) {
 		for _, rep := range h.replicas.All() {
 			if !yield(rep.replica) {
@@ -31,6 +38,7 @@ func (h *Host) tickChecker() {
 		h.checker.Proposed(rep.replica.Leadership().Propose(command, kv.Footprint{}))
 		rep.drain()
 	}
+	return command != nil
 }
 
 // stopIfDiverged stops the use of a replica that has diverged. It must follow its opening, and each entry.

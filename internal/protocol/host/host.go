@@ -215,6 +215,7 @@ func (h *Host) makeParts(config Config) {
 	h.absent = election.NewAbsent(&n.View)
 	h.checker = consistency.New(consistency.Config{
 		Node: &n.View, Out: n.Out, Store: h.store, Evidence: config.Evidence, Busy: busy,
+		Bytes: func(id plan.GroupID) int64 { return h.replicas.Get(id).size.Usage().TotalBytes },
 	})
 	h.supplier.Trusted = h.checker.Trusted
 	h.checker.SetInterval(config.CheckInterval)
