@@ -4,15 +4,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// Neighbours are merged at the same time, with no fault. Each freezes at once, but a frozen group can neither take
-// nor decline its right neighbour, so the last stays frozen until all those before it have been merged one by one.
+// Neighbours are merged at the same time, with no fault. A frozen group can neither take nor decline its right
+// neighbour, so if each froze at once the last would stay frozen until all those before it have been merged one by one.
 func TestNeighboursThatMergeTogetherDelayNobodyPastTheBound(t *testing.T) {
-	if knownbug.Fails(t, "bug-merge-chain.md", `a read of the last group took`) {
-		return
-	}
+	t.Parallel()
+	t.Run("one leader", func(t *testing.T) { mergeTogether(t, 1) })
+	t.Run("five leaders", func(t *testing.T) { mergeTogether(t, 5) })
+}
+
+func mergeTogether(t *testing.T, leaders int) {
 	const groups = 20
 	s := startScript(t, newWorld(1, nil), []int{1, 1, 1, 1, 1}, func(from, to int) time.Duration {
 		return fiveRegions[from][to] * time.Millisecond
@@ -23,6 +26,11 @@ func TestNeighboursThatMergeTogetherDelayNobodyPastTheBound(t *testing.T) {
 		s.order(func(done func(error)) { s.byID[1].process.host.Split(key(i), done) })
 	}
 	s.expect(5*time.Second, s.settled)
+	for i := 1; i < groups && leaders > 1; i++ {
+		all := plan.Nodes{1, 2, 3, 4, 5}
+		s.aim(key(i), plan.Layout{Protocol: plan.Rowaa, Leader: all[i%leaders], Replicas: all, Voters: all, Readers: all})
+	}
+	s.expect(10*time.Second, s.settled)
 
 	p, left := s.byID[1].process, groups-1
 	p.input(func() {

@@ -114,7 +114,7 @@ func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
 		h.router.Locate(step.Locate)
 	case step.Goal != nil:
 		rep.replica.Steering().SetGoal(*step.Goal)
-	case step.Freeze:
+	case step.Freeze && rep.mayFreeze():
 		rep.replica.Steering().Freeze()
 	case step.Offer != nil:
 		h.order(step.Offer, inspectTimeout, func(reply *wire.Reply, err error) {
@@ -126,6 +126,29 @@ func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
 		rep.handler.LeaderChanged() // the writes that it holds can follow the thaw into the log
 	}
 	rep.drain()
+}
+
+// mayFreeze keeps neighbours from freezing together. A frozen group can neither merge nor decline the one to its right,
+// which would stay frozen for both merges. A neighbour that is led from elsewhere is seen to freeze only a trip later, so
+// each attempt beside one comes after a random wait. Two may still meet, but a long chain will not.
+func (rep *localReplica) mayFreeze() bool {
+	const longestWait = 300 * time.Millisecond
+	n, span, remote := &rep.host.node, rep.state().Span, false
+	for _, other := range rep.host.replicas.Overlapping(keys.Span{Start: reconfig.KeyBefore(span.Start), End: span.End + "\x00"}) {
+		if other != rep && other.replica.Steering().FreezesIn() != 0 {
+			rep.freezeAt = 0
+			return false
+		}
+		remote = remote || other.replica.Leader() != n.Self
+	}
+	if remote && rep.freezeAt == 0 {
+		rep.freezeAt = n.Clock.Now().Add(time.Duration(n.Rand.Int64N(int64(longestWait))))
+	}
+	if n.Clock.Now() < rep.freezeAt {
+		return false
+	}
+	rep.freezeAt = 0
+	return true
 }
 
 // announcements yields what has last been said of each replica.

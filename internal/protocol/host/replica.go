@@ -38,6 +38,7 @@ type localReplica struct {
 	effort    uint64        // the entries that it has applied, a large one counting as several
 	copies    copies
 	merger    reconfig.Merger
+	freezeAt  clock.Instant // when it may next try to freeze, if it is waiting to
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
 	sealed bool // by a recovery
