@@ -1,9 +1,16 @@
-# Keys that share their first 256 bytes are never split
+# Keys that shared their first 256 bytes were never split
 
-**Open.** 800 MB under a prefix of 300 bytes stay in one group, and nothing says so. Under one of 30 bytes they are split.
+**Fixed.** A group may start at a key of any length that a client may use.
 
-**The cause.** Keys may have 8 KiB, but a group can start only at one of 256 bytes (`MaxSplitKey` in `replica/steering.go`).
+**How it showed.** 800 MB under a prefix of 300 bytes stayed in one group, and nothing said so. Under one of 30 bytes they were split.
 
-**A fix,** not tried. Raise that limit, at the price of larger descriptors and a larger `KeyBefore`. A warning in the log would at least tell the operator.
+**The cause.** Keys may have 8 KiB, but a group could start only at one of 256 bytes. `reconfig.KeyBefore` rested on that: it finds the left neighbour by a key that ends in 257 bytes of 0xff.
+
+**The fix.** That needs only that no group starts at a key with such a run in it, which is now the rule (`keys.MayStartGroup`). A split for size still uses 256 bytes of the middle key
+where that cuts anything, and otherwise all of it.
+
+**Cost.** Such groups' descriptors are larger, by up to 16 KiB. No format has changed, but an older leader refuses these splits.
+
+**Limits.** Splits for load still look at only 255 bytes of a key, so such a prefix is split by its size or by hand. Keys that share a run of 257 bytes of 0xff are not split.
 
 **The test.** `limits.TestKeysWithALongCommonPrefixAreSplit`.

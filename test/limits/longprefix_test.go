@@ -9,11 +9,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// Keys may have 8 KiB, but a group can start only at one of 256 bytes.
+// Keys may have 8 KiB, so a group must be able to start at one that is longer than 256 bytes.
 func TestKeysWithALongCommonPrefixAreSplit(t *testing.T) {
-	if labtest.MayFailUnderLoad(t, "bug-long-prefix.md", `groups, one has`) {
-		return
+	if testing.Short() || labtest.Race() {
+		t.Skip("takes up to a minute, and counts time")
 	}
+	t.Parallel()
 	for name, length := range map[string]int{"short": 30, "long": 300} {
 		t.Run(name, func(t *testing.T) {
 			s, _ := startSmall(t)

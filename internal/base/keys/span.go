@@ -22,6 +22,14 @@ var (
 // samples of traffic, and is read by every scan that passes it.
 const MaxBytes = 8 << 10
 
+// Fill follows a prefix to make a key that is above every start of a group with that prefix. See MayStartGroup.
+var Fill = strings.Repeat("\xff", 257)
+
+// MayStartGroup reports whether a group may start at a key: any that a client could use, unless it has Fill in it.
+func MayStartGroup(key string) bool {
+	return key > Users.Start && Users.Contains(key) && len(Bare(key)) <= MaxBytes && !strings.Contains(key, Fill)
+}
+
 // User returns the key under which a client's key is kept.
 func User(key string) string { return Users.Start + key }
 

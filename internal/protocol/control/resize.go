@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -18,7 +19,7 @@ import (
 
 const (
 	maxGroupBytes = 192 << 20 // a replica is rebuilt or moved as one snapshot
-	maxSplitKey   = 256       // bytes of a key at which a group starts
+	maxSplitKey   = 256       // bytes of a key at which a group starts, unless its keys share that many
 	maxSplits     = 32        // ordered at once
 	maxReplicas   = 8192      // on one node; past it, groups are split only for their size and for policies
 
@@ -104,7 +105,11 @@ func (r *resizer) policyBounds(span keys.Span) []string {
 
 func (r *resizer) splitForSize(s *situation) bool {
 	middle := r.replica.Middle()
-	return r.replica.Usage().LiveBytes > maxGroupBytes && r.split(s, "size", middle[:min(len(middle), maxSplitKey)])
+	key := middle[:min(len(middle), maxSplitKey)]
+	if key <= s.span.Start {
+		key, _, _ = strings.Cut(middle, keys.Fill)
+	}
+	return r.replica.Usage().LiveBytes > maxGroupBytes && r.split(s, "size", key)
 }
 
 // search looks through the group's samples, if it is time to, and returns the keys at which its traffic changes.

@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -20,7 +19,7 @@ const (
 )
 
 // ErrBadBound is returned for a key at which no group may start or end.
-var ErrBadBound = errors.New("a group can be split or merged only at a key of 1 to 256 bytes")
+var ErrBadBound = errors.New("a group can be split or merged only at a key of 1 to 8192 bytes, with at most 256 of 0xff in a row")
 
 // ErrWeakerNeighbour is returned for a merge that could leave keys with too few voters.
 var ErrWeakerNeighbour = errors.New("the policy of its left neighbour survives less than its own: change that first")
@@ -43,7 +42,7 @@ func (h *Host) inspect(body *wire.Inspect, done func(wire.GroupStatus, error)) {
 
 // Split calls done once a group starts at key.
 func (h *Host) Split(key string, done func(error)) {
-	if key <= keys.Users.Start || !keys.Users.Contains(key) || len(key) > replica.MaxSplitKey {
+	if !keys.MayStartGroup(key) {
 		done(ErrBadBound)
 		return
 	}

@@ -2,7 +2,6 @@ package reconfig
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -13,7 +12,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -220,6 +218,6 @@ func KeyBefore(start string) string {
 	if start[last] == 0 {
 		return start[:last]
 	}
-	// No group starts at so long a key, so none starts between this one and start.
-	return start[:last] + string([]byte{start[last] - 1}) + strings.Repeat("\xff", replica.MaxSplitKey)
+	// Every key between this one and start has Fill in it, so no group starts there.
+	return start[:last] + string([]byte{start[last] - 1}) + keys.Fill
 }

@@ -29,7 +29,7 @@ func (s *Steering) Split(key string) bool {
 
 func (s *Steering) canSplitAt(key string) bool {
 	span := s.state.Span
-	return key > span.Start && span.Contains(key) && keys.Users.Contains(key) && len(key) <= MaxSplitKey
+	return key > span.Start && span.Contains(key) && keys.MayStartGroup(key)
 }
 
 // split proposes the last of the pending splits, so that the others stay with this group. It reports whether there was one.

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// MaxSplitKey is the longest key, with its namespace, at which a group may start.
-	MaxSplitKey = 257
 	// maxPendingSplits bounds the splits that wait at a leader. More are refused.
 	maxPendingSplits = 64
 
