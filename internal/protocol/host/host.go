@@ -101,6 +101,7 @@ type Host struct {
 	boot        rollback.Boot
 	soughtKey   string // the last that boot has had looked up
 	soughtAt    clock.Instant
+	votedAtBoot keys.Set // the keys of the replicas that the disk had as voters
 
 	// A request passes through these, in order.
 	coordinator *txn.Coordinator
@@ -114,6 +115,7 @@ type Host struct {
 	controller *control.Controller
 	supplier   *reconfig.Supplier
 	installer  installer
+	backfiller backfiller
 	announcer  reconfig.Announcer
 	early      reconfig.EarlyMessages
 	absent     *election.Absent
@@ -182,7 +184,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	if err := h.reopen(); err != nil {
 		return nil, err
 	}
-	h.boot = rollback.NewBoot()
+	h.boot, h.votedAtBoot = rollback.NewBoot(), h.votedKeys()
 	h.watch()
 	return h, nil
 }
@@ -211,6 +213,7 @@ func (h *Host) makeParts(config Config) {
 	h.installer = installer{
 		host: h, receiver: snapshot.Receiver{Config: transfers}, underWay: make(map[*snapshot.Incoming]installation),
 	}
+	h.backfiller = backfiller{Backfiller: snapshot.Backfiller{Config: transfers}, host: h}
 	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: directory}
 	h.absent = election.NewAbsent(&n.View)
 	h.checker = consistency.New(consistency.Config{

@@ -88,6 +88,10 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.installer.receiver.Query(from, m)
 	case *wire.Receipt:
 		h.supplier.Receive(from, m)
+	case *wire.HistoryQuery:
+		h.backfiller.receiveQuery(from, m)
+	case *wire.HistoryPage:
+		h.backfiller.receivePage(from, m)
 	default:
 		h.controller.Receive(from, message)
 		h.drainController()
@@ -137,6 +141,9 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		h.node.Leases.Release(id, release.Since)
 		h.node.Out.Send(from, wire.Control, &wire.Release{Group: id, Since: release.Since, Done: true})
 		return
+	}
+	if _, ok := message.(*wire.LogQuery); ok {
+		h.node.Peers.NoteLogQuery(from)
 	}
 	// A leader that has been deposed unawares finds every replica far behind, and must not draw their requests.
 	if notice, ok := message.(*wire.Notice); ok && notice.Redirect != nil && notice.Leads >= h.node.Logs.Header(id).Term {

@@ -20,10 +20,12 @@ import (
 // Status is a summary of a host.
 type Status struct {
 	Serving    bool // it is past its rollback check, and reaches a majority of the sites
+	Unchecked  bool // it answers no client, until other nodes have checked its clock
 	SlowDisk   bool
 	FullDisk   bool
 	Space      Space
 	Reading    kv.Revision // of the cluster time
+	Present    kv.Revision // the same, or a guess at the other nodes' if this one's may be behind
 	Membership *membership.View
 	Requests   int // that its clients are waiting for
 	LogBytes   int // in memory
@@ -76,6 +78,9 @@ func (h *Host) Status() Status {
 	}
 	s.Applied, s.Descriptors, s.Hashed = n.applied, h.announcer.Sent, h.checker.Hashed
 	s.Events, s.Time = h.node.events.Counts(), h.heartbeater.Time.Status()
+	if s.Present = s.Reading; h.coordinator.Behind() {
+		s.Present, s.Unchecked = h.heartbeater.Time.Guess(), !n.Clock.Unsure()
+	}
 	s.Waits = Waits{Closing: n.closingWaits, Commit: h.coordinator.CommitWaits, SecondRounds: h.coordinator.SecondRounds}
 	s.Awaited = h.witnessesAwaited(s.Blocked)
 	if b := h.blocker(); b.Kind != 0 && s.Replicas == 0 {
@@ -97,6 +102,7 @@ type Census struct {
 	ByProtocol                             map[plan.Protocol]int // the groups that it leads; never modified
 	LeadsSystem                            bool
 	Founding                               bool // some are of a new cluster that does not serve clients yet
+	Stranded                               bool // it has replicas of users' keys, and all of them are stuck
 	Locks                                  int
 	Blocked                                []Blocked // never modified
 }
@@ -108,6 +114,7 @@ func (s *replicaSet) census() Census {
 		return s.counted
 	}
 	count := Census{Replicas: len(s.All()), ByProtocol: make(map[plan.Protocol]int)}
+	stuck, working := 0, 0
 	for _, rep := range s.All() {
 		state := rep.state()
 		switch {
@@ -126,8 +133,17 @@ func (s *replicaSet) census() Census {
 		}
 		count.Founding = count.Founding || len(state.Plan.Expected) > 0
 		count.Locks += len(state.Locks())
-		count.noteBlocker(rep.blocker(), state.ID)
+		b := rep.blocker()
+		count.noteBlocker(b, state.ID)
+		switch {
+		case state.ID == plan.SystemGroup:
+		case b.Kind.Stuck():
+			stuck++
+		default:
+			working++
+		}
 	}
+	count.Stranded = stuck > 0 && working == 0
 	s.counted, s.countedAt = count, s.clock.Now()
 	return count
 }

@@ -3,11 +3,13 @@ package wire
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 // The messages between the replicas of one group.
@@ -24,6 +26,9 @@ type (
 		LacksBelow kv.Revision
 		// Start, in a request for a vote, is the group's first key.
 		Start string
+		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
+		Echo      clock.Instant
+		EchoNonce uint32
 	}
 	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.
 	Relay struct {
@@ -131,6 +136,20 @@ type (
 		Over       bool
 		Background bool // the transfer now takes only the bandwidth that is left
 	}
+
+	// A HistoryQuery asks a replica for the next page of the history that the sender's lacks.
+	HistoryQuery struct {
+		Group plan.GroupID
+		Era   uint64 // of the sender's state
+		Rest  mvcc.Backfill
+	}
+	// A HistoryPage answers it.
+	HistoryPage struct {
+		Query HistoryQuery
+		From  kv.Revision // where its history starts, which may be later than was asked for
+		Data  []byte      // none if the replica will not or cannot send any
+		Thin  bool        // it crosses a link with little bandwidth
+	}
 )
 
 // ToGroup is implemented by the messages that are for one replica of a group.
@@ -180,6 +199,8 @@ func (m *Raft) Code(c *codec.Coder) {
 	raftlog.CodeEntries(c, 10, &m.Entries) // and 11
 	codec.Int(c, 12, &m.LacksBelow)
 	codec.String(c, 13, &m.Start)
+	codec.Int(c, 14, &m.Echo)
+	codec.Uint(c, 15, &m.EchoNonce)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 
@@ -279,6 +300,21 @@ func (m *Offer) Code(c *codec.Coder) {
 	codec.Int(c, 5, &m.Bytes)
 	codec.Bool(c, 6, &m.Thin)
 	codec.Bool(c, 7, &m.Background)
+}
+
+// Code implements codec.Value.
+func (m *HistoryQuery) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.Era)
+	codec.Struct(c, 3, &m.Rest)
+}
+
+// Code implements codec.Value.
+func (m *HistoryPage) Code(c *codec.Coder) {
+	codec.Struct(c, 1, &m.Query)
+	codec.Int(c, 2, &m.From)
+	codec.Bytes(c, 3, &m.Data)
+	codec.Bool(c, 4, &m.Thin)
 }
 
 // Code implements codec.Value.
