@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	requestsPerIteration = 256 // a few milliseconds of work
+	requestsPerIteration = 256  // a few milliseconds of work
+	queuedPerIteration   = 2048 // with those that are only queued
 	maxWaitingTasks      = 1024
 	statusInterval       = 100 * time.Millisecond
 )
@@ -181,7 +182,9 @@ func (l *Loop) iterate() bool {
 	for range tasks {
 		(<-l.tasks)(l.host)
 	}
-	for range min(requests, requestsPerIteration) {
+	// One that is queued or refused for its width is little work, and thousands of those may be ahead of a narrow one.
+	taken, before := 0, l.host.NotStarted()
+	for ; taken < min(requests, queuedPerIteration) && taken-(l.host.NotStarted()-before) < requestsPerIteration; taken++ {
 		r := <-l.requests
 		l.host.SubmitLate(r.caller, r.txn, began.Sub(r.at), r.finish)
 	}
@@ -194,7 +197,7 @@ func (l *Loop) iterate() bool {
 	took := now().Sub(began)
 	l.worked += took
 	l.config.Metrics.noteIteration(took)
-	return more || requests > requestsPerIteration
+	return more || requests > taken
 }
 
 func (l *Loop) publish(at clock.Instant) {
