@@ -33,12 +33,14 @@ type localReplica struct {
 	handler *serve.Handler
 	counter *control.Counter
 	scheduling
+	pacing
 	size      upkeep.Size
 	fill      snapshot.Fill
 	orphansAt clock.Instant // when its leader last looked for abandoned prepare records
 	effort    uint64        // the entries that it has applied, a large one counting as several
 	copies    copies
 	merger    reconfig.Merger
+	freezeAt  clock.Instant // when it may next try to freeze, if it is waiting to
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
 	sealed bool // by a recovery
@@ -155,7 +157,7 @@ func (rep *localReplica) flush() (more bool, err error) {
 // tick drives the timers of the replica, its merge and its handler. It returns when the next is wanted, or zero if
 // the replica can sleep until something happens.
 func (rep *localReplica) tick() time.Duration {
-	next := rep.replica.Tick()
+	next := rep.host.replicas.pacer.tick(rep)
 	rep.drain()
 	if rep.state().Diverged {
 		if rep.host.checker.Repair(rep.replica) {
@@ -267,6 +269,7 @@ func (rep *localReplica) updateNode(out *replica.Output) {
 		rep.host.node.record(e)
 	}
 	for _, command := range out.Reshapes {
+		rep.host.replicas.pacer.reshaped(rep)
 		if rep.host.proposed != nil {
 			rep.host.proposed(rep.state(), command)
 		}
@@ -282,6 +285,9 @@ func (h *Host) Drain() {
 
 // Pressed implements replica.Surroundings.
 func (rep *localReplica) Pressed() bool { return rep.handler.Pressed() }
+
+// HasTurn implements replica.Surroundings.
+func (rep *localReplica) HasTurn() bool { return rep.host.replicas.pacer.mayReplan(rep) }
 
 // CanSurrender implements replica.Surroundings.
 func (rep *localReplica) CanSurrender(merge *group.Merge) bool {
