@@ -38,6 +38,9 @@ type Cluster struct {
 	nodes     []*Node
 	proxies   map[string]string
 	cutOff    map[string]bool
+	scattered bool         // the sites that are cut off are cut off from each other too
+	thin      []string     // sites that share a link of thinRate each way; set before any node starts
+	thinFree  [2]time.Time // when that link is next free, inwards and outwards
 	history   *History
 	closed    atomic.Bool
 }
@@ -49,6 +52,8 @@ type Node struct {
 	alone                bool // started without join
 	direct               bool // reaches other sites without the proxy
 	openFiles            int  // its limit, if not 0
+	slowable             bool // its syncs take syncDelay longer
+	syncDelay            atomic.Int64
 	cmd                  *exec.Cmd
 	exited               chan struct{}
 	mayExit              atomic.Bool
@@ -184,8 +189,12 @@ func (n *Node) start() *Node {
 	}
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=3")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	c.t.must(cmd.Start())
 	exited := make(chan struct{})
+	if n.slowable {
+		c.t.must(n.startSlowable(cmd, exited))
+	} else {
+		c.t.must(cmd.Start())
+	}
 	n.cmd, n.exited = cmd, exited
 	n.mayExit.Store(false)
 	go func() {
@@ -375,15 +384,39 @@ func (c *Cluster) cut(sites ...string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	clear(c.cutOff)
+	c.scattered = false
 	for _, s := range sites {
 		c.cutOff[s] = true
 	}
 }
 
+// scatter cuts each of those sites off from every other.
+func (c *Cluster) scatter(sites ...string) {
+	c.cut(sites...)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.scattered = true
+}
+
+const thinRate = 2 << 20 // bytes a second
+
+// carry takes as long as the thin link needs for those bytes, in turn with its other connections.
+func (c *Cluster) carry(outwards bool, bytes int) {
+	c.mu.Lock()
+	free := &c.thinFree[map[bool]int{true: 1}[outwards]]
+	if now := time.Now(); free.Before(now) {
+		*free = now
+	}
+	*free = free.Add(time.Duration(bytes) * time.Second / thinRate)
+	due := *free
+	c.mu.Unlock()
+	time.Sleep(time.Until(due) - 2*time.Millisecond)
+}
+
 func (c *Cluster) awaitLink(a, b string) {
 	for !c.closed.Load() {
 		c.mu.Lock()
-		open := c.cutOff[a] == c.cutOff[b]
+		open := c.cutOff[a] == c.cutOff[b] && !(c.scattered && c.cutOff[a])
 		c.mu.Unlock()
 		if open {
 			return
@@ -434,15 +467,19 @@ func (c *Cluster) connect(from string, conn net.Conn) {
 	defer out.Close()
 	io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n")
 	done := make(chan bool, 2)
-	pipe := func(dst io.Writer, src io.Reader) {
+	thin, chunks, chunkSize := slices.Contains(c.thin, from) != slices.Contains(c.thin, to), 256, 64<<10
+	if thin {
+		chunks, chunkSize = 32, 8<<10
+	}
+	pipe := func(dst io.Writer, src io.Reader, sender string) {
 		type chunk struct {
 			due  time.Time
 			data []byte
 		}
-		queue := make(chan chunk, 256)
+		queue := make(chan chunk, chunks)
 		go func() {
 			defer close(queue)
-			buf := make([]byte, 64<<10)
+			buf := make([]byte, chunkSize)
 			for {
 				n, err := src.Read(buf)
 				queue <- chunk{time.Now().Add(c.oneWay), slices.Clone(buf[:n])}
@@ -454,11 +491,14 @@ func (c *Cluster) connect(from string, conn net.Conn) {
 		for ch := range queue {
 			time.Sleep(time.Until(ch.due))
 			c.awaitLink(from, to)
+			if thin {
+				c.carry(slices.Contains(c.thin, sender), len(ch.data))
+			}
 			dst.Write(ch.data)
 		}
 		done <- true
 	}
-	go pipe(out, in)
-	go pipe(conn, out)
+	go pipe(out, in, from)
+	go pipe(conn, out, to)
 	<-done
 }

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -29,6 +30,7 @@ func init() {
 	register("mounted-over", "P10 P11", "a node's volume is mounted while it runs on the directory beneath; needs the right to mount", mountedOver)
 	register("old-disk-removed", "P1 P10 P11", "an old disk comes back beside a voter that is behind, after the third was replaced", oldDiskRemoved)
 	register("ignore-value", "P52 P35", "a flood of ignore_value puts of large values, on small disks; needs the right to mount", ignoreValue)
+	register("ignore-value-burst", "P52 P35", "a thousand ignore_value puts of one large value at once, on small disks; needs the right to mount", ignoreValueBurst)
 	register("strangers", "P51 P63", "thousands of connections with no certificate on all three ports, and a stop meanwhile", strangers)
 	register("backup-elsewhere", "P58 P59", "backup and restore where an advertised address leads to another store", backupElsewhere)
 	register("packet-loss", "P44", "1 to 20% of the packets between nodes are lost, and some reordered; needs a network namespace and TUN", packetLoss)
@@ -281,6 +283,51 @@ func ignoreValue(t *T) {
 			return err == nil
 		}), "P52", "a delete and Compact while full: %v", err)
 	}
+	a.mustServe("P52", "after a delete and Compact", 2*time.Minute)
+	l.stop()
+	c.verify()
+}
+
+func ignoreValueBurst(t *T) {
+	c := t.empty()
+	for _, site := range []string{"a", "b", "c"} {
+		c.define(site).data = filepath.Join(c.volume(site, 256), "data")
+	}
+	c.found("a,b,c")
+	c.spread()
+	a := c.nodes[0]
+	_, err := a.raw.Put(within(20), &pb.PutRequest{Key: []byte("z"), Value: noise(1400 << 10)})
+	t.must(err)
+	l := c.load()
+	sleep(2)
+	var done atomic.Int64
+	var wg sync.WaitGroup
+	for range 1000 {
+		wg.Go(func() {
+			if _, err := a.raw.Put(within(20), &pb.PutRequest{Key: []byte("z"), IgnoreValue: true}); err == nil {
+				done.Add(1)
+			}
+		})
+	}
+	wg.Wait()
+	sleep(5)
+	t.logf("%d copies were acknowledged; %d MiB on a's disk", done.Load(), size(a.data)>>20)
+	if slices.ContainsFunc(c.nodes, func(n *Node) bool { return !n.running() }) {
+		t.broke("P52", "the puts have stopped a node")
+		return
+	}
+	killAll(c.nodes...)
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.ready(c.nodes...)
+	t.expect(eventually(30*time.Second, func() bool {
+		var r *pb.DeleteRangeResponse
+		if r, err = a.raw.DeleteRange(within(20), &pb.DeleteRangeRequest{Key: []byte("z")}); err == nil {
+			_, err = a.kv.Compact(within(20), &pb.CompactionRequest{Revision: r.Header.Revision})
+		}
+		return err == nil
+	}), "P52", "a delete and Compact while full: %v", err)
 	a.mustServe("P52", "after a delete and Compact", 2*time.Minute)
 	l.stop()
 	c.verify()

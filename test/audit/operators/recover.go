@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -70,6 +71,7 @@ type Announcement struct {
 	Spans        []Span
 	Transactions []struct {
 		ID, Fate string
+		Revision int64
 		Keys     []Span
 		Without  []Span `json:"without_effect_on"`
 	}
@@ -81,6 +83,7 @@ func finished(o Output) bool { return o.rc == 0 || o.rc == 3 }
 
 // announcement reads what `recover --json` printed, and holds its status to that: 3 if and only if something may be in part.
 func (t *T) announcement(o Output) (said Announcement) {
+	os.WriteFile(t.path(fmt.Sprintf("recover-%d.json", serial.Add(1))), []byte(o.out), 0o644) // for whoever reads a failure
 	json.Unmarshal([]byte(o.out), &said)
 	inPart := len(said.Unlisted) > 0
 	for _, txn := range said.Transactions {
@@ -260,6 +263,35 @@ func (t *T) announced(c *Cluster, said Announcement, now []*KV) {
 		}
 		for _, k := range txn.Keys {
 			listed[k.Start] = true
+		}
+	}
+	// The keys of a prefix with --sites, which is t/ here, may be named by their group's bounds. That announces a key
+	// only for the transaction that the entry is about: the one with its revision, or with a key that it names.
+	bounds := map[string][]Span{}
+	for _, txn := range said.Transactions {
+		for _, s := range txn.Without {
+			if s.End == s.Start+"\x00" || s.Start < "t/" || s.End == "" || s.End > "t0" {
+				continue
+			}
+			bounds[fmt.Sprint(txn.Revision)] = append(bounds[fmt.Sprint(txn.Revision)], s)
+			for _, k := range txn.Keys {
+				bounds[k.Start] = append(bounds[k.Start], s)
+			}
+		}
+	}
+	for _, call := range c.history.snapshot() {
+		keys := call.receipts()
+		names := slices.Clone(keys)
+		if call.wrote() {
+			names = append(names, fmt.Sprint(call.rev))
+		}
+		for _, name := range names {
+			for _, k := range keys {
+				if slices.ContainsFunc(bounds[name], func(s Span) bool { return s.has(k) }) {
+					without[k] = true
+					t.expect(!present[k], "P56", "%v is said to be without effect on the range of %s, which is there", call, k)
+				}
+			}
 		}
 	}
 	acked, gone, torn, unlisted, silent := 0, 0, 0, 0, 0
