@@ -20,7 +20,17 @@ without it has *lapsed*: it votes, vouches and answers for nobody. In a cluster 
 A `recover` that needs `--they-are-off` returns only 32 s after its fence. The survivors serve meanwhile. It does not count the silence before it was run, since
 the lost nodes may have been serving behind the cut until a moment ago. So the operator's word need hold only while the command runs.
 
-A node that has just booted is on probation: it has the same 30 s, and cannot share them. Its replicas already wait for all the others, unless a voter vouches for them.
+A node that has just booted is on probation: it has the same 30 s, and begins a lease once a majority answers. Its replicas already wait for all the others, unless a voter vouches for them.
+
+A share says for how long the lease has been unbroken, and a node that has lapsed takes it only if that reaches back to before its own ended, or the giver saw it take part meanwhile. The first version had no
+such rule, and let no node on probation share. That failed both ways:
+
+- A node's peers are those that share a group with it, and two in each site. In larger sites a lost node could have no survivor among them. It regained its continuity
+  and brought all the others back, which served stale reads and lost writes: `TestALostNodeThatWatchesNoSurvivorBringsNoOtherBack`.
+- After a power cut with one member dead, every node of a small cluster stayed on probation. Each that was then cut off for 30 s stayed out for good, though a majority ran
+  all along: `TestADeadMemberKeepsNoMinorityFromComingBack`.
+
+Nor did a node wait for a peer whose machine had no disk. That could be the survivor, with its volume not yet mounted: `TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsNotMounted`.
 
 Two siblings are fixed too. A node that waited for a majority after a boot kept a survivor's confirmation for ever, and used it after the recovery. And a node that
 was a group's only voter answered for 1.2 s after a pause, however long, even in a minority of the sites.
@@ -35,9 +45,10 @@ the cluster, the voters and what becomes of each lost node, and `TestAnAnswerFro
 
 - **A new wait, `lapse`.** After 25 to 30 s in which no majority was in touch anywhere, service needs every peer back, or `recover --lost` for those that are not.
   With one of three sites down, a pause or cut of a second does that, as its restart already did. The absent site could have given up both.
+  So does a peer that is back with an empty disk. In a large cluster only the absent node's own peers wait.
 - A node that returns from over 30 s away takes part a round trip later.
 - Such a `recover` takes about 35 s, where it took 15. So may any other in a cluster that has been recovered before. No key is down for longer.
-- Heartbeats have two new fields, which are sent only when a node is short of continuity, and a recovery's report has one. An older node shares none, and cannot read the new reason in a listing of groups.
+- Heartbeats have four new fields, which are sent only when a node is short of continuity or has just booted, and a recovery's report has one. An older node shares none, and cannot read the new reason in a listing of groups.
 
 ## What is left
 
@@ -48,7 +59,8 @@ expected to fail. Machines that are frozen with their monotonic clocks stopped c
 **Lost nodes that all restart serve a group of which no survivor had a replica.** Its keys are down on the survivors, or empty after `--allow-empty`.
 `sim.TestGivenUpNodesThatAllRestartServeNoKeysThatCameBackEmpty` is expected to fail. To those nodes it is a power cut after which an unrelated site has not come back.
 Doing without probation was tried, and closes this. But then one absent node, even one with no replica, stops every group after a power cut, and five older tests of restarts and founding fail.
+Their disks and all that they hear are the same in both cases, so any rule that stops them makes such a power cut wait too.
 
-**A node's peers are those that it exchanges heartbeats with:** all that share a group with it, and two in each site. With more nodes than that in a site, a lost node may
-have no survivor among them, unless one site survives whole. It then regains its continuity once all its peers run. To ask every member would let one dead machine in hundreds stop a
-cluster after any long outage. Nor does a node wait for a peer whose machine it finds with an empty or old disk. Neither has a test.
+**So do lost nodes that have no survivor among their peers,** without a restart. To ask every member would let one dead machine in hundreds stop a cluster after any long
+outage. Such a node goes by the plans that it knew, so a replica that a survivor was given during its absence does not stop it. And no node waits for a peer whose disk has been found old,
+since that has already lost what it had. These have no tests of their own.

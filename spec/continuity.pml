@@ -5,7 +5,7 @@
  * the recovery runs, no node of the three hears from both the others: that is the operator's word. Afterwards they may.
  *
  * Once the recovery has ended, none of them may count towards a majority of a group of which they are the voters, and
- * a survivor is a learner.
+ * a survivor is a learner. A further lost node has no survivor among its peers, and so has a new lease to share.
  */
 
 #include "rules.pml"
@@ -17,9 +17,9 @@ mtype = {
 	regain_by_every_peer,   /* Otherwise it takes every peer, */
 	answers_grow_old,       /* by answers to recent heartbeats, */
 	share_what_is_left,     /* or a peer that shares what it has left, */
-	share_from_ask,         /* counted from when it was asked. */
-	probation_is_not_shared, /* A node that boots has as long, but cannot share it, */
-	confirmations_expire,   /* and cannot start it with old confirmations. */
+	share_from_ask,         /* counted from when it was asked, */
+	share_reaches_back,     /* if that began before the node's own ended. */
+	confirmations_expire,   /* A node that boots is on probation for as long, but not by old confirmations. */
 	lapsed_do_not_vouch,    /* Its replica counts on the word of one that takes part, or of every other replica. */
 	outlast_continuity      /* The recovery lasts longer than any of that. */
 }
@@ -30,6 +30,7 @@ mtype = {
 
 typedef Node {
 	byte left, probation; /* in ticks */
+	bool recent;          /* its lease or its probation began after the fence */
 	bool checking;        /* it has booted, and has yet to pass its rollback check */
 	bool trusted;         /* its replica counts */
 	byte accepted         /* for how much longer the survivors' confirmation of this boot counts */
@@ -41,11 +42,11 @@ bool fenced, ended;
 byte waited; /* since the fence */
 
 /* One answer may be under way for any time. */
-bool late, late_from_all;
+bool late, late_from_all, late_recent;
 byte late_to, late_share, late_age;
 
 #define takes_part(i) (!node[i].checking && (node[i].left > 0 || node[i].probation > 0 || !keeps(continuity_runs_out)))
-#define offer(i)      (keeps(probation_is_not_shared) -> node[i].left : max(node[i].left, node[i].probation))
+#define offer(i)      node[i].left
 #define less(a, b)    ((a) > (b) -> (a) - (b) : 0)
 #define may_gather    (!fenced || ended)
 #define me            node[_pid]
@@ -54,7 +55,8 @@ byte late_to, late_share, late_age;
 inline ask(k) {
 	d_step {
 		!late && offer(other(k)) > 0;
-		late = true; late_to = _pid; late_share = (keeps(share_what_is_left) -> offer(other(k)) : LEASE)
+		late = true; late_to = _pid; late_share = (keeps(share_what_is_left) -> offer(other(k)) : LEASE);
+		late_recent = node[other(k)].recent
 	}
 }
 
@@ -72,11 +74,11 @@ active [NODES] proctype Lost() {
 	:: d_step {
 		may_gather || !keeps(renew_by_majority);
 		printf("a majority answers node %d\n", _pid);
-		me.left = (me.left > 0 || !keeps(renew_before_the_end) -> LEASE : 0);
-		me.probation = (me.probation > 0 -> LEASE : 0)
+		me.left = (me.left > 0 || me.probation > 0 || !keeps(renew_before_the_end) -> LEASE : 0)
 	}
 	:: d_step { !fenced || ended && !keeps(regain_by_every_peer); me.left = LEASE }
 	:: d_step { !fenced && !late; late = true; late_to = _pid; late_from_all = true }
+	:: d_step { ended && !late; late = true; late_to = _pid; late_share = LEASE; late_recent = true }
 	:: ask(1)
 	:: ask(2)
 	:: d_step {
@@ -84,21 +86,27 @@ active [NODES] proctype Lost() {
 		printf("node %d gets an answer after %d ticks\n", _pid, late_age);
 		if
 		:: late_from_all && (late_age == 0 || !keeps(answers_grow_old)) -> me.left = LEASE
+		:: late_recent && !me.recent && me.left == 0 && me.probation == 0 && keeps(share_reaches_back)
 		:: else -> me.left = max(me.left, less(late_share, (keeps(share_from_ask) -> late_age : 0)))
 		fi;
-		late = false; late_from_all = false; late_to = 0; late_share = 0; late_age = 0
+		late = false; late_from_all = false; late_recent = false; late_to = 0; late_share = 0; late_age = 0
 	}
 	:: d_step {
 		boots < BOOTS;
 		printf("node %d boots\n", _pid);
 		boots++; me.left = 0; me.probation = 0; me.checking = true; me.trusted = false; me.accepted = 0;
+		me.recent = false;
 		if
 		:: late && late_to == _pid -> late_from_all = false; late_share = 0 /* an answer names the boot */
 		:: else
 		fi
 	}
 	:: d_step { !fenced && !me.trusted; me.accepted = LEASE }
-	:: d_step { me.checking && may_gather; printf("node %d passes its check\n", _pid); me.checking = false; me.probation = LEASE }
+	:: d_step {
+		me.checking && may_gather;
+		printf("node %d passes its check\n", _pid);
+		me.checking = false; me.probation = LEASE; me.recent = fenced
+	}
 	:: d_step { takes_part(_pid) && !me.trusted && me.accepted > 0; me.trusted = true }
 	:: vouch(1)
 	:: vouch(2)

@@ -4,9 +4,36 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 )
+
+// The last node survives. Some of the others exchange no heartbeats with it, so all their peers answer when they wake.
+func TestALostNodeThatWatchesNoSurvivorBringsNoOtherBack(t *testing.T) {
+	t.Parallel()
+	for name, sites := range map[string][]int{"one site": {7}, "three sites": {1, 1, 7}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScript(t, sites...)
+			lost, last := s.machines[:len(s.machines)-1], plan.NodeID(len(s.machines))
+			voters := plan.Nodes{1, 2, 3}
+			s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: voters.With(last), Voters: voters})
+			s.sleep(15 * time.Second)
+			s.put(1, 0, bound)
+			s.sever(last)
+			var wake []func()
+			for _, m := range lost {
+				wake = append(wake, s.suspend(m))
+			}
+			s.recoverWithout(recovery.Options{AllowEmpty: true}, lost...)
+			for _, f := range wake {
+				f()
+			}
+			s.expectSilence(lost, 10*time.Second)
+		})
+	}
+}
 
 // The survivor's machine comes up before its volume is mounted. That has the only copy of what was written since.
 func TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsNotMounted(t *testing.T) {
@@ -27,4 +54,68 @@ func TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsNotMounted(t *testing.T) {
 		t.Fatal("nobody has looked for node 3's disk")
 	}
 	s.expectSilence(lost, 10*time.Second)
+}
+
+// Node 4 has no replica, and is never removed. A majority of the sites is in touch at all times after the restarts.
+func TestADeadMemberKeepsNoMinorityFromComingBack(t *testing.T) {
+	t.Parallel()
+	powerCut := func(s *script, alive []*machine) {
+		for _, m := range alive {
+			s.crash(m)
+		}
+		s.bootAll(nodesOf(alive)...)
+		s.sleep(10 * time.Second)
+	}
+	start := func(t *testing.T, sites ...int) *script {
+		s := newScript(t, sites...)
+		s.quorum(1, 2, 3)
+		s.crash(s.machines[len(s.machines)-1])
+		return s
+	}
+	t.Run("after a power cut", func(t *testing.T) {
+		t.Parallel()
+		s := start(t, 1, 1, 2)
+		powerCut(s, s.machines[:3])
+		for _, id := range []plan.NodeID{2, 3, 1} {
+			mend := s.sever(id)
+			s.sleep(longOutage)
+			mend()
+			s.sleep(bound)
+			s.put(id, 0, bound)
+		}
+	})
+	t.Run("after a cut many times as long as the cluster had run", func(t *testing.T) {
+		t.Parallel()
+		s := start(t, 1, 1, 2)
+		mend := s.sever(1)
+		s.sleep(15 * time.Minute)
+		mend()
+		s.sleep(bound)
+		s.put(1, 0, bound)
+	})
+	t.Run("when all the others have restarted in turn meanwhile", func(t *testing.T) {
+		t.Parallel()
+		s := start(t, 1, 1, 1, 1, 2)
+		mend := s.sever(4)
+		s.sleep(longOutage)
+		for _, id := range []plan.NodeID{1, 2, 3, 5} {
+			powerCut(s, []*machine{s.byID[id]})
+		}
+		mend()
+		s.sleep(bound)
+		s.put(4, 0, bound)
+	})
+	t.Run("in one site, for nodes that have no replica", func(t *testing.T) {
+		t.Parallel()
+		s := start(t, 6)
+		powerCut(s, s.machines[:5])
+		powerCut(s, s.machines[3:4])
+		s.sleep(longOutage)
+		s.put(5, 0, bound)
+		mend := s.sever(5)
+		s.sleep(longOutage)
+		mend()
+		s.sleep(bound)
+		s.put(5, 0, bound)
+	})
 }

@@ -13,16 +13,21 @@ import (
 //
 // A node has continuity while it knows that no recovery can have finished without it. That is a lease, of Continuity:
 //
-//   - it begins when every peer has answered, since a survivor would not have;
+//   - it begins when every peer has answered, since a survivor among them would not have;
 //   - it is renewed while a majority of the sites answers, but only until it has once run out;
 //   - a peer that has it may share what is left of its own, and no more.
 //
 // A recovery that gives up a majority of the sites lasts for longer than that. If no majority of them answers one
-// another meanwhile, none has continuity by its end, and none can get it again. spec/continuity.pml checks this.
+// another meanwhile, none has continuity by its end. A node without it has lapsed, and takes no part in its groups.
 //
-// A node without it has lapsed, and takes no part in its groups. But one that has just passed its rollback check is on
-// probation instead. That is the same lease, except that it cannot be shared. Its replicas have checks of their own,
-// which wait for every other replica unless a voter that has not lapsed vouches for them.
+// Two kinds of lost node can begin a new lease all the same. One has no survivor among its peers, and so none in its
+// groups. The other has just passed its rollback check, and is on probation for as long as a lease lasts. Its replicas
+// have checks of their own, which wait for every other replica unless a voter that has not lapsed vouches for them.
+//
+// Neither may bring back a node that has lapsed. So a share says for how long the lease has been unbroken, through all
+// the nodes that have passed it on, and such a node takes it only if that reaches back to before its own ended.
+// Two clocks drift apart over a long absence, so it is also enough that the giver saw it take part during that lease.
+// spec/continuity.pml checks this.
 
 const (
 	// Continuity is how long after a majority last answered a node may take part, by its own clock.
@@ -34,14 +39,28 @@ const (
 	askBelow = Continuity / 2
 )
 
-// continuity holds the instants at which the two leases end.
+// continuity is a node's lease.
 type continuity struct {
-	until, probationUntil clock.Instant
+	since, until   clock.Instant // since may be long before this boot
+	probationUntil clock.Instant
+	// settled says that this boot has had a share, or heard every peer. Until then it asks, since a peer that is away
+	// will need an older lease than the one that began with its probation.
+	settled bool
+}
+
+func (c *continuity) end() clock.Instant { return max(c.until, c.probationUntil) }
+
+// extend joins a lease that is in force to the node's own.
+func (c *continuity) extend(now, since, until clock.Instant) {
+	if now >= c.until || since < c.since {
+		c.since = since
+	}
+	c.until = max(c.until, until)
 }
 
 // Lapsed reports whether the node has been out of touch for so long that a recovery may have given it up.
 func (p *Peers) Lapsed() bool {
-	return p.Rollback.passed && p.clock.Now() >= max(p.continuity.until, p.continuity.probationUntil)
+	return p.Rollback.passed && p.clock.Now() >= p.continuity.end()
 }
 
 // renewal returns the end of a lease that rests on answers which count now.
@@ -68,22 +87,16 @@ func (p *Peers) MostAnswer(groupAnswers func() bool) bool {
 
 // RenewContinuity must be called at each tick.
 func (p *Peers) RenewContinuity(groupAnswers func() bool) {
-	c, now := &p.continuity, p.clock.Now()
 	p.regainContinuity()
-	if p.Lapsed() || !p.MostAnswer(groupAnswers) {
-		return
-	}
-	if now < c.until {
-		c.until = max(c.until, p.renewal())
-	}
-	if now < c.probationUntil {
-		c.probationUntil = p.renewal()
+	if now := p.clock.Now(); now < p.continuity.end() && p.MostAnswer(groupAnswers) {
+		p.continuity.extend(now, now, p.renewal())
 	}
 }
 
 func (p *Peers) regainContinuity() {
-	if !slices.ContainsFunc(p.all, p.maySurvive) {
-		p.continuity.until = max(p.continuity.until, p.renewal())
+	if now := p.clock.Now(); !slices.ContainsFunc(p.all, p.maySurvive) {
+		p.continuity.extend(now, now, p.renewal())
+		p.continuity.settled = true
 	}
 }
 
@@ -105,16 +118,24 @@ func (p *Peers) PossibleSurvivors() (nodes plan.Nodes) {
 
 // offerContinuity fills in the part of a heartbeat that asks for a share, and the part that gives one.
 func (p *Peers) offerContinuity(to *peer, h *wire.Heartbeat) {
-	left := max(p.continuity.until.Sub(p.clock.Now()), 0)
-	if h.WantsContinuity = p.Rollback.passed && left < askBelow; to.wantsContinuity {
-		h.Continuity = left.Truncate(time.Millisecond)
+	c := &p.continuity
+	left := c.until.Sub(p.clock.Now())
+	if h.WantsContinuity = p.Rollback.passed && (left < askBelow || !c.settled); to.wantsContinuity && left > 0 {
+		h.Continuity, h.Unbroken = left.Truncate(time.Millisecond), p.clock.Since(c.since).Truncate(time.Millisecond)
+		h.SawReady = to.readyAfter != 0 && to.readyAfter >= c.since
 	}
 }
 
 // takeContinuity takes the share in an answer. It counts from when the question was sent, and is cut by more than
-// two clocks can differ, so it ends before the giver's does.
-func (p *Peers) takeContinuity(h *wire.Heartbeat) {
-	if share := min(h.Continuity, Continuity); share > 0 {
-		p.continuity.until = max(p.continuity.until, h.Echo.Add(share-share/8))
+// two clocks can differ, so it ends before the giver's does. Likewise it begins later.
+func (p *Peers) takeContinuity(from *peer, h *wire.Heartbeat) {
+	if h.Ready {
+		from.readyAfter = max(from.readyAfter, h.Echo)
+	}
+	c, now, share := &p.continuity, p.clock.Now(), min(h.Continuity, Continuity)
+	since, until := now.Add(h.Unbroken/16-h.Unbroken), h.Echo.Add(share-share/8)
+	if now < until && (since < c.end() || h.SawReady) {
+		c.extend(now, since, until)
+		c.settled = true
 	}
 }

@@ -27,6 +27,7 @@ type peer struct {
 
 	sent       clock.Instant // its newest heartbeat, on its own clock
 	echo       clock.Instant // the newest of this node's that it has answered
+	readyAfter clock.Instant // the newest that it has answered while it took part in its groups
 	reroutedAt clock.Instant // what was sent to it before then went by a way that had failed
 
 	// What its newest heartbeat says.
@@ -237,7 +238,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 	if now.Sub(h.Echo) < Continuity {
 		p.Rollback.peer(from).confirmed = true
 	}
-	p.takeContinuity(h)
+	p.takeContinuity(peer, h)
 	if h.Echo > peer.echo {
 		peer.echo, peer.answeredAt = h.Echo, max(peer.answeredAt, now.Add(-h.Held))
 		p.timing.measure(from, peer.site, now.Sub(h.Echo)-h.Held)

@@ -38,6 +38,8 @@ type (
 
 		WantsContinuity bool          // the sender has little or none left (see liveness.Continuity)
 		Continuity      time.Duration // how much it has, if the receiver wants some
+		Unbroken        time.Duration // and for how long that has lasted
+		SawReady        bool          // the receiver has taken part in that time
 	}
 	// A ClockSample is the part of a heartbeat that concerns the cluster time.
 	ClockSample struct {
@@ -139,6 +141,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Int(c, 48, &m.DiskShortBy)
 	codec.Bool(c, 49, &m.WantsContinuity)
 	codec.Int(c, 50, &m.Continuity)
+	codec.Int(c, 51, &m.Unbroken)
+	codec.Bool(c, 52, &m.SawReady)
 }
 
 // Code implements codec.Value.
