@@ -24,6 +24,9 @@ The one exception is a node that is the only voter for every key, since no other
 `Status`, `MemberList` and `Alarm` must answer in any case, so there the header goes by the wall clock. `TestWhatANodeAnswersAloneInALongCutIsOfThePresent` and
 `TestNoAnswerOfANodeWhoseClockIsUncheckedIsBehind` failed before. `operating.TestANodeWhoseClockIsUncheckedSaysSoUntilItIsRecovered` has the wait and its end on real processes.
 
+That let a wall clock keep its node from serving. A step in a pause of over 50 ms drops the target, and the search for another began afresh at each one. So a saturated node whose wall clock had stopped, or ran 10% fast,
+never had a target, and refused every request. A step in a pause of up to a second now leaves that search to go on (`TestABusyNodeWhoseWallClockHasStoppedServes`). Each request to such a node still waits for a heartbeat's answer.
+
 A node that heard the others, but was not heard by them, never dropped its target: it took each repetition of an old answer for a new check. An answer that is over a second old is
 now none (`TestAnOscillatorThatDriftsInAOneWayCutMovesNothing`).
 
