@@ -29,11 +29,13 @@ with what was left of the lease. `TestAReaderThatIsFrozenWithBothItsClocksServes
 A candidate's votes expire, in case a voter has come back with an old disk and forgotten its own. That too went by the monotonic clock alone, and it lost an acknowledged write.
 Of five voters, one votes and is put back; the old leader commits with it; and the frozen candidate's request only then reaches a third, which lacks the write. With three voters it cannot
 happen, since the one that restarts must hear from both others. Votes now expire by `clock.Latest`. `TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote` failed before.
-The cost is that a step forward of over 1.3 s, between a node's request and the votes, wastes that election.
 
 With both clocks stopped it still happened (`TestACandidateThatIsFrozenWithBothItsClocksCountsNoOldVote`), so there is now a rule that needs none. A request for a vote echoes the voter's newest heartbeat. A voter
 that has reported to a restarted node ignores a request whose echo is from before it met that boot, or from before its own. Every majority has such a voter. `spec/restart.pml` has that as `refuse_old_requests`,
 in place of the expiry, which stays for nodes of an older version. It costs two more fields in the request, and a round of an election that begins within a heartbeat of a restart.
+
+The expiry by the wall clock let a step forward of over 1.3 s waste an election. So a node whose clock kept stepping was never elected, and its group stayed down if only that node could win
+(`TestAVoterWhoseWallClockKeepsSteppingCanBeElected`). A vote now says that its voter keeps the new rule, and then expires by the monotonic clock alone.
 
 ## A node that wakes
 

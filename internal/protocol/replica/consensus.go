@@ -333,6 +333,7 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 		}
 		c.requestVote(to, out)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		out.Guarded = m.GetType() == raftpb.MsgVoteResp
 		c.send(to, out)
 	}
 }

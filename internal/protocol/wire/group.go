@@ -29,6 +29,8 @@ type (
 		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
 		Echo      clock.Instant
 		EchoNonce uint32
+		// Guarded, in the answer, says that the voter has checked those. An older version does not.
+		Guarded bool
 	}
 	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.
 	Relay struct {
@@ -201,6 +203,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.String(c, 13, &m.Start)
 	codec.Int(c, 14, &m.Echo)
 	codec.Uint(c, 15, &m.EchoNonce)
+	codec.Bool(c, 16, &m.Guarded)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 

@@ -26,9 +26,10 @@ const (
 
 	// votesLast is how long a candidate counts votes. A voter could otherwise vote, restart from an old disk and pass
 	// its rollback check while the candidate is paused, and the candidate then win on the forgotten vote. A boot that
-	// the candidate has not checked itself is kept out for longer, whatever the clocks' drift. Either clock may say that the
-	// time is up, since a frozen machine's monotonic one may stop. Voters guard against the same with no clock
-	// (see package rollback), unless they or the candidate are of an older version.
+	// the candidate has not checked itself is kept out for longer, whatever the clocks' drift. Voters guard against the same
+	// with no clock (see package rollback), unless they are of an older version. For those votes either clock may say that
+	// the time is up, since a frozen machine's monotonic one may stop. For all votes, that would keep a node whose wall
+	// clock keeps stepping from being elected.
 	votesLast = liveness.RollbackCheckTime * 9 / 10
 )
 
@@ -40,7 +41,8 @@ type campaign struct {
 	favoured    plan.Nodes    // the candidates that it waits for, having voted for them or stood aside
 	splitIn     uint64        // the last term in which it was the better of two candidates
 	unsynced    int           // requests for votes that wait for the disk; no other campaign begins meanwhile
-	solicitedAt clock.Instant // when it last asked for votes, by Clock.Latest
+	solicitedAt clock.Instant // when it last asked for votes,
+	latestThen  clock.Instant // and the same by Clock.Latest
 }
 
 // An Action is what a replica with no leader should do next.
@@ -169,8 +171,8 @@ func (e *Election) Synced(m *wire.Raft) (send bool) {
 	if !e.Standing() || e.term != m.Term {
 		return false
 	}
-	e.solicitedAt = e.node.Clock.Latest()
-	e.campaignAt = max(e.campaignAt, e.node.Clock.Now().Add(e.votingRound()))
+	e.solicitedAt, e.latestThen = e.node.Clock.Now(), e.node.Clock.Latest()
+	e.campaignAt = max(e.campaignAt, e.solicitedAt.Add(e.votingRound()))
 	return true
 }
 
@@ -184,5 +186,8 @@ func (e *Election) CountsPreVote(m *wire.Raft) bool {
 
 // CountsVote reports whether an answer to a request for a vote should be given to Raft. See votesLast.
 func (e *Election) CountsVote(m *wire.Raft) bool {
-	return m.Reject || e.node.Clock.Latest().Sub(e.solicitedAt) < votesLast
+	if m.Guarded {
+		return m.Reject || e.node.Clock.Since(e.solicitedAt) < votesLast
+	}
+	return m.Reject || e.node.Clock.Latest().Sub(e.latestThen) < votesLast
 }
