@@ -22,3 +22,5 @@ Peers and clients whose clocks are right refuse that node in any case.
 - Until it has the majority's time, such a node refuses a certificate that was made more than an hour after its own. If most of its peers' are, it cannot get that time.
   `certs.TestANodeWhoseClockIsBehindAcceptsAPeerWithALaterCertificate` is expected to fail. Accepting them would mean ignoring start dates.
 - A node that *starts* with a clock past the end of its certificate exits, and its message now names the clock too. It is exactly as if the certificate had expired, and that must be refused.
+- A running node whose clock is past that end goes by the majority's time only while it has a target. After a cut of over 20 s it has none, and so can make no connection until its clock is mended.
+- A clock that is within its own certificate's dates, but outside a peer's, refuses that peer even when it has been outvoted. These two are known from the code alone.
