@@ -182,6 +182,9 @@ func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 				return
 			}
 			op.footprint, op.given = op.txn.Footprint(), op.held
+			if len(op.footprint.Writes) > 0 {
+				op.dropPermit() // a write is admitted by its own width
+			}
 			c.run(op)
 		})
 	}

@@ -16,7 +16,7 @@ const mib = 1 << 20
 // connect returns a connection, and the context of its requests.
 func connect(t *testing.T, b *Budget) (*Connection, context.Context) {
 	ours, _ := net.Pipe()
-	c := &Connection{Conn: ours, budget: b}
+	c := &Connection{Conn: ours, budget: b, account: account{ledger: &b.requests}}
 	return c, peer.NewContext(t.Context(), &peer.Peer{Addr: c.RemoteAddr()})
 }
 
@@ -81,6 +81,40 @@ func TestAWaiterThatLeavesHoldsNothing(t *testing.T) {
 		h.Release()
 		if held, waiting := b.Usage(); held != 0 || waiting != 0 {
 			t.Errorf("%d bytes are still held, and %d wait", held, waiting)
+		}
+	})
+}
+
+func TestSlowReadersLeaveRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(512 * mib)
+		// now reserves only if that takes no wait.
+		now := func(ctx context.Context, size int) *Allocation {
+			ctx, cancel := context.WithTimeout(ctx, time.Millisecond)
+			defer cancel()
+			h, _ := b.Reserve(ctx, size)
+			return h
+		}
+		_, prompt := connect(t, b)
+		h := now(prompt, 48*mib)
+		h.Ready(10 * mib)
+		h.Release()
+		for range 4 {
+			_, slow := connect(t, b)
+			for h, fits := b.Charge(slow, mib); fits && b.used[large] < 100*mib; h, fits = b.Charge(slow, mib) {
+				h.Ready(mib)
+			}
+		}
+		for range 20 {
+			_, slow := connect(t, b)
+			now(slow, 48*mib).Ready(40 * mib)
+		}
+		_, modest := connect(t, b)
+		if h, fits := b.Charge(modest, mib); !fits || h.pool != small {
+			t.Error("there is no room for a small answer")
+		}
+		if now(prompt, 48*mib) == nil {
+			t.Error("there is no room for a prompt client's large answer")
 		}
 	})
 }
