@@ -41,6 +41,8 @@ type consensus struct {
 	unsynced []unsynced // in the order of their tickets
 	check    rollback.Check
 	withheld *raftpb.Message // the newest acknowledgement that the check has kept back
+	// guardWanted says that some candidate has asked for Guarded in its votes.
+	guardWanted bool
 	// askers is when the checks of other voters last asked about the log. It serves only to say what the group waits for.
 	askers map[plan.NodeID]clock.Instant
 }
@@ -330,10 +332,11 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 		out.Start = c.state.Span.Start
 		if m.GetType() == raftpb.MsgVote {
 			out.Echo, out.EchoNonce = c.node.Peers.Echo(to)
+			out.Guarded = c.election.WantsGuard()
 		}
 		c.requestVote(to, out)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		out.Guarded = m.GetType() == raftpb.MsgVoteResp
+		out.Guarded = c.guardWanted
 		c.send(to, out)
 	}
 }

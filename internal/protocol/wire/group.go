@@ -29,7 +29,7 @@ type (
 		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
 		Echo      clock.Instant
 		EchoNonce uint32
-		// Guarded, in the answer, says that the voter has checked those. An older version does not.
+		// Guarded asks whether the voter checks those, and in the answer says that it does. An older version does not.
 		Guarded bool
 	}
 	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.

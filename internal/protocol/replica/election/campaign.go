@@ -43,6 +43,7 @@ type campaign struct {
 	unsynced    int           // requests for votes that wait for the disk; no other campaign begins meanwhile
 	solicitedAt clock.Instant // when it last asked for votes,
 	latestThen  clock.Instant // and the same by Clock.Latest
+	stepped     bool          // a vote has been late by the wall clock alone
 }
 
 // An Action is what a replica with no leader should do next.
@@ -186,8 +187,13 @@ func (e *Election) CountsPreVote(m *wire.Raft) bool {
 
 // CountsVote reports whether an answer to a request for a vote should be given to Raft. See votesLast.
 func (e *Election) CountsVote(m *wire.Raft) bool {
-	if m.Guarded {
-		return m.Reject || e.node.Clock.Since(e.solicitedAt) < votesLast
+	if m.Reject || e.node.Clock.Latest().Sub(e.latestThen) < votesLast {
+		return true
 	}
-	return m.Reject || e.node.Clock.Latest().Sub(e.latestThen) < votesLast
+	timely := e.node.Clock.Since(e.solicitedAt) < votesLast
+	e.stepped = e.stepped || timely
+	return timely && m.Guarded
 }
+
+// WantsGuard reports whether requests for votes should ask the voters to say that they guard against forgotten ones.
+func (e *Election) WantsGuard() bool { return e.stepped }
