@@ -393,7 +393,7 @@ func TestAVoterStaysInTheForegroundUntilAnotherHasCaughtUp(t *testing.T) {
 		h.eachLeader(func(r *replica.Replica) {
 			id := r.State().ID
 			wentBack[id] = wentBack[id] || r.Leadership().LaneTo(3) == wire.Bulk
-			if lag, _ := r.Leadership().Lag(3); lag > bound/2 {
+			if lag, _ := r.Leadership().Lag(3); lag > bound*3/4 { // half a second, a change of lane, and the round trips
 				t.Fatalf("node 3 is %v behind", lag)
 			}
 		})
