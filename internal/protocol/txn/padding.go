@@ -7,7 +7,7 @@ import "github.com/shapeshift-kv/shapeshift/internal/base/keys"
 //
 // The padding is prepared, refused and resolved like a key that the transaction only reads, and its records split and
 // merge with the groups. So the rule for the outcome is the same, and holds for any padding whatever: if the directory
-// is out of date, more groups take part, and that is all.
+// is out of date, more groups take part. writeAcross sees to it that none of those is known to be down.
 
 // padded returns the keys that a transaction's prepare records are to list, and whether it has added any.
 func (n *node) padded(all keys.Set) (_ keys.Set, isPadded bool) {

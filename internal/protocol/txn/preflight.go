@@ -31,14 +31,21 @@ func (c *Coordinator) writeAcross(op *operation) {
 	if !c.admitWidth(op, len(groups), c.writeAcross) {
 		return
 	}
-	if groups != nil && c.fits(op, len(groups)) && !c.anyInDoubt(groups) {
+	// Padding by old bounds may reach a group that has split off, of whose replicas the directory knows nothing.
+	listed, isPadded := c.padded(all)
+	if groups != nil && c.fits(op, len(groups)) && !c.anyInDoubt(groups) && !(isPadded && c.Peers.AnySuspected()) {
 		c.prepare(op)
 		return
 	}
 	width := 0
 	c.Router.Start(&route.Job{
 		Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true,
-		Body: func(span keys.Span) wire.Body { return &wire.Ping{Keys: all.Within(span)} },
+		Body: func(span keys.Span) wire.Body {
+			if d, _ := c.Router.Directory.Lookup(span.Start); isPadded && d.Span.Covers(span) {
+				return &wire.Ping{Keys: listed.Within(d.Span)} // so that the group corrects those bounds
+			}
+			return &wire.Ping{Keys: all.Within(span)}
+		},
 		Each: func(keys.Span, *wire.Reply) { width++ },
 		Done: func(err error) {
 			// The pings have corrected the directory, which may have known nothing of some merges.

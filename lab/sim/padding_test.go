@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+)
+
+// confined returns a cluster in which site A, which is node 1, may hold only key 0 and its extensions. Nodes 1, 2 and 4
+// have those, and nodes 2, 4 and 6 have the later keys.
+func confined(t *testing.T) *script {
+	s := newScript(t, 1, 2, 2, 2)
+	s.move(0, 1, 2, 4)
+	s.cutAt(1)
+	s.expect(5*time.Second, s.inPlace)
+	s.move(2, 2, 4, 6)
+	s.tell(func(next *membership.View) {
+		next.Policies = next.Policies.With(policy.Policy{Sites: []plan.Site{"B", "C", "D"}}).
+			With(policy.Policy{Prefix: keys.Bare(keyName(0)), Sites: []plan.Site{"A", "B", "C"}})
+	})
+	s.sleep(time.Second)
+	return s
+}
+
+// transact runs some operations as one transaction, which must succeed in good time.
+func (s *script) transact(through plan.NodeID, ops ...kv.Op) {
+	s.t.Helper()
+	p, outcome := s.byID[through].process, errors.New("there is no answer")
+	p.input(func() { p.host.Submit(nil, &kv.Txn{Then: ops}, func(_ kv.Result, err error) { outcome = err }) })
+	s.expect(bound, func() error { return outcome })
+}
+
+// The coordinator has not heard that a confined group has split, so it would pad its key out over both halves. The
+// other half has moved, and has been down for some time. The transaction has no key there.
+func TestPaddingBringsInNoGroupThatIsDown(t *testing.T) {
+	t.Parallel()
+	s := confined(t)
+	put := func(key int) kv.Op { return kv.Op{Kind: kv.OpPut, Span: keys.Point(keyName(key) + "/x")} }
+	s.transact(1, put(0), put(2))
+	s.order(func(done func(error)) {
+		p := s.byID[2].process
+		p.input(func() { p.host.Split(keyName(3), done) })
+	})
+	s.expect(5*time.Second, s.inPlace)
+	s.move(3, 3, 5, 7)
+	s.crash(s.byID[5])
+	s.crash(s.byID[7])
+	s.sleep(3 * time.Second)
+	s.transact(1, put(0), put(2))
+	s.transact(2, put(0))
+}
