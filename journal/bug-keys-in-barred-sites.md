@@ -1,6 +1,6 @@
 # `restore` and `merge` put keys in sites that their policy bars
 
-**Fixed.** A restore waits until the policies are in force, a group is not merged onto a site that is barred to any of its keys, and a transaction names no such key there.
+**Fixed.** A restore waits until the policies are in force, a group is not merged onto a site that is barred to any of its keys, and a transaction logs only the bounds of their groups there.
 
 **How it showed.** With `customs/` limited to three sites of five, all 500 restored values were in the logs of the other two. `merge customs/`
 copied its values there too. The group then split again, so `groups` showed nothing wrong.
@@ -46,8 +46,12 @@ A prepare has a new field. An earlier release cannot decode a padded prepare, on
 key there hung, and kept its keys locked in the healthy groups. While any node is suspected, a padded transaction now first pings its groups for their whole padding, which corrects the bounds.
 That costs it a round to the nearest replicas. The test is `sim.TestPaddingBringsInNoGroupThatIsDown`.
 
+**Reads named the key too.** Each part of a request across groups carries a key of another part, so that their groups can agree on a plan. That took confined keys to barred sites,
+though not to their disks. It is now the group's bound. The test is `sim.TestNoPartOfATransactionCarriesAKeyToASiteThatItsPolicyBars`.
+
 **Tried.** On paper: padding with a plain read needs no new field, but makes the transaction wait for every lock in the group. Padding to the policy's prefix involves every group under it.
 Naming a group by one bound loses track of a half that splits off.
 
 **What it does not hide.** The bounds of a confined prefix's groups reach the other sites, as they do in `groups` and in every node's directory. A bound is the key given to `split`, or the
-shortest prefix that parts two keys, which may be all of one. And a coordinator goes by the policies that it has heard of: a record that was logged under earlier ones keeps its list until it is forgotten.
+shortest prefix that parts two keys, which may be all of one. No bound between two keys can hide what they have in common. A node that does not know where a key is asks nodes of every site, by its name,
+and may send a request to one that used to hold it; neither is logged. And a coordinator goes by the policies that it has heard of: a record that was logged under earlier ones keeps its list until it is forgotten.

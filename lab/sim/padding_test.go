@@ -1,15 +1,19 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // confined returns a cluster in which site A, which is node 1, may hold only key 0 and its extensions. Nodes 1, 2 and 4
@@ -54,4 +58,29 @@ func TestPaddingBringsInNoGroupThatIsDown(t *testing.T) {
 	s.sleep(3 * time.Second)
 	s.transact(1, put(0), put(2))
 	s.transact(2, put(0))
+}
+
+// A request says where the rest of its transaction is, for the sake of the groups' plans.
+func TestNoPartOfATransactionCarriesAKeyToASiteThatItsPolicyBars(t *testing.T) {
+	t.Parallel()
+	s := confined(t)
+	s.move(0, 1, 3, 5)
+	open, secret := keys.Point(keyName(0)+"/x"), keys.Point(keyName(2)+"/whose")
+	s.transact(6, kv.Op{Span: keys.Point(keyName(1))}, kv.Op{Span: open})
+	var leaked []string
+	s.network.censor(func(to *machine, m wire.Message) bool {
+		if r, is := m.(*wire.Request); is && to.disk.id == 1 && bytes.Contains(codec.Marshal(r), []byte("whose")) {
+			leaked = append(leaked, fmt.Sprintf("%T", r.Body))
+		}
+		return false
+	})
+	s.aim(keyName(0), plan.Layout{
+		Protocol: plan.Owner, Leader: 1, Replicas: plan.Nodes{1, 3, 5}, Voters: plan.Nodes{1, 3, 5}, Readers: plan.Nodes{1},
+	})
+	s.sleep(time.Second)
+	s.transact(6, kv.Op{Span: open}, kv.Op{Span: secret})
+	s.transact(6, kv.Op{Kind: kv.OpPut, Span: open, Previous: true}, kv.Op{Kind: kv.OpPut, Span: secret})
+	if len(leaked) > 0 {
+		t.Errorf("node 1 was told the name of a key that its site is barred from, in %v", leaked)
+	}
 }

@@ -195,7 +195,11 @@ func (r *Router) dispatch(job *Job, span keys.Span, h history) {
 	for i, c := range cuts {
 		p := &part{job: job, span: c.span, history: h}
 		if others := len(cuts) - 1; others > 0 { // in turn, so that over many jobs a group hears of all the others
-			key := cuts[(i+1+r.pairing%others)%len(cuts)].span.Start
+			other := cuts[(i+1+r.pairing%others)%len(cuts)]
+			key := other.span.Start
+			if zone, confined := r.Peers.Membership().Policies.Zone(key); confined && !zone.Covers(c.span) {
+				key = max(zone.Start, other.group.Span.Start) // this part may go to a site that the key is barred from
+			}
 			p.partner = key[:min(len(key), longestPartner)]
 		}
 		r.parts = append(r.parts, p)
