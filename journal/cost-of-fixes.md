@@ -20,14 +20,14 @@ The machine's host took CPU from the first and third pairs, and more from the ol
 | when | what ends it |
 | --- | --- |
 | [One of three voters loses its disk, and another restarts before it is replaced.](bug-empty-disk-excuse.md) | That disk, or `recover --lost NODE`. |
-| [A voter restarts within a second of another's removal.](bug-removed-voter.md) | `recover`. |
+| [A voter restarts while another is being removed, or replaced under its name.](bug-removed-voter.md) | `recover`. |
 | [A voter fails just after another has restarted.](bug-forgotten-ceiling.md) | That voter, or `recover`. |
 | [A new or recovered group has too few voters.](bug-writes-on-one-disk.md) | One snapshot. |
 | [`init --sites` finds most sites silent.](bug-init-founds-a-second-cluster.md) | Those nodes, or `--force`. |
 | [An empty disk is on another mount than the member's was.](bug-names-taken-over.md) | Mounting it, or `replace NODE`. |
 | [`recover` would give up half of the sites.](bug-recover-takes-a-cut-for-a-loss.md) | `--lost` and `--they-are-off`. |
 | [Replicas differ, with no majority.](bug-disputes.md) | `check --trust NODE`. |
-| [A move would drop the last replica with retained history.](bug-history-on-one-replica.md) | The retention, or a compaction. |
+| [A move or a merge would lose retained history.](bug-history-on-one-replica.md) | Fetching it, the retention, or a compaction. |
 | [A node returns from a pause or a cut of over 20 s.](bug-one-wrong-clock.md) | Its heartbeats; 1 s at most. |
 | [Large values are copied by `ignore_value`, or put on a tight disk.](bug-keep-value.md) | 3 s at most, and then a refusal. |
 
