@@ -15,7 +15,7 @@ store as it was before the transaction's own writes, and counted a kept value as
 snapshot, drafting the writes and making none (`txn/read.go`). A read with comparisons that is too large goes the same way. A rehearsal that writes nothing is given as the
 answer, since a second run might take a branch that has not been rehearsed. A read of the past that is too large fails the transaction only if its branch is taken.
 
-**Tests.** `sim.TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge` and `limits.TestAWriteThatChangesWhatItReadsIsAnsweredOrRefused`. Half the requests of `TestShapes` are now rehearsed first.
+**Tests.** `sim.TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge` and `limits.TestAWriteThatChangesWhatItReadsIsAnsweredOrRefused`. `TestRehearsals` is `TestShapes` with half its requests rehearsed first.
 
 **Cost.** A rehearsal takes one more round, and waits for locks on all the transaction's keys. A read with comparisons takes two more for each size of room that it outgrows. No format changes.
 
