@@ -1,6 +1,6 @@
 # The size of a transaction's answer was judged on something other than the transaction
 
-**Fixed.** Only the branches that are taken count, and a write is rehearsed with its own writes in place.
+**Fixed in part.** Only the branches that are taken count, but for their reads of the past, and a write is rehearsed with its own writes in place.
 
 **How it showed.**
 
@@ -21,3 +21,7 @@ answer, since a second run might take a branch that has not been rehearsed. A re
 
 **The limit that remains** is that another client's write can come between a rehearsal and the write. That used to matter only if it made the records larger. Now it can also send the
 transaction from one writing branch to another, with a larger answer. The outcome is then reported as unknown, which is true.
+
+**Still open.** Reads at a given revision are made before the comparisons, in every branch, and all that fit are held until the end. So one in a branch that is not taken can leave too little room for
+the answer, and the transaction is refused with nothing changed. That needs them to pass the largest answer between them. `sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer` is expected to fail.
+A read could get its verdicts first. A write gets them only by committing, when it is too late to find that a revision has been compacted. No fix has been tried.

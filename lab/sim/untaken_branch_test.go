@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // The limit is on the size of an answer, and a branch that is not taken is no part of that.
@@ -37,4 +38,27 @@ func TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge(t *testing.T) {
 
 	past := &kv.Query{Revision: s.do(1, kv.Op{Span: keys.Point(keys.User(fmt.Sprint("large/", kv.MaxGroupAnswer>>20)))}).Records[0].Modified}
 	run("a read of the past", &kv.Txn{If: never, Then: []kv.Op{{Span: large, Query: past}}, Room: kv.MaxAnswer})
+}
+
+// Reads of the past are made before the comparisons, so all of them are held at once. Each of these fits by itself.
+func TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer(t *testing.T) {
+	if knownbug.Fails(t, "bug-rehearsal.md", `whose answer fits: the answer is too large`) {
+		return
+	}
+	s := newScript(t, 1)
+	key := keys.Point(keys.User("large/"))
+	s.do(1, kv.Op{Kind: kv.OpPut, Span: key, Value: make([]byte, 600)})
+	past := kv.Op{Span: key, Query: &kv.Query{Revision: s.do(1, kv.Op{Span: key}).Records[0].Modified}}
+	never := []kv.Compare{{Span: keys.Point(keyName(0)), Target: kv.TargetVersion, Relation: kv.Greater}}
+	for _, taken := range []kv.Op{{Span: key}, past} {
+		answered, p := errors.New("there is no answer"), s.byID[1].process
+		p.input(func() {
+			p.host.Submit(nil, &kv.Txn{If: never, Then: []kv.Op{past}, Else: []kv.Op{taken}, Room: 1000}, func(_ kv.Result, err error) {
+				if answered = nil; err != nil {
+					t.Errorf("a read with the query %+v, whose answer fits: %v", taken.Query, err)
+				}
+			})
+		})
+		s.expect(bound, func() error { return answered })
+	}
 }
