@@ -15,12 +15,35 @@ const MaxPrefix = 255
 // Check returns why a cluster with so many nodes in each site cannot meet the table, or nil if it can.
 func Check(t Table, nodes map[plan.Site]int) error {
 	for _, p := range t {
-		if len(p.Prefix) > MaxPrefix {
-			return fmt.Errorf("prefix: %d bytes is too long: use at most %d", len(p.Prefix), MaxPrefix)
+		if err := t.check(p.Prefix, nodes); err != nil {
+			return err
 		}
-		if err := t.For(keys.User(p.Prefix)).check(nodes); err != nil {
-			return fmt.Errorf("policy for prefix %q: %w", p.Prefix, err)
+	}
+	return nil
+}
+
+// CheckChange is Check, but passes over each policy that was out of reach before, for the same reason.
+func CheckChange(before, t Table, nodesBefore, nodes map[plan.Site]int) error {
+	for _, p := range t {
+		err := t.check(p.Prefix, nodes)
+		if err == nil {
+			continue
 		}
+		_, existed := before.find(p.Prefix)
+		if old := before.check(p.Prefix, nodesBefore); old == nil || old.Error() != err.Error() ||
+			!existed && len(p.Prefix) > MaxPrefix {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t Table) check(prefix string, nodes map[plan.Site]int) error {
+	if len(prefix) > MaxPrefix {
+		return fmt.Errorf("prefix: %d bytes is too long: use at most %d", len(prefix), MaxPrefix)
+	}
+	if err := t.For(keys.User(prefix)).check(nodes); err != nil {
+		return fmt.Errorf("policy for prefix %q: %w", prefix, err)
 	}
 	return nil
 }

@@ -198,8 +198,7 @@ func (g Registry) EditPolicy(
 			return nil, nil
 		}
 		// Policies that were out of reach already must not stand in the way of taking one back.
-		err := policy.Check(r.Policies.With(p), r.Census())
-		if before := policy.Check(r.Policies, r.Census()); isNew(err, before) {
+		if err := policy.CheckChange(r.Policies, r.Policies.With(p), r.Census(), r.Census()); err != nil {
 			return nil, Refusal(err.Error())
 		}
 		if p.Same(policy.Policy{}) {
@@ -240,10 +239,6 @@ func notRecovered(r *membership.View) []kv.Compare {
 		{Span: keys.Point(stampKey), Target: kv.TargetModified, Relation: kv.Greater, Number: int64(r.Revision) - 1},
 		notNewer(r, keys.Point(fencedKey)),
 	}
-}
-
-func isNew(err, before error) bool {
-	return err != nil && (before == nil || before.Error() != err.Error())
 }
 
 // Named returns the member of that name which has not been removed.
@@ -303,8 +298,7 @@ func checkPolicies(r *membership.View, m membership.Member, force bool) error {
 	if len(rest) == 0 {
 		return refuse("%s is the last active node; add another first", m.Name)
 	}
-	err := policy.Check(r.Policies, rest)
-	if !force && isNew(err, policy.Check(r.Policies, r.Census())) {
+	if err := policy.CheckChange(r.Policies, r.Policies, r.Census(), rest); err != nil && !force {
 		return refuse("without %s, %v", m.Name, err)
 	}
 	return nil
