@@ -13,23 +13,27 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
-	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// /api/advance takes any revision below clock.MaxReading, and no clock follows a reading above that.
+// No clock follows a reading above clock.MaxReading, so /api/advance must leave the cluster room to run.
 func TestAClusterWorksAfterAnyAdvanceThatItAccepts(t *testing.T) {
-	if labtest.MayFail(t, "bug-advance-too-far.md", `through \S+: `) {
-		return
+	if testing.Short() {
+		t.Skip("takes half a minute")
 	}
+	t.Parallel()
 	dir := t.TempDir()
 	a := startFounder(t, dir, "a")
 	b := startMember(t, dir, "b", "--join", a.peer)
 	c := startMember(t, dir, "c", "--join", a.peer)
 	settled(t, a.admin, "a", "b", "c")
-	if (admin.Client{Addr: a.admin}).Post(t.Context(), "/api/advance", admin.AdvanceRequest{Revision: clock.MaxReading - 1}) != nil {
-		return
+	advance := func(to kv.Revision) error {
+		return admin.Client{Addr: a.admin}.Post(t.Context(), "/api/advance", admin.AdvanceRequest{Revision: to})
+	}
+	if advance(clock.MaxReading-1) != nil {
+		must(t, advance(admin.FurthestAdvance(time.Now())))
 	}
 	time.Sleep(3 * time.Second)
 	c.end(syscall.SIGKILL)
@@ -52,11 +56,8 @@ func TestAClusterWorksAfterAnyAdvanceThatItAccepts(t *testing.T) {
 }
 
 // A wall clock that is a day behind sees a new certificate as this test's right one sees a certificate of tomorrow.
-// docs/failures.md: "No node ever refuses work because of its clock."
+// docs/failures.md: "No node refuses work because its wall clock is wrong."
 func TestAWrongWallClockDoesNotKeepANodeWithCertificatesFromServing(t *testing.T) {
-	if labtest.Fails(t, "bug-certificate-clock.md", `the node exited`) {
-		return
-	}
 	dir := filepath.Join(t.TempDir(), "certs")
 	mustCLI(t, "certs", "--dir", dir, "--node", "genoa-1")
 	files, authorityFiles := certs.In(dir, "genoa-1"), certs.In(dir, "ca")
@@ -70,4 +71,38 @@ func TestAWrongWallClockDoesNotKeepANodeWithCertificatesFromServing(t *testing.T
 	must(t, err)
 	must(t, os.WriteFile(files.Cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
 	start(t, t.TempDir(), "--name", "genoa-1", "--certs", dir, "--cache-mib", "64").serving()
+}
+
+// After 20 s alone a node cannot tell the cluster time. It says so, and how to end that.
+func TestANodeWhoseClockIsUncheckedSaysSoUntilItIsRecovered(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes half a minute")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	a := startFounder(t, dir, "a")
+	b := startMember(t, dir, "b", "--join", a.peer, "--site", "a")
+	c := startMember(t, dir, "c", "--join", a.peer, "--site", "a")
+	settled(t, a.admin, "a", "b", "c")
+	client := dial(t, a.client, nil)
+	client.put("k", "v")
+	b.end(syscall.SIGKILL)
+	c.end(syscall.SIGKILL)
+	time.Sleep(24 * time.Second)
+	a.logs("waiting for another to check its clock")
+
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if empty, err := client.Txn(ctx).Commit(); err == nil {
+		t.Errorf("it answered alone, at revision %d", empty.Header.Revision)
+	}
+	before := clock.FromTime(time.Now().Add(-5 * time.Millisecond))
+	status, err := client.Status(t.Context(), a.client)
+	if must(t, err); status.Leader != 0 || kv.Revision(status.Header.Revision) < before {
+		t.Errorf("at revision %d, its status is %v", before, status)
+	}
+
+	mustCLI(t, "recover", "--admin", a.admin, "--lost", "b,c", "--they-are-off", "--yes")
+	client.expect("k", "v")
+	client.put("k", "w")
 }
