@@ -16,6 +16,7 @@ history were then replaced or lost their disks, within the retention, it was gon
   it must lie below a row that hides it, or be the tombstone of a key that is gone. So checksums are unaffected, even by a sender that is wrong.
 - **The last copy stays** (`replica/keeper.go`). A leader that lacks history removes no replica that has more than all the others. That replica gives up its vote and
   its lease as before. It stays while it is down too, and reads of those revisions wait for it.
+  It stays even if its disk is full, though the group then takes no puts until the history has been fetched: seed 32 of `TestRehearsals` lost a revision by giving it up.
 - **A merge waits** until the leader of the right half has the history of both halves on its node.
 
 A second snapshot with history was the other design. It takes a leader or reader out of service, rewrites its live data, and is outrun like the first.
@@ -27,7 +28,7 @@ On the wire there are two new messages, which an older node drops, one field of 
 
 **Still open.** Until a backfill has ended:
 - The only copy may be destroyed, or its node removed. Nothing can mend that but sending all the history first, and under a flood the replica would then never catch up.
-- It is given up if its disk is full, since the group takes no puts while it stays; or if it is down, and keeping it would make evicting a reader need more replicas.
+- It is given up if it is down, and keeping it would make evicting a reader need more replicas.
   That takes an even number of replicas, some of them learners, or two that are down.
 - By reading: history that a replica has [kept](bug-kept-history.md) below a gap is sent to no other until the gap is filled, and does not hold back its removal or a merge.
 

@@ -20,11 +20,11 @@ func (h *history) ifRetained(gcThreshold kv.Revision) kv.Revision {
 }
 
 // keepsHistory reports whether a follower may have retained revisions that every other replica in working order
-// lacks. Until it has answered in this term it is taken to have them all. One whose disk is full does not count, since
+// lacks. Until it has answered in this term it is taken to have them all. One whose disk is full counts too, although
 // the group takes no puts while it stays.
 func (l *Leadership) keepsHistory(id plan.NodeID) bool {
 	own, f := l.ifRetained(l.state.GCThreshold), l.follower(id)
-	if own == 0 || f == nil || f.Declined() || l.node.Peers.Disk(id).Full {
+	if own == 0 || f == nil || f.Declined() {
 		return false
 	}
 	if c := l.memberCondition(id); c.Removed || !c.Alive && !l.affordsDown() {
