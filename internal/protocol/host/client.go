@@ -29,6 +29,9 @@ func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, 
 	h.Submit(caller, t, done)
 }
 
+// NotStarted returns how many transactions have ever been queued or refused for their width.
+func (h *Host) NotStarted() int { return h.coordinator.NotStarted }
+
 // Compact gives up the history below a revision, and passes done the present one.
 func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 	h.coordinator.Compact(rev, done)
