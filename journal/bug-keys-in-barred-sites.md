@@ -40,7 +40,7 @@ An empty range loses its bounds and its value in `etcdapi`.
 The seeds that draw policies now pad.
 
 **Cost.** `recover` names such a transaction by its revision and by those bounds, where it gave the keys. If a group has split since the coordinator last heard, both halves take part.
-A prepare has a new field. An earlier release cannot decode a padded prepare, on purpose, since it would diverge: it stops if it finds one in its log. So run no such transaction during a rolling upgrade.
+A prepare has a new field. An earlier release cannot decode a padded prepare, on purpose, since it would diverge: it stops if it finds one in its log. So the wire format is now 9, and the two releases refuse each other.
 
 **Padding first brought in groups that were down.** A coordinator that had not heard of a split padded over both halves. If the other half had moved and was down, a transaction with no
 key there hung, and kept its keys locked in the healthy groups. While any node is suspected, a padded transaction now first pings its groups for their whole padding, which corrects the bounds.

@@ -36,4 +36,5 @@ The machine's host took CPU from the first and third pairs, and more from the ol
 ## Formats
 
 A data directory has two new files, `end-of-log` and `end-of-store`. Plans, group states, log entries, members' records, heartbeats and the messages of recoveries have new fields.
-The new build reads the old one's files. An old build ignores the fields, and so does not keep the rules that they carry: upgrade every node.
+The new build reads the old one's files. An old build would ignore some of the fields, and so break the rules that they carry, and could not decode others.
+So the wire format is now 9: the two refuse each other, and an upgrade stops the whole cluster for a moment.
