@@ -1,6 +1,6 @@
 # `recover` left transactions in part without naming them, and applied one that was refused
 
-**Fixed.** Whatever may be in part is listed and the exit status says so, and unconfirmed writes are dropped unless the operator asks for them.
+**Fixed in part.** Whatever may be in part is listed and the exit status says so, and unconfirmed writes are dropped unless the operator asks for them; a transaction can still be left in part.
 
 **How it showed.** With one group's surviving replica 4 s behind, 437 transactions were left in part on real processes, and 412 were not listed. In the simulation, a
 client was told that its comparison had failed, and the recovery then applied that transaction and called it committed.
@@ -35,3 +35,6 @@ entries. They allow the loss of a version that a survivor had logged only if it 
 **The cost.** Acknowledged writes of the last round trip are now lost though a survivor had logged them, and so are those just before a crash that
 took the survivor's commit index, which is saved with each round of heartbeats. All are above `kept_up_to`. Scripts must expect status 3, which a recovery under load nearly always gives, as do later runs for a week.
 Each run scans the survivors' recent versions. The recovery's messages have new fields, and a survivor of an older release still applies its whole log.
+
+**What cannot be fixed.** When every disk that had one part of a transaction is gone, no survivor has those values, so it cannot be completed. To undo the other part would destroy an acknowledged write
+that has survived, with every later one that depends on it, in groups that lost nothing. That is for the operator to decide, from the list. `TestARecoveryLeavesNoTransactionInPart` is expected to fail.

@@ -1,6 +1,6 @@
 # A removed voter was excused in a plan that was out of date
 
-**Fixed.** A rollback check now does without a removed voter only once a committed plan has it as gone.
+**Fixed in part.** A rollback check now does without a removed voter only once a committed plan has it as gone; a restart before then waits for an operator.
 
 ## How it showed
 
@@ -60,3 +60,5 @@ The tests are in `test/operating`: `TestAVoterMayRestartAsSoonAsAnotherHasBeenRe
 while it votes, so the group is already one in which [a restart waits](bug-restart-outage.md), from that voter's failure until the entry is committed, in either order. The order decides only the remedy:
 a voter that is still a member could be started again, if its disk is sound, where one that has been removed needs `recover`. That would take a new standing, for a member that some groups ignore for good
 and others still need, and was not built.
+
+`TestAGroupServesUnaidedWhenAVoterRestartsDuringAnothersRemoval` shows the wait that is left, and is expected to fail.

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite, but node 3 restarts once more after it has skipped the split.
@@ -244,6 +245,22 @@ func TestARecoveryEndsTheWaitForAVoterThatHasOnlyJustBeenRemoved(t *testing.T) {
 	}
 	s.put(3, 0, bound)
 	s.checkAnswers()
+}
+
+// The same, with no operator.
+func TestAGroupServesUnaidedWhenAVoterRestartsDuringAnothersRemoval(t *testing.T) {
+	if knownbug.Fails(t, "bug-removed-voter.md", `the group waits for an operator`) {
+		return
+	}
+	s := removeFirst(t)
+	s.crash(s.byID[3])
+	s.sleep(time.Second)
+	s.bootAll(3)
+	s.sleep(30 * time.Second)
+	if s.byID[3].process.host.Status().Awaited.Has(1) {
+		t.Fatal("the group waits for an operator to give up the removed voter")
+	}
+	s.put(3, 0, bound)
 }
 
 // Node 1 runs on, and node 3 is cut off. A write that nodes 1 and 2 alone acknowledged would be lost with node 2's disk.
