@@ -15,11 +15,16 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 ### Fixed
 
+- [`/api/advance` accepted a revision that broke the cluster time for good](bug-advance-too-far.md)
 - [A wait advised giving up nodes that were healthy](bug-advice-names-healthy-nodes.md)
+- [After a flood behind a thin link, one failure stopped writes until a voter had caught up](bug-background-voter.md)
+- [A backup failed if its node died as it began](bug-backup-loses-its-node.md)
 - [`backup` saved another store's keys, and `restore` could write to one](bug-backup-of-another-store.md)
+- [Reads that are cancelled leak the memory for answers](bug-cancelled-reads.md)
 - [`groups` listed a group as working after its leader had said that it was down](bug-census-early-answer.md)
 - [The checker of histories had one false alarm, and three excuses that were too wide](bug-checker-excuses.md)
 - [The simulation held a read's header to more than is promised](bug-checker-failed-read-header.md)
+- [One client takes a node past its memory limit](bug-client-memory.md)
 - [A range comparison that was clipped to one key could leave a transaction in part](bug-clipped-range.md)
 - [A retained revision was called "compacted" while a replica was behind on a split or a merge](bug-compacted-while-behind.md)
 - [The advice for a damaged disk destroyed the only copy](bug-damage-advice.md)
@@ -29,70 +34,67 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [An empty directory excused a voter, and one old disk then lost writes](bug-empty-disk-excuse.md)
 - [A replica on an old disk never caught up under the leader that it had acknowledged](bug-forgotten-acknowledgement.md)
 - [An old disk guessed at its ceilings, and a write landed below a read](bug-forgotten-ceiling.md)
+- [In a total outage `groups` and `/readyz` said that all was well](bug-hidden-outage.md)
+- [A later boot could have a lower request incarnation](bug-incarnation-wrap.md)
+- [A sweep that a crash cut short was never finished](bug-interrupted-sweep.md)
 - [Small puts with `ignore_value` filled every disk](bug-keep-value.md)
 - [After a merge, a snapshot could hide a committed write on one replica](bug-kept-history.md)
+- [`restore` and `merge` put keys in sites that their policy bars](bug-keys-in-barred-sites.md)
 - [A volume that was mounted under a running node was overwritten](bug-late-mount.md)
 - [A log that had lost its end was taken for whole](bug-log-cut-short.md)
+- [Keys that shared their first 256 bytes were never split](bug-long-prefix.md)
 - [One bad bit in Pebble's manifest rolled the store back](bug-manifest-rollback.md)
+- [Neighbours that merged together froze keys for as long as the chain took](bug-merge-chain.md)
+- [While a site was cut off, `merge` hung for 30 s and named no node](bug-merge-in-a-cut.md)
 - [A node's name was taken over too easily](bug-names-taken-over.md)
 - [An empty node asked for a recovery that it did not need](bug-needless-recovery-advice.md)
+- [One wrong wall clock moved the cluster's time, and a restore left it apart](bug-one-wrong-clock.md)
+- [Two gaps in policies: a group that waited replaced no voter, and the system group ignored `two-sites`](bug-policy-waits.md)
+- [Range deletes take memory without bound, and again at every start](bug-range-delete-memory.md)
 - [`recover` took a cut for a loss](bug-recover-takes-a-cut-for-a-loss.md)
-- [`recover` left transactions in part without naming them, and applied one that was refused](bug-recover-torn-transactions.md)
 - [`recover` understated what it had lost](bug-recover-understates-loss.md)
 - [A recovery waited for a group that was waiting for the recovery](bug-recovery-waits-for-itself.md)
-- [A removed voter was excused in a plan that was out of date](bug-removed-voter.md)
 - [`restore` refused two kinds of sound backup](bug-restore-refuses-sound-backups.md)
 - [A new leader waited for ever for a voter whose disk had been found old](bug-silent-ceiling-wait.md)
 - [An old disk that skipped a split, and restarted, voted too early](bug-skipped-split.md)
 - [The tests of slots failed about once in 650 runs](bug-slot-test-flake.md)
+- [`check` took 0.4 s for each group, however empty](bug-slow-check.md)
+- [Writes waited without bound on a node with a small share of the revisions](bug-small-slot.md)
 - [A stamp fell in a frozen group's log](bug-stamp-falls-in-frozen-group.md)
 - [A restart just after a recovery and a split used a revision twice](bug-stamp-reused-after-a-split.md)
 - [Connections with no certificate could stop a node](bug-strangers.md)
+- [A switch stuck for minutes, while a replica starved in the background](bug-stuck-switch.md)
+- [Contention on some keys made a node refuse others](bug-throttle-contention.md)
+- [One policy that was out of reach let others be broken](bug-unmet-policy-hides-others.md)
 - [A leader that was paused for 0.3 s stalled its keys for 3 s](bug-waking-leader.md)
+- [Writes were acknowledged on one disk, in a new cluster and after `recover`](bug-writes-on-one-disk.md)
 
 ### Fixed in part
 
+- [With certificates, a wrong wall clock kept a node from starting](bug-certificate-clock.md)
+- [The failover of many groups fed on itself when processors were short](bug-election-storm.md)
 - [A reader that was frozen with its clocks kept its lease](bug-frozen-reader.md)
+- [Nodes that `recover` gave up could serve behind a cut](bug-given-up-nodes-serve.md)
 - [A retained revision is lost with the only replicas that have it](bug-history-on-one-replica.md)
 - [`init` founded a second cluster beside a silent majority](bug-init-founds-a-second-cluster.md)
 - [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md)
-- [`restore` and `merge` put keys in sites that their policy bars](bug-keys-in-barred-sites.md)
-- [One wrong wall clock moved the cluster's time, and a restore left it apart](bug-one-wrong-clock.md)
+- [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)
+- [`recover` left transactions in part without naming them, and applied one that was refused](bug-recover-torn-transactions.md)
+- [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md)
+- [A removed voter was excused in a plan that was out of date](bug-removed-voter.md)
 - [Revisions can go back after `recover`](bug-revisions-after-recovery.md)
+- [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md)
 - [A read took more than two rounds](bug-third-round.md)
-- [Contention on some keys made a node refuse others](bug-throttle-contention.md)
 - [After an import, a thin site's reads waited for seconds behind its own catching up](bug-unknown-downlink.md)
-- [Writes were acknowledged on one disk, in a new cluster and after `recover`](bug-writes-on-one-disk.md)
 
 ### Not fixed
 
-- [`/api/advance` accepts a revision that breaks the cluster time for good](bug-advance-too-far.md)
-- [After a flood behind a thin link, one failure stops writes until a voter has caught up](bug-background-voter.md)
 - [The dashboard's test once could not start its browser](bug-browser-start.md)
-- [Reads that are cancelled leak the memory for answers](bug-cancelled-reads.md)
-- [With certificates, a wrong wall clock keeps a node from starting](bug-certificate-clock.md)
 - [`chaos` passes a store that acknowledges writes without waiting for its readers](bug-chaos-stale-readers.md)
-- [One client takes a node past its memory limit](bug-client-memory.md)
 - [The tests of thin links pass on an eased workload, and on chosen seeds](bug-eased-tests.md)
-- [The failover of many groups feeds on itself when processors are short](bug-election-storm.md)
-- [Nodes that `recover` gave up can serve behind a cut](bug-given-up-nodes-serve.md)
-- [In a total outage `groups` and `/readyz` say that all is well](bug-hidden-outage.md)
-- [A later boot can have a lower request incarnation](bug-incarnation-wrap.md)
-- [A sweep that a crash cuts short is never finished](bug-interrupted-sweep.md)
-- [Keys that share their first 256 bytes are never split](bug-long-prefix.md)
-- [Neighbours that merge together freeze keys for as long as the chain takes](bug-merge-chain.md)
-- [While a site is cut off, `merge` hangs for 30 s and names no node](bug-merge-in-a-cut.md)
-- [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)
-- [Two gaps in policies: a group that waits replaces no voter, and the system group ignores `two-sites`](bug-policy-waits.md)
-- [Range deletes take memory without bound, and again at every start](bug-range-delete-memory.md)
 - [A refill starts hundreds of moves at once, and a pin waits behind them](bug-refill-burst.md)
-- [The size of a transaction's answer is judged on something other than the transaction](bug-rehearsal.md)
 - [A restart while another of three voters is down stops the group](bug-restart-outage.md)
-- [The simulation's seeds never have many groups, or time a voter in the background](bug-seed-gaps.md)
-- [`check` takes 0.4 s for each group, however empty](bug-slow-check.md)
-- [Writes wait without bound on a node with a small share of the revisions](bug-small-slot.md)
-- [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md)
-- [A switch sticks for minutes, while a replica starves in the background](bug-stuck-switch.md)
+- [The simulation's seeds seldom have many groups, and never time a voter in the background](bug-seed-gaps.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
 
 ## Found by the simulation
