@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -31,6 +32,9 @@ const worthSendingEarly = 4
 
 // Advance starts an iteration. The clocks must have been read after the iteration's inputs were collected.
 func (h *Host) Advance(now clock.Instant, wall time.Time) {
+	if last := h.node.Clock.Now(); last != 0 {
+		h.network.meter.Stalled(now.Sub(last) - TickInterval) // an idle loop waits for the next tick
+	}
 	h.node.Clock.Advance(now, wall)
 	h.heartbeater.Advance()
 	h.reads.BeginIteration()
@@ -130,6 +134,9 @@ func (h *Host) continueTransactions() {
 		}
 		h.answers = h.coordinator.TakeAnswers(h.answers)
 		for _, answer := range h.answers {
+			if answer.Err == nil && !h.heartbeater.Active() { // a group of which it is the only voter needs no peer
+				answer.Result, answer.Err = kv.Result{}, kv.ErrUnknown
+			}
 			answer.Done(answer.Result, answer.Err)
 		}
 		more = len(h.answers)+len(completions) > 0 // a caller may have submitted its next transaction
@@ -187,6 +194,7 @@ func (h *Host) tick() {
 	}
 	h.heartbeater.SeekDetours()
 	h.checkDisk()
+	h.node.Peers.RenewContinuity(h.groupAnswers)
 	h.node.events.Tick(h.node.Clock.Now())
 	h.node.record(h.node.Admission.Report()...)
 	h.node.record(h.heartbeater.Time.Report()...)
