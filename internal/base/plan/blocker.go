@@ -33,6 +33,7 @@ const (
 	Provisional                        // the group began with one voter, and holds writes until it has enough
 	History                            // a replica that is to leave is the last with some revisions that are retained
 	Lapse                              // the node was long without a majority, so silent peers may have given it up
+	Backlog                            // writes wait, or are slowed, until a replica has caught up
 )
 
 var blockerKinds = [...]struct {
@@ -53,6 +54,7 @@ var blockerKinds = [...]struct {
 	Provisional: {"provisional", "the group is new or recovered, and holds writes until more replicas vote", false},
 	History:     {"history", "a replica stays until the old revisions that it alone has are copied or expire, or `etcdctl compact` gives them up", false},
 	Lapse:       {"lapse", "the node was long without a majority, and a recovery elsewhere may have given it up", true},
+	Backlog:     {"backlog", "writes are held back until a replica that is far behind has caught up", false},
 }
 
 // BlockerKinds lists them all.

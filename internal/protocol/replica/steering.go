@@ -176,7 +176,9 @@ func (s *Steering) step() {
 	if next.Plan != nil && s.dropsDisputant(next.Plan) {
 		next = plan.Step{Held: true}
 	}
-	s.held = next.Held
+	if s.held = next.Held; s.held {
+		s.await(s.awaited(plan.VoterChange).Nodes)
+	}
 	switch {
 	case p.Provisional && s.mayConfirm():
 		confirmed := *p
@@ -200,6 +202,15 @@ func (s *Steering) step() {
 func sameMembers(a, b *plan.Plan) bool {
 	return slices.Equal(a.Replicas, b.Replicas) && slices.Equal(a.Voters, b.Voters) && slices.Equal(a.Outgoing, b.Outgoing) &&
 		slices.Equal(a.Gone, b.Gone)
+}
+
+// await notes that a change cannot go on until some replicas have caught up.
+func (s *Steering) await(replicas plan.Nodes) {
+	for _, id := range replicas {
+		if f := s.lead.follower(id); f != nil {
+			f.Await()
+		}
+	}
 }
 
 // dropsDisputant reports whether a plan would drop a replica that may be the only sound one, and is not lost already.
