@@ -54,3 +54,7 @@ before its own promotion. It then voted with that log, and a committed entry was
 Now every snapshot of keys that this boot has never had is checked. So a new replica takes a round trip to half of the voters before it acknowledges anything.
 Only a process that was itself given its ID is spared that, as it can have had no earlier boot. Without that exception, two tests of thin links that depend on timing
 (`TestAThinHubDoesNotCollapse` and `TestAFarLeaderLeavesBeforeAnythingFails`) passed on some versions of the code and failed on another.
+
+So those tests do not cover a node that has restarted, as most will have. With the exception taken out, operations failed on 9 of 24 seeds of the second test's workload, and with it
+on 5. That is [the open bug of thin sites](bug-thin-site.md), and too few seeds to show whether the check makes it worse. A restarted node 250 ms away replaces a voter that is down
+in 1.2 to 1.3 s, where a new one takes 0.9.
