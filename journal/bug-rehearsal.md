@@ -12,7 +12,7 @@
 store as it was before the transaction's own writes, and counted a kept value as no bytes.
 
 **The fix.** A rehearsal is now the transaction itself, marked `DraftOnly`. Its coordinator reads the verdicts, and then replays the branches that they choose on the same
-snapshot, drafting the writes and making none (`txn/read.go`). A read with comparisons that is too large goes the same way. A rehearsal that writes nothing is given as the
+snapshot, drafting the writes and making none (`txn/read.go`). A read with comparisons that is too large goes the same way. A rehearsal whose branches only read is given as the
 answer, since a second run might take a branch that has not been rehearsed. A read of the past that is too large fails the transaction only if its branch is taken.
 
 **Tests.** `sim.TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge` and `limits.TestAWriteThatChangesWhatItReadsIsAnsweredOrRefused`. `TestRehearsals` is `TestShapes` with half its requests rehearsed first.
@@ -25,3 +25,6 @@ transaction from one writing branch to another, with a larger answer. The outcom
 **Still open.** Reads at a given revision are made before the comparisons, in every branch, and all that fit are held until the end. So one in a branch that is not taken can leave too little room for
 the answer, and the transaction is refused with nothing changed. That needs them to pass the largest answer between them. `sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer` is expected to fail.
 A read could get its verdicts first. A write gets them only by committing, when it is too late to find that a revision has been compacted. No fix has been tried.
+
+**A bug that the fix caused.** At first any rehearsal that changed nothing was the answer. So a delete with `prev_kv` that found no key had a read's header, which it could share with other writes, where
+it is promised a revision of its own. The audit found that. `limits.TestADeleteThatFindsNothingHasARevisionOfItsOwn` failed before.

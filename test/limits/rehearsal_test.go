@@ -1,6 +1,8 @@
 package limits
 
 import (
+	"slices"
+	"sync"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -47,4 +49,27 @@ func TestAWriteThatChangesWhatItReadsIsAnsweredOrRefused(t *testing.T) {
 		_, err = s.Txn(t.Context(), request)
 		expect(t, err, s.count(all("own")) == 1)
 	})
+}
+
+// Its rehearsal is a read, and reads share revisions.
+func TestADeleteThatFindsNothingHasARevisionOfItsOwn(t *testing.T) {
+	s := startAlone(t)
+	nothing, revisions := all("none"), make([]int64, 2048)
+	var clients sync.WaitGroup
+	for first := range 32 {
+		clients.Go(func() {
+			for i := first; i < len(revisions); i += 32 {
+				deleted, err := s.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: nothing.Key, RangeEnd: nothing.RangeEnd, PrevKv: true})
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				revisions[i] = deleted.Header.Revision
+			}
+		})
+	}
+	clients.Wait()
+	if distinct := len(slices.Compact(slices.Sorted(slices.Values(revisions)))); distinct != len(revisions) {
+		t.Errorf("%d deletes have %d revisions", len(revisions), distinct)
+	}
 }

@@ -28,6 +28,12 @@ func Decide(t *Txn, v Verdicts) Decision {
 	return d
 }
 
+// TriesToWrite reports whether the branches taken have a put or a delete, even one that changes nothing.
+func TriesToWrite(t *Txn, v Verdicts) (tries bool) {
+	follow(t, v, func(s step) { tries = tries || s.writes() })
+	return tries
+}
+
 // A step is an operation on a branch taken.
 type step struct {
 	*Op

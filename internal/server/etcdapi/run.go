@@ -80,8 +80,8 @@ func (s *service) attempt(
 	return kv.Result{}, nil, kv.ErrTooLarge
 }
 
-// write first finds out whether a write's answer will have room, while it can still be refused. A rehearsal that turns
-// out to write nothing is the answer. If it were run again it might take another branch, which has not been rehearsed.
+// write first finds out whether a write's answer will have room, while it can still be refused. A rehearsal whose
+// branches only read is the answer. If it were run again it might take another branch, which has not been rehearsed.
 func (s *service) write(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
 	if rehearsal := txn.Rehearsal(); rehearsal != nil {
 		if result, err := s.backend.Do(ctx, rehearsal); err != nil || !result.Drafted {

@@ -56,7 +56,9 @@ func Run(w kv.Writer, t *kv.Txn, groups []keys.Span, rev kv.Revision) (kv.Result
 	if d.Failure != 0 {
 		return kv.Result{}, d, d.Failure.Err()
 	}
-	return kv.Assemble(t, verdicts, parts, rev), d, nil
+	result := kv.Assemble(t, verdicts, parts, rev)
+	result.Drafted = t.DraftOnly && kv.TriesToWrite(t, verdicts)
+	return result, d, nil
 }
 
 func evaluate(r kv.Reader, t *kv.Txn, v kv.Verdicts, readOnly bool, rev kv.Revision) (kv.Answers, error) {
@@ -115,7 +117,7 @@ func (s *Store) Do(_ context.Context, t *kv.Txn) (kv.Result, error) {
 	}
 	rev := s.newest + 1 + kv.Revision(s.rng.IntN(1000))
 	result, d, err := Run(&s.memory, t, Cut(s.rng, s.bounds), rev)
-	if result.Drafted = t.DraftOnly && d.Writes; d.Writes && !t.DraftOnly {
+	if d.Writes && !t.DraftOnly {
 		s.newest = rev
 	}
 	result.Revision = s.newest
