@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // The last node survives. Some of the others exchange no heartbeats with it, so all their peers answer when they wake.
@@ -118,4 +119,22 @@ func TestADeadMemberKeepsNoMinorityFromComingBack(t *testing.T) {
 		s.sleep(bound)
 		s.put(5, 0, bound)
 	})
+}
+
+// One site of three is down, and the other two are long cut off from each other. Nobody has run a recovery.
+func TestAMajorityServesUnaidedAfterALongOutage(t *testing.T) {
+	if knownbug.Fails(t, "bug-given-up-nodes-serve.md", `the majority waits for an operator`) {
+		return
+	}
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.crash(s.byID[3])
+	mend := s.sever(2)
+	s.sleep(longOutage)
+	mend()
+	s.sleep(30 * time.Second)
+	if !s.byID[1].process.host.Status().Serving {
+		t.Fatal("the majority waits for an operator, or for the last site")
+	}
+	s.put(1, 0, bound)
 }
