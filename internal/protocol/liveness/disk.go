@@ -35,6 +35,8 @@ type DiskReport struct {
 	LowSpace  bool // it has no room for more replicas
 	Exhausted bool // it has used half of its reserve too; only the node itself knows this
 
+	Sync time.Duration // the longest that its syncs have taken of late
+
 	// ShortBy is by how much the room for copies of values is less than Plenty, unless the disk is Full.
 	ShortBy int64
 	// AfterCopies is its space, less the copies that it has logged. Only the node itself knows this.
@@ -83,7 +85,7 @@ type Disk struct {
 
 func (d *Disk) report() DiskReport {
 	r := DiskReport{
-		Slow: d.slow, StillSlow: stillSlow(d.slow, d.recent),
+		Slow: d.slow, StillSlow: stillSlow(d.slow, d.recent), Sync: d.recent,
 		Full: d.full, LowSpace: d.full || d.clock.Now() < d.lowSpaceUntil,
 		Exhausted: d.full && d.space.Free < d.space.Reserve()/2,
 	}

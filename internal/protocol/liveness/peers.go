@@ -229,7 +229,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 		p.timing.noteArrival(from, now.Sub(peer.heardAt))
 		peer.heardAt, peer.sent, peer.ready = now, h.Sent, h.Ready
 		peer.leaving, peer.inMinority, peer.syncTime = h.Leaving, h.InMinority, h.Sync
-		peer.disk = DiskReport{Slow: h.Slow, StillSlow: stillSlow(h.Slow, h.Sync), Full: h.Full, LowSpace: h.LowSpace}
+		peer.disk = DiskReport{Slow: h.Slow, StillSlow: stillSlow(h.Slow, h.Sync), Full: h.Full, LowSpace: h.LowSpace, Sync: h.Sync}
 		peer.disk.ShortBy, peer.wantsContinuity = h.DiskShortBy, h.WantsContinuity
 	}
 	if h.EchoNonce != p.Rollback.boot.Nonce || h.Echo == 0 {

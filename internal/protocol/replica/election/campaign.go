@@ -119,7 +119,7 @@ func (e *Election) round() time.Duration {
 	if len(e.state.Plan.Replicas) == 1 {
 		return 0
 	}
-	return e.farthestVoter() + roundSlack + time.Duration(e.rand.Int64N(int64(roundJitter)))
+	return e.farthestVoter() + roundSlack + e.slowSyncs() + time.Duration(e.rand.Int64N(int64(roundJitter)))
 }
 
 // votingRound returns how long to wait for the votes of the present term. The target of a transfer has no rival, so
@@ -132,6 +132,23 @@ func (e *Election) votingRound() time.Duration {
 		round += iterations * e.node.Peers.Lateness()
 	}
 	return round
+}
+
+// slowSyncs returns what a round needs beyond roundSlack, for the slowest disk that a majority cannot do without. A vote's
+// sync may have to wait for another. With less, each campaign would outdate the votes of the last.
+func (e *Election) slowSyncs() time.Duration {
+	voters := e.state.Plan.Voters
+	syncs := make([]time.Duration, 0, 8)
+	for _, id := range voters {
+		if e.node.Peers.Health(id) != liveness.Down {
+			syncs = append(syncs, e.node.Peers.Disk(id).Sync)
+		}
+	}
+	if len(syncs) < voters.Majority() {
+		return 0
+	}
+	slices.Sort(syncs)
+	return min(max(2*syncs[voters.Majority()-1]-roundSlack, 0), votesLast)
 }
 
 func (e *Election) farthestVoter() (rtt time.Duration) {

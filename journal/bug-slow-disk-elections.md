@@ -1,0 +1,19 @@
+# No leader was elected while every disk was slow
+
+**Fixed in part.** An election's rounds now allow for the voters' syncs; with syncs of well over half a second, votes still expire before they arrive.
+
+**How it showed.** During an audit the machine's disk took 200 to 570 ms for a sync, and one node was killed. Its groups had no leader for 40 s, until the disk recovered, and their terms reached 42.
+With every sync delayed by 200 ms on purpose, they were still leaderless after 26 s. It was so before the other fixes too.
+
+**The cause.** A round allowed 50 ms for syncs. Each campaign began before the votes of the last were on disk, and outdated them. The back-off did not help, as it is for attempts that find no majority, and
+each new term set the timer afresh.
+
+**The fix.** Heartbeats already say how long each node's syncs take. A round allows twice that of the slowest disk that a majority of the voters needs (`slowSyncs` in `replica/election`). With syncs of under 25 ms nothing changes.
+
+**Tried.** Lengthening only the wait for votes. That elected nobody at 500 ms, as rivals and voters stood again too soon.
+
+**The test.** `sim.TestALeaderIsElectedWhileEveryDiskIsSlow` failed at 100, 200, 300 and 500 ms. Every group is now led after 0.9 to 2.7 s.
+
+**Cost.** After slow syncs, an election that fails is tried again later. No format changes.
+
+**What is left.** A candidate counts votes for 1.35 s, which is a guard against old disks. `sim.TestALeaderIsElectedWhileEverySyncTakesSeconds` is expected to fail.
