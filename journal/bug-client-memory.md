@@ -39,6 +39,10 @@ each connection, or not at all.
 
 `etcdapi/gate_test.go` checks that 24,000 small puts are all taken while the store stalls, and that one which is refused never reaches it.
 
+At first the gate ended streams while gRPC had the announcing connection locked. If that client accepted no status as large as the refusal, gRPC
+locked it again: the connection hung with all that it held, no room was ever made again, and the server could not stop
+(`TestAClientThatAcceptsNoStatusCanLoseItsStreams`).
+
 ## What it cost
 
 One connection used to be able to queue 8,192 large puts. Past about 3,300 they are now refused. A small get takes about 44 µs of the node's processor time,

@@ -33,6 +33,16 @@ func (b *stalledBackend) Do(context.Context, *kv.Txn) (kv.Result, error) {
 	return kv.Result{Ops: make([]kv.OpResult, 1)}, nil
 }
 
+// await reports whether a condition comes to hold.
+func await(holds func() bool) bool {
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
 // putWhileStalled sends n puts at once, over three connections, to a store that stalls until each has arrived or
 // been refused. It returns how many were refused.
 func putWhileStalled(t *testing.T, budget *memory.Budget, n, size int) int64 {
@@ -65,11 +75,6 @@ func putWhileStalled(t *testing.T, budget *memory.Budget, n, size int) int64 {
 			}
 		})
 	}
-	await := func(holds func() bool) {
-		for deadline := time.Now().Add(time.Minute); !holds() && time.Now().Before(deadline); {
-			time.Sleep(10 * time.Millisecond)
-		}
-	}
 	await(func() bool { return backend.arrived.Load()+refused.Load()+failed.Load() >= int64(n) })
 	close(backend.resumed)
 	puts.Wait()
@@ -95,6 +100,57 @@ func TestARequestForWhichThereIsNoRoomIsRefusedAndChangesNothing(t *testing.T) {
 		if taken == 0 || taken*int64(size) > room {
 			t.Errorf("%d puts of %d bytes were open at once", taken, size)
 		}
+	}
+}
+
+// gRPC locks a connection while it announces a request, and again to reset a stream whose status is larger than the
+// client accepts.
+func TestAClientThatAcceptsNoStatusCanLoseItsStreams(t *testing.T) {
+	const answers, room = 1 << 20, 640 << 10
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	budget, backend := memory.NewBudget(answers), &stalledBackend{resumed: make(chan struct{})}
+	server := NewServer(backend, Options{Memory: budget})
+	go server.Serve(budget.Listener(listener))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var opened, ended atomic.Int64
+	// fill has a new connection open streams, one at a time, until the node holds so much. It returns the means to open more.
+	fill := func(bytes int64, options ...grpc.DialOption) (open func()) {
+		conn, err := grpc.NewClient(listener.Addr().String(), append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		open = func() {
+			opened.Add(1)
+			go func() {
+				defer ended.Add(1)
+				if stream, err := pb.NewKVClient(conn).RangeStream(ctx, &pb.RangeRequest{Key: []byte("a")}); err == nil {
+					_, _ = stream.Recv()
+				}
+			}()
+		}
+		for budget.RequestBytes() <= bytes {
+			open()
+			await(func() bool { return backend.arrived.Load()+ended.Load() >= opened.Load() })
+		}
+		return open
+	}
+	openAnother := fill(room*2/3, grpc.WithMaxHeaderListSize(1))
+	fill(room)
+	before := ended.Load()
+	openAnother()
+	if !await(func() bool { return ended.Load() > before }) {
+		t.Fatal("the connection hangs, and the server with it when that is stopped")
+	}
+	cancel()
+	close(backend.resumed)
+	server.Stop()
+	if !await(func() bool { return budget.RequestBytes() == 0 }) {
+		t.Errorf("no request is open, and %d bytes are still counted", budget.RequestBytes())
 	}
 }
 

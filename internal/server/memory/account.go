@@ -100,9 +100,13 @@ func (l *ledger) exceeded(held int64) bool {
 func (a *account) read(bytes int) {
 	a.mu.Lock()
 	a.unclaimed += bytes
-	for over := a.settle(); over && a.endNewest(true); {
+	for a.settle() {
+		p := a.endNewest(true)
+		if p == nil {
+			return
+		}
+		p.interrupt()
 		a.mu.Lock()
-		over = a.settle()
 	}
 }
 
@@ -114,13 +118,13 @@ func (a *account) wrote() {
 	a.settle()
 }
 
-// endNewest refuses the newest request that can be ended, or that has yet to be received, and reports whether
-// there was one.
-func (a *account) endNewest(unreceived bool) bool {
+// endNewest refuses the newest request that can be ended, or that has yet to be received, if there is one.
+// The caller must interrupt it.
+func (a *account) endNewest(unreceived bool) *passage {
 	a.mu.Lock()
 	if unreceived && a.allowed == 0 {
 		a.mu.Unlock()
-		return false
+		return nil
 	}
 	e := a.endable.Back()
 	for e != nil && unreceived && e.Value.(*passage).allowed == 0 {
@@ -128,14 +132,13 @@ func (a *account) endNewest(unreceived bool) bool {
 	}
 	if e == nil {
 		a.mu.Unlock()
-		return false
+		return nil
 	}
 	p := e.Value.(*passage)
-	p.ended = true
+	p.refusal = p.gate.rules.Refuse()
 	p.drop()
 	a.settle()
-	p.interrupt()
-	return true
+	return p
 }
 
 // relieve makes room, if there is none, at the cost of the connections that hold more than the average. Otherwise
@@ -175,7 +178,12 @@ func (l *ledger) relieve() {
 		if h.stuck && !enough() {
 			_ = h.Close() // its client sees the connection break, which is all that could be reported
 		}
-		for !enough() && h.account.holds() > h.held/2 && h.account.endNewest(false) {
+		for !enough() && h.account.holds() > h.held/2 {
+			p := h.account.endNewest(false)
+			if p == nil {
+				break
+			}
+			go p.interrupt() // gRPC has locked the connection that announces a request, and may lock it to end a stream
 		}
 	}
 }

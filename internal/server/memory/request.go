@@ -150,7 +150,7 @@ type passage struct {
 	overhead, bytes int           // what the stream is counted for, and its request
 	allowed         int           // how much more of it the client may have sent
 	element         *list.Element // nil unless it is endable
-	ended           bool          // it has been refused from outside its handler
+	refusal         error         // set once it has been ended from outside its handler
 	users           int           // its handler, and its responses that are unsent
 }
 
@@ -167,7 +167,7 @@ func (p *passage) begin() {
 
 // count sets what the request is counted for. The caller has the account's lock, as for the next three.
 func (p *passage) count(bytes, allowed int) {
-	if a := &p.conn.account; !p.ended {
+	if a := &p.conn.account; p.refusal == nil {
 		a.known += bytes - p.bytes
 		a.allowed += allowed - p.allowed
 		p.bytes, p.allowed = bytes, allowed
@@ -206,9 +206,8 @@ func (p *passage) leave() {
 // interrupt gives the client its refusal, which ends the stream's context and so whatever the handler waits for.
 // If only the context were ended, gRPC would report a request that it is receiving as cancelled.
 func (p *passage) interrupt() {
-	refusal := status.Convert(p.gate.rules.Refuse())
 	stream, ok := grpc.ServerTransportStreamFromContext(p.Context()).(interface{ WriteStatus(*status.Status) error })
-	if !ok || stream.WriteStatus(refusal) != nil && p.Context().Err() == nil {
+	if !ok || stream.WriteStatus(status.Convert(p.refusal)) != nil && p.Context().Err() == nil {
 		_ = p.conn.Close()
 	}
 }
@@ -232,8 +231,8 @@ func (p *passage) RecvMsg(request any) error {
 	a := &p.conn.account
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if p.ended {
-		return status.Error(codes.Canceled, "the request has been refused") // which its client has been told
+	if p.refusal != nil {
+		return p.refusal // this may reach the client before interrupt does
 	}
 	if !p.method.ServerStreams {
 		p.keep()
