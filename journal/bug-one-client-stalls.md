@@ -19,7 +19,7 @@ Each logs an entry in every group, and passed no admission. They now queue with 
 
 They were light at the door, and not wide. So 480,000 parts met a queue of 32,768, and the shared throttle refused the bystander. Reads at a revision were not counted at all.
 
-Those of 5 to 63 parts, the **broad** ones, now have a second queue of 2,048 parts, whose refusals leave the throttle alone (`txn/wide.go`; the scripts `broad` and `broad-history`).
+Those of 5 to 63 parts, the **broad** ones, now have a second queue of 2,048 parts, whose refusals leave the throttle alone (`txn/wide.go`; the scripts `broad`, `broad-history` and `broad-passing`).
 Four things more were needed:
 
 - With 8,192 parts the bystander still waited 2.6 s. That is most of a second of the loop's work.
@@ -31,6 +31,13 @@ A broad request that waits for a lock, a link or a group that is down must not k
 
 **The cost.** A node starts about 7,000 parts of broad requests a second if each takes 0.3 s, and fewer if they take longer while it is busy. By their rates, the workloads in
 `workloads/` stay below that; `harbourline` has at most four keys in a transaction. No benchmark was run.
+
+Writes pay more, by their square, whether or not they contend. With round trips of 150 ms, 64 loaders that each put new keys into 30 groups at a time
+made 78 transactions a second through one node, where they had made 260. With 60 groups they made 28, against 105. A get of five keys beside them
+took 0.6 and 2.8 s, against 25 ms. So reads of up to 16 parts now pass the queue, 256 parts at a time. Any others, and a write over five groups, still wait.
+
+We tried a full queue for reads alone, and counting the square only for a write that meets another's keys. With both the loaders had 70% of
+their old rate or more. But the first, with or without the second, about doubled a bystander's wait behind a flood of both reads and writes.
 
 ## Slow readers
 
@@ -44,7 +51,7 @@ We did not choose to close the largest debtor. A hundred honest readers on thin 
 
 | how | it waits | the cause | a fix, not tried | test |
 | --- | --- | --- | --- | --- |
-| A request of five parts or more, behind a flood of broad ones | up to 4 s, and may be refused | One queue, in order of arrival, as for wide requests. | Tell the coordinator each request's connection, and take those in turn. | `TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne` |
+| A write of five parts or more behind a flood of broad requests, or behind some dozens of loaders. A read too, if it has over 16, or others take the room for passing | up to 4 s, and may be refused | One queue, in order of arrival, as for wide requests. | Tell the coordinator each request's connection, and take those in turn. | `TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne` |
 | The first answer over 8 MiB on a connection, behind 100 slow readers | until one of them ends | It cannot be told from one more of them. With the least memory, the part that is kept is too small for it on any connection. | Reserve by the answer's size, and serve the smaller first. | `TestSlowReadersOfLargeRangesHoldUpNoNewClientsRange` |
 
 By reading, slow readers on a hundred connections or more can also fill the part that is kept. A put with a `prev_kv` of over 256 KB is then applied, and answered `Unavailable`.

@@ -2,6 +2,7 @@ package limits
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,19 +62,21 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 	})
 }
 
-// Requests of five parts or more share a queue, in order of arrival.
+// Requests of five parts or more share a queue, in order of arrival. Only a few reads may pass it.
 func TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne(t *testing.T) {
 	if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
 		return
 	}
 	s, _ := startSmall(t)
 	revision := s.now()
-	gets := func(prefix string, n int) sender {
-		request := new(pb.TxnRequest)
+	gets := func(prefix string, n int, more ...*pb.RequestOp) sender {
+		request := &pb.TxnRequest{Success: more}
 		for i := range n {
 			request.Success = append(request.Success, get(&pb.RangeRequest{Key: key(prefix, i), Revision: revision}))
 		}
 		return sendTxn(request)
 	}
-	s.expectHarmless(5*time.Second, gets("z", 5), s.flood(1, 8000, gets("a", 60)))
+	read, write := gets("z", 5), gets("z", 5, put([]byte("z"), nil))
+	both := func(ctx context.Context, c pb.KVClient) error { return errors.Join(read(ctx, c), write(ctx, c)) }
+	s.expectHarmless(5*time.Second, both, s.flood(1, 8000, gets("a", 60)))
 }

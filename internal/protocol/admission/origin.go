@@ -31,6 +31,12 @@ func (g *Gate) IsWide(groups int) bool { return groups >= g.node.knobs.WideFrom 
 // of its own. One connection's worth of narrower ones fits in a node's Queue.
 func (g *Gate) IsBroad(parts int) bool { return parts > 4 && !g.IsWide(parts) }
 
+// MayPass reports whether a broad read need not join that queue, given the parts of those running that did not.
+func (g *Gate) MayPass(parts, running int) bool {
+	const mostParts = 16
+	return parts <= mostParts && running+parts <= g.node.knobs.MaxWideParts/8
+}
+
 // Busy reports whether the node's loop works for more than half of the time.
 func (g *Gate) Busy() bool { return g.node.busy > 0.5 }
 

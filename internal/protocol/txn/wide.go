@@ -13,7 +13,8 @@ import (
 
 // This file keeps the queue of wide requests, and counts the groups that those running span, for package admission
 // to decide on. A wide request waits before it takes any lock, and narrow requests never wait here. Broad ones,
-// which are in between, have a second queue, so that they do not wait behind the wide.
+// which are in between, have a second queue, so that they do not wait behind the wide. A few broad reads may pass that,
+// or a bulk load, whose writes take a round trip each, would hold up all of them.
 
 // While some node is suspected, a request that takes longer than permitLifetime may be waiting for a group that
 // is down. It stops counting, so that it does not keep out the wide requests whose groups are up.
@@ -121,6 +122,9 @@ func (c *Coordinator) admitWidth(op *operation, parts int, resume func(*operatio
 		queue = &c.broad
 		if len(op.footprint.Writes) > 0 { // each group in which another waits for its locks asks all the rest about it
 			parts += parts * parts / 16
+		} else if c.Gate.MayPass(parts, c.passing.permittedParts()) {
+			c.passing.grant(op, parts)
+			return true
 		}
 	default:
 		return true
