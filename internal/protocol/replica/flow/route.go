@@ -8,8 +8,14 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// directFor is how long a follower is fed directly after its relay has got nothing through.
-const directFor = 10 * time.Second
+const (
+	// directFor is how long a follower is fed directly after its relay has got nothing through.
+	directFor = 10 * time.Second
+	// A change of some group waits for a follower in the background for this long, before that is given the foreground.
+	patience = 3 * time.Second
+	// The change is taken to be over, or given up, if it has not asked for the follower in this long.
+	awaitLasts = 2 * time.Second
+)
 
 // A route is the way that a follower's entries take.
 type route struct {
@@ -41,6 +47,25 @@ func (f *Follower) inBackground() bool {
 	return !f.proven || lag > stragglerAfter || f.lane == wire.Bulk && !caughtUp
 }
 
+// Await records that a change of this group, or of another, cannot go on until the follower has caught up. It must be
+// repeated for as long as that is so. The background may get nothing at all, so no change can rely on it.
+func (f *Follower) Await() {
+	now := f.leader.Clock.Now()
+	if f.awaitedAt == 0 || now.Sub(f.awaitedAt) > awaitLasts {
+		f.awaitedSince = now
+	}
+	f.awaitedAt = now
+}
+
+// awaited reports whether a change has run out of patience with the follower.
+func (f *Follower) awaited() bool {
+	return f.awaitedAt.Sub(f.awaitedSince) >= patience && f.leader.Clock.Since(f.awaitedAt) <= awaitLasts
+}
+
+// hurried reports whether a follower has the foreground although no write waits for it. It may still be relayed, or it
+// would take a thin uplink from the majority.
+func (f *Follower) hurried() bool { return f.leader.Clock.Now() < f.hurriedUntil || f.awaited() }
+
 // needed reports whether the group cannot do without a follower that is in the background.
 func (f *Follower) needed() bool {
 	l := f.leader
@@ -70,7 +95,7 @@ func (f *Follower) takeRoute() bool {
 		now := l.Clock.Now()
 		f.leavingAt = cmp.Or(f.leavingAt, now)
 		timeout := stragglerAfter
-		if f.needed() || f.via != 0 && !l.Peers.Health(f.via).Well() {
+		if f.needed() || f.hurried() || f.via != 0 && !l.Peers.Health(f.via).Well() {
 			timeout = f.roundTrip() + minNudge
 		}
 		if f.Direct() || now.Sub(f.leavingAt) < timeout {
@@ -86,7 +111,7 @@ func (f *Follower) takeRoute() bool {
 }
 
 // mayBeRelayed reports whether no write waits for the follower.
-func (f *Follower) mayBeRelayed() bool { return !f.hasRole() || f.Lane() == wire.Bulk }
+func (f *Follower) mayBeRelayed() bool { return !f.hasRole() || f.inBackground() && !f.needed() }
 
 // chooseRelay returns the follower that should pass entries on to this one if no write waits for it, or zero. That is
 // the one with the shortest way, of those which are sent every entry anyway and have bandwidth to spare.
