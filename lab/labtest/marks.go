@@ -59,6 +59,18 @@ func UnderLoad(t *testing.T) {
 	t.Cleanup(func() { <-loads })
 }
 
+// Alone is like UnderLoad, for a test that needs as many cores, and runs beside no other of its package.
+func Alone(t *testing.T) {
+	t.Helper()
+	switch {
+	case knownbug.Unmarked():
+	case cap(loads) == 0:
+		t.Skipf("takes %d cores", coresPerLoad)
+	case testing.Short():
+		t.Skip("floods a node for several seconds")
+	}
+}
+
 func prepareMarked(t *testing.T) {
 	t.Helper()
 	if knownbug.Unmarked() {

@@ -70,7 +70,7 @@ func TestATxnOfTooManyOperationsIsRefusedCheaply(t *testing.T) {
 
 // Each connection may have 8,192 streams with 64 KiB of each received.
 func TestPutsOnFiveConnectionsStayWithinMemory(t *testing.T) {
-	alone(t)
+	labtest.Alone(t)
 	s, _ := startSmall(t)
 	request := &pb.PutRequest{Key: []byte("a"), Value: make([]byte, 60<<10)}
 	encoded, err := proto.Marshal(request)

@@ -33,7 +33,7 @@ func TestAFloodOfCompactionsHoldsUpNobody(t *testing.T) {
 }
 
 func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
-	alone(t)
+	labtest.Alone(t)
 	const parts, n = 60, 8000
 	t.Run("deletes", func(t *testing.T) {
 		s, _ := startSmall(t)

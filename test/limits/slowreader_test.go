@@ -56,7 +56,7 @@ func TestSlowReadersHoldUpNoOtherClientsGet(t *testing.T) {
 
 // Nor may a hundred of them keep it from a large range, of a client that has been seen to read promptly.
 func TestSlowReadersOfLargeRangesHoldUpNoOtherClientsRange(t *testing.T) {
-	alone(t)
+	labtest.Alone(t)
 	s, _ := startSmall(t)
 	s.fill("big", 40, 1<<20)
 	s.fill("zz", 10, 1<<20)
