@@ -1,13 +1,13 @@
 # One client stalls the others for 2 to 25 s
 
-**Fixed in part.** Three kinds of flood no longer hold up a bystander. Two kinds of bystander still wait, because their requests are like the flood's.
+**Fixed in part.** Three kinds of flood no longer hold up a bystander for seconds, though one can for just over a second on a busy machine. Two kinds of bystander still wait, because their requests are like the flood's.
 
 In each test a bystander, on a connection of its own and with other keys, should wait at most 1 s. All are in `test/limits`. The times after were taken on a crowded machine.
 
 | how | it waited | now | test |
 | --- | --- | --- | --- |
 | 2,000 `Compact`s at once, over 300 groups | 9 to 11.5 s | 0.3 s | `TestAFloodOfCompactionsHoldsUpNobody` |
-| 8,000 requests at once, of 60 parts each | 2 to 6 s | 0.2 to 0.9 s | `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody` |
+| 8,000 requests at once, of 60 parts each | 2 to 6 s | 0.2 to 0.9 s; for gets, see below | `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody` |
 | Four connections that read 400 KB answers steadily, at 1.6 MB/s | 20 s | 0.3 s | `TestSlowReadersHoldUpNoOtherClientsGet` |
 | 100 that read 40 MB so, before a range of 10 MB | 25 s | 0.2 s | `TestSlowReadersOfLargeRangesHoldUpNoOtherClientsRange` |
 
@@ -52,6 +52,7 @@ We did not choose to close the largest debtor. A hundred honest readers on thin 
 | how | it waits | the cause | a fix, not tried | test |
 | --- | --- | --- | --- | --- |
 | A write of five parts or more behind a flood of broad requests, or behind some dozens of loaders. A read too, if it has over 16, or others take the room for passing | up to 4 s, and may be refused | One queue, in order of arrival, as for wide requests. | Tell the coordinator each request's connection, and take those in turn. | `TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne` |
+| Any request, as 8,000 `Txn`s of 60 gets arrive on a crowded machine | 0.4 to 2.5 s; over 1 s in 4 runs of 15 | It is never refused. Probably, that they are all decoded and looked over before any is queued, which takes about a second of processor time. | Weigh such requests at the gate, so that they wait in their client. | `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody/gets` |
 | The first answer over 8 MiB on a connection, behind 100 slow readers | until one of them ends | It cannot be told from one more of them. With the least memory, the part that is kept is too small for it on any connection. | Reserve by the answer's size, and serve the smaller first. | `TestSlowReadersOfLargeRangesHoldUpNoNewClientsRange` |
 
 By reading, slow readers on a hundred connections or more can also fill the part that is kept. A put with a `prev_kv` of over 256 KB is then applied, and answered `Unavailable`.

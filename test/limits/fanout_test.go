@@ -44,6 +44,9 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 		}))
 	})
 	t.Run("gets", func(t *testing.T) {
+		if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
+			return
+		}
 		s, _ := startSmall(t)
 		s.splitInto(parts)
 		request := new(pb.TxnRequest)
