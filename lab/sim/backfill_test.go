@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -158,5 +160,20 @@ func TestABackfillTakesLittleOfAThinLinkAndOnlyAfterTheSnapshots(t *testing.T) {
 	share := float64(bytes) / (outpostRate * lasts.Seconds())
 	if t.Logf("the history took %.0f%% of the link", 100*share); share < 0.05 || share > 0.3 {
 		t.Fail()
+	}
+}
+
+func TestNoHistoryIsFetchedIntoABarredSite(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	mend := s.withholdHistory()
+	first := s.shortenHistory()
+	s.tell(func(next *membership.View) {
+		next.Policies = next.Policies.With(policy.Policy{Sites: []plan.Site{next.SiteOf(1), next.SiteOf(2)}})
+	})
+	s.sleep(100 * time.Millisecond)
+	mend()
+	if s.sleep(3 * time.Second); s.fetched(3, first)() == nil {
+		t.Error("node 3 has fetched the history")
 	}
 }

@@ -2,7 +2,9 @@ package host
 
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
@@ -21,7 +23,7 @@ type backfiller struct {
 // wanted reports whether a replica lacks retained history, and may take it now.
 func (b *backfiller) wanted(rep *localReplica) bool {
 	h := b.host
-	if rep == nil || !h.maintainer.gc.LacksHistory(rep.state()) {
+	if rep == nil || h.node.View.Unflushed.Below != 0 || !h.maintainer.gc.LacksHistory(rep.state()) {
 		return false
 	}
 	state, disk := rep.state(), &h.node.Peers.OwnDisk
@@ -85,12 +87,23 @@ func (b *backfiller) advance() {
 	if rep := b.filling(page.Query.Group); rep != nil {
 		bytes, done := b.Add(page, rep.state(), &rep.fill)
 		if rep.size.Installed(bytes); done {
-			b.host.save(mvcc.Change{}, rep)
-			rep.Schedule() // a leader may have been keeping a replica for that history
+			b.finish(rep, page.Query.Rest.UpTo)
 		}
 		b.last = page.Query.Group
 		b.visit(rep)
 	}
+}
+
+// finish makes a replica's history below a revision durable. No log has it, so it counts as a copy only after that.
+func (b *backfiller) finish(rep *localReplica, below kv.Revision) {
+	h := b.host
+	h.save(mvcc.Change{}, rep)
+	h.node.View.Unflushed = env.Fetched{Keys: rep.state().Span, Below: below}
+	b.Effects.Go(h.store.Flush, func() {
+		if h.node.View.Unflushed = (env.Fetched{}); !rep.gone {
+			rep.Schedule() // a leader may have been keeping a replica for that history
+		}
+	})
 }
 
 // holdsMerge reports whether a leader's replica, or the one to its left, has yet to get some retained history. A merged

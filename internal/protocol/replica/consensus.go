@@ -324,7 +324,7 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
-		out.LacksBelow = c.ifRetained(c.state.GCThreshold)
+		out.LacksBelow = c.lacksBelow()
 		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		out.Start = c.state.Span.Start

@@ -19,11 +19,16 @@ func (h *history) ifRetained(gcThreshold kv.Revision) kv.Revision {
 	return 0
 }
 
+// lacksBelow returns where the history on this replica's disk starts, if older revisions are retained.
+func (h *history) lacksBelow() kv.Revision {
+	return h.ifRetained(h.node.DurableFrom(h.state.Span, h.state.GCThreshold))
+}
+
 // keepsHistory reports whether a follower may have retained revisions that every other replica in working order
 // lacks. Until it has answered in this term it is taken to have them all. One whose disk is full does not count, since
 // the group takes no puts while it stays.
 func (l *Leadership) keepsHistory(id plan.NodeID) bool {
-	own, f := l.ifRetained(l.state.GCThreshold), l.follower(id)
+	own, f := l.lacksBelow(), l.follower(id)
 	if own == 0 || f == nil || f.Declined() || l.node.Peers.Disk(id).Full {
 		return false
 	}

@@ -191,7 +191,7 @@ func (b *Backfiller) Checked() (page *Page) {
 }
 
 // Add writes a page, if it is still the next of a fill that Fits, and returns how many bytes that has added. After the
-// last it lowers the state's GC threshold and reports true, and the host must save the state.
+// last it lowers the state's GC threshold and reports true, and the host must save the state and flush the store.
 func (b *Backfiller) Add(page *Page, state *group.State, f *Fill) (bytes int64, done bool) {
 	if f != page.fill || f.query != page.Query {
 		return 0, false
@@ -206,7 +206,6 @@ func (b *Backfiller) Add(page *Page, state *group.State, f *Fill) (bytes int64, 
 		*f = Fill{}
 		state.Backfilled(rest.From)
 		b.Effects.Report(event.Event{Kind: event.HistoryFetched, Group: state.ID, Peer: page.from, Details: []any{"from", rest.From}})
-		b.Effects.Go(b.Store.Flush, func() {}) // the replica that sent it may now be given up, and no log has it
 	}
 	return page.older.Bytes, done
 }

@@ -119,9 +119,11 @@ func (c *Collector) Oldest() kv.Revision {
 	return c.node.Peers.Membership().LowerToPins(reading-clock.Revisions(c.retention), reading)
 }
 
-// LacksHistory reports whether a replica has come from a snapshot without some versions that are still retained.
+// LacksHistory reports whether a replica has come from a snapshot without some versions that are still retained, and
+// has yet to get them onto its disk.
 func (c *Collector) LacksHistory(state *group.State) bool {
-	return state.GCThreshold > state.Compacted && c.Retains(state.GCThreshold-1)
+	from := c.node.DurableFrom(state.Span, state.GCThreshold)
+	return from > state.Compacted && c.Retains(from-1)
 }
 
 // Sweeping reports whether a sweep is under way over any of some keys, which must not be replaced meanwhile.

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// withKeeperLeaving returns a cluster in which node 1 stays only for the revision that is returned, until mend lets the
+// others fetch that.
+func withKeeperLeaving(t *testing.T) (s *script, first kv.Revision, mend func()) {
+	s = newScript(t, 1, 1, 1)
+	mend = s.withholdHistory()
+	first = s.shortenHistory()
+	s.rebuildOverThinLink()
+	rest := plan.Nodes{2, 3}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 3, Replicas: rest, Voters: rest})
+	s.sleep(time.Second)
+	return s, first, mend
+}
+
+// Node 3 is killed as it gives up node 1, whose history it has just fetched. No disk is lost.
+func TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp(t *testing.T) {
+	t.Parallel()
+	s, first, mend := withKeeperLeaving(t)
+	s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.HistoryPage](m) })
+	s.byID[3].capped = 20 * time.Millisecond // which a flush then takes
+	mend()
+	for end := s.now + 2*bound; s.leaders()[keys.Users.Start].Newest().Replicas.Has(1); s.sleep(100 * time.Microsecond) {
+		if s.now > end {
+			t.Fatal("node 1 still has a replica")
+		}
+	}
+	s.sleep(time.Millisecond)
+	s.crash(s.byID[3])
+	s.sleep(time.Second)
+	s.boot(s.byID[3], false)
+	s.expect(2*bound, s.inPlace)
+	s.sleep(500 * time.Millisecond)
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
