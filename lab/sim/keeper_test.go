@@ -43,3 +43,47 @@ func TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp(t *testing.T) {
 	s.sleep(500 * time.Millisecond)
 	s.expectVersion(s.startReadAt(3, 0, first))
 }
+
+func TestTheLastReplicaWithARetainedRevisionStaysThroughASplitThatItMissed(t *testing.T) {
+	t.Parallel()
+	s, first, mend := withKeeperLeaving(t)
+	s.crash(s.byID[1])
+	mend()
+	p := s.byID[3].process
+	p.input(func() { p.host.Split(keyName(0), func(error) {}) })
+	s.sleep(time.Second)
+	if s.leaders()[keyName(0)] == nil {
+		t.Fatal("no split", s.leaders())
+	}
+	s.boot(s.byID[1], false)
+	s.sleep(2 * time.Second)
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+func TestTheLastReplicaWithARetainedRevisionStaysThroughASnapshot(t *testing.T) {
+	t.Parallel()
+	s, first, mend := withKeeperLeaving(t)
+	s.crash(s.byID[1])
+	mend()
+	s.tuning.knobs.AssumeThin = 1 << 1
+	for range 6 {
+		s.write(3, 1, 1<<20)
+		s.expect(bound, s.clients.idle)
+	}
+	outrun := false
+	s.network.censor(func(to *machine, m wire.Message) bool {
+		if _, ok := m.(*wire.Chunk); ok && !outrun {
+			outrun = true
+			for range 24 { // more log than is kept behind a snapshot
+				s.write(3, 1, 200<<10)
+			}
+		}
+		return false
+	})
+	s.boot(s.byID[1], false)
+	s.sleep(2 * time.Second)
+	if !outrun {
+		t.Fatal("node 1 was sent no snapshot")
+	}
+	s.expectVersion(s.startReadAt(3, 0, first))
+}

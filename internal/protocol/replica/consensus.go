@@ -115,7 +115,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 				return
 			}
 			f.Acknowledged(m)
-			f.LacksBelow = m.LacksBelow
+			f.LacksBelow, f.KeepsOlder = m.LacksBelow, m.KeepsOlder
 		}
 	case raftpb.MsgPreVoteResp:
 		if c.election.CountsPreVote(m) {
@@ -324,7 +324,7 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
-		out.LacksBelow = c.lacksBelow()
+		out.LacksBelow, out.KeepsOlder = c.lacksBelow(), c.keepsOlder()
 		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		out.Start = c.state.Span.Start

@@ -24,18 +24,33 @@ func (h *history) lacksBelow() kv.Revision {
 	return h.ifRetained(h.node.DurableFrom(h.state.Span, h.state.GCThreshold))
 }
 
+// keepsOlder reports whether this replica has retained revisions from before that: below a gap in its history, or one
+// that it has only just filled.
+func (h *history) keepsOlder() bool {
+	kept := h.state.Kept
+	return len(kept) > 0 && h.ifRetained(kept[len(kept)-1].To+1) != 0 || h.lacksBelow() > h.state.GCThreshold
+}
+
 // keepsHistory reports whether a follower may have retained revisions that every other replica in working order
-// lacks. Until it has answered in this term it is taken to have them all. One whose disk is full does not count, since
-// the group takes no puts while it stays.
+// lacks. Until it has answered in this term it is taken to have them all, and so is one that has kept some below a gap.
+// One whose disk is full does not count, since the group takes no puts while it stays.
 func (l *Leadership) keepsHistory(id plan.NodeID) bool {
 	own, f := l.lacksBelow(), l.follower(id)
-	if own == 0 || f == nil || f.Declined() || l.node.Peers.Disk(id).Full {
+	if own == 0 || f == nil || l.node.Peers.Disk(id).Full {
+		return false
+	}
+	// A node that says it has no replica may only be behind on a split, or be installing a snapshot. So it stays until
+	// it has one, unless that would take the keys to a barred site.
+	if f.Declined() && l.node.Peers.Membership().Bars(l.state.Span, plan.Nodes{id}) {
 		return false
 	}
 	if c := l.memberCondition(id); c.Removed || !c.Alive && !l.affordsDown() {
 		return false
 	}
 	from := l.ifRetained(f.LacksBelow)
+	if f.KeepsOlder {
+		from = 0
+	}
 	return from < own && !slices.ContainsFunc(l.flow.Followers(), func(other *flow.Follower) bool {
 		return other != f && l.state.Plan.Replicas.Has(other.ID) && l.memberCondition(other.ID).Holds() &&
 			l.ifRetained(other.LacksBelow) <= from

@@ -23,6 +23,8 @@ type (
 		Entries                                  []*raftpb.Entry
 		// LacksBelow, in an answer to an append, is where the sender's history starts, if older revisions are retained.
 		LacksBelow kv.Revision
+		// KeepsOlder says that it has some of those all the same, from before a snapshot.
+		KeepsOlder bool
 		// Start, in a request for a vote, is the group's first key.
 		Start string
 	}
@@ -195,6 +197,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	raftlog.CodeEntries(c, 10, &m.Entries) // and 11
 	codec.Int(c, 12, &m.LacksBelow)
 	codec.String(c, 13, &m.Start)
+	codec.Bool(c, 14, &m.KeepsOlder)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 

@@ -24,6 +24,7 @@ type Follower struct {
 	leader *Leader
 
 	LacksBelow kv.Revision // as in its last answer to an append
+	KeepsOlder bool        // likewise
 
 	boot      uint32 // the nonce of its node's boot that last answered
 	inherited uint64 // how far earlier boots had acknowledged the log
