@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -86,4 +87,34 @@ func TestTheLastReplicaWithARetainedRevisionStaysThroughASnapshot(t *testing.T) 
 		t.Fatal("node 1 was sent no snapshot")
 	}
 	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+// A snapshot of the left half would clear the right half's history from node 1, so the group splits only when it is back.
+func TestASplitWaitsForTheLastReplicaWithARetainedRevision(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	mend := s.withholdHistory()
+	first := s.shortenHistory()
+	s.rebuildOverThinLink()
+	s.crash(s.byID[1])
+	mend()
+	s.sleep(time.Second)
+	split, p := errors.New("the split has not ended"), s.byID[3].process
+	p.input(func() { p.host.Split(keyName(2), func(err error) { split = err }) })
+	s.sleep(200 * time.Millisecond)
+	waits := s.leaders()[keys.Users.Start].Blocker()
+	for range 6 { // more log than is kept for it
+		s.write(3, 0, 1<<20)
+		s.expect(bound, s.clients.idle)
+	}
+	s.boot(s.byID[1], false)
+	s.expect(2*bound, func() error { return split })
+	s.sleep(time.Second)
+	read := s.startReadAt(3, 2, first)
+	if s.expect(bound, s.clients.idle); read.err != nil {
+		t.Error(read)
+	}
+	if !waits.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{1}}) {
+		t.Errorf("the leader waited for %+v", waits)
+	}
 }

@@ -31,7 +31,7 @@ const (
 	Recovery                           // a recovery has sealed the replica, and has yet to replace it
 	DiskFull                           // the disk of a replica is nearly full, so puts are refused
 	Provisional                        // the group began with one voter, and holds writes until it has enough
-	History                            // a replica that is to leave is the last with some revisions that are retained
+	History                            // a move, split or merge could lose the last copy of some revisions that are retained
 )
 
 var blockerKinds = [...]struct {
@@ -50,7 +50,7 @@ var blockerKinds = [...]struct {
 	Recovery:    {"recovery", "a recovery has sealed the replica; if `shapeshift recover` has stopped, run it again", true},
 	DiskFull:    {"disk-full", "puts are refused, as the disk of a replica is nearly full", false},
 	Provisional: {"provisional", "the group is new or recovered, and holds writes until more replicas vote", false},
-	History:     {"history", "a replica stays until the old revisions that it alone has are copied or expire, or `etcdctl compact` gives them up", false},
+	History:     {"history", "a move, split or merge waits until old revisions that it could lose are copied or expire, or `etcdctl compact` gives them up", false},
 }
 
 // BlockerKinds lists them all.

@@ -38,8 +38,10 @@ func (r *Replica) Blocker() plan.Blocker {
 		return r.steering.awaited(plan.VoterChange)
 	case !r.steering.need().MetBy(p.Voters, l.memberCondition):
 		return r.steering.awaited(plan.FewVoters)
-	case len(l.keepers()) > 0:
-		return plan.Blocker{Kind: plan.History, Nodes: l.keepers()}
+	default:
+		if keepers := l.keepers(len(r.steering.splits) > 0); len(keepers) > 0 {
+			return plan.Blocker{Kind: plan.History, Nodes: keepers}
+		}
 	}
 	return plan.Blocker{}
 }

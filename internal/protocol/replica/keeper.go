@@ -70,10 +70,17 @@ func (l *Leadership) affordsDown() bool {
 	return with.Half() <= max(goal.Replicas.Half(), goal.Voters.Majority())
 }
 
-// keepers returns the replicas that the goal has no place for, and that stay for their history.
-func (l *Leadership) keepers() (keepers plan.Nodes) {
+// holdsSplit reports whether a split must wait for a follower. If that missed it, and were then sent a snapshot of the
+// left half, it would drop the right half with the last copy of some history.
+func (l *Leadership) holdsSplit(id plan.NodeID) bool {
+	return l.keepsHistory(id) && !l.memberCondition(id).CaughtUp
+}
+
+// keepers returns the replicas that stay for their history although the goal has no place for them, or that a split
+// waits for.
+func (l *Leadership) keepers(splitting bool) (keepers plan.Nodes) {
 	for _, id := range l.state.Plan.Replicas {
-		if !l.state.Plan.Goal.Replicas.Has(id) && l.keepsHistory(id) {
+		if !l.state.Plan.Goal.Replicas.Has(id) && l.keepsHistory(id) || splitting && l.holdsSplit(id) {
 			keepers = append(keepers, id)
 		}
 	}

@@ -32,10 +32,10 @@ func (s *Steering) canSplitAt(key string) bool {
 	return key > span.Start && span.Contains(key) && keys.Users.Contains(key) && len(key) <= MaxSplitKey
 }
 
-// split proposes the last of the pending splits, so that the others stay with this group. It reports whether there was one.
+// split proposes the last of the pending splits, so that the others stay with this group. It reports whether it did.
 func (s *Steering) split() bool {
 	s.splits = slices.DeleteFunc(s.splits, func(key string) bool { return !s.canSplitAt(key) })
-	if len(s.splits) == 0 {
+	if len(s.splits) == 0 || slices.ContainsFunc(s.state.Plan.Replicas, s.lead.holdsSplit) {
 		return false
 	}
 	// IDs are random, so that no split needs anything central. They stay below 2^53 for JSON's sake.
