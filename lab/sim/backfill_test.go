@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -160,6 +162,66 @@ func TestABackfillTakesLittleOfAThinLinkAndOnlyAfterTheSnapshots(t *testing.T) {
 	share := float64(bytes) / (outpostRate * lasts.Seconds())
 	if t.Logf("the history took %.0f%% of the link", 100*share); share < 0.05 || share > 0.3 {
 		t.Fail()
+	}
+}
+
+func TestAMergeThatWaitsForHistorySaysSo(t *testing.T) {
+	t.Parallel()
+	s, _ := withShortHistory(t)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	s.tell(func(next *membership.View) { // so that the history outlasts the order
+		next.GCPins = []membership.GCPin{{Revision: 1, Until: s.clients.workload.modified[0] + clock.Revisions(time.Hour)}}
+	})
+	merged, p := errors.New("the merge has not ended"), s.byID[1].process
+	p.input(func() { p.host.Merge(keyName(2), func(err error) { merged = err }) })
+	s.sleep(time.Second)
+	var waits plan.Blocker
+	p.input(func() { p.host.Inspect(keyName(2), func(g wire.GroupStatus, _ error) { waits = g.Blocker }) })
+	if s.sleep(31 * time.Second); !waits.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{3}}) {
+		t.Errorf("the group waits for %+v", waits)
+	}
+	if !strings.Contains(fmt.Sprint(merged), "etcdctl compact") {
+		t.Errorf("the merge ended with: %v", merged)
+	}
+}
+
+// Node 2 leads the right half, and is being added to the left. It will be sent that without its history.
+func TestAMergeWaitsForItsLeaderToHaveTheLeftHalf(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1)
+	mend := s.withholdHistory()
+	s.move(0, 1, 2)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	s.move(0, 1)
+	s.move(2, 2)
+	first := map[int]kv.Revision{}
+	for _, key := range []int{0, 2} {
+		s.put(1, key, bound)
+		first[key] = s.clients.workload.modified[key]
+		for range 3 {
+			s.write(1, key, 1<<20)
+			s.expect(bound, s.clients.idle)
+		}
+	}
+	s.sleep(2 * time.Second)
+	s.tuning.knobs.AssumeThin = 1 << 2
+	s.move(2, 2, 1)
+	send := s.withholdSnapshots(2)
+	both := plan.Nodes{1, 2}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: both, Voters: both})
+	s.sleep(500 * time.Millisecond)
+	merged, p := errors.New("the merge has not ended"), s.byID[1].process
+	p.input(func() { p.host.Merge(keyName(2), func(err error) { merged = err }) })
+	s.sleep(time.Second)
+	send()
+	s.sleep(2 * time.Second)
+	s.tuning.knobs.AssumeThin = 0
+	mend()
+	s.expect(5*time.Second, func() error { return merged })
+	for key := range 2 {
+		s.expectVersion(s.startReadAt(1, 2*key, first[2*key]))
 	}
 }
 

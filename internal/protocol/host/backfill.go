@@ -106,10 +106,17 @@ func (b *backfiller) finish(rep *localReplica, below kv.Revision) {
 	})
 }
 
-// holdsMerge reports whether a leader's replica, or the one to its left, has yet to get some retained history. A merged
-// replica can be read only where both its halves could, so some node must have all of both.
-func (b *backfiller) holdsMerge(rep *localReplica) bool {
-	gc, before := b.host.maintainer.gc, reconfig.KeyBefore(rep.state().Span.Start)
-	left := b.host.replicas.Overlapping(keys.Point(before))
-	return gc.LacksHistory(rep.state()) || len(left) > 0 && gc.LacksHistory(left[0].state())
+// requestMerge takes a leader one step towards a merge, unless its replica or the one to its left has yet to get some
+// retained history. A merged replica can be read only where both its halves could, so some node must have all of both.
+func (rep *localReplica) requestMerge() {
+	h, span := rep.host, rep.state().Span
+	gc, left := h.maintainer.gc, h.replicas.Overlapping(keys.Point(reconfig.KeyBefore(span.Start)))
+	if gc.LacksHistory(rep.state()) || len(left) > 0 && gc.LacksHistory(left[0].state()) {
+		rep.mergeHeldAt = h.node.Clock.Now()
+		return
+	}
+	step := rep.merger.Request(&h.node.View, &h.router.Directory, flatReplica{rep.replica})
+	step.Freeze = step.Freeze && len(left) > 0 // its snapshot may come without the history
+	rep.mergeHeldAt = 0
+	rep.stepMerge(step)
 }

@@ -18,7 +18,11 @@ func (rep *localReplica) blocker() plan.Blocker {
 	if b := rep.host.blocker(); b.Kind != 0 {
 		return b
 	}
-	return rep.replica.Blocker()
+	b := rep.replica.Blocker()
+	if b.Kind == 0 && rep.mergeHeldAt != 0 && rep.host.node.Clock.Since(rep.mergeHeldAt) < inspectTimeout {
+		return plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{rep.host.node.Self}}
+	}
+	return b
 }
 
 // blocker returns what the node as a whole is waiting for.

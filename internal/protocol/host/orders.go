@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -47,7 +48,7 @@ func (h *Host) Split(key string, done func(error)) {
 		done(ErrBadBound)
 		return
 	}
-	h.order(&wire.Split{Key: key}, orderTimeout, func(_ *wire.Reply, err error) { done(err) })
+	h.order(&wire.Split{Key: key}, orderTimeout, func(_ *wire.Reply, err error) { h.explain(key, err, done) })
 }
 
 // Merge calls done once the group that holds key has been merged into its left neighbour.
@@ -62,8 +63,22 @@ func (h *Host) Merge(key string, done func(error)) {
 		case reconfig.WeakerNeighbour(h.node.View.Need, status.Descriptor.Span):
 			done(ErrWeakerNeighbour)
 		default:
-			h.order(&wire.Merge{Key: start}, orderTimeout, func(_ *wire.Reply, err error) { done(err) })
+			h.order(&wire.Merge{Key: start}, orderTimeout, func(_ *wire.Reply, err error) { h.explain(start, err, done) })
 		}
+	})
+}
+
+// explain calls done with the outcome of an order. If that has timed out, it adds what the group of key is waiting for.
+func (h *Host) explain(key string, outcome error, done func(error)) {
+	if outcome == nil {
+		done(nil)
+		return
+	}
+	h.Inspect(key, func(status wire.GroupStatus, err error) {
+		if err == nil && status.Blocker.Kind != 0 {
+			outcome = fmt.Errorf("%w: %s", outcome, h.node.Peers.Membership().Explain(status.Blocker))
+		}
+		done(outcome)
 	})
 }
 
@@ -112,9 +127,7 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		if state.Span.Start != order.Key {
 			return done
 		}
-		if !rep.host.backfiller.holdsMerge(rep) {
-			rep.stepMerge(rep.merger.Request(&rep.host.node.View, &rep.host.router.Directory, flatReplica{rep.replica}))
-		}
+		rep.requestMerge()
 	case *wire.Absorb:
 		defer rep.drain()
 		if rep.replica.Steering().Absorb(order) {

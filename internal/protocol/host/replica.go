@@ -41,6 +41,8 @@ type localReplica struct {
 	merger    reconfig.Merger
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
+	mergeHeldAt clock.Instant // when its leader last put off a merge for want of history
+
 	sealed bool // by a recovery
 
 	saved     group.Position // of the state that the store was last given
