@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -162,6 +163,38 @@ func TestABackfillTakesLittleOfAThinLinkAndOnlyAfterTheSnapshots(t *testing.T) {
 	share := float64(bytes) / (outpostRate * lasts.Seconds())
 	if t.Logf("the history took %.0f%% of the link", 100*share); share < 0.05 || share > 0.3 {
 		t.Fail()
+	}
+}
+
+// The group is idle, so its GC threshold cannot rise.
+func TestABackfillThatIsNeverFinishedLeavesNoGarbage(t *testing.T) {
+	t.Parallel()
+	s, pages := newScript(t, 1, 1), 0
+	s.network.censor(func(_ *machine, m wire.Message) bool {
+		if page, ok := m.(*wire.HistoryPage); ok {
+			if pages++; pages > 6 {
+				page.Data = nil
+			}
+		}
+		return false
+	})
+	s.move(0, 1)
+	s.overwrite(0)
+	s.tuning.knobs.AssumeThin = 1 << 2
+	s.move(0, 1, 2)
+	s.tuning.knobs.AssumeThin = 0
+	garbage := func() int64 {
+		usage, err := s.byID[2].process.store.Collect(keys.Users, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return usage.TotalBytes - usage.LiveBytes
+	}
+	if s.sleep(3 * time.Second); garbage() < 2<<20 {
+		t.Fatal("node 2 has fetched no history")
+	}
+	if s.sleep(2 * retention); garbage() > 0 {
+		t.Errorf("node 2 still has %d bytes of old versions", garbage())
 	}
 }
 

@@ -86,7 +86,7 @@ func (b *backfiller) advance() {
 	}
 	if rep := b.filling(page.Query.Group); rep != nil {
 		bytes, done := b.Add(page, rep.state(), &rep.fill)
-		if rep.size.Installed(bytes); done {
+		if rep.size.Fetched(bytes, done); done {
 			b.finish(rep, page.Query.Rest.UpTo)
 		}
 		b.last = page.Query.Group

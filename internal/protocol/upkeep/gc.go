@@ -144,7 +144,9 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 		(c.worthwhile(s, full) || s.collectedAt == 0 || compacted > state.GCThreshold)
 	// Every replica needs its size once, to know what moving it would cost. The leader must keep up, to split it.
 	measure := !s.measured || leads && s.written > max(minGrowth, s.usage.TotalBytes/4)
-	if !collect && !measure && (!full || s.reclaimed) {
+	// Versions below the threshold, which were kept or partly fetched, must go even if it cannot rise.
+	outlived := (state.Kept != nil || s.fetching) && max(expired, compacted) >= state.GCThreshold && !c.LacksHistory(state)
+	if !collect && !outlived && !measure && (!full || s.reclaimed) {
 		return false
 	}
 	sweep := c.store.Collect
@@ -152,10 +154,10 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	case collect:
 		invariant.Check(threshold <= state.Resolved(), "garbage collection would pass the resolved revision")
 		state.GCThreshold, state.Kept, s.collectedAt = threshold, nil, c.node.Clock.Now()
-	case !s.measured && state.Kept == nil:
+	case outlived, !s.measured && state.Kept == nil:
 		// A crash may have cut the last sweep short, or a merge have brought keys that had a lower threshold. It cannot be
 		// raised again until the group is written to.
-		threshold, sweep = min(state.GCThreshold, state.Resolved()), c.store.CollectAgain
+		threshold, sweep, state.Kept = min(state.GCThreshold, state.Resolved()), c.store.CollectAgain, nil
 	default:
 		threshold = 0 // which only measures
 	}
@@ -164,6 +166,7 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 		s.garbage = max(s.garbage, s.usage.TotalBytes+s.written) // until the sweep has measured it
 	}
 	s.written, s.deleted, s.reclaimed = 0, false, full
+	s.fetching = s.fetching && threshold == 0
 	span := state.Span
 	c.sweep(state, s, func() (mvcc.Usage, error) { return sweep(span, threshold) })
 	return threshold > 0

@@ -32,6 +32,7 @@ type Size struct {
 	garbage     int64 // written before then, and since old versions were last collected
 	deleted     bool  // since it was last measured; the size of a delete says nothing of the garbage that it makes
 	reclaimed   bool  // its last sweep was on a full disk, and so left no dropped version taking room
+	fetching    bool  // it has versions below its GC threshold, from a backfill that has not ended
 	collectedAt clock.Instant
 
 	scans  int // the entries with ranges that it has applied
@@ -71,6 +72,9 @@ func (s *Size) Copied(bytes int) { s.written += int64(bytes) }
 // Installed takes account of the snapshot that the replica came from. Until it was measured, the replica would
 // otherwise seem to cost nothing to pass on.
 func (s *Size) Installed(bytes int64) { s.written += bytes }
+
+// Fetched takes account of a page of history.
+func (s *Size) Fetched(bytes int64, last bool) { s.written, s.fetching = s.written+bytes, !last }
 
 // Split halves the estimate, and returns that of the new right half. Both are then due to be measured.
 func (s *Size) Split() (right Size) {
