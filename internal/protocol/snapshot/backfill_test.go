@@ -1,0 +1,37 @@
+package snapshot_test
+
+import (
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host/hosttest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+func TestOnlyASoundReplicaOfTheSameEraGivesHistory(t *testing.T) {
+	for name, spoil := range map[string]func(*group.State, *wire.HistoryQuery){
+		"sound":          func(*group.State, *wire.HistoryQuery) {},
+		"diverged":       func(s *group.State, _ *wire.HistoryQuery) { s.Diverged = true },
+		"secondhand":     func(s *group.State, _ *wire.HistoryQuery) { s.Secondhand = true },
+		"in dispute":     func(s *group.State, _ *wire.HistoryQuery) { s.Comparison.Disputed = plan.Nodes{1, 2} },
+		"in a recovery":  func(s *group.State, _ *wire.HistoryQuery) { s.Exhausted = &group.Exhaustion{} },
+		"of another era": func(_ *group.State, q *wire.HistoryQuery) { q.Era++ },
+		"behind":         func(s *group.State, q *wire.HistoryQuery) { q.Rest.UpTo = s.Closed + 1 },
+		"split":          func(s *group.State, _ *wire.HistoryQuery) { s.Span.End = keys.User("m") },
+		"to a stranger":  func(s *group.State, _ *wire.HistoryQuery) { s.Plan.Replicas = plan.Nodes{1} },
+	} {
+		h, state := hosttest.New(t, 1), group.New(2, keys.Users, plan.Rowaa, 1)
+		state.Plan.Replicas = plan.Nodes{1, 2}
+		h.Write(state, "a", 10)
+		q := &wire.HistoryQuery{Group: state.ID, Rest: mvcc.Backfill{Keys: state.Span, At: state.Closed, UpTo: state.Closed}}
+		spoil(state, q)
+		b := snapshot.Backfiller{Config: snapshot.Config{Node: &h.Node, Out: h.Out, Store: h.Store}}
+		if b.Answer(2, q, state); (len(b.Effects.Tasks) > 0) != (name == "sound") {
+			t.Errorf("%s: it reads %d pages", name, len(b.Effects.Tasks))
+		}
+	}
+}
