@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // withKeeperLeaving returns a cluster in which node 1 stays only for the revision that is returned, until mend lets the
@@ -116,5 +117,65 @@ func TestASplitWaitsForTheLastReplicaWithARetainedRevision(t *testing.T) {
 	}
 	if !waits.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{1}}) {
 		t.Errorf("the leader waited for %+v", waits)
+	}
+}
+
+// The retention is measured on the monotonic clock, so the revision is still retained.
+func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepOfAllClocks(t *testing.T) {
+	t.Parallel()
+	s, first, _ := withKeeperLeaving(t)
+	s.stepAllClocks(time.Hour)
+	s.sleep(3 * time.Second)
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+// Node 3 cannot tell the step from a long outage, and so does not wait for the replicas that are down.
+func TestALeaderThatMissedAStepOfAllClocksAsksAgainForARetainedRevision(t *testing.T) {
+	t.Parallel()
+	s, first := withShortHistory(t)
+	s.stepAllClocksBehind(3)
+	s.move(0, 3, 1, 2)
+	s.after(time.Second, s.network.censor(func(to *machine, m wire.Message) bool {
+		return to.disk.id == 3 && is[*wire.Reply](m)
+	}))
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatItsLeaderMissed(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-history-on-one-replica.md", "has been compacted") {
+		return
+	}
+	s, first, _ := withKeeperLeaving(t)
+	s.stepAllClocksBehind(2, 3)
+	s.sleep(3 * time.Second)
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+func (s *script) stepAllClocks(by time.Duration) {
+	for _, m := range s.machines {
+		m.wallError += by
+	}
+	s.noteWalls()
+}
+
+// stepAllClocksBehind puts every wall clock forward while some nodes are restarting.
+func (s *script) stepAllClocksBehind(nodes ...plan.NodeID) {
+	for _, id := range nodes {
+		s.byID[id].process.flushStore()
+		s.crash(s.byID[id])
+	}
+	s.stepAllClocks(time.Hour)
+	s.bootAll(nodes...)
+	s.sleep(time.Second)
+}
+
+func TestTheLastReplicaWithARetainedRevisionGoesWhenThatExpiresAlthoughItIsDown(t *testing.T) {
+	t.Parallel()
+	s, _, _ := withKeeperLeaving(t)
+	s.crash(s.byID[1])
+	s.sleep(retention)
+	if s.plan().Replicas.Has(1) {
+		t.Error("node 1 still has a replica")
 	}
 }

@@ -52,6 +52,7 @@ type fanOut struct {
 	reply     *wire.Reply // that is held until the replicas have applied a compaction
 
 	inconclusive bool // some node that a search has asked could not tell whether it has the history
+	retained     bool // the search is for a revision that is promised an answer
 }
 
 func (f *fanOut) asking() bool { return len(f.questions) > 0 }

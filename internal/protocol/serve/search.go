@@ -11,14 +11,15 @@ import (
 
 // search answers a read from below this replica's GC threshold. Replicas differ in how much history they hold, and the
 // leader may hold the least, so it asks them all. A revision that should have been retained is called compacted only
-// once every one of them has said so: the read waits for those that are down.
+// once every one of them has said so: the read waits for those that are down. Any other waits for those that are up,
+// since it may only seem old after a jump of the cluster time.
 func (r *readPath) search(req *Request, at kv.Revision) {
 	retained, peers := r.node.Retains(at), r.node.Peers
-	if isForOneReplica(req.Message) || !retained && req.retries > 0 {
+	if isForOneReplica(req.Message) {
 		r.answer(req, wire.Reply{Failure: kv.Compacted})
 		return
 	}
-	if retained {
+	if req.retained = retained; retained {
 		r.neverRetry(req)
 	}
 	for _, id := range r.replica.State().Plan.Replicas.Without(r.node.Self) {
@@ -45,7 +46,7 @@ func (r *readPath) searched(req *Request, reply *wire.Reply) {
 		req.inconclusive = req.inconclusive || reply.Disposition != wire.Served
 		switch req.awaited--; {
 		case req.awaited > 0:
-		case req.inconclusive:
+		case req.inconclusive && req.retained:
 			r.retrySoon(req)
 		default:
 			r.answer(req, wire.Reply{Failure: kv.Compacted})

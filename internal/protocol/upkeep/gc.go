@@ -105,18 +105,34 @@ func (c *Collector) Threshold(state *group.State, history time.Duration) kv.Revi
 	return thresholdAt(state, c.readingAgo(history))
 }
 
-// Retains reports whether reads at a revision are still promised an answer. It goes by the cluster's clock, which
-// a node that has just joined knows too.
-func (c *Collector) Retains(rev kv.Revision) bool {
+// retainedFrom returns the oldest revision that is within the retention. It goes by the cluster's clock, which a node
+// that has just joined knows too, unless this node has seen that jump ahead.
+func (c *Collector) retainedFrom() kv.Revision {
 	// A revision is stamped ahead of the clock, so it may look a little younger than it is.
-	reading := c.node.Clock.Reading()
-	return rev >= c.node.Peers.Membership().LowerToPins(reading-clock.Revisions(c.retention-2*clock.MaxLead), reading)
+	age := c.retention - 2*clock.MaxLead
+	from := c.node.Clock.Reading() - clock.Revisions(age)
+	if len(c.history) == 0 {
+		return from
+	}
+	first := c.history[0]
+	seen := first.reading - clock.Revisions(age-c.node.Clock.Since(first.at))
+	if c.node.Clock.Since(first.at) >= age {
+		seen = c.readingAgo(age)
+	}
+	if from-seen > clock.Revisions(c.retention/16+time.Second) { // more than drift and the spacing of samples explain
+		return seen
+	}
+	return from
+}
+
+// Retains reports whether reads at a revision are still promised an answer.
+func (c *Collector) Retains(rev kv.Revision) bool {
+	return rev >= c.node.Peers.Membership().LowerToPins(c.retainedFrom(), c.node.Clock.Reading())
 }
 
 // Oldest returns a revision a little below any that Retains accepts.
 func (c *Collector) Oldest() kv.Revision {
-	reading := c.node.Clock.Reading()
-	return c.node.Peers.Membership().LowerToPins(reading-clock.Revisions(c.retention), reading)
+	return c.node.Peers.Membership().LowerToPins(c.retainedFrom()-clock.Revisions(2*clock.MaxLead), c.node.Clock.Reading())
 }
 
 // LacksHistory reports whether a replica has come from a snapshot without some versions that are still retained, and
