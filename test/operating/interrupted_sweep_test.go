@@ -17,6 +17,28 @@ import (
 // The raised GC threshold is saved before a sweep begins. If the sweep does not end, another must make up for it.
 func TestAFullNodeThatIsKilledWhileFreeingRoomStillFreesIt(t *testing.T) {
 	t.Parallel()
+	killFullNode(t, func(p *process) {
+		// The sweep begins after 16 s. It has saved the threshold by the time that it compacts.
+		time.Sleep(14 * time.Second)
+		compacting := func() bool {
+			return strings.Contains(fetch(t, p.admin, "/debug/pprof/goroutine?debug=1"), "(*DB).manualCompact")
+		}
+		for began := time.Now(); !compacting(); {
+			if time.Since(began) > timeout {
+				t.Fatal("no sweep began")
+			}
+		}
+	})
+}
+
+// The kill may also come before the threshold is on disk. The next sweep may then find the disk no longer full.
+func TestAFullNodeThatIsKilledBeforeFreeingRoomStillFreesIt(t *testing.T) {
+	t.Parallel()
+	killFullNode(t, func(*process) {})
+}
+
+// killFullNode fills a node, deletes every key, and kills it once await returns. It must then free the room.
+func killFullNode(t *testing.T, await func(*process)) {
 	data, flags := filepath.Join(t.TempDir(), "data"), []string{"--max-disk-mib", "64", "--cache-mib", "16", "--retention", "1s"}
 	p := start(t, data, flags...).serving()
 	c := dial(t, p.client, nil)
@@ -37,16 +59,7 @@ func TestAFullNodeThatIsKilledWhileFreeingRoomStillFreesIt(t *testing.T) {
 	_, err := c.Delete(t.Context(), "key/", clientv3.WithPrefix())
 	must(t, err)
 
-	// The sweep begins after 16 s. It has saved the threshold by the time that it compacts.
-	time.Sleep(14 * time.Second)
-	compacting := func() bool {
-		return strings.Contains(fetch(t, p.admin, "/debug/pprof/goroutine?debug=1"), "(*DB).manualCompact")
-	}
-	for began := time.Now(); !compacting(); {
-		if time.Since(began) > timeout {
-			t.Fatal("no sweep began")
-		}
-	}
+	await(p)
 	p.end(syscall.SIGKILL)
 	t.Logf("killed with %d MiB in the store", sizeOfDir(filepath.Join(data, "current", "store"))>>20)
 

@@ -169,6 +169,10 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	switch {
 	case collect:
 		invariant.Check(threshold <= state.Resolved(), "garbage collection would pass the resolved revision")
+		if s.collectedAt == 0 && threshold >= state.LastWrite {
+			// The disk may have been full before a crash, and no later write will have what is dropped compacted.
+			sweep = c.store.CollectAgain
+		}
 		state.GCThreshold, state.Kept, s.collectedAt = threshold, nil, c.node.Clock.Now()
 	case outlived, !s.measured && state.Kept == nil:
 		// A crash may have cut the last sweep short, or a merge have brought keys that had a lower threshold. It cannot be
