@@ -17,7 +17,8 @@ history were then replaced or lost their disks, within the retention, it was gon
   it must lie below a row that hides it, or be the tombstone of a key that is gone. So checksums are unaffected, even by a sender that is wrong.
 - **The last copy stays** (`replica/keeper.go`). A leader that lacks history removes no replica that has more than all the others. That replica gives up its vote and
   its lease as before. It stays while it is down too, and reads of those revisions wait for it.
-  So it does while its node says that it has no replica, as one that is behind on a split does, and after a snapshot has left its history [below a gap](bug-kept-history.md).
+  It stays even if its disk is full, though the group then takes no puts until the history has been fetched: seed 32 of `TestRehearsals` lost a revision by giving it up.
+  It also stays while its node says that it has no replica, as one that is behind on a split does, and after a snapshot has left its history [below a gap](bug-kept-history.md).
 - **A split waits** while that replica is down or behind. It would otherwise be sent a snapshot of the left half, which clears the right.
 - **A merge waits** until the leader of the right half has the history of both halves on its node.
 - **A jump of the cluster time** ends none of these waits on a node that has seen it (`upkeep/gc.go`). A read that seems too old is still asked again of the replicas that are up.
@@ -32,7 +33,7 @@ On the wire there are two new messages, which an older node drops, two fields of
 
 **Still open.** Until a backfill has ended:
 - The only copy may be destroyed, or its node removed. Nothing can mend that but sending all the history first, and under a flood the replica would then never catch up.
-- It is given up if its disk is full, since the group takes no puts while it stays; or if it is down, and keeping it would make evicting a reader need more replicas.
+- It is given up if it is down, and keeping it would make evicting a reader need more replicas.
   That takes an even number of replicas, some of them learners, or two that are down.
 - It is given up if all the wall clocks step forward while the leader's node is down. That node cannot tell the step from a long outage.
 - By reading: it is lost if it goes down just as a split is proposed and then needs a snapshot, or if it has no room to keep its history under a snapshot.

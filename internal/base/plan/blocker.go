@@ -32,6 +32,8 @@ const (
 	DiskFull                           // the disk of a replica is nearly full, so puts are refused
 	Provisional                        // the group began with one voter, and holds writes until it has enough
 	History                            // a move, split or merge could lose the last copy of some revisions that are retained
+	Lapse                              // the node was long without a majority, so silent peers may have given it up
+	Backlog                            // writes wait, or are slowed, until a replica has caught up
 )
 
 var blockerKinds = [...]struct {
@@ -51,6 +53,8 @@ var blockerKinds = [...]struct {
 	DiskFull:    {"disk-full", "puts are refused, as the disk of a replica is nearly full", false},
 	Provisional: {"provisional", "the group is new or recovered, and holds writes until more replicas vote", false},
 	History:     {"history", "a move, split or merge waits until old revisions that it could lose are copied or expire, or `etcdctl compact` gives them up", false},
+	Lapse:       {"lapse", "the node was long without a majority, and a recovery elsewhere may have given it up", true},
+	Backlog:     {"backlog", "writes are held back until a replica that is far behind has caught up", false},
 }
 
 // BlockerKinds lists them all.

@@ -14,6 +14,10 @@ func (g *Gate) ReplicaQueue(waiting int) Verdict {
 	return g.refuseIf(waiting >= g.node.knobs.MaxRequests, ReplicaQueue)
 }
 
+// HasTimeForOthers reports whether a refusal by ReplicaQueue or LogBacklog is one group's trouble alone. On a busy node
+// it is the first sign of an overload, and must start the throttle before the loop is saturated.
+func (g *Gate) HasTimeForOthers() bool { return g.node.busy < 0.75*saturated }
+
 // Forward decides on passing a request of some size to another replica, given the bytes that are queued on its lane.
 //
 // A request that waits here is sent only once, and delays none of the acknowledgements that share the lane. Its own
@@ -41,6 +45,12 @@ func (g *Gate) DiskFull(fullReplicas int) Verdict { return g.refuseIf(fullReplic
 func (g *Gate) LogBacklog(entries, bytes int) Verdict {
 	const maxBytes = 64 << 20
 	return g.refuseIf(entries > g.node.knobs.MaxTailEntries || bytes > maxBytes, LogBacklog)
+}
+
+// StampBacklog decides on a new write, given how much of the node's share of the revisions has been taken in advance.
+// Commit wait turns that into latency. Leaders that keep within the share take no more than clock.MaxLead.
+func (g *Gate) StampBacklog(taken time.Duration) Verdict {
+	return g.refuseIf(taken > clock.MaxLead+100*time.Millisecond, StampBacklog)
 }
 
 // LinkBacklog decides on a new write while entries are queueing for the leader's link. It never admits.

@@ -57,6 +57,7 @@ func (n *Node) DurableFrom(span keys.Span, gcThreshold kv.Revision) kv.Revision 
 // Clock is the read-only part of a clock.Clock. It stands still during an iteration.
 type Clock interface {
 	Now() clock.Instant
+	Latest() clock.Instant
 	Since(clock.Instant) time.Duration
 	Reading() kv.Revision
 	Age(kv.Revision) time.Duration
@@ -81,4 +82,13 @@ type Links interface {
 	ThinUplink(plan.NodeID) bool
 	// Distance returns the round trip between any two nodes.
 	Distance(a, b plan.NodeID) time.Duration
+}
+
+// Patience returns how long to wait for an answer before asking again, given the usual time. On a saturated node the
+// answer is most likely queueing, and if every group asked again it would queue for ever.
+func (n *Node) Patience(usual time.Duration) time.Duration {
+	if n.Load.Saturated() {
+		return 4 * usual
+	}
+	return usual
 }

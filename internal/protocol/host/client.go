@@ -29,6 +29,9 @@ func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, 
 	h.Submit(caller, t, done)
 }
 
+// NotStarted returns how many transactions have ever been queued or refused for their width.
+func (h *Host) NotStarted() int { return h.coordinator.NotStarted }
+
 // Compact gives up the history below a revision, and passes done the present one.
 func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 	h.coordinator.Compact(rev, done)
@@ -42,6 +45,20 @@ func (h *Host) Assume(rev kv.Revision) {
 
 // Reading returns the cluster's clock, as this node has it.
 func (h *Host) Reading() kv.Revision { return h.node.Clock.Reading() }
+
+// votesAlone reports whether this node is the only voter for every client's key.
+func (h *Host) votesAlone() bool {
+	alone := func(p *plan.Plan) bool {
+		return len(p.Outgoing) == 0 && slices.Equal(p.Voters, plan.Nodes{h.node.Self})
+	}
+	var spans []keys.Span
+	for _, rep := range h.replicas.All() {
+		if state := rep.state(); alone(state.Plan) && alone(rep.Newest()) {
+			spans = append(spans, state.Span)
+		}
+	}
+	return len(keys.Set{keys.Users}.Without(keys.NewSet(spans...))) == 0
+}
 
 // Leave has the node stop reading and hand over the groups that it leads, before a shutdown.
 func (h *Host) Leave() {

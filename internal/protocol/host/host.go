@@ -71,6 +71,9 @@ type Config struct {
 	Env        Env
 	Rand       *rand.Rand
 	Logger     *slog.Logger
+	// NewID says that this very process was given Self, so that no earlier boot can have been promoted. An empty disk
+	// does not show that, since it may be a copy from before the first boot.
+	NewID bool
 	// Retention is how long a version stays readable after it has been replaced.
 	Retention time.Duration
 	// CheckInterval is how often the replicas of each group are compared. Zero means only on request.
@@ -99,9 +102,11 @@ type Host struct {
 	store       *mvcc.Store
 	heartbeater *heartbeat.Heartbeater
 	boot        rollback.Boot
+	newID       bool
 	soughtKey   string // the last that boot has had looked up
 	soughtAt    clock.Instant
-	votedAtBoot keys.Set // the keys of the replicas that the disk had as voters
+	fencedAt    clock.Instant // when it booted, or last learned of a node that a recovery has given up
+	votedAtBoot keys.Set      // the keys of the replicas that the disk had as voters
 
 	// A request passes through these, in order.
 	coordinator *txn.Coordinator
@@ -154,7 +159,7 @@ func Found(store *mvcc.Store, self plan.NodeID, expected ...plan.Site) error {
 
 // New returns the host of a node that has just booted, with all that its log says is stable applied.
 func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
-	h := &Host{store: config.Store, witness: config.Witness, proposed: config.Proposed}
+	h := &Host{store: config.Store, witness: config.Witness, proposed: config.Proposed, fencedAt: now, newID: config.NewID}
 	h.node = node{
 		Self: config.Self, Clock: new(clock.Clock), Knobs: cmp.Or(config.Knobs, new(knobs.Default())), Rand: config.Rand,
 		Logger: config.Logger, Logs: config.Recovery, env: config.Env, events: event.NewRecorder(config.Logger),
@@ -218,6 +223,7 @@ func (h *Host) makeParts(config Config) {
 	h.absent = election.NewAbsent(&n.View)
 	h.checker = consistency.New(consistency.Config{
 		Node: &n.View, Out: n.Out, Store: h.store, Evidence: config.Evidence, Busy: busy,
+		Bytes: func(id plan.GroupID) int64 { return h.replicas.Get(id).size.Usage().TotalBytes },
 	})
 	h.supplier.Trusted = h.checker.Trusted
 	h.checker.SetInterval(config.CheckInterval)
@@ -233,6 +239,9 @@ func (h *Host) SetMembership(r *membership.View) { h.setMembership(r) }
 func (h *Host) setMembership(r *membership.View) bool {
 	if !r.Supersedes(h.node.Peers.Membership()) {
 		return false
+	}
+	if !h.node.Peers.Membership().Fences(r.Fenced) {
+		h.fencedAt = h.node.Clock.Now()
 	}
 	h.node.Peers.SetMembership(r)
 	h.node.takeSlot()

@@ -41,6 +41,9 @@ func (c *consensus) LikelyLeader() plan.NodeID {
 // Orphaned reports whether this replica has long looked for a leader in vain. It may have been removed.
 func (c *consensus) Orphaned() bool { return c.election.Leader() == 0 && c.election.Attempts() > 2 }
 
+// Attempts returns how many campaigns have been due since this replica last knew a leader.
+func (c *consensus) Attempts() int { return c.election.Attempts() }
+
 var roles = map[raft.StateType]election.Role{
 	raft.StateFollower: election.Follower, raft.StatePreCandidate: election.PreCandidate,
 	raft.StateCandidate: election.Candidate, raft.StateLeader: election.Leader,
@@ -175,6 +178,9 @@ func (c *consensus) Stand() {
 
 // receiveVoteRequest gives Raft a request for a vote or a pre-vote, if the replica may answer it.
 func (c *consensus) receiveVoteRequest(from plan.NodeID, m *wire.Raft) {
+	if c.node.Peers.Predates(m) { // see package rollback
+		return
+	}
 	preVote := raftpb.MessageType(m.Type) == raftpb.MsgPreVote
 	if !preVote {
 		c.election.NoteRival(from, m)

@@ -43,7 +43,7 @@ func (f *follower) tick() time.Duration {
 	// A leader with no entry of its own here is unproven: the first leader of a split may never take over.
 	applied := f.state.Applied
 	behind := len(f.tail.entries) > 0 || f.stable() > applied.Index || applied.Term < f.Term()
-	if now.Sub(f.progressAt) > askAfter && (behind || released) {
+	if now.Sub(f.progressAt) > f.node.Patience(askAfter) && (behind || released) {
 		f.progressAt = now
 		f.send(leader, f.notice(true))
 		if released { // a new leader does not know, and would never add this reader afresh
@@ -59,6 +59,15 @@ func (f *follower) tick() time.Duration {
 		return Seldom
 	}
 	return 0
+}
+
+// InTheWay tells the leader that this replica must catch up before its node can take a snapshot of another group.
+func (r *Replica) InTheWay() {
+	if leader := r.Leader(); r.lead == nil && leader != 0 {
+		n := r.notice(false)
+		n.InTheWay = true
+		r.send(leader, n)
+	}
 }
 
 // inUse reports whether this replica votes in a group that has been written to of late.
@@ -83,6 +92,9 @@ func (f *follower) receiveNotice(from plan.NodeID, n *wire.Notice) {
 		f.forgetLeader()
 	}
 	f.learn(n.Committed, n.Stable)
+	if sender := f.lead.follower(from); sender != nil && n.InTheWay {
+		sender.Await()
+	}
 	if !n.Ask {
 		return
 	}

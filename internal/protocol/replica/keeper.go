@@ -33,10 +33,10 @@ func (h *history) keepsOlder() bool {
 
 // keepsHistory reports whether a follower may have retained revisions that every other replica in working order
 // lacks. Until it has answered in this term it is taken to have them all, and so is one that has kept some below a gap.
-// One whose disk is full does not count, since the group takes no puts while it stays.
+// One whose disk is full counts too, although the group takes no puts while it stays.
 func (l *Leadership) keepsHistory(id plan.NodeID) bool {
 	own, f := l.lacksBelow(), l.follower(id)
-	if own == 0 || f == nil || l.node.Peers.Disk(id).Full {
+	if own == 0 || f == nil {
 		return false
 	}
 	// A node that says it has no replica may only be behind on a split, or be installing a snapshot. So it stays until

@@ -29,7 +29,7 @@ func (s *Steering) Split(key string) bool {
 
 func (s *Steering) canSplitAt(key string) bool {
 	span := s.state.Span
-	return key > span.Start && span.Contains(key) && keys.Users.Contains(key) && len(key) <= MaxSplitKey
+	return key > span.Start && span.Contains(key) && keys.MayStartGroup(key)
 }
 
 // split proposes the last of the pending splits, so that the others stay with this group. It reports whether it did.
@@ -50,8 +50,11 @@ func (s *Steering) split() bool {
 func (s *Steering) Freeze() bool {
 	lagging := func(id plan.NodeID) bool { return !s.condition(id).CaughtUp || s.node.Peers.Disk(id).StillSlow }
 	hasLeft := s.state.Span.Start > keys.Users.Start
-	if !hasLeft || s.disputed() || !s.idle() || slices.ContainsFunc(s.state.Plan.Replicas, lagging) ||
-		!s.pauses.mayPause(s.node, s.around) {
+	if !hasLeft || s.disputed() {
+		return false
+	}
+	s.await(s.state.Plan.Replicas) // each must catch up, and then get the freeze in time
+	if !s.idle() || slices.ContainsFunc(s.state.Plan.Replicas, lagging) || !s.pauses.mayPause(s.node, s.around) {
 		return false
 	}
 	s.reshape(&group.Freeze{})

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// MaxSplitKey is the longest key, with its namespace, at which a group may start.
-	MaxSplitKey = 257
 	// maxPendingSplits bounds the splits that wait at a leader. More are refused.
 	maxPendingSplits = 64
 
@@ -46,6 +44,7 @@ type steeringTerm struct {
 
 	due       bool // there may be a step to take
 	held      bool // when it last looked, plan.Need.Permits forbade the next step
+	putOff    bool // it found only readers to change, and had no turn
 	steeredAt clock.Instant
 	durableAt clock.Instant // when it first found that a provisional plan could be confirmed
 	pauses    pauses
@@ -161,7 +160,7 @@ func (s *Steering) step() {
 	if s.lead == nil || !s.due || s.transferUrgently() || !s.canReshape() || s.state.Frozen() {
 		return
 	}
-	s.due = false
+	s.due, s.putOff = false, false
 	s.lead.flow.Prune()
 	s.lead.readers.prune()
 	p := s.state.Plan
@@ -177,13 +176,17 @@ func (s *Steering) step() {
 	if next.Plan != nil && s.dropsDisputant(next.Plan) {
 		next = plan.Step{Held: true}
 	}
-	s.held = next.Held
+	if s.held = next.Held; s.held {
+		s.await(s.awaited(plan.VoterChange).Nodes)
+	}
 	switch {
 	case p.Provisional && s.mayConfirm():
 		confirmed := *p
 		confirmed.Epoch, confirmed.Provisional, confirmed.Expected = p.Epoch+1, false, nil
 		s.reshape(&group.Replan{Plan: &confirmed})
 		s.due = true
+	case next.Plan != nil && p == s.state.Plan && len(s.splits) == 0 && sameMembers(p, next.Plan) && !s.around.HasTurn():
+		s.putOff, s.out.Wake = true, true // for the next tick
 	case next.Plan != nil:
 		s.reshape(&group.Replan{Plan: next.Plan})
 	case p != s.state.Plan:
@@ -192,6 +195,21 @@ func (s *Steering) step() {
 	case len(p.Outgoing) == 0 && s.split():
 	default:
 		s.transferTo(next.Handover, "goal")
+	}
+}
+
+// sameMembers reports whether two plans have the same replicas and voters.
+func sameMembers(a, b *plan.Plan) bool {
+	return slices.Equal(a.Replicas, b.Replicas) && slices.Equal(a.Voters, b.Voters) && slices.Equal(a.Outgoing, b.Outgoing) &&
+		slices.Equal(a.Gone, b.Gone)
+}
+
+// await notes that a change cannot go on until some replicas have caught up.
+func (s *Steering) await(replicas plan.Nodes) {
+	for _, id := range replicas {
+		if f := s.lead.follower(id); f != nil {
+			f.Await()
+		}
 	}
 }
 

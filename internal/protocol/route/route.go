@@ -149,13 +149,15 @@ func (r *Router) Scattered(set keys.Set) bool {
 // Groups returns the groups that are believed to hold set, up to a limit, or nil if some are unknown.
 func (r *Router) Groups(set keys.Set, limit int) []plan.Descriptor {
 	var groups []plan.Descriptor
-	for end := set.Bounds().End; len(set) > 0 && len(groups) < limit; {
-		d, known := r.Directory.Lookup(set[0].Start)
+	for from := ""; len(set) > 0 && len(groups) < limit; {
+		d, known := r.Directory.Lookup(max(from, set[0].Start))
 		if !known {
 			return nil
 		}
 		groups = append(groups, d)
-		set = set.Within(keys.Span{Start: d.Span.End, End: end})
+		for from = d.Span.End; len(set) > 0 && set[0].End <= from; {
+			set = set[1:]
+		}
 	}
 	return groups
 }
@@ -195,7 +197,11 @@ func (r *Router) dispatch(job *Job, span keys.Span, h history) {
 	for i, c := range cuts {
 		p := &part{job: job, span: c.span, history: h}
 		if others := len(cuts) - 1; others > 0 { // in turn, so that over many jobs a group hears of all the others
-			key := cuts[(i+1+r.pairing%others)%len(cuts)].span.Start
+			other := cuts[(i+1+r.pairing%others)%len(cuts)]
+			key := other.span.Start
+			if zone, confined := r.Peers.Membership().Policies.Zone(key); confined && !zone.Covers(c.span) {
+				key = max(zone.Start, other.group.Span.Start) // this part may go to a site that the key is barred from
+			}
 			p.partner = key[:min(len(key), longestPartner)]
 		}
 		r.parts = append(r.parts, p)

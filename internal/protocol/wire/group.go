@@ -3,6 +3,7 @@ package wire
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -27,6 +28,9 @@ type (
 		KeepsOlder bool
 		// Start, in a request for a vote, is the group's first key.
 		Start string
+		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
+		Echo      clock.Instant
+		EchoNonce uint32
 	}
 	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.
 	Relay struct {
@@ -53,6 +57,7 @@ type (
 		Keep      uint64           // from a leader: no replica needs the entries up to this one
 		Redirect  *plan.Descriptor // from a leader, for a replica too far behind to know it from its log
 		Ask       bool             // the sender wants a notice from whoever leads, or knows more
+		InTheWay  bool             // to a leader: the sender must catch up before its node can take another group
 	}
 	// An DirectAck says that the sender has durably acknowledged the log of the leader of Term up to Index.
 	DirectAck struct {
@@ -197,7 +202,9 @@ func (m *Raft) Code(c *codec.Coder) {
 	raftlog.CodeEntries(c, 10, &m.Entries) // and 11
 	codec.Int(c, 12, &m.LacksBelow)
 	codec.String(c, 13, &m.Start)
-	codec.Bool(c, 14, &m.KeepsOlder)
+	codec.Int(c, 14, &m.Echo)
+	codec.Uint(c, 15, &m.EchoNonce)
+	codec.Bool(c, 16, &m.KeepsOlder)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 
@@ -231,6 +238,7 @@ func (m *Notice) Code(c *codec.Coder) {
 	codec.Uint(c, 5, &m.Keep)
 	codec.Optional(c, 6, &m.Redirect)
 	codec.Bool(c, 7, &m.Ask)
+	codec.Bool(c, 8, &m.InTheWay)
 }
 
 // Code implements codec.Value.

@@ -36,7 +36,7 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *g
 			}
 		}
 	}
-	listener = limit(socket.Listener(listener), connectionPlaces().client, l.Logger)
+	listener = limit(socket.Listener(listener), min(connectionPlaces().client, l.mostClients()), l.Logger)
 	server := etcdapi.NewServer(backend{l, running}, options, settings...)
 	go func() {
 		if err := server.Serve(l.answers.Listener(listener)); err != nil && !l.leaving.Load() {
@@ -90,7 +90,7 @@ func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
 	status, err := loop.Read(ctx, b.loop, (*host.Host).Status)
 	return etcdapi.Status{
 		Membership: b.loop.Membership(),
-		Revision:   status.Reading,
+		Revision:   status.Present,
 		DiskBytes:  b.incarnation.store.DiskBytes(),
 		QuotaBytes: int64(b.incarnation.MaxDiskMiB) << 20,
 		Full:       fullNodes(b.loop.Self(), status),

@@ -176,13 +176,14 @@ func (f *Follower) tick() bool {
 	if f.match >= f.due && !f.missing {
 		return false
 	}
+	f.hurry()
 	f.relay = f.chooseRelay()
 	f.takeRoute()
 	f.feed()
 	switch wait := max(f.nudgeAfter, minNudge); {
 	case f.waiting() && len(f.inflight) == 0:
 		f.progressAt = now // nothing can have been lost
-	case now.Sub(f.progressAt) > f.roundTrip()+wait:
+	case now.Sub(f.progressAt) > f.roundTrip()+l.Patience(wait):
 		f.progressAt, f.nudgeAfter = now, min(2*wait, maxNudge)
 		f.nudge()
 		if f.via != 0 && len(f.inflight) > 0 && f.nudgeAfter == maxNudge {

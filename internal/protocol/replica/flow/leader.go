@@ -20,6 +20,7 @@ type Leader struct {
 	term      uint64
 	followers []*Follower
 	commitLag lag
+	allowance allowance
 
 	background plan.Nodes // the replicas that get only the bandwidth that other traffic leaves
 	directed   bool       // the controller has chosen those, in this term
@@ -174,6 +175,10 @@ func (l *Leader) redirect(f *Follower) {
 	now := l.Clock.Now()
 	if f.lag.at(now) < stragglerAfter/2 || now.Sub(f.redirectedAt) < RedirectLasts/4 ||
 		l.Peers.Health(f.ID) == liveness.Down {
+		return
+	}
+	// On a saturated node every group is late. Telling each replica so would only make them later.
+	if l.Load.Saturated() && (f.Lateness() < stragglerAfter/2 || now.Sub(f.redirectedAt) < RedirectLasts*2/3) {
 		return
 	}
 	f.redirectedAt = now

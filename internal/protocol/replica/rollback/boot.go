@@ -20,8 +20,8 @@ import (
 // every peer has accepted the boot, and every key is accounted for. The keys that the disk has are not enough: an
 // earlier boot may have skipped a split, or the copy may be older than the node's first replica, or its first boot.
 //
-// That the node is no part of a group is only hearsay, and may be from before it joined. But a node is a learner before
-// it is a voter. So if a group takes it for a voter of keys that this boot has never had, it checks all the same.
+// That the node is no part of a group is only hearsay, and may be from before it joined. So if it is sent a
+// snapshot of keys that this boot has never had, or asked for its vote on them, it checks all the same.
 type Boot struct {
 	trusted bool
 	doubted keys.Set // the keys that have yet to be accounted for
@@ -85,9 +85,9 @@ func Quorate(groups []plan.Nodes, peers plan.Nodes, confirmed func(plan.NodeID) 
 // clock. Groups take a request with a known ID for a repeat, and answer it without applying it.
 //
 // The first session rises from boot to boot, unless the disk is put back to before a boot that no peer
-// remembers. The low bits, which count quarter seconds for three days, tell those two boots apart. If they
-// come out lower, groups refuse this node's writes until it restarts, which costs only time.
+// remembers. The time, in ticks of 34 ms, tells those two boots apart. A session counts as much as 9.8 hours do, so a
+// clock that has lost the last moments before a crash lowers nothing.
 func Incarnation(session plan.Session, reading kv.Revision) plan.Session {
-	const timeBits, tickBits = 20, 18
-	return session<<timeBits | plan.Session(reading>>tickBits)%(1<<timeBits)
+	const sessionBits, tickBits = 20, 18
+	return session<<sessionBits + plan.Session(max(reading, 0)>>tickBits)
 }
