@@ -39,6 +39,9 @@ func TestAFullNodeThatIsKilledBeforeFreeingRoomStillFreesIt(t *testing.T) {
 
 // killFullNode fills a node, deletes every key, and kills it once await returns. It must then free the room.
 func killFullNode(t *testing.T, await func(*process)) {
+	if testing.Short() {
+		t.Skip("takes over a minute")
+	}
 	data, flags := filepath.Join(t.TempDir(), "data"), []string{"--max-disk-mib", "64", "--cache-mib", "16", "--retention", "1s"}
 	p := start(t, data, flags...).serving()
 	c := dial(t, p.client, nil)
