@@ -14,6 +14,10 @@ each new term set the timer afresh.
 
 **The test.** `sim.TestALeaderIsElectedWhileEveryDiskIsSlow` failed at 100, 200, 300 and 500 ms. Every group is now led after 0.9 to 2.7 s.
 
+**A bug that the fix caused.** One sync of 0.7 s, just as the leader was missed, split the vote, and the next campaign waited 1.4 s for disks that were quick again. A failover took up to 2.9 s, where it had taken 1.6.
+A candidate that every live voter has answered now waits for no disk: `sim.TestOneLongSyncDoesNotDelayTheCampaignAfterASplitVote`.
+
 **Cost.** After slow syncs, an election that fails is tried again later. No format changes.
 
 **What is left.** A candidate counts votes for 1.35 s, which is a guard against old disks. `sim.TestALeaderIsElectedWhileEverySyncTakesSeconds` is expected to fail.
+A round can also still be too short, since what a node reports decays between its syncs. With one of two survivors at 400 ms, 3 failovers of 18 took 6 to 7 s, and the rest 1.7 to 3.3.

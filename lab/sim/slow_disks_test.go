@@ -26,6 +26,29 @@ func TestALeaderIsElectedWhileEverySyncTakesSeconds(t *testing.T) {
 	failOverOnSlowDisks(t, 1500*time.Millisecond)
 }
 
+// One survivor's disk stalls just as the leader is missed. Both then win their pre-votes at the same instant.
+func TestOneLongSyncDoesNotDelayTheCampaignAfterASplitVote(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := startScript(t, newWorld(seed, nil), []int{1, 1, 1}, func(_, _ int) time.Duration { return 20 * time.Millisecond })
+			s.quorum(1, 2, 3)
+			for key := 1; key < 4; key++ {
+				s.cutAt(key)
+			}
+			s.expect(5*time.Second, s.settled)
+			s.slowest(time.Second, 1)
+			s.crash(s.byID[1])
+			s.after(300*time.Millisecond, func() { s.machines[1+seed%2].stuckTill = s.now + 700*time.Millisecond })
+			for key := range 4 {
+				s.startPuts(2, key)
+			}
+			s.expect(bound, s.clients.idle)
+		})
+	}
+}
+
 func failOverOnSlowDisks(t *testing.T, sync time.Duration) {
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)

@@ -130,6 +130,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			c.send(from, &wire.Missing{Group: c.state.ID})
 		}
 	case raftpb.MsgVoteResp:
+		c.election.NoteAnswer(from, m)
 		if c.election.CountsVote(m) {
 			c.step(from, m)
 		}

@@ -40,6 +40,7 @@ type campaign struct {
 	yielded     bool          // it has stood aside in the present one
 	favoured    plan.Nodes    // the candidates that it waits for, having voted for them or stood aside
 	splitIn     uint64        // the last term in which it was the better of two candidates
+	answered    plan.Nodes    // the voters that have answered its last request for votes
 	unsynced    int           // requests for votes that wait for the disk; no other campaign begins meanwhile
 	solicitedAt clock.Instant // when it last asked for votes,
 	latestThen  clock.Instant // and the same by Clock.Latest
@@ -67,6 +68,9 @@ func (e *Election) Tick(trusted bool, committed *plan.Plan) Action {
 	mayWin := func(id plan.NodeID) bool { return peers.Health(id) != liveness.Down && !e.fading(id) }
 	if len(e.favoured) > 0 && !slices.ContainsFunc(e.favoured, mayWin) {
 		e.Hurry()
+	}
+	if len(e.favoured) == 0 && e.lostDespiteSlowSyncs() { // they may have been one hiccup, and no vote is waiting for them
+		e.campaignAt = min(e.campaignAt, e.solicitedAt.Add(e.farthestVoter()+roundSlack))
 	}
 	// A sole voter waits only for its own disk. If that is slow, each new campaign would outdate the vote of the last.
 	alone := e.Standing() && len(committed.Outgoing) == 0 && slices.Equal(committed.Voters, plan.Nodes{self})
@@ -189,7 +193,7 @@ func (e *Election) Synced(m *wire.Raft) (send bool) {
 	if !e.Standing() || e.term != m.Term {
 		return false
 	}
-	e.solicitedAt, e.latestThen = e.node.Clock.Now(), e.node.Clock.Latest()
+	e.solicitedAt, e.latestThen, e.answered = e.node.Clock.Now(), e.node.Clock.Latest(), nil
 	e.campaignAt = max(e.campaignAt, e.solicitedAt.Add(e.votingRound()))
 	return true
 }
@@ -200,6 +204,21 @@ func (e *Election) CountsPreVote(m *wire.Raft) bool {
 	falseAlarm := e.doubted != 0 && e.doubtedIn == e.term && e.attempts <= 1 &&
 		e.node.Peers.Contact(e.doubted) == liveness.Fresh
 	return m.Reject || !e.yielded && !falseAlarm
+}
+
+// NoteAnswer must be told of each answer to a request for a vote.
+func (e *Election) NoteAnswer(from plan.NodeID, m *wire.Raft) {
+	if m.Term == e.term {
+		e.answered = e.answered.With(from)
+	}
+}
+
+// lostDespiteSlowSyncs reports whether a candidate's round allows for slow syncs, though every voter that is up has answered.
+func (e *Election) lostDespiteSlowSyncs() bool {
+	awaited := func(id plan.NodeID) bool {
+		return id != e.node.Self && !e.answered.Has(id) && e.node.Peers.Health(id) != liveness.Down
+	}
+	return e.role == Candidate && e.unsynced == 0 && !slices.ContainsFunc(e.state.Plan.Voters, awaited) && e.slowSyncs() > 0
 }
 
 // CountsVote reports whether an answer to a request for a vote should be given to Raft. See votesLast.
