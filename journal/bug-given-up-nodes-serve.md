@@ -35,6 +35,9 @@ Nor did a node wait for a peer whose machine had no disk. That could be the surv
 Two siblings are fixed too. A node that waited for a majority after a boot kept a survivor's confirmation for ever, and used it after the recovery. And a node that
 was a group's only voter answered for 1.2 s after a pause, however long, even in a minority of the sites.
 
+The first of those was at first fixed only by forgetting a confirmation after 30 s. A younger one, with that of one lost node, still passed the check in the middle of a recovery. The probation
+then outlasted that, and all the lost nodes served: `TestAnAnswerFromBeforeARecoveryBeginsNoProbationThatOutlastsIt`. The check now passes only on answers of the last 5 s, which the model had assumed.
+
 ## The tests
 
 `TestNodesThatWereGivenUpServeNothingWhenTheyWakeBehindACut` and `...WhenTheyRestartBesideOneThatRanOn`, in `test/faults`. In the simulation, the seeds of `TestGivenUp` draw

@@ -138,3 +138,30 @@ func TestAMajorityServesUnaidedAfterALongOutage(t *testing.T) {
 	}
 	s.put(1, 0, bound)
 }
+
+// Node 1 restarts, and is accepted by node 3 just before the cut. While the recovery runs it hears only node 2, and two
+// sites are no majority. With the old answer they must not be one.
+func TestAnAnswerFromBeforeARecoveryBeginsNoProbationThatOutlastsIt(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{2 * time.Second, 4 * time.Second, 8 * time.Second, 12 * time.Second, 20 * time.Second} {
+		t.Run(after.String(), func(t *testing.T) {
+			t.Parallel()
+			s := newScript(t, 1, 1, 1, 1, 1)
+			s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: plan.Nodes{1, 2, 3, 4, 5}, Voters: plan.Nodes{1, 2, 4}})
+			s.sleep(3 * time.Second)
+			lost := []*machine{s.byID[1], s.byID[2], s.byID[4], s.byID[5]}
+			for _, m := range lost {
+				s.crash(m)
+			}
+			s.boot(lost[0], false)
+			s.sleep(time.Second)
+			s.sever(3)
+			s.after(after, func() { s.cluster.start(lost[1], false) })
+			s.recoverWithout(recovery.Options{}, lost...)
+			for _, m := range lost[2:] {
+				s.cluster.start(m, false)
+			}
+			s.expectSilence(lost, 10*time.Second)
+		})
+	}
+}

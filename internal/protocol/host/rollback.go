@@ -23,7 +23,7 @@ func (h *Host) checkDisk() {
 		for _, rep := range h.replicas.All() {
 			groups = append(groups, rep.state().Plan.Replicas)
 		}
-		peers.CheckRollback(rollback.Quorate(groups, peers.Linked(), peers.Confirmed))
+		peers.CheckRollback(rollback.Quorate(groups, peers.Linked(), peers.Confirms))
 	}
 	if h.boot.Trusted() || !peers.Rollback.Passed() || len(peers.Unconfirmed()) > 0 {
 		return

@@ -129,15 +129,22 @@ func (p *Peers) Unconfirmed() (nodes plan.Nodes) {
 	return nodes
 }
 
-// CheckRollback passes the check once every watched node has confirmed this boot. After RollbackCheckTime it is enough
-// that a majority of the sites have, if the caller has found that a majority of one of the node's groups has too.
+// Confirms reports whether a node has confirmed this boot, and is still Answering. Probation begins when the check
+// passes, so with older answers it could outlast a recovery that has begun since.
+func (p *Peers) Confirms(id plan.NodeID) bool { return p.Confirmed(id) && p.Answering(id) }
+
+// CheckRollback passes the check once every watched node Confirms this boot. After RollbackCheckTime it is enough
+// that a majority of the sites do, if the caller has found that a majority of one of the node's groups does too.
 func (p *Peers) CheckRollback(groupConfirmed bool) {
 	r := &p.Rollback
 	if r.passed {
 		return
 	}
-	mostConfirmed := groupConfirmed && p.mostSites(func(peer *peer) bool { return p.Confirmed(peer.id) })
-	if r.passed = len(p.Unconfirmed()) == 0 || p.clock.Since(r.bootedAt) > RollbackCheckTime && mostConfirmed; r.passed {
+	mostConfirmed := groupConfirmed && p.mostSites(func(peer *peer) bool { return p.Confirms(peer.id) })
+	allConfirmed := !slices.ContainsFunc(p.all, func(peer *peer) bool {
+		return peer.watchedUntil != 0 && !p.Confirms(peer.id) && !p.members.Removed(peer.id)
+	})
+	if r.passed = allConfirmed || p.clock.Since(r.bootedAt) > RollbackCheckTime && mostConfirmed; r.passed {
 		p.continuity.probationUntil = p.renewal()
 	}
 }
