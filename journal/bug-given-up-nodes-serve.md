@@ -30,6 +30,9 @@ such rule, and let no node on probation share. That failed both ways:
 - After a power cut with one member dead, every node of a small cluster stayed on probation. Each that was then cut off for 30 s stayed out for good, though a majority ran
   all along: `TestADeadMemberKeepsNoMinorityFromComingBack`.
 
+A share's age is cut by a sixteenth at each hop, for drift, and a restart forgot who had been seen. So a node stayed out after a cut many times as long as the lease was old, if the
+others had restarted in turn meanwhile and one more was absent. A share now also names the silent peers that have taken part during it. That test has the case.
+
 Nor did a node wait for a peer whose machine had no disk. That could be the survivor, with its volume not yet mounted: `TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsNotMounted`.
 
 Two siblings are fixed too. A node that waited for a majority after a boot kept a survivor's confirmation for ever, and used it after the recovery. And a node that
@@ -51,7 +54,7 @@ the cluster, the voters and what becomes of each lost node, and `TestAnAnswerFro
   So does a peer that is back with an empty disk. In a large cluster only the absent node's own peers wait.
 - A node that returns from over 30 s away takes part a round trip later.
 - Such a `recover` takes about 35 s, where it took 15. So may any other in a cluster that has been recovered before. No key is down for longer.
-- Heartbeats have four new fields, which are sent only when a node is short of continuity or has just booted, and a recovery's report has one. An older node shares none, and cannot read the new reason in a listing of groups.
+- Heartbeats have five new fields, which are sent only when a node is short of continuity or has just booted, and a recovery's report has one. An older node shares none, and cannot read the new reason in a listing of groups.
 
 ## What is left
 

@@ -106,6 +106,18 @@ func TestADeadMemberKeepsNoMinorityFromComingBack(t *testing.T) {
 		s.sleep(bound)
 		s.put(4, 0, bound)
 	})
+	t.Run("when they have done so in a cut many times as long as the cluster had run", func(t *testing.T) {
+		t.Parallel()
+		s := start(t, 1, 1, 1, 1, 2)
+		mend := s.sever(4)
+		s.sleep(6 * time.Minute)
+		for _, id := range []plan.NodeID{1, 2, 3, 5} {
+			powerCut(s, []*machine{s.byID[id]})
+		}
+		mend()
+		s.sleep(bound)
+		s.put(4, 0, bound)
+	})
 	t.Run("in one site, for nodes that have no replica", func(t *testing.T) {
 		t.Parallel()
 		s := start(t, 6)

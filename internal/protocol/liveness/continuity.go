@@ -27,6 +27,7 @@ import (
 // Neither may bring back a node that has lapsed. So a share says for how long the lease has been unbroken, through all
 // the nodes that have passed it on, and such a node takes it only if that reaches back to before its own ended.
 // Two clocks drift apart over a long absence, so it is also enough that the giver saw it take part during that lease.
+// A share passes that on too, or it would be forgotten when each of those who saw it had restarted.
 // spec/continuity.pml checks this.
 
 const (
@@ -49,6 +50,9 @@ type continuity struct {
 }
 
 func (c *continuity) end() clock.Instant { return max(c.until, c.probationUntil) }
+
+// saw reports whether a peer is known to have taken part during the lease.
+func (c *continuity) saw(peer *peer) bool { return peer.readyAfter != 0 && peer.readyAfter >= c.since }
 
 // extend joins a lease that is in force to the node's own.
 func (c *continuity) extend(now, since, until clock.Instant) {
@@ -122,7 +126,12 @@ func (p *Peers) offerContinuity(to *peer, h *wire.Heartbeat) {
 	left := c.until.Sub(p.clock.Now())
 	if h.WantsContinuity = p.Rollback.passed && (left < askBelow || !c.settled); to.wantsContinuity && left > 0 {
 		h.Continuity, h.Unbroken = left.Truncate(time.Millisecond), p.clock.Since(c.since).Truncate(time.Millisecond)
-		h.SawReady = to.readyAfter != 0 && to.readyAfter >= c.since
+		h.SawReady = c.saw(to)
+		for _, peer := range p.all {
+			if peer != to && c.saw(peer) && p.maySurvive(peer) {
+				h.Away = append(h.Away, peer.id)
+			}
+		}
 	}
 }
 
@@ -137,5 +146,10 @@ func (p *Peers) takeContinuity(from *peer, h *wire.Heartbeat) {
 	if now < until && (since < c.end() || h.SawReady) {
 		c.extend(now, since, until)
 		c.settled = true
+		for _, id := range h.Away {
+			if away := p.byID[id]; away != nil && !c.saw(away) {
+				away.readyAfter = since
+			}
+		}
 	}
 }

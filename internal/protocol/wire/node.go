@@ -40,6 +40,7 @@ type (
 		Continuity      time.Duration // how much it has, if the receiver wants some
 		Unbroken        time.Duration // and for how long that has lasted
 		SawReady        bool          // the receiver has taken part in that time
+		Away            plan.Nodes    // and so have these, which are now silent
 	}
 	// A ClockSample is the part of a heartbeat that concerns the cluster time.
 	ClockSample struct {
@@ -143,6 +144,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Int(c, 50, &m.Continuity)
 	codec.Int(c, 51, &m.Unbroken)
 	codec.Bool(c, 52, &m.SawReady)
+	codec.Uints(c, 53, &m.Away)
 }
 
 // Code implements codec.Value.
