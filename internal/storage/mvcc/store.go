@@ -70,6 +70,10 @@ type Store struct {
 	skipped   atomic.Int64  // the steps of scans that found no key
 	ingesting sync.Mutex    // held by the one Install that is handing tables to Pebble
 	closed    bool
+
+	flushing sync.Mutex    // held by the one caller whose flush is under way
+	flushes  atomic.Uint64 // how many have begun
+	flushed  uint64        // the number of the last that has succeeded; guarded by flushing
 }
 
 // An overlay is what a reader needs besides Pebble. It is never modified.
@@ -159,16 +163,26 @@ func (s *Store) Flush() error {
 // FlushGently is Flush for a caller that can wait some seconds, so that the log's syncs need not.
 func (s *Store) FlushGently() error { return s.health.do(s.flush) }
 
+// flush is shared by the callers that arrive while another is under way. Otherwise each would queue a memtable, however
+// empty, and a few snapshots at once would stall every write to the store.
 func (s *Store) flush() error {
 	if err := s.backlog.drain(); err != nil {
 		return err
 	}
+	tooEarly := s.flushes.Load()
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	if s.flushed > tooEarly {
+		return nil
+	}
+	number := s.flushes.Add(1)
 	flushed, err := s.db.AsyncFlush()
 	if err != nil {
 		return err
 	}
 	select {
 	case <-flushed:
+		s.flushed = number
 		return nil
 	case <-s.health.running.Done(): // Pebble would retry for ever
 		return s.health.err()
