@@ -15,7 +15,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	reported "github.com/shapeshift-kv/shapeshift/internal/protocol/event"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // The group's voters are in A, B and C, and it is to move to C, D and E, two of which are down. Its voter in A then
@@ -99,9 +98,6 @@ func TestWritesDoNotWaitWithoutBoundOnASmallSlot(t *testing.T) {
 // A node loses its disk, and 300 groups that are all but empty are to be refilled on it. A few of them are then pinned there.
 func TestAPinIsInForceInTimeDuringARefill(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-refill-burst.md", `the pin took`) {
-		return
-	}
 	const groups, limit = 300, 10 * time.Second
 	s := newScript(t, 1, 1, 1)
 	s.control()

@@ -99,7 +99,8 @@ type Knobs struct {
 	ChunkBytes int
 	// MinOmittedHistory is how many bytes of old versions a group must have for a snapshot over a thin link to leave them out.
 	MinOmittedHistory int
-	// MaxSnapshots bounds the snapshots that a node sends at once, and those that it receives. It is at least 2.
+	// MaxSnapshots bounds the snapshots that a node sends at once, and those that it receives. Pinned groups have as
+	// many again. It is at least 2.
 	MaxSnapshots int
 }
 

@@ -171,7 +171,8 @@ func (s *Supplier) ReceiveOrder(
 		// The receiver will tell the leader that their logs match at the last entry applied here. That is sure
 		// only if that leader made the entry, since it may have been deposed.
 		s.send(r, size, m, from)
-		if (m.Background || s.Sending(m.Group)) && !s.Stuck(m.Group, m.To) {
+		queued := s.routine(state, m.To) && s.Queued(m.Group, m.To) // or the leader would send it, over the WAN
+		if (m.Background || s.Sending(m.Group) || queued) && !s.Stuck(m.Group, m.To) {
 			s.Out.Send(from, s.Out.AckLane(from), &wire.DelegateSnapshot{Group: m.Group, To: m.To, Taken: true})
 		}
 	}
@@ -184,6 +185,7 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 	need := snapshot.Need{
 		Group: order.Group, To: order.To, Lane: wire.Log, Keep: order.Keep, Rate: size.WriteRate(),
 		Live: usage.LiveBytes, Urgent: !order.Background && state.Plan.Votes(order.To),
+		Pinned: s.Pinned(&state), Routine: s.routine(&state, order.To),
 	}
 	// A delegate's own link may have room, when the thin one is the leader's.
 	if order.Background && (leader == s.node.Self || s.node.Links.Full(order.To)) {
@@ -202,6 +204,16 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 	state.MarkAsCopy(s.node.Self)
 	state.Secondhand = state.Secondhand && !s.overruled(&state, order.To) // or the receiver would refuse it
 	s.Send(need, leader, r.Term(), &state, bytes)
+}
+
+// routine reports whether a snapshot can wait: it is for a learner in this site, and the group has all its voters.
+func (s *Supplier) routine(state *group.State, to plan.NodeID) bool {
+	p, members := state.Plan, s.node.Peers.Membership()
+	missing := func(id plan.NodeID) bool {
+		return id != s.node.Self && (members.Removed(id) || !s.node.Peers.Health(id).Alive())
+	}
+	return members.SiteOf(to) == members.SiteOf(s.node.Self) && !p.Votes(to) && len(p.Voters) >= 3 &&
+		!slices.ContainsFunc(p.Voters, missing)
 }
 
 // gcThreshold returns where the history in a snapshot should start, given how many bytes of it there are. Normally

@@ -17,8 +17,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// A Receiver takes in the snapshots that are sent to a node. It has at most Knobs.MaxSnapshots at a time, and
-// their spans do not overlap.
+// A Receiver takes in the snapshots that are sent to a node. It has Knobs.MaxSnapshots places for them, and
+// as many again for pinned groups. Their spans do not overlap.
 //
 // The host decides at three points. It gives each Offer an Answer. It has each snapshot from Arrived Installed, or
 // Ends it. And it opens the replica of each from Stored, and then Ends that.
@@ -56,6 +56,7 @@ type Incoming struct {
 
 	thin, background bool // as offered
 	yields           bool // it is in the background now
+	pinned           bool // when it was offered
 }
 
 // Terms are the facts on which an offer is taken up or turned down.
@@ -116,6 +117,7 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) *Incoming {
 		r.report(t, true)
 		return nil
 	}
+	t.pinned = r.Pinned(t.State)
 	for _, old := range slices.Clone(r.transfers) {
 		if old.State.ID == t.State.ID && old.givesWay(from, offer, r.Clock.Now()) && !old.working && !old.complete {
 			r.End(old)
@@ -130,7 +132,7 @@ func (r *Receiver) Answer(t *Incoming, terms Terms) (tooLarge bool) {
 	overlaps := func(other *Incoming) bool { return other.State.Span.Overlaps(t.State.Span) }
 	promised := r.promised() + t.size
 	switch {
-	case !terms.Wanted || len(r.transfers) >= r.Knobs.MaxSnapshots || slices.ContainsFunc(r.transfers, overlaps):
+	case !terms.Wanted || !r.hasPlace(t) || slices.ContainsFunc(r.transfers, overlaps):
 		r.report(t, true)
 	case promised > terms.Room:
 		r.report(t, true)
@@ -141,6 +143,16 @@ func (r *Receiver) Answer(t *Incoming, terms Terms) (tooLarge bool) {
 		r.Effects.Fail(r.accept(t, terms.Own, promised))
 	}
 	return false
+}
+
+func (r *Receiver) hasPlace(t *Incoming) bool {
+	taken := 0
+	for _, other := range r.transfers {
+		if other.pinned == t.pinned {
+			taken += weight(other.pinned && max(other.size, other.Bytes) <= int64(r.Knobs.ChunkBytes))
+		}
+	}
+	return taken < r.Knobs.MaxSnapshots*sharers
 }
 
 func (r *Receiver) accept(t *Incoming, own *Own, promised int64) (err error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host/hosttest"
@@ -21,7 +22,8 @@ import (
 // holds one key.
 //
 //	group GROUP SPAN [keys=COUNT]     gives the sender a group; see hosttest.State
-//	need GROUP [to=2] [bulk] [keep=INDEX] [rate=BYTES] [bytes=BYTES] [lean]
+//	need GROUP [to=2] [bulk] [keep=INDEX] [rate=BYTES] [bytes=BYTES] [lean] [routine]
+//	pin PREFIX                        at both ends
 //	deliver [rounds=COUNT] [lose=CHUNK]     delivers messages until there are no more
 //	drop                              loses the messages in flight
 //	tick DURATION                     advances the clocks, and ticks both ends
@@ -62,6 +64,11 @@ func (s *script) run(c envtest.Command) {
 		}
 	case "need":
 		s.need()
+	case "pin":
+		for _, h := range []*hosttest.Host{s.one, s.two} {
+			members := h.Peers.Membership()
+			members.Policies = members.Policies.With(policy.Policy{Prefix: c.Arg(0).Text, Pin: plan.Owner})
+		}
 	case "deliver":
 		s.deliver()
 	case "drop":
@@ -103,7 +110,7 @@ func (s *script) need() {
 	state := s.groups[s.Arg(0).Int()]
 	need := snapshot.Need{
 		Group: state.ID, To: s.Option("to", "2").Node(), Lane: wire.Log, Keep: s.Option("keep", "").Uint(),
-		Rate: float64(s.Option("rate", "").Int()), Lean: s.Has("lean"),
+		Rate: float64(s.Option("rate", "").Int()), Lean: s.Has("lean"), Pinned: s.sender.Pinned(state), Routine: s.Has("routine"),
 	}
 	if s.Has("bulk") {
 		need.Lane = wire.Bulk

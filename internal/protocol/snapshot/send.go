@@ -46,6 +46,11 @@ const (
 	stuckAfter = 15 * time.Second
 	// retryDelay is the wait before the same replica is sent another, by when its answer to the last is in.
 	retryDelay = 200 * time.Millisecond
+	// However small a snapshot is, installing it flushes the receiver's memtable. So one that is routine, or shares its
+	// place, keeps that for leastTime: a node sends another 20 routine ones a second. It must be less than retryDelay.
+	leastTime = 150 * time.Millisecond
+	// A pinned group's snapshot of one chunk takes two round trips and next to no bandwidth, so this many share a place.
+	sharers = 8
 )
 
 // Config is what both ends need of their node.
@@ -55,8 +60,23 @@ type Config struct {
 	Store *mvcc.Store
 }
 
-// A Sender sends all of a node's snapshots. It has at most one transfer for each group and receiver, at most
-// Knobs.MaxSnapshots under way on each lane, and at most a window of chunks in memory for each.
+// Pinned reports whether an operator has pinned a group's plan. Such groups have places of their own at both ends, or
+// a pin would wait for every other group that a node is being refilled with. They take none from those, either.
+func (c Config) Pinned(state *group.State) bool {
+	rule := c.Peers.Membership().Policies.For(state.Span.Start)
+	return rule.Pin != 0 || rule.PinLeader != ""
+}
+
+// weight returns how much of a place a snapshot takes. A whole one is sharers.
+func weight(shares bool) int {
+	if shares {
+		return 1
+	}
+	return sharers
+}
+
+// A Sender sends all of a node's snapshots. It has at most one transfer for each group and receiver, and at most a window
+// of chunks in memory for each. Each lane has Knobs.MaxSnapshots places for them, and as many again for pinned groups.
 type Sender struct {
 	Config
 	// Effects is for the host to drain.
@@ -80,6 +100,9 @@ type Need struct {
 	Live  int64   // about how many bytes the group has without any
 	// Urgent is set for a voter in the foreground. Behind a thin link, that is one for which writes are waiting.
 	Urgent bool
+	Pinned bool // see Config.Pinned
+	// Routine is set when a replica moves within its site, in a group that lacks no voter.
+	Routine bool
 }
 
 // A Delivery is a group's state as of an entry, on its way to a node.
@@ -92,9 +115,10 @@ type Delivery struct {
 
 type outgoing struct {
 	Need
-	id    uint64
-	index uint64
-	whole int64 // about how large it is, if it has all the history; or else zero
+	id     uint64
+	index  uint64
+	whole  int64 // about how large it is, if it has all the history; or else zero
+	shares bool  // its place, with other small ones
 
 	view     *mvcc.View // nil once over
 	exporter *mvcc.Exporter
@@ -126,10 +150,11 @@ func (s *Sender) Wants(need Need) bool {
 			s.update(t, need)
 			return false
 		}
-		if !t.over && t.Lane == need.Lane { // those in the background are slow, and must keep no other waiting
-			active++
+		holds := !t.over || (need.Routine || t.shares) && s.Clock.Since(t.beganAt) < leastTime
+		if holds && t.Lane == need.Lane && t.Pinned == need.Pinned { // those in the background are slow, and must keep no other waiting
+			active += weight(t.shares)
 			if t.To == need.To {
-				toSame++
+				toSame += weight(t.shares)
 			}
 		}
 	}
@@ -138,8 +163,8 @@ func (s *Sender) Wants(need Need) bool {
 		return false
 	}
 	most := s.Knobs.MaxSnapshots
-	place := active < most && toSame < most/2 // one slow node must not take every place
-	return s.waitlist.take(p, place, s.Clock.Now())
+	place := active < most*sharers && toSame < most/2*sharers // one slow node must not take every place
+	return s.waitlist.take(p, need.Pinned, place, s.Clock.Now())
 }
 
 func (s *Sender) update(t *outgoing, need Need) {
@@ -159,6 +184,13 @@ func (t *outgoing) rewind() { t.sent, t.round = t.stored, t.round+1 }
 // Sending reports whether a snapshot of a group is on its way, or has only just arrived.
 func (s *Sender) Sending(id plan.GroupID) bool {
 	return slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.Group == id && t.accepted })
+}
+
+// Queued reports whether a snapshot is only waiting for its turn, behind others that its receiver is taking in.
+func (s *Sender) Queued(id plan.GroupID, to plan.NodeID) bool {
+	return s.waitlist.waiting[pair{id, to}] != nil && slices.ContainsFunc(s.transfers, func(t *outgoing) bool {
+		return t.To == to && t.accepted && s.Clock.Since(t.movedAt) < stallTimeout
+	})
 }
 
 // Stuck reports whether a snapshot of a group has long been getting nowhere, so that another replica should try.
@@ -230,6 +262,7 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 	t := &outgoing{Need: need, id: s.last, index: state.Applied.Index, view: s.Store.View()}
 	now := s.Clock.Now()
 	t.beganAt, t.heardAt, t.askedAt, t.movedAt = now, now, now, now
+	t.shares = need.Pinned && !need.Routine && bytes <= int64(s.Knobs.ChunkBytes)
 	if !need.Lean {
 		t.whole = bytes
 	}
@@ -261,6 +294,7 @@ func (s *Sender) Receive(from plan.NodeID, receipt *wire.Receipt) {
 		t.unstored[0], t.unstored, t.stored = nil, t.unstored[1:], t.stored+1
 	}
 	t.sent = max(t.sent, t.stored)
+	t.shares = t.shares && t.bytes <= int64(s.Knobs.ChunkBytes) // its size was only an estimate
 	if t.complete && len(t.unstored) == 0 {
 		s.setbacks[pair{t.Group, t.To}] = setback{at: t.heardAt}
 	}

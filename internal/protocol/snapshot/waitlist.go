@@ -18,7 +18,13 @@ const (
 // new group until it has had the old one, and those offers would otherwise take all the places.
 type waitlist struct {
 	waiting map[pair]*wait
-	longest map[plan.NodeID]clock.Instant // when the longest wait for each node began, as of the last tick
+	longest map[queue]clock.Instant // when the longest wait in each queue began, as of the last tick
+}
+
+// A queue is the snapshots for one node that compete for the same places.
+type queue struct {
+	to     plan.NodeID
+	pinned bool
 }
 
 // A pair names the snapshots of one group for one node.
@@ -27,22 +33,25 @@ type pair struct {
 	to    plan.NodeID
 }
 
-type wait struct{ since, askedAt clock.Instant }
+type wait struct {
+	since, askedAt clock.Instant
+	pinned         bool
+}
 
 // take reports whether a snapshot may start, given whether there is a place. If not, it is waiting.
-func (l *waitlist) take(p pair, place bool, now clock.Instant) bool {
+func (l *waitlist) take(p pair, pinned, place bool, now clock.Instant) bool {
 	w := l.waiting[p]
 	if w == nil {
 		w = &wait{since: now}
 	}
-	if first, some := l.longest[p.to]; place && (!some || w.since.Sub(first) < precedence) {
+	if first, some := l.longest[queue{p.to, pinned}]; place && (!some || w.since.Sub(first) < precedence) {
 		delete(l.waiting, p)
 		return true
 	}
 	if l.waiting == nil {
-		l.waiting, l.longest = make(map[pair]*wait), make(map[plan.NodeID]clock.Instant)
+		l.waiting, l.longest = make(map[pair]*wait), make(map[queue]clock.Instant)
 	}
-	w.askedAt, l.waiting[p] = now, w
+	w.askedAt, w.pinned, l.waiting[p] = now, pinned, w
 	return false
 }
 
@@ -51,8 +60,8 @@ func (l *waitlist) tick(now clock.Instant) {
 	for p, w := range l.waiting {
 		if now.Sub(w.askedAt) > abandonedAfter {
 			delete(l.waiting, p)
-		} else if first, some := l.longest[p.to]; !some || w.since < first {
-			l.longest[p.to] = w.since
+		} else if first, some := l.longest[queue{p.to, w.pinned}]; !some || w.since < first {
+			l.longest[queue{p.to, w.pinned}] = w.since
 		}
 	}
 }
