@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	reported "github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+)
+
+// withEmptyGroups returns a controlled cluster with many groups that are all but empty, and round trips of 150 ms.
+func withEmptyGroups(t *testing.T, seed uint64, groups int, sites ...int) *script {
+	s := startScript(t, newWorld(seed, nil), sites, func(_, _ int) time.Duration { return 40 * time.Millisecond })
+	s.control()
+	s.scenario.fullSize = true // so that the checks do not visit every group in every iteration
+	s.widen(groups)
+	return s
+}
+
+// awaitGroups runs until every group is as wanted, and returns how long that took.
+func (s *script) awaitGroups(limit time.Duration, wanted func(start string, leader plan.NodeID, p *plan.Plan) bool) time.Duration {
+	s.t.Helper()
+	for began := s.now; s.now-began <= limit; s.sleep(100 * time.Millisecond) {
+		done := true
+		for _, r := range s.replicas() {
+			done = done && wanted(r.State().Span.Start, r.Leader(), r.State().Plan)
+		}
+		if done {
+			return s.now - began
+		}
+	}
+	s.t.Fatalf("it is not done after %v", limit)
+	return 0
+}
+
+// A node loses its disk. Pins of some groups, or of all, must not wait for the refill, nor the refill for them.
+func TestPinsAndARefillDoNotHoldEachOtherUp(t *testing.T) {
+	t.Parallel()
+	for seed, prefix := range map[uint64]string{2: keyName(0) + "1029", 3: keyName(0) + "100", 4: keys.Users.Start} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := withEmptyGroups(t, seed+*firstFlag-1, 300, 1, 1, 1)
+			s.crash(s.byID[3])
+			s.enrol(s.byID[3])
+			s.boot(s.byID[3], false)
+			s.tell(func(*membership.View) {})
+			began := s.now
+			s.sleep(4 * time.Second)
+			s.tell(func(next *membership.View) {
+				next.Policies = next.Policies.With(policy.Policy{Prefix: keys.Bare(prefix), Pin: plan.Owner, PinLeader: "C"})
+			})
+			took := s.awaitGroups(10*time.Second, func(start string, leader plan.NodeID, p *plan.Plan) bool {
+				return !keys.Prefix(prefix).Contains(start) || leader == 4 && p.Goal.Protocol == plan.Owner
+			})
+			// One sender refills nine groups a second at this distance.
+			s.awaitGroups(40*time.Second-(s.now-began), func(_ string, _ plan.NodeID, p *plan.Plan) bool { return p.Voters.Has(4) })
+			t.Logf("the pin took %v, and the refill %v", took, s.now-began)
+		})
+	}
+}
+
+// A node with 150 replicas is drained, and taken back. They move a few at a time, from one node of the site to the other.
+func TestReplicasMoveAFewAtATime(t *testing.T) {
+	t.Parallel()
+	const groups, mostMoving, mostInstalls = 300, 16, 25 // for each leader, and in a second
+	s := withEmptyGroups(t, *firstFlag, groups, 1, 1, 2)
+	for from, links := range s.network.links[2:4] {
+		links[3-from].delay = time.Millisecond
+	}
+	held := func(id plan.NodeID) int { return len(s.byID[id].process.host.Replicas()) }
+	sent := func(ids ...plan.NodeID) (n int) {
+		for _, id := range ids {
+			n += int(s.byID[id].process.host.Status().Events.Total(reported.SnapshotSent))
+		}
+		return n
+	}
+	watch := func(what string, limit time.Duration, done func() bool) {
+		began, moving, installs, overWAN := s.now, 0, 0, sent(1, 2)
+		for !done() && s.now-began < limit {
+			before := sent(1, 2, 3, 4)
+			for range 10 {
+				s.sleep(100 * time.Millisecond)
+				led := make(map[plan.NodeID]int)
+				for _, r := range s.leaders() {
+					lacks := func(id plan.NodeID) bool {
+						_, caughtUp := r.Leadership().Lag(id)
+						return !caughtUp && !r.State().Plan.Votes(id)
+					}
+					if slices.ContainsFunc(r.State().Plan.Goal.Replicas, lacks) {
+						led[r.Leader()]++
+						moving = max(moving, led[r.Leader()])
+					}
+				}
+			}
+			installs = max(installs, sent(1, 2, 3, 4)-before)
+		}
+		overWAN = sent(1, 2) - overWAN
+		report := t.Logf
+		if !done() || moving > mostMoving || installs > mostInstalls || overWAN > 0 {
+			report = t.Errorf
+		}
+		report("%s: after %v the nodes have %d and %d replicas; a leader moved %d at once, %d snapshots came in a second, and %d over the WAN",
+			what, s.now-began, held(3), held(4), moving, installs, overWAN)
+	}
+	stand := func(standing membership.Standing) {
+		s.tell(func(next *membership.View) { next.Members[2].Standing = standing })
+	}
+	even := func() bool { return min(held(3), held(4)) > groups*4/10 }
+	s.sleep(10 * time.Second)
+	stand(membership.Draining)
+	watch("drained", 30*time.Second, func() bool { return held(3) == 0 })
+	stand(membership.Active)
+	watch("taken back", time.Minute, even)
+}
