@@ -1,17 +1,36 @@
-# A refill starts hundreds of moves at once, and a pin waits behind them
+# A refill started hundreds of moves at once, and a pin waited behind them
 
-**Open.** After a wipe, a drain or a recovery, a change of plan can take over 10 s, and on a small machine requests were late by up to 4.4 s.
+**Fixed in part.** A pin no longer waits for a refill, and moves are paced; that no request is late meanwhile has yet to be shown on real processes.
 
-**How it shows.** Pins took 10.0 to 11.0 s on real processes with idle cores, so `chaos` fails; no hour of it has passed. `sim.TestAPinIsInForceInTimeDuringARefill`
-refills 300 empty groups, and its pin takes 17 s. The late requests ([long-runs.md](long-runs.md)) have no test: they did not recur on twelve cores, and the simulation's
-model of a disk does not produce them.
+**How it showed.** After a wipe, a drain or a recovery, pins took 10.0 to 11.0 s on real processes with idle cores, so `chaos` failed. In the simulation, with 300 empty
+groups to refill, a pin took 32 s. On a small machine requests were up to 4.4 s late ([long-runs.md](long-runs.md)), always among hundreds of snapshots of small groups.
 
-**The cause.** A change of membership evaluates every group at once (`control/planner.go`). Snapshots are limited by count, to 6 for a sender and 3 for a pair, and each takes two
-round trips or more. A group that is pinned, or short of voters, has no priority, and about 100 optional moves start meanwhile. By reading, each
-install also flushes the memtable (`mvcc/import.go`), which would explain 100 MB/s of writes for tiny groups.
+**The causes.**
 
-**A fix,** not tried. Let groups that are short of voters, or switching, go first in the sender's `waitlist`. Let snapshots of one chunk share a place. Start no optional move while
-anything waits, and at most 16 new replicas for each leader. Share one flush among installs, or accept about 20 a second unless the replica votes.
+- Snapshots were limited by count, to 6 for a node and 3 for a pair, and each takes two round trips however small it is. A pinned group queued with all the others.
+- A drain began every move at once, and a node that evened out its site up to 128. Within a site a snapshot takes milliseconds, so the count limited nothing.
+- Each install queued a memtable of its own. A few dozen at once reach Pebble's limit, which stalls every write to the store.
 
-Two smaller things, by reading: a delegate that is only queueing does not confirm, so after 5 s the leader sends the snapshot itself, over the WAN; and a node that was
+**The fix.**
+
+- Pinned groups have places of their own, at the sender and the receiver, and eight of their snapshots share one if each fits a chunk (`snapshot/send.go`).
+- While 16 of a leader's groups are getting new replicas, it begins no move for a drain or for evenness (`rebalance/placer.go`). Repairs count but never wait,
+  and nor does the relief of a saturated node. A group stops counting after 10 s, so moves that are stuck block no others.
+- A node sends another of its site 20 snapshots a second at most, unless the group lacks a voter. A delegate that is queueing those confirms them, so that the
+  leader does not send them over the WAN after 5 s (`reconfig/supply.go`; this last has no test of its own).
+- Callers that arrive during a flush share the next (`mvcc/store.go`).
+
+**The tests.** `sim.TestAPinIsInForceInTimeDuringARefill`, `sim.TestPinsAndARefillDoNotHoldEachOtherUp`, `sim.TestReplicasMoveAFewAtATime`,
+`mvcc.TestManyInstallsAtOnceStallNoWrite` and `snapshot/testdata/refill`. Pins of 10, 100 and all 300 groups take 1.7, 3.3 and 5.9 s.
+
+**On real processes,** a site was wiped and a node drained under load, with over 300 groups, once. The longest of 141 changes took 5.95 s. Three of 50,233 requests were late, and took
+up to 2.45 s, about 4 s after the wipe. The machine was shared and starved: 1% idle, with a load average of 150 on 32 cores. So that run neither blames nor clears the refill.
+
+**The cost.** In the simulation a drain of 136 replicas takes 9 s where it took 5, and evening out afterwards 24 s where it took 7. A repair takes as long as before: 34 s for 300 groups.
+A node may send and receive twice as many large snapshots at once, if half are of pinned groups. No format has changed.
+
+**What failed.** Priority for pinned groups is not enough, since a pin may cover all of them. Nor can sharing be kept to links that are not thin: the link to a site that is being
+refilled is taken for full within a second, though it has no cap.
+
+**What is left.** Pinned groups queue among themselves, so a pin still waits if many large ones are pinned, by it or by an older pin. By reading, a node that was
 lost and has returned is given no replica for up to two minutes, for which one drain waited 88 s.
