@@ -22,7 +22,8 @@ const (
 	// hashAhead is how early a step may start. It is about one tick, or the rate would be one step a tick at most.
 	hashAhead = 25 * time.Millisecond
 	// maxHashes bounds the checksums in progress, each of which pins a view of the store. Any more are skipped.
-	maxHashes = 32
+	// A small group's is soon over, and each leader may ask for maxRounds of them at once.
+	maxHashes, maxSmallHashes = 32, 32 * maxRounds
 	// reportEvery is how often a replica tells the leader that it is still hashing.
 	reportEvery = silenceTimeout / 5
 )
@@ -41,6 +42,7 @@ type hashJob struct {
 	reportedAt clock.Instant
 	view       *mvcc.View
 	hasher     *checksum.Hasher
+	small      bool
 	over       bool // its view is to be closed, once no task uses that
 }
 
@@ -51,13 +53,25 @@ func (q *hashQueue) cancel(id plan.GroupID) {
 	}
 }
 
+// hasRoom reports whether another checksum of a small group, or of a larger one, may start.
+func (q *hashQueue) hasRoom(small bool) bool {
+	alike := 0
+	for _, job := range q.jobs {
+		if job.small == small {
+			alike++
+		}
+	}
+	return alike < maxHashes || small && alike < maxSmallHashes
+}
+
 // startHash starts on the checksum of a replica that has just applied a Check.
 func (c *Checker) startHash(state *group.State, check *group.Check) {
 	if c.node.Clock.Age(check.At) > 2*silenceTimeout {
 		return // the replica is catching up, and the leader has stopped waiting
 	}
 	job := &hashJob{leader: check.Leader, report: wire.Checksum{Group: state.ID, Entry: state.Applied}}
-	if state.Diverged || state.Frozen() || len(c.hashes.jobs) >= maxHashes {
+	job.small = c.node.Bytes(state.ID) <= hashStep // more than smallGroup, since the leader has its own estimate
+	if state.Diverged || state.Frozen() || !c.hashes.hasRoom(job.small) {
 		c.report(job, wire.Skipped)
 		return
 	}

@@ -21,7 +21,7 @@ const (
 	// wakes a group that would otherwise send nothing.
 	checkGap = 250 * time.Millisecond
 	// A node leads up to maxRounds checks at once, if an operator is waiting and the groups have at most smallGroup bytes.
-	// Those take two round trips and next to no hashing, so they do not add up to maxHashes on any replica's node.
+	// Those take two round trips and next to no hashing.
 	maxRounds, smallGroup = 16, hashStep / 4
 	// silenceTimeout is how long a leader waits for a replica that says nothing.
 	silenceTimeout = 5 * time.Second
