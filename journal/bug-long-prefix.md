@@ -11,6 +11,10 @@ where that cuts anything, and otherwise all of it.
 
 **Cost.** Such groups' descriptors are larger, by up to 16 KiB. No format has changed, but an older leader refuses these splits.
 
-**Limits.** Splits for load still look at only 255 bytes of a key, so such a prefix is split by its size or by hand. Keys that share a run of 257 bytes of 0xff are not split.
+**What it broke.** A survivor's report to `recover` was paged by the number of replicas, whatever their bounds. With 600 groups whose bounds had 8 KiB, an answer had 33 MB, the
+transport refused it, and the command failed each time. Pages now count the bytes of all that is in them.
 
-**The test.** `limits.TestKeysWithALongCommonPrefixAreSplit`.
+**Limits.** Splits for load still look at only 255 bytes of a key, so such a prefix is split by its size or by hand. Keys that share a run of 257 bytes of 0xff are not split.
+A roll call (`census/roll.go`) is still one answer of at most 16 MiB, so it would take a node with 1,000 replicas whose bounds have 8 KiB for silent.
+
+**The tests.** `limits.TestKeysWithALongCommonPrefixAreSplit` and `recovery.TestAReportOfGroupsWithLongBoundsFitsInAnAnswer`.

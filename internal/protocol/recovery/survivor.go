@@ -20,7 +20,7 @@ import (
 // maxReported bounds the replicas and prepare records in one report, and so the time that the event loop spends on it.
 const maxReported = 8192
 
-// bytesPerItem is how much of anything else counts as one of those.
+// bytesPerItem is the most that counts as one of those. A group's bounds alone may have 16 KiB.
 const bytesPerItem = 128
 
 // ErrChanged refuses an order that was made from an older survey.
@@ -64,10 +64,6 @@ func (r *Report) Describe(local Local) bool {
 	}
 	if state.Exhausted != nil {
 		described.Exhausted, described.Revision = state.Exhausted, state.Exhausted.Closed
-		r.size += len(codec.Marshal(state.Exhausted)) / bytesPerItem
-	}
-	for _, loss := range state.Losses {
-		r.size += len(loss.Account) / bytesPerItem
 	}
 	for v := range state.PrepareRecords() {
 		described.PrepareRecords = append(described.PrepareRecords, PrepareRecord{
@@ -80,7 +76,8 @@ func (r *Report) Describe(local Local) bool {
 	for _, e := range local.Unapplied() {
 		described.addEntry(e)
 	}
-	r.Replicas, r.size = append(r.Replicas, described), r.size+1+len(described.PrepareRecords)+described.listed/bytesPerItem
+	r.size += max(1+len(described.PrepareRecords), len(codec.Marshal(&described))/bytesPerItem)
+	r.Replicas = append(r.Replicas, described)
 	return true
 }
 

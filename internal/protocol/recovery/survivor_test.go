@@ -1,0 +1,36 @@
+package recovery
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host/hosttest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+)
+
+type idleReplica struct{ *hosttest.Replica }
+
+func (idleReplica) Established() bool           { return false }
+func (idleReplica) Unapplied() []*replica.Entry { return nil }
+
+// The transport takes no answer of over 16 MiB, so a node that sent one could never be recovered from.
+func TestAReportOfGroupsWithLongBoundsFitsInAnAnswer(t *testing.T) {
+	h, prefix := hosttest.New(t, 1), keys.User(strings.Repeat("p", keys.MaxBytes-4))
+	var report Report
+	size := 0
+	for i := range 1200 {
+		span := keys.Span{Start: fmt.Sprint(prefix, 1000+i), End: fmt.Sprint(prefix, 1001+i)}
+		if !report.Describe(idleReplica{h.Open(group.New(plan.FirstGroup+plan.GroupID(i), span, plan.Quorum, 1))}) {
+			break
+		}
+		size += len(codec.Marshal(&report.Replicas[i]))
+	}
+	if size > 4<<20 || report.Next == "" {
+		t.Errorf("a report has %d replicas in %d bytes", len(report.Replicas), size)
+	}
+}
