@@ -11,10 +11,7 @@ import (
 
 // Keys may have 8 KiB, so a group must be able to start at one that is longer than 256 bytes.
 func TestKeysWithALongCommonPrefixAreSplit(t *testing.T) {
-	if testing.Short() || labtest.Race() {
-		t.Skip("takes up to a minute, and counts time")
-	}
-	t.Parallel()
+	labtest.UnderLoad(t)
 	for name, length := range map[string]int{"short": 30, "long": 300} {
 		t.Run(name, func(t *testing.T) {
 			s, _ := startSmall(t)
