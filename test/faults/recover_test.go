@@ -245,28 +245,44 @@ func TestRecoverFromOneNodeThatLacksSomeGroups(t *testing.T) {
 	}
 	var last cluster.Node
 	var held, lacked string
-	must(t, s.await("some node lacks the system group, and has some other groups but not all", timeout, func() error {
-		groups, err := s.admin().Groups(t.Context())
-		holders := s.systemHolders(groups)
-		for _, last = range s.running() {
-			has := func(g chaos.Group) bool { return slices.Contains(g.Nodes, last.Name) }
-			i, j := slices.IndexFunc(groups, has), slices.IndexFunc(groups, func(g chaos.Group) bool { return !has(g) })
-			if i >= 0 && j >= 0 && len(holders) == 3 && !slices.Contains(holders, last.Name) && s.whole() == nil {
-				held, lacked = groups[i].Start+"1", groups[j].Start+"1"
-				return nil
-			}
-		}
-		return fmt.Errorf("the groups are %+v (%v)", groups, err)
-	}))
-	s.put(last, lacked, "before")
-	s.put(last, held, "before")
-	time.Sleep(time.Second)
-	others := slices.DeleteFunc(s.running(), func(n cluster.Node) bool { return n.Name == last.Name })
 	var lost []string
-	for _, n := range others {
-		must(t, s.lab.Wipe(n.Name))
-		lost = append(lost, n.Name)
-	}
+	// Replicas move between a site's nodes for the first 20 s or so. This looks only at where they are, and so can hide
+	// no wrong outcome: it starts again if the survivor has gained or lost one by the time that the others are dead.
+	must(t, s.await("one node is left, which lacks the system group, and has some other groups but not all", timeout, func() error {
+		groups, err := s.admin().Groups(t.Context())
+		holders, nodes := s.systemHolders(groups), s.running()
+		var has, lacks []string
+		i := slices.IndexFunc(nodes, func(n cluster.Node) bool {
+			has, lacks = startsOn(n, groups)
+			return len(has) > 0 && len(lacks) > 0 && len(holders) == 3 && !slices.Contains(holders, n.Name)
+		})
+		if i < 0 || s.whole() != nil {
+			return fmt.Errorf("the groups are %+v (%v)", groups, err)
+		}
+		last, held, lacked = nodes[i], has[0]+"1", lacks[0]+"1"
+		s.put(last, lacked, "before")
+		s.put(last, held, "before")
+		time.Sleep(time.Second)
+
+		groups, err = s.admin().Groups(t.Context())
+		switching := slices.ContainsFunc(groups, func(g chaos.Group) bool { return g.Switching })
+		if now, _ := startsOn(last, groups); switching || !slices.Equal(now, has) {
+			return fmt.Errorf("%s had %q, and the groups are %+v (%v)", last.Name, has, groups, err)
+		}
+		lost = nil
+		for _, n := range slices.Delete(nodes, i, i+1) {
+			lost = append(lost, n.Name)
+		}
+		must(t, on(s.lab.Kill, lost...)())
+		var status struct{ Replicas int }
+		if must(t, admin(last).Get(t.Context(), "status", &status)); status.Replicas != len(has) {
+			must(t, on(s.lab.Start, lost...)())
+			must(t, s.lab.WaitReady(t.Context(), cluster.All))
+			return fmt.Errorf("%s had %q, and has %d replicas", last.Name, has, status.Replicas)
+		}
+		return nil
+	}))
+	must(t, on(s.lab.Wipe, lost...)())
 
 	first, err := s.recover(last, "--yes", "--lost", strings.Join(lost, ","), "--they-are-off")
 	if span := first.spanOf(lacked); err == nil || !span.LeftDown || span.From != "" {
@@ -289,10 +305,20 @@ func TestRecoverFromOneNodeThatLacksSomeGroups(t *testing.T) {
 	if must(t, admin(last).Get(t.Context(), "policies", &policies)); len(policies) < 5 {
 		t.Errorf("the policies are %v", policies)
 	}
-	for _, n := range others {
-		must(t, s.lab.Start(n.Name))
-	}
+	must(t, on(s.lab.Start, lost...)())
 	must(t, s.await("every group is on all three sites", timeout, s.whole))
 	s.expectValue(held, "before")
 	s.expectValue(lacked, "after")
+}
+
+// startsOn returns the first keys of the groups that have a replica on a node, and of the others.
+func startsOn(n cluster.Node, groups []chaos.Group) (has, lacks []string) {
+	for _, g := range groups {
+		if slices.Contains(g.Nodes, n.Name) {
+			has = append(has, g.Start)
+		} else {
+			lacks = append(lacks, g.Start)
+		}
+	}
+	return has, lacks
 }
