@@ -1,6 +1,6 @@
 # The size of a transaction's answer was judged on something other than the transaction
 
-**Fixed.** Only the branches that are taken count, and a write is rehearsed with its own writes in place.
+**Fixed in part.** Only the branches that are taken count, but for their reads of the past, and a write is rehearsed with its own writes in place.
 
 **How it showed.**
 
@@ -15,9 +15,13 @@ store as it was before the transaction's own writes, and counted a kept value as
 snapshot, drafting the writes and making none (`txn/read.go`). A read with comparisons that is too large goes the same way. A rehearsal that writes nothing is given as the
 answer, since a second run might take a branch that has not been rehearsed. A read of the past that is too large fails the transaction only if its branch is taken.
 
-**Tests.** `sim.TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge` and `limits.TestAWriteThatChangesWhatItReadsIsAnsweredOrRefused`. Half the requests of `TestShapes` are now rehearsed first.
+**Tests.** `sim.TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge` and `limits.TestAWriteThatChangesWhatItReadsIsAnsweredOrRefused`. `TestRehearsals` is `TestShapes` with half its requests rehearsed first.
 
 **Cost.** A rehearsal takes one more round, and waits for locks on all the transaction's keys. A read with comparisons takes two more for each size of room that it outgrows. No format changes.
 
 **The limit that remains** is that another client's write can come between a rehearsal and the write. That used to matter only if it made the records larger. Now it can also send the
 transaction from one writing branch to another, with a larger answer. The outcome is then reported as unknown, which is true.
+
+**Still open.** Reads at a given revision are made before the comparisons, in every branch, and all that fit are held until the end. So one in a branch that is not taken can leave too little room for
+the answer, and the transaction is refused with nothing changed. That needs them to pass the largest answer between them. `sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer` is expected to fail.
+A read could get its verdicts first. A write gets them only by committing, when it is too late to find that a revision has been compacted. No fix has been tried.

@@ -29,6 +29,8 @@ type (
 		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
 		Echo      clock.Instant
 		EchoNonce uint32
+		// Guarded asks whether the voter checks those, and in the answer says that it does. An older version does not.
+		Guarded bool
 	}
 	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.
 	Relay struct {
@@ -55,6 +57,7 @@ type (
 		Keep      uint64           // from a leader: no replica needs the entries up to this one
 		Redirect  *plan.Descriptor // from a leader, for a replica too far behind to know it from its log
 		Ask       bool             // the sender wants a notice from whoever leads, or knows more
+		InTheWay  bool             // to a leader: the sender must catch up before its node can take another group
 	}
 	// An DirectAck says that the sender has durably acknowledged the log of the leader of Term up to Index.
 	DirectAck struct {
@@ -201,6 +204,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.String(c, 13, &m.Start)
 	codec.Int(c, 14, &m.Echo)
 	codec.Uint(c, 15, &m.EchoNonce)
+	codec.Bool(c, 16, &m.Guarded)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 
@@ -234,6 +238,7 @@ func (m *Notice) Code(c *codec.Coder) {
 	codec.Uint(c, 5, &m.Keep)
 	codec.Optional(c, 6, &m.Redirect)
 	codec.Bool(c, 7, &m.Ask)
+	codec.Bool(c, 8, &m.InTheWay)
 }
 
 // Code implements codec.Value.
