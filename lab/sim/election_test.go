@@ -137,3 +137,24 @@ func TestASoleVoterWithASlowDiskElectsItself(t *testing.T) {
 	s.boot(s.byID[1], false)
 	s.expect(5*time.Second, s.inPlace)
 }
+
+// A campaign takes two syncs, the candidate's and then a voter's. If the first used up the backoff, the second would
+// always be too late.
+func TestVotersWhoseDisksAreAllSlowElectALeader(t *testing.T) {
+	t.Parallel()
+	for _, slowness := range []time.Duration{600 * time.Millisecond, 800 * time.Millisecond} {
+		s := newScript(t, 1, 1, 1)
+		s.move(0, 1, 2, 3)
+		for _, m := range s.machines {
+			m.slowness = slowness
+		}
+		s.sleep(3 * time.Second)
+		s.crash(s.byID[1])
+		s.expect(time.Minute, func() error {
+			if r := s.leaders()[keys.Users.Start]; r == nil || !r.Established() {
+				return fmt.Errorf("with syncs of %v there is no leader", slowness)
+			}
+			return nil
+		})
+	}
+}

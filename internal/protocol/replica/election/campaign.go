@@ -75,7 +75,7 @@ func (e *Election) Tick(trusted bool, committed *plan.Plan) Action {
 	}
 	e.attempts++
 	e.yielded, e.favoured = false, nil
-	e.campaignIn(e.round() + min(time.Duration(max(e.attempts-quickAttempts, 0))*backoffStep, maxBackoff))
+	e.campaignIn(e.round() + e.backoff())
 	switch {
 	case !trusted || peers.Health(self) == liveness.Leaving || peers.Disk(self).Slow && e.attempts <= politeAttempts:
 		return Inquire
@@ -122,12 +122,16 @@ func (e *Election) round() time.Duration {
 	return e.farthestVoter() + roundSlack + time.Duration(e.rand.Int64N(int64(roundJitter)))
 }
 
+func (e *Election) backoff() time.Duration {
+	return min(time.Duration(max(e.attempts-quickAttempts, 0))*backoffStep, maxBackoff)
+}
+
 // votingRound returns how long to wait for the votes of the present term. The target of a transfer has no rival, so
 // if its votes are late the nodes are busy, and starting again would only lose the time spent so far.
 func (e *Election) votingRound() time.Duration {
 	const iterations = 4 // for a voter to hear the request and sync its vote, and for the target to count it and lead
 
-	round := e.round()
+	round := e.round() + e.backoff() // the candidate's own sync may have used up that of the pre-vote
 	if e.transferred {
 		round += iterations * e.node.Peers.Lateness()
 	}
