@@ -24,6 +24,8 @@ type (
 		Entries                                  []*raftpb.Entry
 		// LacksBelow, in an answer to an append, is where the sender's history starts, if older revisions are retained.
 		LacksBelow kv.Revision
+		// KeepsOlder says that it has some of those all the same, from before a snapshot.
+		KeepsOlder bool
 		// Start, in a request for a vote, is the group's first key.
 		Start string
 		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
@@ -205,6 +207,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Int(c, 14, &m.Echo)
 	codec.Uint(c, 15, &m.EchoNonce)
 	codec.Bool(c, 16, &m.Guarded)
+	codec.Bool(c, 17, &m.KeepsOlder)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 
