@@ -3,16 +3,17 @@
 **Fixed in part.** An election's rounds now allow for the voters' syncs; with syncs of well over half a second, votes still expire before they arrive.
 
 **How it showed.** During an audit the machine's disk took 200 to 570 ms for a sync, and one node was killed. Its groups had no leader for 40 s, until the disk recovered, and their terms reached 42.
-With every sync delayed by 200 ms on purpose, they were still leaderless after 26 s. It was so before the other fixes too.
+With every sync delayed by 200 ms on purpose, they were still leaderless after 26 s. It was so before the other fixes too. With 160 nodes starting at once on one disk, new groups had no leader for over 20 s, probably for the same reason.
 
-**The cause.** A round allowed 50 ms for syncs. Each campaign began before the votes of the last were on disk, and outdated them. The back-off did not help, as it is for attempts that find no majority, and
-each new term set the timer afresh.
+**The cause.** A round allowed 50 ms for syncs. Each campaign began before the votes of the last were on disk, and outdated them. Rounds grow after eight attempts, but only those that begin with a pre-vote did,
+and the candidate's own sync used that up.
 
 **The fix.** Heartbeats already say how long each node's syncs take. A round allows twice that of the slowest disk that a majority of the voters needs (`slowSyncs` in `replica/election`). With syncs of under 25 ms nothing changes.
+The wait for votes also backs off now, for delays that no heartbeat shows. Alone, that elected a leader in 4 to 15 s.
 
 **Tried.** Lengthening only the wait for votes. That elected nobody at 500 ms, as rivals and voters stood again too soon.
 
-**The test.** `sim.TestALeaderIsElectedWhileEveryDiskIsSlow` failed at 100, 200, 300 and 500 ms. Every group is now led after 0.9 to 2.7 s.
+**The tests.** `sim.TestVotersWhoseDisksAreAllSlowElectALeader`, and `sim.TestALeaderIsElectedWhileEveryDiskIsSlow`, which failed at 100, 200, 300 and 500 ms. Every group is now led after 0.9 to 2.7 s.
 
 **Cost.** After slow syncs, an election that fails is tried again later. No format changes.
 

@@ -80,9 +80,11 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md)
 - [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)
 - [`recover` left transactions in part without naming them, and applied one that was refused](bug-recover-torn-transactions.md)
+- [A refill started hundreds of moves at once, and a pin waited behind them](bug-refill-burst.md)
 - [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md)
 - [A removed voter was excused in a plan that was out of date](bug-removed-voter.md)
 - [Revisions can go back after `recover`](bug-revisions-after-recovery.md)
+- [No leader was elected while every disk was slow](bug-slow-disk-elections.md)
 - [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md)
 - [A read took more than two rounds](bug-third-round.md)
 - [After an import, a thin site's reads waited for seconds behind its own catching up](bug-unknown-downlink.md)
@@ -92,7 +94,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [The dashboard's test once could not start its browser](bug-browser-start.md)
 - [`chaos` passes a store that acknowledges writes without waiting for its readers](bug-chaos-stale-readers.md)
 - [The tests of thin links pass on an eased workload, and on chosen seeds](bug-eased-tests.md)
-- [A refill starts hundreds of moves at once, and a pin waits behind them](bug-refill-burst.md)
 - [A restart while another of three voters is down stops the group](bug-restart-outage.md)
 - [The simulation's seeds seldom have many groups, and never time a voter in the background](bug-seed-gaps.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
