@@ -93,15 +93,18 @@ func newCluster(t *testing.T, trace *trace, size int, readers plan.Nodes) *clust
 	if len(readers) == 0 {
 		p.Goal.Protocol = plan.Quorum
 	}
+	for _, id := range p.Replicas { // a replica asks about the others as it is opened
+		c.nodes = append(c.nodes, &node{cluster: c, id: id, admission: admission.New(&c.clock, &c.knobs), flags: make(map[string]bool)})
+	}
 	for _, id := range p.Replicas {
-		c.nodes = append(c.nodes, c.newNode(id, p))
+		c.open(c.nodes[id], p)
 	}
 	c.settle()
 	return c
 }
 
-func (c *cluster) newNode(id plan.NodeID, p *plan.Plan) *node {
-	n := &node{cluster: c, id: id, admission: admission.New(&c.clock, &c.knobs), flags: make(map[string]bool)}
+func (c *cluster) open(n *node, p *plan.Plan) {
+	id := n.id
 	n.Publisher, n.Table = closing.NewPublisher(&c.clock, n, 1), closing.NewTable(&c.clock)
 	view := &env.Node{
 		Self: id, Knobs: &c.knobs, Clock: &c.clock, Peers: n, Leases: n, Closings: n, Lanes: n, Links: n, Load: n.admission,
@@ -120,7 +123,6 @@ func (c *cluster) newNode(id plan.NodeID, p *plan.Plan) *node {
 	n.handler = serve.NewHandler(&serve.Node{
 		Node: view, Admission: n.admission, Store: &n.store, Outbox: n, Costs: n,
 	}, n.replica)
-	return n
 }
 
 func (c *cluster) check(err error) {
