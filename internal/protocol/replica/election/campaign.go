@@ -36,6 +36,7 @@ const (
 // campaign is a replica's own attempts to be elected.
 type campaign struct {
 	campaignAt  clock.Instant // when the next is due, if there is still no leader
+	stretched   bool          // that allows for slow syncs
 	attempts    int           // since it last knew a leader; standing aside counts as one
 	yielded     bool          // it has stood aside in the present one
 	favoured    plan.Nodes    // the candidates that it waits for, having voted for them or stood aside
@@ -72,6 +73,9 @@ func (e *Election) Tick(trusted bool, committed *plan.Plan) Action {
 	if len(e.favoured) == 0 && e.lostDespiteSlowSyncs() { // they may have been one hiccup, and no vote is waiting for them
 		e.campaignAt = min(e.campaignAt, e.solicitedAt.Add(e.farthestVoter()+roundSlack))
 	}
+	if e.stretched && e.slowSyncs() == 0 { // the disks are quick again
+		e.campaignAt, e.stretched = min(e.campaignAt, e.node.Clock.Now().Add(e.votingRound())), false
+	}
 	// A sole voter waits only for its own disk. If that is slow, each new campaign would outdate the vote of the last.
 	alone := e.Standing() && len(committed.Outgoing) == 0 && slices.Equal(committed.Voters, plan.Nodes{self})
 	if e.node.Clock.Now() < e.campaignAt || e.unsynced > 0 || alone {
@@ -102,13 +106,18 @@ func (e *Election) Rejoin() {
 // Attempts returns how many campaigns have been due since the replica last knew a leader.
 func (e *Election) Attempts() int { return e.attempts }
 
-func (e *Election) campaignIn(d time.Duration) { e.campaignAt = e.node.Clock.Now().Add(d) }
+func (e *Election) campaignIn(d time.Duration) {
+	e.campaignAt, e.stretched = e.node.Clock.Now().Add(d), d > 0 && e.slowSyncs() > 0
+}
 
 // awaitResult leaves time for the election of a term that has just begun. A candidate needs one round to win, and the
 // others hear of it half a round later.
 func (e *Election) awaitResult(vote plan.NodeID) {
 	timeout := e.votingRound()
 	e.favoured = nil
+	if vote == 0 { // the candidate may be one that it has refused, and if that is winning, its voters answer no pre-vote
+		timeout -= e.slowSyncs()
+	}
 	if vote != e.node.Self {
 		timeout += timeout / 2
 		if vote != 0 {
@@ -199,6 +208,7 @@ func (e *Election) Synced(m *wire.Raft) (send bool) {
 	}
 	e.solicitedAt, e.latestThen, e.answered = e.node.Clock.Now(), e.node.Clock.Latest(), nil
 	e.campaignAt = max(e.campaignAt, e.solicitedAt.Add(e.votingRound()))
+	e.stretched = e.stretched || e.slowSyncs() > 0
 	return true
 }
 
