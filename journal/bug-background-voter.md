@@ -29,6 +29,9 @@ The thin site's requests compete with those entries. `backlog` is a new kind of 
 Without that it failed 4 of 16, as before. In those that were traced, no plan that moved the leader fitted its site's downlink, so it stayed behind its full uplink for up to 1.3 s more.
 It now leaves regardless (`escape` in `control/links.go`). Seeds that fail, before and after all this: the far leader, 4 and 1 of 16; the import, 9 and 7 of 48; the thin hub, 3 and 1 of 16.
 
+**What the fix broke.** A connection that carried no entries, to a voter whose heartbeats got through, was taken for a slow link. With no link thin, 1,425 of 2,000 writes were
+refused (`sim.TestWritesAreNotPacedForAVoterThatGetsNothing`). Writes are now paced only while the voter acknowledges entries, or needs a snapshot.
+
 **What is left.** A background that carries nothing at all lets the lag reach just over a second, since the change of lane takes time too. The bound is not kept while the voter is down, and a failure before it has caught up again still waits, now with a line in the log. It is for each group, with the lane
 shared among those that are waiting for it, so a burst over many groups can pass it for a moment. No write is charged more than 2 s, so values of 1.5 MiB can outrun a link
 of under 6 Mbit/s. No seed times a voter in the background.

@@ -105,3 +105,38 @@ func TestAFloodLeavesNoVoterInReserveFarBehind(t *testing.T) {
 		t.Error("no group said that it was waiting for node 3")
 	}
 }
+
+// No link is thin, but the connection that takes entries to node 3 carries nothing, while its heartbeats get through.
+// Slowing the writes would not bring it any nearer.
+func TestWritesAreNotPacedForAVoterThatGetsNothing(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
+	s.control()
+	s.expect(10*time.Second, s.pinTo(plan.Quorum, "A"))
+	s.scenario.fullSize = true // the witness is not told of these writes
+	failed, longest, end := 0, time.Duration(0), s.now+8*time.Second
+	var write func()
+	write = func() {
+		p, began := s.byID[1].process, s.now
+		put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), s.IntN(50))), Value: make([]byte, 4000)}
+		p.input(func() {
+			p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(_ kv.Result, err error) {
+				if longest = max(longest, s.now-began); err != nil {
+					failed++
+				}
+			})
+		})
+		if s.now < end {
+			s.after(4*time.Millisecond, write)
+		}
+	}
+	write()
+	s.sleep(time.Second)
+	stuck := &linkFault{lanes: [wire.Lanes]bool{wire.Log: true}, holds: true, clogs: true}
+	s.network.disturb(stuck, func(from, to int) bool { return from == 0 && to == 2 })
+	s.sleep(11 * time.Second)
+	if t.Logf("%d writes failed, and the longest took %v", failed, longest); failed > 0 || longest > bound/2 {
+		t.Fail()
+	}
+}

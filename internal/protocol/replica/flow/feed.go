@@ -53,7 +53,7 @@ func (f *Follower) Acknowledged(m *wire.Raft) {
 		return
 	}
 	if m.Index > f.match {
-		f.declined, f.progressAt, f.nudgeAfter = false, l.Clock.Now(), 0
+		f.declined, f.matchedAt, f.progressAt, f.nudgeAfter = false, l.Clock.Now(), l.Clock.Now(), 0
 	}
 	f.noteAcknowledged(m.Index)
 	if f.match >= l.Group.Proposed() {

@@ -46,6 +46,7 @@ type Follower struct {
 	proven   bool // it has caught up at least once in this term
 
 	tickedAt   clock.Instant
+	matchedAt  clock.Instant // when match last rose
 	progressAt clock.Instant // when it last made progress or was nudged
 	nudgeAfter time.Duration
 

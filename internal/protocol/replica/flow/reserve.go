@@ -77,7 +77,19 @@ func (f *Follower) setsPace() bool {
 	}
 	health, thin := l.Peers.Health(f.ID), l.Links.Capacity(f.ID) > 0
 	limited := thin && health.Alive() || f.waiting() && f.usable() && l.Lanes.Slow(f.ID, f.lane)
-	return limited && f.overdrawn() && (f.awaited() || f.inReserve())
+	return limited && (f.needsSnapshot() || f.moving()) && f.overdrawn() && (f.awaited() || f.inReserve())
+}
+
+// moving reports whether the follower has acknowledged entries as lately as its link allows. A lane that carries nothing
+// is not thin but broken, and no rate of writes would let the follower catch up.
+func (f *Follower) moving() bool {
+	l := f.leader
+	allowed := f.roundTrip() + stragglerAfter
+	if capacity := l.Links.Capacity(f.ID); capacity > 0 {
+		// Its appends may be large, and take turns with those of other groups.
+		allowed += maxCharge + time.Duration(float64(f.bytes)/capacity*float64(time.Second))
+	}
+	return l.Clock.Since(f.matchedAt) <= allowed
 }
 
 // IsSmall reports whether a write of some size is charged to the allowance of the small ones.
