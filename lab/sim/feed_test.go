@@ -393,6 +393,9 @@ func TestAVoterStaysInTheForegroundUntilAnotherHasCaughtUp(t *testing.T) {
 		h.eachLeader(func(r *replica.Replica) {
 			id := r.State().ID
 			wentBack[id] = wentBack[id] || r.Leadership().LaneTo(3) == wire.Bulk
+			if lag, _ := r.Leadership().Lag(2); lag > bound && r.Leadership().LaneTo(3) == wire.Bulk {
+				t.Fatalf("node 3 is in the background while node 2 is %v behind", lag)
+			}
 			if lag, _ := r.Leadership().Lag(3); lag > bound*3/4 { // half a second, a change of lane, and the round trips
 				t.Fatalf("node 3 is %v behind", lag)
 			}
