@@ -23,15 +23,19 @@ timed out, and now the first after the crash takes 1.1 s. `flow/testdata/reserve
 leader logged its wait 2 s into the flood. The build before, on the same busy machine, failed requests after 8 s.
 
 **What it cost.** With three voters, a flood runs at the thin link's rate: 524 KB/s of the 2 MB/s offered in that test, on a link of 500. The excess waits, and is refused after 3 s.
-The thin site's requests compete with those entries. `backlog` is a new kind of `Blocker`, and a node of an older build rejects a group's status that has it.
+The thin site's requests compete with those entries. `backlog` is a new kind of `Blocker`, which builds before wire format 9 cannot read.
 
 **What failed.** At first the fourth of four voters was kept in reserve too. Its entries then took half of its link from its clients, and the far leader of `collapse_test.go` failed requests on 8 seeds of 8.
 Without that it failed 4 of 16, as before. In those that were traced, no plan that moved the leader fitted its site's downlink, so it stayed behind its full uplink for up to 1.3 s more.
 It now leaves regardless (`escape` in `control/links.go`). Seeds that fail, before and after all this: the far leader, 4 and 1 of 16; the import, 9 and 7 of 48; the thin hub, 3 and 1 of 16.
 
 **What the fix broke.** A connection that carried no entries, to a voter whose heartbeats got through, was taken for a slow link. With no link thin, 1,425 of 2,000 writes were
-refused (`sim.TestWritesAreNotPacedForAVoterThatGetsNothing`). Writes are now paced only while the voter acknowledges entries, or needs a snapshot.
+refused (`sim.TestWritesAreNotPacedForAVoterThatGetsNothing`). Where no limit is known, writes are now paced only while the voter acknowledges entries.
+
+And the return of a voter had writes refused that used only 40% of its link, because of what it had missed (`sim.TestWritesThatFitALinkAreNotPacedWhenItsVoterReturns`).
+It now gets four times as long as it was down, up to ten minutes, before it sets the pace. A flood goes unpaced for that long too.
 
 **What is left.** A background that carries nothing at all lets the lag reach just over a second, since the change of lane takes time too. The bound is not kept while the voter is down, and a failure before it has caught up again still waits, now with a line in the log. It is for each group, with the lane
 shared among those that are waiting for it, so a burst over many groups can pass it for a moment. No write is charged more than 2 s, so values of 1.5 MiB can outrun a link
-of under 6 Mbit/s. No seed times a voter in the background.
+of under 6 Mbit/s. No seed times a voter in the background. Only a leader that saw a voter down gives it time to catch up, so after a split or a change of leader it may set
+the pace at once. A stuck connection over a link with a known limit still slows writes.

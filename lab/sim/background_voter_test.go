@@ -140,3 +140,56 @@ func TestWritesAreNotPacedForAVoterThatGetsNothing(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// Node 3 is cut off for 15 s, behind a link of 1 MB/s that has room for all the writes. Its return must cost them nothing.
+// If they do outrun its link, they are paced in the end.
+func TestWritesThatFitALinkAreNotPacedWhenItsVoterReturns(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		groups     int // the first has half of the writes, and its share of the rest
+		load       float64
+		away, then time.Duration
+	}{
+		"one group":        {1, 0.7e6, 15 * time.Second, 10 * time.Second},
+		"one busy of many": {20, 0.4e6, 15 * time.Second, 10 * time.Second},
+		"a flood":          {1, 1.5e6, 2 * time.Second, 14 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const link, size = 1e6, 4000
+			s := newScript(t, 1, 1, 1)
+			s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
+			s.control()
+			s.expect(10*time.Second, s.pinTo(plan.Quorum, "A"))
+			s.scenario.fullSize = true // the witness is not told of these writes
+			p, start := s.byID[1].process, func(group int) string { return fmt.Sprintf("%s%02d", keyName(0), group) }
+			for group := 1; group < c.groups; group++ {
+				s.order(func(done func(error)) { p.host.Split(start(group), done) })
+			}
+			s.network.capacity.limit(2, link, 0)
+			failed, longest, end := 0, time.Duration(0), s.now+c.away+c.then
+			var write func()
+			write = func() {
+				key, began := fmt.Sprint(start(s.IntN(2)*s.IntN(c.groups)), s.IntN(1e9)), s.now
+				put := kv.Op{Kind: kv.OpPut, Span: keys.Point(key), Value: make([]byte, size)}
+				p.input(func() {
+					p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(_ kv.Result, err error) {
+						if longest = max(longest, s.now-began); err != nil {
+							failed++
+						}
+					})
+				})
+				if s.now < end {
+					s.after(time.Duration(size/c.load*float64(time.Second)), write)
+				}
+			}
+			write()
+			s.after(c.away, s.sever(3))
+			s.sleep(c.away + c.then + 4*time.Second)
+			t.Logf("%d writes failed, and the longest took %v", failed, longest)
+			if held := failed > 0 || longest > bound/2; held != (c.load > link) {
+				t.Fail()
+			}
+		})
+	}
+}

@@ -169,8 +169,12 @@ func (f *Follower) tick() bool {
 			f.rewind()
 		}
 		if l.Peers.Health(f.ID) == liveness.Down {
+			f.unpacedUntil = max(f.unpacedUntil, now.Add(min(catchUpTimes*l.Peers.DownFor(f.ID), maxCatchUp)))
 			return false
 		}
+	}
+	if f.unpacedUntil != 0 && !f.missing && f.lagNow() <= f.roundTrip()+caughtUpWithin {
+		f.unpacedUntil = 0
 	}
 	f.tell, f.tickedAt, f.due = f.tell || !f.waiting(), now, l.Group.Proposed()
 	if f.match >= f.due && !f.missing {

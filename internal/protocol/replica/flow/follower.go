@@ -38,6 +38,7 @@ type Follower struct {
 	directUntil clock.Instant // it has no relay before this
 
 	hurriedUntil            clock.Instant // it is in the foreground until then, as a voter in reserve
+	unpacedUntil            clock.Instant // it has been away, and may catch up at its own rate until then
 	pacedAt                 clock.Instant // when a write was last slowed for its sake
 	awaitedSince, awaitedAt clock.Instant // the first and the last of the present run of calls to Await
 

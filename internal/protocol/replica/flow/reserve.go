@@ -18,6 +18,9 @@ const (
 	maxReserveLag = 500 * time.Millisecond
 	// It stays in the foreground for hurriedFor after it was last so far behind. Each change of lane costs a round trip.
 	hurriedFor = 5 * time.Second
+	// What it missed while it was down is no sign that writes outrun its link. It gets catchUpTimes as long as it was
+	// away, up to maxCatchUp, before they are slowed for it. That is enough if they use four fifths of the link.
+	catchUpTimes, maxCatchUp = 4, 10 * time.Minute
 
 	// Writes of up to smallWrite bytes have an allowance of their own, so that a flood of large ones does not shut them out.
 	smallWrite = 1 << 10
@@ -72,24 +75,19 @@ func (f *Follower) hurry() {
 // for a node that is slow or down.
 func (f *Follower) setsPace() bool {
 	l := f.leader
-	if !f.waiting() && !f.needsSnapshot() && f.via == 0 || f.lane != wire.Log {
+	if !f.waiting() && !f.needsSnapshot() && f.via == 0 || f.lane != wire.Log || l.Clock.Now() < f.unpacedUntil {
 		return false
 	}
 	health, thin := l.Peers.Health(f.ID), l.Links.Capacity(f.ID) > 0
-	limited := thin && health.Alive() || f.waiting() && f.usable() && l.Lanes.Slow(f.ID, f.lane)
-	return limited && (f.needsSnapshot() || f.moving()) && f.overdrawn() && (f.awaited() || f.inReserve())
+	limited := thin && health.Alive() || f.waiting() && f.usable() && f.moving() && l.Lanes.Slow(f.ID, f.lane)
+	return limited && f.overdrawn() && (f.awaited() || f.inReserve())
 }
 
-// moving reports whether the follower has acknowledged entries as lately as its link allows. A lane that carries nothing
-// is not thin but broken, and no rate of writes would let the follower catch up.
+// moving reports whether the follower has acknowledged entries of late. A lane that carries nothing is not thin but
+// broken, and no rate of writes would let the follower catch up. Over a link that is known to be thin this shows
+// nothing, since a group may wait long for its turn.
 func (f *Follower) moving() bool {
-	l := f.leader
-	allowed := f.roundTrip() + stragglerAfter
-	if capacity := l.Links.Capacity(f.ID); capacity > 0 {
-		// Its appends may be large, and take turns with those of other groups.
-		allowed += maxCharge + time.Duration(float64(f.bytes)/capacity*float64(time.Second))
-	}
-	return l.Clock.Since(f.matchedAt) <= allowed
+	return f.leader.Clock.Since(f.matchedAt) <= f.roundTrip()+stragglerAfter
 }
 
 // IsSmall reports whether a write of some size is charged to the allowance of the small ones.
