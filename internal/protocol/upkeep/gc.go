@@ -105,23 +105,41 @@ func (c *Collector) Threshold(state *group.State, history time.Duration) kv.Revi
 	return thresholdAt(state, c.readingAgo(history))
 }
 
-// Retains reports whether reads at a revision are still promised an answer. It goes by the cluster's clock, which
-// a node that has just joined knows too.
-func (c *Collector) Retains(rev kv.Revision) bool {
+// retainedFrom returns the oldest revision that is within the retention. It goes by the cluster's clock, which a node
+// that has just joined knows too, unless this node has seen that jump ahead.
+func (c *Collector) retainedFrom() kv.Revision {
 	// A revision is stamped ahead of the clock, so it may look a little younger than it is.
-	reading := c.node.Clock.Reading()
-	return rev >= c.node.Peers.Membership().LowerToPins(reading-clock.Revisions(c.retention-2*clock.MaxLead), reading)
+	age := c.retention - 2*clock.MaxLead
+	from := c.node.Clock.Reading() - clock.Revisions(age)
+	if len(c.history) == 0 {
+		return from
+	}
+	first := c.history[0]
+	seen := first.reading - clock.Revisions(age-c.node.Clock.Since(first.at))
+	if c.node.Clock.Since(first.at) >= age {
+		seen = c.readingAgo(age)
+	}
+	if from-seen > clock.Revisions(c.retention/16+time.Second) { // more than drift and the spacing of samples explain
+		return seen
+	}
+	return from
+}
+
+// Retains reports whether reads at a revision are still promised an answer.
+func (c *Collector) Retains(rev kv.Revision) bool {
+	return rev >= c.node.Peers.Membership().LowerToPins(c.retainedFrom(), c.node.Clock.Reading())
 }
 
 // Oldest returns a revision a little below any that Retains accepts.
 func (c *Collector) Oldest() kv.Revision {
-	reading := c.node.Clock.Reading()
-	return c.node.Peers.Membership().LowerToPins(reading-clock.Revisions(c.retention), reading)
+	return c.node.Peers.Membership().LowerToPins(c.retainedFrom()-clock.Revisions(2*clock.MaxLead), c.node.Clock.Reading())
 }
 
-// LacksHistory reports whether a replica has come from a snapshot without some versions that are still retained.
+// LacksHistory reports whether a replica has come from a snapshot without some versions that are still retained, and
+// has yet to get them onto its disk.
 func (c *Collector) LacksHistory(state *group.State) bool {
-	return state.GCThreshold > state.Compacted && c.Retains(state.GCThreshold-1)
+	from := c.node.DurableFrom(state.Span, state.GCThreshold)
+	return from > state.Compacted && c.Retains(from-1)
 }
 
 // Sweeping reports whether a sweep is under way over any of some keys, which must not be replaced meanwhile.
@@ -142,18 +160,24 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 		(c.worthwhile(s, full) || s.collectedAt == 0 || compacted > state.GCThreshold)
 	// Every replica needs its size once, to know what moving it would cost. The leader must keep up, to split it.
 	measure := !s.measured || leads && s.written > max(minGrowth, s.usage.TotalBytes/4)
-	if !collect && !measure && (!full || s.reclaimed) {
+	// Versions below the threshold, which were kept or partly fetched, must go even if it cannot rise.
+	outlived := (state.Kept != nil || s.fetching) && max(expired, compacted) >= state.GCThreshold && !c.LacksHistory(state)
+	if !collect && !outlived && !measure && (!full || s.reclaimed) {
 		return false
 	}
 	sweep := c.store.Collect
 	switch {
 	case collect:
 		invariant.Check(threshold <= state.Resolved(), "garbage collection would pass the resolved revision")
+		if s.collectedAt == 0 && threshold >= state.LastWrite {
+			// The disk may have been full before a crash, and no later write will have what is dropped compacted.
+			sweep = c.store.CollectAgain
+		}
 		state.GCThreshold, state.Kept, s.collectedAt = threshold, nil, c.node.Clock.Now()
-	case !s.measured && state.Kept == nil:
+	case outlived, !s.measured && state.Kept == nil:
 		// A crash may have cut the last sweep short, or a merge have brought keys that had a lower threshold. It cannot be
 		// raised again until the group is written to.
-		threshold, sweep = min(state.GCThreshold, state.Resolved()), c.store.CollectAgain
+		threshold, sweep, state.Kept = min(state.GCThreshold, state.Resolved()), c.store.CollectAgain, nil
 	default:
 		threshold = 0 // which only measures
 	}
@@ -162,6 +186,7 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 		s.garbage = max(s.garbage, s.usage.TotalBytes+s.written) // until the sweep has measured it
 	}
 	s.written, s.deleted, s.reclaimed = 0, false, full
+	s.fetching = s.fetching && threshold == 0
 	span := state.Span
 	c.sweep(state, s, func() (mvcc.Usage, error) { return sweep(span, threshold) })
 	return threshold > 0
