@@ -53,7 +53,7 @@ func (f *Follower) Acknowledged(m *wire.Raft) {
 		return
 	}
 	if m.Index > f.match {
-		f.declined, f.progressAt, f.nudgeAfter = false, l.Clock.Now(), 0
+		f.declined, f.matchedAt, f.progressAt, f.nudgeAfter = false, l.Clock.Now(), l.Clock.Now(), 0
 	}
 	f.noteAcknowledged(m.Index)
 	if f.match >= l.Group.Proposed() {
@@ -169,8 +169,12 @@ func (f *Follower) tick() bool {
 			f.rewind()
 		}
 		if l.Peers.Health(f.ID) == liveness.Down {
+			f.unpacedUntil = max(f.unpacedUntil, now.Add(min(catchUpTimes*l.Peers.DownFor(f.ID), maxCatchUp)))
 			return false
 		}
+	}
+	if f.unpacedUntil != 0 && !f.missing && f.lagNow() <= f.roundTrip()+caughtUpWithin {
+		f.unpacedUntil = 0
 	}
 	f.tell, f.tickedAt, f.due = f.tell || !f.waiting(), now, l.Group.Proposed()
 	if f.match >= f.due && !f.missing {
