@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -31,7 +32,7 @@ import (
 //	request-merge GROUP    freeze GROUP [lacking=NODES]    tick-merge GROUP    answer GROUP [declined]
 //	can-merge GROUP ENTRY    weaker-neighbour GROUP
 //	write GROUP KEY BYTES TIMES    supply GROUP to=NODE [background]    outrun GROUP    delegated GROUP
-//	order GROUP from=NODE to=NODE [term=TERM] [taken] [background]
+//	order GROUP from=NODE to=NODE [term=TERM] [taken] [background]    accept TRANSFER from=NODE    pin PREFIX
 //	announce STATE [readers=NODES]    correct from=NODE epoch=EPOCH    introduce NODE    locate KEY [alone]
 //	early GROUP from=NODE    take GROUP    audit
 func TestScripts(t *testing.T) {
@@ -254,6 +255,11 @@ func (s *script) supply(c envtest.Command) bool {
 		}
 		s.supplier.Tick()
 		s.supplier.Supply(r, &r.size, c.Option("to", "").Node())
+	case "accept":
+		s.supplier.Receive(c.Option("from", "").Node(), &wire.Receipt{Transfer: c.Arg(0).Uint()})
+	case "pin":
+		members := s.Membership()
+		members.Policies = members.Policies.With(policy.Policy{Prefix: c.Arg(0).Text, Pin: plan.Owner})
 	case "outrun":
 		s.supplier.Abandon(s.replica().State().ID, 1<<40)
 		s.Advance(time.Second)

@@ -200,6 +200,9 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 	if need.Lean {
 		bytes = min(bytes, size.MaxLive())
 	}
+	if need.Pinned && !size.Measured() { // it may be of any size, so neither end must let it share a place
+		bytes = max(bytes, int64(s.node.Knobs.ChunkBytes)+1)
+	}
 	state.GCThreshold, state.Kept = threshold, nil
 	state.MarkAsCopy(s.node.Self)
 	state.Secondhand = state.Secondhand && !s.overruled(&state, order.To) // or the receiver would refuse it

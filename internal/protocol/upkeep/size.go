@@ -101,6 +101,9 @@ func (s *Size) Usage() wire.Usage {
 	return wire.Usage{LiveBytes: u.LiveBytes, LiveKeys: u.LiveKeys, TotalBytes: u.TotalBytes + s.written}
 }
 
+// Measured reports whether the estimate rests on a measurement. After a restart it starts from zero.
+func (s *Size) Measured() bool { return s.measured }
+
 // MaxLive returns what the newest versions would take if nothing had been overwritten since the last measurement.
 func (s *Size) MaxLive() int64 { return s.usage.LiveBytes + s.written }
 
