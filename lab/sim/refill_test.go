@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	reported "github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // withEmptyGroups returns a controlled cluster with many groups that are all but empty, and round trips of 150 ms.
@@ -29,6 +31,9 @@ func (s *script) awaitGroups(limit time.Duration, wanted func(start string, lead
 		done := true
 		for _, r := range s.replicas() {
 			done = done && wanted(r.State().Span.Start, r.Leader(), r.State().Plan)
+		}
+		if s.failure != nil { // after which no time passes
+			s.t.Fatal(s.failure)
 		}
 		if done {
 			return s.now - began
@@ -81,7 +86,7 @@ func TestReplicasMoveAFewAtATime(t *testing.T) {
 	}
 	watch := func(what string, limit time.Duration, done func() bool) {
 		began, moving, installs, overWAN := s.now, 0, 0, sent(1, 2)
-		for !done() && s.now-began < limit {
+		for !done() && s.now-began < limit && s.failure == nil {
 			before := sent(1, 2, 3, 4)
 			for range 10 {
 				s.sleep(100 * time.Millisecond)
@@ -98,6 +103,9 @@ func TestReplicasMoveAFewAtATime(t *testing.T) {
 				}
 			}
 			installs = max(installs, sent(1, 2, 3, 4)-before)
+		}
+		if s.failure != nil {
+			t.Fatal(s.failure)
 		}
 		overWAN = sent(1, 2) - overWAN
 		report := t.Logf
@@ -116,4 +124,42 @@ func TestReplicasMoveAFewAtATime(t *testing.T) {
 	watch("drained", 30*time.Second, func() bool { return held(3) == 0 })
 	stand(membership.Active)
 	watch("taken back", time.Minute, even)
+}
+
+// A node loses its disk, and every group is then pinned to it. They are many, or each has more than one chunk.
+func TestAWidePinIsInForceInTimeDuringARefill(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ groups, bytes int }{"large": {150, 300 << 10}, "many": {600, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if knownbug.Fails(t, "bug-refill-burst.md", `the pin took`) {
+				return
+			}
+			s := withEmptyGroups(t, 1, c.groups, 1, 1, 1)
+			for i := 0; i < c.groups && c.bytes > 0; i++ {
+				put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), 10000+i)), Value: make([]byte, c.bytes)}
+				s.byID[1].process.submit(&kv.Txn{Then: []kv.Op{put}}, 0, func() {}, func(_ kv.Result, err error) {
+					if err != nil {
+						t.Error(err)
+					}
+				})
+				s.sleep(50 * time.Millisecond)
+			}
+			s.sleep(3 * time.Second)
+			s.crash(s.byID[3])
+			s.enrol(s.byID[3])
+			s.boot(s.byID[3], false)
+			s.tell(func(*membership.View) {})
+			s.sleep(time.Second)
+			s.tell(func(next *membership.View) {
+				next.Policies = next.Policies.With(policy.Policy{Pin: plan.Owner, PinLeader: "C"})
+			})
+			took := s.awaitGroups(2*time.Minute, func(start string, leader plan.NodeID, p *plan.Plan) bool {
+				return !keys.Users.Contains(start) || leader == 4 && p.Goal.Protocol == plan.Owner
+			})
+			if took > 10*time.Second {
+				t.Errorf("the pin took %v", took)
+			}
+		})
+	}
 }
