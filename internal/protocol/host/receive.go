@@ -146,10 +146,15 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		h.node.Peers.NoteLogQuery(from)
 	}
 	// A leader that has been deposed unawares finds every replica far behind, and must not draw their requests.
+	rep := h.replicas.Get(id)
 	if notice, ok := message.(*wire.Notice); ok && notice.Redirect != nil && notice.Leads >= h.node.Logs.Header(id).Term {
 		h.dispatcher.redirects.Receive(from, notice)
+		if rep != nil && !rep.replica.Reads() {
+			// The site's other nodes will now take most of its link, so a backlog that stayed here would hardly move.
+			rep.handler.Recall(h.dispatcher.redirects.Answer)
+		}
 	}
-	if rep := h.replicas.Get(id); rep != nil {
+	if rep != nil {
 		rep.replica.Receive(from, message)
 		rep.drain()
 		return

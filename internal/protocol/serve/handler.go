@@ -196,6 +196,22 @@ func (h *Handler) Pressed() bool {
 	return false
 }
 
+// Recall turns back the requests whose only forward is still waiting for room on a link, with the replies that
+// turnBack has for them. None of them has had any effect.
+func (h *Handler) Recall(turnBack func(*Request) (wire.Reply, bool)) {
+	t := &h.table
+	for req := range t.all() {
+		if call := req.forwarded; call == nil || req.sent != 1 || !req.OpensWork() || !t.node.Outbox.Unsent(call.ID) {
+			continue
+		}
+		if reply, ok := turnBack(req); ok {
+			t.supersede(req)
+			invariant.Check(req.sent == 0, "a request that may take effect is not turned back")
+			t.answer(req, reply)
+		}
+	}
+}
+
 // Withdraw drops a read that its sender no longer waits for, and so cancels any forward of it too.
 func (h *Handler) Withdraw(from plan.NodeID, id uint64) {
 	for req := range h.table.all() {

@@ -28,7 +28,7 @@ import (
 //	read [from=N] [width=N] [reveals]         a read of the present, whose coordinator's clock reads N, or else the node's
 //	read rev=N [again]                        one at a revision that its client has named, or its second round
 //	replay rev=N, status [rev=N], await, ping, order    other requests
-//	withdraw txn=r, close                     other inputs of a handler
+//	withdraw txn=r, recall, close             other inputs of a handler
 //	heard txn=t [rev=N]                       other groups have prepared a transaction, or with no rev, refused it
 //	found txn=t rev=N|above=N|refused|opaque|nothing    what the oldest inquiry about a transaction has found
 //	clock rev=N                               the clocks jump to a reading, though no time passes
@@ -123,6 +123,8 @@ func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
 	switch d.Cmd {
 	case "withdraw":
 		n.handler.Withdraw(n.id, s.ids[s.Name(id)])
+	case "recall":
+		n.handler.Recall(func(*serve.Request) (wire.Reply, bool) { return wire.Reply{Disposition: wire.Elsewhere}, true })
 	case "close":
 		n.handler.Close()
 	case "elect":
@@ -319,7 +321,7 @@ func (t *trace) describe(reply *wire.Reply) string {
 	var parts []string
 	switch {
 	case reply.Disposition != wire.Served:
-		parts = append(parts, [...]string{wire.Moved: "moved", wire.Busy: "busy", wire.Doubtful: "doubtful"}[reply.Disposition])
+		parts = append(parts, [...]string{wire.Moved: "moved", wire.Busy: "busy", wire.Doubtful: "doubtful", wire.Elsewhere: "elsewhere"}[reply.Disposition])
 	case reply.Outcome.Status != 0:
 		parts = append(parts, grouptest.ShowOutcome(reply.Outcome))
 	case reply.Outcome.Revision != 0:
