@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -114,7 +115,10 @@ func (f *follower) adoptCommit() {
 	// Telling Raft ends any campaign, which is worth it only if the voters may have changed, or if a
 	// diverged voter can be rebuilt only from a state that has these entries.
 	e := f.election
-	newVoters := slices.ContainsFunc(f.tail.reshapes, func(e *Entry) bool { return commit < e.Index && e.Index <= upTo })
+	newVoters := slices.ContainsFunc(f.tail.reshapes, func(e *Entry) bool {
+		replan, ok := e.Command.(*group.Replan)
+		return commit < e.Index && e.Index <= upTo && !(ok && sameMembers(f.planAfter(commit), replan.Plan))
+	})
 	if e.Standing() && !newVoters && upTo > f.wantedUpTo {
 		return
 	}
