@@ -237,7 +237,7 @@ func (s *Steering) transferUrgently() bool {
 	}
 	sameVoters := slices.Equal(p.Voters, applied.Voters) && slices.Equal(p.Outgoing, applied.Outgoing)
 	settled := l.established() && s.goal == nil && !s.state.Frozen() && sameVoters
-	return settled && s.transferTo(plan.Escape(p, self, s.condition), "full_link")
+	return settled && s.transferTo(plan.Escape(p, self, s.condition), fullLink)
 }
 
 // transferTo begins a leader transfer, unless target is zero or this is a bad moment. It reports whether it did.
