@@ -20,6 +20,9 @@ const (
 	// demandLag is how long the size of a surge takes to show in a group's rates. Its mix shows much sooner, and that
 	// is enough to win a switch, but not to know whether the switch fits a link.
 	demandLag = 1500 * time.Millisecond
+	// A leader that has left a site for its link's sake stays away for this long. The link's limit may have been
+	// forgotten since, and the ledger, which knows only of latency, would send it straight back into the same surge.
+	staysAwayFor = 10 * time.Second
 )
 
 // conform keeps the goal's choice if that is within the bounds that the policy and failures set. Otherwise it decides
@@ -149,6 +152,8 @@ func (c *chooser) obstacle(s *situation, winner *decide.Candidate) string {
 	switch to := winner.Choice; {
 	case to.Leader != s.choice.Leader && s.view.World.Links[to.Leader].Out.Known() && winner.Age < demandLag:
 		return "its traffic may still be rising past what that site's link can carry"
+	case to.Leader != s.choice.Leader && s.view.Places.Sites[to.Leader] == s.fled:
+		return "its leader has only just left that site, whose link was full"
 	case s.view.Overloaded() && addsWork(s.model, s.choice, to):
 		return "the cluster is overloaded, and more readers would be more work"
 	case c.claimant.ReserveSwitch(s.model, s.choice, to) != reserve.Granted:

@@ -30,6 +30,7 @@ import (
 //	policy               adds a policy
 //	run for=D            plays the listed traffic, and prints what the controller asks for
 //	shed from=N [to=M]   has a node ask for the first group to be moved or split
+//	inherit fled=SITE    has the first group's last leader say that it has just left a site for its link's sake
 //	explain, switches    print what an operator is told of the first group
 //
 // A line of traffic is a site or "each", with its reads, writes and shared writes a second, their bytes, and the table
@@ -80,6 +81,10 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 	case "shed":
 		s.controller.Receive(ct.ID(c.Text("from")), &wire.Shed{Group: s.groups[0].ID, To: ct.ID(c.Text("to"))})
 		s.drain()
+	case "inherit":
+		g := s.groups[0]
+		last := &wire.Switch{Began: s.Clock.Reading(), Group: g.ID, Took: time.Second, Fled: plan.Site(c.Text("fled"))}
+		s.controller.Receive(0, &wire.InheritedStats{Span: g.Keys, Switch: last})
 	case "explain":
 		return s.explain(s.groups[0].ID)
 	case "switches":
@@ -257,6 +262,9 @@ func (s *script) deliver(to plan.NodeID, message wire.Message) {
 		}
 	case *wire.InheritedStats:
 		s.log.Printf("send %s the group's statistics", ct.Names(to))
+		if m.Switch != nil && m.Switch.Fled != "" {
+			s.log.Printf("they say that its leader has fled %s", m.Switch.Fled)
+		}
 	case *wire.Reserve:
 		for _, r := range m.Requests {
 			if r.Taken {

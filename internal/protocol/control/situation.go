@@ -27,6 +27,7 @@ type situation struct {
 	group  place.Group
 	span   keys.Span
 	ledFor time.Duration    // by this node
+	fled   plan.Site        // see switchTracker.fled
 	recent []observe.Counts // each site's traffic, a second
 
 	choice model.Choice // the goal's
@@ -50,7 +51,7 @@ func (p *planner) situation() *situation {
 	s := &situation{
 		view: view, group: p.placer.Group(view.Membership.Policies.For(p.span.Start)), span: p.span,
 		ledFor: view.Clock.Since(p.since), recent: p.traffic.Recent(view.World),
-		choice: view.Places.Choice(goal), switching: p.replica.Switching(),
+		choice: view.Places.Choice(goal), switching: p.replica.Switching(), fled: p.lastSwitch.fled(),
 	}
 	bounds := view.Places.Bounds(&s.group, view.Backlogged())
 	if bounds.Sites == 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
@@ -126,6 +127,9 @@ func (t *switchTracker) begin(s *situation, d decision, won decide.Candidate) {
 	if won.Choice == d.Choice && won.Obstacle == "" && won.Count < observe.RecentCount {
 		record.PredictedBefore, record.PredictedAfter = won.Before, won.After
 	}
+	if d.cause == "link" && d.Leader != s.view.Home {
+		record.Fled = s.view.Places.Sites[s.view.Home]
+	}
 	*t = switchTracker{node: t.node, replica: t.replica, record: record}
 	if log := &t.node.switches; !log.full() {
 		log.slots = append(log.slots, slot{t.replica, s.view.Clock.Now()})
@@ -167,6 +171,14 @@ func longestLatency(m *model.Model, c model.Choice) time.Duration {
 		}
 	}
 	return time.Duration(longest * float64(time.Millisecond))
+}
+
+// fled returns the site that the group's leader has only just left for its link's sake, if any.
+func (t *switchTracker) fled() plan.Site {
+	if t.record == nil || t.age() > staysAwayFor {
+		return ""
+	}
+	return t.record.Fled
 }
 
 func (t *switchTracker) age() time.Duration {

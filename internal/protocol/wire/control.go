@@ -130,6 +130,9 @@ type Switch struct {
 	// the traffic that came, of which MeasuredAfter is the mean.
 	Forecast       model.Flows
 	PredictedAlike float64
+
+	// Fled is the site that the leader left for its link's sake, if it did.
+	Fled plan.Site
 }
 
 // Code implements codec.Value.
@@ -150,6 +153,7 @@ func (s *Switch) Code(c *codec.Coder) {
 	codec.Float(c, 14, &s.MeasuredAfter)
 	observe.CodeFlows(c, 15, &s.Forecast)
 	codec.Float(c, 16, &s.PredictedAlike)
+	codec.String(c, 17, &s.Fled)
 }
 
 // Latencies is the controller's summary of a group.
