@@ -193,8 +193,12 @@ func (s *Steering) step() {
 		p.Epoch++
 		s.reshape(&group.Replan{Plan: p})
 	case len(p.Outgoing) == 0 && s.split():
-	default:
-		s.transferTo(next.Handover, "goal")
+	case next.Handover != 0:
+		if stranded := s.lead.follower(next.Handover).WouldStrand(); len(stranded) > 0 {
+			s.await(stranded)
+		} else {
+			s.transferTo(next.Handover, "goal")
+		}
 	}
 }
 

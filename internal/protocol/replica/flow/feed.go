@@ -53,6 +53,9 @@ func (f *Follower) Acknowledged(m *wire.Raft) {
 		return
 	}
 	if m.Index > f.match {
+		if f.declined {
+			f.logBase, f.joinedAt = m.Index, l.Clock.Now()
+		}
 		f.declined, f.progressAt, f.nudgeAfter = false, l.Clock.Now(), 0
 	}
 	f.noteAcknowledged(m.Index)

@@ -15,6 +15,8 @@ const (
 	caughtUpWithin = 200 * time.Millisecond
 	// A replica that lags by more than this is far behind.
 	stragglerAfter = time.Second
+	// A new replica waits this long at most to lead, for the sake of those that it could not feed.
+	strandedFor = 2 * patience
 )
 
 // A Follower is a leader's record of another replica. This file has what can be asked of it, feed.go what it is sent,
@@ -44,6 +46,9 @@ type Follower struct {
 	missing  bool // its node says that it has no replica
 	declined bool // its node has said so since it last took an entry
 	proven   bool // it has caught up at least once in this term
+
+	logBase  uint64        // where its log begins, if its replica was made by a snapshot in this term
+	joinedAt clock.Instant // and when that was
 
 	tickedAt   clock.Instant
 	progressAt clock.Instant // when it last made progress or was nudged
@@ -108,6 +113,21 @@ func (f *Follower) Owed() (bytes int, fromLog bool) {
 		return 0, true
 	}
 	return int(float64(log.Bytes()) * float64(last-f.sent) / float64(last-base)), true
+}
+
+// WouldStrand returns the replicas behind thin links that would need a snapshot if this follower led, and need none
+// now. A new replica's log begins at its own snapshot, so to lack a single older entry would cost them all the data.
+func (f *Follower) WouldStrand() (nodes plan.Nodes) {
+	l := f.leader
+	if f.logBase == 0 || l.Clock.Since(f.joinedAt) > strandedFor || l.Load.Saturated() {
+		return nil
+	}
+	for _, other := range l.followers {
+		if other.match < f.logBase && other.usable() && l.Links.Full(other.ID) && l.Group.Newest().Goal.Replicas.Has(other.ID) {
+			nodes = nodes.With(other.ID)
+		}
+	}
+	return nodes
 }
 
 // Direct reports whether the follower's entries go straight to it, on the Log lane.
