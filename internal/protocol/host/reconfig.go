@@ -44,6 +44,7 @@ func (r flatReplica) FreezesIn() plan.Epoch                    { return r.Steeri
 func (r flatReplica) Holds(id plan.NodeID, index uint64) bool  { return r.Leadership().Holds(id, index) }
 func (r flatReplica) Lag(id plan.NodeID) (time.Duration, bool) { return r.Leadership().Lag(id) }
 func (r flatReplica) LaneTo(id plan.NodeID) wire.Lane          { return r.Leadership().LaneTo(id) }
+func (r flatReplica) Owed(id plan.NodeID) (int, bool)          { return r.Leadership().Owed(id) }
 
 // learn takes in other nodes' descriptors.
 func (h *Host) learn(groups []plan.Descriptor) {

@@ -30,7 +30,7 @@ import (
 //	snapshot STATE [split-at=ENTRY] [install]    finish
 //	request-merge GROUP    freeze GROUP [lacking=NODES]    tick-merge GROUP    answer GROUP [declined]
 //	can-merge GROUP ENTRY    weaker-neighbour GROUP
-//	write GROUP KEY BYTES TIMES    supply GROUP to=NODE [background]    outrun GROUP    delegated GROUP
+//	write GROUP KEY BYTES TIMES    supply GROUP to=NODE [background] [lacking=NODES]    outrun GROUP    delegated GROUP
 //	order GROUP from=NODE to=NODE [term=TERM] [taken] [background]
 //	announce STATE [readers=NODES]    correct from=NODE epoch=EPOCH    introduce NODE    locate KEY [alone]
 //	early GROUP from=NODE    take GROUP    audit
@@ -79,6 +79,8 @@ type local struct {
 
 func (r *local) Goal() plan.Layout            { return r.State().Plan.Goal }
 func (r *local) LaneTo(plan.NodeID) wire.Lane { return r.lane }
+
+func (r *local) Owed(id plan.NodeID) (int, bool) { return 0, !r.Lacking.Has(id) }
 
 func (r *local) FreezesIn() plan.Epoch {
 	if r.State().Frozen() {
@@ -253,6 +255,7 @@ func (s *script) supply(c envtest.Command) bool {
 			r.lane = wire.Bulk
 		}
 		s.supplier.Tick()
+		r.Lacking = c.Option("lacking", "").Nodes()
 		s.supplier.Supply(r, &r.size, c.Option("to", "").Node())
 	case "outrun":
 		s.supplier.Abandon(s.replica().State().ID, 1<<40)

@@ -57,6 +57,8 @@ type SupplyingReplica interface {
 	Lag(plan.NodeID) (time.Duration, bool)
 	// LaneTo returns the lane on which a leader feeds a follower.
 	LaneTo(plan.NodeID) wire.Lane
+	// Owed reports, among other things, whether a leader's log can bring a follower up to date.
+	Owed(plan.NodeID) (bytes int, fromLog bool)
 }
 
 // NewSupplier returns a supplier that sends this node's own snapshots through sender.
@@ -77,6 +79,9 @@ func (s *Supplier) overruled(state *group.State, id plan.NodeID) bool {
 // Supply sends a leader's follower a snapshot, or has another replica do so. It is repeated at each tick for as long
 // as the follower cannot catch up from the log.
 func (s *Supplier) Supply(r SupplyingReplica, size *upkeep.Size, to plan.NodeID) {
+	if s.awaitsNeighbour(r, to) {
+		return
+	}
 	self, now := s.node.Self, s.node.Clock.Now()
 	order := &wire.DelegateSnapshot{
 		Group: r.State().ID, To: to, Term: r.Term(), Keep: r.Log().Base().Index, Background: r.LaneTo(to) == wire.Bulk,
@@ -89,6 +94,29 @@ func (s *Supplier) Supply(r SupplyingReplica, size *upkeep.Size, to plan.NodeID)
 		d.askedAt = now
 		s.Out.Send(d.by, s.Out.AckLane(d.by), order)
 	}
+}
+
+// awaitsNeighbour reports whether a learner behind a thin link should wait for another replica in its site, which is
+// catching up from the log and can then send it the snapshot. One from here would take the link from those entries.
+func (s *Supplier) awaitsNeighbour(r SupplyingReplica, to plan.NodeID) bool {
+	p, members := r.State().Plan, s.node.Peers.Membership()
+	if !s.node.Links.Full(to) || p.Votes(to) {
+		return false
+	}
+	for d := range s.Deliveries() {
+		if d.Group == r.State().ID && d.To == to {
+			return false // one that is under way must be kept up to date
+		}
+	}
+	return slices.ContainsFunc(p.Replicas, func(id plan.NodeID) bool {
+		if id == to || members.SiteOf(id) != members.SiteOf(to) || !s.node.Peers.Health(id).Well() {
+			return false
+		}
+		_, keepsUp := r.Lag(id)
+		_, fromLog := r.Owed(id)
+		// The background may get nothing, so a learner that is wanted in the foreground cannot rely on it.
+		return !keepsUp && fromLog && (r.LaneTo(id) != wire.Bulk || r.LaneTo(to) == wire.Bulk)
+	})
 }
 
 func (s *Supplier) delegationFor(r SupplyingReplica, to plan.NodeID) *delegation {
