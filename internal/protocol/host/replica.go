@@ -43,6 +43,8 @@ type localReplica struct {
 	freezeAt  clock.Instant // when it may next try to freeze, if it is waiting to
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
+	mergeHeldAt clock.Instant // when its leader last put off a merge for want of history
+
 	sealed bool // by a recovery
 
 	saved     group.Position // of the state that the store was last given

@@ -117,7 +117,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 				return
 			}
 			f.Acknowledged(m)
-			f.LacksBelow = m.LacksBelow
+			f.LacksBelow, f.KeepsOlder = m.LacksBelow, m.KeepsOlder
 		}
 	case raftpb.MsgPreVoteResp:
 		if c.election.CountsPreVote(m) {
@@ -326,7 +326,7 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
-		out.LacksBelow = c.ifRetained(c.state.GCThreshold)
+		out.LacksBelow, out.KeepsOlder = c.lacksBelow(), c.keepsOlder()
 		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		out.Start = c.state.Span.Start

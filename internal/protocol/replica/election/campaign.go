@@ -75,7 +75,7 @@ func (e *Election) Tick(trusted bool, committed *plan.Plan) Action {
 	}
 	e.attempts++
 	e.yielded, e.favoured = false, nil
-	e.campaignIn(e.round() + min(time.Duration(max(e.attempts-quickAttempts, 0))*backoffStep, maxBackoff))
+	e.campaignIn(e.round() + e.backoff())
 	switch {
 	case !trusted || peers.Health(self) == liveness.Leaving || peers.Disk(self).Slow && e.attempts <= politeAttempts:
 		return Inquire
@@ -119,7 +119,11 @@ func (e *Election) round() time.Duration {
 	if len(e.state.Plan.Replicas) == 1 {
 		return 0
 	}
-	return e.farthestVoter() + roundSlack + time.Duration(e.rand.Int64N(int64(roundJitter)))
+	return e.farthestVoter() + roundSlack + e.slowSyncs() + time.Duration(e.rand.Int64N(int64(roundJitter)))
+}
+
+func (e *Election) backoff() time.Duration {
+	return min(time.Duration(max(e.attempts-quickAttempts, 0))*backoffStep, maxBackoff)
 }
 
 // votingRound returns how long to wait for the votes of the present term. The target of a transfer has no rival, so
@@ -127,11 +131,28 @@ func (e *Election) round() time.Duration {
 func (e *Election) votingRound() time.Duration {
 	const iterations = 4 // for a voter to hear the request and sync its vote, and for the target to count it and lead
 
-	round := e.round()
+	round := e.round() + e.backoff() // the candidate's own sync may have used up that of the pre-vote
 	if e.transferred {
 		round += iterations * e.node.Peers.Lateness()
 	}
 	return round
+}
+
+// slowSyncs returns what a round needs beyond roundSlack, for the slowest disk that a majority cannot do without. A vote's
+// sync may have to wait for another. With less, each campaign would outdate the votes of the last.
+func (e *Election) slowSyncs() time.Duration {
+	voters := e.state.Plan.Voters
+	syncs := make([]time.Duration, 0, 8)
+	for _, id := range voters {
+		if e.node.Peers.Health(id) != liveness.Down {
+			syncs = append(syncs, e.node.Peers.Disk(id).Sync)
+		}
+	}
+	if len(syncs) < voters.Majority() {
+		return 0
+	}
+	slices.Sort(syncs)
+	return min(max(2*syncs[voters.Majority()-1]-roundSlack, 0), votesLast)
 }
 
 func (e *Election) farthestVoter() (rtt time.Duration) {
