@@ -289,10 +289,18 @@ func (n *node) reply(to plan.NodeID, id uint64, reply wire.Reply) {
 	})
 }
 
+// flagsOf returns those of a node, which may be yet to be made.
+func (c *cluster) flagsOf(id plan.NodeID) map[string]bool {
+	if int(id) >= len(c.nodes) {
+		return nil
+	}
+	return c.nodes[id].flags
+}
+
 // The rest is what a replica and a handler may ask of a node.
 
 func (n *node) Health(id plan.NodeID) liveness.Health {
-	switch flags := n.nodes[id].flags; {
+	switch flags := n.flagsOf(id); {
 	case flags["down"]:
 		return liveness.Down
 	case flags["degraded"]:
@@ -309,7 +317,7 @@ func (n *node) Contact(id plan.NodeID) liveness.Contact {
 }
 
 func (n *node) Disk(id plan.NodeID) liveness.DiskReport {
-	return liveness.DiskReport{Full: n.nodes[id].flags["disk-full"]}
+	return liveness.DiskReport{Full: n.flagsOf(id)["disk-full"]}
 }
 
 func (n *node) Queued(plan.NodeID, wire.Lane) int {
