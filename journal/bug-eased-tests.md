@@ -9,4 +9,7 @@
   (`TestAnImportLeavesNoThinSiteBehindOnOtherSeeds`). On seed 3 the bloated hub had a quiet mean of 24.5 ms against a limit of 21.4 (`TestABloatedHubKeepsItsMeansOnAnotherSeed`).
   Since [one cause was mended](bug-unknown-downlink.md) it fails 1 seed of 16, and that entry has later figures for the other two.
 
+With the fixes to [the far leader](bug-far-leader.md) and [the import](bug-stranded-by-a-move.md), no request fails on seeds 1 to 16 of either, nor of the fair or the bloated hub. The far leader fails 1 seed of 36,
+and the import 1 of 48. The fair hub misses a mean on seed 16 (24.1 ms against 22.2), which has not been traced. The bloated hub passes all 16, where seed 13 had 22.8 ms against 21.4.
+
 What a seed does changes with every change to the protocol, so these tests only log their outcome. One that passes does not show that the bug is gone.

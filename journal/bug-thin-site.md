@@ -7,18 +7,24 @@
 - A range is overwritten faster than the link carries. The writes calm down, and the site reads that range faster than the link could carry the answers. A local copy would
   fit, and is chosen, but does not arrive for 20 s or more. On real processes 841, 2,846 and 0 of 58,208 requests failed.
   `sim.TestAThinLinkAfterOverwritesFailsNoRead`.
-- An import leaves the site behind: 2 of 8 seeds fail 11 and 56 requests. Its reads take 50 to 65% of the link, and leave the background 1 to 11%.
+- An import leaves the site behind. [The main cause is mended](bug-stranded-by-a-move.md), and 1 of 48 seeds fails 2 requests. Its reads take 50 to 65% of the link, and leave the background 1 to 11%.
   `sim.TestAnImportLeavesNoThinSiteBehindOnOtherSeeds`.
-- A leader there cannot hand over, as its offer expires in the queue: 3 of 16 seeds fail 98 to 621 requests. `sim.TestAFarLeaderLeavesOnEverySeed`.
+- A leader there leaves too slowly. That is [mended in part](bug-far-leader.md), and 1 of 36 seeds fails 105 requests. `sim.TestAFarLeaderLeavesOnEverySeed`.
 
-**The causes, and a fix for each.** Only the first has been tried.
+**The causes, and a fix for each.** Only the first and the third have been tried.
 
 1. **Fixed.** A learner in the foreground was sent all the history (`reconfig/supply.go`): once 43.9 MB for a group of 1.2 MB, for 32 s, while other groups waited their turn.
    It now [fetches that afterwards](bug-history-on-one-replica.md); the script is `reconfig/testdata/history-learner`. Leaving it out **is not enough**: 0, 492 and 0 requests failed. Nor did
    it help to call such snapshots urgent.
 2. Remote reads keep the link full (`outbox/window.go` aims at a queue of 200 ms), and the snapshot gets 5 to 25% of it. While a site takes such a snapshot, shrink its read
    windows to about a third of the link; and give the background at least a quarter while its reads are being sent elsewhere.
-3. An optional move inside the site was fed across the link for 32 s, and then discarded (`rebalance/placer.go`). Start none while a replica there is behind.
+3. An optional move inside the site was fed across the link for 32 s, and then discarded (`rebalance/placer.go`). The new replica now [waits for the old one](bug-stranded-by-a-move.md), unless that
+   needs a snapshot too.
 4. With one node in a site its capacity is never sure, and is forgotten after 10 s of sparing (`control/capacity`). Do not age it while a group spares the site.
 
-The import is not traced to a line; the free turn in `Gate.Import` is a suspect. There is no design yet for the handover: see [link-capacity.md](link-capacity.md).
+**The overwrites** fail 505 to 603 requests on each of six seeds of the simulation, and the later fixes change nothing there. The group is 4.8 MB, or 6.4 s of the link. The reads pass the link's capacity
+while the writes still take most of it, so an earlier snapshot is outrun. The one that arrives shares the link evenly with the reads and takes 13 s, and the log since then takes 6 s more. By arithmetic alone, even with
+the whole link at the best moment the oldest read would wait about 9 s of its 10.
+
+**What is left of the import**, in the two runs that were read: a group splits as the load ends, before the site has the split. The new group's replica cannot be made until the old one has caught up. That one is in the
+background, since nobody reads its keys, and only a snapshot in the foreground hurries it (`clearWay` in `host/install.go`). Hurrying it whenever the new group's reads are being sent elsewhere has not been tried.
