@@ -26,5 +26,5 @@
 while the writes still take most of it, so an earlier snapshot is outrun. The one that arrives shares the link evenly with the reads and takes 13 s, and the log since then takes 6 s more. By arithmetic alone, even with
 the whole link at the best moment the oldest read would wait about 9 s of its 10.
 
-**What is left of the import**, in the two runs that were read: a group splits as the load ends, before the site has the split. The new group's replica cannot be made until the old one has caught up. That one is in the
+**What is left of the import** seems to be this, from the events of two runs. A group splits as the load ends, before the site has the split. The new group's replica cannot be made until the old one has caught up. That one is in the
 background, since nobody reads its keys, and only a snapshot in the foreground hurries it (`clearWay` in `host/install.go`). Hurrying it whenever the new group's reads are being sent elsewhere has not been tried.
