@@ -193,8 +193,12 @@ func (s *Steering) step() {
 		p.Epoch++
 		s.reshape(&group.Replan{Plan: p})
 	case len(p.Outgoing) == 0 && s.split():
-	default:
-		s.transferTo(next.Handover, "goal")
+	case next.Handover != 0:
+		if stranded := s.lead.follower(next.Handover).WouldStrand(); len(stranded) > 0 {
+			s.await(stranded)
+		} else {
+			s.transferTo(next.Handover, "goal")
+		}
 	}
 }
 
@@ -237,7 +241,7 @@ func (s *Steering) transferUrgently() bool {
 	}
 	sameVoters := slices.Equal(p.Voters, applied.Voters) && slices.Equal(p.Outgoing, applied.Outgoing)
 	settled := l.established() && s.goal == nil && !s.state.Frozen() && sameVoters
-	return settled && s.transferTo(plan.Escape(p, self, s.condition), "full_link")
+	return settled && s.transferTo(plan.Escape(p, self, s.condition), fullLink)
 }
 
 // transferTo begins a leader transfer, unless target is zero or this is a bad moment. It reports whether it did.
