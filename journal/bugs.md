@@ -62,6 +62,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [Writes waited without bound on a node with a small share of the revisions](bug-small-slot.md)
 - [A stamp fell in a frozen group's log](bug-stamp-falls-in-frozen-group.md)
 - [A restart just after a recovery and a split used a revision twice](bug-stamp-reused-after-a-split.md)
+- [A move of replicas had a thin site sent data that it already had](bug-stranded-by-a-move.md)
 - [Connections with no certificate could stop a node](bug-strangers.md)
 - [A switch stuck for minutes, while a replica starved in the background](bug-stuck-switch.md)
 - [Contention on some keys made a node refuse others](bug-throttle-contention.md)
@@ -73,6 +74,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 - [With certificates, a wrong wall clock kept a node from starting](bug-certificate-clock.md)
 - [The failover of many groups fed on itself when processors were short](bug-election-storm.md)
+- [A leader behind a full link left it too slowly, and its site's writes timed out](bug-far-leader.md)
 - [A reader that was frozen with its clocks kept its lease](bug-frozen-reader.md)
 - [Nodes that `recover` gave up could serve behind a cut](bug-given-up-nodes-serve.md)
 - [A retained revision is lost with the only replicas that have it](bug-history-on-one-replica.md)
