@@ -57,6 +57,8 @@ type SupplyingReplica interface {
 	Lag(plan.NodeID) (time.Duration, bool)
 	// LaneTo returns the lane on which a leader feeds a follower.
 	LaneTo(plan.NodeID) wire.Lane
+	// Owed reports, among other things, whether a leader's log can bring a follower up to date.
+	Owed(plan.NodeID) (bytes int, fromLog bool)
 }
 
 // NewSupplier returns a supplier that sends this node's own snapshots through sender.
@@ -77,6 +79,9 @@ func (s *Supplier) overruled(state *group.State, id plan.NodeID) bool {
 // Supply sends a leader's follower a snapshot, or has another replica do so. It is repeated at each tick for as long
 // as the follower cannot catch up from the log.
 func (s *Supplier) Supply(r SupplyingReplica, size *upkeep.Size, to plan.NodeID) {
+	if s.awaitsNeighbour(r, to) {
+		return
+	}
 	self, now := s.node.Self, s.node.Clock.Now()
 	order := &wire.DelegateSnapshot{
 		Group: r.State().ID, To: to, Term: r.Term(), Keep: r.Log().Base().Index, Background: r.LaneTo(to) == wire.Bulk,
@@ -89,6 +94,29 @@ func (s *Supplier) Supply(r SupplyingReplica, size *upkeep.Size, to plan.NodeID)
 		d.askedAt = now
 		s.Out.Send(d.by, s.Out.AckLane(d.by), order)
 	}
+}
+
+// awaitsNeighbour reports whether a learner behind a thin link should wait for another replica in its site, which is
+// catching up from the log and can then send it the snapshot. One from here would take the link from those entries.
+func (s *Supplier) awaitsNeighbour(r SupplyingReplica, to plan.NodeID) bool {
+	p, members := r.State().Plan, s.node.Peers.Membership()
+	if !s.node.Links.Full(to) || p.Votes(to) {
+		return false
+	}
+	for d := range s.Deliveries() {
+		if d.Group == r.State().ID && d.To == to {
+			return false // one that is under way must be kept up to date
+		}
+	}
+	return slices.ContainsFunc(p.Replicas, func(id plan.NodeID) bool {
+		if id == to || members.SiteOf(id) != members.SiteOf(to) || !s.node.Peers.Health(id).Well() {
+			return false
+		}
+		_, keepsUp := r.Lag(id)
+		_, fromLog := r.Owed(id)
+		// The background may get nothing, so a learner that is wanted in the foreground cannot rely on it.
+		return !keepsUp && fromLog && (r.LaneTo(id) != wire.Bulk || r.LaneTo(to) == wire.Bulk)
+	})
 }
 
 func (s *Supplier) delegationFor(r SupplyingReplica, to plan.NodeID) *delegation {
@@ -171,7 +199,8 @@ func (s *Supplier) ReceiveOrder(
 		// The receiver will tell the leader that their logs match at the last entry applied here. That is sure
 		// only if that leader made the entry, since it may have been deposed.
 		s.send(r, size, m, from)
-		if (m.Background || s.Sending(m.Group)) && !s.Stuck(m.Group, m.To) {
+		queued := s.routine(state, m.To) && s.Queued(m.Group, m.To) // or the leader would send it, over the WAN
+		if (m.Background || s.Sending(m.Group) || queued) && !s.Stuck(m.Group, m.To) {
 			s.Out.Send(from, s.Out.AckLane(from), &wire.DelegateSnapshot{Group: m.Group, To: m.To, Taken: true})
 		}
 	}
@@ -184,6 +213,7 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 	need := snapshot.Need{
 		Group: order.Group, To: order.To, Lane: wire.Log, Keep: order.Keep, Rate: size.WriteRate(),
 		Live: usage.LiveBytes, Urgent: !order.Background && state.Plan.Votes(order.To),
+		Pinned: s.Pinned(&state), Routine: s.routine(&state, order.To),
 	}
 	// A delegate's own link may have room, when the thin one is the leader's.
 	if order.Background && (leader == s.node.Self || s.node.Links.Full(order.To)) {
@@ -198,10 +228,23 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 	if need.Lean {
 		bytes = min(bytes, size.MaxLive())
 	}
+	if need.Pinned && !size.Measured() { // it may be of any size, so neither end must let it share a place
+		bytes = max(bytes, int64(s.node.Knobs.ChunkBytes)+1)
+	}
 	state.GCThreshold, state.Kept = threshold, nil
 	state.MarkAsCopy(s.node.Self)
 	state.Secondhand = state.Secondhand && !s.overruled(&state, order.To) // or the receiver would refuse it
 	s.Send(need, leader, r.Term(), &state, bytes)
+}
+
+// routine reports whether a snapshot can wait: it is for a learner in this site, and the group has all its voters.
+func (s *Supplier) routine(state *group.State, to plan.NodeID) bool {
+	p, members := state.Plan, s.node.Peers.Membership()
+	missing := func(id plan.NodeID) bool {
+		return id != s.node.Self && (members.Removed(id) || !s.node.Peers.Health(id).Alive())
+	}
+	return members.SiteOf(to) == members.SiteOf(s.node.Self) && !p.Votes(to) && len(p.Voters) >= 3 &&
+		!slices.ContainsFunc(p.Voters, missing)
 }
 
 // gcThreshold returns where the history in a snapshot should start, given how many bytes of it there are. Normally

@@ -41,6 +41,8 @@ type consensus struct {
 	unsynced []unsynced // in the order of their tickets
 	check    rollback.Check
 	withheld *raftpb.Message // the newest acknowledgement that the check has kept back
+	// guardWanted says that some candidate has asked for Guarded in its votes.
+	guardWanted bool
 	// askers is when the checks of other voters last asked about the log. It serves only to say what the group waits for.
 	askers map[plan.NodeID]clock.Instant
 }
@@ -115,7 +117,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 				return
 			}
 			f.Acknowledged(m)
-			f.LacksBelow = m.LacksBelow
+			f.LacksBelow, f.KeepsOlder = m.LacksBelow, m.KeepsOlder
 		}
 	case raftpb.MsgPreVoteResp:
 		if c.election.CountsPreVote(m) {
@@ -128,6 +130,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			c.send(from, &wire.Missing{Group: c.state.ID})
 		}
 	case raftpb.MsgVoteResp:
+		c.election.NoteAnswer(from, m)
 		if c.election.CountsVote(m) {
 			c.step(from, m)
 		}
@@ -324,15 +327,17 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
-		out.LacksBelow = c.ifRetained(c.state.GCThreshold)
+		out.LacksBelow, out.KeepsOlder = c.lacksBelow(), c.keepsOlder()
 		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		out.Start = c.state.Span.Start
 		if m.GetType() == raftpb.MsgVote {
 			out.Echo, out.EchoNonce = c.node.Peers.Echo(to)
+			out.Guarded = c.election.WantsGuard()
 		}
 		c.requestVote(to, out)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		out.Guarded = c.guardWanted
 		c.send(to, out)
 	}
 }

@@ -93,15 +93,18 @@ func newCluster(t *testing.T, trace *trace, size int, readers plan.Nodes) *clust
 	if len(readers) == 0 {
 		p.Goal.Protocol = plan.Quorum
 	}
+	for _, id := range p.Replicas { // a replica asks about the others as it is opened
+		c.nodes = append(c.nodes, &node{cluster: c, id: id, admission: admission.New(&c.clock, &c.knobs), flags: make(map[string]bool)})
+	}
 	for _, id := range p.Replicas {
-		c.nodes = append(c.nodes, c.newNode(id, p))
+		c.open(c.nodes[id], p)
 	}
 	c.settle()
 	return c
 }
 
-func (c *cluster) newNode(id plan.NodeID, p *plan.Plan) *node {
-	n := &node{cluster: c, id: id, admission: admission.New(&c.clock, &c.knobs), flags: make(map[string]bool)}
+func (c *cluster) open(n *node, p *plan.Plan) {
+	id := n.id
 	n.Publisher, n.Table = closing.NewPublisher(&c.clock, n, 1), closing.NewTable(&c.clock)
 	view := &env.Node{
 		Self: id, Knobs: &c.knobs, Clock: &c.clock, Peers: n, Leases: n, Closings: n, Lanes: n, Links: n, Load: n.admission,
@@ -120,7 +123,6 @@ func (c *cluster) newNode(id plan.NodeID, p *plan.Plan) *node {
 	n.handler = serve.NewHandler(&serve.Node{
 		Node: view, Admission: n.admission, Store: &n.store, Outbox: n, Costs: n,
 	}, n.replica)
-	return n
 }
 
 func (c *cluster) check(err error) {
@@ -289,10 +291,18 @@ func (n *node) reply(to plan.NodeID, id uint64, reply wire.Reply) {
 	})
 }
 
+// flagsOf returns those of a node, which may be yet to be made.
+func (c *cluster) flagsOf(id plan.NodeID) map[string]bool {
+	if int(id) >= len(c.nodes) {
+		return nil
+	}
+	return c.nodes[id].flags
+}
+
 // The rest is what a replica and a handler may ask of a node.
 
 func (n *node) Health(id plan.NodeID) liveness.Health {
-	switch flags := n.nodes[id].flags; {
+	switch flags := n.flagsOf(id); {
 	case flags["down"]:
 		return liveness.Down
 	case flags["degraded"]:
@@ -309,7 +319,7 @@ func (n *node) Contact(id plan.NodeID) liveness.Contact {
 }
 
 func (n *node) Disk(id plan.NodeID) liveness.DiskReport {
-	return liveness.DiskReport{Full: n.nodes[id].flags["disk-full"]}
+	return liveness.DiskReport{Full: n.flagsOf(id)["disk-full"]}
 }
 
 func (n *node) Queued(plan.NodeID, wire.Lane) int {

@@ -26,21 +26,26 @@ const (
 
 	// votesLast is how long a candidate counts votes. A voter could otherwise vote, restart from an old disk and pass
 	// its rollback check while the candidate is paused, and the candidate then win on the forgotten vote. A boot that
-	// the candidate has not checked itself is kept out for longer, whatever the clocks' drift. Either clock may say that the
-	// time is up, since a frozen machine's monotonic one may stop. Voters guard against the same with no clock
-	// (see package rollback), unless they or the candidate are of an older version.
+	// the candidate has not checked itself is kept out for longer, whatever the clocks' drift. Voters guard against the same
+	// with no clock (see package rollback), unless they are of an older version. For those votes either clock may say that
+	// the time is up, since a frozen machine's monotonic one may stop. For all votes, that would keep a node whose wall
+	// clock keeps stepping from being elected.
 	votesLast = liveness.RollbackCheckTime * 9 / 10
 )
 
 // campaign is a replica's own attempts to be elected.
 type campaign struct {
 	campaignAt  clock.Instant // when the next is due, if there is still no leader
+	stretched   bool          // that allows for slow syncs
 	attempts    int           // since it last knew a leader; standing aside counts as one
 	yielded     bool          // it has stood aside in the present one
 	favoured    plan.Nodes    // the candidates that it waits for, having voted for them or stood aside
 	splitIn     uint64        // the last term in which it was the better of two candidates
+	answered    plan.Nodes    // the voters that have answered its last request for votes
 	unsynced    int           // requests for votes that wait for the disk; no other campaign begins meanwhile
-	solicitedAt clock.Instant // when it last asked for votes, by Clock.Latest
+	solicitedAt clock.Instant // when it last asked for votes,
+	latestThen  clock.Instant // and the same by Clock.Latest
+	stepped     bool          // a vote has been late by the wall clock alone
 }
 
 // An Action is what a replica with no leader should do next.
@@ -65,6 +70,12 @@ func (e *Election) Tick(trusted bool, committed *plan.Plan) Action {
 	if len(e.favoured) > 0 && !slices.ContainsFunc(e.favoured, mayWin) {
 		e.Hurry()
 	}
+	if len(e.favoured) == 0 && e.lostDespiteSlowSyncs() { // they may have been one hiccup, and no vote is waiting for them
+		e.campaignAt = min(e.campaignAt, e.solicitedAt.Add(e.farthestVoter()+roundSlack))
+	}
+	if e.stretched && e.slowSyncs() == 0 { // the disks are quick again
+		e.campaignAt, e.stretched = min(e.campaignAt, e.node.Clock.Now().Add(e.votingRound())), false
+	}
 	// A sole voter waits only for its own disk. If that is slow, each new campaign would outdate the vote of the last.
 	alone := e.Standing() && len(committed.Outgoing) == 0 && slices.Equal(committed.Voters, plan.Nodes{self})
 	if e.node.Clock.Now() < e.campaignAt || e.unsynced > 0 || alone {
@@ -72,7 +83,7 @@ func (e *Election) Tick(trusted bool, committed *plan.Plan) Action {
 	}
 	e.attempts++
 	e.yielded, e.favoured = false, nil
-	e.campaignIn(e.round() + min(time.Duration(max(e.attempts-quickAttempts, 0))*backoffStep, maxBackoff))
+	e.campaignIn(e.round() + e.backoff())
 	switch {
 	case !trusted || peers.Health(self) == liveness.Leaving || peers.Disk(self).Slow && e.attempts <= politeAttempts:
 		return Inquire
@@ -95,13 +106,18 @@ func (e *Election) Rejoin() {
 // Attempts returns how many campaigns have been due since the replica last knew a leader.
 func (e *Election) Attempts() int { return e.attempts }
 
-func (e *Election) campaignIn(d time.Duration) { e.campaignAt = e.node.Clock.Now().Add(d) }
+func (e *Election) campaignIn(d time.Duration) {
+	e.campaignAt, e.stretched = e.node.Clock.Now().Add(d), d > 0 && e.slowSyncs() > 0
+}
 
 // awaitResult leaves time for the election of a term that has just begun. A candidate needs one round to win, and the
 // others hear of it half a round later.
 func (e *Election) awaitResult(vote plan.NodeID) {
 	timeout := e.votingRound()
 	e.favoured = nil
+	if vote == 0 { // the candidate may be one that it has refused, and if that is winning, its voters answer no pre-vote
+		timeout -= e.slowSyncs()
+	}
 	if vote != e.node.Self {
 		timeout += timeout / 2
 		if vote != 0 {
@@ -116,7 +132,11 @@ func (e *Election) round() time.Duration {
 	if len(e.state.Plan.Replicas) == 1 {
 		return 0
 	}
-	return e.farthestVoter() + roundSlack + time.Duration(e.rand.Int64N(int64(roundJitter)))
+	return e.farthestVoter() + roundSlack + e.slowSyncs() + time.Duration(e.rand.Int64N(int64(roundJitter)))
+}
+
+func (e *Election) backoff() time.Duration {
+	return min(time.Duration(max(e.attempts-quickAttempts, 0))*backoffStep, maxBackoff)
 }
 
 // votingRound returns how long to wait for the votes of the present term. The target of a transfer has no rival, so
@@ -124,11 +144,28 @@ func (e *Election) round() time.Duration {
 func (e *Election) votingRound() time.Duration {
 	const iterations = 4 // for a voter to hear the request and sync its vote, and for the target to count it and lead
 
-	round := e.round()
+	round := e.round() + e.backoff() // the candidate's own sync may have used up that of the pre-vote
 	if e.transferred {
 		round += iterations * e.node.Peers.Lateness()
 	}
 	return round
+}
+
+// slowSyncs returns what a round needs beyond roundSlack, for the slowest disk that a majority cannot do without. A vote's
+// sync may have to wait for another. With less, each campaign would outdate the votes of the last.
+func (e *Election) slowSyncs() time.Duration {
+	voters := e.state.Plan.Voters
+	syncs := make([]time.Duration, 0, 8)
+	for _, id := range voters {
+		if e.node.Peers.Health(id) != liveness.Down {
+			syncs = append(syncs, e.node.Peers.Disk(id).Sync)
+		}
+	}
+	if len(syncs) < voters.Majority() {
+		return 0
+	}
+	slices.Sort(syncs)
+	return min(max(2*syncs[voters.Majority()-1]-roundSlack, 0), votesLast)
 }
 
 func (e *Election) farthestVoter() (rtt time.Duration) {
@@ -169,8 +206,9 @@ func (e *Election) Synced(m *wire.Raft) (send bool) {
 	if !e.Standing() || e.term != m.Term {
 		return false
 	}
-	e.solicitedAt = e.node.Clock.Latest()
-	e.campaignAt = max(e.campaignAt, e.node.Clock.Now().Add(e.votingRound()))
+	e.solicitedAt, e.latestThen, e.answered = e.node.Clock.Now(), e.node.Clock.Latest(), nil
+	e.campaignAt = max(e.campaignAt, e.solicitedAt.Add(e.votingRound()))
+	e.stretched = e.stretched || e.slowSyncs() > 0
 	return true
 }
 
@@ -182,7 +220,30 @@ func (e *Election) CountsPreVote(m *wire.Raft) bool {
 	return m.Reject || !e.yielded && !falseAlarm
 }
 
+// NoteAnswer must be told of each answer to a request for a vote.
+func (e *Election) NoteAnswer(from plan.NodeID, m *wire.Raft) {
+	if m.Term == e.term {
+		e.answered = e.answered.With(from)
+	}
+}
+
+// lostDespiteSlowSyncs reports whether a candidate's round allows for slow syncs, though every voter that is up has answered.
+func (e *Election) lostDespiteSlowSyncs() bool {
+	awaited := func(id plan.NodeID) bool {
+		return id != e.node.Self && !e.answered.Has(id) && e.node.Peers.Health(id) != liveness.Down
+	}
+	return e.role == Candidate && e.unsynced == 0 && !slices.ContainsFunc(e.state.Plan.Voters, awaited) && e.slowSyncs() > 0
+}
+
 // CountsVote reports whether an answer to a request for a vote should be given to Raft. See votesLast.
 func (e *Election) CountsVote(m *wire.Raft) bool {
-	return m.Reject || e.node.Clock.Latest().Sub(e.solicitedAt) < votesLast
+	if m.Reject || e.node.Clock.Latest().Sub(e.latestThen) < votesLast {
+		return true
+	}
+	timely := e.node.Clock.Since(e.solicitedAt) < votesLast
+	e.stepped = e.stepped || timely
+	return timely && m.Guarded
 }
+
+// WantsGuard reports whether requests for votes should ask the voters to say that they guard against forgotten ones.
+func (e *Election) WantsGuard() bool { return e.stepped }
