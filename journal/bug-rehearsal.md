@@ -19,8 +19,9 @@ answer, since a second run might take a branch that has not been rehearsed. A re
 
 **Cost.** A rehearsal takes one more round, and waits for locks on all the transaction's keys. A read with comparisons takes two more for each size of room that it outgrows. No format changes.
 
-**The limit that remains** is that another client's write can come between a rehearsal and the write. That used to matter only if it made the records larger. Now it can also send the
-transaction from one writing branch to another, with a larger answer. The outcome is then reported as unknown, which is true.
+**Another client's write can come between a rehearsal and the write.** The fix let that send a transaction from one writing branch to another, with an answer that was too large, and the audit saw 17 applied and timed out.
+The write is now `Confined`: if it comes to reads that were not rehearsed, and may return over 30 records, it fails with nothing changed, and is rehearsed afresh. After eight tries it is refused as contended.
+`limits.TestAWriteThatIsSentDownAnotherBranchIsAnsweredOrRefused` failed before. Log entries can have one more kind of failure. Records that grow by 8 MiB meanwhile still give an unknown outcome, as documented.
 
 **Still open.** Reads at a given revision are made before the comparisons, in every branch, and all that fit are held until the end. So one in a branch that is not taken can leave too little room for
 the answer, and the transaction is refused with nothing changed. That needs them to pass the largest answer between them. `sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer` is expected to fail.

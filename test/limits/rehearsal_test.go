@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -71,5 +72,40 @@ func TestADeleteThatFindsNothingHasARevisionOfItsOwn(t *testing.T) {
 	clients.Wait()
 	if distinct := len(slices.Compact(slices.Sorted(slices.Values(revisions)))); distinct != len(revisions) {
 		t.Errorf("%d deletes have %d revisions", len(revisions), distinct)
+	}
+}
+
+// Both branches write, and one would return too much. Another client keeps changing which is taken.
+func TestAWriteThatIsSentDownAnotherBranchIsAnsweredOrRefused(t *testing.T) {
+	s := startAlone(t)
+	s.fill("big", 60, 1<<20)
+	flag := key("flag", 0)
+	flipping, stop := context.WithCancel(t.Context())
+	var flipper sync.WaitGroup
+	defer flipper.Wait()
+	defer stop()
+	flipper.Go(func() {
+		for i := 0; flipping.Err() == nil; i++ {
+			_, _ = s.Put(flipping, &pb.PutRequest{Key: flag, Value: []byte{byte(i % 2)}})
+		}
+	})
+	answered := 0
+	for i := range 100 {
+		own := key("own", i)
+		_, err := s.Txn(t.Context(), &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: flag, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte{1}}}},
+			Success: []*pb.RequestOp{put(own, nil), get(all("big"))},
+			Failure: []*pb.RequestOp{put(own, nil)},
+		})
+		applied := s.count(&pb.RangeRequest{Key: own}) == 1
+		if refused := status.Code(err) == codes.ResourceExhausted; err != nil && !refused || applied == refused {
+			t.Fatalf("the client got %v; the write was applied: %v", err, applied)
+		}
+		if err == nil {
+			answered++
+		}
+	}
+	if answered == 0 {
+		t.Error("the small branch was never answered")
 	}
 }

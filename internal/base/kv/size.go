@@ -82,6 +82,37 @@ func (t *Txn) Rehearsal() *Txn {
 	return rehearsal
 }
 
+// Confined returns a copy of t that fails with ErrUnrehearsed, and changes nothing, if it comes to a read that its
+// rehearsal did not, in a branch that writes. It leaves those reads alone if they return only a few records.
+func (t *Txn) Confined(rehearsed *Result) *Txn {
+	confined, ran := t.copyTree(), make(map[*Op]bool)
+	confined.visitTaken(rehearsed, func(op *Op) { ran[op] = true })
+	var others []*Op
+	var records int64
+	confined.visitWritingBranches(func(op *Op) {
+		if most := op.mostRecords(); most > 0 && !ran[op] {
+			others, records = append(others, op), records+min(most, fewRecords+1)
+		}
+	})
+	for i := 0; records > fewRecords && i < len(others); i++ {
+		others[i].Failure = cmp.Or(others[i].Failure, Unrehearsed)
+	}
+	return confined
+}
+
+// visitTaken shows the operations that gave a result.
+func (t *Txn) visitTaken(result *Result, visit func(*Op)) {
+	branch := t.Else
+	if result.Succeeded {
+		branch = t.Then
+	}
+	for i := range branch {
+		if visit(&branch[i]); branch[i].Kind == OpTxn {
+			branch[i].Txn.visitTaken(result.Ops[i].Txn, visit)
+		}
+	}
+}
+
 // Branches reports whether t has a comparison anywhere, so that some of its operations may not be run.
 func (t *Txn) Branches() (found bool) {
 	t.visit(func(*Compare) { found = true }, func(*Op) {})

@@ -81,12 +81,21 @@ func (s *service) attempt(
 }
 
 // write first finds out whether a write's answer will have room, while it can still be refused. A rehearsal whose
-// branches only read is the answer. If it were run again it might take another branch, which has not been rehearsed.
-func (s *service) write(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
-	if rehearsal := txn.Rehearsal(); rehearsal != nil {
-		if result, err := s.backend.Do(ctx, rehearsal); err != nil || !result.Drafted {
-			return result, err
+// branches only read is the answer. If another write sends the transaction down a branch that has not been rehearsed,
+// and that may return much, it starts again.
+func (s *service) write(ctx context.Context, txn *kv.Txn) (result kv.Result, err error) {
+	const mostRehearsals = 8
+	for range mostRehearsals {
+		rehearsal := txn.Rehearsal()
+		if rehearsal == nil {
+			return s.backend.Do(ctx, txn)
+		}
+		if result, err = s.backend.Do(ctx, rehearsal); err != nil || !result.Drafted {
+			break
+		}
+		if result, err = s.backend.Do(ctx, txn.Confined(&result)); !errors.Is(err, kv.ErrUnrehearsed) {
+			break
 		}
 	}
-	return s.backend.Do(ctx, txn)
+	return result, err
 }
