@@ -83,31 +83,57 @@ func (t *Txn) Rehearsal() *Txn {
 }
 
 // Confined returns a copy of t that fails with ErrUnrehearsed, and changes nothing, if it comes to a read that its
-// rehearsal did not, in a branch that writes. It leaves those reads alone if they return only a few records.
+// rehearsal did not, in a branch that writes, or makes other writes beneath a read than its rehearsal did. It leaves
+// those reads alone if they return only a few records.
 func (t *Txn) Confined(rehearsed *Result) *Txn {
 	confined, ran := t.copyTree(), make(map[*Op]bool)
-	confined.visitTaken(rehearsed, func(op *Op) { ran[op] = true })
-	var others []*Op
-	var records int64
-	confined.visitWritingBranches(func(op *Op) {
-		if most := op.mostRecords(); most > 0 && !ran[op] {
-			others, records = append(others, op), records+min(most, fewRecords+1)
+	var uncertain []keys.Span // what a nested transaction may write or not, as its comparisons turn out
+	var untaken []*[]Op       // the other branches of those transactions
+	confined.visitTaken(rehearsed, func(op *Op, result *OpResult) {
+		ran[op] = true
+		if op.Kind != OpTxn || len(op.Txn.If) == 0 {
+			return
+		}
+		if writes := op.Txn.Footprint().Writes; len(writes) > 0 {
+			other := &op.Txn.Then
+			if result.Txn.Succeeded {
+				other = &op.Txn.Else
+			}
+			uncertain, untaken = append(uncertain, writes...), append(untaken, other)
 		}
 	})
-	for i := 0; records > fewRecords && i < len(others); i++ {
-		others[i].Failure = cmp.Or(others[i].Failure, Unrehearsed)
+	var others []*Op
+	var records int64
+	written, affected := keys.NewSet(uncertain...), false
+	confined.visitWritingBranches(func(op *Op) {
+		switch most := min(op.mostRecords(), fewRecords+1); {
+		case most == 0:
+		case !ran[op]:
+			others, records = append(others, op), records+most
+		case written.Touches(op.Span):
+			affected, records = true, records+most
+		}
+	})
+	if records <= fewRecords {
+		return confined
+	}
+	for _, op := range others {
+		op.Failure = cmp.Or(op.Failure, Unrehearsed)
+	}
+	for i := 0; affected && i < len(untaken); i++ {
+		*untaken[i] = append(*untaken[i], Op{Kind: OpGiven, Failure: Unrehearsed}) // it may have been empty
 	}
 	return confined
 }
 
 // visitTaken shows the operations that gave a result.
-func (t *Txn) visitTaken(result *Result, visit func(*Op)) {
+func (t *Txn) visitTaken(result *Result, visit func(*Op, *OpResult)) {
 	branch := t.Else
 	if result.Succeeded {
 		branch = t.Then
 	}
 	for i := range branch {
-		if visit(&branch[i]); branch[i].Kind == OpTxn {
+		if visit(&branch[i], &result.Ops[i]); branch[i].Kind == OpTxn {
 			branch[i].Txn.visitTaken(result.Ops[i].Txn, visit)
 		}
 	}
