@@ -26,6 +26,9 @@ The write is now `Confined`: if it comes to reads that were not rehearsed, and m
 At first only reads were confined. But a nested transaction that deletes a range, or puts small keys ahead of a limit, changes what a later read returns, and such a write was still applied and timed out.
 Now the nested transactions that write are held to their rehearsed branches too, if any of them writes beneath a read. `kv.TestAWriteIsConfinedToTheWritesThatItsReadsWereRehearsedWith` failed before.
 
+Confinement also starved small writes whose comparisons keep changing, such as a batch of a hundred nested swaps. After its first failure a write now reads its `Ceiling`, all that any writing branch
+could return, and runs unconfined if that is within 2 MiB. `limits.TestABatchOfSwapsIsNotRefusedBecauseItsKeysKeepChanging` failed before. A larger one can still be refused, with nothing changed.
+
 **Still open.** Reads at a given revision are made before the comparisons, in every branch, and all that fit are held until the end. So one in a branch that is not taken can leave too little room for
 the answer, and the transaction is refused with nothing changed. That needs them to pass the largest answer between them. `sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer` is expected to fail.
 A read could get its verdicts first. A write gets them only by committing, when it is too late to find that a revision has been compacted. No fix has been tried.

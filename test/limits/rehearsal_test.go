@@ -109,3 +109,34 @@ func TestAWriteThatIsSentDownAnotherBranchIsAnsweredOrRefused(t *testing.T) {
 		t.Error("the small branch was never answered")
 	}
 }
+
+// Each of a hundred keys is swapped if it has not changed, and is read if it has. All the answers are small.
+func TestABatchOfSwapsIsNotRefusedBecauseItsKeysKeepChanging(t *testing.T) {
+	s := startAlone(t)
+	const swaps = 100
+	s.fill("k", swaps, 8)
+	writing, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for first := range 4 {
+		writers.Go(func() {
+			for i := first; writing.Err() == nil; i += 4 {
+				_, _ = s.Put(writing, &pb.PutRequest{Key: key("k", i%swaps), Value: []byte{byte(i / swaps % 2)}})
+			}
+		})
+	}
+	batch := new(pb.TxnRequest)
+	for i := range swaps {
+		k := key("k", i)
+		batch.Success = append(batch.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: k, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte{0}}}},
+			Success: []*pb.RequestOp{put(k, []byte{0}), get(&pb.RangeRequest{Key: k})},
+			Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: k})},
+		}}})
+	}
+	for range 30 {
+		_, err := s.Txn(t.Context(), batch)
+		s.must(err)
+	}
+}

@@ -126,6 +126,30 @@ func (t *Txn) Confined(rehearsed *Result) *Txn {
 	return confined
 }
 
+// Ceiling returns a read of every record that t's writing branches may return, whichever of those are taken, and the
+// most that t's own puts may add to them. It heeds no limit or filter, since the writes may move those.
+func (t *Txn) Ceiling() (read *Txn, added int) {
+	var largest, all int
+	t.visit(nil, func(op *Op) {
+		if op.Kind == OpPut {
+			size := recordOverhead + len(op.Span.Start) + len(op.Value)
+			largest, all = max(largest, size), all+size
+		}
+	})
+	read = &Txn{Room: SmallAnswer}
+	t.visitWritingBranches(func(op *Op) {
+		if op.mostRecords() == 0 {
+			return
+		}
+		if read.Then = append(read.Then, Op{Kind: OpRange, Span: op.Span}); op.Span.IsPoint() {
+			added += largest
+		} else {
+			added += all
+		}
+	})
+	return read, added
+}
+
 // visitTaken shows the operations that gave a result.
 func (t *Txn) visitTaken(result *Result, visit func(*Op, *OpResult)) {
 	branch := t.Else

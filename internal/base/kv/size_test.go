@@ -70,3 +70,14 @@ func TestAWriteIsConfinedToTheWritesThatItsReadsWereRehearsedWith(t *testing.T) 
 		}
 	}
 }
+
+func TestNoWriteReturnsMoreThanItsCeiling(t *testing.T) {
+	forEachTxn(t, func(g generator, txn *kv.Txn, store, _ *kvtest.Memory) {
+		read, added := txn.Ceiling()
+		most, _, _ := kvtest.Run(store, read, uncut, g.now)
+		got, decision, _ := kvtest.Run(store, txn, kvtest.Cut(g.Rand, universe), g.now)
+		if decision.Writes && got.Size() > most.Size()+added {
+			t.Errorf("it returned %d bytes, and its ceiling is %d + %d", got.Size(), most.Size(), added)
+		}
+	})
+}

@@ -82,10 +82,10 @@ func (s *service) attempt(
 
 // write first finds out whether a write's answer will have room, while it can still be refused. A rehearsal whose
 // branches only read is the answer. If another write sends the transaction down a branch that has not been rehearsed,
-// and that may return much, it starts again.
+// and that may return much, it starts again, unless every branch turns out to have a small answer.
 func (s *service) write(ctx context.Context, txn *kv.Txn) (result kv.Result, err error) {
 	const mostRehearsals = 8
-	for range mostRehearsals {
+	for i := range mostRehearsals {
 		rehearsal := txn.Rehearsal()
 		if rehearsal == nil {
 			return s.backend.Do(ctx, txn)
@@ -96,6 +96,19 @@ func (s *service) write(ctx context.Context, txn *kv.Txn) (result kv.Result, err
 		if result, err = s.backend.Do(ctx, txn.Confined(&result)); !errors.Is(err, kv.ErrUnrehearsed) {
 			break
 		}
+		if i == 0 && s.surelySmall(ctx, txn) {
+			return s.backend.Do(ctx, txn)
+		}
 	}
 	return result, err
+}
+
+// surelySmall reports whether a write's answer would fit in the least room, whichever branches it took.
+func (s *service) surelySmall(ctx context.Context, txn *kv.Txn) bool {
+	read, added := txn.Ceiling()
+	if added > kv.SmallAnswer {
+		return false
+	}
+	result, err := s.backend.Do(ctx, read)
+	return err == nil && result.Size()+added <= kv.SmallAnswer
 }
