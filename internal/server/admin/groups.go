@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -136,10 +135,6 @@ func merge(ctx context.Context, l *loop.Loop, request KeyRequest) error {
 	if span := g.Descriptor.Span; span.Start > keys.Users.Start && reconfig.BarredNeighbour(l.Membership(), span) {
 		return bad("its left neighbour may have replicas in sites that its own policy bars: change that first")
 	}
-	// Nor would it say for which node it was waiting.
-	if err := awaitNeighbour(ctx, l, g.Descriptor.Span.Start); err != nil {
-		return err
-	}
 	err = l.Do(ctx, func(h *host.Host, done func(error)) { h.Merge(key, done) })
 	if errors.Is(err, kv.ErrUnknown) {
 		if missing, _ := unheardBefore(ctx, l, g.Descriptor.Span.Start); missing != "" {
@@ -147,22 +142,6 @@ func merge(ctx context.Context, l *loop.Loop, request KeyRequest) error {
 		}
 	}
 	return err
-}
-
-// awaitNeighbour gives the nodes that a merge needs a moment to be heard from, and then names those that are not.
-func awaitNeighbour(ctx context.Context, l *loop.Loop, start string) error {
-	const patience, pause = 2 * time.Second, 200 * time.Millisecond
-	for began := time.Now(); ; time.Sleep(pause) {
-		missing, err := unheardBefore(ctx, l, start)
-		switch {
-		case err != nil:
-			return fmt.Errorf("its left neighbour does not answer (see `shapeshift groups`): %w", err)
-		case missing == "":
-			return nil
-		case time.Since(began) > patience:
-			return fmt.Errorf("a merge needs every replica, and %s cannot be reached; nothing was changed", missing)
-		}
-	}
 }
 
 // unheardBefore names the replicas of the group that ends at start which its leader does not hear from. A group is merged
