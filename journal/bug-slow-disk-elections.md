@@ -18,6 +18,8 @@ The wait for votes also backs off now, for delays that no heartbeat shows. Alone
 **A bug that the fix caused.** One sync of 0.7 s, just as the leader was missed, split the vote, and the next campaign waited 1.4 s for disks that were quick again. A failover took up to 2.9 s, where it had taken 1.6.
 A candidate that every live voter has answered now waits for no disk: `sim.TestOneLongSyncDoesNotDelayTheCampaignAfterASplitVote`.
 Nor does a replica that has cast no vote, which had `sim.TestALeaderDoesNotWaitLongForATargetThatItHasRefused` take 3 s. And any such wait is cut short once the disks are quick again.
+At first a candidate counted only the new voters as owing an answer. In a change of voters it gave up on each campaign before a distant outgoing voter's vote arrived, and with syncs of 50 ms the group
+had no leader for over a minute. It now waits for all whom it has asked: `sim.TestACandidateWaitsForAnOutgoingVoter`.
 
 **Cost.** After slow syncs, an election that fails is tried again later. No format changes.
 

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
@@ -47,6 +49,53 @@ func TestOneLongSyncDoesNotDelayTheCampaignAfterASplitVote(t *testing.T) {
 			s.expect(bound, s.clients.idle)
 		})
 	}
+}
+
+// The leader crashes while node 4 is replacing node 3, which is far away. No candidate can win without node 3's vote,
+// and that comes long after the others'.
+func TestACandidateWaitsForAnOutgoingVoter(t *testing.T) {
+	t.Parallel()
+	for _, sync := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint(sync, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				failOverInAChangeOfVoters(t, seed, sync)
+			})
+		}
+	}
+}
+
+func failOverInAChangeOfVoters(t *testing.T, seed uint64, sync time.Duration) {
+	s := startScript(t, newWorld(seed, nil), []int{1, 1, 1, 1}, func(from, to int) time.Duration {
+		if from == 2 || to == 2 {
+			return 150 * time.Millisecond
+		}
+		return 20 * time.Millisecond
+	})
+	layout := plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: plan.Nodes{1, 2, 3, 4}, Voters: plan.Nodes{1, 2, 3}}
+	s.aim(keyName(0), layout)
+	s.sleep(3 * time.Second)
+	for _, m := range s.machines {
+		m.capped = sync
+	}
+	s.slowest(3*time.Second, 1)
+	layout.Voters = plan.Nodes{1, 2, 4}
+	s.aim(keyName(0), layout)
+	s.expect(10*time.Second, func() error {
+		for _, r := range s.byID[2].process.host.Replicas() {
+			if len(r.State().Plan.Outgoing) > 0 {
+				return nil
+			}
+		}
+		return errors.New("the change of voters has not begun")
+	})
+	s.crash(s.byID[1])
+	s.expect(bound+8*sync, func() error {
+		if m, _ := s.leaderOf(keyName(0)); m == nil {
+			return errors.New("the group has no leader")
+		}
+		return nil
+	})
 }
 
 func failOverOnSlowDisks(t *testing.T, sync time.Duration) {

@@ -273,7 +273,7 @@ func (c *consensus) Synced(ticket env.Ticket) {
 		case u.responses != nil:
 			c.respond(u.responses)
 		case u.request != nil:
-			if c.election.Synced(u.request) {
+			if c.election.Synced(u.to, u.request) {
 				c.send(u.to, u.request)
 			}
 		default:

@@ -41,7 +41,7 @@ type campaign struct {
 	yielded     bool          // it has stood aside in the present one
 	favoured    plan.Nodes    // the candidates that it waits for, having voted for them or stood aside
 	splitIn     uint64        // the last term in which it was the better of two candidates
-	answered    plan.Nodes    // the voters that have answered its last request for votes
+	unanswered  plan.Nodes    // the voters, outgoing ones too, that it has asked in this term and not heard from
 	unsynced    int           // requests for votes that wait for the disk; no other campaign begins meanwhile
 	solicitedAt clock.Instant // when it last asked for votes,
 	latestThen  clock.Instant // and the same by Clock.Latest
@@ -114,7 +114,7 @@ func (e *Election) campaignIn(d time.Duration) {
 // others hear of it half a round later.
 func (e *Election) awaitResult(vote plan.NodeID) {
 	timeout := e.votingRound()
-	e.favoured = nil
+	e.favoured, e.unanswered = nil, nil
 	if vote == 0 { // the candidate may be one that it has refused, and if that is winning, its voters answer no pre-vote
 		timeout -= e.slowSyncs()
 	}
@@ -200,13 +200,13 @@ func (e *Election) Solicit(m *wire.Raft) Timing {
 }
 
 // Synced reports whether a request that has waited for the disk should still be sent. Its round begins only now.
-func (e *Election) Synced(m *wire.Raft) (send bool) {
+func (e *Election) Synced(to plan.NodeID, m *wire.Raft) (send bool) {
 	invariant.Check(e.unsynced > 0, "only a request that was held is released")
 	e.unsynced--
 	if !e.Standing() || e.term != m.Term {
 		return false
 	}
-	e.solicitedAt, e.latestThen, e.answered = e.node.Clock.Now(), e.node.Clock.Latest(), nil
+	e.solicitedAt, e.latestThen, e.unanswered = e.node.Clock.Now(), e.node.Clock.Latest(), e.unanswered.With(to)
 	e.campaignAt = max(e.campaignAt, e.solicitedAt.Add(e.votingRound()))
 	e.stretched = e.stretched || e.slowSyncs() > 0
 	return true
@@ -223,16 +223,14 @@ func (e *Election) CountsPreVote(m *wire.Raft) bool {
 // NoteAnswer must be told of each answer to a request for a vote.
 func (e *Election) NoteAnswer(from plan.NodeID, m *wire.Raft) {
 	if m.Term == e.term {
-		e.answered = e.answered.With(from)
+		e.unanswered = e.unanswered.Without(from)
 	}
 }
 
 // lostDespiteSlowSyncs reports whether a candidate's round allows for slow syncs, though every voter that is up has answered.
 func (e *Election) lostDespiteSlowSyncs() bool {
-	awaited := func(id plan.NodeID) bool {
-		return id != e.node.Self && !e.answered.Has(id) && e.node.Peers.Health(id) != liveness.Down
-	}
-	return e.role == Candidate && e.unsynced == 0 && !slices.ContainsFunc(e.state.Plan.Voters, awaited) && e.slowSyncs() > 0
+	up := func(id plan.NodeID) bool { return e.node.Peers.Health(id) != liveness.Down }
+	return e.role == Candidate && e.unsynced == 0 && !slices.ContainsFunc(e.unanswered, up) && e.slowSyncs() > 0
 }
 
 // CountsVote reports whether an answer to a request for a vote should be given to Raft. See votesLast.

@@ -151,7 +151,7 @@ func (s *script) runMessage(c envtest.Command) {
 		}
 	case "synced":
 		for _, m := range s.held {
-			say(s.Synced(m), "send", "drop")
+			say(s.Synced(2, m), "send", "drop")
 		}
 		s.held = nil
 	case "transfer":
