@@ -55,7 +55,7 @@ func TestOneLongSyncDoesNotDelayTheCampaignAfterASplitVote(t *testing.T) {
 // and that comes long after the others'.
 func TestACandidateWaitsForAnOutgoingVoter(t *testing.T) {
 	t.Parallel()
-	for _, sync := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond} {
+	for _, sync := range []time.Duration{50 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(sync, "/", seed), func(t *testing.T) {
 				t.Parallel()

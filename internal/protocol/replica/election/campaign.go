@@ -169,7 +169,7 @@ func (e *Election) slowSyncs() time.Duration {
 }
 
 func (e *Election) farthestVoter() (rtt time.Duration) {
-	for _, id := range e.state.Plan.Voters {
+	for _, id := range slices.Concat(e.state.Plan.Voters, e.state.Plan.Outgoing) {
 		rtt = max(rtt, e.node.Peers.RTT(id))
 	}
 	return rtt
