@@ -1,6 +1,6 @@
 # After a flood behind a thin link, one failure stopped writes until a voter had caught up
 
-**Fixed.** A voter that one more failure would make needed is kept within about half a second of its link, and a wait for it is logged.
+**Fixed in part.** A voter that one more failure would make needed is kept within about half a second of its link, unless it is being replaced, and a wait for it is logged.
 
 **How it showed.** Three sites, one at 15 Mbit/s. After 15 s of writes at 40 Mbit/s and 4 s of quiet, one of the wide sites was killed. Writes to that range failed or
 were late for 18 to 20 s, in both of two runs on real processes, and no node logged that it was waiting. No answer was wrong. It needed no thin link, only
@@ -39,3 +39,7 @@ It now gets four times as long as it was down, up to ten minutes, before it sets
 shared among those that are waiting for it, so a burst over many groups can pass it for a moment. No write is charged more than 2 s, so values of 1.5 MiB can outrun a link
 of under 6 Mbit/s. No seed times a voter in the background. Only a leader that saw a voter down gives it time to catch up, so after a split or a change of leader it may set
 the pace at once. A stuck connection over a link with a known limit still slows writes.
+
+A voter that is being replaced is not kept in reserve. Under a flood its successor then sets the pace, at about 0.75 s behind, which is too far to be promoted. So the move does not end,
+and the voter gets nothing for as long as the flood lasts. After 20 s of that, the first write after the leader's crash took 3.7 s. `sim.TestAVoterThatIsBeingReplacedIsNotLeftFarBehind`
+is expected to fail. No fix has been tried. Pacing a successor until it counts as caught up might be one.

@@ -7,8 +7,8 @@
 
 | cause | fix | script that fails without it |
 | --- | --- | --- |
-| The old leader was left with about 3 s of writes to forward. Then it fell behind, and sent new requests elsewhere. The site's other two nodes took most of the link, so the backlog hardly moved. A client of that node waited 4 s, was refused, and one time in three met the same queue again. | A replica that begins to redirect also turns back the forwards that have not left its node (`Handler.Recall`). All three nodes then share them. | `serve/testdata/recall` |
-| The offer lapsed behind the 64 KB that each socket held. The leader led on, and let the flood in for 2 s more. | While the target is acknowledging entries, the leader goes on draining or renews its offer, for up to 3 s. | `replica/testdata/escape-slowly` |
+| The old leader was left with about 3 s of writes to forward. Then it fell behind, and sent new requests elsewhere. The site's other two nodes took most of the link, so the backlog hardly moved. A client of that node waited 4 s, was refused, and one time in three met the same queue again. | A replica that begins to redirect also turns back the forwards that have not left its node (`Handler.Recall`). All three nodes then share them. | `serve/testdata/recall`, and `sim.TestAReplicaThatFallsFarBehindTurnsBackItsUnsentForwards` |
+| The offer lapsed behind the 64 KB that each socket held. The leader led on, and let the flood in for 2 s more. | If the target has acknowledged entries since the step began, the leader goes on draining or renews its offer, for up to 3 s. | `replica/testdata/escape-slowly` |
 | The goal's entry committed while the target was syncing its own vote. News of any plan ended a campaign, though only one with other members need do so. The group had no leader for 2 s, and then the old one won. | A plan with the same members ends none. | `replica/testdata/escape-commit` |
 | The next leader sent the lead straight back: once as the link's limit had just been forgotten, and once as the queue had been laid to its own site. Those runs failed 3,015 and 970 requests. | The switch's record names the site that was fled, and no leader is moved there for 10 s. | `control/testdata/links` |
 
