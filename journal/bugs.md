@@ -17,7 +17,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 - [`/api/advance` accepted a revision that broke the cluster time for good](bug-advance-too-far.md)
 - [A wait advised giving up nodes that were healthy](bug-advice-names-healthy-nodes.md)
-- [After a flood behind a thin link, one failure stopped writes until a voter had caught up](bug-background-voter.md)
 - [A backup failed if its node died as it began](bug-backup-loses-its-node.md)
 - [`backup` saved another store's keys, and `restore` could write to one](bug-backup-of-another-store.md)
 - [Reads that are cancelled leak the memory for answers](bug-cancelled-reads.md)
@@ -45,7 +44,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [Keys that shared their first 256 bytes were never split](bug-long-prefix.md)
 - [One bad bit in Pebble's manifest rolled the store back](bug-manifest-rollback.md)
 - [Neighbours that merged together froze keys for as long as the chain took](bug-merge-chain.md)
-- [While a site was cut off, `merge` hung for 30 s and named no node](bug-merge-in-a-cut.md)
 - [A node's name was taken over too easily](bug-names-taken-over.md)
 - [An empty node asked for a recovery that it did not need](bug-needless-recovery-advice.md)
 - [One wrong wall clock moved the cluster's time, and a restore left it apart](bug-one-wrong-clock.md)
@@ -72,6 +70,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 ### Fixed in part
 
+- [After a flood behind a thin link, one failure stopped writes until a voter had caught up](bug-background-voter.md)
 - [With certificates, a wrong wall clock kept a node from starting](bug-certificate-clock.md)
 - [The failover of many groups fed on itself when processors were short](bug-election-storm.md)
 - [A leader behind a full link left it too slowly, and its site's writes timed out](bug-far-leader.md)
@@ -80,6 +79,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A retained revision is lost with the only replicas that have it](bug-history-on-one-replica.md)
 - [`init` founded a second cluster beside a silent majority](bug-init-founds-a-second-cluster.md)
 - [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md)
+- [While a site is cut off, `merge` hangs for 30 s](bug-merge-in-a-cut.md)
 - [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)
 - [`recover` left transactions in part without naming them, and applied one that was refused](bug-recover-torn-transactions.md)
 - [A refill started hundreds of moves at once, and a pin waited behind them](bug-refill-burst.md)
