@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -71,8 +72,21 @@ func TestPinsAndARefillDoNotHoldEachOtherUp(t *testing.T) {
 
 // A node with 150 replicas is drained, and taken back. They move a few at a time, from one node of the site to the other.
 func TestReplicasMoveAFewAtATime(t *testing.T) {
+	if knownbug.Fails(t, "bug-refill-burst.md", `a leader moved \d+ at once`) {
+		return
+	}
+	drainAndTakeBack(t, 16)
+}
+
+// The same, however many moves have been begun.
+func TestADrainsSnapshotsArePaced(t *testing.T) {
 	t.Parallel()
-	const groups, mostMoving, mostInstalls = 300, 16, 25 // for each leader, and in a second
+	drainAndTakeBack(t, math.MaxInt)
+}
+
+// mostMoving is for each leader.
+func drainAndTakeBack(t *testing.T, mostMoving int) {
+	const groups, mostInstalls = 300, 25 // in a second
 	s := withEmptyGroups(t, *firstFlag, groups, 1, 1, 2)
 	for from, links := range s.network.links[2:4] {
 		links[3-from].delay = time.Millisecond

@@ -22,10 +22,6 @@ const (
 	smallGroup = 24 << 20
 	// votersTimeout is how long a group waits for a new voter that is behind, before it goes on without it.
 	votersTimeout = 1500 * time.Millisecond
-
-	// While MaxFilling of a leader's groups are getting new replicas, it begins no move that can wait: to drain a node,
-	// or to even out a site. A group stops counting after fillTime, so that moves which are stuck hold up no others.
-	MaxFilling, fillTime = 16, 10 * time.Second
 )
 
 // A Placer finds the nodes for one group, while this node leads it. It has at most one move under way in each site.
@@ -38,9 +34,6 @@ type Placer struct {
 	why      string        // the reason for the last of them
 	awaiting clock.Instant // since when the voters have not been the goal's
 	spilled  clock.Instant // when the group was chosen to relieve its node
-
-	newcomers plan.Nodes // where it has asked for replicas that have yet to catch up
-	waiting   bool       // see Waiting
 }
 
 // Lead returns a Placer for a group whose replica has been added. Close it when the node stops leading.
@@ -58,20 +51,6 @@ func (p *Placer) Close() {
 	invariant.Check(p.replica.placed, "a placer is closed once")
 	p.replica.placed = false
 	p.balancer.placers--
-	delete(p.balancer.filling, p)
-}
-
-// Fill notes that the group is to have a new replica on a node.
-func (p *Placer) Fill(node plan.NodeID) {
-	p.newcomers, p.balancer.filling[p] = p.newcomers.With(node), p.view.Clock.Now()
-}
-
-// Waiting reports whether the group has had to put off a move, since the last Update.
-func (p *Placer) Waiting() bool { return p.waiting }
-
-func (p *Placer) deferred() bool {
-	_, counted := p.balancer.filling[p]
-	return !counted && len(p.balancer.filling) >= MaxFilling
 }
 
 // Moves returns the moves under way, which the caller must not modify.
@@ -93,15 +72,6 @@ func (p *Placer) Update() {
 	} else if p.awaiting == 0 {
 		p.awaiting = now
 	}
-	p.newcomers = slices.DeleteFunc(p.newcomers, func(node plan.NodeID) bool {
-		return !current.Goal.Replicas.Has(node) && len(p.moves) == 0 || p.view.Condition(p.replica, node) != place.Behind
-	})
-	if len(p.newcomers) == 0 {
-		delete(p.balancer.filling, p)
-	}
-	p.waiting = p.deferred() && slices.ContainsFunc(current.Goal.Replicas, func(node plan.NodeID) bool {
-		return !p.view.Places.Active(node)
-	})
 	if len(p.moves) == 0 {
 		return
 	}
@@ -117,7 +87,6 @@ func (p *Placer) Group(rule policy.Policy) place.Group {
 	return place.Group{
 		ID: p.replica.Group(), Policy: rule, Plan: p.replica.Plan(), Leader: p.view.Self, Moves: p.moves,
 		Stalled:   p.awaiting != 0 && p.view.Clock.Since(p.awaiting) > votersTimeout,
-		Deferred:  p.deferred(),
 		Condition: func(node plan.NodeID) place.Condition { return p.view.Condition(p.replica, node) },
 	}
 }
@@ -131,22 +100,14 @@ func (p *Placer) Arrange(g *place.Group, choice model.Choice, spared model.Sites
 // Gather starts to move the replicas of a small group that have been left far from its anchor. The first
 // group's are, since it is placed while the nodes are still joining, and every other descends from it.
 func (p *Placer) Gather(g *place.Group) {
-	if len(p.moves) > 0 || p.replica.Usage().TotalBytes > smallGroup {
-		return
-	}
-	if moves := p.view.Places.Gather(g); g.Deferred {
-		p.waiting = p.waiting || len(moves) > 0
-	} else {
-		p.start(moves, "stray")
+	if len(p.moves) == 0 && p.replica.Usage().TotalBytes <= smallGroup {
+		p.start(p.view.Places.Gather(g), "stray")
 		g.Moves = p.moves
 	}
 }
 
 func (p *Placer) start(moves place.Moves, why string) {
 	p.moves, p.moving, p.why = moves, p.view.Clock.Now(), why
-	for _, m := range moves {
-		p.Fill(m.To)
-	}
 }
 
 // Why says in a word why the group is to have a new replica on a node.
@@ -194,7 +155,6 @@ func (p *Placer) Relieve(g *place.Group, rates model.Flows, from plan.NodeID, m 
 	case m.To == 0:
 		return Relief{Split: true}
 	case slices.ContainsFunc(goal.Voters, lags) || slices.ContainsFunc(goal.Replicas, needsLog):
-	case !goal.Replicas.Has(m.To) && g.Deferred && !m.Urgent: // the node will ask again
 	case !goal.Replicas.Has(m.To):
 		// A move that the donor's own reads have caused says nothing of the other sites.
 		reads := rates[max(p.view.Places.Site(from), 0)].Reads

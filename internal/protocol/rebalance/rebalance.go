@@ -72,8 +72,7 @@ type Balancer struct {
 	shedder      shedder
 	reservations reservations
 	quota        quota
-	filling      map[*Placer]clock.Instant // the groups that are getting new replicas, and since when
-	placers      int                       // how many are open, which is how many groups the node leads
+	placers      int // how many are open, which is how many groups the node leads
 }
 
 // peerLoad is a peer's last load report.
@@ -88,7 +87,7 @@ type peerLoad struct {
 
 // New returns the balancer of a node that has no replicas.
 func New(view *monitor.View, out *Output) *Balancer {
-	b := &Balancer{view: view, out: out, peers: make(map[plan.NodeID]peerLoad), filling: make(map[*Placer]clock.Instant)}
+	b := &Balancer{view: view, out: out, peers: make(map[plan.NodeID]peerLoad)}
 	b.load = nodeLoad{view: view, byGroup: make(map[plan.GroupID]*replicaLoad)}
 	b.reservations = reservations{view: view, out: out, load: &b.load, unsent: make(map[plan.NodeID][]reserve.Request)}
 	b.shedder = shedder{view: view, out: out, load: &b.load, peers: b.peers, reservations: &b.reservations}
@@ -124,7 +123,6 @@ func (b *Balancer) Report(r *wire.LoadReport, peers int) {
 // Balance gives away what the node has too much of.
 func (b *Balancer) Balance() {
 	maps.DeleteFunc(b.peers, func(_ plan.NodeID, p peerLoad) bool { return b.view.Clock.Since(p.at) > reportLifetime })
-	maps.DeleteFunc(b.filling, func(_ *Placer, since clock.Instant) bool { return b.view.Clock.Since(since) > fillTime })
 	nodes := b.view.Places.Neighbours(b.view.Self)
 	b.out.Watch = append(b.out.Watch, nodes...)
 	around := b.shedder.neighbourhood(nodes)

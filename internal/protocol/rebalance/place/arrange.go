@@ -32,7 +32,6 @@ type Group struct {
 	Leader    plan.NodeID // the node that leads it now
 	Moves     Moves
 	Stalled   bool // it has been waiting for its goal's voters for some time
-	Deferred  bool // its leader has so many moves under way that it begins none which can wait
 	Condition func(plan.NodeID) Condition
 }
 
@@ -181,10 +180,7 @@ func (a *arrangement) fillSite(site, wanted int) {
 	}
 	staying = staying[:min(len(staying), wanted)]
 	for len(staying) < wanted {
-		if i := slices.IndexFunc(leaving, a.awaitsTurn); i >= 0 {
-			staying = append(staying, leaving[i])
-			leaving = slices.Delete(leaving, i, i+1)
-		} else if node := a.pickNode(site, slices.Concat(staying, leaving)); node != 0 {
+		if node := a.pickNode(site, slices.Concat(staying, leaving)); node != 0 {
 			staying = append(staying, node)
 		} else if i := slices.IndexFunc(leaving, a.member); i >= 0 { // it has nowhere to go
 			staying = append(staying, leaving[i])
@@ -206,11 +202,6 @@ func (a *arrangement) fillSite(site, wanted int) {
 	slices.SortStableFunc(serving, a.byMerit)
 	a.serving[site] = serving
 	a.layout.Replicas = slices.Concat(a.layout.Replicas, staying, serving)
-}
-
-// awaitsTurn reports whether a replica stays on a draining node for now. One that is down is replaced at once.
-func (a *arrangement) awaitsTurn(node plan.NodeID) bool {
-	return a.group.Deferred && a.member(node) && !a.Active(node) && a.group.Condition(node) < Down
 }
 
 // established reports whether a replica can take on roles without delay.
