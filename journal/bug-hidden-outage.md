@@ -45,3 +45,6 @@ The script `replica/testdata/restart` has the leader's and the learner's view, a
 - A node that has joined with an empty disk is ready before it has replicas. `groups` shows when it has.
 - For about a second after a voter has passed its check, a follower can report `disk-check` wrongly if another voter fails. So can the leader of a group that takes no write.
 - SIGTERM does not wait for a peer that is still asking. It is `/readyz` that makes a rolling restart safe.
+
+**A bug that the fix caused.** A node logged only its first reason for not serving, which was now the outage. So it never said that it was waiting for its clock to be checked, or how to end that.
+It now logs each new reason. `operating.TestANodeWhoseClockIsUncheckedSaysSoUntilItIsRecovered` failed until it did.

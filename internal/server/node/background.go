@@ -90,6 +90,7 @@ func (l *incarnation) tend(running *loop.Loop) {
 	ticker := time.NewTicker(taskInterval)
 	defer ticker.Stop()
 	var refreshed time.Time
+	var reason string // the last that was logged for not serving
 	for serving := false; ; {
 		select {
 		case <-ticker.C:
@@ -110,9 +111,10 @@ func (l *incarnation) tend(running *loop.Loop) {
 		case err == nil && !serving:
 			l.Logger.Info("serving", "client", l.self.Client)
 			serving = true
-		case err != nil && serving && !l.leaving.Load():
+		case err == nil || l.leaving.Load():
+		case serving, reason != "" && err.Error() != reason: // a later reason may be the one that names the remedy
 			l.Logger.Warn("not serving", "because", err)
-			serving = false
+			serving, reason = false, err.Error()
 		}
 	}
 }
