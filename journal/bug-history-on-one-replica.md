@@ -42,3 +42,6 @@ On the wire there are two new messages, which an older node drops, two fields of
 **Tests.** In `lab/sim`: `TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt`, `TestTheLastReplicaWithARetainedRevisionStays` and `...WhileItIsDown`, `keeper_test.go`, and `backfill_test.go`,
 which has the merges. In `mvcc`: `backfill_test.go`. Most seeds with thin links now leave out history of any size, and the witness reads back all that is fetched.
 `TestARetainedRevisionOutlivesAReplicaThatCouldNotSendIt` and `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatItsLeaderMissed` are marked as expected to fail.
+
+**The fetch can be too slow.** In [an audit](fifth-audit.md) on crowded cores, a replica behind a link of 17 Mbit/s had not fetched some 7 MB after 95 s. The last full copy was then wiped, and 54 reads got "compacted".
+It was not traced. Probably it was getting on, in small pages on the background lane with rests between them. What is left to try is to fetch in the foreground while only one replica has the history.
