@@ -87,3 +87,28 @@ Some were changed after a run. `outrun-down` and `outrun-drained` gave a new nod
 | P56 | kept | In no recovery was a lost write or a partial transaction left unlisted. A confined prefix's keys are listed only as a range. |
 | P57 | **BROKEN** | `recover-fence`: after a false `--they-are-off`, nodes that ran on behind a cut gave 174 stale reads and acknowledged 174 writes. Those that woke or restarted there served nothing. |
 | P58, P59, P60, P61, P62, P63, P64, P65, P66 | kept | |
+
+## Again, on later fixes
+
+Commit `4c8fe3e`, with both kits unchanged and each scenario run once. Outside `recover`, no acknowledged write was lost and no wrong value was read.
+
+**Faults under load,** seed 20270108, all 14 scenarios: 1,048,173 requests answered, 98,398 refused and 13,203 of unknown outcome, with 76 faults or bouts of them and 2,437 changes.
+All 30 planted violations were found. The only late requests were the 293 of `restart`, none on a starved machine. No sync took over 71 ms.
+
+**Operators' commands:** 77 of 95 scenarios, 13 at a time, but the floods and `thousand-groups` alone; 64 passed. They replayed about 190,000 acknowledged writes and 290,000 reads.
+Not repeated: `absent-sites`, `bad-memory`, `ignore-value`, `limits`, `newcomer`, `packet-loss`, `policy`, `restore`, `restore-ahead`, `retention`, `rolling`, `rolling-followers`,
+`short-retention`, `sites`, `slow-disk`, `strangers`, `twin-name` and `wide`.
+
+**Now kept:** P22 and P23 (`empty-deletes`, `crowd`), and P50 as far as `branches` tests it. So were P6, P7, P12, P13, P33, P34, P39, P40 and P45, but the slow syncs that broke those
+did not recur in `faults`, so that says little. `slow-disks` now passes: with syncs of 100, 200 and 300 ms, service returned 2.1, 2.9 and 3.3 s after a kill, which is still over P13's 2 s.
+
+| broken | evidence |
+| --- | --- |
+| P27, P28 | **New: `outrun-wiped`,** which passed before. 54 reads were told "compacted" of revisions within the retention. A replica fetched no history in 82 s, twice what its link needs, while the node that had it was up. That node was then wiped. The cores were crowded, and the cause is not known. As before: `outrun-hasty`, 39 reads. |
+| P10, P17, P35 | **New: `mayhem`.** Two nodes of five restarted and a third was wiped. 15 of 45 groups then served nothing for the remaining four minutes, and asked for `recover --lost`. Eleven had a restarted voter and the wiped one, which is a known issue. **In four, the two other voters that `groups` listed had never restarted.** The wiped node had led those, and three had been split in the 4 s before. The kit counts this against P35 alone. |
+| P17, P35 | As before: `long-down-and-paused`, `long-down-and-cut`, `long-one-node-down`, `long-one-site`. P17 also in `restart` (293 of 384 requests), `restarts` and `waiting`. |
+| P10 | As before: `init`. |
+| P18 | As before: `recover-alone`, `shrink`. |
+| P2, P31 | As before: `recover-torn` left 561 transactions in part and lost 672 writes. It listed them all, so the scenario passes. |
+| P51 | As before: in `flood-puts`, 14 of bystanders' 2,727 requests got "too many requests". None waited over 0.49 s. Memory peaked at 1,455 MiB. |
+| P57 | As before: `recover-fence`, 170 stale reads and 170 acknowledged writes after a false `--they-are-off`. |
