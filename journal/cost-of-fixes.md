@@ -12,7 +12,7 @@ several cases, each of which names what ends it, and they add fields to several 
 | eb287c6 | 30.5, 26.5, 33.7 | 224, 214, 251 | 397, 413, 385 |
 | at 7198e21 | 28.0, 26.5, 28.9 | 218, 212, 226 | 400, 422, 398 |
 | eb287c6, again | 30.0, 26.7, 26.9 | 220, 216, 214 | 421, 416, 419 |
-| at 58dd2a7 | 27.0, 26.7, 27.3 | 214, 214, 216 | 418, 422, 417 |
+| at 25f0339 | 27.0, 26.7, 27.3 | 214, 214, 216 | 418, 422, 417 |
 
 In the first comparison the machine's host took CPU from the first and third pairs, and more from the old build. In the second it did from the old build's first run, and the new one's last.
 

@@ -1,8 +1,8 @@
 # The fifth audit
 
-**Summary.** Commit `5dc7fe0` was checked from outside against [the frozen promises](../docs/promise-list.md), by somebody who read the documents and none of the code.
+**Summary.** Commit `8dee8cd` was checked from outside against [the frozen promises](../docs/promise-list.md), by somebody who read the documents and none of the code.
 Apart from what `recover` did and announced, and one recovery that was told a lie, no acknowledged write was lost and no wrong value was read. Of 66 promises, 22 are broken and 7 were not tested.
-Three causes were not known before:
+Three causes were not known before. The first has since been [fixed](bug-rehearsal.md), and the third [in part](bug-slow-disk-elections.md); see [the later run](#again-on-later-fixes).
 
 - **A delete that finds nothing can share another write's revision.** This is a regression.
 - **After half a minute with no majority, one absent node stops the whole cluster,** even a node that no longer votes anywhere. This is a regression too, and is documented as `lapse`.
@@ -22,7 +22,7 @@ failing once and passing twice. `limits` passed, but its bystanders waited 5.8 s
 
 **33 new scenarios** were run on this commit and on an earlier one, from before the fixes that they test. The floods and `thousand-groups` had the cores to themselves on this commit, and shared them in most runs on the earlier one.
 
-| scenario | earlier | `5dc7fe0` |
+| scenario | earlier | `8dee8cd` |
 | --- | --- | --- |
 | `empty-deletes` | passes | **fails**, in both runs |
 | `long-down-and-paused`, `long-down-and-cut`, `long-one-node-down`, `long-one-site` | pass | **fail** |
@@ -90,7 +90,7 @@ Some were changed after a run. `outrun-down` and `outrun-drained` gave a new nod
 
 ## Again, on later fixes
 
-Commit `4c8fe3e`, with both kits unchanged and each scenario run once. Outside `recover`, no acknowledged write was lost and no wrong value was read.
+Commit `b9078d9`, with both kits unchanged and each scenario run once. Outside `recover`, no acknowledged write was lost and no wrong value was read.
 
 **Faults under load,** seed 20270108, all 14 scenarios: 1,048,173 requests answered, 98,398 refused and 13,203 of unknown outcome, with 76 faults or bouts of them and 2,437 changes.
 All 30 planted violations were found. The only late requests were the 293 of `restart`, none on a starved machine. No sync took over 71 ms.

@@ -216,6 +216,7 @@ Each was read by somebody who had not made it. The bug's own file has those that
 | The check of the seeds' shapes passes over an entry that a read of the past has failed as too large | Such a read [now fails only the branch that it is in](bug-rehearsal.md). A write by that entry would show in later reads. |
 | `TestRecoverFromOneNodeThatLacksSomeGroups` chooses its survivor afresh if a replica moves meanwhile | Its set-up raced with the evening out of a site. The assertions are the same, but its kill no longer overlaps a move by chance. That this caused its one failure is not proven. |
 | The tests of `collapse_test.go` do not check learners' snapshots, as their nodes have never restarted | [With that check](bug-skipped-split.md) two of them failed on their seeds. |
+| `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody/gets` is marked as one that may fail | It does on a crowded machine. The mark would let a longer stall pass too. |
 
 Seven tests of floods, which give a bystander one second, run in a step of their own. On a crowded machine they failed now and then.
 
