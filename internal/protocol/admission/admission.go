@@ -7,7 +7,7 @@
 // These are the rules, in the order in which a request meets them:
 //
 //	where        rule                  refuses or holds a request when                          reason
-//	gRPC server  Throttle              many requests are already being refused further in       Throttled
+//	gRPC server  Throttle              many are being refused further in, its sender's too      Throttled
 //	             (bounded semaphore)   MaxReceivedWeight of large requests is in memory         RequestMemory
 //	             (bounded account)     open requests fill their memory, and its sender has many RequestMemory
 //	             (bounded queue)       no memory for a large answer comes free in time          AnswerMemory

@@ -41,7 +41,8 @@ func (g *Gate) MayPass(parts, running int) bool {
 func (g *Gate) Busy() bool { return g.node.busy > 0.5 }
 
 // Wide decides on a new wide or broad transaction, given the groups that those of its kind already running span between
-// them, and how many others are waiting. Those that are held must be offered to WideWaiter in order of arrival.
+// them, and how many others are waiting. Those that are held must be offered to WideWaiter in their turn.
+// A refusal may be passed on to one of them, which then gives up its place.
 func (g *Gate) Wide(groups, running, waiting int) Verdict {
 	maxWaiting := 1024
 	if g.IsBroad(groups) {
@@ -56,16 +57,21 @@ func (g *Gate) Wide(groups, running, waiting int) Verdict {
 	return Hold
 }
 
-// WideWaiter decides on the wide transaction that has waited longest, which has so long left until its deadline. One
-// that has used half of its time is refused: it might not finish in the rest, and its outcome would then be unknown.
+// WideWaiter decides on the wide transaction whose turn it is, which has so long left until its deadline.
 func (g *Gate) WideWaiter(groups, running int, left time.Duration) Verdict {
 	switch {
-	case left < g.node.knobs.Timeout/2:
-		return g.refuse(WideTxns)
+	case g.WideOverdue(left):
+		return Refuse
 	case g.wideFits(groups, running):
 		return Admit
 	}
 	return Hold
+}
+
+// WideOverdue reports whether a waiter is refused, whoever's turn it is. That is once it has used half of its time: it
+// might not finish in the rest, and its outcome would then be unknown.
+func (g *Gate) WideOverdue(left time.Duration) bool {
+	return g.refuseIf(left < g.node.knobs.Timeout/2, WideTxns) == Refuse
 }
 
 // wideFits lets a transaction that is wider than the whole limit run alone.

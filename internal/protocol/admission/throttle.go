@@ -18,6 +18,9 @@ const (
 	keptPeriods = 3
 	// The throttle opens fully after this many periods in which it has refused nothing.
 	openAfter = 10
+	// A sender is throttled from its blamedAfter-th refusal, until it has had none for blamedFor. That is longer than a
+	// client backs off.
+	blamedAfter, blamedFor = 4, 3 * time.Second
 )
 
 // A Throttle refuses requests before they are even decoded, once they are being refused further in.
@@ -25,6 +28,9 @@ const (
 // Refusing a request that has been decoded, routed and sent over a WAN costs nearly as much as serving it, and its
 // client will send it again. So while there are refusals, only a little more is let in than is being served, and the
 // rest costs next to nothing.
+//
+// It holds back only the senders whose own requests are being refused. The others have done nothing to fill whatever is
+// full, and if that is the whole node they soon are refused too.
 //
 // It runs outside the loop, so its caller locks it and counts its refusals. The zero value lets everything in.
 type Throttle struct {
@@ -37,19 +43,52 @@ type Throttle struct {
 	good, calm int          // periods in a row with few refusals, and with none refused here
 }
 
+// A Sender is what one throttle knows of one client's connection. The zero value has had nothing refused.
+type Sender struct {
+	refusals  int // with no gap of blamedFor between them
+	refusedAt time.Time
+}
+
+// Refused notes that one of the sender's requests has been refused for overload.
+func (s *Sender) Refused(now time.Time) {
+	if now.Sub(s.refusedAt) >= blamedFor {
+		s.refusals = 0
+	}
+	s.refusals, s.refusedAt = min(s.refusals+1, blamedAfter), now
+}
+
+// AdmitsFrom is Admits for a request whose sender is known. One that is spared is charged to the allowance all the
+// same, which may be overdrawn by a period's worth.
+func (t *Throttle) AdmitsFrom(s *Sender, now time.Time) bool {
+	if s.refusals == blamedAfter && now.Sub(s.refusedAt) < blamedFor {
+		admitted := t.Admits(now)
+		if !admitted {
+			s.Refused(now)
+		}
+		return admitted
+	}
+	if t.advance(now); t.allowance != 0 && t.limiter.TokensAt(now) > -t.allowance {
+		t.limiter.ReserveN(now, 1)
+	}
+	return true
+}
+
 // Admits reports whether a request may come in.
 func (t *Throttle) Admits(now time.Time) bool {
+	if t.advance(now); t.allowance == 0 || t.limiter.AllowN(now, 1) {
+		return true
+	}
+	t.throttled++
+	return false
+}
+
+func (t *Throttle) advance(now time.Time) {
 	if elapsed := float64(now.Sub(t.began)) / float64(throttlePeriod); elapsed >= 1 {
 		t.adjust(elapsed)
 		t.limiter.SetLimitAt(now, rate.Limit(t.allowance/throttlePeriod.Seconds()))
 		t.limiter.SetBurstAt(now, int(keptPeriods*t.allowance))
 		t.began = now
 	}
-	if t.allowance == 0 || t.limiter.AllowN(now, 1) {
-		return true
-	}
-	t.throttled++
-	return false
 }
 
 // Ended notes that a request has been served, or else refused for overload.

@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route/routetest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -30,7 +31,7 @@ type rig struct {
 
 // TestScripts adds these commands to those of package routetest:
 //
-//	submit [if-absent=K] [put=(K...)] [get=(K...)] [else-get=K] [at=REV] [limit=N] [uncounted] [room=BYTES]
+//	submit [if-absent=K] [put=(K...)] [get=(K...)] [else-get=K] [at=REV] [limit=N] [uncounted] [room=BYTES] [connection=N] [times=N]
 //	compact at=REV
 //	recover keys=(K...) [rev=REV]    finishes another node's transaction; with rev, it is known to have committed
 //	await keys=(K...)
@@ -66,7 +67,13 @@ func (r *rig) command(t *testing.T, d *datadriven.TestData) (handled bool) {
 	c, other := r.coordinator, group.RequestID{Node: 4, Boot: 1, Seq: 99}
 	switch d.Cmd {
 	case "submit":
-		c.Submit(nil, parseTxn(t, d), r.printAnswer)
+		var caller route.Caller
+		if d.HasArg("connection") {
+			caller = connection(number[int](t, d, "connection"))
+		}
+		for range max(number[int](t, d, "times"), 1) {
+			c.Submit(caller, parseTxn(t, d), r.printAnswer)
+		}
 	case "compact":
 		c.Compact(number[kv.Revision](t, d, "at"), func(_ kv.Revision, err error) { r.Printf("compacted: %v", err) })
 	case "recover":
@@ -98,6 +105,12 @@ func (r *rig) command(t *testing.T, d *datadriven.TestData) (handled bool) {
 	}
 	return true
 }
+
+// A connection is a txn.Client that never leaves.
+type connection uint64
+
+func (connection) Err() error           { return nil }
+func (c connection) Connection() uint64 { return uint64(c) }
 
 func number[T ~int | ~int64](t *testing.T, d *datadriven.TestData, name string) T {
 	var n int

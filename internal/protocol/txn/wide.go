@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -52,42 +53,121 @@ type wideWaiter struct {
 	resume func(*operation)
 }
 
-// A wideQueue holds the permits in force, and the operations that wait for one.
+// A Client is a route.Caller that tells which connection it has come by. All other callers count as one.
+type Client interface{ Connection() uint64 }
+
+// A line is one connection's waiters, in order of arrival. It is never empty.
+type line struct {
+	connection uint64
+	waiters    []wideWaiter
+	turn       uint64 // of the first, on the scale of wideQueue.turn
+}
+
+// A wideQueue holds the permits in force, and the operations that wait for one. It shares the parts equally among the
+// connections that wait, by self-clocked fair queueing: an operation of n parts waits for about n of each other's.
 type wideQueue struct {
 	*node
 	broad   bool
 	permits []*permit
-	waiting []wideWaiter // bounded by admission control
+
+	lines        []*line // in order of turn
+	byConnection map[uint64]*line
+	waiting      int    // in all of them; bounded by admission control
+	turn         uint64 // of the last waiter that was admitted
 }
 
-// enter gives an operation over so many groups a permit, or else queues or refuses it.
-func (q *wideQueue) enter(op *operation, parts int, resume func(*operation)) admission.Verdict {
-	verdict := q.Gate.Wide(parts, q.permittedParts(), len(q.waiting))
-	switch verdict {
-	case admission.Admit:
+// enter gives an operation over so many groups a permit, or else queues or refuses it. If the queue is full, the
+// operation that is refused is the last of the longest line, which may be another than this.
+func (q *wideQueue) enter(op *operation, parts int, resume func(*operation)) (admitted bool, refused *operation) {
+	verdict := q.Gate.Wide(parts, q.permittedParts(), q.waiting)
+	if verdict == admission.Admit {
 		q.grant(op, parts)
-	case admission.Hold:
-		q.waiting = append(q.waiting, wideWaiter{op, parts, resume})
+		return true, nil
 	}
-	return verdict
+	var connection uint64
+	if client, ok := op.caller.(Client); ok {
+		connection = client.Connection()
+	}
+	own := q.byConnection[connection]
+	if own == nil {
+		own = &line{connection: connection, turn: q.turn + uint64(parts)}
+	}
+	if verdict == admission.Refuse {
+		longest := slices.MaxFunc(q.lines, func(a, b *line) int { return len(a.waiters) - len(b.waiters) })
+		last := len(longest.waiters) - 1
+		if last <= len(own.waiters) {
+			return false, op
+		}
+		refused = longest.waiters[last].op
+		longest.waiters = slices.Delete(longest.waiters, last, last+1)
+		q.waiting--
+	}
+	if len(own.waiters) == 0 {
+		q.place(own)
+	}
+	own.waiters = append(own.waiters, wideWaiter{op, parts, resume})
+	q.waiting++
+	return false, refused
 }
 
-// next removes the first waiter if it is admitted or refused. The verdict is Hold if none can be.
+// place puts a line behind all those whose turn is no later.
+func (q *wideQueue) place(l *line) {
+	i := sort.Search(len(q.lines), func(i int) bool { return q.lines[i].turn > l.turn })
+	q.lines = slices.Insert(q.lines, i, l)
+	if q.byConnection == nil {
+		q.byConnection = make(map[uint64]*line)
+	}
+	q.byConnection[l.connection] = l
+}
+
+// pop removes a line's first waiter. The caller must take the line out of q.lines if that was its last.
+func (q *wideQueue) pop(l *line) wideWaiter {
+	first := l.waiters[0]
+	l.waiters[0], l.waiters = wideWaiter{}, l.waiters[1:]
+	if q.waiting--; len(l.waiters) == 0 {
+		delete(q.byConnection, l.connection)
+	}
+	return first
+}
+
+func (op *operation) abandoned() bool { return op.caller != nil && op.caller.Err() != nil }
+
+// next removes the waiter whose turn it is, if it is admitted or refused. The verdict is Hold if it is neither.
 func (q *wideQueue) next() (wideWaiter, admission.Verdict) {
-	if len(q.waiting) == 0 {
+	if len(q.lines) == 0 {
 		return wideWaiter{}, admission.Hold
 	}
-	first, verdict := q.waiting[0], admission.Refuse
-	if op := first.op; op.caller == nil || op.caller.Err() == nil {
-		verdict = q.Gate.WideWaiter(first.parts, q.permittedParts(), op.deadline.Sub(q.Clock.Now()))
+	l := q.lines[0]
+	first, verdict := l.waiters[0], admission.Refuse
+	if !first.op.abandoned() {
+		verdict = q.Gate.WideWaiter(first.parts, q.permittedParts(), first.op.deadline.Sub(q.Clock.Now()))
 	}
-	if verdict != admission.Hold {
-		q.waiting = slices.Delete(q.waiting, 0, 1)
+	if verdict == admission.Hold {
+		return first, verdict
+	}
+	if q.pop(l); len(l.waiters) == 0 || verdict == admission.Admit {
+		q.lines = slices.Delete(q.lines, 0, 1)
 	}
 	if verdict == admission.Admit {
 		q.grant(first.op, first.parts)
+		if q.turn = l.turn; len(l.waiters) > 0 {
+			l.turn += uint64(l.waiters[0].parts)
+			q.place(l)
+		}
 	}
 	return first, verdict
+}
+
+// expire removes the waiters that are refused before their line's turn has come.
+func (q *wideQueue) expire() (refused []*operation) {
+	spent := func(op *operation) bool { return op.abandoned() || q.Gate.WideOverdue(op.deadline.Sub(q.Clock.Now())) }
+	q.lines = slices.DeleteFunc(q.lines, func(l *line) bool {
+		for len(l.waiters) > 0 && spent(l.waiters[0].op) {
+			refused = append(refused, q.pop(l).op)
+		}
+		return len(l.waiters) == 0
+	})
+	return refused
 }
 
 // permittedParts drops the permits that no longer count, and returns the sum of the others.
@@ -129,14 +209,14 @@ func (c *Coordinator) admitWidth(op *operation, parts int, resume func(*operatio
 	default:
 		return true
 	}
-	verdict := queue.enter(op, parts, resume)
-	if verdict != admission.Admit {
+	admitted, refused := queue.enter(op, parts, resume)
+	if !admitted {
 		c.NotStarted++
 	}
-	if verdict == admission.Refuse {
-		c.fail(op, kv.ErrTooManyWide)
+	if refused != nil {
+		c.fail(refused, kv.ErrTooManyWide)
 	}
-	return verdict == admission.Admit
+	return admitted
 }
 
 func (op *operation) dropPermit() {
@@ -144,7 +224,7 @@ func (op *operation) dropPermit() {
 	op.permit = nil
 }
 
-// admitWaiting resumes or fails a queue's waiting operations in order, until one must go on waiting.
+// admitWaiting resumes or fails a queue's waiting operations in turn, until one must go on waiting.
 func (c *Coordinator) admitWaiting(q *wideQueue) {
 	for w, verdict := q.next(); verdict != admission.Hold; w, verdict = q.next() {
 		if verdict == admission.Refuse {
@@ -153,6 +233,9 @@ func (c *Coordinator) admitWaiting(q *wideQueue) {
 		}
 		w.op.age, w.op.began = c.nextAge(), c.Clock.Now() // or it might be overdue before it had begun
 		w.resume(w.op)
+	}
+	for _, op := range q.expire() {
+		c.fail(op, kv.ErrTooManyWide)
 	}
 }
 

@@ -92,7 +92,7 @@ func NewServer(backend Backend, opts Options, extra ...grpc.ServerOption) *grpc.
 	if opts.Memory == nil {
 		opts.Memory = memory.NewBudget(DefaultAnswerBytes)
 	}
-	throttled := &throttledBackend{Backend: backend, refuse: opts.refuse}
+	throttled := &throttledBackend{Backend: backend, others: lockedThrottle{index: 1}, refuse: opts.refuse}
 	gate := memory.NewGate(memory.Rules{
 		Largest: opts.largestMessage(), Screen: screen, Weigh: weigh,
 		Refuse: func() error { return opts.refuse(admission.RequestMemory) },

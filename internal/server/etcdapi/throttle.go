@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 // A throttledBackend refuses excess requests from their headers, before gRPC gives each a goroutine. Go has no
@@ -27,19 +28,27 @@ type throttledBackend struct {
 type lockedThrottle struct {
 	mu       sync.Mutex
 	throttle admission.Throttle
+	index    int // in a connection's Senders
 }
 
-func (t *lockedThrottle) admits() bool {
+// conn may be nil, here and below.
+func (t *lockedThrottle) admits(conn *memory.Connection) bool {
 	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.throttle.Admits(now)
+	if conn == nil {
+		return t.throttle.Admits(now)
+	}
+	return t.throttle.AdmitsFrom(&conn.Senders[t.index], now)
 }
 
-func (t *lockedThrottle) ended(refused bool) {
+func (t *lockedThrottle) ended(conn *memory.Connection, refused bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.throttle.Ended(refused)
+	if refused && conn != nil {
+		conn.Senders[t.index].Refused(time.Now())
+	}
 }
 
 // throttle returns nil for a method that is always let in.
@@ -54,19 +63,31 @@ func (b *throttledBackend) throttle(method string) *lockedThrottle {
 }
 
 func (b *throttledBackend) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
-	if t := b.throttle(call.FullMethodName); t != nil && !t.admits() {
+	if t := b.throttle(call.FullMethodName); t != nil && !t.admits(memory.ConnectionOf(ctx)) {
 		return ctx, b.refuse(admission.Throttled)
 	}
 	return ctx, nil
 }
 
+// A caller is a request's context as a txn.Client, so that connections take turns in the coordinator's queues.
+type caller struct {
+	context.Context
+	connection uint64
+}
+
+func (c caller) Connection() uint64 { return c.connection }
+
 // Do implements Backend, and tells the throttle what was served and what refused.
 func (b *throttledBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+	conn := memory.ConnectionOf(ctx)
+	if conn != nil {
+		ctx = caller{ctx, conn.ID}
+	}
 	result, err := b.Backend.Do(ctx, txn)
 	method, _ := grpc.Method(ctx)
 	refused := showsOverload(txn, err)
 	if t := b.throttle(method); t != nil && (refused || err == nil) {
-		t.ended(refused)
+		t.ended(conn, refused)
 	}
 	return result, err
 }

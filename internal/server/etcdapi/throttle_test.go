@@ -3,12 +3,19 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 func TestOnlyOverloadShutsOutOtherKeys(t *testing.T) {
@@ -29,5 +36,70 @@ func TestOnlyOverloadShutsOutOtherKeys(t *testing.T) {
 		if throttled := reached < sent; throttled != throttles {
 			t.Errorf("after %q, %d of %d requests were let in", cause, reached, sent)
 		}
+	}
+}
+
+// connectTo serves a backend as a node does, and returns the means to open connections to it.
+func connectTo(t *testing.T, backend Backend) func() pb.KVClient {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	budget := memory.NewBudget(DefaultAnswerBytes)
+	server := NewServer(backend, Options{Memory: budget})
+	go server.Serve(budget.Listener(listener))
+	t.Cleanup(server.Stop)
+	return func() pb.KVClient {
+		conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		return pb.NewKVClient(conn)
+	}
+}
+
+func TestAFloodOfPutsHasNoOtherClientsRefused(t *testing.T) {
+	backend := newBackend()
+	var reached atomic.Int64
+	backend.do = func(_ context.Context, txn *kv.Txn) (kv.Result, error) {
+		if len(txn.Then[0].Value) == 0 {
+			return kv.Result{Ops: make([]kv.OpResult, 1)}, nil
+		}
+		reached.Add(1)
+		return kv.Result{}, kv.ErrOverloaded
+	}
+	connect := connectTo(t, backend)
+	flooder, bystander := connect(), connect()
+	for sent, began := int64(0), time.Now(); sent-reached.Load() < 500; sent++ { // until so many have been throttled
+		if time.Since(began) > time.Minute {
+			t.Fatalf("%d of the flood's %d were let in", reached.Load(), sent)
+		}
+		_, _ = flooder.Put(t.Context(), &pb.PutRequest{Key: []byte("a"), Value: []byte("v")})
+		if sent%10 != 0 {
+			continue
+		}
+		if _, err := bystander.Put(t.Context(), &pb.PutRequest{Key: []byte("z")}); err != nil {
+			t.Fatalf("after %d of the flood's, the bystander got %v", sent, err)
+		}
+	}
+}
+
+func TestTheStoreIsToldEachRequestsConnection(t *testing.T) {
+	backend, told := newBackend(), make(chan uint64, 1)
+	backend.do = func(ctx context.Context, _ *kv.Txn) (kv.Result, error) {
+		told <- ctx.(txn.Client).Connection()
+		return kv.Result{Ops: make([]kv.OpResult, 1)}, nil
+	}
+	connectionOf := func(client pb.KVClient) uint64 {
+		if _, err := client.Put(t.Context(), &pb.PutRequest{Key: []byte("a")}); err != nil {
+			t.Fatal(err)
+		}
+		return <-told
+	}
+	connect := connectTo(t, backend)
+	one, other := connect(), connect()
+	if a, b, c := connectionOf(one), connectionOf(other), connectionOf(one); a == b || a != c {
+		t.Errorf("the first connection is %d and %d, and the second %d", a, c, b)
 	}
 }

@@ -3,6 +3,7 @@ package memory
 import (
 	"cmp"
 	"container/list"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -100,13 +101,21 @@ func (l *ledger) exceeded(held int64) bool {
 func (a *account) read(bytes int) {
 	a.mu.Lock()
 	a.unclaimed += bytes
-	for a.settle() {
+	for ended := 1; a.settle(); ended++ {
 		p := a.endNewest(true)
 		if p == nil {
 			return
 		}
 		p.interrupt()
+		giveWay(ended)
 		a.mu.Lock()
+	}
+}
+
+// giveWay is called by one who has woken so many requests' goroutines in a row, and lets those run. See mostReady.
+func giveWay(woken int) {
+	if woken%mostReady == 0 {
+		runtime.Gosched()
 	}
 }
 
@@ -178,13 +187,20 @@ func (l *ledger) relieve() {
 		if h.stuck && !enough() {
 			_ = h.Close() // its client sees the connection break, which is all that could be reported
 		}
+		var ended []*passage
 		for !enough() && h.account.holds() > h.held/2 {
 			p := h.account.endNewest(false)
 			if p == nil {
 				break
 			}
-			go p.interrupt() // gRPC has locked the connection that announces a request, and may lock it to end a stream
+			ended = append(ended, p)
 		}
+		go func() { // gRPC has locked the connection that announces a request, and may lock it to end a stream
+			for i, p := range ended {
+				p.interrupt()
+				giveWay(i + 1)
+			}
+		}()
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
@@ -46,6 +47,7 @@ type Budget struct {
 	attached sync.Map // from a response to its *Allocation, until it is encoded
 
 	requests ledger
+	accepted atomic.Uint64 // connections
 }
 
 // The pools.

@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/peer"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 )
 
 const (
@@ -21,6 +23,11 @@ const (
 // A Connection is a client's connection, with its account.
 type Connection struct {
 	net.Conn
+	// ID is not zero, and no other of the budget's connections has had it.
+	ID uint64
+	// Senders has its record with each of the server's throttles, which guard them.
+	Senders [2]admission.Sender
+
 	budget  *Budget
 	account account
 
@@ -52,7 +59,7 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	conn := &Connection{
-		Conn: c, budget: l.budget, account: account{ledger: &l.budget.requests},
+		Conn: c, ID: l.budget.accepted.Add(1), budget: l.budget, account: account{ledger: &l.budget.requests},
 		slots: make(chan struct{}, ownSlots), heavy: semaphore.NewWeighted(connectionWeight),
 	}
 	l.budget.requests.connections.Store(conn, nil)

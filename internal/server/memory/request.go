@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -33,11 +34,15 @@ const (
 	// A request's weight is about the bytes that a node could take in for the same work. The heavy requests
 	// of one connection come to at most a tenth of a second of its loop.
 	lightWeight      = 32 << 10
+	slightWeight     = 8 << 10 // above this a light request waits too, but only for others of its connection
 	connectionWeight = 16 << 20
 	runningWeight    = 48 << 20 // of all connections
 	// A request that takes longer than this is waiting for something else, such as a group that is down, and
 	// stops counting. Otherwise it would hold up the requests for healthy groups.
 	weighsFor = 500 * time.Millisecond
+	// Each request gets a goroutine, and Go has no priorities: after every time slice the node's loop waits for all that
+	// are ready to run. So a connection gives way once it has started or woken so many.
+	mostReady = 32
 )
 
 // Rules are what a gate needs to know of its server.
@@ -122,7 +127,11 @@ func (g *Gate) Announce(ctx context.Context, call *tap.Info) (context.Context, e
 	}
 	a.mu.Lock()
 	a.announced++
+	unstarted := a.announced
 	a.mu.Unlock()
+	if unstarted > mostReady {
+		runtime.Gosched()
+	}
 	bytes := 0
 	for name, values := range call.Header {
 		for _, value := range values {
@@ -144,7 +153,7 @@ type passage struct {
 	in     incoming
 
 	weight int64
-	expiry *time.Timer // releases the weight; nil unless a heavy request has been admitted
+	expiry *time.Timer // releases the weight; nil unless it has taken any
 
 	// Guarded by the account's lock.
 	overhead, bytes int           // what the stream is counted for, and its request
@@ -222,7 +231,7 @@ func (p *passage) RecvMsg(request any) error {
 		defer func() { <-slot }()
 	}
 	weight, err := p.receive(request)
-	if err == nil && weight > lightWeight && !p.method.ClientStreams {
+	if err == nil && weight > slightWeight && !p.method.ClientStreams {
 		err = p.awaitTurn(min(int64(weight), connectionWeight))
 	}
 	if err != nil {
@@ -284,9 +293,17 @@ func (p *passage) takeSlot() (chan struct{}, error) {
 	}
 }
 
-// awaitTurn returns when a heavy request may run.
+// awaitTurn returns when a request of more than slightWeight may run.
 func (p *passage) awaitTurn(weight int64) error {
 	ctx, g := p.Context(), p.gate
+	if weight <= lightWeight {
+		if err := p.conn.heavy.Acquire(ctx, weight); err != nil {
+			return status.FromContextError(err).Err()
+		}
+		p.weight = weight
+		p.expiry = time.AfterFunc(weighsFor, p.release)
+		return nil
+	}
 	if !g.received.TryAcquire(weight) {
 		return g.rules.Refuse()
 	}
@@ -359,7 +376,9 @@ func (p *passage) end() {
 }
 
 func (p *passage) release() {
-	p.gate.running.Release(p.weight)
 	p.conn.heavy.Release(p.weight)
-	p.gate.received.Release(p.weight)
+	if p.weight > lightWeight {
+		p.gate.running.Release(p.weight)
+		p.gate.received.Release(p.weight)
+	}
 }
