@@ -146,9 +146,6 @@ func TestAWidePinIsInForceInTimeDuringARefill(t *testing.T) {
 	for name, c := range map[string]struct{ groups, bytes int }{"large": {150, 300 << 10}, "many": {600, 0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if knownbug.Fails(t, "bug-refill-burst.md", `the pin took`) {
-				return
-			}
 			s := withEmptyGroups(t, 1, c.groups, 1, 1, 1)
 			for i := 0; i < c.groups && c.bytes > 0; i++ {
 				put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), 10000+i)), Value: make([]byte, c.bytes)}
@@ -171,8 +168,8 @@ func TestAWidePinIsInForceInTimeDuringARefill(t *testing.T) {
 			took := s.awaitGroups(2*time.Minute, func(start string, leader plan.NodeID, p *plan.Plan) bool {
 				return !keys.Users.Contains(start) || leader == 4 && p.Goal.Protocol == plan.Owner
 			})
-			if took > 10*time.Second {
-				t.Errorf("the pin took %v", took)
+			if t.Logf("the pin took %v", took); took > 10*time.Second {
+				t.Fail()
 			}
 		})
 	}

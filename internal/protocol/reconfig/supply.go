@@ -215,6 +215,7 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 		Live: usage.LiveBytes, Urgent: !order.Background && state.Plan.Votes(order.To),
 		Pinned: s.Pinned(&state), Routine: s.routine(&state, order.To),
 	}
+	need.Unmeasured = need.Pinned && !size.Measured() && !size.Below(s.node.Knobs.ChunkBytes)
 	// A delegate's own link may have room, when the thin one is the leader's.
 	if order.Background && (leader == s.node.Self || s.node.Links.Full(order.To)) {
 		need.Lane = wire.Bulk
@@ -228,7 +229,7 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 	if need.Lean {
 		bytes = min(bytes, size.MaxLive())
 	}
-	if need.Pinned && !size.Measured() { // it may be of any size, so neither end must let it share a place
+	if need.Unmeasured { // a receiver that does not know of that lets none share a place that is over a chunk
 		bytes = max(bytes, int64(s.node.Knobs.ChunkBytes)+1)
 	}
 	state.GCThreshold, state.Kept = threshold, nil

@@ -55,6 +55,7 @@ type Incoming struct {
 	fedAt   clock.Instant // when a chunk last came
 
 	thin, background bool // as offered
+	unmeasured       bool // likewise
 	yields           bool // it is in the background now
 	pinned           bool // when it was offered
 }
@@ -110,7 +111,7 @@ func (r *Receiver) Spans() (spans []keys.Span) {
 func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) *Incoming {
 	t := &Incoming{
 		From: from, Leader: offer.Leader, Term: offer.Term, State: new(group.State),
-		id: offer.Transfer, size: offer.Bytes, thin: offer.Thin, background: offer.Background,
+		id: offer.Transfer, size: offer.Bytes, thin: offer.Thin, background: offer.Background, unmeasured: offer.Unmeasured,
 	}
 	if err := codec.Unmarshal(offer.State, t.State); err != nil {
 		r.Effects.Report(event.Event{Kind: event.SnapshotMalformed, Peer: from, Details: []any{"err", err}})
@@ -149,7 +150,7 @@ func (r *Receiver) hasPlace(t *Incoming) bool {
 	taken := 0
 	for _, other := range r.transfers {
 		if other.pinned == t.pinned {
-			taken += weight(other.pinned && max(other.size, other.Bytes) <= int64(r.Knobs.ChunkBytes))
+			taken += r.weight(other.pinned && !other.unmeasured, max(other.size, other.Bytes))
 		}
 	}
 	return taken < r.Knobs.MaxSnapshots*sharers

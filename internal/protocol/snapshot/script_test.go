@@ -31,7 +31,7 @@ import (
 //	abandon GROUP before=INDEX
 //	terms [unwanted] [room=BYTES] [demand=READS]     for the receiver's answers
 //	install                           the snapshots that have arrived
-//	offer GROUP SPAN from=NODE [bytes=BYTES] [thin] [background] [malformed]     from another sender
+//	offer GROUP SPAN from=NODE [bytes=BYTES] [thin] [background] [unmeasured] [malformed]     from another sender
 //	chunk GROUP from=NODE             a malformed one
 func TestScripts(t *testing.T) {
 	envtest.Walk(t, func() func(envtest.Command) {
@@ -94,6 +94,7 @@ func (s *script) run(c envtest.Command) {
 	case "offer":
 		offer := &wire.Offer{Transfer: c.Arg(0).Uint(), State: codec.Marshal(hosttest.State(c))}
 		offer.Bytes, offer.Thin, offer.Background = int64(c.Option("bytes", "").Int()), c.Has("thin"), c.Has("background")
+		offer.Unmeasured = c.Has("unmeasured")
 		if c.Has("malformed") {
 			offer.State = []byte{0xff}
 		}

@@ -49,8 +49,9 @@ const (
 	// However small a snapshot is, installing it flushes the receiver's memtable. So one that is routine, or shares its
 	// place, keeps that for leastTime: a node sends another 20 routine ones a second. It must be less than retryDelay.
 	leastTime = 150 * time.Millisecond
-	// A pinned group's snapshot of one chunk takes two round trips and next to no bandwidth, so this many share a place.
-	sharers = 8
+	// A snapshot that is smaller than the window takes two round trips whatever its size. So a pinned group's takes only
+	// as much of a place as it does of the window, and up to this many share one.
+	sharers = 16
 )
 
 // Config is what both ends need of their node.
@@ -67,12 +68,12 @@ func (c Config) Pinned(state *group.State) bool {
 	return rule.Pin != 0 || rule.PinLeader != ""
 }
 
-// weight returns how much of a place a snapshot takes. A whole one is sharers.
-func weight(shares bool) int {
-	if shares {
-		return 1
+// weight returns how much of a place a snapshot of so many bytes takes, if it may share one. A whole one is sharers.
+func (c Config) weight(shares bool, bytes int64) int {
+	if !shares {
+		return sharers
 	}
-	return sharers
+	return int(min(1+bytes/int64(c.Knobs.ChunkBytes*window/sharers), sharers))
 }
 
 // A Sender sends all of a node's snapshots. It has at most one transfer for each group and receiver, and at most a window
@@ -103,6 +104,8 @@ type Need struct {
 	Pinned bool // see Config.Pinned
 	// Routine is set when a replica moves within its site, in a group that lacks no voter.
 	Routine bool
+	// Unmeasured is set if the group may be of any size, so that neither end must let it share a place.
+	Unmeasured bool
 }
 
 // A Delivery is a group's state as of an entry, on its way to a node.
@@ -118,7 +121,7 @@ type outgoing struct {
 	id     uint64
 	index  uint64
 	whole  int64 // about how large it is, if it has all the history; or else zero
-	shares bool  // its place, with other small ones
+	weight int   // see Config.weight
 
 	view     *mvcc.View // nil once over
 	exporter *mvcc.Exporter
@@ -150,11 +153,11 @@ func (s *Sender) Wants(need Need) bool {
 			s.update(t, need)
 			return false
 		}
-		holds := !t.over || (need.Routine || t.shares) && s.Clock.Since(t.beganAt) < leastTime
+		holds := !t.over || (need.Routine || t.weight < sharers) && s.Clock.Since(t.beganAt) < leastTime
 		if holds && t.Lane == need.Lane && t.Pinned == need.Pinned { // those in the background are slow, and must keep no other waiting
-			active += weight(t.shares)
+			active += t.weight
 			if t.To == need.To {
-				toSame += weight(t.shares)
+				toSame += t.weight
 			}
 		}
 	}
@@ -262,7 +265,7 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 	t := &outgoing{Need: need, id: s.last, index: state.Applied.Index, view: s.Store.View()}
 	now := s.Clock.Now()
 	t.beganAt, t.heardAt, t.askedAt, t.movedAt = now, now, now, now
-	t.shares = need.Pinned && !need.Routine && bytes <= int64(s.Knobs.ChunkBytes)
+	t.weight = s.weight(need.Pinned && !need.Routine && !need.Unmeasured, bytes)
 	if !need.Lean {
 		t.whole = bytes
 	}
@@ -271,7 +274,7 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 	s.transfers = append(s.transfers, t)
 	s.Out.Send(t.To, wire.Client, &wire.Offer{
 		Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state), Bytes: bytes,
-		Thin: s.Links.Full(t.To), Background: t.Lane == wire.Bulk,
+		Thin: s.Links.Full(t.To), Background: t.Lane == wire.Bulk, Unmeasured: need.Unmeasured,
 	})
 }
 
@@ -294,7 +297,7 @@ func (s *Sender) Receive(from plan.NodeID, receipt *wire.Receipt) {
 		t.unstored[0], t.unstored, t.stored = nil, t.unstored[1:], t.stored+1
 	}
 	t.sent = max(t.sent, t.stored)
-	t.shares = t.shares && t.bytes <= int64(s.Knobs.ChunkBytes) // its size was only an estimate
+	t.weight = max(t.weight, s.weight(true, t.bytes)) // its size was only an estimate
 	if t.complete && len(t.unstored) == 0 {
 		s.setbacks[pair{t.Group, t.To}] = setback{at: t.heardAt}
 	}

@@ -216,6 +216,7 @@ func (c *Collector) sweep(state *group.State, s *Size, sweep func() (mvcc.Usage,
 		c.sweeping, c.pausedUntil = keys.Span{}, c.node.Clock.Now().Add(time.Duration(pause))
 		if state.Span == span { // or else it has split or merged meanwhile
 			s.usage, s.measured = usage, true
+			s.bounded, s.bound = true, usage.TotalBytes+s.written
 			s.garbage = min(s.garbage, usage.TotalBytes-usage.LiveBytes)
 		}
 	})

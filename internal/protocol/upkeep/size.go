@@ -28,6 +28,9 @@ type Size struct {
 	usage    mvcc.Usage // as last measured
 	measured bool
 	written  int64 // since then
+	// If bounded, it holds about bound bytes at most. Unlike the estimate, that stays true of either half of a split.
+	bounded bool
+	bound   int64
 
 	garbage     int64 // written before then, and since old versions were last collected
 	deleted     bool  // since it was last measured; the size of a delete says nothing of the garbage that it makes
@@ -52,7 +55,7 @@ const scansPerSave = 64
 
 // Applied takes account of an entry, and reports whether the replica's state should be saved now.
 func (s *Size) Applied(e *replica.Entry) (save bool) {
-	s.written += int64(e.Size)
+	s.grow(int64(e.Size))
 	s.inflow.bytes += e.Size
 	txn := group.TxnOf(e.Command)
 	if txn == nil {
@@ -67,20 +70,26 @@ func (s *Size) Applied(e *replica.Entry) (save bool) {
 }
 
 // Copied takes account of the stored values that an entry has copied, which its size does not show.
-func (s *Size) Copied(bytes int) { s.written += int64(bytes) }
+func (s *Size) Copied(bytes int) { s.grow(int64(bytes)) }
 
 // Installed takes account of the snapshot that the replica came from. Until it was measured, the replica would
 // otherwise seem to cost nothing to pass on.
-func (s *Size) Installed(bytes int64) { s.written += bytes }
+func (s *Size) Installed(bytes int64) { s.grow(bytes) }
+
+func (s *Size) grow(bytes int64) { s.written, s.bound = s.written+bytes, s.bound+bytes }
 
 // Fetched takes account of a page of history.
-func (s *Size) Fetched(bytes int64, last bool) { s.written, s.fetching = s.written+bytes, !last }
+func (s *Size) Fetched(bytes int64, last bool) {
+	s.grow(bytes)
+	s.fetching = !last
+}
 
 // Split halves the estimate, and returns that of the new right half. Both are then due to be measured.
 func (s *Size) Split() (right Size) {
 	u, inflow := s.usage, s.inflow
 	right.usage = mvcc.Usage{LiveBytes: u.LiveBytes / 2, LiveKeys: u.LiveKeys / 2, TotalBytes: u.TotalBytes / 2}
 	right.written, right.garbage, right.deleted, right.collectedAt = s.written/2, s.garbage/2, s.deleted, s.collectedAt
+	right.bounded, right.bound = s.bounded, s.bound
 	*s = right
 	s.inflow = inflow
 	return right
@@ -93,6 +102,7 @@ func (s *Size) Merge(right *Size) {
 	s.usage.TotalBytes += right.usage.TotalBytes
 	s.written, s.garbage, s.measured = s.written+right.written, s.garbage+right.garbage, false
 	s.deleted = s.deleted || right.deleted
+	s.bounded, s.bound = s.bounded && right.bounded, s.bound+right.bound
 }
 
 // Usage returns the estimate. All that has been written since the last measurement counts as old versions.
@@ -103,6 +113,9 @@ func (s *Size) Usage() wire.Usage {
 
 // Measured reports whether the estimate rests on a measurement. After a restart it starts from zero.
 func (s *Size) Measured() bool { return s.measured }
+
+// Below reports whether it is known to hold less than so many bytes, though it may not have been measured since a split.
+func (s *Size) Below(bytes int) bool { return s.bounded && s.bound < int64(bytes) }
 
 // MaxLive returns what the newest versions would take if nothing had been overwritten since the last measurement.
 func (s *Size) MaxLive() int64 { return s.usage.LiveBytes + s.written }

@@ -118,6 +118,7 @@ type (
 		Bytes      int64       // about how much room it needs
 		Thin       bool        // it will cross a link with a known capacity
 		Background bool        // it will take only the bandwidth that is left
+		Unmeasured bool        // it may be far larger than Bytes
 	}
 	// A Chunk is the next piece of a snapshot.
 	Chunk struct {
@@ -308,6 +309,7 @@ func (m *Offer) Code(c *codec.Coder) {
 	codec.Int(c, 5, &m.Bytes)
 	codec.Bool(c, 6, &m.Thin)
 	codec.Bool(c, 7, &m.Background)
+	codec.Bool(c, 8, &m.Unmeasured)
 }
 
 // Code implements codec.Value.
