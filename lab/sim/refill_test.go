@@ -13,7 +13,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	reported "github.com/shapeshift-kv/shapeshift/internal/protocol/event"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // withEmptyGroups returns a controlled cluster with many groups that are all but empty, and round trips of 150 ms.
@@ -72,9 +71,7 @@ func TestPinsAndARefillDoNotHoldEachOtherUp(t *testing.T) {
 
 // A node with 150 replicas is drained, and taken back. They move a few at a time, from one node of the site to the other.
 func TestReplicasMoveAFewAtATime(t *testing.T) {
-	if knownbug.Fails(t, "bug-refill-burst.md", `a leader moved \d+ at once`) {
-		return
-	}
+	t.Parallel()
 	drainAndTakeBack(t, 16)
 }
 

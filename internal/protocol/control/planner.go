@@ -116,7 +116,7 @@ func (p *planner) evaluate() (wrote bool) {
 	p.resizer.resize(s)
 	d := p.choose(s, w)
 	p.place(s, d)
-	p.busy = p.busy || s.switching
+	p.busy = p.busy || s.switching || p.placer.Waiting() || p.placer.Filling()
 	return w.arrived.Writes+w.arrived.Shared > 0
 }
 
@@ -211,6 +211,7 @@ func (p *planner) setGoal(s *situation, kind CommandKind, goal plan.Layout) {
 	invariant.Check(p.replica.Leader() == s.view.Self, "only a group's leader sets its goal")
 	for _, node := range goal.Replicas {
 		if !s.group.Plan.Goal.Replicas.Has(node) {
+			p.placer.Fill(node)
 			p.reportMove(node, "replica", p.placer.Why(&s.group, node))
 		}
 	}

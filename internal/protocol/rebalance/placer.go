@@ -22,6 +22,10 @@ const (
 	smallGroup = 24 << 20
 	// votersTimeout is how long a group waits for a new voter that is behind, before it goes on without it.
 	votersTimeout = 1500 * time.Millisecond
+
+	// While MaxFilling of a leader's groups are getting new replicas on one node, it begins no move there that can wait:
+	// to drain a node, or to even out a site. A group stops counting after fillTime, so that moves which are stuck hold up no others.
+	MaxFilling, fillTime = 16, 10 * time.Second
 )
 
 // A Placer finds the nodes for one group, while this node leads it. It has at most one move under way in each site.
@@ -34,6 +38,10 @@ type Placer struct {
 	why      string        // the reason for the last of them
 	awaiting clock.Instant // since when the voters have not been the goal's
 	spilled  clock.Instant // when the group was chosen to relieve its node
+
+	newcomers plan.Nodes    // where it has asked for replicas that have yet to catch up
+	filling   clock.Instant // when it asked for the last of them
+	waiting   bool          // see Waiting
 }
 
 // Lead returns a Placer for a group whose replica has been added. Close it when the node stops leading.
@@ -51,6 +59,46 @@ func (p *Placer) Close() {
 	invariant.Check(p.replica.placed, "a placer is closed once")
 	p.replica.placed = false
 	p.balancer.placers--
+	p.setNewcomers(nil)
+}
+
+// Fill notes that the group is to have a new replica on a node.
+func (p *Placer) Fill(node plan.NodeID) {
+	p.setNewcomers(p.newcomers.With(node))
+	p.filling = p.view.Clock.Now()
+}
+
+// Filling reports whether the group counts towards MaxFilling, which only Update ends.
+func (p *Placer) Filling() bool { return len(p.newcomers) > 0 }
+
+// Waiting reports whether the group has had to put off a move, since the last Update.
+func (p *Placer) Waiting() bool { return p.waiting }
+
+// crowded returns the nodes on which the group must wait for a new replica, if it can.
+func (p *Placer) crowded() plan.Nodes {
+	if len(p.newcomers) > 0 { // it is counted already
+		return nil
+	}
+	return p.balancer.crowded
+}
+
+// setNewcomers keeps the balancer's counts.
+func (p *Placer) setNewcomers(nodes plan.Nodes) {
+	b := p.balancer
+	for _, node := range p.newcomers {
+		if b.fills[node]--; b.fills[node] == MaxFilling-1 {
+			b.crowded = b.crowded.Without(node)
+		}
+		if b.fills[node] == 0 {
+			delete(b.fills, node)
+		}
+	}
+	for _, node := range nodes {
+		if b.fills[node]++; b.fills[node] == MaxFilling {
+			b.crowded = b.crowded.With(node)
+		}
+	}
+	p.newcomers = nodes
 }
 
 // Moves returns the moves under way, which the caller must not modify.
@@ -72,6 +120,13 @@ func (p *Placer) Update() {
 	} else if p.awaiting == 0 {
 		p.awaiting = now
 	}
+	p.setNewcomers(slices.DeleteFunc(slices.Clone(p.newcomers), func(node plan.NodeID) bool {
+		return !current.Goal.Replicas.Has(node) && len(p.moves) == 0 || now.Sub(p.filling) > fillTime ||
+			p.view.Condition(p.replica, node) != place.Behind
+	}))
+	p.waiting = len(p.crowded()) > 0 && slices.ContainsFunc(current.Goal.Replicas, func(node plan.NodeID) bool {
+		return !p.view.Places.Active(node)
+	})
 	if len(p.moves) == 0 {
 		return
 	}
@@ -87,6 +142,7 @@ func (p *Placer) Group(rule policy.Policy) place.Group {
 	return place.Group{
 		ID: p.replica.Group(), Policy: rule, Plan: p.replica.Plan(), Leader: p.view.Self, Moves: p.moves,
 		Stalled:   p.awaiting != 0 && p.view.Clock.Since(p.awaiting) > votersTimeout,
+		Crowded:   p.crowded(),
 		Condition: func(node plan.NodeID) place.Condition { return p.view.Condition(p.replica, node) },
 	}
 }
@@ -100,14 +156,22 @@ func (p *Placer) Arrange(g *place.Group, choice model.Choice, spared model.Sites
 // Gather starts to move the replicas of a small group that have been left far from its anchor. The first
 // group's are, since it is placed while the nodes are still joining, and every other descends from it.
 func (p *Placer) Gather(g *place.Group) {
-	if len(p.moves) == 0 && p.replica.Usage().TotalBytes <= smallGroup {
-		p.start(p.view.Places.Gather(g), "stray")
+	if len(p.moves) > 0 || p.replica.Usage().TotalBytes > smallGroup {
+		return
+	}
+	if moves := p.view.Places.Gather(g); slices.ContainsFunc(moves, func(m place.Move) bool { return g.Crowded.Has(m.To) }) {
+		p.waiting = true
+	} else {
+		p.start(moves, "stray")
 		g.Moves = p.moves
 	}
 }
 
 func (p *Placer) start(moves place.Moves, why string) {
 	p.moves, p.moving, p.why = moves, p.view.Clock.Now(), why
+	for _, m := range moves {
+		p.Fill(m.To)
+	}
 }
 
 // Why says in a word why the group is to have a new replica on a node.
@@ -155,6 +219,7 @@ func (p *Placer) Relieve(g *place.Group, rates model.Flows, from plan.NodeID, m 
 	case m.To == 0:
 		return Relief{Split: true}
 	case slices.ContainsFunc(goal.Voters, lags) || slices.ContainsFunc(goal.Replicas, needsLog):
+	case !goal.Replicas.Has(m.To) && g.Crowded.Has(m.To) && !m.Urgent: // the node will ask again
 	case !goal.Replicas.Has(m.To):
 		// A move that the donor's own reads have caused says nothing of the other sites.
 		reads := rates[max(p.view.Places.Site(from), 0)].Reads

@@ -72,7 +72,9 @@ type Balancer struct {
 	shedder      shedder
 	reservations reservations
 	quota        quota
-	placers      int // how many are open, which is how many groups the node leads
+	fills        map[plan.NodeID]int // how many of the groups that it leads are getting a new replica on each node
+	crowded      plan.Nodes          // those with MaxFilling or more
+	placers      int                 // how many are open, which is how many groups the node leads
 }
 
 // peerLoad is a peer's last load report.
@@ -87,7 +89,7 @@ type peerLoad struct {
 
 // New returns the balancer of a node that has no replicas.
 func New(view *monitor.View, out *Output) *Balancer {
-	b := &Balancer{view: view, out: out, peers: make(map[plan.NodeID]peerLoad)}
+	b := &Balancer{view: view, out: out, peers: make(map[plan.NodeID]peerLoad), fills: make(map[plan.NodeID]int)}
 	b.load = nodeLoad{view: view, byGroup: make(map[plan.GroupID]*replicaLoad)}
 	b.reservations = reservations{view: view, out: out, load: &b.load, unsent: make(map[plan.NodeID][]reserve.Request)}
 	b.shedder = shedder{view: view, out: out, load: &b.load, peers: b.peers, reservations: &b.reservations}

@@ -33,6 +33,7 @@ type Group struct {
 	Moves     Moves
 	Stalled   bool // it has been waiting for its goal's voters for some time
 	Condition func(plan.NodeID) Condition
+	Crowded   plan.Nodes // those to which its leader has so many moves under way that it begins none which can wait
 }
 
 // Bounds returns what the group has to choose from. Backlogged sites answer, but cannot keep up.
@@ -180,7 +181,11 @@ func (a *arrangement) fillSite(site, wanted int) {
 	}
 	staying = staying[:min(len(staying), wanted)]
 	for len(staying) < wanted {
-		if node := a.pickNode(site, slices.Concat(staying, leaving)); node != 0 {
+		node := a.pickNode(site, slices.Concat(staying, leaving))
+		if i := slices.IndexFunc(leaving, a.canWait); i >= 0 && a.group.Crowded.Has(node) {
+			staying = append(staying, leaving[i])
+			leaving = slices.Delete(leaving, i, i+1)
+		} else if node != 0 {
 			staying = append(staying, node)
 		} else if i := slices.IndexFunc(leaving, a.member); i >= 0 { // it has nowhere to go
 			staying = append(staying, leaving[i])
@@ -202,6 +207,11 @@ func (a *arrangement) fillSite(site, wanted int) {
 	slices.SortStableFunc(serving, a.byMerit)
 	a.serving[site] = serving
 	a.layout.Replicas = slices.Concat(a.layout.Replicas, staying, serving)
+}
+
+// canWait reports whether a replica may stay on a draining node for now. One that is down is replaced at once.
+func (a *arrangement) canWait(node plan.NodeID) bool {
+	return a.member(node) && !a.Active(node) && a.group.Condition(node) < Down
 }
 
 // established reports whether a replica can take on roles without delay.
