@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 const (
@@ -30,8 +31,13 @@ func only(service grpc.ServiceDesc, message string, methods ...string) *grpc.Ser
 		}
 	}
 	service.Streams = slices.Clone(service.Streams)
-	for i := range service.Streams {
-		service.Streams[i].Handler = func(any, grpc.ServerStream) error { return err }
+	for i, method := range service.Streams {
+		service.Streams[i].Handler = func(_ any, stream grpc.ServerStream) error {
+			if method.ClientStreams { // a client that has yet to send its request would get io.EOF, and no reason
+				_ = stream.RecvMsg(new(emptypb.Empty))
+			}
+			return err
+		}
 	}
 	return &service
 }
