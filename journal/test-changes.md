@@ -217,6 +217,7 @@ Each was read by somebody who had not made it. The bug's own file has those that
 | `TestRecoverFromOneNodeThatLacksSomeGroups` chooses its survivor afresh if a replica moves meanwhile | Its set-up raced with the evening out of a site. The assertions are the same, but its kill no longer overlaps a move by chance. That this caused its one failure is not proven. |
 | The tests of `collapse_test.go` do not check learners' snapshots, as their nodes have never restarted | [With that check](bug-skipped-split.md) two of them failed on their seeds. |
 | `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody/gets` is marked as one that may fail | It does on a crowded machine. The mark would let a longer stall pass too. |
+| `TestOperatorsSeeAndSaveWhatIsLeftInAnOutage` makes its outage again if a replica was moving at the kill, and gives the surviving site 5 s to notice before it runs `groups` | It failed by chance in two ways. It expected `groups` to name a learner, which nobody waits for (two runs of three, if the kill is made to fall in a move). And it expected a surviving leader to know of the kill before its failure detector could (one run of twelve). The assertions are the same, and it passed 32 runs of 32 on a crowded machine. [The census's early answer](bug-census-early-answer.md) now has only its unit test. |
 
 Seven tests of floods, which give a bystander one second, run in a step of their own. On a crowded machine they failed now and then.
 

@@ -53,6 +53,27 @@ func startOutage(t *testing.T) (s store, earlier string, killed []string) {
 			return g.Switching
 		})
 	})
+	// A group that is moving has replicas that nobody waits for, or more than three voters. That is another
+	// outage than the one that is meant, so it is ended and made again.
+	moving := func() bool {
+		return slices.ContainsFunc(groups[:2], func(g admin.Group) bool { return len(s.newestInC(g).Nodes) != 3 })
+	}
+	for range 5 {
+		labtest.Eventually(t, timeout, "no replica is moving", func() bool { return !moving() })
+		if killed = s.killUnderWrites(groups[:2]); !moving() {
+			labtest.Eventually(t, 5*time.Second, "site c has noticed", func() bool { return s.noticedInC(groups[:2]) })
+			return s, earlier, killed
+		}
+		t.Log("a replica began to move as its group lost its majority")
+		must(t, errors.Join(s.lab.Start(cluster.All), s.lab.WaitReady(t.Context(), cluster.All)))
+	}
+	t.Fatal("a replica was moving at every kill")
+	return s, "", nil
+}
+
+// killUnderWrites keeps the writes brief, since a group that stays busy is split.
+func (s store) killUnderWrites(groups []admin.Group) (killed []string) {
+	t := s.t
 	writing, stop := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
 	defer writers.Wait()
@@ -62,7 +83,7 @@ func startOutage(t *testing.T) (s store, earlier string, killed []string) {
 		writers.Go(func() { s.count(writing, fmt.Sprint("dead/pair", i), fmt.Sprint("live/pair", i), &acknowledged) })
 	}
 	labtest.Eventually(t, timeout, "some writes are done", func() bool { return acknowledged.Load() > 3 })
-	return s, earlier, s.killOutsideC(groups[:2])
+	return s.killOutsideC(groups)
 }
 
 // killOutsideC kills the nodes outside site c that hold some groups' replicas, and returns them, group by
@@ -90,19 +111,38 @@ func (s store) killOutsideC(groups []admin.Group) (holders []string) {
 
 // newestInC brings a group's description up to date from its replicas in site c, which waits for no leader.
 func (s store) newestInC(g admin.Group) admin.Group {
-	for _, n := range s.lab.Nodes() {
-		if n.Site != "c" {
-			continue
-		}
-		var replicas []admin.Group
-		must(s.t, admin.Client{Addr: n.Admin}.Get(s.t.Context(), "/api/replicas", &replicas))
-		for _, r := range replicas {
-			if r.ID == g.ID && r.Epoch > g.Epoch {
-				g = r
-			}
+	for _, r := range s.replicasInC() {
+		if r.ID == g.ID && r.Epoch > g.Epoch {
+			g = r
 		}
 	}
 	return g
+}
+
+func (s store) replicasInC() (all []admin.Group) {
+	for _, n := range s.lab.Nodes() {
+		if n.Site == "c" {
+			var replicas []admin.Group
+			must(s.t, admin.Client{Addr: n.Admin}.Get(s.t.Context(), "/api/replicas", &replicas))
+			all = append(all, replicas...)
+		}
+	}
+	return all
+}
+
+// noticedInC reports whether the replicas in site c know that their groups have lost their majorities. Until its
+// failure detector has spoken, a leader there takes its group to be working, and so does the command that asks it.
+func (s store) noticedInC(groups []admin.Group) bool {
+	for _, g := range groups {
+		g = s.newestInC(g)
+		unaware := func(r admin.Group) bool {
+			return r.ID == g.ID && r.Epoch == g.Epoch && (r.Waiting == nil || r.Waiting.Reason != "no-majority")
+		}
+		if slices.ContainsFunc(s.replicasInC(), unaware) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s store) prints(want []string, args ...string) {
