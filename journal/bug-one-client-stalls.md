@@ -1,6 +1,6 @@
 # One client stalls the others for 2 to 25 s
 
-**Fixed in part.** Three kinds of flood no longer hold up a bystander for seconds, though one can for just over a second on a busy machine. Two kinds of bystander still wait, because their requests are like the flood's.
+**Fixed in part.** A flood no longer has a bystander refused, or queued behind all of it, but on a crowded machine one can still wait over a second. So does a new connection's large answer, behind slow readers.
 
 In each test a bystander, on a connection of its own and with other keys, should wait at most 1 s. All are in `test/limits`. The times after were taken on a crowded machine.
 
@@ -34,10 +34,33 @@ A broad request that waits for a lock, a link or a group that is down must not k
 
 Writes pay more, by their square, whether or not they contend. With round trips of 150 ms, 64 loaders that each put new keys into 30 groups at a time
 made 78 transactions a second through one node, where they had made 260. With 60 groups they made 28, against 105. A get of five keys beside them
-took 0.6 and 2.8 s, against 25 ms. So reads of up to 16 parts now pass the queue, 256 parts at a time. Any others, and a write over five groups, still wait.
+took 0.6 and 2.8 s, against 25 ms. So reads of up to 16 parts now pass the queue, 256 parts at a time. Any others, and a write over five groups, wait their connection's turn.
 
 We tried a full queue for reads alone, and counting the square only for a write that meets another's keys. With both the loaders had 70% of
 their old rate or more. But the first, with or without the second, about doubled a bystander's wait behind a flood of both reads and writes.
+
+### Turns
+
+That queue, like the one for wide requests, served in order of arrival, so a bystander's broad request waited 4 s and was refused. Each connection now has a line in it, and
+the lines get equal numbers of parts, by self-clocked fair queueing. A full queue refuses the newest request of its longest line (the scripts `turns`, `turns-full` and `turns-overdue`, and
+`etcdapi.TestTheStoreIsToldEachRequestsConnection`). Compactions have no connection, and share one line. A client with many connections gets as many shares.
+
+A `Txn` of 60 gets weighed just under what the gate holds back, so 8,000 were all decoded and looked over ahead of the bystander. A request that weighs over 8 KiB now
+counts towards its connection's 16 MiB, though not towards the node's 48 (`memory.TestThousandsOfRequestsOfManyOperationsWaitForEachOtherAlone`).
+
+## 40,000 puts of 60 KB
+
+In the audit's `flood-puts` bystanders waited up to 2.6 s, and up to 16 of their requests were refused. There were two causes.
+
+- **The throttle was the node's.** The flood filled one group's log, on a busy leader. Those refusals closed the throttle, which then refused every client's writes by lot. It now
+  holds back only a connection that has had four refusals, until it has had none for 3 s (`admission.TestThrottleSparesASenderWhoseRequestsAreServed`, `etcdapi.TestAFloodOfPutsHasNoOtherClientsRefused`).
+  When the whole node is overloaded every connection soon has (`TestThrottleHoldsBackManySmallSenders`).
+- **The loop waited for Go's scheduler.** A connection's reader started thousands of requests in one time slice, and ended thousands for want of memory in another. With up to 6,000 goroutines
+  ready to run, an iteration took 0.5 s, the node was suspected, and all its groups held elections. A reader now gives way after 32 (`memory.TestAFloodLeavesFewGoroutinesReadyToRun`),
+  and fewer than 300 were ready throughout the flood.
+
+**The cost.** The throttle takes four refusals on each connection to close, so a client that opens one for each request is not throttled, and is refused further in. A connection has
+at most 2,048 requests of 8 KiB under way, or 512 of 32 KiB, not counting those older than 0.5 s. No benchmark was run. No format has changed.
 
 ## Slow readers
 
@@ -51,8 +74,7 @@ We did not choose to close the largest debtor. A hundred honest readers on thin 
 
 | how | it waits | the cause | a fix, not tried | test |
 | --- | --- | --- | --- | --- |
-| A write of five parts or more behind a flood of broad requests, or behind some dozens of loaders. A read too, if it has over 16, or others take the room for passing | up to 4 s, and may be refused | One queue, in order of arrival, as for wide requests. | Tell the coordinator each request's connection, and take those in turn. | `TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne` |
-| Any request, as 8,000 `Txn`s of 60 gets arrive on a crowded machine | 0.4 to 2.5 s; over 1 s in 4 runs of 15 | It is never refused. Probably, that they are all decoded and looked over before any is queued, which takes about a second of processor time. | Weigh such requests at the gate, so that they wait in their client. | `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody/gets` |
+| Any request, during one of those floods, on a crowded machine | With a load average of 400 on 32 cores, 0.2 to 0.8 s in six runs of these tests, and 2 to 8 s in four others, where it took 0.3 s with no flood. `flood-puts` gave 1.9 s, with no refusal. | The node is short of processor time, and the collector has some 17,000 requests' stacks to scan. They have not been run on idle cores since the fixes, so the tests keep their marks. | Give a request no goroutine until it has been received, which gRPC does not allow. | `TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne`, `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody/gets` |
 | The first answer over 8 MiB on a connection, behind 100 slow readers | until one of them ends | It cannot be told from one more of them. With the least memory, the part that is kept is too small for it on any connection. | Reserve by the answer's size, and serve the smaller first. | `TestSlowReadersOfLargeRangesHoldUpNoNewClientsRange` |
 
 By reading, slow readers on a hundred connections or more can also fill the part that is kept. A put with a `prev_kv` of over 256 KB is then applied, and answered `Unavailable`.

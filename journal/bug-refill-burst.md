@@ -1,6 +1,6 @@
 # A refill started hundreds of moves at once, and a pin waited behind them
 
-**Fixed in part.** A pin of a few groups no longer waits for a refill, and snapshots are paced; a wide pin still waits, and that no request is late meanwhile has yet to be shown on real processes.
+**Fixed in part.** A pin of hundreds of small groups no longer waits for a refill, and moves are paced; a pin still waits for its own data, and that no request is late meanwhile has yet to be shown on real processes.
 
 **How it showed.** After a wipe, a drain or a recovery, pins took 10.0 to 11.0 s on real processes with idle cores, so `chaos` failed. In the simulation, with 300 empty
 groups to refill, a pin took 32 s. On a small machine requests were up to 4.4 s late ([long-runs.md](long-runs.md)), always among hundreds of snapshots of small groups.
@@ -13,27 +13,32 @@ groups to refill, a pin took 32 s. On a small machine requests were up to 4.4 s 
 
 **The fix.**
 
-- Pinned groups have places of their own, at the sender and the receiver, and eight of their snapshots share one if each fits a chunk (`snapshot/send.go`).
-  A replica that has not been measured since a restart does not share: it seems empty, so 48 of the largest could have been sent at once, with 8 MB in memory for each.
+- Pinned groups have places of their own, at the sender and the receiver, and each of their snapshots takes only as much of one as it does of the 8 MiB window, down to a sixteenth (`snapshot/send.go`).
+  A replica that has not been measured since a restart does not share: it seems empty, so 96 of the largest could have been sent at once, with 8 MB in memory for each.
+  The halves of a group that was known to be small do share, since a node measures only some 40 replicas a second.
+- While 16 of a leader's groups are getting new replicas on one node, it begins no move there for a drain or for evenness (`rebalance/placer.go`). Repairs count but never wait,
+  and nor does the relief of a saturated node. A group stops counting after 10 s, so moves that are stuck block no others.
 - A node sends another of its site 20 snapshots a second at most, unless the group lacks a voter. A delegate that is queueing those confirms them, so that the
   leader does not send them over the WAN after 5 s (`reconfig/supply.go`).
 - Callers that arrive during a flush share the next (`mvcc/store.go`).
 
 **The tests.** `sim.TestAPinIsInForceInTimeDuringARefill`, `sim.TestPinsAndARefillDoNotHoldEachOtherUp`, `sim.TestADrainsSnapshotsArePaced`,
-`mvcc.TestManyInstallsAtOnceStallNoWrite`, `snapshot/testdata/refill`, and `supply-pinned` and `delegate-queued` in `reconfig/testdata`. Pins of 10, 100 and all 300 groups take 1.7, 3.3 and 5.9 s.
+`sim.TestAWidePinIsInForceInTimeDuringARefill`, `sim.TestReplicasMoveAFewAtATime`, `mvcc.TestManyInstallsAtOnceStallNoWrite`, `refill` and `refill-shares` in `snapshot/testdata`, and `supply-pinned` and `delegate-queued` in `reconfig/testdata`. Pins of 10, 100 and all 300 groups take 1.7, 2.0 and 3.5 s.
+One of 150 groups of 300 KB takes 3.2 s where it took 17.9, and one of 600 empty groups 5.0 s where it took 11.5.
 
 **On real processes,** a site was wiped and a node drained under load, with over 300 groups, once. The longest of 141 changes took 5.95 s. Three of 50,233 requests were late, and took
 up to 2.45 s, about 4 s after the wipe. The machine was shared and starved: 1% idle, with a load average of 150 on 32 cores. So that run neither blames nor clears the refill.
 
-**The cost.** In the simulation a drain of 136 replicas takes 11 s where it took 5, and evening out afterwards 11 s where it took 7. A repair takes as long as before: 34 s for 300 groups.
-A node may send and receive twice as many large snapshots at once, if half are of pinned groups. No format has changed.
+**The cost.** In the simulation a drain of 136 replicas takes 7 s where it took 5, and evening out afterwards 23 s where it took 7. A repair takes as long as before: 34 s for 300 groups.
+A node may send and receive twice as many large snapshots at once, if half are of pinned groups. It may install 160 small ones a second from one sender.
+An offer has a new field, which an older node ignores.
 
-**What failed.** A leader began no move for a drain or for evenness while 16 of its groups were filling. That was undone: large clusters then evened out too slowly, a small disk was overfilled, and six tests of
-`lab/sketch` failed. So a drain still begins every move at once, and they queue for their snapshots: `sim.TestReplicasMoveAFewAtATime` is expected to fail.
+**What failed.** A leader began no move for a drain or for evenness while 16 of its groups were filling, on whichever nodes. Large clusters then evened out too slowly, a small disk was overfilled, and six tests of
+`lab/sketch` failed. It is for one receiver that snapshots queue, so the limit is now for each.
 
 Priority for pinned groups is not enough, since a pin may cover all of them. Nor can sharing be kept to links that are not thin: the link to a site that is being
 refilled is taken for full within a second, though it has no cap.
 
-**What is left.** Pinned groups queue among themselves, so a pin still waits if many are pinned, by it or by an older pin. In the simulation a pin of 150 groups of
-300 KB takes 17.7 s, and one of 600 empty groups 11.5 s: `sim.TestAWidePinIsInForceInTimeDuringARefill` is expected to fail. By reading, a node that was
+**What is left.** Pinned groups queue among themselves, whether it is this pin that covers them or an older one, and a node cannot lead a group before it has the data. By the rates above, a pin takes over 10 s
+if that is some hundreds of MB, or over a thousand groups, or 400 whose sender has just restarted. No test shows those. By reading, a node that was
 lost and has returned is given no replica for up to two minutes, for which one drain waited 88 s.

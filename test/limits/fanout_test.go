@@ -65,7 +65,7 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 	})
 }
 
-// Requests of five parts or more share a queue, in order of arrival. Only a few reads may pass it.
+// Requests of five parts or more share a queue, in which connections take turns. Only a few reads may pass it.
 func TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne(t *testing.T) {
 	if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
 		return
