@@ -32,6 +32,7 @@ such rule, and let no node on probation share. That failed both ways:
 
 A share's age is cut by a sixteenth at each hop, for drift, and a restart forgot who had been seen. So a node stayed out after a cut many times as long as the lease was old, if the
 others had restarted in turn meanwhile and one more was absent. A share now also names the silent peers that have taken part during it. That test has the case.
+The model has both ways, and holds with them. It knows a time only as before or after the recovery's end, so the margins for drift are still checked only by reading and in the simulation.
 
 Nor did a node wait for a peer whose machine had no disk. That could be the survivor, with its volume not yet mounted: `TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsNotMounted`.
 

@@ -28,7 +28,7 @@ import (
 // the nodes that have passed it on, and such a node takes it only if that reaches back to before its own ended.
 // Two clocks drift apart over a long absence, so it is also enough that the giver saw it take part during that lease.
 // A share passes that on too, or it would be forgotten when each of those who saw it had restarted.
-// spec/continuity.pml checks this, but for those last two rules.
+// spec/continuity.pml checks all this.
 
 const (
 	// Continuity is how long after a majority last answered a node may take part, by its own clock.
