@@ -293,6 +293,9 @@ func (c *consensus) respond(responses []*raftpb.Message) {
 				c.withheld = m
 				continue
 			}
+			if c.check.Outdates(m.GetTerm()) { // it was waiting for its sync when the asking ended
+				continue
+			}
 			c.direct.acknowledge(plan.NodeID(m.GetTo()), m.GetTerm(), m.GetIndex())
 		}
 		if m.GetTo() == uint64(c.node.Self) {

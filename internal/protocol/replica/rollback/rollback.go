@@ -89,6 +89,10 @@ func NewCheck() Check { return Check{stage: asking} }
 // otherwise count for a leader which it has helped to depose.
 func (c Check) Asking() bool { return c.stage == asking }
 
+// Outdates reports whether the reports have shown a later term. An acknowledgement in this one was then made while the
+// replica was asking, and must never be sent.
+func (c Check) Outdates(term uint64) bool { return term < c.votedUpTo }
+
 // Trusted reports whether the log holds every committed entry that the replica has ever acknowledged.
 func (c Check) Trusted() bool { return c.stage <= applying }
 
