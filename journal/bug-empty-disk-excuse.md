@@ -74,4 +74,4 @@ voters, which nobody notices, can then lose a write. That is a majority of old d
 An empty learner is still excused. Learners are asked only so that voters which a recovery gave up cannot serve among themselves, and the operator has
 said that those stay off. If they are started all the same, while every surviving replica is unmounted, they do serve.
 
-In [a later audit](fifth-audit.md) a wipe also stopped four groups none of whose listed voters had restarted. All were switching, so a node that had restarted may have been a voter in a change under way. That was not traced.
+In [a later audit](fifth-audit.md) a wipe also stopped four groups none of whose listed voters had restarted. They were in [a change of voters](bug-outgoing-voters-unlisted.md) with a node that had.

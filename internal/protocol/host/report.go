@@ -41,7 +41,7 @@ func (rep *localReplica) report() wire.ReplicaStatus {
 		return s
 	}
 	s.GroupStatus = wire.GroupStatus{
-		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: r.Leader(),
+		Descriptor: state.Descriptor(), Plan: *state.Plan, Decided: r.Decided(), Leader: r.Leader(),
 		Switching: !state.Plan.Reached(state.Plan.Goal.Leader), Usage: rep.size.Usage(), Blocker: rep.blocker(),
 	}
 	return s

@@ -188,7 +188,7 @@ func (rep *localReplica) status() *wire.GroupStatus {
 		Switching: rep.replica.Steering().Switching() || rebuilding, InForce: rep.replica.Steering().InForce() && !rebuilding,
 		Usage: rep.size.Usage(), Latencies: rep.host.controller.Latencies(state.ID), Comparison: state.Comparison, Blocker: rep.blocker(),
 	}
-	status.Heard = rep.replica.Leadership().Heard()
+	status.Heard, status.Decided = rep.replica.Leadership().Heard(), rep.replica.Decided()
 	if newest := rep.replica.Newest(); newest != state.Plan {
 		status.Pending = newest
 	}

@@ -10,19 +10,20 @@ import (
 // while all is well, since it is asked of every replica several times a second.
 func (r *Replica) Blocker() plan.Blocker {
 	p, l, status := r.state.Plan, r.lead, r.Status()
+	votes := r.committedPlan() // a group that is down may never apply its last change of voters
 	switch {
 	case status == Sealed:
 		return plan.Blocker{Kind: plan.Recovery}
 	case status == Diverged:
 		return plan.Blocker{Kind: plan.Rebuild}
-	case r.lacksMajority(p.Voters) || r.lacksMajority(p.Outgoing):
-		return plan.Blocker{Kind: plan.NoMajority, Nodes: r.downAmong(slices.Concat(p.Voters, p.Outgoing))}
+	case r.lacksMajority(votes.Voters) || r.lacksMajority(votes.Outgoing):
+		return plan.Blocker{Kind: plan.NoMajority, Nodes: r.downAmong(slices.Concat(votes.Voters, votes.Outgoing))}
 	case r.check.Asking() || status == Checking && r.Leader() == 0:
 		return r.unchecked()
-	case r.lacksCheckedMajority(p.Voters) || r.lacksCheckedMajority(p.Outgoing):
-		return plan.Blocker{Kind: plan.DiskCheck, Nodes: r.silentWitnesses(slices.Concat(p.Voters, p.Outgoing))}
+	case r.lacksCheckedMajority(votes.Voters) || r.lacksCheckedMajority(votes.Outgoing):
+		return plan.Blocker{Kind: plan.DiskCheck, Nodes: r.silentWitnesses(slices.Concat(votes.Voters, votes.Outgoing))}
 	case r.Leader() == 0:
-		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.downAmong(p.Voters)}
+		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.downAmong(slices.Concat(votes.Voters, votes.Outgoing))}
 	case l != nil && len(l.predecessor.awaited()) > 0:
 		return plan.Blocker{Kind: plan.DiskCheck, Nodes: l.predecessor.awaited()}
 	case l != nil && l.readers.stuck():

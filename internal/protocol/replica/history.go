@@ -78,6 +78,14 @@ func (h *history) committedPlan() *plan.Plan {
 	return h.state.Plan
 }
 
+// Decided returns the last plan that is known to be committed, or nil if that has been applied.
+func (h *history) Decided() *plan.Plan {
+	if p := h.committedPlan(); p != h.state.Plan {
+		return p
+	}
+	return nil
+}
+
 // planAfter returns the plan in force after an entry, or the applied plan if that is later.
 func (h *history) planAfter(index uint64) *plan.Plan {
 	inForce := h.state.Plan

@@ -52,7 +52,7 @@ func (r *Replica) askForReport(id plan.NodeID) {
 
 func (r *Replica) answerLogQuery(from plan.NodeID, query *wire.LogQuery) {
 	r.lead.noteQuery(from)
-	if r.state.Plan.Votes(from) {
+	if r.committedPlan().Votes(from) {
 		if r.askers == nil {
 			r.askers = make(map[plan.NodeID]clock.Instant)
 		}

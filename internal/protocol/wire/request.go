@@ -166,6 +166,7 @@ type GroupStatus struct {
 	Descriptor  plan.Descriptor
 	Plan        plan.Plan
 	Pending     *plan.Plan // a later one, if the leader's log has one that is not yet applied
+	Decided     *plan.Plan // a later one, if the replica knows it to be committed and has not yet applied it
 	Leader      plan.NodeID
 	Live        plan.Nodes // the replicas that the leader hears from, and knows to hold the data
 	Heard       plan.Nodes // all that it hears from
@@ -177,6 +178,15 @@ type GroupStatus struct {
 	Blocker     plan.Blocker
 	Explanation *Explanation    // if it was asked for
 	Partner     *decide.Partner // likewise
+}
+
+// Electing returns the plan by which votes are counted. A change of voters takes effect once it is committed, and a group
+// that is down may never get to apply it.
+func (s *GroupStatus) Electing() *plan.Plan {
+	if s.Decided != nil {
+		return s.Decided
+	}
+	return &s.Plan
 }
 
 // Spares reports whether the group is shown to work without a node, and without those that a membership has

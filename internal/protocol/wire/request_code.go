@@ -56,6 +56,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Optional(c, 14, &s.Explanation)
 	codec.Optional(c, 15, &s.Partner)
 	codec.Struct(c, 16, &s.Heard)
+	codec.Optional(c, 17, &s.Decided)
 }
 
 // Code implements codec.Value.

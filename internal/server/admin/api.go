@@ -99,6 +99,9 @@ type Group struct {
 	Measured   float64      `json:"measured_ms"`
 	VoterNodes []string     `json:"voter_nodes"`      // in the same order as Voters
 	System     bool         `json:"system,omitempty"` // it holds the members and policies, and no user's key
+	// Outgoing is the old voters, while those are changing. The group needs a majority of them, as well as of Voters.
+	Outgoing      []plan.Site `json:"outgoing_voters,omitempty"`
+	OutgoingNodes []string    `json:"outgoing_voter_nodes,omitempty"` // in the same order
 	// A group that is down commits no writes and has no leader. The rest of it is as last known.
 	Down bool `json:"down"`
 	// InDoubt is the keys that are locked by transactions whose outcome depends on a group that is down.

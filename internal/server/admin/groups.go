@@ -86,7 +86,12 @@ func describe(g wire.GroupStatus, r *membership.View) Group {
 		Checked:    describeChecks(g, r),
 	}
 	group.System = g.Descriptor.Span.Start < keys.Users.Start
-	group.Voters, group.VoterNodes = members(g.Plan.Voters)
+	votes := &g.Plan
+	if g.Blocker.Kind.Down() { // otherwise any later plan is about to be applied
+		votes = g.Electing()
+	}
+	group.Voters, group.VoterNodes = members(votes.Voters)
+	group.Outgoing, group.OutgoingNodes = members(votes.Outgoing)
 	group.Readers, _ = members(g.Plan.ReaderNodes())
 	group.Replicas, group.Nodes = members(g.Plan.Replicas)
 	return group

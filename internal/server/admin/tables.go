@@ -74,7 +74,11 @@ func PrintGroups(w io.Writer, groups []Group) error {
 		if g.Down {
 			leader = "DOWN"
 		}
-		t.row(g.ID, start, g.End, protocol, leader, some(g.Voters), some(g.Readers), g.Switches, size(g.Bytes))
+		voters := some(g.Voters)
+		if len(g.Outgoing) > 0 {
+			voters += " (was " + some(g.Outgoing) + ")"
+		}
+		t.row(g.ID, start, g.End, protocol, leader, voters, some(g.Readers), g.Switches, size(g.Bytes))
 	}
 	if err := t.Flush(); err != nil {
 		return err
@@ -88,6 +92,7 @@ func PrintGroups(w io.Writer, groups []Group) error {
 // Troubles says in sentences which of the groups are down or waiting, and for what.
 func Troubles(groups []Group) []string {
 	var states, locked []string
+	var joint []plan.GroupID
 	ids := map[string][]plan.GroupID{}
 	for _, g := range groups {
 		if len(g.InDoubt) > 0 {
@@ -105,9 +110,16 @@ func Troubles(groups []Group) []string {
 			states = append(states, state)
 		}
 		ids[state] = append(ids[state], g.ID)
+		if g.Down && len(g.Outgoing) > 0 {
+			joint = append(joint, g.ID)
+		}
 	}
 	for i, state := range states {
 		states[i] = fmt.Sprintf("%s %s.", state, nameGroups(ids[state]))
+	}
+	if len(joint) > 0 {
+		states = append(states, "A group that went down in a change of voters needs a majority of the old ones "+
+			"as well as of the new. Affects "+nameGroups(joint)+".")
 	}
 	return slices.Concat(states, differences(groups), locked)
 }

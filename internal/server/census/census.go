@@ -126,18 +126,24 @@ func lastKnown(span keys.Span, cached []plan.Descriptor, roll Roll) (known []wir
 	for _, d := range cached {
 		newest.Learn(d)
 	}
-	best := map[plan.GroupID]*wire.ReplicaStatus{}
+	best, decided := map[plan.GroupID]*wire.ReplicaStatus{}, map[plan.GroupID]*plan.Plan{}
 	for i := range roll.Replicas {
 		r := &roll.Replicas[i]
 		newest.Learn(r.Descriptor)
 		if other := best[r.Descriptor.Group]; other == nil || compareReplicas(r, other) > 0 {
 			best[r.Descriptor.Group] = r
 		}
+		if other := decided[r.Descriptor.Group]; r.Decided != nil && (other == nil || r.Decided.Epoch > other.Epoch) {
+			decided[r.Descriptor.Group] = r.Decided
+		}
 	}
 	for _, d := range newest.Within(span, 1<<30) {
 		if r := best[d.Group]; r != nil {
 			g := r.GroupStatus
 			g.Descriptor.Span = d.Span
+			if p := decided[d.Group]; p != nil && p.Epoch > g.Plan.Epoch {
+				g.Decided = p
+			}
 			known = append(known, g)
 			continue
 		}

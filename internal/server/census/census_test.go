@@ -64,3 +64,15 @@ func TestALeadersLaterWordReplacesItsEarlier(t *testing.T) {
 		t.Errorf("another's word has replaced the leader's: %+v", led)
 	}
 }
+
+// The replica with the best reason for an outage may not be the one that has heard of the last change of voters.
+func TestADownGroupHasTheVotersThatAnyReplicaKnowsToBeCommitted(t *testing.T) {
+	restarted, other := replica(descriptor(7, "a", "c", 5), plan.DiskCheck, 1), replica(descriptor(7, "a", "c", 5), plan.NoLeader)
+	other.Decided = &plan.Plan{Epoch: 6, Voters: plan.Nodes{1, 2, 3}, Outgoing: plan.Nodes{1, 2, 4}}
+	for _, replicas := range [][]wire.ReplicaStatus{{restarted, other}, {other, restarted}} {
+		g := lastKnown(keys.Span{Start: "a", End: "c"}, nil, Roll{Replicas: replicas})[0]
+		if g.Blocker.Kind != plan.DiskCheck || g.Electing() != other.Decided {
+			t.Errorf("it waits for %v, with the plan %+v", g.Blocker, g.Electing())
+		}
+	}
+}

@@ -40,7 +40,8 @@ function describe(message, groups) {
 }
 
 function name(group) {
-  const voters = group.voter_nodes.length > 0 && `, whose voters are ${group.voter_nodes.join(", ")}`;
+  const old = group.outgoing_voter_nodes ? `, together with the outgoing ${group.outgoing_voter_nodes.join(", ")}` : "";
+  const voters = group.voter_nodes.length > 0 && `, whose voters are ${group.voter_nodes.join(", ")}${old}`;
   if (group.system) return ["the system group", voters];
   const bound = (key, none) => (key === "" ? none : html("code", {}, key));
   return [`group ${group.id}, from `, bound(group.start, "the first key"), " to ", bound(group.end, "the last"), voters];
