@@ -14,7 +14,9 @@ where that cuts anything, and otherwise all of it.
 **What it broke.** A survivor's report to `recover` was paged by the number of replicas, whatever their bounds. With 600 groups whose bounds had 8 KiB, an answer had 33 MB, the
 transport refused it, and the command failed each time. Pages now count the bytes of all that is in them.
 
-**Limits.** Splits for load still look at only 255 bytes of a key, so such a prefix is split by its size or by hand. Keys that share a run of 257 bytes of 0xff are not split.
-A roll call (`census/roll.go`) is still one answer of at most 16 MiB, so it would take a node with 1,000 replicas whose bounds have 8 KiB for silent.
+A roll call (`census/roll.go`) was one answer too, of at most 16 MiB, so a node with 1,000 such replicas was taken for silent. It now comes in pages of 2 MiB, each a call with its own 2 s,
+and a replica's list of old locks is bounded by its bytes. The question and the answer have one more field each. An older node still gives, and gets, a single answer.
 
-**The tests.** `limits.TestKeysWithALongCommonPrefixAreSplit` and `recovery.TestAReportOfGroupsWithLongBoundsFitsInAnAnswer`.
+**Limits.** Splits for load still look at only 255 bytes of a key, so such a prefix is split by its size or by hand. Keys that share a run of 257 bytes of 0xff are not split.
+
+**The tests.** `limits.TestKeysWithALongCommonPrefixAreSplit`, `recovery.TestAReportOfGroupsWithLongBoundsFitsInAnAnswer` and `census.TestANodeWithManyLongBoundsAnswersARollCall`.

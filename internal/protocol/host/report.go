@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -10,8 +11,10 @@ import (
 const (
 	// overdueAfter is longer than a transaction holds a lock while all its groups are up.
 	overdueAfter = time.Second
-	// maxOverdueSpans bounds the spans in one replica's report of its locks.
+	// maxOverdueSpans bounds the spans in one replica's report of its locks. One with long keys counts once more for
+	// each bytesPerSpan of them.
 	maxOverdueSpans = 1024
+	bytesPerSpan    = 1024
 )
 
 // Report describes up to limit of this node's replicas in span, and returns the rest of the span. It
@@ -55,7 +58,10 @@ func (rep *localReplica) overdueLocks() (locks []wire.OverdueLock) {
 		if rep.host.node.Clock.Age(record.Revision) < overdueAfter || len(record.Writes()) == 0 {
 			continue
 		}
-		if spans += len(record.Writes()) + len(record.Everywhere); spans <= maxOverdueSpans {
+		for _, span := range slices.Concat(record.Writes(), record.Everywhere) {
+			spans += 1 + (len(span.Start)+len(span.End))/bytesPerSpan
+		}
+		if spans <= maxOverdueSpans {
 			locks = append(locks, wire.OverdueLock{Writes: record.Writes(), Everywhere: record.Everywhere})
 		} else {
 			writes, everywhere = append(writes, record.Writes().Bounds()), append(everywhere, record.Everywhere.Bounds())

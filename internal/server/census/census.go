@@ -63,9 +63,7 @@ func (n Node) Groups(ctx context.Context, span keys.Span) ([]Group, error) {
 			return combine(span, led, nil), nil
 		}
 	}
-	calling, cancel := context.WithTimeout(ctx, rollTimeout)
-	defer cancel()
-	roll := n.Replicas(calling, span)
+	roll := n.Replicas(ctx, span)
 	cached, err := loop.Read(ctx, n.Loop, func(h *host.Host) []plan.Descriptor { return h.Directory(span) })
 	if err != nil {
 		return nil, err

@@ -21,6 +21,8 @@ const (
 	replicasPerIteration = 64
 	// parallelCalls bounds the connections that a roll call has open.
 	parallelCalls = 1024
+	// pageBytes is where an answer ends, and the rest must be asked for. A group's bounds can have 16 KiB.
+	pageBytes = 2 << 20
 )
 
 // A Roll is what the members say of their own replicas.
@@ -51,24 +53,32 @@ type question struct {
 	Cluster uint64
 	Node    plan.NodeID
 	Span    keys.Span
+	Paged   bool // the asker goes on from a report's Rest, as an older version would not
 }
 
 func (q *question) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &q.Cluster)
 	codec.Uint(c, 2, &q.Node)
 	codec.Struct(c, 3, &q.Span)
+	codec.Bool(c, 4, &q.Paged)
 }
 
-type report []wire.ReplicaStatus
+type report struct {
+	Replicas []wire.ReplicaStatus
+	Rest     string // the key to go on from, if there are more
+}
 
-func (r *report) Code(c *codec.Coder) { codec.Values(c, 1, r) }
+func (r *report) Code(c *codec.Coder) {
+	codec.Values(c, 1, &r.Replicas)
+	codec.String(c, 2, &r.Rest)
+}
 
-// Replicas asks every member that has not been removed for its replicas in span, and waits for them
-// until ctx ends. The calls go outside the protocol, so they need no majority, and reach nodes that are
+// Replicas asks every member that has not been removed for its replicas in span, and waits only so long for one that is
+// paused or cut off. The calls go outside the protocol, so they need no majority, and reach nodes that are
 // still in their rollback check.
 func (n Node) Replicas(ctx context.Context, span keys.Span) Roll {
 	members := n.Loop.Membership().Members
-	reports, failures := make([]report, len(members)), make([]error, len(members))
+	reports, failures := make([][]wire.ReplicaStatus, len(members)), make([]error, len(members))
 	var calls errgroup.Group
 	calls.SetLimit(parallelCalls)
 	for i, m := range members {
@@ -91,29 +101,42 @@ func (n Node) Replicas(ctx context.Context, span keys.Span) Roll {
 	return roll
 }
 
-// RollCall is Replicas for every group, and waits only so long for a member that is paused or cut off.
-func (n Node) RollCall(ctx context.Context) Roll {
+// RollCall is Replicas for every group.
+func (n Node) RollCall(ctx context.Context) Roll { return n.Replicas(ctx, Everything) }
+
+func (n Node) ask(ctx context.Context, m membership.Member, span keys.Span) ([]wire.ReplicaStatus, error) {
+	if m.ID != n.Loop.Self() {
+		return n.call(ctx, m, span)
+	}
 	ctx, cancel := context.WithTimeout(ctx, rollTimeout)
 	defer cancel()
-	return n.Replicas(ctx, Everything)
+	return n.OwnReplicas(ctx, span)
 }
 
-func (n Node) ask(ctx context.Context, m membership.Member, span keys.Span) (report, error) {
-	if m.ID == n.Loop.Self() {
-		return n.report(ctx, span)
+// call asks another member for one page after another, and gives it the same time for each.
+func (n Node) call(ctx context.Context, m membership.Member, span keys.Span) (all []wire.ReplicaStatus, err error) {
+	for {
+		calling, cancel := context.WithTimeout(ctx, rollTimeout)
+		response, err := n.Call(calling, m.Peer, codec.Marshal(&question{n.Cluster, m.ID, span, true}))
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		var r report
+		if err := codec.Unmarshal(response, &r); err != nil {
+			return nil, err
+		}
+		if all = append(all, r.Replicas...); r.Rest <= span.Start {
+			return all, nil
+		}
+		span.Start = r.Rest
 	}
-	response, err := n.Call(ctx, m.Peer, codec.Marshal(&question{n.Cluster, m.ID, span}))
-	if err != nil {
-		return nil, err
-	}
-	var r report
-	err = codec.Unmarshal(response, &r)
-	return r, err
 }
 
 // OwnReplicas describes this node's replicas in span, in key order. It asks no other node.
 func (n Node) OwnReplicas(ctx context.Context, span keys.Span) ([]wire.ReplicaStatus, error) {
-	return n.report(ctx, span)
+	r, err := (&question{Span: span}).answer(n.reader(ctx))
+	return r.Replicas, err
 }
 
 // Answer serves another member's roll call.
@@ -125,24 +148,43 @@ func (n Node) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	if q.Cluster != n.Cluster || q.Node != n.Loop.Self() {
 		return nil, errors.New("another node has this address now")
 	}
-	r, err := n.report(ctx, q.Span)
+	r, err := q.answer(n.reader(ctx))
 	return codec.Marshal(&r), err
 }
 
-func (n Node) report(ctx context.Context, span keys.Span) (all report, err error) {
-	type page struct {
+// A reader describes the first few of a node's replicas in a span, and returns the rest of the span.
+type reader func(keys.Span) (replicas []wire.ReplicaStatus, rest keys.Span, err error)
+
+func (n Node) reader(ctx context.Context) reader {
+	type batch struct {
 		replicas []wire.ReplicaStatus
 		rest     keys.Span
 	}
-	for !span.Empty() {
-		p, err := loop.Read(ctx, n.Loop, func(h *host.Host) (p page) {
-			p.replicas, p.rest = h.Report(span, replicasPerIteration)
-			return p
+	return func(span keys.Span) ([]wire.ReplicaStatus, keys.Span, error) {
+		b, err := loop.Read(ctx, n.Loop, func(h *host.Host) (b batch) {
+			b.replicas, b.rest = h.Report(span, replicasPerIteration)
+			return b
 		})
-		if err != nil {
-			return nil, err
-		}
-		all, span = append(all, p.replicas...), p.rest
+		return b.replicas, b.rest, err
 	}
-	return all, nil
+}
+
+func (q *question) answer(read reader) (r report, err error) {
+	size := 0
+	for span := q.Span; !span.Empty(); {
+		var replicas []wire.ReplicaStatus
+		if replicas, span, err = read(span); err != nil {
+			return report{}, err
+		}
+		for _, replica := range replicas {
+			if size >= pageBytes && replica.Descriptor.Span.Start > q.Span.Start { // a merge may have moved its start back
+				r.Rest = replica.Descriptor.Span.Start
+				return r, nil
+			}
+			if r.Replicas = append(r.Replicas, replica); q.Paged {
+				size += len(codec.Marshal(&replica))
+			}
+		}
+	}
+	return r, nil
 }
