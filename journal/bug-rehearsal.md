@@ -1,6 +1,6 @@
 # The size of a transaction's answer was judged on something other than the transaction
 
-**Fixed in part.** Only the branches that are taken count, but for their reads of the past, and a write is rehearsed with its own writes in place.
+**Fixed in part.** Only the branches that are taken count, but for a write's reads of the past, and a write is rehearsed with its own writes in place.
 
 **How it showed.**
 
@@ -29,9 +29,13 @@ Now the nested transactions that write are held to their rehearsed branches too,
 Confinement also starved small writes whose comparisons keep changing, such as a batch of a hundred nested swaps. After its first failure a write now reads its `Ceiling`, all that any writing branch
 could return, and runs unconfined if that is within 2 MiB. `limits.TestABatchOfSwapsIsNotRefusedBecauseItsKeysKeepChanging` failed before. A larger one can still be refused, with nothing changed.
 
-**Still open.** Reads at a given revision are made before the comparisons, in every branch, and all that fit are held until the end. So one in a branch that is not taken can leave too little room for
-the answer, and the transaction is refused with nothing changed. That needs them to pass the largest answer between them. `sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer` is expected to fail.
-A read could get its verdicts first. A write gets them only by committing, when it is too late to find that a revision has been compacted. No fix has been tried.
+**Reads of the past.** Reads at a given revision are made before the comparisons, in every branch, and all that fit are held. So one in a branch that was not taken could leave too little room for the answer.
+A transaction that writes nothing now drops them if it runs out of room, gets its verdicts, and makes again only those that it comes to. It starts over if one has been compacted in between.
+`sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer` failed before. The cost is up to three more rounds for each size of room that is outgrown.
+
+**Still open.** A transaction with a write in any branch is still refused in that way, with nothing changed, if those reads and its answer pass the largest answer between them. It gets its verdicts only by committing,
+when it is too late to find that a revision has been compacted. It would have to be rehearsed, and `Confined` to the reads of the past that the rehearsal came to, which has not been tried.
+`sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForAWritesAnswer` is expected to fail.
 
 **A bug that the fix caused.** At first any rehearsal that changed nothing was the answer. So a delete with `prev_kv` that found no key had a read's header, which it could share with other writes, where
 it is promised a revision of its own. The audit found that. `limits.TestADeleteThatFindsNothingHasARevisionOfItsOwn` failed before.

@@ -42,23 +42,42 @@ func TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge(t *testing.T) {
 
 // Reads of the past are made before the comparisons, so all of them are held at once. Each of these fits by itself.
 func TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer(t *testing.T) {
+	t.Parallel()
+	untakenPast(t)
+}
+
+func TestAReadOfThePastThatIsNotTakenLeavesRoomForAWritesAnswer(t *testing.T) {
 	if knownbug.Fails(t, "bug-rehearsal.md", `whose answer fits: the answer is too large`) {
 		return
 	}
+	untakenPast(t, kv.Op{Kind: kv.OpPut, Span: keys.Point(keyName(1)), Value: []byte("v")})
+}
+
+// untakenPast runs transactions whose branch taken has a read, and then some more operations.
+func untakenPast(t *testing.T, more ...kv.Op) {
 	s := newScript(t, 1)
 	key := keys.Point(keys.User("large/"))
 	s.do(1, kv.Op{Kind: kv.OpPut, Span: key, Value: make([]byte, 600)})
 	past := kv.Op{Span: key, Query: &kv.Query{Revision: s.do(1, kv.Op{Span: key}).Records[0].Modified}}
+	s.do(1, kv.Op{Kind: kv.OpPut, Span: key, Value: make([]byte, 601)})
 	never := []kv.Compare{{Span: keys.Point(keyName(0)), Target: kv.TargetVersion, Relation: kv.Greater}}
-	for _, taken := range []kv.Op{{Span: key}, past} {
+	run := func(taken ...kv.Op) (result kv.Result, err error) {
 		answered, p := errors.New("there is no answer"), s.byID[1].process
 		p.input(func() {
-			p.host.Submit(nil, &kv.Txn{If: never, Then: []kv.Op{past}, Else: []kv.Op{taken}, Room: 1000}, func(_ kv.Result, err error) {
-				if answered = nil; err != nil {
-					t.Errorf("a read with the query %+v, whose answer fits: %v", taken.Query, err)
-				}
-			})
+			txn := &kv.Txn{If: never, Then: []kv.Op{past}, Else: append(taken, more...), Room: 1000}
+			p.host.Submit(nil, txn, func(r kv.Result, e error) { answered, result, err = nil, r, e })
 		})
 		s.expect(bound, func() error { return answered })
+		return result, err
+	}
+	for i, taken := range []kv.Op{past, {Span: key}} {
+		if result, err := run(taken); err != nil {
+			t.Errorf("a read with the query %+v, whose answer fits: %v", taken.Query, err)
+		} else if got := result.Ops[0].Records; result.Succeeded || len(got) != 1 || len(got[0].Value) != 600+i {
+			t.Errorf("a read with the query %+v gave %+v", taken.Query, result)
+		}
+	}
+	if _, err := run(past, past); !errors.Is(err, kv.ErrTooLarge) {
+		t.Errorf("an answer that does not fit: %v", err)
 	}
 }

@@ -128,6 +128,25 @@ func (t *Txn) Historic() []*Op {
 	return historic
 }
 
+// Copy returns a copy of t whose operations may be replaced.
+func (t *Txn) Copy() *Txn { return t.copyTree() }
+
+// Narrowed returns a copy of t with only those Historic reads that some verdicts come to. The others are given no answer.
+func (t *Txn) Narrowed(v Verdicts) *Txn {
+	narrowed, reads := t.copyTree(), make(map[*Op]Op)
+	for _, op := range narrowed.Historic() {
+		reads[op], *op = *op, Op{Kind: OpGiven} // as it was when the verdicts were reached
+	}
+	var taken []*Op
+	follow(narrowed, v, func(s step) { taken = append(taken, s.Op) })
+	for _, op := range taken {
+		if read, historic := reads[op]; historic {
+			*op = read
+		}
+	}
+	return narrowed
+}
+
 // Clip returns the part of t that concerns the keys of to: the same tree, with smaller spans.
 // It returns t itself if that has no other keys.
 func (t *Txn) Clip(to keys.Span) *Txn {

@@ -176,6 +176,7 @@ func (t *Txn) Conditions() *Txn {
 		if op.Value = nil; op.Kind == OpRange {
 			op.Query = glance
 		}
+		op.Given = nil
 	})
 	return bare
 }

@@ -124,9 +124,12 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 			for _, p := range got {
 				verdicts = verdicts.Combine(p.reply.Outcome.Verdicts)
 			}
-			if op.conditions != nil {
+			switch {
+			case op.narrow:
+				c.readNarrowly(op, verdicts, highest)
+			case op.conditions != nil:
 				c.readTaken(op, verdicts, highest)
-			} else {
+			default:
 				c.conclude(op, verdicts, got.answers(), highest)
 			}
 		}
@@ -146,6 +149,8 @@ func (c *Coordinator) readTaken(op *operation, verdicts kv.Verdicts, at kv.Revis
 		switch {
 		case errors.Is(err, kv.ErrCompacted):
 			c.retry(op, c.read)
+		case errors.Is(err, kv.ErrTooLarge) && op.unread != nil && op.given > 0 && !op.narrow:
+			c.readNarrowly(op, verdicts, at)
 		case err != nil:
 			c.fail(op, err)
 		default:
@@ -154,9 +159,45 @@ func (c *Coordinator) readTaken(op *operation, verdicts kv.Verdicts, at kv.Revis
 	})
 }
 
-// readHistory makes an operation's reads at earlier revisions, and then runs the rest. What they
+// noteHistory takes in how the reads at earlier revisions have ended, before any verdict is asked for. Whether a revision
+// can be read is settled now: one that was still to come may be above the snapshot.
+func (op *operation) noteHistory(historic []*kv.Op) {
+	for i, read := range op.unread.Historic() {
+		if unreadable(historic[i]) {
+			*read = *historic[i]
+		}
+		op.narrow = op.narrow || historic[i].Failure == kv.TooLarge
+	}
+	if op.narrow {
+		op.conditions = op.txn.Conditions()
+	}
+}
+
+func unreadable(read *kv.Op) bool { return read.Failure == kv.Compacted || read.Failure == kv.Future }
+
+// readNarrowly is readTaken, after dropping what has been read at earlier revisions, and reading only what is taken.
+func (c *Coordinator) readNarrowly(op *operation, verdicts kv.Verdicts, at kv.Revision) {
+	op.txn, op.narrow, op.given = op.unread.Narrowed(verdicts), true, 0
+	c.setHeld(op, 0)
+	historic := op.txn.Historic()
+	if len(historic) == 0 {
+		c.readTaken(op, verdicts, at)
+		return
+	}
+	c.readHistory(op, historic, func() {
+		if slices.ContainsFunc(historic, unreadable) { // compacted just now, when the verdicts may no longer hold
+			op.txn, op.conditions, op.narrow = op.unread, nil, false
+			c.retry(op, c.start)
+			return
+		}
+		op.given = op.held
+		c.readTaken(op, verdicts, at)
+	})
+}
+
+// readHistory makes an operation's reads at earlier revisions, and then goes on. What they
 // return cannot change, so it does not matter when they are made.
-func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
+func (c *Coordinator) readHistory(op *operation, historic []*kv.Op, then func()) {
 	// They share one window, or thousands of them would each ask hundreds of groups in one iteration.
 	waiting, window := len(historic), max(c.Knobs.Window/len(historic), 2)
 	var failed error
@@ -181,11 +222,7 @@ func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 				c.fail(op, failed)
 				return
 			}
-			op.footprint, op.given = op.txn.Footprint(), op.held
-			if len(op.footprint.Writes) > 0 {
-				op.dropPermit() // a write is admitted by its own width
-			}
-			c.run(op)
+			then()
 		})
 	}
 }
