@@ -32,7 +32,7 @@ groups:
           summary: "{{ $labels.instance }} has replicas with no leader. Their keys may be unavailable."
 
       - alert: GroupsWaiting
-        expr: sum by (reason) (shapeshift_waiting_replicas{reason!~"voter-change|few-voters|dispute|disk-full|history|backlog"}) > 0
+        expr: sum by (reason) (shapeshift_waiting_replicas{reason!~"voter-change|few-voters|dispute|disk-full|history|backlog|merge"}) > 0
         for: 1m
         labels: {severity: page}
         annotations:

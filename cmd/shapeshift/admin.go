@@ -31,7 +31,7 @@ func changingCommands() []*cobra.Command {
 		pinCommand(),
 		prefixCommand("unpin", "Let the controller choose a prefix's plans again", "/api/unpin"),
 		keyCommand("split KEY", "Split a group, so that one starts at KEY", "/api/split"),
-		keyCommand("merge KEY", "Merge the group that holds KEY into the one before it", "/api/merge"),
+		mergeCommand(),
 		siteCommand(),
 		memberCommand("drain NODE", "Start moving a node's replicas to other nodes", "/api/nodes/drain"),
 		memberCommand("undrain NODE", "Let a drained node hold replicas again", "/api/nodes/undrain"),
@@ -168,6 +168,15 @@ func keyCommand(use, short, path string) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, Args: oneArgument}
 	return changeCommand(command, path, func(args []string) any {
 		return admin.KeyRequest{Key: admin.Key(args[0])}
+	})
+}
+
+func mergeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "merge KEY", Short: "Merge the group that holds KEY into the one before it", Args: oneArgument}
+	return withClient(command, func(ctx context.Context, client admin.Client, args []string) error {
+		return client.Merge(ctx, admin.Key(args[0]), func(w admin.Waiting) {
+			fmt.Fprintln(command.ErrOrStderr(), "waiting:", w.Message)
+		})
 	})
 }
 

@@ -1,7 +1,12 @@
 package limits
 
 import (
+	"bufio"
 	"context"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,13 +18,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// A merge needs every replica, so while a site is cut off it should say so, and leave the keys alone.
+// A merge needs every replica, so while a site is cut off it should say so, leave the keys alone, and go on afterwards.
 func TestAMergeInACutNamesTheNodeThatItNeeds(t *testing.T) {
 	if testing.Short() || labtest.Race() {
 		t.Skip("takes up to a minute, and counts time")
-	}
-	if labtest.Fails(t, "bug-merge-in-a-cut.md", `after .*deadline exceeded`) {
-		return
 	}
 	s, lab := startSmall(t, "genoa", "newark", "rotterdam")
 	s.split([]byte("m"))
@@ -27,28 +29,38 @@ func TestAMergeInACutNamesTheNodeThatItNeeds(t *testing.T) {
 	s.must(lab.Cut("rotterdam"))
 	time.Sleep(4 * time.Second)
 
-	ctx, stop := context.WithCancel(t.Context())
-	waits := make(chan time.Duration)
-	go func() {
-		var longest time.Duration
-		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			began := time.Now()
-			_, _ = s.Put(ctx, &pb.PutRequest{Key: []byte("n")})
-			longest = max(longest, time.Since(began))
-		}
-		waits <- longest
-	}()
+	merge := exec.CommandContext(t.Context(), labtest.Binary(t), "merge", "m", "--admin", s.nodes[0].Admin)
+	output, err := merge.StderrPipe()
+	s.must(err)
 	began := time.Now()
-	patient, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	err := admin.Client{Addr: s.nodes[0].Admin}.Post(patient, "/api/merge", admin.KeyRequest{Key: "m"})
-	took := time.Since(began)
-	stop()
-	t.Logf("a put waited %v meanwhile", <-waits)
-	if took > 5*time.Second || err != nil && !strings.Contains(err.Error(), "rotterdam") {
-		t.Errorf("after %v: %v", took, err)
+	s.must(merge.Start())
+	var said string
+	for lines := bufio.NewScanner(output); !strings.Contains(said, "rotterdam") && lines.Scan(); {
+		said += lines.Text() + "\n"
 	}
+	if t.Logf("after %v: %s", time.Since(began), said); time.Since(began) > 5*time.Second || !strings.Contains(said, "rotterdam") {
+		t.Fatal("the command did not name the node in time")
+	}
+	labtest.Eventually(t, 10*time.Second, "`groups` and the leader's log name the node", func() bool {
+		var groups []admin.Group
+		if err := (admin.Client{Addr: s.nodes[0].Admin}).Get(t.Context(), "/api/groups", &groups); err != nil {
+			return false
+		}
+		g := groups[len(groups)-1]
+		log, _ := os.ReadFile(filepath.Join(lab.Dir(), g.LeaderNode+".log"))
+		return g.Waiting != nil && g.Waiting.Reason == "merge" && strings.Contains(g.Waiting.Message, "rotterdam") &&
+			strings.Contains(string(log), "waiting: "+g.Waiting.Message)
+	})
+	labtest.Eventually(t, 5*time.Second, "the keys are served meanwhile", func() bool {
+		_, err := s.Put(t.Context(), &pb.PutRequest{Key: []byte("n")})
+		return err == nil
+	})
 	lab.Heal()
+	rest, _ := io.ReadAll(output)
+	if err := merge.Wait(); err != nil {
+		t.Errorf("the merge did not go on after the cut: %v: %s", err, rest)
+	}
+	t.Log("it ended after", time.Since(began))
 }
 
 func TestAMergeThatTimesOutInACutNamesTheNodeThatItNeeded(t *testing.T) {

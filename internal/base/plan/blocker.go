@@ -34,6 +34,7 @@ const (
 	History                            // a move, split or merge could lose the last copy of some revisions that are retained
 	Lapse                              // the node was long without a majority, so silent peers may have given it up
 	Backlog                            // writes wait, or are slowed, until a replica has caught up
+	Merge                              // a merge has been asked for, and a replica of either group is down or has a slow disk
 )
 
 var blockerKinds = [...]struct {
@@ -55,6 +56,7 @@ var blockerKinds = [...]struct {
 	History:     {"history", "a move, split or merge waits until old revisions that it could lose are copied or expire, or `etcdctl compact` gives them up", false},
 	Lapse:       {"lapse", "the node was long without a majority, and a recovery elsewhere may have given it up", true},
 	Backlog:     {"backlog", "writes are held back until a replica that is far behind has caught up", false},
+	Merge:       {"merge", "a merge needs every replica of both groups, and one is down or has a slow disk", false},
 }
 
 // BlockerKinds lists them all.

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 )
 
 // Blocked counts a node's replicas that are waiting for one and the same thing.
@@ -22,7 +24,25 @@ func (rep *localReplica) blocker() plan.Blocker {
 	if b.Kind == 0 && rep.mergeHeldAt != 0 && rep.host.node.Clock.Since(rep.mergeHeldAt) < inspectTimeout {
 		return plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{rep.host.node.Self}}
 	}
+	if b.Kind == 0 && rep.mergeAskedAt != 0 && rep.host.node.Clock.Since(rep.mergeAskedAt) < inspectTimeout {
+		if nodes := rep.holdingUpMerge(); len(nodes) > 0 {
+			return plan.Blocker{Kind: plan.Merge, Nodes: nodes}
+		}
+	}
 	return b
+}
+
+// holdingUpMerge returns the failed nodes that a leader needs before it can freeze. A group is merged on its left
+// neighbour's nodes, wherever it is now. One that has been removed is about to be replaced.
+func (rep *localReplica) holdingUpMerge() plan.Nodes {
+	if !rep.replica.Leads() {
+		return nil
+	}
+	state, peers := rep.state(), rep.host.node.Peers
+	left, _ := rep.host.router.Directory.Lookup(reconfig.KeyBefore(state.Span.Start))
+	return slices.DeleteFunc(plan.NewNodes(slices.Concat(state.Plan.Replicas, left.Replicas)...), func(id plan.NodeID) bool {
+		return peers.Membership().Removed(id) || peers.Health(id) != liveness.Down && !peers.Disk(id).StillSlow
+	})
 }
 
 // blocker returns what the node as a whole is waiting for.

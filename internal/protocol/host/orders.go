@@ -126,6 +126,7 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		if state.Span.Start != order.Key {
 			return done
 		}
+		rep.mergeAskedAt = rep.host.node.Clock.Now()
 		rep.requestMerge()
 	case *wire.Absorb:
 		defer rep.drain()

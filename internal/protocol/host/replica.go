@@ -43,7 +43,8 @@ type localReplica struct {
 	freezeAt  clock.Instant // when it may next try to freeze, if it is waiting to
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
-	mergeHeldAt clock.Instant // when its leader last put off a merge for want of history
+	mergeHeldAt  clock.Instant // when its leader last put off a merge for want of history
+	mergeAskedAt clock.Instant // when it was last asked for one
 
 	sealed bool // by a recovery
 

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -54,6 +55,31 @@ func (c Client) Exchange(ctx context.Context, path string, request, answer any) 
 		return err
 	}
 	return c.call(ctx, http.MethodPost, path, body, answer)
+}
+
+// Merge merges the group that holds a key into the one before it. A merge waits out a short outage, so meanwhile
+// waiting is told of each new thing that the group waits for.
+func (c Client) Merge(ctx context.Context, key Key, waiting func(Waiting)) error {
+	looking, stop := context.WithCancel(ctx)
+	var looker sync.WaitGroup
+	defer looker.Wait()
+	defer stop()
+	looker.Go(func() {
+		for said := ""; ; {
+			select {
+			case <-looking.Done():
+				return
+			case <-time.After(time.Second):
+			}
+			var e Explanation
+			err := c.Get(looking, "/api/explain?key="+url.QueryEscape(string(key)), &e) // the merge reports any failure
+			if w := e.Group.Waiting; err == nil && w != nil && w.Message != said {
+				said = w.Message
+				waiting(*w)
+			}
+		}
+	})
+	return c.Post(ctx, "/api/merge", KeyRequest{Key: key})
 }
 
 func (c Client) call(ctx context.Context, method, path string, body []byte, answer any) error {

@@ -142,7 +142,7 @@ func merge(ctx context.Context, l *loop.Loop, request KeyRequest) error {
 	}
 	err = l.Do(ctx, func(h *host.Host, done func(error)) { h.Merge(key, done) })
 	if errors.Is(err, kv.ErrUnknown) {
-		if missing, _ := unheardBefore(ctx, l, g.Descriptor.Span.Start); missing != "" {
+		if missing, _ := unheardBefore(ctx, l, g.Descriptor.Span.Start); !strings.Contains(err.Error(), missing) {
 			return fmt.Errorf("%w: a merge needs every replica, and %s cannot be reached", err, missing)
 		}
 	}
