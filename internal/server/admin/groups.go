@@ -86,7 +86,12 @@ func describe(g wire.GroupStatus, r *membership.View) Group {
 		Checked:    describeChecks(g, r),
 	}
 	group.System = g.Descriptor.Span.Start < keys.Users.Start
-	group.Voters, group.VoterNodes = members(g.Plan.Voters)
+	votes := &g.Plan
+	if g.Blocker.Kind.Down() { // otherwise any later plan is about to be applied
+		votes = g.Electing()
+	}
+	group.Voters, group.VoterNodes = members(votes.Voters)
+	group.Outgoing, group.OutgoingNodes = members(votes.Outgoing)
 	group.Readers, _ = members(g.Plan.ReaderNodes())
 	group.Replicas, group.Nodes = members(g.Plan.Replicas)
 	return group
@@ -137,7 +142,7 @@ func merge(ctx context.Context, l *loop.Loop, request KeyRequest) error {
 	}
 	err = l.Do(ctx, func(h *host.Host, done func(error)) { h.Merge(key, done) })
 	if errors.Is(err, kv.ErrUnknown) {
-		if missing, _ := unheardBefore(ctx, l, g.Descriptor.Span.Start); missing != "" {
+		if missing, _ := unheardBefore(ctx, l, g.Descriptor.Span.Start); !strings.Contains(err.Error(), missing) {
 			return fmt.Errorf("%w: a merge needs every replica, and %s cannot be reached", err, missing)
 		}
 	}
