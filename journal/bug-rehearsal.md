@@ -30,8 +30,10 @@ Confinement also starved small writes whose comparisons keep changing, such as a
 could return, and runs unconfined if that is within 2 MiB. `limits.TestABatchOfSwapsIsNotRefusedBecauseItsKeysKeepChanging` failed before. A larger one can still be refused, with nothing changed.
 
 **Reads of the past.** Reads at a given revision are made before the comparisons, in every branch, and all that fit are held. So one in a branch that was not taken could leave too little room for the answer.
-A transaction that writes nothing now drops them if it runs out of room, gets its verdicts, and makes again only those that it comes to. It starts over if one has been compacted in between.
+A transaction that writes nothing now drops them if it runs out of room, gets its verdicts, and makes again only those that it comes to. If one then turns out to be compacted, it keeps that and asks for the verdicts again.
 `sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer` failed before. The cost is up to three more rounds for each size of room that is outgrown.
+At first it started over instead. If only some groups had compacted, it could run out of room before it met one of those each time, and after hundreds of reads it ended with `too many requests`.
+And the answers that it dropped stayed in the caller's transaction, so it could hold twice its room. The two tests `txn.TestANarrowRead...` failed before, and `txn.TestAReadOfThePastGivesTheBranchesTakenOrAReason` draws nested reads at random.
 
 **Still open.** A transaction with a write in any branch is still refused in that way, with nothing changed, if those reads and its answer pass the largest answer between them. It gets its verdicts only by committing,
 when it is too late to find that a revision has been compacted. It would have to be rehearsed, and `Confined` to the reads of the past that the rehearsal came to, which has not been tried.

@@ -132,19 +132,21 @@ func (t *Txn) Historic() []*Op {
 func (t *Txn) Copy() *Txn { return t.copyTree() }
 
 // Narrowed returns a copy of t with only those Historic reads that some verdicts come to. The others are given no answer.
-func (t *Txn) Narrowed(v Verdicts) *Txn {
-	narrowed, reads := t.copyTree(), make(map[*Op]Op)
-	for _, op := range narrowed.Historic() {
-		reads[op], *op = *op, Op{Kind: OpGiven} // as it was when the verdicts were reached
+// It also returns t's own operations for the reads that are kept, in the same order.
+func (t *Txn) Narrowed(v Verdicts) (narrowed *Txn, kept []*Op) {
+	narrowed = t.copyTree()
+	own, reads := t.Historic(), make(map[*Op]*Op)
+	for i, op := range narrowed.Historic() {
+		reads[op], *op = own[i], Op{Kind: OpGiven} // as it was when the verdicts were reached
 	}
 	var taken []*Op
 	follow(narrowed, v, func(s step) { taken = append(taken, s.Op) })
 	for _, op := range taken {
 		if read, historic := reads[op]; historic {
-			*op = read
+			*op, kept = *read, append(kept, read)
 		}
 	}
-	return narrowed
+	return narrowed, kept
 }
 
 // Clip returns the part of t that concerns the keys of to: the same tree, with smaller spans.

@@ -162,22 +162,26 @@ func (c *Coordinator) readTaken(op *operation, verdicts kv.Verdicts, at kv.Revis
 // noteHistory takes in how the reads at earlier revisions have ended, before any verdict is asked for. Whether a revision
 // can be read is settled now: one that was still to come may be above the snapshot.
 func (op *operation) noteHistory(historic []*kv.Op) {
-	for i, read := range op.unread.Historic() {
-		if unreadable(historic[i]) {
-			*read = *historic[i]
-		}
-		op.narrow = op.narrow || historic[i].Failure == kv.TooLarge
-	}
-	if op.narrow {
+	settleUnreadable(op.unread.Historic(), historic)
+	if op.narrow = slices.ContainsFunc(historic, func(read *kv.Op) bool { return read.Failure == kv.TooLarge }); op.narrow {
 		op.conditions = op.txn.Conditions()
 	}
 }
 
-func unreadable(read *kv.Op) bool { return read.Failure == kv.Compacted || read.Failure == kv.Future }
+// settleUnreadable replaces those of some reads that have been made in vain, and reports whether there were any.
+func settleUnreadable(reads, made []*kv.Op) (found bool) {
+	for i, read := range made {
+		if read.Failure == kv.Compacted || read.Failure == kv.Future {
+			*reads[i], found = *read, true
+		}
+	}
+	return found
+}
 
 // readNarrowly is readTaken, after dropping what has been read at earlier revisions, and reading only what is taken.
 func (c *Coordinator) readNarrowly(op *operation, verdicts kv.Verdicts, at kv.Revision) {
-	op.txn, op.narrow, op.given = op.unread.Narrowed(verdicts), true, 0
+	narrowed, kept := op.unread.Narrowed(verdicts)
+	op.txn, op.narrow, op.given = narrowed, true, 0
 	c.setHeld(op, 0)
 	historic := op.txn.Historic()
 	if len(historic) == 0 {
@@ -185,9 +189,9 @@ func (c *Coordinator) readNarrowly(op *operation, verdicts kv.Verdicts, at kv.Re
 		return
 	}
 	c.readHistory(op, historic, func() {
-		if slices.ContainsFunc(historic, unreadable) { // compacted just now, when the verdicts may no longer hold
-			op.txn, op.conditions, op.narrow = op.unread, nil, false
-			c.retry(op, c.start)
+		if settleUnreadable(kept, historic) { // perhaps compacted just now, when the verdicts no longer hold
+			op.txn = op.conditions // which has no answers
+			c.retry(op, c.read)
 			return
 		}
 		op.given = op.held
