@@ -34,6 +34,7 @@ A transaction that writes nothing now drops them if it runs out of room, gets it
 `sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer` failed before. The cost is up to three more rounds for each size of room that is outgrown.
 At first it started over instead. If only some groups had compacted, it could run out of room before it met one of those each time, and after hundreds of reads it ended with `too many requests`.
 And the answers that it dropped stayed in the caller's transaction, so it could hold twice its room. The two tests `txn.TestANarrowRead...` failed before, and `txn.TestAReadOfThePastGivesTheBranchesTakenOrAReason` draws nested reads at random.
+It showed that the `Else` of a transaction with no comparison still counted, as did every branch of one that has no key but in the past.
 
 **Still open.** A transaction with a write in any branch is still refused in that way, with nothing changed, if those reads and its answer pass the largest answer between them. It gets its verdicts only by committing,
 when it is too late to find that a revision has been compacted. It would have to be rehearsed, and `Confined` to the reads of the past that the rehearsal came to, which has not been tried.

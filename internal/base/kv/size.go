@@ -163,9 +163,10 @@ func (t *Txn) visitTaken(result *Result, visit func(*Op, *OpResult)) {
 	}
 }
 
-// Branches reports whether t has a comparison anywhere, so that some of its operations may not be run.
+// Branches reports whether t has a comparison or an Else anywhere, so that some of its operations may not be run.
 func (t *Txn) Branches() (found bool) {
-	t.visit(func(*Compare) { found = true }, func(*Op) {})
+	found = len(t.Else) > 0
+	t.visit(func(*Compare) { found = true }, func(op *Op) { found = found || op.Kind == OpTxn && len(op.Txn.Else) > 0 })
 	return found
 }
 

@@ -109,7 +109,7 @@ func (p *past) span() keys.Span {
 
 func (p *past) draw(depth int) *kv.Txn {
 	x := new(kv.Txn)
-	for range 1 + p.IntN(2) {
+	for range p.IntN(3) {
 		x.If = append(x.If, kv.Compare{Span: p.span(), Target: kv.TargetModified, Relation: kv.Greater, Number: p.Int64N(16)})
 	}
 	for _, branch := range []*[]kv.Op{&x.Then, &x.Else} {

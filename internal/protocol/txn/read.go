@@ -138,7 +138,7 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 
 // readTaken reads the answers of the branches that some verdicts choose, from the snapshot that gave them.
 func (c *Coordinator) readTaken(op *operation, verdicts kv.Verdicts, at kv.Revision) {
-	if !kv.Decide(op.txn, verdicts).NeedsAnswers {
+	if len(op.footprint.All) == 0 || !kv.Decide(op.txn, verdicts).NeedsAnswers {
 		c.conclude(op, verdicts, nil, at)
 		return
 	}
@@ -191,7 +191,7 @@ func (c *Coordinator) readNarrowly(op *operation, verdicts kv.Verdicts, at kv.Re
 	c.readHistory(op, historic, func() {
 		if settleUnreadable(kept, historic) { // perhaps compacted just now, when the verdicts no longer hold
 			op.txn = op.conditions // which has no answers
-			c.retry(op, c.read)
+			c.retry(op, c.run)
 			return
 		}
 		op.given = op.held
