@@ -6,10 +6,10 @@
 It took one old disk that nobody noticed, a leader that had not yet heard of its successor, and no clean stop.
 
 **The cause.** While its check is asking, a replica takes entries in and holds back its acknowledgements. It decided that when each entry's sync ended. If the reports arrived
-during the sync, the replica moved to the later term, was no longer asking, and then sent the acknowledgement of the earlier one. `spec/restart.pml` acknowledges in one step, and so has no such gap.
+during the sync, the replica moved to the later term, was no longer asking, and then sent the acknowledgement of the earlier one. `spec/restart.pml` acknowledged in one step, and so had no such gap.
 
 **The fix.** Such an acknowledgement is dropped (`Check.Outdates`). Votes have no such gap, since a replica that is asking casts none.
 
-**The test.** The last script of `replica/testdata/restart`.
+**The test.** The last script of `replica/testdata/restart`. The model now has the gap too, and fails without the rule `no_outdated_ack`.
 
 **Cost.** None: only a deposed leader loses an acknowledgement.

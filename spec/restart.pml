@@ -22,6 +22,7 @@ mtype = {
 	half_are_trusted,     /* Only those that have caught up since their own restarts count towards that half. */
 	adopt_highest_term,   /* It then moves to the highest term reported, */
 	no_vote_in_that_term, /* in which it may have voted already, */
+	no_outdated_ack,      /* drops any acknowledgement that it has yet to send in an earlier term, */
 	vote_above_floor,     /* and votes for no log that is worse than the best reported. */
 	excuse_a_minority,    /* It does without a silent voter only if they and it together are no majority, */
 	gone_is_committed,    /* or if a committed entry says that the voter is gone. */
@@ -31,13 +32,17 @@ mtype = {
 
 /* Bounds: NODES (at most 5), TERMS, and OLD: the first so many nodes restart once, each from an old
  * disk. That is an empty one, unless IMAGES is 1. Unless ANY is 1, each term has one candidate.
- * The next MISSING nodes may be taken for empty at any time, and if GONE is 1 be removed. */
+ * The next MISSING nodes may be taken for empty at any time, and if GONE is 1 be removed.
+ * If LATE is 1, a voter takes entries in while it is asking, and may acknowledge them at any time after that. */
 
 #ifndef MISSING
 #define MISSING 0
 #endif
 #ifndef GONE
 #define GONE 0
+#endif
+#ifndef LATE
+#define LATE 0
 #endif
 
 #define ALL          (only(NODES) - 1)
@@ -59,7 +64,8 @@ typedef Voter {
 	byte told;     /* those that it has reported to, and itself once it has restarted */
 	byte stage, floor, voted_up_to;
 	byte reported, trusted, highest, led; /* while it is asking */
-	bool told_gone
+	bool told_gone;
+	byte owed      /* the terms in which it has taken entries in, and has yet to acknowledge them */
 }
 
 Voter v[NODES];
@@ -112,6 +118,26 @@ inline follow(l) {
 		me.backers = 0; me.predates = 0;
 		v[l].backers = v[l].backers | only(_pid);
 		catch_up()
+	}
+}
+
+inline take_in(l) {
+	d_step {
+		LATE && l < NODES && l != _pid && v[l].leads && v[l].disk.term >= me.disk.term && me.stage == ASKING && deals(l);
+		printf("%d takes in the entries of %d in term %d\n", _pid, l, v[l].disk.term);
+		enter(me, v[l].disk.term);
+		me.disk.log = v[l].disk.log;
+		me.owed = me.owed | only(me.disk.term)
+	}
+}
+
+inline acknowledge_late(l) {
+	d_step {
+		LATE && l < NODES && l != _pid && v[l].leads && has(me.owed, v[l].disk.term) && counts(me) &&
+		implies(keeps(no_outdated_ack), v[l].disk.term >= me.voted_up_to);
+		printf("%d acknowledges %d late, in term %d\n", _pid, l, v[l].disk.term);
+		me.owed = me.owed & ~only(v[l].disk.term);
+		v[l].backers = v[l].backers | only(_pid)
 	}
 }
 
@@ -171,6 +197,8 @@ active [NODES] proctype Node() {
 	}
 	:: vote(0) :: vote(1) :: vote(2) :: vote(3) :: vote(4)
 	:: follow(0) :: follow(1) :: follow(2) :: follow(3) :: follow(4)
+	:: take_in(0) :: take_in(1) :: take_in(2) :: take_in(3) :: take_in(4)
+	:: acknowledge_late(0) :: acknowledge_late(1) :: acknowledge_late(2) :: acknowledge_late(3) :: acknowledge_late(4)
 	:: ask(0) :: ask(1) :: ask(2) :: ask(3) :: ask(4)
 	:: d_step {
 		me.stage == ASKING && (heard_all || vouched);
