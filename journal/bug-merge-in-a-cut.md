@@ -14,6 +14,7 @@ The command asks about the group each second, and prints what is new. If the nod
 **The tests.** `sim.TestAMergeSaysWhomItWaitsFor`, `limits.TestAMergeThatTimesOutInACutNamesTheNodeThatItNeeded` and `limits.TestAMergeInACutNamesTheNodeThatItNeeds`. The last wanted the call to *end* within 5 s,
 naming the node, which `chaos` forbids. It now wants the command to name it within the same 5 s, `groups` and the log to do so too, and the merge to be made once the cut has healed.
 
-**Cost.** A group's status can have a new reason to wait. An older node cannot decode that, so in a mixed cluster its `groups` may fail while a merge waits.
+**Cost.** A group's status can have a new reason to wait. An earlier build of wire format 9 cannot decode that: it drops the connection, with the rest of the packet, each time that it asks about the group while a merge waits.
+Nodes of format 8 are refused in any case.
 
 **Limits.** A replica that is up and merely behind is not named. A caller of `POST /api/merge` hears nothing until the end, and must ask `/api/groups`.
