@@ -15,8 +15,10 @@ where that cuts anything, and otherwise all of it.
 transport refused it, and the command failed each time. Pages now count the bytes of all that is in them.
 
 A roll call (`census/roll.go`) was one answer too, of at most 16 MiB, so a node with 1,000 such replicas was taken for silent. It now comes in pages of 2 MiB, each a call with its own 2 s,
-and a replica's list of old locks is bounded by its bytes. The question and the answer have one more field each. An older node still gives, and gets, a single answer.
+and a replica's list of old locks is bounded by its bytes. Past that bound one wide lock stands for the rest, so with long keys a partial backup may mark more as missing than are locked.
+The question and the answer have one more field each. An older node still gives, and gets, a single answer.
 
 **Limits.** Splits for load still look at only 255 bytes of a key, so such a prefix is split by its size or by hand. Keys that share a run of 257 bytes of 0xff are not split.
 
-**The tests.** `limits.TestKeysWithALongCommonPrefixAreSplit`, `recovery.TestAReportOfGroupsWithLongBoundsFitsInAnAnswer` and `census.TestANodeWithManyLongBoundsAnswersARollCall`.
+**The tests.** `limits.TestKeysWithALongCommonPrefixAreSplit`, `recovery.TestAReportOfGroupsWithLongBoundsFitsInAnAnswer`,
+`census.TestANodeWithManyLongBoundsAnswersARollCall` and `sim.TestAReportOfOldLocksOnLongKeysIsSmallAndLacksNone`.
