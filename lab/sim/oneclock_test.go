@@ -339,3 +339,33 @@ func TestANodeThatReturnsAheadKeepsRevisionsInOrder(t *testing.T) {
 		}
 	}
 }
+
+// A connection that survives a cut delivers the heartbeats that waited in it. The first answer then bounds the node's
+// clock only to within that wait, which is no reason to believe the clock, or to aim at the middle of the bounds.
+func TestAHeartbeatThatWaitedOutACutVouchesForNoClock(t *testing.T) {
+	t.Parallel()
+	for _, boots := range []bool{false, true} {
+		for _, ahead := range []time.Duration{20 * time.Millisecond, -20 * time.Millisecond} {
+			for phase := time.Duration(0); phase < 100*time.Millisecond; phase += 25 * time.Millisecond {
+				w := watchClocks(t, 3)
+				wrong := w.machines[2]
+				mend := w.network.disturb(&linkFault{lanes: allLanes, holds: true}, func(from, _ int) bool { return from == wrong.index })
+				if boots {
+					w.restart(w.machines[2:], func() { wrong.wallError = ahead })
+					w.sleep(3 * time.Second)
+				} else {
+					w.drift(wrong, ahead/250, 25*time.Second)
+				}
+				w.sleep(phase)
+				mend()
+				for range 50 {
+					w.sleep(10 * time.Millisecond)
+					if off := w.errors[w.machines[0].process]; off > w.epsilon {
+						t.Errorf("a clock that is out by %v (booted so: %v) has moved node 1 %v ahead", ahead, boots, off)
+						break
+					}
+				}
+			}
+		}
+	}
+}
