@@ -23,6 +23,7 @@ type chaosFlags struct {
 	lab          cluster.Options
 	topologyPath string
 	clusterPath  string
+	readers      bool
 }
 
 func chaosCommand() *cobra.Command {
@@ -56,6 +57,7 @@ func chaosCommand() *cobra.Command {
 	flags.BoolVar(&f.run.Changes, "changes", true, "force switches, leader moves, splits and merges")
 	flags.StringSliceVar(&f.run.Faults, "faults", chaos.FaultNames(), "the kinds of fault, or none")
 	flags.BoolVar(&f.run.EachFault, "each-fault", false, "go on until every kind of fault has been used")
+	flags.BoolVar(&f.readers, "readers", true, "end by checking, in a second small lab, that writes wait for their readers")
 	flags.StringVar(&f.run.Prefix, "prefix", "", "of every key; it must be unused (default chaos-SEED/)")
 	flags.StringVar(&f.run.History, "history", "", "the file to record in (default in the lab's directory)")
 	flags.StringVar(&f.clusterPath, "cluster", "", "only record, against the nodes in this file")
@@ -123,8 +125,25 @@ func breakLab(cmd *cobra.Command, f chaosFlags) (err error) {
 	if err = errors.Join(err, loadErr); loadErr == nil {
 		err = errors.Join(err, checkHistory(cmd, h))
 	}
+	if f.readers && cmd.Context().Err() == nil {
+		err = errors.Join(err, checkReaders(cmd, f))
+	}
 	if err != nil {
 		return fmt.Errorf("%w\nThe seed was %d. The history and the logs are in %s", err, f.run.Seed, f.lab.Dir)
+	}
+	return nil
+}
+
+func checkReaders(cmd *cobra.Command, f chaosFlags) error {
+	f.run.Logger.Info("starting a lab whose reads get no help from the clocks")
+	h, err := chaos.RunReaders(cmd.Context(), filepath.Join(f.lab.Dir, "readers"), f.lab.Binary)
+	if err != nil {
+		return fmt.Errorf("the readers were not tested: %w", err)
+	}
+	report := history.Check(h)
+	fmt.Fprint(cmd.OutOrStdout(), "\nAt a far reader, with no help from the clocks:\n\n", report.Of(chaos.ReaderPromises...))
+	if slices.ContainsFunc(report.Failed(), func(p history.Promise) bool { return slices.Contains(chaos.ReaderPromises, p) }) {
+		return errors.New("not kept: a write waits for its readers")
 	}
 	return nil
 }

@@ -86,6 +86,8 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
 	f.BoolVar(&c.NoMerging, "no-merging", false, "leave idle neighbouring groups apart")
 	f.BoolVar(&c.NoQueueTerms, "no-queue-terms", false, "predict latency from distances alone (for experiments)")
+	f.DurationVar(&c.ReadLag, "read-lag", 0, "start reads this far in the past, as a clock that is behind would (for chaos)")
+	f.Lookup("read-lag").Hidden = true
 }
 
 func newLogger(w io.Writer, levelName, format string) (*slog.Logger, error) {

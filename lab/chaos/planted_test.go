@@ -9,14 +9,13 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/shapeshift-kv/shapeshift/lab/history"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // The nodes are built with a bug that lets writes be acknowledged without the readers that must have them.
 func TestChaosDoesNotMissStaleReaders(t *testing.T) {
-	if labtest.MayFailUnderLoad(t, "bug-chaos-stale-readers.md", `chaos did not notice`) {
-		return
-	}
+	labtest.UnderLoad(t)
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -24,7 +23,8 @@ func TestChaosDoesNotMissStaleReaders(t *testing.T) {
 		}
 	}
 	run := func(name string, args ...string) ([]byte, error) {
-		command := exec.CommandContext(t.Context(), name, args...)
+		// With the lowest priority, so as to make no other test late.
+		command := exec.CommandContext(t.Context(), "nice", append([]string{"-n", "19", name}, args...)...)
 		command.Dir = labtest.Root(t)
 		return command.CombinedOutput()
 	}
@@ -52,5 +52,23 @@ func TestChaosDoesNotMissStaleReaders(t *testing.T) {
 		t.Errorf("there is no verdict:\n%s", report)
 	case !bytes.Contains(bytes.Join(row, nil), []byte("BROKEN")):
 		t.Errorf("chaos did not notice:\n%s", report)
+	}
+}
+
+// The same check of the real build. It has no limit on time to keep, but for the minute and a half that any step may take.
+func TestWritesWaitForAFarReader(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes 15 s")
+	}
+	t.Parallel()
+	h, err := RunReaders(t.Context(), t.TempDir(), labtest.Binary(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := history.Check(h)
+	for _, p := range ReaderPromises {
+		if v := report.Verdicts[p]; v.Violations+v.Undecided > 0 || v.Checked < readerRounds {
+			t.Errorf("\n%s", report.Of(p))
+		}
 	}
 }

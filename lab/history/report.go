@@ -163,8 +163,21 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, "Not used:   %s\n", strings.Join(r.Unused, ", "))
 	}
 	fmt.Fprintf(&b, "Changes:    %s\nRecorder:   %s\n\n", tally(r.Changes), r.Stalls)
-	r.writeTable(&b)
+	var all []Promise
+	for p := range promiseCount {
+		all = append(all, p)
+	}
+	return b.String() + r.Of(all...)
+}
+
+// Of gives the table and the evidence for some of the promises.
+func (r *Report) Of(promises ...Promise) string {
+	var b strings.Builder
+	r.writeTable(&b, promises)
 	for _, p := range r.Failed() {
+		if !slices.Contains(promises, p) {
+			continue
+		}
 		fmt.Fprintf(&b, "\n%s:\n", strings.TrimSpace(p.String()))
 		for _, example := range r.Verdicts[p].Examples {
 			fmt.Fprintf(&b, "  - %s\n", example)
@@ -173,15 +186,16 @@ func (r *Report) String() string {
 	return b.String()
 }
 
-func (r *Report) writeTable(w io.Writer) {
+func (r *Report) writeTable(w io.Writer, promises []Promise) {
 	faults := 0
 	for _, n := range r.Faults {
 		faults += n
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "promise\tfaults\tchecked\tresult\t")
-	for p, v := range r.Verdicts {
-		fmt.Fprintf(table, "%v\t%d\t%d\t%s\t%s\n", Promise(p), faults, v.Checked, v.result(), v.Note)
+	for _, p := range promises {
+		v := &r.Verdicts[p]
+		fmt.Fprintf(table, "%v\t%d\t%d\t%s\t%s\n", p, faults, v.Checked, v.result(), v.Note)
 	}
 	table.Flush()
 }

@@ -52,6 +52,8 @@ type Config struct {
 	MaxRequestBytes int
 
 	NoQueueTerms, NoMerging bool
+	// ReadLag is the knob of that name. It gives up the order between unrelated keys, and is only for checking the rest.
+	ReadLag time.Duration
 
 	Logger *slog.Logger
 }
