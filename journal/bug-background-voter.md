@@ -37,7 +37,7 @@ It now gets four times as long as it was down, up to ten minutes, before it sets
 
 **What is left.** A background that carries nothing at all lets the lag reach 1.2 s, since the change of lane takes time too. A failure at that moment held up a write for 0.8 s. The bound is not kept while the voter is down, and a failure before it has caught up again still waits, now with a line in the log. It is for each group, with the lane
 shared among those that are waiting for it, so a burst over many groups can pass it for a moment. No write is charged more than 2 s, so values of 1.5 MiB can outrun a link
-of under 6 Mbit/s. No seed times a voter in the background. Only a leader that saw a voter down gives it time to catch up, so after a split or a change of leader it may set
+of under 6 Mbit/s. Only a leader that saw a voter down gives it time to catch up, so after a split or a change of leader it may set
 the pace at once. A stuck connection over a link with a known limit still slows writes.
 
 A voter that is being replaced is not kept in reserve. Under a flood its successor then sets the pace, at about 0.75 s behind, which is too far to be promoted. So the move does not end,

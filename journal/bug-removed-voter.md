@@ -28,7 +28,7 @@ Until then a removed voter counts as [missing](bug-empty-disk-excuse.md), like o
 
 The seeds have a new fault, `rollBackBehindARemoval`. They also stand in for the operator: once all faults have been over for three seconds, a removed voter that is
 still awaited is given up. That happens in 59 of 500 seeds, mostly because the simulation removes a wiped node, or one whose disk is found old, without asking
-whether its groups can spare it. A real node does ask. So the seeds do not show that such a node rejoins with no operator: only the tests of real processes do.
+whether its groups can spare it. A real node does ask. So those seeds do not show that such a node rejoins with no operator. The seeds of `TestUnaided` do.
 
 ## What the new seeds found
 

@@ -35,7 +35,7 @@ type checks struct {
 func (k *checks) draw(seed uint64, c *cluster) {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 2))}
 	k.interval = pick(w, 0, 0, time.Second, 3*time.Second)
-	if k.interval > 0 && c.scenario.sturdy && !c.scenario.timed && w.chance(0.5) {
+	if k.interval > 0 && c.scenario.sturdy && !c.scenario.timed && !c.scenario.unaided && w.chance(0.5) {
 		k.framed = pick(w, c.machines...)
 	}
 }

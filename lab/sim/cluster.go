@@ -42,13 +42,14 @@ type machine struct {
 	process     *process // nil while it is down
 	boots       int
 
-	rate      float64       // of its monotonic clock
-	wallError time.Duration // of its wall clock
-	slowness  time.Duration // the most that is added to each use of its disk
-	capped    time.Duration // about what each use takes besides
-	stuckTill time.Duration // its disk does nothing before this
-	busyTill  time.Duration // its loop is saturated until then
-	slowdown  float64       // multiplies what its work costs
+	rate       float64       // of its monotonic clock
+	wallError  time.Duration // of its wall clock
+	oscillator oscillator    // drives both
+	slowness   time.Duration // the most that is added to each use of its disk
+	capped     time.Duration // about what each use takes besides
+	stuckTill  time.Duration // its disk does nothing before this
+	busyTill   time.Duration // its loop is saturated until then
+	slowdown   float64       // multiplies what its work costs
 
 	evidence map[string]*strings.Builder // the contents of replicas that were found to differ, by file name
 }

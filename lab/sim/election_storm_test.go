@@ -103,7 +103,7 @@ func (s *script) writeEverywhere(groups int, perSecond float64) (failed *int) {
 }
 
 // Each seed draws hundreds of groups, the speed of the processors, whether clients take half of that, and how a node
-// fails. The checks of answers cannot follow so many groups, so these seeds judge only time and the invariants.
+// fails. These seeds judge only time and the invariants. Those of TestCrowded check the answers.
 func TestManyGroups(t *testing.T) {
 	t.Parallel()
 	first, count := *firstFlag, cmp.Or(*seedsFlag, share()/125)

@@ -58,6 +58,8 @@ func (n *nemesis) play() {
 	}
 	for range n.scenario.rounds {
 		switch {
+		case n.scenario.round != nil:
+			n.scenario.round(n)
 		case n.scenario.cutLinks:
 			n.cutLinks()
 		case n.scenario.timed:

@@ -72,6 +72,7 @@ func (c *cluster) boot(m *machine, founds bool) {
 
 func (c *cluster) start(m *machine, founds bool) {
 	p := &process{cluster: c, machine: m, id: m.disk.id, bootedAt: c.now, uptime: c.between(1, time.Hour)}
+	p.uptime -= m.oscillator.gain(c.now)
 	c.tracef("n%d boots in site %d", p.id, m.site)
 	if m.wrongWall() { // it has no good time of its own to keep
 		c.goWild()
@@ -160,13 +161,14 @@ func (p *process) release() {
 
 func (p *process) clocks() (clock.Instant, time.Time) {
 	running := time.Duration(float64(p.now-p.bootedAt) * p.machine.rate)
-	return clock.Instant(p.uptime + running), epoch.Add(p.now + p.machine.wallError)
+	gain := p.machine.oscillator.gain(p.now)
+	return clock.Instant(p.uptime + running + gain), epoch.Add(p.now + p.machine.wallError + gain)
 }
 
 // freeze pauses the process with its monotonic clock stopped, as when its machine is suspended.
 func (p *process) freeze(lasts time.Duration) {
 	until := max(p.pause.until, p.now+lasts)
-	p.uptime -= time.Duration(float64(until-max(p.pause.until, p.now)) * p.machine.rate)
+	p.uptime -= time.Duration(float64(until-max(p.pause.until, p.now)) * (p.machine.rate + p.machine.oscillator.drift))
 	p.pause.until = until
 }
 
@@ -298,7 +300,8 @@ func (p *process) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 			p.fail(OldDisk, "node %d sent %s", p.id, describe(message))
 		}
 	}
-	if more := p.machine.disk.otherSyncs; more > 0 {
+	passedOn := packet.Detour != nil && packet.Detour.From != p.id // it has the counts of another node's disk
+	if more := p.machine.disk.otherSyncs; more > 0 && !passedOn {
 		packet = new(*packet)
 		packet.Boot.Start, packet.SyncCount = packet.Boot.Start+more, packet.SyncCount+more
 	}

@@ -64,6 +64,14 @@ func TestCongested(t *testing.T) { playSeeds(t, RunCongested, share()/25) }
 
 func TestLagging(t *testing.T) { playSeeds(t, RunLagging, share()/2) }
 
+func TestBackground(t *testing.T) { playSeeds(t, RunBackground, share()/25) }
+
+func TestOscillators(t *testing.T) { playSeeds(t, RunOscillators, share()/15) }
+
+func TestCrowded(t *testing.T) { playSeeds(t, RunCrowded, share()/500) }
+
+func TestUnaided(t *testing.T) { playSeeds(t, RunUnaided, share()/25) }
+
 type player func(seed uint64, trace io.Writer) Report
 
 func playSeeds(t *testing.T, play player, usual uint64) {

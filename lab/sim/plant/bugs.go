@@ -16,6 +16,14 @@ var scripts = map[string]string{
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
 }
 
+// families names the seeds that catch each of the bugs which need a kind of run of their own.
+var families = map[string]string{
+	"reserve-left-behind": "TestBackground",
+	"drift-passed-on":     "TestOscillators",
+	"wide-read-in-part":   "TestCrowded",
+	"gone-voter-awaited":  "TestUnaided",
+}
+
 // hiddenByClocks are the bugs in the linearizable path, which a read with a good clock does not need.
 var hiddenByClocks = []string{
 	"ack-before-readers", "echo-without-readers", "outstay-short-grant", "lease-never-lapses", "read-after-release",
@@ -377,5 +385,27 @@ var bugs = []bug{
 		"recover-heeds-the-lost", "base/membership/fence.go",
 		"return !listed || m.Standing == Removed",
 		"return !listed && m.ID != 0",
+	},
+
+	// Those that need a kind of run of their own.
+	{
+		"reserve-left-behind", "protocol/replica/flow/reserve.go",
+		"f.hurriedUntil = f.leader.Clock.Now().Add(hurriedFor)",
+		"_ = f",
+	},
+	{
+		"drift-passed-on", "protocol/clustertime/clustertime.go",
+		"k.clock.SetDoubt(k.doubt)",
+		"k.clock.SetDoubt(0)",
+	},
+	{
+		"wide-read-in-part", "protocol/txn/read.go",
+		"(at, reveals kv.Revision) {\n\tfor i := range p {",
+		"(at, reveals kv.Revision) {\n\tfor i := range min(len(p), 32) {",
+	},
+	{
+		"gone-voter-awaited", "protocol/replica/rollback/rollback.go",
+		"\twitnessed := func(",
+		"\tk.Gone = nil\n\twitnessed := func(",
 	},
 }

@@ -59,7 +59,7 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	script, player := scripts[b.name], "TestSeeds"
+	script, player := scripts[b.name], cmp.Or(families[b.name], "TestSeeds")
 	if slices.Contains(hiddenByClocks, b.name) {
 		player = "TestLagging"
 	}
