@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -140,6 +141,9 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		// This must hold even if the replica is yet to be made, or to learn that it reads.
 		h.node.Leases.Release(id, release.Since)
 		h.node.Out.Send(from, wire.Control, &wire.Release{Group: id, Since: release.Since, Done: true})
+		if rep := h.replicas.Get(id); rep != nil {
+			h.replicas.wake(rep, replica.Seldom) // to say so again, if that is lost
+		}
 		return
 	}
 	if _, ok := message.(*wire.LogQuery); ok {
