@@ -25,13 +25,17 @@ func withKeeperLeaving(t *testing.T) (s *script, first kv.Revision, mend func())
 	return s, first, mend
 }
 
-// Node 3 is killed as it gives up node 1, whose history it has just fetched. No disk is lost.
+// Node 3 is killed as it gives up node 1, whose history it has just fetched as the second copy. No disk is lost.
 func TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp(t *testing.T) {
 	t.Parallel()
 	s, first, mend := withKeeperLeaving(t)
-	s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.HistoryPage](m) })
-	s.byID[3].capped = 20 * time.Millisecond // which a flush then takes
+	s.retainAll()
+	release := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 3 && is[*wire.HistoryPage](m) })
 	mend()
+	s.expect(bound, s.fetched(2, first))
+	s.sleep(1500 * time.Millisecond)
+	s.byID[3].capped = 20 * time.Millisecond // which a flush then takes
+	release()
 	for end := s.now + 2*bound; s.leaders()[keys.Users.Start].Newest().Replicas.Has(1); s.sleep(100 * time.Microsecond) {
 		if s.now > end {
 			t.Fatal("node 1 still has a replica")
@@ -39,10 +43,12 @@ func TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp(t *testing.T) {
 	}
 	s.sleep(time.Millisecond)
 	s.crash(s.byID[3])
+	s.withholdHistory()
 	s.sleep(time.Second)
 	s.boot(s.byID[3], false)
 	s.expect(2*bound, s.inPlace)
 	s.sleep(500 * time.Millisecond)
+	s.expect(time.Millisecond, s.fetched(3, first))
 	s.expectVersion(s.startReadAt(3, 0, first))
 }
 

@@ -124,9 +124,7 @@ func TestALeaderWithShortHistoryAsksTheOtherReplicas(t *testing.T) {
 
 func TestARetainedRevisionWaitsForTheReplicaThatHasIt(t *testing.T) {
 	s, first := withShortHistory(t)
-	s.move(0, 3, 1)
-	s.tuning.knobs.AssumeThin = 1 << 2
-	s.move(0, 3, 1, 2) // node 2 now has a new replica, which was sent no history
+	s.rebuildOverThinLink()
 	if s.gcThresholdOf(2) <= first {
 		t.Fatal("node 2 still has the history")
 	}
@@ -173,9 +171,8 @@ func TestARetainedRevisionIsNotCalledCompactedDuringASplit(t *testing.T) {
 // asks it for.
 func TestARetainedRevisionIsNotCalledCompactedDuringAMerge(t *testing.T) {
 	s, first := withShortHistory(t)
-	s.move(0, 3, 1)
+	s.rebuildOverThinLink()
 	s.tuning.knobs.AssumeThin = 1 << 2
-	s.move(0, 3, 1, 2) // node 2 now has a new replica, which was sent no history
 	s.quorum(3, 1, 2)
 	s.cutAt(2)
 	s.expect(5*time.Second, s.settled)
@@ -213,12 +210,12 @@ func withOneKeeper(t *testing.T) (*script, kv.Revision) {
 	return s, first
 }
 
-// rebuildOverThinLink gives node 2 a new replica, which is sent no history.
+// rebuildOverThinLink gives nodes 2 and 3 new replicas, which are sent no history, and has node 3 lead. Only a group
+// that is to have one voter gives up its second copy.
 func (s *script) rebuildOverThinLink() {
-	s.move(0, 3, 1)
-	s.tuning.knobs.AssumeThin = 1 << 2
+	s.move(0, 1)
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
 	s.move(0, 3, 1, 2)
-	s.tuning.knobs.AssumeThin = 0
 }
 
 func TestTheLastReplicaWithARetainedRevisionStays(t *testing.T) {

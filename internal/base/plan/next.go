@@ -14,7 +14,7 @@ type Condition struct {
 	Dropped     bool    // it is a reader of the plan, and writes have stopped waiting for it or should
 	Thin        bool    // its site can send only so much to the others
 	Queueing    bool    // its entries are queueing on the way from the leader
-	Keeper      bool    // it is the last replica with some revisions that are retained, so it is not removed
+	Keeper      bool    // too few other replicas have some revisions that are retained, so it is not removed
 }
 
 // Holds reports whether the node can be counted on now for the group's data.

@@ -1,6 +1,9 @@
 package host
 
 import (
+	"slices"
+	"time"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -12,6 +15,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
+
+// A leader whose group has too few copies of some history says so every urgeEvery, and is heeded for hastenFor. That
+// allows for a node with so many groups that it is slow to come round to each.
+const urgeEvery, hastenFor = time.Second, 10 * time.Second
 
 // A backfiller gets the replicas that came from snapshots without history the rest of it, once they have caught up.
 type backfiller struct {
@@ -30,14 +37,34 @@ func (b *backfiller) wanted(rep *localReplica) bool {
 	return rep.inService() && b.Sound(state, state.GCThreshold) && upkeep.RoomToBackfill(disk.Space(), disk.Room())
 }
 
+// urge has a leader hasten the fetches of its group, if too few replicas have the history.
+func (b *backfiller) urge(rep *localReplica) {
+	now := b.Clock.Now()
+	if !rep.replica.Leads() || now.Sub(rep.urgedAt) < urgeEvery {
+		return
+	}
+	self, some := rep.replica.Leadership().HastenHistory()
+	if self {
+		rep.hastenedAt = now
+	}
+	if some {
+		rep.urgedAt = now
+		rep.drain()
+	}
+}
+
 // visit asks for a replica's next page, unless more pressing data is on its way.
 func (b *backfiller) visit(rep *localReplica) {
 	h := b.host
-	if !b.wanted(rep) || !b.Idle() {
+	if !b.wanted(rep) {
 		return
 	}
-	state := rep.state()
-	if h.dispatcher.redirects.Has(state.ID) || len(h.installer.receiver.Spans()) > 0 {
+	state, hasten := rep.state(), rep.hastenedAt != 0 && b.Clock.Since(rep.hastenedAt) < hastenFor
+	if !b.Idle(hasten) || h.dispatcher.redirects.Has(state.ID) {
+		return
+	}
+	// Another group's snapshot may be in the background, and never end.
+	if slices.ContainsFunc(h.installer.receiver.Spans(), func(s keys.Span) bool { return !hasten || s.Overlaps(state.Span) }) {
 		return
 	}
 	if !rep.fill.Fits(state) {
@@ -47,7 +74,7 @@ func (b *backfiller) visit(rep *localReplica) {
 		rep.fill.Begin(state, h.maintainer.gc.Oldest())
 		h.save(mvcc.Change{}, rep)
 	}
-	b.Ask(state, &rep.fill)
+	b.Ask(state, &rep.fill, hasten)
 }
 
 func (b *backfiller) tick() { b.visit(b.host.replicas.Get(b.last)) }

@@ -155,6 +155,9 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		}
 	}
 	if rep != nil {
+		if m, ok := message.(*wire.Raft); ok && m.Hasten {
+			rep.hastenedAt = h.node.Clock.Now()
+		}
 		rep.replica.Receive(from, message)
 		rep.drain()
 		return

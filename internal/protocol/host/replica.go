@@ -44,6 +44,8 @@ type localReplica struct {
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
 	mergeHeldAt clock.Instant // when its leader last put off a merge for want of history
+	hastenedAt  clock.Instant // when it was last told to fetch its history in the foreground
+	urgedAt     clock.Instant // when, as the leader, it last told any replica to
 
 	sealed bool // by a recovery
 

@@ -83,6 +83,7 @@ func (m *maintainer) visit(rep *localReplica) {
 		rep.fill = snapshot.Fill{} // the sweep may drop what it has added
 		m.host.save(mvcc.Change{}, rep)
 	}
+	m.host.backfiller.urge(rep)
 	m.host.backfiller.visit(rep)
 }
 

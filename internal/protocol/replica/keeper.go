@@ -5,11 +5,11 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
 )
 
-// A replica that has been sent a snapshot without history passes older reads to the others. So the last one that can
-// answer them stays in the group, until the leader has fetched those revisions, or they have expired or been compacted.
+// A replica that has been sent a snapshot without history passes older reads to the others. So a replica that can answer
+// them stays in the group until a majority's worth of others have fetched those revisions, or they have expired or been
+// compacted. No removal then leaves them on fewer disks than a write is.
 
 // ifRetained returns a replica's GC threshold if reads just below it are still promised an answer, and otherwise zero.
 func (h *history) ifRetained(gcThreshold kv.Revision) kv.Revision {
@@ -31,12 +31,46 @@ func (h *history) keepsOlder() bool {
 	return len(kept) > 0 && h.ifRetained(kept[len(kept)-1].To+1) != 0 || h.lacksBelow() > h.state.GCThreshold
 }
 
-// keepsHistory reports whether a follower may have retained revisions that every other replica in working order
-// lacks. Until it has answered in this term it is taken to have them all, and so is one that has kept some below a gap.
+// historyFrom returns where a replica's history starts as far as the leader knows, or zero if it lacks none that is retained.
+func (l *Leadership) historyFrom(id plan.NodeID) kv.Revision {
+	if f := l.follower(id); f != nil {
+		return l.ifRetained(f.LacksBelow)
+	}
+	return l.lacksBelow()
+}
+
+// offersFrom is historyFrom for a replica that might be given up, or be fetched from. One that has kept some history
+// below a gap is taken to have it all.
+func (l *Leadership) offersFrom(id plan.NodeID) kv.Revision {
+	if f := l.follower(id); f != nil && f.KeepsOlder || f == nil && l.keepsOlder() {
+		return 0
+	}
+	return l.historyFrom(id)
+}
+
+// copiesOf counts those of some replicas that are in working order, and have the history from a revision on.
+func (l *Leadership) copiesOf(from kv.Revision, among plan.Nodes) (copies int) {
+	for _, id := range among {
+		if l.historyFrom(id) <= from && (id == l.node.Self || l.memberCondition(id).Holds()) {
+			copies++
+		}
+	}
+	return copies
+}
+
+// wantedCopies returns how many replicas should have each retained revision: as many as a write waits for.
+func (l *Leadership) wantedCopies() int { return l.state.Plan.Goal.Voters.Majority() }
+
+// keepsHistory reports whether a follower may have retained revisions that some replica lacks, and that fewer than so
+// many others have. Until it has answered in this term it is taken to have them all.
 // One whose disk is full counts too, although the group takes no puts while it stays.
-func (l *Leadership) keepsHistory(id plan.NodeID) bool {
-	own, f := l.lacksBelow(), l.follower(id)
-	if own == 0 || f == nil {
+func (l *Leadership) keepsHistory(id plan.NodeID, copies int) bool {
+	f := l.follower(id)
+	if f == nil {
+		return false
+	}
+	from, replicas := l.offersFrom(id), l.state.Plan.Replicas
+	if !slices.ContainsFunc(replicas, func(other plan.NodeID) bool { return other != id && l.historyFrom(other) > from }) {
 		return false
 	}
 	// A node that says it has no replica may only be behind on a split, or be installing a snapshot. So it stays until
@@ -47,14 +81,33 @@ func (l *Leadership) keepsHistory(id plan.NodeID) bool {
 	if c := l.memberCondition(id); c.Removed || !c.Alive && !l.affordsDown() {
 		return false
 	}
-	from := l.ifRetained(f.LacksBelow)
-	if f.KeepsOlder {
-		from = 0
+	return l.copiesOf(from, replicas.Without(id)) < copies
+}
+
+// HastenHistory tells the followers that lack history to fetch it in the foreground, if too few of the replicas that are
+// to stay have it. Their answers say when they have, which in an idle group nothing else would. It reports whether this
+// replica should hasten too, and whether any should.
+func (l *Leadership) HastenHistory() (self, some bool) {
+	p := l.state.Plan
+	for _, id := range p.Goal.Replicas {
+		if !p.Replicas.Has(id) {
+			continue
+		}
+		from := l.historyFrom(id)
+		hasMore := func(other plan.NodeID) bool { return other != id && l.offersFrom(other) < from }
+		if from == 0 || !slices.ContainsFunc(p.Replicas, hasMore) {
+			continue
+		}
+		staying := slices.DeleteFunc(slices.Clone(p.Replicas), func(id plan.NodeID) bool { return !p.Goal.Replicas.Has(id) })
+		if l.copiesOf(0, staying) >= l.wantedCopies() {
+			break
+		}
+		if f := l.follower(id); f != nil {
+			f.Hasten()
+		}
+		self, some = self || id == l.node.Self, true
 	}
-	return from < own && !slices.ContainsFunc(l.flow.Followers(), func(other *flow.Follower) bool {
-		return other != f && l.state.Plan.Replicas.Has(other.ID) && l.memberCondition(other.ID).Holds() &&
-			l.ifRetained(other.LacksBelow) <= from
-	})
+	return self, some
 }
 
 // affordsDown reports whether the replicas that are down and outside the goal may stay. Evicting a reader takes half of
@@ -73,14 +126,14 @@ func (l *Leadership) affordsDown() bool {
 // holdsSplit reports whether a split must wait for a follower. If that missed it, and were then sent a snapshot of the
 // left half, it would drop the right half with the last copy of some history.
 func (l *Leadership) holdsSplit(id plan.NodeID) bool {
-	return l.keepsHistory(id) && !l.memberCondition(id).CaughtUp
+	return l.keepsHistory(id, 1) && !l.memberCondition(id).CaughtUp
 }
 
 // keepers returns the replicas that stay for their history although the goal has no place for them, or that a split
 // waits for.
 func (l *Leadership) keepers(splitting bool) (keepers plan.Nodes) {
 	for _, id := range l.state.Plan.Replicas {
-		if !l.state.Plan.Goal.Replicas.Has(id) && l.keepsHistory(id) || splitting && l.holdsSplit(id) {
+		if !l.state.Plan.Goal.Replicas.Has(id) && l.keepsHistory(id, l.wantedCopies()) || splitting && l.holdsSplit(id) {
 			keepers = append(keepers, id)
 		}
 	}

@@ -261,7 +261,7 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 	l, peers, p := s.lead, s.node.Peers, s.state.Plan
 	c := l.memberCondition(id)
 	c.Quarantined, c.Thin = peers.Health(id).Impaired(), s.node.Links.ThinUplink(id)
-	c.Keeper = l.keepsHistory(id)
+	c.Keeper = l.keepsHistory(id, l.wantedCopies())
 	if !c.Quarantined && !l.readers.backedOff(id) {
 		c.Session = s.node.Leases.Session(id)
 	}

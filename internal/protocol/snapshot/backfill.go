@@ -31,6 +31,9 @@ const (
 //
 // A node asks for one page at a time, and each query says all that its answer depends on. So the sender remembers
 // nothing, any replica can carry on from another, and a page that comes late is as good as any.
+//
+// Pages take a little of the bandwidth that other traffic leaves, which may be none. So while the history is on too few
+// replicas, its fetch is hastened: its pages take turns with log entries, and follow each other without a rest.
 type Backfiller struct {
 	Config
 	// Effects is for the host to drain.
@@ -87,13 +90,13 @@ func (b *Backfiller) Sound(state *group.State, upTo kv.Revision) bool {
 }
 
 // Idle reports whether the node may ask for a page now.
-func (b *Backfiller) Idle() bool {
+func (b *Backfiller) Idle(hasten bool) bool {
 	awaits := b.asked != 0 && b.Clock.Since(b.askedAt) < stallTimeout && b.Peers.Health(b.asked).Alive()
-	return !awaits && !b.checking && b.Clock.Now() >= b.restUntil
+	return !awaits && !b.checking && (hasten || b.Clock.Now() >= b.restUntil)
 }
 
 // Ask asks for the next page of a fill: from the replica that sent the last, or else the nearest that has not been tried.
-func (b *Backfiller) Ask(state *group.State, f *Fill) {
+func (b *Backfiller) Ask(state *group.State, f *Fill, hasten bool) {
 	now := b.Clock.Now()
 	if now < f.retryAt {
 		return
@@ -116,21 +119,32 @@ func (b *Backfiller) Ask(state *group.State, f *Fill) {
 	}
 	b.asked = slices.MinFunc(untried, func(x, y plan.NodeID) int { return cmp.Compare(cost(x), cost(y)) })
 	b.awaited, b.askedAt, f.tried = f.query, now, f.tried.With(b.asked)
-	b.Out.Send(b.asked, wire.Client, new(f.query))
+	query := f.query
+	query.Hasten = hasten
+	b.Out.Send(b.asked, wire.Client, &query)
 }
 
 // Answer sends a page, or says that it will not. state is nil unless the node has a replica of the group in service.
 func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.State) {
 	page, rest := &wire.HistoryPage{Query: *q}, q.Rest
-	if state == nil || !b.mayGive(to, q, state) || b.reading >= b.Knobs.MaxSnapshots || b.Out.Room(to, wire.Bulk) == 0 {
+	page.Query.Hasten = false
+	lane, room := wire.Bulk, b.Out.Room(to, wire.Bulk) > 0
+	if q.Hasten { // a lane that is always busy never has Room, and its one page in flight is the fetch's turn
+		lane, room = wire.Log, b.Out.Queued(to, wire.Log) <= 2*laneLimit
+	}
+	if state == nil || !b.mayGive(to, q, state) || b.reading >= b.Knobs.MaxSnapshots || !room {
 		b.Out.Send(to, wire.Client, page)
 		return
 	}
 	rest.From = max(rest.From, state.GCThreshold)
-	page.From, page.Thin = rest.From, b.Out.Slow(to, wire.Bulk) || b.Links.Capacity(to) > 0
+	thin := b.Out.Slow(to, lane) || b.Links.Capacity(to) > 0
+	page.From, page.Thin = rest.From, thin && !q.Hasten
 	size := chunksInPage * b.Knobs.ChunkBytes
-	if page.Thin {
-		size = min(size, b.Out.Share(to, wire.Bulk))
+	if thin && q.Hasten {
+		size = b.Knobs.ChunkBytes // entries wait behind it, and the lane's limit may date from a faster link
+	}
+	if thin || q.Hasten {
+		size = min(size, b.Out.Share(to, lane))
 	}
 	view := b.Store.View()
 	b.reading++
@@ -140,7 +154,7 @@ func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.S
 		return err
 	}, func() {
 		b.reading--
-		b.Out.SendLimited(to, wire.Bulk, page, len(page.Data))
+		b.Out.SendLimited(to, lane, page, len(page.Data))
 	})
 }
 

@@ -26,6 +26,8 @@ type (
 		LacksBelow kv.Revision
 		// KeepsOlder says that it has some of those all the same, from before a snapshot.
 		KeepsOlder bool
+		// Hasten, in an append, says that too few replicas have the history that the receiver lacks.
+		Hasten bool
 		// Start, in a request for a vote, is the group's first key.
 		Start string
 		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
@@ -147,13 +149,15 @@ type (
 		Group plan.GroupID
 		Era   uint64 // of the sender's state
 		Rest  mvcc.Backfill
+		// Hasten asks for it in the foreground. The answer does not repeat that.
+		Hasten bool
 	}
 	// A HistoryPage answers it.
 	HistoryPage struct {
 		Query HistoryQuery
 		From  kv.Revision // where its history starts, which may be later than was asked for
 		Data  []byte      // none if the replica will not or cannot send any
-		Thin  bool        // it crosses a link with little bandwidth
+		Thin  bool        // it crosses a link with little bandwidth, in the background
 	}
 )
 
@@ -208,6 +212,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Uint(c, 15, &m.EchoNonce)
 	codec.Bool(c, 16, &m.Guarded)
 	codec.Bool(c, 17, &m.KeepsOlder)
+	codec.Bool(c, 20, &m.Hasten)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 
@@ -315,6 +320,7 @@ func (m *HistoryQuery) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &m.Group)
 	codec.Uint(c, 2, &m.Era)
 	codec.Struct(c, 3, &m.Rest)
+	codec.Bool(c, 4, &m.Hasten)
 }
 
 // Code implements codec.Value.

@@ -162,6 +162,16 @@ func (f *Follower) nudge() {
 	f.noteAsked(index)
 }
 
+// Hasten tells the follower to fetch the history that it lacks in the foreground. That goes in an empty append after an
+// entry that it has acknowledged, which no other can be upset by, and whose answer says how much it still lacks.
+func (f *Follower) Hasten() {
+	if l := f.leader; f.HasData() && l.Peers.Health(f.ID).Alive() {
+		m := l.appendAfter(f.match, l.term, l.Log.Header().Commit)
+		m.Hasten = true
+		l.out.Send(f.ID, wire.Client, m)
+	}
+}
+
 // tick keeps the follower catching up, and reports whether it still has to.
 func (f *Follower) tick() bool {
 	l, now := f.leader, f.leader.Clock.Now()

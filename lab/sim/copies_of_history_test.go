@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// retainAll pins every revision for longer than any test lasts.
+func (s *script) retainAll() {
+	s.tell(func(next *membership.View) {
+		next.GCPins = []membership.GCPin{{Revision: 1, Until: s.clients.workload.modified[0] + clock.Revisions(time.Hour)}}
+	})
+}
+
+// addWithoutHistory adds replicas to those that a group has, as over thin links. The first of those leads.
+func (s *script) addWithoutHistory(has plan.Nodes, added ...plan.NodeID) {
+	s.t.Helper()
+	for _, id := range added {
+		s.tuning.knobs.AssumeThin |= 1 << id
+	}
+	s.move(0, append(has, added...)...)
+	s.tuning.knobs.AssumeThin = 0
+}
+
+func (s *script) aimAtQuorum(nodes ...plan.NodeID) {
+	all := plan.NewNodes(nodes...)
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: nodes[0], Replicas: all, Voters: all})
+}
+
+// Nodes 1 to 3 have the history, and 4 and 5 do not. The group is to leave 2 and 3, and node 1's disk is then lost.
+func TestARetainedRevisionOutlivesTwoDrainsAndTheLossOfADisk(t *testing.T) {
+	t.Parallel()
+	for _, leader := range []plan.NodeID{1, 4} {
+		t.Run(fmt.Sprint("led by ", leader), func(t *testing.T) {
+			s := newScript(t, 1, 1, 1, 1, 1)
+			mend := s.withholdHistory()
+			s.move(0, 1, 2, 3)
+			first := s.overwrite(0)
+			s.retainAll()
+			s.addWithoutHistory(plan.Nodes{1, 2, 3}, 4, 5)
+			if s.fetched(4, first)() == nil || s.fetched(5, first)() == nil {
+				t.Fatal("a node was sent all the history")
+			}
+			s.aimAtQuorum(leader, 5-leader, 5)
+			s.sleep(2 * time.Second)
+			kept, waits := s.plan().Replicas, s.leaders()[keys.Users.Start].Blocker()
+
+			s.crash(s.byID[1])
+			s.enrol(s.byID[1])
+			for id := plan.NodeID(2); id <= 5; id++ {
+				p := s.byID[id].process
+				p.input(func() { p.host.SetMembership(s.members) })
+			}
+			s.sleep(2 * time.Second)
+			s.aimAtQuorum(4, 5)
+			s.sleep(time.Second)
+			s.expectVersion(s.startReadAt(4, 0, first))
+			if !kept.Has(3) || kept.Has(2) || !waits.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{3}}) {
+				t.Errorf("the group kept %v, and waited for %+v", kept, waits)
+			}
+
+			mend()
+			if s.sleep(2 * bound); s.plan().Replicas.Has(3) {
+				t.Error("node 3 still has a replica")
+			}
+			for _, id := range (plan.Nodes{4, 5}) {
+				s.expect(time.Millisecond, s.fetched(id, first))
+			}
+		})
+	}
+}
+
+// Node 3 lacks the history. The group is to leave node 2 and then to come back to it, and node 1's disk is then lost.
+func TestARetainedRevisionOutlivesAMoveAndTheLossOfADisk(t *testing.T) {
+	t.Parallel()
+	s, first := withShortHistory(t)
+	s.aimAtQuorum(3, 1)
+	s.sleep(time.Second)
+	s.addWithoutHistory(plan.Nodes{3, 1}, 2)
+	s.loseNode1()
+	s.expectToOutliveNode1(first)
+}
+
+// The group is idle, so nothing but its leader's asking tells that a follower has fetched the history.
+func TestAMoveEndsWhenAFollowerHasFetchedTheHistory(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1, 1)
+	mend := s.withholdHistory()
+	s.move(0, 1, 2)
+	s.overwrite(0)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1, 2}, 3, 4)
+	s.aimAtQuorum(1, 3, 4)
+	if s.sleep(3 * time.Second); !s.plan().Replicas.Has(2) {
+		t.Fatal("node 1 alone has the history")
+	}
+	mend()
+	s.expect(2*bound, s.inPlace)
+}
+
+// Nodes 2 and 3 are behind thin links, on which the background gets nothing. Node 1 alone has the history, so they do not
+// wait for that. It is then lost, after twice the time that a link needs.
+func TestHistoryThatIsShortOfCopiesIsFetchedInTheForeground(t *testing.T) {
+	t.Parallel()
+	const rate, rows, size = 2 << 20, 800, 12 << 10
+	for name, c := range map[string]struct {
+		leader  plan.NodeID
+		starved bool
+	}{
+		"led by its only copy":            {1, false},
+		"led by a replica that lacks it":  {3, false},
+		"with no room for the background": {1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 1, 1, 1)
+			mend := s.withholdHistory()
+			s.move(0, 1)
+			s.put(1, 0, bound)
+			first := s.clients.workload.modified[0]
+			s.retainAll()
+			for range rows {
+				s.write(1, 0, size)
+				s.expect(bound, s.clients.idle)
+			}
+			s.sleep(5 * time.Second)
+			s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+			s.quorum(append(plan.Nodes{c.leader}, plan.Nodes{1, 2, 3}.Without(c.leader)...)...)
+			if s.fetched(2, first)() == nil || s.fetched(3, first)() == nil {
+				t.Fatal("a node was sent all the history")
+			}
+			s.tuning.knobs.AssumeThin = 1<<2 | 1<<3
+			s.network.capacity.limit(1, rate, 0)
+			s.network.capacity.limit(2, rate, 0)
+			if c.starved {
+				s.network.disturb(&linkFault{lanes: [wire.Lanes]bool{wire.Bulk: true}, loss: 1}, func(int, int) bool { return true })
+			}
+			mend()
+			var slowest time.Duration
+			for end := s.now + 2*rows*size*time.Second/rate; s.now < end; s.sleep(100 * time.Millisecond) {
+				began := s.now
+				s.put(3, 1, bound)
+				slowest = max(slowest, s.now-began)
+			}
+			if t.Logf("the slowest put took %v", slowest); slowest > 500*time.Millisecond {
+				t.Fail()
+			}
+			s.loseNode1()
+			s.expectToOutliveNode1(first)
+		})
+	}
+}
