@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // withKeeperLeaving returns a cluster in which node 1 stays only for the revision that is returned, until mend lets the
@@ -135,7 +134,7 @@ func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepOfAllClocks(t *test
 	s.expectVersion(s.startReadAt(3, 0, first))
 }
 
-// Node 3 cannot tell the step from a long outage, and so does not wait for the replicas that are down.
+// Node 3 cannot by itself tell the step from a long outage.
 func TestALeaderThatMissedAStepOfAllClocksAsksAgainForARetainedRevision(t *testing.T) {
 	t.Parallel()
 	s, first := withShortHistory(t)
@@ -149,13 +148,35 @@ func TestALeaderThatMissedAStepOfAllClocksAsksAgainForARetainedRevision(t *testi
 
 func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatItsLeaderMissed(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-history-on-one-replica.md", "has been compacted") {
-		return
-	}
 	s, first, _ := withKeeperLeaving(t)
 	s.stepAllClocksBehind(2, 3)
 	s.sleep(3 * time.Second)
 	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+// Only node 1 has seen the step. What it has said of that outlasts its own restart, and ends with the retention.
+func TestANodeThatMissedAStepOfAllClocksIsToldWhatIsRetained(t *testing.T) {
+	t.Parallel()
+	for _, until := range []string{"it is fetched", "it expires"} {
+		t.Run(until, func(t *testing.T) {
+			s, first, mend := withKeeperLeaving(t)
+			s.stepAllClocksBehind(2, 3)
+			s.sleep(time.Second)
+			s.byID[1].process.flushStore()
+			s.crash(s.byID[1])
+			read := s.startReadAt(3, 0, first)
+			s.sleep(time.Second)
+			s.boot(s.byID[1], false)
+			s.expectVersion(read)
+			if until == "it expires" {
+				s.expect(retention, s.inPlace)
+				return
+			}
+			mend()
+			s.expect(2*bound, s.inPlace)
+			s.expectVersion(s.startReadAt(3, 0, first))
+		})
+	}
 }
 
 func (s *script) stepAllClocks(by time.Duration) {

@@ -73,6 +73,8 @@ type Heartbeater struct {
 	Time     *clustertime.Keeper
 	// Out is the node's outbox, whose packets leave by way of the heartbeater.
 	Out *outbox.Outbox
+	// RetainsFrom is for the host to keep up to date. See wire.Heartbeat.
+	RetainsFrom kv.Revision
 
 	config   Config
 	detours  *detour.Map
@@ -283,7 +285,7 @@ func (h *Heartbeater) SeekDetours() {
 func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat := h.Peers.Heartbeat(to)
 	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.HeartbeatFor(to)
-	heartbeat.Clock = h.Time.Sample(to)
+	heartbeat.Clock, heartbeat.RetainsFrom = h.Time.Sample(to), h.RetainsFrom
 	heartbeat.Lease.WantsCeiling = h.wantedCeiling(h.Peers.RTT(to))
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())
 	h.Out.Send(to, wire.Control, heartbeat)

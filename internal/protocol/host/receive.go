@@ -32,6 +32,7 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
+			h.maintainer.gc.Hear(m.RetainsFrom)
 			if h.heartbeater.Hear(from, m, packet.Detour) {
 				h.replicas.wakeSharedWith(from)
 			}

@@ -37,6 +37,7 @@ type maintainer struct {
 func (m *maintainer) tick() {
 	h := m.host
 	m.gc.Tick()
+	h.heartbeater.RetainsFrom = m.gc.BeforeJump()
 	if m.logKeeper.CheckpointDue() {
 		h.SaveStates()
 		m.logKeeper.Checkpoint()

@@ -43,6 +43,7 @@ type Collector struct {
 	sweeping    keys.Span // empty unless a sweep is under way
 	pausedUntil clock.Instant
 	history     []sample // in order; the older they are, the sparser
+	told        sample   // the oldest revision that a peer has said is retained, and when
 }
 
 // A sample is the cluster time as of an instant.
@@ -106,23 +107,45 @@ func (c *Collector) Threshold(state *group.State, history time.Duration) kv.Revi
 }
 
 // retainedFrom returns the oldest revision that is within the retention. It goes by the cluster's clock, which a node
-// that has just joined knows too, unless this node has seen that jump ahead.
+// that has just joined knows too, unless that has jumped ahead: as this node saw, or as a peer did before this booted.
 func (c *Collector) retainedFrom() kv.Revision {
-	// A revision is stamped ahead of the clock, so it may look a little younger than it is.
-	age := c.retention - 2*clock.MaxLead
-	from := c.node.Clock.Reading() - clock.Revisions(age)
-	if len(c.history) == 0 {
-		return from
+	from := cmp.Or(c.BeforeJump(), c.node.Clock.Reading()-clock.Revisions(c.age()))
+	if c.told.reading != 0 && (len(c.history) == 0 || c.node.Clock.Since(c.history[0].at) < c.age()) {
+		return min(from, c.toldNow())
 	}
-	first := c.history[0]
+	return from
+}
+
+// age is the retention, less what a revision may seem younger by for being stamped ahead of the clock.
+func (c *Collector) age() time.Duration { return c.retention - 2*clock.MaxLead }
+
+// Hear takes in a peer's BeforeJump. That is never passed on, since each trip makes it a little older.
+func (c *Collector) Hear(from kv.Revision) {
+	if from != 0 && (c.told.reading == 0 || from < c.toldNow()) {
+		c.told = sample{c.node.Clock.Now(), from}
+	}
+}
+
+func (c *Collector) toldNow() kv.Revision {
+	return c.told.reading + clock.Revisions(c.node.Clock.Since(c.told.at))
+}
+
+// BeforeJump returns the oldest revision that is within the retention, if this node has seen the cluster time jump ahead
+// since then. Otherwise it returns zero. A node that was down cannot tell the jump from a long outage, and must be told.
+func (c *Collector) BeforeJump() kv.Revision {
+	if len(c.history) == 0 {
+		return 0
+	}
+	age, first := c.age(), c.history[0]
+	from := c.node.Clock.Reading() - clock.Revisions(age)
 	seen := first.reading - clock.Revisions(age-c.node.Clock.Since(first.at))
 	if c.node.Clock.Since(first.at) >= age {
 		seen = c.readingAgo(age)
 	}
 	if from-seen > clock.Revisions(c.retention/16+time.Second) { // more than drift and the spacing of samples explain
-		return seen
+		return max(seen, 1)
 	}
-	return from
+	return 0
 }
 
 // Retains reports whether reads at a revision are still promised an answer.

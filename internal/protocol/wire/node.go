@@ -41,6 +41,9 @@ type (
 		Unbroken        time.Duration // and for how long that has lasted
 		SawReady        bool          // the receiver has taken part in that time
 		Away            plan.Nodes    // and so have these, which are now silent
+
+		// RetainsFrom is the oldest revision within the retention, if the sender has seen the cluster time jump since then.
+		RetainsFrom kv.Revision
 	}
 	// A ClockSample is the part of a heartbeat that concerns the cluster time.
 	ClockSample struct {
@@ -145,6 +148,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Int(c, 51, &m.Unbroken)
 	codec.Bool(c, 52, &m.SawReady)
 	codec.Uints(c, 53, &m.Away)
+	codec.Int(c, 60, &m.RetainsFrom)
 }
 
 // Code implements codec.Value.
