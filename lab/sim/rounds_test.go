@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -75,6 +76,54 @@ func TestAReadThatIsFrozenBetweenItsRoundsTimesOut(t *testing.T) {
 	if s.gcThresholdOf(1) <= at {
 		t.Fatal("the snapshot has not been collected")
 	}
+	mend()
+	if s.expect(2*bound, s.clients.idle); !errors.Is(read.err, kv.ErrUnavailable) {
+		t.Error(read)
+	}
+}
+
+// Between its rounds, the only replica that has its snapshot is destroyed.
+func TestAReadThatLosesItsSnapshotBetweenItsRoundsHasNoThird(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1, 1)
+	s.withholdHistory()
+	s.quorum(1, 2, 3)
+	s.cutAt(1)
+	s.expect(5*time.Second, s.settled)
+	s.move(0, 1)
+	var at kv.Revision
+	lost := func(*wire.Read) bool { return true }
+	mend := s.network.censor(func(_ *machine, m wire.Message) bool {
+		request, ok := m.(*wire.Request)
+		if !ok {
+			return false
+		}
+		read, ok := request.Body.(*wire.Read)
+		if ok && read.Mode == wire.Again {
+			at = read.At
+		}
+		return ok && lost(read)
+	})
+	read := s.start(4, func(*operation) []step { return []step{s.clients.workload.get(0), s.clients.workload.get(1)} })
+	s.write(1, 1, 8) // the first round arrives after this
+	s.sleep(200 * time.Millisecond)
+	lost = func(read *wire.Read) bool { return read.Mode == wire.Again }
+	s.expect(2*bound, func() error {
+		if at == 0 {
+			return errors.New("the read has no second round")
+		}
+		return nil
+	})
+	for range 10 {
+		s.write(1, 0, 1<<20)
+		s.sleep(50 * time.Millisecond)
+	}
+	s.sleep(time.Second)
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+	if s.fetched(2, at)() == nil || s.fetched(3, at)() == nil {
+		t.Fatal("a node was sent all the history")
+	}
+	s.loseNode1()
 	mend()
 	if s.expect(2*bound, s.clients.idle); !errors.Is(read.err, kv.ErrUnavailable) {
 		t.Error(read)

@@ -105,8 +105,9 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 		highest, reveals := got.newest()
 		op.reveals = max(op.reveals, reveals)
 		switch {
-		case errors.Is(err, kv.ErrCompacted) && mode == wire.Again && c.Clock.Age(at) > c.Knobs.Timeout:
-			c.fail(op, kv.ErrUnavailable) // its time is up, though a monotonic clock that was frozen does not show it
+		case errors.Is(err, kv.ErrCompacted) && mode == wire.Again:
+			// The last copy of its snapshot has been destroyed, or this node was frozen for longer than that is kept.
+			c.fail(op, kv.ErrUnavailable)
 		case errors.Is(err, kv.ErrCompacted): // every replica that had that revision has just been rebuilt without it
 			c.retry(op, c.read)
 		case errors.Is(err, kv.ErrTooLarge) && op.conditions == nil && op.txn.Branches():
