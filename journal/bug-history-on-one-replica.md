@@ -1,7 +1,7 @@
 # A retained revision is lost with the only replicas that have it
 
-**Fixed in part.** A replica now fetches the history that its snapshot left out. A revision is still lost if its only copy goes before that has
-ended, and a read within the retention then gets "compacted". No current value is lost, and no other answer is wrong.
+**Fixed in part.** A replica now fetches the history that its snapshot left out, and no removal leaves that on fewer disks than a write. A revision is still lost if
+every disk that has it is destroyed before it is fetched, and a read within the retention then gets "compacted". No current value is lost, and no other answer is wrong.
 
 **How it showed.** A replica that a flood of writes has outrun, or that is behind a thin link, is sent a snapshot without history. If the replicas that still had the
 history were then replaced or lost their disks, within the retention, it was gone. So it was after a merge in which every replica lacked the history of one half or the other.
@@ -15,33 +15,43 @@ history were then replaced or lost their disks, within the retention, it was gon
   A replica that is diverged, in a dispute or in a recovery neither gives nor takes any, nor does one in a barred site or on a nearly full disk take any.
 - **No page can change the present** (`mvcc/backfill.go`). Deletions of spans travel as tombstones of single keys. The receiver checks each row against its own store:
   it must lie below a row that hides it, or be the tombstone of a key that is gone. So checksums are unaffected, even by a sender that is wrong.
-- **The last copy stays** (`replica/keeper.go`). A leader that lacks history removes no replica that has more than all the others. That replica gives up its vote and
-  its lease as before. It stays while it is down too, and reads of those revisions wait for it.
+- **Enough copies stay** (`replica/keeper.go`). While some replica lacks history, one that has it is removed only if as many others have it as make a majority of the goal's voters.
+  It gives up its vote and its lease as before. It stays while it is down too, and reads of those revisions wait for it.
   It stays even if its disk is full, though the group then takes no puts until the history has been fetched: seed 32 of `TestRehearsals` lost a revision by giving it up.
   It also stays while its node says that it has no replica, as one that is behind on a split does, and after a snapshot has left its history [below a gap](bug-kept-history.md).
-- **A split waits** while that replica is down or behind. It would otherwise be sent a snapshot of the left half, which clears the right.
+- **Too few copies hasten the fetch.** Once a second the leader says so, in an empty append, to the replicas that lack the history. Their pages then go on the lane of the log entries,
+  with no rests. Their answers tell the leader when they are done.
+- **A split waits** while the last replica that has it is down or behind. It would otherwise be sent a snapshot of the left half, which clears the right.
 - **A merge waits** until the leader of the right half has the history of both halves on its node.
-- **A jump of the cluster time** ends none of these waits on a node that has seen it (`upkeep/gc.go`). A read that seems too old is still asked again of the replicas that are up.
+- **A jump of the cluster time** ends none of these waits (`upkeep/gc.go`). A node that has seen it says in its heartbeats which revisions are retained, since one that was down cannot
+  tell it from a long outage. That one remembers, and passes nothing on. A read that seems too old is still asked again of the replicas that are up.
 
 A second snapshot with history was the other design. It takes a leader or reader out of service, rewrites its live data, and is outrun like the first.
 
 **Cost.** The history crosses the link after all, on the background lane, one page at a time for each node. Behind a thin link it takes a quarter of the time at most (15% of
-1 MB/s in simulation), so much of a flood's expires first. A move, drain, split or merge that waits for history ends when that has been fetched, or has expired or been compacted.
+1 MB/s in simulation), so much of a flood's expires first. A hastened fetch takes most of the link, and writes across it wait behind one page: in simulation the slowest took 0.2 s, and 0.1 s without.
+A move, drain, split or merge that waits for history ends when that has been fetched, or has expired or been compacted. With 41 MiB of it behind 17 Mbit/s, drains that could take 2 s took 35 to 60 s.
+A node that was frozen with its clocks stopped sees a jump too, and so can make nodes that have just started wait for expired history, for one retention at most.
 The group reports the reason `history`, and so does a split or merge that times out. While a replica that is down stays, a reader needs one more grant for its lease.
 So if one of three others then fails, the group serves again as soon as usual, but has no readers.
-On the wire there are two new messages, which an older node drops, two fields of `Raft` and one kind of `Blocker`. No format on disk changed.
+On the wire there are two new messages, which an older node drops, three fields of `Raft`, one of `Heartbeat` and one kind of `Blocker`. No format on disk changed.
 
 **Still open.** Until a backfill has ended:
-- The only copy may be destroyed, or its node removed. Nothing can mend that but sending all the history first, and under a flood the replica would then never catch up.
+- Every disk that has it may be destroyed, or its node removed. One is enough if the group has just grown from one replica, or has just lost another disk.
+  **No fix is possible:** the bytes are on that disk alone until they have crossed the link, whether in a snapshot or after it, and a disk's loss cannot be made to wait.
+  "Compacted" is then the least wrong answer. It says that the revision will never be readable, and clients answer it by reading the present. Any other error has them try again in vain until it expires.
+- A split waits only for the last copy. A second that misses the split and then needs a snapshot loses its right half, until a hastened fetch has restored that.
 - It is given up if it is down, and keeping it would make evicting a reader need more replicas.
   That takes an even number of replicas, some of them learners, or two that are down.
-- It is given up if all the wall clocks step forward while the leader's node is down. That node cannot tell the step from a long outage.
+- It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
 - By reading: it is lost if it goes down just as a split is proposed and then needs a snapshot, or if it has no room to keep its history under a snapshot.
   A merge is checked only before its freeze, so a snapshot without history that the leader's node installs in the next moments can lose some too.
 
-**Tests.** In `lab/sim`: `TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt`, `TestTheLastReplicaWithARetainedRevisionStays` and `...WhileItIsDown`, `keeper_test.go`, and `backfill_test.go`,
+**Tests.** In `lab/sim`: `TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt`, `TestTheLastReplicaWithARetainedRevisionStays` and `...WhileItIsDown`, `keeper_test.go`, `copies_of_history_test.go`, and `backfill_test.go`,
 which has the merges. In `mvcc`: `backfill_test.go`. Most seeds with thin links now leave out history of any size, and the witness reads back all that is fetched.
-`TestARetainedRevisionOutlivesAReplicaThatCouldNotSendIt` and `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatItsLeaderMissed` are marked as expected to fail.
+`TestARetainedRevisionOutlivesAReplicaThatCouldNotSendIt` is marked as expected to fail.
 
-**The fetch can be too slow.** In [an audit](fifth-audit.md) on crowded cores, a replica behind a link of 17 Mbit/s had not fetched some 7 MB after 95 s. The last full copy was then wiped, and 54 reads got "compacted".
-It was not traced. Probably it was getting on, in small pages on the background lane with rests between them. What is left to try is to fetch in the foreground while only one replica has the history.
+**What [an audit](fifth-audit.md) found.** Two of five sites were behind a link of 17 Mbit/s and lacked 41 MiB of history. Two others were drained, the third was wiped 82 s later, and 54 reads got "compacted".
+At first only the last copy stayed, so the drains had left one. And the fetch was far slower than its quarter of the link. A repeat with every page logged showed 35 KB/s: a page is sized by what the
+background lane has lately carried, that was 25 KB and took up to 0.2 s, and the rest after it is three times as long. Before that, every query was refused for 20 s because the lane had no room.
+So the background cannot be relied on for data that is short of copies. With both changes `outrun-wiped` passes, and so does `outrun-hasty`, which wipes that node at once and had always failed.
