@@ -32,6 +32,7 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
+			h.maintainer.gc.Hear(m.RetainsFrom)
 			if h.heartbeater.Hear(from, m, packet.Detour) {
 				h.replicas.wakeSharedWith(from)
 			}
@@ -155,6 +156,9 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		}
 	}
 	if rep != nil {
+		if m, ok := message.(*wire.Raft); ok && m.Hasten {
+			rep.hastenedAt = h.node.Clock.Now()
+		}
 		rep.replica.Receive(from, message)
 		rep.drain()
 		return
