@@ -20,6 +20,7 @@ A candidate that every live voter has answered now waits for no disk: `sim.TestO
 Nor does a replica that has cast no vote, which had `sim.TestALeaderDoesNotWaitLongForATargetThatItHasRefused` take 3 s. And any such wait is cut short once the disks are quick again.
 At first a candidate counted only the new voters as owing an answer. In a change of voters it gave up on each campaign before a distant outgoing voter's vote arrived, and with syncs of 50 ms the group
 had no leader for over a minute. It now waits for all whom it has asked: `sim.TestACandidateWaitsForAnOutgoingVoter`. Nor had a round ever allowed for the distance of an outgoing voter, which cost up to 7 s in that test. It does now.
+That took a group's first leader, which asks for no vote, for a candidate that all had answered. So with syncs of over 25 ms every split ended in an election: `sim.TestAGroupThatSplitsOffOnSlowDisksNeedsNoElection`.
 
 **Cost.** After slow syncs, an election that fails is tried again later. No format changes.
 

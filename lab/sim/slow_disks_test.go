@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
@@ -96,6 +97,26 @@ func failOverInAChangeOfVoters(t *testing.T, seed uint64, sync time.Duration) {
 		}
 		return nil
 	})
+}
+
+// Its first leader asks for no vote, so it must not take the want of an answer for a lost election.
+func TestAGroupThatSplitsOffOnSlowDisksNeedsNoElection(t *testing.T) {
+	t.Parallel()
+	for _, sync := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond} {
+		s := newScript(t, 1, 1, 1)
+		s.quorum(1, 2, 3)
+		for _, m := range s.machines {
+			m.capped = sync
+		}
+		s.sleep(3 * time.Second)
+		s.cutAt(1)
+		s.put(1, 1, 10*time.Second)
+		for _, r := range s.leaders() {
+			if r.State().Span.Contains(keyName(1)) && r.Term() != election.FirstTerm {
+				t.Errorf("with syncs of %v it is led in term %d", sync, r.Term())
+			}
+		}
+	}
 }
 
 func failOverOnSlowDisks(t *testing.T, sync time.Duration) {

@@ -230,7 +230,8 @@ func (e *Election) NoteAnswer(from plan.NodeID, m *wire.Raft) {
 // lostDespiteSlowSyncs reports whether a candidate's round allows for slow syncs, though every voter that is up has answered.
 func (e *Election) lostDespiteSlowSyncs() bool {
 	up := func(id plan.NodeID) bool { return e.node.Peers.Health(id) != liveness.Down }
-	return e.role == Candidate && e.unsynced == 0 && !slices.ContainsFunc(e.unanswered, up) && e.slowSyncs() > 0
+	asked := e.term > FirstTerm && e.unsynced == 0
+	return e.role == Candidate && asked && !slices.ContainsFunc(e.unanswered, up) && e.slowSyncs() > 0
 }
 
 // CountsVote reports whether an answer to a request for a vote should be given to Raft. See votesLast.
