@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -55,6 +56,8 @@ type Credentials struct {
 	authority   *x509.CertPool
 	// offset returns how far the other nodes have found the wall clock to be ahead. It is nil but for a node.
 	offset func() time.Duration
+	// newest is the latest start, in Unix seconds, of a node's certificate that was met while the time was unknown.
+	newest atomic.Int64
 }
 
 // Load reads a holder's files, and checks that its certificate is valid and has one of the roles.
@@ -95,16 +98,41 @@ func load(files Files, offset func() time.Duration, roles []Role) (*Credentials,
 
 // now returns the time by which certificates are checked. That is the wall clock, unless a node's own certificate is
 // not valid by it, so that no node with the same time would accept it. It then goes by the other nodes' time. If that
-// is too early as well, or unknown, it goes by when its certificate was made, which has surely passed.
+// is too early as well, or unknown, it goes by when its certificate was made, or the newest that a node has shown it,
+// which has surely passed.
 func (c *Credentials) now() time.Time {
 	now, own := time.Now(), c.certificate.Leaf
 	if c.offset == nil || !now.Before(own.NotBefore) && !now.After(own.NotAfter) {
 		return now
 	}
 	if now = now.Add(-c.offset()); now.Before(own.NotBefore) {
-		return own.NotBefore.Add(backdate)
+		return time.Unix(max(own.NotBefore.Unix(), c.newest.Load()), 0).Add(backdate)
 	}
 	return now
+}
+
+// verifyEarly checks a node's certificate for one whose wall clock may be early. Until it has the others' time, the
+// start of a certificate from the authority is the best news of the time that it has.
+func (c *Credentials) verifyEarly(state tls.ConnectionState) error {
+	own, leaf := c.certificate.Leaf, state.PeerCertificates[0] // TLS 1.3 lets no server show none
+	options := x509.VerifyOptions{Roots: c.authority, DNSName: nodeHost, CurrentTime: c.now()}
+	unknown := c.Early() && time.Now().Add(-c.offset()).Before(own.NotBefore)
+	made := leaf.NotBefore.Add(backdate)
+	news := unknown && leaf.NotBefore.After(options.CurrentTime) && made.Before(own.NotAfter)
+	if news {
+		options.CurrentTime = made
+	}
+	if _, err := leaf.Verify(options); err != nil {
+		return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+	}
+	if err := checkRole(leaf, []Role{Node}); err != nil {
+		return err
+	}
+	for start := leaf.NotBefore.Unix(); news; {
+		known := c.newest.Load()
+		news = known < start && !c.newest.CompareAndSwap(known, start)
+	}
+	return nil
 }
 
 // Early reports whether the wall clock is before the start of the holder's certificate.
@@ -128,7 +156,7 @@ func (c *Credentials) ClientListener() *tls.Config { return c.listener(Client, A
 
 // Dialer returns the settings for reaching any address of any node.
 func (c *Credentials) Dialer() *tls.Config {
-	return &tls.Config{
+	config := &tls.Config{
 		MinVersion:       tls.VersionTLS13,
 		Certificates:     []tls.Certificate{c.certificate},
 		RootCAs:          c.authority,
@@ -136,6 +164,10 @@ func (c *Credentials) Dialer() *tls.Config {
 		Time:             c.now,
 		VerifyConnection: admit(Node),
 	}
+	if c.offset != nil && c.Early() { // package tls has no other way to let the time depend on the certificate
+		config.InsecureSkipVerify, config.VerifyConnection = true, c.verifyEarly
+	}
+	return config
 }
 
 func (c *Credentials) listener(roles ...Role) *tls.Config {

@@ -7,8 +7,6 @@ import (
 	"os"
 	"testing"
 	"time"
-
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // These tests move the certificates' dates, and not the clock.
@@ -69,7 +67,9 @@ func TestByWhatTimeANodeChecksCertificates(t *testing.T) {
 		{"right", -day, 99 * day, 0, true, [4]bool{1: true}},
 		{"right-but-outvoted", -day, 99 * day, -30 * day, true, [4]bool{1: true}},
 		{"right-and-expired", -9 * day, -time.Minute, 0, false, [4]bool{1: true}},
-		{"behind", 10 * day, 99 * day, 0, true, [4]bool{2: true}},
+		{"behind", 10 * day, 99 * day, 0, true, [4]bool{2: true, 3: true}},
+		{"behind-and-short-lived", 10 * day, 15 * day, 0, true, [4]bool{2: true}},
+		{"behind-and-outvoted-by-less", 10 * day, 99 * day, -15 * day, true, [4]bool{2: true}},
 		{"behind-and-outvoted", 10 * day, 99 * day, -30 * day, true, [4]bool{2: true, 3: true}},
 		{"ahead-and-outvoted", -9 * day, -time.Minute, 30 * time.Minute, true, [4]bool{0: true, 1: true}},
 	} {
@@ -92,12 +92,39 @@ func TestByWhatTimeANodeChecksCertificates(t *testing.T) {
 
 // It needs a peer to learn the time from, and the time to accept the peer.
 func TestANodeWhoseClockIsBehindAcceptsAPeerWithALaterCertificate(t *testing.T) {
-	if knownbug.Fails(t, "bug-certificate-clock.md", "it refuses the peer") {
-		return
-	}
 	dir := t.TempDir()
 	node, peer := dated(t, dir, "behind", 10*day, 99*day, 0), dated(t, dir, "later", 20*day, 99*day, 0)
 	if !connects(t, &tls.Config{Certificates: []tls.Certificate{peer.certificate}}, node.Dialer()) {
 		t.Error("it refuses the peer")
+	}
+}
+
+// Its dialler does its own checking, which must let in nothing else that package tls would refuse.
+func TestANodeWhoseClockIsBehindTakesTheTimeOnlyFromANodeOfItsCluster(t *testing.T) {
+	dir := t.TempDir()
+	node := dated(t, dir, "behind", 10*day, 99*day, 0)
+	dials := func(certificate tls.Certificate) bool {
+		return connects(t, &tls.Config{Certificates: []tls.Certificate{certificate}}, node.Dialer())
+	}
+	later, shortLived := dated(t, dir, "later", 20*day, 99*day, 0), dated(t, dir, "short-lived", day, 15*day, 0)
+	stolen := later.certificate
+	stolen.PrivateKey = shortLived.certificate.PrivateKey
+	for name, certificate := range map[string]tls.Certificate{
+		"another cluster's node":       dated(t, t.TempDir(), "foreign", 20*day, 99*day, 0).certificate,
+		"an admin":                     issue(t, dir, Request{Role: Admin, Name: "alice", Hosts: []string{nodeHost}}).certificate,
+		"one that ends before its own": dated(t, dir, "expired", day, 9*day, 0).certificate,
+	} {
+		if dials(certificate) {
+			t.Errorf("it accepts %s", name)
+		}
+	}
+	if !accepts(t, node, shortLived) {
+		t.Error("a certificate that it refused has moved its time")
+	}
+	if dials(stolen) {
+		t.Error("it accepts a certificate without its key")
+	}
+	if !accepts(t, node, later) || accepts(t, node, shortLived) {
+		t.Error("it does not go by when the later certificate was made")
 	}
 }
