@@ -35,7 +35,7 @@ that has reported to a restarted node ignores a request whose echo is from befor
 in place of the expiry, which stays for nodes of an older version. It costs two more fields in the request, and a round of an election that begins within a heartbeat of a restart.
 
 The expiry by the wall clock let a step forward of over 1.3 s waste an election. So a node whose clock kept stepping was never elected, and its group stayed down if only that node could win
-(`TestAVoterWhoseWallClockKeepsSteppingCanBeElected`). A candidate that has lost a vote that way now asks its voters to say that they keep the new rule, and those votes expire by the monotonic clock alone.
+(`TestAVoterWhoseWallClockKeepsSteppingCanBeElected`). A candidate that has lost a vote that way now asks its voters to say that they keep the new rule, and those votes [do not expire](bug-slow-disk-elections.md).
 That costs it one round. At first every vote said so. Its three more bytes put the one seed of `TestAFarLeaderLeavesBeforeAnythingFails` among [those that fail](bug-thin-site.md).
 
 ## A node that wakes

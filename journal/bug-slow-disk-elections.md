@@ -1,6 +1,6 @@
 # No leader was elected while every disk was slow
 
-**Fixed in part.** An election's rounds now allow for the voters' syncs; with syncs of well over half a second, votes still expire before they arrive.
+**Fixed.** An election's rounds now allow for the voters' syncs, and votes no longer expire while those are slow.
 
 **How it showed.** During an audit the machine's disk took 200 to 570 ms for a sync, and one node was killed. Its groups had no leader for 40 s, until the disk recovered, and their terms reached 42.
 With every sync delayed by 200 ms on purpose, they were still leaderless after 26 s. It was so before the other fixes too. With 160 nodes starting at once on one disk, new groups had no leader for over 20 s, probably for the same reason.
@@ -22,7 +22,18 @@ At first a candidate counted only the new voters as owing an answer. In a change
 had no leader for over a minute. It now waits for all whom it has asked: `sim.TestACandidateWaitsForAnOutgoingVoter`. Nor had a round ever allowed for the distance of an outgoing voter, which cost up to 7 s in that test. It does now.
 That took a group's first leader, which asks for no vote, for a candidate that all had answered. So with syncs of over 25 ms every split ended in an election: `sim.TestAGroupThatSplitsOffOnSlowDisksNeedsNoElection`.
 
-**Cost.** After slow syncs, an election that fails is tried again later. No format changes.
+**Slower still.** Four more causes showed in the simulation. Each test failed before.
 
-**What is left.** A candidate counts votes for 1.35 s, which is a guard against old disks. `sim.TestALeaderIsElectedWhileEverySyncTakesSeconds` is expected to fail.
-A round can also still be too short, since what a node reports decays between its syncs. With one of two survivors at 400 ms, 3 failovers of 18 took 6 to 7 s, and the rest 1.7 to 3.3.
+- Votes expired after 1.35 s, as a guard against old disks, so with syncs of over a second nobody was elected. Voters now [keep a rule that needs no clock](bug-frozen-reader.md#a-frozen-candidate), and `spec/restart.pml` has no expiry.
+  So a vote that says that its voter keeps that rule never expires. A candidate asks for those while syncs are slow, or once a vote has come late. `sim.TestALeaderIsElectedWhileEverySyncTakesSeconds`;
+  `sim.TestAFrozenCandidateCountsNoOldVoteThatIsGuarded` fails without the rule.
+- A voter whose disk alone takes 700 ms is Down for part of each sync, so no round allowed for it, even if no majority could do without it. Nobody was elected in a minute. It now counts for as long as it is in touch:
+  `sim.TestACandidateWaitsForAVoterWhoseDiskAloneIsSlow`.
+- No round allowed for an outgoing voter's disk, though a slow one is a reason to replace it. At 400 ms a failover took 7 to 15 s, and now takes 2: `sim.TestACandidateWaitsForAnOutgoingVotersDisk`.
+- What a node reported decayed between its syncs, so some rounds were too short. A sync of over 100 ms is now reported in full until the next has ended (`liveness/testdata/disk`).
+
+A failover now takes some five syncs: 7 to 10 s at 1.5 s each, and 26 to 33 s at 5 s, on twelve seeds. With a single slow voter, up to 5 seeds of 12 took two or three times as long. `election/testdata/slow-disks` has the rules.
+
+**Cost.** After slow syncs, an election that fails is tried again later: a round allows up to 20 s for them, and is cut short once they take a quarter as long. No format changes.
+
+**Limits.** Syncs of over 5 s were not tried. The votes of an older version still expire. Rounds go by the applied plan, so a voter that only a later one names gets no more than the backoff.

@@ -67,6 +67,7 @@ excuse, since without it every power cut that cost a disk would need an operator
 - **The Spin model (`spec/restart.pml`) found a hole that we had argued away.** A candidate collects a vote and is paused. The voter
   restarts from an old disk and passes its check through the old leader, and the candidate then wins on the forgotten vote while
   the old leader commits. Votes now expire after 1.35 s, which is shorter than any probation that the candidate took no part in.
+  A [rule that needs no clock](bug-frozen-reader.md#a-frozen-candidate) has since taken over, but for voters of an older version.
 - **The best log may be a learner's.** A leader sends entries before it syncs them, so after a crash a learner can hold an entry that
   no voter has. Counting its report would make every candidate too poor to elect. Only voters' reports count.
 - **A replica of a group that was merged away never passes its check,** as nobody is left to report. Its node then never again voted

@@ -3,12 +3,13 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Every disk is as slow as the others, so none is avoided. A vote takes a sync, which may have to wait for another.
@@ -23,9 +24,7 @@ func TestALeaderIsElectedWhileEveryDiskIsSlow(t *testing.T) {
 }
 
 func TestALeaderIsElectedWhileEverySyncTakesSeconds(t *testing.T) {
-	if knownbug.Fails(t, "bug-slow-disk-elections.md", `groups have a leader`) {
-		return
-	}
+	t.Parallel()
 	failOverOnSlowDisks(t, 1500*time.Millisecond)
 }
 
@@ -97,6 +96,58 @@ func failOverInAChangeOfVoters(t *testing.T, seed uint64, sync time.Duration) {
 		}
 		return nil
 	})
+}
+
+// One survivor's disk is so slow that the other finds it Down in each sync. Its vote is needed all the same.
+func TestACandidateWaitsForAVoterWhoseDiskAloneIsSlow(t *testing.T) {
+	t.Parallel()
+	for _, sync := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
+		for seed := range uint64(6) {
+			t.Run(fmt.Sprint(sync, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				s := startScript(t, newWorld(seed, nil), []int{1, 1, 1}, func(_, _ int) time.Duration { return 20 * time.Millisecond })
+				s.quorum(1, 2, 3)
+				s.machines[1+seed%2].capped = sync
+				s.sleep(5 * time.Second)
+				s.crash(s.byID[1])
+				s.expect(bound+16*sync, s.led) // time for two campaigns
+			})
+		}
+	}
+}
+
+// The leader crashes while node 4 is replacing node 3, whose disk is slow. The new voters' disks are all quick.
+func TestACandidateWaitsForAnOutgoingVotersDisk(t *testing.T) {
+	t.Parallel()
+	const sync = 300 * time.Millisecond
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := startScript(t, newWorld(seed, nil), []int{1, 1, 1, 1}, func(_, _ int) time.Duration { return 20 * time.Millisecond })
+			layout := plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: plan.Nodes{1, 2, 3, 4}, Voters: plan.Nodes{1, 2, 3}}
+			s.aim(keyName(0), layout)
+			s.sleep(3 * time.Second)
+			s.byID[3].capped = sync
+			s.sleep(sync)
+			layout.Voters = plan.Nodes{1, 2, 4}
+			s.aim(keyName(0), layout)
+			joint := func(r *replica.Replica) bool { return len(r.State().Plan.Outgoing) > 0 }
+			for until := s.now + bound; !slices.ContainsFunc(s.byID[2].process.host.Replicas(), joint); s.sleep(time.Millisecond) {
+				if s.now > until || s.failure != nil {
+					t.Fatal("the change of voters has not begun: ", s.failure)
+				}
+			}
+			s.crash(s.byID[1])
+			s.expect(bound+8*sync, s.led)
+		})
+	}
+}
+
+func (s *script) led() error {
+	if m, _ := s.leaderOf(keyName(0)); m == nil {
+		return errors.New("the group has no leader")
+	}
+	return nil
 }
 
 // Its first leader asks for no vote, so it must not take the want of an answer for a lost election.

@@ -130,6 +130,9 @@ func (d *Disk) advance(gap time.Duration) {
 		memory = briefMemory
 	}
 	d.recent = max(d.recent-d.recent*step/memory, d.waited)
+	if d.last >= slowSync { // the next may well be as long
+		d.recent = max(d.recent, d.last)
+	}
 	switch {
 	case d.waited > limit:
 		d.overrun = min(d.overrun+step, slowAfter)

@@ -295,7 +295,7 @@ func (s *script) describe(id plan.NodeID, question string) any {
 		"rtt": s.RTT(id).Round(time.Millisecond), "term": s.LeaseTerm(id).Round(time.Millisecond),
 		"slow": disk.Slow, "still-slow": disk.StillSlow, "full": disk.Full, "low-space": disk.LowSpace,
 		"exhausted": disk.Exhausted, "disk-lost": s.DiskLost(id), "rebooted-within-1s": s.Rebooted(id, time.Second),
-		"disk-missing": s.DiskMissing(id),
+		"disk-missing": s.DiskMissing(id), "sync": disk.Sync.Round(100 * time.Millisecond),
 	}[question]
 }
 

@@ -122,6 +122,8 @@ func (n *Node) set(id plan.NodeID, key string, v Value) (known bool) {
 		p.health, p.contact, p.downAt = liveness.Down, liveness.Stalled, now
 	case "slow-disk":
 		p.health, p.disk.Slow = liveness.Degraded, true
+	case "sync":
+		p.disk.Sync = v.Duration()
 	case "quarantined":
 		p.health = liveness.Quarantined
 	case "leaving":

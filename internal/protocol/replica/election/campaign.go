@@ -23,20 +23,22 @@ const (
 	// then costs little, and one whose votes take longer than a round still elects somebody.
 	quickAttempts           = 8
 	backoffStep, maxBackoff = 100 * time.Millisecond, 800 * time.Millisecond
+	// maxSlowSyncs is the most that a round allows for slow disks.
+	maxSlowSyncs = 20 * time.Second
 
-	// votesLast is how long a candidate counts votes. A voter could otherwise vote, restart from an old disk and pass
-	// its rollback check while the candidate is paused, and the candidate then win on the forgotten vote. A boot that
-	// the candidate has not checked itself is kept out for longer, whatever the clocks' drift. Voters guard against the same
-	// with no clock (see package rollback), unless they are of an older version. For those votes either clock may say that
-	// the time is up, since a frozen machine's monotonic one may stop. For all votes, that would keep a node whose wall
-	// clock keeps stepping from being elected.
+	// A voter could vote, restart from an old disk and pass its rollback check while the candidate is paused, and the
+	// candidate then win on the forgotten vote. Voters guard against that with no clock (see package rollback), unless they
+	// are of an older version. So a vote that does not say that it is guarded counts only for votesLast. A boot that the
+	// candidate has not checked itself is kept out for longer, whatever the clocks' drift. Either clock may say that the
+	// time is up, since a frozen machine's monotonic one may stop. If all votes expired, no node would be elected while its
+	// wall clock kept stepping, or while syncs took longer than that.
 	votesLast = liveness.RollbackCheckTime * 9 / 10
 )
 
 // campaign is a replica's own attempts to be elected.
 type campaign struct {
 	campaignAt  clock.Instant // when the next is due, if there is still no leader
-	stretched   bool          // that allows for slow syncs
+	stretched   time.Duration // by how much a round allowed for slow syncs, when that was set
 	attempts    int           // since it last knew a leader; standing aside counts as one
 	yielded     bool          // it has stood aside in the present one
 	favoured    plan.Nodes    // the candidates that it waits for, having voted for them or stood aside
@@ -45,7 +47,7 @@ type campaign struct {
 	unsynced    int           // requests for votes that wait for the disk; no other campaign begins meanwhile
 	solicitedAt clock.Instant // when it last asked for votes,
 	latestThen  clock.Instant // and the same by Clock.Latest
-	stepped     bool          // a vote has been late by the wall clock alone
+	expired     bool          // a vote has come after votesLast
 }
 
 // An Action is what a replica with no leader should do next.
@@ -66,15 +68,15 @@ const (
 func (e *Election) Tick(trusted bool, committed *plan.Plan) Action {
 	invariant.Check(e.leader == 0, "a replica campaigns only when it has no leader")
 	peers, self := e.node.Peers, e.node.Self
-	mayWin := func(id plan.NodeID) bool { return peers.Health(id) != liveness.Down && !e.fading(id) }
+	mayWin := func(id plan.NodeID) bool { return e.mayAnswer(id) && !e.fading(id) }
 	if len(e.favoured) > 0 && !slices.ContainsFunc(e.favoured, mayWin) {
 		e.Hurry()
 	}
 	if len(e.favoured) == 0 && e.lostDespiteSlowSyncs() { // they may have been one hiccup, and no vote is waiting for them
 		e.campaignAt = min(e.campaignAt, e.solicitedAt.Add(e.farthestVoter()+roundSlack))
 	}
-	if e.stretched && e.slowSyncs() == 0 { // the disks are quick again
-		e.campaignAt, e.stretched = min(e.campaignAt, e.node.Clock.Now().Add(e.votingRound())), false
+	if e.stretched > 0 && e.slowSyncs() <= e.stretched/4 { // the disks are much quicker again
+		e.campaignAt, e.stretched = min(e.campaignAt, e.node.Clock.Now().Add(e.votingRound())), e.slowSyncs()
 	}
 	// A sole voter waits only for its own disk. If that is slow, each new campaign would outdate the vote of the last.
 	alone := e.Standing() && len(committed.Outgoing) == 0 && slices.Equal(committed.Voters, plan.Nodes{self})
@@ -107,7 +109,7 @@ func (e *Election) Rejoin() {
 func (e *Election) Attempts() int { return e.attempts }
 
 func (e *Election) campaignIn(d time.Duration) {
-	e.campaignAt, e.stretched = e.node.Clock.Now().Add(d), d > 0 && e.slowSyncs() > 0
+	e.campaignAt, e.stretched = e.node.Clock.Now().Add(d), min(d, e.slowSyncs())
 }
 
 // awaitResult leaves time for the election of a term that has just begun. A candidate needs one round to win, and the
@@ -154,10 +156,15 @@ func (e *Election) votingRound() time.Duration {
 // slowSyncs returns what a round needs beyond roundSlack, for the slowest disk that a majority cannot do without. A vote's
 // sync may have to wait for another. With less, each campaign would outdate the votes of the last.
 func (e *Election) slowSyncs() time.Duration {
-	voters := e.state.Plan.Voters
+	needed := max(e.majoritySync(e.state.Plan.Voters), e.majoritySync(e.state.Plan.Outgoing))
+	return min(max(2*needed-roundSlack, 0), maxSlowSyncs)
+}
+
+// majoritySync returns the sync time of the quickest majority of some voters, or zero if none can be had.
+func (e *Election) majoritySync(voters plan.Nodes) time.Duration {
 	syncs := make([]time.Duration, 0, 8)
 	for _, id := range voters {
-		if e.node.Peers.Health(id) != liveness.Down {
+		if e.node.Peers.Health(id) != liveness.Down || e.crawls(id) {
 			syncs = append(syncs, e.node.Peers.Disk(id).Sync)
 		}
 	}
@@ -165,7 +172,19 @@ func (e *Election) slowSyncs() time.Duration {
 		return 0
 	}
 	slices.Sort(syncs)
-	return min(max(2*syncs[voters.Majority()-1]-roundSlack, 0), votesLast)
+	return syncs[voters.Majority()-1]
+}
+
+// crawls reports whether a node is in touch, and says that its disk is slow. It may be Down for most of each sync, and
+// vote all the same.
+func (e *Election) crawls(id plan.NodeID) bool {
+	return e.node.Peers.Disk(id).Slow && e.node.Peers.Contact(id) != liveness.Silent
+}
+
+// mayAnswer reports whether a node is up, or is Down only for syncs which a round allows for.
+func (e *Election) mayAnswer(id plan.NodeID) bool {
+	peers := e.node.Peers
+	return peers.Health(id) != liveness.Down || e.crawls(id) && peers.Disk(id).Sync <= e.slowSyncs()
 }
 
 func (e *Election) farthestVoter() (rtt time.Duration) {
@@ -208,7 +227,7 @@ func (e *Election) Synced(to plan.NodeID, m *wire.Raft) (send bool) {
 	}
 	e.solicitedAt, e.latestThen, e.unanswered = e.node.Clock.Now(), e.node.Clock.Latest(), e.unanswered.With(to)
 	e.campaignAt = max(e.campaignAt, e.solicitedAt.Add(e.votingRound()))
-	e.stretched = e.stretched || e.slowSyncs() > 0
+	e.stretched = max(e.stretched, e.slowSyncs())
 	return true
 }
 
@@ -229,9 +248,8 @@ func (e *Election) NoteAnswer(from plan.NodeID, m *wire.Raft) {
 
 // lostDespiteSlowSyncs reports whether a candidate's round allows for slow syncs, though every voter that is up has answered.
 func (e *Election) lostDespiteSlowSyncs() bool {
-	up := func(id plan.NodeID) bool { return e.node.Peers.Health(id) != liveness.Down }
 	asked := e.term > FirstTerm && e.unsynced == 0
-	return e.role == Candidate && asked && !slices.ContainsFunc(e.unanswered, up) && e.slowSyncs() > 0
+	return e.role == Candidate && asked && !slices.ContainsFunc(e.unanswered, e.mayAnswer) && e.slowSyncs() > 0
 }
 
 // CountsVote reports whether an answer to a request for a vote should be given to Raft. See votesLast.
@@ -239,10 +257,9 @@ func (e *Election) CountsVote(m *wire.Raft) bool {
 	if m.Reject || e.node.Clock.Latest().Sub(e.latestThen) < votesLast {
 		return true
 	}
-	timely := e.node.Clock.Since(e.solicitedAt) < votesLast
-	e.stepped = e.stepped || timely
-	return timely && m.Guarded
+	e.expired = true
+	return m.Guarded
 }
 
 // WantsGuard reports whether requests for votes should ask the voters to say that they guard against forgotten ones.
-func (e *Election) WantsGuard() bool { return e.stepped }
+func (e *Election) WantsGuard() bool { return e.expired || e.slowSyncs() > 0 }
