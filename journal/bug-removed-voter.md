@@ -54,7 +54,8 @@ The removal used to look finished about a second before the groups had logged it
   It must not go on for good, or that word would excuse it in the plan that some later old disk remembers.
 
 The tests are in `test/operating`: `TestAVoterMayRestartAsSoonAsAnotherHasBeenRemoved`, `TestAVoterMayRestartWhileAnothersOldDiskIsBeingReplaced` and
-`TestAVoterMayRestartAsSoonAsAnothersReplacementIsReady`. The last passed before as well: with few groups, a new node takes longer to be ready than they do to log. With 200 to 800 ms between the other two voters, and no wait for that, it failed in 2 runs of 14. No rule of the check has changed.
+`TestAVoterMayRestartAsSoonAsAnothersReplacementIsReady`. The last passed before as well: with few groups, a new node takes longer to be ready than they do to log. With 200 to 800 ms between the other two voters, and no wait for that, it failed in 2 runs of 14.
+`TestAReplacementIsNotReadyUntilAFarGroupDoesWithoutItsOldID` failed in 4 runs of 4 without that wait, and passed 44 of 44 with it. No rule of the check has changed.
 
 **What is left** is a crash while `remove` is still running, or before the replacement is ready; or of both other voters within 0.1 s after, as a commit index is synced only with the next heartbeat. Logging `Gone` ahead of the removal would not help with that. Only a voter that is silent can be removed
 while it votes, so the group is already one in which [a restart waits](bug-restart-outage.md), from that voter's failure until the entry is committed, in either order. The order decides only the remedy:
