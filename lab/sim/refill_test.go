@@ -72,6 +72,7 @@ func TestPinsAndARefillDoNotHoldEachOtherUp(t *testing.T) {
 
 // A node with 150 replicas is drained, and taken back. They move a few at a time, from one node of the site to the other.
 func TestReplicasMoveAFewAtATime(t *testing.T) {
+	t.Parallel()
 	if knownbug.Fails(t, "bug-refill-burst.md", `a leader moved \d+ at once`) {
 		return
 	}
