@@ -33,6 +33,7 @@ That took a group's first leader, which asks for no vote, for a candidate that a
 - What a node reported decayed between its syncs, so some rounds were too short. A sync of over 100 ms is now reported in full until the next has ended (`liveness/testdata/disk`).
 
 A failover now takes some five syncs: 7 to 10 s at 1.5 s each, and 26 to 33 s at 5 s, on twelve seeds. With a single slow voter, up to 5 seeds of 12 took two or three times as long. `election/testdata/slow-disks` has the rules.
+On real processes whose syncs all took 1.5 s, a write succeeded 11 s after the leader was killed, in both runs. Before, there was no leader after a minute.
 
 **Cost.** After slow syncs, an election that fails is tried again later: a round allows up to 20 s for them, and is cut short once they take a quarter as long. No format changes.
 
