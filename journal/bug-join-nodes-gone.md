@@ -17,4 +17,4 @@ files and hears the same silence, and would serve stale data. So `status`, `/rea
 **What it costs.** One command at each restart of such a member, until the cluster grows or its `--join` is taken away.
 
 **The wait once did not show** in a full run of the tests, though it did in 14 runs of 14 afterwards. There was no log, so the cause is not proven. The node starts if its `--join` addresses answer, and
-empty nodes of a test in another process may have taken those ports. Both tests now hold them, and the marked one is marked as depending on a race.
+empty nodes of a test in another process may have taken those ports. Every test now [reserves its ports](bug-test-ports.md), and the marked one is marked as depending on a race.

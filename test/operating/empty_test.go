@@ -2,7 +2,6 @@ package operating_test
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -71,7 +70,6 @@ func TestAClustersOnlyMemberSaysHowToEndItsWaitAfterARestart(t *testing.T) {
 	retire(t, c, "b", "c")
 	a.wait()
 	b.wait()
-	f.keepSilent("a", "b")
 
 	c.end(syscall.SIGTERM)
 	address := newFleet(t, "admin").peers["admin"]
@@ -102,7 +100,6 @@ func TestAClustersOnlyMemberServesUnaidedAfterARestart(t *testing.T) {
 	retire(t, c, "b", "c")
 	a.wait()
 	b.wait()
-	f.keepSilent("a", "b")
 
 	c.end(syscall.SIGTERM)
 	c = startNode(t, f.dir, "c", "--listen-peer", f.peers["c"], "--join", f.peers["a"]+","+f.peers["b"])
@@ -113,22 +110,4 @@ func TestAClustersOnlyMemberServesUnaidedAfterARestart(t *testing.T) {
 		}
 	}
 	dial(t, c.serving().client, nil).expect("key", "0")
-}
-
-// keepSilent holds the ports of nodes that have gone, and hangs up on every caller. Otherwise a node of a test in
-// another process could take them, and answer.
-func (f fleet) keepSilent(names ...string) {
-	for _, name := range names {
-		listener, err := net.Listen("tcp", f.peers[name])
-		if err != nil {
-			f.t.Logf("the port of %s has been taken already: %v", name, err)
-			continue
-		}
-		f.t.Cleanup(func() { listener.Close() })
-		go func() {
-			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-				conn.Close()
-			}
-		}()
-	}
 }

@@ -1,8 +1,6 @@
 package operating_test
 
 import (
-	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,19 +22,10 @@ type fleet struct {
 	peers map[string]string
 }
 
-var fleetPorts atomic.Int32
-
-// newFleet takes ports below those that the system hands out, so that none is taken while its node is down.
 func newFleet(t *testing.T, names ...string) fleet {
 	f := fleet{t, t.TempDir(), map[string]string{}}
 	for _, name := range names {
-		for f.peers[name] == "" {
-			address := fmt.Sprint("127.0.0.1:", 10000+(os.Getpid()*40+int(fleetPorts.Add(1)))%8000)
-			if listener, err := net.Listen("tcp", address); err == nil {
-				listener.Close()
-				f.peers[name] = address
-			}
-		}
+		f.peers[name] = labtest.Address(t)
 	}
 	return f
 }

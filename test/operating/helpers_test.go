@@ -59,10 +59,17 @@ type process struct {
 	client, peer, admin string // set by serving
 }
 
-// start runs a node on any free ports. It has no peer listener unless flags give it one.
+// start runs a node on ports that stay reserved for the test. It has no peer listener unless flags give it one.
+// In those, 127.0.0.1:0 stands for a new peer address, which --join may thus name too.
 func start(t *testing.T, data string, flags ...string) *process {
 	t.Helper()
-	args := []string{"node", "--data", data, "--listen-client", "127.0.0.1:0", "--listen-admin", "127.0.0.1:0"}
+	args := []string{"node", "--data", data, "--listen-client", labtest.Address(t), "--listen-admin", labtest.Address(t)}
+	flags, peer := slices.Clone(flags), labtest.Address(t)
+	for i, flag := range flags {
+		if flag == "127.0.0.1:0" {
+			flags[i] = peer
+		}
+	}
 	return startCommand(t, exec.Command(labtest.Binary(t), append(args, flags...)...))
 }
 
