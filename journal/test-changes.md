@@ -218,6 +218,12 @@ Each was read by somebody who had not made it. The bug's own file has those that
 | The tests of `collapse_test.go` do not check learners' snapshots, as their nodes have never restarted | [With that check](bug-skipped-split.md) two of them failed on their seeds. |
 | `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody/gets` is marked as one that may fail | It does on a crowded machine. The mark would let a longer stall pass too. |
 
-Seven tests of floods, which give a bystander one second, run in a step of their own. On a crowded machine they failed now and then.
+Eight tests of floods, which give a bystander one second, run in a step of their own. On a crowded machine they failed now and then.
 
 `.ci/run` gives each package 30 minutes in place of Go's ten, since `lab/sim` has more scripts. That package's own limits are in virtual time.
+
+## Tests that failed by chance
+
+`TestValuesThatAreNotReturnedTakeNoMemory` allowed its node a peak of 512 MiB, and failed in 12 runs of 25. A new node has 830 MB of heap that it has not touched, mostly its
+cache. Once it is busy, `hugepages` touches all that and a quarter more, unless the pages come slowly, and the test's own put was enough to start it. The test raced with that, and
+it was no part of the request. Now the request may allocate 256 MiB in all, garbage included, and the peak must be within the node's limit. If the values are fetched, it fails with 11,700 MiB.

@@ -33,9 +33,12 @@ func TestValuesThatAreNotReturnedTakeNoMemory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startAlone(t)
 			s.fill("big", 1, 1400<<10)
+			// What is resident says little here: at any moment the node may touch all of its empty cache, for huge pages.
+			allocated := func() float64 { return s.metric(0, "go_memstats_alloc_bytes_total") / (1 << 20) }
+			before := allocated()
 			_, err := s.Txn(t.Context(), request)
-			if peak := s.peakMiB(); err != nil || peak > defaultMemoryMiB/4 {
-				t.Errorf("the node took %.0f MiB, and answered %v", peak, err)
+			if took, peak := allocated()-before, s.peakMiB(); err != nil || took > defaultMemoryMiB/8 || peak > defaultMemoryMiB {
+				t.Errorf("the node allocated %.0f MiB, took %.0f in all, and answered %v", took, peak, err)
 			}
 		})
 	}
