@@ -9,3 +9,6 @@ or the second heard calls from a cluster that was not its own, or answered for a
 **How it showed.** It is the likely cause of [one run](bug-join-nodes-gone.md) in which a node did not wait for its `--join` addresses. That is not proven.
 
 **The fix.** `labtest.Address` reserves a port until its test ends. No assertion has changed. The nodes of `strangers_test.go` still take port 0 for their peers.
+
+**A second cause,** which once kept a lab's node from starting, with "address already in use". The pool probed a port by listening on it. A process that another test was starting at that moment
+kept the socket from its fork until its exec. Now no fork can happen during a probe. `ports.TestAPortIsFreeWhileOtherProcessesAreBeingStarted` failed in 10 runs of 10 before.

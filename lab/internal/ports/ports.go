@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"syscall"
 )
 
 const (
@@ -37,13 +38,27 @@ func (p *Pool) Take() (string, error) {
 				return "", err
 			}
 		}
-		addr := address(p.next)
+		port := p.next
 		p.next++
 		// A program that knows nothing of blocks may be listening here.
-		if probe, err := net.Listen("tcp", addr); err == nil {
-			return addr, probe.Close()
+		if free(port) {
+			return address(port), nil
 		}
 	}
+}
+
+// free reports whether a port can be bound. No process is forked meanwhile: it would keep the socket until its exec,
+// which on a busy machine can be after the port's own process has started.
+func free(port int) bool {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	probe, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return false
+	}
+	defer syscall.Close(probe)
+	return syscall.SetsockoptInt(probe, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) == nil && // as net.Listen does
+		syscall.Bind(probe, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}) == nil
 }
 
 // Retake reserves again an address that an earlier pool's Take returned.
