@@ -33,6 +33,16 @@ type installation struct {
 	rebuilds bool           // it replaces a diverged replica
 }
 
+// installing reports whether the store is taking a snapshot of a group, whose replica will then be opened.
+func (in *installer) installing(id plan.GroupID) bool {
+	for s := range in.underWay {
+		if s.State.ID == id {
+			return true
+		}
+	}
+	return false
+}
+
 // receiveOffer gives the receiver the facts on which it accepts or refuses a snapshot.
 func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	h := in.host

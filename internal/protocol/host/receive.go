@@ -172,7 +172,8 @@ func (h *Host) receiveAbsent(from plan.NodeID, message wire.ToGroup) {
 		n.Peers.Watchlist.Watch(voter)
 		n.Out.Send(voter, wire.Control, answer.Query)
 	}
-	if answer.Reply != nil {
+	// A replica that is being installed is not missing. To say so would bring another snapshot to replace it, and so on.
+	if _, missing := answer.Reply.(*wire.Missing); answer.Reply != nil && !(missing && h.installer.installing(id)) {
 		n.Out.Send(from, wire.Control, answer.Reply)
 	}
 	if answer.Header != nil {
