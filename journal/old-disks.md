@@ -55,7 +55,8 @@ then cost an entry in nearly every group of the cluster.
 
 When a voter is away, nothing tells these two apart: it and the restarted voter simply died; or they were cut off, committed more,
 and the restarted one was then rolled back. So the group waits in both. We looked for evidence that would help, such as a mark left
-by a clean shutdown, or the files' inode numbers. A copy of the disk has the first, and a snapshot of the volume has both.
+by a clean shutdown, or the files' inode numbers. A copy of the disk has the first, and a snapshot of the volume has both. A mark that is left with another voter
+[does help](bug-restart-outage.md).
 
 A voter whose disk is lost would be waited for in vain, and the system group, which must record the loss, waits like any other.
 So a waiting node calls that voter's address, and stops waiting if it finds a node there with no data. An empty disk and an old one
@@ -67,6 +68,7 @@ excuse, since without it every power cut that cost a disk would need an operator
 - **The Spin model (`spec/restart.pml`) found a hole that we had argued away.** A candidate collects a vote and is paused. The voter
   restarts from an old disk and passes its check through the old leader, and the candidate then wins on the forgotten vote while
   the old leader commits. Votes now expire after 1.35 s, which is shorter than any probation that the candidate took no part in.
+  A [rule that needs no clock](bug-frozen-reader.md#a-frozen-candidate) has since taken over, but for voters of an older version.
 - **The best log may be a learner's.** A leader sends entries before it syncs them, so after a crash a learner can hold an entry that
   no voter has. Counting its report would make every candidate too poor to elect. Only voters' reports count.
 - **A replica of a group that was merged away never passes its check,** as nobody is left to report. Its node then never again voted

@@ -33,6 +33,7 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
+			h.maintainer.gc.Hear(m.RetainsFrom)
 			if h.heartbeater.Hear(from, m, packet.Detour) {
 				h.replicas.wakeSharedWith(from)
 			}
@@ -159,6 +160,9 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		}
 	}
 	if rep != nil {
+		if m, ok := message.(*wire.Raft); ok && m.Hasten {
+			rep.hastenedAt = h.node.Clock.Now()
+		}
 		rep.replica.Receive(from, message)
 		rep.drain()
 		return
@@ -176,7 +180,8 @@ func (h *Host) receiveAbsent(from plan.NodeID, message wire.ToGroup) {
 		n.Peers.Watchlist.Watch(voter)
 		n.Out.Send(voter, wire.Control, answer.Query)
 	}
-	if answer.Reply != nil {
+	// A replica that is being installed is not missing. To say so would bring another snapshot to replace it, and so on.
+	if _, missing := answer.Reply.(*wire.Missing); answer.Reply != nil && !(missing && h.installer.installing(id)) {
 		n.Out.Send(from, wire.Control, answer.Reply)
 	}
 	if answer.Header != nil {
