@@ -219,6 +219,12 @@ Each was read by somebody who had not made it. The bug's own file has those that
 | `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody/gets` is marked as one that may fail | It does on a crowded machine. The mark would let a longer stall pass too. |
 | `TestOperatorsSeeAndSaveWhatIsLeftInAnOutage` makes its outage again if a replica was moving at the kill, and gives the surviving site 5 s to notice before it runs `groups` | It failed by chance in two ways. It expected `groups` to name a learner, which nobody waits for (two runs of three, if the kill is made to fall in a move). And it expected a surviving leader to know of the kill before its failure detector could (one run of twelve). The assertions are the same, and it passed 32 runs of 32 on a crowded machine. [The census's early answer](bug-census-early-answer.md) now has only its unit test. |
 
-Seven tests of floods, which give a bystander one second, run in a step of their own. On a crowded machine they failed now and then.
+Eight tests of floods, which give a bystander one second, run in a step of their own. On a crowded machine they failed now and then.
 
 `.ci/run` gives each package 30 minutes in place of Go's ten, since `lab/sim` has more scripts. That package's own limits are in virtual time.
+
+## Tests that failed by chance
+
+`TestValuesThatAreNotReturnedTakeNoMemory` allowed its node a peak of 512 MiB, and failed in 12 runs of 25. A new node has 830 MB of heap that it has not touched, mostly its
+cache. Once it is busy, `hugepages` touches all that and a quarter more, unless the pages come slowly, and the test's own put was enough to start it. The test raced with that, and
+it was no part of the request. Now the request may allocate 256 MiB in all, garbage included, and the peak must be within the node's limit. If the values are fetched, it fails with 11,700 MiB.

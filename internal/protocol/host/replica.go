@@ -45,6 +45,8 @@ type localReplica struct {
 
 	mergeHeldAt  clock.Instant // when its leader last put off a merge for want of history
 	mergeAskedAt clock.Instant // when it was last asked for one
+	hastenedAt   clock.Instant // when it was last told to fetch its history in the foreground
+	urgedAt      clock.Instant // when, as the leader, it last told any replica to
 
 	sealed bool // by a recovery
 

@@ -37,6 +37,7 @@ type maintainer struct {
 func (m *maintainer) tick() {
 	h := m.host
 	m.gc.Tick()
+	h.heartbeater.RetainsFrom = m.gc.BeforeJump()
 	if m.logKeeper.CheckpointDue() {
 		h.SaveStates()
 		m.logKeeper.Checkpoint()
@@ -83,6 +84,7 @@ func (m *maintainer) visit(rep *localReplica) {
 		rep.fill = snapshot.Fill{} // the sweep may drop what it has added
 		m.host.save(mvcc.Change{}, rep)
 	}
+	m.host.backfiller.urge(rep)
 	m.host.backfiller.visit(rep)
 }
 
