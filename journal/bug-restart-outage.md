@@ -7,7 +7,7 @@
 **The cause.** A node that has restarted cannot tell that its disk is not an old copy, so it counts as a voter only once enough others have checked it. Of three voters, that is both.
 
 **After a crash no fix is possible.** The two that run cannot tell this case from one in which the restarted node has an old disk, and the third has acknowledged writes that
-the other lacks. Serving would lose those: see [old-disks.md](old-disks.md).
+the other lacks. Serving would lose those: see [old-disks.md](old-disks.md). `operating.TestACrashWhileAnotherVoterIsDownStopsNoGroup` is marked as expected to fail.
 
 ## The fix
 

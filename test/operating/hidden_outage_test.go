@@ -141,6 +141,21 @@ func TestANodeThatIsReadyCountsAsAVoter(t *testing.T) {
 	}
 }
 
+// Two of three voters run, but one has crashed since the third failed. They cannot tell that from an old disk.
+func TestACrashWhileAnotherVoterIsDownStopsNoGroup(t *testing.T) {
+	if labtest.Fails(t, "bug-restart-outage.md", "two of three voters run, and no write is served") {
+		return
+	}
+	lab, c := startLedByA(t, 10*time.Millisecond)
+	must(t, lab.Kill("c-1"))
+	c.put("k", "without c")
+	must(t, lab.Kill("b-1"))
+	must(t, lab.Start("b-1"))
+	if err := c.putWithin(15*time.Second, "k"); err != nil {
+		t.Errorf("two of three voters run, and no write is served: %v", err)
+	}
+}
+
 // Two of three voters run, with their disks. One has stopped cleanly and started again since the third failed.
 func TestACleanRestartWhileAnotherVoterIsDownStopsNoGroup(t *testing.T) {
 	t.Parallel()

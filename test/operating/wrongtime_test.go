@@ -86,6 +86,10 @@ func TestANodeWhoseClockIsUncheckedSaysSoUntilItIsRecovered(t *testing.T) {
 	settled(t, a.admin, "a", "b", "c")
 	client := dial(t, a.client, nil)
 	client.put("k", "v")
+	eventually(t, func() error { // b and c may have committed that by themselves, and are about to be lost
+		_, err := cli(t, "check", "--admin", a.admin)
+		return err
+	})
 	b.end(syscall.SIGKILL)
 	c.end(syscall.SIGKILL)
 	time.Sleep(24 * time.Second)
