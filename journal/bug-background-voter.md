@@ -1,6 +1,6 @@
 # After a flood behind a thin link, one failure stopped writes until a voter had caught up
 
-**Fixed in part.** A voter that one more failure would make needed is kept within about half a second of its link, unless it is being replaced, and a wait for it is logged.
+**Fixed in part.** A voter that one more failure would make needed is kept within about half a second of its link, also while it is being replaced, and a wait for it is logged. A stuck connection over a thin link still slows writes.
 
 **How it showed.** Three sites, one at 15 Mbit/s. After 15 s of writes at 40 Mbit/s and 4 s of quiet, one of the wide sites was killed. Writes to that range failed or
 were late for 18 to 20 s, in both of two runs on real processes, and no node logged that it was waiting. No answer was wrong. It needed no thin link, only
@@ -10,7 +10,7 @@ were late for 18 to 20 s, in both of two runs on real processes, and no node log
 for a majority's backlog, so even in the foreground the third voter could fall any distance behind.
 
 **The fix** is `replica/flow/reserve.go`. A voter is *in reserve* if those ahead of it would be no majority after one more failure, or two under `--survive two-sites`.
-One that the goal replaces is not. Of an even number of voters, one that is spared now gives up its vote (`place/arrange.go`): the rest survive as many failures.
+One that the goal drops is not, provided that the goal has enough voters and the new ones have caught up. Of an even number of voters, one that is spared now gives up its vote (`place/arrange.go`): the rest survive as many failures.
 
 - It leaves the background when it is 0.5 s later than the majority, or is owed more than its lane carries in that time. It returns 5 s after it last was. It may still be relayed.
 - If it is owed that much in the foreground too, and its link is what it waits for, new writes are paced. Those over 1 KiB get half of what the lane carries, smaller ones
@@ -35,11 +35,20 @@ refused (`sim.TestWritesAreNotPacedForAVoterThatGetsNothing`). Where no limit is
 And the return of a voter had writes refused that used only 40% of its link, because of what it had missed (`sim.TestWritesThatFitALinkAreNotPacedWhenItsVoterReturns`).
 It now gets four times as long as it was down, up to ten minutes, before it sets the pace. A flood goes unpaced for that long too.
 
+**A move never ended under a flood.** A voter that was being replaced was not kept in reserve. Its successor set the pace, at about 0.75 s behind, which is too far to be promoted. So the voter
+got nothing for as long as the flood lasted, and after 20 s of that the first write after the leader's crash took 3.7 s (`sim.TestAVoterThatIsBeingReplacedIsNotLeftFarBehind`). Three changes mend it.
+
+- The voter stays in reserve until it can be replaced. It is not enough to ask whether the goal's new voters have caught up: after 1.5 s the goal leaves a slow one out.
+- Once writes are paced for a replica that a change awaits, they are until the change no longer does. The move in that test takes 5.5 s.
+- The writes that were held back are then let in only as far as the voter may be behind. All 3 s of them came at once at first, and put the new voter 5 s behind.
+
+So a flood runs at half of the link or less during such a change, and for up to 2 s after it. Both replicas are sent every entry meanwhile.
+
+**A new leader paced writes that fitted.** Only the leader that saw a voter down gave it time to catch up. After a split or a transfer, writes that used 70% of the link were held for 3 s, and
+refused (`sim.TestWritesThatFitALinkAreNotPacedByANewLeader`). Each node now remembers a peer's last absence (`liveness.View.LastAbsence`), and every leader counts from that. The cost is that a
+flood can go unpaced for the rest of that time under a new leader, even if the voter had caught up under the old one.
+
 **What is left.** A background that carries nothing at all lets the lag reach 1.2 s, since the change of lane takes time too. A failure at that moment held up a write for 0.8 s. The bound is not kept while the voter is down, and a failure before it has caught up again still waits, now with a line in the log. It is for each group, with the lane
 shared among those that are waiting for it, so a burst over many groups can pass it for a moment. No write is charged more than 2 s, so values of 1.5 MiB can outrun a link
-of under 6 Mbit/s. No seed times a voter in the background. Only a leader that saw a voter down gives it time to catch up, so after a split or a change of leader it may set
-the pace at once. A stuck connection over a link with a known limit still slows writes.
-
-A voter that is being replaced is not kept in reserve. Under a flood its successor then sets the pace, at about 0.75 s behind, which is too far to be promoted. So the move does not end,
-and the voter gets nothing for as long as the flood lasts. After 20 s of that, the first write after the leader's crash took 3.7 s. `sim.TestAVoterThatIsBeingReplacedIsNotLeftFarBehind`
-is expected to fail. No fix has been tried. Pacing a successor until it counts as caught up might be one.
+of under 6 Mbit/s. No seed times a voter in the background. A leader whose node did not see a voter down, as after its own restart, gives it no time to catch up.
+A stuck connection over a link with a known limit still slows writes: `sim.TestWritesAreNotPacedForAStuckConnectionOverAThinLink` is expected to fail.

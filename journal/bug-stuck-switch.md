@@ -1,6 +1,6 @@
 # A switch stuck for minutes, while a replica starved in the background
 
-**Fixed.** No switch or merge relies on the background any longer, and a shortage of CPU is far less often taken for a full link.
+**Fixed in part.** No switch or merge relies on the background any longer, and a shortage of CPU is far less often taken for a full link.
 
 **How it showed.** In `BenchmarkSwitchDelay` on crowded cores a pin gave up after 60 s with "still switching", and both merges after 30 s. 183 snapshots were
 abandoned. [long-runs.md](long-runs.md) has a group that was switching for 2.5 minutes. Five shared cores for the 15 nodes show it, and eight did not.
@@ -44,3 +44,6 @@ Every change was carried out after the fix. The first two of those runs still fa
 A full link is learned later, or not at all, while nodes stall for as long as its queue is. A `Notice` and a load report each have one more field, which older builds ignore.
 
 **What is left.** A false verdict is still possible, and nothing withdraws it sooner than before: those that were seen lasted 11 to 41 s. It can slow a site, but no longer holds up a change.
+The simulation's shortage of CPU did not bring one about in 24 more cases, since there only the loops are short, and their stalls are allowed for. So
+`sim.TestALinkIsNotHeldToBeFullOnceItsNodeHasCoresAgain`, which is expected to fail, delays a node's packets before its loop sees them, as starved goroutines of the transport would. That this is
+what happens on real nodes is a guess.

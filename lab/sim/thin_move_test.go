@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // thinThirdSite returns a cluster that is led by node 1, and which of nodes 3 and 4 has the third site's replica.
@@ -34,9 +33,7 @@ func (s *script) submitPut(through plan.NodeID, size int) {
 
 // A voter behind a link of 1 MB/s is replaced by another node of its site, while 1.5 MB/s are offered.
 func TestAVoterThatIsBeingReplacedIsNotLeftFarBehind(t *testing.T) {
-	if knownbug.Fails(t, "bug-background-voter.md", `the voter is .* behind`) {
-		return
-	}
+	t.Parallel()
 	s, old, fresh := thinThirdSite(t, 1e6, 0)
 	var flood func()
 	flood = func() {
@@ -47,9 +44,15 @@ func TestAVoterThatIsBeingReplacedIsNotLeftFarBehind(t *testing.T) {
 	s.sleep(8 * time.Second)
 	all := plan.Nodes{1, 2, fresh}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: all, Voters: all})
-	s.sleep(20 * time.Second)
-	if lag, _ := s.leaders()[keys.Users.Start].Leadership().Lag(old); s.plan().Voters.Has(old) && lag > bound {
-		t.Errorf("the voter is %v behind, and has yet to be replaced", lag)
+	for end := s.now + 20*time.Second; s.now < end; s.sleep(100 * time.Millisecond) {
+		for _, id := range []plan.NodeID{old, fresh} {
+			if lag, _ := s.leaders()[keys.Users.Start].Leadership().Lag(id); s.plan().Voters.Has(id) && lag > bound {
+				t.Fatalf("the voter on node %d is %v behind; node %d is to be replaced", id, lag, old)
+			}
+		}
+	}
+	if !s.plan().Voters.Has(fresh) {
+		t.Errorf("the move has not ended: %+v", *s.plan())
 	}
 }
 

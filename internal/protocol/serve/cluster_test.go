@@ -352,12 +352,14 @@ func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.N
 	return n.clock.Reading(), len(voters) > 0 && n.nodes[h.Node].flags["down"]
 }
 
-func (n *node) Above(floor kv.Revision) kv.Revision              { return floor + 1 }
-func (n *node) Backlog() time.Duration                           { return 0 }
-func (n *node) Closer() plan.Session                             { return 1 }
-func (n *node) Membership() *membership.View                     { return &n.members }
-func (n *node) Lost(id plan.NodeID, _ clock.Instant) bool        { return n.nodes[id].flags["down"] }
-func (n *node) Rebooted(id plan.NodeID, _ time.Duration) bool    { return n.nodes[id].flags["rebooted"] }
+func (n *node) Above(floor kv.Revision) kv.Revision                    { return floor + 1 }
+func (n *node) Backlog() time.Duration                                 { return 0 }
+func (n *node) Closer() plan.Session                                   { return 1 }
+func (n *node) Membership() *membership.View                           { return &n.members }
+func (n *node) Lost(id plan.NodeID, _ clock.Instant) bool              { return n.nodes[id].flags["down"] }
+func (n *node) Rebooted(id plan.NodeID, _ time.Duration) bool          { return n.nodes[id].flags["rebooted"] }
+func (n *node) LastAbsence(plan.NodeID) (clock.Instant, time.Duration) { return 0, 0 }
+
 func (n *node) DownFor(plan.NodeID) time.Duration                { return 0 }
 func (n *node) Fading(plan.NodeID, time.Duration) bool           { return false }
 func (n *node) MayInquire(plan.NodeID) bool                      { return true }

@@ -37,6 +37,8 @@ type peer struct {
 	disk               liveness.DiskReport
 	rtt, detour        time.Duration // from this node; what it adds to the way from any other
 	downAt, reroutedAt clock.Instant
+	returnedAt         clock.Instant
+	wasAwayFor         time.Duration
 	boot               uint32
 	unconfirmed        bool
 	diskLost           bool
@@ -113,6 +115,9 @@ func (n *Node) Run(c Command) {
 func (n *Node) set(id plan.NodeID, key string, v Value) (known bool) {
 	switch p, now := &n.peers[id], n.clock.Now(); key {
 	case "healthy":
+		if p.health == liveness.Down {
+			p.returnedAt, p.wasAwayFor = now, now.Sub(p.downAt)
+		}
 		p.health, p.contact, p.disk = liveness.Healthy, liveness.Fresh, liveness.DiskReport{}
 	case "silent": // and will be down after so long
 		p.contact, p.downAt = liveness.Silent, now.Add(v.Duration())
@@ -195,6 +200,10 @@ func (n *Node) DownFor(id plan.NodeID) time.Duration {
 		return 0
 	}
 	return max(n.clock.Since(n.peers[id].downAt), 1)
+}
+
+func (n *Node) LastAbsence(id plan.NodeID) (clock.Instant, time.Duration) {
+	return n.peers[id].returnedAt, n.peers[id].wasAwayFor
 }
 
 func (n *Node) Lost(id plan.NodeID, sentAt clock.Instant) bool {

@@ -172,11 +172,11 @@ func (f *Follower) tick() bool {
 			f.rewind()
 		}
 		if l.Peers.Health(f.ID) == liveness.Down {
-			f.unpacedUntil = max(f.unpacedUntil, now.Add(min(catchUpTimes*l.Peers.DownFor(f.ID), maxCatchUp)))
+			f.unpacedUntil = max(f.unpacedUntil, now.Add(catchUpTime(l.Peers.DownFor(f.ID))))
 			return false
 		}
 	}
-	if f.unpacedUntil != 0 && !f.missing && f.lagNow() <= f.roundTrip()+caughtUpWithin {
+	if f.unpacedUntil != 0 && f.proven && !f.missing && f.lagNow() <= f.roundTrip()+caughtUpWithin {
 		f.unpacedUntil = 0
 	}
 	f.tell, f.tickedAt, f.due = f.tell || !f.waiting(), now, l.Group.Proposed()

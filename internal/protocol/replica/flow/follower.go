@@ -83,6 +83,11 @@ func (f *Follower) Lag() (lag time.Duration, caughtUp bool) {
 	return lag, f.proven && !f.missing && lag <= allowed && l.Peers.Health(f.ID).Alive()
 }
 
+func (f *Follower) caughtUp() bool {
+	_, caughtUp := f.Lag()
+	return caughtUp
+}
+
 func (f *Follower) lagNow() time.Duration { return f.lag.at(f.leader.Clock.Now()) }
 
 // Lateness returns how much of the follower's lag is explained neither by its distance nor by slow commits.

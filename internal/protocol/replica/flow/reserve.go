@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -31,15 +32,18 @@ const (
 	writeBurst, maxCharge = 100 * time.Millisecond, 2 * time.Second
 )
 
+// catchUpTime returns how long a follower may catch up at its own rate, after it has been away for some time.
+func catchUpTime(away time.Duration) time.Duration { return min(catchUpTimes*away, maxCatchUp) }
+
 // An allowance is the instant up to which the writes that were admitted have used their share of a lane.
 type allowance struct{ small, large clock.Instant }
 
 // inReserve reports whether the voters that are ahead of this one would be no majority after a failure that the policy
-// is to survive. A voter that is being replaced is left to that.
+// is to survive. A voter that can be replaced at once is left to that.
 func (f *Follower) inReserve() bool {
 	l := f.leader
 	p := l.Group.Committed()
-	if !p.Voters.Has(f.ID) || !l.Group.Newest().Goal.Voters.Has(f.ID) {
+	if !p.Voters.Has(f.ID) || f.replaceable() {
 		return false
 	}
 	ahead := 0
@@ -52,13 +56,25 @@ func (f *Follower) inReserve() bool {
 	return ahead-max(l.Need(l.State.Span).Voters/2, 1) < p.Voters.Majority()
 }
 
-// overdrawn reports whether the follower has more to be sent than the Log lane carries in maxReserveLag.
+// replaceable reports whether the goal has enough voters without this one, and those that are new have caught up.
+func (f *Follower) replaceable() bool {
+	l := f.leader
+	goal := l.Group.Newest().Goal.Voters
+	return !goal.Has(f.ID) && len(goal) >= l.Need(l.State.Span).Voters && !slices.ContainsFunc(goal, func(id plan.NodeID) bool {
+		successor := l.Follower(id)
+		return id != l.Self && !l.Group.Committed().Voters.Has(id) && (successor == nil || !successor.caughtUp())
+	})
+}
+
+// overdrawn reports whether the follower owesTooMuch. If the majority is no further on, Congested sees to that instead.
 func (f *Follower) overdrawn() bool {
+	return (f.needsSnapshot() || f.sent < f.leader.Log.Header().Commit) && f.owesTooMuch()
+}
+
+// owesTooMuch reports whether the follower has more to be sent than the Log lane carries in maxReserveLag.
+func (f *Follower) owesTooMuch() bool {
 	l := f.leader
 	owed, fromLog := f.Owed()
-	if fromLog && f.sent >= l.Log.Header().Commit {
-		return false // the majority is no further on, and Congested sees to that
-	}
 	owed += l.Group.BytesAfter(l.Log.Last().Index)
 	return !fromLog || owed > l.Lanes.Share(f.ID, wire.Log)*int(maxReserveLag/outbox.QueueTime)
 }
@@ -75,12 +91,22 @@ func (f *Follower) hurry() {
 // for a node that is slow or down.
 func (f *Follower) setsPace() bool {
 	l := f.leader
+	// A change waits for the follower to count as caught up, which is much nearer than overdrawn would bring it. And
+	// when that ends, the writes that have been held back must not all be let in at once.
+	if f.slowsWrites() && l.Clock.Now() >= f.unpacedUntil && f.usable() && f.moving() && (f.awaited() || f.owesTooMuch() && f.inReserve()) {
+		return true
+	}
 	if !f.waiting() && !f.needsSnapshot() && f.via == 0 || f.lane != wire.Log || l.Clock.Now() < f.unpacedUntil {
 		return false
 	}
 	health, thin := l.Peers.Health(f.ID), l.Links.Capacity(f.ID) > 0
 	limited := thin && health.Alive() || f.waiting() && f.usable() && f.moving() && l.Lanes.Slow(f.ID, f.lane)
 	return limited && f.overdrawn() && (f.awaited() || f.inReserve())
+}
+
+// slowsWrites reports whether a write has just been slowed for the follower's sake.
+func (f *Follower) slowsWrites() bool {
+	return f.pacedAt != 0 && f.leader.Clock.Since(f.pacedAt) < stragglerAfter
 }
 
 // moving reports whether the follower has acknowledged entries of late. A lane that carries nothing is not thin but
@@ -104,7 +130,7 @@ func (l *Leader) Admit(bytes int) bool {
 	for _, f := range l.followers {
 		if f.setsPace() {
 			f.pacedAt = now
-			carried := share * float64(max(l.Lanes.Share(f.ID, f.lane), 1))
+			carried := share * float64(max(l.Lanes.Share(f.ID, wire.Log), 1))
 			charge = max(charge, time.Duration(float64(outbox.QueueTime)*float64(bytes)/carried))
 		}
 	}
@@ -125,8 +151,7 @@ func (l *Leader) Lagging() (nodes plan.Nodes) {
 	keepsUp := func(f *Follower) bool { return l.Peers.Health(f.ID).Alive() && !farBehind(f) }
 	voters := l.State.Plan.Voters
 	for _, f := range l.followers {
-		slowed := f.pacedAt != 0 && l.Clock.Since(f.pacedAt) < stragglerAfter
-		if slowed || farBehind(f) && voters.Has(f.ID) && l.Peers.Health(f.ID).Alive() && !l.majority(voters, keepsUp) {
+		if f.slowsWrites() || farBehind(f) && voters.Has(f.ID) && l.Peers.Health(f.ID).Alive() && !l.majority(voters, keepsUp) {
 			nodes = nodes.With(f.ID)
 		}
 	}
