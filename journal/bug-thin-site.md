@@ -28,3 +28,7 @@ the whole link at the best moment the oldest read would wait about 9 s of its 10
 
 **What is left of the import** seems to be this, from the events of two runs. A group splits as the load ends, before the site has the split. The new group's replica cannot be made until the old one has caught up. That one is in the
 background, since nobody reads its keys, and only a snapshot in the foreground hurries it (`clearWay` in `host/install.go`). Hurrying it whenever the new group's reads are being sent elsewhere has not been tried.
+
+**Tried for the overwrites, and not kept:** holding the site's reads at its own node while its replica caught up, so that the snapshot had the whole link. In the simulation it failed 0 to 111 requests
+on 24 seeds, against 498 to 677. But the reads still waited 9 to 10 s, 6 of 12 seeds on a link with one deep queue got worse, and real processes showed no gain: 53 to 1,316 failed against 65 to 3,920, and
+535 against 106 with the table in one group. Only a quarter of the group's rows had been overwritten, so a snapshot of just the keys that have changed would take a quarter as long. That has not been tried.
