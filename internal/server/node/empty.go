@@ -20,10 +20,9 @@ import (
 // that waits calls the address of each voter that it is waiting for, to see if the machine is up with no data.
 // Package rollback decides whether that ends the wait. If the calls go on, the machine tells its operator why.
 
-const (
-	emptyCheckInterval = 500 * time.Millisecond
-	emptyCheckTimeout  = 2 * time.Second
-)
+const emptyCheckInterval = 500 * time.Millisecond
+
+var emptyCheckTimeout = 2 * time.Second // only a test changes it
 
 // A diskQuery asks a machine what has become of a member's disk.
 type diskQuery struct {
@@ -137,10 +136,11 @@ func (l *incarnation) excuseEmpty(running *loop.Loop) {
 	ticker := time.NewTicker(emptyCheckInterval)
 	defer ticker.Stop()
 	var diskless diskCalls
+	ctx := untilHalted(running) // a stop must wait for no call, and a tick is always due after a slow one
 	for {
 		select {
 		case <-ticker.C:
-		case <-running.Stopped():
+		case <-ctx.Done():
 			return
 		}
 		var calls sync.WaitGroup
@@ -148,15 +148,15 @@ func (l *incarnation) excuseEmpty(running *loop.Loop) {
 		found := make([]bool, len(awaited))
 		for i, id := range awaited {
 			advice := diskless.advice(id, awaited, running.Membership(), time.Now())
-			calls.Go(func() { found[i] = l.excuseIfEmpty(running, id, advice) })
+			calls.Go(func() { found[i] = l.excuseIfEmpty(ctx, running, id, advice) })
 		}
 		calls.Wait()
 		diskless = diskless.next(awaited, found, time.Now())
 	}
 }
 
-func (l *incarnation) excuseIfEmpty(running *loop.Loop, id plan.NodeID, advice string) (found bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), emptyCheckTimeout)
+func (l *incarnation) excuseIfEmpty(ctx context.Context, running *loop.Loop, id plan.NodeID, advice string) (found bool) {
+	ctx, cancel := context.WithTimeout(ctx, emptyCheckTimeout)
 	defer cancel()
 	m, _ := running.Membership().Member(id)
 	q := diskQuery{l.clusterID(), id, m.Name, advice}
