@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -10,8 +11,10 @@ import (
 const (
 	// overdueAfter is longer than a transaction holds a lock while all its groups are up.
 	overdueAfter = time.Second
-	// maxOverdueSpans bounds the spans in one replica's report of its locks.
+	// maxOverdueSpans bounds the spans in one replica's report of its locks. One with long keys counts once more for
+	// each bytesPerSpan of them.
 	maxOverdueSpans = 1024
+	bytesPerSpan    = 1024
 )
 
 // Report describes up to limit of this node's replicas in span, and returns the rest of the span. It
@@ -41,7 +44,7 @@ func (rep *localReplica) report() wire.ReplicaStatus {
 		return s
 	}
 	s.GroupStatus = wire.GroupStatus{
-		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: r.Leader(),
+		Descriptor: state.Descriptor(), Plan: *state.Plan, Decided: r.Decided(), Leader: r.Leader(),
 		Switching: !state.Plan.Reached(state.Plan.Goal.Leader), Usage: rep.size.Usage(), Blocker: rep.blocker(),
 	}
 	return s
@@ -55,7 +58,10 @@ func (rep *localReplica) overdueLocks() (locks []wire.OverdueLock) {
 		if rep.host.node.Clock.Age(record.Revision) < overdueAfter || len(record.Writes()) == 0 {
 			continue
 		}
-		if spans += len(record.Writes()) + len(record.Everywhere); spans <= maxOverdueSpans {
+		for _, span := range slices.Concat(record.Writes(), record.Everywhere) {
+			spans += 1 + (len(span.Start)+len(span.End))/bytesPerSpan
+		}
+		if spans <= maxOverdueSpans {
 			locks = append(locks, wire.OverdueLock{Writes: record.Writes(), Everywhere: record.Everywhere})
 		} else {
 			writes, everywhere = append(writes, record.Writes().Bounds()), append(everywhere, record.Everywhere.Bounds())

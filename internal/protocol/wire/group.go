@@ -26,6 +26,8 @@ type (
 		LacksBelow kv.Revision
 		// KeepsOlder says that it has some of those all the same, from before a snapshot.
 		KeepsOlder bool
+		// Hasten, in an append, says that too few replicas have the history that the receiver lacks.
+		Hasten bool
 		// Start, in a request for a vote, is the group's first key.
 		Start string
 		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
@@ -97,6 +99,18 @@ type (
 		// The last plan that the sender knows to be committed.
 		Epoch                  plan.Epoch
 		Voters, Outgoing, Gone plan.Nodes
+		// LastWord, if any, is that of the receiver's last boot. No boot has counted in the group since.
+		LastWord *LastWord
+	}
+	// A LastWord is the most that a voter has promised, as it stops for good. Another voter keeps it for its next boot.
+	LastWord struct {
+		Group plan.GroupID
+		Term  uint64
+		Last  group.Position
+		Epoch plan.Epoch // of the last plan that the sender knows to be committed
+		// The newest heartbeat that it has had from the receiver.
+		Echo      clock.Instant
+		EchoNonce uint32
 	}
 
 	// DelegateSnapshot asks a replica to send a snapshot in its leader's place. With no
@@ -118,6 +132,7 @@ type (
 		Bytes      int64       // about how much room it needs
 		Thin       bool        // it will cross a link with a known capacity
 		Background bool        // it will take only the bandwidth that is left
+		Unmeasured bool        // it may be far larger than Bytes
 	}
 	// A Chunk is the next piece of a snapshot.
 	Chunk struct {
@@ -147,13 +162,15 @@ type (
 		Group plan.GroupID
 		Era   uint64 // of the sender's state
 		Rest  mvcc.Backfill
+		// Hasten asks for it in the foreground. The answer does not repeat that.
+		Hasten bool
 	}
 	// A HistoryPage answers it.
 	HistoryPage struct {
 		Query HistoryQuery
 		From  kv.Revision // where its history starts, which may be later than was asked for
 		Data  []byte      // none if the replica will not or cannot send any
-		Thin  bool        // it crosses a link with little bandwidth
+		Thin  bool        // it crosses a link with little bandwidth, in the background
 	}
 )
 
@@ -190,6 +207,9 @@ func (m *LogQuery) GroupID() plan.GroupID { return m.Group }
 // GroupID implements ToGroup.
 func (m *LogReport) GroupID() plan.GroupID { return m.Group }
 
+// GroupID implements ToGroup.
+func (m *LastWord) GroupID() plan.GroupID { return m.Group }
+
 // Code implements codec.Value.
 func (m *Raft) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &m.Group)
@@ -208,6 +228,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Uint(c, 15, &m.EchoNonce)
 	codec.Bool(c, 16, &m.Guarded)
 	codec.Bool(c, 17, &m.KeepsOlder)
+	codec.Bool(c, 20, &m.Hasten)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 
@@ -287,6 +308,17 @@ func (m *LogReport) Code(c *codec.Coder) {
 	codec.Struct(c, 8, &m.Voters)
 	codec.Struct(c, 9, &m.Outgoing)
 	codec.Struct(c, 10, &m.Gone)
+	codec.Optional(c, 11, &m.LastWord)
+}
+
+// Code implements codec.Value.
+func (m *LastWord) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.Term)
+	codec.Struct(c, 3, &m.Last)
+	codec.Uint(c, 4, &m.Epoch)
+	codec.Int(c, 5, &m.Echo)
+	codec.Uint(c, 6, &m.EchoNonce)
 }
 
 // Code implements codec.Value.
@@ -308,6 +340,7 @@ func (m *Offer) Code(c *codec.Coder) {
 	codec.Int(c, 5, &m.Bytes)
 	codec.Bool(c, 6, &m.Thin)
 	codec.Bool(c, 7, &m.Background)
+	codec.Bool(c, 8, &m.Unmeasured)
 }
 
 // Code implements codec.Value.
@@ -315,6 +348,7 @@ func (m *HistoryQuery) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &m.Group)
 	codec.Uint(c, 2, &m.Era)
 	codec.Struct(c, 3, &m.Rest)
+	codec.Bool(c, 4, &m.Hasten)
 }
 
 // Code implements codec.Value.
