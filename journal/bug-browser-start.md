@@ -4,5 +4,5 @@
 
 The error was not recorded. The test now prints it, as "start the browser". Six more starts under the race detector, on a crowded machine, all succeeded.
 
-One guess is that `chromedp` gave up on a slow start: it waits 20 s for the browser to print its address. If the error is ever "websocket url timeout reached",
-`chromedp.WSURLReadTimeout` in `openBrowser` is the fix.
+One guess is that `chromedp` gave up on a slow start: it waits 20 s for the browser to print its address. The test now gives it 90 s, as it does every other step.
+That this was the cause is not proven.

@@ -37,7 +37,7 @@ func openBrowser(t *testing.T) page {
 		t.Skip("the dashboard is not tested: install Chromium, as with `apt-get install chromium`")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(names[found]), chromedp.DisableGPU,
-		chromedp.WindowSize(1440, 1100), chromedp.Flag("disable-component-update", true))
+		chromedp.WindowSize(1440, 1100), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(timeout))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // it will not start otherwise
 	}
