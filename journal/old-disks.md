@@ -55,8 +55,7 @@ then cost an entry in nearly every group of the cluster.
 
 When a voter is away, nothing tells these two apart: it and the restarted voter simply died; or they were cut off, committed more,
 and the restarted one was then rolled back. So the group waits in both. We looked for evidence that would help, such as a mark left
-by a clean shutdown, or the files' inode numbers. A copy of the disk has the first, and a snapshot of the volume has both. A mark that is left with another voter
-[does help](bug-restart-outage.md).
+by a clean shutdown, or the files' inode numbers. A copy of the disk has the first, and a snapshot of the volume has both.
 
 A voter whose disk is lost would be waited for in vain, and the system group, which must record the loss, waits like any other.
 So a waiting node calls that voter's address, and stops waiting if it finds a node there with no data. An empty disk and an old one

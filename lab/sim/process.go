@@ -54,7 +54,6 @@ type process struct {
 	busyIterations int
 	pause          pause
 	leaving        bool
-	parted         bool // it has left its last words
 	dead           bool
 	onDeath        []func()
 }
@@ -241,7 +240,7 @@ func (p *process) iterate() {
 	}
 	p.due, p.midIteration = false, false
 	more := p.host.Flush()
-	if !more && !p.dead && !p.parted {
+	if !more && !p.dead {
 		p.checkDrained()
 	}
 	if d := p.machine.disk; !p.dead && !p.scenario.fullSize && !d.old && !d.lost {
@@ -294,9 +293,6 @@ func (p *process) checkDrained() {
 // Send implements host.Env.
 func (p *process) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	p.tracePacket(p.id, "->", to, packet)
-	if p.parted {
-		p.fail(OldDisk, "node %d sent a packet after its last words", p.id)
-	}
 	for _, message := range packet.Messages {
 		p.tripwire.touch(p.machine, message)
 		p.witness.countRounds(message)
@@ -410,14 +406,7 @@ func (p *process) leave(stopped func()) {
 		p.after(linger, func() {
 			p.input(func() {
 				p.host.SaveStates()
-				p.host.Part(func(spoken bool) {
-					if p.parted = spoken; spoken {
-						p.note("last words", "n%d", p.id)
-						p.after(2*host.TickInterval, stop)
-						return
-					}
-					p.onDisk(time.Millisecond, p.flushStore, func() { p.after(0, stop) })
-				})
+				p.onDisk(time.Millisecond, p.flushStore, func() { p.after(0, stop) })
 			})
 		})
 	}

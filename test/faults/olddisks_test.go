@@ -103,19 +103,6 @@ func TestARestartWhileAnotherVoterIsDownLosesNothing(t *testing.T) {
 	s.expectValue("key", "saved")
 }
 
-// The copy is what the last words describe, but they have been used.
-func TestACopyFromAfterACleanStopLosesNothing(t *testing.T) {
-	t.Parallel()
-	s := newCoasts(t)
-	must(t, s.lab.Kill("sydney"))
-	s.put(s.node("virginia-1"), "key", "old")
-	must(t, errors.Join(s.lab.Stop("ohio"), s.lab.SaveDisk("ohio"), s.lab.Start("ohio"), s.lab.Start("sydney")))
-	s.expectValue("key", "old")
-	s.put(s.node("virginia-1"), "key", "new")
-	must(t, errors.Join(s.lab.Kill("ohio"), s.lab.Rollback("ohio"), s.lab.Start("ohio")))
-	s.expectValue("key", "new")
-}
-
 // A disk that has been found old is known to be lost, as an empty directory is not.
 func TestAPowerCutAndOneOldDiskNeedNoOperator(t *testing.T) {
 	t.Parallel()

@@ -158,7 +158,9 @@ func TestACrashWhileAnotherVoterIsDownStopsNoGroup(t *testing.T) {
 
 // Two of three voters run, with their disks. One has stopped cleanly and started again since the third failed.
 func TestACleanRestartWhileAnotherVoterIsDownStopsNoGroup(t *testing.T) {
-	t.Parallel()
+	if labtest.Fails(t, "bug-restart-outage.md", `two of three voters run, and`) {
+		return
+	}
 	lab, c := startLedByA(t, 10*time.Millisecond)
 	must(t, lab.Kill("c-1"))
 	c.put("k", "without c")

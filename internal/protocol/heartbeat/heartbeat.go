@@ -91,8 +91,6 @@ type Heartbeater struct {
 
 	farthest time.Duration // the longest round trip to a peer that is well
 	closeAt  clock.Instant
-
-	confidants plan.Nodes // of this boot
 }
 
 // A memo is what a node remembers of others across a restart.
@@ -101,7 +99,6 @@ type memo struct {
 	Refusals   []wire.Holder
 	Reading    kv.Revision // of the cluster time
 	Ceiling    kv.Revision // no grant has passed it, nor any stamp
-	Confidants plan.Nodes  // may have been left the node's last words
 }
 
 func (m *memo) Code(c *codec.Coder) {
@@ -109,7 +106,6 @@ func (m *memo) Code(c *codec.Coder) {
 	codec.Values(c, 2, &m.Refusals)
 	codec.Int(c, 3, &m.Reading)
 	codec.Int(c, 4, &m.Ceiling)
-	codec.Uints(c, 5, &m.Confidants)
 }
 
 // New returns the heartbeater of a node that has just booted.
@@ -127,7 +123,6 @@ func New(config Config) (*Heartbeater, error) {
 		Time:   clustertime.New(config.Self, config.Clock, remembered.Reading),
 		config: config, iterationAt: config.Clock.Now(),
 	}
-	h.Peers.Rollback.AwaitConfidants(remembered.Confidants)
 	h.Leases.Inherit(remembered.Ceiling)
 	h.Leases.Doubt(boot.Nonce)
 	config.Stamper.SetFloor(remembered.Ceiling)
@@ -267,25 +262,13 @@ func (h *Heartbeater) Beat() {
 	}
 	h.sendClosings(true)
 	if h.Peers.Rollback.Passed() {
-		h.saveMemo()
+		refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
+		h.config.Log.SetMemo(codec.Marshal(&memo{h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling}))
+		h.config.Log.AfterSync(func() {
+			h.Leases.Saved(refusals)
+			h.Leases.CeilingSaved(ceiling)
+		})
 	}
-}
-
-func (h *Heartbeater) saveMemo() {
-	refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
-	h.config.Log.SetMemo(codec.Marshal(&memo{h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling, h.confidants}))
-	h.config.Log.AfterSync(func() {
-		h.Leases.Saved(refusals)
-		h.Leases.CeilingSaved(ceiling)
-	})
-}
-
-// SaveConfidants calls saved once the disk names the nodes that this one may leave its last words with.
-func (h *Heartbeater) SaveConfidants(nodes plan.Nodes, saved func()) {
-	invariant.Check(h.Begun() && len(h.confidants) == 0, "a boot names its confidants once, after it has outlasted those of the last")
-	h.confidants = nodes
-	h.saveMemo()
-	h.config.Log.AfterSync(saved)
 }
 
 // SeekDetours must be called at each tick. It sends the heartbeats that look for a detour, or confirm one, and cannot

@@ -130,8 +130,6 @@ type Host struct {
 	witness  func(*group.State, *replica.Entry)
 	proposed func(*group.State, group.Command)
 
-	parting func() // to be called at the end of this iteration, which is then the last
-
 	answers     []txn.Answer // a spare buffer for the coordinator
 	completions []func()     // of the host's own orders and recoveries, to be run from the top of the loop
 	partners    plan.Nodes   // the nodes that it shared groups with at the last watch; never modified

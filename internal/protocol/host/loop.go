@@ -85,10 +85,6 @@ func (h *Host) Flush() bool {
 	h.heartbeater.Beat()
 	h.emit()
 	waiting := h.dispatcher.endIteration()
-	if h.parting != nil && !h.node.failed {
-		h.parting()
-		return false
-	}
 	return h.replicas.resume() || waiting || more
 }
 

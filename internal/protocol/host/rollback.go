@@ -7,7 +7,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // This file feeds the checks for an old disk. rollback.Boot has the reasons.
@@ -38,40 +37,6 @@ func (h *Host) checkDisk() {
 			h.router.Locate(key)
 		}
 	}
-}
-
-// Part is the last step of a clean stop. In each group of three voters of which one is away, it leaves the node's last
-// word with the other, so that the group need not wait after a restart. If it has spoken, the host does nothing more,
-// and the network should be given time to deliver the words.
-func (h *Host) Part(done func(spoken bool)) {
-	var named plan.Nodes
-	for _, rep := range h.replicas.All() {
-		if id := h.confidant(rep); id != 0 {
-			named = named.With(id)
-		}
-	}
-	if len(named) == 0 || !h.heartbeater.Active() {
-		done(false)
-		return
-	}
-	speak := func() {
-		for _, rep := range h.replicas.All() {
-			if id := h.confidant(rep); named.Has(id) {
-				h.node.Out.Send(id, wire.Control, rep.replica.LastWord(id))
-			}
-		}
-		h.node.Out.Flush()
-		h.node.failed = true
-		done(true)
-	}
-	h.heartbeater.SaveConfidants(named, func() { h.parting = speak })
-}
-
-func (h *Host) confidant(rep *localReplica) plan.NodeID {
-	if others := rep.replica.FellowVoters(); others != nil {
-		return h.node.Peers.Confidant(others[0], others[1])
-	}
-	return 0
 }
 
 // groupAnswers reports whether a majority of the voters of one of the node's groups answers its heartbeats.

@@ -76,9 +76,6 @@ type Peers struct {
 
 	wokeAt clock.Instant // from the last pause that was long enough for a peer to find this node Down
 
-	missed   time.Duration // by the monotonic clock, if the wall clock is right
-	thawedAt clock.Instant // when that last leapt, as it does when the machine has been frozen
-
 	queriedBoot clock.Instant // when it met the latest boot that has asked for a report on a log
 }
 
@@ -175,7 +172,6 @@ func (p *Peers) Advance(gap time.Duration) {
 	invariant.Check(gap >= 0, "the monotonic clock does not go back")
 	p.OwnDisk.advance(gap)
 	p.timing.advance(gap)
-	p.noteFreeze()
 	if !p.Rollback.passed {
 		p.expireConfirmations()
 	} else if p.Lapsed() {

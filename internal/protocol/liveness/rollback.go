@@ -43,8 +43,6 @@ type RollbackCheck struct {
 	bootedAt clock.Instant
 	passed   bool
 	peers    map[plan.NodeID]*peerBoot
-
-	confidants plan.Nodes // with which the disk says that an earlier boot left its last words
 }
 
 // A peerBoot is the newest boot of a peer that has been admitted.
@@ -52,7 +50,6 @@ type peerBoot struct {
 	nonce     uint32
 	syncCount uint64        // never falls, even from one boot to the next
 	metAt     clock.Instant // when it was first heard from; zero if that was before this node booted
-	metBefore clock.Instant // likewise for the boot that was admitted before it
 	confirmed bool          // it has found nothing wrong with this node's boot
 	empty     bool          // its machine has been found without a usable disk, since it was last heard from
 	old       bool          // likewise, with a copy of its disk that is known to be old
@@ -90,7 +87,7 @@ func (r *RollbackCheck) admit(from plan.NodeID, packet *wire.Packet) (rebooted, 
 		if packet.Boot.Start < peer.syncCount {
 			return false, false, &wire.RollbackNotice{Nonce: packet.Boot.Nonce, SyncCount: peer.syncCount}
 		}
-		peer.nonce, peer.metAt, peer.metBefore = packet.Boot.Nonce, r.clock.Now(), peer.metAt
+		peer.nonce, peer.metAt = packet.Boot.Nonce, r.clock.Now()
 	}
 	synced = packet.SyncCount > peer.syncCount
 	peer.syncCount, peer.empty, peer.old = max(peer.syncCount, packet.SyncCount), false, false
@@ -140,7 +137,7 @@ func (p *Peers) Confirms(id plan.NodeID) bool { return p.Confirmed(id) && p.Answ
 // that a majority of the sites do, if the caller has found that a majority of one of the node's groups does too.
 func (p *Peers) CheckRollback(groupConfirmed bool) {
 	r := &p.Rollback
-	if r.passed || p.awaitsConfidant() {
+	if r.passed {
 		return
 	}
 	mostConfirmed := groupConfirmed && p.mostSites(func(peer *peer) bool { return p.Confirms(peer.id) })

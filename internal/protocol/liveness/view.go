@@ -89,8 +89,6 @@ type View interface {
 	// Predates reports whether a candidacy may have begun before this node's boot, or that of a node whose queries it has
 	// answered. An older version's request has no echo, and passes.
 	Predates(request *wire.Raft) bool
-	// MayRepeat reports whether a node's last word is recent, and its present boot the first that has been met since.
-	MayRepeat(plan.NodeID, *wire.LastWord) bool
 	// Confirmed reports whether a node has found nothing wrong with the disk that this one booted from.
 	Confirmed(plan.NodeID) bool
 	// DiskLost reports whether there is no use in waiting to hear what a node's disk holds: it has been found old,

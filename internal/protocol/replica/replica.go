@@ -127,7 +127,6 @@ type Replica struct {
 	store     kv.Writer
 	closing   closing.Closing // the last that Closed has used
 	switching bool            // it has applied the first step of a switch, and not yet the last
-	word      keptWord
 }
 
 // Open returns the replica of a state that the store holds.
@@ -220,8 +219,6 @@ func (r *Replica) receive(from plan.NodeID, message wire.ToGroup) {
 	case *wire.LogReport:
 		r.check.Record(r.node, from, m)
 		r.evaluateReports()
-	case *wire.LastWord:
-		r.word = keptWord{from, m}
 	case *wire.Release:
 		if r.lead.follower(from) != nil && m.Done {
 			r.lead.readers.noteReleased(from, m.Since)

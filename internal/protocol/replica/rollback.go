@@ -1,12 +1,9 @@
 package replica
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -66,43 +63,8 @@ func (r *Replica) answerLogQuery(from plan.NodeID, query *wire.LogQuery) {
 	r.send(from, &wire.LogReport{
 		Group: r.state.ID, Nonce: query.Nonce, Term: r.Term(), Last: r.log.Last(),
 		Trusted: r.check.Trusted(), Leads: r.lead != nil, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing,
-		Gone: p.Gone, LastWord: r.lastWordOf(from),
+		Gone: p.Gone,
 	})
-}
-
-// A keptWord is the last word that another voter has left with this one.
-type keptWord struct {
-	from plan.NodeID
-	*wire.LastWord
-}
-
-// FellowVoters returns the other two voters, if this replica is one of three, has passed its check, and knows of no
-// change to them. Only then may it leave a last word, or repeat one.
-func (r *Replica) FellowVoters() plan.Nodes {
-	p, next := r.committedPlan(), r.Newest()
-	steady := len(p.Voters) == 3 && slices.Equal(p.Voters, next.Voters) && len(p.Outgoing)+len(next.Outgoing) == 0
-	if !steady || !p.Voters.Has(r.node.Self) || r.Status() != Active || !r.check.Passed() {
-		return nil
-	}
-	return p.Voters.Without(r.node.Self)
-}
-
-// LastWord returns the replica's last word, for one of its FellowVoters. The node must do nothing after sending it.
-func (r *Replica) LastWord(to plan.NodeID) *wire.LastWord {
-	invariant.Check(r.FellowVoters().Has(to), "a last word is left by one of three voters with another")
-	word := &wire.LastWord{Group: r.state.ID, Term: r.Term(), Last: r.log.Last(), Epoch: r.committedPlan().Epoch}
-	word.Echo, word.EchoNonce = r.node.Peers.Echo(to)
-	return word
-}
-
-// lastWordOf returns what a voter said as it stopped, if no boot of it can have counted since. To change the voters
-// and change them back takes two plans at least, and this replica would have both.
-func (r *Replica) lastWordOf(id plan.NodeID) *wire.LastWord {
-	if w := r.word; w.from == id && r.FellowVoters().Has(id) && r.committedPlan().Epoch <= w.Epoch+1 &&
-		r.node.Peers.MayRepeat(id, w.LastWord) {
-		return w.LastWord
-	}
-	return nil
 }
 
 // noteAcknowledgement takes an acknowledgement as proof that its sender has stopped asking.

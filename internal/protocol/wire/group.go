@@ -99,18 +99,6 @@ type (
 		// The last plan that the sender knows to be committed.
 		Epoch                  plan.Epoch
 		Voters, Outgoing, Gone plan.Nodes
-		// LastWord, if any, is that of the receiver's last boot. No boot has counted in the group since.
-		LastWord *LastWord
-	}
-	// A LastWord is the most that a voter has promised, as it stops for good. Another voter keeps it for its next boot.
-	LastWord struct {
-		Group plan.GroupID
-		Term  uint64
-		Last  group.Position
-		Epoch plan.Epoch // of the last plan that the sender knows to be committed
-		// The newest heartbeat that it has had from the receiver.
-		Echo      clock.Instant
-		EchoNonce uint32
 	}
 
 	// DelegateSnapshot asks a replica to send a snapshot in its leader's place. With no
@@ -206,9 +194,6 @@ func (m *LogQuery) GroupID() plan.GroupID { return m.Group }
 
 // GroupID implements ToGroup.
 func (m *LogReport) GroupID() plan.GroupID { return m.Group }
-
-// GroupID implements ToGroup.
-func (m *LastWord) GroupID() plan.GroupID { return m.Group }
 
 // Code implements codec.Value.
 func (m *Raft) Code(c *codec.Coder) {
@@ -308,17 +293,6 @@ func (m *LogReport) Code(c *codec.Coder) {
 	codec.Struct(c, 8, &m.Voters)
 	codec.Struct(c, 9, &m.Outgoing)
 	codec.Struct(c, 10, &m.Gone)
-	codec.Optional(c, 11, &m.LastWord)
-}
-
-// Code implements codec.Value.
-func (m *LastWord) Code(c *codec.Coder) {
-	codec.Uint(c, 1, &m.Group)
-	codec.Uint(c, 2, &m.Term)
-	codec.Struct(c, 3, &m.Last)
-	codec.Uint(c, 4, &m.Epoch)
-	codec.Int(c, 5, &m.Echo)
-	codec.Uint(c, 6, &m.EchoNonce)
 }
 
 // Code implements codec.Value.

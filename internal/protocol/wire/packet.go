@@ -136,5 +136,4 @@ var messages = codec.NewUnion(map[codec.Number]Message{
 	35: &Deposed{},
 	36: &HistoryQuery{},
 	37: &HistoryPage{},
-	38: &LastWord{},
 })

@@ -170,29 +170,28 @@ func (n *Node) Take(m wire.Envelope) {
 
 // The rest implements liveness.View, env.Lanes and env.Links.
 
-func (n *Node) Membership() *membership.View               { return &n.members }
-func (n *Node) Health(id plan.NodeID) liveness.Health      { return n.peers[id].health }
-func (n *Node) Contact(id plan.NodeID) liveness.Contact    { return n.peers[id].contact }
-func (n *Node) Disk(id plan.NodeID) liveness.DiskReport    { return n.peers[id].disk }
-func (n *Node) RTT(id plan.NodeID) time.Duration           { return n.peers[id].rtt }
-func (n *Node) Nonce(id plan.NodeID) uint32                { return n.peers[id].boot }
-func (n *Node) Echo(plan.NodeID) (clock.Instant, uint32)   { return 0, 0 }
-func (n *Node) MayRepeat(plan.NodeID, *wire.LastWord) bool { return true }
-func (n *Node) Predates(*wire.Raft) bool                   { return false }
-func (n *Node) Confirmed(id plan.NodeID) bool              { return !n.peers[id].unconfirmed }
-func (n *Node) DiskLost(id plan.NodeID) bool               { return n.peers[id].diskLost }
-func (n *Node) DiskMissing(id plan.NodeID) bool            { return n.peers[id].diskMissing }
-func (n *Node) Boot() wire.Boot                            { return wire.Boot{Nonce: n.Nonce(n.Self)} }
-func (n *Node) RecentFailure() bool                        { return n.recentFailure }
-func (n *Node) Lateness() time.Duration                    { return n.lateness }
-func (n *Node) Paused(time.Duration) bool                  { return false }
-func (n *Node) Room(id plan.NodeID, l wire.Lane) int       { return n.peers[id].lanes[l].room }
-func (n *Node) Share(id plan.NodeID, l wire.Lane) int      { return n.peers[id].lanes[l].share }
-func (n *Node) Slow(id plan.NodeID, l wire.Lane) bool      { return n.peers[id].lanes[l].slow }
-func (n *Node) AckLane(plan.NodeID) wire.Lane              { return wire.Client }
-func (n *Node) Full(id plan.NodeID) bool                   { return n.peers[id].full }
-func (n *Node) ThinUplink(id plan.NodeID) bool             { return n.peers[id].thinUplink }
-func (n *Node) Capacity(id plan.NodeID) float64            { return float64(n.peers[id].capacity) }
+func (n *Node) Membership() *membership.View             { return &n.members }
+func (n *Node) Health(id plan.NodeID) liveness.Health    { return n.peers[id].health }
+func (n *Node) Contact(id plan.NodeID) liveness.Contact  { return n.peers[id].contact }
+func (n *Node) Disk(id plan.NodeID) liveness.DiskReport  { return n.peers[id].disk }
+func (n *Node) RTT(id plan.NodeID) time.Duration         { return n.peers[id].rtt }
+func (n *Node) Nonce(id plan.NodeID) uint32              { return n.peers[id].boot }
+func (n *Node) Echo(plan.NodeID) (clock.Instant, uint32) { return 0, 0 }
+func (n *Node) Predates(*wire.Raft) bool                 { return false }
+func (n *Node) Confirmed(id plan.NodeID) bool            { return !n.peers[id].unconfirmed }
+func (n *Node) DiskLost(id plan.NodeID) bool             { return n.peers[id].diskLost }
+func (n *Node) DiskMissing(id plan.NodeID) bool          { return n.peers[id].diskMissing }
+func (n *Node) Boot() wire.Boot                          { return wire.Boot{Nonce: n.Nonce(n.Self)} }
+func (n *Node) RecentFailure() bool                      { return n.recentFailure }
+func (n *Node) Lateness() time.Duration                  { return n.lateness }
+func (n *Node) Paused(time.Duration) bool                { return false }
+func (n *Node) Room(id plan.NodeID, l wire.Lane) int     { return n.peers[id].lanes[l].room }
+func (n *Node) Share(id plan.NodeID, l wire.Lane) int    { return n.peers[id].lanes[l].share }
+func (n *Node) Slow(id plan.NodeID, l wire.Lane) bool    { return n.peers[id].lanes[l].slow }
+func (n *Node) AckLane(plan.NodeID) wire.Lane            { return wire.Client }
+func (n *Node) Full(id plan.NodeID) bool                 { return n.peers[id].full }
+func (n *Node) ThinUplink(id plan.NodeID) bool           { return n.peers[id].thinUplink }
+func (n *Node) Capacity(id plan.NodeID) float64          { return float64(n.peers[id].capacity) }
 
 func (n *Node) Distance(a, b plan.NodeID) time.Duration {
 	return 40*time.Millisecond + n.peers[a].detour + n.peers[b].detour

@@ -17,13 +17,6 @@
 // had voted already, its report has the term. If not, it now ignores the request, which shows by the heartbeat that it
 // echoes that it may be from before the restart (liveness.Peers.Predates). That takes no clock.
 //
-// Of three voters that takes both the others. So a voter that stops cleanly while one is away leaves its last word, which
-// is its term and the end of its log, with the other: its confidant. That bounds its promises better than any report
-// does, for as long as no later boot has counted. None can without the confidant, while the voters stay the same, and
-// the confidant repeats the word only to the first boot that it meets. That boot has then heard enough, and catches up
-// with the word as with a report, whatever its disk holds. Package liveness sees to a confidant that is given up, and
-// spec/lastword.pml checks all this.
-//
 // If every voter has restarted, the learners' nodes must have accepted this boot as well. A recovery may
 // have carried on from a learner, and the voters that it gave up on must not serve among themselves.
 //
@@ -183,7 +176,6 @@ func (c *Check) Weigh(node *env.Node, k Known) (term uint64, rejoined bool) {
 func (c *Check) summarize(node *env.Node, k Known) (best group.Position, term uint64, enough bool) {
 	var ledTerm uint64
 	var trusted plan.Nodes
-	var word *wire.LastWord
 	voters, excused := c.Voters(k), c.excused(node, k)
 	for _, r := range c.reports {
 		if excused.Has(r.from) || !voters.Has(r.from) && (!r.Leads || diskless(node, r.from)) {
@@ -199,22 +191,12 @@ func (c *Check) summarize(node *env.Node, k Known) (best group.Position, term ui
 		if r.Trusted {
 			trusted = trusted.With(r.from)
 		}
-		if r.LastWord != nil && slices.Equal(r.Voters, k.Voters) && len(k.Outgoing) == 0 {
-			word = r.LastWord
-		}
 	}
 	meetsEveryMajority := func(set plan.Nodes) bool {
 		return len(slices.DeleteFunc(slices.Clone(trusted), func(id plan.NodeID) bool { return !set.Has(id) })) >= set.Half()
 	}
 	vouched := ledTerm == term && term > 0 && meetsEveryMajority(k.Voters) && meetsEveryMajority(k.Outgoing)
-	enough = len(voters) > 0 && (vouched || len(c.Unheard(node, k)) == 0)
-	if enough || word == nil { // the word may name an entry that was never synced, and that nobody has
-		return best, term, enough
-	}
-	if word.Last.Compare(best) > 0 {
-		best = word.Last
-	}
-	return best, max(term, word.Term), true
+	return best, term, len(voters) > 0 && (vouched || len(c.Unheard(node, k)) == 0)
 }
 
 // Unheard returns the voters that have not reported, and are not excused.
