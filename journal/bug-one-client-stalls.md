@@ -45,6 +45,10 @@ That queue, like the one for wide requests, served in order of arrival, so a bys
 the lines get equal numbers of parts, by self-clocked fair queueing. A full queue refuses the newest request of its longest line (the scripts `turns`, `turns-full` and `turns-overdue`, and
 `etcdapi.TestTheStoreIsToldEachRequestsConnection`). Compactions have no connection, and share one line. A client with many connections gets as many shares.
 
+At first every small request overtook a large one, even in a queue that was all but empty. Two clients that each read the fewest wide groups, one request at a time, kept a read of the most waiting for 3.4 s
+where it had taken 0.4, and at 4 s it is refused. Now a line's first request counts for 64 parts at most, and none is overtaken once its turn has come
+(`sim.TestATrickleOfWideReadsDoesNotKeepOutAWiderOne`, `turns-large` and `turns-held`). So a small request may wait for one more large one.
+
 A `Txn` of 60 gets weighed just under what the gate holds back, so 8,000 were all decoded and looked over ahead of the bystander. A request that weighs over 8 KiB now
 counts towards its connection's 16 MiB, though not towards the node's 48 (`memory.TestThousandsOfRequestsOfManyOperationsWaitForEachOtherAlone`).
 

@@ -65,6 +65,8 @@ type line struct {
 
 // A wideQueue holds the permits in force, and the operations that wait for one. It shares the parts equally among the
 // connections that wait, by self-clocked fair queueing: an operation of n parts waits for about n of each other's.
+// But a line's first operation counts for WideFrom at most, and none is overtaken once its turn has come. Otherwise a
+// trickle of small ones could keep a large one out for longer than it may wait.
 type wideQueue struct {
 	*node
 	broad   bool
@@ -73,7 +75,7 @@ type wideQueue struct {
 	lines        []*line // in order of turn
 	byConnection map[uint64]*line
 	waiting      int    // in all of them; bounded by admission control
-	turn         uint64 // of the last waiter that was admitted
+	turn         uint64 // of the last waiter whose turn has come
 }
 
 // enter gives an operation over so many groups a permit, or else queues or refuses it. If the queue is full, the
@@ -90,7 +92,7 @@ func (q *wideQueue) enter(op *operation, parts int, resume func(*operation)) (ad
 	}
 	own := q.byConnection[connection]
 	if own == nil {
-		own = &line{connection: connection, turn: q.turn + uint64(parts)}
+		own = &line{connection: connection, turn: q.turn + uint64(min(parts, q.Knobs.WideFrom))}
 	}
 	if verdict == admission.Refuse {
 		longest := slices.MaxFunc(q.lines, func(a, b *line) int { return len(a.waiters) - len(b.waiters) })
@@ -142,6 +144,9 @@ func (q *wideQueue) next() (wideWaiter, admission.Verdict) {
 	if !first.op.abandoned() {
 		verdict = q.Gate.WideWaiter(first.parts, q.permittedParts(), first.op.deadline.Sub(q.Clock.Now()))
 	}
+	if verdict != admission.Refuse {
+		q.turn = l.turn
+	}
 	if verdict == admission.Hold {
 		return first, verdict
 	}
@@ -150,7 +155,7 @@ func (q *wideQueue) next() (wideWaiter, admission.Verdict) {
 	}
 	if verdict == admission.Admit {
 		q.grant(first.op, first.parts)
-		if q.turn = l.turn; len(l.waiters) > 0 {
+		if len(l.waiters) > 0 {
 			l.turn += uint64(l.waiters[0].parts)
 			q.place(l)
 		}
