@@ -58,12 +58,14 @@ In the audit's `flood-puts` bystanders waited up to 2.6 s, and up to 16 of their
 
 - **The throttle was the node's.** The flood filled one group's log, on a busy leader. Those refusals closed the throttle, which then refused every client's writes by lot. It now
   holds back only a connection that has had four refusals, until it has had none for 3 s (`admission.TestThrottleSparesASenderWhoseRequestsAreServed`, `etcdapi.TestAFloodOfPutsHasNoOtherClientsRefused`).
-  When the whole node is overloaded every connection soon has (`TestThrottleHoldsBackManySmallSenders`).
+  When the whole node is overloaded every connection soon has (`TestThrottleHoldsBackManySmallSenders`). Connections that each send one request never have: in a model ten times too many
+  were let in, and a lasting connection that had been blamed got nothing at all. So once the unblamed have been refused for a second, only a connection whose last four requests were served is spared
+  (`TestThrottleHoldsBackSendersThatNeverStayToBeBlamed`).
 - **The loop waited for Go's scheduler.** A connection's reader started thousands of requests in one time slice, and ended thousands for want of memory in another. With up to 6,000 goroutines
   ready to run, an iteration took 0.5 s, the node was suspected, and all its groups held elections. A reader now gives way after 32 (`memory.TestAFloodLeavesFewGoroutinesReadyToRun`),
   and fewer than 300 were ready throughout the flood.
 
-**The cost.** The throttle takes four refusals on each connection to close, so a client that opens one for each request is not throttled, and is refused further in. A connection has
+**The cost.** The throttle takes four refusals on each connection to close, or a second if a client opens one for each request. In that case other clients' new connections are throttled too. A connection has
 at most 2,048 requests of 8 KiB under way, or 512 of 32 KiB, not counting those older than 0.5 s. No benchmark was run. No format has changed.
 
 ## Slow readers

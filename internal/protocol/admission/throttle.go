@@ -21,6 +21,9 @@ const (
 	// A sender is throttled from its blamedAfter-th refusal, until it has had none for blamedFor. That is longer than a
 	// client backs off.
 	blamedAfter, blamedFor = 4, 3 * time.Second
+	// Blame is taken to miss its mark once the unblamed have had more than the tolerated refusals for this many periods.
+	// Only a sender whose last trustedAfter requests were served is then spared.
+	waryAfter, trustedAfter = 10, 4
 )
 
 // A Throttle refuses requests before they are even decoded, once they are being refused further in.
@@ -30,7 +33,8 @@ const (
 // rest costs next to nothing.
 //
 // It holds back only the senders whose own requests are being refused. The others have done nothing to fill whatever is
-// full, and if that is the whole node they soon are refused too.
+// full, and if that is the whole node they soon are refused too. Senders that each ask too little to be blamed would go
+// unchecked, and leave nothing for one that is. So if the unblamed go on being refused, it holds them back as well.
 //
 // It runs outside the loop, so its caller locks it and counts its refusals. The zero value lets everything in.
 type Throttle struct {
@@ -41,29 +45,49 @@ type Throttle struct {
 	allowance  float64      // for a period; zero while there is no limit
 	limiter    rate.Limiter // hands out the allowance
 	good, calm int          // periods in a row with few refusals, and with none refused here
+
+	stray   float64 // refusals of senders that were not blamed, in this period, here or further in
+	strayed int     // rises in a period that had many of those, and otherwise falls
 }
 
 // A Sender is what one throttle knows of one client's connection. The zero value has had nothing refused.
 type Sender struct {
 	refusals  int // with no gap of blamedFor between them
 	refusedAt time.Time
+	served    int // since then, up to trustedAfter
 }
 
-// Refused notes that one of the sender's requests has been refused for overload.
-func (s *Sender) Refused(now time.Time) {
+func (s *Sender) blamed(now time.Time) bool {
+	return s.refusals == blamedAfter && now.Sub(s.refusedAt) < blamedFor
+}
+
+// charge notes that one of a sender's requests has been refused, here or further in.
+func (t *Throttle) charge(s *Sender, now time.Time) {
+	if !s.blamed(now) {
+		t.stray++
+	}
 	if now.Sub(s.refusedAt) >= blamedFor {
 		s.refusals = 0
 	}
-	s.refusals, s.refusedAt = min(s.refusals+1, blamedAfter), now
+	s.refusals, s.refusedAt, s.served = min(s.refusals+1, blamedAfter), now, 0
+}
+
+// EndedFrom is Ended for a request whose sender is known.
+func (t *Throttle) EndedFrom(s *Sender, refused bool, now time.Time) {
+	if t.Ended(refused); refused {
+		t.charge(s, now)
+	} else {
+		s.served = min(s.served+1, trustedAfter)
+	}
 }
 
 // AdmitsFrom is Admits for a request whose sender is known. One that is spared is charged to the allowance all the
 // same, which may be overdrawn by a period's worth.
 func (t *Throttle) AdmitsFrom(s *Sender, now time.Time) bool {
-	if s.refusals == blamedAfter && now.Sub(s.refusedAt) < blamedFor {
+	if s.blamed(now) || t.strayed >= waryAfter && s.served < trustedAfter {
 		admitted := t.Admits(now)
 		if !admitted {
-			s.Refused(now)
+			t.charge(s, now)
 		}
 		return admitted
 	}
@@ -102,6 +126,11 @@ func (t *Throttle) Ended(refused bool) {
 
 func (t *Throttle) adjust(elapsed float64) {
 	t.goodput += (t.served/elapsed - t.goodput) * min(elapsed/8, 1)
+	if t.stray > max(tolerated*(t.served+t.refused), elapsed) {
+		t.strayed = min(t.strayed+1, 2*waryAfter)
+	} else {
+		t.strayed -= int(min(elapsed, float64(t.strayed)))
+	}
 	switch {
 	case t.refused > max(tolerated*(t.served+t.refused), elapsed):
 		t.allowance, t.good, t.calm = max(t.goodput*(1+tolerated/2), leastAllowance), 0, 0
@@ -114,5 +143,5 @@ func (t *Throttle) adjust(elapsed float64) {
 		t.good, t.calm = t.good+1, 0
 		t.allowance *= 1 + min(growth*float64(t.good), mostGrowth)
 	}
-	t.throttled, t.served, t.refused = 0, 0, 0
+	t.throttled, t.served, t.refused, t.stray = 0, 0, 0, 0
 }

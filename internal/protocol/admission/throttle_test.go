@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -47,19 +48,16 @@ func TestThrottleSparesASenderWhoseRequestsAreServed(t *testing.T) {
 			now = now.Add(throttlePeriod / 1000)
 			if flooder := &flooders[i%len(flooders)]; throttle.AdmitsFrom(flooder, now) {
 				through++
-				if throttle.Ended(through > 20); through > 20 {
-					flooder.Refused(now)
-				}
+				throttle.EndedFrom(flooder, through > 20, now)
 			}
 			switch {
 			case i%100 != 50:
 			case !throttle.AdmitsFrom(&bystander, now):
 				throttled++
 			case period == 50 && i == 50: // one refusal is not enough
-				throttle.Ended(true)
-				bystander.Refused(now)
+				throttle.EndedFrom(&bystander, true, now)
 			default:
-				throttle.Ended(false)
+				throttle.EndedFrom(&bystander, false, now)
 			}
 		}
 		if period >= 90 {
@@ -82,9 +80,7 @@ func TestThrottleHoldsBackManySmallSenders(t *testing.T) {
 			now = now.Add(throttlePeriod / 2000)
 			if sender := &senders[(period*2000+i)*7%len(senders)]; throttle.AdmitsFrom(sender, now) {
 				through++
-				if throttle.Ended(through > 200); through > 200 {
-					sender.Refused(now)
-				}
+				throttle.EndedFrom(sender, through > 200, now)
 			}
 		}
 		if period >= 20 {
@@ -110,5 +106,58 @@ func TestThrottleOpensAgainForRequestsThatComeInBursts(t *testing.T) {
 	}
 	if admitted != 2000 {
 		t.Errorf("long after the last refusal, %d of 2000 were let in", admitted)
+	}
+}
+
+// In each period 2,000 requests come on connections of their own, and 200 on one that lasts, for a group that has room
+// for 200. Another that lasts sends 10 to another group.
+func TestThrottleHoldsBackSendersThatNeverStayToBeBlamed(t *testing.T) {
+	var throttle Throttle
+	var lasting, bystander Sender
+	now, admitted, ofLasting, throttled := time.Unix(1, 0), 0, 0, 0
+	dice := rand.New(rand.NewPCG(1, 1))
+	for period := range 100 {
+		through := 0
+		for i := range 2200 {
+			now = now.Add(throttlePeriod / 2200)
+			sender := new(Sender)
+			if dice.IntN(11) == 0 {
+				sender = &lasting
+			}
+			if throttle.AdmitsFrom(sender, now) {
+				through++
+				throttle.EndedFrom(sender, through > 200, now)
+				if period >= 20 && sender == &lasting {
+					ofLasting++
+				}
+			}
+			switch {
+			case i%220 != 0:
+			case throttle.AdmitsFrom(&bystander, now):
+				throttle.EndedFrom(&bystander, false, now)
+			default:
+				throttled++
+			}
+		}
+		if period >= 20 {
+			admitted += through
+		}
+	}
+	if admitted, ofLasting = admitted/80, ofLasting/80; admitted < 195 || admitted > 240 || ofLasting < 15 || throttled > 0 {
+		t.Errorf("with room for 200, %d were let in, %d of them on the connection that lasts; %d of the bystander's were refused",
+			admitted, ofLasting, throttled)
+	}
+	// Once they have gone, a newcomer is spared again, though the other floods on.
+	for period := range 40 {
+		through := 0
+		for range 2000 {
+			if now = now.Add(throttlePeriod / 2000); throttle.AdmitsFrom(&lasting, now) {
+				through++
+				throttle.EndedFrom(&lasting, through > 200, now)
+			}
+		}
+		if period >= 30 && !throttle.AdmitsFrom(new(Sender), now) {
+			t.Fatalf("a newcomer was refused %d periods later", period)
+		}
 	}
 }

@@ -43,12 +43,14 @@ func (t *lockedThrottle) admits(conn *memory.Connection) bool {
 }
 
 func (t *lockedThrottle) ended(conn *memory.Connection, refused bool) {
+	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.throttle.Ended(refused)
-	if refused && conn != nil {
-		conn.Senders[t.index].Refused(time.Now())
+	if conn == nil {
+		t.throttle.Ended(refused)
+		return
 	}
+	t.throttle.EndedFrom(&conn.Senders[t.index], refused, now)
 }
 
 // throttle returns nil for a method that is always let in.

@@ -72,7 +72,8 @@ func TestAFloodOfPutsHasNoOtherClientsRefused(t *testing.T) {
 	connect := connectTo(t, backend)
 	flooder, bystander := connect(), connect()
 	// It goes on until 500 have been throttled. A machine that sends under 160 a second never gets there.
-	for sent, began := int64(0), time.Now(); sent-reached.Load() < 500 && time.Since(began) < 20*time.Second; sent++ {
+	var sent int64
+	for began := time.Now(); sent-reached.Load() < 500 && time.Since(began) < 20*time.Second; sent++ {
 		_, _ = flooder.Put(t.Context(), &pb.PutRequest{Key: []byte("a"), Value: []byte("v")})
 		if sent%10 != 0 {
 			continue
@@ -80,6 +81,9 @@ func TestAFloodOfPutsHasNoOtherClientsRefused(t *testing.T) {
 		if _, err := bystander.Put(t.Context(), &pb.PutRequest{Key: []byte("z")}); err != nil {
 			t.Fatalf("after %d of the flood's, the bystander got %v", sent, err)
 		}
+	}
+	if sent-reached.Load() < 500 && sent > 20_000 {
+		t.Errorf("%d of the flood's %d were let in", reached.Load(), sent)
 	}
 }
 
