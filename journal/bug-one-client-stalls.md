@@ -63,7 +63,8 @@ In the audit's `flood-puts` bystanders waited up to 2.6 s, and up to 16 of their
   (`TestThrottleHoldsBackSendersThatNeverStayToBeBlamed`).
 - **The loop waited for Go's scheduler.** A connection's reader started thousands of requests in one time slice, and ended thousands for want of memory in another. With up to 6,000 goroutines
   ready to run, an iteration took 0.5 s, the node was suspected, and all its groups held elections. A reader now gives way after 32 (`memory.TestAFloodLeavesFewGoroutinesReadyToRun`),
-  and fewer than 300 were ready throughout the flood.
+  and fewer than 300 were ready throughout the flood. A request whose time runs out meanwhile is not counted, or its connection would seem for good to have it waiting
+  (`TestARequestThatExpiresWhileItsReaderGivesWayIsNotCounted`).
 
 **The cost.** The throttle takes four refusals on each connection to close, or a second if a client opens one for each request. In that case other clients' new connections are throttled too. A connection has
 at most 2,048 requests of 8 KiB under way, or 512 of 32 KiB, not counting those older than 0.5 s. No benchmark was run. No format has changed.

@@ -126,12 +126,16 @@ func (g *Gate) Announce(ctx context.Context, call *tap.Info) (context.Context, e
 		return ctx, status.Errorf(codes.Unimplemented, "unknown method %.200s", call.FullMethodName)
 	}
 	a.mu.Lock()
-	a.announced++
-	unstarted := a.announced
-	a.mu.Unlock()
-	if unstarted > mostReady {
+	if a.announced >= mostReady {
+		a.mu.Unlock()
 		runtime.Gosched()
+		if ctx.Err() != nil { // gRPC will start no handler, which is what ends the count
+			return ctx, nil
+		}
+		a.mu.Lock()
 	}
+	a.announced++
+	a.mu.Unlock()
 	bytes := 0
 	for name, values := range call.Header {
 		for _, value := range values {

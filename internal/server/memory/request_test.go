@@ -89,6 +89,29 @@ func TestAFloodLeavesFewGoroutinesReadyToRun(t *testing.T) {
 	check("ended")
 }
 
+// gRPC starts no handler for a request whose time is up when it has been announced, so nothing would end its count.
+func TestARequestThatExpiresWhileItsReaderGivesWayIsNotCounted(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	b, g := NewBudget(512*mib), gateOf(0)
+	conn, _ := open(t, b, g)
+	a, leaked := &ConnectionOf(conn).account, 0
+	for range 100 {
+		a.announced = 2 * mostReady
+		ctx, expire := context.WithCancel(conn)
+		go expire()
+		if _, err := g.Announce(ctx, &tap.Info{FullMethodName: "put"}); err != nil {
+			t.Fatal(err)
+		}
+		if ctx.Err() != nil && a.announced > 2*mostReady {
+			leaked++
+		}
+		<-ctx.Done()
+	}
+	if leaked > 50 { // it can still be preempted at just the wrong moment
+		t.Errorf("%d of 100 were counted", leaked)
+	}
+}
+
 // A Txn of 60 gets is not heavy, but 8,000 of them are most of a second of the loop's work.
 func TestThousandsOfRequestsOfManyOperationsWaitForEachOtherAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
