@@ -18,6 +18,7 @@ groups to refill, a pin took 32 s. On a small machine requests were up to 4.4 s 
   The halves of a group that was known to be small do share, since a node measures only some 40 replicas a second.
 - While 16 of a leader's groups are getting new replicas on one node, it begins no move there for a drain or for evenness (`rebalance/placer.go`). Repairs count but never wait,
   and nor does the relief of a saturated node. A group stops counting after 10 s, so moves that are stuck block no others.
+  A leader of over 800 groups may have a fiftieth of them filling. It evaluates 3,000 only once in 3 s, so with 16 it moved five a second (`sketch.TestADrainIsNoSlowerForALeaderOfThousandsOfGroups`).
 - A node sends another of its site 20 snapshots a second at most, unless the group lacks a voter. A delegate that is queueing those confirms them, so that the
   leader does not send them over the WAN after 5 s (`reconfig/supply.go`).
 - Callers that arrive during a flush share the next (`mvcc/store.go`).
@@ -30,7 +31,8 @@ One of 150 groups of 300 KB takes 3.2 s where it took 17.9, and one of 600 empty
 up to 2.45 s, about 4 s after the wipe. The machine was shared and starved: 1% idle, with a load average of 150 on 32 cores. So that run neither blames nor clears the refill.
 
 **The cost.** In the simulation a drain of 136 replicas takes 7 s where it took 5, and evening out afterwards 23 s where it took 7. A repair takes as long as before: 34 s for 300 groups.
-A node may send and receive twice as many large snapshots at once, if half are of pinned groups. It may install 160 small ones a second from one sender.
+In `lab/sketch`, where a snapshot takes no time, a node that leads 3,000 groups gives its neighbour about seven a second, where it gave 30. Its leaders scatter some 15 s later.
+A node may send and receive twice as many large snapshots at once, if half are of pinned groups. It may install 320 small ones a second from one sender.
 An offer has a new field, which an older node ignores.
 
 **What failed.** A leader began no move for a drain or for evenness while 16 of its groups were filling, on whichever nodes. Large clusters then evened out too slowly, a small disk was overfilled, and six tests of

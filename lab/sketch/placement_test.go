@@ -151,6 +151,24 @@ func TestADrainedNodeIsEmptiedWhileItsSiteGoesOnReading(t *testing.T) {
 	}
 }
 
+// A node that leads 2,000 groups evaluates each once in 2 s. Its moves must still keep up with the 20 snapshots a second
+// that a node sends another of its site.
+func TestADrainIsNoSlowerForALeaderOfThousandsOfGroups(t *testing.T) {
+	const groups, drained = 2000, 5
+	s := newSketch(t, fiveRegions(t), 1)
+	s.edit(func(r *membership.View) {
+		r.Policies = r.Policies.With(policy.Policy{Pin: plan.Owner, PinLeader: plan.Site(s.topology.Sites[0])})
+	})
+	s.cutInto(groups)
+	s.run(5*time.Second, nil)
+	s.addNode(drained - 1)
+	s.edit(func(r *membership.View) { r.Members[drained-1].Standing = membership.Draining })
+	s.run(30*time.Second, nil)
+	if moved := groups - len(s.node(drained).held); moved < 500 || moved > 700 {
+		t.Errorf("%d replicas were moved in 30 s", moved)
+	}
+}
+
 // expectEven checks that each node's replicas are within a share of its site's mean.
 func (s *sketch) expectEven(share float64) {
 	s.t.Helper()

@@ -26,6 +26,9 @@ const (
 	// While MaxFilling of a leader's groups are getting new replicas on one node, it begins no move there that can wait:
 	// to drain a node, or to even out a site. A group stops counting after fillTime, so that moves which are stuck hold up no others.
 	MaxFilling, fillTime = 16, 10 * time.Second
+	// A node evaluates a thousand groups a second, and only an evaluation begins a move or sees it end. So one that
+	// leads many may have one in fillingShare filling, which comes to 20 moves a second.
+	fillingShare = 50
 )
 
 // A Placer finds the nodes for one group, while this node leads it. It has at most one move under way in each site.
@@ -79,24 +82,26 @@ func (p *Placer) crowded() plan.Nodes {
 	if len(p.newcomers) > 0 { // it is counted already
 		return nil
 	}
-	return p.balancer.crowded
+	b := p.balancer
+	var nodes []plan.NodeID
+	for node, fills := range b.fills {
+		if fills >= max(MaxFilling, b.placers/fillingShare) {
+			nodes = append(nodes, node)
+		}
+	}
+	return plan.NewNodes(nodes...)
 }
 
 // setNewcomers keeps the balancer's counts.
 func (p *Placer) setNewcomers(nodes plan.Nodes) {
 	b := p.balancer
 	for _, node := range p.newcomers {
-		if b.fills[node]--; b.fills[node] == MaxFilling-1 {
-			b.crowded = b.crowded.Without(node)
-		}
-		if b.fills[node] == 0 {
+		if b.fills[node]--; b.fills[node] == 0 {
 			delete(b.fills, node)
 		}
 	}
 	for _, node := range nodes {
-		if b.fills[node]++; b.fills[node] == MaxFilling {
-			b.crowded = b.crowded.With(node)
-		}
+		b.fills[node]++
 	}
 	p.newcomers = nodes
 }

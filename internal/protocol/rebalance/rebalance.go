@@ -73,7 +73,6 @@ type Balancer struct {
 	reservations reservations
 	quota        quota
 	fills        map[plan.NodeID]int // how many of the groups that it leads are getting a new replica on each node
-	crowded      plan.Nodes          // those with MaxFilling or more
 	placers      int                 // how many are open, which is how many groups the node leads
 }
 
