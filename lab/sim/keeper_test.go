@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // withKeeperLeaving returns a cluster in which node 1 stays only for the revision that is returned, until mend lets the
@@ -25,13 +24,17 @@ func withKeeperLeaving(t *testing.T) (s *script, first kv.Revision, mend func())
 	return s, first, mend
 }
 
-// Node 3 is killed as it gives up node 1, whose history it has just fetched. No disk is lost.
+// Node 3 is killed as it gives up node 1, whose history it has just fetched as the second copy. No disk is lost.
 func TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp(t *testing.T) {
 	t.Parallel()
 	s, first, mend := withKeeperLeaving(t)
-	s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.HistoryPage](m) })
-	s.byID[3].capped = 20 * time.Millisecond // which a flush then takes
+	s.retainAll()
+	release := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 3 && is[*wire.HistoryPage](m) })
 	mend()
+	s.expect(bound, s.fetched(2, first))
+	s.sleep(1500 * time.Millisecond)
+	s.byID[3].capped = 20 * time.Millisecond // which a flush then takes
+	release()
 	for end := s.now + 2*bound; s.leaders()[keys.Users.Start].Newest().Replicas.Has(1); s.sleep(100 * time.Microsecond) {
 		if s.now > end {
 			t.Fatal("node 1 still has a replica")
@@ -39,10 +42,12 @@ func TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp(t *testing.T) {
 	}
 	s.sleep(time.Millisecond)
 	s.crash(s.byID[3])
+	s.withholdHistory()
 	s.sleep(time.Second)
 	s.boot(s.byID[3], false)
 	s.expect(2*bound, s.inPlace)
 	s.sleep(500 * time.Millisecond)
+	s.expect(time.Millisecond, s.fetched(3, first))
 	s.expectVersion(s.startReadAt(3, 0, first))
 }
 
@@ -129,7 +134,7 @@ func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepOfAllClocks(t *test
 	s.expectVersion(s.startReadAt(3, 0, first))
 }
 
-// Node 3 cannot tell the step from a long outage, and so does not wait for the replicas that are down.
+// Node 3 cannot by itself tell the step from a long outage.
 func TestALeaderThatMissedAStepOfAllClocksAsksAgainForARetainedRevision(t *testing.T) {
 	t.Parallel()
 	s, first := withShortHistory(t)
@@ -143,13 +148,35 @@ func TestALeaderThatMissedAStepOfAllClocksAsksAgainForARetainedRevision(t *testi
 
 func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatItsLeaderMissed(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-history-on-one-replica.md", "has been compacted") {
-		return
-	}
 	s, first, _ := withKeeperLeaving(t)
 	s.stepAllClocksBehind(2, 3)
 	s.sleep(3 * time.Second)
 	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+// Only node 1 has seen the step. What it has said of that outlasts its own restart, and ends with the retention.
+func TestANodeThatMissedAStepOfAllClocksIsToldWhatIsRetained(t *testing.T) {
+	t.Parallel()
+	for _, until := range []string{"it is fetched", "it expires"} {
+		t.Run(until, func(t *testing.T) {
+			s, first, mend := withKeeperLeaving(t)
+			s.stepAllClocksBehind(2, 3)
+			s.sleep(time.Second)
+			s.byID[1].process.flushStore()
+			s.crash(s.byID[1])
+			read := s.startReadAt(3, 0, first)
+			s.sleep(time.Second)
+			s.boot(s.byID[1], false)
+			s.expectVersion(read)
+			if until == "it expires" {
+				s.expect(retention, s.inPlace)
+				return
+			}
+			mend()
+			s.expect(2*bound, s.inPlace)
+			s.expectVersion(s.startReadAt(3, 0, first))
+		})
+	}
 }
 
 func (s *script) stepAllClocks(by time.Duration) {

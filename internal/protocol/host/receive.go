@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -32,6 +33,7 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
+			h.maintainer.gc.Hear(m.RetainsFrom)
 			if h.heartbeater.Hear(from, m, packet.Detour) {
 				h.replicas.wakeSharedWith(from)
 			}
@@ -140,6 +142,9 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		// This must hold even if the replica is yet to be made, or to learn that it reads.
 		h.node.Leases.Release(id, release.Since)
 		h.node.Out.Send(from, wire.Control, &wire.Release{Group: id, Since: release.Since, Done: true})
+		if rep := h.replicas.Get(id); rep != nil {
+			h.replicas.wake(rep, replica.Seldom) // to say so again, if that is lost
+		}
 		return
 	}
 	if _, ok := message.(*wire.LogQuery); ok {
@@ -155,6 +160,9 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		}
 	}
 	if rep != nil {
+		if m, ok := message.(*wire.Raft); ok && m.Hasten {
+			rep.hastenedAt = h.node.Clock.Now()
+		}
 		rep.replica.Receive(from, message)
 		rep.drain()
 		return
@@ -172,7 +180,8 @@ func (h *Host) receiveAbsent(from plan.NodeID, message wire.ToGroup) {
 		n.Peers.Watchlist.Watch(voter)
 		n.Out.Send(voter, wire.Control, answer.Query)
 	}
-	if answer.Reply != nil {
+	// A replica that is being installed is not missing. To say so would bring another snapshot to replace it, and so on.
+	if _, missing := answer.Reply.(*wire.Missing); answer.Reply != nil && !(missing && h.installer.installing(id)) {
 		n.Out.Send(from, wire.Control, answer.Reply)
 	}
 	if answer.Header != nil {
