@@ -45,10 +45,17 @@ got nothing for as long as the flood lasted, and after 20 s of that the first wr
 So a flood runs at half of the link or less during such a change, and for up to 2 s after it. Both replicas are sent every entry meanwhile.
 
 **A new leader paced writes that fitted.** Only the leader that saw a voter down gave it time to catch up. After a split or a transfer, writes that used 70% of the link were held for 3 s, and
-refused (`sim.TestWritesThatFitALinkAreNotPacedByANewLeader`). Each node now remembers a peer's last absence (`liveness.View.LastAbsence`), and every leader counts from that. The cost is that a
-flood can go unpaced for the rest of that time under a new leader, even if the voter had caught up under the old one.
+refused (`sim.TestWritesThatFitALinkAreNotPacedByANewLeader`). Each node now remembers a peer's last absence (`liveness.View.LastAbsence`), and every leader counts from that.
+
+At first that time was given even to a voter that had long since caught up, and to a new replica. So for up to ten minutes after an absence, a split or a transfer ended the pacing of a flood,
+and no move ended under one. Now a leader gives it only to a replica that it began with, and that 1.5 s later still lacks some of what earlier leaders logged. Writes that fit
+may be paced until then, which held them for up to 0.3 s.
+
+**A new leader let in at once all the writes that the old one had held back,** which put the voter 3.7 s behind. For those 1.5 s it now lets them in only as far as a voter behind a link
+with a known limit may lag. `sim.TestAnAbsenceThatHasBeenMadeUpForExcusesNoFlood` has both bugs.
 
 **What is left.** A background that carries nothing at all lets the lag reach 1.2 s, since the change of lane takes time too. A failure at that moment held up a write for 0.8 s. The bound is not kept while the voter is down, and a failure before it has caught up again still waits, now with a line in the log. It is for each group, with the lane
 shared among those that are waiting for it, so a burst over many groups can pass it for a moment. No write is charged more than 2 s, so values of 1.5 MiB can outrun a link
 of under 6 Mbit/s. A leader whose node did not see a voter down, as after its own restart, gives it no time to catch up.
+A drain behind a thin link had not ended after 100 s of writes that added new keys at four fifths of its rate, though none was refused. The new replica seems to get only what they leave. No test shows that.
 A stuck connection over a link with a known limit still slows writes: `sim.TestWritesAreNotPacedForAStuckConnectionOverAThinLink` is expected to fail.

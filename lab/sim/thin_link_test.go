@@ -188,3 +188,43 @@ func TestWritesAreNotPacedForAStuckConnectionOverAThinLink(t *testing.T) {
 		t.Errorf("%d writes failed for a voter that gets nothing, and the longest took %v", *failed, *longest)
 	}
 }
+
+// The third site was away, and has long since caught up. A flood must be paced as if it had never been, though the group
+// gets a new leader or a new replica meanwhile. Nor may a new leader let in at once the writes that were held back.
+func TestAnAbsenceThatHasBeenMadeUpForExcusesNoFlood(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{"split", "transfer", "move"} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			const away = 20 * time.Second
+			s, _, _ := thinThirdSite(t, 1e6, 0)
+			s.after(away, s.sever(3, 4))
+			s.sleep(away + 10*time.Second)
+			end := s.now + 20*time.Second
+			s.steadyWrites(1, 15000, 1.5e6, end)
+			s.sleep(6 * time.Second)
+			voters := s.plan().Voters
+			switch change {
+			case "split":
+				s.order(func(done func(error)) { s.byID[1].process.host.Split(keyName(0)+"1", done) })
+			case "transfer":
+				s.expect(10*time.Second, s.pinTo(plan.Quorum, "B"))
+			case "move":
+				voters = plan.Nodes{1, 2, 3 + 4 - voters[2]}
+				s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: voters, Voters: voters})
+			}
+			var worst time.Duration
+			for ; s.now < end && s.failure == nil; s.sleep(100 * time.Millisecond) {
+				for _, r := range s.leaders() {
+					if r.State().Plan.Voters.Has(voters[2]) {
+						lag, _ := r.Leadership().Lag(voters[2])
+						worst = max(worst, lag)
+					}
+				}
+			}
+			if t.Logf("node %d voted up to %v behind", voters[2], worst); worst > bound || !s.plan().Voters.Has(voters[2]) {
+				t.Errorf("that is too far, or it has no vote: %+v", *s.plan())
+			}
+		})
+	}
+}

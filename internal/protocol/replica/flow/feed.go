@@ -186,6 +186,7 @@ func (f *Follower) tick() bool {
 			return false
 		}
 	}
+	f.excuseAbsence()
 	if f.unpacedUntil != 0 && f.proven && !f.missing && f.lagNow() <= f.roundTrip()+caughtUpWithin {
 		f.unpacedUntil = 0
 	}

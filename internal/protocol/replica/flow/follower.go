@@ -45,6 +45,12 @@ type Follower struct {
 	pacedAt                 clock.Instant // when a write was last slowed for its sake
 	awaitedSince, awaitedAt clock.Instant // the first and the last of the present run of calls to Await
 
+	// The end of the log as the term began, and when it should have that. See excuseAbsence.
+	inheritance struct {
+		index uint64
+		dueAt clock.Instant
+	}
+
 	missing  bool // its node says that it has no replica
 	declined bool // its node has said so since it last took an entry
 	proven   bool // it has caught up at least once in this term

@@ -41,8 +41,8 @@ func (l *Leader) Add(replicas plan.Nodes) {
 		}
 		l.out.Watch(id)
 		f := &Follower{ID: id, leader: l, route: direct, tickedAt: now, progressAt: now}
-		if ended, lasted := l.Peers.LastAbsence(id); ended != 0 { // it may still be fetching what an earlier leader logged then
-			f.unpacedUntil = ended.Add(catchUpTime(lasted))
+		if l.State.Plan.Replicas.Has(id) { // a new one has missed nothing
+			f.inheritance.index, f.inheritance.dueAt = l.Log.Last().Index, now.Add(inheritanceWithin)
 		}
 		if l.Group.BytesAfter(applied) < probeBytes && !l.Links.Full(id) {
 			f.restart(applied)

@@ -22,6 +22,8 @@ const (
 	// What it missed while it was down is no sign that writes outrun its link. It gets catchUpTimes as long as it was
 	// away, up to maxCatchUp, before they are slowed for it. That is enough if they use four fifths of the link.
 	catchUpTimes, maxCatchUp = 4, 10 * time.Minute
+	// One that was being kept in reserve gets what earlier leaders logged within this time.
+	inheritanceWithin = 1500 * time.Millisecond
 
 	// Writes of up to smallWrite bytes have an allowance of their own, so that a flood of large ones does not shut them out.
 	smallWrite = 1 << 10
@@ -34,6 +36,19 @@ const (
 
 // catchUpTime returns how long a follower may catch up at its own rate, after it has been away for some time.
 func catchUpTime(away time.Duration) time.Duration { return min(catchUpTimes*away, maxCatchUp) }
+
+// excuseAbsence gives the follower the rest of its time to catch up, if its node was away before this term and it is
+// still far behind what was logged by then. If it had caught up, a flood would otherwise go unpaced for all that time.
+func (f *Follower) excuseAbsence() {
+	l := f.leader
+	if f.inheritance.dueAt == 0 || l.Clock.Since(f.inheritance.dueAt) < f.roundTrip() {
+		return
+	}
+	f.inheritance.dueAt = 0
+	if ended, lasted := l.Peers.LastAbsence(f.ID); ended != 0 && f.match < f.inheritance.index {
+		f.unpacedUntil = max(f.unpacedUntil, ended.Add(catchUpTime(lasted)))
+	}
+}
 
 // An allowance is the instant up to which the writes that were admitted have used their share of a lane.
 type allowance struct{ small, large clock.Instant }
@@ -94,6 +109,11 @@ func (f *Follower) setsPace() bool {
 	// A change waits for the follower to count as caught up, which is much nearer than overdrawn would bring it. And
 	// when that ends, the writes that have been held back must not all be let in at once.
 	if f.slowsWrites() && l.Clock.Now() >= f.unpacedUntil && f.usable() && f.moving() && (f.awaited() || f.owesTooMuch() && f.inReserve()) {
+		return true
+	}
+	// Nor must those that an earlier leader held back.
+	if now := l.Clock.Now(); now < f.inheritance.dueAt && now >= f.unpacedUntil && l.Links.Capacity(f.ID) > 0 &&
+		l.Peers.Health(f.ID).Alive() && f.owesTooMuch() && f.inReserve() {
 		return true
 	}
 	if !f.waiting() && !f.needsSnapshot() && f.via == 0 || f.lane != wire.Log || l.Clock.Now() < f.unpacedUntil {
