@@ -39,6 +39,16 @@ An offer has a new field, which an older node ignores.
 Priority for pinned groups is not enough, since a pin may cover all of them. Nor can sharing be kept to links that are not thin: the link to a site that is being
 refilled is taken for full within a second, though it has no cap.
 
-**What is left.** Pinned groups queue among themselves, whether it is this pin that covers them or an older one, and a node cannot lead a group before it has the data. By the rates above, a pin takes over 10 s
-if that is some hundreds of MB, or over a thousand groups, or 400 whose sender has just restarted. No test shows those. By reading, a node that was
+**What is left.** Pinned groups queue among themselves, whether it is this pin that covers them or an older one, and a node cannot lead a group before it has the data. So a pin can take over 10 s.
+These were simulated with round trips of 150 ms, on one seed:
+
+| pinned groups | the pin took |
+| --- | --- |
+| 100, 200 and 350 of 1 MiB | 7.9, 25 and 58 s |
+| 50 and 100 of 1.4 MiB | 10.9 s, and under 10 |
+| 1,000, 1,500 and 2,500 that are empty | 5.7, 7.4 and 12.3 s |
+| 400 and 600 that are empty, whose senders restarted 4 s before | 8.0 and 14.2 s |
+
+Why fewer bytes can take longer has not been traced. `sim.TestAWiderPinIsInForceInTimeDuringARefill` is expected to fail, for data and for a restart. It leaves out
+the 2,500 groups, which take too long to simulate. By reading, a node that was
 lost and has returned is given no replica for up to two minutes, for which one drain waited 88 s.

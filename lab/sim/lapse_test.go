@@ -177,3 +177,28 @@ func TestAnAnswerFromBeforeARecoveryBeginsNoProbationThatOutlastsIt(t *testing.T
 		})
 	}
 }
+
+// Node 3 is back with an empty disk, and the other two are long cut off from each other. Neither of them restarts.
+func TestANodeWithAnEmptyDiskRejoinsUnaidedAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-seed-gaps.md", `the majority waited for an operator`) {
+		return
+	}
+	for _, outage := range []time.Duration{10 * time.Second, longOutage} { // the short one does no harm
+		s := newScript(t, 1, 1, 1)
+		s.quorum(1, 2, 3)
+		s.crash(s.byID[3])
+		s.after(outage, s.sever(2))
+		for end := s.now + outage + 30*time.Second; s.now < end && s.failure == nil; s.sleep(time.Second) {
+			s.excuse(3) // its machine answers, with an empty disk
+		}
+		unaided := s.byID[1].process.host.Status().Serving
+		if !unaided && outage == longOutage {
+			s.recoverWithout(recovery.Options{}, s.byID[3])
+		}
+		s.put(1, 0, 2*bound)
+		if !unaided {
+			t.Error("the majority waited for an operator, so nobody could give the empty node a new ID")
+		}
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	reported "github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // withEmptyGroups returns a controlled cluster with many groups that are all but empty, and round trips of 150 ms.
@@ -168,6 +169,57 @@ func TestAWidePinIsInForceInTimeDuringARefill(t *testing.T) {
 			if t.Logf("the pin took %v", took); took > 10*time.Second {
 				t.Fail()
 			}
+		})
+	}
+}
+
+// The same with more data, or with senders that have just restarted, and so have not measured their replicas.
+func TestAWiderPinIsInForceInTimeDuringARefill(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes twenty seconds")
+	}
+	t.Parallel()
+	for name, c := range map[string]struct {
+		groups, bytes int
+		restarted     bool
+	}{"large": {250, 1 << 20, false}, "restarted": {600, 0, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if knownbug.Fails(t, "bug-refill-burst.md", `it is not done after 10s`) {
+				return
+			}
+			s := startScript(t, newWorld(*firstFlag, nil), []int{1, 1, 1}, func(_, _ int) time.Duration { return 40 * time.Millisecond })
+			s.control()
+			s.scenario.fullSize = !c.restarted // with that, no log is written
+			s.widen(c.groups)
+			for i := 0; i < c.groups && c.bytes > 0; i++ {
+				put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), 10000+i)), Value: make([]byte, c.bytes)}
+				s.byID[1].process.submit(&kv.Txn{Then: []kv.Op{put}}, 0, func() {}, func(_ kv.Result, err error) {
+					if err != nil {
+						t.Error(err)
+					}
+				})
+				s.sleep(50 * time.Millisecond)
+			}
+			s.sleep(3 * time.Second)
+			if c.restarted {
+				s.crash(s.byID[1])
+				s.crash(s.byID[2])
+				s.bootAll(1, 2)
+				s.scenario.fullSize = true
+				s.sleep(3 * time.Second) // in which node 3 checks their disks
+			}
+			s.crash(s.byID[3])
+			s.enrol(s.byID[3])
+			s.boot(s.byID[3], false)
+			s.tell(func(*membership.View) {})
+			s.sleep(time.Second)
+			s.tell(func(next *membership.View) {
+				next.Policies = next.Policies.With(policy.Policy{Pin: plan.Owner, PinLeader: "C"})
+			})
+			s.awaitGroups(10*time.Second, func(start string, leader plan.NodeID, p *plan.Plan) bool {
+				return !keys.Users.Contains(start) || leader == 4 && p.Goal.Protocol == plan.Owner
+			})
 		})
 	}
 }
