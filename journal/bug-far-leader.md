@@ -25,8 +25,8 @@ nodes ignore. Nothing was run on real nodes.
 - Counting the time that a request has spent at the old leader against its 4 s in the window. The same seeds failed.
 - Remembering an unsure capacity for as long again as it has held the background. The leader left a second sooner, but 5 seeds of 18 failed, for the causes above. It was not needed once they were mended.
 
-**What is left.** The hold breaks the 2 s bound on a switch. In `sim.TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong`, which is expected to fail, another site's small writes take under a
-second until the leader begins to leave, and then 3.5 s. No fix has been tried: the target must have the whole log, and that crosses the full link.
+**What is left.** The hold breaks the 2 s bound on a switch. In `sim.TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong`, which is expected to fail, another site's small writes take 1.4 s
+if the leader stays behind its full link, and 3.5 s if it leaves. No fix has been tried: the target must have the whole log, and that crosses the full link.
 
 On seed 22 the group moves within Dublin a second after it has arrived. Writes that had waited 3 s for the link reach the node that it has left, come back, and wait 3 s more: 105 time out.
 `sim.TestAFarLeaderLeavesOnEverySeed` plays seeds 1 to 16, and stays marked since a change of timing can bring that about in any of them. A capacity that only an import has shown is still forgotten

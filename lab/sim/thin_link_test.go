@@ -68,14 +68,14 @@ func TestWritesThatFitALinkAreNotPacedByANewLeader(t *testing.T) {
 	}
 }
 
-// Node 1 leads from behind a thin uplink, which cannot carry its own clients' writes to both followers. It is then to hand
-// over to node 2, where small writes have so far taken under a second.
+// Node 1 leads from behind a thin uplink, which for 4 s cannot carry its own clients' writes to both followers. Node 2's
+// small writes keep the bound if it stays. They must too if it hands over to node 2 meanwhile.
 func TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "bug-far-leader.md", `while the leader left`) {
 		return
 	}
-	for _, link := range []float64{100e3, 140e3} {
+	longestWrite := func(link float64, leaves bool) time.Duration {
 		s := newScript(t, 1, 1, 1)
 		s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
 		for _, m := range s.machines {
@@ -87,16 +87,20 @@ func TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong(t *testing.T) {
 		s.scenario.fullSize = true // the witness is not told of these writes
 		s.network.capacity.limit(0, 0, link)
 		end := s.now + 12*time.Second
-		s.steadyWrites(1, 4000, link*2/3, end)
+		s.steadyWrites(1, 4000, link*0.55, s.now+4*time.Second)
 		_, longest := s.steadyWrites(2, 10, 100, end)
 		s.sleep(2 * time.Second)
-		before, all := *longest, plan.Nodes{1, 2, 3}
-		s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
+		if all := (plan.Nodes{1, 2, 3}); leaves {
+			s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
+		}
 		s.sleep(end - s.now)
-		if before < bound/2 && *longest > bound {
-			t.Errorf("a small write took %v while the leader left a link of %.0f bytes a second, and %v before", *longest, link, before)
-		} else if *longest > bound {
-			t.Errorf("a small write took %v, but one had taken %v already", *longest, before)
+		return *longest
+	}
+	for _, link := range []float64{100e3, 140e3} {
+		if stayed, left := longestWrite(link, false), longestWrite(link, true); stayed > bound {
+			t.Errorf("a small write took %v with no change of leader", stayed)
+		} else if left > bound {
+			t.Errorf("a small write took %v while the leader left a link of %.0f bytes a second, and %v if it stayed", left, link, stayed)
 		}
 	}
 }
