@@ -27,8 +27,23 @@ func withKeeperLeaving(t *testing.T) (s *script, first kv.Revision, mend func())
 // Node 3 is killed as it gives up node 1, whose history it has just fetched as the second copy. No disk is lost.
 func TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp(t *testing.T) {
 	t.Parallel()
-	s, first, mend := withKeeperLeaving(t)
-	s.retainAll()
+	killAsSourceIsGivenUp(t, false)
+}
+
+// The leader has cause to look for a step while its store is still flushing.
+func TestFetchedHistoryIsNoCopyUntilItIsFlushed(t *testing.T) {
+	t.Parallel()
+	killAsSourceIsGivenUp(t, true)
+}
+
+func killAsSourceIsGivenUp(t *testing.T, steer bool) {
+	s := newScript(t, 1, 1, 1)
+	mend := s.withholdHistory()
+	first := s.shortenHistory()
+	s.retainAll() // before any fetch begins, or a second would follow it, and wait for its flush
+	s.rebuildOverThinLink()
+	s.aimAtQuorum(3, 2)
+	s.sleep(time.Second)
 	release := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 3 && is[*wire.HistoryPage](m) })
 	mend()
 	s.expect(bound, s.fetched(2, first))
@@ -38,6 +53,10 @@ func TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp(t *testing.T) {
 	for end := s.now + 2*bound; s.leaders()[keys.Users.Start].Newest().Replicas.Has(1); s.sleep(100 * time.Microsecond) {
 		if s.now > end {
 			t.Fatal("node 1 still has a replica")
+		}
+		if steer && s.fetched(3, first)() == nil {
+			steer = false
+			s.aimAtQuorum(3, 2)
 		}
 	}
 	s.sleep(time.Millisecond)
