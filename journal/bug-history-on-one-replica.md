@@ -21,6 +21,7 @@ history were then replaced or lost their disks, within the retention, it was gon
   It also stays while its node says that it has no replica, as one that is behind on a split does, and after a snapshot has left its history [below a gap](bug-kept-history.md).
 - **Too few copies hasten the fetch.** Once a second the leader says so, in an empty append, to the replicas that lack the history. Their pages then go on the lane of the log entries,
   with no rests. Their answers tell the leader when they are done.
+  A page that one large value has made too big goes in pieces. Sent whole, values of 1 MiB held up every write across 2 Mbit/s for 4 s, and across 1 Mbit/s made them fail.
 - **A split waits** while the last replica that has it is down or behind. It would otherwise be sent a snapshot of the left half, which clears the right.
 - **A merge waits** until the leader of the right half has the history of both halves on its node.
 - **A jump of the cluster time** ends none of these waits (`upkeep/gc.go`). A node that has seen it says in its heartbeats which revisions are retained, since one that was down cannot

@@ -156,3 +156,38 @@ func TestHistoryThatIsShortOfCopiesIsFetchedInTheForeground(t *testing.T) {
 		})
 	}
 }
+
+// Each old version takes 4 s to cross the link, and node 3 is needed for every write once node 2 has crashed.
+func TestAHastenedFetchOfLargeValuesHoldsUpNoWrite(t *testing.T) {
+	t.Parallel()
+	const rate, rows, size = 256 << 10, 4, 1 << 20
+	s := newScript(t, 1, 1, 1)
+	mend := s.withholdHistory()
+	s.move(0, 1)
+	s.put(1, 0, bound)
+	first := s.clients.workload.modified[0]
+	s.retainAll()
+	for range rows {
+		s.write(1, 0, size)
+		s.expect(bound, s.clients.idle)
+	}
+	s.put(1, 0, bound)
+	s.sleep(5 * time.Second)
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+	s.quorum(1, 2, 3)
+	if s.fetched(2, first)() == nil || s.fetched(3, first)() == nil {
+		t.Fatal("a node was sent all the history")
+	}
+	s.tuning.knobs.AssumeThin = 1<<2 | 1<<3
+	s.network.capacity.limit(1, rate, 0)
+	s.network.capacity.limit(2, rate, 0)
+	s.network.disturb(&linkFault{lanes: [wire.Lanes]bool{wire.Bulk: true}, loss: 1}, func(int, int) bool { return true })
+	mend()
+	s.after(6*time.Second, func() { s.crash(s.byID[2]) })
+	for end := s.now + 2*rows*size*time.Second/rate; s.fetched(3, first)() != nil; s.sleep(100 * time.Millisecond) {
+		if s.put(1, 1, bound); s.now > end {
+			t.Fatal("node 3 has not fetched the history")
+		}
+	}
+	s.expectVersion(s.startReadAt(3, 0, first))
+}

@@ -102,7 +102,7 @@ func (b *backfiller) receivePage(from plan.NodeID, m *wire.HistoryPage) {
 		fill = &rep.fill
 	}
 	b.Receive(from, m, fill)
-	b.visit(rep) // if it was refused
+	b.visit(rep) // if it was refused, or was only a piece
 }
 
 // advance gives the store the page that has been checked, and asks for the next.

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 const (
 	// chunksInPage is the size of a page, unless the link is thin.
 	chunksInPage = 4
+	// A page ends with a whole version. If that makes a hastened one too large by more than this, it goes in pieces.
+	pageSlack = 32 << 10
 	// After a page has crossed a thin link, its receiver rests for this many times as long as that took.
 	thinRest = 3
 	// askAgainAfter is the pause once every other replica has been asked in vain, and distrustFor that after a page
@@ -46,6 +49,8 @@ type Backfiller struct {
 	checking  bool // a page is being checked, or is yet to be taken by the host
 	checked   *Page
 	reading   int // the pages that are being read for others
+
+	partial wire.HistoryPage // the pieces of a page that have come so far
 }
 
 // A Fill is how far one replica's backfill has come. The zero value is for one that has not begun, and the host must
@@ -120,14 +125,22 @@ func (b *Backfiller) Ask(state *group.State, f *Fill, hasten bool) {
 	b.asked = slices.MinFunc(untried, func(x, y plan.NodeID) int { return cmp.Compare(cost(x), cost(y)) })
 	b.awaited, b.askedAt, f.tried = f.query, now, f.tried.With(b.asked)
 	query := f.query
-	query.Hasten = hasten
+	if query.Hasten = hasten; hasten && b.partial.Query == f.query {
+		query.Resume = b.nextPiece()
+	}
 	b.Out.Send(b.asked, wire.Client, &query)
+}
+
+func (b *Backfiller) nextPiece() wire.Piece {
+	next := b.partial.Piece
+	next.Offset = len(b.partial.Data)
+	return next
 }
 
 // Answer sends a page, or says that it will not. state is nil unless the node has a replica of the group in service.
 func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.State) {
 	page, rest := &wire.HistoryPage{Query: *q}, q.Rest
-	page.Query.Hasten = false
+	page.Query.Hasten, page.Query.Resume = false, wire.Piece{}
 	lane, room := wire.Bulk, b.Out.Room(to, wire.Bulk) > 0
 	if q.Hasten { // a lane that is always busy never has Room, and its one page in flight is the fetch's turn
 		lane, room = wire.Log, b.Out.Queued(to, wire.Log) <= 2*laneLimit
@@ -146,16 +159,50 @@ func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.S
 	if thin || q.Hasten {
 		size = min(size, b.Out.Share(to, lane))
 	}
-	view := b.Store.View()
+	view, limit := b.Store.View(), min(cmp.Or(q.Resume.Limit, size), chunksInPage*b.Knobs.ChunkBytes)
 	b.reading++
 	b.Effects.Go(func() (err error) {
 		defer view.Close()
-		page.Data, err = view.Page(rest, size)
+		if page.Data, err = view.Page(rest, limit); q.Hasten && err == nil {
+			cut(page, q.Resume, limit, size)
+		}
 		return err
 	}, func() {
 		b.reading--
 		b.Out.SendLimited(to, lane, page, len(page.Data))
 	})
+}
+
+// cut leaves about size bytes of a page, from where its receiver has got to if that was in the same page. Otherwise one
+// large value would hold up the log entries of every group for as long as it takes to cross the link.
+func cut(page *wire.HistoryPage, resume wire.Piece, limit, size int) {
+	piece := wire.Piece{Limit: limit, Total: len(page.Data), Sum: crc32.ChecksumIEEE(page.Data)}
+	if piece.Total == resume.Total && piece.Sum == resume.Sum && resume.Offset < piece.Total {
+		piece.Offset = resume.Offset
+	}
+	if page.Data = page.Data[piece.Offset:]; len(page.Data) > size+pageSlack {
+		page.Data = page.Data[:max(size, pageSlack)]
+	}
+	if len(page.Data) < piece.Total {
+		page.Piece = piece
+	}
+}
+
+// assemble takes in a piece of a page, and returns the page once it is whole.
+func (b *Backfiller) assemble(from plan.NodeID, m *wire.HistoryPage, f *Fill) []byte {
+	if m.Piece.Offset == 0 && (b.partial.Query != m.Query || b.partial.Piece != m.Piece) {
+		b.partial = wire.HistoryPage{Query: m.Query, Piece: m.Piece}
+	}
+	if b.partial.Query != m.Query || b.nextPiece() != m.Piece {
+		return nil
+	}
+	f.source, f.tried = from, nil
+	data := append(b.partial.Data, m.Data...)
+	if b.partial.Data = data; len(data) < m.Piece.Total {
+		return nil
+	}
+	b.partial = wire.HistoryPage{}
+	return data
 }
 
 func (b *Backfiller) mayGive(to plan.NodeID, q *wire.HistoryQuery, state *group.State) bool {
@@ -173,6 +220,12 @@ func (b *Backfiller) Receive(from plan.NodeID, m *wire.HistoryPage, f *Fill) {
 	if f == nil || m.Query != f.query || len(m.Data) == 0 || b.checking {
 		return
 	}
+	data := m.Data
+	if m.Piece.Total > 0 {
+		if data = b.assemble(from, m, f); data == nil {
+			return
+		}
+	}
 	if m.Thin {
 		b.restUntil = b.Clock.Now().Add(thinRest * min(b.Clock.Since(b.askedAt), stallTimeout))
 	}
@@ -182,7 +235,7 @@ func (b *Backfiller) Receive(from plan.NodeID, m *wire.HistoryPage, f *Fill) {
 	b.checking = true
 	b.Effects.Go(func() (err error) {
 		defer view.Close()
-		if page.older, err = view.CheckPage(rest, m.Data); errors.Is(err, mvcc.ErrBadImport) {
+		if page.older, err = view.CheckPage(rest, data); errors.Is(err, mvcc.ErrBadImport) {
 			malformed, err = err, nil
 		}
 		return err

@@ -162,8 +162,16 @@ type (
 		Group plan.GroupID
 		Era   uint64 // of the sender's state
 		Rest  mvcc.Backfill
-		// Hasten asks for it in the foreground. The answer does not repeat that.
+		// Hasten asks for it in the foreground, and Resume for its next piece. The answer repeats neither.
 		Hasten bool
+		Resume Piece
+	}
+	// A Piece is a place in a page of history that is too large to send at once.
+	Piece struct {
+		Limit  int    // on the page's size, with which it can be read again
+		Total  int    // its length
+		Sum    uint32 // its checksum
+		Offset int
 	}
 	// A HistoryPage answers it.
 	HistoryPage struct {
@@ -171,6 +179,7 @@ type (
 		From  kv.Revision // where its history starts, which may be later than was asked for
 		Data  []byte      // none if the replica will not or cannot send any
 		Thin  bool        // it crosses a link with little bandwidth, in the background
+		Piece Piece       // where Data starts, unless it is the whole page
 	}
 )
 
@@ -349,6 +358,16 @@ func (m *HistoryQuery) Code(c *codec.Coder) {
 	codec.Uint(c, 2, &m.Era)
 	codec.Struct(c, 3, &m.Rest)
 	codec.Bool(c, 4, &m.Hasten)
+	codec.Struct(c, 5, &m.Resume)
+}
+
+// Code implements codec.Value.
+func (p *Piece) Code(c *codec.Coder) {
+	codec.Int(c, 1, &p.Limit)
+	codec.Int(c, 2, &p.Total)
+	codec.Uint(c, 3, &p.Sum)
+	codec.Int(c, 4, &p.Offset)
+	c.Require(0 <= p.Offset && p.Offset <= p.Total)
 }
 
 // Code implements codec.Value.
@@ -357,6 +376,7 @@ func (m *HistoryPage) Code(c *codec.Coder) {
 	codec.Int(c, 2, &m.From)
 	codec.Bytes(c, 3, &m.Data)
 	codec.Bool(c, 4, &m.Thin)
+	codec.Struct(c, 5, &m.Piece)
 }
 
 // Code implements codec.Value.
