@@ -17,6 +17,7 @@ history were then replaced or lost their disks, within the retention, it was gon
   it must lie below a row that hides it, or be the tombstone of a key that is gone. So checksums are unaffected, even by a sender that is wrong.
 - **Enough copies stay** (`replica/keeper.go`). While some replica lacks history, one that has it is removed only if as many others have it as make a majority of the goal's voters.
   It gives up its vote and its lease as before. It stays while it is down too, and reads of those revisions wait for it.
+  Its site is given no further replica meanwhile, if the other sites would then have fewer than half and could not evict its reader. A replica that is out of order is replaced all the same.
   It stays even if its disk is full, though the group then takes no puts until the history has been fetched: seed 32 of `TestRehearsals` lost a revision by giving it up.
   It also stays while its node says that it has no replica, as one that is behind on a split does, and after a snapshot has left its history [below a gap](bug-kept-history.md).
 - **Too few copies hasten the fetch.** Once a second the leader says so, in an empty append, to the replicas that lack the history. Their pages then go on the lane of the log entries,

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -190,4 +191,49 @@ func TestAHastenedFetchOfLargeValuesHoldsUpNoWrite(t *testing.T) {
 		}
 	}
 	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+// Only the third site has the history, so node 3 stays beside node 4. With a replica on node 5 as well, the loss of that
+// site would leave too few to end its reader's lease.
+func TestASiteThatKeepsHistoryIsNotGivenAThirdReplica(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"the site is lost", "the history is fetched", "its voter is lost"} {
+		t.Run(then, func(t *testing.T) {
+			s := newScript(t, 1, 1, 3)
+			mend := s.withholdHistory()
+			s.move(0, 1, 3)
+			first := s.overwrite(0)
+			s.retainAll()
+			s.move(0, 3)
+			s.addWithoutHistory(plan.Nodes{3}, 1, 2)
+			s.move(0, 1, 2, 3)
+			moveTo := func(id plan.NodeID) {
+				all := plan.Nodes{1, 2, id}
+				s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: 1, Replicas: all, Voters: all, Readers: all})
+				s.sleep(2 * time.Second)
+			}
+			if moveTo(4); !slices.Equal(s.plan().Replicas, plan.Nodes{1, 2, 3, 4}) || s.fetched(4, first)() != nil {
+				t.Fatalf("nodes 3 and 4 do not both have the history: %+v", s.plan())
+			}
+			release := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 5 && is[*wire.Chunk](m) })
+			moveTo(5)
+			switch then {
+			case "the site is lost":
+				for id := plan.NodeID(3); id <= 5; id++ {
+					s.crash(s.byID[id])
+				}
+				s.put(1, 1, bound)
+			case "the history is fetched":
+				release()
+				mend()
+				s.expect(5*bound, s.inPlace)
+			default:
+				release()
+				s.crash(s.byID[4])
+				if s.sleep(5 * bound); !s.plan().Voters.Has(5) {
+					t.Errorf("node 4 has not been replaced: %+v", s.plan())
+				}
+			}
+		})
+	}
 }
