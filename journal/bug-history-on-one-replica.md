@@ -16,6 +16,7 @@ history were then replaced or lost their disks, within the retention, it was gon
 - **No page can change the present** (`mvcc/backfill.go`). Deletions of spans travel as tombstones of single keys. The receiver checks each row against its own store:
   it must lie below a row that hides it, or be the tombstone of a key that is gone. So checksums are unaffected, even by a sender that is wrong.
 - **Enough copies stay** (`replica/keeper.go`). While some replica lacks history, one that has it is removed only if as many others have it as make a majority of the goal's voters.
+  One that is leaving counts only if its site has no other, or the two ends of a move within a site would let the only copy outside that site go.
   It gives up its vote and its lease as before. It stays while it is down too, and reads of those revisions wait for it.
   Its site is given no further replica meanwhile, if the other sites would then have fewer than half and could not evict its reader. A replica that is out of order is replaced all the same.
   It stays even if its disk is full, though the group then takes no puts until the history has been fetched: seed 32 of `TestRehearsals` lost a revision by giving it up.

@@ -237,3 +237,26 @@ func TestASiteThatKeepsHistoryIsNotGivenAThirdReplica(t *testing.T) {
 		})
 	}
 }
+
+// Node 3 is leaving too, and shares a site with node 4. So node 1 has the only copy in any other.
+func TestARetainedRevisionOutlivesTwoMovesAndTheLossOfASite(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 2, 1)
+	s.withholdHistory()
+	s.move(0, 1, 3)
+	first := s.overwrite(0)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1, 3}, 2, 5)
+	voters := plan.Nodes{2, 3, 5}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: plan.Nodes{1, 2, 3, 4, 5}, Voters: voters})
+	s.sleep(time.Millisecond)
+	s.expect(5*time.Second, s.inPlace)
+	if s.fetched(2, first)() == nil || s.fetched(5, first)() == nil || s.fetched(4, first)() != nil {
+		t.Fatal("the history is not on nodes 1, 3 and 4")
+	}
+	s.aimAtQuorum(2, 4, 5)
+	s.sleep(2 * time.Second)
+	s.crash(s.byID[3])
+	s.crash(s.byID[4])
+	s.expectVersion(s.startReadAt(2, 0, first))
+}

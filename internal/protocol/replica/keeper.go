@@ -48,14 +48,21 @@ func (l *Leadership) offersFrom(id plan.NodeID) kv.Revision {
 	return l.historyFrom(id)
 }
 
-// copiesOf counts those of some replicas that are in working order, and have the history from a revision on.
-func (l *Leadership) copiesOf(from kv.Revision, among plan.Nodes) (copies int) {
-	for _, id := range among {
-		if l.historyFrom(id) <= from && (id == l.node.Self || l.memberCondition(id).Holds()) {
-			copies++
+// copiesOf counts those of some replicas that are in working order, and have the history from a revision on. One that is
+// leaving counts only as the first in its site, or the two ends of a move would stand in for a copy in another site.
+func (l *Leadership) copiesOf(from kv.Revision, among plan.Nodes) int {
+	var sites []plan.Site
+	for _, staying := range []bool{true, false} {
+		for _, id := range among {
+			if l.state.Plan.Goal.Replicas.Has(id) != staying || l.historyFrom(id) > from {
+				continue
+			}
+			if c := l.memberCondition(id); (id == l.node.Self || c.Holds()) && (staying || !slices.Contains(sites, c.Site)) {
+				sites = append(sites, c.Site)
+			}
 		}
 	}
-	return copies
+	return len(sites)
 }
 
 // wantedCopies returns how many replicas should have each retained revision: as many as a write waits for.
