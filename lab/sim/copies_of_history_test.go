@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -259,4 +260,41 @@ func TestARetainedRevisionOutlivesTwoMovesAndTheLossOfASite(t *testing.T) {
 	s.crash(s.byID[3])
 	s.crash(s.byID[4])
 	s.expectVersion(s.startReadAt(2, 0, first))
+}
+
+// Node 3 lacks the history, and node 2 is down. After a split it would come back to a snapshot of the left half, which
+// clears the right, and node 1's disk is then lost.
+func TestASplitWaitsForTheSecondReplicaWithARetainedRevision(t *testing.T) {
+	t.Parallel()
+	for _, until := range []string{"it is back", "the history is fetched"} {
+		t.Run(until, func(t *testing.T) {
+			s := newScript(t, 1, 1, 1)
+			mend := s.withholdHistory()
+			s.move(0, 1, 2)
+			first := s.overwrite(2)
+			s.retainAll()
+			s.addWithoutHistory(plan.Nodes{1, 2}, 3)
+			s.quorum(3, 1, 2)
+			s.crash(s.byID[2])
+			s.sleep(time.Second)
+			split, p := errors.New("the split has not ended"), s.byID[3].process
+			p.input(func() { p.host.Split(keyName(2), func(err error) { split = err }) })
+			s.sleep(200 * time.Millisecond)
+			if until == "the history is fetched" {
+				mend()
+				s.expect(2*bound, func() error { return split })
+				return
+			}
+			for range 6 { // more log than is kept for it
+				s.write(3, 0, 1<<20)
+				s.expect(bound, s.clients.idle)
+			}
+			s.tuning.knobs.AssumeThin = 1 << 2
+			s.boot(s.byID[2], false)
+			s.expect(2*bound, func() error { return split })
+			s.sleep(2 * time.Second)
+			s.loseNode1()
+			s.expectVersion(s.startReadAt(3, 2, first))
+		})
+	}
 }
