@@ -47,6 +47,7 @@ On the wire there are two new messages, which an older node drops, three fields 
 - A split does not wait for a second copy that merely lags. If that then needs a snapshot it loses its right half, until a hastened fetch has restored that.
 - It is given up if it is down, and keeping it would make evicting a reader need more replicas.
   That takes an even number of replicas, some of them learners, or two that are down.
+  Of those two the one with less history goes first, but a leader that has heard from neither in its term cannot tell which that is.
 - It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
 - By reading: it is lost if it goes down just as a split is proposed and then needs a snapshot, or if it has no room to keep its history under a snapshot.
   A merge is checked only before its freeze, so a snapshot without history that the leader's node installs in the next moments can lose some too.

@@ -298,3 +298,26 @@ func TestASplitWaitsForTheSecondReplicaWithARetainedRevision(t *testing.T) {
 		})
 	}
 }
+
+// The group can keep only one of two replicas that are down, and node 1 alone has the history.
+func TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStays(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.withholdHistory()
+	s.move(0, 1)
+	first := s.overwrite(0)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3, 4, 5)
+	s.quorum(3, 1, 2, 4, 5)
+	s.crash(s.byID[1])
+	s.crash(s.byID[2])
+	s.sleep(time.Second)
+	s.aimAtQuorum(3, 4, 5)
+	s.sleep(2 * time.Second)
+	kept := s.plan().Replicas
+	s.boot(s.byID[1], false)
+	s.expectVersion(s.startReadAt(3, 0, first))
+	if kept.Has(2) {
+		t.Errorf("the group kept %v", kept)
+	}
+}

@@ -85,7 +85,7 @@ func (l *Leadership) keepsHistory(id plan.NodeID, copies int) bool {
 	if f.Declined() && l.node.Peers.Membership().Bars(l.state.Span, plan.Nodes{id}) {
 		return false
 	}
-	if c := l.memberCondition(id); c.Removed || !c.Alive && !l.affordsDown() {
+	if c := l.memberCondition(id); c.Removed || !c.Alive && !l.affordsDown(from) {
 		return false
 	}
 	return l.copiesOf(from, replicas.Without(id)) < copies
@@ -119,11 +119,12 @@ func (l *Leadership) HastenHistory() (self, some bool) {
 
 // affordsDown reports whether the replicas that are down and outside the goal may stay. Evicting a reader takes half of
 // all the replicas. They must not make that more than it would be without them, or than a write needs anyway.
-func (l *Leadership) affordsDown() bool {
+// Only those that have the history from a revision on are counted, so that any with less go first.
+func (l *Leadership) affordsDown(from kv.Revision) bool {
 	goal := l.state.Plan.Goal
 	with := goal.Replicas
 	for _, id := range l.state.Plan.Replicas {
-		if !l.memberCondition(id).Alive {
+		if !l.memberCondition(id).Alive && l.offersFrom(id) <= from {
 			with = with.With(id)
 		}
 	}
