@@ -136,6 +136,7 @@ func TestAReadOfThePastInALongCutHasAHeaderOfThePresent(t *testing.T) {
 	s.quorum(1, 2, 3)
 	s.put(1, 0, bound)
 	old := s.lastOperation().result.Revision
+	s.retainAll() // or the replica may catch up and collect it, while the read waits for the clock
 	s.sleep(time.Second)
 	mend := s.sever(3)
 	s.sleep(time.Minute)
