@@ -16,12 +16,15 @@ history were then replaced or lost their disks, within the retention, it was gon
 - **No page can change the present** (`mvcc/backfill.go`). Deletions of spans travel as tombstones of single keys. The receiver checks each row against its own store:
   it must lie below a row that hides it, or be the tombstone of a key that is gone. So checksums are unaffected, even by a sender that is wrong.
 - **Enough copies stay** (`replica/keeper.go`). While some replica lacks history, one that has it is removed only if as many others have it as make a majority of the goal's voters.
+  One that is leaving counts only if its site has no other, or the two ends of a move within a site would let the only copy outside that site go.
   It gives up its vote and its lease as before. It stays while it is down too, and reads of those revisions wait for it.
+  Its site is given no further replica meanwhile, if the other sites would then have fewer than half and could not evict its reader. A replica that is out of order is replaced all the same.
   It stays even if its disk is full, though the group then takes no puts until the history has been fetched: seed 32 of `TestRehearsals` lost a revision by giving it up.
   It also stays while its node says that it has no replica, as one that is behind on a split does, and after a snapshot has left its history [below a gap](bug-kept-history.md).
 - **Too few copies hasten the fetch.** Once a second the leader says so, in an empty append, to the replicas that lack the history. Their pages then go on the lane of the log entries,
   with no rests. Their answers tell the leader when they are done.
-- **A split waits** while the last replica that has it is down or behind. It would otherwise be sent a snapshot of the left half, which clears the right.
+  A page that one large value has made too big goes in pieces. Sent whole, values of 1 MiB held up every write across 2 Mbit/s for 4 s, and across 1 Mbit/s made them fail.
+- **A split waits** while the last replica that has it is down or behind, or while one of too few is down or needs a snapshot. It would otherwise be sent a snapshot of the left half, which clears the right.
 - **A merge waits** until the leader of the right half has the history of both halves on its node.
 - **A jump of the cluster time** ends none of these waits (`upkeep/gc.go`). A node that has seen it says in its heartbeats which revisions are retained, since one that was down cannot
   tell it from a long outage. That one remembers, and passes nothing on. A read that seems too old is still asked again of the replicas that are up.
@@ -30,6 +33,7 @@ A second snapshot with history was the other design. It takes a leader or reader
 
 **Cost.** The history crosses the link after all, on the background lane, one page at a time for each node. Behind a thin link it takes a quarter of the time at most (15% of
 1 MB/s in simulation), so much of a flood's expires first. A hastened fetch takes most of the link, and writes across it wait behind one page: in simulation the slowest took 0.2 s, and 0.1 s without.
+A page is up to 256 KiB until the link's capacity is known, which at 1 Mbit/s takes 2 s.
 A move, drain, split or merge that waits for history ends when that has been fetched, or has expired or been compacted. With 41 MiB of it behind 17 Mbit/s, drains that could take 2 s took 35 to 60 s.
 A node that was frozen with its clocks stopped sees a jump too, and so can make nodes that have just started wait for expired history, for one retention at most.
 The group reports the reason `history`, and so does a split or merge that times out. While a replica that is down stays, a reader needs one more grant for its lease.
@@ -40,9 +44,10 @@ On the wire there are two new messages, which an older node drops, three fields 
 - Every disk that has it may be destroyed, or its node removed. One is enough if the group has just grown from one replica, or has just lost another disk.
   **No fix is possible:** the bytes are on that disk alone until they have crossed the link, whether in a snapshot or after it, and a disk's loss cannot be made to wait.
   "Compacted" is then the least wrong answer. It says that the revision will never be readable, and clients answer it by reading the present. Any other error has them try again in vain until it expires.
-- A split waits only for the last copy. A second that misses the split and then needs a snapshot loses its right half, until a hastened fetch has restored that.
+- A split does not wait for a second copy that merely lags. If that then needs a snapshot it loses its right half, until a hastened fetch has restored that.
 - It is given up if it is down, and keeping it would make evicting a reader need more replicas.
   That takes an even number of replicas, some of them learners, or two that are down.
+  Of those two the one with less history goes first, but a leader that has heard from neither in its term cannot tell which that is.
 - It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
 - By reading: it is lost if it goes down just as a split is proposed and then needs a snapshot, or if it has no room to keep its history under a snapshot.
   A merge is checked only before its freeze, so a snapshot without history that the leader's node installs in the next moments can lose some too.

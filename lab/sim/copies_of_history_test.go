@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,5 +156,168 @@ func TestHistoryThatIsShortOfCopiesIsFetchedInTheForeground(t *testing.T) {
 			s.loseNode1()
 			s.expectToOutliveNode1(first)
 		})
+	}
+}
+
+// Each old version takes 4 s to cross the link, and node 3 is needed for every write once node 2 has crashed.
+func TestAHastenedFetchOfLargeValuesHoldsUpNoWrite(t *testing.T) {
+	t.Parallel()
+	const rate, rows, size = 256 << 10, 4, 1 << 20
+	s := newScript(t, 1, 1, 1)
+	mend := s.withholdHistory()
+	s.move(0, 1)
+	s.put(1, 0, bound)
+	first := s.clients.workload.modified[0]
+	s.retainAll()
+	for range rows {
+		s.write(1, 0, size)
+		s.expect(bound, s.clients.idle)
+	}
+	s.put(1, 0, bound)
+	s.sleep(5 * time.Second)
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+	s.quorum(1, 2, 3)
+	if s.fetched(2, first)() == nil || s.fetched(3, first)() == nil {
+		t.Fatal("a node was sent all the history")
+	}
+	s.tuning.knobs.AssumeThin = 1<<2 | 1<<3
+	s.network.capacity.limit(1, rate, 0)
+	s.network.capacity.limit(2, rate, 0)
+	s.network.disturb(&linkFault{lanes: [wire.Lanes]bool{wire.Bulk: true}, loss: 1}, func(int, int) bool { return true })
+	mend()
+	s.after(6*time.Second, func() { s.crash(s.byID[2]) })
+	for end := s.now + 2*rows*size*time.Second/rate; s.fetched(3, first)() != nil; s.sleep(100 * time.Millisecond) {
+		if s.put(1, 1, bound); s.now > end {
+			t.Fatal("node 3 has not fetched the history")
+		}
+	}
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+// Only the third site has the history, so node 3 stays beside node 4. With a replica on node 5 as well, the loss of that
+// site would leave too few to end its reader's lease.
+func TestASiteThatKeepsHistoryIsNotGivenAThirdReplica(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"the site is lost", "the history is fetched", "its voter is lost"} {
+		t.Run(then, func(t *testing.T) {
+			s := newScript(t, 1, 1, 3)
+			mend := s.withholdHistory()
+			s.move(0, 1, 3)
+			first := s.overwrite(0)
+			s.retainAll()
+			s.move(0, 3)
+			s.addWithoutHistory(plan.Nodes{3}, 1, 2)
+			s.move(0, 1, 2, 3)
+			moveTo := func(id plan.NodeID) {
+				all := plan.Nodes{1, 2, id}
+				s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: 1, Replicas: all, Voters: all, Readers: all})
+				s.sleep(2 * time.Second)
+			}
+			if moveTo(4); !slices.Equal(s.plan().Replicas, plan.Nodes{1, 2, 3, 4}) || s.fetched(4, first)() != nil {
+				t.Fatalf("nodes 3 and 4 do not both have the history: %+v", s.plan())
+			}
+			release := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 5 && is[*wire.Chunk](m) })
+			moveTo(5)
+			switch then {
+			case "the site is lost":
+				for id := plan.NodeID(3); id <= 5; id++ {
+					s.crash(s.byID[id])
+				}
+				s.put(1, 1, bound)
+			case "the history is fetched":
+				release()
+				mend()
+				s.expect(5*bound, s.inPlace)
+			default:
+				release()
+				s.crash(s.byID[4])
+				if s.sleep(5 * bound); !s.plan().Voters.Has(5) {
+					t.Errorf("node 4 has not been replaced: %+v", s.plan())
+				}
+			}
+		})
+	}
+}
+
+// Node 3 is leaving too, and shares a site with node 4. So node 1 has the only copy in any other.
+func TestARetainedRevisionOutlivesTwoMovesAndTheLossOfASite(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 2, 1)
+	s.withholdHistory()
+	s.move(0, 1, 3)
+	first := s.overwrite(0)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1, 3}, 2, 5)
+	voters := plan.Nodes{2, 3, 5}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: plan.Nodes{1, 2, 3, 4, 5}, Voters: voters})
+	s.sleep(time.Millisecond)
+	s.expect(5*time.Second, s.inPlace)
+	if s.fetched(2, first)() == nil || s.fetched(5, first)() == nil || s.fetched(4, first)() != nil {
+		t.Fatal("the history is not on nodes 1, 3 and 4")
+	}
+	s.aimAtQuorum(2, 4, 5)
+	s.sleep(2 * time.Second)
+	s.crash(s.byID[3])
+	s.crash(s.byID[4])
+	s.expectVersion(s.startReadAt(2, 0, first))
+}
+
+// Node 3 lacks the history, and node 2 is down. After a split it would come back to a snapshot of the left half, which
+// clears the right, and node 1's disk is then lost.
+func TestASplitWaitsForTheSecondReplicaWithARetainedRevision(t *testing.T) {
+	t.Parallel()
+	for _, until := range []string{"it is back", "the history is fetched"} {
+		t.Run(until, func(t *testing.T) {
+			s := newScript(t, 1, 1, 1)
+			mend := s.withholdHistory()
+			s.move(0, 1, 2)
+			first := s.overwrite(2)
+			s.retainAll()
+			s.addWithoutHistory(plan.Nodes{1, 2}, 3)
+			s.quorum(3, 1, 2)
+			s.crash(s.byID[2])
+			s.sleep(time.Second)
+			split, p := errors.New("the split has not ended"), s.byID[3].process
+			p.input(func() { p.host.Split(keyName(2), func(err error) { split = err }) })
+			s.sleep(200 * time.Millisecond)
+			if until == "the history is fetched" {
+				mend()
+				s.expect(2*bound, func() error { return split })
+				return
+			}
+			for range 6 { // more log than is kept for it
+				s.write(3, 0, 1<<20)
+				s.expect(bound, s.clients.idle)
+			}
+			s.tuning.knobs.AssumeThin = 1 << 2
+			s.boot(s.byID[2], false)
+			s.expect(2*bound, func() error { return split })
+			s.sleep(2 * time.Second)
+			s.loseNode1()
+			s.expectVersion(s.startReadAt(3, 2, first))
+		})
+	}
+}
+
+// The group can keep only one of two replicas that are down, and node 1 alone has the history.
+func TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStays(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.withholdHistory()
+	s.move(0, 1)
+	first := s.overwrite(0)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3, 4, 5)
+	s.quorum(3, 1, 2, 4, 5)
+	s.crash(s.byID[1])
+	s.crash(s.byID[2])
+	s.sleep(time.Second)
+	s.aimAtQuorum(3, 4, 5)
+	s.sleep(2 * time.Second)
+	kept := s.plan().Replicas
+	s.boot(s.byID[1], false)
+	s.expectVersion(s.startReadAt(3, 0, first))
+	if kept.Has(2) {
+		t.Errorf("the group kept %v", kept)
 	}
 }
