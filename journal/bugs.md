@@ -21,6 +21,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [`backup` saved another store's keys, and `restore` could write to one](bug-backup-of-another-store.md)
 - [Reads that are cancelled leak the memory for answers](bug-cancelled-reads.md)
 - [`groups` listed a group as working after its leader had said that it was down](bug-census-early-answer.md)
+- [`chaos` passed a store that acknowledges writes without waiting for its readers](bug-chaos-stale-readers.md)
 - [The checker of histories had one false alarm, and three excuses that were too wide](bug-checker-excuses.md)
 - [The simulation held a read's header to more than is promised](bug-checker-failed-read-header.md)
 - [One client takes a node past its memory limit](bug-client-memory.md)
@@ -33,37 +34,47 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [An empty directory excused a voter, and one old disk then lost writes](bug-empty-disk-excuse.md)
 - [A replica on an old disk never caught up under the leader that it had acknowledged](bug-forgotten-acknowledgement.md)
 - [An old disk guessed at its ceilings, and a write landed below a read](bug-forgotten-ceiling.md)
+- [A heartbeat that had waited out a cut let one wrong clock move the cluster time](bug-held-heartbeat.md)
 - [In a total outage `groups` and `/readyz` said that all was well](bug-hidden-outage.md)
 - [A later boot could have a lower request incarnation](bug-incarnation-wrap.md)
 - [A sweep that a crash cut short was never finished](bug-interrupted-sweep.md)
 - [Small puts with `ignore_value` filled every disk](bug-keep-value.md)
 - [After a merge, a snapshot could hide a committed write on one replica](bug-kept-history.md)
 - [`restore` and `merge` put keys in sites that their policy bars](bug-keys-in-barred-sites.md)
+- [An old disk acknowledged an entry of a leader that it had helped to depose](bug-late-acknowledgement.md)
 - [A volume that was mounted under a running node was overwritten](bug-late-mount.md)
 - [A log that had lost its end was taken for whole](bug-log-cut-short.md)
 - [Keys that shared their first 256 bytes were never split](bug-long-prefix.md)
 - [One bad bit in Pebble's manifest rolled the store back](bug-manifest-rollback.md)
 - [Neighbours that merged together froze keys for as long as the chain took](bug-merge-chain.md)
+- [While a site was cut off, `merge` hung for 30 s in silence](bug-merge-in-a-cut.md)
 - [A node's name was taken over too easily](bug-names-taken-over.md)
 - [An empty node asked for a recovery that it did not need](bug-needless-recovery-advice.md)
 - [One wrong wall clock moved the cluster's time, and a restore left it apart](bug-one-wrong-clock.md)
+- [`groups` left out some of the voters of a group that was down](bug-outgoing-voters-unlisted.md)
 - [Two gaps in policies: a group that waited replaced no voter, and the system group ignored `two-sites`](bug-policy-waits.md)
 - [Range deletes take memory without bound, and again at every start](bug-range-delete-memory.md)
 - [`recover` took a cut for a loss](bug-recover-takes-a-cut-for-a-loss.md)
 - [`recover` understated what it had lost](bug-recover-understates-loss.md)
 - [A recovery waited for a group that was waiting for the recovery](bug-recovery-waits-for-itself.md)
+- [A call to a missing streaming service sometimes ended with `EOF`, and no reason](bug-refused-stream.md)
+- [A replica that moved far from its leader was sent one snapshot after another](bug-resent-snapshots.md)
 - [`restore` refused two kinds of sound backup](bug-restore-refuses-sound-backups.md)
 - [A new leader waited for ever for a voter whose disk had been found old](bug-silent-ceiling-wait.md)
 - [An old disk that skipped a split, and restarted, voted too early](bug-skipped-split.md)
 - [The tests of slots failed about once in 650 runs](bug-slot-test-flake.md)
 - [`check` took 0.4 s for each group, however empty](bug-slow-check.md)
+- [No leader was elected while every disk was slow](bug-slow-disk-elections.md)
+- [A node that waited for a silent voter could fail to stop gracefully](bug-slow-stop.md)
 - [Writes waited without bound on a node with a small share of the revisions](bug-small-slot.md)
 - [A stamp fell in a frozen group's log](bug-stamp-falls-in-frozen-group.md)
 - [A restart just after a recovery and a split used a revision twice](bug-stamp-reused-after-a-split.md)
 - [A move of replicas had a thin site sent data that it already had](bug-stranded-by-a-move.md)
 - [Connections with no certificate could stop a node](bug-strangers.md)
-- [A switch stuck for minutes, while a replica starved in the background](bug-stuck-switch.md)
+- [Tests that start nodes by hand could be given each other's ports](bug-test-ports.md)
+- [A read took more than two rounds](bug-third-round.md)
 - [Contention on some keys made a node refuse others](bug-throttle-contention.md)
+- [A reader whose release went unheard did not read again until the next write](bug-unheard-release.md)
 - [One policy that was out of reach let others be broken](bug-unmet-policy-hides-others.md)
 - [A leader that was paused for 0.3 s stalled its keys for 3 s](bug-waking-leader.md)
 - [Writes were acknowledged on one disk, in a new cluster and after `recover`](bug-writes-on-one-disk.md)
@@ -79,25 +90,22 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A retained revision is lost with the only replicas that have it](bug-history-on-one-replica.md)
 - [`init` founded a second cluster beside a silent majority](bug-init-founds-a-second-cluster.md)
 - [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md)
-- [While a site is cut off, `merge` hangs for 30 s](bug-merge-in-a-cut.md)
 - [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)
 - [`recover` left transactions in part without naming them, and applied one that was refused](bug-recover-torn-transactions.md)
 - [A refill started hundreds of moves at once, and a pin waited behind them](bug-refill-burst.md)
 - [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md)
 - [A removed voter was excused in a plan that was out of date](bug-removed-voter.md)
 - [Revisions can go back after `recover`](bug-revisions-after-recovery.md)
-- [No leader was elected while every disk was slow](bug-slow-disk-elections.md)
+- [The simulation's seeds seldom had many groups, and never timed a voter in the background](bug-seed-gaps.md)
 - [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md)
-- [A read took more than two rounds](bug-third-round.md)
+- [A switch stuck for minutes, while a replica starved in the background](bug-stuck-switch.md)
 - [After an import, a thin site's reads waited for seconds behind its own catching up](bug-unknown-downlink.md)
 
 ### Not fixed
 
 - [The dashboard's test once could not start its browser](bug-browser-start.md)
-- [`chaos` passes a store that acknowledges writes without waiting for its readers](bug-chaos-stale-readers.md)
 - [The tests of thin links pass on an eased workload, and on chosen seeds](bug-eased-tests.md)
 - [A restart while another of three voters is down stops the group](bug-restart-outage.md)
-- [The simulation's seeds seldom have many groups, and never time a voter in the background](bug-seed-gaps.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
 
 ## Found by the simulation

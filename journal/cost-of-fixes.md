@@ -17,7 +17,8 @@ several cases, each of which names what ends it, and they add fields to several 
 In the first comparison the machine's host took CPU from the first and third pairs, and more from the old build. In the second it did from the old build's first run, and the new one's last.
 
 That workload has no transactions over many groups. **Those are much slower now:** 64 loaders that write to 30 groups at a time fell from 260 to 78 a second, and at 60 groups from 105 to 28,
-[so that they stall nobody else](bug-one-client-stalls.md). With three voters, a flood of writes [runs at the thin link's rate](bug-background-voter.md). A drain [takes about twice as long](bug-refill-burst.md).
+[so that they stall nobody else](bug-one-client-stalls.md). With three voters, a flood of writes [runs at the thin link's rate](bug-background-voter.md). A drain [takes about twice as long](bug-refill-burst.md), and so does evening out a site. Behind a thin link a drain also [waits for a second copy of the history](bug-history-on-one-replica.md): 35 to 60 s for 41 MiB at 17 Mbit/s, where it took 2 s.
+A flood gets [at most half of a thin link](bug-background-voter.md) while the voter behind it moves.
 A store of one node
 [syncs twice for each batch](bug-log-cut-short.md), and a restore is [up to a quarter slower](bug-backup-of-another-store.md).
 
@@ -33,10 +34,12 @@ A store of one node
 | [An empty disk is on another mount than the member's was.](bug-names-taken-over.md) | Mounting it, or `replace NODE`. |
 | [`recover` would give up half of the sites.](bug-recover-takes-a-cut-for-a-loss.md) | `--lost` and `--they-are-off`. |
 | [Replicas differ, with no majority.](bug-disputes.md) | `check --trust NODE`. |
-| [A move, split or merge would lose retained history.](bug-history-on-one-replica.md) If its last copy's disk is full, puts wait too. | Fetching it, the retention, or a compaction. |
+| [A move, split or merge would leave retained history on too few disks.](bug-history-on-one-replica.md) If one of those is full, puts wait too. | Fetching it, the retention, or a compaction. |
 | [A node returns from a pause or a cut of over 20 s.](bug-one-wrong-clock.md) | Its heartbeats. It refuses clients until another node has checked its clock. |
 | [There has been no majority anywhere for 30 s.](bug-given-up-nodes-serve.md) | Every node, or `recover --lost NODE`. |
 | [`recover` has given up most of the sites.](bug-given-up-nodes-serve.md) | 32 s, while the survivors serve. |
+| [A node has heard nobody for a while,](bug-held-heartbeat.md) and holds requests for its clock. | One more heartbeat: 0.1 s. |
+| [Every voter's syncs are slow,](bug-slow-disk-elections.md) so a round of voting is stretched. | Those syncs, or 20 s. |
 | [A site joins after an `init` with no `--sites`.](bug-init-founds-a-second-cluster.md) | `site add`. |
 | [A restarted node's replicas do not count yet,](bug-hidden-outage.md) so `/readyz` waits. | Their checks, or a minute. |
 | [A leader leaves a full link,](bug-far-leader.md) and holds writes. | 3.7 s at most. |
@@ -46,6 +49,6 @@ A store of one node
 
 ## Formats
 
-A data directory has two new files, `end-of-log` and `end-of-store`. Plans, group states, log entries, members' records, heartbeats and the messages of recoveries have new fields.
+A data directory has two new files, `end-of-log` and `end-of-store`. Plans, group states, log entries, members' records, heartbeats, offers of snapshots, pages of history, roll calls and the messages of recoveries have new fields.
 The new build reads the old one's files. An old build would ignore some of the fields, and so break the rules that they carry, and could not decode others.
 So the wire format is now 9: the two refuse each other, and an upgrade stops the whole cluster for a moment.
