@@ -217,6 +217,7 @@ func (l *incarnation) join(ctx context.Context, former datadir.Identity, address
 
 // begin makes the files of a new ID, with an empty log and whatever fill puts in the store.
 func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store) error) error {
+	l.admitted.Store(&admission)
 	identity := datadir.Identity{Cluster: admission.Cluster, ID: admission.ID, Name: l.Name, Site: l.site()}
 	err := l.dir.Begin(identity, admission.Membership, func(paths datadir.Paths) error {
 		log, err := wal.Open(l.dir.FS(), paths.Log, func([]byte) error { return nil })

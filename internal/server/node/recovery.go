@@ -48,6 +48,9 @@ func (l *incarnation) answerRecovery(ctx context.Context, data []byte) ([]byte, 
 	if err := codec.Unmarshal(data, &call); err != nil {
 		return nil, err
 	}
+	if a := l.admitted.Load(); a != nil && a.Cluster == call.Cluster && a.ID == call.To && l.loop.Load() == nil {
+		return codec.Marshal(&recoveryAnswer{Problem: errStarting.Error()}), nil // its files may not be there yet
+	}
 	identity, err := l.dir.Identity(l.Name, l.site())
 	if err != nil || identity.Cluster != call.Cluster || identity.ID != call.To || l.dir.Retired() != "" {
 		return nil, errors.New("the node at its address does not have its disk")

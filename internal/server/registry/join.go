@@ -41,8 +41,18 @@ type attempt struct {
 }
 
 // Join asks the nodes at the addresses in turn, until one admits the applicant, one refuses it, or
-// ctx ends. All its calls carry one token, so at most one ID is given however many get through.
+// ctx ends. If a recovery has given the new ID up before the applicant has heard of it, it asks for another.
 func (p Applicant) Join(ctx context.Context, addresses []string) (Admission, error) {
+	for {
+		admission, err := p.apply(ctx, addresses)
+		if err != nil || !admission.Membership.Fenced.Has(admission.ID) {
+			return admission, err
+		}
+	}
+}
+
+// apply asks for one ID. All its calls carry one token, so at most one is given however many get through.
+func (p Applicant) apply(ctx context.Context, addresses []string) (Admission, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	q := question{Cluster: p.Cluster, Token: rand.Uint64() | 1, Member: p.Member, Former: p.Former, Answers: p.Answers}

@@ -377,3 +377,22 @@ func TestARejoinThatOvertakesItselfIsNotTakenForARemoval(t *testing.T) {
 		t.Errorf("got ID %d and %v, after ID %d", second, err, first)
 	}
 }
+
+// A recovery gives up the new ID while the answer that grants it is held up. The ID has never been used.
+func TestAnApplicantWhoseNewIDIsAlreadyFencedAsksForAnother(t *testing.T) {
+	n, _ := found(t, policy.Policy{})
+	var fenced plan.NodeID
+	call := func(ctx context.Context, address string, request []byte) ([]byte, error) {
+		response, err := n.call(ctx, address, request)
+		if m, admitted := Named(n.Membership(), "a"); admitted && fenced == 0 {
+			fenced, n.members = m.ID, n.Membership().Fence(plan.Nodes{m.ID})
+			return nil, context.DeadlineExceeded
+		}
+		return response, err
+	}
+	applicant := Applicant{Member: member("a"), Call: call, Logger: slog.New(slog.DiscardHandler)}
+	admission, err := applicant.Join(t.Context(), []string{"member"})
+	if err != nil || admission.ID == fenced || n.standing(admission.ID) != membership.Active {
+		t.Errorf("got ID %d and %v, after ID %d was fenced", admission.ID, err, fenced)
+	}
+}
