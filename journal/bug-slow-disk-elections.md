@@ -35,6 +35,9 @@ That took a group's first leader, which asks for no vote, for a candidate that a
 A failover now takes some five syncs: 7 to 10 s at 1.5 s each, and 26 to 33 s at 5 s, on twelve seeds. With a single slow voter, up to 5 seeds of 12 took two or three times as long. `election/testdata/slow-disks` has the rules.
 On real processes whose syncs all took 1.5 s, a write succeeded 11 s after the leader was killed, in both runs. Before, there was no leader after a minute.
 
+The longer rounds had a price on disks that always take over 50 ms, where a stall faded slowly from the reports. After one of 8 s, a failover whose first round failed took 4.5 s, and not 2 to 3 as before.
+A stall of over a second is now forgotten once a sync has taken a quarter as long: `sim.TestAStallThatIsOverDoesNotDelayTheSecondRound`.
+
 **Cost.** After slow syncs, an election that fails is tried again later: a round allows up to 20 s for them, and is cut short once they take a quarter as long. No format changes.
 
 **Limits.** Syncs of over 5 s were not tried. The votes of an older version still expire. Rounds go by the applied plan, so a voter that only a later one names gets no more than the backoff.

@@ -1,15 +1,19 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // Every disk is as slow as the others, so none is avoided. A vote takes a sync, which may have to wait for another.
@@ -47,6 +51,36 @@ func TestOneLongSyncDoesNotDelayTheCampaignAfterASplitVote(t *testing.T) {
 				s.startPuts(2, key)
 			}
 			s.expect(bound, s.clients.idle)
+		})
+	}
+}
+
+// Syncs usually take 60 ms. A survivor's disk has just come out of a long stall when the leader crashes, and the first
+// votes are lost. The next round must not wait as if the stall were still on.
+func TestAStallThatIsOverDoesNotDelayTheSecondRound(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			const stall = 8 * time.Second
+			s := startScript(t, newWorld(seed, nil), []int{1, 1, 1}, func(_, _ int) time.Duration { return 20 * time.Millisecond })
+			s.quorum(1, 2, 3)
+			for _, m := range s.machines {
+				m.capped = 55 * time.Millisecond
+			}
+			s.byID[2].stuckTill = s.now + stall
+			s.sleep(stall)
+			s.crash(s.byID[1])
+			lostIn := make(map[plan.GroupID]uint64)
+			s.network.censor(func(_ *machine, message wire.Message) bool {
+				m, ok := message.(*wire.Raft)
+				if !ok || raftpb.MessageType(m.Type) != raftpb.MsgVoteResp {
+					return false
+				}
+				lostIn[m.Group] = cmp.Or(lostIn[m.Group], m.Term)
+				return m.Term == lostIn[m.Group]
+			})
+			s.expect(bound, s.led)
 		})
 	}
 }

@@ -18,6 +18,8 @@ const (
 	longestIteration = 40 * time.Millisecond
 	// A long sync is remembered for about syncMemory, and for briefMemory once one has been quick.
 	syncMemory, briefMemory = time.Second, 150 * time.Millisecond
+	// One of over longStall is forgotten once another has taken a quarter as long, since elections would wait for it.
+	longStall = time.Second
 
 	// maxReserve covers the log's segments, the memtables and the largest compactions, all at once.
 	maxReserve = 2 << 30
@@ -128,6 +130,8 @@ func (d *Disk) advance(gap time.Duration) {
 	memory := syncMemory
 	if d.last < slowSync/2 {
 		memory = briefMemory
+	} else if d.recent > max(4*d.last, longStall) {
+		d.recent = 4 * d.last
 	}
 	d.recent = max(d.recent-d.recent*step/memory, d.waited)
 	if d.last >= slowSync { // the next may well be as long
