@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // These tests move the certificates' dates, and not the clock.
@@ -126,5 +128,33 @@ func TestANodeWhoseClockIsBehindTakesTheTimeOnlyFromANodeOfItsCluster(t *testing
 	}
 	if !accepts(t, node, later) || accepts(t, node, shortLived) {
 		t.Error("it does not go by when the later certificate was made")
+	}
+}
+
+// Its clock is a month ahead. Until it has started and heard its peers, that is just as if its certificate had expired.
+func TestANodeWhoseClockIsPastItsCertificateStarts(t *testing.T) {
+	if knownbug.Fails(t, "bug-certificate-clock.md", "it does not start: .*certificate has expired") {
+		return
+	}
+	dir := t.TempDir()
+	dated(t, dir, "ahead", -40*day, -day, 0)
+	if _, err := LoadNode(In(dir, "ahead"), func() time.Duration { return 0 }); err != nil {
+		t.Errorf("it does not start: %v", err)
+	}
+}
+
+// After a cut of 20 s it no longer has the others' time, and needs a connection to get that again.
+func TestANodeWhoseClockIsPastItsCertificateReconnectsAfterALongCut(t *testing.T) {
+	if knownbug.Fails(t, "bug-certificate-clock.md", "after the cut it refuses the peer") {
+		return
+	}
+	dir := t.TempDir()
+	node, peer := dated(t, dir, "ahead", -9*day, -time.Minute, 30*time.Minute), dated(t, dir, "peer", -9*day, -time.Minute, 0)
+	if !accepts(t, node, peer) {
+		t.Fatal("it does not go by the others' time")
+	}
+	node.offset = func() time.Duration { return 0 }
+	if !accepts(t, node, peer) {
+		t.Error("after the cut it refuses the peer")
 	}
 }
