@@ -47,3 +47,5 @@ A full link is learned later, or not at all, while nodes stall for as long as it
 The simulation's shortage of CPU did not bring one about in 24 more cases, since there only the loops are short, and their stalls are allowed for. So
 `sim.TestALinkIsNotHeldToBeFullOnceItsNodeHasCoresAgain`, which is expected to fail, delays a node's packets before its loop sees them, as starved goroutines of the transport would. That this is
 what happens on real nodes is a guess.
+
+A pin could also hang for another reason, which has nothing to do with links: see [bug-pin-to-backlogged-site.md](bug-pin-to-backlogged-site.md).

@@ -99,6 +99,37 @@ func TestAPinDoesNotWaitOutALongQuarantine(t *testing.T) {
 	}
 }
 
+// Every disk is slow for a while, and node 3's so much slower that its site is backlogged. Then it is as good as the
+// others again. The site stays backlogged until its syncs average under 27 ms, which takes an idle node long to show, and
+// which a crowded machine never manages.
+func TestAPinDoesNotWaitForASiteThatIsNoLongerBehind(t *testing.T) {
+	t.Parallel()
+	const slowFor = 30 * time.Second
+	for name, c := range map[string]struct{ slowness, writesFor time.Duration }{
+		"idle":             {0, slowFor},
+		"crowded":          {80 * time.Millisecond, 2 * slowFor},
+		"crowded and idle": {80 * time.Millisecond, slowFor},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScript(t, 1, 1, 1)
+			s.control()
+			s.expect(10*time.Second, s.pinTo(plan.Quorum, "A"))
+			s.scenario.fullSize = true // the witness is not told of these writes
+			s.steadyWrites(1, 10, 200, s.now+c.writesFor)
+			for i, slowness := range []time.Duration{300, 300, 900} {
+				s.machines[i].slowness = slowness * time.Millisecond
+			}
+			s.sleep(slowFor)
+			for _, m := range s.machines {
+				m.slowness = c.slowness
+			}
+			s.sleep(3 * time.Second)
+			s.expect(10*time.Second, s.pinTo(plan.Rowaa, "C"))
+		})
+	}
+}
+
 func TestASlowDiskIsRoutedAroundUntilItIsWell(t *testing.T) {
 	for _, each := range []time.Duration{150 * time.Millisecond, 450 * time.Millisecond, 2 * time.Second} {
 		for role, victim := range map[string]plan.NodeID{"leader": 1, "reader": 2} {

@@ -37,12 +37,17 @@ type Group struct {
 }
 
 // Bounds returns what the group has to choose from. Backlogged sites answer, but cannot keep up.
+// A site can stay backlogged for long after its replica has caught up, so a pin of the leader goes by the replica alone.
 func (m *Map) Bounds(g *Group, backlogged model.Sites) model.Bounds {
 	b := model.Bounds{Sites: m.Permitted(g.Policy), Voters: 3}
 	for _, protocol := range plan.Protocols {
 		if g.Policy.Allows(protocol) {
 			b.Protocols = append(b.Protocols, protocol)
 		}
+	}
+	pinned := slices.Index(m.Sites, g.Policy.PinLeader)
+	if pinned >= 0 {
+		backlogged &^= model.Only(pinned)
 	}
 	for _, node := range g.Plan.Replicas {
 		site, condition := m.SitesOf(plan.Nodes{node})&b.Sites, g.Condition(node)
@@ -55,8 +60,8 @@ func (m *Map) Bounds(g *Group, backlogged model.Sites) model.Bounds {
 		}
 	}
 	b.Leaders = b.Available
-	if site := slices.Index(m.Sites, g.Policy.PinLeader); site >= 0 && b.Available.Has(site) {
-		b.Leaders = model.Only(site)
+	if pinned >= 0 && b.Available.Has(pinned) {
+		b.Leaders = model.Only(pinned)
 	}
 	invariant.Check(b.Available&^b.Live == 0, "a site that can take a role is live")
 	switch g.Policy.Survive {
