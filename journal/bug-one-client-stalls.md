@@ -45,6 +45,10 @@ That queue, like the one for wide requests, served in order of arrival, so a bys
 the lines get equal numbers of parts, by self-clocked fair queueing. A full queue refuses the newest request of its longest line (the scripts `turns`, `turns-full` and `turns-overdue`, and
 `etcdapi.TestTheStoreIsToldEachRequestsConnection`). Compactions have no connection, and share one line. A client with many connections gets as many shares.
 
+At first every small request overtook a large one, even in a queue that was all but empty. Two clients that each read the fewest wide groups, one request at a time, kept a read of the most waiting for 3.4 s
+where it had taken 0.4, and at 4 s it is refused. Now a line's first request counts for 64 parts at most, and none is overtaken once its turn has come
+(`sim.TestATrickleOfWideReadsDoesNotKeepOutAWiderOne`, `turns-large` and `turns-held`). So a small request may wait for one more large one.
+
 A `Txn` of 60 gets weighed just under what the gate holds back, so 8,000 were all decoded and looked over ahead of the bystander. A request that weighs over 8 KiB now
 counts towards its connection's 16 MiB, though not towards the node's 48 (`memory.TestThousandsOfRequestsOfManyOperationsWaitForEachOtherAlone`).
 
@@ -54,12 +58,15 @@ In the audit's `flood-puts` bystanders waited up to 2.6 s, and up to 16 of their
 
 - **The throttle was the node's.** The flood filled one group's log, on a busy leader. Those refusals closed the throttle, which then refused every client's writes by lot. It now
   holds back only a connection that has had four refusals, until it has had none for 3 s (`admission.TestThrottleSparesASenderWhoseRequestsAreServed`, `etcdapi.TestAFloodOfPutsHasNoOtherClientsRefused`).
-  When the whole node is overloaded every connection soon has (`TestThrottleHoldsBackManySmallSenders`).
+  When the whole node is overloaded every connection soon has (`TestThrottleHoldsBackManySmallSenders`). Connections that each send one request never have: in a model ten times too many
+  were let in, and a lasting connection that had been blamed got nothing at all. So once the unblamed have been refused for a second, only a connection whose last four requests were served is spared
+  (`TestThrottleHoldsBackSendersThatNeverStayToBeBlamed`).
 - **The loop waited for Go's scheduler.** A connection's reader started thousands of requests in one time slice, and ended thousands for want of memory in another. With up to 6,000 goroutines
   ready to run, an iteration took 0.5 s, the node was suspected, and all its groups held elections. A reader now gives way after 32 (`memory.TestAFloodLeavesFewGoroutinesReadyToRun`),
-  and fewer than 300 were ready throughout the flood.
+  and fewer than 300 were ready throughout the flood. A request whose time runs out meanwhile is not counted, or its connection would seem for good to have it waiting
+  (`TestARequestThatExpiresWhileItsReaderGivesWayIsNotCounted`).
 
-**The cost.** The throttle takes four refusals on each connection to close, so a client that opens one for each request is not throttled, and is refused further in. A connection has
+**The cost.** The throttle takes four refusals on each connection to close, or a second if a client opens one for each request. In that case other clients' new connections are throttled too. A connection has
 at most 2,048 requests of 8 KiB under way, or 512 of 32 KiB, not counting those older than 0.5 s. No benchmark was run. No format has changed.
 
 ## Slow readers

@@ -68,14 +68,14 @@ func TestWritesThatFitALinkAreNotPacedByANewLeader(t *testing.T) {
 	}
 }
 
-// Node 1 leads from behind a thin uplink, which cannot carry its own clients' writes to both followers. It is then to hand
-// over to node 2, where small writes have so far taken under a second.
+// Node 1 leads from behind a thin uplink, which for 4 s cannot carry its own clients' writes to both followers. Node 2's
+// small writes keep the bound if it stays. They must too if it hands over to node 2 meanwhile.
 func TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "bug-far-leader.md", `while the leader left`) {
 		return
 	}
-	for _, link := range []float64{100e3, 140e3} {
+	longestWrite := func(link float64, leaves bool) time.Duration {
 		s := newScript(t, 1, 1, 1)
 		s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
 		for _, m := range s.machines {
@@ -87,16 +87,20 @@ func TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong(t *testing.T) {
 		s.scenario.fullSize = true // the witness is not told of these writes
 		s.network.capacity.limit(0, 0, link)
 		end := s.now + 12*time.Second
-		s.steadyWrites(1, 4000, link*2/3, end)
+		s.steadyWrites(1, 4000, link*0.55, s.now+4*time.Second)
 		_, longest := s.steadyWrites(2, 10, 100, end)
 		s.sleep(2 * time.Second)
-		before, all := *longest, plan.Nodes{1, 2, 3}
-		s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
+		if all := (plan.Nodes{1, 2, 3}); leaves {
+			s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
+		}
 		s.sleep(end - s.now)
-		if before < bound/2 && *longest > bound {
-			t.Errorf("a small write took %v while the leader left a link of %.0f bytes a second, and %v before", *longest, link, before)
-		} else if *longest > bound {
-			t.Errorf("a small write took %v, but one had taken %v already", *longest, before)
+		return *longest
+	}
+	for _, link := range []float64{100e3, 140e3} {
+		if stayed, left := longestWrite(link, false), longestWrite(link, true); stayed > bound {
+			t.Errorf("a small write took %v with no change of leader", stayed)
+		} else if left > bound {
+			t.Errorf("a small write took %v while the leader left a link of %.0f bytes a second, and %v if it stayed", left, link, stayed)
 		}
 	}
 }
@@ -186,5 +190,45 @@ func TestWritesAreNotPacedForAStuckConnectionOverAThinLink(t *testing.T) {
 	failed, longest := s.steadyWrites(1, 4000, 0.7e6, s.now+6*time.Second)
 	if s.sleep(10 * time.Second); *failed > 0 || *longest > bound/2 {
 		t.Errorf("%d writes failed for a voter that gets nothing, and the longest took %v", *failed, *longest)
+	}
+}
+
+// The third site was away, and has long since caught up. A flood must be paced as if it had never been, though the group
+// gets a new leader or a new replica meanwhile. Nor may a new leader let in at once the writes that were held back.
+func TestAnAbsenceThatHasBeenMadeUpForExcusesNoFlood(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{"split", "transfer", "move"} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			const away = 20 * time.Second
+			s, _, _ := thinThirdSite(t, 1e6, 0)
+			s.after(away, s.sever(3, 4))
+			s.sleep(away + 10*time.Second)
+			end := s.now + 20*time.Second
+			s.steadyWrites(1, 15000, 1.5e6, end)
+			s.sleep(6 * time.Second)
+			voters := s.plan().Voters
+			switch change {
+			case "split":
+				s.order(func(done func(error)) { s.byID[1].process.host.Split(keyName(0)+"1", done) })
+			case "transfer":
+				s.expect(10*time.Second, s.pinTo(plan.Quorum, "B"))
+			case "move":
+				voters = plan.Nodes{1, 2, 3 + 4 - voters[2]}
+				s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: voters, Voters: voters})
+			}
+			var worst time.Duration
+			for ; s.now < end && s.failure == nil; s.sleep(100 * time.Millisecond) {
+				for _, r := range s.leaders() {
+					if r.State().Plan.Voters.Has(voters[2]) {
+						lag, _ := r.Leadership().Lag(voters[2])
+						worst = max(worst, lag)
+					}
+				}
+			}
+			if t.Logf("node %d voted up to %v behind", voters[2], worst); worst > bound || !s.plan().Voters.Has(voters[2]) {
+				t.Errorf("that is too far, or it has no vote: %+v", *s.plan())
+			}
+		})
 	}
 }

@@ -48,14 +48,21 @@ func (l *Leadership) offersFrom(id plan.NodeID) kv.Revision {
 	return l.historyFrom(id)
 }
 
-// copiesOf counts those of some replicas that are in working order, and have the history from a revision on.
-func (l *Leadership) copiesOf(from kv.Revision, among plan.Nodes) (copies int) {
-	for _, id := range among {
-		if l.historyFrom(id) <= from && (id == l.node.Self || l.memberCondition(id).Holds()) {
-			copies++
+// copiesOf counts those of some replicas that are in working order, and have the history from a revision on. One that is
+// leaving counts only as the first in its site, or the two ends of a move would stand in for a copy in another site.
+func (l *Leadership) copiesOf(from kv.Revision, among plan.Nodes) int {
+	var sites []plan.Site
+	for _, staying := range []bool{true, false} {
+		for _, id := range among {
+			if l.state.Plan.Goal.Replicas.Has(id) != staying || l.historyFrom(id) > from {
+				continue
+			}
+			if c := l.memberCondition(id); (id == l.node.Self || c.Holds()) && (staying || !slices.Contains(sites, c.Site)) {
+				sites = append(sites, c.Site)
+			}
 		}
 	}
-	return copies
+	return len(sites)
 }
 
 // wantedCopies returns how many replicas should have each retained revision: as many as a write waits for.
@@ -78,7 +85,7 @@ func (l *Leadership) keepsHistory(id plan.NodeID, copies int) bool {
 	if f.Declined() && l.node.Peers.Membership().Bars(l.state.Span, plan.Nodes{id}) {
 		return false
 	}
-	if c := l.memberCondition(id); c.Removed || !c.Alive && !l.affordsDown() {
+	if c := l.memberCondition(id); c.Removed || !c.Alive && !l.affordsDown(from) {
 		return false
 	}
 	return l.copiesOf(from, replicas.Without(id)) < copies
@@ -112,11 +119,12 @@ func (l *Leadership) HastenHistory() (self, some bool) {
 
 // affordsDown reports whether the replicas that are down and outside the goal may stay. Evicting a reader takes half of
 // all the replicas. They must not make that more than it would be without them, or than a write needs anyway.
-func (l *Leadership) affordsDown() bool {
+// Only those that have the history from a revision on are counted, so that any with less go first.
+func (l *Leadership) affordsDown(from kv.Revision) bool {
 	goal := l.state.Plan.Goal
 	with := goal.Replicas
 	for _, id := range l.state.Plan.Replicas {
-		if !l.memberCondition(id).Alive {
+		if !l.memberCondition(id).Alive && l.offersFrom(id) <= from {
 			with = with.With(id)
 		}
 	}
@@ -124,9 +132,11 @@ func (l *Leadership) affordsDown() bool {
 }
 
 // holdsSplit reports whether a split must wait for a follower. If that missed it, and were then sent a snapshot of the
-// left half, it would drop the right half with the last copy of some history.
+// left half, it would drop the right half with a copy of some history that is needed. One that only lags is waited for
+// if it has the last copy, and no other: a group under a flood of writes must still be able to split.
 func (l *Leadership) holdsSplit(id plan.NodeID) bool {
-	return l.keepsHistory(id, 1) && !l.memberCondition(id).CaughtUp
+	c := l.memberCondition(id)
+	return !c.CaughtUp && l.keepsHistory(id, 1) || !c.Holds() && l.keepsHistory(id, l.wantedCopies())
 }
 
 // keepers returns the replicas that stay for their history although the goal has no place for them, or that a split

@@ -99,18 +99,6 @@ type (
 		// The last plan that the sender knows to be committed.
 		Epoch                  plan.Epoch
 		Voters, Outgoing, Gone plan.Nodes
-		// LastWord, if any, is that of the receiver's last boot. No boot has counted in the group since.
-		LastWord *LastWord
-	}
-	// A LastWord is the most that a voter has promised, as it stops for good. Another voter keeps it for its next boot.
-	LastWord struct {
-		Group plan.GroupID
-		Term  uint64
-		Last  group.Position
-		Epoch plan.Epoch // of the last plan that the sender knows to be committed
-		// The newest heartbeat that it has had from the receiver.
-		Echo      clock.Instant
-		EchoNonce uint32
 	}
 
 	// DelegateSnapshot asks a replica to send a snapshot in its leader's place. With no
@@ -162,8 +150,16 @@ type (
 		Group plan.GroupID
 		Era   uint64 // of the sender's state
 		Rest  mvcc.Backfill
-		// Hasten asks for it in the foreground. The answer does not repeat that.
+		// Hasten asks for it in the foreground, and Resume for its next piece. The answer repeats neither.
 		Hasten bool
+		Resume Piece
+	}
+	// A Piece is a place in a page of history that is too large to send at once.
+	Piece struct {
+		Limit  int    // on the page's size, with which it can be read again
+		Total  int    // its length
+		Sum    uint32 // its checksum
+		Offset int
 	}
 	// A HistoryPage answers it.
 	HistoryPage struct {
@@ -171,6 +167,7 @@ type (
 		From  kv.Revision // where its history starts, which may be later than was asked for
 		Data  []byte      // none if the replica will not or cannot send any
 		Thin  bool        // it crosses a link with little bandwidth, in the background
+		Piece Piece       // where Data starts, unless it is the whole page
 	}
 )
 
@@ -206,9 +203,6 @@ func (m *LogQuery) GroupID() plan.GroupID { return m.Group }
 
 // GroupID implements ToGroup.
 func (m *LogReport) GroupID() plan.GroupID { return m.Group }
-
-// GroupID implements ToGroup.
-func (m *LastWord) GroupID() plan.GroupID { return m.Group }
 
 // Code implements codec.Value.
 func (m *Raft) Code(c *codec.Coder) {
@@ -308,17 +302,6 @@ func (m *LogReport) Code(c *codec.Coder) {
 	codec.Struct(c, 8, &m.Voters)
 	codec.Struct(c, 9, &m.Outgoing)
 	codec.Struct(c, 10, &m.Gone)
-	codec.Optional(c, 11, &m.LastWord)
-}
-
-// Code implements codec.Value.
-func (m *LastWord) Code(c *codec.Coder) {
-	codec.Uint(c, 1, &m.Group)
-	codec.Uint(c, 2, &m.Term)
-	codec.Struct(c, 3, &m.Last)
-	codec.Uint(c, 4, &m.Epoch)
-	codec.Int(c, 5, &m.Echo)
-	codec.Uint(c, 6, &m.EchoNonce)
 }
 
 // Code implements codec.Value.
@@ -349,6 +332,16 @@ func (m *HistoryQuery) Code(c *codec.Coder) {
 	codec.Uint(c, 2, &m.Era)
 	codec.Struct(c, 3, &m.Rest)
 	codec.Bool(c, 4, &m.Hasten)
+	codec.Struct(c, 5, &m.Resume)
+}
+
+// Code implements codec.Value.
+func (p *Piece) Code(c *codec.Coder) {
+	codec.Int(c, 1, &p.Limit)
+	codec.Int(c, 2, &p.Total)
+	codec.Uint(c, 3, &p.Sum)
+	codec.Int(c, 4, &p.Offset)
+	c.Require(0 <= p.Offset && p.Offset <= p.Total)
 }
 
 // Code implements codec.Value.
@@ -357,6 +350,7 @@ func (m *HistoryPage) Code(c *codec.Coder) {
 	codec.Int(c, 2, &m.From)
 	codec.Bytes(c, 3, &m.Data)
 	codec.Bool(c, 4, &m.Thin)
+	codec.Struct(c, 5, &m.Piece)
 }
 
 // Code implements codec.Value.
