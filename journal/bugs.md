@@ -50,8 +50,10 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [While a site was cut off, `merge` hung for 30 s in silence](bug-merge-in-a-cut.md)
 - [A node's name was taken over too easily](bug-names-taken-over.md)
 - [An empty node asked for a recovery that it did not need](bug-needless-recovery-advice.md)
+- [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md)
 - [One wrong wall clock moved the cluster's time, and a restore left it apart](bug-one-wrong-clock.md)
 - [`groups` left out some of the voters of a group that was down](bug-outgoing-voters-unlisted.md)
+- [A pin of the leader waited for a site that had long caught up](bug-pin-to-backlogged-site.md)
 - [Two gaps in policies: a group that waited replaced no voter, and the system group ignored `two-sites`](bug-policy-waits.md)
 - [Range deletes take memory without bound, and again at every start](bug-range-delete-memory.md)
 - [`recover` took a cut for a loss](bug-recover-takes-a-cut-for-a-loss.md)

@@ -19,6 +19,7 @@ In the first comparison the machine's host took CPU from the first and third pai
 That workload has no transactions over many groups. **Those are much slower now:** 64 loaders that write to 30 groups at a time fell from 260 to 78 a second, and at 60 groups from 105 to 28,
 [so that they stall nobody else](bug-one-client-stalls.md). With three voters, a flood of writes [runs at the thin link's rate](bug-background-voter.md). A drain [takes about twice as long](bug-refill-burst.md), and so does evening out a site. Behind a thin link a drain also [waits for a second copy of the history](bug-history-on-one-replica.md): 35 to 60 s for 41 MiB at 17 Mbit/s, where it took 2 s.
 A flood gets [at most half of a thin link](bug-background-voter.md) while the voter behind it moves.
+A pin to a site with slow disks [now goes through](bug-pin-to-backlogged-site.md), and its writes then wait for those disks.
 A store of one node
 [syncs twice for each batch](bug-log-cut-short.md), and a restore is [up to a quarter slower](bug-backup-of-another-store.md).
 
