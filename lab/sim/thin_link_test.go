@@ -232,3 +232,27 @@ func TestAnAbsenceThatHasBeenMadeUpForExcusesNoFlood(t *testing.T) {
 		})
 	}
 }
+
+// Writes exceed node 3's downlink, so they are paced to it. That keeps its replica near, but never lets it catch up.
+func TestALeaderIsPinnedToASiteWhoseLinkSetsTheRateOfWrites(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-pin-behind-full-link.md", `while its link set the rate`) {
+		return
+	}
+	const link = 200e3
+	s := newScript(t, 1, 1, 1)
+	s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
+	s.control()
+	s.expect(10*time.Second, s.pinTo(plan.Quorum, "A"))
+	s.scenario.fullSize = true // the witness is not told of these writes
+	s.network.capacity.limit(2, link, 0)
+	failed, _ := s.steadyWrites(1, 4000, 1.2*link, s.now+35*time.Second)
+	s.sleep(10 * time.Second)
+	pinned := s.pinTo(plan.Rowaa, "C")
+	s.sleep(25 * time.Second)
+	during := pinned()
+	s.expect(10*time.Second, pinned) // the writes have ended
+	if during != nil {
+		t.Errorf("a pin to a site waited 25 s while its link set the rate of writes, of which %d failed: %v", *failed, during)
+	}
+}

@@ -1,0 +1,18 @@
+# A pin of the leader waits for as long as writes fill its site's downlink
+
+**Open.** The pin is not in force until the writes slow down.
+
+**How it showed.** In the simulation, with three sites, a group led from A took 240 KB of writes a second, and C's downlink carried 200. A pin to rowaa, led from C, was not in force
+after 25 s. It was 4.3 s after the writes ended. Pins to quorum waited too, as did links of 50 KB a second, and writes at twice the link's rate. It is the same without
+[the fix for backlogged sites](bug-pin-to-backlogged-site.md). Nothing was run on real nodes.
+
+Meanwhile 240 writes failed, but 235 did with no pin. That is the [pacing of writes](bug-background-voter.md) to a voter's link, which refuses the excess after 3 s.
+
+**The cause.** `place.Map.Bounds` lets a site lead only if its replica reads or has caught up, which is to lag by at most 200 ms more than its round trip. Pacing lets in
+as much as the link carries, so the replica stays a steady 1.0 s behind. Nothing slows the writes further for a pin.
+
+**The test.** `sim.TestALeaderIsPinnedToASiteWhoseLinkSetsTheRateOfWrites` is expected to fail.
+
+**A design, not tried.** Give writes only half of the link while a pin waits for a replica behind it, as while a change of voters does. That is not enough by itself, since a
+pinned leader stays whatever its link carries. When the downlink of one fell to 70 KB a second under writes of 100, a quarter of them failed, and they took up to 8 s rather than 3. When
+its uplink did, most failed. With 30% of its packets lost none failed, but they took up to 7 s.
