@@ -14,3 +14,5 @@ so the node exited, and needed its directory moved aside. No data was lost. By h
 **Cost.** None in format or speed. A node that hangs while it makes its files must be stopped before it can be given up, like any other that is starting.
 
 **What is left.** If the grant is held up for over two seconds, and then sent between the recovery's last call and its fence, the node still exits. That is known from the code alone.
+
+Only an applicant with an empty disk gets another ID. One that still has an old or damaged disk is refused when it applies again, like any removed node, and exits with that disk untouched.

@@ -23,5 +23,8 @@ cluster takes 0.3 s, and one that was not in force after 90 s of syncs of up to 
 **What it cost.** A pin is now carried out to a site that is still the slowest of several slow ones. With syncs of up to 600 or 900 ms there and 300 ms elsewhere, that took 3.5 to 11.5 s, and the slowest
 write meanwhile 1.7 to 3.1 s. Before, the pin was not in force after 25 s, and writes took up to 0.8 s. No format or protocol changed.
 
+A pinned leader whose disk turns slow gives way as soon as before. If that disk is only just slow enough to be avoided, the lead goes back and forth, and now does so in more cases: with syncs of up to
+700 ms there and 150 ms elsewhere, it moved five times in three minutes rather than three, and the slowest write took 2.0 s rather than 0.7.
+
 **What is left.** The site is still backlogged for as long as before, so groups that are not pinned to it give it no reader meanwhile. That costs its reads a round trip, and holds up no change.
 The [false verdict on a link](bug-stuck-switch.md) comes from `control/capacity`, and is not touched: in the simulation a pin to a site whose packets are 80 ms late takes 0.9 s, before and after.

@@ -37,6 +37,7 @@ On real processes whose syncs all took 1.5 s, a write succeeded 11 s after the l
 
 The longer rounds had a price on disks that always take over 50 ms, where a stall faded slowly from the reports. After one of 8 s, a failover whose first round failed took 4.5 s, and not 2 to 3 as before.
 A stall of over a second is now forgotten once a sync has taken a quarter as long: `sim.TestAStallThatIsOverDoesNotDelayTheSecondRound`.
+That costs a little where syncs vary widely. With each taking up to 3 s, the mean failover of 400 seeds went from 9.1 to 9.5 s, and the longest from 25 to 52.
 
 **Cost.** After slow syncs, an election that fails is tried again later: a round allows up to 20 s for them, and is cut short once they take a quarter as long. No format changes.
 
