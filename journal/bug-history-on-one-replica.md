@@ -1,7 +1,7 @@
 # A retained revision is lost with the only replicas that have it
 
 **Fixed in part.** A replica now fetches the history that its snapshot left out, and no removal leaves that on fewer disks than a write. A revision is still lost if
-every disk that has it is destroyed before it is fetched, and a read within the retention then gets "compacted". No current value is lost, and no other answer is wrong.
+every disk that has it is destroyed before it is fetched, or in the rare cases listed below, and a read within the retention then gets "compacted". No current value is lost, and no other answer is wrong.
 
 **How it showed.** A replica that a flood of writes has outrun, or that is behind a thin link, is sent a snapshot without history. If the replicas that still had the
 history were then replaced or lost their disks, within the retention, it was gone. So it was after a merge in which every replica lacked the history of one half or the other.
@@ -33,7 +33,7 @@ A second snapshot with history was the other design. It takes a leader or reader
 
 **Cost.** The history crosses the link after all, on the background lane, one page at a time for each node. Behind a thin link it takes a quarter of the time at most (15% of
 1 MB/s in simulation), so much of a flood's expires first. A hastened fetch takes most of the link, and writes across it wait behind one page: in simulation the slowest took 0.2 s, and 0.1 s without.
-A page is up to 256 KiB until the link's capacity is known, which at 1 Mbit/s takes 2 s.
+That holds only once the link's capacity is known: see below.
 A move, drain, split or merge that waits for history ends when that has been fetched, or has expired or been compacted. With 41 MiB of it behind 17 Mbit/s, drains that could take 2 s took 35 to 60 s.
 A node that was frozen with its clocks stopped sees a jump too, and so can make nodes that have just started wait for expired history, for one retention at most.
 The group reports the reason `history`, and so does a split or merge that times out. While a replica that is down stays, a reader needs one more grant for its lease.
@@ -45,12 +45,24 @@ On the wire there are two new messages, which an older node drops, three fields 
   **No fix is possible:** the bytes are on that disk alone until they have crossed the link, whether in a snapshot or after it, and a disk's loss cannot be made to wait.
   "Compacted" is then the least wrong answer. It says that the revision will never be readable, and clients answer it by reading the present. Any other error has them try again in vain until it expires.
 - A split does not wait for a second copy that merely lags. If that then needs a snapshot it loses its right half, until a hastened fetch has restored that.
+  One lost disk is then enough: `TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags`.
 - It is given up if it is down, and keeping it would make evicting a reader need more replicas.
-  That takes an even number of replicas, some of them learners, or two that are down.
-  Of those two the one with less history goes first, but a leader that has heard from neither in its term cannot tell which that is.
+  That takes an even number of replicas, some of them learners (`TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownBesideALearner`), or two that are down.
+  Of those two the one with less history goes first, but a leader that has heard from neither in its term cannot tell which that is
+  (`TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStaysUnderANewLeader`).
 - It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
-- By reading: it is lost if it goes down just as a split is proposed and then needs a snapshot, or if it has no room to keep its history under a snapshot.
-  A merge is checked only before its freeze, so a snapshot without history that the leader's node installs in the next moments can lose some too.
+  A node forgets what it saw when it restarts: `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoRunningNodeSaw`.
+- It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.
+- It is lost if it has no room to keep its history under a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom`. Its disk need not be full, since the two may take only half of what is free.
+- A merge is checked only before its freeze, so a snapshot without history that the leader's node installs afterwards can lose some too. A replica that is far behind seems to lack none, so
+  this takes no race: `TestAMergeLosesNoHistoryToASnapshotThatComesAfterItsFreeze`.
+
+These tests are in `lab/sim/lost_history_test.go`, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.
+
+**Also open: a hastened page can hold up writes.** Until the link's capacity is known a page is up to 256 KiB, and up to 1 MiB if the link is not even known to be thin. Across 1 Mbit/s the first held a put
+for 2.2 s, and the second made it time out after 8 s. In a trial in which the link had been full before, the pages began small, but one of 850 KiB still followed and held a put for 7.3 s.
+`TestAHastenedFetchOverALinkOfUnknownCapacityHoldsUpNoWrite` is expected to fail. A fixed size of 32 KiB keeps every put under 0.5 s, but is too slow for `TestHistoryThatIsShortOfCopiesIsFetchedInTheForeground`.
+So a page should start at that size, and grow only while the last one crossed quickly.
 
 **Tests.** In `lab/sim`: `TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt`, `TestTheLastReplicaWithARetainedRevisionStays` and `...WhileItIsDown`, `keeper_test.go`, `copies_of_history_test.go`, and `backfill_test.go`,
 which has the merges. In `mvcc`: `backfill_test.go`. Most seeds with thin links now leave out history of any size, and the witness reads back all that is fetched.

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // retainAll pins every revision for longer than any test lasts.
@@ -192,6 +193,50 @@ func TestAHastenedFetchOfLargeValuesHoldsUpNoWrite(t *testing.T) {
 		}
 	}
 	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+// Nodes 2 and 3 fetch 1.2 MB of small values across 1 Mbit/s, and every write needs one of them.
+func TestAHastenedFetchOverALinkOfUnknownCapacityHoldsUpNoWrite(t *testing.T) {
+	t.Parallel()
+	const rate, rows, size = 125e3, 100, 12 << 10
+	for name, thin := range map[string]uint64{"not known to be thin": 0, "known only to be thin": 1<<2 | 1<<3} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Fails(t, "bug-history-on-one-replica.md", `a put took .* while the history was fetched`) {
+				return
+			}
+			s := newScript(t, 1, 1, 1)
+			// The pages that withholdHistory empties would still cross the link.
+			mend := s.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.HistoryQuery](m) })
+			s.move(0, 1)
+			s.put(1, 0, bound)
+			first := s.clients.workload.modified[0]
+			s.retainAll()
+			for range rows {
+				s.write(1, 0, size)
+				s.expect(bound, s.clients.idle)
+			}
+			s.put(1, 0, bound)
+			s.sleep(5 * time.Second)
+			s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+			s.quorum(1, 2, 3)
+			if s.fetched(2, first)() == nil || s.fetched(3, first)() == nil {
+				t.Fatal("a node was sent all the history")
+			}
+			s.tuning.knobs.AssumeThin = thin
+			s.network.capacity.limit(1, rate, 0)
+			s.network.capacity.limit(2, rate, 0)
+			mend()
+			for end := s.now + time.Minute; s.fetched(3, first)() != nil; s.sleep(50 * time.Millisecond) {
+				began, put := s.now, s.startPuts(1, 1)
+				if s.expect(10*bound, s.clients.idle); put.err != nil || s.now-began > bound/2 {
+					t.Fatalf("a put took %v while the history was fetched: %v", s.now-began, put)
+				}
+				if s.now > end {
+					t.Fatal("node 3 has not fetched the history")
+				}
+			}
+		})
+	}
 }
 
 // Only the third site has the history, so node 3 stays beside node 4. With a replica on node 5 as well, the loss of that

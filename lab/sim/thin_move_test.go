@@ -7,8 +7,10 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // thinThirdSite returns a cluster that is led by node 1, and which of nodes 3 and 4 has the third site's replica.
@@ -53,6 +55,29 @@ func TestAVoterThatIsBeingReplacedIsNotLeftFarBehind(t *testing.T) {
 	}
 	if !s.plan().Voters.Has(fresh) {
 		t.Errorf("the move has not ended: %+v", *s.plan())
+	}
+}
+
+// New keys take four fifths of the third site's link. Its voter is drained when it has 0.8 MB, which even the other fifth
+// would carry in 16 s.
+func TestADrainBehindAThinLinkEndsWhileInsertsTakeMostOfIt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-background-voter.md", `the drain has not ended`) {
+		return
+	}
+	const link, limit = 250e3, time.Minute
+	s, old, fresh := thinThirdSite(t, link, 0)
+	failed, _ := s.steadyWrites(1, 4000, 0.8*link, s.now+2*limit)
+	s.sleep(4 * time.Second)
+	s.tell(func(next *membership.View) { next.Members[old-1].Standing = membership.Draining })
+	for end := s.now + limit; s.plan().Replicas.Has(old); s.sleep(time.Second) {
+		if s.now >= end {
+			lag, _ := s.leaders()[keys.Users.Start].Leadership().Lag(fresh)
+			t.Fatalf("the drain has not ended after %v, and node %d is %v behind", limit, fresh, lag)
+		}
+	}
+	if *failed > 0 {
+		t.Errorf("%d writes failed", *failed)
 	}
 }
 

@@ -1,0 +1,228 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+// lostHistory marks a test in which a read of a retained revision is told that it has been compacted.
+func lostHistory(t *testing.T) bool {
+	t.Helper()
+	return knownbug.Fails(t, "bug-history-on-one-replica.md", `has been compacted`)
+}
+
+// withOneKeeperOfFive returns a cluster that is led by node 3, in which node 1 alone has the revision that is returned.
+func withOneKeeperOfFive(t *testing.T) (*script, kv.Revision) {
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.withholdHistory()
+	s.move(0, 1)
+	first := s.overwrite(0)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3, 4, 5)
+	s.quorum(3, 1, 2, 4, 5)
+	return s, first
+}
+
+// startSplit has a node ask for a split, and does not wait. It returns the obstacle that the split has not ended.
+func (s *script) startSplit(through plan.NodeID, key int) func() error {
+	split, p := errors.New("the split has not ended"), s.byID[through].process
+	p.input(func() { p.host.Split(keyName(key), func(err error) { split = err }) })
+	return func() error { return split }
+}
+
+// outrunLog writes more log than is kept for a replica that is behind.
+func (s *script) outrunLog(through plan.NodeID, key int) {
+	s.t.Helper()
+	for range 6 {
+		s.write(through, key, 1<<20)
+		s.expect(bound, s.clients.idle)
+	}
+}
+
+// The group is to have three voters and a learner. With node 1 as a fifth replica, evicting a reader would take three.
+func TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownBesideALearner(t *testing.T) {
+	t.Parallel()
+	if lostHistory(t) {
+		return
+	}
+	s, first := withOneKeeperOfFive(t)
+	s.crash(s.byID[1])
+	s.sleep(time.Second)
+	voters := plan.Nodes{2, 3, 4}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 3, Replicas: voters.With(5), Voters: voters})
+	s.sleep(2 * time.Second)
+	s.boot(s.byID[1], false)
+	s.sleep(time.Second)
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+// This is TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStays, but the leader has heard from neither in its term.
+func TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStaysUnderANewLeader(t *testing.T) {
+	t.Parallel()
+	if lostHistory(t) {
+		return
+	}
+	s, first := withOneKeeperOfFive(t)
+	s.crash(s.byID[1])
+	s.crash(s.byID[2])
+	s.sleep(time.Second)
+	s.aimAtQuorum(4, 1, 2, 3, 5)
+	s.sleep(2 * time.Second)
+	s.aimAtQuorum(4, 3, 5)
+	s.sleep(2 * time.Second)
+	s.bootAll(1, 2)
+	s.sleep(time.Second)
+	s.expectVersion(s.startReadAt(4, 0, first))
+}
+
+// This is TestASplitWaitsForTheSecondReplicaWithARetainedRevision, but node 2 is up, and needs a snapshot only later.
+func TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags(t *testing.T) {
+	t.Parallel()
+	if lostHistory(t) {
+		return
+	}
+	s := newScript(t, 1, 1, 1)
+	s.withholdHistory()
+	s.move(0, 1, 2)
+	first := s.overwrite(2)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1, 2}, 3)
+	s.quorum(3, 1, 2)
+	mend := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.Raft](m) })
+	s.put(3, 0, bound)
+	s.sleep(1500 * time.Millisecond)
+	split := s.startSplit(3, 2)
+	s.sleep(200 * time.Millisecond)
+	s.outrunLog(3, 0)
+	s.tuning.knobs.AssumeThin = 1 << 2
+	mend()
+	s.expect(2*bound, split)
+	s.sleep(2 * time.Second)
+	s.loseNode1()
+	s.sleep(2 * time.Second)
+	s.expectVersion(s.startReadAt(3, 2, first))
+}
+
+// This is TestASplitWaitsForTheLastReplicaWithARetainedRevision, but the leader has yet to notice that node 1 is down.
+func TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits(t *testing.T) {
+	t.Parallel()
+	if lostHistory(t) {
+		return
+	}
+	s := newScript(t, 1, 1, 1)
+	mend := s.withholdHistory()
+	s.move(0, 1)
+	first := s.overwrite(2)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+	s.quorum(3, 1, 2)
+	s.crash(s.byID[1])
+	mend()
+	split := s.startSplit(3, 2)
+	s.sleep(200 * time.Millisecond)
+	s.outrunLog(3, 0)
+	s.boot(s.byID[1], false)
+	s.expect(2*bound, split)
+	s.sleep(2 * time.Second)
+	s.expectVersion(s.startReadAt(3, 2, first))
+}
+
+// Node 1 comes back to a snapshot, and has room for that but not for writing its own history again beside it.
+func TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom(t *testing.T) {
+	t.Parallel()
+	if lostHistory(t) {
+		return
+	}
+	s := newScript(t, 1, 1, 1)
+	mend := s.withholdHistory()
+	s.move(0, 1)
+	first := s.overwrite(0)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+	s.quorum(3, 1, 2)
+	s.byID[1].process.flushStore()
+	s.crash(s.byID[1])
+	s.outrunLog(3, 1)
+	send := s.withholdSnapshots(1)
+	s.boot(s.byID[1], false)
+	s.setFree(1, 28<<20) // of which a snapshot may take half
+	s.sleep(time.Second)
+	send()
+	s.sleep(3 * time.Second)
+	s.setFree(1, roomy)
+	mend()
+	s.expect(2*bound, s.caughtUp(1))
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+// Node 1 sees the step, but restarts before the others are back. No node is down for more than 3 s.
+func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoRunningNodeSaw(t *testing.T) {
+	t.Parallel()
+	if lostHistory(t) {
+		return
+	}
+	s, first, _ := withKeeperLeaving(t)
+	for _, id := range (plan.Nodes{2, 3}) {
+		s.byID[id].process.flushStore()
+		s.crash(s.byID[id])
+	}
+	s.stepAllClocks(time.Hour)
+	s.sleep(time.Second)
+	s.byID[1].process.flushStore()
+	s.crash(s.byID[1])
+	s.bootAll(1, 2, 3)
+	s.sleep(2 * time.Second)
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+// Node 1 alone has the history of the left half, and node 2 that of the right. Node 2's replica of the left half seems to
+// lack none, but only because it is far behind. It is sent a snapshot without history once the merge has begun.
+func TestAMergeLosesNoHistoryToASnapshotThatComesAfterItsFreeze(t *testing.T) {
+	t.Parallel()
+	if lostHistory(t) {
+		return
+	}
+	s := newScript(t, 1, 1)
+	mend := s.withholdHistory()
+	s.move(0, 1, 2)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	s.retainAll()
+	both := plan.Nodes{1, 2}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: both, Voters: plan.Nodes{1}})
+	s.move(2, 2)
+	send := s.network.censor(func(to *machine, m wire.Message) bool {
+		r, ok := m.(*wire.Raft)
+		return to.disk.id == 2 && (ok && r.Group == plan.FirstGroup || is[*wire.Offer](m))
+	})
+	first := map[int]kv.Revision{}
+	for _, key := range []int{0, 2} {
+		s.put(1, key, bound)
+		first[key] = s.clients.workload.modified[key]
+		s.outrunLog(1, key)
+	}
+	s.sleep(2 * time.Second)
+	s.tuning.knobs.AssumeThin = 1<<1 | 1<<2
+	s.aim(keyName(2), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: both, Voters: plan.Nodes{2}})
+	s.sleep(3 * time.Second)
+	if s.fetched(1, first[2])() == nil {
+		t.Fatal("node 1 was sent all the history")
+	}
+	merged, p := errors.New("the merge has not ended"), s.byID[1].process
+	p.input(func() { p.host.Merge(keyName(2), func(err error) { merged = err }) })
+	s.sleep(300 * time.Millisecond)
+	send()
+	s.sleep(3 * time.Second)
+	s.tuning.knobs.AssumeThin = 0
+	mend()
+	s.expect(5*time.Second, func() error { return merged })
+	for key := range 2 {
+		s.expectVersion(s.startReadAt(1, 2*key, first[2*key]))
+	}
+}
