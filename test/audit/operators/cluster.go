@@ -41,6 +41,7 @@ type Cluster struct {
 	scattered bool         // the sites that are cut off are cut off from each other too
 	thin      []string     // sites that share a link of thinRate each way; set before any node starts
 	thinFree  [2]time.Time // when that link is next free, inwards and outwards
+	skewed    bool         // several wall clocks are wrong, so P25 is not promised
 	history   *History
 	closed    atomic.Bool
 }

@@ -36,7 +36,7 @@ func waiting(t *T) {
 	b.start()
 	if eventually(15*time.Second, a.serves) {
 		l.stop()
-		c.ready(b)
+		c.ready(b, gone.start()) // `check` needs every replica
 		c.verify()
 		return
 	}

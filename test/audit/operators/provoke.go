@@ -27,6 +27,8 @@ import (
 
 func init() {
 	register("clipped", "P2 P23", "range comparisons and deletes of which a group has exactly one key, under faults", clipped)
+	register("clipped-deleted", "P2 P23", "a range comparison that a group has one key of, which has been deleted", clippedDeleted)
+	register("old-disk-hearsay", "P1 P10 P11", "an old disk and a voter that is behind hear from a bystander that the third was removed", oldDiskHearsay)
 	register("mounted-over", "P10 P11", "a node's volume is mounted while it runs on the directory beneath; needs the right to mount", mountedOver)
 	register("old-disk-removed", "P1 P10 P11", "an old disk comes back beside a voter that is behind, after the third was replaced", oldDiskRemoved)
 	register("ignore-value", "P52 P35", "a flood of ignore_value puts of large values, on small disks; needs the right to mount", ignoreValue)
@@ -595,5 +597,79 @@ func packetLoss(t *T) {
 	a.mustServe("P44", "with no more loss", 30*time.Second)
 	l.stop()
 	t.logf("%d of %d packets were lost", lost.Load(), sent.Load())
+	c.verify()
+}
+
+// clippedDeleted compares a range with its first key's revision, after its last key, which starts a group, was put and deleted.
+func clippedDeleted(t *T) {
+	c := t.cluster("a,b,c", 1, "--no-merging")
+	c.spread()
+	c.nodes[0].do("split", "g/x2")
+	l := c.load()
+	for i := range 30 {
+		n := c.nodes[i%3]
+		rev := n.put("g/x1", value())
+		n.put("g/x2", value())
+		_, err := n.kv.Txn(within(10), &pb.TxnRequest{Success: []*pb.RequestOp{opDelete("g/x2", ""), opPut(receipt("g/"), nil)}})
+		t.must(err)
+		n.kv.Txn(within(10), &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: []byte("g/x1"), RangeEnd: []byte("g/x2\x00"), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: rev}}},
+			Success: []*pb.RequestOp{opPut("g/x1", value()), opPut("g/x3", value()), opPut(receipt("g/"), nil)}})
+	}
+	l.stop()
+	c.verify()
+}
+
+// oldDiskHearsay has an old disk and a voter that is behind hear of a removal from a node that cannot tell that the disk is old.
+func oldDiskHearsay(t *T) {
+	c := t.cluster("a,b,c", 1)
+	a, b, third := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.spread()
+	witness, next := c.define("b").start(), c.define("c")
+	c.ready(witness)
+	a.do("drain", witness.name)
+	a.emptied(witness.name, 30*time.Second)
+	c.join = append(c.join, witness.peer(), next.peer())
+	l := c.load()
+	sleep(2)
+	a.show("groups", "--system")
+	killAll(b, witness)
+	sleep(2)
+	old := filepath.Join(c.dir, "old.data")
+	a.pause()
+	t.copyDir(a.data, old)
+	a.resume()
+	c.ready(next.start())
+	third.mayExit.Store(true)
+	eventually(10*time.Second, func() bool { return a.try("drain", third.name).rc == 0 })
+	eventually(20*time.Second, func() bool {
+		return !slices.ContainsFunc(a.groups(), func(g Group) bool { return slices.Contains(g.VoterNodes, third.name) })
+	})
+	third.kill() // it keeps its replicas while b is away, and can be removed with them only if it is dead
+	var o Output
+	if !eventually(20*time.Second, func() bool { o = a.try("remove", third.name); return o.rc == 0 }) {
+		a.show("groups", "--system")
+		t.stop("remove: %v", o)
+	}
+	a.mustServe("P13", "without b", 30*time.Second)
+	sleep(3) // these writes are on a and next alone
+	killAll(a, third)
+	witness.start()
+	sleep(4)
+	next.kill()
+	t.copyDir(old, a.data)
+	a.start().used.Store(true)
+	b.start().used.Store(true)
+	sleep(12)
+	if b.serves() { // then it must have the writes
+		l.stop()
+		c.replay(b.dump(true).Kvs)
+		return
+	}
+	t.logf("with the old disk, b does not serve; a says: %.400s", a.lastLine())
+	next.start()
+	b.mustServe("P10", "with every disk back", 45*time.Second)
+	sleep(2)
+	l.stop()
 	c.verify()
 }

@@ -67,6 +67,11 @@ type Span struct {
 
 func (s Span) has(k string) bool { return !s.System && s.Start <= k && (s.End == "" || k < s.End) }
 
+// confined says whether this is a group's bounds within t/, the prefix with --sites. Its start may be another transaction's key.
+func (s Span) confined() bool {
+	return s.End != s.Start+"\x00" && s.Start >= "t/" && s.End != "" && s.End <= "t0"
+}
+
 type Announcement struct {
 	Spans        []Span
 	Transactions []struct {
@@ -257,11 +262,11 @@ func (t *T) announced(c *Cluster, said Announcement, now []*KV) {
 		present[string(kv.Key)] = true
 	}
 	for _, txn := range said.Transactions {
-		for _, k := range txn.Without {
+		for _, k := range slices.DeleteFunc(slices.Clone(txn.Without), Span.confined) {
 			without[k.Start] = true
 			t.expect(!present[k.Start], "P56", "%s is said to be without effect on %s, which is there", txn.ID, k.Start)
 		}
-		for _, k := range txn.Keys {
+		for _, k := range slices.DeleteFunc(slices.Clone(txn.Keys), Span.confined) {
 			listed[k.Start] = true
 		}
 	}
@@ -270,11 +275,11 @@ func (t *T) announced(c *Cluster, said Announcement, now []*KV) {
 	bounds := map[string][]Span{}
 	for _, txn := range said.Transactions {
 		for _, s := range txn.Without {
-			if s.End == s.Start+"\x00" || s.Start < "t/" || s.End == "" || s.End > "t0" {
+			if !s.confined() {
 				continue
 			}
 			bounds[fmt.Sprint(txn.Revision)] = append(bounds[fmt.Sprint(txn.Revision)], s)
-			for _, k := range txn.Keys {
+			for _, k := range slices.DeleteFunc(slices.Clone(txn.Keys), Span.confined) {
 				bounds[k.Start] = append(bounds[k.Start], s)
 			}
 		}

@@ -26,6 +26,8 @@ func init() {
 		"down":    "is down until it has been replaced, and comes back",
 		"drained": "is drained, by a policy that leaves its site out",
 		"hasty":   "is wiped at once",
+		"gone":    "is lost for good at once",
+		"far":     "stays, and one of those behind the link is wiped at once",
 	} {
 		register("outrun-"+how, "P27 P28", "two replicas behind a thin link are outrun, and two others are drained; the last with the history "+about, func(t *T) { outrun(t, how) })
 	}
@@ -199,6 +201,14 @@ func outrun(t *T, how string) {
 			ms := far.members()
 			return len(ms) == 3 && !slices.ContainsFunc(ms, func(m Member) bool { return m.Replicas == nil || *m.Replicas == 0 || m.Standing == "removed" })
 		}), "P10", "%s is not refilled", last.name)
+	case "far":
+		c.join = append(c.join, last.peer())
+		far.wipe()
+		c.ready(far.start())
+		sleep(20)
+	case "gone":
+		last.wipe()
+		sleep(20)
 	case "down":
 		last.kill()
 		c.ready(c.define("c").start())
@@ -220,6 +230,10 @@ func outrun(t *T, how string) {
 		t.expect(eventually(30*time.Second, func() bool { err = old(n); return err == nil || says(err, "compacted") }) && err == nil, "P27", "%s cannot read a retained revision: %v", n.name, err)
 	}
 	sleep(3)
+	if how == "gone" { // `check` needs every replica
+		c.join = append(c.join, last.peer())
+		c.ready(last.start())
+	}
 	l.stop()
 	c.verify()
 }
