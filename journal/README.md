@@ -95,6 +95,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [third-audit](third-audit.md) | Snapshot reads gave no wrong answer in five million operations, but the 2 s bound was broken on contended keys. |
 | [fourth-audit](fourth-audit.md) | Each of the listed promises against a million answers under faults: which were kept, and which broken. |
 | [fifth-audit](fifth-audit.md) | The same twice more, on later fixes, with long outages, slow disks, floods and outrun replicas. |
+| [sixth-audit](sixth-audit.md) | All 66 promises, now with power cuts, wrong clocks, clean stops and real etcd. Nine are broken. |
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
 | [repair](repair.md) | How tests inject disk faults from outside the server, and how long repairs take. |
 | [first-use](first-use.md) | What following the guides as a new user found. |

@@ -7,6 +7,8 @@ All were tested, seven of them for the first time. No regression was shown. Two 
 - **On slow disks a clean restart outlasts its own [last word](bug-restart-outage.md).** With syncs of 0.7 s the stop went on for 5 s after the word, and the boot took 13 s. Every group then waited for the third voter.
 - **During a drain behind a thin link, requests took up to 3.1 s,** on crowded cores. The cause was not found.
 
+That commit had a fix for clean restarts which [has since been undone](bug-restart-outage.md). So `restart`, `restarts` and the clean stops below wait for the third voter again, and break P17.
+
 ## Method
 
 Every node was its own process, on ten cores of one machine, whose disk was shared with other work. Requests and answers were recorded and replayed on a model.
