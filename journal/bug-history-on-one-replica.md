@@ -59,10 +59,12 @@ On the wire there are two new messages, which an older node drops, three fields 
 
 These tests are in `lab/sim/lost_history_test.go`, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.
 
-**Also open: a hastened page can hold up writes.** Until the link's capacity is known a page is up to 256 KiB, and up to 1 MiB if the link is not even known to be thin. Across 1 Mbit/s the first held a put
-for 2.2 s, and the second made it time out after 8 s. In a trial in which the link had been full before, the pages began small, but one of 850 KiB still followed and held a put for 7.3 s.
-`TestAHastenedFetchOverALinkOfUnknownCapacityHoldsUpNoWrite` is expected to fail. A fixed size of 32 KiB keeps every put under 0.5 s, but is too slow for `TestHistoryThatIsShortOfCopiesIsFetchedInTheForeground`.
-So a page should start at that size, and grow only while the last one crossed quickly.
+**A hastened page held up writes.** The sender sized it by what it knew of the link, so it was up to 1 MiB if that was nothing, or out of date. Across 1 Mbit/s a put then waited 2.2 s, or timed out after 8 s.
+Now the receiver times each answer, and its query bounds the next. The first is 32 KiB, as is one from another sender or after a pause of a second. Each is at most twice the last, and no more than would cross
+in 0.3 s at the last one's rate. A fixed 32 KiB was too slow for `TestHistoryThatIsShortOfCopiesIsFetchedInTheForeground`.
+That costs a field in the query, and up to five round trips to reach the full size. Where other traffic delays each answer by over 0.3 s, they stay at 32 KiB. If a fast link turns thin in the midst of a fetch,
+writes still wait for the one page that is under way, as they would for 1 MiB of log entries.
+The tests are `TestAHastenedFetchOverALinkOfUnknownCapacityHoldsUpNoWrite` and `...OfOutdatedCapacity...`.
 
 **Tests.** In `lab/sim`: `TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt`, `TestTheLastReplicaWithARetainedRevisionStays` and `...WhileItIsDown`, `keeper_test.go`, `copies_of_history_test.go`, and `backfill_test.go`,
 which has the merges. In `mvcc`: `backfill_test.go`. Most seeds with thin links now leave out history of any size, and the witness reads back all that is fetched.

@@ -12,7 +12,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // retainAll pins every revision for longer than any test lasts.
@@ -201,9 +200,6 @@ func TestAHastenedFetchOverALinkOfUnknownCapacityHoldsUpNoWrite(t *testing.T) {
 	const rate, rows, size = 125e3, 100, 12 << 10
 	for name, thin := range map[string]uint64{"not known to be thin": 0, "known only to be thin": 1<<2 | 1<<3} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Fails(t, "bug-history-on-one-replica.md", `a put took .* while the history was fetched`) {
-				return
-			}
 			s := newScript(t, 1, 1, 1)
 			// The pages that withholdHistory empties would still cross the link.
 			mend := s.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.HistoryQuery](m) })
@@ -233,6 +229,63 @@ func TestAHastenedFetchOverALinkOfUnknownCapacityHoldsUpNoWrite(t *testing.T) {
 				}
 				if s.now > end {
 					t.Fatal("node 3 has not fetched the history")
+				}
+			}
+		})
+	}
+}
+
+// What is known of the links is out of date when nodes 2 and 3 come to fetch small values across 1 Mbit/s.
+func TestAHastenedFetchOverALinkOfOutdatedCapacityHoldsUpNoWrite(t *testing.T) {
+	t.Parallel()
+	const rate, rows, size = 125e3, 300, 12 << 10
+	for _, before := range []string{"it was full", "it carried large pages"} {
+		t.Run(before, func(t *testing.T) {
+			s, sent, allowed := newScript(t, 1, 1, 1), 0, 0
+			mend := s.network.censor(func(_ *machine, m wire.Message) bool {
+				if page, ok := m.(*wire.HistoryPage); ok {
+					sent += len(page.Data)
+				}
+				return is[*wire.HistoryQuery](m) && sent >= allowed
+			})
+			s.move(0, 1)
+			s.put(1, 0, bound)
+			first := s.clients.workload.modified[0]
+			s.retainAll()
+			for range rows {
+				s.write(1, 0, size)
+				s.expect(bound, s.clients.idle)
+			}
+			s.put(1, 0, bound)
+			s.sleep(5 * time.Second)
+			s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+			s.quorum(1, 2, 3)
+			if before == "it carried large pages" {
+				allowed = 2 << 20
+				if s.sleep(10 * time.Second); sent < allowed {
+					t.Fatal("the fetches have not begun")
+				}
+			}
+			s.network.capacity.limit(1, rate, 0)
+			s.network.capacity.limit(2, rate, 0)
+			if before == "it was full" {
+				for range 10 {
+					s.write(1, 1, 100<<10)
+					s.expect(10*bound, s.clients.idle)
+				}
+				s.sleep(time.Second)
+			}
+			if s.fetched(2, first)() == nil || s.fetched(3, first)() == nil {
+				t.Fatal("a node has all the history")
+			}
+			mend()
+			for end := s.now + 2*time.Minute; s.fetched(2, first)() != nil && s.fetched(3, first)() != nil; s.sleep(50 * time.Millisecond) {
+				began, put := s.now, s.startPuts(1, 1)
+				if s.expect(10*bound, s.clients.idle); put.err != nil || s.now-began > bound/2 {
+					t.Fatalf("a put took %v while the history was fetched: %v", s.now-began, put)
+				}
+				if s.now > end {
+					t.Fatal("no node has fetched the history")
 				}
 			}
 		})

@@ -22,6 +22,9 @@ const (
 	chunksInPage = 4
 	// A page ends with a whole version. If that makes a hastened one too large by more than this, it goes in pieces.
 	pageSlack = 32 << 10
+	// Hastened answers start at firstAnswer bytes, and do so again after a pause of forgetPace. They grow while they
+	// cross the link within answerTime, which is how long log entries wait behind each.
+	firstAnswer, answerTime, forgetPace = 32 << 10, 300 * time.Millisecond, time.Second
 	// After a page has crossed a thin link, its receiver rests for this many times as long as that took.
 	thinRest = 3
 	// askAgainAfter is the pause once every other replica has been asked in vain, and distrustFor that after a page
@@ -51,6 +54,20 @@ type Backfiller struct {
 	reading   int // the pages that are being read for others
 
 	partial wire.HistoryPage // the pieces of a page that have come so far
+	pace    pace
+}
+
+// A pace is the size of the next hastened answer. What the sender knows of its link may be nothing, or out of date.
+type pace struct {
+	size int
+	from plan.NodeID   // that sent the last
+	at   clock.Instant // when that came
+}
+
+// after returns the size that follows an answer of so many bytes, which took so long to cross the link.
+func (p pace) after(bytes int, took time.Duration) int {
+	inTime := int64(bytes) * int64(answerTime) / int64(max(took, time.Millisecond))
+	return max(firstAnswer, int(min(inTime, int64(max(p.size, 2*min(bytes, p.size))))))
 }
 
 // A Fill is how far one replica's backfill has come. The zero value is for one that has not begun, and the host must
@@ -128,6 +145,12 @@ func (b *Backfiller) Ask(state *group.State, f *Fill, hasten bool) {
 	if query.Hasten = hasten; hasten && b.partial.Query == f.query {
 		query.Resume = b.nextPiece()
 	}
+	if !hasten || b.pace.from != b.asked || now.Sub(b.pace.at) > forgetPace {
+		b.pace = pace{size: firstAnswer}
+	}
+	if hasten {
+		query.Size = b.pace.size
+	}
 	b.Out.Send(b.asked, wire.Client, &query)
 }
 
@@ -140,7 +163,7 @@ func (b *Backfiller) nextPiece() wire.Piece {
 // Answer sends a page, or says that it will not. state is nil unless the node has a replica of the group in service.
 func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.State) {
 	page, rest := &wire.HistoryPage{Query: *q}, q.Rest
-	page.Query.Hasten, page.Query.Resume = false, wire.Piece{}
+	page.Query.Hasten, page.Query.Resume, page.Query.Size = false, wire.Piece{}, 0
 	lane, room := wire.Bulk, b.Out.Room(to, wire.Bulk) > 0
 	if q.Hasten { // a lane that is always busy never has Room, and its one page in flight is the fetch's turn
 		lane, room = wire.Log, b.Out.Queued(to, wire.Log) <= 2*laneLimit
@@ -157,7 +180,7 @@ func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.S
 		size = b.Knobs.ChunkBytes // entries wait behind it, and the lane's limit may date from a faster link
 	}
 	if thin || q.Hasten {
-		size = min(size, b.Out.Share(to, lane))
+		size = min(size, b.Out.Share(to, lane), cmp.Or(q.Size, size))
 	}
 	view, limit := b.Store.View(), min(cmp.Or(q.Resume.Limit, size), chunksInPage*b.Knobs.ChunkBytes)
 	b.reading++
@@ -215,7 +238,9 @@ func (b *Backfiller) mayGive(to plan.NodeID, q *wire.HistoryQuery, state *group.
 // Receive takes in an answer. f is nil unless the node has a replica of the group whose fill Fits.
 func (b *Backfiller) Receive(from plan.NodeID, m *wire.HistoryPage, f *Fill) {
 	if from == b.asked && m.Query == b.awaited {
-		b.asked = 0
+		if b.asked = 0; len(m.Data) > 0 {
+			b.pace = pace{b.pace.after(len(m.Data), b.Clock.Since(b.askedAt)-b.Peers.RTT(from)), from, b.Clock.Now()}
+		}
 	}
 	if f == nil || m.Query != f.query || len(m.Data) == 0 || b.checking {
 		return

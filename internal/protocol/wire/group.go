@@ -150,9 +150,11 @@ type (
 		Group plan.GroupID
 		Era   uint64 // of the sender's state
 		Rest  mvcc.Backfill
-		// Hasten asks for it in the foreground, and Resume for its next piece. The answer repeats neither.
+		// Hasten asks for it in the foreground, and Resume for its next piece. Size, if set, is about the most that a
+		// hastened answer may carry. The answer repeats none of these.
 		Hasten bool
 		Resume Piece
+		Size   int
 	}
 	// A Piece is a place in a page of history that is too large to send at once.
 	Piece struct {
@@ -333,6 +335,8 @@ func (m *HistoryQuery) Code(c *codec.Coder) {
 	codec.Struct(c, 3, &m.Rest)
 	codec.Bool(c, 4, &m.Hasten)
 	codec.Struct(c, 5, &m.Resume)
+	codec.Int(c, 6, &m.Size)
+	c.Require(m.Size >= 0)
 }
 
 // Code implements codec.Value.
