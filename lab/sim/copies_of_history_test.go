@@ -162,6 +162,16 @@ func TestHistoryThatIsShortOfCopiesIsFetchedInTheForeground(t *testing.T) {
 // Each old version takes 4 s to cross the link, and node 3 is needed for every write once node 2 has crashed.
 func TestAHastenedFetchOfLargeValuesHoldsUpNoWrite(t *testing.T) {
 	t.Parallel()
+	fetchLargeValues(t, true)
+}
+
+// Small pieces make no queue, so a lane soon seems fast again, unless its link is known to be thin.
+func TestAHastenedFetchHoldsUpNoWriteOnALinkThatIsNotKnownToBeThin(t *testing.T) {
+	t.Parallel()
+	fetchLargeValues(t, false)
+}
+
+func fetchLargeValues(t *testing.T, knownThin bool) {
 	const rate, rows, size = 256 << 10, 4, 1 << 20
 	s := newScript(t, 1, 1, 1)
 	mend := s.withholdHistory()
@@ -180,7 +190,9 @@ func TestAHastenedFetchOfLargeValuesHoldsUpNoWrite(t *testing.T) {
 	if s.fetched(2, first)() == nil || s.fetched(3, first)() == nil {
 		t.Fatal("a node was sent all the history")
 	}
-	s.tuning.knobs.AssumeThin = 1<<2 | 1<<3
+	if knownThin {
+		s.tuning.knobs.AssumeThin = 1<<2 | 1<<3
+	}
 	s.network.capacity.limit(1, rate, 0)
 	s.network.capacity.limit(2, rate, 0)
 	s.network.disturb(&linkFault{lanes: [wire.Lanes]bool{wire.Bulk: true}, loss: 1}, func(int, int) bool { return true })
@@ -319,5 +331,47 @@ func TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStays(t *testing.T) {
 	s.expectVersion(s.startReadAt(3, 0, first))
 	if kept.Has(2) {
 		t.Errorf("the group kept %v", kept)
+	}
+}
+
+// Node 2 fetches for two groups, whose old versions each come in many pieces. The sender refuses every third, as it
+// does while a large entry fills its lane.
+func TestGroupsDoNotDiscardEachOthersPiecesOfHistory(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1)
+	mend := s.withholdHistory()
+	s.move(0, 1)
+	s.put(1, 0, bound)
+	first := s.clients.workload.modified[0]
+	s.retainAll()
+	for _, key := range []int{0, 2} {
+		s.write(1, key, 1<<20)
+		s.expect(bound, s.clients.idle)
+		s.put(1, key, bound)
+	}
+	s.sleep(5 * time.Second)
+	s.addWithoutHistory(plan.Nodes{1}, 2)
+	s.cutAt(2)
+	s.sleep(2 * time.Second)
+	if s.fetched(2, first)() == nil {
+		t.Fatal("node 2 was sent all the history")
+	}
+	s.tuning.knobs.AssumeThin = 1 << 2
+	s.network.capacity.limit(1, 256<<10, 0)
+	s.network.disturb(&linkFault{lanes: [wire.Lanes]bool{wire.Bulk: true}, loss: 1}, func(int, int) bool { return true })
+	mend()
+	pieces := 0
+	s.network.censor(func(_ *machine, m wire.Message) bool {
+		if page, ok := m.(*wire.HistoryPage); ok && page.Piece.Total > 0 {
+			if pieces++; pieces%3 == 0 {
+				page.Data, page.Piece = nil, wire.Piece{}
+			}
+		}
+		return false
+	})
+	began := s.now
+	s.expect(2*time.Minute, s.fetched(2, first))
+	if t.Logf("%d pieces took %v", pieces, s.now-began); pieces < 8 {
+		t.Error("too few were refused")
 	}
 }

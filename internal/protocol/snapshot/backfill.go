@@ -22,6 +22,8 @@ const (
 	chunksInPage = 4
 	// A page ends with a whole version. If that makes a hastened one too large by more than this, it goes in pieces.
 	pageSlack = 32 << 10
+	// maxHastened bounds a hastened page or piece. Small ones make no queue, so their lane soon seems fast again.
+	maxHastened = 256 << 10
 	// After a page has crossed a thin link, its receiver rests for this many times as long as that took.
 	thinRest = 3
 	// askAgainAfter is the pause once every other replica has been asked in vain, and distrustFor that after a page
@@ -51,6 +53,7 @@ type Backfiller struct {
 	reading   int // the pages that are being read for others
 
 	partial wire.HistoryPage // the pieces of a page that have come so far
+	pieceAt clock.Instant    // when the last of those came
 }
 
 // A Fill is how far one replica's backfill has come. The zero value is for one that has not begun, and the host must
@@ -106,6 +109,10 @@ func (b *Backfiller) Ask(state *group.State, f *Fill, hasten bool) {
 	if now < f.retryAt {
 		return
 	}
+	// There is room for the pieces of one page. If each group discarded another's at a refusal, none might ever finish.
+	if hasten && b.partial.Piece.Total > 0 && b.partial.Query.Group != state.ID && now.Sub(b.pieceAt) < stallTimeout {
+		return
+	}
 	untried := slices.DeleteFunc(slices.Clone(state.Plan.Replicas), func(id plan.NodeID) bool {
 		return id == b.Self || f.tried.Has(id) || !b.Peers.Health(id).Alive()
 	})
@@ -156,6 +163,9 @@ func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.S
 	if thin && q.Hasten {
 		size = b.Knobs.ChunkBytes // entries wait behind it, and the lane's limit may date from a faster link
 	}
+	if q.Hasten {
+		size = min(size, maxHastened)
+	}
 	if thin || q.Hasten {
 		size = min(size, b.Out.Share(to, lane))
 	}
@@ -196,7 +206,7 @@ func (b *Backfiller) assemble(from plan.NodeID, m *wire.HistoryPage, f *Fill) []
 	if b.partial.Query != m.Query || b.nextPiece() != m.Piece {
 		return nil
 	}
-	f.source, f.tried = from, nil
+	f.source, f.tried, b.pieceAt = from, nil, b.Clock.Now()
 	data := append(b.partial.Data, m.Data...)
 	if b.partial.Data = data; len(data) < m.Piece.Total {
 		return nil
