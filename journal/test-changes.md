@@ -228,3 +228,19 @@ Eight tests of floods, which give a bystander one second, run in a step of their
 `TestValuesThatAreNotReturnedTakeNoMemory` allowed its node a peak of 512 MiB, and failed in 12 runs of 25. A new node has 830 MB of heap that it has not touched, mostly its
 cache. Once it is busy, `hugepages` touches all that and a quarter more, unless the pages come slowly, and the test's own put was enough to start it. The test raced with that, and
 it was no part of the request. Now the request may allocate 256 MiB in all, garbage included, and the peak must be within the node's limit. If the values are fetched, it fails with 11,700 MiB.
+
+## Later changes that are looser
+
+Each was read by somebody who had not made it.
+
+| change | why |
+| --- | --- |
+| `TestValuesThatAreNotReturnedTakeNoMemory` allows a peak of 2,048 MiB, and not 512 | See above. The new limit on what the request allocates is the stricter test of its bug. |
+| `TestAMergeInACutNamesTheNodeThatItNeeds` wants the command to name the node within 5 s, and not to end by then | [A merge waits out a short outage](bug-merge-in-a-cut.md), by design. The test was marked as failing. It now also wants the keys served, and the merge to end after the cut. |
+| `TestAReadOfThePastInALongCutHasAHeaderOfThePresent` pins the revision that it reads | That had expired, and the read raced with its collection. With the pin it still fails on the code of its bug, with the same header. |
+| `TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong` offers 55% of the link for 4 s, and not two thirds for 12 s | The old load broke the bound with no change of leader, which is now a failure that the mark does not excuse. The bound is the same, and it is [still expected to fail](bug-far-leader.md). No test now has the old load. |
+| In `txn/testdata/turns-full` a second connection's request waits for one of the first's, and not for none | [A large request is no longer overtaken](bug-one-client-stalls.md) once its turn has come. Service in order of arrival would still fail it. |
+| `TestAFloodOfPutsHasNoOtherClientsRefused` fails for want of throttling only if it has sent 20,000 puts in 20 s | A slow machine never closes the throttle, and there the test proves little. What it asks for the bystander is the same. |
+| In `snapshot/testdata/refill` the pinned groups that may not share a place have 32,000 bytes, and not 2,000 | Smaller ones [now share in proportion](bug-refill-burst.md), by design. |
+| `TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp` kills the node that fetches the second copy, and not the first | [Two copies now stay](bug-history-on-one-replica.md). It passes even if history counts before it is flushed. `TestFetchedHistoryIsNoCopyUntilItIsFlushed` does not. |
+| The dashboard's tests give the browser as long to start as any other step | It was slow to start on a crowded machine. No limit on the store has changed. |
