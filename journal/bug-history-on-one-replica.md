@@ -24,7 +24,7 @@ history were then replaced or lost their disks, within the retention, it was gon
 - **Too few copies hasten the fetch.** Once a second the leader says so, in an empty append, to the replicas that lack the history. Their pages then go on the lane of the log entries,
   with no rests. Their answers tell the leader when they are done.
   A page that one large value has made too big goes in pieces. Sent whole, values of 1 MiB held up every write across 2 Mbit/s for 4 s, and across 1 Mbit/s made them fail.
-  No piece is over 256 KiB: small ones make no queue, so a lane that was not known to be thin soon seemed fast again, and the rest of each value held up writes for 3 s.
+  For a minute after its lane was slow, no piece is over 256 KiB: small ones make no queue, so a lane that was not known to be thin soon seemed fast again, and the rest of each value held up writes for 3 s.
   Other groups wait while pieces are coming. Each used to discard another's at a refusal, and none finished (`sim.TestGroupsDoNotDiscardEachOthersPiecesOfHistory`).
 - **A split waits** while the last replica that has it is down or behind, or while one of too few is down or needs a snapshot. It would otherwise be sent a snapshot of the left half, which clears the right.
 - **A merge waits** until the leader of the right half has the history of both halves on its node.
@@ -35,7 +35,7 @@ A second snapshot with history was the other design. It takes a leader or reader
 
 **Cost.** The history crosses the link after all, on the background lane, one page at a time for each node. Behind a thin link it takes a quarter of the time at most (15% of
 1 MB/s in simulation), so much of a flood's expires first. A hastened fetch takes most of the link, and writes across it wait behind one page: in simulation the slowest took 0.2 s, and 0.1 s without.
-A page is up to 256 KiB until the link's capacity is known, which at 1 Mbit/s takes 2 s. On a fast link a hastened fetch gets only that much in each round trip.
+A page is up to 256 KiB until the link's capacity is known, which at 1 Mbit/s takes 2 s. If nothing has yet shown the link to be slow, the first is of 1 MiB or so, which held up writes across 2 Mbit/s for 4 s.
 A move, drain, split or merge that waits for history ends when that has been fetched, or has expired or been compacted. With 41 MiB of it behind 17 Mbit/s, drains that could take 2 s took 35 to 60 s.
 A node that was frozen with its clocks stopped sees a jump too, and so can make nodes that have just started wait for expired history, for one retention at most.
 The group reports the reason `history`, and so does a split or merge that times out. While a replica that is down stays, a reader needs one more grant for its lease.

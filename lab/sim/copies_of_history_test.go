@@ -166,7 +166,7 @@ func TestAHastenedFetchOfLargeValuesHoldsUpNoWrite(t *testing.T) {
 }
 
 // Small pieces make no queue, so a lane soon seems fast again, unless its link is known to be thin.
-func TestAHastenedFetchHoldsUpNoWriteOnALinkThatIsNotKnownToBeThin(t *testing.T) {
+func TestAHastenedFetchStaysInPiecesOnALinkThatIsNotKnownToBeThin(t *testing.T) {
 	t.Parallel()
 	fetchLargeValues(t, false)
 }
@@ -198,6 +198,9 @@ func fetchLargeValues(t *testing.T, knownThin bool) {
 	s.network.disturb(&linkFault{lanes: [wire.Lanes]bool{wire.Bulk: true}, loss: 1}, func(int, int) bool { return true })
 	mend()
 	s.after(6*time.Second, func() { s.crash(s.byID[2]) })
+	if !knownThin {
+		s.sleep(7 * time.Second) // in which the first page goes whole, like any first burst
+	}
 	for end := s.now + 2*rows*size*time.Second/rate; s.fetched(3, first)() != nil; s.sleep(100 * time.Millisecond) {
 		if s.put(1, 1, bound); s.now > end {
 			t.Fatal("node 3 has not fetched the history")

@@ -69,6 +69,12 @@ func (o *Outbox) Slow(to plan.NodeID, lane wire.Lane) bool {
 	return o.peek(to, lane).standing(o.now()) || o.config.Links.Full(to)
 }
 
+// WasSlow reports whether a lane has had a queue that stood for QueueTime, within some time.
+func (o *Outbox) WasSlow(to plan.NodeID, lane wire.Lane, within time.Duration) bool {
+	at := o.peek(to, lane).slowAt
+	return at != 0 && o.now().Sub(at) < within
+}
+
 // Share returns about how many bytes of one sender's entries a lane carries in QueueTime.
 func (o *Outbox) Share(to plan.NodeID, lane wire.Lane) int {
 	q := o.peek(to, lane)

@@ -22,8 +22,9 @@ const (
 	chunksInPage = 4
 	// A page ends with a whole version. If that makes a hastened one too large by more than this, it goes in pieces.
 	pageSlack = 32 << 10
-	// maxHastened bounds a hastened page or piece. Small ones make no queue, so their lane soon seems fast again.
-	maxHastened = 256 << 10
+	// A hastened page or piece is of maxHastened at most, for waryFor after its lane was slow. Small ones make no queue,
+	// so the lane soon seems fast again.
+	maxHastened, waryFor = 256 << 10, time.Minute
 	// After a page has crossed a thin link, its receiver rests for this many times as long as that took.
 	thinRest = 3
 	// askAgainAfter is the pause once every other replica has been asked in vain, and distrustFor that after a page
@@ -163,7 +164,7 @@ func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.S
 	if thin && q.Hasten {
 		size = b.Knobs.ChunkBytes // entries wait behind it, and the lane's limit may date from a faster link
 	}
-	if q.Hasten {
+	if q.Hasten && b.Out.WasSlow(to, lane, waryFor) {
 		size = min(size, maxHastened)
 	}
 	if thin || q.Hasten {
