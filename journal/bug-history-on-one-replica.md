@@ -24,6 +24,8 @@ history were then replaced or lost their disks, within the retention, it was gon
 - **Too few copies hasten the fetch.** Once a second the leader says so, in an empty append, to the replicas that lack the history. Their pages then go on the lane of the log entries,
   with no rests. Their answers tell the leader when they are done.
   A page that one large value has made too big goes in pieces. Sent whole, values of 1 MiB held up every write across 2 Mbit/s for 4 s, and across 1 Mbit/s made them fail.
+  Small pieces make no queue, so a lane that was not known to be thin soon seemed fast again, and the rest of each value held up writes for 3 s. The receiver now bounds their size too: see below.
+  Other groups wait while pieces are coming. Each used to discard another's at a refusal, and none finished (`sim.TestGroupsDoNotDiscardEachOthersPiecesOfHistory`).
 - **A split waits** while the last replica that has it is down or behind, or while one of too few is down or needs a snapshot. It would otherwise be sent a snapshot of the left half, which clears the right.
 - **A merge waits** until the leader of the right half has the history of both halves on its node.
 - **A jump of the cluster time** ends none of these waits (`upkeep/gc.go`). A node that has seen it says in its heartbeats which revisions are retained, since one that was down cannot

@@ -54,6 +54,7 @@ type Backfiller struct {
 	reading   int // the pages that are being read for others
 
 	partial wire.HistoryPage // the pieces of a page that have come so far
+	pieceAt clock.Instant    // when the last of those came
 	pace    pace
 }
 
@@ -121,6 +122,10 @@ func (b *Backfiller) Idle(hasten bool) bool {
 func (b *Backfiller) Ask(state *group.State, f *Fill, hasten bool) {
 	now := b.Clock.Now()
 	if now < f.retryAt {
+		return
+	}
+	// There is room for the pieces of one page. If each group discarded another's at a refusal, none might ever finish.
+	if hasten && b.partial.Piece.Total > 0 && b.partial.Query.Group != state.ID && now.Sub(b.pieceAt) < stallTimeout {
 		return
 	}
 	untried := slices.DeleteFunc(slices.Clone(state.Plan.Replicas), func(id plan.NodeID) bool {
@@ -219,7 +224,7 @@ func (b *Backfiller) assemble(from plan.NodeID, m *wire.HistoryPage, f *Fill) []
 	if b.partial.Query != m.Query || b.nextPiece() != m.Piece {
 		return nil
 	}
-	f.source, f.tried = from, nil
+	f.source, f.tried, b.pieceAt = from, nil, b.Clock.Now()
 	data := append(b.partial.Data, m.Data...)
 	if b.partial.Data = data; len(data) < m.Piece.Total {
 		return nil
