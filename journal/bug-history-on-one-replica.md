@@ -25,7 +25,9 @@ history were then replaced or lost their disks, within the retention, it was gon
   with no rests. Their answers tell the leader when they are done.
   A page that one large value has made too big goes in pieces. Sent whole, values of 1 MiB held up every write across 2 Mbit/s for 4 s, and across 1 Mbit/s made them fail.
 - **A split waits** while the last replica that has it is down or behind, or while one of too few is down or needs a snapshot. It would otherwise be sent a snapshot of the left half, which clears the right.
-- **A merge waits** until the leader of the right half has the history of both halves on its node.
+- **A merge waits** until the leader of the right half has the history of both halves on its node. A replica that is far behind seems to lack none, so the leader of the left half
+  checks again: it declines unless that node's replica is caught up and lacks none, or its own node has both halves. The right half is then frozen for a round trip about once a second, until one of them has.
+  The offer names that node in a new field.
 - **A jump of the cluster time** ends none of these waits (`upkeep/gc.go`). A node that has seen it says in its heartbeats which revisions are retained, since one that was down cannot
   tell it from a long outage. That one remembers, and passes nothing on. A read that seems too old is still asked again of the replicas that are up.
 
@@ -54,8 +56,7 @@ On the wire there are two new messages, which an older node drops, three fields 
   A node forgets what it saw when it restarts: `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoRunningNodeSaw`.
 - It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.
 - It is lost if it has no room to keep its history under a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom`. Its disk need not be full, since the two may take only half of what is free.
-- A merge is checked only before its freeze, so a snapshot without history that the leader's node installs afterwards can lose some too. A replica that is far behind seems to lack none, so
-  this takes no race: `TestAMergeLosesNoHistoryToASnapshotThatComesAfterItsFreeze`.
+- It is lost if the one node that has both halves falls behind just as a merge is proposed, and then needs a snapshot. No test shows this yet.
 
 These tests are in `lab/sim/lost_history_test.go`, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.
 

@@ -185,9 +185,6 @@ func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoRunningNodeSa
 // lack none, but only because it is far behind. It is sent a snapshot without history once the merge has begun.
 func TestAMergeLosesNoHistoryToASnapshotThatComesAfterItsFreeze(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s := newScript(t, 1, 1)
 	mend := s.withholdHistory()
 	s.move(0, 1, 2)

@@ -147,3 +147,19 @@ func (rep *localReplica) requestMerge() {
 	rep.mergeHeldAt = 0
 	rep.stepMerge(step)
 }
+
+// vetHistory returns an offer to merge, or one that must be declined if no node is sure to have the history of both
+// halves. The sender has checked its own, but cannot know that its replica of this half is so far behind that it is to be
+// replaced by a snapshot. This leader can.
+func (rep *localReplica) vetHistory(offer *wire.Absorb) *wire.Absorb {
+	h := rep.host
+	gc, right := h.maintainer.gc, h.replicas.Get(offer.Right.Group)
+	if right == nil || !rep.replica.Leads() || !gc.LacksHistory(rep.state()) && !gc.LacksHistory(right.state()) ||
+		rep.replica.Leadership().HasAllHistory(offer.Keeper) {
+		return offer
+	}
+	rep.mergeHeldAt = h.node.Clock.Now()
+	futile := *offer
+	futile.FrozenAt = group.Position{}
+	return &futile
+}

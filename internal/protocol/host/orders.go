@@ -130,7 +130,7 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		rep.requestMerge()
 	case *wire.Absorb:
 		defer rep.drain()
-		if rep.replica.Steering().Absorb(order) {
+		if rep.replica.Steering().Absorb(rep.vetHistory(order)) {
 			return wire.Reply{Outcome: group.Outcome{Status: group.Refused}}
 		}
 		if state.Right != order.Right.Group {

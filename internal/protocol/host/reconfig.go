@@ -118,6 +118,9 @@ func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
 	case step.Freeze && rep.mayFreeze():
 		rep.replica.Steering().Freeze()
 	case step.Offer != nil:
+		if !h.maintainer.gc.LacksHistory(rep.state()) {
+			step.Offer.Keeper = h.node.Self
+		}
 		h.order(step.Offer, inspectTimeout, func(reply *wire.Reply, err error) {
 			rep.merger.Answered(step.Offer, err == nil && reply.Outcome.Status == group.Refused)
 		})

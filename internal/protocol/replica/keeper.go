@@ -48,6 +48,11 @@ func (l *Leadership) offersFrom(id plan.NodeID) kv.Revision {
 	return l.historyFrom(id)
 }
 
+// HasAllHistory reports whether a follower is caught up, and lacks no revision that is retained.
+func (l *Leadership) HasAllHistory(id plan.NodeID) bool {
+	return l.follower(id) != nil && l.memberCondition(id).CaughtUp && l.historyFrom(id) == 0
+}
+
 // copiesOf counts those of some replicas that are in working order, and have the history from a revision on. One that is
 // leaving counts only as the first in its site, or the two ends of a move would stand in for a copy in another site.
 func (l *Leadership) copiesOf(from kv.Revision, among plan.Nodes) int {
