@@ -18,6 +18,8 @@ history were then replaced or lost their disks, within the retention, it was gon
 - **Enough copies stay** (`replica/keeper.go`). While some replica lacks history, one that has it is removed only if as many others have it as make a majority of the goal's voters.
   One that is leaving counts only if its site has no other, or the two ends of a move within a site would let the only copy outside that site go.
   It gives up its vote and its lease as before. It stays while it is down too, and reads of those revisions wait for it.
+  If keeping one that is down would make evicting a reader need more replicas, it stays only if it may have the last copy, as any may that the leader has not heard from in its term.
+  The group then has no readers until it has gone or is back, or one more failure could stop writes.
   Its site is given no further replica meanwhile, if the other sites would then have fewer than half and could not evict its reader. A replica that is out of order is replaced all the same.
   It stays even if its disk is full, though the group then takes no puts until the history has been fetched: seed 32 of `TestRehearsals` lost a revision by giving it up.
   It also stays while its node says that it has no replica, as one that is behind on a split does, and after a snapshot has left its history [below a gap](bug-kept-history.md).
@@ -48,10 +50,6 @@ On the wire there are two new messages, which an older node drops, three fields 
   "Compacted" is then the least wrong answer. It says that the revision will never be readable, and clients answer it by reading the present. Any other error has them try again in vain until it expires.
 - A split does not wait for a second copy that merely lags. If that then needs a snapshot it loses its right half, until a hastened fetch has restored that.
   One lost disk is then enough: `TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags`.
-- It is given up if it is down, and keeping it would make evicting a reader need more replicas.
-  That takes an even number of replicas, some of them learners (`TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownBesideALearner`), or two that are down.
-  Of those two the one with less history goes first, but a leader that has heard from neither in its term cannot tell which that is
-  (`TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStaysUnderANewLeader`).
 - It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
   A node forgets what it saw when it restarts: `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoRunningNodeSaw`.
 - It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.

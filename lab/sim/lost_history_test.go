@@ -2,9 +2,11 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -48,9 +50,6 @@ func (s *script) outrunLog(through plan.NodeID, key int) {
 // The group is to have three voters and a learner. With node 1 as a fifth replica, evicting a reader would take three.
 func TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownBesideALearner(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s, first := withOneKeeperOfFive(t)
 	s.crash(s.byID[1])
 	s.sleep(time.Second)
@@ -65,9 +64,6 @@ func TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownBesideALearner(t *
 // This is TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStays, but the leader has heard from neither in its term.
 func TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStaysUnderANewLeader(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s, first := withOneKeeperOfFive(t)
 	s.crash(s.byID[1])
 	s.crash(s.byID[2])
@@ -79,6 +75,32 @@ func TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStaysUnderANewLeader(t *tes
 	s.bootAll(1, 2)
 	s.sleep(time.Second)
 	s.expectVersion(s.startReadAt(4, 0, first))
+}
+
+// With nodes 1 and 2 kept, the two that are left after one more failure could not evict a reader.
+func TestReplicasThatStayWhileTheyAreDownLetNoFailureStopWrites(t *testing.T) {
+	t.Parallel()
+	for _, fails := range []plan.NodeID{4, 5} {
+		t.Run(fmt.Sprint("node ", fails), func(t *testing.T) {
+			s, first := withOneKeeperOfFive(t)
+			s.crash(s.byID[1])
+			s.crash(s.byID[2])
+			s.sleep(time.Second)
+			s.aimAtQuorum(4, 1, 2, 3, 5)
+			s.sleep(2 * time.Second)
+			rest := plan.Nodes{3, 4, 5}
+			s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: 4, Replicas: rest, Voters: rest, Readers: rest})
+			s.sleep(2 * time.Second)
+			if b := s.leaders()[keys.Users.Start].Blocker(); !b.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{1, 2}}) {
+				t.Errorf("the leader waits for %+v", b)
+			}
+			s.crash(s.byID[fails])
+			s.put(3, 1, bound)
+			s.bootAll(1, 2, fails)
+			s.expectVersion(s.startReadAt(3, 0, first))
+			s.expect(retention+bound, s.inPlace)
+		})
+	}
 }
 
 // This is TestASplitWaitsForTheSecondReplicaWithARetainedRevision, but node 2 is up, and needs a snapshot only later.

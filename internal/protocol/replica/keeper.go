@@ -90,10 +90,27 @@ func (l *Leadership) keepsHistory(id plan.NodeID, copies int) bool {
 	if f.Declined() && l.node.Peers.Membership().Bars(l.state.Span, plan.Nodes{id}) {
 		return false
 	}
-	if c := l.memberCondition(id); c.Removed || !c.Alive && !l.affordsDown(from) {
+	c, others := l.memberCondition(id), replicas.Without(id)
+	if c.Removed {
 		return false
 	}
-	return l.copiesOf(from, replicas.Without(id)) < copies
+	if !c.Alive && !l.affordsDown(from) { // it stays only if it may have the last copy, and then at the cost of the readers
+		hasMore := func(other plan.NodeID) bool {
+			f := l.follower(other)
+			return f != nil && f.Match() > 0 && !l.memberCondition(other).Removed && l.historyFrom(other) < from
+		}
+		return l.copiesOf(from, others) == 0 && !slices.ContainsFunc(others, hasMore)
+	}
+	return l.copiesOf(from, others) < copies
+}
+
+// forgoesReaders reports whether a replica stays for its history although it is down, and the group cannot afford that.
+// One more failure could then leave too few replicas to evict a reader, which would stop writes. So there are none.
+func (l *Leadership) forgoesReaders() bool {
+	p := l.state.Plan
+	return slices.ContainsFunc(p.Replicas, func(id plan.NodeID) bool {
+		return !p.Goal.Replicas.Has(id) && !l.memberCondition(id).Alive && !l.affordsDown(l.offersFrom(id)) && l.keepsHistory(id, 1)
+	})
 }
 
 // HastenHistory tells the followers that lack history to fetch it in the foreground, if too few of the replicas that are
@@ -122,7 +139,7 @@ func (l *Leadership) HastenHistory() (self, some bool) {
 	return self, some
 }
 
-// affordsDown reports whether the replicas that are down and outside the goal may stay. Evicting a reader takes half of
+// affordsDown reports whether the replicas that are down and outside the goal cost it nothing. Evicting a reader takes half of
 // all the replicas. They must not make that more than it would be without them, or than a write needs anyway.
 // Only those that have the history from a revision on are counted, so that any with less go first.
 func (l *Leadership) affordsDown(from kv.Revision) bool {

@@ -271,5 +271,8 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 	if reader, reads := p.Reader(id); reads {
 		c.Dropped = l.readers.Excused(reader, p) || peers.DownFor(id) > dropIdleReaderAfter
 	}
+	if l.forgoesReaders() {
+		c.Session, c.Dropped = 0, true
+	}
 	return c
 }
