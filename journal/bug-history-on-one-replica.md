@@ -31,7 +31,7 @@ history were then replaced or lost their disks, within the retention, it was gon
   checks again: it declines unless that node's replica is caught up and lacks none, or its own node has both halves. The right half is then frozen for a round trip about once a second, until one of them has.
   The offer names that node in a new field.
 - **A jump of the cluster time** ends none of these waits (`upkeep/gc.go`). A node that has seen it says in its heartbeats which revisions are retained, since one that was down cannot
-  tell it from a long outage. That one remembers, and passes nothing on. A read that seems too old is still asked again of the replicas that are up.
+  tell it from a long outage. That one remembers, and passes nothing on. One that saw it keeps that in its log's memo, and goes on saying so after a restart, for one retention of running time at most. A read that seems too old is still asked again of the replicas that are up.
 
 A second snapshot with history was the other design. It takes a leader or reader out of service, rewrites its live data, and is outrun like the first.
 
@@ -42,7 +42,7 @@ A move, drain, split or merge that waits for history ends when that has been fet
 A node that was frozen with its clocks stopped sees a jump too, and so can make nodes that have just started wait for expired history, for one retention at most.
 The group reports the reason `history`, and so does a split or merge that times out. While a replica that is down stays, a reader needs one more grant for its lease.
 So if one of three others then fails, the group serves again as soon as usual, but has no readers.
-On the wire there are two new messages, which an older node drops, three fields of `Raft`, one of `Heartbeat` and one kind of `Blocker`. No format on disk changed.
+On the wire there are two new messages, which an older node drops, three fields of `Raft`, one of `Heartbeat` and one kind of `Blocker`. On disk the log's memo has two more fields, which are written only after a jump.
 
 **Still open.** Until a backfill has ended:
 - Every disk that has it may be destroyed, or its node removed. One is enough if the group has just grown from one replica, or has just lost another disk.
@@ -51,7 +51,6 @@ On the wire there are two new messages, which an older node drops, three fields 
 - A split does not wait for a second copy that merely lags. If that then needs a snapshot it loses its right half, until a hastened fetch has restored that.
   One lost disk is then enough: `TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags`.
 - It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
-  A node forgets what it saw when it restarts: `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoRunningNodeSaw`.
 - It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.
 - It is lost if it has no room to keep its history under a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom`. Its disk need not be full, since the two may take only half of what is free.
 - It is lost if the one node that has both halves falls behind just as a merge is proposed, and then needs a snapshot. No test shows this yet.

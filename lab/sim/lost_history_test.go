@@ -186,9 +186,6 @@ func TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom(
 // Node 1 sees the step, but restarts before the others are back. No node is down for more than 3 s.
 func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoRunningNodeSaw(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s, first, _ := withKeeperLeaving(t)
 	for _, id := range (plan.Nodes{2, 3}) {
 		s.byID[id].process.flushStore()

@@ -73,8 +73,10 @@ type Heartbeater struct {
 	Time     *clustertime.Keeper
 	// Out is the node's outbox, whose packets leave by way of the heartbeater.
 	Out *outbox.Outbox
-	// RetainsFrom is for the host to keep up to date. See wire.Heartbeat.
+	// RetainsFrom is for the host to keep up to date. See wire.Heartbeat. RetainsFor is how much longer that can matter.
+	// Both are as the last boot left them, at first.
 	RetainsFrom kv.Revision
+	RetainsFor  time.Duration
 
 	config   Config
 	detours  *detour.Map
@@ -99,6 +101,9 @@ type memo struct {
 	Refusals   []wire.Holder
 	Reading    kv.Revision // of the cluster time
 	Ceiling    kv.Revision // no grant has passed it, nor any stamp
+
+	RetainsFrom kv.Revision
+	RetainsFor  time.Duration
 }
 
 func (m *memo) Code(c *codec.Coder) {
@@ -106,6 +111,8 @@ func (m *memo) Code(c *codec.Coder) {
 	codec.Values(c, 2, &m.Refusals)
 	codec.Int(c, 3, &m.Reading)
 	codec.Int(c, 4, &m.Ceiling)
+	codec.Int(c, 5, &m.RetainsFrom)
+	codec.Int(c, 6, &m.RetainsFor)
 }
 
 // New returns the heartbeater of a node that has just booted.
@@ -123,6 +130,7 @@ func New(config Config) (*Heartbeater, error) {
 		Time:   clustertime.New(config.Self, config.Clock, remembered.Reading),
 		config: config, iterationAt: config.Clock.Now(),
 	}
+	h.RetainsFrom, h.RetainsFor = remembered.RetainsFrom, remembered.RetainsFor
 	h.Leases.Inherit(remembered.Ceiling)
 	h.Leases.Doubt(boot.Nonce)
 	config.Stamper.SetFloor(remembered.Ceiling)
@@ -263,7 +271,9 @@ func (h *Heartbeater) Beat() {
 	h.sendClosings(true)
 	if h.Peers.Rollback.Passed() {
 		refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
-		h.config.Log.SetMemo(codec.Marshal(&memo{h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling}))
+		h.config.Log.SetMemo(codec.Marshal(&memo{
+			h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling, h.RetainsFrom, h.RetainsFor,
+		}))
 		h.config.Log.AfterSync(func() {
 			h.Leases.Saved(refusals)
 			h.Leases.CeilingSaved(ceiling)

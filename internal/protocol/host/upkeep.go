@@ -37,7 +37,7 @@ type maintainer struct {
 func (m *maintainer) tick() {
 	h := m.host
 	m.gc.Tick()
-	h.heartbeater.RetainsFrom = m.gc.BeforeJump()
+	h.heartbeater.RetainsFrom, h.heartbeater.RetainsFor = m.gc.BeforeJump()
 	if m.logKeeper.CheckpointDue() {
 		h.SaveStates()
 		m.logKeeper.Checkpoint()

@@ -44,6 +44,9 @@ type Collector struct {
 	pausedUntil clock.Instant
 	history     []sample // in order; the older they are, the sparser
 	told        sample   // the oldest revision that a peer has said is retained, and when
+
+	recalled      sample // likewise, as this node's last boot said
+	recalledUntil clock.Instant
 }
 
 // A sample is the cluster time as of an instant.
@@ -109,7 +112,8 @@ func (c *Collector) Threshold(state *group.State, history time.Duration) kv.Revi
 // retainedFrom returns the oldest revision that is within the retention. It goes by the cluster's clock, which a node
 // that has just joined knows too, unless that has jumped ahead: as this node saw, or as a peer did before this booted.
 func (c *Collector) retainedFrom() kv.Revision {
-	from := cmp.Or(c.BeforeJump(), c.node.Clock.Reading()-clock.Revisions(c.age()))
+	from, _ := c.BeforeJump()
+	from = cmp.Or(from, c.node.Clock.Reading()-clock.Revisions(c.age()))
 	if c.told.reading != 0 && (len(c.history) == 0 || c.node.Clock.Since(c.history[0].at) < c.age()) {
 		return min(from, c.toldNow())
 	}
@@ -132,7 +136,26 @@ func (c *Collector) toldNow() kv.Revision {
 
 // BeforeJump returns the oldest revision that is within the retention, if this node has seen the cluster time jump ahead
 // since then. Otherwise it returns zero. A node that was down cannot tell the jump from a long outage, and must be told.
-func (c *Collector) BeforeJump() kv.Revision {
+// It also returns how much longer that can matter at most.
+func (c *Collector) BeforeJump() (from kv.Revision, lasts time.Duration) {
+	if from = c.seenBeforeJump(); from != 0 {
+		lasts = c.age()
+	}
+	if left := c.recalledUntil.Sub(c.node.Clock.Now()); c.recalled.reading != 0 && left > 0 {
+		recalled := c.recalled.reading + clock.Revisions(c.node.Clock.Since(c.recalled.at))
+		return min(recalled, cmp.Or(from, recalled)), max(lasts, left)
+	}
+	return from, lasts
+}
+
+// Recall takes in the last BeforeJump of an earlier boot. The time for which the node was down is not known, and is
+// taken to be none.
+func (c *Collector) Recall(from kv.Revision, lasts time.Duration) {
+	now := c.node.Clock.Now()
+	c.recalled, c.recalledUntil = sample{now, from}, now.Add(min(lasts, c.age()))
+}
+
+func (c *Collector) seenBeforeJump() kv.Revision {
 	if len(c.history) == 0 {
 		return 0
 	}
