@@ -27,6 +27,8 @@ history were then replaced or lost their disks, within the retention, it was gon
   with no rests. Their answers tell the leader when they are done.
   A page that one large value has made too big goes in pieces. Sent whole, values of 1 MiB held up every write across 2 Mbit/s for 4 s, and across 1 Mbit/s made them fail.
 - **A split waits** while the last replica that has it is down or behind, or while one of too few is down or needs a snapshot. It would otherwise be sent a snapshot of the left half, which clears the right.
+- **A snapshot waits** if its receiver has no room to keep history that its sender lacks, as a new field of the offer says. That replica stays behind, and reports `history`, until it has room or that has been
+  fetched, compacted or has expired. If the group needs its vote meanwhile, writes wait too, and so does a compaction.
 - **A merge waits** until the leader of the right half has the history of both halves on its node. A replica that is far behind seems to lack none, so the leader of the left half
   checks again: it declines unless that node's replica is caught up and lacks none, or its own node has both halves. The right half is then frozen for a round trip about once a second, until one of them has.
   The offer names that node in a new field.
@@ -52,7 +54,6 @@ On the wire there are two new messages, which an older node drops, three fields 
   One lost disk is then enough: `TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags`.
 - It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
 - It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.
-- It is lost if it has no room to keep its history under a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom`. Its disk need not be full, since the two may take only half of what is free.
 - It is lost if the one node that has both halves falls behind just as a merge is proposed, and then needs a snapshot. No test shows this yet.
 
 These tests are in `lab/sim/lost_history_test.go`, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.

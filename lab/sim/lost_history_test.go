@@ -158,9 +158,6 @@ func TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits(t
 // Node 1 comes back to a snapshot, and has room for that but not for writing its own history again beside it.
 func TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s := newScript(t, 1, 1, 1)
 	mend := s.withholdHistory()
 	s.move(0, 1)

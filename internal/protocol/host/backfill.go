@@ -139,12 +139,12 @@ func (rep *localReplica) requestMerge() {
 	h, span := rep.host, rep.state().Span
 	gc, left := h.maintainer.gc, h.replicas.Overlapping(keys.Point(reconfig.KeyBefore(span.Start)))
 	if gc.LacksHistory(rep.state()) || len(left) > 0 && gc.LacksHistory(left[0].state()) {
-		rep.mergeHeldAt = h.node.Clock.Now()
+		rep.heldAt = h.node.Clock.Now()
 		return
 	}
 	step := rep.merger.Request(&h.node.View, &h.router.Directory, flatReplica{rep.replica})
 	step.Freeze = step.Freeze && len(left) > 0 // its snapshot may come without the history
-	rep.mergeHeldAt = 0
+	rep.heldAt = 0
 	rep.stepMerge(step)
 }
 
@@ -158,7 +158,7 @@ func (rep *localReplica) vetHistory(offer *wire.Absorb) *wire.Absorb {
 		rep.replica.Leadership().HasAllHistory(offer.Keeper) {
 		return offer
 	}
-	rep.mergeHeldAt = h.node.Clock.Now()
+	rep.heldAt = h.node.Clock.Now()
 	futile := *offer
 	futile.FrozenAt = group.Position{}
 	return &futile

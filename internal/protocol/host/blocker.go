@@ -21,7 +21,7 @@ func (rep *localReplica) blocker() plan.Blocker {
 		return b
 	}
 	b := rep.replica.Blocker()
-	if b.Kind == 0 && rep.mergeHeldAt != 0 && rep.host.node.Clock.Since(rep.mergeHeldAt) < inspectTimeout {
+	if b.Kind == 0 && rep.heldAt != 0 && rep.host.node.Clock.Since(rep.heldAt) < inspectTimeout {
 		return plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{rep.host.node.Self}}
 	}
 	if b.Kind == 0 && rep.mergeAskedAt != 0 && rep.host.node.Clock.Since(rep.mergeAskedAt) < inspectTimeout {

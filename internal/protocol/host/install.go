@@ -68,6 +68,9 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	if in.receiver.Answer(s, terms) {
 		h.node.Peers.OwnDisk.DeclinedSnapshot()
 	}
+	if s.HeldForHistory {
+		h.replicas.Get(id).heldAt = h.node.Clock.Now()
+	}
 }
 
 // clearWay hurries the replicas of other groups that have a snapshot's keys. One that has yet to apply a split may be in

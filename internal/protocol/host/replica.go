@@ -43,7 +43,7 @@ type localReplica struct {
 	freezeAt  clock.Instant // when it may next try to freeze, if it is waiting to
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
-	mergeHeldAt  clock.Instant // when its leader last put off a merge for want of history
+	heldAt       clock.Instant // when it last put off a merge or a snapshot for want of history
 	mergeAskedAt clock.Instant // when it was last asked for one
 	hastenedAt   clock.Instant // when it was last told to fetch its history in the foreground
 	urgedAt      clock.Instant // when, as the leader, it last told any replica to

@@ -216,6 +216,9 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 		Pinned: s.Pinned(&state), Routine: s.routine(&state, order.To),
 	}
 	need.Unmeasured = need.Pinned && !size.Measured() && !size.Below(s.node.Knobs.ChunkBytes)
+	if s.gc.LacksHistory(&state) {
+		need.LacksBelow = s.node.DurableFrom(state.Span, state.GCThreshold)
+	}
 	// A delegate's own link may have room, when the thin one is the leader's.
 	if order.Background && (leader == s.node.Self || s.node.Links.Full(order.To)) {
 		need.Lane = wire.Bulk

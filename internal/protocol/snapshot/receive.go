@@ -39,6 +39,10 @@ type Incoming struct {
 	Term   uint64      // of that leader
 	State  *group.State
 	Bytes  int64 // that have been stored so far
+	// HeldForHistory says that it was turned down because it would have dropped history that its sender has yet to fetch.
+	HeldForHistory bool
+
+	lacksBelow kv.Revision // as offered
 
 	id       uint64
 	size     int64 // as offered
@@ -112,6 +116,7 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) *Incoming {
 	t := &Incoming{
 		From: from, Leader: offer.Leader, Term: offer.Term, State: new(group.State),
 		id: offer.Transfer, size: offer.Bytes, thin: offer.Thin, background: offer.Background, unmeasured: offer.Unmeasured,
+		lacksBelow: offer.LacksBelow,
 	}
 	if err := codec.Unmarshal(offer.State, t.State); err != nil {
 		r.Effects.Report(event.Event{Kind: event.SnapshotMalformed, Peer: from, Details: []any{"err", err}})
@@ -138,12 +143,26 @@ func (r *Receiver) Answer(t *Incoming, terms Terms) (tooLarge bool) {
 	case promised > terms.Room:
 		r.report(t, true)
 		return t.size > terms.Room
+	case t.dropsNeededHistory(terms.Own, promised):
+		t.HeldForHistory = true
+		r.report(t, true)
 	case t.thin && r.awaitsTurn(t, terms.Demand):
 		r.Out.Send(t.From, wire.Client, &wire.Receipt{Transfer: t.id, Over: true, Busy: true})
 	default:
 		r.Effects.Fail(r.accept(t, terms.Own, promised))
 	}
 	return false
+}
+
+// dropsNeededHistory reports whether there is no room to keep some of a replica's history, which may be the last copy
+// since the sender lacks it. The replica stays in service meanwhile, so that it can be fetched from.
+func (t *Incoming) dropsNeededHistory(own *Own, promised int64) bool {
+	if own == nil || own.Bytes+promised <= own.Room {
+		return false
+	}
+	trial := *t.State
+	kept, some := trial.InheritHistory(own.State, own.Retains)
+	return some && kept.From < t.lacksBelow
 }
 
 func (r *Receiver) hasPlace(t *Incoming) bool {

@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
@@ -106,6 +107,8 @@ type Need struct {
 	Routine bool
 	// Unmeasured is set if the group may be of any size, so that neither end must let it share a place.
 	Unmeasured bool
+	// LacksBelow is where the sender's own history starts, if older revisions are retained.
+	LacksBelow kv.Revision
 }
 
 // A Delivery is a group's state as of an entry, on its way to a node.
@@ -275,6 +278,7 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 	s.Out.Send(t.To, wire.Client, &wire.Offer{
 		Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state), Bytes: bytes,
 		Thin: s.Links.Full(t.To), Background: t.Lane == wire.Bulk, Unmeasured: need.Unmeasured,
+		LacksBelow: need.LacksBelow,
 	})
 }
 

@@ -121,6 +121,7 @@ type (
 		Thin       bool        // it will cross a link with a known capacity
 		Background bool        // it will take only the bandwidth that is left
 		Unmeasured bool        // it may be far larger than Bytes
+		LacksBelow kv.Revision // where the sender's own history starts, if older revisions are retained
 	}
 	// A Chunk is the next piece of a snapshot.
 	Chunk struct {
@@ -324,6 +325,7 @@ func (m *Offer) Code(c *codec.Coder) {
 	codec.Bool(c, 6, &m.Thin)
 	codec.Bool(c, 7, &m.Background)
 	codec.Bool(c, 8, &m.Unmeasured)
+	codec.Int(c, 9, &m.LacksBelow)
 }
 
 // Code implements codec.Value.
