@@ -97,6 +97,7 @@ func TestReplicasThatStayWhileTheyAreDownLetNoFailureStopWrites(t *testing.T) {
 			s.crash(s.byID[fails])
 			s.put(3, 1, bound)
 			s.bootAll(1, 2, fails)
+			s.sleep(time.Second)
 			s.expectVersion(s.startReadAt(3, 0, first))
 			s.expect(retention+bound, s.inPlace)
 		})
