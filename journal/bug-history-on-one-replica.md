@@ -33,7 +33,7 @@ history were then replaced or lost their disks, within the retention, it was gon
   checks again: it declines unless that node's replica is caught up and lacks none, or its own node has both halves. The right half is then frozen for a round trip about once a second, until one of them has.
   The offer names that node in a new field.
 - **A jump of the cluster time** ends none of these waits (`upkeep/gc.go`). A node that has seen it says in its heartbeats which revisions are retained, since one that was down cannot
-  tell it from a long outage. That one remembers, and passes nothing on. One that saw it keeps that in its log's memo, and goes on saying so after a restart, for one retention of running time at most. A read that seems too old is still asked again of the replicas that are up.
+  tell it from a long outage. That one remembers, and passes nothing on. One that saw it, or only the step of its own wall clock, keeps that in its log's memo, and goes on saying so after a restart, for one retention of running time at most. A read that seems too old is still asked again of the replicas that are up.
 
 A second snapshot with history was the other design. It takes a leader or reader out of service, rewrites its live data, and is outrun like the first.
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,7 +100,12 @@ func TestReplicasThatStayWhileTheyAreDownLetNoFailureStopWrites(t *testing.T) {
 			s.bootAll(1, 2, fails)
 			s.sleep(time.Second)
 			s.expectVersion(s.startReadAt(3, 0, first))
-			s.expect(retention+bound, s.inPlace)
+			s.expect(5*bound, func() error {
+				if p := s.plan(); !slices.Equal(p.ReaderNodes(), rest) {
+					return fmt.Errorf("the readers are not back: %+v", p)
+				}
+				return nil
+			})
 		})
 	}
 }

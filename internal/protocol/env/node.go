@@ -62,6 +62,8 @@ type Clock interface {
 	Reading() kv.Revision
 	Age(kv.Revision) time.Duration
 	Epsilon() time.Duration
+	// Wall may be wrong by any amount, so no answer may depend on it.
+	Wall() kv.Revision
 }
 
 // Lanes is the read-only part of an outbox.Outbox. It knows nothing of what is still in an Output.

@@ -47,6 +47,9 @@ type Collector struct {
 
 	recalled      sample // likewise, as this node's last boot said
 	recalledUntil clock.Instant
+
+	wall      sample        // the wall clock, at the last tick
+	steppedAt clock.Instant // when that last stepped forward
 }
 
 // A sample is the cluster time as of an instant.
@@ -65,6 +68,11 @@ func NewCollector(node *env.Node, store *mvcc.Store, retention time.Duration, bu
 // Tick samples the cluster time once a second. Old samples are thinned out, which can only keep versions longer.
 func (c *Collector) Tick() {
 	now := c.node.Clock.Now()
+	wall := c.node.Clock.Wall()
+	if len(c.history) > 0 && c.jumps(c.wall.reading+clock.Revisions(now.Sub(c.wall.at)), wall) {
+		c.steppedAt = now
+	}
+	c.wall = sample{now, wall}
 	if n := len(c.history); n > 0 && now.Sub(c.history[n-1].at) < time.Second {
 		return
 	}
@@ -165,10 +173,16 @@ func (c *Collector) seenBeforeJump() kv.Revision {
 	if c.node.Clock.Since(first.at) >= age {
 		seen = c.readingAgo(age)
 	}
-	if from-seen > clock.Revisions(c.retention/16+time.Second) { // more than drift and the spacing of samples explain
+	// The cluster time follows a step of the wall clocks only once a majority is up, by when this node may have restarted.
+	if c.jumps(seen, from) || c.steppedAt != 0 && c.node.Clock.Since(c.steppedAt) < age {
 		return max(seen, 1)
 	}
 	return 0
+}
+
+// jumps reports whether a time is further ahead of the one expected than drift and the spacing of samples explain.
+func (c *Collector) jumps(expected, actual kv.Revision) bool {
+	return actual-expected > clock.Revisions(c.retention/16+time.Second)
 }
 
 // Retains reports whether reads at a revision are still promised an answer.
