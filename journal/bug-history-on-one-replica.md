@@ -28,7 +28,7 @@ history were then replaced or lost their disks, within the retention, it was gon
   A page that one large value has made too big goes in pieces. Sent whole, values of 1 MiB held up every write across 2 Mbit/s for 4 s, and across 1 Mbit/s made them fail.
 - **A split waits** while the last replica that has it is down or behind, or while one of too few is down or needs a snapshot. It would otherwise be sent a snapshot of the left half, which clears the right.
 - **A snapshot waits** if its receiver has no room to keep history that its sender lacks, as a new field of the offer says. That replica stays behind, and reports `history`, until it has room or that has been
-  fetched, compacted or has expired. If the group needs its vote meanwhile, writes wait too, and so does a compaction.
+  fetched, compacted or has expired. If the group needs its vote meanwhile, writes wait too, and so does a compaction. After the fetch the snapshot has that history, and may be too large for the disk until that expires.
 - **A merge waits** until the leader of the right half has the history of both halves on its node. A replica that is far behind seems to lack none, so the leader of the left half
   checks again: it declines unless that node's replica is caught up and lacks none, or its own node has both halves. The right half is then frozen for a round trip about once a second, until one of them has.
   The offer names that node in a new field.
@@ -56,7 +56,7 @@ On the wire there are two new messages, which an older node drops, three fields 
 - It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.
 - It is lost if the one node that has both halves falls behind just as a merge is proposed, and then needs a snapshot. No test shows this yet.
 
-These tests are in `lab/sim/lost_history_test.go`, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.
+These tests are in `lab/sim/lost_history_test.go`, beside those of the cases that are fixed, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.
 
 **Also open: a hastened page can hold up writes.** Until the link's capacity is known a page is up to 256 KiB, and up to 1 MiB if the link is not even known to be thin. Across 1 Mbit/s the first held a put
 for 2.2 s, and the second made it time out after 8 s. In a trial in which the link had been full before, the pages began small, but one of 850 KiB still followed and held a put for 7.3 s.

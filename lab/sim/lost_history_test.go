@@ -165,6 +165,15 @@ func TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits(t
 // Node 1 comes back to a snapshot, and has room for that but not for writing its own history again beside it.
 func TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom(t *testing.T) {
 	t.Parallel()
+	returnWithLittleRoom(t, 0)
+}
+
+func TestHistoryIsFetchedFromAReplicaWhoseSnapshotWaitsForThat(t *testing.T) {
+	t.Parallel()
+	returnWithLittleRoom(t, 3)
+}
+
+func returnWithLittleRoom(t *testing.T, fetchedFirstBy plan.NodeID) {
 	s := newScript(t, 1, 1, 1)
 	mend := s.withholdHistory()
 	s.move(0, 1)
@@ -181,6 +190,10 @@ func TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom(
 	s.sleep(time.Second)
 	send()
 	s.sleep(3 * time.Second)
+	if fetchedFirstBy != 0 {
+		mend()
+		s.expect(2*bound, s.fetched(fetchedFirstBy, first))
+	}
 	s.setFree(1, roomy)
 	mend()
 	s.expect(2*bound, s.caughtUp(1))
