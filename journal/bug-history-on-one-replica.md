@@ -18,6 +18,8 @@ history were then replaced or lost their disks, within the retention, it was gon
 - **Enough copies stay** (`replica/keeper.go`). While some replica lacks history, one that has it is removed only if as many others have it as make a majority of the goal's voters.
   One that is leaving counts only if its site has no other, or the two ends of a move within a site would let the only copy outside that site go.
   It gives up its vote and its lease as before. It stays while it is down too, and reads of those revisions wait for it.
+  If keeping one that is down would make evicting a reader need more replicas, it stays only if it may have the last copy, as any may that the leader has not heard from in its term.
+  The group then has no readers until it has gone or is back, or one more failure could stop writes.
   Its site is given no further replica meanwhile, if the other sites would then have fewer than half and could not evict its reader. A replica that is out of order is replaced all the same.
   It stays even if its disk is full, though the group then takes no puts until the history has been fetched: seed 32 of `TestRehearsals` lost a revision by giving it up.
   It also stays while its node says that it has no replica, as one that is behind on a split does, and after a snapshot has left its history [below a gap](bug-kept-history.md).
@@ -27,9 +29,13 @@ history were then replaced or lost their disks, within the retention, it was gon
   Small pieces make no queue, so a lane that was not known to be thin soon seemed fast again, and the rest of each value held up writes for 3 s. The receiver now bounds their size too: see below.
   Other groups wait while pieces are coming. Each used to discard another's at a refusal, and none finished (`sim.TestGroupsDoNotDiscardEachOthersPiecesOfHistory`).
 - **A split waits** while the last replica that has it is down or behind, or while one of too few is down or needs a snapshot. It would otherwise be sent a snapshot of the left half, which clears the right.
-- **A merge waits** until the leader of the right half has the history of both halves on its node.
+- **A snapshot waits** if its receiver has no room to keep history that its sender lacks, as a new field of the offer says. That replica stays behind, and reports `history`, until it has room or that has been
+  fetched, compacted or has expired. If the group needs its vote meanwhile, writes wait too, and so does a compaction. After the fetch the snapshot has that history, and may be too large for the disk until that expires.
+- **A merge waits** until the leader of the right half has the history of both halves on its node. A replica that is far behind seems to lack none, so the leader of the left half
+  checks again: it declines unless that node's replica is caught up and lacks none, or its own node has both halves. The right half is then frozen for a round trip about once a second, until one of them has.
+  The offer names that node in a new field.
 - **A jump of the cluster time** ends none of these waits (`upkeep/gc.go`). A node that has seen it says in its heartbeats which revisions are retained, since one that was down cannot
-  tell it from a long outage. That one remembers, and passes nothing on. A read that seems too old is still asked again of the replicas that are up.
+  tell it from a long outage. That one remembers, and passes nothing on. One that saw it, or only the step of its own wall clock, keeps that in its log's memo, and goes on saying so after a restart, for one retention of running time at most. A read that seems too old is still asked again of the replicas that are up.
 
 A second snapshot with history was the other design. It takes a leader or reader out of service, rewrites its live data, and is outrun like the first.
 
@@ -40,7 +46,7 @@ A move, drain, split or merge that waits for history ends when that has been fet
 A node that was frozen with its clocks stopped sees a jump too, and so can make nodes that have just started wait for expired history, for one retention at most.
 The group reports the reason `history`, and so does a split or merge that times out. While a replica that is down stays, a reader needs one more grant for its lease.
 So if one of three others then fails, the group serves again as soon as usual, but has no readers.
-On the wire there are two new messages, which an older node drops, three fields of `Raft`, one of `Heartbeat` and one kind of `Blocker`. No format on disk changed.
+On the wire there are two new messages, which an older node drops, three fields of `Raft`, one of `Heartbeat` and one kind of `Blocker`. On disk the log's memo has two more fields, which are written only after a jump.
 
 **Still open.** Until a backfill has ended:
 - Every disk that has it may be destroyed, or its node removed. One is enough if the group has just grown from one replica, or has just lost another disk.
@@ -48,18 +54,11 @@ On the wire there are two new messages, which an older node drops, three fields 
   "Compacted" is then the least wrong answer. It says that the revision will never be readable, and clients answer it by reading the present. Any other error has them try again in vain until it expires.
 - A split does not wait for a second copy that merely lags. If that then needs a snapshot it loses its right half, until a hastened fetch has restored that.
   One lost disk is then enough: `TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags`.
-- It is given up if it is down, and keeping it would make evicting a reader need more replicas.
-  That takes an even number of replicas, some of them learners (`TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownBesideALearner`), or two that are down.
-  Of those two the one with less history goes first, but a leader that has heard from neither in its term cannot tell which that is
-  (`TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStaysUnderANewLeader`).
 - It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
-  A node forgets what it saw when it restarts: `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoRunningNodeSaw`.
 - It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.
-- It is lost if it has no room to keep its history under a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom`. Its disk need not be full, since the two may take only half of what is free.
-- A merge is checked only before its freeze, so a snapshot without history that the leader's node installs afterwards can lose some too. A replica that is far behind seems to lack none, so
-  this takes no race: `TestAMergeLosesNoHistoryToASnapshotThatComesAfterItsFreeze`.
+- It is lost if the one node that has both halves falls behind just as a merge is proposed, and then needs a snapshot. No test shows this yet.
 
-These tests are in `lab/sim/lost_history_test.go`, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.
+These tests are in `lab/sim/lost_history_test.go`, beside those of the cases that are fixed, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.
 
 **A hastened page held up writes.** The sender sized it by what it knew of the link, so it was up to 1 MiB if that was nothing, or out of date. Across 1 Mbit/s a put then waited 2.2 s, or timed out after 8 s.
 Now the receiver times each answer, and its query bounds the next. The first is 32 KiB, as is one from another sender or after a pause of a second. Each is at most twice the last, and no more than would cross

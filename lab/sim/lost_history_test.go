@@ -2,9 +2,12 @@ package sim
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -48,9 +51,6 @@ func (s *script) outrunLog(through plan.NodeID, key int) {
 // The group is to have three voters and a learner. With node 1 as a fifth replica, evicting a reader would take three.
 func TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownBesideALearner(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s, first := withOneKeeperOfFive(t)
 	s.crash(s.byID[1])
 	s.sleep(time.Second)
@@ -65,9 +65,6 @@ func TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownBesideALearner(t *
 // This is TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStays, but the leader has heard from neither in its term.
 func TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStaysUnderANewLeader(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s, first := withOneKeeperOfFive(t)
 	s.crash(s.byID[1])
 	s.crash(s.byID[2])
@@ -79,6 +76,38 @@ func TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStaysUnderANewLeader(t *tes
 	s.bootAll(1, 2)
 	s.sleep(time.Second)
 	s.expectVersion(s.startReadAt(4, 0, first))
+}
+
+// With nodes 1 and 2 kept, the two that are left after one more failure could not evict a reader.
+func TestReplicasThatStayWhileTheyAreDownLetNoFailureStopWrites(t *testing.T) {
+	t.Parallel()
+	for _, fails := range []plan.NodeID{4, 5} {
+		t.Run(fmt.Sprint("node ", fails), func(t *testing.T) {
+			s, first := withOneKeeperOfFive(t)
+			s.crash(s.byID[1])
+			s.crash(s.byID[2])
+			s.sleep(time.Second)
+			s.aimAtQuorum(4, 1, 2, 3, 5)
+			s.sleep(2 * time.Second)
+			rest := plan.Nodes{3, 4, 5}
+			s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: 4, Replicas: rest, Voters: rest, Readers: rest})
+			s.sleep(2 * time.Second)
+			if b := s.leaders()[keys.Users.Start].Blocker(); !b.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{1, 2}}) {
+				t.Errorf("the leader waits for %+v", b)
+			}
+			s.crash(s.byID[fails])
+			s.put(3, 1, bound)
+			s.bootAll(1, 2, fails)
+			s.sleep(time.Second)
+			s.expectVersion(s.startReadAt(3, 0, first))
+			s.expect(5*bound, func() error {
+				if p := s.plan(); !slices.Equal(p.ReaderNodes(), rest) {
+					return fmt.Errorf("the readers are not back: %+v", p)
+				}
+				return nil
+			})
+		})
+	}
 }
 
 // This is TestASplitWaitsForTheSecondReplicaWithARetainedRevision, but node 2 is up, and needs a snapshot only later.
@@ -136,9 +165,15 @@ func TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits(t
 // Node 1 comes back to a snapshot, and has room for that but not for writing its own history again beside it.
 func TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
+	returnWithLittleRoom(t, 0)
+}
+
+func TestHistoryIsFetchedFromAReplicaWhoseSnapshotWaitsForThat(t *testing.T) {
+	t.Parallel()
+	returnWithLittleRoom(t, 3)
+}
+
+func returnWithLittleRoom(t *testing.T, fetchedFirstBy plan.NodeID) {
 	s := newScript(t, 1, 1, 1)
 	mend := s.withholdHistory()
 	s.move(0, 1)
@@ -155,6 +190,10 @@ func TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom(
 	s.sleep(time.Second)
 	send()
 	s.sleep(3 * time.Second)
+	if fetchedFirstBy != 0 {
+		mend()
+		s.expect(2*bound, s.fetched(fetchedFirstBy, first))
+	}
 	s.setFree(1, roomy)
 	mend()
 	s.expect(2*bound, s.caughtUp(1))
@@ -164,9 +203,6 @@ func TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom(
 // Node 1 sees the step, but restarts before the others are back. No node is down for more than 3 s.
 func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoRunningNodeSaw(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s, first, _ := withKeeperLeaving(t)
 	for _, id := range (plan.Nodes{2, 3}) {
 		s.byID[id].process.flushStore()
@@ -185,9 +221,6 @@ func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoRunningNodeSa
 // lack none, but only because it is far behind. It is sent a snapshot without history once the merge has begun.
 func TestAMergeLosesNoHistoryToASnapshotThatComesAfterItsFreeze(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s := newScript(t, 1, 1)
 	mend := s.withholdHistory()
 	s.move(0, 1, 2)

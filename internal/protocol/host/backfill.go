@@ -139,11 +139,27 @@ func (rep *localReplica) requestMerge() {
 	h, span := rep.host, rep.state().Span
 	gc, left := h.maintainer.gc, h.replicas.Overlapping(keys.Point(reconfig.KeyBefore(span.Start)))
 	if gc.LacksHistory(rep.state()) || len(left) > 0 && gc.LacksHistory(left[0].state()) {
-		rep.mergeHeldAt = h.node.Clock.Now()
+		rep.heldAt = h.node.Clock.Now()
 		return
 	}
 	step := rep.merger.Request(&h.node.View, &h.router.Directory, flatReplica{rep.replica})
 	step.Freeze = step.Freeze && len(left) > 0 // its snapshot may come without the history
-	rep.mergeHeldAt = 0
+	rep.heldAt = 0
 	rep.stepMerge(step)
+}
+
+// vetHistory returns an offer to merge, or one that must be declined if no node is sure to have the history of both
+// halves. The sender has checked its own, but cannot know that its replica of this half is so far behind that it is to be
+// replaced by a snapshot. This leader can.
+func (rep *localReplica) vetHistory(offer *wire.Absorb) *wire.Absorb {
+	h := rep.host
+	gc, right := h.maintainer.gc, h.replicas.Get(offer.Right.Group)
+	if right == nil || !rep.replica.Leads() || !gc.LacksHistory(rep.state()) && !gc.LacksHistory(right.state()) ||
+		rep.replica.Leadership().HasAllHistory(offer.Keeper) {
+		return offer
+	}
+	rep.heldAt = h.node.Clock.Now()
+	futile := *offer
+	futile.FrozenAt = group.Position{}
+	return &futile
 }

@@ -44,6 +44,12 @@ type Collector struct {
 	pausedUntil clock.Instant
 	history     []sample // in order; the older they are, the sparser
 	told        sample   // the oldest revision that a peer has said is retained, and when
+
+	recalled      sample // likewise, as this node's last boot said
+	recalledUntil clock.Instant
+
+	wall      sample        // the wall clock, at the last tick
+	steppedAt clock.Instant // when that last stepped forward
 }
 
 // A sample is the cluster time as of an instant.
@@ -62,6 +68,11 @@ func NewCollector(node *env.Node, store *mvcc.Store, retention time.Duration, bu
 // Tick samples the cluster time once a second. Old samples are thinned out, which can only keep versions longer.
 func (c *Collector) Tick() {
 	now := c.node.Clock.Now()
+	wall := c.node.Clock.Wall()
+	if len(c.history) > 0 && c.jumps(c.wall.reading+clock.Revisions(now.Sub(c.wall.at)), wall) {
+		c.steppedAt = now
+	}
+	c.wall = sample{now, wall}
 	if n := len(c.history); n > 0 && now.Sub(c.history[n-1].at) < time.Second {
 		return
 	}
@@ -109,7 +120,8 @@ func (c *Collector) Threshold(state *group.State, history time.Duration) kv.Revi
 // retainedFrom returns the oldest revision that is within the retention. It goes by the cluster's clock, which a node
 // that has just joined knows too, unless that has jumped ahead: as this node saw, or as a peer did before this booted.
 func (c *Collector) retainedFrom() kv.Revision {
-	from := cmp.Or(c.BeforeJump(), c.node.Clock.Reading()-clock.Revisions(c.age()))
+	from, _ := c.BeforeJump()
+	from = cmp.Or(from, c.node.Clock.Reading()-clock.Revisions(c.age()))
 	if c.told.reading != 0 && (len(c.history) == 0 || c.node.Clock.Since(c.history[0].at) < c.age()) {
 		return min(from, c.toldNow())
 	}
@@ -132,7 +144,26 @@ func (c *Collector) toldNow() kv.Revision {
 
 // BeforeJump returns the oldest revision that is within the retention, if this node has seen the cluster time jump ahead
 // since then. Otherwise it returns zero. A node that was down cannot tell the jump from a long outage, and must be told.
-func (c *Collector) BeforeJump() kv.Revision {
+// It also returns how much longer that can matter at most.
+func (c *Collector) BeforeJump() (from kv.Revision, lasts time.Duration) {
+	if from = c.seenBeforeJump(); from != 0 {
+		lasts = c.age()
+	}
+	if left := c.recalledUntil.Sub(c.node.Clock.Now()); c.recalled.reading != 0 && left > 0 {
+		recalled := c.recalled.reading + clock.Revisions(c.node.Clock.Since(c.recalled.at))
+		return min(recalled, cmp.Or(from, recalled)), max(lasts, left)
+	}
+	return from, lasts
+}
+
+// Recall takes in the last BeforeJump of an earlier boot. The time for which the node was down is not known, and is
+// taken to be none.
+func (c *Collector) Recall(from kv.Revision, lasts time.Duration) {
+	now := c.node.Clock.Now()
+	c.recalled, c.recalledUntil = sample{now, from}, now.Add(min(lasts, c.age()))
+}
+
+func (c *Collector) seenBeforeJump() kv.Revision {
 	if len(c.history) == 0 {
 		return 0
 	}
@@ -142,10 +173,16 @@ func (c *Collector) BeforeJump() kv.Revision {
 	if c.node.Clock.Since(first.at) >= age {
 		seen = c.readingAgo(age)
 	}
-	if from-seen > clock.Revisions(c.retention/16+time.Second) { // more than drift and the spacing of samples explain
+	// The cluster time follows a step of the wall clocks only once a majority is up, by when this node may have restarted.
+	if c.jumps(seen, from) || c.steppedAt != 0 && c.node.Clock.Since(c.steppedAt) < age {
 		return max(seen, 1)
 	}
 	return 0
+}
+
+// jumps reports whether a time is further ahead of the one expected than drift and the spacing of samples explain.
+func (c *Collector) jumps(expected, actual kv.Revision) bool {
+	return actual-expected > clock.Revisions(c.retention/16+time.Second)
 }
 
 // Retains reports whether reads at a revision are still promised an answer.
