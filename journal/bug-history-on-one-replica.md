@@ -56,7 +56,8 @@ On the wire there are two new messages, which an older node drops, three fields 
   One lost disk is then enough: `TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags`.
 - It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
 - It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.
-- It is lost if the one node that has both halves falls behind just as a merge is proposed, and then needs a snapshot. No test shows this yet.
+- It is lost if the one node that has both halves falls behind just as a merge is proposed, and then needs a snapshot:
+  `TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge`.
 
 These tests are in `lab/sim/lost_history_test.go`, beside those of the cases that are fixed, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
@@ -106,6 +107,8 @@ func TestReplicasThatStayWhileTheyAreDownLetNoFailureStopWrites(t *testing.T) {
 				}
 				return nil
 			})
+			s.tell(func(next *membership.View) { next.GCPins = nil })
+			s.expect(retention+bound, s.inPlace)
 		})
 	}
 }
@@ -258,4 +261,41 @@ func TestAMergeLosesNoHistoryToASnapshotThatComesAfterItsFreeze(t *testing.T) {
 	for key := range 2 {
 		s.expectVersion(s.startReadAt(1, 2*key, first[2*key]))
 	}
+}
+
+// Node 2 has the history of both halves, and no other has that of the right. Its replica of the left half stops hearing
+// from the leader just as the merge is asked for, and later needs a snapshot.
+func TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge(t *testing.T) {
+	t.Parallel()
+	if lostHistory(t) {
+		return
+	}
+	s := newScript(t, 1, 1, 1)
+	mend := s.withholdHistory()
+	s.move(0, 2)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	first := s.overwrite(2)
+	s.retainAll()
+	s.tuning.knobs.AssumeThin = 1<<1 | 1<<3
+	s.move(0, 2, 1, 3)
+	s.move(2, 2, 1, 3)
+	s.tuning.knobs.AssumeThin = 0
+	s.quorum(1, 2, 3)
+	if s.fetched(1, first)() == nil {
+		t.Fatal("node 1 was sent all the history")
+	}
+	send := s.network.censor(func(to *machine, m wire.Message) bool {
+		r, ok := m.(*wire.Raft)
+		return to.disk.id == 2 && (ok && r.Group == plan.FirstGroup || is[*wire.Offer](m))
+	})
+	merged, p := errors.New("the merge has not ended"), s.byID[1].process
+	p.input(func() { p.host.Merge(keyName(2), func(err error) { merged = err }) })
+	s.sleep(time.Second)
+	s.outrunLog(1, 1)
+	send()
+	s.sleep(3 * time.Second)
+	mend()
+	s.expect(5*time.Second, func() error { return merged })
+	s.expectVersion(s.startReadAt(1, 2, first))
 }
