@@ -31,11 +31,14 @@ history were then replaced or lost their disks, within the retention, it was gon
 - **A split waits** while the last replica that has it is down or behind, or while one of too few is down or needs a snapshot. It would otherwise be sent a snapshot of the left half, which clears the right.
 - **A snapshot waits** if its receiver has no room to keep history that its sender lacks, as a new field of the offer says. That replica stays behind, and reports `history`, until it has room or that has been
   fetched, compacted or has expired. If the group needs its vote meanwhile, writes wait too, and so does a compaction. After the fetch the snapshot has that history, and may be too large for the disk until that expires.
+  The leader does not know why its snapshot is refused, so `groups` says `backlog` while writes wait. Only the receiver's `status` and log say `history`, and only until the fetch.
 - **A merge waits** until the leader of the right half has the history of both halves on its node. A replica that is far behind seems to lack none, so the leader of the left half
   checks again: it declines unless that node's replica is caught up and lacks none, or its own node has both halves. The right half is then frozen for a round trip about once a second, until one of them has.
   The offer names that node in a new field.
 - **A jump of the cluster time** ends none of these waits (`upkeep/gc.go`). A node that has seen it says in its heartbeats which revisions are retained, since one that was down cannot
-  tell it from a long outage. That one remembers, and passes nothing on. One that saw it, or only the step of its own wall clock, keeps that in its log's memo, and goes on saying so after a restart, for one retention of running time at most. A read that seems too old is still asked again of the replicas that are up.
+  tell it from a long outage. That one remembers, and passes nothing on. One that saw it, or only the step of its own wall clock, keeps that in its log's memo, and goes on saying so after a restart, for one retention of running time at most.
+  Another step starts that count again, so a node whose clock steps at every boot, and that never runs for a whole retention, goes on saying so. That delays moves and merges, but not the collection of expired versions.
+  A read that seems too old is still asked again of the replicas that are up.
 
 A second snapshot with history was the other design. It takes a leader or reader out of service, rewrites its live data, and is outrun like the first.
 

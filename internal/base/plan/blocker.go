@@ -53,9 +53,9 @@ var blockerKinds = [...]struct {
 	Recovery:    {"recovery", "a recovery has sealed the replica; if `shapeshift recover` has stopped, run it again", true},
 	DiskFull:    {"disk-full", "puts are refused, as the disk of a replica is nearly full", false},
 	Provisional: {"provisional", "the group is new or recovered, and holds writes until more replicas vote", false},
-	History:     {"history", "a move, split or merge waits until old revisions that it could lose are copied or expire, or `etcdctl compact` gives them up", false},
+	History:     {"history", "a move, split or merge waits until old revisions that it could lose are copied or expire, or `etcdctl compact` gives them up; a snapshot waits for room on the disk to keep them", false},
 	Lapse:       {"lapse", "the node was long without a majority, and a recovery elsewhere may have given it up", true},
-	Backlog:     {"backlog", "writes are held back until a replica that is far behind has caught up", false},
+	Backlog:     {"backlog", "writes are held back until a replica that is far behind has caught up, which may take more room on its disk", false},
 	Merge:       {"merge", "a merge needs every replica of both groups, and one is down or has a slow disk", false},
 }
 
