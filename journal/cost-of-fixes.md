@@ -36,6 +36,8 @@ A store of one node
 | [`recover` would give up half of the sites.](bug-recover-takes-a-cut-for-a-loss.md) | `--lost` and `--they-are-off`. |
 | [Replicas differ, with no majority.](bug-disputes.md) | `check --trust NODE`. |
 | [A move, split or merge would leave retained history on too few disks.](bug-history-on-one-replica.md) If one of those is full, puts wait too. | Fetching it, the retention, or a compaction. |
+| [The last copy of some history is down, and the group cannot afford it,](bug-history-on-one-replica.md) so it has no readers. | That node, its removal, the retention, or a compaction. |
+| [The last copy has no room to keep its history under a snapshot.](bug-history-on-one-replica.md) If its vote is needed, writes wait. | Room on its disk, another voter, or the retention. |
 | [A node returns from a pause or a cut of over 20 s.](bug-one-wrong-clock.md) | Its heartbeats. It refuses clients until another node has checked its clock. |
 | [There has been no majority anywhere for 30 s.](bug-given-up-nodes-serve.md) | Every node, or `recover --lost NODE`. |
 | [`recover` has given up most of the sites.](bug-given-up-nodes-serve.md) | 32 s, while the survivors serve. |
@@ -50,6 +52,6 @@ A store of one node
 
 ## Formats
 
-A data directory has two new files, `end-of-log` and `end-of-store`. Plans, group states, log entries, members' records, heartbeats, offers of snapshots, pages of history, roll calls and the messages of recoveries have new fields.
+A data directory has two new files, `end-of-log` and `end-of-store`. Plans, group states, log entries, members' records, a node's notes in its log, heartbeats, offers of snapshots, pages of history, roll calls and the messages of recoveries have new fields.
 The new build reads the old one's files. An old build would ignore some of the fields, and so break the rules that they carry, and could not decode others.
 So the wire format is now 9: the two refuse each other, and an upgrade stops the whole cluster for a moment.
