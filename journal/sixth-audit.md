@@ -74,3 +74,23 @@ With an old copy, an empty disk, or the stopped disk used a second time, nothing
 | P56 | kept | |
 | P57 | **BROKEN** | As before: `recover-fence`, 93 stale reads and 93 acknowledged writes after a false `--they-are-off`. |
 | P58 to P66 | kept | |
+
+## A shorter check of a later commit
+
+Commit `0a0732b6`, which has the later fixes to retained history and lacks the fix for clean restarts, was checked in the same way. Nothing was run twice.
+
+**Faults under load.** 13 of the 14 scenarios finished, with seed 20270110: 1,205,141 requests answered, 68,462 refused and 12,523 of unknown outcome. All 30 planted violations were found.
+Of the first twelve, only `restart` broke a promise. `mayhem` broke: P35. `two-bad-disks` was stopped for lack of time, and has no verdict.
+
+**Operators' commands.** 32 scenarios ran on six cores, up to four at a time (`slow-disk` and `flood-puts` alone), and replayed 170,297 acknowledged writes and 251,786 reads. 27 passed.
+No wrong answer was given. The only acknowledged writes lost were 1,552 in one round of `recover-random`, which gave up three sites of five and announced every lost key.
+
+| promise broken | evidence |
+| --- | --- |
+| P10 | As before: `init`. |
+| P15 | As before: one of the 12 drains in `outrun-*` had a request of 2.37 s, in `outrun-drained`, which does not judge that. The others took at most 0.83 s, and none failed. The cause is still not known. |
+| P17 | A restart while another voter is down waits again: `restart` (294 requests), `restarts`, `waiting`, and three rounds of `stops-copies-killed`. |
+| P18 | As before: `shrink`. |
+| P35 | As before: the empty disk in `stops-copies-killed`. |
+
+**Not run:** the benchmarks, and the other 82 scenarios, among them every `long-*`, `slower-disks`, `etcd`, and every `recover*` but `recover-random`. So this says nothing new of the breaches of P2, P13, P31 and P57 above.
