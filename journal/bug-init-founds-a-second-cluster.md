@@ -32,4 +32,5 @@ taken from a running cluster into a smaller new one under the same name and addr
 - With no `--sites`, two empty nodes that name only each other, beside three that have been silent since those started, have the same flags, the same disks and the same messages as a new cluster of two.
   So any rule that founds the one founds the other, and it gives wrong answers until the others are back. The only remedy is to make the flag compulsory, which would break every script that runs
   plain `init`. `TestInitWithoutSitesFoundsNoSecondCluster` is expected to fail. Likewise a mistyped site that is up at a plain `init` is one of its sites.
-- A majority of sites that each have an empty node, while all the nodes with disks are down, passes for a new cluster.
+- A majority of sites that each have an empty node, while all the nodes with disks are down, passes for a new cluster, even with the right `--sites`.
+  It then says that saved keys are absent. `TestInitFoundsNoSecondClusterWhileMostSitesAreUnmounted` is expected to fail.

@@ -80,7 +80,10 @@ func unmountedMinority(t *testing.T) *process {
 
 // unmountedPair is unmountedMinority, and also returns the fleet, b, and the way to start any node.
 func unmountedPair(t *testing.T) (f fleet, a, b *process, start func(name string) *process) {
-	names := []string{"a", "b", "c", "d", "e"}
+	return unmountedPairOf(t, "a", "b", "c", "d", "e")
+}
+
+func unmountedPairOf(t *testing.T, names ...string) (f fleet, a, b *process, start func(name string) *process) {
 	f, nodes := newFleet(t, names...), map[string]*process{}
 	start = func(name string) *process {
 		return startNode(t, f.dir, name, "--listen-peer", f.peers[name], "--join", f.peers["a"]+","+f.peers["b"])
@@ -88,7 +91,7 @@ func unmountedPair(t *testing.T) (f fleet, a, b *process, start func(name string
 	for _, name := range names {
 		nodes[name] = start(name).waiting()
 	}
-	mustCLI(t, "init", "--admin", nodes["a"].admin, "--sites", "a,b,c,d,e")
+	mustCLI(t, "init", "--admin", nodes["a"].admin, "--sites", strings.Join(names, ","))
 	dial(t, nodes["c"].serving().client, nil).put("key", "saved")
 	for _, p := range nodes {
 		p.end(syscall.SIGKILL)
@@ -129,6 +132,28 @@ func TestInitWithoutSitesFoundsNoSecondCluster(t *testing.T) {
 	if _, err := cli(t, "init", "--admin", a.admin, "--wait", "3s"); err == nil {
 		expectNotAbsent(t, a.serving())
 	}
+}
+
+// Two sites of three boot before their volumes are mounted, and the third is down. That is just like a new cluster.
+func TestInitFoundsNoSecondClusterWhileMostSitesAreUnmounted(t *testing.T) {
+	if labtest.MayFail(t, "bug-init-founds-a-second-cluster.md", `two sites of three say that the key is absent`) {
+		return
+	}
+	_, a, _, _ := unmountedPairOf(t, "a", "b", "c")
+	if _, err := cli(t, "init", "--admin", a.admin, "--sites", "a,b,c"); err != nil {
+		t.Log(err)
+		return
+	}
+	c := dial(t, a.serving().client, nil)
+	eventually(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		got, err := c.Get(ctx, "key")
+		if err == nil && len(got.Kvs) == 0 {
+			t.Error("two sites of three say that the key is absent")
+		}
+		return err
+	})
 }
 
 // Nothing could tell init of the first cluster. But then its other nodes come back.
