@@ -26,9 +26,11 @@ Peers and clients whose clocks are right refuse that node in any case.
 
 **What is left.**
 
-- A node whose clock goes back while it runs, and that has lost the majority's time, refuses later certificates until it is restarted. This is known from the code alone.
+- A node whose clock goes back while it runs, and that has lost the majority's time, refuses later certificates until it is restarted.
+  `certs.TestANodeWhoseClockGoesBackAcceptsAPeerWithALaterCertificate` is expected to fail.
 - A node that *starts* with a clock past the end of its certificate exits, and its message now names the clock too. It is exactly as if the certificate had expired, and that must be refused.
   `certs.TestANodeWhoseClockIsPastItsCertificateStarts` is expected to fail. To pass it a node would have to start, and accept nobody but a peer, until it had the time.
 - A running node whose clock is past that end goes by the majority's time only while it has a target. After a cut of over 20 s it has none, and so can make no connection until its clock is mended.
   `certs.TestANodeWhoseClockIsPastItsCertificateReconnectsAfterALongCut` is expected to fail. To keep the last offset would let a machine that was suspended until its certificate ran out accept expired ones.
-- A clock that is within its own certificate's dates, but outside a peer's, refuses that peer even when it has been outvoted. This is known from the code alone.
+- A clock that is within its own certificate's dates, but outside a peer's, refuses that peer even when it has been outvoted.
+  `certs.TestANodeWhoseClockIsOutvotedAcceptsAPeerThatIsValidByTheOthersTime` is expected to fail.

@@ -158,3 +158,36 @@ func TestANodeWhoseClockIsPastItsCertificateReconnectsAfterALongCut(t *testing.T
 		t.Error("after the cut it refuses the peer")
 	}
 }
+
+// A node makes its dialler as it starts. Then its clock goes back ten days, and it does not have the others' time.
+func TestANodeWhoseClockGoesBackAcceptsAPeerWithALaterCertificate(t *testing.T) {
+	if knownbug.Fails(t, "bug-certificate-clock.md", "since its clock went back it refuses the peer") {
+		return
+	}
+	dir := t.TempDir()
+	node := dated(t, dir, "node", -day, 99*day, 0)
+	running := node.Dialer()
+	node.certificate.Leaf.NotBefore = node.certificate.Leaf.NotBefore.Add(10 * day)
+	peer := &tls.Config{Certificates: []tls.Certificate{dated(t, dir, "later", 9*day+12*time.Hour, 99*day, 0).certificate}}
+	if accepted := connects(t, peer, running); !connects(t, peer, node.Dialer()) {
+		t.Error("it refuses the peer even after a restart")
+	} else if !accepted {
+		t.Error("since its clock went back it refuses the peer")
+	}
+}
+
+// The others have outvoted its clock, which is ten days ahead or behind. Its own certificate is valid by either time.
+func TestANodeWhoseClockIsOutvotedAcceptsAPeerThatIsValidByTheOthersTime(t *testing.T) {
+	if knownbug.Fails(t, "bug-certificate-clock.md", "it refuses a peer that is valid by the others' time") {
+		return
+	}
+	dir := t.TempDir()
+	for offset, peer := range map[time.Duration]*Credentials{
+		10 * day:  dated(t, dir, "ends-soon", -30*day, -5*day, 0),
+		-10 * day: dated(t, dir, "made-lately", 5*day, 99*day, 0),
+	} {
+		if !accepts(t, dated(t, dir, "node"+offset.String(), -30*day, 99*day, offset), peer) {
+			t.Errorf("with a clock that is %v ahead, it refuses a peer that is valid by the others' time", offset)
+		}
+	}
+}
