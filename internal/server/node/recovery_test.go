@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -11,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Making a new ID's files can take seconds. A recovery that names the node, for its last ID, must not find the new one silent.
@@ -40,5 +43,62 @@ func TestANodeThatIsMakingItsFilesIsNotTakenForLost(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// A cue is a log that calls a function when a line has some text.
+type cue struct {
+	text string
+	then func()
+}
+
+func (c cue) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), c.text) {
+		c.then()
+	}
+	return len(line), nil
+}
+
+// A recovery finds a new ID silent while the answer that grants it is held up. That answer arrives before the fence, of
+// which the node hears from the first member that it dials. It has taken no part under that ID, so it can ask for another.
+func TestANodeWhoseNewIDIsFencedJustAfterItIsGrantedAsksForAnother(t *testing.T) {
+	if knownbug.Fails(t, "bug-newcomer-given-up.md", `it exits: .*removed from its cluster by a recovery`) {
+		return
+	}
+	const cluster = 42
+	for _, refusal := range []error{errReplaced, registry.ErrFenced} {
+		dir, err := datadir.Open(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer dir.Close()
+		ctx, applies := context.WithCancel(t.Context())
+		defer applies()
+		self := membership.Member{Name: "a", Site: "genoa", Peer: "a.invalid:1"}
+		members := registry.Founding(membership.Member{Name: "b", Site: "genoa", Peer: "b.invalid:1"}, policy.Policy{})
+		logger := slog.New(slog.NewTextHandler(cue{"asking for a new ID", applies}, nil))
+		p := &process{Config: Config{Name: "a", Site: "genoa", CacheMiB: 8, Logger: logger}, dir: dir}
+		l := &incarnation{process: p, self: self}
+		newcomer := self
+		newcomer.ID, newcomer.Standing = members.Members[0].ID+1, membership.Active
+		members.Members = append(members.Members, newcomer)
+
+		if _, err := l.answerRecovery(ctx, codec.Marshal(&recoveryCall{Cluster: cluster, To: newcomer.ID})); err == nil {
+			return // so no recovery gives it up
+		}
+		if err := l.begin(registry.Admission{Cluster: cluster, ID: newcomer.ID, Membership: members}, (*mvcc.Store).Flush); err != nil {
+			t.Fatal(err)
+		}
+		if err := dir.Retire(refusal.Error()); err != nil { // as live does, before the next incarnation
+			t.Fatal(err)
+		}
+		next := &incarnation{process: p, self: self, newcomer: registry.NewNewcomer()}
+		if err := next.startTransport(); err != nil {
+			t.Fatal(err)
+		}
+		defer next.peers.Close()
+		if _, err := next.enter(ctx); ctx.Err() == nil {
+			t.Fatalf("it exits: %v", err)
+		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 const cluster = 42
@@ -394,5 +395,35 @@ func TestAnApplicantWhoseNewIDIsAlreadyFencedAsksForAnother(t *testing.T) {
 	admission, err := applicant.Join(t.Context(), []string{"member"})
 	if err != nil || admission.ID == fenced || n.standing(admission.ID) != membership.Active {
 		t.Errorf("got ID %d and %v, after ID %d was fenced", admission.ID, err, fenced)
+	}
+}
+
+// This is TestAnApplicantWhoseNewIDIsAlreadyFencedAsksForAnother, but the applicant has an old or damaged disk.
+func TestAnApplicantWithAnOldDiskWhoseNewIDIsAlreadyFencedAsksForAnother(t *testing.T) {
+	if knownbug.Fails(t, "bug-newcomer-given-up.md", `after its new ID was fenced: .*has been removed`) {
+		return
+	}
+	for _, fence := range []bool{false, true} {
+		n, _ := found(t, policy.Policy{})
+		former := n.mustJoin(member("a"), 0)
+		var first plan.NodeID
+		call := func(ctx context.Context, address string, request []byte) ([]byte, error) {
+			response, err := n.call(ctx, address, request)
+			if m, _ := Named(n.Membership(), "a"); m.ID != former && first == 0 {
+				if first = m.ID; fence {
+					n.members = n.Membership().Fence(plan.Nodes{first})
+				}
+				return nil, context.DeadlineExceeded
+			}
+			return response, err
+		}
+		applicant := Applicant{Member: member("a"), Former: former, Call: call, Logger: slog.New(slog.DiscardHandler)}
+		switch admission, err := applicant.Join(t.Context(), []string{"member"}); {
+		case err == nil && n.standing(admission.ID) == membership.Active:
+		case fence:
+			t.Errorf("got ID %d after its new ID was fenced: %v", admission.ID, err)
+		default:
+			t.Fatalf("got ID %d with no recovery: %v", admission.ID, err)
+		}
 	}
 }
