@@ -84,4 +84,5 @@ We did not choose to close the largest debtor. A hundred honest readers on thin 
 | Any request, during one of those floods, on a crowded machine | With a load average of 200 to 600 on 32 cores, 0.2 to 0.8 s in seven runs of these tests. In nine others it was 2 to 8 s, and 0.1 to 0.4 s with no flood. Five runs of `flood-puts` gave 0.35 to 2.2 s, with no refusal; two kept the promise. | Probably, that the node is short of processor time, and the collector has some 17,000 requests' stacks to scan. They have not been run on idle cores since the fixes, so the tests keep their marks. | Give a request no goroutine until it has been received, which gRPC does not allow. | `TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne`, `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody/gets` |
 | The first answer over 8 MiB on a connection, behind 100 slow readers | until one of them ends | It cannot be told from one more of them. With the least memory, the part that is kept is too small for it on any connection. | Reserve by the answer's size, and serve the smaller first. | `TestSlowReadersOfLargeRangesHoldUpNoNewClientsRange` |
 
-By reading, slow readers on a hundred connections or more can also fill the part that is kept. A put with a `prev_kv` of over 256 KB is then applied, and answered `Unavailable`.
+Slow readers on a hundred connections or more can also fill the part that is kept. A put with a `prev_kv` of over 256 KB is then applied, and answered `Unavailable`.
+`etcdapi.TestAPutWithALargePrevKvIsAnsweredOrRefusedBesideSlowReaders` is expected to fail.

@@ -1,0 +1,56 @@
+package etcdapi
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/peer"
+
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+// pipes is a listener that always has another connection.
+type pipes struct{ net.Listener }
+
+func (pipes) Accept() (net.Conn, error) {
+	c, _ := net.Pipe()
+	return c, nil
+}
+
+// Each slow reader has a connection of its own, and two answers of 1 MiB that it has yet to read.
+func TestAPutWithALargePrevKvIsAnsweredOrRefusedBesideSlowReaders(t *testing.T) {
+	if knownbug.Fails(t, "bug-one-client-stalls.md", `may have been applied; it was applied: true`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		for _, readers := range []int{10, 1000} {
+			s := serviceOf(newBackend())
+			connect := func() context.Context {
+				c, _ := s.opts.Memory.Listener(pipes{}).Accept()
+				return peer.NewContext(t.Context(), &peer.Peer{Addr: c.RemoteAddr()})
+			}
+			key := []byte("a")
+			if _, err := s.Put(connect(), &pb.PutRequest{Key: key, Value: make([]byte, 1<<20)}); err != nil {
+				t.Fatal(err)
+			}
+			for range readers {
+				for slow, left := connect(), 2; left > 0; left-- {
+					if unread, fits := s.opts.Memory.Charge(slow, 1<<20); fits {
+						unread.Ready(1 << 20)
+					}
+				}
+			}
+			_, err := s.Put(connect(), &pb.PutRequest{Key: key, PrevKv: true})
+			got, unreadable := s.Range(connect(), &pb.RangeRequest{Key: key, KeysOnly: true})
+			if unreadable != nil {
+				t.Fatal(unreadable)
+			}
+			if applied := got.Kvs[0].Version > 1; applied != (err == nil) {
+				t.Errorf("beside %d slow readers a put got: %v; it was applied: %v", readers, err, applied)
+			}
+		}
+	})
+}
