@@ -12,4 +12,7 @@ during the sync, the replica moved to the later term, was no longer asking, and 
 
 **The test.** The last script of `replica/testdata/restart`. The model now has the gap too, and fails without the rule `no_outdated_ack`.
 
+With `Check.Outdates` made false, 5 of the first 1,500 seeds of `TestCleanStops` fail: 119, 169, 219, 460 and 1369. Each has two replicas disagree on an entry, and passes with the fix.
+With the checks of replicas turned off too, all but 169 go on to lose an acknowledged write. An ordinary run has only the first 40 seeds, which miss it, so it is the script that guards the fix.
+
 **Cost.** None: only a deposed leader loses an acknowledgement.
