@@ -54,9 +54,12 @@ may be paced until then, which held them for up to 0.3 s.
 **A new leader let in at once all the writes that the old one had held back,** which put the voter 3.7 s behind. For those 1.5 s it now lets them in only as far as a voter behind a link
 with a known limit may lag. `sim.TestAnAbsenceThatHasBeenMadeUpForExcusesNoFlood` has both bugs.
 
-**What is left.** A background that carries nothing at all lets the lag reach 1.2 s, since the change of lane takes time too. A failure at that moment held up a write for 0.8 s. The bound is not kept while the voter is down, and a failure before it has caught up again still waits, now with a line in the log. It is for each group, with the lane
-shared among those that are waiting for it, so a burst over many groups can pass it for a moment. No write is charged more than 2 s, so values of 1.5 MiB can outrun a link
-of under 6 Mbit/s. A leader whose node did not see a voter down, as after its own restart, gives it no time to catch up.
+**What is left.** A background that carries nothing at all lets the lag reach 1.2 s, since the change of lane takes time too. A failure at that moment held up a write for 0.8 s. The bound is not kept while the voter is down, and a failure before it has caught up again still waits, now with a line in the log
+(`sim.TestAFailureDoesNotWaitForAVoterThatHasJustReturned`). It is for each group, with the lane
+shared among those that are waiting for it, so a burst over many groups can pass it for a moment. Values that each take 1.5 s or more to cross outrun the link, as those of 1.5 MB do
+at 8 Mbit/s, and a write after a failure then times out (`sim.TestAFloodOfLargeValuesLeavesNoVoterInReserveFarBehind`). No write is charged more than 2 s, but lifting that limit changed nothing, and the cause has not been traced.
+A leader whose node did not see a voter down, as after its own restart, gives it no time to catch up, and so refuses writes that fit (`sim.TestWritesThatFitALinkAreNotPacedByALeaderThatMissedTheAbsence`).
+Those three tests are expected to fail.
 A drain behind a thin link had not ended after 100 s of writes that added new keys at four fifths of its rate, though none was refused. The new replica seems to get only what they leave, and falls ever further behind.
 `sim.TestADrainBehindAThinLinkEndsWhileInsertsTakeMostOfIt` is expected to fail. It fails at 60% of the link too, and ends within a second at 45%, which suggests that each entry crosses the link once for each of the two replicas.
 A stuck connection over a link with a known limit still slows writes: `sim.TestWritesAreNotPacedForAStuckConnectionOverAThinLink` is expected to fail.

@@ -63,6 +63,9 @@ the cluster, the voters and what becomes of each lost node, and `TestAnAnswerFro
 That is why the command [asks for the operator's word](bug-recover-takes-a-cut-for-a-loss.md). `faults.TestNodesThatWereGivenUpServeNothingWhenTheyRunOnBehindACut` is
 expected to fail. Machines that are frozen with their monotonic clocks stopped count as running on. Only their wall clocks show the gap, and those may step at any time.
 
+**Lost nodes serve if every survivor among their peers comes back with a disk that is found old.** They then answer from before the recovery, where they would wait for an empty disk.
+`sim.TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsOld` is expected to fail.
+
 **Lost nodes that all restart serve a group of which no survivor had a replica.** Its keys are down on the survivors, or empty after `--allow-empty`.
 `sim.TestGivenUpNodesThatAllRestartServeNoKeysThatCameBackEmpty` is expected to fail. To those nodes it is a power cut after which an unrelated site has not come back.
 Doing without probation was tried, and closes this. But then one absent node, even one with no replica, stops every group after a power cut, and five older tests of restarts and founding fail.

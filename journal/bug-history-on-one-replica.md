@@ -68,7 +68,7 @@ These tests are in `lab/sim/lost_history_test.go`, beside those of the cases tha
 Now the receiver times each answer, and its query bounds the next. The first is 32 KiB, as is one from another sender or after a pause of a second. Each is at most twice the last, and no more than would cross
 in 0.3 s at the last one's rate. A fixed 32 KiB was too slow for `TestHistoryThatIsShortOfCopiesIsFetchedInTheForeground`.
 That costs a field in the query, and up to five round trips to reach the full size. Where other traffic delays each answer by over 0.3 s, they stay at 32 KiB. If a fast link turns thin in the midst of a fetch,
-writes still wait for the one page that is under way, as they would for 1 MiB of log entries.
+writes still wait for the one page that is under way, as they would for 1 MiB of log entries: 8 s at 1 Mbit/s. `TestALinkThatTurnsThinDuringAHastenedFetchHoldsUpNoWrite` is expected to fail.
 The tests are `TestAHastenedFetchOverALinkOfUnknownCapacityHoldsUpNoWrite` and `...OfOutdatedCapacity...`.
 
 **Tests.** In `lab/sim`: `TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt`, `TestTheLastReplicaWithARetainedRevisionStays` and `...WhileItIsDown`, `keeper_test.go`, `copies_of_history_test.go`, and `backfill_test.go`,

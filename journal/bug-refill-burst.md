@@ -54,3 +54,4 @@ These were simulated with round trips of 150 ms, on one seed:
 Why fewer bytes can take longer has not been traced. `sim.TestAWiderPinIsInForceInTimeDuringARefill` is expected to fail, for data and for a restart. It leaves out
 the 2,500 groups, which take too long to simulate. By reading, a node that was
 lost and has returned is given no replica for up to two minutes, for which one drain waited 88 s.
+The simulation does not show that: in sites of two to six nodes, a drain onto a node that was back from 30 to 100 s away took a second.

@@ -40,5 +40,7 @@ It showed that the `Else` of a transaction with no comparison still counted, as 
 when it is too late to find that a revision has been compacted. It would have to be rehearsed, and `Confined` to the reads of the past that the rehearsal came to, which has not been tried.
 `sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForAWritesAnswer` is expected to fail.
 
+And a write whose answer grows past the limit after its rehearsal is applied, and its client is told that the outcome is unknown. `sim.TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused` is expected to fail.
+
 **A bug that the fix caused.** At first any rehearsal that changed nothing was the answer. So a delete with `prev_kv` that found no key had a read's header, which it could share with other writes, where
 it is promised a revision of its own. The audit found that. `limits.TestADeleteThatFindsNothingHasARevisionOfItsOwn` failed before.

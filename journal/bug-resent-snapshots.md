@@ -1,6 +1,6 @@
 # A replica that moved far from its leader was sent one snapshot after another
 
-**Fixed.** A node no longer says that it lacks a replica while it is installing that replica's snapshot.
+**Fixed in part.** A node no longer says that it lacks a replica while it is installing that replica's snapshot; one with a very slow disk is still sent several.
 
 **How it showed.** On a crowded machine, with no fault, a merge in `TestEverySwitch` took 12 s. It needed a replica moved within Newark, for a leader in Singapore, and the new one installed six snapshots
 in five seconds. No answer was wrong.
@@ -11,6 +11,7 @@ and so is installed. Meanwhile the node has no replica, and answered the leader'
 **The fix.** That answer is dropped during an installation (`host/receive.go`). The acknowledgement follows when it ends, and if the node crashes instead, it answers `Missing` once it is back.
 
 **What is left.** The second snapshot is still sent, and wasted. With syncs of 500 ms there were still up to seven in 20 s, for a reason that was not looked into.
+`sim.TestAReplicaWithAVerySlowDiskIsSentNoMoreThanTwoSnapshots` is expected to fail.
 
 **Cost.** None in format or protocol: any message may be lost.
 

@@ -1,6 +1,6 @@
 # No leader was elected while every disk was slow
 
-**Fixed.** An election's rounds now allow for the voters' syncs, and votes no longer expire while those are slow.
+**Fixed in part.** An election's rounds now allow for the voters' syncs, and votes no longer expire while those are slow; but a failover on such disks takes over 2 s.
 
 **How it showed.** During an audit the machine's disk took 200 to 570 ms for a sync, and one node was killed. Its groups had no leader for 40 s, until the disk recovered, and their terms reached 42.
 With every sync delayed by 200 ms on purpose, they were still leaderless after 26 s. It was so before the other fixes too. With 160 nodes starting at once on one disk, new groups had no leader for over 20 s, probably for the same reason.
@@ -40,5 +40,9 @@ A stall of over a second is now forgotten once a sync has taken a quarter as lon
 That costs a little where syncs vary widely. With each taking up to 3 s, the mean failover of 400 seeds went from 9.1 to 9.5 s, and the longest from 25 to 52.
 
 **Cost.** After slow syncs, an election that fails is tried again later: a round allows up to 20 s for them, and is cut short once they take a quarter as long. No format changes.
+
+**What is left.** The 2 s bound on a failover is broken once every sync takes about 200 ms, as [an audit](sixth-audit.md) found too. In the simulation, a write that is sent as the leader crashes takes 2.2 s with such syncs,
+3.0 s at 300 ms, 3.7 s at 500 and 6.0 s at 700. With no crash it takes 0.4 to 1.5 s. `sim.TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow` is expected to fail. No fix has been tried:
+the candidate's term, the votes and the new leader's first entry must be on disk in turn. The audit's 28 s for four writes at 700 ms has not been reproduced.
 
 **Limits.** Syncs of over 5 s were not tried. The votes of an older version still expire. Rounds go by the applied plan, so a voter that only a later one names gets no more than the backoff.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A replica of a busy group moves from node 3 to node 4 in the same site, far from the leader. Node 3 hears that its
@@ -19,6 +20,19 @@ func TestAReplicaThatIsInstallingASnapshotAsksForNoOther(t *testing.T) {
 				t.Parallel()
 				moveFarFromTheLeader(t, rtt, sync)
 			})
+		}
+	}
+}
+
+// The same on a slower disk. Whether it shows depends on how the syncs fall against the round trips.
+func TestAReplicaWithAVerySlowDiskIsSentNoMoreThanTwoSnapshots(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-resent-snapshots.md", `(?:[3-9]|\d\d) snapshots were sent`) {
+		return
+	}
+	for _, rtt := range []time.Duration{150 * time.Millisecond, 250 * time.Millisecond} {
+		for sync := 460 * time.Millisecond; sync <= 540*time.Millisecond; sync += 20 * time.Millisecond {
+			moveFarFromTheLeader(t, rtt, sync)
 		}
 	}
 }
