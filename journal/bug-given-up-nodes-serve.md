@@ -68,6 +68,6 @@ expected to fail. Machines that are frozen with their monotonic clocks stopped c
 Doing without probation was tried, and closes this. But then one absent node, even one with no replica, stops every group after a power cut, and five older tests of restarts and founding fail.
 Their disks and all that they hear are the same in both cases, so any rule that stops them makes such a power cut wait too.
 
-**So do lost nodes that have no survivor among their peers,** without a restart. To ask every member would let one dead machine in hundreds stop a cluster after any long
+**So do lost nodes that have no survivor among their peers,** without a restart: `sim.TestLostNodesThatWatchNoSurvivorServeNoKeysThatCameBackEmpty` is expected to fail. To ask every member would let one dead machine in hundreds stop a cluster after any long
 outage. Such a node goes by the plans that it knew, so a replica that a survivor was given during its absence does not stop it. And no node waits for a peer whose disk has been found old,
-since that has already lost what it had. These have no tests of their own.
+since that has already lost what it had. These last two have no tests of their own.

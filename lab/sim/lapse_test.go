@@ -36,6 +36,30 @@ func TestALostNodeThatWatchesNoSurvivorBringsNoOtherBack(t *testing.T) {
 	}
 }
 
+// As above, but the survivor has no replica of the group either, and its voters exchange no heartbeats with it. No node restarts.
+func TestLostNodesThatWatchNoSurvivorServeNoKeysThatCameBackEmpty(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-given-up-nodes-serve.md", "has been given up, and has answered") {
+		return
+	}
+	s := newScript(t, 7)
+	lost, last := s.machines[:6], plan.NodeID(7)
+	s.quorum(2, 3, 4)
+	s.sleep(15 * time.Second)
+	s.put(2, 0, bound)
+	s.sever(last)
+	var wake []func()
+	for _, m := range lost {
+		wake = append(wake, s.suspend(m))
+	}
+	s.recoverWithout(recovery.Options{AllowEmpty: true}, lost...)
+	s.put(last, 0, 2*bound)
+	for _, f := range wake {
+		f()
+	}
+	s.expectSilence(lost, 10*time.Second)
+}
+
 // The survivor's machine comes up before its volume is mounted. That has the only copy of what was written since.
 func TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsNotMounted(t *testing.T) {
 	t.Parallel()
