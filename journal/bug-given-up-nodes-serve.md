@@ -42,6 +42,10 @@ was a group's only voter answered for 1.2 s after a pause, however long, even in
 The first of those was at first fixed only by forgetting a confirmation after 30 s. A younger one, with that of one lost node, still passed the check in the middle of a recovery. The probation
 then outlasted that, and all the lost nodes served: `TestAnAnswerFromBeforeARecoveryBeginsNoProbationThatOutlastsIt`. The check now passes only on answers of the last 5 s, which the model had assumed.
 
+In a cluster of one site, each replica of a node that had lapsed looked at all the others, to say what it was waiting for. The event loop asks them all for its status, which
+took 0.26 s with 2,000 groups and 21 s with 8,000. At that pace no answer is ever recent, so the lapse could not have ended. That is now worked out once in an iteration:
+`TestALapseDoesNotSlowTheCensusOfManyGroups`.
+
 ## The tests
 
 `TestNodesThatWereGivenUpServeNothingWhenTheyWakeBehindACut` and `...WhenTheyRestartBesideOneThatRanOn`, in `test/faults`. In the simulation, the seeds of `TestGivenUp` draw

@@ -226,3 +226,36 @@ func TestANodeWithAnEmptyDiskRejoinsUnaidedAfterALongOutage(t *testing.T) {
 		}
 	}
 }
+
+// The event loop takes a census of the replicas for its status. If that took the square of their number, a node with
+// thousands would be too slow ever to get a recent answer, and so to end its lapse.
+func TestALapseDoesNotSlowTheCensusOfManyGroups(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 3)
+	s.move(0, 1, 2, 3)
+	s.scenario.fullSize = true // so that the checks do not visit every group in every iteration
+	s.widen(1000)
+	s.crash(s.byID[1])
+	s.crash(s.byID[3])
+	p := s.byID[2].process
+	quickest := func() time.Duration { // of many, since the machine may be crowded
+		least := time.Hour
+		for range 20 {
+			s.sleep(600 * time.Millisecond) // or the last census would be used again
+			began := time.Now()
+			p.host.Status()
+			least = min(least, time.Since(began))
+		}
+		return least
+	}
+	before := quickest()
+	p.pause.until = s.now + longOutage
+	s.sleep(longOutage + bound)
+	if p.host.Serving() {
+		t.Fatal("the node has not lapsed")
+	}
+	after := quickest()
+	if t.Logf("a census took %v, and after the lapse %v", before, after); after > 20*before {
+		t.Error("each replica looks at all the others")
+	}
+}

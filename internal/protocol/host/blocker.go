@@ -50,10 +50,18 @@ func (h *Host) blocker() plan.Blocker {
 	switch peers := h.node.Peers; {
 	case !peers.Rollback.Passed():
 		return plan.Blocker{Kind: plan.NodeCheck, Nodes: peers.Unconfirmed()}
-	case peers.Lapsed() && peers.MostAnswer(h.groupAnswers): // or else what it lacks is a majority
+	case peers.Lapsed() && h.mostAnswer(): // or else what it lacks is a majority
 		return plan.Blocker{Kind: plan.Lapse, Nodes: peers.PossibleSurvivors()}
 	}
 	return plan.Blocker{}
+}
+
+// mostAnswer is Peers.MostAnswer, worked out once in an iteration. That may look at every replica, and each of them asks.
+func (h *Host) mostAnswer() bool {
+	if now := h.node.Clock.Now(); h.answeredAsOf != now {
+		h.mostAnswered, h.answeredAsOf = h.node.Peers.MostAnswer(h.groupAnswers), now
+	}
+	return h.mostAnswered
 }
 
 // noteBlocker counts a replica among those that wait for the same thing. Past a bound, it is counted

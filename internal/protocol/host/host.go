@@ -136,6 +136,9 @@ type Host struct {
 	watchAt     clock.Instant
 	tickAt      clock.Instant
 	persistedAt clock.Instant // when the batch that is being written was given to Env.Persist, or else zero
+
+	mostAnswered bool // see mostAnswer
+	answeredAsOf clock.Instant
 }
 
 // Found gives an empty store the first groups of a new cluster, durably. expected is the site of each node that
