@@ -36,6 +36,30 @@ func TestALostNodeThatWatchesNoSurvivorBringsNoOtherBack(t *testing.T) {
 	}
 }
 
+// As above, but the survivor has no replica of the group either, and its voters exchange no heartbeats with it. No node restarts.
+func TestLostNodesThatWatchNoSurvivorServeNoKeysThatCameBackEmpty(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-given-up-nodes-serve.md", "has been given up, and has answered") {
+		return
+	}
+	s := newScript(t, 7)
+	lost, last := s.machines[:6], plan.NodeID(7)
+	s.quorum(2, 3, 4)
+	s.sleep(15 * time.Second)
+	s.put(2, 0, bound)
+	s.sever(last)
+	var wake []func()
+	for _, m := range lost {
+		wake = append(wake, s.suspend(m))
+	}
+	s.recoverWithout(recovery.Options{AllowEmpty: true}, lost...)
+	s.put(last, 0, 2*bound)
+	for _, f := range wake {
+		f()
+	}
+	s.expectSilence(lost, 10*time.Second)
+}
+
 // The survivor's machine comes up before its volume is mounted. That has the only copy of what was written since.
 func TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsNotMounted(t *testing.T) {
 	t.Parallel()
@@ -200,5 +224,38 @@ func TestANodeWithAnEmptyDiskRejoinsUnaidedAfterALongOutage(t *testing.T) {
 		if !unaided {
 			t.Error("the majority waited for an operator, so nobody could give the empty node a new ID")
 		}
+	}
+}
+
+// The event loop takes a census of the replicas for its status. If that took the square of their number, a node with
+// thousands would be too slow ever to get a recent answer, and so to end its lapse.
+func TestALapseDoesNotSlowTheCensusOfManyGroups(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 3)
+	s.move(0, 1, 2, 3)
+	s.scenario.fullSize = true // so that the checks do not visit every group in every iteration
+	s.widen(1000)
+	s.crash(s.byID[1])
+	s.crash(s.byID[3])
+	p := s.byID[2].process
+	quickest := func() time.Duration { // of many, since the machine may be crowded
+		least := time.Hour
+		for range 20 {
+			s.sleep(600 * time.Millisecond) // or the last census would be used again
+			began := time.Now()
+			p.host.Status()
+			least = min(least, time.Since(began))
+		}
+		return least
+	}
+	before := quickest()
+	p.pause.until = s.now + longOutage
+	s.sleep(longOutage + bound)
+	if p.host.Serving() {
+		t.Fatal("the node has not lapsed")
+	}
+	after := quickest()
+	if t.Logf("a census took %v, and after the lapse %v", before, after); after > 20*before {
+		t.Error("each replica looks at all the others")
 	}
 }
