@@ -6,7 +6,8 @@
 cluster that the machine has left. Retired nodes never answer. Now it asks the caller for its membership. If that has a member of this
 name and site, a silent address that only removed members have had is not waited for: `--join` was written for that very cluster.
 An address that is spelt otherwise than it was advertised is not recognised, and the log then names the caller to add.
-The test is `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`.
+The test is `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`. `TestAWipedNodeRejoinsThoughItsJoinSpellsARetiredAddressOtherwise` is expected to fail.
+Resolving both names has not been tried: a retired machine's name may be gone, or may lead to another machine.
 
 **The only member,** after `recover` or drains, waited for its `--join` addresses, while `status` and `recover` advised `init`.
 The wait has to stay. Copy that disk, grow the cluster again, and start the copy while the others are out of reach: it has the same

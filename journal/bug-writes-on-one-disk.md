@@ -35,7 +35,7 @@ override it. A store of one node refuses `--survive`, and a lab refuses one that
 `TestANewClustersFirstWriteSurvivesTheLossOfOneSite` and `TestAFounderAcknowledgesNoWriteAloneInAClusterOfThreeSites` in
 `test/operating`; `lab/sim/provisional_test.go`; `TestDisasters`.
 
-**What it cost.** `init` takes a second or two longer, and 15 s longer if a listed site has no node. After `recover` a rebuilt group
+**What it cost.** `init` takes a second or two longer, and 15 s longer if it is forced while a listed site has no node. After `recover` a rebuilt group
 serves reads at once, but takes no write until one more replica has its snapshot. If that replica's node is lost too, run `recover`
 again. A plan has two new fields, which an older release ignores: it would not hold the writes.
 

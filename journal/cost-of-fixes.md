@@ -31,7 +31,7 @@ A store of one node
 | [A voter restarts while another is being removed, or replaced under its name.](bug-removed-voter.md) | `recover`. |
 | [A voter fails just after another has restarted.](bug-forgotten-ceiling.md) | That voter, or `recover`. |
 | [A new or recovered group has too few voters.](bug-writes-on-one-disk.md) | One snapshot. |
-| [`init --sites` finds most sites silent.](bug-init-founds-a-second-cluster.md) | Those nodes, or `--force`. |
+| [`init --sites` finds a site silent.](bug-init-founds-a-second-cluster.md) | Those nodes, or `--force`. |
 | [An empty disk is on another mount than the member's was.](bug-names-taken-over.md) | Mounting it, or `replace NODE`. |
 | [`recover` would give up half of the sites.](bug-recover-takes-a-cut-for-a-loss.md) | `--lost` and `--they-are-off`. |
 | [Replicas differ, with no majority.](bug-disputes.md) | `check --trust NODE`. |

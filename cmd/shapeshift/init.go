@@ -19,16 +19,17 @@ func initCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Found a cluster, once, from nodes that were all started with --join",
 		Long: "Found a cluster, once, from nodes that were all started with --join. Run it on any one of\n" +
-			"them. It refuses unless every --join address, and a node in most of the --sites, answers\n" +
+			"them. It refuses unless every --join address, and a node in each of the --sites, answers\n" +
 			"that it has no cluster. It waits a while for nodes that are still starting.\n\n" +
-			"Always give --sites. Without it, nothing shows that other sites exist and may have the data.",
+			"Always give --sites. Without it, nothing shows that other sites exist and may have the data.\n" +
+			"Never give --force where there has been a cluster: it founds a second one, without the data.",
 		Example: "  shapeshift init --admin genoa-1.example.com:2381 --sites genoa,rotterdam,newark",
 		Args:    cobra.NoArgs,
 	}
 	var request admin.InitRequest
 	flags := command.Flags()
 	sites := flags.StringSlice("sites", nil, "all the cluster's sites (default: those of the nodes that answer)")
-	flags.BoolVar(&request.Force, "force", false, "even if some --join addresses, or most of the sites, do not answer")
+	flags.BoolVar(&request.Force, "force", false, "even if some --join addresses or sites do not answer; only for a new cluster")
 	wait := flags.Duration("wait", 30*time.Second, "how long to wait for nodes to answer")
 	show := withOutput(command, admin.PrintFounded)
 	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {

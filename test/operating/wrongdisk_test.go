@@ -134,26 +134,79 @@ func TestInitWithoutSitesFoundsNoSecondCluster(t *testing.T) {
 	}
 }
 
-// Two sites of three boot before their volumes are mounted, and the third is down. That is just like a new cluster.
+// Two sites of three boot before their volumes are mounted, and the third is down.
 func TestInitFoundsNoSecondClusterWhileMostSitesAreUnmounted(t *testing.T) {
-	if labtest.MayFail(t, "bug-init-founds-a-second-cluster.md", `two sites of three say that the key is absent`) {
-		return
+	t.Parallel()
+	f, a, b, start := unmountedPairOf(t, "a", "b", "c")
+	var refusal error
+	eventually(t, func() error { // until it has heard from b
+		if _, refusal = cli(t, "init", "--admin", a.admin, "--sites", "a,b,c", "--wait", "1s"); refusal == nil {
+			expectNoDenial(t, a, "two sites of three")
+			t.Fatal("init has founded a second cluster")
+		}
+		if !strings.Contains(refusal.Error(), `no answer from the sites ["c"]`) {
+			return refusal
+		}
+		return nil
+	})
+	if said := refusal.Error(); !strings.Contains(said, "disks are mounted") || strings.Contains(said, "--force") {
+		t.Errorf("init advises: %s", said)
 	}
-	_, a, _, _ := unmountedPairOf(t, "a", "b", "c")
-	if _, err := cli(t, "init", "--admin", a.admin, "--sites", "a,b,c"); err != nil {
-		t.Log(err)
-		return
+
+	// The operator does as it says.
+	for name, p := range map[string]*process{"a": a, "b": b} {
+		p.end(syscall.SIGKILL)
+		must(t, os.RemoveAll(filepath.Join(f.dir, name)))
+		must(t, os.Rename(filepath.Join(f.dir, name+".volume"), filepath.Join(f.dir, name)))
 	}
-	c := dial(t, a.serving().client, nil)
+	a = start("a")
+	start("b")
+	start("c")
+	dial(t, a.serving().client, nil).expect("key", "saved")
+}
+
+// expectNoDenial waits for a node to answer, and allows any answer but that the saved key is not there.
+func expectNoDenial(t *testing.T, p *process, who string) {
+	c := dial(t, p.serving().client, nil)
 	eventually(t, func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		got, err := c.Get(ctx, "key")
 		if err == nil && len(got.Kvs) == 0 {
-			t.Error("two sites of three say that the key is absent")
+			t.Error(who, "say that the key is absent")
 		}
 		return err
 	})
+}
+
+// Every site boots before its volume is mounted. That is just like a new cluster.
+func TestInitFoundsNoSecondClusterWhileEverySiteIsUnmounted(t *testing.T) {
+	if labtest.MayFail(t, "bug-init-founds-a-second-cluster.md", `all three sites say that the key is absent`) {
+		return
+	}
+	f, a, _, start := unmountedPairOf(t, "a", "b", "c")
+	must(t, os.Rename(filepath.Join(f.dir, "c"), filepath.Join(f.dir, "c.volume")))
+	start("c").waiting()
+	if _, err := cli(t, "init", "--admin", a.admin, "--sites", "a,b,c"); err != nil {
+		t.Log(err)
+		return
+	}
+	expectNoDenial(t, a, "all three sites")
+}
+
+// The node that gives a new cluster its last site is late, and no --join names it.
+func TestInitWaitsForTheLastSite(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "a", "b", "c")
+	start := func(name string) *process {
+		return startNode(t, f.dir, name, "--listen-peer", f.peers[name], "--join", f.peers["a"]).waiting()
+	}
+	a := start("a")
+	start("b")
+	refusedCLI(t, "no answer from the sites", "init", "--admin", a.admin, "--sites", "a,b,c", "--wait", "2s")
+	start("c")
+	mustCLI(t, "init", "--admin", a.admin, "--sites", "a,b,c")
+	settled(t, a.admin, "a", "b", "c")
 }
 
 // Nothing could tell init of the first cluster. But then its other nodes come back.
@@ -201,6 +254,7 @@ func TestInitWithoutSitesRemembersAMembersCall(t *testing.T) {
 	time.Sleep(3 * time.Second) // until the call is no longer recent
 	c := start("c", "b").waiting()
 	refusedCLI(t, "has called as a member of one", "init", "--admin", c.admin)
+	refusedCLI(t, "has called as a member of one", "init", "--admin", c.admin, "--sites", "b,c")
 }
 
 func TestInitWithoutSitesWaitsForANodeThatOnlyACallerKnowsOf(t *testing.T) {
@@ -209,6 +263,7 @@ func TestInitWithoutSitesWaitsForANodeThatOnlyACallerKnowsOf(t *testing.T) {
 	a := startNode(t, f.dir, "a", "--listen-peer", f.peers["a"], "--join", f.peers["a"]).waiting()
 	f.start("b").logs("cannot join yet")
 	refusedCLI(t, "no answer from "+f.peers["c"], "init", "--admin", a.admin, "--wait", "0")
+	refusedCLI(t, "no answer from "+f.peers["c"], "init", "--admin", a.admin, "--sites", "a,b", "--wait", "0")
 	f.start("c").waiting()
 	mustCLI(t, "init", "--admin", a.admin)
 	settled(t, a.admin, "a", "b", "c")
@@ -237,6 +292,23 @@ func TestAMistypedSiteGetsNoVoteAfterInitWithoutSites(t *testing.T) {
 	if strings.Contains(stray.log(), "msg=started") {
 		t.Error("a site that nobody listed has joined")
 	}
+}
+
+// Both nodes are in Genoa. To init that is just like a cluster of two sites.
+func TestAMistypedSiteThatIsUpAtInitWithoutSitesGetsNoVote(t *testing.T) {
+	if labtest.MayFail(t, "bug-init-founds-a-second-cluster.md", `a site that nobody listed has joined`) {
+		return
+	}
+	dir := t.TempDir()
+	genoa := startNode(t, dir, "genoa", "--join", "127.0.0.1:0").waiting()
+	stray := startNode(t, dir, "genao", "--join", genoa.peer)
+	stray.logs("cannot join yet")
+	if said, err := cli(t, "init", "--admin", genoa.admin); err != nil || !strings.Contains(said, "genao") {
+		t.Log(said, err)
+		return
+	}
+	stray.started()
+	t.Error("a site that nobody listed has joined")
 }
 
 // A new machine in site b is given c's name by mistake, while c is restarting.

@@ -16,7 +16,7 @@ import (
 // An InitRequest has a node that is waiting for a cluster found one.
 type InitRequest struct {
 	Sites []plan.Site `json:"sites,omitempty"` // all that the cluster is to have; if none, those that answer
-	Force bool        `json:"force,omitempty"` // even if some --join addresses, or most sites, do not answer
+	Force bool        `json:"force,omitempty"` // even if some --join addresses or sites do not answer
 }
 
 // Founded describes a new cluster.

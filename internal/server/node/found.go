@@ -207,7 +207,7 @@ func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]m
 			nodes = append(nodes, m)
 		}
 	}
-	err = cmp.Or(err, checkSites(request.Sites, nodes), checkMajority(request, nodes), checkNoOthers(request, empty),
+	err = cmp.Or(err, checkSites(request.Sites, nodes), checkEverySite(request, nodes), checkNoOthers(request, empty),
 		l.checkSurvive(expectedSites(request.Sites, nodes)))
 	if err != nil {
 		l.newcomer.Abandon()
@@ -215,15 +215,16 @@ func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]m
 	return nodes, err
 }
 
-// checkNoOthers returns an error if no sites are listed, and anything suggests more nodes than have answered.
+// checkNoOthers returns an error if anything suggests more nodes than have answered.
 func checkNoOthers(request admin.InitRequest, empty registry.Empty) error {
-	const advice = "; if there has ever been a cluster, check that the disks are mounted, and if not, give --sites"
 	switch {
-	case len(request.Sites) > 0 || request.Force:
+	case request.Force:
 	case empty.Knocker != "":
-		return registry.Refusal("there may be a cluster already: " + empty.Knocker + ", has called as a member of one" + advice)
+		return registry.Refusal("there may be a cluster already: " + empty.Knocker + ", has called as a member of one" +
+			registry.InitAdvice + "stop that node, and restart the empty ones")
 	case len(empty.Silent) > 0:
-		return errors.New("no answer from " + strings.Join(empty.Silent, ", ") + ", which another node knows of" + advice)
+		return errors.New("no answer from " + strings.Join(empty.Silent, ", ") + ", which another node knows of" +
+			registry.InitAdvice + "start every node that a --join names")
 	}
 	return nil
 }
@@ -246,16 +247,17 @@ func (l *incarnation) checkSurvive(expected []plan.Site) error {
 	return nil
 }
 
-// checkMajority returns an error that may pass, unless most of the listed sites have shown an empty node.
-func checkMajority(request admin.InitRequest, nodes []membership.Member) error {
-	if request.Force || (&membership.View{Members: nodes}).Gathered(request.Sites) {
-		return nil
-	}
+// checkEverySite returns an error that may pass, unless each listed site has shown an empty node. A majority would not
+// do: its nodes may have started without their volumes.
+func checkEverySite(request admin.InitRequest, nodes []membership.Member) error {
 	silent := slices.DeleteFunc(slices.Clone(request.Sites), func(site plan.Site) bool {
 		return slices.ContainsFunc(nodes, func(m membership.Member) bool { return m.Site == site })
 	})
-	return fmt.Errorf("no answer from the sites %q, which may have a cluster's data already; start nodes in a "+
-		"majority of --sites first, or give --force if no cluster has ever been founded there", silent)
+	if request.Force || len(silent) == 0 {
+		return nil
+	}
+	return fmt.Errorf("no answer from the sites %q, which may have a cluster's data already"+registry.InitAdvice+
+		"check how --sites is spelt, and start a node in each", silent)
 }
 
 func (l *incarnation) checkEmpty() error {

@@ -20,6 +20,11 @@ const (
 const FoundingAdvice = "if there has ever been one, check that the disks are mounted and start its other nodes; " +
 	"only if there has not, run `shapeshift init --sites` with all its sites"
 
+// InitAdvice follows a refusal of init, and leads up to what to do for a new cluster. It leaves --force out, as the
+// operator who reads it may have a cluster that is only down.
+const InitAdvice = ". If there has ever been a cluster, do not run init: check that the disks are mounted, and start " +
+	"its other nodes. If there has not, "
+
 // A question is what a node asks before it has an ID that other nodes would accept.
 type question struct {
 	Cluster uint64 // zero for any

@@ -24,7 +24,7 @@ import (
 // founding, or has founded, or has given up. That needs no lock on the other nodes, and no timeout.
 //
 // The --join nodes may be few, and may all have lost their disks. So the founder also asks the nodes that are
-// applying to those, and needs an empty node in a majority of the sites that the cluster is to have.
+// applying to those, and needs an empty node in every site that the cluster is to have.
 
 const (
 	greetTimeout = 3 * time.Second
@@ -247,8 +247,8 @@ func (s *search) run(ctx context.Context, named []string, force bool) (empty Emp
 		return Empty{}, err
 	}
 	if len(silent) > 0 && !force {
-		return Empty{}, fmt.Errorf("no answer from %s, which may have a cluster's data already; start every --join "+
-			"node first, or give --force if no cluster has ever been founded there", strings.Join(silent, ", "))
+		return Empty{}, fmt.Errorf("no answer from %s, which may have a cluster's data already"+InitAdvice+
+			"start every --join node first", strings.Join(silent, ", "))
 	}
 	for len(s.callers) > 0 && err == nil {
 		callers := s.callers
