@@ -19,6 +19,8 @@ There was a third way: with the sound replica down, a check of the damaged one a
   The second could stop a group for good, when a voter that it needed was behind the log (seed 226 of `TestLagging`). So an order to trust another node lets that snapshot through.
 - A party that is absent from the check that settles a dispute is outvoted, and so rebuilt when it returns, though it may have been sound. At first it stayed in dispute. The replicas
   that had been rebuilt then went on holding requests, and kept their logs without bound, after `check --trust` (`TestAnOperatorSettlesADisputeWhileOnePartyIsDown`).
+  That could at first stop the group for good. An outvoted leader applies the result only once a replica that can rebuild it has that entry, and it took such a party for one.
+  Both then diverged, and the trusted replica, which lacked the entry, could neither be sent it nor rebuild them (`TestADisputeIsSettledThoughTheTrustedReplicaIsTheLastToHear`).
 - A group in dispute is merged with neither neighbour, whose keys would then wait too (`TestADisputeDoesNotSpreadByAMerge`).
 
 **Tests.** `TestAGroupInDisputeWaits` and `TestADamagedReplicasSnapshotDoesNotOutvoteTheSoundOne` failed before. `TestACopyThatHasPassedACheckCountsAgain`, `TestNoReplicaIsDroppedDuringADispute` and

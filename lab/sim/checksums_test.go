@@ -463,6 +463,39 @@ func TestAnOperatorSettlesADisputeWhileOnePartyIsDown(t *testing.T) {
 	s.expectRebuilt(3)
 }
 
+// Node 3 lags through the check that settles a dispute, and so is outvoted with the leader. It gets the result first.
+func TestADisputeIsSettledThoughTheTrustedReplicaIsTheLastToHear(t *testing.T) {
+	t.Parallel()
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.damage(1)
+	s.damage(3)
+	s.checkPeriodically()
+	s.sleep(3 * time.Second)
+	s.endChecks()
+	s.sleep(2 * time.Second)
+	starve := func(id plan.NodeID) (feed func()) {
+		return s.network.censor(func(to *machine, m wire.Message) bool {
+			raft, ok := m.(*wire.Raft)
+			return ok && to == s.byID[id] && len(raft.Entries) > 0
+		})
+	}
+	feed3 := starve(3)
+	p, order := s.byID[1].process, wire.CheckOrder{Since: s.fragileReplica(1).State().Comparison.At + 1, Trusted: 2}
+	p.input(func() { p.host.Check(fragile, order, func(wire.GroupStatus, error) {}) })
+	s.sleep(3 * time.Second)
+	feed2 := starve(2)
+	s.sleep(4 * time.Second)
+	feed3()
+	s.sleep(3 * time.Second)
+	feed2()
+	s.sleep(5 * time.Second)
+	if found := s.fragileReplica(2).State().Comparison; !slices.Equal(found.Outvoted, plan.Nodes{1, 3}) || found.Compared.Has(3) {
+		t.Errorf("the trusted replica has found %+v", found)
+	}
+	s.expectRebuilt(1)
+	s.expectValue(3, "sound")
+}
+
 // A group that serves nobody looks idle, and so fit to be merged.
 func TestADisputeDoesNotSpreadByAMerge(t *testing.T) {
 	for name, disputedOnLeft := range map[string]bool{"on the left": true, "on the right": false} {

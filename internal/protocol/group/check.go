@@ -119,12 +119,15 @@ func (s *State) Conclude(c *Compare, self plan.NodeID) {
 	found := c.Judge()
 	_, known := c.rightSum()
 	unanimous := !c.Mismatch() && len(s.Comparison.Disputed) == 0 && slices.Equal(found.Compared, c.Replicas)
-	if found.Outvoted.Has(self) || s.overruled(c).Has(self) {
+	if s.Outvotes(c).Has(self) {
 		s.Diverged = true
 	} else if found.Compared.Has(self) && (known || unanimous) {
 		s.Sources = nil
 	}
 }
+
+// Outvotes returns the replicas that diverge when they apply a Compare to this state, if it is heeded.
+func (s *State) Outvotes(c *Compare) plan.Nodes { return union(c.Judge().Outvoted, s.overruled(c)) }
 
 // overruled returns the parties to a dispute that are absent from the check which settles it. They are rebuilt like those
 // that differ. The dispute would otherwise stay open, and the replicas that are rebuilt could neither serve nor end it.

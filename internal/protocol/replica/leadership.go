@@ -217,7 +217,7 @@ func (l *Leadership) rebuildable(upTo uint64) uint64 {
 		if !compares {
 			continue
 		}
-		outvoted := c.Judge().Outvoted
+		outvoted := l.state.Outvotes(c)
 		couldSupply := func(f *flow.Follower) bool { return f.Match() >= e.Index && !outvoted.Has(f.ID) }
 		if outvoted.Has(l.node.Self) && !slices.ContainsFunc(l.flow.Followers(), couldSupply) {
 			return e.Index - 1
