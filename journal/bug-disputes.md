@@ -21,6 +21,7 @@ There was a third way: with the sound replica down, a check of the damaged one a
   that had been rebuilt then went on holding requests, and kept their logs without bound, after `check --trust` (`TestAnOperatorSettlesADisputeWhileOnePartyIsDown`).
   That could at first stop the group for good. An outvoted leader applies the result only once a replica that can rebuild it has that entry, and it took such a party for one.
   Both then diverged, and the trusted replica, which lacked the entry, could neither be sent it nor rebuild them (`TestADisputeIsSettledThoughTheTrustedReplicaIsTheLastToHear`).
+  An older way to the same end was that the leader went on to apply entries after the result, which that replica lacked. It now stops at the result (the script `divergence` of package `replica`).
 - A group in dispute is merged with neither neighbour, whose keys would then wait too (`TestADisputeDoesNotSpreadByAMerge`).
 
 **Tests.** `TestAGroupInDisputeWaits` and `TestADamagedReplicasSnapshotDoesNotOutvoteTheSoundOne` failed before. `TestACopyThatHasPassedACheckCountsAgain`, `TestNoReplicaIsDroppedDuringADispute` and

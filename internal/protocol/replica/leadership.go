@@ -30,6 +30,7 @@ type Leadership struct {
 	gatherTill clock.Instant   // they wait for more until then
 	latency    time.Duration   // about that of a write
 	reshaped   bool            // every replica should hear at once of what has just been applied
+	outvotedAt uint64          // the last stable comparison of checksums that outvotes this replica
 
 	queriedAt map[plan.NodeID]clock.Instant // when each follower's rollback check last asked about the log
 	full      plan.Nodes                    // what FullReplicas returned
@@ -210,8 +211,12 @@ func (l *Leadership) advanceStable() {
 
 // rebuildable returns how far, up to an index, the leader may call its log stable without stopping its group for good.
 // A diverged replica feeds nobody, and the snapshot that rebuilds it must come from one that has applied as much.
-// So a comparison of checksums that outvotes the leader waits until a replica that it does not outvote holds it.
+// So a comparison of checksums that outvotes the leader waits until a replica that it does not outvote holds it,
+// and no later entry is called stable.
 func (l *Leadership) rebuildable(upTo uint64) uint64 {
+	if l.state.Applied.Index < l.outvotedAt || l.state.Diverged {
+		return l.stable()
+	}
 	for _, e := range l.tail.between(l.stable(), upTo) {
 		c, compares := e.Command.(*group.Compare)
 		if !compares {
@@ -219,9 +224,14 @@ func (l *Leadership) rebuildable(upTo uint64) uint64 {
 		}
 		outvoted := l.state.Outvotes(c)
 		couldSupply := func(f *flow.Follower) bool { return f.Match() >= e.Index && !outvoted.Has(f.ID) }
-		if outvoted.Has(l.node.Self) && !slices.ContainsFunc(l.flow.Followers(), couldSupply) {
+		if !outvoted.Has(l.node.Self) {
+			continue
+		}
+		if !slices.ContainsFunc(l.flow.Followers(), couldSupply) {
 			return e.Index - 1
 		}
+		l.outvotedAt = e.Index // it leads on after that if the state does not heed the comparison
+		return e.Index
 	}
 	return upTo
 }
