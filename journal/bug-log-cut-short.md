@@ -61,6 +61,8 @@ If the log and its witness are put back to earlier in the same run, with no flus
 At first a node with peers stopped too. But `cp -a` goes by inode number, so a copy of a running node often has a witness from later than
 its log, and an old disk then needed an operator. Files that merely have less than their witness says (`durable.ErrBehind`) now make such a
 node ask for a new ID, as it did before. The test is `TestACopyOfARunningNodeRejoins`.
+Such files are not marked as retired, so at first the node still answered a recovery's calls for its old ID. After a power cut the others waited for that disk,
+and the `recover --lost` that every message advised was refused. A node that asks for a new ID is now silent for its old one: `TestANodeThatAsksForANewIDDoesNotAnswerForItsOldOne`.
 
 Writing one batch when the log is made, and refusing a log with none, stops only a log cut to nothing. Syncing the witness once a
 second leaves that second's writes unprotected. Syncing it together with the batch, to save the wait, lets it get ahead of the log,

@@ -52,7 +52,8 @@ func (l *incarnation) answerRecovery(ctx context.Context, data []byte) ([]byte, 
 		return codec.Marshal(&recoveryAnswer{Problem: errStarting.Error()}), nil // its files may not be there yet
 	}
 	identity, err := l.dir.Identity(l.Name, l.site())
-	if err != nil || identity.Cluster != call.Cluster || identity.ID != call.To || l.dir.Retired() != "" {
+	unusable := l.dir.Retired() != "" || l.applying.Load() // files that are behind their witnesses are not marked
+	if err != nil || identity.Cluster != call.Cluster || identity.ID != call.To || unusable {
 		return nil, errors.New("the node at its address does not have its disk")
 	}
 	var answer recoveryAnswer

@@ -42,3 +42,31 @@ func TestANodeThatIsMakingItsFilesIsNotTakenForLost(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Files that have less than their witnesses say are not marked as retired, but the node has given them up all the same.
+// If the others wait for them, its own advice is to name it in `recover --lost`, which refuses a node that answers.
+func TestANodeThatAsksForANewIDDoesNotAnswerForItsOldOne(t *testing.T) {
+	const cluster = 42
+	dir, err := datadir.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	config := Config{Name: "a", Site: "genoa", CacheMiB: 8, Logger: slog.New(slog.DiscardHandler)}
+	p := &process{Config: config, dir: dir}
+	members := registry.Founding(membership.Member{Name: "a", Site: "genoa"}, policy.Policy{})
+	id := members.Members[0].ID
+	err = (&incarnation{process: p}).begin(registry.Admission{Cluster: cluster, ID: id, Membership: members}, (*mvcc.Store).Flush)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	l, call := &incarnation{process: p}, codec.Marshal(&recoveryCall{Cluster: cluster, To: id})
+	if _, err := l.answerRecovery(t.Context(), call); err != nil {
+		t.Error("it is silent while it starts:", err)
+	}
+	l.applying.Store(true)
+	if _, err := l.answerRecovery(t.Context(), call); err == nil {
+		t.Error("it answers for the ID that it has given up")
+	}
+}
