@@ -20,6 +20,7 @@ There was a third way: with the sound replica down, a check of the damaged one a
 - A party that is absent from the check that settles a dispute is outvoted, and so rebuilt when it returns, though it may have been sound. At first it stayed in dispute. The replicas
   that had been rebuilt then went on holding requests, and kept their logs without bound, after `check --trust` (`TestAnOperatorSettlesADisputeWhileOnePartyIsDown`).
 - A group in dispute is merged with neither neighbour, whose keys would then wait too (`TestADisputeDoesNotSpreadByAMerge`).
+- A backup leaves such a group out, and is partial. At first it waited for the group, and failed after two minutes with no key saved (`TestABackupDuringADisputeSavesTheOtherKeys`).
 
 **Tests.** `TestAGroupInDisputeWaits` and `TestADamagedReplicasSnapshotDoesNotOutvoteTheSoundOne` failed before. `TestACopyThatHasPassedACheckCountsAgain`, `TestNoReplicaIsDroppedDuringADispute` and
 `TestWhatChecksumsShow` have the rest. `TestAnOperatorSettlesADispute`, on real processes, used to expect the altered value from a replica in dispute, and now expects no

@@ -2,9 +2,11 @@ package operating_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -128,5 +130,35 @@ func TestAnOperatorSettlesADispute(t *testing.T) {
 	for _, p := range []*process{b, c} {
 		expectLogged(t, p, "rebuilt a replica")
 		dial(t, p.client, nil).expect("key", "sound")
+	}
+}
+
+// A group in dispute answers no read, though it has a leader. An operator may well want a backup before trusting a node.
+func TestABackupDuringADisputeSavesTheOtherKeys(t *testing.T) {
+	t.Setenv("SHAPESHIFT_CHECK_INTERVAL", "0")
+	dir := t.TempDir()
+	a, b, c := threeByHand(t, dir)
+	mustCLI(t, "pin", "--admin", a.admin, "--prefix", "", "--protocol", "rowaa", "--leader", "a")
+	mustCLI(t, "pin", "--admin", a.admin, "--prefix", "other", "--protocol", "quorum")
+	dial(t, a.client, nil).put("key", "sound")
+	dial(t, a.client, nil).put("other", "sound")
+	for name, p := range map[string]*process{"b": b, "c": c} {
+		dial(t, p.client, nil).expect("key", "sound")
+		p.end(syscall.SIGTERM)
+		alter(t, filepath.Join(dir, name), "key", "altered on "+name)
+		start(t, filepath.Join(dir, name), "--listen-peer", p.peer, "--join", a.peer).serving()
+		settled(t, a.admin, "a", "b", "c")
+	}
+	refusedCLI(t, "no majority says which is right", "check", "--admin", a.admin)
+
+	output, err := cli(t, "backup", filepath.Join(dir, "backup"), "--admin", a.admin)
+	var exit *exec.ExitError
+	if !errors.As(err, &exit) || exit.ExitCode() != 3 {
+		t.Fatalf("the backup is not a partial one: %v", err)
+	}
+	for _, text := range []string{"saved 1 key", "MISSING", "check --trust"} {
+		if !strings.Contains(output, text) {
+			t.Errorf("it does not say %q:\n%s", text, output)
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
@@ -90,14 +91,15 @@ type outage struct {
 	why  string
 }
 
-// outages lists the keys of groups that are down, and those that their transactions keep locked elsewhere.
+// outages lists the keys of groups that are down, and those that their transactions keep locked elsewhere. A group in
+// dispute counts as down: its log goes on, but it answers no read.
 func (r *reach) outages(ctx context.Context) (groups []admin.Group, outages []outage, err error) {
 	if groups, err = r.cluster.groups(ctx); err != nil {
 		return nil, nil, err
 	}
 	for _, g := range groups {
 		ranges, why := g.InDoubt, "locked by a transaction that involves a group which is down"
-		if g.Down && !g.System {
+		if disputed := g.Waiting != nil && g.Waiting.Reason == plan.Dispute.String(); (g.Down || disputed) && !g.System {
 			ranges = []admin.Range{{Start: g.Start, End: g.End}}
 			why = fmt.Sprintf("group %d is down: %s", g.ID, g.Waiting.Message)
 		}
