@@ -23,6 +23,7 @@ There was a third way: with the sound replica down, a check of the damaged one a
   Both then diverged, and the trusted replica, which lacked the entry, could neither be sent it nor rebuild them (`TestADisputeIsSettledThoughTheTrustedReplicaIsTheLastToHear`).
   An older way to the same end was that the leader went on to apply entries after the result, which that replica lacked. It now stops at the result (the script `divergence` of package `replica`).
 - A group in dispute is merged with neither neighbour, whose keys would then wait too (`TestADisputeDoesNotSpreadByAMerge`).
+- A backup leaves such a group out, and is partial. At first it waited for the group, and failed after two minutes with no key saved (`TestABackupDuringADisputeSavesTheOtherKeys`).
 
 **Tests.** `TestAGroupInDisputeWaits` and `TestADamagedReplicasSnapshotDoesNotOutvoteTheSoundOne` failed before. `TestACopyThatHasPassedACheckCountsAgain`, `TestNoReplicaIsDroppedDuringADispute` and
 `TestWhatChecksumsShow` have the rest. `TestAnOperatorSettlesADispute`, on real processes, used to expect the altered value from a replica in dispute, and now expects no
