@@ -20,6 +20,8 @@ That workload has no transactions over many groups. **Those are much slower now:
 [so that they stall nobody else](bug-one-client-stalls.md). With three voters, a flood of writes [runs at the thin link's rate](bug-background-voter.md). A drain [takes about twice as long](bug-refill-burst.md), and so does evening out a site. Behind a thin link a drain also [waits for a second copy of the history](bug-history-on-one-replica.md): 35 to 60 s for 41 MiB at 17 Mbit/s, where it took 2 s.
 A flood gets [at most half of a thin link](bug-background-voter.md) while the voter behind it moves.
 A pin to a site with slow disks [now goes through](bug-pin-to-backlogged-site.md), and its writes then wait for those disks.
+A node takes [a bounded number of connections](bug-strangers.md), and [refuses requests that its memory cannot hold](bug-client-memory.md). A write that may return much takes [one more round](bug-rehearsal.md), as does
+[one over confined keys](bug-keys-in-barred-sites.md) while a node is suspected. Large values are [checksummed twice](bug-damaged-values.md), and wide deletes [slow down once very many are retained](bug-range-delete-memory.md).
 A store of one node
 [syncs twice for each batch](bug-log-cut-short.md), and a restore is [up to a quarter slower](bug-backup-of-another-store.md).
 
@@ -47,11 +49,48 @@ A store of one node
 | [A restarted node's replicas do not count yet,](bug-hidden-outage.md) so `/readyz` waits. | Their checks, or a minute. |
 | [A leader leaves a full link,](bug-far-leader.md) and holds writes. | 3.7 s at most. |
 | [Large values are copied by `ignore_value`, or put on a tight disk.](bug-keep-value.md) | 3 s at most, and then a refusal. |
+| [Most of a group's replicas have no room for a copy that was logged.](bug-keep-value.md) Deletes wait too. | Room on one of them. |
+| [A voter that one more failure would make needed is behind a thin link,](bug-background-voter.md) or [a change waits for a replica there](bug-stuck-switch.md), so writes are paced. | 3 s at most, and then a refusal. |
+| [A `Compact`, or a request over 5 to 63 groups, finds its queue full.](bug-one-client-stalls.md) | Its turn, or a refusal after 4 s. |
+| [A node outruns its share of the revisions.](bug-small-slot.md) | 0.5 s at most, and then a refusal. |
+| [A node has been out of touch for over a second,](bug-one-wrong-clock.md) and holds its answers. | 0.1 s more at most. |
+| [A reader's wall clock steps forward,](bug-frozen-reader.md) so its reads ask a majority. | The next grants. |
+| [A read wants a retained revision while a replica is being built,](bug-compacted-while-behind.md) or [those that have it are down.](bug-history-on-one-replica.md) | That replica. |
+| [A node that has restarted gets a new replica,](bug-skipped-split.md) which does not count yet. | A round trip to half of the voters. |
+| [A frozen group changes its leader,](bug-stamp-falls-in-frozen-group.md) and its first writes wait for the clock. | 1 s at most. |
+| [A vote is split,](bug-waking-leader.md) or [a voter has just restarted](bug-frozen-reader.md#a-frozen-candidate), or [has forgotten what it acknowledged.](bug-forgotten-acknowledgement.md) | One more round trip, round of voting, or election. |
+| [Many groups fail over at once,](bug-election-storm.md) or [move to one node.](bug-refill-burst.md) | Their turns. |
+| [A new replica is to lead while a follower behind a thin link lacks its entries.](bug-stranded-by-a-move.md) | 6 s at most. |
+| [A merge has a neighbour that is frozen, or led from elsewhere.](bug-merge-chain.md) | That merge, or 0.3 s. |
+| [A merge would put keys in a barred site,](bug-keys-in-barred-sites.md) or [join a group in dispute.](bug-disputes.md) | The neighbour's move, or the dispute's end. |
+| [`init` listens for nodes, and waits for every site's vote.](bug-writes-on-one-disk.md) | A few seconds, or 15 s if a site has no node. |
+| [`remove`, and the readiness of a replacement, wait for the groups to log the removal.](bug-removed-voter.md) | About a second; 30 s and a minute at most. |
+| [`restore` waits for groups to leave barred sites.](bug-keys-in-barred-sites.md) | Their moves. It fails after two minutes. |
+| [`backup` or `restore` gets no first answer.](bug-backup-loses-its-node.md) | It fails after 15 s. |
+| [A node of a second cluster is called by most of the first,](bug-init-founds-a-second-cluster.md) and refuses all clients. | A restart. |
+| [The log](bug-log-cut-short.md) or [the manifest](bug-manifest-rollback.md) has lost what was synced, or [the data directory is displaced](bug-late-mount.md), so the node stops. | The right files, a rejoin, or a backup. |
 
 `recover` now [drops the writes that no survivor knows to be committed](bug-recover-torn-transactions.md), which can include acknowledged ones, and exits with 3 if a transaction may be in part.
+Each node that it gives up [takes one of the 1,360 slots for good](bug-revisions-after-recovery.md).
+
+Some things that used to be accepted are refused: [a `--survive` that the founding nodes cannot meet](bug-writes-on-one-disk.md), [a name's takeover from another site](bug-names-taken-over.md),
+[a link that leads out of the data directory](bug-late-mount.md), and [a backup from over 20 years ahead](bug-advance-too-far.md). [A read whose snapshot is gone by its second round](bug-third-round.md) fails, where it began again.
+
+## Protocol
+
+Apart from those waits, these rules are new. [Membership is a lease of 30 s](bug-given-up-nodes-serve.md). [A removed voter is excused only by a committed plan](bug-removed-voter.md), and
+[an empty disk only among four voters or more](bug-empty-disk-excuse.md). [A restarted voter learns its ceilings from its peers](bug-forgotten-ceiling.md), [doubts every key](bug-skipped-split.md), and
+[sends no acknowledgement from an earlier term](bug-late-acknowledgement.md). [Either clock ends a lease, and a request for a vote echoes a heartbeat](bug-frozen-reader.md).
+[History is fetched after a snapshot that lacks it](bug-history-on-one-replica.md). [Prepare records pad confined keys](bug-keys-in-barred-sites.md). [A copy has no say of its own in a comparison of checksums](bug-disputes.md).
+[The system group has five voting sites if any policy survives two](bug-policy-waits.md). [A group may start at a key of 8 KiB](bug-long-prefix.md).
 
 ## Formats
 
-A data directory has two new files, `end-of-log` and `end-of-store`. Plans, group states, log entries, members' records, a node's notes in its log, heartbeats, offers of snapshots, pages of history, roll calls and the messages of recoveries have new fields.
+| | what is new |
+| --- | --- |
+| On disk, whose format is still 5 | Two files, `end-of-log` and `end-of-store`. Fields in plans, group states, log entries, prepares, members' records and a node's notes in its log. |
+| Between nodes | Two messages, which ask for and carry pages of history. Fields in heartbeats, revocations, Raft's messages, notices, reports of logs, loads and checksums, records of switches, offers of snapshots and merges, groups' statuses, roll calls, the calls to join and found, and the messages of recoveries. New reasons for a wait, and for a refusal. The call that asks a machine about its disk has a new form. A request's [incarnation](bug-incarnation-wrap.md) is larger. |
+| In the admin API | A [header](bug-backup-of-another-store.md) that names the cluster. [Other nodes' addresses](bug-backup-loses-its-node.md) in `status`, [outgoing voters](bug-outgoing-voters-unlisted.md) in `groups`, [a pin](bug-restore-refuses-sound-backups.md) in `policies/set`, and the new flags and lists of `recover`. The command `replace`. |
+
 The new build reads the old one's files. An old build would ignore some of the fields, and so break the rules that they carry, and could not decode others.
-So the wire format is now 9: the two refuse each other, and an upgrade stops the whole cluster for a moment.
+So the wire format is now 9: the two refuse each other, and an upgrade stops the whole cluster for a moment. There is no going back: the old build would open the new one's files, and stop at a padded prepare.

@@ -26,7 +26,7 @@ The last is why most failures were at sites with no cap: their groups were being
 
 ## The options
 
-**Have the operator say.** It is exact while it is true. But the brief allows no tuning, links are shared with other traffic, and a
+**Have the operator say.** It is exact while it is true. But the requirements allow no tuning, links are shared with other traffic, and a
 backup route is thinner than the usual one. It was not built.
 
 **React to the backlog**, as before. A queue is a cliff: there is none at 95% of the capacity, and at 101% it has no bound. So a plan's

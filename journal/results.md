@@ -47,7 +47,7 @@ seconds of CPU that the machine's host took away. Waits are in ms, and these are
 | seed 2 | 7.12 | 9.69 | 83.1 | 14.9 | **24.6** | 200 | 0 | 3 |
 | seed 3 | 7.38 | 10.5 | 92.1 | 18.0 | **27.2** | 222 | 0 | 274 |
 | `--protocols rowaa`, seed 1 | 7.20 | 10.0 | 119 | 15.6 | **32.1** | 228 | 0 | 13 |
-| 88122b9, before this round, two hours earlier and briefly profiled | 7.99 | 10.2 | 85.5 | 16.1 | 25.7 | 202 | 0 | 72 |
+| 88122b9, before these changes, two hours earlier and briefly profiled | 7.99 | 10.2 | 85.5 | 16.1 | 25.7 | 202 | 0 | 72 |
 | full rate, half length, seed 1 | 7.87 | 10.7 | 90.8 | 18.6 | **27.2** | 216 | 0 | 1 |
 | full rate, full length, seed 2 | 9.36 | 16.7 | 270 | 21.3 | **66.7** | 518 | 57,094 refused, of 29 million | 1 |
 

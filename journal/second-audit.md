@@ -6,7 +6,7 @@ between. The first pass found a split brain after disaster recovery, two ways fo
 that hung on a full disk; all are fixed. In the last pass, of 1.1 million operations, no fault that the promises cover
 lost a write or gave a wrong answer. Two excluded faults still do, and one stall of 2.9 s is unexplained.
 
-An auditor who had not read the implementation listed what the brief and the documents promise, wrote a recorder and a
+An auditor who had not read the implementation listed what the requirements and the documents promise, wrote a recorder and a
 checker, and ran them against real processes: first on four commits as the fixes landed, and again on the last, bd0e177.
 
 On bd0e177, in 1.1 million recorded operations, **no fault that the promises allow for lost an acknowledged write or gave a wrong

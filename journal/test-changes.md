@@ -87,7 +87,8 @@ Somebody else again checked the first reviewer's own changes, and one that came 
 **A new lab waits for every site's vote** before a test begins ([why](founding.md#a-lab-was-ready-before-every-site-voted)). A reader who had not made
 that change found no test weakened, and no promise hidden. The drawing of two more bounds, and full disks in a quarter of the untimed seeds, only add to what seeds do.
 A later reader found that those full disks displace some 7% of the other faults in untimed seeds, which the larger number of seeds makes up for.
-That number was rounded down too soon, to 54 from 56 under the race detector, and is now 72 there and 1,800 otherwise.
+That number was rounded down too soon, to 54 from 56 under the race detector, and then became 72 there and 1,800 otherwise. It grows with the kinds of fault.
+The lab's wait has since gone: it [did hide a bug](bug-writes-on-one-disk.md), and `init` now does the waiting.
 
 ## The changes that came with thin links
 
@@ -228,6 +229,24 @@ Eight tests of floods, which give a bystander one second, run in a step of their
 `TestValuesThatAreNotReturnedTakeNoMemory` allowed its node a peak of 512 MiB, and failed in 12 runs of 25. A new node has 830 MB of heap that it has not touched, mostly its
 cache. Once it is busy, `hugepages` touches all that and a quarter more, unless the pages come slowly, and the test's own put was enough to start it. The test raced with that, and
 it was no part of the request. Now the request may allocate 256 MiB in all, garbage included, and the peak must be within the node's limit. If the values are fetched, it fails with 11,700 MiB.
+
+## A second reading of all the changes since eb287c6
+
+Somebody who had made none of them read every line that was removed from, or changed in, a test, script, checker or fault that existed at eb287c6.
+No seed, load or limit had been eased but those in this file, and no test is skipped that used to run. One set-up had been eased for no reason: a case of `flow/testdata/background`
+had its voter leaving. It is restored, and passes. These were told only in the bug's own file, or nowhere, and do accept something that used to fail:
+
+| change | why |
+| --- | --- |
+| Four tests, and `power-cut-empty`, run `recover` where they used to need no operator | [An empty disk no longer excuses one of three voters](bug-empty-disk-excuse.md#the-tests). They now require the wait, and the old outcome is a known issue. |
+| The seeds allow a recovery to lose a version that a survivor had logged, if it is listed as dropped | [Unconfirmed writes are dropped](bug-recover-torn-transactions.md), by design. They no longer excuse a refused write that appears, unless the operator asked for those. |
+| The tests of `recover` in `test/faults` take exit status 3 for success, and give `--they-are-off` | [Both](bug-recover-torn-transactions.md) are [new](bug-recover-takes-a-cut-for-a-loss.md). They check the keys as before, but none requires status 0. |
+| The simulation holds a read whose comparison fails to the versions that it compared, and not to its header | [The check was wrong](bug-checker-failed-read-header.md). A seed had failed it. |
+| `lab/history` lets a recovery lose a delete of unknown outcome | [That check was wrong too](bug-checker-excuses.md). A run had failed it. Three other excuses were narrowed. |
+| `TestAnOperatorSettlesADispute` and `TestAReplicaMadeDuringADisputeDoesNotSettleIt` expect no answer in a dispute | [Such a group now waits](bug-disputes.md). |
+| `TestANewSiteWaitsForAnOperator` gives `--force`, and other tests run `site add` | [`init` refuses more](bug-init-founds-a-second-cluster.md). The refusal is checked first. |
+| `TestSlotsSurviveARecoveryThatLosesTheRecords` expects a new slot | [A lost node's is never given again](bug-revisions-after-recovery.md). |
+| The older tests of short history withhold its pages | A replica would now [fetch them](bug-history-on-one-replica.md), and the case would not arise. The assertions are the same. |
 
 ## Later changes that are looser
 

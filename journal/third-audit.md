@@ -7,7 +7,7 @@ Transactions across groups on contended keys took up to 3.1 s. A pause of half a
 
 ## Method
 
-The auditor read the brief and the documents, and none of the code. There were 38 runs on `shapeshift lab up`, of up to six minutes each:
+The auditor read the requirements and the documents, and none of the code. There were 38 runs on `shapeshift lab up`, of up to six minutes each:
 27 on `bf6d062`, and then, after more fixes, 8 on `0cad626` and 3 on `d0488a8`.
 
 **Clusters.** Five regions; three sites, with and without a thin link; one site of three nodes; and a single node. Sites had one node each,
@@ -57,7 +57,7 @@ which does not show that it is fixed.
 
 **Contended transactions across groups** took up to 3.12 s around such a fault, on `0cad626`, and once 2.05 s with switches and no fault. A few
 in ten thousand contended writes were late. One was a compare-and-swap of a single key. The documents exempt writes to overloaded keys, but the
-brief does not, and the store refused almost none of these writes as overload.
+requirements do not, and the store refused almost none of these writes as overload.
 
 **Thin links.** With three sites and a 15 Mbit/s link, a node's own clients waited up to 2.4 s just after it woke from a 20 s pause. With the link cut
 down to 6 Mbit/s, which the load overfilled, requests in all three sites took up to 8 s or failed. The documents exempt overload.
