@@ -59,10 +59,15 @@ On the wire there are two new messages, which an older node drops, three fields 
   One lost disk is then enough: `TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags`.
 - It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
 - It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.
-- It is lost if the one node that has both halves falls behind just as a merge is proposed, and then needs a snapshot:
-  `TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge`.
 
 These tests are in `lab/sim/lost_history_test.go`, beside those of the cases that are fixed, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.
+
+**A node that missed a merge lost both halves' history.** A snapshot kept its receiver's history only if one replica there had all its keys, and none has those of a merged group.
+Now the replicas that it replaces are taken together (`group.JoinHistory`), and what all of them have is kept [below a gap](bug-kept-history.md). A neighbour that is suspect, or from before a recovery that lost writes, gives none.
+What is kept ends where the half that is further behind does, and an idle left half may have logged nothing since before the revision. So the right half's leader has its offer declined until its own replica of the left
+has passed the start of every follower's history. The entry that declines it sees to that, at the cost of one more freeze of a round trip and a second's delay. No format changed.
+Waiting until a majority had both halves was the other design. It only makes the loss take two slow replicas, and holds up merges for as long as the retention.
+The tests are `TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge` and `...IfItMissesAMergeIntoAnIdleGroup`, and `group.TestASnapshotOfAMergeInheritsOnlyWhatBothHalvesHave`.
 
 **A hastened page held up writes.** The sender sized it by what it knew of the link, so it was up to 1 MiB if that was nothing, or out of date. Across 1 Mbit/s a put then waited 2.2 s, or timed out after 8 s.
 Now the receiver times each answer, and its query bounds the next. The first is 32 KiB, as is one from another sender or after a pause of a second. Each is at most twice the last, and no more than would cross

@@ -267,9 +267,6 @@ func TestAMergeLosesNoHistoryToASnapshotThatComesAfterItsFreeze(t *testing.T) {
 // from the leader just as the merge is asked for, and later needs a snapshot.
 func TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s := newScript(t, 1, 1, 1)
 	mend := s.withholdHistory()
 	s.move(0, 2)
@@ -298,4 +295,58 @@ func TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge(
 	mend()
 	s.expect(5*time.Second, func() error { return merged })
 	s.expectVersion(s.startReadAt(1, 2, first))
+}
+
+// As above, but the left half has logged nothing since before the revision, and node 2 misses only the merge itself.
+func TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItMissesAMergeIntoAnIdleGroup(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"it falls behind", "it crashes"} {
+		t.Run(fault, func(t *testing.T) {
+			s := newScript(t, 1, 1, 1)
+			mend := s.withholdHistory()
+			s.move(0, 2)
+			s.cutAt(2)
+			s.expect(5*time.Second, s.settled)
+			s.quorum(1, 2, 3)
+			first := s.overwrite(2)
+			s.retainAll()
+			s.tuning.knobs.AssumeThin = 1<<1 | 1<<3
+			s.move(2, 2, 1, 3)
+			s.tuning.knobs.AssumeThin = 0
+			if s.fetched(1, first)() == nil {
+				t.Fatal("node 1 was sent all the history")
+			}
+			s.byID[2].process.flushStore()
+			s.sleep(time.Second)
+			offered := false
+			send := s.network.censor(func(to *machine, m wire.Message) bool {
+				if request, ok := m.(*wire.Request); ok {
+					offer, ok := request.Body.(*wire.Absorb)
+					offered = offered || ok && offer.FrozenAt.Index != 0
+				}
+				r, ok := m.(*wire.Raft)
+				return offered && to.disk.id == 2 && (ok && r.Group == plan.FirstGroup || is[*wire.Offer](m))
+			})
+			p := s.byID[1].process
+			p.input(func() { p.host.Merge(keyName(2), func(error) {}) })
+			for end := s.now + 2*bound; !offered && s.now < end; {
+				s.sleep(100 * time.Microsecond)
+			}
+			if fault == "it crashes" {
+				s.crash(s.byID[2])
+			}
+			if s.sleep(time.Second); s.leaders()[keys.Users.Start].State().Span != keys.Users {
+				t.Fatal("the groups have not merged")
+			}
+			s.outrunLog(1, 1)
+			if send(); fault == "it crashes" {
+				s.boot(s.byID[2], false)
+			}
+			s.expect(2*bound, s.caughtUp(2))
+			s.expectVersion(s.startReadAt(1, 2, first))
+			mend()
+			s.expect(2*bound, s.fetched(1, first))
+			s.expectVersion(s.startReadAt(1, 2, first))
+		})
+	}
 }

@@ -148,6 +148,14 @@ func (rep *localReplica) requestMerge() {
 	rep.stepMerge(step)
 }
 
+// leftEndsTooEarly reports whether an offer to merge must be declined, because the replica to the left of a leader's has
+// not reached the history that its followers lack. Should this node miss the merge, it keeps the history of both halves
+// only as far as both have got. The entry that declines the offer brings an idle neighbour up to the present.
+func (rep *localReplica) leftEndsTooEarly() bool {
+	left := rep.host.replicas.Overlapping(keys.Point(reconfig.KeyBefore(rep.state().Span.Start)))
+	return len(left) > 0 && rep.replica.Leads() && left[0].state().Resolved() < rep.replica.Leadership().AllHaveFrom()
+}
+
 // vetHistory returns an offer to merge, or one that must be declined if no node is sure to have the history of both
 // halves. The sender has checked its own, but cannot know that its replica of this half is so far behind that it is to be
 // replaced by a snapshot. This leader can.

@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
@@ -64,12 +65,29 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 			State: rep.state(), Bytes: rep.size.Usage().TotalBytes,
 			Room: upkeep.HistoryRoom(space), Retains: h.maintainer.gc.Retains,
 		}
+		in.addMerged(terms.Own, s.State)
 	}
 	if in.receiver.Answer(s, terms) {
 		h.node.Peers.OwnDisk.DeclinedSnapshot()
 	}
 	if s.HeldForHistory {
 		h.replicas.Get(id).heldAt = h.node.Clock.Now()
+	}
+}
+
+// addMerged extends a replica that has missed a merge by the neighbours that its snapshot will replace too. The node may
+// have the last copy of their history.
+func (in *installer) addMerged(own *snapshot.Own, offered *group.State) {
+	for own.State.Span.End < offered.Span.End {
+		right := in.host.replicas.Get(own.State.Right)
+		if right == nil || !right.inService() {
+			return
+		}
+		both, trusted := own.State.JoinHistory(right.state(), offered)
+		if !trusted {
+			return
+		}
+		own.State, own.Bytes = both, own.Bytes+right.size.Usage().TotalBytes
 	}
 }
 

@@ -121,6 +121,9 @@ func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
 		if !h.maintainer.gc.LacksHistory(rep.state()) {
 			step.Offer.Keeper = h.node.Self
 		}
+		if rep.leftEndsTooEarly() {
+			step.Offer.FrozenAt = group.Position{}
+		}
 		h.order(step.Offer, inspectTimeout, func(reply *wire.Reply, err error) {
 			rep.merger.Answered(step.Offer, err == nil && reply.Outcome.Status == group.Refused)
 		})

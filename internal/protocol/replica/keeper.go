@@ -53,6 +53,14 @@ func (l *Leadership) HasAllHistory(id plan.NodeID) bool {
 	return l.follower(id) != nil && l.memberCondition(id).CaughtUp && l.historyFrom(id) == 0
 }
 
+// AllHaveFrom returns the revision from which every replica has the history, or zero if none lacks any that is retained.
+func (l *Leadership) AllHaveFrom() (from kv.Revision) {
+	for _, id := range l.state.Plan.Replicas {
+		from = max(from, l.historyFrom(id))
+	}
+	return from
+}
+
 // copiesOf counts those of some replicas that are in working order, and have the history from a revision on. One that is
 // leaving counts only as the first in its site, or the two ends of a move would stand in for a copy in another site.
 func (l *Leadership) copiesOf(from kv.Revision, among plan.Nodes) int {
