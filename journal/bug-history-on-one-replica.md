@@ -39,6 +39,12 @@ history were then replaced or lost their disks, within the retention, it was gon
   tell it from a long outage. That one remembers, and passes nothing on. One that saw it, or only the step of its own wall clock, keeps that in its log's memo, and goes on saying so after a restart, for one retention of running time at most.
   Another step starts that count again, so a node whose clock steps at every boot, and that never runs for a whole retention, goes on saying so. That delays moves and merges, but not the collection of expired versions.
   A read that seems too old is still asked again of the replicas that are up.
+- **Nor does a jump that no node saw.** If all the wall clocks step forward while the nodes are down, nothing can tell that from a long outage. But nothing has to, since an expired revision may be kept.
+  So a node that boots takes its outage to have lasted for no time, and keeps that reckoning in its memo. It asks its peers for how long they have been running, and counts the longest answer as time that has passed.
+  That ends it in a round trip if one has run for a retention, or since before the outage. Otherwise it lasts until one has, and so may a move, split or merge that waits for history which has really expired.
+  After an outage of the whole cluster that is only history which was lacking before it. An older node gives no answer. A new node takes the start of the outage from a peer that asks.
+  It costs two fields of `Heartbeat` and one of the memo, which are written only meanwhile. The tests are `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoNodeSaw`,
+  `...StaysWhileItIsDownAfterAStepThatOnlyItSaw` and `TestANodeThatWasLongDownWaitsForNoHistoryThatHasExpired`.
 
 A second snapshot with history was the other design. It takes a leader or reader out of service, rewrites its live data, and is outrun like the first.
 
@@ -57,7 +63,6 @@ On the wire there are two new messages, which an older node drops, three fields 
   "Compacted" is then the least wrong answer. It says that the revision will never be readable, and clients answer it by reading the present. Any other error has them try again in vain until it expires.
 - A split does not wait for a second copy that merely lags. If that then needs a snapshot it loses its right half, until a hastened fetch has restored that.
   One lost disk is then enough: `TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags`.
-- It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
 - It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.
 
 These tests are in `lab/sim/lost_history_test.go`, beside those of the cases that are fixed, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.

@@ -350,3 +350,64 @@ func TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItMissesAMergeIntoAnIdleG
 		})
 	}
 }
+
+// No node that runs afterwards has seen the step, and none is down for more than 3 s. They cannot tell that from an hour's
+// outage, after which the revision would have expired.
+func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoNodeSaw(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"it is read", "they restart again", "it expires"} {
+		t.Run(then, func(t *testing.T) {
+			s, first, _ := withKeeperLeaving(t)
+			s.stepAllClocksBehind(1, 2, 3)
+			if then == "they restart again" {
+				s.crash(s.byID[2])
+				s.crash(s.byID[3])
+				s.bootAll(2, 3)
+			}
+			s.sleep(2 * time.Second)
+			s.expectVersion(s.startReadAt(3, 0, first))
+			if then == "it expires" {
+				s.expect(retention, s.inPlace)
+			}
+		})
+	}
+}
+
+// Node 1 alone sees the step, and is down by the time that the others are back.
+func TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownAfterAStepThatOnlyItSaw(t *testing.T) {
+	t.Parallel()
+	s, first, _ := withKeeperLeaving(t)
+	for _, id := range (plan.Nodes{2, 3}) {
+		s.byID[id].process.flushStore()
+		s.crash(s.byID[id])
+	}
+	s.stepAllClocks(time.Hour)
+	s.sleep(500 * time.Millisecond)
+	s.byID[1].process.flushStore()
+	s.crash(s.byID[1])
+	s.bootAll(2, 3)
+	s.sleep(2 * time.Second)
+	read := s.startReadAt(3, 0, first)
+	s.sleep(500 * time.Millisecond)
+	s.boot(s.byID[1], false)
+	s.expectVersion(read)
+}
+
+// Its peers have been running all the while, so node 3 need not take its outage for a step.
+func TestANodeThatWasLongDownWaitsForNoHistoryThatHasExpired(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.withholdHistory()
+	s.quorum(1, 2, 3)
+	s.crash(s.byID[3])
+	first := s.overwrite(0)
+	s.sleep(2 * retention)
+	s.boot(s.byID[3], false)
+	s.quorum(3, 1, 2)
+	s.crash(s.byID[1])
+	s.sleep(time.Second)
+	read := s.startReadAt(3, 0, first)
+	if s.expect(bound, s.clients.idle); !errors.Is(read.err, kv.ErrCompacted) {
+		t.Error(read)
+	}
+}

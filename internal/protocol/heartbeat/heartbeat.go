@@ -8,6 +8,7 @@
 package heartbeat
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -77,6 +78,12 @@ type Heartbeater struct {
 	// Both are as the last boot left them, at first.
 	RetainsFrom kv.Revision
 	RetainsFor  time.Duration
+	// StoppedAt and Watched are likewise for the host. Presumed is what the cluster time would be if the outage since
+	// StoppedAt had taken no time. At first it is where the last boot stopped.
+	StoppedAt, Presumed kv.Revision
+	Watched             time.Duration
+
+	askers plan.Nodes // the peers that are to be told Watched
 
 	config   Config
 	detours  *detour.Map
@@ -104,6 +111,7 @@ type memo struct {
 
 	RetainsFrom kv.Revision
 	RetainsFor  time.Duration
+	Presumed    kv.Revision
 }
 
 func (m *memo) Code(c *codec.Coder) {
@@ -113,6 +121,7 @@ func (m *memo) Code(c *codec.Coder) {
 	codec.Int(c, 4, &m.Ceiling)
 	codec.Int(c, 5, &m.RetainsFrom)
 	codec.Int(c, 6, &m.RetainsFor)
+	codec.Int(c, 7, &m.Presumed)
 }
 
 // New returns the heartbeater of a node that has just booted.
@@ -131,6 +140,7 @@ func New(config Config) (*Heartbeater, error) {
 		config: config, iterationAt: config.Clock.Now(),
 	}
 	h.RetainsFrom, h.RetainsFor = remembered.RetainsFrom, remembered.RetainsFor
+	h.Presumed = cmp.Or(remembered.Presumed, remembered.Reading)
 	h.Leases.Inherit(remembered.Ceiling)
 	h.Leases.Doubt(boot.Nonce)
 	config.Stamper.SetFloor(remembered.Ceiling)
@@ -214,6 +224,9 @@ func (h *Heartbeater) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wir
 	h.noteReroutes()
 	answers := h.Peers.Hear(from, heartbeat, way != nil)
 	h.Time.Hear(from, heartbeat, answers)
+	if heartbeat.StoppedAt != 0 {
+		h.askers = h.askers.With(from)
+	}
 	h.Leases.HearHighest(from, h.Peers.Nonce(from), &heartbeat.Lease, answers)
 	if members := h.Peers.Membership(); heartbeat.Membership < members.Revision && h.pushes < maxMembershipPushes {
 		h.pushes++
@@ -272,7 +285,7 @@ func (h *Heartbeater) Beat() {
 	if h.Peers.Rollback.Passed() {
 		refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
 		h.config.Log.SetMemo(codec.Marshal(&memo{
-			h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling, h.RetainsFrom, h.RetainsFor,
+			h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling, h.RetainsFrom, h.RetainsFor, h.Presumed,
 		}))
 		h.config.Log.AfterSync(func() {
 			h.Leases.Saved(refusals)
@@ -296,6 +309,9 @@ func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat := h.Peers.Heartbeat(to)
 	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.HeartbeatFor(to)
 	heartbeat.Clock, heartbeat.RetainsFrom = h.Time.Sample(to), h.RetainsFrom
+	if heartbeat.StoppedAt = h.StoppedAt; h.askers.Has(to) {
+		heartbeat.Watched, h.askers = h.Watched, h.askers.Without(to)
+	}
 	heartbeat.Lease.WantsCeiling = h.wantedCeiling(h.Peers.RTT(to))
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())
 	h.Out.Send(to, wire.Control, heartbeat)

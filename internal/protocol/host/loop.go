@@ -82,6 +82,8 @@ func (h *Host) Flush() bool {
 		return false
 	}
 	h.replicas.drainScheduled() // so that no closing goes out that overlooks an entry
+	// No memo may have the cluster time after a jump without this, and no tick need come in between.
+	h.heartbeater.StoppedAt, h.heartbeater.Presumed = h.maintainer.gc.Unwatched()
 	h.heartbeater.Beat()
 	h.emit()
 	waiting := h.dispatcher.endIteration()

@@ -34,6 +34,7 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
 			h.maintainer.gc.Hear(m.RetainsFrom)
+			h.maintainer.gc.HearOutage(m.Watched, m.StoppedAt)
 			if h.heartbeater.Hear(from, m, packet.Detour) {
 				h.replicas.wakeSharedWith(from)
 			}

@@ -38,6 +38,7 @@ func (m *maintainer) tick() {
 	h := m.host
 	m.gc.Tick()
 	h.heartbeater.RetainsFrom, h.heartbeater.RetainsFor = m.gc.BeforeJump()
+	h.heartbeater.Watched = m.gc.Watched()
 	if m.logKeeper.CheckpointDue() {
 		h.SaveStates()
 		m.logKeeper.Checkpoint()

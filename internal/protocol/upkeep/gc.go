@@ -48,6 +48,10 @@ type Collector struct {
 	recalled      sample // likewise, as this node's last boot said
 	recalledUntil clock.Instant
 
+	// stoppedAt is the cluster time when this node last ran, less any earlier outage that may have been a jump.
+	stoppedAt    kv.Revision
+	watchedSince clock.Instant // this node or a peer has been running since then, and so has seen any jump
+
 	wall      sample        // the wall clock, at the last tick
 	steppedAt clock.Instant // when that last stepped forward
 }
@@ -122,6 +126,9 @@ func (c *Collector) Threshold(state *group.State, history time.Duration) kv.Revi
 func (c *Collector) retainedFrom() kv.Revision {
 	from, _ := c.BeforeJump()
 	from = cmp.Or(from, c.node.Clock.Reading()-clock.Revisions(c.age()))
+	if _, presumed := c.Unwatched(); presumed != 0 {
+		from = min(from, presumed-clock.Revisions(c.age()))
+	}
 	if c.told.reading != 0 && (len(c.history) == 0 || c.node.Clock.Since(c.history[0].at) < c.age()) {
 		return min(from, c.toldNow())
 	}
@@ -161,6 +168,36 @@ func (c *Collector) BeforeJump() (from kv.Revision, lasts time.Duration) {
 func (c *Collector) Recall(from kv.Revision, lasts time.Duration) {
 	now := c.node.Clock.Now()
 	c.recalled, c.recalledUntil = sample{now, from}, now.Add(min(lasts, c.age()))
+}
+
+// Resume takes in the cluster time as the last boot left it, which is zero if there was none.
+func (c *Collector) Resume(stoppedAt kv.Revision) {
+	c.stoppedAt, c.watchedSince = stoppedAt, c.node.Clock.Now()
+}
+
+// Unwatched reports an outage through which no node is known to have run. Nothing tells that from a jump of the cluster
+// time, so it is taken to have lasted for no time. It returns the cluster time before the outage, and what that would be
+// by now. Both are zero if there is no such outage, or once a node has run for a whole retention.
+func (c *Collector) Unwatched() (stoppedAt, presumed kv.Revision) {
+	watched := c.node.Clock.Since(c.watchedSince)
+	if presumed = c.stoppedAt + clock.Revisions(watched); c.stoppedAt == 0 || watched >= c.age() || !c.jumps(presumed, c.node.Clock.Reading()) {
+		return 0, 0
+	}
+	return c.stoppedAt, presumed
+}
+
+// Watched returns for how long this node would have seen a jump.
+func (c *Collector) Watched() time.Duration {
+	if len(c.history) == 0 {
+		return 0
+	}
+	return c.node.Clock.Since(c.history[0].at)
+}
+
+// HearOutage takes in a peer's Watched, and the start of its Unwatched. A new node has no other knowledge of that.
+func (c *Collector) HearOutage(watched time.Duration, stoppedAt kv.Revision) {
+	c.stoppedAt = cmp.Or(c.stoppedAt, stoppedAt)
+	c.watchedSince = min(c.watchedSince, c.node.Clock.Now().Add(-watched))
 }
 
 func (c *Collector) seenBeforeJump() kv.Revision {

@@ -44,6 +44,9 @@ type (
 
 		// RetainsFrom is the oldest revision within the retention, if the sender has seen the cluster time jump since then.
 		RetainsFrom kv.Revision
+		// StoppedAt is the cluster time before an outage that may have been a jump, as the sender knows no node that ran through it.
+		StoppedAt kv.Revision
+		Watched   time.Duration // in answer to that: for how long the sender would have seen a jump
 	}
 	// A ClockSample is the part of a heartbeat that concerns the cluster time.
 	ClockSample struct {
@@ -149,6 +152,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, 52, &m.SawReady)
 	codec.Uints(c, 53, &m.Away)
 	codec.Int(c, 60, &m.RetainsFrom)
+	codec.Int(c, 61, &m.StoppedAt)
+	codec.Int(c, 62, &m.Watched)
 }
 
 // Code implements codec.Value.
