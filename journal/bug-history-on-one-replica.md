@@ -31,7 +31,9 @@ history were then replaced or lost their disks, within the retention, it was gon
 - **A split waits** while the last replica that has it is down or behind, or while one of too few is down or needs a snapshot. It would otherwise be sent a snapshot of the left half, which clears the right.
 - **A snapshot waits** if its receiver has no room to keep history that its sender lacks, as a new field of the offer says. That replica stays behind, and reports `history`, until it has room or that has been
   fetched, compacted or has expired. If the group needs its vote meanwhile, writes wait too, and so does a compaction. After the fetch the snapshot has that history, and may be too large for the disk until that expires.
-  The leader does not know why its snapshot is refused, so `groups` says `backlog` while writes wait. Only the receiver's `status` and log say `history`, and only until the fetch.
+  The leader is not told why its snapshot is refused. While writes wait, `groups` says `history` if that replica may have the last copy and is taking in no snapshot (`TestAGroupWhoseWritesWaitForRoomToKeepHistorySaysSo`).
+  It says `backlog` once the history has been fetched, or while another replica is the sender. The stop itself is open, and `TestWritesGoOnWhileAVoterIsDownAndAnotherHasNoRoomToKeepItsHistory` is expected to fail.
+  To end it the receiver would have to keep its history in place, without writing it again beside the snapshot.
 - **A merge waits** until the leader of the right half has the history of both halves on its node. A replica that is far behind seems to lack none, so the leader of the left half
   checks again: it declines unless that node's replica is caught up and lacks none, or its own node has both halves. The right half is then frozen for a round trip about once a second, until one of them has.
   The offer names that node in a new field.

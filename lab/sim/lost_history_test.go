@@ -411,3 +411,55 @@ func TestANodeThatWasLongDownWaitsForNoHistoryThatHasExpired(t *testing.T) {
 		t.Error(read)
 	}
 }
+
+// withWritesHeldForHistory returns a cluster in which node 2 is down. Node 1 has the last copy of the revision that is
+// returned, and no room to keep it under the snapshot that it needs.
+func withWritesHeldForHistory(t *testing.T) (*script, kv.Revision) {
+	s := newScript(t, 1, 1, 1)
+	s.withholdHistory()
+	s.move(0, 1)
+	first := s.overwrite(0)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+	s.quorum(3, 1, 2)
+	s.byID[1].process.flushStore()
+	s.crash(s.byID[1])
+	s.outrunLog(3, 1)
+	send := s.withholdSnapshots(1)
+	s.boot(s.byID[1], false)
+	s.setFree(1, 28<<20)
+	s.sleep(time.Second)
+	send()
+	s.sleep(time.Second)
+	s.crash(s.byID[2])
+	s.sleep(time.Second)
+	return s, first
+}
+
+func TestWritesGoOnWhileAVoterIsDownAndAnotherHasNoRoomToKeepItsHistory(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-history-on-one-replica.md", `there is no answer to op .*\[put b\]`) {
+		return
+	}
+	s, first := withWritesHeldForHistory(t)
+	s.put(3, 1, 2*bound)
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+func TestAGroupWhoseWritesWaitForRoomToKeepHistorySaysSo(t *testing.T) {
+	t.Parallel()
+	s, first := withWritesHeldForHistory(t)
+	s.write(3, 1, 1)
+	s.sleep(2 * time.Second)
+	var waits plan.Blocker
+	p := s.byID[3].process
+	p.input(func() { p.host.Inspect(keyName(1), func(g wire.GroupStatus, _ error) { waits = g.Blocker }) })
+	if s.sleep(100 * time.Millisecond); !waits.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{1}}) {
+		t.Errorf("the group waits for %+v", waits)
+	}
+	s.setFree(1, roomy)
+	s.expect(2*bound, s.caughtUp(1))
+	s.expect(2*bound, s.clients.idle)
+	s.put(3, 1, bound)
+	s.expectVersion(s.startReadAt(3, 0, first))
+}

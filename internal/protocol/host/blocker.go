@@ -21,6 +21,9 @@ func (rep *localReplica) blocker() plan.Blocker {
 		return b
 	}
 	b := rep.replica.Blocker()
+	if b.Kind == plan.Backlog && !slices.ContainsFunc(b.Nodes, rep.isCatchingUp) {
+		b.Kind = plan.History
+	}
 	if b.Kind == 0 && rep.heldAt != 0 && rep.host.node.Clock.Since(rep.heldAt) < inspectTimeout {
 		return plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{rep.host.node.Self}}
 	}
@@ -30,6 +33,19 @@ func (rep *localReplica) blocker() plan.Blocker {
 		}
 	}
 	return b
+}
+
+// isCatchingUp reports false if a leader's follower seems to be refusing its snapshot, for want of room to keep the last
+// copy of some history. The refusal itself gives no reason.
+func (rep *localReplica) isCatchingUp(id plan.NodeID) bool {
+	lead, supplier := rep.replica.Leadership(), rep.host.supplier
+	for d := range supplier.Deliveries() {
+		if d.Group == rep.state().ID && d.To == id && d.Bytes > 0 {
+			return true
+		}
+	}
+	_, fromLog := lead.Owed(id)
+	return fromLog || !lead.KeepsLastCopy(id) || supplier.Delegated(rep.state().ID)
 }
 
 // holdingUpMerge returns the failed nodes that a leader needs before it can freeze. A group is merged on its left

@@ -112,6 +112,9 @@ func (l *Leadership) keepsHistory(id plan.NodeID, copies int) bool {
 	return l.copiesOf(from, others) < copies
 }
 
+// KeepsLastCopy reports whether a follower may have retained revisions that no other replica in working order has.
+func (l *Leadership) KeepsLastCopy(id plan.NodeID) bool { return l.keepsHistory(id, 1) }
+
 // forgoesReaders reports whether a replica stays for its history although it is down, and the group cannot afford that.
 // One more failure could then leave too few replicas to evict a reader, which would stop writes. So there are none.
 func (l *Leadership) forgoesReaders() bool {
