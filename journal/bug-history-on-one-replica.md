@@ -31,7 +31,9 @@ history were then replaced or lost their disks, within the retention, it was gon
 - **A split waits** while the last replica that has it is down or behind, or while one of too few is down or needs a snapshot. It would otherwise be sent a snapshot of the left half, which clears the right.
 - **A snapshot waits** if its receiver has no room to keep history that its sender lacks, as a new field of the offer says. That replica stays behind, and reports `history`, until it has room or that has been
   fetched, compacted or has expired. If the group needs its vote meanwhile, writes wait too, and so does a compaction. After the fetch the snapshot has that history, and may be too large for the disk until that expires.
-  The leader does not know why its snapshot is refused, so `groups` says `backlog` while writes wait. Only the receiver's `status` and log say `history`, and only until the fetch.
+  The leader is not told why its snapshot is refused. While writes wait, `groups` says `history` if that replica may have the last copy and is taking in no snapshot (`TestAGroupWhoseWritesWaitForRoomToKeepHistorySaysSo`).
+  It says `backlog` once the history has been fetched, or while another replica is the sender. The stop itself is open, and `TestWritesGoOnWhileAVoterIsDownAndAnotherHasNoRoomToKeepItsHistory` is expected to fail.
+  To end it the receiver would have to keep its history in place, without writing it again beside the snapshot.
 - **A merge waits** until the leader of the right half has the history of both halves on its node. A replica that is far behind seems to lack none, so the leader of the left half
   checks again: it declines unless that node's replica is caught up and lacks none, or its own node has both halves. The right half is then frozen for a round trip about once a second, until one of them has.
   The offer names that node in a new field.
@@ -39,6 +41,12 @@ history were then replaced or lost their disks, within the retention, it was gon
   tell it from a long outage. That one remembers, and passes nothing on. One that saw it, or only the step of its own wall clock, keeps that in its log's memo, and goes on saying so after a restart, for one retention of running time at most.
   Another step starts that count again, so a node whose clock steps at every boot, and that never runs for a whole retention, goes on saying so. That delays moves and merges, but not the collection of expired versions.
   A read that seems too old is still asked again of the replicas that are up.
+- **Nor does a jump that no node saw.** If all the wall clocks step forward while the nodes are down, nothing can tell that from a long outage. But nothing has to, since an expired revision may be kept.
+  So a node that boots takes its outage to have lasted for no time, and keeps that reckoning in its memo. It asks its peers for how long they have been running, and counts the longest answer as time that has passed.
+  That ends it in a round trip if one has run for a retention, or since before the outage. Otherwise it lasts until one has, and so may a move, split or merge that waits for history which has really expired.
+  After an outage of the whole cluster that is only history which was lacking before it. An older node gives no answer. A new node takes the start of the outage from a peer that asks.
+  It costs two fields of `Heartbeat` and one of the memo, which are written only meanwhile. The tests are `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoNodeSaw`,
+  `...StaysWhileItIsDownAfterAStepThatOnlyItSaw` and `TestANodeThatWasLongDownWaitsForNoHistoryThatHasExpired`.
 
 A second snapshot with history was the other design. It takes a leader or reader out of service, rewrites its live data, and is outrun like the first.
 
@@ -57,12 +65,16 @@ On the wire there are two new messages, which an older node drops, three fields 
   "Compacted" is then the least wrong answer. It says that the revision will never be readable, and clients answer it by reading the present. Any other error has them try again in vain until it expires.
 - A split does not wait for a second copy that merely lags. If that then needs a snapshot it loses its right half, until a hastened fetch has restored that.
   One lost disk is then enough: `TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags`.
-- It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
 - It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.
-- It is lost if the one node that has both halves falls behind just as a merge is proposed, and then needs a snapshot:
-  `TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge`.
 
 These tests are in `lab/sim/lost_history_test.go`, beside those of the cases that are fixed, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.
+
+**A node that missed a merge lost both halves' history.** A snapshot kept its receiver's history only if one replica there had all its keys, and none has those of a merged group.
+Now the replicas that it replaces are taken together (`group.JoinHistory`), and what all of them have is kept [below a gap](bug-kept-history.md). A neighbour that is suspect, or from before a recovery that lost writes, gives none.
+What is kept ends where the half that is further behind does, and an idle left half may have logged nothing since before the revision. So the right half's leader has its offer declined until its own replica of the left
+has passed the start of every follower's history. The entry that declines it sees to that, at the cost of one more freeze of a round trip and a second's delay. No format changed.
+Waiting until a majority had both halves was the other design. It only makes the loss take two slow replicas, and holds up merges for as long as the retention.
+The tests are `TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge` and `...IfItMissesAMergeIntoAnIdleGroup`, and `group.TestASnapshotOfAMergeInheritsOnlyWhatBothHalvesHave`.
 
 **A hastened page held up writes.** The sender sized it by what it knew of the link, so it was up to 1 MiB if that was nothing, or out of date. Across 1 Mbit/s a put then waited 2.2 s, or timed out after 8 s.
 Now the receiver times each answer, and its query bounds the next. The first is 32 KiB, as is one from another sender or after a pause of a second. Each is at most twice the last, and no more than would cross

@@ -267,9 +267,6 @@ func TestAMergeLosesNoHistoryToASnapshotThatComesAfterItsFreeze(t *testing.T) {
 // from the leader just as the merge is asked for, and later needs a snapshot.
 func TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s := newScript(t, 1, 1, 1)
 	mend := s.withholdHistory()
 	s.move(0, 2)
@@ -298,4 +295,171 @@ func TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge(
 	mend()
 	s.expect(5*time.Second, func() error { return merged })
 	s.expectVersion(s.startReadAt(1, 2, first))
+}
+
+// As above, but the left half has logged nothing since before the revision, and node 2 misses only the merge itself.
+func TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItMissesAMergeIntoAnIdleGroup(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"it falls behind", "it crashes"} {
+		t.Run(fault, func(t *testing.T) {
+			s := newScript(t, 1, 1, 1)
+			mend := s.withholdHistory()
+			s.move(0, 2)
+			s.cutAt(2)
+			s.expect(5*time.Second, s.settled)
+			s.quorum(1, 2, 3)
+			first := s.overwrite(2)
+			s.retainAll()
+			s.tuning.knobs.AssumeThin = 1<<1 | 1<<3
+			s.move(2, 2, 1, 3)
+			s.tuning.knobs.AssumeThin = 0
+			if s.fetched(1, first)() == nil {
+				t.Fatal("node 1 was sent all the history")
+			}
+			s.byID[2].process.flushStore()
+			s.sleep(time.Second)
+			offered := false
+			send := s.network.censor(func(to *machine, m wire.Message) bool {
+				if request, ok := m.(*wire.Request); ok {
+					offer, ok := request.Body.(*wire.Absorb)
+					offered = offered || ok && offer.FrozenAt.Index != 0
+				}
+				r, ok := m.(*wire.Raft)
+				return offered && to.disk.id == 2 && (ok && r.Group == plan.FirstGroup || is[*wire.Offer](m))
+			})
+			p := s.byID[1].process
+			p.input(func() { p.host.Merge(keyName(2), func(error) {}) })
+			for end := s.now + 2*bound; !offered && s.now < end; {
+				s.sleep(100 * time.Microsecond)
+			}
+			if fault == "it crashes" {
+				s.crash(s.byID[2])
+			}
+			if s.sleep(time.Second); s.leaders()[keys.Users.Start].State().Span != keys.Users {
+				t.Fatal("the groups have not merged")
+			}
+			s.outrunLog(1, 1)
+			if send(); fault == "it crashes" {
+				s.boot(s.byID[2], false)
+			}
+			s.expect(2*bound, s.caughtUp(2))
+			s.expectVersion(s.startReadAt(1, 2, first))
+			mend()
+			s.expect(2*bound, s.fetched(1, first))
+			s.expectVersion(s.startReadAt(1, 2, first))
+		})
+	}
+}
+
+// No node that runs afterwards has seen the step, and none is down for more than 3 s. They cannot tell that from an hour's
+// outage, after which the revision would have expired.
+func TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoNodeSaw(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"it is read", "they restart again", "it expires"} {
+		t.Run(then, func(t *testing.T) {
+			s, first, _ := withKeeperLeaving(t)
+			s.stepAllClocksBehind(1, 2, 3)
+			if then == "they restart again" {
+				s.crash(s.byID[2])
+				s.crash(s.byID[3])
+				s.bootAll(2, 3)
+			}
+			s.sleep(2 * time.Second)
+			s.expectVersion(s.startReadAt(3, 0, first))
+			if then == "it expires" {
+				s.expect(retention, s.inPlace)
+			}
+		})
+	}
+}
+
+// Node 1 alone sees the step, and is down by the time that the others are back.
+func TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownAfterAStepThatOnlyItSaw(t *testing.T) {
+	t.Parallel()
+	s, first, _ := withKeeperLeaving(t)
+	for _, id := range (plan.Nodes{2, 3}) {
+		s.byID[id].process.flushStore()
+		s.crash(s.byID[id])
+	}
+	s.stepAllClocks(time.Hour)
+	s.sleep(500 * time.Millisecond)
+	s.byID[1].process.flushStore()
+	s.crash(s.byID[1])
+	s.bootAll(2, 3)
+	s.sleep(2 * time.Second)
+	read := s.startReadAt(3, 0, first)
+	s.sleep(500 * time.Millisecond)
+	s.boot(s.byID[1], false)
+	s.expectVersion(read)
+}
+
+// Its peers have been running all the while, so node 3 need not take its outage for a step.
+func TestANodeThatWasLongDownWaitsForNoHistoryThatHasExpired(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.withholdHistory()
+	s.quorum(1, 2, 3)
+	s.crash(s.byID[3])
+	first := s.overwrite(0)
+	s.sleep(2 * retention)
+	s.boot(s.byID[3], false)
+	s.quorum(3, 1, 2)
+	s.crash(s.byID[1])
+	s.sleep(time.Second)
+	read := s.startReadAt(3, 0, first)
+	if s.expect(bound, s.clients.idle); !errors.Is(read.err, kv.ErrCompacted) {
+		t.Error(read)
+	}
+}
+
+// withWritesHeldForHistory returns a cluster in which node 2 is down. Node 1 has the last copy of the revision that is
+// returned, and no room to keep it under the snapshot that it needs.
+func withWritesHeldForHistory(t *testing.T) (*script, kv.Revision) {
+	s := newScript(t, 1, 1, 1)
+	s.withholdHistory()
+	s.move(0, 1)
+	first := s.overwrite(0)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+	s.quorum(3, 1, 2)
+	s.byID[1].process.flushStore()
+	s.crash(s.byID[1])
+	s.outrunLog(3, 1)
+	send := s.withholdSnapshots(1)
+	s.boot(s.byID[1], false)
+	s.setFree(1, 28<<20)
+	s.sleep(time.Second)
+	send()
+	s.sleep(time.Second)
+	s.crash(s.byID[2])
+	s.sleep(time.Second)
+	return s, first
+}
+
+func TestWritesGoOnWhileAVoterIsDownAndAnotherHasNoRoomToKeepItsHistory(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-history-on-one-replica.md", `there is no answer to op .*\[put b\]`) {
+		return
+	}
+	s, first := withWritesHeldForHistory(t)
+	s.put(3, 1, 2*bound)
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+func TestAGroupWhoseWritesWaitForRoomToKeepHistorySaysSo(t *testing.T) {
+	t.Parallel()
+	s, first := withWritesHeldForHistory(t)
+	s.write(3, 1, 1)
+	s.sleep(2 * time.Second)
+	var waits plan.Blocker
+	p := s.byID[3].process
+	p.input(func() { p.host.Inspect(keyName(1), func(g wire.GroupStatus, _ error) { waits = g.Blocker }) })
+	if s.sleep(100 * time.Millisecond); !waits.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{1}}) {
+		t.Errorf("the group waits for %+v", waits)
+	}
+	s.setFree(1, roomy)
+	s.expect(2*bound, s.caughtUp(1))
+	s.expect(2*bound, s.clients.idle)
+	s.put(3, 1, bound)
+	s.expectVersion(s.startReadAt(3, 0, first))
 }
