@@ -88,7 +88,7 @@ No wrong answer was given. The only acknowledged writes lost were 1,552 in one r
 | promise broken | evidence |
 | --- | --- |
 | P10 | As before: `init`. |
-| P15 | As before: one of the 12 drains in `outrun-*` had a request of 2.37 s, in `outrun-drained`, which does not judge that. The others took at most 0.83 s, and none failed. The cause is still not known. |
+| P15 | As before: one of the 12 drains in `outrun-*` had a request of 2.37 s, in `outrun-drained`, which does not judge that. The others took at most 0.83 s, and none failed. The cause was [found later](bug-snapshot-ahead-of-entries.md). |
 | P17 | A restart while another voter is down waits again: `restart` (294 requests), `restarts`, `waiting`, and three rounds of `stops-copies-killed`. |
 | P18 | As before: `shrink`. |
 | P35 | As before: the empty disk in `stops-copies-killed`. |

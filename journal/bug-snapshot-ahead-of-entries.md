@@ -1,0 +1,29 @@
+# A snapshot over a link of unknown capacity holds up other groups' entries
+
+**Open.** During a drain behind a thin link, requests can take several seconds. It costs only time: none failed, and no answer was wrong.
+
+**How it showed.** In [two audits](sixth-audit.md), about one drain in ten of the `outrun-*` scenarios had a request of 2.4 to 3.1 s. Two of five sites are behind one link of 2 MiB a second, and have just missed a flood.
+With twelve copies of `outrun-drained` side by side on an overloaded machine, 3 runs of 36 had requests of over 2 s, and the slowest took 5.9 s. Those were built to log every request that waited, and all three had this course.
+
+**The cause.**
+
+1. The two far replicas of the flooded group still need their snapshots when the drain begins. The drained node gives up its groups, and the new leader starts those snapshots again.
+2. It does not know that the way is thin. In these runs the limit had been put down to the link of the old leader, which alone had been sending. So the snapshot has all the history, and goes as on a fast link:
+   in chunks of 256 KiB, until the lane has 512 KiB queued (`snapshot/send.go`). With the socket that is some 850 KB for each receiver, and more where the path has buffers.
+3. That lane also carries the entries of every group that the sender leads, in order. Before the drain three near voters were a majority. Now a write needs a far one, so each of its entries waits for the whole queue.
+   That took 1.2 to 2 s, since the starved link carried half its rate. A request that needs two or three entries in turn, or meets the locks of one that does, takes a multiple.
+4. After 1.5 to 5 s the link is found to be thin, and the snapshot is given up for one without history. What has been queued cannot be recalled.
+
+A drain is not needed. It is enough that some group needs the receiver for its majority.
+
+**The test.** `sim.TestASnapshotOverALinkOfUnknownCapacityHoldsUpNoOtherGroup` is expected to fail. With 250 KB a second to each site, a write takes 3.7 s. An earlier form took 3.4, 1.6 and 0.9 s at 250, 500 and 1,000 KB a second,
+which is 850 KB each time, and 43 ms without the drain.
+
+**What was tried,** on that test alone.
+
+- Treating the way as thin once the lane has had a standing queue made it 6.8 s. The first burst has gone by then.
+- Chunks of 32 KiB and a queue of 64 KiB made it 0.85 s, which confirms the cause. But the window is 32 chunks, so every snapshot would be held to an eighth of its rate across a WAN.
+
+**A design.** Between sites, a snapshot should start with about 128 KiB in flight, and have no more than its receipts show to cross in a round trip and 100 ms. The local queue is no measure, since buffers on the path swallow
+the first burst. That costs round trips for which [a pin during a refill](bug-refill-burst.md) has no slack, must not throttle a receiver that is merely slow, and may hide the queue by which a link is found to be thin.
+A lane of their own for urgent snapshots would avoid those, where connections share a link fairly. Neither has been built.
