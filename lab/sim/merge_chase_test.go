@@ -1,18 +1,43 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"testing"
+	"time"
 
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// In this seed a group follows its left neighbour in order to merge, and that one moves on each time.
+// Every node has two replicas. A group moves onto its left neighbour's nodes in order to merge, which leaves those with
+// three and its own with one. However long the merge then takes, the neighbour must not be moved to even that out: the
+// group would have to follow, and so on for ever.
 func TestAMergeCatchesUpWithANeighbourThatKeepsMoving(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-merge-chases-a-move.md", `is still trying to merge`) {
-		return
-	}
-	if report := RunCutLinks(3000376, nil); report.Failure != nil {
-		t.Error(report.Failure)
-	}
+	s := newScript(t, 2, 2, 2)
+	s.move(0, 3, 1, 5)
+	others := plan.Nodes{2, 4, 6}
+	s.aim(keys.System.Start, plan.Layout{Protocol: plan.Quorum, Leader: 4, Replicas: others, Voters: others})
+	s.cutAt(1)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.inPlace)
+	s.move(1, 6, 2, 4)
+	s.control()
+	_, before := s.leaderOf(keyName(0))
+
+	s.after(6*time.Second, s.network.censor(func(_ *machine, m wire.Message) bool {
+		request, ok := m.(*wire.Request)
+		return ok && is[*wire.Absorb](request.Body)
+	}))
+	p, outcome := s.byID[1].process, errors.New("the merge has not ended")
+	p.input(func() { p.host.Merge(keyName(1), func(err error) { outcome = err }) })
+	s.expect(12*time.Second, func() error {
+		m, goal := s.leaderOf(keyName(0))
+		if m != nil && s.leaders()[keyName(1)] != nil && !slices.Equal(goal.Replicas, before.Replicas) {
+			t.Fatalf("the neighbour is being moved from %v to %v", before.Replicas, goal.Replicas)
+		}
+		return outcome
+	})
 }

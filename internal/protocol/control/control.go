@@ -193,6 +193,13 @@ func (c *Controller) Remove(group plan.GroupID) {
 	c.shared.resizing.replicas = len(c.members)
 }
 
+// Stay keeps a group that this node leads from being moved merely to even out a site, for some time.
+func (c *Controller) Stay(group plan.GroupID, lasts time.Duration) {
+	if m := c.members[group]; m != nil {
+		m.staysUntil = c.monitor.Clock.Now().Add(lasts)
+	}
+}
+
 // Receive takes in a message from another controller, or from this one.
 func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	switch msg := message.(type) {
@@ -202,7 +209,8 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	case *wire.Traffic:
 		c.receiveTraffic(msg)
 	case *wire.Shed:
-		if m := c.members[msg.Group]; m != nil && m.Steerable() {
+		canWait := msg.To != 0 && !msg.Urgent // the node will ask again
+		if m := c.members[msg.Group]; m != nil && m.Steerable() && !(canWait && c.monitor.Clock.Now() < m.staysUntil) {
 			m.wake()
 			c.lead(m).relieve(from, msg)
 		}

@@ -20,6 +20,8 @@ type member struct {
 	Counter
 	planner *planner // nil unless this node leads
 
+	staysUntil clock.Instant // see Controller.Stay
+
 	dormant bool // as of the last check
 	seen    fingerprint
 	active  clock.Instant // when that last changed, or it had a request or a message

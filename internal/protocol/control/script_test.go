@@ -81,6 +81,8 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 	case "shed":
 		s.controller.Receive(ct.ID(c.Text("from")), &wire.Shed{Group: s.groups[0].ID, To: ct.ID(c.Text("to"))})
 		s.drain()
+	case "stay":
+		s.controller.Stay(s.groups[0].ID, c.Duration("for"))
 	case "inherit":
 		g := s.groups[0]
 		last := &wire.Switch{Began: s.Clock.Reading(), Group: g.ID, Took: time.Second, Fled: plan.Site(c.Text("fled"))}

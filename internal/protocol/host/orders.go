@@ -17,6 +17,9 @@ import (
 const (
 	inspectTimeout = 5 * time.Second
 	orderTimeout   = 30 * time.Second // a merge may have to move replicas first
+
+	// A group that is to merge asks its left neighbour every askToStayEvery to stay where it is for staysFor.
+	askToStayEvery, staysFor = time.Second, 3 * time.Second
 )
 
 // ErrBadBound is returned for a key at which no group may start or end.
@@ -108,6 +111,9 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 	switch order := body.(type) {
 	case *wire.Inspect:
 		rep.host.checker.Request(rep.replica, order.Check)
+		if order.Stay {
+			rep.host.controller.Stay(state.ID, staysFor)
+		}
 		status := rep.status()
 		if order.Explain {
 			status.Explanation = rep.host.controller.Explain(state.ID)
@@ -127,6 +133,7 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 			return done
 		}
 		rep.mergeAskedAt = rep.host.node.Clock.Now()
+		rep.askNeighbourToStay()
 		rep.requestMerge()
 	case *wire.Absorb:
 		defer rep.drain()
@@ -138,6 +145,16 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		}
 	}
 	return wire.Reply{Disposition: wire.Later}
+}
+
+// askNeighbourToStay is repeated for as long as a merge is wanted. The group's arrival gives its left neighbour's nodes
+// more than their share. If they gave the neighbour away for that, the group would follow it, and so on for ever.
+func (rep *localReplica) askNeighbourToStay() {
+	h := rep.host
+	if now := h.node.Clock.Now(); rep.stayAskedAt == 0 || now.Sub(rep.stayAskedAt) >= askToStayEvery {
+		rep.stayAskedAt = now
+		h.order(&wire.Inspect{Key: reconfig.KeyBefore(rep.state().Span.Start), Stay: true}, staysFor, func(*wire.Reply, error) {})
+	}
 }
 
 // Explain is Inspect, with the leader's reasons for the group's plan.

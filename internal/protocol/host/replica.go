@@ -45,6 +45,7 @@ type localReplica struct {
 
 	heldAt       clock.Instant // when it last put off a merge or a snapshot for want of history
 	mergeAskedAt clock.Instant // when it was last asked for one
+	stayAskedAt  clock.Instant // when it last asked its left neighbour not to move, for that
 	hastenedAt   clock.Instant // when it was last told to fetch its history in the foreground
 	urgedAt      clock.Instant // when, as the leader, it last told any replica to
 

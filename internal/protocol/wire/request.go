@@ -86,6 +86,7 @@ type (
 		Explain bool
 		Partner bool
 		Check   CheckOrder
+		Stay    bool // its right neighbour is to be merged into it, on the nodes that it has now
 	}
 	// Split asks that a group start at Key.
 	Split struct{ Key string }

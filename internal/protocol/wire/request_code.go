@@ -113,6 +113,7 @@ func (b *Inspect) Code(c *codec.Coder) {
 	codec.Bool(c, 2, &b.Explain)
 	codec.Bool(c, 3, &b.Partner)
 	codec.Struct(c, 4, &b.Check)
+	codec.Bool(c, 5, &b.Stay)
 }
 
 // Code implements codec.Value.
