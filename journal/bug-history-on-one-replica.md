@@ -28,7 +28,8 @@ history were then replaced or lost their disks, within the retention, it was gon
   A page that one large value has made too big goes in pieces. Sent whole, values of 1 MiB held up every write across 2 Mbit/s for 4 s, and across 1 Mbit/s made them fail.
   Small pieces make no queue, so a lane that was not known to be thin soon seemed fast again, and the rest of each value held up writes for 3 s. The receiver now bounds their size too: see below.
   Other groups wait while pieces are coming. Each used to discard another's at a refusal, and none finished (`sim.TestGroupsDoNotDiscardEachOthersPiecesOfHistory`).
-- **A split waits** while the last replica that has it is down or behind, or while one of too few is down or needs a snapshot. It would otherwise be sent a snapshot of the left half, which clears the right.
+- **A split waits** while one of too few replicas that have it is down or behind. It would otherwise be sent a snapshot of the left half, which clears the right.
+  One that [misses the split all the same](bug-history-behind-a-split.md) turns that snapshot down until its sender has the right half's history.
 - **A snapshot waits** if its receiver has no room to keep history that its sender lacks, as a new field of the offer says. That replica stays behind, and reports `history`, until it has room or that has been
   fetched, compacted or has expired. If the group needs its vote meanwhile, writes wait too, and so does a compaction. After the fetch the snapshot has that history, and may be too large for the disk until that expires.
   The leader does not know why its snapshot is refused, so `groups` says `backlog` while writes wait. Only the receiver's `status` and log say `history`, and only until the fetch.
@@ -55,10 +56,8 @@ On the wire there are two new messages, which an older node drops, three fields 
 - Every disk that has it may be destroyed, or its node removed. One is enough if the group has just grown from one replica, or has just lost another disk.
   **No fix is possible:** the bytes are on that disk alone until they have crossed the link, whether in a snapshot or after it, and a disk's loss cannot be made to wait.
   "Compacted" is then the least wrong answer. It says that the revision will never be readable, and clients answer it by reading the present. Any other error has them try again in vain until it expires.
-- A split does not wait for a second copy that merely lags. If that then needs a snapshot it loses its right half, until a hastened fetch has restored that.
-  One lost disk is then enough: `TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags`.
+- One lost disk is also enough if a second copy has just been [given up after it missed a split](bug-history-behind-a-split.md).
 - It is given up if all the wall clocks step forward while the leader's node is down, and no node that saw that is heard from afterwards. Nothing then tells the step from a long outage.
-- It is lost if it goes down just as a split is proposed and then needs a snapshot: `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`.
 - It is lost if the one node that has both halves falls behind just as a merge is proposed, and then needs a snapshot:
   `TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge`.
 

@@ -116,9 +116,6 @@ func TestReplicasThatStayWhileTheyAreDownLetNoFailureStopWrites(t *testing.T) {
 // This is TestASplitWaitsForTheSecondReplicaWithARetainedRevision, but node 2 is up, and needs a snapshot only later.
 func TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s := newScript(t, 1, 1, 1)
 	s.withholdHistory()
 	s.move(0, 1, 2)
@@ -144,9 +141,6 @@ func TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags(t *testing.T)
 // This is TestASplitWaitsForTheLastReplicaWithARetainedRevision, but the leader has yet to notice that node 1 is down.
 func TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits(t *testing.T) {
 	t.Parallel()
-	if lostHistory(t) {
-		return
-	}
 	s := newScript(t, 1, 1, 1)
 	mend := s.withholdHistory()
 	s.move(0, 1)

@@ -91,8 +91,56 @@ func (b *backfiller) receiveQuery(from plan.NodeID, q *wire.HistoryQuery) {
 	var state *group.State
 	if rep := b.host.replicas.Get(q.Group); rep != nil && rep.inService() {
 		state = rep.state()
+	} else if old := b.host.replicas.holding(keys.Set{q.Rest.Keys}); rep == nil && old != nil {
+		if state = old.state(); q.Hasten && b.MayGive(from, q, state) {
+			old.neededAt = b.Clock.Now()
+		}
 	}
 	b.Answer(from, q, state)
+}
+
+// A replica that has missed a split still has the history of the right half, and may have the last copy. The left half's
+// leader knows nothing of that. So while other nodes lack it, the replica takes no snapshot of the left half and is not
+// discarded. It answers the right half's queries and reads of the past meanwhile.
+const (
+	// neededFor is how long it waits after the last sign of that. Offers and queries are repeated well within it.
+	neededFor = 2 * time.Second
+	// maxFollowing bounds the replicas that an offer speaks for. Those further on do so in their own offers.
+	maxFollowing = 64
+)
+
+// following returns what history this node lacks of the next groups after one, among those that another node is in.
+func (b *backfiller) following(of *group.State, to plan.NodeID) (lacks []wire.Lack) {
+	next := b.host.replicas.From(of.Span.End)
+	for _, rep := range next[:min(len(next), maxFollowing)] {
+		if state := rep.state(); state.Plan.Replicas.Has(to) && b.host.maintainer.gc.LacksHistory(state) {
+			below := b.DurableFrom(state.Span, state.GCThreshold)
+			lacks = append(lacks, wire.Lack{Start: state.Span.Start, Below: below, Lineage: state.Lineage()})
+		}
+	}
+	return lacks
+}
+
+// holdsOff takes in what an offer says its sender lacks, and reports whether the snapshot must wait for that or for others.
+func (b *backfiller) holdsOff(s *snapshot.Incoming) (held bool) {
+	for _, old := range b.host.replicas.Overlapping(s.State.Span) {
+		if old.inService() && b.Sound(old.state(), 0) && s.SenderNeeds(old.state(), b.Retains) {
+			old.neededAt = b.Clock.Now()
+		}
+		held = old.staysForRightHalf(s.State.Span) || held
+	}
+	return held
+}
+
+// staysForRightHalf reports whether a replica must stay although the keys in a span have gone on without it. If so, it
+// says what it waits for.
+func (rep *localReplica) staysForRightHalf(left keys.Span) bool {
+	c := rep.host.node.Clock
+	if left.End >= rep.state().Span.End || rep.neededAt == 0 || c.Since(rep.neededAt) >= neededFor {
+		return false
+	}
+	rep.heldAt = c.Now()
+	return true
 }
 
 func (b *backfiller) receivePage(from plan.NodeID, m *wire.HistoryPage) {

@@ -226,7 +226,7 @@ func (h *Host) makeParts(config Config) {
 		Node: &n.View, Out: n.Out, Store: h.store, Evidence: config.Evidence, Busy: busy,
 		Bytes: func(id plan.GroupID) int64 { return h.replicas.Get(id).size.Usage().TotalBytes },
 	})
-	h.supplier.Trusted = h.checker.Trusted
+	h.supplier.Trusted, h.supplier.Following = h.checker.Trusted, h.backfiller.following
 	h.checker.SetInterval(config.CheckInterval)
 	h.maintainer = maintainer{host: h, gc: gc, logKeeper: upkeep.LogKeeper{
 		Node: &n.View, Logs: n.Logs, Store: h.store, Snapshots: h.supplier,

@@ -55,6 +55,9 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	if !terms.Wanted && !offer.Background {
 		in.clearWay(s)
 	}
+	if h.backfiller.holdsOff(s) {
+		terms.Wanted = false
+	}
 	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup)
 	if rep := h.replicas.Get(id); rep != nil {
 		if offer.Thin && rep.splitAt != 0 && h.node.Clock.Since(rep.splitAt) < staleOffersLast {

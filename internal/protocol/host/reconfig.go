@@ -69,6 +69,9 @@ func (rep *localReplica) discardIfRemoved(news plan.Descriptor) {
 		return
 	}
 	state := rep.state()
+	if rep.staysForRightHalf(news.Span) {
+		return // the audit brings the news again
+	}
 	rep.remove()
 	rep.closeHandler()
 	h.node.Logs.Close(state.ID, news.Epoch)

@@ -44,7 +44,8 @@ type localReplica struct {
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
 	heldAt       clock.Instant // when it last put off a merge or a snapshot for want of history
-	mergeAskedAt clock.Instant // when it was last asked for one
+	neededAt     clock.Instant // when a group that has split off it, unknown to it, last showed a need of its history
+	mergeAskedAt clock.Instant // when it was last asked for a merge
 	hastenedAt   clock.Instant // when it was last told to fetch its history in the foreground
 	urgedAt      clock.Instant // when, as the leader, it last told any replica to
 

@@ -35,6 +35,8 @@ type Supplier struct {
 	*snapshot.Sender
 	// Trusted returns the node that an operator has told this one is right in a group's dispute, or zero.
 	Trusted func(*group.State) plan.NodeID
+	// Following returns what an offer of a state to a node says of this node's replicas of the next groups.
+	Following func(*group.State, plan.NodeID) []wire.Lack
 
 	node        *env.Node
 	gc          *upkeep.Collector
@@ -234,6 +236,9 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 	}
 	if need.Unmeasured { // a receiver that does not know of that lets none share a place that is over a chunk
 		bytes = max(bytes, int64(s.node.Knobs.ChunkBytes)+1)
+	}
+	if s.Following != nil {
+		need.Following = s.Following(&state, order.To)
 	}
 	state.GCThreshold, state.Kept = threshold, nil
 	state.MarkAsCopy(s.node.Self)

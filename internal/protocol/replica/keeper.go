@@ -154,11 +154,9 @@ func (l *Leadership) affordsDown(from kv.Revision) bool {
 }
 
 // holdsSplit reports whether a split must wait for a follower. If that missed it, and were then sent a snapshot of the
-// left half, it would drop the right half with a copy of some history that is needed. One that only lags is waited for
-// if it has the last copy, and no other: a group under a flood of writes must still be able to split.
+// left half, it would drop the right half with a copy of some history that is needed. One that only lags may come to that.
 func (l *Leadership) holdsSplit(id plan.NodeID) bool {
-	c := l.memberCondition(id)
-	return !c.CaughtUp && l.keepsHistory(id, 1) || !c.Holds() && l.keepsHistory(id, l.wantedCopies())
+	return !l.memberCondition(id).CaughtUp && l.keepsHistory(id, l.wantedCopies())
 }
 
 // keepers returns the replicas that stay for their history although the goal has no place for them, or that a split

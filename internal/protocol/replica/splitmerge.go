@@ -35,7 +35,12 @@ func (s *Steering) canSplitAt(key string) bool {
 // split proposes the last of the pending splits, so that the others stay with this group. It reports whether it did.
 func (s *Steering) split() bool {
 	s.splits = slices.DeleteFunc(s.splits, func(key string) bool { return !s.canSplitAt(key) })
-	if len(s.splits) == 0 || slices.ContainsFunc(s.state.Plan.Replicas, s.lead.holdsSplit) {
+	if len(s.splits) == 0 {
+		return false
+	}
+	holders := slices.DeleteFunc(slices.Clone(s.state.Plan.Replicas), func(id plan.NodeID) bool { return !s.lead.holdsSplit(id) })
+	if len(holders) > 0 {
+		s.await(holders) // or a flood of writes could keep them behind for as long as it lasts
 		return false
 	}
 	// IDs are random, so that no split needs anything central. They stay below 2^53 for JSON's sake.

@@ -102,7 +102,7 @@ func (f *Fill) Begin(state *group.State, oldest kv.Revision) {
 	if n := len(state.Kept); n > 0 && state.Kept[n-1].To < rest.UpTo {
 		rest.From = max(rest.From, state.Kept[n-1].To) // one gap at a time
 	}
-	f.query = wire.HistoryQuery{Group: state.ID, Era: group.Era(state.Applied.Term), Rest: rest}
+	f.query = wire.HistoryQuery{Group: state.ID, Era: group.Era(state.Applied.Term), Lineage: state.Lineage(), Rest: rest}
 }
 
 // Sound reports whether a replica may give or take the history up to a revision: it is under no suspicion, and has
@@ -165,7 +165,7 @@ func (b *Backfiller) nextPiece() wire.Piece {
 	return next
 }
 
-// Answer sends a page, or says that it will not. state is nil unless the node has a replica of the group in service.
+// Answer sends a page, or says that it will not. state is nil unless the node has a replica of the keys in service.
 func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.State) {
 	page, rest := &wire.HistoryPage{Query: *q}, q.Rest
 	page.Query.Hasten, page.Query.Resume, page.Query.Size = false, wire.Piece{}, 0
@@ -173,7 +173,7 @@ func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.S
 	if q.Hasten { // a lane that is always busy never has Room, and its one page in flight is the fetch's turn
 		lane, room = wire.Log, b.Out.Queued(to, wire.Log) <= 2*laneLimit
 	}
-	if state == nil || !b.mayGive(to, q, state) || b.reading >= b.Knobs.MaxSnapshots || !room {
+	if state == nil || !b.MayGive(to, q, state) || b.reading >= b.Knobs.MaxSnapshots || !room {
 		b.Out.Send(to, wire.Client, page)
 		return
 	}
@@ -233,11 +233,17 @@ func (b *Backfiller) assemble(from plan.NodeID, m *wire.HistoryPage, f *Fill) []
 	return data
 }
 
-func (b *Backfiller) mayGive(to plan.NodeID, q *wire.HistoryQuery, state *group.State) bool {
+// MayGive reports whether a replica can answer a query. It may be of the group that the asker's split off, if it has yet
+// to apply that split: the right half inherits what is closed, so it writes nothing at the revisions that are given.
+func (b *Backfiller) MayGive(to plan.NodeID, q *wire.HistoryQuery, state *group.State) bool {
 	rest := q.Rest
-	return b.Sound(state, rest.UpTo) && q.Era == group.Era(state.Applied.Term) && // a recovery may have undone writes
+	related := q.Era == group.Era(state.Applied.Term) && state.Plan.Replicas.Has(to) // a recovery may have undone writes
+	if state.ID != q.Group {
+		related = state.HasLineage(q.Lineage, rest.Keys) && state.Span.Start < rest.Keys.Start
+	}
+	return related && b.Sound(state, rest.UpTo) &&
 		!rest.Keys.Empty() && state.Span.Covers(rest.Keys) && max(rest.From, state.GCThreshold) < rest.UpTo &&
-		state.Plan.Replicas.Has(to) && !b.Peers.Membership().Bars(rest.Keys, plan.Nodes{to})
+		!b.Peers.Membership().Bars(rest.Keys, plan.Nodes{to})
 }
 
 // Receive takes in an answer. f is nil unless the node has a replica of the group whose fill Fits.

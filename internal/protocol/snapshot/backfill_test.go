@@ -35,3 +35,33 @@ func TestOnlyASoundReplicaOfTheSameEraGivesHistory(t *testing.T) {
 		}
 	}
 }
+
+// The right half of a split starts again in the first era, so only the losses that it remembers show a recovery.
+func TestAReplicaThatMissedASplitGivesHistoryUnlessARecoveryHasUndoneWrites(t *testing.T) {
+	loss := group.Loss{Span: keys.Users, Resumed: 7}
+	for name, c := range map[string]struct {
+		change func(old, right *group.State)
+		gives  bool
+	}{
+		"with no recovery":          {func(_, _ *group.State) {}, true},
+		"from after a recovery":     {func(old, right *group.State) { old.Remember(loss); right.Remember(loss) }, true},
+		"from before a recovery":    {func(_, right *group.State) { right.Remember(loss) }, false},
+		"to one from before":        {func(old, _ *group.State) { old.Remember(loss) }, false},
+		"diverged":                  {func(old, _ *group.State) { old.Diverged = true }, false},
+		"of a group that was there": {func(old, right *group.State) { old.Span = right.Span }, false},
+	} {
+		h, old := hosttest.New(t, 1), group.New(2, keys.Users, plan.Rowaa, 1)
+		h.Write(old, "x", 10)
+		left := *old
+		right := left.Split(&group.Split{Key: keys.User("m"), Right: 3}, 20)
+		c.change(old, right)
+		rest := mvcc.Backfill{Keys: right.Span, At: old.Closed, UpTo: old.Closed}
+		b := snapshot.Backfiller{Config: snapshot.Config{Node: &h.Node, Out: h.Out, Store: h.Store}}
+		if gives := b.MayGive(2, &wire.HistoryQuery{Group: right.ID, Lineage: right.Lineage(), Rest: rest}, old); gives != c.gives {
+			t.Errorf("%s: it gives history: %v", name, gives)
+		}
+		if b.MayGive(2, &wire.HistoryQuery{Group: right.ID, Rest: rest}, old) {
+			t.Errorf("%s: it gives history to an older version, which says nothing of recoveries", name)
+		}
+	}
+}

@@ -43,6 +43,7 @@ type Incoming struct {
 	HeldForHistory bool
 
 	lacksBelow kv.Revision // as offered
+	following  []wire.Lack // likewise
 
 	id       uint64
 	size     int64 // as offered
@@ -116,7 +117,7 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) *Incoming {
 	t := &Incoming{
 		From: from, Leader: offer.Leader, Term: offer.Term, State: new(group.State),
 		id: offer.Transfer, size: offer.Bytes, thin: offer.Thin, background: offer.Background, unmeasured: offer.Unmeasured,
-		lacksBelow: offer.LacksBelow,
+		lacksBelow: offer.LacksBelow, following: offer.Following,
 	}
 	if err := codec.Unmarshal(offer.State, t.State); err != nil {
 		r.Effects.Report(event.Event{Kind: event.SnapshotMalformed, Peer: from, Details: []any{"err", err}})
@@ -163,6 +164,21 @@ func (t *Incoming) dropsNeededHistory(own *Own, promised int64) bool {
 	trial := *t.State
 	kept, some := trial.InheritHistory(own.State, own.Retains)
 	return some && kept.From < t.lacksBelow
+}
+
+// SenderNeeds reports whether a replica that has missed a split has retained history of the keys that split off, which
+// the sender's node lacks. That may be the last copy, and a snapshot of the left half would clear it.
+func (t *Incoming) SenderNeeds(old *group.State, retains func(kv.Revision) bool) bool {
+	needs := func(l wire.Lack) bool {
+		if l.Start <= old.Span.Start || !old.Span.Contains(l.Start) || !old.HasLineage(l.Lineage, keys.Point(l.Start)) {
+			return false
+		}
+		trial := group.State{Span: old.Span, Applied: old.Applied, Compacted: t.State.Compacted, GCThreshold: l.Below, Closed: l.Below}
+		_, some := trial.InheritHistory(old, retains)
+		return some
+	}
+	offered := wire.Lack{Start: t.State.Span.Start, Below: t.lacksBelow, Lineage: t.State.Lineage()}
+	return needs(offered) || slices.ContainsFunc(t.following, needs)
 }
 
 func (r *Receiver) hasPlace(t *Incoming) bool {

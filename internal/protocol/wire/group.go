@@ -122,6 +122,13 @@ type (
 		Background bool        // it will take only the bandwidth that is left
 		Unmeasured bool        // it may be far larger than Bytes
 		LacksBelow kv.Revision // where the sender's own history starts, if older revisions are retained
+		Following  []Lack      // the same for the sender's replicas of the next groups, which may have split off this one
+	}
+	// A Lack says that a replica has yet to get the retained history below a revision.
+	Lack struct {
+		Start   string // its first key
+		Below   kv.Revision
+		Lineage kv.Revision // of its state
 	}
 	// A Chunk is the next piece of a snapshot.
 	Chunk struct {
@@ -148,9 +155,10 @@ type (
 
 	// A HistoryQuery asks a replica for the next page of the history that the sender's lacks.
 	HistoryQuery struct {
-		Group plan.GroupID
-		Era   uint64 // of the sender's state
-		Rest  mvcc.Backfill
+		Group   plan.GroupID
+		Era     uint64      // of the sender's state
+		Lineage kv.Revision // likewise
+		Rest    mvcc.Backfill
 		// Hasten asks for it in the foreground, and Resume for its next piece. Size, if set, is about the most that a
 		// hastened answer may carry. The answer repeats none of these.
 		Hasten bool
@@ -328,6 +336,14 @@ func (m *Offer) Code(c *codec.Coder) {
 	codec.Bool(c, 7, &m.Background)
 	codec.Bool(c, 8, &m.Unmeasured)
 	codec.Int(c, 9, &m.LacksBelow)
+	codec.Values(c, 10, &m.Following)
+}
+
+// Code implements codec.Value.
+func (l *Lack) Code(c *codec.Coder) {
+	codec.String(c, 1, &l.Start)
+	codec.Int(c, 2, &l.Below)
+	codec.Int(c, 3, &l.Lineage)
 }
 
 // Code implements codec.Value.
@@ -338,6 +354,7 @@ func (m *HistoryQuery) Code(c *codec.Coder) {
 	codec.Bool(c, 4, &m.Hasten)
 	codec.Struct(c, 5, &m.Resume)
 	codec.Int(c, 6, &m.Size)
+	codec.Int(c, 7, &m.Lineage)
 	c.Require(m.Size >= 0)
 }
 

@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+// withKeeperBehindASplit returns a cluster in which node 1 alone has a revision of key 2. It has missed the split at that
+// key, needs a snapshot, and is down. Only the left half can fetch its history, until mend.
+func withKeeperBehindASplit(t *testing.T) (s *script, first kv.Revision, mend func()) {
+	s = newScript(t, 1, 1, 1)
+	mendLeft := s.withholdHistory()
+	s.move(0, 1)
+	s.put(1, 0, bound)
+	first = s.overwrite(2)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+	s.quorum(3, 1, 2)
+	s.crash(s.byID[1])
+	split := s.startSplit(3, 2)
+	s.sleep(200 * time.Millisecond)
+	if err := split(); err != nil {
+		t.Fatal(err)
+	}
+	s.outrunLog(3, 0)
+	mendLeft()
+	return s, first, s.network.censor(func(_ *machine, m wire.Message) bool {
+		if page, ok := m.(*wire.HistoryPage); ok && page.Query.Group != plan.FirstGroup {
+			page.Data = nil
+		}
+		return false
+	})
+}
+
+func TestAReplicaThatMissedASplitKeepsTheHistoryOfTheRightHalf(t *testing.T) {
+	t.Parallel()
+	waits := func(s *script) {
+		s.t.Helper()
+		history := func(b host.Blocked) bool { return b.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{1}}) }
+		if blocked := s.byID[1].process.host.Status().Blocked; !slices.ContainsFunc(blocked, history) {
+			s.t.Errorf("node 1 waits for %+v", blocked)
+		}
+	}
+	t.Run("until it is fetched", func(t *testing.T) {
+		t.Parallel()
+		s, first, mend := withKeeperBehindASplit(t)
+		s.boot(s.byID[1], false)
+		s.sleep(5 * time.Second)
+		s.put(3, 0, bound)
+		s.put(3, 2, bound)
+		s.expectVersion(s.startReadAt(3, 2, first))
+		waits(s)
+		mend()
+		s.expect(3*bound, s.caughtUp(1))
+		s.loseNode1()
+		s.expectVersion(s.startReadAt(3, 2, first))
+	})
+	t.Run("until it expires", func(t *testing.T) {
+		t.Parallel()
+		s, _, _ := withKeeperBehindASplit(t)
+		s.boot(s.byID[1], false)
+		s.sleep(2 * time.Second)
+		waits(s)
+		s.tell(func(next *membership.View) { next.GCPins = nil })
+		s.expect(retention+bound, s.caughtUp(1))
+	})
+	t.Run("although writes need it", func(t *testing.T) {
+		t.Parallel()
+		s, first, mend := withKeeperBehindASplit(t)
+		s.boot(s.byID[1], false)
+		s.sleep(2 * time.Second)
+		s.crash(s.byID[2])
+		s.sleep(3 * time.Second)
+		mend()
+		began := s.now
+		s.expect(3*bound, s.caughtUp(1))
+		t.Logf("node 1 caught up %v after the fetch could begin", s.now-began)
+		s.sleep(time.Second)
+		s.put(3, 0, bound)
+		s.boot(s.byID[2], false) // node 1 has restarted, and must check its new replica of the right half with this one
+		s.sleep(time.Second)
+		s.put(3, 2, bound)
+		s.expectVersion(s.startReadAt(3, 2, first))
+	})
+	t.Run("although the left half removes it", func(t *testing.T) {
+		t.Parallel()
+		s, first, mend := withKeeperBehindASplit(t)
+		s.aimAtQuorum(3, 2)
+		s.boot(s.byID[1], false)
+		s.expect(2*bound, func() error {
+			if s.plan().Replicas.Has(1) {
+				return errors.New("the left half has yet to remove node 1")
+			}
+			return nil
+		})
+		s.sleep(5 * time.Second)
+		s.expectVersion(s.startReadAt(3, 2, first))
+		mend()
+		s.expect(3*bound, func() error {
+			if right := s.leaders()[keyName(2)]; !right.Leadership().HasAllHistory(1) {
+				return errors.New("node 1 has yet to be sent the right half")
+			}
+			return nil
+		})
+		s.expectVersion(s.startReadAt(3, 2, first))
+	})
+}
+
+// Node 2 takes node 1's snapshot of the left half, since node 1 has the history of the right. It gets that half without.
+func TestASecondReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-history-behind-a-split.md", `has been compacted`) {
+		return
+	}
+	s := newScript(t, 1, 1, 1)
+	s.withholdHistory()
+	s.move(0, 1, 2)
+	s.put(1, 0, bound)
+	first := s.overwrite(2)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1, 2}, 3)
+	s.quorum(1, 2, 3)
+	s.crash(s.byID[2])
+	split := s.startSplit(1, 2)
+	s.sleep(200 * time.Millisecond)
+	s.outrunLog(1, 0)
+	s.tuning.knobs.AssumeThin = 1 << 2
+	s.boot(s.byID[2], false)
+	s.expect(2*bound, split)
+	s.sleep(2 * time.Second)
+	s.loseNode1()
+	s.sleep(2 * time.Second)
+	s.expectVersion(s.startReadAt(3, 2, first))
+}
+
+// Node 2 has the second copy of some history that is never fetched, and is behind a link that carries a quarter of what
+// clients offer. The split waits for it, so it must be brought level.
+func TestAFloodDoesNotPutOffASplitThatWaitsForHistory(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"voter", "background voter", "background learner"} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			const link, size = 500e3, 4000
+			s := newScript(t, 1, 1, 1)
+			s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
+			for _, m := range s.machines {
+				s.crash(m)
+				s.boot(m, false)
+			}
+			s.expect(10*time.Second, s.settled)
+			s.withholdHistory()
+			s.move(0, 1, 2)
+			s.overwrite(0)
+			s.retainAll()
+			s.addWithoutHistory(plan.Nodes{1, 2}, 3)
+			s.quorum(1, 2, 3)
+			if role == "background learner" {
+				s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: plan.Nodes{1, 2, 3}, Voters: plan.Nodes{1, 3}})
+				s.expect(bound, s.inPlace)
+			}
+			s.scenario.fullSize = true // the witness is not told of these writes
+			s.network.capacity.limit(1, link, 0)
+			p, leader := s.byID[1].process, s.leaders()[keys.Users.Start]
+			if role != "voter" {
+				p.input(func() {
+					leader.Steering().SetBackground(plan.Nodes{2})
+					p.host.Drain()
+				})
+			}
+			inFlight, written := 0, 0
+			var flood func()
+			flood = func() {
+				if inFlight < 100 {
+					inFlight++
+					put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), s.IntN(1e9))), Value: make([]byte, size)}
+					p.input(func() {
+						p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(_ kv.Result, err error) {
+							if inFlight--; err == nil {
+								written += size
+							}
+						})
+					})
+				}
+				s.after(2*time.Millisecond, flood)
+			}
+			flood()
+			s.sleep(5 * time.Second)
+			lag, caughtUp := leader.Leadership().Lag(2)
+			if caughtUp {
+				t.Fatal("node 2 keeps up")
+			}
+			began, before := s.now, written
+			p.input(func() {
+				leader.Steering().Split(keyName(2))
+				p.host.Drain()
+			})
+			s.expect(2*time.Minute, func() error {
+				if s.leaders()[keyName(2)] == nil {
+					return fmt.Errorf("the split waits for %+v", leader.Blocker())
+				}
+				return nil
+			})
+			took := s.now - began
+			t.Logf("node 2 was %v behind, and the split took %v; writes went from %d to %.0f bytes a second",
+				lag, took, before/5, float64(written-before)/took.Seconds())
+		})
+	}
+}
