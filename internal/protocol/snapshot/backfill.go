@@ -102,7 +102,7 @@ func (f *Fill) Begin(state *group.State, oldest kv.Revision) {
 	if n := len(state.Kept); n > 0 && state.Kept[n-1].To < rest.UpTo {
 		rest.From = max(rest.From, state.Kept[n-1].To) // one gap at a time
 	}
-	f.query = wire.HistoryQuery{Group: state.ID, Era: group.Era(state.Applied.Term), Lineage: state.Lineage(), Rest: rest}
+	f.query = wire.HistoryQuery{Group: state.ID, Era: group.Era(state.Applied.Term), Rest: rest}
 }
 
 // Sound reports whether a replica may give or take the history up to a revision: it is under no suspicion, and has
@@ -147,6 +147,7 @@ func (b *Backfiller) Ask(state *group.State, f *Fill, hasten bool) {
 	b.asked = slices.MinFunc(untried, func(x, y plan.NodeID) int { return cmp.Compare(cost(x), cost(y)) })
 	b.awaited, b.askedAt, f.tried = f.query, now, f.tried.With(b.asked)
 	query := f.query
+	query.Lineage = state.Lineage()
 	if query.Hasten = hasten; hasten && b.partial.Query == f.query {
 		query.Resume = b.nextPiece()
 	}
@@ -168,7 +169,7 @@ func (b *Backfiller) nextPiece() wire.Piece {
 // Answer sends a page, or says that it will not. state is nil unless the node has a replica of the keys in service.
 func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.State) {
 	page, rest := &wire.HistoryPage{Query: *q}, q.Rest
-	page.Query.Hasten, page.Query.Resume, page.Query.Size = false, wire.Piece{}, 0
+	page.Query.Hasten, page.Query.Resume, page.Query.Size, page.Query.Lineage = false, wire.Piece{}, 0, 0
 	lane, room := wire.Bulk, b.Out.Room(to, wire.Bulk) > 0
 	if q.Hasten { // a lane that is always busy never has Room, and its one page in flight is the fetch's turn
 		lane, room = wire.Log, b.Out.Queued(to, wire.Log) <= 2*laneLimit

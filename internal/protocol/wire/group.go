@@ -155,15 +155,16 @@ type (
 
 	// A HistoryQuery asks a replica for the next page of the history that the sender's lacks.
 	HistoryQuery struct {
-		Group   plan.GroupID
-		Era     uint64      // of the sender's state
-		Lineage kv.Revision // likewise
-		Rest    mvcc.Backfill
+		Group plan.GroupID
+		Era   uint64 // of the sender's state
+		Rest  mvcc.Backfill
 		// Hasten asks for it in the foreground, and Resume for its next piece. Size, if set, is about the most that a
 		// hastened answer may carry. The answer repeats none of these.
 		Hasten bool
 		Resume Piece
 		Size   int
+		// Lineage is that of the sender's state, for a replica from before a split. The answer does not repeat it either.
+		Lineage kv.Revision
 	}
 	// A Piece is a place in a page of history that is too large to send at once.
 	Piece struct {
