@@ -42,6 +42,10 @@ was a group's only voter answered for 1.2 s after a pause, however long, even in
 The first of those was at first fixed only by forgetting a confirmation after 30 s. A younger one, with that of one lost node, still passed the check in the middle of a recovery. The probation
 then outlasted that, and all the lost nodes served: `TestAnAnswerFromBeforeARecoveryBeginsNoProbationThatOutlastsIt`. The check now passes only on answers of the last 5 s, which the model had assumed.
 
+In a cluster of one site, each replica of a node that had lapsed looked at all the others, to say what it was waiting for. The event loop asks them all for its status, which
+took 0.26 s with 2,000 groups and 21 s with 8,000. At that pace no answer is ever recent, so the lapse could not have ended. That is now worked out once in an iteration:
+`TestALapseDoesNotSlowTheCensusOfManyGroups`.
+
 ## The tests
 
 `TestNodesThatWereGivenUpServeNothingWhenTheyWakeBehindACut` and `...WhenTheyRestartBesideOneThatRanOn`, in `test/faults`. In the simulation, the seeds of `TestGivenUp` draw
@@ -63,11 +67,14 @@ the cluster, the voters and what becomes of each lost node, and `TestAnAnswerFro
 That is why the command [asks for the operator's word](bug-recover-takes-a-cut-for-a-loss.md). `faults.TestNodesThatWereGivenUpServeNothingWhenTheyRunOnBehindACut` is
 expected to fail. Machines that are frozen with their monotonic clocks stopped count as running on. Only their wall clocks show the gap, and those may step at any time.
 
+**Lost nodes serve if every survivor among their peers comes back with a disk that is found old.** They then answer from before the recovery, where they would wait for an empty disk.
+`sim.TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsOld` is expected to fail.
+
 **Lost nodes that all restart serve a group of which no survivor had a replica.** Its keys are down on the survivors, or empty after `--allow-empty`.
 `sim.TestGivenUpNodesThatAllRestartServeNoKeysThatCameBackEmpty` is expected to fail. To those nodes it is a power cut after which an unrelated site has not come back.
 Doing without probation was tried, and closes this. But then one absent node, even one with no replica, stops every group after a power cut, and five older tests of restarts and founding fail.
 Their disks and all that they hear are the same in both cases, so any rule that stops them makes such a power cut wait too.
 
-**So do lost nodes that have no survivor among their peers,** without a restart. To ask every member would let one dead machine in hundreds stop a cluster after any long
+**So do lost nodes that have no survivor among their peers,** without a restart: `sim.TestLostNodesThatWatchNoSurvivorServeNoKeysThatCameBackEmpty` is expected to fail. To ask every member would let one dead machine in hundreds stop a cluster after any long
 outage. Such a node goes by the plans that it knew, so a replica that a survivor was given during its absence does not stop it. And no node waits for a peer whose disk has been found old,
-since that has already lost what it had. These have no tests of their own.
+since that has already lost what it had. These last two have no tests of their own.
