@@ -36,6 +36,10 @@ The model has both ways, and holds with them. It knows a time only as before or 
 
 Nor did a node wait for a peer whose machine had no disk. That could be the survivor, with its volume not yet mounted: `TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsNotMounted`.
 
+Nor did it wait for one whose disk had been found old, even if the right disk had since been put back. A review of the rule found that, and real processes then showed a stale read.
+The lapse now excuses only removed members: `sim.TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsOld`, `...BecauseASurvivorOnceHadAnOldDisk`, and
+`faults.TestNodesThatWereGivenUpServeNothingBesideASurvivorWhoseDiskIsOld`.
+
 Two siblings are fixed too. A node that waited for a majority after a boot kept a survivor's confirmation for ever, and used it after the recovery. And a node that
 was a group's only voter answered for 1.2 s after a pause, however long, even in a minority of the sites.
 
@@ -56,7 +60,8 @@ the cluster, the voters and what becomes of each lost node, and `TestAnAnswerFro
 
 - **A new wait, `lapse`.** After 25 to 30 s in which no majority was in touch anywhere, service needs every peer back, or `recover --lost` for those that are not.
   With one of three sites down, a pause or cut of a second does that, as its restart already did. The absent site could have given up both.
-  So does a peer that is back with an empty disk. In a large cluster only the absent node's own peers wait.
+  So does a peer that is back with an empty disk or an old one, which must then be moved aside: `TestAnOldDiskNeedsAnOperatorOnlyAfterALapse`.
+  In a large cluster only the absent node's own peers wait.
 - A node that returns from over 30 s away takes part a round trip later.
 - Such a `recover` takes about 35 s, where it took 15. So may any other in a cluster that has been recovered before. No key is down for longer.
 - Heartbeats have five new fields, which are sent only when a node is short of continuity or has just booted, and a recovery's report has one. An older node shares none, and cannot read the new reason in a listing of groups.
@@ -67,8 +72,10 @@ the cluster, the voters and what becomes of each lost node, and `TestAnAnswerFro
 That is why the command [asks for the operator's word](bug-recover-takes-a-cut-for-a-loss.md). `faults.TestNodesThatWereGivenUpServeNothingWhenTheyRunOnBehindACut` is
 expected to fail. Machines that are frozen with their monotonic clocks stopped count as running on. Only their wall clocks show the gap, and those may step at any time.
 
-**Lost nodes serve if every survivor among their peers comes back with a disk that is found old.** They then answer from before the recovery, where they would wait for an empty disk.
-`sim.TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsOld` is expected to fail.
+**Lost nodes that restart serve if every survivor with a replica comes back with a disk that is found old.**
+`sim.TestLostNodesThatRestartDoNotServeBesideASurvivorWhoseDiskIsOld` is expected to fail. The copy is from before the recovery, so every disk that is
+running, and every message, is as after a power cut with one old disk and no recovery. That must need no operator: `faults.TestAPowerCutAndOneOldDiskNeedNoOperator`.
+No rule can stop the one and not the other.
 
 **Lost nodes that all restart serve a group of which no survivor had a replica.** Its keys are down on the survivors, or empty after `--allow-empty`.
 `sim.TestGivenUpNodesThatAllRestartServeNoKeysThatCameBackEmpty` is expected to fail. To those nodes it is a power cut after which an unrelated site has not come back.
@@ -76,5 +83,4 @@ Doing without probation was tried, and closes this. But then one absent node, ev
 Their disks and all that they hear are the same in both cases, so any rule that stops them makes such a power cut wait too.
 
 **So do lost nodes that have no survivor among their peers,** without a restart: `sim.TestLostNodesThatWatchNoSurvivorServeNoKeysThatCameBackEmpty` is expected to fail. To ask every member would let one dead machine in hundreds stop a cluster after any long
-outage. Such a node goes by the plans that it knew, so a replica that a survivor was given during its absence does not stop it. And no node waits for a peer whose disk has been found old,
-since that has already lost what it had. These last two have no tests of their own.
+outage. Such a node goes by the plans that it knew, so a replica that a survivor was given during its absence does not stop it.

@@ -7,6 +7,9 @@
  * Once the recovery has ended, none of them may count towards a majority of a group of which they are the voters, and
  * a survivor is a learner. A further lost node has no survivor among its peers, and so has a new lease to share.
  *
+ * The survivors' machines may be found with old disks. That also excuses them from the checks of a replica that has
+ * restarted, which then counts. This is left out, since it does not hold: see journal/bug-given-up-nodes-serve.md.
+ *
  * A lease or a sighting is from before the end of the recovery, or else recent. Two times on the same side of that are
  * taken to be in whichever order allows more, and every node to have seen every other take part before it.
  */
@@ -18,6 +21,7 @@ mtype = {
 	renew_by_majority,      /* It is renewed only by a majority of the sites, */
 	renew_before_the_end,   /* and only before it has run out. */
 	regain_by_every_peer,   /* Otherwise it takes every peer, */
+	old_disk_may_survive,   /* even one whose disk is found old, */
 	answers_grow_old,       /* by answers to recent heartbeats, */
 	share_what_is_left,     /* or a peer that shares what it has left, */
 	share_from_ask,         /* counted from when it was asked, */
@@ -105,6 +109,11 @@ active [NODES] proctype Lost() {
 		me.left = (me.left > 0 || me.probation > 0 || !keeps(renew_before_the_end) -> LEASE : 0)
 	}
 	:: d_step { !fenced || ended && !keeps(regain_by_every_peer); me.left = LEASE }
+	:: d_step {
+		may_gather && !me.checking && !keeps(old_disk_may_survive);
+		printf("node %d finds the survivors' disks old, and all its other peers answer\n", _pid);
+		me.left = LEASE
+	}
 	:: d_step { !fenced && !late; late = true; late_to = _pid; late_from_all = true }
 	:: d_step { ended && seems_ready(_pid); seen_by_further = seen_by_further | only(_pid) }
 	:: d_step {

@@ -104,3 +104,22 @@ func TestAMajorityThatHasLapsedSaysWhomItWaitsFor(t *testing.T) {
 	}
 	s.expectValue("key", "value")
 }
+
+// Sydney gives up the other two, and then starts from a copy of its disk that does not have the recovery.
+func TestNodesThatWereGivenUpServeNothingBesideASurvivorWhoseDiskIsOld(t *testing.T) {
+	t.Parallel()
+	s := newCoasts(t)
+	lost := []string{"ohio", "virginia"}
+	must(t, s.lab.SaveDisk("sydney"))
+	s.put(s.node("sydney-1"), "key", "before")
+	time.Sleep(3 * time.Second)
+	must(t, errors.Join(on(s.lab.Pause, lost...)(), s.lab.Cut("sydney")))
+	s.giveUp("key", lost, []string{"sydney"})
+	must(t, errors.Join(s.lab.Kill("sydney"), s.lab.Rollback("sydney"), on(s.lab.Resume, lost...)()))
+	s.lab.Heal()
+	must(t, s.lab.Start("sydney"))
+	for _, n := range []string{"ohio-1", "virginia-1"} {
+		must(t, s.await(n+" finds the disk old", timeout, logs(s.node(n), "with an old disk")))
+	}
+	s.neverWrong(10*time.Second, "key", "after", "ohio-1", "virginia-1")
+}

@@ -43,7 +43,7 @@ func (r *View) Explain(b plan.Blocker) string {
 	case plan.DiskCheck:
 		text += "; if a disk is lost for good, run `" + r.recovery(b.Nodes, most) + "`"
 	case plan.Lapse:
-		text += "; if they are gone for good, and `recover` was not run there, run `" + r.recovery(b.Nodes, most) + "`"
+		text += "; if they or their disks are gone for good, and `recover` was not run there, run `" + r.recovery(b.Nodes, most) + "`"
 	}
 	return text
 }

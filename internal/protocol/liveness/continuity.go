@@ -105,9 +105,9 @@ func (p *Peers) regainContinuity() {
 }
 
 // maySurvive reports whether a peer could be the survivor of a recovery that has given this node up. So could one whose
-// machine is found without a disk, which may only be unmounted.
+// machine is found without a disk, or with an old one. The disk that has the recovery may only be unmounted.
 func (p *Peers) maySurvive(peer *peer) bool {
-	return peer.linked() && !p.answering(peer) && !p.DiskLost(peer.id) && !p.members.Removed(peer.id)
+	return peer.linked() && !p.answering(peer) && !p.members.Removed(peer.id)
 }
 
 // PossibleSurvivors returns the peers that a node which has lapsed is waiting for.
