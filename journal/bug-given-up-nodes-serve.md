@@ -1,6 +1,6 @@
 # Nodes that `recover` gave up could serve behind a cut
 
-**Fixed in part.** Nodes that were off, paused or alone while `recover` ran no longer serve afterwards; a majority that runs on still does, and so may keys that no survivor had.
+**Fixed in part.** Nodes that were off, paused or alone while `recover` ran no longer serve afterwards; a majority that runs on still does, and so may nodes that all restart.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ Only a survivor could tell a node that it was fenced. One that woke waited 1.5 s
 
 ## The fix
 
-A node takes part only while it has *continuity*, a lease of 30 s on its own membership (`liveness/continuity.go`, `spec/continuity.pml`). It begins when every peer
+A node takes part only while it has *continuity*, a lease of 30 s on its own membership (`liveness/continuity.go`, `spec/continuity.pml`). It begins when every member
 answers, and a majority of the sites renews it, but only until it has run out. A peer may share what is left of its own, which is how a minority comes back. A node
 without it has *lapsed*: it votes, vouches and answers for nobody. In a cluster of one site, the majority is of the voters of any one of the node's groups.
 
@@ -40,6 +40,9 @@ Nor did it wait for one whose disk had been found old, even if the right disk ha
 The lapse now excuses only removed members: `sim.TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsOld`, `...BecauseASurvivorOnceHadAnOldDisk`, and
 `faults.TestNodesThatWereGivenUpServeNothingBesideASurvivorWhoseDiskIsOld`.
 
+A lost node with no survivor among its peers still regained its own continuity, and served the groups of which no survivor had a replica. A node that has lapsed, and whose peers all
+answer with nothing to share, now watches every member, and waits for them all: `TestLostNodesThatWatchNoSurvivorServeNoKeysThatCameBackEmpty`. No fewer will do, since any one can be the survivor.
+
 Two siblings are fixed too. A node that waited for a majority after a boot kept a survivor's confirmation for ever, and used it after the recovery. And a node that
 was a group's only voter answered for 1.2 s after a pause, however long, even in a minority of the sites.
 
@@ -58,10 +61,11 @@ the cluster, the voters and what becomes of each lost node, and `TestAnAnswerFro
 
 ## What it cost
 
-- **A new wait, `lapse`.** After 25 to 30 s in which no majority was in touch anywhere, service needs every peer back, or `recover --lost` for those that are not.
+- **A new wait, `lapse`.** After 25 to 30 s in which no majority was in touch anywhere, service needs every member back, or `recover --lost` for those that are not.
   With one of three sites down, a pause or cut of a second does that, as its restart already did. The absent site could have given up both.
   So does a peer that is back with an empty disk or an old one, which must then be moved aside: `TestAnOldDiskNeedsAnOperatorOnlyAfterALapse`.
-  In a large cluster only the absent node's own peers wait.
+- **In a large cluster one dead machine then stops all the others,** where only its peers waited: `TestNodesThatHaveLapsedWaitForAMemberThatTheyDidNotWatch`. And for some 10 s after such an outage
+  every node exchanges heartbeats with every other. With 200 simulated nodes that is 199 peers in place of 10, and all served after 0.6 s in place of 0.3 s. It has not been tried with more.
 - A node that returns from over 30 s away takes part a round trip later.
 - Such a `recover` takes about 35 s, where it took 15. So may any other in a cluster that has been recovered before. No key is down for longer.
 - Heartbeats have five new fields, which are sent only when a node is short of continuity or has just booted, and a recovery's report has one. An older node shares none, and cannot read the new reason in a listing of groups.
@@ -82,5 +86,5 @@ No rule can stop the one and not the other.
 Doing without probation was tried, and closes this. But then one absent node, even one with no replica, stops every group after a power cut, and five older tests of restarts and founding fail.
 Their disks and all that they hear are the same in both cases, so any rule that stops them makes such a power cut wait too.
 
-**So do lost nodes that have no survivor among their peers,** without a restart: `sim.TestLostNodesThatWatchNoSurvivorServeNoKeysThatCameBackEmpty` is expected to fail. To ask every member would let one dead machine in hundreds stop a cluster after any long
-outage. Such a node goes by the plans that it knew, so a replica that a survivor was given during its absence does not stop it.
+Such a node goes by the plans that it knew, so a replica that a survivor was given during its absence does not stop it. Likewise a node that has lapsed asks only the members
+that it knows of, so it is not stopped if every survivor joined during its absence. These two have no tests of their own.

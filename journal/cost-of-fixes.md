@@ -41,7 +41,7 @@ A store of one node
 | [The last copy of some history is down, and the group cannot afford it,](bug-history-on-one-replica.md) so it has no readers. | That node, its removal, the retention, or a compaction. |
 | [The last copy has no room to keep its history under a snapshot.](bug-history-on-one-replica.md) If its vote is needed, writes wait. | Room on its disk, another voter, or the retention. |
 | [A node returns from a pause or a cut of over 20 s.](bug-one-wrong-clock.md) | Its heartbeats. It refuses clients until another node has checked its clock. |
-| [There has been no majority anywhere for 30 s.](bug-given-up-nodes-serve.md) | Every node, with a disk that is neither empty nor old, or `recover --lost NODE`. |
+| [There has been no majority anywhere for 30 s.](bug-given-up-nodes-serve.md) | Every member, however large the cluster, with a disk that is neither empty nor old; or `recover --lost NODE`. For some 10 s every node then exchanges heartbeats with every other. |
 | [`recover` has given up most of the sites.](bug-given-up-nodes-serve.md) | 32 s, while the survivors serve. |
 | [A node has heard nobody for a while,](bug-held-heartbeat.md) and holds requests for its clock. | One more heartbeat: 0.1 s. |
 | [Every voter's syncs are slow,](bug-slow-disk-elections.md) so a round of voting is stretched. | Those syncs, or 20 s. |

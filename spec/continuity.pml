@@ -5,7 +5,8 @@
  * the recovery runs, no node of the three hears from both the others: that is the operator's word. Afterwards they may.
  *
  * Once the recovery has ended, none of them may count towards a majority of a group of which they are the voters, and
- * a survivor is a learner. A further lost node has no survivor among its peers, and so has a new lease to share.
+ * a survivor is a learner. A further lost node has restarted with no survivor among its peers, and so has a new
+ * lease to share.
  *
  * The survivors' machines may be found with old disks. That also excuses them from the checks of a replica that has
  * restarted, which then counts. This is left out, since it does not hold: see journal/bug-given-up-nodes-serve.md.
@@ -20,7 +21,7 @@ mtype = {
 	continuity_runs_out,    /* A node that has no continuity takes no part. */
 	renew_by_majority,      /* It is renewed only by a majority of the sites, */
 	renew_before_the_end,   /* and only before it has run out. */
-	regain_by_every_peer,   /* Otherwise it takes every peer, */
+	regain_by_every_peer,   /* Otherwise it takes every member, */
 	old_disk_may_survive,   /* even one whose disk is found old, */
 	answers_grow_old,       /* by answers to recent heartbeats, */
 	share_what_is_left,     /* or a peer that shares what it has left, */

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,9 +40,6 @@ func TestALostNodeThatWatchesNoSurvivorBringsNoOtherBack(t *testing.T) {
 // As above, but the survivor has no replica of the group either, and its voters exchange no heartbeats with it. No node restarts.
 func TestLostNodesThatWatchNoSurvivorServeNoKeysThatCameBackEmpty(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-given-up-nodes-serve.md", "has been given up, and has answered") {
-		return
-	}
 	s := newScript(t, 7)
 	lost, last := s.machines[:6], plan.NodeID(7)
 	s.quorum(2, 3, 4)
@@ -58,6 +56,35 @@ func TestLostNodesThatWatchNoSurvivorServeNoKeysThatCameBackEmpty(t *testing.T) 
 		f()
 	}
 	s.expectSilence(lost, 10*time.Second)
+}
+
+// To the others this is the same as the test above, but node 7 is only down.
+func TestNodesThatHaveLapsedWaitForAMemberThatTheyDidNotWatch(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*script){
+		"it returns":     func(s *script) { s.boot(s.byID[7], false) },
+		"it is given up": func(s *script) { s.recoverFrom(s.byID[7]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScript(t, 7)
+			s.quorum(2, 3, 4)
+			s.sleep(15 * time.Second)
+			s.crash(s.byID[7])
+			for _, m := range s.machines[:6] {
+				m.process.pause.until = s.now + longOutage
+			}
+			s.sleep(longOutage + 3*time.Second)
+			if blocked := s.byID[3].process.host.Status().Blocked; len(blocked) == 0 || !slices.Equal(blocked[0].Nodes, plan.Nodes{7}) {
+				t.Fatalf("node 3 waits for %+v", blocked)
+			}
+			s.expectSilence(s.machines[:6], 25*time.Second) // for longer than a watch lasts
+			end(s)
+			s.sleep(2 * bound)
+			s.put(2, 0, bound)
+			s.checkAnswers()
+		})
+	}
 }
 
 // The survivor's machine comes up before its volume is mounted. That has the only copy of what was written since.

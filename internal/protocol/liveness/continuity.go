@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -13,18 +14,18 @@ import (
 //
 // A node has continuity while it knows that no recovery can have finished without it. That is a lease, of Continuity:
 //
-//   - it begins when every peer has answered, since a survivor among them would not have;
+//   - it begins when every member has answered, since a survivor among them would not have;
 //   - it is renewed while a majority of the sites answers, but only until it has once run out;
 //   - a peer that has it may share what is left of its own, and no more.
 //
 // A recovery that gives up a majority of the sites lasts for longer than that. If no majority of them answers one
 // another meanwhile, none has continuity by its end. A node without it has lapsed, and takes no part in its groups.
 //
-// Two kinds of lost node can begin a new lease all the same. One has no survivor among its peers, and so none in its
-// groups. The other has just passed its rollback check, and is on probation for as long as a lease lasts. Its replicas
-// have checks of their own, which wait for every other replica unless a voter that has not lapsed vouches for them.
+// A lost node that restarts can begin a new lease all the same. It asks only its peers, and once it has passed its
+// rollback check it is on probation for as long as a lease lasts. Its replicas have checks of their own, which wait for
+// every other replica unless a voter that has not lapsed vouches for them.
 //
-// Neither may bring back a node that has lapsed. So a share says for how long the lease has been unbroken, through all
+// It may not bring back a node that has lapsed. So a share says for how long the lease has been unbroken, through all
 // the nodes that have passed it on, and such a node takes it only if that reaches back to before its own ended.
 // Two clocks drift apart over a long absence, so it is also enough that the giver saw it take part during that lease.
 // A share passes that on too, or it would be forgotten when each of those who saw it had restarted.
@@ -98,6 +99,14 @@ func (p *Peers) RenewContinuity(groupAnswers func() bool) {
 }
 
 func (p *Peers) regainContinuity() {
+	// Any member may have survived. Asking them all is dear, so it waits until the usual peers have had nothing to share.
+	if p.Lapsed() && !slices.ContainsFunc(p.all, p.maySurvive) {
+		for _, m := range p.members.Members {
+			if m.Standing != membership.Removed {
+				p.Watchlist.Watch(m.ID)
+			}
+		}
+	}
 	if now := p.clock.Now(); !slices.ContainsFunc(p.all, p.maySurvive) {
 		p.continuity.extend(now, now, p.renewal())
 		p.continuity.settled = true
