@@ -70,6 +70,8 @@ func withClient(
 
 // withOutput gives a command --json, and returns what prints its answer in the form asked for.
 func withOutput[T any](command *cobra.Command, table func(io.Writer, T) error) func(T) error {
+	// Off because a table is easier to read; turn it on for scripts. It changes only the output, so it has no measured
+	// gain and no journal entry.
 	asJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
 	return func(answer T) error {
 		if !*asJSON {
@@ -100,6 +102,8 @@ func groupsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "groups", Short: "List the groups and their plans, and what any of them wait for", Args: cobra.NoArgs,
 	}
+	// Off because that group has no user's keys; turn it on when a change of members or policies waits. It changes only
+	// the output, so it has no measured gain and no journal entry.
 	system := command.Flags().Bool("system", false, "list the system group too, which holds the members and policies")
 	show := withOutput(command, admin.PrintGroups)
 	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
@@ -184,6 +188,9 @@ func memberCommand(use, short, path string) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, Args: oneArgument}
 	var force bool
 	if command.Name() == "drain" || command.Name() == "remove" {
+		// This takes out a node that cannot be spared, and there is no other gain to measure. It is off because that can
+		// break a policy, or stop a group until it is recovered. Turn it on for a node that is gone for good, when the
+		// refusal's reason is accepted. See journal/changing-voters.md and journal/bug-names-taken-over.md.
 		command.Flags().BoolVar(&force, "force", false, "even if a policy or a group's majority is lost by it")
 	}
 	return changeCommand(command, path, func(args []string) any {

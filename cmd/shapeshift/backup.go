@@ -54,7 +54,12 @@ func restoreCommand() *cobra.Command {
 			"If the backup is partial, the keys that it lacks are named, and the exit status is 3.",
 		Args: oneArgument,
 	}
+	// This finds a damaged backup before it is needed; its time was not measured. It is off because it restores nothing.
+	// Turn it on after making or copying a backup. See journal/backup.md.
 	check := command.Flags().Bool("check", false, "only check the file, which needs no cluster")
+	// This lets a backup go into a cluster that cannot meet its policies, and there is no other gain to measure. It is
+	// off because keys may then be put in sites that those barred. Turn it on if the sites differ, and set the new
+	// policies first. See journal/bug-keys-in-barred-sites.md.
 	noPolicies := command.Flags().Bool("no-policies", false, "leave out the policies and pins")
 	return withClient(command, func(ctx context.Context, client admin.Client, args []string) error {
 		file, err := os.Open(args[0])

@@ -54,9 +54,14 @@ func benchCommand() *cobra.Command {
 	flags.Float64Var(&f.scale.Rows, "rows-scale", 1, "multiply all row counts by this")
 	flags.Uint64Var(&f.config.Seed, "seed", 1, "chooses the arrivals, the keys and the hot rows")
 	flags.StringVar(&f.config.Label, "label", "", "the store's name in reports (default: the protocols)")
+	// These two find lost writes that no read of the workload met. They are off because they read many rows again, at a
+	// cost that was not measured. Turn the first on for a run that is to check the store, and the second if several
+	// processes share that run. They have no journal entry; see docs/bench.md.
 	flags.BoolVar(&f.config.AuditAll, "audit-all", false, "check every row at the end (implied by --fault)")
 	flags.BoolVar(&f.config.AuditWritten, "audit-written", false, "read back the rows that this process wrote, at the end")
 	flags.IntVar(&f.groups, "groups", 0, "before loading, split the tables into about this many groups")
+	// Off so that a long run shows signs of life; turn it on for scripts. It changes only the output, so it has no
+	// measured gain and no journal entry.
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
 	f.output.register(cmd)
 
@@ -75,6 +80,9 @@ func benchCommand() *cobra.Command {
 	flags.StringSliceVar(&f.config.Sites, "sites", nil, "play only these sites' clients")
 	flags.StringVar(&f.shard, "shard", "1/1", "play only part i/n of those clients")
 	flags.StringVar(&f.startAt, "start-at", "", "start the first phase at this time: RFC 3339 or Unix seconds")
+	// This and --skip-load let several runs or processes share one load; the time saved was not measured. They are off
+	// because a run by itself needs both steps. Turn them on with --cluster. They have no journal entry; see
+	// docs/bench.md.
 	flags.BoolVar(&f.loadOnly, "load-only", false, "load the rows and stop")
 	flags.StringSliceVar(&f.config.Tables, "load-tables", nil, "load only these tables; the rest are loaded already")
 	flags.BoolVar(&f.config.SkipLoad, "skip-load", false, "the rows are loaded already")

@@ -56,6 +56,8 @@ func chaosCommand() *cobra.Command {
 	flags.Float64Var(&f.run.Rate, "rate", chaos.DefaultRate, "tasks a second, each of up to three requests")
 	flags.BoolVar(&f.run.Changes, "changes", true, "force switches, leader moves, splits and merges")
 	flags.StringSliceVar(&f.run.Faults, "faults", chaos.FaultNames(), "the kinds of fault, or none")
+	// This leaves no kind of fault untried; one such round took 90,030 requests. It is off because the run then outlasts
+	// --duration. Turn it on for a short run that must cover them all. See journal/chaos-operators.md.
 	flags.BoolVar(&f.run.EachFault, "each-fault", false, "go on until every kind of fault has been used")
 	flags.BoolVar(&f.readers, "readers", true, "end by checking, in a second small lab, that writes wait for their readers")
 	flags.StringVar(&f.run.Prefix, "prefix", "", "of every key; it must be unused (default chaos-SEED/)")

@@ -29,6 +29,9 @@ func initCommand() *cobra.Command {
 	var request admin.InitRequest
 	flags := command.Flags()
 	sites := flags.StringSlice("sites", nil, "all the cluster's sites (default: those of the nodes that answer)")
+	// This founds a cluster without waiting for silent nodes; the time saved was not measured. It is off because those
+	// may have the data, and it would then found a second cluster. Turn it on only for a new cluster with a site that is
+	// late. See journal/bug-init-founds-a-second-cluster.md.
 	flags.BoolVar(&request.Force, "force", false, "even if some --join addresses or sites do not answer; only for a new cluster")
 	wait := flags.Duration("wait", 30*time.Second, "how long to wait for nodes to answer")
 	show := withOutput(command, admin.PrintFounded)

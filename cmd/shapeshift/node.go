@@ -70,7 +70,12 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.StringVar(&c.AdvertisePeer, "advertise-peer", "", "the address that other nodes should dial, if it differs")
 	f.StringSliceVar(&c.Join, "join", nil, "peer addresses of a few nodes of the cluster, in different sites")
 	f.StringVar(&c.PeerProxy, "peer-proxy", "", "an HTTP CONNECT proxy through which to reach other sites")
+	// TLS authenticates and encrypts every connection. It is off because it needs certificates to be made first. Turn it
+	// on for any node that listens beyond loopback. Its cost was not measured. See journal/bug-strangers.md.
 	f.StringVar(&c.Certs, "certs", "", "use TLS everywhere, with ca.crt, NAME.crt and NAME.key from this directory")
+	// This saves making certificates; any gain in speed was not measured. It is off because whoever reaches the ports
+	// can then read, write and administer. Turn it on only in a closed network. No journal entry is about it, but
+	// journal/bug-strangers.md says what such a node withstands.
 	f.BoolVar(&c.Insecure, "insecure", false, "allow listening beyond loopback without TLS")
 	f.StringSliceVar(&c.AdminHosts, "admin-hosts", nil,
 		"more DNS names by which the admin API is called without TLS")
@@ -84,8 +89,17 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.DurationVar(&c.CheckInterval, "check-interval", node.DefaultCheckInterval,
 		"how often each group's replicas compare checksums, if their size allows; 0 for never")
 	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
+	// This saves the second or two that it takes to find a boundary again after a merge; the gain to a workload was not
+	// measured. It is off because groups then only multiply, by 18 a minute in an hour of chaos. Turn it on to keep
+	// splits that were made by hand, as tests do. See journal/splitting.md.
 	f.BoolVar(&c.NoMerging, "no-merging", false, "leave idle neighbouring groups apart")
+	// This shows what the model's queue terms are worth. It is off because a flood's mean latency was 253.9 and 160.8 ms
+	// with it, against 75.8 and 113.2 ms without, on machines short of CPU. Earlier, shorter runs favoured it, by 73 ms
+	// to 88 and 90. Turn it on only to repeat that comparison. See journal/model.md.
 	f.BoolVar(&c.NoQueueTerms, "no-queue-terms", false, "predict latency from distances alone (for experiments)")
+	// This exposes a write that does not wait for its readers: with 5 s, each such write gives a stale read. It is off
+	// because it gives up the order between unrelated keys. Only chaos should turn it on. See
+	// journal/bug-chaos-stale-readers.md.
 	f.DurationVar(&c.ReadLag, "read-lag", 0, "start reads this far in the past, as a clock that is behind would (for chaos)")
 	f.Lookup("read-lag").Hidden = true
 }

@@ -30,10 +30,21 @@ func recoverCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&request.Lost, "lost", nil, "the nodes or sites that are gone (default: all that do not answer)")
+	// This lets a recovery give up half of the sites or more. It is off because those may only be cut off, and would
+	// then serve on as a second cluster: 93 stale reads and 93 doomed writes in journal/sixth-audit.md. Turn it on once
+	// they are known to be off. See journal/bug-recover-takes-a-cut-for-a-loss.md.
 	flags.BoolVar(&request.TheyAreOff, "they-are-off", false, "you have made sure that the nodes of --lost are off, and stay off")
+	// This ends the outage of keys that no survivor has; there is no gain to measure beyond that. It is off because
+	// their data is then given up. Turn it on when no disk with them will return. See
+	// journal/bug-given-up-nodes-serve.md.
 	flags.BoolVar(&request.AllowEmpty, "allow-empty", false, "bring back empty the keys that no survivor has")
+	// This keeps the last writes, which may have been acknowledged; how many was not measured. It is off because some
+	// may have been refused, and would then take effect. Turn it on if losing a write is worse than that, after reading
+	// the list. See journal/bug-recover-torn-transactions.md.
 	flags.BoolVar(&request.ApplyUnconfirmed, "apply-unconfirmed", false,
 		"keep the writes that no survivor knows to be committed, though some may have been refused")
+	// This saves the question, and there is no other gain to measure. It is off because a recovery can lose writes. Turn
+	// it on where nobody can answer, once the plan has been read. See journal/recovery.md.
 	flags.BoolVar(&request.Apply, "yes", false, "go ahead without asking")
 	show := withOutput(command, admin.PrintRecovery)
 	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {

@@ -31,7 +31,9 @@ type Options struct {
 	NodeEnv   []string // NAME=value, added to every node's environment
 	MaxProcs  int      // each node's GOMAXPROCS; by default, its share of the cores
 
-	DiskFaults bool // allow SlowDisk and FailDisk, which makes each sync a little slower
+	// DiskFaults allows SlowDisk and FailDisk. It is off because it makes each sync a little slower, by how much was not
+	// measured. Turn it on for tests of those faults, as chaos does. See journal/ailing.md for what they test.
+	DiskFaults bool
 
 	StartTimeout time.Duration // by default, two minutes and a second for each node
 	Logger       *slog.Logger  // told of progress and faults; by default, silent

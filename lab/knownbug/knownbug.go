@@ -34,6 +34,8 @@ const (
 )
 
 // Unmarked reports whether marks are ignored in this process, as in one that a marked test has started.
+// Setting SHAPESHIFT_UNMARKED shows a known bug as a plain failure. It is off so that the suite passes; turn it on while
+// fixing that bug. It has no gain to measure, and no journal entry.
 func Unmarked() bool { return os.Getenv(unmarked) != "" }
 
 // Fails marks a test whose bug shows in every run. The test passes only if it fails with output that

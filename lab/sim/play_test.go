@@ -17,9 +17,11 @@ import (
 
 var (
 	workloadFlag = flag.String("workload", "", "for TestPlay: a name in workloads/, or the absolute path of a file")
-	bloatedFlag  = flag.Bool("bloated", false, "give capped links one deep queue, first come, first served")
-	scaleFlags   spec.Scale
-	playFlags    PlayOptions
+	// This shows how the store fares behind deep buffers, where it once passed 1 seed in 8, against 3 on a fair link. It
+	// is off because it is the worst case. Turn it on after a change to flow control. See journal/link-capacity.md.
+	bloatedFlag = flag.Bool("bloated", false, "give capped links one deep queue, first come, first served")
+	scaleFlags  spec.Scale
+	playFlags   PlayOptions
 )
 
 func init() {
@@ -28,8 +30,12 @@ func init() {
 	flag.Float64Var(&scaleFlags.Time, "time-scale", 1, "multiply its durations")
 	flag.IntVar(&playFlags.NodesPerSite, "nodes", 3, "in each site")
 	flag.Float64Var(&playFlags.CPU, "cpu-cost", 0, "what work costs: 1 is a real node at the full rate, 0 is nothing")
+	// This shortens the load, by how much was not measured. It is off because it hides what an import does to a thin
+	// link. Turn it on to study the phases alone. It has no journal entry.
 	flag.BoolVar(&playFlags.FreeLoad, "free-load", false, "lift the caps while the rows load")
 	flag.Float64Var(&playFlags.BatchScale, "batch-scale", 1, "multiply the size of the batches in which they load")
+	// These two are off because they print much; turn them on to explain a result. They change only the output, so they
+	// have no measured gain and no journal entry.
 	flag.BoolVar(&playFlags.Plans, "plans", false, "list plans as they change, and each stream's latency")
 	flag.BoolVar(&playFlags.Bytes, "bytes", false, "list the kinds of message that were sent over each capped link")
 	flag.DurationVar(&playFlags.Every, "every", 5*time.Second, "print a line for each stretch of so many seconds")

@@ -19,9 +19,12 @@ import (
 )
 
 var (
-	seedsFlag    = flag.Uint64("seeds", 0, "how many seeds to run; 0 for the usual share")
-	firstFlag    = flag.Uint64("first", 1, "the first of them")
-	seedFlag     = flag.Uint64("seed", 0, "run this seed alone")
+	seedsFlag = flag.Uint64("seeds", 0, "how many seeds to run; 0 for the usual share")
+	firstFlag = flag.Uint64("first", 1, "the first of them")
+	seedFlag  = flag.Uint64("seed", 0, "run this seed alone")
+	// -timed spends a run on the bound alone, and is off because it skips the harshest faults; turn it on to hunt a late
+	// request. -trace is off because it prints much; turn it on for a seed that failed. Neither has a measured gain. See
+	// journal/simulation.md.
 	timedFlag    = flag.Bool("timed", false, "skip the seeds to which the two-second bound does not apply")
 	traceFlag    = flag.Bool("trace", false, "with -seed, print all that happens")
 	failuresFlag = flag.Int64("failures", 20, "stop after this many seeds have failed")

@@ -49,6 +49,9 @@ const (
 
 // Settings are a node's options for the controller. The zero value is the default.
 type Settings struct {
+	// The first two are off, for the reasons given at their flags in cmd/shapeshift/node.go; see journal/model.md and
+	// journal/splitting.md. Manual keeps a layout that a test has forced, and has no gain to measure. It is off because
+	// no group would then adapt. Only tests turn it on; see journal/simulation.md.
 	NoQueueTerms bool // predict from distances alone, to show what the queue terms are worth
 	NoMerging    bool // leave cold neighbours apart
 	Manual       bool // do nothing, so that goals, splits and merges are left to the host's owner

@@ -87,6 +87,8 @@ type Config struct {
 	// Knobs is nil for the values of production.
 	Knobs *knobs.Knobs
 	// AnyLayout lets goals have fewer voters than the policies need, so that simulations can try those.
+	// Its gain was not measured. It is off because such groups survive less than is promised, and only tests turn it on.
+	// See journal/simulation.md.
 	AnyLayout bool
 	// Proposed, if set, is shown each change of plan or span as this node's leader proposes it.
 	Proposed func(*group.State, group.Command)

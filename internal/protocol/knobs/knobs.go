@@ -91,8 +91,12 @@ type Knobs struct {
 	MaxAppendBytes, MaxInflightAppends int
 	// ReadLag has reads of the present start this far below the cluster time, as if that were so far behind. It gives up
 	// what such skew would, which is only the order between unrelated keys.
+	// It is off for that reason. Tests turn it on to expose a write that does not wait for its readers, which then gives
+	// a stale read each time. See journal/bug-chaos-stale-readers.md.
 	ReadLag time.Duration
 	// AssumeThin has a bit for each node, by its ID modulo 64, whose link is taken to be thin whatever has been measured.
+	// It takes seeds through the code for thin links; how much more they cover was not measured. It is off because it
+	// slows a fast link. Only simulations turn it on. See journal/test-changes.md.
 	AssumeThin uint64
 	// MaxEarlyMessages bounds the messages that are kept for groups which a node does not have yet.
 	MaxEarlyMessages int

@@ -40,6 +40,8 @@ type Options struct {
 	Logged func() uint64
 	// Small is for simulation: the store is quick to open, replays exactly, and flushes only when asked or
 	// beyond 32 MB. Its caches and batches are tiny too, unless CacheBytes is given.
+	// The time that it saves was not measured. It is off because real data needs real caches; turn it on for a store
+	// that is short-lived and nearly empty. See journal/simulation.md.
 	Small bool
 }
 
