@@ -47,10 +47,10 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [Keys that shared their first 256 bytes were never split](bug-long-prefix.md)
 - [One bad bit in Pebble's manifest rolled the store back](bug-manifest-rollback.md)
 - [Neighbours that merged together froze keys for as long as the chain took](bug-merge-chain.md)
+- [A merge could chase a neighbour that kept moving](bug-merge-chases-a-move.md)
 - [While a site was cut off, `merge` hung for 30 s in silence](bug-merge-in-a-cut.md)
 - [A node's name was taken over too easily](bug-names-taken-over.md)
 - [An empty node asked for a recovery that it did not need](bug-needless-recovery-advice.md)
-- [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md)
 - [One wrong wall clock moved the cluster's time, and a restore left it apart](bug-one-wrong-clock.md)
 - [`groups` left out some of the voters of a group that was down](bug-outgoing-voters-unlisted.md)
 - [A pin of the leader waited for a site that had long caught up](bug-pin-to-backlogged-site.md)
@@ -60,13 +60,11 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [`recover` understated what it had lost](bug-recover-understates-loss.md)
 - [A recovery waited for a group that was waiting for the recovery](bug-recovery-waits-for-itself.md)
 - [A call to a missing streaming service sometimes ended with `EOF`, and no reason](bug-refused-stream.md)
-- [A replica that moved far from its leader was sent one snapshot after another](bug-resent-snapshots.md)
 - [`restore` refused two kinds of sound backup](bug-restore-refuses-sound-backups.md)
 - [A new leader waited for ever for a voter whose disk had been found old](bug-silent-ceiling-wait.md)
 - [An old disk that skipped a split, and restarted, voted too early](bug-skipped-split.md)
 - [The tests of slots failed about once in 650 runs](bug-slot-test-flake.md)
 - [`check` took 0.4 s for each group, however empty](bug-slow-check.md)
-- [No leader was elected while every disk was slow](bug-slow-disk-elections.md)
 - [A node that waited for a silent voter could fail to stop gracefully](bug-slow-stop.md)
 - [Writes waited without bound on a node with a small share of the revisions](bug-small-slot.md)
 - [A stamp fell in a frozen group's log](bug-stamp-falls-in-frozen-group.md)
@@ -89,16 +87,20 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A leader behind a full link left it too slowly, and its site's writes timed out](bug-far-leader.md)
 - [A reader that was frozen with its clocks kept its lease](bug-frozen-reader.md)
 - [Nodes that `recover` gave up could serve behind a cut](bug-given-up-nodes-serve.md)
+- [A replica that missed a split lost the right half's retained history](bug-history-behind-a-split.md)
 - [A retained revision is lost with the only replicas that have it](bug-history-on-one-replica.md)
 - [`init` founded a second cluster beside a silent majority](bug-init-founds-a-second-cluster.md)
 - [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md)
+- [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md)
 - [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)
 - [`recover` left transactions in part without naming them, and applied one that was refused](bug-recover-torn-transactions.md)
 - [A refill started hundreds of moves at once, and a pin waited behind them](bug-refill-burst.md)
 - [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md)
 - [A removed voter was excused in a plan that was out of date](bug-removed-voter.md)
+- [A replica that moved far from its leader was sent one snapshot after another](bug-resent-snapshots.md)
 - [Revisions can go back after `recover`](bug-revisions-after-recovery.md)
 - [The simulation's seeds seldom had many groups, and never timed a voter in the background](bug-seed-gaps.md)
+- [No leader was elected while every disk was slow](bug-slow-disk-elections.md)
 - [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md)
 - [A switch stuck for minutes, while a replica starved in the background](bug-stuck-switch.md)
 - [After an import, a thin site's reads waited for seconds behind its own catching up](bug-unknown-downlink.md)
@@ -107,9 +109,9 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 - [The dashboard's test once could not start its browser](bug-browser-start.md)
 - [The tests of thin links pass on an eased workload, and on chosen seeds](bug-eased-tests.md)
-- [A merge can chase a neighbour that keeps moving](bug-merge-chases-a-move.md)
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
 - [A restart while another of three voters is down stops the group](bug-restart-outage.md)
+- [A snapshot over a link of unknown capacity holds up other groups' entries](bug-snapshot-ahead-of-entries.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
 
 ## Found by the simulation
