@@ -78,7 +78,11 @@ func TestNodesThatHaveLapsedWaitForAMemberThatTheyDidNotWatch(t *testing.T) {
 			if blocked := s.byID[3].process.host.Status().Blocked; len(blocked) == 0 || !slices.Equal(blocked[0].Nodes, plan.Nodes{7}) {
 				t.Fatalf("node 3 waits for %+v", blocked)
 			}
-			s.expectSilence(s.machines[:6], 25*time.Second) // for longer than a watch lasts
+			for range 500 { // for longer than a watch lasts
+				if s.sleep(50 * time.Millisecond); s.byID[3].process.host.Serving() {
+					t.Fatalf("node 3 serves at %v", s.now)
+				}
+			}
 			end(s)
 			s.sleep(2 * bound)
 			s.put(2, 0, bound)
