@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -128,6 +129,53 @@ func (q *Query) merge(parts []Answers, position int) Answer {
 		all.Records[i].Value = nil
 	}
 	return all
+}
+
+// Trim returns some of the parts of t's answer, without the records that a limit will cut off whatever the other parts
+// have. They are as for Assemble, which gives the same result with either. A part that loses any shares no memory with
+// what it was.
+func Trim(t *Txn, parts []Answers) []Answers {
+	trimmed, copied, position := slices.Clone(parts), make([]bool, len(parts)), -1
+	t.visit(nil, func(op *Op) {
+		position++
+		q := *op.query()
+		if q.Limit <= 0 {
+			return
+		}
+		q.KeysOnly = false // the values may decide the order
+		kept := q.merge(parts, position).Records
+		if int64(len(kept)) < q.Limit {
+			return
+		}
+		for i, part := range parts {
+			if position >= len(part) {
+				continue
+			}
+			records := part[position].Records
+			n := sort.Search(len(records), func(j int) bool { return q.compare(records[j], kept[len(kept)-1]) > 0 })
+			if n == len(records) {
+				continue
+			}
+			if !copied[i] {
+				trimmed[i], copied[i] = slices.Clone(part), true
+			}
+			trimmed[i][position].Records, trimmed[i][position].More = records[:n], true
+		}
+	})
+	for i, part := range trimmed {
+		for j := 0; copied[i] && j < len(part); j++ {
+			part[j].Records = copyRecords(part[j].Records)
+		}
+	}
+	return trimmed
+}
+
+func copyRecords(records []Record) (copies []Record) {
+	for _, r := range records {
+		r.Key, r.Value = strings.Clone(r.Key), bytes.Clone(r.Value)
+		copies = append(copies, r)
+	}
+	return copies
 }
 
 // runs are the records of several groups, each already in a query's order. They are merged on a node's loop,

@@ -33,14 +33,26 @@ func (p parts) answers() []kv.Answers {
 	return answers
 }
 
-// gather collects the replies to requests that change nothing.
-func (c *Coordinator) gather(op *operation, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error)) {
-	c.Router.Start(c.gathering(op, set, body, done))
+// trim drops the records that txn's limits will cut off, since each group has applied those to its own keys alone.
+// It returns the size of the rest.
+func (p parts) trim(txn *kv.Txn) (size int) {
+	slices.SortFunc(p, compareParts)
+	for i, answers := range kv.Trim(txn, p.answers()) {
+		reply := *p[i].reply
+		reply.Answers = answers
+		p[i].reply, size = &reply, size+reply.Size()
+	}
+	return size
 }
 
-// gathering returns the job that gather starts.
+// gather collects the replies to requests that change nothing.
+func (c *Coordinator) gather(op *operation, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error)) {
+	c.Router.Start(c.gathering(op, op.txn, set, body, done))
+}
+
+// gathering returns the job that gather starts. The replies are to clips of txn.
 func (c *Coordinator) gathering(
-	op *operation, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error),
+	op *operation, txn *kv.Txn, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error),
 ) *route.Job {
 	var got parts
 	held := 0
@@ -55,7 +67,11 @@ func (c *Coordinator) gathering(
 		failure := reply.Failure
 		if failure == 0 {
 			if held += reply.Size(); !c.hold(op, reply.Size()) {
-				failure = kv.TooLarge
+				freed := held - got.trim(txn)
+				held -= freed
+				if !c.hold(op, -freed) || freed == 0 || freed < held && !op.changed { // or each part could take a trim
+					failure = kv.TooLarge
+				}
 			}
 		}
 		if failure != 0 {
@@ -246,7 +262,7 @@ func (c *Coordinator) recount(op *operation, read kv.Op, window int, done func(k
 			done(kv.Answer{}, err)
 			return
 		}
-		job := c.gathering(op, set, body, func(got parts, err error) {
+		job := c.gathering(op, txn, set, body, func(got parts, err error) {
 			if err != nil || nothing {
 				done(kv.Answer{}, err)
 				return

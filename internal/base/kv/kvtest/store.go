@@ -2,7 +2,9 @@ package kvtest
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -57,8 +59,22 @@ func Run(w kv.Writer, t *kv.Txn, groups []keys.Span, rev kv.Revision) (kv.Result
 		return kv.Result{}, d, d.Failure.Err()
 	}
 	result := kv.Assemble(t, verdicts, parts, rev)
+	var trimmed []kv.Answers
+	for i := range parts { // as if the last had come first
+		trimmed = kv.Trim(t, append([]kv.Answers{parts[len(parts)-1-i]}, trimmed...))
+	}
+	if other := kv.Assemble(t, verdicts, trimmed, rev); !sameAnswers(&result, &other) {
+		return kv.Result{}, d, errors.New("trimming the parts has changed the result")
+	}
 	result.Drafted = t.DraftOnly && kv.TriesToWrite(t, verdicts)
 	return result, d, nil
+}
+
+func sameAnswers(a, b *kv.Result) bool {
+	return a == nil || slices.EqualFunc(a.Ops, b.Ops, func(x, y kv.OpResult) bool {
+		sameRecords := len(x.Records)+len(y.Records) == 0 || reflect.DeepEqual(x.Records, y.Records)
+		return sameRecords && x.Count == y.Count && x.More == y.More && sameAnswers(x.Txn, y.Txn)
+	})
 }
 
 func evaluate(r kv.Reader, t *kv.Txn, v kv.Verdicts, readOnly bool, rev kv.Revision) (kv.Answers, error) {
