@@ -129,16 +129,14 @@ func (s *State) Conclude(c *Compare, self plan.NodeID) {
 // Outvotes returns the replicas that diverge when they apply a Compare to this state, if it is heeded.
 func (s *State) Outvotes(c *Compare) plan.Nodes { return union(c.Judge().Outvoted, s.overruled(c)) }
 
-// overruled returns the parties to a dispute that are absent from the check which settles it. They are rebuilt like those
+// overruled returns the replicas that are absent from the check which settles a dispute. They are rebuilt like those
 // that differ. The dispute would otherwise stay open, and the replicas that are rebuilt could neither serve nor end it.
+// One that no check has named as a party is no safer, since it may be a copy of the losing side.
 func (s *State) overruled(c *Compare) plan.Nodes {
-	if _, known := c.rightSum(); !known {
+	if _, known := c.rightSum(); !known || len(s.Comparison.Disputed) == 0 {
 		return nil
 	}
-	compared := c.Judge().Compared
-	return slices.DeleteFunc(slices.Clone(s.Comparison.Disputed), func(id plan.NodeID) bool {
-		return compared.Has(id) || !s.Plan.Replicas.Has(id)
-	})
+	return slices.DeleteFunc(slices.Clone(s.Plan.Replicas), c.Judge().Compared.Has)
 }
 
 // InDispute reports whether the replica on a node may be on the wrong side of a dispute, and so must answer no client.

@@ -50,6 +50,7 @@ func TestWhatChecksumsShow(t *testing.T) {
 		{[]string{"aab", "a-a"}, "[] []"},
 		{[]string{"ab-", "a-a"}, "[2] []"}, // a party that is absent when it is settled is rebuilt
 		{[]string{"abc", "a!b-"}, "[2 3] []"},
+		{[]string{"ab-", "a!b-"}, "[2 3] []"}, // so is one that no check has seen, which may be a copy of a party
 		{[]string{"ab-", "aba"}, "[2] []"},
 		{[]string{"ab-", "a-A"}, "[] [1 2]"}, // a copy clears nobody
 		{[]string{"ab-", "aAA"}, "[] [1 2]"},
