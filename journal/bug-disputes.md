@@ -22,6 +22,10 @@ There was a third way: with the sound replica down, a check of the damaged one a
   That could at first stop the group for good. An outvoted leader applies the result only once a replica that can rebuild it has that entry, and it took such a party for one.
   Both then diverged, and the trusted replica, which lacked the entry, could neither be sent it nor rebuild them (`TestADisputeIsSettledThoughTheTrustedReplicaIsTheLastToHear`).
   An older way to the same end was that the leader went on to apply entries after the result, which that replica lacked. It now stops at the result (the script `divergence` of package `replica`).
+  A replica that no check had named as a party was at first spared, though it might be a copy of the losing side. A tester had one cut off during `check --trust`, on real processes, and it then served the rejected value.
+  Now every absent replica is rebuilt (`group.TestWhatChecksumsShow`), and that case gives the sound value.
+  The same tester lost the trusted node just after it had sent its checksum. The leader waited for it for ever, and `recover` found nothing to rebuild. It now waits for no node that has been removed.
+  The other replicas then diverge, and a second `recover` carries on from one of them, and says that it may be wrong (`TestAGroupCanBeRecoveredIfTheTrustedReplicaIsLostAsItsDisputeIsSettled`).
 - A group in dispute is merged with neither neighbour, whose keys would then wait too (`TestADisputeDoesNotSpreadByAMerge`).
 - A backup leaves such a group out, and is partial. At first it waited for the group, and failed after two minutes with no key saved (`TestABackupDuringADisputeSavesTheOtherKeys`).
 

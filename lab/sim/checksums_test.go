@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	reported "github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -535,4 +536,34 @@ func TestARecoveryFromOneSideOfADisputeSaysSo(t *testing.T) {
 	if len(spans) == 0 {
 		t.Error("nothing has been recovered")
 	}
+}
+
+func TestAGroupCanBeRecoveredIfTheTrustedReplicaIsLostAsItsDisputeIsSettled(t *testing.T) {
+	t.Parallel()
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.damage(1)
+	s.damage(3)
+	s.checkPeriodically()
+	s.sleep(3 * time.Second)
+	s.endChecks()
+	s.sleep(2 * time.Second)
+	feed3 := s.network.censor(func(to *machine, m wire.Message) bool { // so that the check waits for its sum
+		raft, ok := m.(*wire.Raft)
+		return ok && to == s.byID[3] && len(raft.Entries) > 0
+	})
+	p, order := s.byID[1].process, wire.CheckOrder{Since: s.fragileReplica(1).State().Comparison.At + 1, Trusted: 2}
+	p.input(func() { p.host.Check(fragile, order, func(wire.GroupStatus, error) {}) })
+	s.sleep(3 * time.Second)
+	s.crash(s.byID[2])
+	feed3()
+	s.sleep(10 * time.Second)
+
+	// The first removes node 2, and finds that the group has its majority.
+	spans := s.recoverFrom(s.byID[2])
+	s.sleep(5 * time.Second)
+	spans = append(spans, s.recoverFrom(s.byID[2])...)
+	if !slices.ContainsFunc(spans, func(span recovery.Span) bool { return span.Damaged && span.Keys.Contains(fragile) }) {
+		t.Fatalf("the operator is told %+v", spans)
+	}
+	s.put(1, 0, 5*bound)
 }

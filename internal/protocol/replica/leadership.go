@@ -212,7 +212,8 @@ func (l *Leadership) advanceStable() {
 // rebuildable returns how far, up to an index, the leader may call its log stable without stopping its group for good.
 // A diverged replica feeds nobody, and the snapshot that rebuilds it must come from one that has applied as much.
 // So a comparison of checksums that outvotes the leader waits until a replica that it does not outvote holds it,
-// and no later entry is called stable.
+// and no later entry is called stable. If all of those have been removed, the group is left to a recovery, which
+// rebuilds only one that it finds stopped.
 func (l *Leadership) rebuildable(upTo uint64) uint64 {
 	if l.state.Applied.Index < l.outvotedAt || l.state.Diverged {
 		return l.stable()
@@ -223,11 +224,12 @@ func (l *Leadership) rebuildable(upTo uint64) uint64 {
 			continue
 		}
 		outvoted := l.state.Outvotes(c)
-		couldSupply := func(f *flow.Follower) bool { return f.Match() >= e.Index && !outvoted.Has(f.ID) }
+		sound := func(f *flow.Follower) bool { return !outvoted.Has(f.ID) && !l.node.Peers.Membership().Removed(f.ID) }
+		couldSupply := func(f *flow.Follower) bool { return f.Match() >= e.Index && sound(f) }
 		if !outvoted.Has(l.node.Self) {
 			continue
 		}
-		if !slices.ContainsFunc(l.flow.Followers(), couldSupply) {
+		if slices.ContainsFunc(l.flow.Followers(), sound) && !slices.ContainsFunc(l.flow.Followers(), couldSupply) {
 			return e.Index - 1
 		}
 		l.outvotedAt = e.Index // it leads on after that if the state does not heed the comparison
