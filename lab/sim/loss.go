@@ -36,6 +36,9 @@ type loss struct {
 	named map[int]recovery.Fate // by operation
 	whole map[int]bool          // the operations that were said to commit in full
 
+	rebuilt []keys.Span
+	refused []*operation // reads of retained revisions of those keys, which were told that those are compacted
+
 	keys      []keyLoss
 	unlogged  map[plan.NodeID][]version // the writes that each node may have applied outside the protocol
 	recorded  map[int]bool              // the operations that a survivor knew to have committed, when it was forced
@@ -109,6 +112,7 @@ func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool
 func (l *loss) forced(p *process, state *group.State) {
 	p.note("forced group", "on n%d: %s", p.id, describeState(state))
 	p.witness.losePrepareRecords(state)
+	l.rebuilt = append(l.rebuilt, state.Span)
 	for key, chain := range p.witness.versions {
 		if !state.Span.Contains(keyName(key)) {
 			continue
@@ -257,6 +261,13 @@ func (l *loss) shown(key int, v version) bool {
 
 // check judges what was lost, and marks the operations that the history's check must leave out.
 func (l *loss) check() *Failure {
+	for _, o := range l.refused {
+		if !slices.ContainsFunc(l.spans, func(s recovery.Span) bool {
+			return !s.Complete && !s.Left && s.Revision < o.at && o.at < s.Resumed && o.txn().Historic()[0].Span.Overlaps(s.Keys)
+		}) {
+			return failure(WrongAnswer, "%v, although nobody asked for that, and the recovery said %+v", o, l.spans)
+		}
+	}
 	versions := l.clients.witness.versions
 	for key, k := range l.keys {
 		for _, v := range k.lost {

@@ -20,6 +20,7 @@ const lossKeptFor = 7 * 24 * time.Hour
 type Loss struct {
 	Span    keys.Span   // as it was rebuilt, however the groups have split or merged since
 	Resumed kv.Revision // the group's closed revision when it started again
+	From    kv.Revision // the first whose writes may be lost, or zero if none may
 	Account []byte      // what the operator is to be told; package recovery encodes it
 }
 
@@ -34,6 +35,15 @@ func (l *Loss) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &l.Span)
 	codec.Int(c, 2, &l.Resumed)
 	codec.Bytes(c, 3, &l.Account)
+	codec.Int(c, 4, &l.From)
+}
+
+// Lost reports whether a recovery may have changed what some keys were at a revision. A reader who had some of its
+// pages from before would otherwise be given a state that never was.
+func (s *State) Lost(set keys.Set, at kv.Revision) bool {
+	return slices.ContainsFunc(s.Losses, func(l Loss) bool {
+		return l.From != 0 && l.From <= at && at < l.Resumed && set.Touches(l.Span)
+	})
 }
 
 // Remember adds some losses to the state's, and drops any that have expired or are of other keys.

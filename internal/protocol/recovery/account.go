@@ -35,7 +35,11 @@ func losses(span Span, caught []Transaction) []group.Loss {
 	if a.Complete && !a.Damaged && len(a.transactions)+a.Omitted == 0 {
 		return nil
 	}
-	return []group.Loss{{Span: span.Keys, Resumed: a.Resumed, Account: codec.Marshal(&a)}}
+	loss := group.Loss{Span: span.Keys, Resumed: a.Resumed, Account: codec.Marshal(&a)}
+	if !a.Complete {
+		loss.From = a.Revision + 1
+	}
+	return []group.Loss{loss}
 }
 
 // recall adds to the result what other runs have lost.

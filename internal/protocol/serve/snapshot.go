@@ -86,7 +86,7 @@ func (r *readPath) retained(req *Request) bool {
 	switch {
 	case read != nil && read.Mode == wire.Latest:
 		req.at = max(req.at, state.Compacted, state.GCThreshold)
-	case read != nil && read.Mode == wire.Past && req.at < state.Compacted:
+	case read != nil && read.Mode == wire.Past && (req.at < state.Compacted || state.Lost(req.Footprint.All, req.at)):
 		r.answer(req, wire.Reply{Failure: kv.Compacted})
 		return false
 	case !state.Readable(req.at):

@@ -72,8 +72,8 @@ func Save(ctx context.Context, named admin.Client, out io.Writer, progress Progr
 		return s, fmt.Errorf("revision %d was given up during the backup; while the system group is down it cannot "+
 			"be kept beyond the nodes' --retention, so raise that or bring the group back", s.Revision)
 	}
-	return s, fmt.Errorf("revision %d was compacted during the backup; run it again while no client calls Compact",
-		s.Revision)
+	return s, fmt.Errorf("revision %d was compacted during the backup; run it again while no client calls Compact, "+
+		"and no recovery runs", s.Revision)
 }
 
 // save writes the file that s describes, and adds to s what the file turns out to hold and to lack.
