@@ -1,7 +1,8 @@
 # A retained revision is lost with the only replicas that have it
 
 **Fixed in part.** A replica now fetches the history that its snapshot left out, and no removal leaves that on fewer disks than a write. A revision is still lost if
-every disk that has it is destroyed before it is fetched, or in the rare cases listed below, and a read within the retention then gets "compacted". No current value is lost, and no other answer is wrong.
+every disk that has it is destroyed before it is fetched, and a read within the retention then gets "compacted". That is one disk, if a second copy has just been
+[given up after it missed a split](bug-history-behind-a-split.md). No current value is lost, and no other answer is wrong. Two stops of writes are open too, each with a marked test below.
 
 **How it showed.** A replica that a flood of writes has outrun, or that is behind a thin link, is sent a snapshot without history. If the replicas that still had the
 history were then replaced or lost their disks, within the retention, it was gone. So it was after a merge in which every replica lacked the history of one half or the other.
@@ -29,7 +30,7 @@ history were then replaced or lost their disks, within the retention, it was gon
   Small pieces make no queue, so a lane that was not known to be thin soon seemed fast again, and the rest of each value held up writes for 3 s. The receiver now bounds their size too: see below.
   Other groups wait while pieces are coming. Each used to discard another's at a refusal, and none finished (`sim.TestGroupsDoNotDiscardEachOthersPiecesOfHistory`).
 - **A split waits** while one of too few replicas that have it is down or behind. It would otherwise be sent a snapshot of the left half, which clears the right.
-  One that [misses the split all the same](bug-history-behind-a-split.md) turns that snapshot down until its sender has the right half's history.
+  One that [misses the split all the same](bug-history-behind-a-split.md) turns that snapshot down until another node has the right half's history.
 - **A snapshot waits** if its receiver has no room to keep history that its sender lacks, as a new field of the offer says. That replica stays behind, and reports `history`, until it has room or that has been
   fetched, compacted or has expired. If the group needs its vote meanwhile, writes wait too, and so does a compaction. After the fetch the snapshot has that history, and may be too large for the disk until that expires.
   The leader is not told why its snapshot is refused. While writes wait, `groups` says `history` if that replica may have the last copy and is taking in no snapshot (`TestAGroupWhoseWritesWaitForRoomToKeepHistorySaysSo`).
@@ -66,7 +67,7 @@ On the wire there are two new messages, which an older node drops, three fields 
   "Compacted" is then the least wrong answer. It says that the revision will never be readable, and clients answer it by reading the present. Any other error has them try again in vain until it expires.
 - One lost disk is also enough if a second copy has just been [given up after it missed a split](bug-history-behind-a-split.md).
 
-These tests are in `lab/sim/lost_history_test.go`, beside those of the cases that are fixed, and are expected to fail. Only the first destroys a disk. Each passes without its trigger.
+Their tests, `TestARetainedRevisionOutlivesAReplicaThatCouldNotSendIt` and `TestASecondReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`, are expected to fail.
 
 **A node that missed a merge lost both halves' history.** A snapshot kept its receiver's history only if one replica there had all its keys, and none has those of a merged group.
 Now the replicas that it replaces are taken together (`group.JoinHistory`), and what all of them have is kept [below a gap](bug-kept-history.md). A neighbour that is suspect, or from before a recovery that lost writes, gives none.

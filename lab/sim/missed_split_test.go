@@ -117,20 +117,17 @@ func TestAReplicaThatMissedASplitKeepsTheHistoryOfTheRightHalf(t *testing.T) {
 	})
 }
 
-// Node 2 takes node 1's snapshot of the left half, since node 1 has the history of the right. It gets that half without.
-func TestASecondReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "bug-history-behind-a-split.md", `has been compacted`) {
-		return
-	}
-	s := newScript(t, 1, 1, 1)
-	s.withholdHistory()
+// withSecondCopyBehindASplit returns a cluster in which nodes 1 and 2 alone have a revision of key 2, until mend. Node 2
+// has missed the split at that key, and has been back for 2 s. Node 1 offers it snapshots without history.
+func withSecondCopyBehindASplit(t *testing.T, others ...plan.NodeID) (s *script, first kv.Revision, mend func()) {
+	s = newScript(t, slices.Repeat([]int{1}, 2+len(others))...)
+	mend = s.withholdHistory()
 	s.move(0, 1, 2)
 	s.put(1, 0, bound)
-	first := s.overwrite(2)
+	first = s.overwrite(2)
 	s.retainAll()
-	s.addWithoutHistory(plan.Nodes{1, 2}, 3)
-	s.quorum(1, 2, 3)
+	s.addWithoutHistory(plan.Nodes{1, 2}, others...)
+	s.quorum(append(plan.Nodes{1, 2}, others...)...)
 	s.crash(s.byID[2])
 	split := s.startSplit(1, 2)
 	s.sleep(200 * time.Millisecond)
@@ -139,9 +136,115 @@ func TestASecondReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits(t
 	s.boot(s.byID[2], false)
 	s.expect(2*bound, split)
 	s.sleep(2 * time.Second)
+	return s, first, mend
+}
+
+// Node 2 takes node 1's snapshot of the left half, since node 1 has the history of the right. It gets that half without.
+func TestASecondReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-history-behind-a-split.md", `has been compacted`) {
+		return
+	}
+	s, first, _ := withSecondCopyBehindASplit(t, 3)
 	s.loseNode1()
 	s.sleep(2 * time.Second)
 	s.expectVersion(s.startReadAt(3, 2, first))
+}
+
+// A fix for that must pass this too. Had node 2 stayed behind, it could not join the right half without both of the others.
+func TestASecondReplicaThatMissedASplitStandsInForAVoterThatIsLost(t *testing.T) {
+	t.Parallel()
+	s, _, mend := withSecondCopyBehindASplit(t, 3)
+	s.loseNode1()
+	mend()
+	s.put(3, 0, bound)
+	s.put(3, 2, bound)
+}
+
+func TestASecondReplicaOfFiveThatMissedASplitKeepsItsHistory(t *testing.T) {
+	t.Parallel()
+	s, first, mend := withSecondCopyBehindASplit(t, 3, 4, 5)
+	s.loseNode1()
+	s.put(3, 0, bound)
+	s.put(3, 2, bound)
+	s.expectVersion(s.startReadAt(3, 2, first))
+	mend()
+	s.expect(5*bound, s.caughtUp(2))
+	s.expectVersion(s.startReadAt(3, 2, first))
+}
+
+// Node 1 has the last copy, and hears from the left half long before the right. The left half has moved to nodes that
+// have no replica of the right, so its offers say nothing of that.
+func TestAReplicaThatMissedASplitKeepsTheHistoryOfARightHalfThatItHasNotHeardFrom(t *testing.T) {
+	t.Parallel()
+	for _, fate := range []string{"it is added again", "it is removed"} {
+		for _, right := range []string{"slow", "down"} {
+			t.Run(fate+" and the right half is "+right, func(t *testing.T) {
+				t.Parallel()
+				s := newScript(t, 1, 1, 1, 1, 1)
+				mendLeft := s.withholdHistory()
+				s.move(0, 1)
+				s.put(1, 0, bound)
+				first := s.overwrite(2)
+				s.retainAll()
+				s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+				s.quorum(3, 1, 2)
+				s.crash(s.byID[1])
+				split := s.startSplit(3, 2)
+				s.expect(bound, split)
+				s.outrunLog(3, 0)
+				mendLeft()
+				// First the left half fetches its own history, so that it is free to move.
+				hear := s.network.censor(func(to *machine, m wire.Message) bool {
+					query, ok := m.(*wire.HistoryQuery)
+					return to.disk.id == 1 && (is[*wire.Offer](m) || ok && query.Group != plan.FirstGroup)
+				})
+				deaf := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 1 && is[*wire.Located](m) })
+				s.boot(s.byID[1], false)
+				s.sleep(5 * time.Second)
+				s.crash(s.byID[1])
+				deaf()
+				left := plan.Nodes{4, 5}
+				s.aimAtQuorum(left...)
+				s.expect(5*bound, func() error {
+					if l := s.leaders()[keys.Users.Start]; l == nil || !slices.Equal(l.State().Plan.Replicas, left) {
+						return errors.New("the left half has yet to move")
+					}
+					return nil
+				})
+				hear()
+				hear = s.network.censor(func(to *machine, m wire.Message) bool {
+					offer, ok := m.(*wire.Offer)
+					return to.disk.id == 1 && (ok && offer.Leader < 4 || is[*wire.HistoryQuery](m))
+				})
+				if fate == "it is added again" { // before it has heard of its removal, so that it is sent a snapshot
+					deaf = s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 1 && is[*wire.Located](m) })
+					s.aimAtQuorum(4, 5, 1)
+				}
+				if right == "down" {
+					s.crash(s.byID[2])
+					s.crash(s.byID[3])
+				}
+				s.boot(s.byID[1], false)
+				s.sleep(5 * time.Second)
+				if fate == "it is added again" {
+					deaf()
+				}
+				if hear(); right == "down" {
+					s.bootAll(2, 3)
+				}
+				s.sleep(10 * time.Second)
+				s.expectVersion(s.startReadAt(3, 2, first))
+				s.expect(3*bound, s.fetched(3, first))
+				s.expect(3*bound, func() error {
+					if !s.leaders()[keyName(2)].Leadership().HasAllHistory(1) {
+						return errors.New("node 1 has yet to be sent the right half")
+					}
+					return nil
+				})
+			})
+		}
+	}
 }
 
 // Node 2 has the second copy of some history that is never fetched, and is behind a link that carries a quarter of what

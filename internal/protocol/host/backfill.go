@@ -143,6 +143,76 @@ func (rep *localReplica) staysForRightHalf(left keys.Span) bool {
 	return true
 }
 
+// census says whether a replica may be given up, now that the keys in a span have gone on without it. The right half
+// need not have shown its need yet, so the replica asks.
+func (rep *localReplica) census(left keys.Span) snapshot.Verdict {
+	b, state := &rep.host.backfiller, rep.state()
+	if left.End >= state.Span.End || !rep.inService() || !b.Sound(state, 0) || !b.Retains(state.Resolved()) {
+		return snapshot.Leave
+	}
+	b.TakeCensus(&rep.copiesOfRight, state, keys.Span{Start: left.End, End: state.Span.End})
+	if rep.copiesOfRight.Verdict == snapshot.Stay {
+		rep.heldAt = b.Clock.Now()
+	}
+	return rep.copiesOfRight.Verdict
+}
+
+// mayReplace is the census of the replica that has the last of a snapshot's keys. No other can have any beyond them.
+func (b *backfiller) mayReplace(s *snapshot.Incoming) snapshot.Verdict {
+	old := b.host.replicas.Overlapping(s.State.Span)
+	if len(old) == 0 {
+		return snapshot.Leave
+	}
+	return old[len(old)-1].census(s.State.Span)
+}
+
+// copies answers another node's census.
+func (b *backfiller) copies(to plan.NodeID, q *wire.CopiesQuery) *wire.Copies {
+	m := &wire.Copies{Query: *q}
+	var held, whole []keys.Span
+	for _, rep := range b.host.replicas.Overlapping(q.Keys) {
+		state := rep.state()
+		switch lacks := b.host.maintainer.gc.LacksHistory(state); {
+		case state.Span.Start <= q.Start:
+			continue // it has missed the split too
+		case !lacks && b.Sound(state, 0):
+			whole = append(whole, state.Span)
+		case lacks && state.Plan.Replicas.Has(to):
+			if len(m.Lacks) == maxFollowing {
+				continue
+			}
+			m.Lacks = append(m.Lacks, wire.Lack{
+				Start: state.Span.Start, Below: b.DurableFrom(state.Span, state.GCThreshold), Lineage: state.Lineage(),
+				Wanted: copiesToWaitFor(state.Plan, to),
+			})
+		}
+		held, m.Compacted = append(held, state.Span), max(m.Compacted, state.Compacted)
+		for _, id := range state.Plan.Replicas {
+			m.Replicas = m.Replicas.With(id)
+		}
+	}
+	m.Held, m.Whole = keys.NewSet(held...), keys.NewSet(whole...)
+	return m
+}
+
+// copiesToWaitFor returns how many other copies of a group's history a node waits for before it catches up. A voter that
+// has restarted cannot join until half of the voters have checked it. So if one more failure would leave no majority, it
+// stays only for the last copy: the group would otherwise be down until that node was back, or a recovery.
+func copiesToWaitFor(p *plan.Plan, id plan.NodeID) int {
+	if p.Votes(id) && len(p.Voters)-2 < p.Voters.Majority() {
+		return 1
+	}
+	return p.Goal.Voters.Majority()
+}
+
+func (b *backfiller) receiveCopies(from plan.NodeID, m *wire.Copies) {
+	if rep := b.host.replicas.Get(m.Query.Group); rep != nil {
+		if b.Count(&rep.copiesOfRight, rep.state(), from, m); rep.removal != nil {
+			rep.discardIfRemoved(*rep.removal)
+		}
+	}
+}
+
 func (b *backfiller) receivePage(from plan.NodeID, m *wire.HistoryPage) {
 	var fill *snapshot.Fill
 	rep := b.filling(m.Query.Group)

@@ -56,7 +56,7 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	if !terms.Wanted && !offer.Background {
 		in.clearWay(s)
 	}
-	if h.backfiller.holdsOff(s) {
+	if h.backfiller.holdsOff(s) || terms.Wanted && h.backfiller.mayReplace(s) == snapshot.Stay {
 		terms.Wanted = false
 	}
 	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup)
@@ -132,10 +132,16 @@ func (in *installer) advance() {
 		in.receiver.End(s)
 	}
 	for _, s := range in.receiver.Arrived() {
+		verdict := snapshot.Stay
 		if in.wants(s) {
+			verdict = in.host.backfiller.mayReplace(s)
+		}
+		switch verdict {
+		case snapshot.Leave:
 			in.install(s)
-		} else {
+		case snapshot.Stay:
 			in.receiver.End(s)
+		case snapshot.Undecided: // it arrives again after the next tick
 		}
 	}
 }

@@ -95,6 +95,10 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.backfiller.receiveQuery(from, m)
 	case *wire.HistoryPage:
 		h.backfiller.receivePage(from, m)
+	case *wire.CopiesQuery:
+		h.node.Out.Send(from, wire.Client, h.backfiller.copies(from, m))
+	case *wire.Copies:
+		h.backfiller.receiveCopies(from, m)
 	default:
 		h.controller.Receive(from, message)
 		h.drainController()

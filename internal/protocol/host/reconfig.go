@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -69,8 +70,9 @@ func (rep *localReplica) discardIfRemoved(news plan.Descriptor) {
 		return
 	}
 	state := rep.state()
-	if rep.staysForRightHalf(news.Span) {
-		return // the audit brings the news again
+	if rep.staysForRightHalf(news.Span) || rep.census(news.Span) != snapshot.Leave {
+		rep.removal = &news
+		return // an answer to the census, or the audit, brings the news again
 	}
 	rep.remove()
 	rep.closeHandler()

@@ -43,6 +43,9 @@ type localReplica struct {
 	freezeAt  clock.Instant // when it may next try to freeze, if it is waiting to
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
+	copiesOfRight snapshot.Census  // of the keys that have split off it, unknown to it
+	removal       *plan.Descriptor // the news of its removal, if that has waited for their history
+
 	heldAt       clock.Instant // when it last put off a merge or a snapshot for want of history
 	neededAt     clock.Instant // when a group that has split off it, unknown to it, last showed a need of its history
 	mergeAskedAt clock.Instant // when it was last asked for a merge

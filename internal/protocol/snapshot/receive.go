@@ -169,14 +169,7 @@ func (t *Incoming) dropsNeededHistory(own *Own, promised int64) bool {
 // SenderNeeds reports whether a replica that has missed a split has retained history of the keys that split off, which
 // the sender's node lacks. That may be the last copy, and a snapshot of the left half would clear it.
 func (t *Incoming) SenderNeeds(old *group.State, retains func(kv.Revision) bool) bool {
-	needs := func(l wire.Lack) bool {
-		if l.Start <= old.Span.Start || !old.Span.Contains(l.Start) || !old.HasLineage(l.Lineage, keys.Point(l.Start)) {
-			return false
-		}
-		trial := group.State{Span: old.Span, Applied: old.Applied, Compacted: t.State.Compacted, GCThreshold: l.Below, Closed: l.Below}
-		_, some := trial.InheritHistory(old, retains)
-		return some
-	}
+	needs := func(l wire.Lack) bool { return fills(old, l, t.State.Compacted, retains) }
 	offered := wire.Lack{Start: t.State.Span.Start, Below: t.lacksBelow, Lineage: t.State.Lineage()}
 	return needs(offered) || slices.ContainsFunc(t.following, needs)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -129,6 +130,23 @@ type (
 		Start   string // its first key
 		Below   kv.Revision
 		Lineage kv.Revision // of its state
+		Wanted  int         // in Copies: how many other copies of that history the asker should wait for
+	}
+	// A CopiesQuery asks a node about the history of some keys, which the sender has in a replica that missed their split.
+	CopiesQuery struct {
+		Group plan.GroupID // of that replica
+		Start string       // its first key
+		Keys  keys.Span
+		Round uint64
+	}
+	// Copies answers it, for the node's replicas of those keys that start further on.
+	Copies struct {
+		Query     CopiesQuery
+		Held      keys.Set   // the keys that it speaks for
+		Whole     keys.Set   // those of which the node has all the retained history
+		Lacks     []Lack     // in the groups that the asker is in
+		Replicas  plan.Nodes // of all those groups
+		Compacted kv.Revision
 	}
 	// A Chunk is the next piece of a snapshot.
 	Chunk struct {
@@ -345,6 +363,25 @@ func (l *Lack) Code(c *codec.Coder) {
 	codec.String(c, 1, &l.Start)
 	codec.Int(c, 2, &l.Below)
 	codec.Int(c, 3, &l.Lineage)
+	codec.Int(c, 4, &l.Wanted)
+}
+
+// Code implements codec.Value.
+func (m *CopiesQuery) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &m.Group)
+	codec.String(c, 2, &m.Start)
+	codec.Struct(c, 3, &m.Keys)
+	codec.Uint(c, 4, &m.Round)
+}
+
+// Code implements codec.Value.
+func (m *Copies) Code(c *codec.Coder) {
+	codec.Struct(c, 1, &m.Query)
+	codec.Struct(c, 2, &m.Held)
+	codec.Struct(c, 3, &m.Whole)
+	codec.Values(c, 4, &m.Lacks)
+	codec.Struct(c, 5, &m.Replicas)
+	codec.Int(c, 6, &m.Compacted)
 }
 
 // Code implements codec.Value.

@@ -136,4 +136,6 @@ var messages = codec.NewUnion(map[codec.Number]Message{
 	35: &Deposed{},
 	36: &HistoryQuery{},
 	37: &HistoryPage{},
+	38: &CopiesQuery{},
+	39: &Copies{},
 })
