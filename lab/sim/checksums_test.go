@@ -540,7 +540,21 @@ func TestARecoveryFromOneSideOfADisputeSaysSo(t *testing.T) {
 
 func TestAGroupCanBeRecoveredIfTheTrustedReplicaIsLostAsItsDisputeIsSettled(t *testing.T) {
 	t.Parallel()
-	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	t.Run("with no other node", func(t *testing.T) { loseTrustedReplica(t, false) })
+	t.Run("and is to be replaced", func(t *testing.T) { loseTrustedReplica(t, true) })
+}
+
+func loseTrustedReplica(t *testing.T, replaced bool) {
+	quorum := func(nodes ...plan.NodeID) plan.Layout { // with no readers, whose eviction would be the next plan
+		return plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: nodes, Voters: nodes}
+	}
+	s := newCheckedScript(t, quorum(1, 2, 3, 4))
+	s.aim(fragile, quorum(1, 2, 3))
+	s.sleep(time.Second)
+	s.expect(5*time.Second, s.settled)
+	if !replaced {
+		s.recoverFrom(s.byID[4])
+	}
 	s.damage(1)
 	s.damage(3)
 	s.checkPeriodically()
@@ -557,6 +571,11 @@ func TestAGroupCanBeRecoveredIfTheTrustedReplicaIsLostAsItsDisputeIsSettled(t *t
 	s.crash(s.byID[2])
 	feed3()
 	s.sleep(10 * time.Second)
+
+	if replaced {
+		s.aim(fragile, quorum(1, 3, 4))
+		s.sleep(3 * time.Second)
+	}
 
 	// The first removes node 2, and finds that the group has its majority.
 	spans := s.recoverFrom(s.byID[2])

@@ -224,7 +224,9 @@ func (l *Leadership) rebuildable(upTo uint64) uint64 {
 			continue
 		}
 		outvoted := l.state.Outvotes(c)
-		sound := func(f *flow.Follower) bool { return !outvoted.Has(f.ID) && !l.node.Peers.Membership().Removed(f.ID) }
+		sound := func(f *flow.Follower) bool { // one that only a later plan adds gets no replica until that is applied
+			return l.state.Plan.Replicas.Has(f.ID) && !outvoted.Has(f.ID) && !l.node.Peers.Membership().Removed(f.ID)
+		}
 		couldSupply := func(f *flow.Follower) bool { return f.Match() >= e.Index && sound(f) }
 		if !outvoted.Has(l.node.Self) {
 			continue
