@@ -41,3 +41,28 @@ func TestASnapshotOfAMergeInheritsOnlyWhatBothHalvesHave(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupThatSplitsOffWhereAnotherWasMergedInheritsItsHistory(t *testing.T) {
+	loss := []group.Loss{{Span: keys.Users, Resumed: 1}}
+	for name, c := range map[string]struct {
+		change   func(old, snapshot *group.State)
+		inherits bool
+	}{
+		"no recovery":         {func(_, _ *group.State) {}, true},
+		"an earlier recovery": {func(o, s *group.State) { o.Losses, s.Losses, o.Applied.Term = loss, loss, group.NextEra(1) }, true},
+		"a later recovery":    {func(_, s *group.State) { s.Losses = loss }, false},
+		"diverged":            {func(o, _ *group.State) { o.Diverged = true }, false},
+		"fewer keys":          {func(o, _ *group.State) { o.Span.End = keys.User("m") }, false},
+	} {
+		old, snapshot := group.New(2, keys.Users, plan.Rowaa, 1), group.New(3, keys.Users, plan.Rowaa, 1)
+		old.GCThreshold, old.Closed = 20, 60
+		snapshot.GCThreshold, snapshot.Closed = 80, 90
+		c.change(old, snapshot)
+		if own, trusted := old.HistoryFor(snapshot); trusted {
+			snapshot.InheritHistory(own, func(kv.Revision) bool { return true })
+		}
+		if snapshot.Readable(60) != c.inherits || snapshot.Readable(61) {
+			t.Errorf("%s: kept %v below %d", name, snapshot.Kept, snapshot.GCThreshold)
+		}
+	}
+}

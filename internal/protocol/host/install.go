@@ -60,12 +60,13 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 		terms.Wanted = false
 	}
 	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup)
-	if rep := h.replicas.Get(id); rep != nil {
+	rep, own := in.replaced(s.State)
+	if rep != nil {
 		if offer.Thin && rep.splitAt != 0 && h.node.Clock.Since(rep.splitAt) < staleOffersLast {
 			terms.Wanted = false
 		}
 		terms.Own = &snapshot.Own{
-			State: rep.state(), Bytes: rep.size.Usage().TotalBytes,
+			State: own, Bytes: rep.size.Usage().TotalBytes,
 			Room: upkeep.HistoryRoom(space), Retains: h.maintainer.gc.Retains,
 		}
 		in.addMerged(terms.Own, s.State)
@@ -74,8 +75,22 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 		h.node.Peers.OwnDisk.DeclinedSnapshot()
 	}
 	if s.HeldForHistory {
-		h.replicas.Get(id).heldAt = h.node.Clock.Now()
+		rep.heldAt = h.node.Clock.Now()
 	}
+}
+
+// replaced returns the replica, if any, whose history a snapshot may inherit, and its state for that purpose. It is of
+// the same group, unless this node has missed both a merge and a split at the snapshot's first key.
+func (in *installer) replaced(offered *group.State) (*localReplica, *group.State) {
+	if rep := in.host.replicas.Get(offered.ID); rep != nil {
+		return rep, rep.state()
+	}
+	if old := in.host.replicas.Overlapping(offered.Span); len(old) > 0 && old[0].inService() {
+		if state, trusted := old[0].state().HistoryFor(offered); trusted {
+			return old[0], state
+		}
+	}
+	return nil, nil
 }
 
 // addMerged extends a replica that has missed a merge by the neighbours that its snapshot will replace too. The node may
