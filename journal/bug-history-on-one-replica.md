@@ -23,7 +23,7 @@ history were then replaced or lost their disks, within the retention, it was gon
   The group then has no readers until it has gone or is back, or one more failure could stop writes.
   Its site is given no further replica meanwhile, if the other sites would then have fewer than half and could not evict its reader. A replica that is out of order is replaced all the same.
   It stays even if its disk is full, though the group then takes no puts until the history has been fetched: seed 32 of `TestRehearsals` lost a revision by giving it up.
-  It also stays while its node says that it has no replica, as one that is behind on a split does, and after a snapshot has left its history [below a gap](bug-kept-history.md).
+  It also stays while its node says that it has no replica, as one that is behind on a split does, even [in a barred site](bug-barred-keeper.md), and after a snapshot has left its history [below a gap](bug-kept-history.md).
 - **Too few copies hasten the fetch.** Once a second the leader says so, in an empty append, to the replicas that lack the history. Their pages then go on the lane of the log entries,
   with no rests. Their answers tell the leader when they are done.
   A page that one large value has made too big goes in pieces. Sent whole, values of 1 MiB held up every write across 2 Mbit/s for 4 s, and across 1 Mbit/s made them fail.
@@ -46,7 +46,7 @@ history were then replaced or lost their disks, within the retention, it was gon
 - **Nor does a jump that no node saw.** If all the wall clocks step forward while the nodes are down, nothing can tell that from a long outage. But nothing has to, since an expired revision may be kept.
   So a node that boots takes its outage to have lasted for no time, and keeps that reckoning in its memo. It asks its peers for how long they have been running, and counts the longest answer as time that has passed.
   That ends it in a round trip if one has run for a retention, or since before the outage. Otherwise it lasts until one has, and so may a move, split or merge that waits for history which has really expired.
-  After an outage of the whole cluster that is only history which was lacking before it. An older node gives no answer. A new node takes the start of the outage from a peer that asks.
+  It [never waits for history that a peer has collected](bug-waits-for-history-in-vain.md). An older node gives no answer. A new node takes the start of the outage from a peer that asks.
   It costs two fields of `Heartbeat` and one of the memo, which are written only meanwhile. The tests are `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoNodeSaw`,
   `...StaysWhileItIsDownAfterAStepThatOnlyItSaw` and `TestANodeThatWasLongDownWaitsForNoHistoryThatHasExpired`.
 

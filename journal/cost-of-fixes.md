@@ -42,6 +42,7 @@ A store of one node
 | [The last copy has no room to keep its history under a snapshot.](bug-history-on-one-replica.md) If its vote is needed, writes wait. | Room on its disk, another voter, or the retention. |
 | [A replica has missed a split, and the right half lacks history that it has,](bug-history-behind-a-split.md) so it stays behind. If its vote is needed, writes wait. | 2 s after the fetch, or the retention, or a compaction. If another voter fails meanwhile, the right half needs that one, or `recover`. |
 | [Such a replica asks who has the right half's history](bug-history-behind-a-split.md) before it takes a snapshot or is discarded. | A round trip, or 1 s. If no replica of the right half is up: one of them, or the retention. |
+| [A node in a barred site says that it has no replica, while some history is lacking.](bug-barred-keeper.md) It stays in the group, and is sent no snapshot. | The fetch, the retention, or a compaction. |
 | [A split finds one of too few copies of some history lagging,](bug-history-behind-a-split.md) and after 3 s slows writes to its link. | Its catching up, or the fetch: 5 to 71 s under a flood, in simulation. |
 | [A merge into an idle group, while some history is lacking,](bug-history-on-one-replica.md) is first declined. | One more freeze of a round trip, and a second. |
 | [No running node saw the start of an outage,](bug-history-on-one-replica.md) so moves, splits and merges wait for history that may have expired. | A round trip to a node that did, or else one retention of running time. |
@@ -94,8 +95,8 @@ Apart from those waits, these rules are new. [Membership is a lease of 30 s](bug
 
 | | what is new |
 | --- | --- |
-| On disk, whose format is still 5 | Two files, `end-of-log` and `end-of-store`. Fields in plans, group states, log entries, prepares, members' records and a node's notes in its log, which now hold [its reckoning of an outage](bug-history-on-one-replica.md). |
-| Between nodes | Two messages which ask for and carry pages of history, and two which [count its copies](bug-history-behind-a-split.md). For history, `Offer.Following`, `HistoryQuery.Lineage`, `Heartbeat.StoppedAt` and `Heartbeat.Watched`. Fields in heartbeats, revocations, Raft's messages, notices, reports of logs, loads and checksums, records of switches, offers of snapshots and merges, groups' statuses, roll calls, the calls to join and found, and the messages of recoveries. New reasons for a wait, and for a refusal. The call that asks a machine about its disk has a new form. A request's [incarnation](bug-incarnation-wrap.md) is larger. |
+| On disk, whose format is still 5 | Two files, `end-of-log` and `end-of-store`. Fields in plans, group states, log entries, prepares, members' records and a node's notes in its log, which now hold [its reckoning of an outage](bug-history-on-one-replica.md) and [what has expired](bug-waits-for-history-in-vain.md). |
+| Between nodes | Two messages which ask for and carry pages of history, and two which [count its copies](bug-history-behind-a-split.md). For history, `Offer.Following`, `HistoryQuery.Lineage`, `Heartbeat.StoppedAt` and `Heartbeat.Watched`, and [`Heartbeat.Expired`, `Offer.Kept` and `Lack.Kept`](bug-waits-for-history-in-vain.md). Fields in heartbeats, revocations, Raft's messages, notices, reports of logs, loads and checksums, records of switches, offers of snapshots and merges, groups' statuses, roll calls, the calls to join and found, and the messages of recoveries. New reasons for a wait, and for a refusal. The call that asks a machine about its disk has a new form. A request's [incarnation](bug-incarnation-wrap.md) is larger. |
 | In the admin API | A [header](bug-backup-of-another-store.md) that names the cluster. [Other nodes' addresses](bug-backup-loses-its-node.md) in `status`, [outgoing voters](bug-outgoing-voters-unlisted.md) in `groups`, [a pin](bug-restore-refuses-sound-backups.md) in `policies/set`, and the new flags and lists of `recover`. The command `replace`. |
 
 The new build reads the old one's files. An old build would ignore some of the fields, and so break the rules that they carry, and could not decode others.

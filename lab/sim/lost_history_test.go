@@ -457,3 +457,32 @@ func TestAGroupWhoseWritesWaitForRoomToKeepHistorySaysSo(t *testing.T) {
 	s.put(3, 1, bound)
 	s.expectVersion(s.startReadAt(3, 0, first))
 }
+
+// Nodes 1 and 2 ran through node 3's outage and collected, but have just restarted. Node 3 must not wait for what is gone.
+func TestAMergeAfterAStaggeredOutageWaitsForNoHistoryThatHasBeenCollected(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	s.crash(s.byID[3])
+	for range 3 {
+		s.outrunLog(1, 0)
+		s.outrunLog(1, 2)
+		s.sleep(retention / 2)
+	}
+	for _, id := range (plan.Nodes{1, 2}) {
+		s.byID[id].process.flushStore()
+		s.crash(s.byID[id])
+	}
+	s.bootAll(1, 2, 3)
+	s.sleep(2 * time.Second)
+	all := plan.Nodes{1, 2, 3}
+	for _, key := range []int{0, 2} {
+		s.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 3, Replicas: all, Voters: all})
+	}
+	s.expect(bound, s.inPlace)
+	merged, p := errors.New("the merge has not ended"), s.byID[3].process
+	p.input(func() { p.host.Merge(keyName(2), func(err error) { merged = err }) })
+	s.expect(bound, func() error { return merged })
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
@@ -319,4 +320,132 @@ func TestAFloodDoesNotPutOffASplitThatWaitsForHistory(t *testing.T) {
 				lag, took, before/5, float64(written-before)/took.Seconds())
 		})
 	}
+}
+
+// Node 1 has missed a split, has the last copy of the right half's history, and stays although the left half has removed it.
+// Then it is away for a moment. No disk is lost.
+func TestAReplicaThatMissedASplitAndWasRemovedKeepsItsHistoryThroughAnAbsence(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"restart", "cut", "pause", "leader cut", "restart just after the removal"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			s, first, mend := withKeeperBehindASplit(t)
+			s.aimAtQuorum(3, 2)
+			s.boot(s.byID[1], false)
+			s.expect(2*bound, func() error {
+				if s.plan().Replicas.Has(1) {
+					return errors.New("the left half has yet to remove node 1")
+				}
+				return nil
+			})
+			if fault != "restart just after the removal" {
+				s.sleep(3 * time.Second)
+				s.expectVersion(s.startReadAt(3, 2, first))
+			}
+			switch fault {
+			case "restart", "restart just after the removal":
+				s.crash(s.byID[1])
+				s.sleep(3 * time.Second)
+				s.boot(s.byID[1], false)
+			case "cut":
+				heal := s.sever(1)
+				s.sleep(3 * time.Second)
+				heal()
+			case "pause":
+				resume := s.suspend(s.byID[1])
+				s.sleep(3 * time.Second)
+				resume()
+			case "leader cut":
+				heal := s.sever(3)
+				s.sleep(3 * time.Second)
+				heal()
+			}
+			s.sleep(3 * time.Second)
+			mend()
+			s.sleep(3 * time.Second)
+			s.expectVersion(s.startReadAt(3, 2, first))
+		})
+	}
+}
+
+// barNode1 takes both halves out of node 1's site, and waits until it is a voter of neither.
+func (s *script) barNode1() {
+	s.tell(func(next *membership.View) {
+		next.Policies = next.Policies.With(policy.Policy{Sites: []plan.Site{next.SiteOf(2), next.SiteOf(3)}})
+	})
+	rest := plan.Nodes{2, 3}
+	for _, key := range []int{0, 2} {
+		s.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 3, Replicas: rest, Voters: rest})
+	}
+	s.expectVoters(2, rest...)
+}
+
+func TestAReplicaThatMissedASplitKeepsItsHistoryInASiteThatIsBarred(t *testing.T) {
+	t.Parallel()
+	s, first, mend := withKeeperBehindASplit(t)
+	s.boot(s.byID[1], false)
+	s.sleep(2 * time.Second)
+	s.barNode1()
+	s.sleep(2 * time.Second)
+	s.network.censor(func(to *machine, m wire.Message) bool {
+		if to.disk.id == 1 && is[*wire.Chunk](m) {
+			t.Error("node 1 is sent a snapshot")
+		}
+		return false
+	})
+	s.sleep(3 * time.Second)
+	s.put(3, 2, bound)
+	s.expectVersion(s.startReadAt(3, 2, first))
+	mend()
+	s.expect(5*bound, func() error {
+		for _, r := range s.byID[1].process.host.Replicas() {
+			if r.State().ID != plan.SystemGroup {
+				return fmt.Errorf("node 1 still has group %d", r.State().ID)
+			}
+		}
+		return s.inPlace()
+	})
+	s.expectVersion(s.startReadAt(3, 2, first))
+}
+
+// Node 1 misses the split. Nodes 2 and 3 apply it, and are then sent snapshots that leave a later gap in their history.
+// Node 1 has nothing of that gap, and must not wait for it to be fetched.
+func TestAReplicaThatMissedASplitWaitsForNoHistoryThatOthersHaveKept(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.withholdHistory()
+	s.quorum(4, 1, 2, 3, 5)
+	s.put(4, 0, bound)
+	s.put(4, 2, bound)
+	first := s.clients.workload.modified[2]
+	s.put(4, 2, bound)
+	s.retainAll()
+	s.sleep(time.Second)
+	heal := s.sever(1)
+	s.sleep(time.Second)
+	s.expect(bound, s.startSplit(4, 2))
+	s.sleep(time.Second)
+	for _, id := range (plan.Nodes{2, 3}) {
+		back := s.sever(id)
+		s.outrunLog(4, 0)
+		s.outrunLog(4, 2)
+		s.sleep(5 * time.Second)
+		s.tuning.knobs.AssumeThin = 1 << id
+		back()
+		s.sleep(3 * time.Second)
+		s.tuning.knobs.AssumeThin = 0
+		for _, r := range s.byID[id].process.host.Replicas() {
+			if r.State().Span.Start == keyName(2) && len(r.State().Kept) == 0 {
+				t.Fatalf("node %d has no gap in its history", id)
+			}
+		}
+	}
+	s.crash(s.byID[4])
+	s.crash(s.byID[5])
+	heal()
+	s.expect(5*bound, s.caughtUp(1)) // a new leader may first ask a follower to send the snapshot, for 5 s in vain
+	s.sleep(time.Second)
+	s.put(2, 0, bound)
+	s.put(2, 2, bound)
+	s.expectVersion(s.startReadAt(2, 2, first))
 }

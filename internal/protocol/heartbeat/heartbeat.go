@@ -82,6 +82,7 @@ type Heartbeater struct {
 	// StoppedAt had taken no time. At first it is where the last boot stopped.
 	StoppedAt, Presumed kv.Revision
 	Watched             time.Duration
+	Expired             kv.Revision // kept in the memo, and told with Watched
 
 	askers plan.Nodes // the peers that are to be told Watched
 
@@ -112,6 +113,7 @@ type memo struct {
 	RetainsFrom kv.Revision
 	RetainsFor  time.Duration
 	Presumed    kv.Revision
+	Expired     kv.Revision
 }
 
 func (m *memo) Code(c *codec.Coder) {
@@ -122,6 +124,7 @@ func (m *memo) Code(c *codec.Coder) {
 	codec.Int(c, 5, &m.RetainsFrom)
 	codec.Int(c, 6, &m.RetainsFor)
 	codec.Int(c, 7, &m.Presumed)
+	codec.Int(c, 8, &m.Expired)
 }
 
 // New returns the heartbeater of a node that has just booted.
@@ -140,7 +143,7 @@ func New(config Config) (*Heartbeater, error) {
 		config: config, iterationAt: config.Clock.Now(),
 	}
 	h.RetainsFrom, h.RetainsFor = remembered.RetainsFrom, remembered.RetainsFor
-	h.Presumed = cmp.Or(remembered.Presumed, remembered.Reading)
+	h.Presumed, h.Expired = cmp.Or(remembered.Presumed, remembered.Reading), remembered.Expired
 	h.Leases.Inherit(remembered.Ceiling)
 	h.Leases.Doubt(boot.Nonce)
 	config.Stamper.SetFloor(remembered.Ceiling)
@@ -286,6 +289,7 @@ func (h *Heartbeater) Beat() {
 		refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
 		h.config.Log.SetMemo(codec.Marshal(&memo{
 			h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling, h.RetainsFrom, h.RetainsFor, h.Presumed,
+			h.Expired,
 		}))
 		h.config.Log.AfterSync(func() {
 			h.Leases.Saved(refusals)
@@ -310,7 +314,7 @@ func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.HeartbeatFor(to)
 	heartbeat.Clock, heartbeat.RetainsFrom = h.Time.Sample(to), h.RetainsFrom
 	if heartbeat.StoppedAt = h.StoppedAt; h.askers.Has(to) {
-		heartbeat.Watched, h.askers = h.Watched, h.askers.Without(to)
+		heartbeat.Watched, heartbeat.Expired, h.askers = h.Watched, h.Expired, h.askers.Without(to)
 	}
 	heartbeat.Lease.WantsCeiling = h.wantedCeiling(h.Peers.RTT(to))
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())

@@ -115,7 +115,7 @@ func (b *backfiller) following(of *group.State, to plan.NodeID) (lacks []wire.La
 	for _, rep := range next[:min(len(next), maxFollowing)] {
 		if state := rep.state(); state.Plan.Replicas.Has(to) && b.host.maintainer.gc.LacksHistory(state) {
 			below := b.DurableFrom(state.Span, state.GCThreshold)
-			lacks = append(lacks, wire.Lack{Start: state.Span.Start, Below: below, Lineage: state.Lineage()})
+			lacks = append(lacks, wire.Lack{Start: state.Span.Start, Below: below, Lineage: state.Lineage(), Kept: state.Kept})
 		}
 	}
 	return lacks
@@ -183,7 +183,7 @@ func (b *backfiller) copies(to plan.NodeID, q *wire.CopiesQuery) *wire.Copies {
 			}
 			m.Lacks = append(m.Lacks, wire.Lack{
 				Start: state.Span.Start, Below: b.DurableFrom(state.Span, state.GCThreshold), Lineage: state.Lineage(),
-				Wanted: copiesToWaitFor(state.Plan, to),
+				Wanted: copiesToWaitFor(state.Plan, to), Kept: state.Kept,
 			})
 		}
 		held, m.Compacted = append(held, state.Span), max(m.Compacted, state.Compacted)

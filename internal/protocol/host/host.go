@@ -209,6 +209,7 @@ func (h *Host) makeParts(config Config) {
 	directory, gc := &h.router.Directory, upkeep.NewCollector(&n.View, h.store, config.Retention, busy)
 	gc.Recall(h.heartbeater.RetainsFrom, h.heartbeater.RetainsFor)
 	gc.Resume(h.heartbeater.Presumed)
+	gc.HearExpired(h.heartbeater.Expired)
 	n.View.Retains = gc.Retains
 	h.coordinator = txn.New(h.router, n.Rand)
 	h.dispatcher = dispatcher{host: h, redirects: redirect.NewTable(&n.View, directory)}

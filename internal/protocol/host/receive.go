@@ -35,6 +35,7 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 		case *wire.Heartbeat:
 			h.maintainer.gc.Hear(m.RetainsFrom)
 			h.maintainer.gc.HearOutage(m.Watched, m.StoppedAt)
+			h.maintainer.gc.HearExpired(m.Expired)
 			if h.heartbeater.Hear(from, m, packet.Detour) {
 				h.replicas.wakeSharedWith(from)
 			}

@@ -38,7 +38,7 @@ func (m *maintainer) tick() {
 	h := m.host
 	m.gc.Tick()
 	h.heartbeater.RetainsFrom, h.heartbeater.RetainsFor = m.gc.BeforeJump()
-	h.heartbeater.Watched = m.gc.Watched()
+	h.heartbeater.Watched, h.heartbeater.Expired = m.gc.Watched(), m.gc.Expired()
 	if m.logKeeper.CheckpointDue() {
 		h.SaveStates()
 		m.logKeeper.Checkpoint()

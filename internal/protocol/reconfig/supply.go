@@ -219,7 +219,7 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 	}
 	need.Unmeasured = need.Pinned && !size.Measured() && !size.Below(s.node.Knobs.ChunkBytes)
 	if s.gc.LacksHistory(&state) {
-		need.LacksBelow = s.node.DurableFrom(state.Span, state.GCThreshold)
+		need.LacksBelow, need.Kept = s.node.DurableFrom(state.Span, state.GCThreshold), state.Kept
 	}
 	// A delegate's own link may have room, when the thin one is the leader's.
 	if order.Background && (leader == s.node.Self || s.node.Links.Full(order.To)) {

@@ -93,11 +93,7 @@ func (l *Leadership) keepsHistory(id plan.NodeID, copies int) bool {
 	if !slices.ContainsFunc(replicas, func(other plan.NodeID) bool { return other != id && l.historyFrom(other) > from }) {
 		return false
 	}
-	// A node that says it has no replica may only be behind on a split, or be installing a snapshot. So it stays until
-	// it has one, unless that would take the keys to a barred site.
-	if f.Declined() && l.node.Peers.Membership().Bars(l.state.Span, plan.Nodes{id}) {
-		return false
-	}
+	// A node that says it has no replica may only be behind on a split, or be installing a snapshot. So it stays too.
 	c, others := l.memberCondition(id), replicas.Without(id)
 	if c.Removed {
 		return false

@@ -113,7 +113,13 @@ func fills(old *group.State, l wire.Lack, compacted kv.Revision, retains func(kv
 	if l.Start <= old.Span.Start || !old.Span.Contains(l.Start) || !old.HasLineage(l.Lineage, keys.Point(l.Start)) {
 		return false
 	}
-	trial := group.State{Span: old.Span, Applied: old.Applied, Compacted: compacted, GCThreshold: l.Below, Closed: l.Below}
-	_, some := trial.InheritHistory(old, retains)
-	return some
+	from := compacted
+	for _, has := range append(slices.Clone(l.Kept), group.Interval{From: l.Below}) {
+		gap := group.State{Span: old.Span, Applied: old.Applied, Compacted: from, GCThreshold: has.From, Closed: has.From}
+		if _, some := gap.InheritHistory(old, retains); some {
+			return true
+		}
+		from = max(from, has.To+1)
+	}
+	return false
 }

@@ -42,8 +42,9 @@ type Incoming struct {
 	// HeldForHistory says that it was turned down because it would have dropped history that its sender has yet to fetch.
 	HeldForHistory bool
 
-	lacksBelow kv.Revision // as offered
-	following  []wire.Lack // likewise
+	lacksBelow kv.Revision      // as offered
+	following  []wire.Lack      // likewise
+	senderKept []group.Interval // likewise
 
 	id       uint64
 	size     int64 // as offered
@@ -117,7 +118,7 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) *Incoming {
 	t := &Incoming{
 		From: from, Leader: offer.Leader, Term: offer.Term, State: new(group.State),
 		id: offer.Transfer, size: offer.Bytes, thin: offer.Thin, background: offer.Background, unmeasured: offer.Unmeasured,
-		lacksBelow: offer.LacksBelow, following: offer.Following,
+		lacksBelow: offer.LacksBelow, following: offer.Following, senderKept: offer.Kept,
 	}
 	if err := codec.Unmarshal(offer.State, t.State); err != nil {
 		r.Effects.Report(event.Event{Kind: event.SnapshotMalformed, Peer: from, Details: []any{"err", err}})
@@ -170,7 +171,7 @@ func (t *Incoming) dropsNeededHistory(own *Own, promised int64) bool {
 // the sender's node lacks. That may be the last copy, and a snapshot of the left half would clear it.
 func (t *Incoming) SenderNeeds(old *group.State, retains func(kv.Revision) bool) bool {
 	needs := func(l wire.Lack) bool { return fills(old, l, t.State.Compacted, retains) }
-	offered := wire.Lack{Start: t.State.Span.Start, Below: t.lacksBelow, Lineage: t.State.Lineage()}
+	offered := wire.Lack{Start: t.State.Span.Start, Below: t.lacksBelow, Lineage: t.State.Lineage(), Kept: t.senderKept}
 	return needs(offered) || slices.ContainsFunc(t.following, needs)
 }
 

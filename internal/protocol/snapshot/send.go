@@ -109,7 +109,8 @@ type Need struct {
 	Unmeasured bool
 	// LacksBelow is where the sender's own history starts, if older revisions are retained.
 	LacksBelow kv.Revision
-	Following  []wire.Lack // see wire.Offer
+	Following  []wire.Lack      // see wire.Offer
+	Kept       []group.Interval // likewise
 }
 
 // A Delivery is a group's state as of an entry, on its way to a node.
@@ -279,7 +280,7 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 	s.Out.Send(t.To, wire.Client, &wire.Offer{
 		Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state), Bytes: bytes,
 		Thin: s.Links.Full(t.To), Background: t.Lane == wire.Bulk, Unmeasured: need.Unmeasured,
-		LacksBelow: need.LacksBelow, Following: need.Following,
+		LacksBelow: need.LacksBelow, Following: need.Following, Kept: need.Kept,
 	})
 }
 

@@ -51,6 +51,7 @@ type Collector struct {
 	// stoppedAt is the cluster time when this node last ran, less any earlier outage that may have been a jump.
 	stoppedAt    kv.Revision
 	watchedSince clock.Instant // this node or a peer has been running since then, and so has seen any jump
+	expired      sample        // the last Expired of this node or a peer, and when
 
 	wall      sample        // the wall clock, at the last tick
 	steppedAt clock.Instant // when that last stepped forward
@@ -127,7 +128,7 @@ func (c *Collector) retainedFrom() kv.Revision {
 	from, _ := c.BeforeJump()
 	from = cmp.Or(from, c.node.Clock.Reading()-clock.Revisions(c.age()))
 	if _, presumed := c.Unwatched(); presumed != 0 {
-		from = min(from, presumed-clock.Revisions(c.age()))
+		from = min(from, max(presumed-clock.Revisions(c.age()), c.Expired()))
 	}
 	if c.told.reading != 0 && (len(c.history) == 0 || c.node.Clock.Since(c.history[0].at) < c.age()) {
 		return min(from, c.toldNow())
@@ -198,6 +199,22 @@ func (c *Collector) Watched() time.Duration {
 func (c *Collector) HearOutage(watched time.Duration, stoppedAt kv.Revision) {
 	c.stoppedAt = cmp.Or(c.stoppedAt, stoppedAt)
 	c.watchedSince = min(c.watchedSince, c.node.Clock.Now().Add(-watched))
+}
+
+// Expired returns a revision that was the cluster time at least a retention ago, or zero if none is known. Some node has
+// measured that on its monotonic clock, so it holds whatever has jumped. No replica has collected a later one for its age.
+func (c *Collector) Expired() kv.Revision {
+	if seen := c.readingAgo(c.retention); seen != 0 || c.expired.reading == 0 {
+		return seen
+	}
+	return c.expired.reading + clock.Revisions(c.node.Clock.Since(c.expired.at))
+}
+
+// HearExpired takes in the Expired of a peer, or of an earlier boot.
+func (c *Collector) HearExpired(rev kv.Revision) {
+	if rev > c.Expired() {
+		c.expired = sample{c.node.Clock.Now(), rev}
+	}
 }
 
 func (c *Collector) seenBeforeJump() kv.Revision {

@@ -115,22 +115,24 @@ type (
 	// An Offer opens the transfer of a snapshot.
 	Offer struct {
 		Transfer   uint64
-		Leader     plan.NodeID // to tell once it is installed
-		Term       uint64      // in which that leads
-		State      []byte      // a group.State
-		Bytes      int64       // about how much room it needs
-		Thin       bool        // it will cross a link with a known capacity
-		Background bool        // it will take only the bandwidth that is left
-		Unmeasured bool        // it may be far larger than Bytes
-		LacksBelow kv.Revision // where the sender's own history starts, if older revisions are retained
-		Following  []Lack      // the same for the sender's replicas of the next groups, which may have split off this one
+		Leader     plan.NodeID      // to tell once it is installed
+		Term       uint64           // in which that leads
+		State      []byte           // a group.State
+		Bytes      int64            // about how much room it needs
+		Thin       bool             // it will cross a link with a known capacity
+		Background bool             // it will take only the bandwidth that is left
+		Unmeasured bool             // it may be far larger than Bytes
+		LacksBelow kv.Revision      // where the sender's own history starts, if older revisions are retained
+		Following  []Lack           // the same for the sender's replicas of the next groups, which may have split off this one
+		Kept       []group.Interval // what the sender has all the same below LacksBelow
 	}
 	// A Lack says that a replica has yet to get the retained history below a revision.
 	Lack struct {
 		Start   string // its first key
 		Below   kv.Revision
-		Lineage kv.Revision // of its state
-		Wanted  int         // in Copies: how many other copies of that history the asker should wait for
+		Lineage kv.Revision      // of its state
+		Wanted  int              // in Copies: how many other copies of that history the asker should wait for
+		Kept    []group.Interval // what it has all the same below Below
 	}
 	// A CopiesQuery asks a node about the history of some keys, which the sender has in a replica that missed their split.
 	CopiesQuery struct {
@@ -356,6 +358,7 @@ func (m *Offer) Code(c *codec.Coder) {
 	codec.Bool(c, 8, &m.Unmeasured)
 	codec.Int(c, 9, &m.LacksBelow)
 	codec.Values(c, 10, &m.Following)
+	codec.Values(c, 11, &m.Kept)
 }
 
 // Code implements codec.Value.
@@ -364,6 +367,7 @@ func (l *Lack) Code(c *codec.Coder) {
 	codec.Int(c, 2, &l.Below)
 	codec.Int(c, 3, &l.Lineage)
 	codec.Int(c, 4, &l.Wanted)
+	codec.Values(c, 5, &l.Kept)
 }
 
 // Code implements codec.Value.

@@ -47,6 +47,7 @@ type (
 		// StoppedAt is the cluster time before an outage that may have been a jump, as the sender knows no node that ran through it.
 		StoppedAt kv.Revision
 		Watched   time.Duration // in answer to that: for how long the sender would have seen a jump
+		Expired   kv.Revision   // likewise: a revision that is known to be a retention old, whatever has jumped
 	}
 	// A ClockSample is the part of a heartbeat that concerns the cluster time.
 	ClockSample struct {
@@ -154,6 +155,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Int(c, 60, &m.RetainsFrom)
 	codec.Int(c, 61, &m.StoppedAt)
 	codec.Int(c, 62, &m.Watched)
+	codec.Int(c, 63, &m.Expired)
 }
 
 // Code implements codec.Value.
