@@ -388,8 +388,8 @@ func TestAReplicaThatMissedASplitKeepsItsHistoryInASiteThatIsBarred(t *testing.T
 	s.barNode1()
 	s.sleep(2 * time.Second)
 	s.network.censor(func(to *machine, m wire.Message) bool {
-		if to.disk.id == 1 && is[*wire.Chunk](m) {
-			t.Error("node 1 is sent a snapshot")
+		if to.disk.id == 1 && is[*wire.Offer](m) {
+			t.Error("node 1 is offered a snapshot")
 		}
 		return false
 	})
