@@ -106,8 +106,8 @@ var bugs = []bug{
 	},
 	{
 		"collect-early", "protocol/upkeep/gc.go",
-		"c.readingAgo(c.retention)",
-		"c.readingAgo(c.retention * 3 / 4)",
+		"LowerToPins(c.readingAgo(c.retention)",
+		"LowerToPins(c.readingAgo(c.retention*3/4)",
 	},
 	{
 		"future-by-silence", "protocol/txn/future.go",
