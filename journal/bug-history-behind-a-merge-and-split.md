@@ -1,5 +1,7 @@
 # A node that missed a merge, and a split at the same key, lost the right half's history
 
+**Fixed.** The new group inherits that history.
+
 **How it showed.** A tester suspected it from the code, and the simulation then showed it. The node had the [only copy](bug-history-on-one-replica.md) of some history of a group, and crashed or fell behind as that was merged to the left.
 The merged group split at the same key. Once the node was back, a retained revision was "compacted", with no disk lost.
 

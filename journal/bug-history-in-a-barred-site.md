@@ -1,5 +1,7 @@
 # A policy dropped the last copy of some history, on a node that had missed a split
 
+**Fixed.** Such a node now stays until that history has been fetched or has expired.
+
 **How it showed.** A tester found it on real processes, twice in two runs. The node with the only copy of some history [missed a split](bug-history-behind-a-split.md) and came back. `policy set --sites` then left out its site.
 Within 5 s a retained revision was "compacted", with no disk lost.
 
@@ -12,3 +14,7 @@ That exception was made when the node had nothing to give without one. It now an
 for as long, with no keys on its disk. Splits of the group wait for it, and bulk writes are paced as for any replica that needs a snapshot.
 
 **Tests.** In `lab/sim`: `TestTheLastCopyBehindASplitStaysInABarredSite`, and `TestAnEmptyNodeInABarredSiteIsSentNoSnapshotWhileItStaysForHistory`, which fails if the node is kept and the snapshot is not withheld.
+`TestAReplicaThatMissedASplitKeepsItsHistoryInASiteThatIsBarred` was written apart from those.
+
+The tester also lost the revision by draining that node and then restarting it. [The census of copies](bug-history-behind-a-split.md) has fixed that:
+`sim.TestAReplicaThatMissedASplitAndWasRemovedKeepsItsHistoryThroughAnAbsence`.
