@@ -1,6 +1,6 @@
 # A replica that missed a split lost the right half's retained history
 
-**Fixed in part.** The last copy is now kept, and a split waits for a second copy that lags. Among fewer than five voters, a second copy that crashes just as its group splits can still be given up, and one destroyed disk then loses the revision.
+**Fixed in part.** The last copy is now kept, and a split waits for a second copy that lags. Among fewer than five voters, a second copy that crashes just as its group splits can still be given up, and one destroyed disk then loses the revision. A voter gives up even the last copy [if no other replica of the right half answers](bug-silent-right-half.md).
 
 **How it showed.** In the simulation, while [some history was on too few replicas](bug-history-on-one-replica.md). One of those missed a split, because it lagged or had crashed a moment before, and later
 needed a snapshot. A read of the right half within the retention got "compacted": at once if that was the last copy, and otherwise once a disk was destroyed.
@@ -12,7 +12,7 @@ needed a snapshot. A read of the right half within the retention got "compacted"
   It also stays, and is not discarded, for 2 s after the right half has shown such a need itself, in an offer or a hastened query.
 - **It asks before it goes** (`snapshot/census.go`). Those signs may not come in time: the sender's node may have no replica of the right half, or the replica may be removed, and the right half may be slow or down.
   The last copy was then lost with no disk destroyed. That was found by reading the first fix, and then shown in the simulation. So before a snapshot is installed or the replica is discarded, it asks every node what that has of the
-  keys that split off. It stays while nobody answers for some of them, or while one lacks history that it has and no other has it all. Among five voters or more, or as a learner, it waits for a majority's worth of copies.
+  keys that split off. It stays while nobody answers for some of them ([unless it is a voter](bug-silent-right-half.md)), or while one lacks history that it has and no other has it all. Among five voters or more, or as a learner, it waits for a majority's worth of copies.
 - **It serves that history meanwhile**, to reads as before, and now to the right half's backfill. It gives only revisions that it has resolved, and the right half inherits what is closed.
   The right half starts again in the first era, so eras cannot tell whether a recovery has undone writes. The query names the last loss that the asker remembers instead.
 - **A split waits for any of too few copies that lags** (`replica/keeper.go`). After 3 s that replica gets the foreground and writes are slowed to its link, as for a merge.
@@ -25,8 +25,8 @@ A replica that has missed a split stays behind until 2 s after the sender's fetc
 that has expired or been compacted. If another voter fails meanwhile, writes wait for that too. Those of the right half then wait for the failed voter, as they do
 [whenever a restarted node has skipped a split](bug-skipped-split.md), and that window is now longer.
 
-The census takes a round trip, which overlaps the snapshot's transfer, or 1 s if a replica of the right half is silent and not yet known to be down. While no node that is up has a replica of the right half, the replica
-stays behind even if no history is lacking, until one is back or its own has expired. The left half's writes wait too, if they need its vote.
+The census takes a round trip, which overlaps the snapshot's transfer, or 1 s if a replica of the right half is silent and not yet known to be down. While no node that is up has a replica of the right half, a learner
+or a removed replica stays behind even if no history is lacking, until one is back or its own has expired. At first a voter did too, [which stopped writes](bug-silent-right-half.md).
 
 On the wire `Offer` and `HistoryQuery` each have a new field, and there are two new messages, `CopiesQuery` and `Copies`. A node that predates them is given no history from before a split, and counts as silent. Nothing on disk changed.
 

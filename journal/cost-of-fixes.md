@@ -41,7 +41,7 @@ A store of one node
 | [The last copy of some history is down, and the group cannot afford it,](bug-history-on-one-replica.md) so it has no readers. | That node, its removal, the retention, or a compaction. |
 | [The last copy has no room to keep its history under a snapshot.](bug-history-on-one-replica.md) If its vote is needed, writes wait. | Room on its disk, another voter, or the retention. |
 | [A replica has missed a split, and the right half lacks history that it has,](bug-history-behind-a-split.md) so it stays behind. If its vote is needed, writes wait. | 2 s after the fetch, or the retention, or a compaction. If another voter fails meanwhile, the right half needs that one, or `recover`. |
-| [Such a replica asks who has the right half's history](bug-history-behind-a-split.md) before it takes a snapshot or is discarded. | A round trip, or 1 s. If no replica of the right half is up: one of them, or the retention. |
+| [Such a replica asks who has the right half's history](bug-history-behind-a-split.md) before it takes a snapshot or is discarded. | A round trip, or 1 s. If no replica of the right half is up: [1 s for a voter](bug-silent-right-half.md), which may then give up the last copy; for others, one of those replicas, or the retention. |
 | [A policy bars the site of a node that may have history from before a split,](bug-history-in-a-barred-site.md) so it stays in the group, and is sent no snapshot. | The fetch, the retention, or a compaction. |
 | [The last copy has missed a merge and then a split further left,](bug-history-behind-a-merge-and-split.md) so it stays behind. If its vote is needed, writes wait. | The retention, or a compaction. |
 | [A split finds one of too few copies of some history lagging,](bug-history-behind-a-split.md) and after 3 s slows writes to its link. | Its catching up, or the fetch: 5 to 71 s under a flood, in simulation. |

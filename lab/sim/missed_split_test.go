@@ -174,6 +174,35 @@ func TestASecondReplicaOfFiveThatMissedASplitKeepsItsHistory(t *testing.T) {
 	s.expectVersion(s.startReadAt(3, 2, first))
 }
 
+// withKeeperOfTheRightHalfAlone returns a cluster of five in which node 1 alone has a revision of key 2. It has missed the
+// split at that key, and is down. The left half has fetched its own history. Node 1 gets no offers or queries until hear.
+func withKeeperOfTheRightHalfAlone(t *testing.T) (s *script, first kv.Revision, hear func()) {
+	s = newScript(t, 1, 1, 1, 1, 1)
+	mendLeft := s.withholdHistory()
+	s.move(0, 1)
+	s.put(1, 0, bound)
+	first = s.overwrite(2)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+	s.quorum(3, 1, 2)
+	s.crash(s.byID[1])
+	split := s.startSplit(3, 2)
+	s.expect(bound, split)
+	s.outrunLog(3, 0)
+	mendLeft()
+	// First the left half fetches its own history, so that it is free to move.
+	hear = s.network.censor(func(to *machine, m wire.Message) bool {
+		query, ok := m.(*wire.HistoryQuery)
+		return to.disk.id == 1 && (is[*wire.Offer](m) || ok && query.Group != plan.FirstGroup)
+	})
+	deaf := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 1 && is[*wire.Located](m) })
+	s.boot(s.byID[1], false)
+	s.sleep(5 * time.Second)
+	s.crash(s.byID[1])
+	deaf()
+	return s, first, hear
+}
+
 // Node 1 has the last copy, and hears from the left half long before the right. The left half has moved to nodes that
 // have no replica of the right, so its offers say nothing of that.
 func TestAReplicaThatMissedASplitKeepsTheHistoryOfARightHalfThatItHasNotHeardFrom(t *testing.T) {
@@ -182,29 +211,8 @@ func TestAReplicaThatMissedASplitKeepsTheHistoryOfARightHalfThatItHasNotHeardFro
 		for _, right := range []string{"slow", "down"} {
 			t.Run(fate+" and the right half is "+right, func(t *testing.T) {
 				t.Parallel()
-				s := newScript(t, 1, 1, 1, 1, 1)
-				mendLeft := s.withholdHistory()
-				s.move(0, 1)
-				s.put(1, 0, bound)
-				first := s.overwrite(2)
-				s.retainAll()
-				s.addWithoutHistory(plan.Nodes{1}, 2, 3)
-				s.quorum(3, 1, 2)
-				s.crash(s.byID[1])
-				split := s.startSplit(3, 2)
-				s.expect(bound, split)
-				s.outrunLog(3, 0)
-				mendLeft()
-				// First the left half fetches its own history, so that it is free to move.
-				hear := s.network.censor(func(to *machine, m wire.Message) bool {
-					query, ok := m.(*wire.HistoryQuery)
-					return to.disk.id == 1 && (is[*wire.Offer](m) || ok && query.Group != plan.FirstGroup)
-				})
-				deaf := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 1 && is[*wire.Located](m) })
-				s.boot(s.byID[1], false)
-				s.sleep(5 * time.Second)
-				s.crash(s.byID[1])
-				deaf()
+				s, first, hear := withKeeperOfTheRightHalfAlone(t)
+				var deaf func()
 				left := plan.Nodes{4, 5}
 				s.aimAtQuorum(left...)
 				s.expect(5*bound, func() error {

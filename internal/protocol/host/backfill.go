@@ -127,9 +127,17 @@ func (b *backfiller) holdsOff(s *snapshot.Incoming) (held bool) {
 		if old.inService() && b.Sound(old.state(), 0) && s.SenderNeeds(old.state(), b.Retains) {
 			old.neededAt = b.Clock.Now()
 		}
+		old.noteVote(s)
 		held = old.staysForRightHalf(s.State.Span) || held
 	}
 	return held
+}
+
+// noteVote remembers that a replica has some of the keys of a snapshot, if this node votes in that group.
+func (rep *localReplica) noteVote(s *snapshot.Incoming) {
+	if node := rep.host.node; s.State.Plan.Votes(node.Self) {
+		rep.pressedAt = node.Clock.Now()
+	}
 }
 
 // staysForRightHalf reports whether a replica must stay although the keys in a span have gone on without it. If so, it
@@ -150,7 +158,8 @@ func (rep *localReplica) census(left keys.Span) snapshot.Verdict {
 	if left.End >= state.Span.End || !rep.inService() || !b.Sound(state, 0) || !b.Retains(state.Resolved()) {
 		return snapshot.Leave
 	}
-	b.TakeCensus(&rep.copiesOfRight, state, keys.Span{Start: left.End, End: state.Span.End})
+	pressed := rep.pressedAt != 0 && b.Clock.Since(rep.pressedAt) < neededFor
+	b.TakeCensus(&rep.copiesOfRight, state, keys.Span{Start: left.End, End: state.Span.End}, pressed)
 	if rep.copiesOfRight.Verdict == snapshot.Stay {
 		rep.heldAt = b.Clock.Now()
 	}
@@ -163,7 +172,10 @@ func (b *backfiller) mayReplace(s *snapshot.Incoming) snapshot.Verdict {
 	if len(old) == 0 {
 		return snapshot.Leave
 	}
-	return old[len(old)-1].census(s.State.Span)
+	last := old[len(old)-1]
+	last.noteVote(s)
+	last.removal = nil // it has been added again. That news may be of other keys, whose census would keep restarting this one
+	return last.census(s.State.Span)
 }
 
 // copies answers another node's census.

@@ -44,6 +44,7 @@ type localReplica struct {
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
 	copiesOfRight snapshot.Census  // of the keys that have split off it, unknown to it
+	pressedAt     clock.Instant    // when it was last in the way of a snapshot of a group in which this node votes
 	removal       *plan.Descriptor // the news of its removal, if that has waited for their history
 
 	heldAt       clock.Instant // when it last put off a merge or a snapshot for want of history

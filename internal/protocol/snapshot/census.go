@@ -20,14 +20,17 @@ const censusEvery, censusRetry, censusTimeout = 500 * time.Millisecond, 200 * ti
 // It asks the nodes and not those groups' leaders, since there may be none until this node has caught up.
 //
 // The replica stays while a node lacks history that it has, and too few others have that. It also stays while no node
-// answers for some of the keys. So silence may cost a second copy, but never the last.
+// answers for some of the keys, unless it keeps its node from voting in some group. That group's writes may be waiting,
+// and silence does not show that any history is lacking. Only then can silence cost the last copy.
 type Census struct {
 	// Verdict is that of the last census that has ended. It stands while the next is taken.
 	Verdict Verdict
 
 	query            wire.CopiesQuery
 	open             bool
+	pressed          bool // silence gives way
 	beganAt, askedAt clock.Instant
+	remindedAt       clock.Instant // when it first asked in the second half of its time
 	answered         plan.Nodes
 	answers          []*wire.Copies
 }
@@ -42,21 +45,24 @@ const (
 	Leave
 )
 
-// TakeCensus moves a replica's census of some of its keys along, or begins the next.
-func (b *Backfiller) TakeCensus(c *Census, old *group.State, rest keys.Span) {
+// TakeCensus moves a replica's census of some of its keys along, or begins the next. It is pressed if the replica
+// is in the way of a group in which this node votes.
+func (b *Backfiller) TakeCensus(c *Census, old *group.State, rest keys.Span, pressed bool) {
 	now := b.Clock.Now()
-	if c.query.Keys != rest {
+	if c.query.Keys != rest || pressed && !c.pressed {
 		*c = Census{}
 	}
 	b.conclude(c, old)
 	if !c.open && (c.beganAt == 0 || now.Sub(c.beganAt) >= censusEvery) {
 		query := wire.CopiesQuery{Group: old.ID, Start: old.Span.Start, Keys: rest, Round: uint64(now)}
-		*c = Census{Verdict: c.Verdict, query: query, open: true, beganAt: now}
+		*c = Census{Verdict: c.Verdict, query: query, open: true, pressed: pressed, beganAt: now}
 	}
 	if !c.open || c.askedAt != 0 && now.Sub(c.askedAt) < censusRetry {
 		return
 	}
-	c.askedAt = now
+	if c.askedAt = now; c.remindedAt == 0 && now.Sub(c.beganAt) >= censusTimeout/2 {
+		c.remindedAt = now
+	}
 	for _, m := range b.Peers.Membership().Members {
 		if query := c.query; b.awaits(c, m.ID) {
 			b.Out.Send(m.ID, wire.Client, &query)
@@ -93,7 +99,11 @@ func (b *Backfiller) conclude(c *Census, old *group.State) {
 	if (waits || len(unheard) > 0) && b.Clock.Since(c.beganAt) < censusTimeout {
 		return
 	}
-	if c.open, c.answers, c.Verdict = false, nil, Leave; needed || len(unheard) > 0 {
+	silent := !needed && len(unheard) > 0
+	if silent && c.pressed && (c.remindedAt == 0 || b.Clock.Since(c.remindedAt) < censusTimeout/2) {
+		return // it may have asked only once, when its node had just come back and took the others to be down
+	}
+	if c.open, c.answers, c.Verdict = false, nil, Leave; needed || silent && !c.pressed {
 		c.Verdict = Stay
 	}
 }
