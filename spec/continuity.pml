@@ -8,7 +8,10 @@
  * a survivor is a learner. A further lost node has restarted with no survivor among its peers, and so has a new
  * lease to share.
  *
- * The survivors' machines may be found with old disks. That also excuses them from the checks of a replica that has
+ * A machine that is found with an old disk without a break, from before a node lapsed, has run no recovery to its end. To
+ * the model that is a peer which answers, since both are sightings from before the fence.
+ *
+ * The survivors' machines may also be found with old disks later. That also excuses them from the checks of a replica that has
  * restarted, which then counts. This is left out, since it does not hold: see journal/bug-given-up-nodes-serve.md.
  *
  * A lease or a sighting is from before the end of the recovery, or else recent. Two times on the same side of that are
@@ -22,7 +25,7 @@ mtype = {
 	renew_by_majority,      /* It is renewed only by a majority of the sites, */
 	renew_before_the_end,   /* and only before it has run out. */
 	regain_by_every_peer,   /* Otherwise it takes every member, */
-	old_disk_may_survive,   /* even one whose disk is found old, */
+	old_disk_may_survive,   /* even one whose disk is found old, unless that has been so all along, */
 	answers_grow_old,       /* by answers to recent heartbeats, */
 	share_what_is_left,     /* or a peer that shares what it has left, */
 	share_from_ask,         /* counted from when it was asked, */

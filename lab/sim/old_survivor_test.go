@@ -139,3 +139,30 @@ func TestAnOldDiskNeedsAnOperatorOnlyAfterALapse(t *testing.T) {
 		})
 	}
 }
+
+// Node 3's machine is seen with its old disk all through the outage, so it has run no recovery.
+func TestAnOldDiskThatWasFoundBeforeALapseNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.rejoinOld = s.rejoinWhenSpared
+	s.quorum(1, 2, 3)
+	m := s.byID[3]
+	copied := m.disk.clone()
+	s.put(1, 0, bound)
+	s.sleep(5 * time.Second)
+	s.crash(m)
+	m.disk = copied
+	m.disk.old = true
+	s.boot(m, false)
+	s.sleep(100 * time.Millisecond)
+	mend := s.sever(2)
+	if s.sleep(longOutage); m.disk.id != 3 || s.byID[1].process.host.Status().Serving {
+		t.Fatal("the script has not kept a majority away")
+	}
+	mend()
+	if s.sleep(20 * time.Second); m.disk.id == 3 {
+		t.Fatal("node 3 has not rejoined")
+	}
+	s.put(1, 0, bound)
+	s.checkAnswers()
+}

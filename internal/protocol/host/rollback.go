@@ -111,17 +111,14 @@ func (h *Host) votedKeys() keys.Set {
 func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.Rollback.NoteEmpty(id) }
 
 // ExcuseOld tells the host that a member's disk has been found old. No rollback check waits for it to report. It could
-// not be removed from the membership otherwise, since that needs every group to be up. A node that has lapsed still
-// waits for it, as it may have survived a recovery.
-func (h *Host) ExcuseOld(id plan.NodeID) { h.node.Peers.Rollback.NoteOld(id) }
+// not be removed from the membership otherwise, since that needs every group to be up. A node that had lapsed by then
+// still waits for it, as it may have survived a recovery. The finding must be at most 2 s old.
+func (h *Host) ExcuseOld(id plan.NodeID) { h.node.Peers.NoteOld(id) }
 
 // witnessesAwaited returns the voters whose reports are wanted by a replica's check, by a new leader, or before the
-// node may vote in a group that it lacks, and the peers that it waits for if it has lapsed.
+// node may vote in a group that it lacks, and the peers that it will wait for if it lapses.
 func (h *Host) witnessesAwaited(blocked []Blocked) plan.Nodes {
-	awaited := h.absent.Awaited()
-	if peers := h.node.Peers; peers.Lapsed() { // there is no more to learn of a disk that has been found old
-		awaited = append(awaited, slices.DeleteFunc(peers.PossibleSurvivors(), peers.DiskLost)...)
-	}
+	awaited := slices.Concat(h.absent.Awaited(), h.node.Peers.DisksInQuestion())
 	for _, b := range blocked {
 		if b.Kind == plan.DiskCheck {
 			awaited = append(awaited, b.Nodes...)

@@ -37,6 +37,8 @@ const (
 	// An answer counts for this long after the heartbeat that it answers was sent. Much older ones are read from the
 	// connections after a pause.
 	answerCountsFor = 5 * time.Second
+	// The finding of an old disk counts for this long. It is up to 2 s old when it is noted, and is repeated within 2.5 s.
+	oldCountsFor = answerCountsFor - 2*time.Second
 	// A node asks its peers to share once it has less than this left. After a boot, it first sees whether they all answer.
 	askBelow = Continuity / 2
 )
@@ -115,8 +117,33 @@ func (p *Peers) regainContinuity() {
 
 // maySurvive reports whether a peer could be the survivor of a recovery that has given this node up. So could one whose
 // machine is found without a disk, or with an old one. The disk that has the recovery may only be unmounted.
-func (p *Peers) maySurvive(peer *peer) bool {
+func (p *Peers) maySurvive(peer *peer) bool { return p.away(peer) && p.clock.Now() >= peer.oldUntil }
+
+func (p *Peers) away(peer *peer) bool {
 	return peer.linked() && !p.answering(peer) && !p.members.Removed(peer.id)
+}
+
+// NoteOld records that a peer's machine has just been found with an old disk. That counts as an answer if it has been
+// found so all along since before this node lapsed, as it has then had no time to run a recovery from another disk.
+func (p *Peers) NoteOld(id plan.NodeID) {
+	p.Rollback.NoteOld(id)
+	if peer, now := p.byID[id], p.clock.Now(); peer != nil && (!p.Lapsed() || now < peer.oldUntil) {
+		peer.oldUntil = now.Add(oldCountsFor)
+	}
+}
+
+// DisksInQuestion returns the peers whose machines are to be asked about their disks, for a lease that is running out.
+func (p *Peers) DisksInQuestion() (nodes plan.Nodes) {
+	if !p.Rollback.passed || p.continuity.end().Sub(p.clock.Now()) >= askBelow {
+		return nil
+	}
+	for _, peer := range p.all {
+		tooLate := p.Lapsed() && p.DiskLost(peer.id) && p.maySurvive(peer)
+		if p.away(peer) && !tooLate {
+			nodes = append(nodes, peer.id)
+		}
+	}
+	return nodes
 }
 
 // PossibleSurvivors returns the peers that a node which has lapsed is waiting for.
@@ -137,7 +164,7 @@ func (p *Peers) offerContinuity(to *peer, h *wire.Heartbeat) {
 		h.Continuity, h.Unbroken = left.Truncate(time.Millisecond), p.clock.Since(c.since).Truncate(time.Millisecond)
 		h.SawReady = c.saw(to)
 		for _, peer := range p.all {
-			if peer != to && c.saw(peer) && p.maySurvive(peer) {
+			if peer != to && c.saw(peer) && p.away(peer) {
 				h.Away = append(h.Away, peer.id)
 			}
 		}

@@ -27,6 +27,7 @@ type peer struct {
 
 	sent       clock.Instant // its newest heartbeat, on its own clock
 	echo       clock.Instant // the newest of this node's that it has answered
+	oldUntil   clock.Instant // see NoteOld
 	readyAfter clock.Instant // the newest that it has answered while it took part in its groups
 	reroutedAt clock.Instant // what was sent to it before then went by a way that had failed
 

@@ -148,14 +148,18 @@ func (l *incarnation) excuseEmpty(running *loop.Loop) {
 		found := make([]bool, len(awaited))
 		for i, id := range awaited {
 			advice := diskless.advice(id, awaited, running.Membership(), time.Now())
-			calls.Go(func() { found[i] = l.excuseIfEmpty(ctx, running, id, advice) })
+			_, known := diskless[id]
+			calls.Go(func() { found[i] = l.excuseIfEmpty(ctx, running, id, advice, known) })
 		}
 		calls.Wait()
 		diskless = diskless.next(awaited, found, time.Now())
 	}
 }
 
-func (l *incarnation) excuseIfEmpty(ctx context.Context, running *loop.Loop, id plan.NodeID, advice string) (found bool) {
+func (l *incarnation) excuseIfEmpty(
+	ctx context.Context, running *loop.Loop, id plan.NodeID, advice string, known bool,
+) (found bool) {
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, emptyCheckTimeout)
 	defer cancel()
 	m, _ := running.Membership().Member(id)
@@ -167,12 +171,16 @@ func (l *incarnation) excuseIfEmpty(ctx context.Context, running *loop.Loop, id 
 	}
 	excuse := (*host.Host).ExcuseEmpty
 	if answer.Old {
-		l.Logger.Warn("a member has come back with an old disk, so nobody waits for it to check this disk", "member", m.Name)
 		excuse = (*host.Host).ExcuseOld
+	}
+	if answer.Old && !known {
+		l.Logger.Warn("a member has come back with an old disk, so nobody waits for it to check this disk", "member", m.Name)
 	}
 	// The only errors are that the loop has stopped or is busy, and the next round tries again.
 	_ = running.Do(ctx, func(h *host.Host, done func(error)) {
-		excuse(h, id)
+		if time.Since(began) <= emptyCheckTimeout { // this process may have been paused
+			excuse(h, id)
+		}
 		done(nil)
 	})
 	return true
