@@ -8,7 +8,7 @@ Within 5 s a retained revision was "compacted", with no disk lost.
 **Cause.** Such a node tells the right half that it has no replica. The leader kept it for its history all the same, unless its site was barred, since it would then have been sent a snapshot.
 That exception was made when the node had nothing to give without one. It now answers reads and fetches as it is.
 
-**Fix.** It stays like any other (`keepsHistory`), and is sent no snapshot once it has lost its vote (`withholdsSnapshot`). A voter is still sent one, as before, since the change that takes its vote may need it.
+**Fix.** It stays like any other (`keepsHistory`), and is sent no snapshot once it has lost its vote (`flow/feed.go`). A voter is still sent one, as before, since the change that takes its vote may need it.
 
 **Cost.** The policy is met only once the history has been fetched, has expired or has been compacted, and `groups` says `history` meanwhile. The leader cannot tell such a node from one that has nothing, so that stays in the plan
 for as long, with no keys on its disk. Splits of the group wait for it, and bulk writes are paced as for any replica that needs a snapshot.

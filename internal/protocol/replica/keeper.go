@@ -83,7 +83,6 @@ func (l *Leadership) wantedCopies() int { return l.state.Plan.Goal.Voters.Majori
 
 // keepsHistory reports whether a follower may have retained revisions that some replica lacks, and that fewer than so
 // many others have. Until it has answered in this term it is taken to have them all.
-// So is a node that says it has no replica, since it may only be behind on a split, or be installing a snapshot.
 // One whose disk is full counts too, although the group takes no puts while it stays.
 func (l *Leadership) keepsHistory(id plan.NodeID, copies int) bool {
 	f := l.follower(id)
@@ -94,6 +93,7 @@ func (l *Leadership) keepsHistory(id plan.NodeID, copies int) bool {
 	if !slices.ContainsFunc(replicas, func(other plan.NodeID) bool { return other != id && l.historyFrom(other) > from }) {
 		return false
 	}
+	// A node that says it has no replica may only be behind on a split, or be installing a snapshot. So it stays too.
 	c, others := l.memberCondition(id), replicas.Without(id)
 	if c.Removed {
 		return false
@@ -106,15 +106,6 @@ func (l *Leadership) keepsHistory(id plan.NodeID, copies int) bool {
 		return l.copiesOf(from, others) == 0 && !slices.ContainsFunc(others, hasMore)
 	}
 	return l.copiesOf(from, others) < copies
-}
-
-// withholdsSnapshot reports whether a node that says it has no replica must not be sent one: its site is barred, and it
-// stays only for the history that it may have from before a split. It gives that as it is. A voter may be needed to
-// commit the change that takes its vote away.
-func (l *Leadership) withholdsSnapshot(id plan.NodeID) bool {
-	f := l.follower(id)
-	return f != nil && f.Declined() && !l.state.Plan.Votes(id) &&
-		l.node.Peers.Membership().Bars(l.state.Span, plan.Nodes{id}) && l.keepsHistory(id, l.wantedCopies())
 }
 
 // KeepsLastCopy reports whether a follower may have retained revisions that no other replica in working order has.

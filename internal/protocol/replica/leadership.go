@@ -263,7 +263,6 @@ func (l *Leadership) announce() {
 func (l *Leadership) tick() (busy bool) {
 	l.transfer.expire()
 	catchingUp, replicated := l.flow.Tick()
-	l.out.Snapshots = slices.DeleteFunc(l.out.Snapshots, l.withholdsSnapshot)
 	l.log.Trim(replicated)
 	l.readers.excuseLate(l.transfer.exclusive)
 	l.latency = l.expectedLatency()

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -208,8 +209,16 @@ func (f *Follower) tick() bool {
 			f.directUntil = now.Add(directFor)
 		}
 	}
-	if f.needsSnapshot() {
+	if f.needsSnapshot() && !f.barred() {
 		l.out.Snapshots = append(l.out.Snapshots, f.ID)
 	}
 	return true
+}
+
+// barred reports whether the follower has no replica, and must not be given one: it is in a site that the keys are barred
+// from, and stays only for the history that it may have from before a split.
+func (f *Follower) barred() bool {
+	l := f.leader
+	p := l.State.Plan
+	return f.declined && !p.Votes(f.ID) && !p.Goal.Replicas.Has(f.ID) && l.Peers.Membership().Bars(l.State.Span, plan.Nodes{f.ID})
 }
