@@ -96,6 +96,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [fourth-audit](fourth-audit.md) | Each of the listed promises against a million answers under faults: which were kept, and which broken. |
 | [fifth-audit](fifth-audit.md) | The same twice more, on later fixes, with long outages, slow disks, floods and outrun replicas. |
 | [sixth-audit](sixth-audit.md) | All 66 promises, now with power cuts, wrong clocks, clean stops and real etcd. Nine are broken. |
+| [seventh-audit](seventh-audit.md) | All 66 again, on later fixes. Twelve are broken, three of them only on a starved machine. |
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
 | [repair](repair.md) | How tests inject disk faults from outside the server, and how long repairs take. |
 | [first-use](first-use.md) | What following the guides as a new user found. |
