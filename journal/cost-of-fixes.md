@@ -78,6 +78,7 @@ A store of one node
 `recover` now [drops the writes that no survivor knows to be committed](bug-recover-torn-transactions.md), which can include acknowledged ones, and exits with 3 if a transaction may be in part.
 Each node that it gives up [takes one of the 1,360 slots for good](bug-revisions-after-recovery.md).
 The rebuilt keys [cannot be read at the revisions that may be lost](bug-backup-across-recovery.md).
+Nor can [the keys around a transaction that it rolls back](bug-rolled-back-revisions.md), in any group. That takes one more step of `recover`, with a flush on every survivor, and one more field in a group's state.
 
 Some things that used to be accepted are refused: [a `--survive` that the founding nodes cannot meet](bug-writes-on-one-disk.md), [a name's takeover from another site](bug-names-taken-over.md),
 [a link that leads out of the data directory](bug-late-mount.md), and [a backup from over 20 years ahead](bug-advance-too-far.md). [A read whose snapshot is gone by its second round](bug-third-round.md) fails, where it began again.

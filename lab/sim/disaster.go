@@ -239,7 +239,7 @@ func (s *session) Call(calls []*recovery.Call) {
 
 func (s *session) deliver(call *recovery.Call, end func(*recovery.Report, error)) {
 	request, p := recode(&call.Request), s.byID[call.To.ID].process
-	changes := request.Fence != nil || len(request.Seal)+len(request.Exhaust)+len(request.Force) > 0
+	changes := request.Fence != nil || len(request.Seal)+len(request.Exhaust)+len(request.Force)+len(request.Undone) > 0
 	if changes && !s.applying {
 		s.fail(Unannounced, "showing the plan sent %+v", request)
 	}

@@ -37,6 +37,7 @@ type loss struct {
 	whole map[int]bool          // the operations that were said to commit in full
 
 	rebuilt []keys.Span
+	windows []group.Loss // announced around the transactions that are rolled back
 	refused []*operation // reads of retained revisions of those keys, which were told that those are compacted
 
 	keys      []keyLoss
@@ -63,6 +64,14 @@ func newLoss(c *clients) *loss {
 
 func (l *loss) announced(result *recovery.Result) {
 	l.spans = append(l.spans, result.Spans...)
+	for _, w := range result.Undone {
+		if !slices.ContainsFunc(result.Transactions, func(t recovery.Transaction) bool {
+			return (t.Fate == recovery.RolledBack || t.Fate == recovery.InDoubt) && t.Revision <= w.From && t.Without.Touches(w.Span)
+		}) {
+			l.clients.fail(Unannounced, "reads are refused in %+v, where nothing is rolled back: %+v", w, result.Transactions)
+		}
+		l.windows = append(l.windows, w)
+	}
 	for _, t := range result.Transactions {
 		if id := l.clients.witness.prepared[t.ID]; t.Fate != recovery.Committed {
 			l.named[id] = t.Fate
@@ -78,6 +87,13 @@ func (l *loss) announced(result *recovery.Result) {
 			}
 		}
 	}
+}
+
+// rolledBack reports whether a read of the past is in one of the windows that have been announced so far.
+func (l *loss) rolledBack(o *operation) bool {
+	return o.at != 0 && slices.ContainsFunc(l.windows, func(w group.Loss) bool {
+		return w.From <= o.at && o.at < w.Resumed && o.txn().Historic()[0].Span.Overlaps(w.Span)
+	})
 }
 
 // intercepts deals with the entries that the witness must not take for a group's true history.

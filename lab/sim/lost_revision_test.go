@@ -2,11 +2,16 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // A backup reads all its pages at one revision. Those after a recovery must not come from another history.
@@ -39,4 +44,71 @@ func TestARevisionThatARecoveryHasLostIsNotAnsweredOtherwise(t *testing.T) {
 	if s.sleep(bound); !errors.Is(outcome, kv.ErrCompacted) {
 		t.Errorf("a read at the lost write's revision got the error %v", outcome)
 	}
+}
+
+// The right group keeps its majority, and has shown the transaction from its prepare record. The left one loses its own
+// record, so the transaction is aborted after the recovery.
+func TestARevisionThatARecoveryHasRolledBackInAHealthyGroupIsNotAnsweredOtherwise(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.retainAll()
+	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	healthy := plan.Nodes{1, 4, 5}
+	s.aim(keyName(2), plan.Layout{Protocol: plan.Quorum, Leader: 4, Replicas: healthy, Voters: healthy})
+	s.sleep(5 * time.Second)
+	s.put(1, 3, bound)
+	kept := s.lastOperation().result.Revision
+	s.sleep(time.Second)
+	mend := s.sever(3)
+	release := s.network.censor(func(_ *machine, m wire.Message) bool {
+		request, ok := m.(*wire.Request)
+		return ok && (proposes[*group.Resolve](request.Body) || proposes[*group.Refuse](request.Body) || is[*wire.Await](request.Body))
+	})
+	transfer := s.startPuts(1, 0, 3)
+	s.expect(bound, s.clients.idle)
+	shown := transfer.result.Revision
+	s.expectVersion(s.startReadAt(4, 3, shown))
+	s.destroy(1, 2)
+	mend()
+	result := s.runRecovery(nil)
+	if len(result.Transactions) != 1 || result.Transactions[0].Fate != recovery.RolledBack || warnsOf(result, 3, shown) {
+		t.Fatalf("the recovery said %+v", *result)
+	}
+	s.sleep(3 * time.Second)
+	early := s.start(4, func(*operation) []step { return []step{s.clients.workload.get(3)} }) // the lock is still there
+	s.sleep(200 * time.Millisecond)
+	release()
+	if s.expect(10*time.Second, s.clients.idle); early.err != nil || early.result.Ops[0].Records[0].Modified != kept {
+		t.Errorf("after %v was rolled back: %v", transfer, early)
+	}
+
+	check := func() {
+		t.Helper()
+		s.sleep(5 * time.Second)
+		for _, through := range []plan.NodeID{3, 4, 5} {
+			s.expectVersion(s.startReadAt(through, 3, kept))
+			read := s.startReadAt(through, 3, shown)
+			if s.expect(bound, s.clients.idle); !errors.Is(read.err, kv.ErrCompacted) {
+				t.Fatalf("after %v was rolled back: %v", transfer, read)
+			}
+			later := kv.Op{Span: keys.Point(keyName(3)), Query: &kv.Query{Revision: result.Spans[0].Resumed}}
+			if records := s.do(through, later).Records; len(records) != 1 || records[0].Modified != kept {
+				t.Errorf("after the recovery the key is %v", records)
+			}
+		}
+	}
+	check()
+	for _, id := range []plan.NodeID{3, 4, 5} {
+		s.crash(s.byID[id])
+	}
+	s.bootAll(3, 4, 5)
+	check()
+	only := plan.Nodes{3}
+	s.aim(keyName(2), plan.Layout{Protocol: plan.Quorum, Leader: 3, Replicas: only, Voters: only})
+	s.sleep(5 * time.Second)
+	if holders := s.holders(3); !slices.Equal(holders, plan.Nodes{3}) {
+		t.Fatalf("the key is on %v", holders)
+	}
+	check() // on a replica that was made from a snapshot
 }

@@ -190,6 +190,7 @@ func (s *State) Replicated() []byte {
 	shared := *s
 	shared.GCThreshold, shared.Kept, shared.Diverged, shared.Secondhand, shared.Sources = 0, nil, false, false, nil
 	shared.Losses = nil // an older release drops these
+	shared.Undone = nil
 	return codec.Marshal(&shared)
 }
 

@@ -16,7 +16,8 @@ import (
 // lossKeptFor is how long a group remembers what a recovery has lost.
 const lossKeptFor = 7 * 24 * time.Hour
 
-// A Loss records that a recovery has rebuilt some keys without all their writes.
+// A Loss records that a recovery has rebuilt some keys without all their writes. In State.Undone it says
+// instead that transactions on those keys are rolled back, and has no Account.
 type Loss struct {
 	Span    keys.Span   // as it was rebuilt, however the groups have split or merged since
 	Resumed kv.Revision // the group's closed revision when it started again
@@ -41,20 +42,34 @@ func (l *Loss) Code(c *codec.Coder) {
 // Lost reports whether a recovery may have changed what some keys were at a revision. A reader who had some of its
 // pages from before would otherwise be given a state that never was.
 func (s *State) Lost(set keys.Set, at kv.Revision) bool {
-	return slices.ContainsFunc(s.Losses, func(l Loss) bool {
-		return l.From != 0 && l.From <= at && at < l.Resumed && set.Touches(l.Span)
-	})
+	covers := func(l Loss) bool { return l.From != 0 && l.From <= at && at < l.Resumed && set.Touches(l.Span) }
+	return slices.ContainsFunc(s.Losses, covers) || slices.ContainsFunc(s.Undone, covers)
+}
+
+// MayUndo reports whether a lock may be aborted although its transaction was once found to have committed.
+func (s *State) MayUndo(lock *PrepareRecord) bool {
+	return slices.ContainsFunc(s.Undone, func(l Loss) bool { return lock.Revision < l.Resumed && lock.Keys.Touches(l.Span) })
 }
 
 // Remember adds some losses to the state's, and drops any that have expired or are of other keys.
 func (s *State) Remember(more ...Loss) {
-	var kept []Loss
-	for _, l := range slices.Concat(s.Losses, more) {
+	s.Losses, s.Undone = s.relevant(s.Losses, more), s.relevant(s.Undone, nil)
+}
+
+// NoteUndone adds to Undone, and reports whether that has changed.
+func (s *State) NoteUndone(more ...Loss) bool {
+	old := s.Undone
+	s.Undone = s.relevant(old, more)
+	return !slices.EqualFunc(old, s.Undone, Loss.Same)
+}
+
+func (s *State) relevant(old, more []Loss) (kept []Loss) {
+	for _, l := range slices.Concat(old, more) {
 		if l.Span.Overlaps(s.Span) && !l.Expired(s.Closed) && !slices.ContainsFunc(kept, l.Same) {
 			kept = append(kept, l)
 		}
 	}
-	s.Losses = kept
+	return kept
 }
 
 // Lineage names the last recovery that lost any writes to the state's keys. Unlike an era, it outlasts a split.

@@ -76,6 +76,7 @@ type State struct {
 	Closer Closer // the last that a Lead has named
 
 	Losses    []Loss      // what recent recoveries have lost of these keys; never modified
+	Undone    []Loss      // where recoveries have rolled back transactions; each replica is told outside the log; never modified
 	Exhausted *Exhaustion // nil unless a recovery is under way
 
 	txns txnTable
@@ -124,7 +125,7 @@ func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 	} else {
 		s.Voided = max(s.Voided, e.Stamp)
 	}
-	if len(s.Losses) > 0 && s.Losses[0].Expired(s.Closed) {
+	if len(s.Losses) > 0 && s.Losses[0].Expired(s.Closed) || len(s.Undone) > 0 && s.Undone[0].Expired(s.Closed) {
 		s.Remember()
 	}
 	invariant.Check(s.Closed >= closed, "the closed revision only rises")
@@ -214,6 +215,7 @@ func (s *State) Absorb(right *State, stamp kv.Revision) {
 	}
 	s.txns.absorb(&right.txns)
 	s.Remember(right.Losses...)
+	s.NoteUndone(right.Undone...)
 	s.Exhausted = s.Exhausted.merged(right.Exhausted)
 }
 
@@ -242,5 +244,6 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Values(c, 24, &s.Losses)
 	codec.Optional(c, 25, &s.Exhausted)
 	codec.Int(c, 26, &s.Voided)
+	codec.Values(c, 27, &s.Undone)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
 }

@@ -9,6 +9,7 @@
 //  3. Exhaust. The best replica applies its log, less any writes that the lost voters may have refused.
 //  4. Force. That replica becomes the only voter of a group in a new era, with the outcomes of the
 //     transactions that it had missed. The other survivors are sent its snapshot, as learners.
+//     Just before, all replicas are told which revisions the transactions that are rolled back may have been read at.
 //  5. Outlast. If the lost nodes could serve by themselves, Run ends only once they have lapsed (package liveness).
 //     The survivors serve meanwhile.
 //
@@ -110,6 +111,8 @@ type Result struct {
 	// Suspects are the other writes that may be what is left of a transaction, in order. So may any in Unlisted.
 	Suspects []group.Change
 	Unlisted []Window
+	// Undone is where this run has had reads of the past refused, because it rolls back transactions there.
+	Undone []group.Loss
 }
 
 // A Span is some keys whose group cannot carry on.
@@ -293,7 +296,17 @@ func (r *run) seal(seals []Seal) error {
 func (r *run) force(d *decision) error {
 	caught, owed := settle(d.pieces, r.known, r.since)
 	r.record(d, d.forced, caught)
+	windows := undone(d, caught)
+	r.Undone = append(r.Undone, windows...)
 	r.Announce(&r.Result)
+	// The first new group to serve may abort those transactions anywhere, so every replica must know before then.
+	notices := make(map[plan.NodeID][]group.Loss)
+	for _, id := range r.Survivors {
+		notices[id] = windows
+	}
+	if err := send(r, notices, func(some []group.Loss) Request { return Request{Undone: some} }); err != nil {
+		return err
+	}
 	orders := make(map[plan.NodeID][]Force)
 	for _, f := range d.forcings(owed, func(p *piece) []group.Loss { return losses(r.describe(d, p), caught) }) {
 		if !f.trims() {

@@ -70,6 +70,8 @@ func (r *readPath) settleLocks(req *Request) (commits []kv.Commit, known bool) {
 			continue
 		}
 		switch status := r.statusOf(lock); {
+		case status.outcome.Status == group.Done && r.replica.State().MayUndo(lock):
+			known = false // a recovery may have lost the records that showed it, so the read waits for the release
 		case status.outcome.Status == group.Done:
 			commits = append(commits, lock.Commit(status.outcome))
 		case status.outcome.Status == 0 && !status.unprepared.covers(req):
