@@ -296,7 +296,7 @@ func (r *run) seal(seals []Seal) error {
 func (r *run) force(d *decision) error {
 	caught, owed := settle(d.pieces, r.known, r.since)
 	r.record(d, d.forced, caught)
-	windows := undone(d, caught)
+	windows := undone(d, r.Transactions) // as they are listed, which is as the first survey found them
 	r.Undone = append(r.Undone, windows...)
 	r.Announce(&r.Result)
 	// The first new group to serve may abort those transactions anywhere, so every replica must know before then.
