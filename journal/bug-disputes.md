@@ -25,7 +25,7 @@ There was a third way: with the sound replica down, a check of the damaged one a
   A replica that no check had named as a party was at first spared, though it might be a copy of the losing side. A tester had one cut off during `check --trust`, on real processes, and it then served the rejected value.
   Now every absent replica is rebuilt (`group.TestWhatChecksumsShow`), and that case gives the sound value.
   The same tester lost the trusted node just after it had sent its checksum. The leader waited for it for ever, and `recover` found nothing to rebuild. It now waits for no node that has been removed.
-  The other replicas then diverge, and a second `recover` carries on from one of them, and says that it may be wrong (`TestAGroupCanBeRecoveredIfTheTrustedReplicaIsLostAsItsDisputeIsSettled`).
+  The other replicas then diverge, and `recover` carries on from one of them, and says that it may be wrong. That can take two runs, and the preview does not foresee it (`TestAGroupCanBeRecoveredIfTheTrustedReplicaIsLostAsItsDisputeIsSettled`).
   A second tester found that it then waited for that node's replacement, which gets no replica until a later entry is applied. It now waits only for the replicas of the plan in force.
 - A group in dispute is merged with neither neighbour, whose keys would then wait too (`TestADisputeDoesNotSpreadByAMerge`).
 - A backup leaves such a group out, and is partial. At first it waited for the group, and failed after two minutes with no key saved (`TestABackupDuringADisputeSavesTheOtherKeys`).
