@@ -12,7 +12,7 @@ needed a snapshot. A read of the right half within the retention got "compacted"
   It also stays, and is not discarded, for 2 s after the right half has shown such a need itself, in an offer or a hastened query.
 - **It asks before it goes** (`snapshot/census.go`). Those signs may not come in time: the sender's node may have no replica of the right half, or the replica may be removed, and the right half may be slow or down.
   The last copy was then lost with no disk destroyed. That was found by reading the first fix, and then shown in the simulation. So before a snapshot is installed or the replica is discarded, it asks every node what that has of the
-  keys that split off. It stays while nobody answers for some of them ([unless it is a voter](bug-silent-right-half.md)), or while one lacks history that it has and no other has it all. Among five voters or more, or as a learner, it waits for a majority's worth of copies.
+  keys that split off. It stays while nobody answers for some of them ([unless it is a voter](bug-silent-right-half.md)), or while one lacks history that it has and no other has it all. Among five voters or more, or as a learner, it waits for a majority's worth of copies, unless the right half needs its vote.
 - **It serves that history meanwhile**, to reads as before, and now to the right half's backfill. It gives only revisions that it has resolved, and the right half inherits what is closed.
   The right half starts again in the first era, so eras cannot tell whether a recovery has undone writes. The query names the last loss that the asker remembers instead.
 - **A split waits for any of too few copies that lags** (`replica/keeper.go`). After 3 s that replica gets the foreground and writes are slowed to its link, as for a merge.

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
@@ -195,7 +196,7 @@ func (b *backfiller) copies(to plan.NodeID, q *wire.CopiesQuery) *wire.Copies {
 			}
 			m.Lacks = append(m.Lacks, wire.Lack{
 				Start: state.Span.Start, Below: b.DurableFrom(state.Span, state.GCThreshold), Lineage: state.Lineage(),
-				Wanted: copiesToWaitFor(state.Plan, to), Kept: state.Kept,
+				Wanted: b.copiesToWaitFor(state.Plan, to), Kept: state.Kept,
 			})
 		}
 		held, m.Compacted = append(held, state.Span), max(m.Compacted, state.Compacted)
@@ -209,9 +210,16 @@ func (b *backfiller) copies(to plan.NodeID, q *wire.CopiesQuery) *wire.Copies {
 
 // copiesToWaitFor returns how many other copies of a group's history a node waits for before it catches up. A voter that
 // has restarted cannot join until half of the voters have checked it. So if one more failure would leave no majority, it
-// stays only for the last copy: the group would otherwise be down until that node was back, or a recovery.
-func copiesToWaitFor(p *plan.Plan, id plan.NodeID) int {
-	if p.Votes(id) && len(p.Voters)-2 < p.Voters.Majority() {
+// stays only for the last copy: the group would otherwise be down until that node was back, or a recovery. It does
+// the same if the others that are up are no majority, since writes then wait for it.
+func (b *backfiller) copiesToWaitFor(p *plan.Plan, id plan.NodeID) int {
+	others := 0
+	for _, voter := range p.Voters {
+		if voter != id && (voter == b.Self || b.Peers.Health(voter) != liveness.Down) {
+			others++
+		}
+	}
+	if p.Votes(id) && min(others, len(p.Voters)-2) < p.Voters.Majority() {
 		return 1
 	}
 	return p.Goal.Voters.Majority()
