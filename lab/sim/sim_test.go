@@ -35,6 +35,8 @@ func TestMain(m *testing.M) {
 		m.Run()
 		return
 	}
+	// Seeds let the heap grow ninefold between collections. Beside tests that hold gigabytes, that has come to 77 GB.
+	debug.SetMemoryLimit(max(12<<30, int64(runtime.GOMAXPROCS(0))*(768<<20)))
 	labtest.Yield()
 	labtest.Main(m)
 }
