@@ -92,6 +92,7 @@ Apart from those waits, these rules are new. [Membership is a lease of 30 s](bug
 [History is fetched after a snapshot that lacks it](bug-history-on-one-replica.md), even [from a replica that has missed a split](bug-history-behind-a-split.md).
 [The snapshot of a merge keeps both halves' history, and an outage that no node ran through counts for none of the retention](bug-history-on-one-replica.md). [Prepare records pad confined keys](bug-keys-in-barred-sites.md). [A copy has no say of its own in a comparison of checksums](bug-disputes.md).
 [The system group has five voting sites if any policy survives two](bug-policy-waits.md). [A group may start at a key of 8 KiB](bug-long-prefix.md).
+[In one large site, nodes with no replica no longer end a lapse of the voters, and a node that is short of continuity watches every member](bug-spare-nodes-share-continuity.md).
 
 ## Formats
 

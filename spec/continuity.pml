@@ -6,7 +6,8 @@
  *
  * Once the recovery has ended, none of them may count towards a majority of a group of which they are the voters, and
  * a survivor is a learner. A further lost node has restarted with no survivor among its peers, and so has a new
- * lease to share.
+ * lease to share. In a cluster of one site the three are a group's voters, and the further node may have run on among
+ * others that have no replica. If their answers renewed its lease, that would be an old one.
  *
  * The survivors' machines may be found with old disks. That also excuses them from the checks of a replica that has
  * restarted, which then counts. This is left out, since it does not hold: see journal/bug-given-up-nodes-serve.md.
@@ -32,6 +33,7 @@ mtype = {
 	seen_from_ask,          /* counted from when it asked. */
 	tell_only_seen,         /* A share names others that have been seen so, */
 	told_with_share,        /* which is believed only if the share is taken. */
+	few_peers_no_share,     /* In one site, the answers of a node's few peers give it nothing to share. */
 	confirmations_expire,   /* A node that boots is on probation for as long, but not by old confirmations. */
 	lapsed_do_not_vouch,    /* Its replica counts on the word of one that takes part, or of every other replica. */
 	outlast_continuity      /* The recovery lasts longer than any of that. */
@@ -119,7 +121,7 @@ active [NODES] proctype Lost() {
 	:: d_step { ended && seems_ready(_pid); seen_by_further = seen_by_further | only(_pid) }
 	:: d_step {
 		ended && !late;
-		late = true; late_to = _pid; late_share = LEASE; late_recent = true;
+		late = true; late_to = _pid; late_share = LEASE; late_recent = keeps(few_peers_no_share);
 		late_saw = has(seen_by_further, _pid); late_away = seen_by_further & ~only(_pid)
 	}
 	:: see(1)

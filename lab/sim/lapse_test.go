@@ -290,3 +290,68 @@ func TestALapseDoesNotSlowTheCensusOfManyGroups(t *testing.T) {
 		t.Error("each replica looks at all the others")
 	}
 }
+
+// ringOf returns the nodes of a cluster's only site, from node 1 on. Each watches those on either side of it.
+func (s *script) ringOf() (ring []plan.NodeID) {
+	members := s.byID[1].process.host.Status().Membership
+	for _, m := range members.Row(members.SiteOf(1)) {
+		ring = append(ring, m.ID)
+	}
+	first := slices.Index(ring, 1)
+	return slices.Concat(ring[first:], ring[:first])
+}
+
+// In one site, nodes with no replica run on through the recovery, and some hear all their peers. The voters are paused.
+func TestSpareNodesThatRunOnBringNoLostVoterBack(t *testing.T) {
+	t.Parallel()
+	for name, restartAfter := range map[string]time.Duration{"none restarts": 0, "one restarts meanwhile": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScript(t, 10)
+			ring := s.ringOf()
+			survivor := ring[2]
+			s.quorum(ring[0], ring[1], survivor)
+			s.sleep(15 * time.Second)
+			s.put(1, 0, bound)
+			s.sever(survivor)
+			lost := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.disk.id == survivor })
+			wake := []func(){s.suspend(s.byID[ring[0]]), s.suspend(s.byID[ring[1]])}
+			if m := s.byID[ring[8]]; restartAfter > 0 {
+				s.crash(m)
+				s.after(restartAfter, func() { s.cluster.start(m, false) })
+			}
+			s.recoverWithout(recovery.Options{}, lost...)
+			for _, f := range wake {
+				f()
+			}
+			s.expectSilence(lost, 10*time.Second)
+		})
+	}
+}
+
+// In one site, a group's majority runs on. Two nodes with no replica lie between two dead ones, so neither hears all
+// its peers, and no share reaches them from neighbour to neighbour.
+func TestSpareNodesBetweenDeadOnesKeepServing(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 10)
+	ring := s.ringOf()
+	s.quorum(ring[0], ring[1], ring[2])
+	s.sleep(15 * time.Second)
+	s.crash(s.byID[ring[4]])
+	s.crash(s.byID[ring[7]])
+	for end := s.now + longOutage; s.now < end; s.sleep(10 * time.Millisecond) {
+		for _, id := range ring[5:7] {
+			if !s.byID[id].process.host.Serving() {
+				t.Fatalf("node %d does not serve at %v", id, s.now)
+			}
+		}
+	}
+	for _, id := range []plan.NodeID{ring[5], ring[2]} { // and one of them, or a voter, returns from a long absence
+		mend := s.sever(id)
+		s.sleep(longOutage)
+		mend()
+		s.sleep(bound)
+		s.put(id, 0, bound)
+	}
+	s.checkAnswers()
+}

@@ -21,6 +21,10 @@ import (
 // A recovery that gives up a majority of the sites lasts for longer than that. If no majority of them answers one
 // another meanwhile, none has continuity by its end. A node without it has lapsed, and takes no part in its groups.
 //
+// A node's peers span the sites, so if they all answer, a majority does. In a cluster of one site the majority is of a
+// group's voters, and a node with no replica may have none of those among its peers. Their answers only prolong its
+// probation, which it does not share.
+//
 // A lost node that restarts can begin a new lease all the same. It asks only its peers, and once it has passed its
 // rollback check it is on probation for as long as a lease lasts. Its replicas have checks of their own, which wait for
 // every other replica unless a voter that has not lapsed vouches for them.
@@ -39,6 +43,8 @@ const (
 	answerCountsFor = 5 * time.Second
 	// A node asks its peers to share once it has less than this left. After a boot, it first sees whether they all answer.
 	askBelow = Continuity / 2
+	// In one site, it asks every member once it has less than this left.
+	askAllBelow = 3 * time.Second
 )
 
 // continuity is a node's lease.
@@ -99,18 +105,33 @@ func (p *Peers) RenewContinuity(groupAnswers func() bool) {
 }
 
 func (p *Peers) regainContinuity() {
-	// Any member may have survived. Asking them all is dear, so it waits until the usual peers have had nothing to share.
-	if p.Lapsed() && !slices.ContainsFunc(p.all, p.maySurvive) {
+	if p.mustAskEveryMember() {
 		for _, m := range p.members.Members {
 			if m.Standing != membership.Removed {
 				p.Watchlist.Watch(m.ID)
 			}
 		}
 	}
-	if now := p.clock.Now(); !slices.ContainsFunc(p.all, p.maySurvive) {
-		p.continuity.extend(now, now, p.renewal())
-		p.continuity.settled = true
+	if slices.ContainsFunc(p.all, p.maySurvive) {
+		return
 	}
+	silent := func(m membership.Member) bool { return m.Standing != membership.Removed && !p.Answering(m.ID) }
+	if now := p.clock.Now(); len(p.sites) == 1 && slices.ContainsFunc(p.members.Members, silent) {
+		p.continuity.probationUntil = p.renewal()
+	} else {
+		p.continuity.extend(now, now, p.renewal())
+	}
+	p.continuity.settled = true
+}
+
+// mustAskEveryMember reports whether the usual peers have had nothing to share. Asking all is dear, so it waits for that.
+// Any member may have survived. And in one site, those that have a lease to share may be few and far away.
+func (p *Peers) mustAskEveryMember() bool {
+	if !slices.ContainsFunc(p.all, p.maySurvive) {
+		return p.Lapsed()
+	}
+	short := p.Rollback.passed && p.continuity.end().Sub(p.clock.Now()) < askAllBelow
+	return len(p.sites) == 1 && short && slices.ContainsFunc(p.all, p.answering)
 }
 
 // maySurvive reports whether a peer could be the survivor of a recovery that has given this node up. So could one whose

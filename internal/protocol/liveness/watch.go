@@ -26,7 +26,7 @@ const (
 
 // A Watchlist chooses the peers with which a node exchanges heartbeats: those that share its groups, a few witnesses
 // in every site, and a bounded number from which something is late. So their number follows the node's work, and not the
-// size of the cluster. Only a node that has lapsed may watch every member.
+// size of the cluster. Only a node that has lapsed, or is about to, may watch every member.
 type Watchlist struct {
 	peers     *Peers
 	began     clock.Instant
