@@ -80,6 +80,7 @@ A store of one node
 `recover` now [drops the writes that no survivor knows to be committed](bug-recover-torn-transactions.md), which can include acknowledged ones, and exits with 3 if a transaction may be in part.
 Each node that it gives up [takes one of the 1,360 slots for good](bug-revisions-after-recovery.md).
 The rebuilt keys [cannot be read at the revisions that may be lost](bug-backup-across-recovery.md).
+Nor can [the keys around a transaction that it rolls back](bug-rolled-back-revisions.md), in any group. That takes one more step of `recover`, with a flush on every survivor, and one more field in a group's state.
 
 Some things that used to be accepted are refused: [a `--survive` that the founding nodes cannot meet](bug-writes-on-one-disk.md), [a name's takeover from another site](bug-names-taken-over.md),
 [a link that leads out of the data directory](bug-late-mount.md), and [a backup from over 20 years ahead](bug-advance-too-far.md). [A read whose snapshot is gone by its second round](bug-third-round.md) fails, where it began again.
@@ -98,8 +99,8 @@ Apart from those waits, these rules are new. [Membership is a lease of 30 s](bug
 
 | | what is new |
 | --- | --- |
-| On disk, whose format is still 5 | Two files, `end-of-log` and `end-of-store`. Fields in plans, group states, log entries, prepares, members' records and a node's notes in its log, which now hold [its reckoning of an outage](bug-history-on-one-replica.md). |
-| Between nodes | Two messages which ask for and carry pages of history, and two which [count its copies](bug-history-behind-a-split.md). For history, `Offer.Following`, `HistoryQuery.Lineage`, `Heartbeat.StoppedAt` and `Heartbeat.Watched`. Fields in heartbeats, revocations, Raft's messages, notices, reports of logs, loads and checksums, records of switches, offers of snapshots and merges, groups' statuses, roll calls, the calls to join and found, and the messages of recoveries. New reasons for a wait, and for a refusal. The call that asks a machine about its disk has a new form. A request's [incarnation](bug-incarnation-wrap.md) is larger. |
+| On disk, whose format is still 5 | Two files, `end-of-log` and `end-of-store`. Fields in plans, group states, log entries, prepares, members' records and a node's notes in its log, which now hold [its reckoning of an outage](bug-history-on-one-replica.md) and [what has expired](bug-waits-for-history-in-vain.md). |
+| Between nodes | Two messages which ask for and carry pages of history, and two which [count its copies](bug-history-behind-a-split.md). For history, `Offer.Following`, `HistoryQuery.Lineage`, `Heartbeat.StoppedAt` and `Heartbeat.Watched`, and [`Heartbeat.Expired`, `Offer.Kept` and `Lack.Kept`](bug-waits-for-history-in-vain.md). Fields in heartbeats, revocations, Raft's messages, notices, reports of logs, loads and checksums, records of switches, offers of snapshots and merges, groups' statuses, roll calls, the calls to join and found, and the messages of recoveries. New reasons for a wait, and for a refusal. The call that asks a machine about its disk has a new form. A request's [incarnation](bug-incarnation-wrap.md) is larger. |
 | In the admin API | A [header](bug-backup-of-another-store.md) that names the cluster. [Other nodes' addresses](bug-backup-loses-its-node.md) in `status`, [outgoing voters](bug-outgoing-voters-unlisted.md) in `groups`, [a pin](bug-restore-refuses-sound-backups.md) in `policies/set`, and the new flags and lists of `recover`. The command `replace`. |
 
 The new build reads the old one's files. An old build would ignore some of the fields, and so break the rules that they carry, and could not decode others.
