@@ -140,7 +140,7 @@ func TestAnOldDiskNeedsAnOperatorOnlyAfterALapse(t *testing.T) {
 	}
 }
 
-// Node 3's machine is seen with its old disk all through the outage, so it has run no recovery.
+// Node 3's machine is seen by node 1 with its old disk all through the outage, so it has run no recovery.
 func TestAnOldDiskThatWasFoundBeforeALapseNeedsNoOperator(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, 1, 1, 1)
@@ -155,11 +155,11 @@ func TestAnOldDiskThatWasFoundBeforeALapseNeedsNoOperator(t *testing.T) {
 	m.disk.old = true
 	s.boot(m, false)
 	s.sleep(100 * time.Millisecond)
-	mend := s.sever(2)
+	s.crash(s.byID[2])
 	if s.sleep(longOutage); m.disk.id != 3 || s.byID[1].process.host.Status().Serving {
 		t.Fatal("the script has not kept a majority away")
 	}
-	mend()
+	s.boot(s.byID[2], false)
 	if s.sleep(20 * time.Second); m.disk.id == 3 {
 		t.Fatal("node 3 has not rejoined")
 	}
