@@ -100,7 +100,7 @@ Apart from those waits, these rules are new. [Membership is a lease of 30 s](bug
 | | what is new |
 | --- | --- |
 | On disk, whose format is still 5 | Two files, `end-of-log` and `end-of-store`. Fields in plans, group states, log entries, prepares, members' records and a node's notes in its log, which now hold [its reckoning of an outage](bug-history-on-one-replica.md) and [what has expired](bug-waits-for-history-in-vain.md). |
-| Between nodes | Two messages which ask for and carry pages of history, and two which [count its copies](bug-history-behind-a-split.md). For history, `Offer.Following`, `HistoryQuery.Lineage`, `Heartbeat.StoppedAt` and `Heartbeat.Watched`, and [`Heartbeat.Expired`, `Offer.Kept` and `Lack.Kept`](bug-waits-for-history-in-vain.md). Fields in heartbeats, revocations, Raft's messages, notices, reports of logs, loads and checksums, records of switches, offers of snapshots and merges, groups' statuses, roll calls, the calls to join and found, and the messages of recoveries. New reasons for a wait, and for a refusal. The call that asks a machine about its disk has a new form. A request's [incarnation](bug-incarnation-wrap.md) is larger. |
+| Between nodes | Two messages which ask for and carry pages of history, and two which [count its copies](bug-history-behind-a-split.md). For history, `Copies.Urgent`, `Offer.Following`, `HistoryQuery.Lineage`, `Heartbeat.StoppedAt` and `Heartbeat.Watched`, and [`Heartbeat.Expired`, `Offer.Kept` and `Lack.Kept`](bug-waits-for-history-in-vain.md). Fields in heartbeats, revocations, Raft's messages, notices, reports of logs, loads and checksums, records of switches, offers of snapshots and merges, groups' statuses, roll calls, the calls to join and found, and the messages of recoveries. New reasons for a wait, and for a refusal. The call that asks a machine about its disk has a new form. A request's [incarnation](bug-incarnation-wrap.md) is larger. |
 | In the admin API | A [header](bug-backup-of-another-store.md) that names the cluster. [Other nodes' addresses](bug-backup-loses-its-node.md) in `status`, [outgoing voters](bug-outgoing-voters-unlisted.md) in `groups`, [a pin](bug-restore-refuses-sound-backups.md) in `policies/set`, and the new flags and lists of `recover`. The command `replace`. |
 
 The new build reads the old one's files. An old build would ignore some of the fields, and so break the rules that they carry, and could not decode others.

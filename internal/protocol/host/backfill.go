@@ -145,7 +145,7 @@ func (rep *localReplica) noteVote(s *snapshot.Incoming) {
 // says what it waits for.
 func (rep *localReplica) staysForRightHalf(left keys.Span) bool {
 	c := rep.host.node.Clock
-	if left.End >= rep.state().Span.End || rep.neededAt == 0 || c.Since(rep.neededAt) >= neededFor {
+	if left.End >= rep.state().Span.End || rep.neededAt == 0 || c.Since(rep.neededAt) >= neededFor || rep.copiesOfRight.Spared {
 		return false
 	}
 	rep.heldAt = c.Now()
@@ -194,6 +194,7 @@ func (b *backfiller) copies(to plan.NodeID, q *wire.CopiesQuery) *wire.Copies {
 			if len(m.Lacks) == maxFollowing {
 				continue
 			}
+			m.Urgent = m.Urgent || b.needsVote(state.Plan, to)
 			m.Lacks = append(m.Lacks, wire.Lack{
 				Start: state.Span.Start, Below: b.DurableFrom(state.Span, state.GCThreshold), Lineage: state.Lineage(),
 				Wanted: b.copiesToWaitFor(state.Plan, to), Kept: state.Kept,
@@ -213,16 +214,21 @@ func (b *backfiller) copies(to plan.NodeID, q *wire.CopiesQuery) *wire.Copies {
 // stays only for the last copy: the group would otherwise be down until that node was back, or a recovery. It does
 // the same if the others that are up are no majority, since writes then wait for it.
 func (b *backfiller) copiesToWaitFor(p *plan.Plan, id plan.NodeID) int {
+	if b.needsVote(p, id) || p.Votes(id) && len(p.Voters)-2 < p.Voters.Majority() {
+		return 1
+	}
+	return p.Goal.Voters.Majority()
+}
+
+// needsVote reports whether a node is a voter, and the others that may be up are no majority.
+func (b *backfiller) needsVote(p *plan.Plan, id plan.NodeID) bool {
 	others := 0
 	for _, voter := range p.Voters {
 		if voter != id && (voter == b.Self || b.Peers.Health(voter) != liveness.Down) {
 			others++
 		}
 	}
-	if p.Votes(id) && min(others, len(p.Voters)-2) < p.Voters.Majority() {
-		return 1
-	}
-	return p.Goal.Voters.Majority()
+	return p.Votes(id) && others < p.Voters.Majority()
 }
 
 func (b *backfiller) receiveCopies(from plan.NodeID, m *wire.Copies) {

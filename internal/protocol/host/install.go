@@ -57,7 +57,8 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	if !terms.Wanted && !offer.Background {
 		in.clearWay(s)
 	}
-	if h.backfiller.holdsOff(s) || terms.Wanted && h.backfiller.mayReplace(s) == snapshot.Stay {
+	// The census goes on while the snapshot is held off, since it may end that wait.
+	if held := h.backfiller.holdsOff(s); terms.Wanted && h.backfiller.mayReplace(s) == snapshot.Stay || held {
 		terms.Wanted = false
 	}
 	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup)

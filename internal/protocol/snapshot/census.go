@@ -25,6 +25,8 @@ const censusEvery, censusRetry, censusTimeout = 500 * time.Millisecond, 200 * ti
 type Census struct {
 	// Verdict is that of the last census that has ended. It stands while the next is taken.
 	Verdict Verdict
+	// Spared says that it also found writes waiting for this node, and another copy of all that is lacking.
+	Spared bool
 
 	query            wire.CopiesQuery
 	open             bool
@@ -55,7 +57,7 @@ func (b *Backfiller) TakeCensus(c *Census, old *group.State, rest keys.Span, pre
 	b.conclude(c, old)
 	if !c.open && (c.beganAt == 0 || now.Sub(c.beganAt) >= censusEvery) {
 		query := wire.CopiesQuery{Group: old.ID, Start: old.Span.Start, Keys: rest, Round: uint64(now)}
-		*c = Census{Verdict: c.Verdict, query: query, open: true, pressed: pressed, beganAt: now}
+		*c = Census{Verdict: c.Verdict, Spared: c.Spared, query: query, open: true, pressed: pressed, beganAt: now}
 	}
 	if !c.open || c.askedAt != 0 && now.Sub(c.askedAt) < censusRetry {
 		return
@@ -103,6 +105,7 @@ func (b *Backfiller) conclude(c *Census, old *group.State) {
 	if silent && c.pressed && (c.remindedAt == 0 || b.Clock.Since(c.remindedAt) < censusTimeout/2) {
 		return // it may have asked only once, when its node had just come back and took the others to be down
 	}
+	c.Spared = !needed && !silent && slices.ContainsFunc(c.answers, func(m *wire.Copies) bool { return m.Urgent })
 	if c.open, c.answers, c.Verdict = false, nil, Leave; needed || silent && !c.pressed {
 		c.Verdict = Stay
 	}

@@ -149,6 +149,7 @@ type (
 		Lacks     []Lack     // in the groups that the asker is in
 		Replicas  plan.Nodes // of all those groups
 		Compacted kv.Revision
+		Urgent    bool // one of the groups in Lacks has no majority without the asker
 	}
 	// A Chunk is the next piece of a snapshot.
 	Chunk struct {
@@ -386,6 +387,7 @@ func (m *Copies) Code(c *codec.Coder) {
 	codec.Values(c, 4, &m.Lacks)
 	codec.Struct(c, 5, &m.Replicas)
 	codec.Int(c, 6, &m.Compacted)
+	codec.Bool(c, 7, &m.Urgent)
 }
 
 // Code implements codec.Value.
