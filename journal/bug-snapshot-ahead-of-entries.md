@@ -27,3 +27,6 @@ which is 850 KB each time, and 43 ms without the drain.
 **A design.** Between sites, a snapshot should start with about 128 KiB in flight, and have no more than its receipts show to cross in a round trip and 100 ms. The local queue is no measure, since buffers on the path swallow
 the first burst. That costs round trips for which [a pin during a refill](bug-refill-burst.md) has no slack, must not throttle a receiver that is merely slow, and may hide the queue by which a link is found to be thin.
 A lane of their own for urgent snapshots would avoid those, where connections share a link fairly. Neither has been built.
+
+**A sibling, not traced.** In one real run of five, with two of five voters killed, writes waited 82 s for a voter that was being sent 54 MB, nearly all history, over 1 MB a second. Another run had 31 s.
+Its sender presumably did not know that the link was thin, or it would have left the history out.

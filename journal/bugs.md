@@ -17,6 +17,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 - [`/api/advance` accepted a revision that broke the cluster time for good](bug-advance-too-far.md)
 - [A wait advised giving up nodes that were healthy](bug-advice-names-healthy-nodes.md)
+- [A backup that ran across a recovery was torn, and replaced the last good one](bug-backup-across-recovery.md)
 - [A backup failed if its node died as it began](bug-backup-loses-its-node.md)
 - [`backup` saved another store's keys, and `restore` could write to one](bug-backup-of-another-store.md)
 - [Reads that are cancelled leak the memory for answers](bug-cancelled-reads.md)
@@ -36,6 +37,8 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [An old disk guessed at its ceilings, and a write landed below a read](bug-forgotten-ceiling.md)
 - [A heartbeat that had waited out a cut let one wrong clock move the cluster time](bug-held-heartbeat.md)
 - [In a total outage `groups` and `/readyz` said that all was well](bug-hidden-outage.md)
+- [A node that missed a merge, and a split at the same key, lost the right half's history](bug-history-behind-a-merge-and-split.md)
+- [A policy dropped the last copy of some history, on a node that had missed a split](bug-history-in-a-barred-site.md)
 - [A later boot could have a lower request incarnation](bug-incarnation-wrap.md)
 - [A sweep that a crash cut short was never finished](bug-interrupted-sweep.md)
 - [Small puts with `ignore_value` filled every disk](bug-keep-value.md)
@@ -43,6 +46,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [`restore` and `merge` put keys in sites that their policy bars](bug-keys-in-barred-sites.md)
 - [An old disk acknowledged an entry of a leader that it had helped to depose](bug-late-acknowledgement.md)
 - [A volume that was mounted under a running node was overwritten](bug-late-mount.md)
+- [A read's limit counted once for each group towards the size of its answer](bug-limit-in-each-group.md)
 - [A log that had lost its end was taken for whole](bug-log-cut-short.md)
 - [Keys that shared their first 256 bytes were never split](bug-long-prefix.md)
 - [One bad bit in Pebble's manifest rolled the store back](bug-manifest-rollback.md)
@@ -61,12 +65,15 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A recovery waited for a group that was waiting for the recovery](bug-recovery-waits-for-itself.md)
 - [A call to a missing streaming service sometimes ended with `EOF`, and no reason](bug-refused-stream.md)
 - [`restore` refused two kinds of sound backup](bug-restore-refuses-sound-backups.md)
+- [After `recover`, a healthy group answered an old revision otherwise](bug-rolled-back-revisions.md)
 - [A new leader waited for ever for a voter whose disk had been found old](bug-silent-ceiling-wait.md)
+- [Asking who has the right half's history stopped writes, or never ended](bug-silent-right-half.md)
 - [An old disk that skipped a split, and restarted, voted too early](bug-skipped-split.md)
 - [The tests of slots failed about once in 650 runs](bug-slot-test-flake.md)
 - [`check` took 0.4 s for each group, however empty](bug-slow-check.md)
 - [A node that waited for a silent voter could fail to stop gracefully](bug-slow-stop.md)
 - [Writes waited without bound on a node with a small share of the revisions](bug-small-slot.md)
+- [In one large site, nodes with no replica brought given-up voters back](bug-spare-nodes-share-continuity.md)
 - [A stamp fell in a frozen group's log](bug-stamp-falls-in-frozen-group.md)
 - [A restart just after a recovery and a split used a revision twice](bug-stamp-reused-after-a-split.md)
 - [A move of replicas had a thin site sent data that it already had](bug-stranded-by-a-move.md)
@@ -76,6 +83,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [Contention on some keys made a node refuse others](bug-throttle-contention.md)
 - [A reader whose release went unheard did not read again until the next write](bug-unheard-release.md)
 - [One policy that was out of reach let others be broken](bug-unmet-policy-hides-others.md)
+- [Two fixes to retained history waited for history that nobody needed](bug-waits-for-history-in-vain.md)
 - [A leader that was paused for 0.3 s stalled its keys for 3 s](bug-waking-leader.md)
 - [Writes were acknowledged on one disk, in a new cluster and after `recover`](bug-writes-on-one-disk.md)
 

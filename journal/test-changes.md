@@ -264,3 +264,4 @@ Each was read by somebody who had not made it.
 | `TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp` kills the node that fetches the second copy, and not the first | [Two copies now stay](bug-history-on-one-replica.md). It passes even if history counts before it is flushed. `TestFetchedHistoryIsNoCopyUntilItIsFlushed` does not. |
 | The dashboard's tests give the browser as long to start as any other step | It was slow to start on a crowded machine. No limit on the store has changed. |
 | The disaster seeds allow "compacted" for a retained revision, in a window that the recovery has announced | Those revisions [may be lost](bug-backup-across-recovery.md) or [rolled back](bug-rolled-back-revisions.md). The seeds used to accept another answer there, which was the bug. |
+| In the seeds, an operator gives up a disk that is found old only after the others have lapsed | [They cannot tell it from a survivor's](bug-given-up-nodes-serve.md), and waiting prevents a wrong answer. Seed 266 of `TestSeeds` had stopped recovering. The operator acts only 10 s after all faults, and only if the waits name nothing else. `TestUnaided` has no operator, and the wait has a marked test. |

@@ -166,3 +166,27 @@ func TestAnOldDiskThatWasFoundBeforeALapseNeedsNoOperator(t *testing.T) {
 	s.put(1, 0, bound)
 	s.checkAnswers()
 }
+
+func TestANodeWithAnOldDiskRejoinsUnaidedAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-given-up-nodes-serve.md", `the majority waits for an operator`) {
+		return
+	}
+	s := newScript(t, 1, 1, 1)
+	s.rejoinOld = s.rejoinWhenSpared
+	s.quorum(1, 2, 3)
+	m := s.byID[3]
+	copied := m.disk.clone()
+	s.put(1, 0, bound)
+	s.sleep(5 * time.Second)
+	s.crash(m)
+	mend := s.sever(2)
+	s.sleep(longOutage)
+	mend()
+	m.disk = copied
+	m.disk.old = true
+	s.boot(m, false)
+	if s.sleep(30 * time.Second); m.disk.id == 3 {
+		t.Error("the majority waits for an operator, so nobody can give the node a new ID")
+	}
+}
