@@ -19,4 +19,4 @@ beforehand, and only if it names a transaction that is rolled back there.
 The first version took the windows from the latest survey. With two recoveries at once (seed 966) one then had a key that the listing did not give as undone. They now come from the listing.
 
 **Cost.** A group gets one window around all those transactions, so the keys between theirs are refused too. It ends where the rebuilt groups resume, 1.6 s ahead of the clock, so for that long a read that names
-a fresh revision is refused as well. Reads of the present are not. A survivor that runs an older build ignores the step.
+a fresh revision is refused as well. Reads of the present are not, except for a stream of over 8 MB, whose pages name a revision. A survivor that runs an older build ignores the step.
