@@ -21,7 +21,7 @@ needed a snapshot. A read of the right half within the retention got "compacted"
 **Cost.** A split under a flood waits until the history is fetched or the replica has caught up. With the fetch withheld, 2 MB/s offered and a link of 0.5 MB/s, splits that took 0.1 s took 5 s for a voter,
 13 s for a voter in the background and 71 s for a learner that was 8 MB behind. Writes ran at no less than about half the link's rate meanwhile.
 
-A replica that has missed a split stays behind until 2 s after the sender's fetch. History that lies below a gap, or that ends before the sender's begins, can be read but not fetched, so then it stays until
+A replica that has missed a split stays behind until 2 s after the sender's fetch. History that ends before the sender's begins can be read but not fetched, so then it stays until
 that has expired or been compacted. If another voter fails meanwhile, writes wait for that too. Those of the right half then wait for the failed voter, as they do
 [whenever a restarted node has skipped a split](bug-skipped-split.md), and that window is now longer.
 

@@ -103,3 +103,42 @@ func TestAnEmptyNodeInABarredSiteIsSentNoSnapshotWhileItStaysForHistory(t *testi
 	s.expect(5*bound, left)
 	s.expectVersion(s.startReadAt(3, 2, first))
 }
+
+// Node 1 has the only copy of some history, and a snapshot leaves that below a gap. It is given nothing to fill the gap
+// with, so the others must fetch from below it.
+func TestHistoryBelowAGapIsFetchedFromABarredSite(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	mend := s.withholdHistory()
+	s.move(0, 1)
+	s.put(1, 0, bound)
+	first := s.overwrite(2)
+	s.retainAll()
+	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
+	s.quorum(3, 1, 2)
+	s.sleep(time.Second)
+	s.put(3, 0, bound)
+	s.sleep(time.Second)
+	heal := s.sever(1)
+	s.outrunLog(3, 0)
+	s.outrunLog(3, 0)
+	s.sleep(5 * time.Second)
+	s.tuning.knobs.AssumeThin = 1 << 1
+	heal()
+	s.sleep(3 * time.Second)
+	s.tuning.knobs.AssumeThin = 0
+	if s.gcThresholdOf(1) <= s.gcThresholdOf(3) || s.fetched(1, first)() != nil || s.fetched(3, first)() == nil {
+		t.Fatal("node 1 does not have the only copy below a gap")
+	}
+	left := s.barNode1()
+	s.sleep(time.Second)
+	s.network.censor(func(to *machine, m wire.Message) bool {
+		if page, ok := m.(*wire.HistoryPage); ok && to.disk.id == 1 && page.Query.Group != plan.SystemGroup && len(page.Data) > 0 {
+			t.Error("node 1 is sent history")
+		}
+		return false
+	})
+	mend()
+	s.expect(5*bound, left)
+	s.expectVersion(s.startReadAt(3, 2, first))
+}

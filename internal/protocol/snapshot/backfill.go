@@ -178,7 +178,7 @@ func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.S
 		b.Out.Send(to, wire.Client, page)
 		return
 	}
-	rest.From = max(rest.From, state.GCThreshold)
+	rest.From = max(rest.From, state.ReadableFrom(rest.UpTo))
 	thin := b.Out.Slow(to, lane) || b.Links.Capacity(to) > 0
 	page.From, page.Thin = rest.From, thin && !q.Hasten
 	size := chunksInPage * b.Knobs.ChunkBytes
@@ -236,6 +236,7 @@ func (b *Backfiller) assemble(from plan.NodeID, m *wire.HistoryPage, f *Fill) []
 
 // MayGive reports whether a replica can answer a query. It may be of the group that the asker's split off, if it has yet
 // to apply that split: the right half inherits what is closed, so it writes nothing at the revisions that are given.
+// It gives from below a gap in its own history too, since in a barred site it can never fill that.
 func (b *Backfiller) MayGive(to plan.NodeID, q *wire.HistoryQuery, state *group.State) bool {
 	rest := q.Rest
 	related := q.Era == group.Era(state.Applied.Term) && state.Plan.Replicas.Has(to) // a recovery may have undone writes
@@ -243,7 +244,7 @@ func (b *Backfiller) MayGive(to plan.NodeID, q *wire.HistoryQuery, state *group.
 		related = state.HasLineage(q.Lineage, rest.Keys) && state.Span.Start < rest.Keys.Start
 	}
 	return related && b.Sound(state, rest.UpTo) &&
-		!rest.Keys.Empty() && state.Span.Covers(rest.Keys) && max(rest.From, state.GCThreshold) < rest.UpTo &&
+		!rest.Keys.Empty() && state.Span.Covers(rest.Keys) && max(rest.From, state.ReadableFrom(rest.UpTo)) < rest.UpTo &&
 		!b.Peers.Membership().Bars(rest.Keys, plan.Nodes{to})
 }
 

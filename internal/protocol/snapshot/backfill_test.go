@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host/hosttest"
@@ -32,6 +33,20 @@ func TestOnlyASoundReplicaOfTheSameEraGivesHistory(t *testing.T) {
 		b := snapshot.Backfiller{Config: snapshot.Config{Node: &h.Node, Out: h.Out, Store: h.Store}}
 		if b.Answer(2, q, state); (len(b.Effects.Tasks) > 0) != (name == "sound") {
 			t.Errorf("%s: it reads %d pages", name, len(b.Effects.Tasks))
+		}
+	}
+}
+
+func TestHistoryIsGivenFromBelowAGapButNotAcrossOne(t *testing.T) {
+	h, state := hosttest.New(t, 1), group.New(2, keys.Users, plan.Rowaa, 1)
+	state.Plan.Replicas, state.Closed = plan.Nodes{1, 2}, 60
+	state.GCThreshold, state.Kept = 50, []group.Interval{{From: 10, To: 20}, {From: 30, To: 40}}
+	// The lowest revision that is given to a replica which has those from the first on, or zero.
+	for upTo, want := range map[kv.Revision]kv.Revision{10: 0, 11: 10, 20: 10, 21: 0, 30: 0, 31: 30, 40: 30, 41: 0, 50: 0, 51: 50} {
+		b := snapshot.Backfiller{Config: snapshot.Config{Node: &h.Node, Out: h.Out, Store: h.Store}}
+		q := &wire.HistoryQuery{Group: state.ID, Rest: mvcc.Backfill{Keys: state.Span, At: upTo, UpTo: upTo}}
+		if gives := b.MayGive(2, q, state); gives != (want != 0) || gives && state.ReadableFrom(upTo) != want {
+			t.Errorf("up to %d, it gives history: %v, from %d", upTo, gives, state.ReadableFrom(upTo))
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (p *page) Code(c *codec.Coder) {
 }
 
 // Page returns the next page of a backfill, which exceeds maxBytes by at most one version. The view must be readable
-// from b.From on. It leaves out what the receiver has: the values as of b.UpTo, and the keys that have not changed.
+// from b.From to b.UpTo. It leaves out what the receiver has: the values as of b.UpTo, and the keys that have not changed.
 func (v *View) Page(b Backfill, maxBytes int) ([]byte, error) {
 	p := page{next: b.Keys.End, at: b.UpTo}
 	err := v.store.health.do(func() error {

@@ -101,6 +101,59 @@ func TestABackfillRestoresHistory(t *testing.T) {
 	}
 }
 
+// The sender has kept two stretches of history, each below a gap, and may have begun to fill the later gap.
+func TestABackfillFromBelowAGapRestoresHistory(t *testing.T) {
+	t.Parallel()
+	for seed := range backfillSeeds() {
+		rng, what := rand.New(rand.NewPCG(seed, 2)), fmt.Sprint("seed ", seed)
+		truth, source, behind := openSmall(t, vfs.NewMem()), openSmall(t, vfs.NewMem()), openSmall(t, vfs.NewMem())
+		var rev, threshold kv.Revision
+		write := func(stores ...*Store) {
+			for range 1 + rng.IntN(15) {
+				rev++
+				writeRandomly(t, rng, rev, stores...)
+			}
+		}
+		install := func(to *Store, kept, threshold kv.Revision) {
+			importer, err := to.Import(everything)
+			must(t, err)
+			if kept > 0 {
+				importer.Keep(0, kept, threshold)
+			}
+			view := truth.View()
+			defer view.Close()
+			for _, chunk := range export(t, view.Export(everything, threshold, rev), 4000) {
+				must(t, importer.Add(chunk))
+			}
+			must(t, importer.Install(Change{Clear: []keys.Span{everything}}))
+		}
+		var stretches [2]struct{ from, to kv.Revision }
+		for i := range stretches {
+			write(truth, source)
+			stretches[i].from, stretches[i].to = threshold, rev
+			write(truth)
+			threshold = rev
+			install(source, stretches[i].to, threshold)
+		}
+		var err error
+		b := Backfill{Keys: everything, At: threshold, From: stretches[1].to, UpTo: threshold}
+		for pages := rng.IntN(6); pages > 0 && !b.Keys.Empty(); pages-- {
+			b, err = addPage(t, truth, source, b, 0)
+			must(t, err)
+		}
+
+		kept := stretches[rng.IntN(2)]
+		upTo := kept.to - kv.Revision(rng.IntN(int(kept.to-kept.from)))
+		install(behind, 0, upTo)
+		for b = (Backfill{Keys: everything, At: upTo, From: kept.from, UpTo: upTo}); !b.Keys.Empty(); {
+			b, err = addPage(t, source, behind, b, rng.IntN(2)*rng.IntN(50<<10))
+			must(t, err)
+		}
+		agree(t, what, behind, truth, kept.from, rev)
+		must(t, errors.Join(truth.Close(), source.Close(), behind.Close()))
+	}
+}
+
 // The sender has another history, from some revision on.
 func TestAWrongBackfillChangesNothingThatWasReadable(t *testing.T) {
 	t.Parallel()
