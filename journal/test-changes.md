@@ -264,4 +264,4 @@ Each was read by somebody who had not made it.
 | `TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp` kills the node that fetches the second copy, and not the first | [Two copies now stay](bug-history-on-one-replica.md). It passes even if history counts before it is flushed. `TestFetchedHistoryIsNoCopyUntilItIsFlushed` does not. |
 | The dashboard's tests give the browser as long to start as any other step | It was slow to start on a crowded machine. No limit on the store has changed. |
 | The disaster seeds allow "compacted" for a retained revision, in a window that the recovery has announced | Those revisions [may be lost](bug-backup-across-recovery.md) or [rolled back](bug-rolled-back-revisions.md). The seeds used to accept another answer there, which was the bug. |
-| In the seeds, an operator gives up a disk that is found old only after the others have lapsed | [They cannot tell it from a survivor's](bug-given-up-nodes-serve.md), and waiting prevents a wrong answer. Seed 266 of `TestSeeds` had stopped recovering. The operator acts only 10 s after all faults, and only if the waits name nothing else. `TestUnaided` has no operator, and the wait has a marked test. |
+| In the seeds, an operator gives up an old disk that lapsed nodes wait for | [They cannot tell it from a survivor's](bug-given-up-nodes-serve.md), and waiting prevents a wrong answer. That wait breaks P10, is open, and has a marked test; seed 266 of `TestSeeds` had stopped recovering. The operator acts some 10 s after all faults, and only if no lapse names another node. It does not check that the disk was first found after the lapse, so only a script guards that. No check of answers has changed, and `TestUnaided` has no operator. |
