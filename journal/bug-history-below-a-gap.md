@@ -11,7 +11,8 @@ Writes outran its link, so it was sent a snapshot without history, and [kept its
 Letting the barred replica fill its gap was not tried: that would put more keys in its site, and send them over its thin link.
 
 **Tests.** `sim.TestHistoryBelowAGapIsFetchedFromABarredSite` fails without the fix, and checks that the barred node is sent no history. `snapshot.TestHistoryIsGivenFromBelowAGapButNotAcrossOne` covers the bounds.
-`mvcc.TestABackfillFromBelowAGapRestoresHistory` compares such fetches with a store that missed nothing. In the tester's case the group now leaves the site 5 s after the link is made fast.
+`mvcc.TestABackfillFromBelowAGapRestoresHistory` compares such fetches with a store that missed nothing. In the tester's case the group now leaves the site 4 to 5 s after the link is made fast.
+It also leaves when the gap comes from the snapshot of a merge that the node missed. Until it has left, the barred replica is still sent new writes and snapshots, as before.
 
 **Cost.** None, and no format changed. History that ends before that of every other replica begins can still be read but not fetched. Its replica stays, in a barred site too, until that has expired or been compacted.
 A barred replica with a gap is also taken to have all the history, so it stays for as long as the others lack some that nobody has.
