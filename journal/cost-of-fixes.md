@@ -81,6 +81,7 @@ A store of one node
 Each node that it gives up [takes one of the 1,360 slots for good](bug-revisions-after-recovery.md).
 The rebuilt keys [cannot be read at the revisions that may be lost](bug-backup-across-recovery.md).
 Nor can [the keys around a transaction that it rolls back](bug-rolled-back-revisions.md), in any group. That takes one more step of `recover`, with a flush on every survivor, and one more field in a group's state.
+A transaction that [a survivor's reads have found committed](bug-read-since-loss.md) is no longer rolled back, so more are left `partial`.
 
 Some things that used to be accepted are refused: [a `--survive` that the founding nodes cannot meet](bug-writes-on-one-disk.md), [a name's takeover from another site](bug-names-taken-over.md),
 [a link that leads out of the data directory](bug-late-mount.md), and [a backup from over 20 years ahead](bug-advance-too-far.md). [A read whose snapshot is gone by its second round](bug-third-round.md) fails, where it began again.

@@ -46,6 +46,21 @@ func TestARevisionThatARecoveryHasLostIsNotAnsweredOtherwise(t *testing.T) {
 	}
 }
 
+// untold keeps from a recovery the outcomes that survivors know only in memory, as if they had learnt them too late.
+type untold struct{ recovery.Cluster }
+
+func (u untold) Call(calls []*recovery.Call) {
+	u.Cluster.Call(calls)
+	for _, call := range calls {
+		for i := 0; call.Report != nil && i < len(call.Report.Replicas); i++ {
+			r := &call.Report.Replicas[i]
+			r.PrepareRecords = slices.DeleteFunc(r.PrepareRecords, func(v recovery.PrepareRecord) bool {
+				return len(v.Keys) == 0 && len(v.Everywhere) > 0
+			})
+		}
+	}
+}
+
 // The right group keeps its majority, and has shown the transaction from its prepare record. The left one loses its own
 // record, so the transaction is aborted after the recovery.
 func TestARevisionThatARecoveryHasRolledBackInAHealthyGroupIsNotAnsweredOtherwise(t *testing.T) {
@@ -71,7 +86,7 @@ func TestARevisionThatARecoveryHasRolledBackInAHealthyGroupIsNotAnsweredOtherwis
 	s.expectVersion(s.startReadAt(4, 3, shown))
 	s.destroy(1, 2)
 	mend()
-	result := s.runRecovery(nil)
+	result := s.runThrough(s.givingUp(), nil, func(c recovery.Cluster) recovery.Cluster { return untold{c} })
 	if len(result.Transactions) != 1 || result.Transactions[0].Fate != recovery.RolledBack || warnsOf(result, 3, shown) {
 		t.Fatalf("the recovery said %+v", *result)
 	}

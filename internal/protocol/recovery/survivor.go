@@ -81,6 +81,22 @@ func (r *Report) Describe(local Local) bool {
 	return true
 }
 
+// DescribeCommitted adds to the last replica that was described the outcomes of its locks that it knows only in memory.
+// Reads have shown those transactions, even since the loss. The records hold no keys, as nothing has been applied.
+//
+// No such outcome comes too late for the survey that decides. One that rests on a lost node's answer is known by the end
+// of the wait after the fence, and one that rests on survivors' records alone is what the new groups find too.
+func (r *Report) DescribeCommitted(state *group.State, committed func(*group.PrepareRecord) (group.Outcome, bool)) {
+	last := &r.Replicas[len(r.Replicas)-1]
+	for lock := range state.PrepareRecords() {
+		if outcome, known := committed(lock); known && lock.Status == group.Prepared {
+			record := PrepareRecord{Request: lock.Request, Outcome: outcome, Everywhere: lock.Everywhere, Born: lock.Age.Born}
+			last.PrepareRecords = append(last.PrepareRecords, record)
+			r.size += max(1, len(codec.Marshal(&record))/bytesPerItem)
+		}
+	}
+}
+
 // addEntry notes what the next unapplied entry would do to the replica.
 func (r *Replica) addEntry(e *replica.Entry) {
 	if n := len(r.Terms); n > 0 && r.Terms[n-1].Term == e.Term {

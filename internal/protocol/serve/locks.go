@@ -104,6 +104,16 @@ func (r *readPath) statusOf(lock *group.PrepareRecord) *lockStatus {
 	return status
 }
 
+// Committed returns the outcome of a lock's transaction, if reads have found that it committed. That is in no log, and a
+// recovery must hear of it, since the records that showed it may be lost. Once one may have rolled it back, it is too late.
+func (h *Handler) Committed(lock *group.PrepareRecord) (outcome group.Outcome, known bool) {
+	status := h.reads.statuses[lock]
+	if status == nil || status.outcome.Status != group.Done || h.table.replica.State().MayUndo(lock) {
+		return group.Outcome{}, false
+	}
+	return status.outcome, true
+}
+
 func committed(lock *group.PrepareRecord, others group.Outcome) group.Outcome {
 	outcome := lock.With(others)
 	outcome.Status = group.Done
