@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
@@ -127,16 +128,24 @@ func (b *backfiller) holdsOff(s *snapshot.Incoming) (held bool) {
 		if old.inService() && b.Sound(old.state(), 0) && s.SenderNeeds(old.state(), b.Retains) {
 			old.neededAt = b.Clock.Now()
 		}
+		old.noteVote(s)
 		held = old.staysForRightHalf(s.State.Span) || held
 	}
 	return held
+}
+
+// noteVote remembers that a replica has some of the keys of a snapshot, if this node votes in that group.
+func (rep *localReplica) noteVote(s *snapshot.Incoming) {
+	if node := rep.host.node; s.State.Plan.Votes(node.Self) {
+		rep.pressedAt = node.Clock.Now()
+	}
 }
 
 // staysForRightHalf reports whether a replica must stay although the keys in a span have gone on without it. If so, it
 // says what it waits for.
 func (rep *localReplica) staysForRightHalf(left keys.Span) bool {
 	c := rep.host.node.Clock
-	if left.End >= rep.state().Span.End || rep.neededAt == 0 || c.Since(rep.neededAt) >= neededFor {
+	if left.End >= rep.state().Span.End || rep.neededAt == 0 || c.Since(rep.neededAt) >= neededFor || rep.copiesOfRight.Spared {
 		return false
 	}
 	rep.heldAt = c.Now()
@@ -150,7 +159,8 @@ func (rep *localReplica) census(left keys.Span) snapshot.Verdict {
 	if left.End >= state.Span.End || !rep.inService() || !b.Sound(state, 0) || !b.Retains(state.Resolved()) {
 		return snapshot.Leave
 	}
-	b.TakeCensus(&rep.copiesOfRight, state, keys.Span{Start: left.End, End: state.Span.End})
+	pressed := rep.pressedAt != 0 && b.Clock.Since(rep.pressedAt) < neededFor
+	b.TakeCensus(&rep.copiesOfRight, state, keys.Span{Start: left.End, End: state.Span.End}, pressed)
 	if rep.copiesOfRight.Verdict == snapshot.Stay {
 		rep.heldAt = b.Clock.Now()
 	}
@@ -163,7 +173,10 @@ func (b *backfiller) mayReplace(s *snapshot.Incoming) snapshot.Verdict {
 	if len(old) == 0 {
 		return snapshot.Leave
 	}
-	return old[len(old)-1].census(s.State.Span)
+	last := old[len(old)-1]
+	last.noteVote(s)
+	last.removal = nil // it has been added again. That news may be of other keys, whose census would keep restarting this one
+	return last.census(s.State.Span)
 }
 
 // copies answers another node's census.
@@ -181,9 +194,10 @@ func (b *backfiller) copies(to plan.NodeID, q *wire.CopiesQuery) *wire.Copies {
 			if len(m.Lacks) == maxFollowing {
 				continue
 			}
+			m.Urgent = m.Urgent || b.needsVote(state.Plan, to)
 			m.Lacks = append(m.Lacks, wire.Lack{
 				Start: state.Span.Start, Below: b.DurableFrom(state.Span, state.GCThreshold), Lineage: state.Lineage(),
-				Wanted: copiesToWaitFor(state.Plan, to), Kept: state.Kept,
+				Wanted: b.copiesToWaitFor(state.Plan, to), Kept: state.Kept,
 			})
 		}
 		held, m.Compacted = append(held, state.Span), max(m.Compacted, state.Compacted)
@@ -197,12 +211,24 @@ func (b *backfiller) copies(to plan.NodeID, q *wire.CopiesQuery) *wire.Copies {
 
 // copiesToWaitFor returns how many other copies of a group's history a node waits for before it catches up. A voter that
 // has restarted cannot join until half of the voters have checked it. So if one more failure would leave no majority, it
-// stays only for the last copy: the group would otherwise be down until that node was back, or a recovery.
-func copiesToWaitFor(p *plan.Plan, id plan.NodeID) int {
-	if p.Votes(id) && len(p.Voters)-2 < p.Voters.Majority() {
+// stays only for the last copy: the group would otherwise be down until that node was back, or a recovery. It does
+// the same if the others that are up are no majority, since writes then wait for it.
+func (b *backfiller) copiesToWaitFor(p *plan.Plan, id plan.NodeID) int {
+	if b.needsVote(p, id) || p.Votes(id) && len(p.Voters)-2 < p.Voters.Majority() {
 		return 1
 	}
 	return p.Goal.Voters.Majority()
+}
+
+// needsVote reports whether a node is a voter, and the others that may be up are no majority.
+func (b *backfiller) needsVote(p *plan.Plan, id plan.NodeID) bool {
+	others := 0
+	for _, voter := range p.Voters {
+		if voter != id && (voter == b.Self || b.Peers.Health(voter) != liveness.Down) {
+			others++
+		}
+	}
+	return p.Votes(id) && others < p.Voters.Majority()
 }
 
 func (b *backfiller) receiveCopies(from plan.NodeID, m *wire.Copies) {
