@@ -264,3 +264,4 @@ Each was read by somebody who had not made it.
 | `TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp` kills the node that fetches the second copy, and not the first | [Two copies now stay](bug-history-on-one-replica.md). It passes even if history counts before it is flushed. `TestFetchedHistoryIsNoCopyUntilItIsFlushed` does not. |
 | The dashboard's tests give the browser as long to start as any other step | It was slow to start on a crowded machine. No limit on the store has changed. |
 | The disaster seeds allow "compacted" for a retained revision, in a window that the recovery has announced | Those revisions [may be lost](bug-backup-across-recovery.md) or [rolled back](bug-rolled-back-revisions.md). The seeds used to accept another answer there, which was the bug. |
+| `chaos` allows "compacted" for a read of the past, in the keys and revisions that a recovery has announced | The same change made it fail after nearly every recovery, and `TestOperators` with it. Any other rejection still fails: `history.TestARecoveryExcusesOnlyTheRejectionsThatItAnnounced`. Round rolled-back transactions it allows one window, where the store has one for each group. |

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/lab/history"
@@ -53,6 +54,27 @@ func (r *recoveryReport) tails(seen map[string]bool) (tails []history.Tail) {
 	return tails
 }
 
+// refused returns where docs/failures.md has reads of the past refused after this recovery. It must be called before
+// tails. The report does not say which transactions' keys share a group, so one window goes round them all.
+func (r *recoveryReport) refused(seen map[string]bool) (windows []history.Window) {
+	var resumed int64
+	for _, s := range r.Spans {
+		if resumed = max(resumed, s.ResumedAt); s.MayLose && !s.System {
+			tail := history.Tail{Span: Group{Start: s.Start, End: s.End}.keys(), Above: s.KeptUpTo}
+			windows = append(windows, history.Window{Tail: tail, Below: s.ResumedAt})
+		}
+	}
+	undone := (&recoveryReport{Transactions: r.Transactions}).tails(maps.Clone(seen))
+	if len(undone) == 0 {
+		return windows
+	}
+	all := undone[0]
+	for _, t := range undone {
+		all.Start, all.End, all.Above = min(all.Start, t.Start), max(all.End, t.End), min(all.Above, t.Above)
+	}
+	return append(windows, history.Window{Tail: all, Below: resumed})
+}
+
 // recoverGroup loses two of a group's three voters for good.
 func (in *injector) recoverGroup(ctx context.Context, f history.Fault) error {
 	return in.withOwnedGroup(ctx, func(g ownedGroup) error {
@@ -95,6 +117,7 @@ func (in *injector) recoverFrom(ctx context.Context, f history.Fault, g ownedGro
 			if in.reported == nil {
 				in.reported = make(map[string]bool)
 			}
+			f.Loss.Refused = report.refused(in.reported)
 			f.Loss.Tails = report.tails(in.reported)
 			sleep(ctx, calm) // so that the survivors take writes that the lost nodes could undo
 			return err

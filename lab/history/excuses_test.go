@@ -58,3 +58,31 @@ func TestARecoveryExcusesALostDeleteOfUnknownOutcome(t *testing.T) {
 		op(20, 21, final, saw("x", "1", 5)),
 	}})
 }
+
+// A recovery has reads refused at the revisions that it may have changed. That excuses no other rejection.
+func TestARecoveryExcusesOnlyTheRejectionsThatItAnnounced(t *testing.T) {
+	const compacted = "etcdserver: mvcc: required revision has been compacted"
+	recovery := Fault{Name: "recover", Loss: &Loss{Since: ms(10), Refused: []Window{{Tail{Span{"m", "z"}, 5}, 9}}}}
+	for name, c := range map[string]struct {
+		key, err string
+		at       int64
+		early    bool
+		want     []Promise
+	}{
+		"announced":           {"x", compacted, 6, false, nil},
+		"another key":         {"a", compacted, 6, false, []Promise{Errors}},
+		"a kept revision":     {"x", compacted, 5, false, []Promise{Errors}},
+		"a later revision":    {"x", compacted, 9, false, []Promise{Errors}},
+		"before the recovery": {"x", compacted, 6, true, []Promise{Errors}},
+		"another error":       {"x", "etcdserver: mvcc: required revision is a future revision", 6, false, []Promise{Errors}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			read := op(20, 21, at(c.at), refused)
+			if c.early {
+				read = op(1, 2, at(c.at), refused)
+			}
+			read.Gets, read.Error, read.Rejected = []string{c.key}, c.err, true
+			expect(t, &History{Faults: []Fault{recovery}, FaultsUnknown: true, Ops: []Op{read}}, c.want...)
+		})
+	}
+}

@@ -173,10 +173,13 @@ func (h *History) checkConditions(v *Verdict) {
 }
 
 // checkRejections checks that no request was blamed for an error. Each is valid, and reads at no
-// revision but those of recent, acknowledged writes, so no fault excuses that.
+// revision but those of recent, acknowledged writes, so no fault excuses that. Only a recovery
+// may make such a revision unreadable, where it has said so.
 func (h *History) checkRejections(v *Verdict) {
 	for i := range h.Ops {
-		if op := &h.Ops[i]; op.Rejected {
+		op := &h.Ops[i]
+		announced := func(f Fault) bool { return f.Loss != nil && f.Loss.refuses(op) }
+		if op.Rejected && !slices.ContainsFunc(h.Faults, announced) {
 			v.violate("a valid request was rejected", op.String())
 		}
 	}
