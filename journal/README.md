@@ -98,6 +98,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [sixth-audit](sixth-audit.md) | All 66 promises, now with power cuts, wrong clocks, clean stops and real etcd. Nine are broken. |
 | [seventh-audit](seventh-audit.md) | All 66 again, on later fixes. Twelve are broken, three of them only on a starved machine. |
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
+| [hour-of-chaos](hour-of-chaos.md) | A later hour: one lost write, and late requests and slow pins during refills. |
 | [repair](repair.md) | How tests inject disk faults from outside the server, and how long repairs take. |
 | [first-use](first-use.md) | What following the guides as a new user found. |
 | [outside-review](outside-review.md) | The 17 defects that an outside review found, where each is described, and what fixing them cost. |
