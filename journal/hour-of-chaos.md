@@ -54,6 +54,8 @@ those keys, and ended at 01.9, 02.3 and 03.0. It ended at 03.6.
 
 That the refill is what slowed the nodes is a coincidence in time, eight times out of eight, and not an experiment. Whether they lacked CPU or the disk is not known.
 The disk is not the whole cause: with its data in memory, a run of five `recover-cluster` on 37d47dd4 still had two requests late, by up to 2.15 s. Its cores were about 80% busy then, and its longest change took 8.3 s.
+A second such run, of two recoveries, had 3,857 requests late or failed (by up to 9.3 s) and three slow pins (up to 23.2 s). The recorder stalled 11 times, nodes' health worsened 633 times in 40 s,
+and other work was seen on its cores just afterwards. It was not traced further.
 
 ## Late requests beside silent nodes
 
