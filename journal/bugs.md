@@ -101,6 +101,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md)
 - [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md)
 - [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)
+- [`recover` rolled back a transaction that clients had read since the loss](bug-read-since-loss.md)
 - [`recover` left transactions in part without naming them, and applied one that was refused](bug-recover-torn-transactions.md)
 - [A refill started hundreds of moves at once, and a pin waited behind them](bug-refill-burst.md)
 - [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md)

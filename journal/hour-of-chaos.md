@@ -13,7 +13,7 @@ up to 300 ms. Neither CPU nor syncs were recorded. There were 236 faults and 2,4
 | --- | --- | --- | --- |
 | 1 no acknowledged write is lost | 1,260,920 | 5 | [one write](#the-lost-write) |
 | 2 each key is linearizable | 5,304,734 | 1 | the same |
-| 2 all is strictly serializable | 1,451,540 | 1 | the same, presumably |
+| 2 all is strictly serializable | 1,451,540 | 1 | the same |
 | headers are an exact order | 1,509,295 | 5 | the same |
 | 5 a switch delays at most 2 s | 392,107 | 1,358 | 1,314 out of memory, 37 in refills, 7 beside silent nodes |
 | 5 served within 2 s of a fault | 709,245 | 1 | a refill |
@@ -23,7 +23,7 @@ Every other row was kept.
 
 ## The lost write
 
-A transfer's write to `chaos-1/5/0106/a1`, sent just before the `recover-group` of 05:52:13. TODO(lead): its cause and its fix.
+A transfer's write to `chaos-1/5/0106/a1`, sent just before the `recover-group` of 05:52:13. Clients read it from a healthy group after the loss, and `recover` listed it and rolled it back. That is [fixed in part](bug-read-since-loss.md).
 
 ## Out of memory
 
