@@ -38,6 +38,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A heartbeat that had waited out a cut let one wrong clock move the cluster time](bug-held-heartbeat.md)
 - [In a total outage `groups` and `/readyz` said that all was well](bug-hidden-outage.md)
 - [A node that missed a merge, and a split at the same key, lost the right half's history](bug-history-behind-a-merge-and-split.md)
+- [A barred site could not hand over history that a snapshot had left below a gap](bug-history-below-a-gap.md)
 - [A policy dropped the last copy of some history, on a node that had missed a split](bug-history-in-a-barred-site.md)
 - [A later boot could have a lower request incarnation](bug-incarnation-wrap.md)
 - [A sweep that a crash cut short was never finished](bug-interrupted-sweep.md)
