@@ -83,7 +83,8 @@ func TestExcessIsRefusedWithoutWaitingForTheLoop(t *testing.T) {
 	<-stuck
 
 	const excess = 100
-	outcomes := make(chan error, admission.MaxLoopQueue+excess)
+	const tooLate = 300 * time.Millisecond // an overloaded node refuses what has waited for so long
+	began, outcomes := time.Now(), make(chan error, admission.MaxLoopQueue+excess)
 	for range cap(outcomes) {
 		go func() {
 			_, err := l.Txn(t.Context(), &kv.Txn{Then: []kv.Op{{Span: put.Then[0].Span}}})
@@ -95,10 +96,13 @@ func TestExcessIsRefusedWithoutWaitingForTheLoop(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	}
+	if len(l.requests) != admission.MaxLoopQueue || len(outcomes) > 0 {
+		t.Errorf("%d requests are queued, and %d more have ended", len(l.requests), len(outcomes))
+	}
 	l.Deliver(2, wire.Control, new(wire.Packet)) // finds room
 	close(release)
 	for range admission.MaxLoopQueue {
-		if err := <-outcomes; err != nil {
+		if err := <-outcomes; err != nil && !(errors.Is(err, kv.ErrOverloaded) && time.Since(began) > tooLate) {
 			t.Fatal(err)
 		}
 	}
