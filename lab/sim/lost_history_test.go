@@ -15,12 +15,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
-// lostHistory marks a test in which a read of a retained revision is told that it has been compacted.
-func lostHistory(t *testing.T) bool {
-	t.Helper()
-	return knownbug.Fails(t, "bug-history-on-one-replica.md", `has been compacted`)
-}
-
 // withOneKeeperOfFive returns a cluster that is led by node 3, in which node 1 alone has the revision that is returned.
 func withOneKeeperOfFive(t *testing.T) (*script, kv.Revision) {
 	s := newScript(t, 1, 1, 1, 1, 1)
