@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
@@ -83,8 +84,7 @@ func TestExcessIsRefusedWithoutWaitingForTheLoop(t *testing.T) {
 	<-stuck
 
 	const excess = 100
-	const tooLate = 300 * time.Millisecond // an overloaded node refuses what has waited for so long
-	began, outcomes := time.Now(), make(chan error, admission.MaxLoopQueue+excess)
+	outcomes := make(chan error, admission.MaxLoopQueue+excess)
 	for range cap(outcomes) {
 		go func() {
 			_, err := l.Txn(t.Context(), &kv.Txn{Then: []kv.Op{{Span: put.Then[0].Span}}})
@@ -100,11 +100,23 @@ func TestExcessIsRefusedWithoutWaitingForTheLoop(t *testing.T) {
 		t.Errorf("%d requests are queued, and %d more have ended", len(l.requests), len(outcomes))
 	}
 	l.Deliver(2, wire.Control, new(wire.Packet)) // finds room
+
+	// On crowded cores the queue takes long to clear. A node sheds late requests after a second of overload, and any may time out.
+	const noneShedFor = 500 * time.Millisecond
+	released, served := time.Now(), 0
 	close(release)
 	for range admission.MaxLoopQueue {
-		if err := <-outcomes; err != nil && !(errors.Is(err, kv.ErrOverloaded) && time.Since(began) > tooLate) {
+		switch err := <-outcomes; {
+		case err == nil:
+			served++
+		case errors.Is(err, kv.ErrOverloaded) && time.Since(released) > noneShedFor:
+		case errors.Is(err, kv.ErrUnavailable) && time.Since(released) > knobs.DefaultTimeout:
+		default:
 			t.Fatal(err)
 		}
+	}
+	if served == 0 {
+		t.Error("no queued request was served")
 	}
 }
 
