@@ -16,3 +16,5 @@ It also leaves when the gap comes from the snapshot of a merge that the node mis
 
 **Cost.** None, and no format changed. History that ends before that of every other replica begins can still be read but not fetched. Its replica stays, in a barred site too, until that has expired or been compacted.
 A barred replica with a gap is also taken to have all the history, so it stays for as long as the others lack some that nobody has.
+
+**Still open.** `sim.TestABarredSiteHandsOverHistoryThatEndsBeforeTheOthersBegins` shows that wait, and is marked as expected to fail. The revisions between the barred replica's older history and the others' are lost with two disks.

@@ -30,3 +30,4 @@ A lane of their own for urgent snapshots would avoid those, where connections sh
 
 **A sibling, not traced.** In one real run of five, with two of five voters killed, writes waited 82 s for a voter that was being sent 54 MB, nearly all history, over 1 MB a second. Another run had 31 s.
 Its sender presumably did not know that the link was thin, or it would have left the history out.
+`sim.TestWritesDoNotWaitForTheHistoryInAVotersSnapshot` shows that this would be enough, and is marked as expected to fail. With one of three voters down, writes wait 21 s for 21 MB over such a link, and 0.3 s if it is known to be thin.

@@ -32,3 +32,13 @@ Nothing with several sites, or while every member is a peer, as in a site of up 
 
 - Voters that have lapsed, in a cluster where no group has kept a majority, wait for every member. A spare node used to let them off, which was the bug.
 - A node that runs short exchanges heartbeats with every member, 10 s at a time. If it has restarted and is not yet confirmed by all its peers, it then needs the word of every member for that.
+- Nodes with no replica lapse after an outage of 15 to 20 s, and not 30. See below.
+
+## Still open: a short outage leaves spare nodes out while a member is dead
+
+A tester found it, on real processes, in two runs of two. In one site of 16, one node with no replica was dead. The six with replicas were killed, and started 19 or 22 s later. Every group served at once,
+but four or five of the others stayed out of service. They said that they had not heard from a majority of the sites, and named nobody. `remove` of the dead node ended that in 0.2 s.
+Outages of 8 and 15 s did no harm, nor did one of 22 s with no dead member. Before this fix 22 s did none either, and 35 s did.
+
+A node with no replica now has only the share that it was last given, which may have some 15 s left. Once that has run out, one beside a dead node asks every member. The restarted voters' leases do not reach back far enough,
+and the dead one never answers. No fix has been tried. `sim.TestSpareNodesBesideADeadOneServeAfterAShortOutage` is marked as expected to fail.

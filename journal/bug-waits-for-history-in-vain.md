@@ -25,3 +25,4 @@ That peer presumes nothing older to be retained. No jump of the clocks makes tha
 
 That test can also show a wait of 5 s, which has another cause and remains. A new leader that lacks history asks a follower to send the snapshot. The follower may not until it has applied an entry of that term,
 which here needs the receiver's vote. The leader then sends it itself.
+`sim.TestANewLeaderThatLacksHistoryIsPromptWithASnapshotThatItsWritesNeed` shows that alone, and is marked as expected to fail: the receiver catches up in 5.7 s, and in 0.9 s if no replica lacks history. No fix has been tried.

@@ -49,6 +49,7 @@ A store of one node
 | [No running node saw the start of an outage,](bug-history-on-one-replica.md) so moves, splits and merges wait for history that may have expired. | A round trip to a node that did, or else one retention of running time. |
 | [A node returns from a pause or a cut of over 20 s.](bug-one-wrong-clock.md) | Its heartbeats. It refuses clients until another node has checked its clock. |
 | [There has been no majority anywhere for 30 s.](bug-given-up-nodes-serve.md) | Every member, however large the cluster, with a disk that is neither empty nor old; or `recover --lost NODE`. For some 10 s every node then exchanges heartbeats with every other. |
+| [In one large site, all the nodes with replicas have been down for over about 15 s,](bug-spare-nodes-share-continuity.md) so some of those with none wait, while the groups serve. | Every member, or `remove` of those that are dead. |
 | [`recover` has given up most of the sites.](bug-given-up-nodes-serve.md) | 32 s, while the survivors serve. |
 | [A node has heard nobody for a while,](bug-held-heartbeat.md) and holds requests for its clock. | One more heartbeat: 0.1 s. |
 | [Every voter's syncs are slow,](bug-slow-disk-elections.md) so a round of voting is stretched. | Those syncs, or 20 s. |

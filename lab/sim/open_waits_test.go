@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+// In one site, a node with no replica is dead. All those with replicas are down for well under the 30 s of a lease.
+func TestSpareNodesBesideADeadOneServeAfterAShortOutage(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-spare-nodes-share-continuity.md", `have no replica, and still do not serve`) {
+		return
+	}
+	s := newScript(t, 10)
+	ring := s.ringOf()
+	voters, dead := ring[:3], ring[6]
+	s.quorum(voters...)
+	s.crash(s.byID[dead])
+	s.sleep(15 * time.Second)
+	for _, id := range voters {
+		s.crash(s.byID[id])
+	}
+	s.sleep(22 * time.Second)
+	s.bootAll(voters...)
+	s.sleep(20 * time.Second)
+	s.put(voters[0], 0, bound)
+	serves := func(id plan.NodeID) bool { return id == dead || s.byID[id].process.host.Serving() }
+	if out := slices.DeleteFunc(slices.Clone(ring[3:]), serves); len(out) > 0 {
+		t.Errorf("nodes %v have no replica, and still do not serve", out)
+	}
+}
+
+// Node 1's older history ends before that of nodes 2 and 3 begins. What lay between is lost with the disks of nodes 4 and 5.
+func TestABarredSiteHandsOverHistoryThatEndsBeforeTheOthersBegins(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-history-below-a-gap.md", `the policy still waits for node 1's history`) {
+		return
+	}
+	s := newScript(t, 1, 1, 1, 1, 1)
+	mend := s.withholdHistory()
+	s.quorum(4, 1, 5)
+	s.put(4, 0, bound)
+	s.retainAll()
+	first := s.overwrite(2)
+	heal := s.sever(1)
+	s.outrunLog(4, 0)
+	between := s.clients.workload.modified[0]
+	s.outrunLog(4, 0)
+	s.sleep(5 * time.Second)
+	s.tuning.knobs.AssumeThin = 1<<1 | 1<<2 | 1<<3
+	s.quorum(4, 1, 2, 3, 5)
+	heal()
+	s.sleep(3 * time.Second)
+	s.tuning.knobs.AssumeThin = 0
+	s.quorum(3, 1, 2, 4, 5)
+	for _, id := range (plan.Nodes{4, 5}) {
+		s.crash(s.byID[id])
+		s.enrol(s.byID[id])
+	}
+	if s.fetched(1, first)() != nil || s.fetched(2, first)() == nil || s.fetched(3, first)() == nil {
+		t.Fatal("node 1 does not have the only copy")
+	}
+	for _, id := range (plan.Nodes{1, 2, 3}) {
+		if s.fetched(id, between)() == nil {
+			t.Fatalf("node %d has what lay between", id)
+		}
+	}
+	left := s.barNode1()
+	mend()
+	s.sleep(10 * bound)
+	s.put(3, 0, bound)
+	s.expectVersion(s.startReadAt(3, 2, first))
+	if b := s.leaders()[keys.Users.Start].Blocker(); b.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{1}}) {
+		t.Fatal("the policy still waits for node 1's history: ", left())
+	}
+	s.expect(bound, left)
+}
+
+// Two voters of five are lost just as node 1 returns, and it needs a snapshot. Whichever of nodes 2 and 3 is elected can
+// commit nothing without it. If that one lacks history it asks the other to send the snapshot, which the other may not yet do.
+func TestANewLeaderThatLacksHistoryIsPromptWithASnapshotThatItsWritesNeed(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-waits-for-history-in-vain.md", `under a leader that lacks history`) {
+		return
+	}
+	catchUp := func(lacksHistory bool) time.Duration {
+		s := newScript(t, 1, 1, 1, 1, 1)
+		mend := s.withholdHistory()
+		s.move(0, 4, 1, 5)
+		s.put(4, 0, bound)
+		s.retainAll()
+		s.overwrite(2)
+		s.addWithoutHistory(plan.Nodes{4, 1, 5}, 2, 3)
+		if !lacksHistory {
+			mend()
+		}
+		s.quorum(4, 1, 2, 3, 5)
+		heal := s.sever(1)
+		s.outrunLog(4, 0)
+		s.sleep(5 * time.Second)
+		s.crash(s.byID[4])
+		s.crash(s.byID[5])
+		heal()
+		began := s.now
+		s.expect(5*bound, s.caughtUp(1))
+		took := s.now - began
+		s.put(2, 0, bound)
+		return took
+	}
+	if usual, lacking := catchUp(false), catchUp(true); usual > bound {
+		t.Errorf("node 1 caught up in %v, though every replica had all the history", usual)
+	} else if lacking > bound {
+		t.Errorf("node 1 caught up in %v under a leader that lacks history, and otherwise in %v", lacking, usual)
+	}
+}
+
+// Node 3 has missed 20 MiB of overwrites of one key, whose last value is small. It returns behind a link whose limit nobody
+// knows, just as node 2 is lost.
+func TestWritesDoNotWaitForTheHistoryInAVotersSnapshot(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-snapshot-ahead-of-entries.md", `for a snapshot of \d{8} bytes`) {
+		return
+	}
+	wait := func(knownThin bool) (took time.Duration, sent int) {
+		s := newScript(t, 1, 1, 1)
+		s.quorum(1, 2, 3)
+		s.put(1, 0, bound)
+		s.retainAll()
+		heal := s.sever(3)
+		s.overwrite(0)
+		s.overwrite(0)
+		s.put(1, 0, bound)
+		s.sleep(5 * time.Second)
+		s.network.capacity.limit(2, 1e6, 0)
+		if knownThin {
+			s.tuning.knobs.AssumeThin = 1 << 3
+		}
+		s.network.censor(func(_ *machine, m wire.Message) bool {
+			if chunk, ok := m.(*wire.Chunk); ok {
+				sent += len(chunk.Data)
+			}
+			return false
+		})
+		s.crash(s.byID[2])
+		heal()
+		began := s.now
+		for s.now < began+time.Minute {
+			put := s.startPuts(1, 1)
+			if s.expect(10*bound, s.clients.idle); put.err == nil {
+				break
+			}
+			s.sleep(50 * time.Millisecond)
+		}
+		return s.now - began, sent
+	}
+	known, _ := wait(true)
+	if unknown, sent := wait(false); known > bound {
+		t.Errorf("writes waited %v, though the link was known to be thin", known)
+	} else if unknown > bound {
+		t.Errorf("writes waited %v for a snapshot of %d bytes, and %v if the link was known to be thin", unknown, sent, known)
+	}
+}
