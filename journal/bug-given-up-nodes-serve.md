@@ -91,3 +91,7 @@ Their disks and all that they hear are the same in both cases, so any rule that 
 
 Such a node goes by the plans that it knew, so a replica that a survivor was given during its absence does not stop it. Likewise a node that has lapsed asks only the members
 that it knows of, so it is not stopped if every survivor joined during its absence. These two have no tests of their own.
+
+**After a long outage, the advice can name a healthy voter.** A tester found that on real processes, in two runs of two. In one site of 16 with a dead spare node, two voters of each group were down for 35 s.
+The third had lapsed, and rightly named the dead node. But the restarted voters, and `groups`, named that third voter, with the advice to run `recover --lost` for it if its disk was lost. The advice was not followed.
+No fix has been tried. `sim.TestRestartedVotersNameTheDeadNodeThatALapsedVoterWaitsFor` is expected to fail.

@@ -166,3 +166,31 @@ func TestWritesDoNotWaitForTheHistoryInAVotersSnapshot(t *testing.T) {
 		t.Errorf("writes waited %v for a snapshot of %d bytes, and %v if the link was known to be thin", unknown, sent, known)
 	}
 }
+
+// In one site, a node with no replica is dead. Two voters of three return from a long absence, in which the third has lapsed.
+// It waits for the dead node, and they wait for it. An operator is advised to give up whichever node a wait names.
+func TestRestartedVotersNameTheDeadNodeThatALapsedVoterWaitsFor(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-given-up-nodes-serve.md", `names a voter that is up, and not the dead node`) {
+		return
+	}
+	s := newScript(t, 10)
+	ring := s.ringOf()
+	restarted, lapsed, dead := ring[:2], ring[2], ring[6]
+	s.quorum(ring[:3]...)
+	s.crash(s.byID[dead])
+	s.sleep(15 * time.Second)
+	for _, id := range restarted {
+		s.crash(s.byID[id])
+	}
+	s.sleep(longOutage)
+	s.bootAll(restarted...)
+	s.sleep(10 * time.Second)
+	for _, id := range restarted {
+		for _, b := range s.byID[id].process.host.Status().Blocked {
+			if b.Nodes.Has(lapsed) && !b.Nodes.Has(dead) {
+				t.Errorf("node %d names a voter that is up, and not the dead node: %+v", id, b)
+			}
+		}
+	}
+}
