@@ -86,3 +86,23 @@ func TestARecoveryExcusesOnlyTheRejectionsThatItAnnounced(t *testing.T) {
 		})
 	}
 }
+
+func TestARejectionThatARecoveryAnnouncedIsNoFailureButMustBePrompt(t *testing.T) {
+	loss := &Loss{Since: ms(10), Refused: []Window{{Tail{Span{"m", "z"}, 5}, 9}}}
+	recovery := Fault{Name: "recover", Start: ms(5), End: ms(15), Recovered: ms(20), Loss: loss}
+	for name, c := range map[string]struct {
+		at   int64
+		took int
+		want int // broken rows
+	}{
+		"announced":     {6, 1, 0},
+		"late":          {6, 3_000, 1},
+		"not announced": {9, 1, 2},
+	} {
+		read := op(60_000, 60_000+c.took, at(c.at), refused)
+		read.Gets, read.Error, read.Rejected = []string{"x"}, "required revision has been compacted", true
+		if got := broken(Check(&History{Faults: []Fault{recovery}, Ops: []Op{read}})); len(got) != c.want {
+			t.Errorf("%s: %q are broken", name, got)
+		}
+	}
+}

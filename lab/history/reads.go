@@ -177,9 +177,7 @@ func (h *History) checkConditions(v *Verdict) {
 // may make such a revision unreadable, where it has said so.
 func (h *History) checkRejections(v *Verdict) {
 	for i := range h.Ops {
-		op := &h.Ops[i]
-		announced := func(f Fault) bool { return f.Loss != nil && f.Loss.refuses(op) }
-		if op.Rejected && !slices.ContainsFunc(h.Faults, announced) {
+		if op := &h.Ops[i]; op.Rejected && !h.refusedAsAnnounced(op) {
 			v.violate("a valid request was rejected", op.String())
 		}
 	}
