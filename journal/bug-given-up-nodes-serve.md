@@ -67,6 +67,7 @@ the cluster, the voters and what becomes of each lost node, and `TestAnAnswerFro
   At first that held for every old disk, and seed 24 of `TestLagging` never recovered from one beside a late mount. A machine that is found with its old disk every 3 s, from before the lapse, has run no recovery,
   so that now counts as an answer (`TestAnOldDiskThatWasFoundBeforeALapseNeedsNoOperator`). A node therefore calls its silent peers about their disks once it has under 15 s of its lease left.
   That helps only the nodes that could call it. A tester showed on real processes that one which was cut off or paused meanwhile still waits for `recover`; the simulation's calls ignore cuts, so its seeds miss that.
+  The audit's `old-disk-removed` now needs `recover` for that reason: one node was cut off for 74 s, and the others then all restarted, one from an old disk. It used to serve in 3 s. The fix was kept, since the old bug gave stale reads.
 - **In a large cluster one dead machine then stops all the others,** where only its peers waited: `TestNodesThatHaveLapsedWaitForAMemberThatTheyDidNotWatch`. And for some 10 s after such an outage
   every node exchanges heartbeats with every other. With 200 simulated nodes that is 199 peers in place of 10, and all served after 0.6 s in place of 0.3 s. It has not been tried with more.
 - A node that returns from over 30 s away takes part a round trip later.

@@ -16,6 +16,13 @@ several cases, each of which names what ends it, and they add fields to several 
 
 In the first comparison the machine's host took CPU from the first and third pairs, and more from the old build. In the second it did from the old build's first run, and the new one's last.
 
+The last comparison was at half the rate and half the length, again with no failure and no wrong answer. The host took most CPU from the old build's first run, and the new one's first two.
+
+| | mean, ms | p99, ms | node CPU, µs an operation |
+| --- | --- | --- | --- |
+| eb287c6 | 30.8, 25.7, 25.7 | 218, 204, 206 | 395, 410, 411 |
+| at 9dba461d | 28.3, 26.7, 25.3 | 212, 210, 206 | 413, 405, 417 |
+
 That workload has no transactions over many groups. **Those are much slower now:** 64 loaders that write to 30 groups at a time fell from 260 to 78 a second, and at 60 groups from 105 to 28,
 [so that they stall nobody else](bug-one-client-stalls.md). With three voters, a flood of writes [runs at the thin link's rate](bug-background-voter.md). A drain [takes about twice as long](bug-refill-burst.md), and so does evening out a site. Behind a thin link a drain also [waits for a second copy of the history](bug-history-on-one-replica.md): 35 to 60 s for 41 MiB at 17 Mbit/s, where it took 2 s.
 A flood gets [at most half of a thin link](bug-background-voter.md) while the voter behind it moves.
