@@ -265,6 +265,6 @@ Each was read by somebody who had not made it.
 | The dashboard's tests give the browser as long to start as any other step | It was slow to start on a crowded machine. No limit on the store has changed. |
 | The disaster seeds allow "compacted" for a retained revision, in a window that the recovery has announced | Those revisions [may be lost](bug-backup-across-recovery.md) or [rolled back](bug-rolled-back-revisions.md). The seeds used to accept another answer there, which was the bug. |
 | In the seeds, an operator gives up an old disk that lapsed nodes wait for | [They cannot tell it from a survivor's](bug-given-up-nodes-serve.md), and waiting prevents a wrong answer. That wait breaks P10, is open, and has a marked test; seed 266 of `TestSeeds` had stopped recovering. The operator acts some 10 s after all faults, and only if no lapse names another node. It does not check that the disk was first found after the lapse, so only a script guards that. No check of answers has changed, and `TestUnaided` has no operator. |
-| `chaos` allows "compacted" for a read of the past, in the keys and revisions that a recovery has announced | The same change made it fail after nearly every recovery, and `TestOperators` with it. Any other rejection still fails: `history.TestARecoveryExcusesOnlyTheRejectionsThatItAnnounced`. Round rolled-back transactions it allows one window, where the store has one for each group. Such a refusal is no failed request for the rows on time either, but must still come within the bound. |
+| `chaos` allows "compacted" for a read of the past, in the keys and revisions that a recovery has announced | The same change made it fail after nearly every recovery, and `TestOperators` with it. Any other rejection still fails: `history.TestARecoveryExcusesOnlyTheRejectionsThatItAnnounced`. Round rolled-back transactions it allows one window, where the store has one for each group. `partial` ones widened that at first, which the second reader mended (`chaos.TestOnlyTransactionsThatAreUndoneAnnounceRefusals`). Such a refusal is no failed request for the rows on time either, but must still come within the bound. |
 | The test of a revision that a recovery rolls back hides the survivors' outcomes from it | [Such a transaction is now kept](bug-read-since-loss.md), so the case would not arise. The assertions are the same. |
 | `TestExcessIsRefusedWithoutWaitingForTheLoop` lets a queued request be refused once the loop has run again for 500 ms, or time out after 8 s | An overloaded node sheds such requests by design. Under the race detector the test failed so in 12 runs of 12 that shared one core, and by the timeout with 28. It now also checks that the queue is full, that no more than the excess was refused at once, and that some of the rest are served. |

@@ -19,7 +19,7 @@ type recoveryReport struct {
 		ResumedAt  int64 `json:"resumed_at"`
 	}
 	Transactions []struct {
-		ID              string
+		ID, Fate        string
 		Revision        int64
 		WithoutEffectOn []struct {
 			Start string
@@ -64,7 +64,13 @@ func (r *recoveryReport) refused(seen map[string]bool) (windows []history.Window
 			windows = append(windows, history.Window{Tail: tail, Below: s.ResumedAt})
 		}
 	}
-	undone := (&recoveryReport{Transactions: r.Transactions}).tails(maps.Clone(seen))
+	var aborted recoveryReport
+	for _, t := range r.Transactions {
+		if t.Fate == "rolled-back" || t.Fate == "in-doubt" {
+			aborted.Transactions = append(aborted.Transactions, t)
+		}
+	}
+	undone := aborted.tails(maps.Clone(seen))
 	if len(undone) == 0 {
 		return windows
 	}
