@@ -42,3 +42,5 @@ dispute, and may take one for ended when newer nodes do not, which then shows as
 other replica before a check, nothing is left to differ from. A party to a dispute that has fallen behind the log in spite of that takes no part until it is settled, and so cannot be the one that is trusted.
 `shapeshift recover` ends a dispute in a group that it recovers, for the replica that it carries on from. It says beforehand that anything in that group may be wrong
 (`TestARecoveryFromOneSideOfADisputeSaysSo`), but cannot be told which survivor to take. Replicas that came by snapshot before this change count as first-hand.
+
+**Who found the later cases.** A reviewer who read the whole change found the two ways of stopping the group for good, and the backup that waited. Testers found the rest, as said above.

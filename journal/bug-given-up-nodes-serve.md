@@ -96,3 +96,5 @@ that it knows of, so it is not stopped if every survivor joined during its absen
 **After a long outage, the advice can name a healthy voter.** A tester found that on real processes, in two runs of two. In one site of 16 with a dead spare node, two voters of each group were down for 35 s.
 The third had lapsed, and rightly named the dead node. But the restarted voters, and `groups`, named that third voter, with the advice to run `recover --lost` for it if its disk was lost. The advice was not followed.
 No fix has been tried. `sim.TestRestartedVotersNameTheDeadNodeThatALapsedVoterWaitsFor` is expected to fail.
+
+**Who found the later cases.** A reviewer who read the whole change found the frozen loop. The old disk and the unwatched survivor were found by reading too, and then shown in the simulation.
