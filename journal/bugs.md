@@ -123,6 +123,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A restart while another of three voters is down stops the group](bug-restart-outage.md)
 - [A snapshot over a link of unknown capacity holds up other groups' entries](bug-snapshot-ahead-of-entries.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
+- [A leader that woke from a pause proposed voters in too few sites](bug-woken-leader-voters.md)
 
 ## Found by the simulation
 
