@@ -76,3 +76,18 @@ and readers there. `chaos` keeps four prefixes pinned, and [pinned groups queue 
 At 06:01:25 one site's uncapped link was [judged full](bug-stuck-switch.md) as well, at 3 Mbit/s. The logs do not say which group a pin waited for last.
 
 These pins covered small groups, and far fewer than those that are slow in the simulation. **No test shows this case.** A script for it was begun, and did not get as far as the refill.
+
+## The hour after the last fixes
+
+It was run once more, on 9dba461d, with eight cores and the disk to itself. **It lost no write and gave no wrong answer, but still exited with 1.** There were 239 faults and 1,757,433 requests, of which 1,528,163 were answered.
+The recorder never stalled. Recoveries announced the loss of up to 14,103 writes.
+
+| row | checked | broken | the worst |
+| --- | --- | --- | --- |
+| 5 a switch delays at most 2 s | 394,190 | 18, in two bursts | 2.63 s; 1.19 s on unshared keys |
+| 5 served within 2 s of a fault | 718,266 | 6, in one burst | 2.64 s; 1.73 s on unshared keys |
+| a change is carried out | 2,113 | 4 pins | 13.3 s |
+
+All 24 late requests were for contended keys, beside pins that were under way. They were not traced further. An earlier run, on 189291ec, was interrupted within half an hour and left no result.
+
+On that commit 16,000 new seeds of ten families lost no write and gave no wrong answer. [One](bug-woken-leader-voters.md) failed another check. `TestSeeds`, `TestCongested` and `TestGivenUp` did not finish their shares.
