@@ -268,3 +268,20 @@ Each was read by somebody who had not made it.
 | `chaos` allows "compacted" for a read of the past, in the keys and revisions that a recovery has announced | The same change made it fail after nearly every recovery, and `TestOperators` with it. Any other rejection still fails: `history.TestARecoveryExcusesOnlyTheRejectionsThatItAnnounced`. Round rolled-back transactions it allows one window, where the store has one for each group. `partial` ones widened that at first, which the second reader mended (`chaos.TestOnlyTransactionsThatAreUndoneAnnounceRefusals`). Such a refusal is no failed request for the rows on time either, but must still come within the bound. |
 | The test of a revision that a recovery rolls back hides the survivors' outcomes from it | [Such a transaction is now kept](bug-read-since-loss.md), so the case would not arise. The assertions are the same. |
 | `TestExcessIsRefusedWithoutWaitingForTheLoop` lets a queued request be refused once the loop has run again for 500 ms, or time out after 8 s | An overloaded node sheds such requests by design. Under the race detector the test failed so in 12 runs of 12 that shared one core, and by the timeout with 28. It now also checks that the queue is full, that no more than the excess was refused at once, and that some of the rest are served. |
+
+## With the cluster version and the simulation's verbs
+
+## With the founding note and new stores
+
+## With the membership lease
+
+## With keys in doubt
+
+## With history on every voter
+
+## With Watch
+
+## With Auth
+
+## With the operators' faults
+
