@@ -195,7 +195,7 @@ func TestNewNodesGetTheirShareAndThenNothingMoves(t *testing.T) {
 	clear(s.sent)
 	s.snapshot = 0
 	s.run(10*time.Second, nil)
-	delete(s.sent, "*wire.LoadReport")
+	delete(s.sent, "*advice.LoadReport")
 	if len(s.sent) > 0 || s.snapshot > 0 {
 		t.Errorf("idle groups sent %v, and made %d replicas", s.sent, s.snapshot)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
@@ -222,7 +223,7 @@ func (s *sketch) deliver(l letter) {
 		to.Receive(l.from, p.Messages[0])
 		to.drain()
 		taken := func(r reserve.Request) bool { return r.Taken && r.Claim.CPU > 0 }
-		if m, ok := p.Messages[0].(*wire.Reserve); ok && slices.ContainsFunc(m.Requests, taken) {
+		if m, ok := p.Messages[0].(*advice.Reserve); ok && slices.ContainsFunc(m.Requests, taken) {
 			to.expects = s.clock.Now()
 		}
 	}

@@ -10,9 +10,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // runWithLinks lets time pass, during which the sites report some links and every site with a replica has clients.
@@ -31,7 +31,7 @@ func (s *sketch) runWithLinks(d time.Duration, links map[plan.Site]model.Link) {
 	s.run(d, func() {
 		for _, n := range s.nodes {
 			for i, name := range s.topology.Sites {
-				report := &wire.LoadReport{Traffic: capacity.Report{Link: links[plan.Site(name)]}}
+				report := &advice.LoadReport{Traffic: capacity.Report{Link: links[plan.Site(name)]}}
 				n.Receive(plan.NodeID(firstReporter+i), report)
 			}
 		}

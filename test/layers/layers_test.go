@@ -28,11 +28,11 @@ var folders = []struct {
 		{"event"},
 		{"effect"},
 		{"control/model", "directory", "group", "knobs"},
-		{"admission", "checksum", "control/observe", "locktable"},
+		{"admission", "checksum", "control/observe", "locktable", "wire"},
 		// The parts of the controller whose state travels in messages come below those.
 		{"control/capacity", "control/cut", "control/decide", "control/gauge", "raftlog"},
 		{"rebalance/place", "rebalance/reserve"},
-		{"wire"},
+		{"control/advice"},
 		{"closing", "clustertime", "lease", "liveness", "outbox"},
 		{"control/monitor"},
 		{"rebalance"},

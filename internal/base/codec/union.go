@@ -19,11 +19,19 @@ type Union[T Value] struct {
 // NewUnion returns the union of the types of some examples. Their numbers follow the rules for those of fields.
 func NewUnion[T Value](examples map[Number]T) *Union[T] {
 	u := &Union[T]{types: make(map[Number]reflect.Type), numbers: make(map[reflect.Type]Number)}
+	u.Add(examples)
+	return u
+}
+
+// Add extends the union, before its first use, with types whose numbers it does not have yet.
+func (u *Union[T]) Add(examples map[Number]T) {
 	for number, example := range examples {
 		t := reflect.TypeOf(example)
+		if other, taken := u.types[number]; taken {
+			invariant.Failf("%v and %v both have the number %d", other, t.Elem(), number)
+		}
 		u.types[number], u.numbers[t] = t.Elem(), number
 	}
-	return u
 }
 
 // Code codes *v, which may be nil. It reports false, and leaves *v nil, if it meets a type of a later release.

@@ -28,6 +28,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
@@ -206,33 +207,33 @@ func (c *Controller) Stay(group plan.GroupID, lasts time.Duration) {
 // Receive takes in a message from another controller, or from this one.
 func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	switch msg := message.(type) {
-	case *wire.LoadReport:
+	case *advice.LoadReport:
 		c.monitor.Hear(from, msg)
 		c.balancer.Hear(from, msg)
-	case *wire.Traffic:
+	case *advice.Traffic:
 		c.receiveTraffic(msg)
-	case *wire.Shed:
+	case *advice.Shed:
 		canWait := msg.To != 0 && !msg.Urgent // the node will ask again
 		if m := c.members[msg.Group]; m != nil && m.Steerable() && !(canWait && c.monitor.Clock.Now() < m.staysUntil) {
 			m.wake()
 			c.lead(m).relieve(from, msg)
 		}
-	case *wire.Reserve:
+	case *advice.Reserve:
 		c.balancer.Grant(from, msg)
-	case *wire.Reserved:
+	case *advice.Reserved:
 		for _, reply := range msg.Replies {
 			if m := c.members[reply.Group]; m != nil && m.planner != nil && m.planner.placer.Hear(from, reply) {
 				m.planner.evaluated = 0 // so that it acts on the reply at its next visit
 			}
 		}
-	case *wire.InheritedStats:
+	case *advice.InheritedStats:
 		c.inherited.keep(inheritedStats{InheritedStats: *msg, forwarded: true})
 	}
 }
 
 // receiveTraffic takes in a report, or passes it on. A replica that lags is the last to hear of a new
 // leader, and its site would otherwise go unseen just when that matters.
-func (c *Controller) receiveTraffic(msg *wire.Traffic) {
+func (c *Controller) receiveTraffic(msg *advice.Traffic) {
 	switch m := c.members[msg.Group]; {
 	case m == nil || m.Leader() == 0:
 	case m.Leader() == c.monitor.Self:

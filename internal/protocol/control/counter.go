@@ -6,9 +6,9 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // A Counter counts the requests of one replica. It is on the path of every request, and writes only to itself.
@@ -58,7 +58,7 @@ func (c *Counter) tally(site plan.Site) *observe.Tally {
 func (c *Counter) report(group plan.GroupID, leader plan.NodeID, out *Output) {
 	for i := range c.tallies {
 		if report, due := c.tallies[i].Close(c.view.Clock.Now()); due {
-			out.Send(leader, &wire.Traffic{Group: group, Site: c.tallies[i].site, Report: report})
+			out.Send(leader, &advice.Traffic{Group: group, Site: c.tallies[i].site, Report: report})
 		}
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
@@ -26,16 +28,16 @@ func (c *Controller) plannerOf(group plan.GroupID) *planner {
 }
 
 // Switches returns the switches that this node has completed as leader, oldest first.
-func (c *Controller) Switches() []wire.Switch {
-	switches := make([]wire.Switch, len(c.shared.switches.done))
+func (c *Controller) Switches() []advice.Switch {
+	switches := make([]advice.Switch, len(c.shared.switches.done))
 	for i, s := range c.shared.switches.done {
 		switches[i] = *s
 	}
 	return switches
 }
 
-// Partner returns what a group that this node leads tells its partners, or nil.
-func (c *Controller) Partner(group plan.GroupID) *decide.Partner {
+// Partner returns what a group that this node leads tells its partners, as an encoded decide.Partner, or nil.
+func (c *Controller) Partner(group plan.GroupID) []byte {
 	p := c.plannerOf(group)
 	if p == nil {
 		return nil
@@ -44,7 +46,7 @@ func (c *Controller) Partner(group plan.GroupID) *decide.Partner {
 	if choice.Leader < 0 {
 		return nil
 	}
-	return &decide.Partner{Group: group, Plan: choice, Preferred: cmp.Or(p.partners.Preferred, choice)}
+	return codec.Marshal(&decide.Partner{Group: group, Plan: choice, Preferred: cmp.Or(p.partners.Preferred, choice)})
 }
 
 // Latencies sums up a group that this node leads. However many dashboards ask, it is worked out no more
@@ -81,26 +83,26 @@ func summarize(p *planner) wire.Latencies {
 }
 
 // Explain says why a group that this node leads has its plan.
-func (c *Controller) Explain(group plan.GroupID) *wire.Explanation {
+func (c *Controller) Explain(group plan.GroupID) *advice.Explanation {
 	var s *situation
 	p := c.plannerOf(group)
 	if p != nil {
 		s = p.situation()
 	}
 	if s == nil || s.choice.Leader < 0 {
-		return &wire.Explanation{Decision: "its leader has not yet heard of all its nodes"}
+		return &advice.Explanation{Decision: "its leader has not yet heard of all its nodes"}
 	}
-	e := &wire.Explanation{Plan: s.view.World.Describe(s.choice), Options: options(s.model), Sites: siteTraffic(s)}
+	e := &advice.Explanation{Plan: s.view.World.Describe(s.choice), Options: options(s.model), Sites: siteTraffic(s)}
 	e.Last = p.lastSwitch.snapshot()
 	e.Decision = explainDecision(s, e.Last, p.chooser.candidate)
 	return e
 }
 
-func siteTraffic(s *situation) (sites []wire.SiteTraffic) {
+func siteTraffic(s *situation) (sites []advice.SiteTraffic) {
 	world, predicted := s.view.World, s.predict(s.choice)
 	for site, counts := range s.recent {
 		q, measured, done := world.Queues[site], counts.Latency, counts.Finished
-		sites = append(sites, wire.SiteTraffic{
+		sites = append(sites, advice.SiteTraffic{
 			Site:           world.Names[site],
 			Reads:          counts.Arrived.Reads,
 			Writes:         counts.Arrived.Writes + counts.Arrived.Shared,
@@ -122,23 +124,23 @@ func mean(total, count float64) float64 {
 }
 
 // options returns the best plan under each protocol, whether or not the policy allows it.
-func options(m *model.Model) []wire.Option {
+func options(m *model.Model) []advice.Option {
 	if m.Demand.Rates.Total().Sum() < noticeable {
 		return nil
 	}
-	var options []wire.Option
+	var options []advice.Option
 	for _, protocol := range plan.Protocols {
 		one := *m
 		one.Bounds.Protocols = []plan.Protocol{protocol}
 		if best, mean, ok := one.Best(one.Choices()); ok {
 			allowed := slices.Contains(m.Bounds.Protocols, protocol)
-			options = append(options, wire.Option{Plan: m.World.Describe(best), Predicted: mean, Allowed: allowed})
+			options = append(options, advice.Option{Plan: m.World.Describe(best), Predicted: mean, Allowed: allowed})
 		}
 	}
 	return options
 }
 
-func explainDecision(s *situation, last *wire.Switch, best decide.Candidate) string {
+func explainDecision(s *situation, last *advice.Switch, best decide.Candidate) string {
 	policy, world := s.group.Policy, s.view.World
 	var text string
 	switch {

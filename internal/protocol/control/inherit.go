@@ -7,8 +7,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 const (
@@ -25,7 +25,7 @@ type inheritance struct {
 }
 
 type inheritedStats struct {
-	wire.InheritedStats
+	advice.InheritedStats
 	at        clock.Instant
 	split     bool // it was left by a split on this node
 	forwarded bool // it came from another node, and goes no further
@@ -65,8 +65,8 @@ func (h *inheritance) expire() {
 }
 
 // stats returns what the group's next leader should know.
-func (p *planner) stats() wire.InheritedStats {
-	return wire.InheritedStats{
+func (p *planner) stats() advice.InheritedStats {
+	return advice.InheritedStats{
 		Span: p.span, Traffic: p.traffic.Within(p.span), Ledger: p.chooser.ledger.Memory(),
 		Partners: p.partners.Partners, Moves: p.placer.Moves(), Switch: p.lastSwitch.snapshot(),
 	}
@@ -93,7 +93,7 @@ func (p *planner) followSpan(inherited *inheritance) {
 		p.chooser.ledger = p.chooser.ledger.Restart() // its credits were earned on other keys too
 		// The moves stay with the left half, or every group split from this one would go the same way.
 		right := keys.Span{Start: span.End, End: p.span.End}
-		inherited.keep(inheritedStats{split: true, InheritedStats: wire.InheritedStats{
+		inherited.keep(inheritedStats{split: true, InheritedStats: advice.InheritedStats{
 			Span: right, Traffic: p.traffic.Within(right), Ledger: p.chooser.ledger, Partners: p.partners.Partners,
 		}})
 		p.traffic, p.resizer.progressed, p.justSplit = p.traffic.Within(span), now, true

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
@@ -49,9 +50,10 @@ func (p *partnership) consult(s *situation, traffic *observe.Traffic, out *Outpu
 
 // hear takes in a partner's answer, unless another has been asked since.
 func (p *partnership) hear(q Query, status wire.GroupStatus) {
-	if p.asked == q.asked && status.Partner != nil {
+	var partner decide.Partner
+	if p.asked == q.asked && len(status.Partner) > 0 && codec.Unmarshal(status.Partner, &partner) == nil {
 		p.awaiting = false
-		p.Meet(*status.Partner)
+		p.Meet(partner)
 	}
 }
 

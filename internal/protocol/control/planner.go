@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
@@ -225,7 +226,7 @@ func (p *planner) reportMove(to plan.NodeID, what, why string) {
 }
 
 // relieve does what a node with too much load has asked of the group.
-func (p *planner) relieve(from plan.NodeID, request *wire.Shed) {
+func (p *planner) relieve(from plan.NodeID, request *advice.Shed) {
 	s := p.situation()
 	if s == nil {
 		return

@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	ct "github.com/shapeshift-kv/shapeshift/internal/protocol/control/controltest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
@@ -79,14 +81,14 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 	case "run":
 		s.play(c.Duration("for"), input)
 	case "shed":
-		s.controller.Receive(ct.ID(c.Text("from")), &wire.Shed{Group: s.groups[0].ID, To: ct.ID(c.Text("to"))})
+		s.controller.Receive(ct.ID(c.Text("from")), &advice.Shed{Group: s.groups[0].ID, To: ct.ID(c.Text("to"))})
 		s.drain()
 	case "stay":
 		s.controller.Stay(s.groups[0].ID, c.Duration("for"))
 	case "inherit":
 		g := s.groups[0]
-		last := &wire.Switch{Began: s.Clock.Reading(), Group: g.ID, Took: time.Second, Fled: plan.Site(c.Text("fled"))}
-		s.controller.Receive(0, &wire.InheritedStats{Span: g.Keys, Switch: last})
+		last := &advice.Switch{Began: s.Clock.Reading(), Group: g.ID, Took: time.Second, Fled: plan.Site(c.Text("fled"))}
+		s.controller.Receive(0, &advice.InheritedStats{Span: g.Keys, Switch: last})
 	case "explain":
 		return s.explain(s.groups[0].ID)
 	case "switches":
@@ -146,7 +148,7 @@ func (s *script) reportTraffic() {
 	for _, g := range s.groups {
 		for site, name := range s.controller.View().World.Names {
 			if report, due := g.tallies[site].Close(s.Clock.Now()); due {
-				s.controller.Receive(0, &wire.Traffic{Group: g.ID, Site: name, Report: report})
+				s.controller.Receive(0, &advice.Traffic{Group: g.ID, Site: name, Report: report})
 			}
 		}
 	}
@@ -247,7 +249,7 @@ func (s *script) answer(q control.Query) {
 	if q.Kind == control.Partner {
 		choice := modeltest.Choice(s.controller.View().World, s.command.Text("partners"))
 		s.log.Printf("group %d: ask the group of %q for its plan", q.Group, keys.Bare(q.Key))
-		s.controller.Answer(q, wire.GroupStatus{Partner: &decide.Partner{Group: 99, Plan: choice, Preferred: choice}})
+		s.controller.Answer(q, wire.GroupStatus{Partner: codec.Marshal(&decide.Partner{Group: 99, Plan: choice, Preferred: choice})})
 	} else if i := slices.Index(s.groups, s.groupOf(q.Key)); i > 0 {
 		left := s.groups[i-1]
 		s.controller.Answer(q, wire.GroupStatus{Latencies: s.controller.Latencies(left.ID), Usage: left.Usage()})
@@ -256,18 +258,18 @@ func (s *script) answer(q control.Query) {
 
 func (s *script) deliver(to plan.NodeID, message wire.Message) {
 	switch m := message.(type) {
-	case *wire.Traffic:
+	case *advice.Traffic:
 		if to == ct.Self {
 			s.controller.Receive(to, m)
 		} else if s.command.Has("show-reports") {
 			s.log.Printf("group %d: send the traffic of %s to %s", m.Group, m.Site, ct.Names(to))
 		}
-	case *wire.InheritedStats:
+	case *advice.InheritedStats:
 		s.log.Printf("send %s the group's statistics", ct.Names(to))
 		if m.Switch != nil && m.Switch.Fled != "" {
 			s.log.Printf("they say that its leader has fled %s", m.Switch.Fled)
 		}
-	case *wire.Reserve:
+	case *advice.Reserve:
 		for _, r := range m.Requests {
 			if r.Taken {
 				continue
@@ -277,7 +279,7 @@ func (s *script) deliver(to plan.NodeID, message wire.Message) {
 				reply.Granted, reply.Claim, verb = true, r.Claim, "grants"
 			}
 			s.log.Printf("group %d: %s %s room", r.Group, ct.Names(to), verb)
-			s.controller.Receive(to, &wire.Reserved{Replies: []reserve.Reply{reply}})
+			s.controller.Receive(to, &advice.Reserved{Replies: []reserve.Reply{reply}})
 		}
 	}
 }

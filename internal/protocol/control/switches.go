@@ -7,12 +7,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 const (
@@ -33,7 +33,7 @@ const (
 
 // A switchLog is the switches that a node has under way as leader, and those that it has seen through.
 type switchLog struct {
-	done       []*wire.Switch // oldest first
+	done       []*advice.Switch // oldest first
 	slots      []slot
 	stallTrips float64
 }
@@ -54,7 +54,7 @@ func (l *switchLog) freeSlots(now clock.Instant) {
 	})
 }
 
-func (l *switchLog) add(done *wire.Switch) {
+func (l *switchLog) add(done *advice.Switch) {
 	if len(l.done) == maxSwitches {
 		l.done = slices.Delete(l.done, 0, maxSwitches/8)
 	}
@@ -70,7 +70,7 @@ func (l *switchLog) cost(m *model.Model, from, to model.Choice) float64 {
 }
 
 // learn takes the delay of a leader transfer into the cost of the next.
-func (l *switchLog) learn(done *wire.Switch) {
+func (l *switchLog) learn(done *advice.Switch) {
 	if done.Trip > 0 && done.MeasuredAfter > 0 {
 		trips := min(max(float64(done.Delay)/float64(done.Trip), 1), 2*firstStallTrips)
 		l.stallTrips += (trips - l.stallTrips) / 8
@@ -83,21 +83,21 @@ type switchTracker struct {
 	node    *shared
 	replica *member
 
-	record    *wire.Switch  // nil if the group has not switched; its Took is zero while it is switching
-	ended     clock.Instant // when it was done; zero before that, and once its result has been measured
+	record    *advice.Switch // nil if the group has not switched; its Took is zero while it is switching
+	ended     clock.Instant  // when it was done; zero before that, and once its result has been measured
 	after     observe.Counts
 	predicted float64 // the total latency of those operations, by the forecast
 }
 
 // inherit carries on with the last leader's record.
-func (t *switchTracker) inherit(record *wire.Switch) {
+func (t *switchTracker) inherit(record *advice.Switch) {
 	if record != nil {
 		t.record = new(*record)
 	}
 }
 
 // snapshot returns a copy of the record, or nil.
-func (t *switchTracker) snapshot() *wire.Switch {
+func (t *switchTracker) snapshot() *advice.Switch {
 	if t.record == nil {
 		return nil
 	}
@@ -141,9 +141,9 @@ func (t *switchTracker) begin(s *situation, d decision, won decide.Candidate) {
 }
 
 // forecast returns the record of a switch that is about to begin.
-func forecast(s *situation, d decision) *wire.Switch {
+func forecast(s *situation, d decision) *advice.Switch {
 	world, rates := s.view.World, s.model.Demand.Rates
-	record := &wire.Switch{
+	record := &advice.Switch{
 		Began: s.view.Clock.Reading(), Group: s.group.ID, Span: s.span,
 		From: s.choice.Protocol.String(), To: world.Describe(d.Choice), Reason: d.reason,
 		Forecast:       s.predict(d.Choice),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -116,7 +117,9 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		}
 		status := rep.status()
 		if order.Explain {
-			status.Explanation = rep.host.controller.Explain(state.ID)
+			if e := rep.host.controller.Explain(state.ID); e != nil {
+				status.Explanation = codec.Marshal(e)
+			}
 		}
 		if order.Partner {
 			status.Partner = rep.host.controller.Partner(state.ID)

@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/clustertime"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -158,7 +159,7 @@ func (h *Host) Replicas() []*replica.Replica {
 }
 
 // Switches returns the latest switches that this node has completed as leader, oldest first.
-func (h *Host) Switches() []wire.Switch { return h.controller.Switches() }
+func (h *Host) Switches() []advice.Switch { return h.controller.Switches() }
 
 // Led looks at up to limit of this node's replicas, starting at a key, and describes those that it
 // leads. It also returns the key to go on from, or "" if there are no more.

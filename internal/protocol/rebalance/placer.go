@@ -9,10 +9,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 const (
@@ -205,7 +205,7 @@ type Relief struct {
 
 // Relieve takes in the request of a node that holds one of the group's replicas, and starts a move if that is
 // what it asks for. rates is the group's traffic.
-func (p *Placer) Relieve(g *place.Group, rates model.Flows, from plan.NodeID, m *wire.Shed) Relief {
+func (p *Placer) Relieve(g *place.Group, rates model.Flows, from plan.NodeID, m *advice.Shed) Relief {
 	// A replica that lags for want of bandwidth would only lag more for a move. One that lags because its node is
 	// saturated will do so until it is moved.
 	urgent := m.Urgent && !p.view.LinkFull(from)

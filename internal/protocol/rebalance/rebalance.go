@@ -24,6 +24,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
@@ -56,7 +57,7 @@ type Output struct {
 func (o *Output) Send(to plan.NodeID, m wire.Message) {
 	lane := wire.Client
 	switch m.(type) {
-	case *wire.LoadReport, *wire.Reserve, *wire.Reserved:
+	case *advice.LoadReport, *advice.Reserve, *advice.Reserved:
 		lane = wire.Control
 	}
 	o.Messages = append(o.Messages, wire.Envelope{To: to, Lane: lane, Message: m})
@@ -107,16 +108,16 @@ func (b *Balancer) SetFreeDisk(bytes int64) {
 }
 
 // Hear takes in a peer's load report.
-func (b *Balancer) Hear(from plan.NodeID, r *wire.LoadReport) {
+func (b *Balancer) Hear(from plan.NodeID, r *advice.LoadReport) {
 	b.peers[from] = peerLoad{r.Load, r.Disk, r.Reading.Busy, r.Offer, r.Price, b.view.Clock.Now()}
 }
 
 // Grant answers a leader's requests for room.
-func (b *Balancer) Grant(from plan.NodeID, m *wire.Reserve) { b.reservations.grant(from, m) }
+func (b *Balancer) Grant(from plan.NodeID, m *advice.Reserve) { b.reservations.grant(from, m) }
 
 // Report measures the node's load, and adds it to the report that goes to so many peers. Call it at a steady pace,
 // and Balance after it.
-func (b *Balancer) Report(r *wire.LoadReport, peers int) {
+func (b *Balancer) Report(r *advice.LoadReport, peers int) {
 	b.load.measure(b.shedder.moving())
 	r.Load, r.Disk, r.Price, r.Offer = b.load.total, b.load.disk, b.load.price(), b.reservations.offer(peers)
 }

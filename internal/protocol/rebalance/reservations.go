@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // cpuLimit is the utilization up to which a node takes on leaders. A switch that saves little latency must leave
@@ -34,7 +34,7 @@ func (r *reservations) flush() {
 		return
 	}
 	for _, node := range slices.Sorted(maps.Keys(r.unsent)) {
-		r.out.Send(node, &wire.Reserve{Requests: r.unsent[node]})
+		r.out.Send(node, &advice.Reserve{Requests: r.unsent[node]})
 	}
 	clear(r.unsent)
 }
@@ -69,7 +69,7 @@ func (r *reservations) offer(peers int) reserve.Claim {
 
 // grant answers a leader's requests. The other nodes of the site are told at once what has been granted
 // of its links, if those have a known capacity.
-func (r *reservations) grant(from plan.NodeID, m *wire.Reserve) {
+func (r *reservations) grant(from plan.NodeID, m *advice.Reserve) {
 	room := r.measuredRoom()
 	var replies []reserve.Reply
 	var shared []reserve.Request
@@ -85,12 +85,12 @@ func (r *reservations) grant(from plan.NodeID, m *wire.Reserve) {
 		}
 	}
 	if len(replies) > 0 {
-		r.out.Send(from, &wire.Reserved{Replies: replies})
+		r.out.Send(from, &advice.Reserved{Replies: replies})
 	}
 	if r.view.Home >= 0 && len(shared) > 0 {
 		for _, node := range r.view.Places.Row(r.view.Home) {
 			if node != r.view.Self {
-				r.out.Send(node, &wire.Reserve{Requests: shared, Shared: true})
+				r.out.Send(node, &advice.Reserve{Requests: shared, Shared: true})
 			}
 		}
 	}

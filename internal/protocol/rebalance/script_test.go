@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	ct "github.com/shapeshift-kv/shapeshift/internal/protocol/control/controltest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
@@ -16,7 +17,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // TestScripts runs the balancer of node g1, in Genoa. Its commands are:
@@ -63,7 +63,7 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 	case "grant":
 		s.asked++
 		claim := reserve.Claim{CPU: c.Number("cpu"), In: c.Number("in") * 1e6}
-		s.balancer.Grant(ct.ID("n1"), &wire.Reserve{Requests: []reserve.Request{{Group: s.asked, Claim: claim}}})
+		s.balancer.Grant(ct.ID("n1"), &advice.Reserve{Requests: []reserve.Request{{Group: s.asked, Claim: claim}}})
 		s.drain()
 	case "claim":
 		g := s.groups[0]
@@ -168,11 +168,11 @@ func (s *script) drain() {
 	s.out = rebalance.Output{}
 	for _, e := range messages {
 		switch m := e.Message.(type) {
-		case *wire.Shed:
+		case *advice.Shed:
 			s.shed(m)
-		case *wire.Reserve:
+		case *advice.Reserve:
 			s.reserve(e.To, m)
-		case *wire.Reserved:
+		case *advice.Reserved:
 			if r := m.Replies[0]; r.Granted {
 				s.log.Printf("granted")
 			} else {
@@ -186,7 +186,7 @@ func (s *script) find(id plan.GroupID) int {
 	return slices.IndexFunc(s.groups, func(g *group) bool { return g.ID == id })
 }
 
-func (s *script) shed(m *wire.Shed) {
+func (s *script) shed(m *advice.Shed) {
 	switch {
 	case s.command.Name != "run":
 	case m.To == 0:
@@ -203,7 +203,7 @@ func (s *script) shed(m *wire.Shed) {
 	}
 }
 
-func (s *script) reserve(to plan.NodeID, m *wire.Reserve) {
+func (s *script) reserve(to plan.NodeID, m *advice.Reserve) {
 	for _, r := range m.Requests {
 		if m.Shared {
 			s.log.Printf("tell %s that in=%.1f is taken", ct.Names(to), r.Claim.In/1e6)
@@ -227,7 +227,7 @@ func (s *script) relieve(g *group, c modeltest.Line) string {
 	g.placer.Update()
 	described, rates := g.placer.Group(policy.Policy{}), modeltest.Everywhere(model.Mix{Writes: g.Line.Number("writes")})
 	rates[0].Reads = g.Line.Number("reads")
-	request := &wire.Shed{To: ct.ID(c.Text("to")), Urgent: c.Has("urgent")}
+	request := &advice.Shed{To: ct.ID(c.Text("to")), Urgent: c.Has("urgent")}
 	switch relief := g.placer.Relieve(&described, rates, ct.ID(c.Text("from")), request); {
 	case relief.Split:
 		return "split"

@@ -6,12 +6,12 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 const (
@@ -40,7 +40,7 @@ const (
 )
 
 // A shedder evens out the load of its node and that node's neighbours. It only ever gives away, and it moves
-// nothing itself: it asks each group's leader, with a wire.Shed.
+// nothing itself: it asks each group's leader, with a advice.Shed.
 type shedder struct {
 	view         *monitor.View
 	out          *Output
@@ -141,7 +141,7 @@ func (s *shedder) shed(n *neighbourhood) {
 	case now.Sub(s.uneven) >= s.delay(n, offloads):
 		for _, o := range offloads {
 			s.moves = append(s.moves, move{Offload: o, asked: now})
-			request := &wire.Shed{Group: o.Group, To: o.To, Alone: s.routine(o), Urgent: n.urgent && o.ForWork}
+			request := &advice.Shed{Group: o.Group, To: o.To, Alone: s.routine(o), Urgent: n.urgent && o.ForWork}
 			s.out.Send(s.load.byGroup[o.Group].Leader(), request)
 		}
 	}
@@ -219,7 +219,7 @@ func (s *shedder) splitBusiest(meanWork float64) (split []plan.GroupID) {
 		}
 		if r.tooBusyFor += capacity.Period; r.tooBusyFor >= loadWindow {
 			r.halve()
-			s.out.Send(r.Leader(), &wire.Shed{Group: r.Group()})
+			s.out.Send(r.Leader(), &advice.Shed{Group: r.Group()})
 			split = append(split, r.Group())
 		}
 	}

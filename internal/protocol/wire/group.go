@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
@@ -248,7 +247,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Uint(c, 7, &m.RejectHint)
 	codec.Bool(c, 8, &m.Reject)
 	codec.Bytes(c, 9, &m.Context)
-	raftlog.CodeEntries(c, 10, &m.Entries) // and 11
+	group.CodeEntries(c, 10, &m.Entries) // and 11
 	codec.Int(c, 12, &m.LacksBelow)
 	codec.String(c, 13, &m.Start)
 	codec.Int(c, 14, &m.Echo)

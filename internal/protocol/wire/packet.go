@@ -29,7 +29,7 @@ const (
 	Lanes   = 5
 )
 
-// A Message is one of the types of this package.
+// A Message is one of the types of this package, or one that has been registered.
 type Message interface{ codec.Value }
 
 // A Packet is all that one node had for another on one lane in one iteration.
@@ -97,6 +97,10 @@ func isUnknownRequest(m Message) bool {
 	return ok && request.Body == nil
 }
 
+// Register lets packets carry the messages of a package that this one must not import. It is called only from init.
+// Package advice has the numbers 7, 22 to 24, 30 and 31.
+func Register(examples map[codec.Number]Message) { messages.Add(examples) }
+
 // messages codes any message. One of a later release is dropped, as any message may be.
 var messages = codec.NewUnion(map[codec.Number]Message{
 	1:  &Request{},
@@ -105,7 +109,6 @@ var messages = codec.NewUnion(map[codec.Number]Message{
 	4:  &Notice{},
 	5:  &DirectAck{},
 	6:  &Heartbeat{},
-	7:  &Traffic{},
 	8:  &Relay{},
 	9:  &Relayed{},
 	10: &Chunk{},
@@ -120,16 +123,11 @@ var messages = codec.NewUnion(map[codec.Number]Message{
 	19: &Release{},
 	20: &Missing{},
 	21: &Offer{},
-	22: &LoadReport{},
-	23: &Shed{},
-	24: &InheritedStats{},
 	25: &DelegateSnapshot{},
 	26: &LogQuery{},
 	27: &LogReport{},
 	28: &Withdraw{},
 	29: &Checksum{},
-	30: &Reserve{},
-	31: &Reserved{},
 	32: &TransferQuery{},
 	33: &Closings{},
 	34: &Depose{},

@@ -11,7 +11,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
@@ -178,8 +177,8 @@ type GroupStatus struct {
 	Latencies   Latencies
 	Comparison  group.Comparison
 	Blocker     plan.Blocker
-	Explanation *Explanation    // if it was asked for
-	Partner     *decide.Partner // likewise
+	Explanation []byte // an encoded advice.Explanation, if it was asked for
+	Partner     []byte // an encoded decide.Partner, likewise
 }
 
 // Electing returns the plan by which votes are counted. A change of voters takes effect once it is committed, and a group

@@ -53,10 +53,10 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Struct(c, 11, &s.Latencies)
 	codec.Struct(c, 12, &s.Comparison)
 	codec.Struct(c, 13, &s.Blocker)
-	codec.Optional(c, 14, &s.Explanation)
-	codec.Optional(c, 15, &s.Partner)
 	codec.Struct(c, 16, &s.Heard)
 	codec.Optional(c, 17, &s.Decided)
+	codec.Bytes(c, 18, &s.Explanation)
+	codec.Bytes(c, 19, &s.Partner)
 }
 
 // Code implements codec.Value.

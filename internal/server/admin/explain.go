@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -65,7 +67,7 @@ type Option struct {
 	Allowed   bool    `json:"allowed"` // by the policy
 }
 
-func describeSwitch(s wire.Switch) Switch {
+func describeSwitch(s advice.Switch) Switch {
 	return Switch{
 		Time: clock.Time(s.Began), Group: s.Group, Start: Bound(s.Span.Start), End: Bound(s.Span.End),
 		From: s.From, To: s.To, Reason: s.Reason, Took: observe.Millis(s.Took), Delay: observe.Millis(s.Delay),
@@ -99,7 +101,11 @@ func (s *server) explain(w http.ResponseWriter, r *http.Request) {
 func (s *server) explainKey(ctx context.Context, l *loop.Loop, key string) (Explanation, error) {
 	ask := func(ctx context.Context) (Explanation, error) {
 		status, err := loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Explain(key, done) })
-		return describeExplanation(describe(status, l.Membership()), status.Explanation), err
+		var explanation advice.Explanation
+		if err == nil {
+			err = codec.Unmarshal(status.Explanation, &explanation)
+		}
+		return describeExplanation(describe(status, l.Membership()), &explanation), err
 	}
 	soon, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -115,7 +121,7 @@ func (s *server) explainKey(ctx context.Context, l *loop.Loop, key string) (Expl
 	return e, nil
 }
 
-func describeExplanation(group Group, from *wire.Explanation) Explanation {
+func describeExplanation(group Group, from *advice.Explanation) Explanation {
 	e := Explanation{Group: group, Sites: []SiteTraffic{}, Options: []Option{}}
 	if from == nil {
 		return e

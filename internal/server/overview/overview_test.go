@@ -18,6 +18,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -97,9 +98,9 @@ func TestStripesFollowTheLeaders(t *testing.T) {
 
 func TestSwitchesAreCountedOnceAndSummedUp(t *testing.T) {
 	r := newRecording("", dawn)
-	var switches []wire.Switch
+	var switches []advice.Switch
 	for i, to := range []string{"owner@genoa", "owner@newark", "owner@newark", "subset@genoa+newark"} {
-		switches = append(switches, wire.Switch{
+		switches = append(switches, advice.Switch{
 			Group: plan.GroupID(i), Began: clock.FromTime(at(0)), Took: time.Second, From: "rowaa@genoa", To: to,
 			Span: group(fmt.Sprint(i), fmt.Sprint(i+1), 0, 0).Span, MeasuredBefore: 100,
 		})
@@ -131,7 +132,7 @@ func churn(r *recording, rng *rand.Rand, now time.Time) {
 		from := reports[rng.IntN(2)]
 		from.Groups = append(from.Groups, g)
 		if i%10 == 0 {
-			from.Switches = append(from.Switches, wire.Switch{Group: plan.GroupID(i), Began: clock.FromTime(now)})
+			from.Switches = append(from.Switches, advice.Switch{Group: plan.GroupID(i), Began: clock.FromTime(now)})
 		}
 	}
 	for _, g := range reports {
@@ -211,7 +212,7 @@ func FuzzNodeReport(f *testing.F) {
 	f.Add(codec.Marshal(&NodeReport{Node: 1, Groups: []Group{odd}}))
 	f.Add(codec.Marshal(&NodeReport{
 		Node: 1, Trips: []Trip{{"newark", time.Second}}, Groups: []Group{group("a", "b", 1, plan.Owner)},
-		Switches: []wire.Switch{{Began: clock.FromTime(at(1)), To: "owner@genoa"}},
+		Switches: []advice.Switch{{Began: clock.FromTime(at(1)), To: "owner@genoa"}},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var g NodeReport

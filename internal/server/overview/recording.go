@@ -7,7 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 )
 
 const (
@@ -42,7 +42,7 @@ type source struct {
 func newRecording(node string, now time.Time) *recording {
 	return &recording{
 		sources:  map[plan.NodeID]*source{},
-		switches: switchLog{byID: map[switchID]wire.Switch{}, dropped: now},
+		switches: switchLog{byID: map[switchID]advice.Switch{}, dropped: now},
 		interval: time.Second,
 		latest: View{
 			Node: node, Recording: now.UnixMilli(), Interval: 1,

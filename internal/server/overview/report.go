@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -26,8 +27,8 @@ type NodeReport struct {
 	Waiting   int // its replicas that wait, because it is not safe to go on
 	Latencies Totals
 	Trips     []Trip
-	Groups    []Group       // of users' keys, that it leads
-	Switches  []wire.Switch // the latest that it has completed
+	Groups    []Group         // of users' keys, that it leads
+	Switches  []advice.Switch // the latest that it has completed
 }
 
 // A Trip is the round trip to the nearest node of a site that is heard from.
@@ -75,7 +76,7 @@ func ReportNode(ctx context.Context, l *loop.Loop, meter *Meter, last time.Durat
 	}
 	switches, err := loop.Read(ctx, l, (*host.Host).Switches)
 	since := time.Now().Add(-last)
-	switches = slices.DeleteFunc(switches, func(s wire.Switch) bool {
+	switches = slices.DeleteFunc(switches, func(s advice.Switch) bool {
 		return s.Group == plan.SystemGroup || endOf(s).Before(since)
 	})
 	g.Switches = newest(switches, maxReportedSwitches)

@@ -10,7 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 )
 
 // ShiftLength is the time that one Shift covers.
@@ -25,7 +25,7 @@ const (
 
 // A switchLog is the latest switches of the whole cluster. Nodes repeat each until it has been measured.
 type switchLog struct {
-	byID    map[switchID]wire.Switch
+	byID    map[switchID]advice.Switch
 	dropped time.Time // the end of the newest one to be dropped, which must not come back as news
 	news    int       // how many have been heard of since the last frame
 }
@@ -35,9 +35,9 @@ type switchID struct {
 	began kv.Revision
 }
 
-func endOf(s wire.Switch) time.Time { return clock.Time(s.Began).Add(s.Took) }
+func endOf(s advice.Switch) time.Time { return clock.Time(s.Began).Add(s.Took) }
 
-func (l *switchLog) hear(switches []wire.Switch) {
+func (l *switchLog) hear(switches []advice.Switch) {
 	for _, s := range switches {
 		id := switchID{s.Group, s.Began}
 		if _, known := l.byID[id]; !known {
@@ -51,8 +51,8 @@ func (l *switchLog) hear(switches []wire.Switch) {
 }
 
 // trim drops the oldest switches if there are too many, and returns the rest, oldest first.
-func (l *switchLog) trim() []wire.Switch {
-	all := slices.SortedFunc(maps.Values(l.byID), func(a, b wire.Switch) int {
+func (l *switchLog) trim() []advice.Switch {
+	all := slices.SortedFunc(maps.Values(l.byID), func(a, b advice.Switch) int {
 		return cmp.Or(endOf(a).Compare(endOf(b)), cmp.Compare(a.Group, b.Group))
 	})
 	for ; len(all) > maxSwitches; all = all[1:] {
@@ -63,12 +63,12 @@ func (l *switchLog) trim() []wire.Switch {
 }
 
 // shiftsOf sums up switches that are in order of their ends, and were last heard of at asOf.
-func shiftsOf(switches []wire.Switch, asOf time.Time) []Shift {
+func shiftsOf(switches []advice.Switch, asOf time.Time) []Shift {
 	shifts := []Shift{}
 	for len(switches) > 0 {
 		start := endOf(switches[0]).Truncate(ShiftLength)
 		end := start.Add(ShiftLength)
-		byProtocol := map[string][]wire.Switch{}
+		byProtocol := map[string][]advice.Switch{}
 		for ; len(switches) > 0 && endOf(switches[0]).Before(end); switches = switches[1:] {
 			protocol, _ := parsePlan(switches[0].To)
 			byProtocol[protocol] = append(byProtocol[protocol], switches[0])
@@ -82,7 +82,7 @@ func shiftsOf(switches []wire.Switch, asOf time.Time) []Shift {
 	return newest(shifts, maxShifts)
 }
 
-func sumUp(switches []wire.Switch) Shift {
+func sumUp(switches []advice.Switch) Shift {
 	var predicted, measured change
 	var delay time.Duration
 	from, leaders := map[string]int{}, map[plan.Site]int{}

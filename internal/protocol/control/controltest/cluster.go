@@ -14,12 +14,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model/modeltest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // Self is the node under test, g1.
@@ -132,10 +132,10 @@ func Load(l modeltest.Line) place.Load {
 }
 
 // Reports yields the load report of each peer that is up.
-func (c *Cluster) Reports(yield func(plan.NodeID, *wire.LoadReport) bool) {
+func (c *Cluster) Reports(yield func(plan.NodeID, *advice.LoadReport) bool) {
 	for _, id := range c.Linked() {
 		l := c.Node(id)
-		report := &wire.LoadReport{Load: Load(l), Offer: reserve.Claim{CPU: l.Number("offer")}, Price: 1e-5}
+		report := &advice.LoadReport{Load: Load(l), Offer: reserve.Claim{CPU: l.Number("offer")}, Price: 1e-5}
 		report.Reading, report.Traffic.Link = gauge.Reading{Busy: l.Number("busy"), Refusing: l.Has("refusing")}, l.Link()
 		for site, rtt := range world.RTT[id/perSite] {
 			report.Reading.Paths = append(report.Reading.Paths, gauge.Path{To: world.Names[site], RTT: rtt, Backlog: -1})

@@ -14,12 +14,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // A jammed site's word of its own link waits in the same queue as the rest. So its link counts as full for this long,
@@ -73,7 +73,7 @@ func (m *Monitor) SetMembership(members *membership.View) {
 func (m *Monitor) Meter() *gauge.Meter { return &m.meter }
 
 // Hear takes in a node's load report.
-func (m *Monitor) Hear(from plan.NodeID, report *wire.LoadReport) {
+func (m *Monitor) Hear(from plan.NodeID, report *advice.LoadReport) {
 	now, site := m.Clock.Now(), m.Membership.SiteOf(from)
 	m.gauge.Hear(now, from, site, report.Reading)
 	m.links.Hear(now, from, site, report.Reading.Busy, report.Traffic)
@@ -81,13 +81,13 @@ func (m *Monitor) Hear(from plan.NodeID, report *wire.LoadReport) {
 
 // Report starts this node's next load report, given the traffic that it has measured since the last.
 // Call it at a steady pace.
-func (m *Monitor) Report(linked plan.Nodes, traffic capacity.Report) *wire.LoadReport {
+func (m *Monitor) Report(linked plan.Nodes, traffic capacity.Report) *advice.LoadReport {
 	for _, peer := range linked {
 		if m.Alive(peer) && m.Places.Site(peer) >= 0 {
 			m.meter.Trip(m.Membership.SiteOf(peer), m.peers.RTT(peer))
 		}
 	}
-	report := &wire.LoadReport{Reading: m.meter.Read(), Traffic: traffic}
+	report := &advice.LoadReport{Reading: m.meter.Read(), Traffic: traffic}
 	m.Hear(m.Self, report) // the estimate of the site's link needs this node's traffic too
 	site := m.Membership.SiteOf(m.Self)
 	report.Traffic.Link = m.links.Update(m.Clock.Now(), m.Places.Sites, m.Self, site, m.nodesUp())
