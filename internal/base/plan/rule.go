@@ -126,7 +126,7 @@ func sharesASite(voters Nodes, condition func(NodeID) Condition) bool {
 // sitesInMajority returns the fewest sites that hold a majority of the voters between them.
 func sitesInMajority(voters Nodes, condition func(NodeID) Condition) int {
 	votes, sites := slices.Sorted(maps.Values(bySite(voters, condition))), 0
-	for sum := 0; sum < voters.Majority(); sites++ {
+	for sum := 0; sum < MajorityOf(voters).Size(); sites++ {
 		sum += votes[len(votes)-1-sites]
 	}
 	return sites
@@ -134,16 +134,9 @@ func sitesInMajority(voters Nodes, condition func(NodeID) Condition) int {
 
 // readyToVote reports whether some voters could commit at once, and every new one holds the data.
 func readyToVote(p *Plan, voters Nodes, condition func(NodeID) Condition) bool {
-	ready := 0
-	for _, id := range voters {
-		switch {
-		case p.Replicas.Has(id) && condition(id).CaughtUp:
-			ready++
-		case !p.Voters.Has(id):
-			return false
-		}
-	}
-	return ready >= voters.Majority()
+	ready := func(id NodeID) bool { return p.Replicas.Has(id) && condition(id).CaughtUp }
+	unfit := func(id NodeID) bool { return !ready(id) && !p.Voters.Has(id) }
+	return !slices.ContainsFunc(voters, unfit) && MajorityOf(voters).Met(ready)
 }
 
 // replaced reports whether p, which has dropped a replica, has as many that are caught up as its goal
@@ -165,14 +158,4 @@ func replaced(dropped NodeID, p *Plan, condition func(NodeID) Condition) bool {
 	}
 	ready := func(c Condition) bool { return replaces(c) && c.CaughtUp }
 	return count(p.Replicas, condition, ready).Voters >= count(p.Goal.Replicas, condition, replaces).Voters
-}
-
-// Works reports whether the group can commit writes with only the live replicas. They must be a
-// majority of the voters, old and new, and enough of all the replicas to end a reader's lease.
-func (p *Plan) Works(live Nodes) bool {
-	among := func(nodes Nodes) int {
-		return len(slices.DeleteFunc(slices.Clone(nodes), func(id NodeID) bool { return !live.Has(id) }))
-	}
-	return among(p.Voters) >= p.Voters.Majority() && among(p.Replicas) >= p.Replicas.Half() &&
-		(len(p.Outgoing) == 0 || among(p.Outgoing) >= p.Outgoing.Majority())
 }

@@ -69,7 +69,7 @@ func (c *Compare) Judge() Comparison {
 func (c *Compare) rightSum() (value uint64, known bool) {
 	for _, candidate := range c.Sums {
 		agreeing := c.nodes(func(s Sum) bool { return s.Value == candidate.Value && !s.Secondhand })
-		if len(agreeing) >= c.Replicas.Majority() {
+		if len(agreeing) >= plan.MajorityOf(c.Replicas).Size() {
 			return candidate.Value, true
 		}
 		if candidate.Node == c.Trusted {
@@ -157,7 +157,7 @@ func (s *State) compare(c *Compare) {
 		return
 	}
 	next := c.Judge()
-	conclusive := len(next.Disputed) == 0 && len(next.Compared) >= c.Replicas.Majority()
+	conclusive := len(next.Disputed) == 0 && len(next.Compared) >= plan.MajorityOf(c.Replicas).Size()
 	if len(s.Comparison.Disputed) > 0 { // copies of one side would agree, while the other is away
 		_, conclusive = c.rightSum()
 	}

@@ -88,19 +88,15 @@ func (t *Table) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
 	if own := &t.ceilings; session < own.first || session <= own.refused || session > t.current {
 		return 0
 	}
-	held := make([]kv.Revision, 0, 8)
-	for _, id := range voters {
+	return plan.Reached(plan.MajorityOf(voters), func(id plan.NodeID) (kv.Revision, bool) {
 		if id == t.self {
-			held = append(held, t.ceilings.durable)
-		} else if p := t.peers[id]; p != nil && session > p.refusesUs {
-			held = append(held, p.ceilings.held)
+			return t.ceilings.durable, true
 		}
-	}
-	if len(held) < voters.Majority() {
-		return 0
-	}
-	slices.Sort(held)
-	return held[len(held)-voters.Majority()]
+		if p := t.peers[id]; p != nil && session > p.refusesUs {
+			return p.ceilings.held, true
+		}
+		return 0, false
+	})
 }
 
 // Revoked implements View.
@@ -122,12 +118,12 @@ func (t *Table) Revoked(h wire.Holder, boot uint32, voters plan.Nodes, lost func
 			sure = append(sure, r.Granted)
 		}
 	}
-	switch {
-	case len(all) == 0 || len(all) < voters.Half():
+	switch enough := plan.MajorityOf(voters).Blocking().Size(); {
+	case len(all) == 0 || len(all) < enough:
 		return 0, false
-	case len(sure) >= voters.Half():
+	case len(sure) >= enough:
 		slices.Sort(sure)
-		return sure[voters.Half()-1], true
+		return sure[enough-1], true
 	case awaited:
 		return 0, false
 	}

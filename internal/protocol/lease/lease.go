@@ -199,13 +199,10 @@ func (t *Table) Holds(session plan.Session, replicas plan.Nodes) bool {
 	if session < t.oldest || session > t.current {
 		return false
 	}
-	grants := 0
-	for _, id := range replicas {
-		if p := t.peers[id]; id == t.self || (p != nil && session > p.refusesUs && t.clock.Latest() < p.heldUntil) {
-			grants++
-		}
-	}
-	return grants >= replicas.Majority()
+	return plan.MajorityOf(replicas).Met(func(id plan.NodeID) bool {
+		p := t.peers[id]
+		return id == t.self || (p != nil && session > p.refusesUs && t.clock.Latest() < p.heldUntil)
+	})
 }
 
 // Ended implements View.
@@ -217,15 +214,13 @@ func (t *Table) Ended(node plan.NodeID, session plan.Session, replicas plan.Node
 	if session < holder.oldest {
 		return true
 	}
-	ends := 0
-	for _, id := range replicas {
+	return len(replicas) > 0 && plan.MajorityOf(replicas).Blocking().Met(func(id plan.NodeID) bool {
 		if id == t.self && t.endedFor(holder) >= session {
-			ends++
-		} else if p := t.peers[id]; p != nil && p.hasEnded[node] >= session {
-			ends++
+			return true
 		}
-	}
-	return ends > 0 && ends >= replicas.Half()
+		p := t.peers[id]
+		return p != nil && p.hasEnded[node] >= session
+	})
 }
 
 // endedFor returns the newest session of a holder that this node, as a grantor, has ended.

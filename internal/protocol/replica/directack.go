@@ -82,13 +82,8 @@ func (d *directAcks) redundantTo(leader plan.NodeID) plan.Nodes {
 		way := func(by plan.NodeID) time.Duration {
 			return n.Links.Distance(leader, by) + n.Links.Distance(by, listener)
 		}
-		quicker := 0
-		for _, id := range p.Voters {
-			if way(id)+margin < way(n.Self) && n.Peers.Health(id).Well() {
-				quicker++
-			}
-		}
-		if quicker >= p.Voters.Majority() {
+		quicker := func(id plan.NodeID) bool { return way(id)+margin < way(n.Self) && n.Peers.Health(id).Well() }
+		if p.VoteQuorum().Met(quicker) {
 			d.redundant = d.redundant.With(listener)
 		}
 	}

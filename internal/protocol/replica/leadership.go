@@ -274,12 +274,8 @@ func (l *Leadership) tick() (busy bool) {
 
 // expectedLatency returns the round trip to the nearest majority, or to the farthest reader if that is longer.
 func (l *Leadership) expectedLatency() time.Duration {
-	p, rtts := l.state.Plan, make([]time.Duration, 0, 8)
-	for _, id := range p.Voters {
-		rtts = append(rtts, l.node.Peers.RTT(id))
-	}
-	slices.Sort(rtts)
-	latency := rtts[p.Voters.Majority()-1]
+	p := l.state.Plan
+	latency := majority(p.Voters, l.node.Peers.RTT)
 	for _, reader := range p.Readers {
 		latency = max(latency, l.node.Peers.RTT(reader.Node))
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -97,10 +96,5 @@ func roundTrip(node *env.Node, a, b plan.NodeID) time.Duration {
 
 // majority returns how long it takes to hear from the quickest majority of some voters.
 func majority(voters plan.Nodes, takes func(plan.NodeID) time.Duration) time.Duration {
-	times := make([]time.Duration, 0, 8)
-	for _, id := range voters {
-		times = append(times, takes(id))
-	}
-	slices.Sort(times)
-	return times[voters.Majority()-1]
+	return plan.Soonest(plan.MajorityOf(voters), func(id plan.NodeID) (time.Duration, bool) { return takes(id), true })
 }

@@ -118,11 +118,5 @@ func (rs *readers) excuseLate(starved bool) {
 // couldEvict reports whether a node hears from enough of a plan's replicas to have a reader's session ended. It keeps
 // one that is itself cut off from blaming everybody else.
 func couldEvict(node *env.Node, p *plan.Plan) bool {
-	fresh := 0
-	for _, id := range p.Replicas {
-		if node.Peers.Contact(id) == liveness.Fresh {
-			fresh++
-		}
-	}
-	return fresh >= p.Replicas.Half()
+	return p.EvictionQuorum().Met(func(id plan.NodeID) bool { return node.Peers.Contact(id) == liveness.Fresh })
 }

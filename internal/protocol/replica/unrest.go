@@ -30,13 +30,7 @@ func (r *Replica) Unrest() Unrest {
 	case len(r.tail.reshapes) == 0 && !r.steering.putOff && (r.lead == nil || !slices.ContainsFunc(r.state.Plan.Readers, down)):
 		return Settled
 	}
-	voters, heard := r.Newest().Voters, 0
-	for _, id := range voters {
-		if r.node.Peers.Contact(id) != liveness.Silent {
-			heard++
-		}
-	}
-	if heard < voters.Majority() {
+	if !r.Newest().VoteQuorum().Met(func(id plan.NodeID) bool { return r.node.Peers.Contact(id) != liveness.Silent }) {
 		return Unheard
 	}
 	return unrest

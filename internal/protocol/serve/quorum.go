@@ -40,7 +40,7 @@ func (r *readPath) readQuorum(req *Request) {
 func (r *readPath) votersToAsk(req *Request, p *plan.Plan) plan.Nodes {
 	var nearest plan.Nodes
 	peers := r.node.Peers
-	for len(nearest) < p.Voters.Majority() {
+	for len(nearest) < p.VoteQuorum().Size() {
 		id := liveness.Nearest(peers, p.Voters, func(id plan.NodeID) bool {
 			able := id != r.node.Self || r.replica.Status() == replica.Active
 			return able && !nearest.Has(id) && peers.Contact(id) == liveness.Fresh && peers.Health(id).Well()
@@ -80,18 +80,7 @@ func (r *readPath) count(req *Request, p *poll, voter plan.NodeID) {
 }
 
 func (p *poll) quorum() bool {
-	for _, voters := range []plan.Nodes{p.plan.Voters, p.plan.Outgoing} {
-		count := 0
-		for _, id := range p.answered {
-			if voters.Has(id) {
-				count++
-			}
-		}
-		if len(voters) > 0 && count < voters.Majority() {
-			return false
-		}
-	}
-	return true
+	return p.plan.Quorate(func(id plan.NodeID) bool { return slices.Contains(p.answered, id) })
 }
 
 // hedge tries a quorum read too, once, for a read that is queued on its way to a reader or back. That moves no values,

@@ -162,17 +162,9 @@ func (e *Election) slowSyncs() time.Duration {
 
 // majoritySync returns the sync time of the quickest majority of some voters, or zero if none can be had.
 func (e *Election) majoritySync(voters plan.Nodes) time.Duration {
-	syncs := make([]time.Duration, 0, 8)
-	for _, id := range voters {
-		if e.node.Peers.Health(id) != liveness.Down || e.crawls(id) {
-			syncs = append(syncs, e.node.Peers.Disk(id).Sync)
-		}
-	}
-	if len(syncs) < voters.Majority() {
-		return 0
-	}
-	slices.Sort(syncs)
-	return syncs[voters.Majority()-1]
+	return plan.Soonest(plan.MajorityOf(voters), func(id plan.NodeID) (time.Duration, bool) {
+		return e.node.Peers.Disk(id).Sync, e.node.Peers.Health(id) != liveness.Down || e.crawls(id)
+	})
 }
 
 // crawls reports whether a node is in touch, and says that its disk is slow. It may be Down for most of each sync, and

@@ -1,8 +1,6 @@
 package stability
 
 import (
-	"slices"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
@@ -45,12 +43,7 @@ func (t *Tally) Held(p *plan.Plan) uint64 {
 	if len(p.Outgoing) > 0 {
 		return 0
 	}
-	indexes := make([]uint64, 0, 8)
-	for _, id := range p.Voters {
-		indexes = append(indexes, t.Of(id))
-	}
-	slices.Sort(indexes)
-	held := indexes[len(indexes)-p.Voters.Majority()]
+	held := plan.Reached(p.VoteQuorum(), func(id plan.NodeID) (uint64, bool) { return t.Of(id), true })
 	for _, reader := range p.Readers {
 		held = min(held, t.Of(reader.Node))
 	}
