@@ -7,6 +7,8 @@ package labtest
 
 import (
 	"cmp"
+	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -82,17 +84,35 @@ var build = sync.OnceValues(func() (string, error) {
 })
 
 // Main waits for the package's turn, runs its tests, and removes the binary that was built for them.
-func Main(m *testing.M) {
-	turn, err := awaitTurn()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "wait for a turn:", err)
-		os.Exit(1)
+//
+// The tests named as alone run last, when all other such packages have finished. A run that picks its own
+// tests, with -run or -skip, is not divided.
+func Main(m *testing.M, alone ...string) {
+	flag.Parse()
+	run, skip := flag.Lookup("test.run").Value, flag.Lookup("test.skip").Value
+	status := 0
+	phase := func(alone bool, only, except string) {
+		code, err := 0, errors.Join(run.Set(only), skip.Set(except))
+		if err == nil {
+			code, err = inTurn(alone, m.Run)
+		}
+		if err != nil {
+			fmt.Fprintln(os.Stderr, "wait for a turn:", err)
+			code = 1
+		}
+		status = max(status, code)
 	}
-	defer turn.Close() // which a nil file allows
-	m.Run()
+	if len(alone) == 0 || run.String() != "" || skip.String() != "" {
+		phase(false, run.String(), skip.String())
+	} else {
+		pattern := "^(" + strings.Join(alone, "|") + ")$"
+		phase(false, "", pattern)
+		phase(true, pattern, "")
+	}
 	if buildDir != "" {
 		os.RemoveAll(buildDir)
 	}
+	os.Exit(status)
 }
 
 // Race reports whether the test, and so the binary, is built with the race detector.

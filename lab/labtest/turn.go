@@ -28,31 +28,51 @@ func turns() int {
 	return max(2, cores/8)
 }
 
-// awaitTurn waits until the machine has room for one more heavy package, as `go test ./...` would
-// otherwise start them all at once. The turn is a file lock, shared by the tests of one checkout,
-// and lasts until the file is closed or the process ends. The file is nil if the wait was given up.
-func awaitTurn() (*os.File, error) {
+// inTurn calls run once the package has a turn. If alone, it first waits until no other heavy package of this
+// checkout is running, or waiting to.
+func inTurn(alone bool, run func() int) (int, error) {
 	if knownbug.Unmarked() { // the marked test that started this process has the turn
-		return nil, nil
+		return run(), nil
 	}
 	root, err := findRoot()
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	checkout := fnv.New64a()
 	fmt.Fprint(checkout, os.Getuid(), root)
 	prefix := filepath.Join(os.TempDir(), fmt.Sprintf("shapeshift-test-%x-", checkout.Sum64()))
+	mode := syscall.LOCK_SH
+	if alone {
+		mode = syscall.LOCK_EX
+	}
+	machine, err := lock(prefix+"machine.lock", mode)
+	if err != nil {
+		return 0, err
+	}
+	defer machine.Close()
+	turn, err := awaitTurn(prefix)
+	if err != nil {
+		return 0, err
+	}
+	defer turn.Close() // which a nil file allows
+	return run(), nil
+}
+
+// awaitTurn waits until the machine has room for one more heavy package, as `go test ./...` would
+// otherwise start them all at once. The turn is a file lock, shared by the tests of one checkout,
+// and lasts until the file is closed or the process ends. The file is nil if the wait was given up.
+func awaitTurn(prefix string) (*os.File, error) {
 	deadline := time.Now().Add(longestWait)
 
 	// Only the head of the line looks for a turn, so that no package is passed over again and again.
-	head, err := lock(prefix+"line.lock", 0)
+	head, err := lock(prefix+"line.lock", syscall.LOCK_EX)
 	if err != nil {
 		return nil, err
 	}
 	defer head.Close()
 	for ; time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		for turn := range turns() {
-			file, err := lock(fmt.Sprint(prefix, turn, ".lock"), syscall.LOCK_NB)
+			file, err := lock(fmt.Sprint(prefix, turn, ".lock"), syscall.LOCK_EX|syscall.LOCK_NB)
 			if err == nil {
 				awaitCalm(prefix, deadline)
 			}
@@ -64,12 +84,12 @@ func awaitTurn() (*os.File, error) {
 	return nil, nil
 }
 
-func lock(path string, flags int) (*os.File, error) {
+func lock(path string, mode int) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|flags); err != nil {
+	if err := syscall.Flock(int(file.Fd()), mode); err != nil {
 		file.Close()
 		return nil, err
 	}

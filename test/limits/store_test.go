@@ -25,7 +25,19 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
 
-func TestMain(m *testing.M) { labtest.Main(m) }
+// The tests named here flood a node and give a bystander one second, so they get the machine to themselves.
+func TestMain(m *testing.M) {
+	labtest.Main(m,
+		"TestAFloodOfCompactionsHoldsUpNobody",
+		"TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody",
+		"TestATxnOfTooManyOperationsIsRefusedCheaply",
+		"TestPutsThatKeepAValueHoldUpNobody",
+		"TestOpenStreamsStayWithinMemory",
+		"TestPutsOnFiveConnectionsStayWithinMemory",
+		"TestSlowReadersHoldUpNoOtherClientsGet",
+		"TestSlowReadersOfLargeRangesHoldUpNoOtherClientsRange",
+	)
+}
 
 // A store is a lab with one node in each site, and a client of the first.
 type store struct {
