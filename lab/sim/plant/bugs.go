@@ -79,8 +79,8 @@ var bugs = []bug{
 	},
 	{
 		"quorum-read-of-minority", "protocol/serve/quorum.go",
-		"count < voters.Majority()",
-		"count < voters.Majority()-1",
+		"return p.plan.Quorate(",
+		"return len(p.answered) >= p.plan.VoteQuorum().Size()-1 || p.plan.Quorate(",
 	},
 
 	// Transactions.
