@@ -57,9 +57,12 @@ func Limit(l net.Listener, places int, logger *slog.Logger) net.Listener {
 }
 
 // LimitIdle is Limit for clients without TLS, thousands of which may connect long before their first requests. They
-// would connect again as fast as they were closed.
+// would connect again as fast as they were closed. They outlive the listener by a grace, since a first request may
+// already be on its way.
 func LimitIdle(l net.Listener, places int, logger *slog.Logger) net.Listener {
-	return limit(l, places, maxIdle, logger)
+	limited := limit(l, places, maxIdle, logger).(*limited)
+	limited.lingers = true
+	return limited
 }
 
 func limit(l net.Listener, places, mostStrangers int, logger *slog.Logger) net.Listener {
@@ -73,6 +76,7 @@ func limit(l net.Listener, places, mostStrangers int, logger *slog.Logger) net.L
 type limited struct {
 	net.Listener
 	places, mostStrangers int
+	lingers               bool // strangers are closed a grace after the listener
 
 	logger   *slog.Logger
 	warnings rate.Sometimes
@@ -273,9 +277,21 @@ func (l *limited) signal() {
 // Close implements net.Listener.
 func (l *limited) Close() error {
 	err := l.Listener.Close()
-	var strangers []*limitedConn
 	l.mu.Lock()
 	l.closed = true
+	l.mu.Unlock()
+	l.signal()
+	if l.lingers {
+		time.AfterFunc(grace, l.closeStrangers)
+	} else {
+		l.closeStrangers()
+	}
+	return err
+}
+
+func (l *limited) closeStrangers() {
+	var strangers []*limitedConn
+	l.mu.Lock()
 	for r := range ranks {
 		for l.strangers[r].Len() > 0 {
 			c := l.strangers[r].Front().Value.(*limitedConn)
@@ -284,11 +300,9 @@ func (l *limited) Close() error {
 		}
 	}
 	l.mu.Unlock()
-	l.signal()
 	for _, c := range strangers {
 		c.Close()
 	}
-	return err
 }
 
 type limitedConn struct {

@@ -19,6 +19,10 @@ import (
 // handshakeTimeout is well within stopTimeout, since gRPC does not stop until every handshake has ended.
 const handshakeTimeout = 5 * time.Second
 
+// startPatience is how long a node that has started, but cannot serve, keeps clients waiting. After that it takes their
+// connections, so that they are told "no leader", and Status and the health service answer.
+const startPatience = 5 * time.Second
+
 func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *grpc.Server {
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
@@ -39,11 +43,22 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *g
 	listener = limit(socket.Listener(listener), min(connectionPlaces().client, l.mostClients()), l.Logger)
 	server := etcdapi.NewServer(backend{l, running}, options, settings...)
 	go func() {
+		l.awaitService(running)
 		if err := server.Serve(l.answers.Listener(listener)); err != nil && !l.leaving.Load() {
 			running.Halt(err)
 		}
 	}()
 	return server
+}
+
+// awaitService returns once a node that has just started can serve, or is stopping, or has tried for startPatience.
+// Until then connections stay in the listener's backlog. A gRPC client sends nothing on one before the server's
+// greeting, so it uses its other endpoints, or waits if it has none.
+func (l *incarnation) awaitService(running *loop.Loop) {
+	deadline := time.Now().Add(startPatience)
+	for l.ready() != nil && !l.leaving.Load() && running.Err() == nil && time.Now().Before(deadline) {
+		time.Sleep(5 * time.Millisecond)
+	}
 }
 
 // trusting is TLS that tells the listener which connections have shown a certificate.
