@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"google.golang.org/grpc/grpclog"
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
+	"github.com/shapeshift-kv/shapeshift/internal/server/logging"
 	"github.com/shapeshift-kv/shapeshift/internal/server/node"
 )
 
@@ -37,15 +40,7 @@ func nodeCommand() *cobra.Command {
 			if err := setFromFile(command.Flags(), file); err != nil {
 				return err
 			}
-			if c.Logger, err = newLogger(command.ErrOrStderr(), logLevel, logForm); err != nil {
-				return err
-			}
-			node.TuneCollector(c)
-			if err = node.Run(heedSignals(command.Context(), c.Logger), c); err != nil && logForm == "json" {
-				c.Logger.Error("stopped: " + err.Error())
-				return errLogged
-			}
-			return err
+			return runNode(command, c, logLevel, logForm)
 		},
 	}
 	f := command.Flags()
@@ -104,17 +99,24 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.Lookup("read-lag").Hidden = true
 }
 
-func newLogger(w io.Writer, levelName, format string) (*slog.Logger, error) {
-	var level slog.Level
-	if level.UnmarshalText([]byte(levelName)) != nil {
-		return nil, fmt.Errorf("unknown --log-level %q; use debug, info, warn or error", levelName)
+// runNode sends all that the process says through one queue, so that nothing waits for the reader of standard error.
+func runNode(command *cobra.Command, c node.Config, logLevel, logFormat string) error {
+	log, err := logging.New(command.ErrOrStderr(), logLevel, logFormat)
+	if err != nil {
+		return err
 	}
-	options := &slog.HandlerOptions{Level: level}
-	switch format {
-	case "text":
-		return slog.New(slog.NewTextHandler(w, options)), nil
-	case "json":
-		return slog.New(slog.NewJSONHandler(w, options)), nil
+	defer log.Flush()
+	c.Logger, c.Log = log.Logger, log
+	slog.SetDefault(log.Logger)
+	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(log.Handler(), slog.LevelError).Writer()))
+	node.TuneCollector(c)
+	switch err := node.Run(heedSignals(command.Context(), log), c); {
+	case err == nil:
+		return nil
+	case strings.EqualFold(logFormat, "json"):
+		log.Error("stopped: " + err.Error())
+	default:
+		fmt.Fprintln(log, "shapeshift:", err)
 	}
-	return nil, fmt.Errorf("unknown --log-format %q; use text or json", format)
+	return errLogged
 }

@@ -3,16 +3,17 @@ package main
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"os"
 	"os/signal"
 	"runtime/pprof"
 	"syscall"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/logging"
 )
 
 // heedSignals keeps the signals that would end a node at once from doing so, for as long as the process
 // lives. SIGINT and SIGTERM already end ctx, on which a node hands over its groups.
-func heedSignals(ctx context.Context, logger *slog.Logger) context.Context {
+func heedSignals(ctx context.Context, log *logging.Log) context.Context {
 	// Otherwise a node dies with its next log line, once whatever reads those has gone.
 	signal.Ignore(syscall.SIGPIPE)
 
@@ -22,10 +23,10 @@ func heedSignals(ctx context.Context, logger *slog.Logger) context.Context {
 	go func() {
 		for received := range signals {
 			if received == syscall.SIGHUP {
-				logger.Info("ignoring SIGHUP; settings and certificates are read only at a start")
+				log.Info("ignoring SIGHUP; settings and certificates are read only at a start")
 				continue
 			}
-			_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 2) // which is what people send SIGQUIT for
+			_ = pprof.Lookup("goroutine").WriteTo(log, 2) // which is what people send SIGQUIT for
 			stop(errors.New("quit signal received"))
 		}
 	}()

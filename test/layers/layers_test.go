@@ -49,7 +49,7 @@ var folders = []struct {
 	}},
 	{"network", [][]string{{"certs", "fec", "socket"}, {"transport"}}},
 	{"server", [][]string{
-		{"hugepages", "memory"},
+		{"hugepages", "logging", "memory"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},
 		{"overview", "registry"},

@@ -37,6 +37,8 @@ const (
 type Config struct {
 	// Running returns the node's loop, or why it has none just now.
 	Running func() (*loop.Loop, error)
+	// Live returns an error while the node's loop is stuck.
+	Live func() error
 	// Ready returns why the node does not serve clients, or nil if it does.
 	Ready func() error
 	// Counts is Ready, but also returns an error until the node's replicas count as voters after its start.
@@ -96,8 +98,8 @@ func Handler(config Config) http.Handler {
 
 	// Probes and scrapers call a node by names that it cannot know, and can change nothing.
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", s.readyz)
+	mux.HandleFunc("GET /healthz", probe(config.Live))
+	mux.HandleFunc("GET /readyz", probe(config.Counts))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
 	mux.Handle("/", Guard(config.Hosts, adminsOnly(s.ownOnly(api))))
 	return inTurns(mux)
@@ -122,12 +124,14 @@ func (s *server) ownOnly(next http.Handler) http.Handler {
 	})
 }
 
-func (s *server) readyz(w http.ResponseWriter, _ *http.Request) {
-	if err := s.Counts(); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
+func probe(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
 	}
-	fmt.Fprintln(w, "ok")
 }
 
 // overview leaves out the frames up to the time given as "after", which the caller has already.

@@ -72,6 +72,8 @@ type Loop struct {
 	refused [admission.Reasons]atomic.Int64 // outside the loop, and not yet passed to the host
 	spare   sync.Pool                       // of *request
 
+	publishedAt atomic.Int64 // the clock.Instant of status
+
 	// Owned by the loop's goroutine.
 	host     *host.Host
 	writer   *writer
@@ -110,6 +112,7 @@ func Start(config Config) (*Loop, error) {
 	if l.host, err = host.New(config.Host, began, wall); err != nil {
 		return nil, err
 	}
+	l.publishedAt.Store(int64(now()))
 	l.running.Go(func() { l.writer.run(l) })
 	for range workerCount {
 		l.running.Go(func() { l.workers.run(l) })
@@ -208,6 +211,7 @@ func (l *Loop) publish(at clock.Instant) {
 	l.host.CountRefusals(&refused)
 	status := l.host.Status()
 	l.status.Store(&status)
+	l.publishedAt.Store(int64(at))
 	l.host.Worked(min(l.worked.Seconds()/at.Sub(l.statusAt).Seconds(), 1))
 	l.statusAt, l.worked = at, 0
 	l.config.Metrics.noteQueues(l)

@@ -102,6 +102,9 @@ func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, err
 
 // Status runs on the loop, so that its revision is at least that of any answer that the node has given.
 func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
+	if b.loop.Stalled() != nil {
+		return etcdapi.Status{}, kv.ErrUnavailable
+	}
 	status, err := loop.Read(ctx, b.loop, (*host.Host).Status)
 	return etcdapi.Status{
 		Membership: b.loop.Membership(),

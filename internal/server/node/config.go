@@ -11,6 +11,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/server/logging"
 )
 
 // The defaults that depend on nothing else.
@@ -56,6 +57,7 @@ type Config struct {
 	ReadLag time.Duration
 
 	Logger *slog.Logger
+	Log    *logging.Log // the queue behind Logger, if it has one
 }
 
 // check finds the mistakes that can be seen without touching the disk or the network.

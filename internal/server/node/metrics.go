@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/logging"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
 )
@@ -108,6 +109,13 @@ func newMetrics(current func() *incarnation) *metrics {
 		}
 	}
 	return m
+}
+
+func (m *metrics) countDropped(log *logging.Log) {
+	m.registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "shapeshift_log_lines_dropped_total",
+		Help: "Lines that were left out of standard error, because its reader did not take them.",
+	}, func() float64 { return float64(log.Dropped()) }))
 }
 
 func (m *metrics) noteRequest(op operation, err error, took time.Duration) {

@@ -69,6 +69,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	p := &process{Config: config, givenPeer: config.ListenPeer, overdue: make(chan error, 1)}
 	p.metrics = newMetrics(p.incarnation.Load)
+	if p.Log != nil {
+		p.metrics.countDropped(p.Log)
+	}
 	ended := make(chan error, 1)
 	go func() { ended <- p.run(ctx) }()
 	select {
@@ -152,6 +155,9 @@ func (p *process) guardDir(ctx context.Context) (_ context.Context, unguard func
 func (p *process) exitOnViolation(v invariant.Violation) {
 	p.Logger.Error("stopped: "+v.Error()+"; please report this as a bug", "version", Version(),
 		"stack", string(debug.Stack()))
+	if p.Log != nil {
+		p.Log.Flush()
+	}
 	os.Exit(ExitBrokenInvariant)
 }
 
@@ -182,6 +188,14 @@ func (p *process) wallOffset() time.Duration {
 	return 0
 }
 
+// alive returns an error while the node's loop is stuck. A node that has no loop yet, or is stopping, is alive.
+func (p *process) alive() error {
+	if running, err := p.incarnation.Load().running(); err == nil {
+		return running.Stalled()
+	}
+	return nil
+}
+
 func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 	listener, err := p.listen("listen-admin", &p.ListenAdmin)
 	if err != nil {
@@ -200,6 +214,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 	server := &http.Server{
 		Handler: admin.Handler(admin.Config{
 			Running: func() (*loop.Loop, error) { return p.incarnation.Load().running() },
+			Live:    p.alive,
 			Ready:   func() error { return p.incarnation.Load().ready() },
 			Counts:  func() error { return p.incarnation.Load().counts() },
 			Cluster: func() uint64 { return p.incarnation.Load().clusterID() },
