@@ -17,8 +17,8 @@ import (
 
 func nodeCommand() *cobra.Command {
 	var (
-		c                       node.Config
-		file, logLevel, logForm string
+		c                 node.Config
+		logLevel, logForm string
 	)
 	command := &cobra.Command{
 		Use:   "node",
@@ -34,10 +34,7 @@ func nodeCommand() *cobra.Command {
 			"  shapeshift init --sites genoa,newark",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if err := setFromEnvironment(command.Flags()); err != nil {
-				return err
-			}
-			if err := setFromFile(command.Flags(), file); err != nil {
+			if err := completeSettings(command.Flags()); err != nil {
 				return err
 			}
 			return runNode(command, c, logLevel, logForm)
@@ -45,11 +42,23 @@ func nodeCommand() *cobra.Command {
 	}
 	f := command.Flags()
 	f.SortFlags = false
-	f.StringVar(&file, "config", "", "a YAML file of settings")
+	f.String("config", "", "a YAML file of settings")
 	addNodeFlags(f, &c)
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	f.StringVar(&logForm, "log-format", "text", "text or json")
+	readAsTyped(f)
 	return command
+}
+
+// completeSettings fills the flags that were not given from the environment, and then from the file.
+func completeSettings(flags *pflag.FlagSet) error {
+	if err := setFromEnvironment(flags); err != nil {
+		return err
+	}
+	if err := setFromFile(flags, flags.Lookup("config").Value.String()); err != nil {
+		return err
+	}
+	return checkEnvironment(flags)
 }
 
 func addNodeFlags(f *pflag.FlagSet, c *node.Config) {

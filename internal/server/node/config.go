@@ -1,11 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
+	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -69,6 +72,8 @@ func (c *Config) check() error {
 		return errors.New("--listen-client is empty; give HOST:PORT")
 	case c.CacheMiB < 1:
 		return errors.New("--cache-mib must be at least 1")
+	case max(c.CacheMiB, c.MemoryMiB) >= 16<<20 || c.MaxDiskMiB >= 1e9: // 16 TiB, and a petabyte
+		return errors.New("--cache-mib, --memory-mib and --max-disk-mib are in MiB, and not in bytes")
 	case c.MemoryMiB != 0 && c.MemoryMiB < c.CacheMiB+leastWorkingMiB:
 		return fmt.Errorf("--memory-mib must be at least %d more than --cache-mib, which is %d", leastWorkingMiB, c.CacheMiB)
 	case c.MaxDiskMiB != 0 && c.MaxDiskMiB < minDiskMiB:
@@ -84,24 +89,33 @@ func (c *Config) check() error {
 	case strings.ContainsAny(c.Site, ", \t\n"):
 		return errors.New("--site must have no commas or spaces")
 	}
-	for _, flag := range []struct {
-		name      string
-		addresses []string
-	}{
-		{"advertise-client", []string{c.AdvertiseClient}},
-		{"advertise-peer", []string{c.AdvertisePeer}},
-		{"peer-proxy", []string{c.PeerProxy}},
-		{"join", c.Join},
-	} {
-		for _, address := range flag.addresses {
-			_, _, err := net.SplitHostPort(address)
-			if address != "" && (err != nil || strings.Contains(address, "/")) {
-				return fmt.Errorf("--%s %q is not an address; give HOST:PORT", flag.name, address)
-			}
+	_, err := c.defaultPolicy()
+	return cmp.Or(
+		checkAddresses("listen-client", c.ListenClient), checkAddresses("listen-peer", c.ListenPeer),
+		checkAddresses("listen-admin", c.ListenAdmin), checkAddresses("peer-proxy", c.PeerProxy), checkAddresses("join", c.Join...),
+		checkAdvertised("advertise-client", c.AdvertiseClient), checkAdvertised("advertise-peer", c.AdvertisePeer), err,
+	)
+}
+
+// validHost matches a DNS name, an IP address with any zone, or nothing.
+var validHost = regexp.MustCompile(`^([\w:][\w.:%-]*)?$`)
+
+func checkAddresses(flag string, addresses ...string) error {
+	for _, address := range addresses {
+		host, port, _ := net.SplitHostPort(address)
+		if _, err := strconv.ParseUint(port, 10, 16); address != "" && (err != nil || !validHost.MatchString(host)) {
+			return fmt.Errorf("--%s %q is not an address; give HOST:PORT, with no scheme", flag, address)
 		}
 	}
-	_, err := c.defaultPolicy()
-	return err
+	return nil
+}
+
+func checkAdvertised(flag, address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified() || port == "0") {
+		return fmt.Errorf("--%s %q cannot be dialled from elsewhere; give this machine's name or address, and its port", flag, address)
+	}
+	return checkAddresses(flag, address)
 }
 
 func (c *Config) defaultPolicy() (p policy.Policy, err error) {
