@@ -33,6 +33,7 @@ func changingCommands() []*cobra.Command {
 		keyCommand("split KEY", "Split a group, so that one starts at KEY", "/api/split"),
 		mergeCommand(),
 		siteCommand(),
+		finalizeCommand(),
 		memberCommand("drain NODE", "Start moving a node's replicas to other nodes", "/api/nodes/drain"),
 		memberCommand("undrain NODE", "Let a drained node hold replicas again", "/api/nodes/undrain"),
 		memberCommand("replace NODE", "Let an empty disk on another mount take over a dead node's name", "/api/nodes/replace"),

@@ -11,7 +11,7 @@
 //   - A type lists its fields in rising order of number. Encoding panics otherwise.
 //   - A number is never given another meaning, even after its field has been removed.
 //   - A new field's zero value means what older releases did, since they drop it from whatever they pass on.
-//   - A field or value that changes what a log entry does is not used until every node knows it.
+//   - A field or value that changes what a log entry does is not used until its version is active: see package version.
 //
 // Decoding never panics, and allocates at most a constant multiple of its input. Decoded byte slices alias the
 // input; strings do not. Encoding never writes to the value. Input that is cut off between two fields still

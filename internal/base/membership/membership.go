@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 // Standing says what a member is to be used for.
@@ -36,8 +37,10 @@ type Member struct {
 	Site                plan.Site
 	Peer, Client, Admin string // addresses
 	Standing            Standing
-	Slot                clock.Slot // its share of the revisions
-	Mount               string     // where the file system of its data directory is mounted, if that is known
+	Slot                clock.Slot    // its share of the revisions
+	Mount               string        // where the file system of its data directory is mounted, if that is known
+	Versions            version.Range // as it last recorded them
+	Release             string        // of its binary, for operators
 }
 
 // Code implements codec.Value.
@@ -51,6 +54,8 @@ func (m *Member) Code(c *codec.Coder) {
 	codec.Uint(c, 7, &m.Standing)
 	codec.Uint(c, 8, &m.Slot)
 	codec.String(c, 9, &m.Mount)
+	codec.Struct(c, 80, &m.Versions)
+	codec.String(c, 81, &m.Release)
 }
 
 // A GCPin asks every node to keep what reads at a revision need, however old it grows.
@@ -74,7 +79,11 @@ type View struct {
 	Policies policy.Table
 	GCPins   []GCPin
 	Fenced   plan.Nodes // those that a recovery has given up; all are Removed
+	Version  version.Cluster
 }
+
+// Active reports whether what a version adds may be sent and stored. A stale view can only say no too often.
+func (r *View) Active(v version.Version) bool { return v <= r.Version.Active() }
 
 // LowerToPins lowers a GC threshold to the oldest revision that is pinned at a reading of the clock.
 func (r *View) LowerToPins(gcThreshold, reading kv.Revision) kv.Revision {
@@ -215,4 +224,5 @@ func (r *View) Code(c *codec.Coder) {
 	codec.Values(c, 3, &r.Policies)
 	codec.Values(c, 4, &r.GCPins)
 	codec.Struct(c, 5, &r.Fenced)
+	codec.Struct(c, 80, &r.Version)
 }

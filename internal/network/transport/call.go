@@ -37,7 +37,7 @@ func (t *Transport) Call(ctx context.Context, address string, request []byte) ([
 
 	var response callBody
 	c, err := t.open(ctx, address, true, func(c *conn) error {
-		if err := greet(c, &hello{Call: true}); err != nil {
+		if err := greet(c, &hello{Call: true, Versions: t.Versions()}); err != nil {
 			return err
 		}
 		if _, err := c.Write(appendFrame(nil, &callBody{Data: request})); err != nil {
@@ -57,7 +57,7 @@ func (t *Transport) Call(ctx context.Context, address string, request []byte) ([
 
 func (t *Transport) answer(c net.Conn) {
 	var request callBody
-	if writeGreeting(c, &helloReply{}) != nil || readFrame(c, maxRequest, &request) != nil {
+	if readFrame(c, maxRequest, &request) != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, callLimit)

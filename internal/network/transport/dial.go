@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 )
@@ -34,6 +35,8 @@ type conn struct {
 	net.Conn
 	tcp  net.Conn
 	path *fec.Path // nil unless the connection is protected from loss
+
+	versions version.Range // the listener's, once it has accepted
 }
 
 // abort closes at once, and discards what the kernel has not sent, lest it arrive long after.
@@ -120,7 +123,7 @@ func (l *link) dial(ctx context.Context, timeout time.Duration) (*conn, error) {
 	defer cancel()
 
 	remote := target.Site != id.self.Site
-	h := &hello{Cluster: id.cluster, From: id.self, Expected: target.ID, Lane: l.lane}
+	h := &hello{Cluster: id.cluster, From: id.self, Expected: target.ID, Lane: l.lane, Versions: t.Versions()}
 	c, err := t.open(ctx, target.Peer, remote, func(c *conn) error {
 		if remote && t.config.Proxy == "" {
 			c.path, h.Protected = t.pathTo(target.Site), true
@@ -152,15 +155,16 @@ func greet(c *conn, h *hello) error {
 	}
 	var v helloReply
 	err := readGreeting(c, &v)
-	if errors.As(err, new(versionError)) {
-		return Refusal{Reason: WrongVersion}
+	if other, differs := errors.AsType[versionError](err); differs {
+		return other.refusal()
 	}
 	if err == io.EOF {
 		return fmt.Errorf("it hung up (%w): check that both nodes use TLS or neither does", err)
 	}
 	if err == nil && v.Reason != 0 {
-		return Refusal{Reason: v.Reason, Cluster: v.Cluster}
+		return Refusal{Reason: v.Reason, Cluster: v.Cluster, Versions: v.Versions}
 	}
+	c.versions = v.Versions
 	return err
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
@@ -77,7 +78,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	c.Write(append(binary.BigEndian.AppendUint32([]byte(magic), wire.Version+1), "anything"...))
+	c.Write(append(binary.BigEndian.AppendUint32([]byte(magic), uint32(version.Unversioned)), "anything"...))
 	var v helloReply
 	if err := readGreeting(c, &v); err != nil || v.Reason != WrongVersion {
 		t.Errorf("got %+v and %v", v, err)
@@ -222,9 +223,9 @@ func (scriptedConn) SetReadDeadline(time.Time) error { return nil }
 
 func FuzzListener(f *testing.F) {
 	var packets, call bytes.Buffer
-	writeGreeting(&packets, &hello{Cluster: testCluster, From: membership.Member{ID: 1}, Expected: 2})
+	writeGreeting(&packets, &hello{Cluster: testCluster, From: membership.Member{ID: 1}, Expected: 2, Versions: version.From(0)})
 	f.Add(appendFrame(appendFrame(packets.Bytes(), numbered(1, 40)), numbered(2, 0)))
-	writeGreeting(&call, &hello{Call: true})
+	writeGreeting(&call, &hello{Call: true, Versions: version.From(0)})
 	f.Add(appendFrame(call.Bytes(), &callBody{Data: []byte("join")}))
 	_, b := startPair(f, func(c *Config) { c.Deliver = func(plan.NodeID, wire.Lane, []*wire.Packet) {} })
 	f.Fuzz(func(_ *testing.T, input []byte) { b.serve(scriptedConn{script: bytes.NewReader(input)}) })
@@ -232,7 +233,7 @@ func FuzzListener(f *testing.F) {
 
 func FuzzDialler(f *testing.F) {
 	var accepted bytes.Buffer
-	writeGreeting(&accepted, &helloReply{})
+	writeGreeting(&accepted, &helloReply{Versions: version.From(0)})
 	f.Add(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(accepted.Bytes(), 150), 300|ackLate))
 	f.Add([]byte("HTTP/1.1 200 OK\r\n\r\n"))
 	a, _ := startPair(f)
@@ -255,11 +256,11 @@ func FuzzDialler(f *testing.F) {
 // all the rest, which would be sent again and wait as long.
 func TestOldEntriesAreSentButOldRequestsAreNot(t *testing.T) {
 	for lane, kept := range map[wire.Lane]bool{wire.Client: false, wire.Log: true, wire.Bulk: true} {
-		l := newLink(nil, &peer{}, lane)
+		l := newLink(startBlank(t, 1, "").Transport, &peer{}, lane)
 		l.queue.push(numbered(1, 0), now()-2*staleConnected)
 		near, far := net.Pipe()
 		go io.Copy(io.Discard, far)
-		tx := &transmitter{link: l, conn: &conn{Conn: near}, timer: time.NewTimer(time.Hour)}
+		tx := &transmitter{link: l, conn: &conn{Conn: near, versions: version.From(0)}, timer: time.NewTimer(time.Hour)}
 		if err := tx.writeSegment(t.Context(), l.queue.pop()); err != nil {
 			t.Fatal(err)
 		}

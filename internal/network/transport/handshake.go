@@ -9,14 +9,17 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// Each side opens with magic, wire.Version and one frame: a hello from the dialler, then a helloReply
-// from the listener. The first two will never change, so any two versions can tell that they differ.
+// Each side opens with magic, greetingFormat and one frame: a hello from the dialler, then a helloReply from the
+// listener. Each frame has its sender's range of versions, and the two must overlap. Releases before version.Rolling
+// have no range: they send their one wire format in place of greetingFormat, and refuse any other.
 const (
-	magic       = "SHFT"
-	maxGreeting = 4 << 10
+	greetingFormat = uint32(version.Rolling)
+	magic          = "SHFT"
+	maxGreeting    = 4 << 10
 )
 
 var errForeign = errors.New("the other side does not speak the peer protocol: " +
@@ -25,17 +28,21 @@ var errForeign = errors.New("the other side does not speak the peer protocol: " 
 type versionError uint32
 
 func (e versionError) Error() string {
-	return fmt.Sprintf("the other node speaks wire version %d and this one %d: run the same release on both",
-		uint32(e), wire.Version)
+	return e.refusal().Error()
+}
+
+func (e versionError) refusal() Refusal {
+	return Refusal{Reason: WrongVersion, Versions: version.Range{Floor: version.Version(e), Latest: version.Version(e)}}
 }
 
 type hello struct {
-	Call      bool // a request follows, and the other fields are unset
+	Call      bool // a request follows, and only Versions is set
 	Cluster   uint64
 	From      membership.Member
 	Expected  plan.NodeID
 	Lane      wire.Lane
 	Protected bool // the packets come through package fec
+	Versions  version.Range
 }
 
 func (h *hello) Code(c *codec.Coder) {
@@ -45,17 +52,20 @@ func (h *hello) Code(c *codec.Coder) {
 	codec.Uint(c, 4, &h.Expected)
 	codec.Uint(c, 5, &h.Lane)
 	codec.Bool(c, 6, &h.Protected)
+	codec.Struct(c, 80, &h.Versions)
 	c.Require(h.Lane < wire.Lanes && (h.Call || h.From.ID != 0))
 }
 
 type helloReply struct {
-	Reason  Reason // zero accepts
-	Cluster uint64
+	Reason   Reason // zero accepts
+	Cluster  uint64
+	Versions version.Range
 }
 
 func (v *helloReply) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &v.Reason)
 	codec.Uint(c, 2, &v.Cluster)
+	codec.Struct(c, 80, &v.Versions)
 	c.Require(v.Reason <= Fenced)
 }
 
@@ -74,7 +84,7 @@ const (
 )
 
 var explanations = [...]string{
-	WrongVersion: "the nodes speak different wire versions: run the same release on both",
+	WrongVersion: "the nodes have no version in common: upgrade the older one, as the changelog says",
 	NoIdentity:   "the node dialled has not joined a cluster yet: if that lasts, check its --join",
 	WrongCluster: "the nodes belong to different clusters: check their addresses and data directories",
 	Removed:      "the dialling node was removed from the cluster: it can rejoin with an empty data directory",
@@ -97,12 +107,18 @@ func (r Reason) String() string {
 type Refusal struct {
 	Reason   Reason
 	Inbound  bool              // this node refused; otherwise it was refused
-	Cluster  uint64            // the other side's; zero if it has none, or speaks another version
-	Peer     membership.Member // the other side; unset if it is a dialler of another version
+	Cluster  uint64            // the other side's; zero if it has none, or has no range of versions
+	Peer     membership.Member // the other side; unset if it is a dialler with no range of versions
 	Expected plan.NodeID       // whom the dialler meant to reach
+	Versions version.Range     // the other side's, if the reason is WrongVersion
 }
 
-func (r Refusal) Error() string { return r.Reason.String() }
+func (r Refusal) Error() string {
+	if r.Reason == WrongVersion {
+		return fmt.Sprintf("%v (the other accepts %v, and this build knows up to %d)", r.Reason, r.Versions, version.Latest)
+	}
+	return r.Reason.String()
+}
 
 func (t *Transport) report(r Refusal, address string) {
 	message := "refused by a peer"
@@ -113,7 +129,7 @@ func (t *Transport) report(r Refusal, address string) {
 	if r.Reason == NoIdentity { // a part of every join, and a node that cannot join says so itself
 		log = t.config.Logger.Debug
 	}
-	log(message, "peer", r.Peer.Name, "address", address, "reason", r.Reason.String())
+	log(message, "peer", r.Peer.Name, "address", address, "reason", r.Error())
 	if t.config.Refused != nil {
 		t.config.Refused(r)
 	}
@@ -122,12 +138,17 @@ func (t *Transport) report(r Refusal, address string) {
 // judge returns the peer that sent a hello, or why it is refused.
 func (t *Transport) judge(h *hello) (*peer, helloReply) {
 	id := t.identity.Load()
-	if id == nil {
-		return nil, helloReply{Reason: NoIdentity}
+	v := helloReply{Versions: t.Versions()}
+	if id != nil {
+		v.Cluster = id.cluster
 	}
-	v := helloReply{Cluster: id.cluster}
 	p := t.peer(h.From.ID)
 	switch {
+	case !h.Versions.Overlaps(v.Versions):
+		v.Reason = WrongVersion
+	case h.Call:
+	case id == nil:
+		v.Reason = NoIdentity
 	case h.Cluster != id.cluster:
 		v.Reason = WrongCluster
 	case t.fences(h.From.ID):
@@ -152,7 +173,7 @@ func (t *Transport) fences(id plan.NodeID) bool {
 }
 
 func writeGreeting(w io.Writer, v codec.Value) error {
-	_, err := w.Write(appendFrame(binary.BigEndian.AppendUint32([]byte(magic), wire.Version), v))
+	_, err := w.Write(appendFrame(binary.BigEndian.AppendUint32([]byte(magic), greetingFormat), v))
 	return err
 }
 
@@ -164,8 +185,8 @@ func readGreeting(r io.Reader, v codec.Value) error {
 	if string(opening[:len(magic)]) != magic {
 		return errForeign
 	}
-	if version := binary.BigEndian.Uint32(opening[len(magic):]); version != wire.Version {
-		return versionError(version)
+	if format := binary.BigEndian.Uint32(opening[len(magic):]); format != greetingFormat {
+		return versionError(format)
 	}
 	return readFrame(r, maxGreeting, v)
 }

@@ -73,17 +73,26 @@ func (t *Transport) serve(tcp net.Conn) {
 		return
 	}
 	socket.Trust(tcp.LocalAddr())
-	if h.Call {
-		t.answer(c)
-		return
-	}
 	p, v := t.judge(&h)
 	if v.Reason != 0 {
 		refusal := Refusal{Reason: v.Reason, Inbound: true, Cluster: h.Cluster, Peer: h.From, Expected: h.Expected}
+		if v.Reason == WrongVersion {
+			refusal.Versions = h.Versions
+		}
 		t.report(refusal, address)
 	}
 	if writeGreeting(c, &v) != nil || v.Reason != 0 {
 		return
+	}
+	if h.Call {
+		t.answer(c)
+		return
+	}
+	if h.Versions.Floor > v.Versions.Floor {
+		if err := t.config.RaiseFloor(h.Versions.Floor); err != nil {
+			t.warn("cannot accept a peer's version", "peer", h.From.Name, "address", address, "error", err)
+			return
+		}
 	}
 	// From here a dialler that vanishes is found by TCP's keep-alive, which Go's listeners turn on.
 	c.SetDeadline(time.Time{})
@@ -101,9 +110,11 @@ func (t *Transport) serve(tcp net.Conn) {
 // dismiss explains, to both sides if it can, why a hello could not be read.
 func (t *Transport) dismiss(c net.Conn, err error) {
 	address := c.RemoteAddr().String()
-	switch {
-	case errors.As(err, new(versionError)):
-		t.report(Refusal{Reason: WrongVersion, Inbound: true}, address)
+	switch other, differs := errors.AsType[versionError](err); {
+	case differs:
+		refusal := other.refusal()
+		refusal.Inbound = true
+		t.report(refusal, address)
 	case errors.Is(err, io.EOF), errors.Is(err, syscall.ECONNRESET):
 		return // a port check, or a dial that lost its race
 	case errors.Is(err, net.ErrClosed):
@@ -111,7 +122,7 @@ func (t *Transport) dismiss(c net.Conn, err error) {
 	default:
 		t.warn("refused a connection", "address", address, "reason", err)
 	}
-	if writeGreeting(c, &helloReply{Reason: WrongVersion}) == nil {
+	if writeGreeting(c, &helloReply{Reason: WrongVersion, Versions: t.Versions()}) == nil {
 		// Closing with input unread would reset the connection, and might lose the reply.
 		io.CopyN(io.Discard, c, maxGreeting)
 	}

@@ -111,6 +111,10 @@ func (tx *transmitter) writeSegment(ctx context.Context, s *segment) error {
 		tx.queue.discard(s, len(s.data))
 		return nil
 	}
+	if tx.conn.versions.Latest < tx.transport.Versions().Floor {
+		tx.queue.discard(s, len(s.data))
+		return errBelowFloor
+	}
 	for rest := s.data; len(rest) > 0; {
 		n, err := tx.admit(ctx, min(len(rest), maxWrite))
 		if err == nil {

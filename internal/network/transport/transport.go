@@ -27,6 +27,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -54,6 +55,9 @@ type Config struct {
 	Answer func(ctx context.Context, request []byte) ([]byte, error)
 	// Refused is told of every handshake that either side refused. It must not block, and may be nil.
 	Refused func(Refusal)
+	// RaiseFloor is told of a member whose floor is above this node's, before any of its packets are delivered. Those
+	// may use that version, so it must first make the floor durable. This node's disk may be an old copy.
+	RaiseFloor func(version.Version) error
 
 	Logger *slog.Logger // may be nil
 }
@@ -69,6 +73,7 @@ type Transport struct {
 	paths     sync.Map      // plan.Site -> *fec.Path
 	tcpStats  func(net.Conn) fec.TCPStats
 
+	versions atomic.Pointer[version.Range] // replaced under mu
 	identity atomic.Pointer[identity]
 	peers    atomic.Pointer[map[plan.NodeID]*peer] // replaced under mu, never modified
 
@@ -96,6 +101,7 @@ func Start(config Config) *Transport {
 		members:   &membership.View{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.versions.Store(new(version.From(version.Oldest)))
 	t.peers.Store(&map[plan.NodeID]*peer{})
 	if config.Datagrams != nil {
 		t.endpoint = fec.NewEndpoint(config.Datagrams)

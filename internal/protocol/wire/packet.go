@@ -11,10 +11,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// Version changes only if nodes of two releases could not work together. Adding a field or a message, by the
-// rules of package codec, does not change it.
-const Version = 9
-
 // A Lane is a separate queue and connection between two nodes, so that urgent messages never wait
 // behind large ones.
 type Lane uint8

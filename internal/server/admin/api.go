@@ -132,6 +132,8 @@ type Status struct {
 	Requests int               `json:"requests"` // in flight
 	Sites    []Site            `json:"sites"`
 	Waiting  []WaitingReplicas `json:"waiting,omitempty"`
+	Version  ClusterVersion    `json:"cluster_version"`
+	Build
 }
 
 // WaitingReplicas counts a node's replicas that are waiting for one and the same thing.
@@ -169,6 +171,8 @@ type Node struct {
 	AwaitedBy []plan.GroupID `json:"awaited_by,omitempty"`
 	// DiffersIn is the groups in which its replica has differed from others, and has not agreed since.
 	DiffersIn []plan.GroupID `json:"differs_in,omitempty"`
+	// Build is as the node last recorded it.
+	Build
 }
 
 // A Policy is what has been set on one prefix. What is left out is inherited from shorter prefixes.

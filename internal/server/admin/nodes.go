@@ -44,7 +44,7 @@ func members(l *loop.Loop, r *membership.View) []Node {
 	for i, m := range present {
 		nodes[i] = Node{
 			ID: m.ID, Name: m.Name, Site: m.Site, Peer: m.Peer, Client: m.Client, Admin: m.Admin,
-			Standing: "active", Health: unknown,
+			Standing: "active", Health: unknown, Build: describeBuild(m),
 		}
 		if m.Standing == membership.Draining {
 			nodes[i].Standing = "draining"
@@ -92,6 +92,7 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 	status := Status{
 		Cluster: fmt.Sprintf("%016x", s.Cluster()), ID: self.ID, Name: self.Name, Site: self.Site, Serving: true,
 		Revision: hosted.Reading, Replicas: hosted.Replicas, Leaders: hosted.Leaders, Requests: hosted.Requests,
+		Version: describeVersion(r), Build: s.Build(),
 	}
 	if err := s.Ready(); err != nil {
 		status.Serving, status.Problem = false, err.Error()

@@ -49,6 +49,10 @@ type Config struct {
 	Init func(context.Context, InitRequest) (Founded, error)
 	// StartAlone ends the wait of a cluster's only member for its --join addresses, if the node is in that wait.
 	StartAlone func(context.Context) error
+	// Finalize ends an upgrade, and returns once the new version is active.
+	Finalize func(context.Context) error
+	// Build returns what the node runs, which its record may not say yet.
+	Build func() Build
 	// Census returns the means to list the groups through the node's loop.
 	Census func(*loop.Loop) census.Node
 	// Recover runs a recovery from this node.
@@ -91,6 +95,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/nodes/replace", post(s, replace))
 	api.Handle("POST /api/nodes/remove", post(s, s.remove))
 	api.HandleFunc("POST /api/recover", s.startAndRecover)
+	api.Handle("POST /api/finalize", exchange(s, s.finalize))
 	api.HandleFunc("/debug/pprof/", pprof.Index)
 	api.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	api.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

@@ -154,10 +154,10 @@ func PrintNodes(w io.Writer, nodes []Node) error {
 		return strconv.Itoa(*n)
 	}
 	t := newTable(w, "NAME", "SITE", "ID", "STANDING", "HEALTH", "ROUND TRIP",
-		"REPLICAS", "LEADERS", "CLIENT", "PEER")
+		"REPLICAS", "LEADERS", "CLIENT", "PEER", "VERSION", "RELEASE")
 	for _, n := range nodes {
 		t.row(n.Name, n.Site, n.ID, n.Standing, n.Health, millis(n.RTT), count(n.Replicas), count(n.Leaders),
-			n.Client, n.Peer)
+			n.Client, n.Peer, n.versions(), n.Release)
 	}
 	if err := t.Flush(); err != nil {
 		return err
@@ -198,6 +198,10 @@ func PrintStatus(w io.Writer, s Status) error {
 		s.Replicas, s.Leaders, s.Requests, s.Revision)
 	for _, waiting := range s.Waiting {
 		fmt.Fprintf(w, "%s%s: %s\n", nameGroups([]plan.GroupID{waiting.First}), andMore(waiting.Replicas-1), waiting.Message)
+	}
+	fmt.Fprintf(w, "release %s, version %v; ", s.Release, s.versions())
+	if err := PrintVersion(w, s.Version); err != nil {
+		return err
 	}
 	fmt.Fprintln(w)
 	t := newTable(w, "SITE", "NODES", "DOWN", "ROUND TRIP")

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,10 @@ func (l *incarnation) saveMemberships(running *loop.Loop) {
 		if r := running.Membership(); r != saved {
 			if r.Removed(l.self.ID) {
 				running.Halt(errReplaced)
+			}
+			if err := l.followFloor(r.Version.Target()); err != nil {
+				running.Halt(err)
+				return
 			}
 			if err := l.dir.SaveMembership(r); err != nil {
 				running.Halt(diskError(l.Data, err))
@@ -104,7 +109,7 @@ func (l *incarnation) tend(running *loop.Loop) {
 		if due {
 			refreshed = time.Now()
 		}
-		if err := l.record(running, due); err != nil {
+		if err := errors.Join(l.record(running, due), activate(running)); err != nil {
 			l.Logger.Debug("cannot reach the system group", "err", err)
 		}
 		switch err := l.ready(); {
@@ -121,7 +126,9 @@ func (l *incarnation) tend(running *loop.Loop) {
 
 // record tells the system group what it does not know of this node, and then reads the membership back.
 func (l *incarnation) record(running *loop.Loop, refresh bool) error {
-	moved := registry.Moved(running.Membership(), l.self)
+	self := l.self
+	self.Versions = l.peers.Versions()
+	moved := registry.Moved(running.Membership(), self)
 	if !running.Status().Serving || !refresh && !moved && !registry.Unrecorded(running.Membership()) {
 		return nil
 	}
@@ -129,7 +136,7 @@ func (l *incarnation) record(running *loop.Loop, refresh bool) error {
 	defer cancel()
 	registry := registry.Registry{Node: running}
 	if moved {
-		if err := registry.Move(ctx, l.self); err != nil {
+		if err := registry.Move(ctx, self); err != nil {
 			return err
 		}
 	}

@@ -56,6 +56,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.traffic(l.peers.Stats(), running.Membership())
 	s.loss(l.peers, running.Membership())
 	s.store(l.store.Metrics())
+	s.versions(l.peers.Versions(), running.Membership().Version)
 }
 
 type scrape chan<- prometheus.Metric

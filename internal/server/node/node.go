@@ -226,6 +226,8 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 				return p.incarnation.Load().recover(ctx, options)
 			},
 			StartAlone: func(ctx context.Context) error { return p.incarnation.Load().startAlone(ctx) },
+			Finalize:   func(ctx context.Context) error { return p.incarnation.Load().finalize(ctx) },
+			Build:      func() admin.Build { return p.incarnation.Load().build() },
 			Metrics:    p.metrics.registry,
 			Recorder:   p.newRecorder(ctx),
 			Hosts:      hosts,

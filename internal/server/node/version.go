@@ -4,15 +4,18 @@ import (
 	"fmt"
 	"runtime/debug"
 
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
-// Version names this build, and the formats that another must share to join it or take over its disk.
+// Version names this build, the cluster versions that it runs in, and the formats of the latest of those.
 func Version() string {
-	release := "(devel)"
+	return fmt.Sprintf("%s, wire format %d, disk format %d, for cluster version %v",
+		release(), version.Latest, version.Latest.DiskFormat(), version.From(version.Oldest))
+}
+
+func release() string {
 	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-		release = build.Main.Version
+		return build.Main.Version
 	}
-	return fmt.Sprintf("%s, wire format %d, disk format %d", release, wire.Version, datadir.Format)
+	return "(devel)"
 }

@@ -43,7 +43,7 @@ func Validate(m membership.Member) error {
 	if m.Name == "" || m.Site == "" {
 		return refuse("a node needs a name and a site; give --name and --site")
 	}
-	for _, field := range []string{m.Name, string(m.Site), m.Peer, m.Client, m.Admin, m.Mount} {
+	for _, field := range []string{m.Name, string(m.Site), m.Peer, m.Client, m.Admin, m.Mount, m.Release} {
 		if len(field) > maxField {
 			return refuse("%.20q... is too long; use at most %d bytes", field, maxField)
 		}
@@ -118,8 +118,12 @@ func (g Registry) enrol(
 	if err != nil {
 		return false, err
 	}
+	sameVersion, err := g.checkVersion(ctx, m)
+	if err != nil {
+		return false, err
+	}
 	m.Slot = slot
-	return g.commit(ctx, append(conditions, stillFree), append(writes, putMember(m), putSlot(slot)))
+	return g.commit(ctx, append(conditions, stillFree, sameVersion), append(writes, putMember(m), putSlot(slot)))
 }
 
 // checkReplaceable refuses at once a request that no waiting would mend.
@@ -206,14 +210,14 @@ const ErrRemoved = Refusal("this node has been removed from its cluster; to add 
 const ErrFenced = Refusal("this node has been removed from its cluster by a recovery, and may hold writes that the " +
 	"cluster has lost; to add it again, move its data directory aside")
 
-// Moved reports whether the membership has other addresses, or another mount, for a member than its own.
+// Moved reports whether the membership has other addresses, another mount or another build for a member than its own.
 func Moved(r *membership.View, m membership.Member) bool {
 	known, found := r.Member(m.ID)
 	m.Standing, m.Slot = known.Standing, known.Slot
 	return found && known.Standing != membership.Removed && known != m
 }
 
-// Move publishes a member's addresses and mount.
+// Move publishes a member's addresses, mount and build.
 func (g Registry) Move(ctx context.Context, m membership.Member) error {
 	if err := Validate(m); err != nil {
 		return err
@@ -226,6 +230,7 @@ func (g Registry) Move(ctx context.Context, m membership.Member) error {
 		}
 		moved := known
 		moved.Peer, moved.Client, moved.Admin, moved.Mount = m.Peer, m.Client, m.Admin, m.Mount
+		moved.Versions, moved.Release = m.Versions, m.Release
 		if moved == known {
 			return nil
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
@@ -56,7 +57,7 @@ func found(t *testing.T, defaults policy.Policy) (*fakeNode, Registry) {
 }
 
 func member(name string) membership.Member {
-	return membership.Member{Name: name, Site: "genoa", Peer: name + ":1"}
+	return membership.Member{Name: name, Site: "genoa", Peer: name + ":1", Versions: version.From(0)}
 }
 
 func (n *fakeNode) Txn(_ context.Context, t *kv.Txn) (kv.Result, error) {

@@ -33,7 +33,7 @@ func ahead(known, recorded *membership.View) bool {
 // restoration returns the writes that add to the records what only the node's membership has.
 func restoration(known, recorded *membership.View) []kv.Op {
 	merged := membership.Merge(recorded, known)
-	writes := []kv.Op{put(fencedKey, &merged.Fenced)}
+	writes := []kv.Op{put(fencedKey, &merged.Fenced), put(versionKey, &merged.Version)}
 	for _, m := range merged.Members {
 		old, listed := recorded.Member(m.ID)
 		if old != m {

@@ -23,6 +23,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 var (
@@ -67,6 +68,7 @@ func Founding(founder membership.Member, defaults policy.Policy) *membership.Vie
 		Revision: founding,
 		Members:  []membership.Member{founder},
 		Policies: policy.Table{}.With(defaults),
+		Version:  version.At(founder.Versions.Latest),
 	}
 }
 
@@ -110,7 +112,7 @@ func (g Registry) Refresh(ctx context.Context) (*membership.View, error) {
 // seed records a founder's first view, unless it did so before a crash.
 func (g Registry) seed(ctx context.Context, r *membership.View) error {
 	founder := r.Members[0]
-	writes := []kv.Op{putMember(founder), put(namePrefix+founder.Name, &claim{ID: founder.ID})}
+	writes := []kv.Op{putMember(founder), put(namePrefix+founder.Name, &claim{ID: founder.ID}), put(versionKey, &r.Version)}
 	for _, p := range r.Policies {
 		writes = append(writes, put(policyPrefix+p.Prefix, &p))
 	}
@@ -125,6 +127,8 @@ func assemble(all []kv.Record) (*membership.View, error) {
 		switch {
 		case record.Key == stampKey:
 			r.Revision = record.Modified
+		case record.Key == versionKey:
+			err = codec.Unmarshal(record.Value, &r.Version)
 		case record.Key == fencedKey:
 			err = codec.Unmarshal(record.Value, &r.Fenced)
 		case strings.HasPrefix(record.Key, memberPrefix):

@@ -22,6 +22,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,6 +49,8 @@ type Dir struct {
 	files  *files
 	lock   io.Closer
 	locked fs.FileInfo // of the lock's file
+
+	raising sync.Mutex // held by RaiseFloor
 }
 
 // Paths says where a node's log and store are.
@@ -168,7 +171,7 @@ func (d *Dir) Begin(id Identity, r *membership.View, create func(Paths) error) e
 		return err
 	}
 	// The identity comes last: it tells recover that the rest is whole.
-	if err := d.writeIdentity(filepath.Join(next, identityName), id); err != nil {
+	if err := d.writeIdentity(filepath.Join(next, identityName), id, r.Version.Target()); err != nil {
 		return err
 	}
 	if err := d.Check(); err != nil {

@@ -11,11 +11,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
-
-// Format changes only if a release could not read the files of the one before, or the reverse. Adding a field, by
-// the rules of package codec, does not change it.
-const Format = 5
 
 // ErrNoMembership reports that the saved membership is missing or damaged. Other nodes have it too.
 var ErrNoMembership = errors.New("the saved list of members is missing or damaged")
@@ -29,7 +26,7 @@ type Identity struct {
 }
 
 type identityFile struct {
-	Format int `json:"format"`
+	Format int `json:"format"` // the floor, as a disk format; it only rises
 	Identity
 	Checksum uint32 `json:"checksum"` // a damaged ID could be another node's
 }
@@ -44,23 +41,9 @@ func (d *Dir) Identity(name string, site plan.Site) (Identity, error) {
 	if !d.exists(d.at(currentName)) && !d.exists(d.Previous()) {
 		return Identity{}, nil
 	}
-	path := d.at(currentName, identityName)
-	text, err := d.files.readFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Identity{}, fmt.Errorf("%w; run the node as the user who owns %s", err, d.path)
-	}
-	var file identityFile
-	err = json.Unmarshal(text, &file)
+	file, err := d.readIdentity()
 	switch {
-	case file.Format > Format:
-		err = fmt.Errorf("%s has format %d and this build reads up to %d; run a newer shapeshift",
-			d.path, file.Format, Format)
-	case err == nil && file.Format > 0 && file.Format < Format:
-		err = fmt.Errorf("%s has format %d and this build reads only %d; back it up with the build that "+
-			"wrote it, and restore that into a new cluster", d.path, file.Format, Format)
-	case err != nil || file.Format != Format || file.Checksum != file.checksum():
-		err = fmt.Errorf("%s is missing or damaged; restore it, or move %s away and start with --join",
-			path, d.path)
+	case err != nil:
 	case name != "" && name != file.Name:
 		err = fmt.Errorf("%s belongs to node %s, not %s; give --name %s, or another --data",
 			d.path, file.Name, name, file.Name)
@@ -73,8 +56,47 @@ func (d *Dir) Identity(name string, site plan.Site) (Identity, error) {
 	return Identity{}, err
 }
 
-func (d *Dir) writeIdentity(path string, id Identity) error {
-	text, err := json.MarshalIndent(identityFile{Format, id, id.checksum()}, "", "  ")
+func (d *Dir) readIdentity() (file identityFile, err error) {
+	path := d.at(currentName, identityName)
+	text, err := d.files.readFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return file, fmt.Errorf("%w; run the node as the user who owns %s", err, d.path)
+	}
+	oldest, latest := version.Unversioned.DiskFormat(), version.Latest.DiskFormat()
+	err = json.Unmarshal(text, &file)
+	switch {
+	case file.Format > latest:
+		err = fmt.Errorf("%s has format %d and this build reads up to %d; run a newer shapeshift",
+			d.path, file.Format, latest)
+	case err == nil && file.Format > 0 && file.Format < oldest:
+		err = fmt.Errorf("%s has format %d and this build reads none before %d; back it up with the build that "+
+			"wrote it, and restore that into a new cluster", d.path, file.Format, oldest)
+	case err != nil || file.Format < oldest || file.Checksum != file.checksum():
+		err = fmt.Errorf("%s is missing or damaged; restore it, or move %s away and start with --join",
+			path, d.path)
+	}
+	return file, err
+}
+
+// Floor returns the version that a build must know to use the present identity's files.
+func (d *Dir) Floor() (version.Version, error) {
+	file, err := d.readIdentity()
+	return version.OfDiskFormat(file.Format), err
+}
+
+// RaiseFloor durably raises the floor to v, and reports whether it was lower. It must not be called concurrently with Begin.
+func (d *Dir) RaiseFloor(v version.Version) (bool, error) {
+	d.raising.Lock()
+	defer d.raising.Unlock()
+	file, err := d.readIdentity()
+	if err != nil || file.Format >= v.DiskFormat() {
+		return false, err
+	}
+	return true, d.writeIdentity(d.at(currentName, identityName), file.Identity, v)
+}
+
+func (d *Dir) writeIdentity(path string, id Identity, floor version.Version) error {
+	text, err := json.MarshalIndent(identityFile{floor.DiskFormat(), id, id.checksum()}, "", "  ")
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,165 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
+)
+
+// This file keeps the node's side of the invariant in package version.
+
+// adoptFloor gives the transport the directory's floor, and raises both to what this build and the known membership need.
+// It comes before anything is written to the log or the store.
+func (l *incarnation) adoptFloor(ctx context.Context, known *membership.View) error {
+	floor, err := l.dir.Floor()
+	if err != nil {
+		return err
+	}
+	if floor < version.Oldest {
+		if err := l.awaitOldNodes(ctx, known); err != nil {
+			return err
+		}
+	}
+	return l.raiseFloor(max(floor, version.Oldest, known.Version.Target()))
+}
+
+// raiseFloor makes a floor durable, and only then lets the transport, and so the member's record, claim it.
+func (l *incarnation) raiseFloor(floor version.Version) error {
+	if floor > version.Latest {
+		return errOutdated(floor)
+	}
+	raised, err := l.dir.RaiseFloor(floor)
+	if err != nil {
+		return diskError(l.Data, err)
+	}
+	if raised {
+		l.Logger.Info("marked the data directory, which older builds will now refuse", "version", floor)
+	}
+	l.peers.RaiseFloor(floor)
+	return nil
+}
+
+// followFloor is raiseFloor for a running node. It touches the disk only if the floor rises.
+func (l *incarnation) followFloor(floor version.Version) error {
+	if floor <= l.peers.Versions().Floor {
+		return nil
+	}
+	return l.raiseFloor(floor)
+}
+
+func errOutdated(needed version.Version) error {
+	return fmt.Errorf("the cluster has been finalized at version %d, and this build knows up to %d; run a newer shapeshift",
+		needed, version.Latest)
+}
+
+// awaitOldNodes waits while any member runs a release that this one cannot talk to. The directory is not marked until
+// then, so an operator who has upgraded one node by mistake can put its old binary back.
+func (l *incarnation) awaitOldNodes(ctx context.Context, known *membership.View) error {
+	defer l.heldUp.Store(nil)
+	for said := ""; ; time.Sleep(inquiryPause) {
+		old := l.probeMembers(ctx, known, func(v version.Range) bool { return v.Latest != 0 && v.Latest < version.Oldest })
+		if len(old) == 0 || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		why := fmt.Sprintf("this release cannot run beside the older one on %s; stop every node and upgrade them all, "+
+			"or put the old binary back on this one, whose data is unchanged", strings.Join(old, ", "))
+		if why != said {
+			l.Logger.Warn("waiting to start", "because", why)
+			l.heldUp.Store(&why)
+			said = why
+		}
+	}
+}
+
+// probeMembers shakes hands with every other member, and names those whose ranges match. One that does not answer
+// has the zero range.
+func (l *incarnation) probeMembers(ctx context.Context, r *membership.View, match func(version.Range) bool) []string {
+	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
+	defer cancel()
+	members := registry.Present(r)
+	names := make([]string, len(members))
+	var probes sync.WaitGroup
+	for i, m := range members {
+		probes.Go(func() {
+			if m.ID != l.self.ID && match(l.peers.Probe(ctx, m.Peer)) {
+				names[i] = m.Name
+			}
+		})
+	}
+	probes.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
+
+// finalize carries out `shapeshift finalize`. It may be called on a nil incarnation.
+func (l *incarnation) finalize(ctx context.Context) error {
+	running, err := l.running()
+	if err != nil {
+		return err
+	}
+	records := registry.Registry{Node: running}
+	r, err := records.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	// The newest build of any member sets the goal, so that asking a node that has not been upgraded is an error too.
+	goal := version.Latest
+	for _, m := range registry.Present(r) {
+		goal = max(goal, m.Versions.Latest)
+	}
+	if r.Version.Target() < goal {
+		// A member that is down would hold the second step up, and may be down because its old binary is being put back.
+		if silent := l.probeMembers(ctx, r, func(v version.Range) bool { return v.Latest == 0 }); len(silent) > 0 {
+			return registry.Refusal("no answer from " + strings.Join(silent, ", ") +
+				"; every node must be up, or removed, before an upgrade is finalized")
+		}
+		if err := records.BeginFinalizing(ctx, goal); err != nil {
+			return err
+		}
+	}
+	for ; !running.Membership().Active(goal); time.Sleep(taskInterval) {
+		if err := cmp.Or(ctx.Err(), running.Err()); err != nil {
+			return fmt.Errorf("finalizing has begun and cannot be undone; it will end by itself once it hears from %s: %w",
+				strings.Join(registry.BelowTarget(running.Membership()), ", "), err)
+		}
+	}
+	return nil
+}
+
+// activate takes the second step of a finalization, if that is due and the node leads the system group.
+func activate(running *loop.Loop) error {
+	if !running.Status().LeadsSystem || !registry.MayActivate(running.Membership()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), taskTimeout)
+	defer cancel()
+	return registry.Registry{Node: running}.Activate(ctx)
+}
+
+// build describes what the node runs. It may be called on a nil incarnation.
+func (l *incarnation) build() admin.Build {
+	build := admin.Build{Release: release(), Latest: version.Latest}
+	if l != nil {
+		build.Floor = l.peers.Versions().Floor
+	}
+	return build
+}
+
+func (s scrape) versions(own version.Range, cluster version.Cluster) {
+	s.add("build_info", "Always 1; its label names this node's release.", 1, prometheus.Labels{"release": release()})
+	for kind, v := range map[string]version.Version{"latest": own.Latest, "floor": own.Floor, "active": cluster.Active()} {
+		s.add("version", "The latest version that this node's build knows, the floor of its data directory, "+
+			"and the one that is active in its cluster.", float64(v), prometheus.Labels{"kind": kind})
+	}
+}
