@@ -3,9 +3,11 @@
 #
 #   docker build -f deploy/Dockerfile -t shapeshift .
 #   docker run --network host --stop-timeout 20 -v shapeshift:/var/lib/shapeshift \
-#     -v /etc/shapeshift:/etc/shapeshift:ro shapeshift node --config /etc/shapeshift/node.yaml
+#     -v /var/lib/shapeshift-state:/var/lib/shapeshift-state -v /etc/shapeshift:/etc/shapeshift:ro \
+#     shapeshift node --config /etc/shapeshift/node.yaml
 #
-# The node runs as user 65532, who must be able to read its key.
+# The node runs as user 65532, who must be able to read its key, and to write to the second directory. That holds
+# its note of its cluster, so keep it off the data volume.
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
@@ -16,9 +18,11 @@ RUN CGO_ENABLED=0 go build -trimpath -buildvcs=false -o /out/shapeshift ./cmd/sh
 FROM scratch
 COPY --from=build /out/shapeshift /shapeshift
 COPY --from=build --chown=65532:65532 /out/data /var/lib/shapeshift
+COPY --from=build --chown=65532:65532 /out/data /var/lib/shapeshift-state
+ENV SHAPESHIFT_STATE_DIR=/var/lib/shapeshift-state
 USER 65532:65532
 WORKDIR /var/lib/shapeshift
-VOLUME /var/lib/shapeshift
+VOLUME /var/lib/shapeshift /var/lib/shapeshift-state
 EXPOSE 2379 2380 2380/udp 2381
 ENTRYPOINT ["/shapeshift"]
 CMD ["--help"]

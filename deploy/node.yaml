@@ -10,8 +10,8 @@ listen-admin: 0.0.0.0:2381
 advertise-client: genoa-1.example.com:2379
 advertise-peer: genoa-1.example.com:2380
 
-# A few nodes in different sites. It is the same on every node, the first included; `shapeshift init` founds the
-# cluster.
+# A few nodes in different sites. It is the same on every node, the first included; `shapeshift init --sites` founds
+# the cluster.
 join: [genoa-1.example.com:2380, rotterdam-1.example.com:2380, newark-1.example.com:2380]
 
 cache-mib: 4096

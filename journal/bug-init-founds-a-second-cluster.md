@@ -1,6 +1,6 @@
 # `init` founded a second cluster beside a silent majority
 
-**Fixed in part.** `init --sites` needs an empty node in every one of those sites; it can still found a second cluster if each has one, and so can `init` with no `--sites`.
+**Fixed.** `init` needs `--sites`, an empty node in every one of them, and no note of an earlier cluster on any node that it asks.
 
 **How it showed.** After a power cut the two nodes that `--join` named booted before their volumes were mounted. Their `/readyz`
 suggested `init`. It was accepted, with the right five `--sites`, and two sites of five then said that a saved key was absent.
@@ -31,15 +31,20 @@ The tests are `TestAMistypedSiteGetsNoVoteAfterInitWithoutSites`, `TestInitWitho
 a member with its name and site (`node/rival.go`). That lasts until it restarts. Fewer callers may be left over from a cluster that is gone, so they stop nothing. The cost falls on a machine that is
 taken from a running cluster into a smaller new one under the same name and address: it must be removed from the old one. The test is `TestASecondClusterAnswersNobodyOnceTheFirstIsBack`.
 
-**What is left.**
+**Why that was not enough.** A node wrote nothing outside its data directory, so one without its volume had the same flags, files and messages as on its first day. Any rule that founded
+a new cluster founded a second one when every site had such a node. And with no `--sites`, a mistyped site said just what a real one would. No more listening could help. It took evidence from outside the volume.
 
-- With no `--sites`, two empty nodes that name only each other, beside three that have been silent since those started, have the same flags, the same disks and the same messages as a new cluster of two.
-  So any rule that founds the one founds the other, and it gives wrong answers until the others are back. The only remedy is to make the flag compulsory, which would break every script that runs
-  plain `init`. `TestInitWithoutSitesFoundsNoSecondCluster` is expected to fail.
-- A mistyped site that is up at a plain `init` is one of its sites, and votes, so one real site has two votes. Its node says just what a real site's would, and only `--sites` could
-  tell. `TestAMistypedSiteThatIsUpAtInitWithoutSitesGetsNoVote` is expected to fail.
-- With the right `--sites`, it takes all of this: every site has an empty node, every address in those nodes' `--join` is an empty node's, and no node with a disk has reached any of them since they
-  started. A node writes nothing outside its data directory, so one without its volume has the same flags and files as on its first day. They exchange the same messages as then, and the command
-  is the same, so any rule that founds a new cluster founds this one. Asking for every node would not help, as all of them may be unmounted. It then says that saved keys are absent, and has as many sites
-  as the first cluster, so the return of that one does not stop it. The first cluster's disks are untouched. `TestInitFoundsNoSecondClusterWhileEverySiteIsUnmounted` is expected to fail.
-- A `--sites` that leaves out the sites which are down is no better than none, and `--force` is the operator's word that there is no cluster.
+| option | result |
+| --- | --- |
+| Ask every node, and not one in each site | All of them may be unmounted. |
+| A charter: a cluster ID in every node's flags, and a secret that `init` uses up | Not built. A script that makes a new charter founds a second cluster too, and a founder that crashes burns the secret, which means reconfiguring every node. |
+| **`--sites` is required, and each member keeps a note in `--state-dir`** | Chosen. Only scripts that run plain `init`, or empty a cluster and found it again at the same paths, have to change. |
+
+The note is written before the node first takes part. An empty node names its noted cluster to a founder, which refuses without `--replace` and that ID. `--force` does not override it.
+The file is named after the data path alone. The first design added the node's name, but a node without `--name` takes its name from the very volume that is missing.
+A member that cannot write its note does not start: a warning would have left the old unit file, which has no writable home, unprotected.
+
+It costs one small synced file in a node's life, and nothing on any request. The two seconds of listening are gone. `TestInitWithoutSitesFoundsNoSecondCluster`,
+`TestAMistypedSiteThatIsUpAtInitWithoutSitesGetsNoVote` and `TestInitFoundsNoSecondClusterWhileEverySiteIsUnmounted` were marked as failing, and pass. Some tests named above [have new names](test-changes.md).
+
+**What is left.** Machines that have lost the note too are new machines, and the older checks are all that guards them. A store of one node has no `init` and keeps no note, so like etcd it starts empty on an empty directory.

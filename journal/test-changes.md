@@ -273,6 +273,12 @@ Each was read by somebody who had not made it.
 
 ## With the founding note and new stores
 
+| change | why |
+| --- | --- |
+| Every test that ran plain `init` gives `--sites`, as does the audit's `init` | Plain `init` is refused, so their refusals would pass for the wrong reason. |
+| `TestInitWithoutSitesRemembersAMembersCall`, `TestInitWithoutSitesWaitsForANodeThatOnlyACallerKnowsOf`, `TestAMistypedSiteGetsNoVoteAfterInitWithoutSites` and `TestInitWithoutSitesAcknowledgesNoWriteOnOneDisk` are now `TestInitRemembersAMembersCall`, `TestInitWaitsForANodeThatOnlyACallerKnowsOf`, `TestAMistypedSiteGetsNoVoteAfterInit` and `TestInitWithTooFewSitesAcknowledgesNoWriteOnOneDisk` | The same. Each lists the sites that plain `init` used to find. |
+| The tests of `init`'s older checks, and `TestASecondClusterAnswersNobodyOnceTheFirstIsBack`, delete the notes with the data | The note would refuse first, and those checks would go untested. |
+
 ## With the membership lease
 
 ## With keys in doubt

@@ -66,6 +66,8 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.StringVar(&c.Site, "site", "",
 		"the node's site (default: the data directory's, or else "+node.DefaultSite+")")
 	f.StringVar(&c.Data, "data", node.DefaultData, "the data directory")
+	f.StringVar(&c.StateDir, "state-dir", "",
+		"where a member notes its cluster, off the data volume (default: shapeshift in $XDG_STATE_HOME or ~/.local/state)")
 	f.StringVar(&c.ListenClient, "listen-client", node.DefaultClient, "the address for etcd's gRPC API")
 	f.StringVar(&c.ListenPeer, "listen-peer", "",
 		"the address for other nodes (default: none, or with --join "+node.DefaultPeer+")")

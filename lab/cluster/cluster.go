@@ -9,6 +9,7 @@
 //	lab.sock         where Send reaches the running lab
 //	genoa-1/         a node's data
 //	genoa-1.log      its output, over all its runs
+//	genoa-1.state/   its state directory, which no fault touches
 //	genoa-1.saved/   its data as of the last SaveDisk
 //	genoa-1.volume/  its data, between Unmount and Mount
 package cluster

@@ -13,6 +13,7 @@ import (
 
 const (
 	logSuffix    = ".log"
+	stateSuffix  = ".state"
 	savedSuffix  = ".saved"
 	volumeSuffix = ".volume"
 	stopGrace    = 15 * time.Second
@@ -87,7 +88,7 @@ func (l *Lab) start(n *node) error {
 
 func (l *Lab) argsLocked(n *node) []string {
 	args := []string{
-		"node", "--name", n.Name, "--site", n.Site, "--data", n.data,
+		"node", "--name", n.Name, "--site", n.Site, "--data", n.data, "--state-dir", n.data + stateSuffix,
 		"--listen-client", n.Client, "--listen-peer", n.Peer, "--listen-admin", n.Admin,
 		"--peer-proxy", l.network.Proxy(n.Site), "--insecure",
 		"--join", strings.Join(l.layout.joinAddresses(n.seat), ","),

@@ -52,6 +52,6 @@ func TestTheExampleSettingsStartANode(t *testing.T) {
 	mustCLI(t, "certs", "--dir", keys, "--node", "genoa-1")
 	p := start(t, t.TempDir(), "--config", "../../deploy/node.yaml", "--certs", keys,
 		"--listen-peer", "127.0.0.1:0", "--join", "127.0.0.1:0", "--log-format", "text").waiting()
-	mustCLI(t, "init", "--admin", p.admin, "--certs", keys, "--as", "genoa-1")
+	mustCLI(t, "init", "--sites", "genoa", "--admin", p.admin, "--certs", keys, "--as", "genoa-1")
 	p.serving()
 }

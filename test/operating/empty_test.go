@@ -25,7 +25,7 @@ func TestNodesThatNameOnlyEachOtherFindTheirCluster(t *testing.T) {
 	for _, name := range names {
 		nodes[name] = start(name).waiting()
 	}
-	mustCLI(t, "init", "--admin", nodes["e"].admin)
+	mustCLI(t, "init", "--sites", "a,b,c,d,e", "--admin", nodes["e"].admin)
 	mustCLI(t, "policy", "set", "--admin", nodes["e"].admin, "--prefix", "", "--protocols", "quorum")
 	settled(t, nodes["e"].admin, names...)
 	dial(t, nodes["c"].serving().client, nil).put("key", "saved")
@@ -33,9 +33,10 @@ func TestNodesThatNameOnlyEachOtherFindTheirCluster(t *testing.T) {
 	for _, name := range names[:2] {
 		nodes[name].end(syscall.SIGKILL)
 		must(t, os.RemoveAll(filepath.Join(f.dir, name)))
+		f.loseNote(name)
 	}
 	a, b := start("a"), start("b")
-	refusedCLI(t, "a cluster already", "init", "--admin", a.waiting().admin)
+	refusedCLI(t, "a cluster already", "init", "--sites", "a,b,c,d,e", "--admin", a.waiting().admin)
 	dial(t, a.serving().client, nil).expect("key", "saved")
 	dial(t, b.serving().client, nil).expect("key", "saved")
 }

@@ -36,27 +36,33 @@ func (f fleet) start(name string) *process {
 	return startNode(f.t, f.dir, name, "--listen-peer", f.peers[name], "--join", join)
 }
 
+// loseNote deletes a node's state directory, so that only init's other checks can find its cluster.
+func (f fleet) loseNote(name string) {
+	must(f.t, os.RemoveAll(stateDir(filepath.Join(f.dir, name))))
+}
+
 func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, "a", "b", "c")
 	a, b := f.start("a").waiting(), f.start("b").waiting()
-	refusedCLI(t, "no answer from "+f.peers["c"], "init", "--admin", a.admin, "--wait", "0")
+	refusedCLI(t, "no answer from "+f.peers["c"], "init", "--sites", "a,b,c", "--admin", a.admin, "--wait", "0")
 	c := f.start("c")
-	mustCLI(t, "init", "--admin", a.admin)
+	mustCLI(t, "init", "--sites", "a,b,c", "--admin", a.admin)
 	dial(t, b.serving().client, nil).put("key", "saved")
-	refusedCLI(t, "a cluster already", "init", "--admin", a.admin)
-	refusedCLI(t, "a cluster already", "init", "--admin", b.admin, "--force")
+	refusedCLI(t, "a cluster already", "init", "--sites", "a,b,c", "--admin", a.admin)
+	refusedCLI(t, "a cluster already", "init", "--sites", "a,b,c", "--admin", b.admin, "--force")
 
 	// After a power cut it is the first to come up, with an empty disk.
 	for _, p := range []*process{a, b, c} {
 		p.end(syscall.SIGKILL)
 	}
 	must(t, os.RemoveAll(filepath.Join(f.dir, "a")))
+	f.loseNote("a")
 	a = f.start("a").waiting()
-	refusedCLI(t, "no answer from", "init", "--admin", a.admin, "--wait", "2s")
+	refusedCLI(t, "no answer from", "init", "--sites", "a,b,c", "--admin", a.admin, "--wait", "2s")
 	b = f.start("b")
 	b.logs("msg=started")
-	refusedCLI(t, "a cluster already: b", "init", "--admin", a.admin, "--force")
+	refusedCLI(t, "a cluster already: b", "init", "--sites", "a,b,c", "--admin", a.admin, "--force")
 	if strings.Contains(a.log(), "founding") {
 		t.Fatal("it founded a cluster")
 	}
@@ -64,7 +70,7 @@ func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 	// The others cannot tell its lost disk from one that is not mounted, so they wait to be told.
 	f.start("c")
 	a.logs("`shapeshift recover --lost a`")
-	refusedCLI(t, "a cluster already", "init", "--admin", a.admin, "--force")
+	refusedCLI(t, "a cluster already", "init", "--sites", "a,b,c", "--admin", a.admin, "--force")
 	if strings.Contains(b.log(), "msg=serving") {
 		t.Error("b says that it serves, while every group is down")
 	}
@@ -81,7 +87,7 @@ func TestANodeThatOthersCouldJoinNeedsJoin(t *testing.T) {
 	// A store of one node grows into a cluster by being given --join, and no init.
 	a := start(t, filepath.Join(dir, "a"), "--name", "a", "--site", "a").serving()
 	dial(t, a.client, nil).put("key", "value")
-	refusedCLI(t, "a cluster already", "init", "--admin", a.admin)
+	refusedCLI(t, "a cluster already", "init", "--sites", "a,b,c", "--admin", a.admin)
 	a.end(syscall.SIGTERM)
 	startNode(t, dir, "a").fails("--listen-peer needs --join")
 	a = startMember(t, dir, "a", "--join", "127.0.0.1:0")
@@ -96,7 +102,7 @@ func TestOfSeveralInitsAtOnceOneSucceeds(t *testing.T) {
 	var founded atomic.Int32
 	for _, p := range append(nodes, nodes[0]) {
 		inits.Go(func() {
-			if _, err := cli(t, "init", "--admin", p.admin); err == nil {
+			if _, err := cli(t, "init", "--sites", "a,b,c", "--admin", p.admin); err == nil {
 				founded.Add(1)
 			}
 		})

@@ -63,7 +63,10 @@ type process struct {
 // In those, 127.0.0.1:0 stands for a new peer address, which --join may thus name too.
 func start(t *testing.T, data string, flags ...string) *process {
 	t.Helper()
-	args := []string{"node", "--data", data, "--listen-client", labtest.Address(t), "--listen-admin", labtest.Address(t)}
+	args := []string{
+		"node", "--data", data, "--state-dir", stateDir(data),
+		"--listen-client", labtest.Address(t), "--listen-admin", labtest.Address(t),
+	}
 	flags, peer := slices.Clone(flags), labtest.Address(t)
 	for i, flag := range flags {
 		if flag == "127.0.0.1:0" {
@@ -72,6 +75,8 @@ func start(t *testing.T, data string, flags ...string) *process {
 	}
 	return startCommand(t, exec.Command(labtest.Binary(t), append(args, flags...)...))
 }
+
+func stateDir(data string) string { return data + ".state" }
 
 // startNode runs a node that is a site of its own.
 func startNode(t *testing.T, dir, name string, flags ...string) *process {
@@ -91,7 +96,7 @@ func startMember(t *testing.T, dir, name string, flags ...string) *process {
 func startFounder(t *testing.T, dir, name string, flags ...string) *process {
 	t.Helper()
 	p := startNode(t, dir, name, append(flags, "--join", "127.0.0.1:0")...).waiting()
-	mustCLI(t, append([]string{"init", "--admin", p.admin}, flags...)...)
+	mustCLI(t, append([]string{"init", "--admin", p.admin, "--sites", name}, flags...)...)
 	for _, site := range []string{"b", "c"} {
 		mustCLI(t, append([]string{"site", "add", site, "--admin", p.admin}, flags...)...)
 	}

@@ -67,7 +67,7 @@ func startBesieged(t *testing.T, files int, secure bool) besieged {
 		"-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, files), "sh", labtest.Binary(t), "node", "--name", "n1",
 		"--data", filepath.Join(dir, "data"), "--cache-mib", "64", "--max-disk-mib", "1024",
 		"--listen-client", "127.0.0.1:0", "--listen-peer", "127.0.0.1:0", "--listen-admin", "127.0.0.1:0",
-		"--join", "127.0.0.1:0",
+		"--join", "127.0.0.1:0", "--state-dir", filepath.Join(dir, "state"),
 	}
 	var b besieged
 	var access []string
@@ -78,7 +78,7 @@ func startBesieged(t *testing.T, files int, secure bool) besieged {
 		access, b.tls = []string{"--certs", dir}, own.Dialer()
 	}
 	b.process = startCommand(t, exec.Command("sh", append(args, access...)...)).waiting()
-	mustCLI(t, append([]string{"init", "--admin", b.admin}, access...)...)
+	mustCLI(t, append([]string{"init", "--sites", "local", "--admin", b.admin}, access...)...)
 	b.serving()
 	return b
 }

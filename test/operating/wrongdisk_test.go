@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
@@ -71,19 +70,14 @@ func TestAFounderAcknowledgesNoWriteAloneInAClusterOfThreeSites(t *testing.T) {
 	dial(t, a.serving().client, nil).put("key", "saved")
 }
 
-// unmountedMinority founds five sites, and saves a key. Nodes a and b are all that any --join names. After a power
-// cut they come up first, before their volumes are mounted. It returns a.
-func unmountedMinority(t *testing.T) *process {
-	_, a, _, _ := unmountedPair(t)
-	return a
-}
+var fiveSites = []string{"a", "b", "c", "d", "e"}
 
-// unmountedPair is unmountedMinority, and also returns the fleet, b, and the way to start any node.
-func unmountedPair(t *testing.T) (f fleet, a, b *process, start func(name string) *process) {
-	return unmountedPairOf(t, "a", "b", "c", "d", "e")
-}
+// Whether the nodes of unmountedPair still have their state directories.
+const notesKept, notesLost = true, false
 
-func unmountedPairOf(t *testing.T, names ...string) (f fleet, a, b *process, start func(name string) *process) {
+// unmountedPair founds some sites, and saves a key. Nodes a and b are all that any --join names. After a power cut
+// they come up first, before their volumes are mounted. It also returns the way to start any node.
+func unmountedPair(t *testing.T, notes bool, names ...string) (f fleet, a, b *process, start func(name string) *process) {
 	f, nodes := newFleet(t, names...), map[string]*process{}
 	start = func(name string) *process {
 		return startNode(t, f.dir, name, "--listen-peer", f.peers[name], "--join", f.peers["a"]+","+f.peers["b"])
@@ -98,6 +92,9 @@ func unmountedPairOf(t *testing.T, names ...string) (f fleet, a, b *process, sta
 	}
 	for _, name := range names[:2] {
 		must(t, os.Rename(filepath.Join(f.dir, name), filepath.Join(f.dir, name+".volume")))
+		if notes == notesLost {
+			f.loseNote(name)
+		}
 	}
 	return f, start("a").waiting(), start("b").waiting(), start
 }
@@ -114,7 +111,7 @@ func expectNotAbsent(t *testing.T, p *process) {
 
 func TestInitFoundsNoSecondClusterWhileMostSitesAreSilent(t *testing.T) {
 	t.Parallel()
-	a := unmountedMinority(t)
+	_, a, _, _ := unmountedPair(t, notesLost, fiveSites...)
 	refusedCLI(t, `no answer from the sites ["c" "d" "e"]`, "init", "--admin", a.admin, "--sites", "a,b,c,d,e", "--wait", "3s")
 	refusedCLI(t, "check that the disks are mounted", "status", "--admin", a.admin)
 
@@ -125,10 +122,7 @@ func TestInitFoundsNoSecondClusterWhileMostSitesAreSilent(t *testing.T) {
 
 func TestInitWithoutSitesFoundsNoSecondCluster(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-init-founds-a-second-cluster.md", `two sites of five say that the key is absent`) {
-		return
-	}
-	a := unmountedMinority(t)
+	_, a, _, _ := unmountedPair(t, notesLost, fiveSites...)
 	if _, err := cli(t, "init", "--admin", a.admin, "--wait", "3s"); err == nil {
 		expectNotAbsent(t, a.serving())
 	}
@@ -137,7 +131,7 @@ func TestInitWithoutSitesFoundsNoSecondCluster(t *testing.T) {
 // Two sites of three boot before their volumes are mounted, and the third is down.
 func TestInitFoundsNoSecondClusterWhileMostSitesAreUnmounted(t *testing.T) {
 	t.Parallel()
-	f, a, b, start := unmountedPairOf(t, "a", "b", "c")
+	f, a, b, start := unmountedPair(t, notesLost, "a", "b", "c")
 	var refusal error
 	eventually(t, func() error { // until it has heard from b
 		if _, refusal = cli(t, "init", "--admin", a.admin, "--sites", "a,b,c", "--wait", "1s"); refusal == nil {
@@ -179,12 +173,10 @@ func expectNoDenial(t *testing.T, p *process, who string) {
 	})
 }
 
-// Every site boots before its volume is mounted. That is just like a new cluster.
+// Every site boots before its volume is mounted. Only the notes tell that from a new cluster.
 func TestInitFoundsNoSecondClusterWhileEverySiteIsUnmounted(t *testing.T) {
-	if labtest.MayFail(t, "bug-init-founds-a-second-cluster.md", `all three sites say that the key is absent`) {
-		return
-	}
-	f, a, _, start := unmountedPairOf(t, "a", "b", "c")
+	t.Parallel()
+	f, a, _, start := unmountedPair(t, notesKept, "a", "b", "c")
 	must(t, os.Rename(filepath.Join(f.dir, "c"), filepath.Join(f.dir, "c.volume")))
 	start("c").waiting()
 	if _, err := cli(t, "init", "--admin", a.admin, "--sites", "a,b,c"); err != nil {
@@ -212,8 +204,8 @@ func TestInitWaitsForTheLastSite(t *testing.T) {
 // Nothing could tell init of the first cluster. But then its other nodes come back.
 func TestASecondClusterAnswersNobodyOnceTheFirstIsBack(t *testing.T) {
 	t.Parallel()
-	f, a, b, start := unmountedPair(t)
-	mustCLI(t, "init", "--admin", a.admin)
+	f, a, b, start := unmountedPair(t, notesLost, fiveSites...)
+	mustCLI(t, "init", "--admin", a.admin, "--sites", "a,b")
 	start("c")
 	start("d")
 	time.Sleep(3 * time.Second)
@@ -238,34 +230,33 @@ func TestASecondClusterAnswersNobodyOnceTheFirstIsBack(t *testing.T) {
 }
 
 // A member of the first cluster has been up for a moment.
-func TestInitWithoutSitesRemembersAMembersCall(t *testing.T) {
+func TestInitRemembersAMembersCall(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, "a", "b", "c")
 	start := func(name, join string) *process {
 		return startNode(t, f.dir, name, "--listen-peer", f.peers[name], "--join", f.peers[join])
 	}
 	a, b := start("a", "a").waiting(), start("b", "a").waiting()
-	mustCLI(t, "init", "--admin", a.admin)
+	mustCLI(t, "init", "--admin", a.admin, "--sites", "a,b")
 	b.serving().end(syscall.SIGKILL)
 	must(t, os.RemoveAll(filepath.Join(f.dir, "b")))
+	f.loseNote("b")
 	b = start("b", "c").waiting() // it does not follow the call, since c is silent
 	b.logs("a cluster expects a member here")
 	a.end(syscall.SIGKILL)
 	time.Sleep(3 * time.Second) // until the call is no longer recent
 	c := start("c", "b").waiting()
-	refusedCLI(t, "has called as a member of one", "init", "--admin", c.admin)
 	refusedCLI(t, "has called as a member of one", "init", "--admin", c.admin, "--sites", "b,c")
 }
 
-func TestInitWithoutSitesWaitsForANodeThatOnlyACallerKnowsOf(t *testing.T) {
+func TestInitWaitsForANodeThatOnlyACallerKnowsOf(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, "a", "b", "c")
 	a := startNode(t, f.dir, "a", "--listen-peer", f.peers["a"], "--join", f.peers["a"]).waiting()
 	f.start("b").logs("cannot join yet")
-	refusedCLI(t, "no answer from "+f.peers["c"], "init", "--admin", a.admin, "--wait", "0")
 	refusedCLI(t, "no answer from "+f.peers["c"], "init", "--admin", a.admin, "--sites", "a,b", "--wait", "0")
 	f.start("c").waiting()
-	mustCLI(t, "init", "--admin", a.admin)
+	mustCLI(t, "init", "--admin", a.admin, "--sites", "a,b,c")
 	settled(t, a.admin, "a", "b", "c")
 }
 
@@ -278,7 +269,7 @@ func TestNoClusterIsFoundedThatCannotSurviveWhatItIsTo(t *testing.T) {
 	}
 }
 
-func TestAMistypedSiteGetsNoVoteAfterInitWithoutSites(t *testing.T) {
+func TestAMistypedSiteGetsNoVoteAfterInit(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	genoa := startFounder(t, dir, "genoa")
@@ -296,9 +287,7 @@ func TestAMistypedSiteGetsNoVoteAfterInitWithoutSites(t *testing.T) {
 
 // Both nodes are in Genoa. To init that is just like a cluster of two sites.
 func TestAMistypedSiteThatIsUpAtInitWithoutSitesGetsNoVote(t *testing.T) {
-	if labtest.MayFail(t, "bug-init-founds-a-second-cluster.md", `a site that nobody listed has joined`) {
-		return
-	}
+	t.Parallel()
 	dir := t.TempDir()
 	genoa := startNode(t, dir, "genoa", "--join", "127.0.0.1:0").waiting()
 	stray := startNode(t, dir, "genao", "--join", genoa.peer)
@@ -334,7 +323,7 @@ func (f fleet) startMounted(name string) *process {
 		f.t.Skipf("this system lets no user mount: %v: %s", err, output)
 	}
 	return startCommand(f.t, exec.Command("unshare", "-rm", "sh", "-c", `mount --bind "$0" "$1" && shift && exec "$@"`,
-		volume, data, labtest.Binary(f.t), "node", "--data", data, "--name", name, "--site", name,
+		volume, data, labtest.Binary(f.t), "node", "--data", data, "--state-dir", stateDir(data), "--name", name, "--site", name,
 		"--listen-client", "127.0.0.1:0", "--listen-admin", "127.0.0.1:0", "--listen-peer", f.peers[name],
 		"--join", f.peers["a"]+","+f.peers["b"]+","+f.peers["c"]))
 }
@@ -420,12 +409,12 @@ func TestAnOldCopyUnderTheMountPointTakesOverNoName(t *testing.T) {
 	}
 }
 
-// Every node is to --join the first, and the others have yet to start. So nothing tells it of their sites.
-func TestInitWithoutSitesAcknowledgesNoWriteOnOneDisk(t *testing.T) {
+// Every node is to --join the first, and the others have yet to start. And --sites leaves them out.
+func TestInitWithTooFewSitesAcknowledgesNoWriteOnOneDisk(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, "a")
 	a := startNode(t, f.dir, "a", "--listen-peer", f.peers["a"], "--join", f.peers["a"], "--survive", "site").waiting()
-	if _, err := cli(t, "init", "--admin", a.admin); err != nil {
+	if _, err := cli(t, "init", "--admin", a.admin, "--sites", "a"); err != nil {
 		t.Log(err) // a refusal is safe
 		return
 	}

@@ -15,9 +15,14 @@ import (
 
 // An InitRequest has a node that is waiting for a cluster found one.
 type InitRequest struct {
-	Sites []plan.Site `json:"sites,omitempty"` // all that the cluster is to have; if none, those that answer
+	Sites []plan.Site `json:"sites,omitempty"` // all that the cluster is to have
 	Force bool        `json:"force,omitempty"` // even if some --join addresses or sites do not answer
+	// Replace lists the IDs of clusters that the nodes have been in, and whose data is given up.
+	Replace []string `json:"replace,omitempty"`
 }
+
+// ErrNoSites refuses an init that lists no sites. Nothing else could show that a site is missing or mistyped.
+const ErrNoSites = registry.Refusal("init needs --sites, with every site that the cluster is to have")
 
 // Founded describes a new cluster.
 type Founded struct {

@@ -36,6 +36,7 @@ const (
 type Config struct {
 	Name, Site string // if empty: the data directory's, else the machine's name and DefaultSite
 	Data       string
+	StateDir   string // if empty: shapeshift, under $XDG_STATE_HOME or ~/.local/state
 
 	ListenClient, ListenPeer, ListenAdmin string // an empty peer or admin address is not listened on
 	AdvertiseClient, AdvertisePeer        string

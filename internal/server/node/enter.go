@@ -38,6 +38,10 @@ func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := l.readNote(identity); err != nil {
+		return nil, err
+	}
+	l.newcomer.SetNoted(l.note.Cluster)
 	given := slices.DeleteFunc(slices.Clone(l.Join), func(a string) bool { return a == l.givenPeer || a == l.self.Peer })
 	for _, address := range given {
 		l.newcomer.Learn(address)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,9 +20,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
-
-// gatherFor is ample for every node that is running to apply to another, and so be found by an init with no --sites.
-const gatherFor = 2 * time.Second
 
 // awaitCluster returns once the node has joined a cluster, or has founded one because init said so.
 func (l *incarnation) awaitCluster(ctx context.Context) (*membership.View, error) {
@@ -182,16 +180,17 @@ func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]m
 		return nil, err
 	}
 	if len(request.Sites) == 0 {
-		select {
-		case <-time.After(gatherFor):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if err := l.checkEmpty(); err != nil {
-			return nil, err
-		}
+		return nil, admin.ErrNoSites
 	}
-	empty, err := l.newcomer.Claim(ctx, l.caller(aboutFounding), l.applicant, request.Force)
+	overrides := registry.Overrides{Force: request.Force}
+	for _, name := range request.Replace {
+		id, err := strconv.ParseUint(name, 16, 64)
+		if err != nil {
+			return nil, registry.Refusal(fmt.Sprintf("--replace %q is not a cluster ID, which has 16 hexadecimal digits", name))
+		}
+		overrides.Replace = append(overrides.Replace, id)
+	}
+	empty, err := l.newcomer.Claim(ctx, l.caller(aboutFounding), l.applicant, overrides)
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +202,7 @@ func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]m
 	}
 	nodes := append(empty.Named, l.applicant)
 	for _, m := range empty.Callers { // one of another site may be waiting for `site add`
-		if len(request.Sites) == 0 || slices.Contains(request.Sites, m.Site) {
+		if slices.Contains(request.Sites, m.Site) {
 			nodes = append(nodes, m)
 		}
 	}
@@ -271,7 +270,7 @@ func (l *incarnation) checkEmpty() error {
 	return nil
 }
 
-// checkSites finds a mistyped site before the cluster exists, if the operator has listed the sites.
+// checkSites finds a mistyped site before the cluster exists.
 func checkSites(sites []plan.Site, nodes []membership.Member) error {
 	for _, site := range sites {
 		if err := registry.ValidateSite(site); err != nil {
@@ -279,7 +278,7 @@ func checkSites(sites []plan.Site, nodes []membership.Member) error {
 		}
 	}
 	for _, m := range nodes {
-		if len(sites) > 0 && !slices.Contains(sites, m.Site) {
+		if !slices.Contains(sites, m.Site) {
 			return registry.Refusal(fmt.Sprintf("%s is in site %q, which --sites leaves out", m.Name, m.Site))
 		}
 	}

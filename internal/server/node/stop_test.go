@@ -85,7 +85,7 @@ func TestAStopDoesNotWaitForACallToASilentVoter(t *testing.T) {
 		go func() {
 			ended <- Run(ctx, Config{
 				Name: name, Site: name, Data: filepath.Join(dir, name), Join: advertised, AdvertisePeer: advertised[i],
-				ListenClient: "127.0.0.1:0", ListenPeer: "127.0.0.1:0", ListenAdmin: "127.0.0.1:0",
+				ListenClient: "127.0.0.1:0", ListenPeer: "127.0.0.1:0", ListenAdmin: "127.0.0.1:0", StateDir: filepath.Join(dir, "state"),
 				CacheMiB: 8, Retention: DefaultRetention, MaxRequestBytes: 1 << 20, Logger: slog.New(handler),
 			})
 		}()

@@ -24,7 +24,8 @@ import (
 // founding, or has founded, or has given up. That needs no lock on the other nodes, and no timeout.
 //
 // The --join nodes may be few, and may all have lost their disks. So the founder also asks the nodes that are
-// applying to those, and needs an empty node in every site that the cluster is to have.
+// applying to those, and needs an empty node in every site that the cluster is to have. None of them may have a
+// note that it has been in a cluster: all their volumes may be unmounted.
 
 const (
 	greetTimeout = 3 * time.Second
@@ -45,6 +46,7 @@ type greeting struct {
 	Addresses []string // in an answer, those through which the node is trying to join
 	Callers   []string // and those of the nodes that have lately tried to join through it
 	Knocker   string   // and any member of a cluster that has expected a node at its address
+	Noted     uint64   // and the cluster that its state directory says it has been in
 }
 
 func (g *greeting) Code(c *codec.Coder) {
@@ -55,6 +57,7 @@ func (g *greeting) Code(c *codec.Coder) {
 	codec.Strings(c, 5, &g.Addresses)
 	codec.Strings(c, 6, &g.Callers)
 	codec.String(c, 7, &g.Knocker)
+	codec.Uint(c, 40, &g.Noted)
 }
 
 // A Newcomer is a node in its search for a cluster. It is safe for concurrent use.
@@ -67,6 +70,7 @@ type Newcomer struct {
 	grown     chan struct{}
 	founding  bool
 	knocker   string
+	noted     uint64
 }
 
 // NewNewcomer returns one that knows of no address yet.
@@ -113,6 +117,13 @@ func (n *Newcomer) Knocked(by membership.Member) {
 	n.knocker = by.Name + ", at " + by.Peer
 }
 
+// SetNoted gives the cluster that the node has been in, by the note in its state directory. Zero is none.
+func (n *Newcomer) SetNoted(cluster uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.noted = cluster
+}
+
 // recentCallers forgets the others. n.mu must be held.
 func (n *Newcomer) recentCallers() []string {
 	maps.DeleteFunc(n.callers, func(_ string, at time.Time) bool { return time.Since(at) > callerLifetime })
@@ -131,7 +142,7 @@ func (n *Newcomer) Answer(self membership.Member, cluster uint64, request []byte
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return codec.Marshal(&greeting{n.nonce, self, cluster, n.founding, n.addresses, n.recentCallers(), n.knocker}), nil
+	return codec.Marshal(&greeting{n.nonce, self, cluster, n.founding, n.addresses, n.recentCallers(), n.knocker, n.noted}), nil
 }
 
 // greet asks some addresses at once, and returns the answers of those that give one.
@@ -200,24 +211,39 @@ type Empty struct {
 	Knocker string   // a member of a cluster that has called any of the nodes since that one started
 }
 
+// Overrides is what an operator vouches for, in place of a founder's checks.
+type Overrides struct {
+	Force   bool     // the addresses that do not answer have no cluster
+	Replace []uint64 // these clusters are gone for good
+}
+
+// checkNoted returns a Refusal if an empty node has been in a cluster that is not to be replaced.
+func (o Overrides) checkNoted(name string, cluster uint64) error {
+	if cluster == 0 || slices.Contains(o.Replace, cluster) {
+		return nil
+	}
+	return refuse("there is a cluster already: %s has been in cluster %016x, and its data directory is now empty. Check "+
+		"that the disks are mounted, and start the other nodes. Only if all of that cluster's data is to be given up, "+
+		"add --replace %016[2]x", name, cluster)
+}
+
 // Claim returns no error if this node may found a cluster, and then no other that it has asked may. It
-// also returns those others. An error other than a Refusal may pass. If forced, it does not insist
-// on an answer from every address that its --join leads to.
-func (n *Newcomer) Claim(ctx context.Context, call Caller, self membership.Member, force bool) (Empty, error) {
+// also returns those others. An error other than a Refusal may pass.
+func (n *Newcomer) Claim(ctx context.Context, call Caller, self membership.Member, overrides Overrides) (Empty, error) {
 	n.mu.Lock()
 	already := n.founding
 	n.founding = true
-	named, callers, knocker := slices.Clone(n.addresses), n.recentCallers(), n.knocker
+	named, callers, knocker, noted := slices.Clone(n.addresses), n.recentCallers(), n.knocker, n.noted
 	n.mu.Unlock()
 	if already {
 		return Empty{}, errors.New("this node is already founding a cluster")
 	}
 	search := search{
-		call: call, from: greeting{Nonce: n.nonce, Member: self, Founding: true},
+		call: call, from: greeting{Nonce: n.nonce, Member: self, Founding: true, Noted: noted},
 		asked: map[string]bool{self.Peer: true}, met: map[uint64]bool{n.nonce: true}, callers: callers,
-		knocker: knocker,
+		knocker: knocker, Overrides: overrides,
 	}
-	empty, err := search.run(ctx, named, force)
+	empty, err := search.run(ctx, named)
 	if err != nil {
 		n.Abandon()
 	}
@@ -233,6 +259,7 @@ func (n *Newcomer) Abandon() {
 
 // A search is one founder's look for a cluster, or for another founder.
 type search struct {
+	Overrides
 	call    Caller
 	from    greeting
 	asked   map[string]bool
@@ -241,12 +268,15 @@ type search struct {
 	knocker string
 }
 
-func (s *search) run(ctx context.Context, named []string, force bool) (empty Empty, err error) {
+func (s *search) run(ctx context.Context, named []string) (empty Empty, err error) {
+	if err := s.checkNoted(s.from.Member.Name, s.from.Noted); err != nil {
+		return Empty{}, err
+	}
 	var silent []string
 	if empty.Named, silent, err = s.ask(ctx, named); err != nil {
 		return Empty{}, err
 	}
-	if len(silent) > 0 && !force {
+	if len(silent) > 0 && !s.Force {
 		return Empty{}, fmt.Errorf("no answer from %s, which may have a cluster's data already"+InitAdvice+
 			"start every --join node first", strings.Join(silent, ", "))
 	}
@@ -283,6 +313,9 @@ func (s *search) ask(ctx context.Context, next []string) (empty []membership.Mem
 			case a.Founding:
 				rival = fmt.Errorf("%s, at %s, is founding a cluster too", a.Member.Name, address)
 			default:
+				if err := s.checkNoted(a.Member.Name, a.Noted); err != nil {
+					return nil, nil, err
+				}
 				s.met[a.Nonce], empty = true, append(empty, a.Member)
 				next, s.callers = append(next, a.Addresses...), append(s.callers, a.Callers...)
 				s.knocker = cmp.Or(s.knocker, a.Knocker)

@@ -13,8 +13,7 @@ import (
 )
 
 // A site gets a replica of every group and a voter in most, so a mistyped name must not make one. A node
-// may join a site that has had a member, or that an operator has declared. An init that is given
-// no list of sites declares those that have answered it.
+// may join a site that has had a member, or that an operator has declared.
 
 var sitesKey = records + "sites"
 

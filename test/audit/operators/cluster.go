@@ -175,7 +175,7 @@ func (n *Node) start() *Node {
 	c := n.c
 	args := []string{"node", "--name", n.name, "--site", n.site, "--data", n.data, "--listen-client", n.client(), "--listen-admin", n.admin(), "--cache-mib=64"}
 	if !n.alone {
-		args = append(args, "--listen-peer", n.peer(), "--join", strings.Join(c.join, ","), "--insecure")
+		args = append(args, "--state-dir", n.data+".state", "--listen-peer", n.peer(), "--join", strings.Join(c.join, ","), "--insecure")
 		if !n.direct {
 			args = append(args, "--peer-proxy", c.proxy(n.site))
 		}

@@ -393,7 +393,7 @@ func initTwice(t *T) {
 		c.nodes[1].start()
 		sleep(1.5)
 		if round == 0 {
-			t.expect(c.nodes[0].show("init", "--wait", "3s").rc != 0, "P62", "init went ahead with a silent address")
+			t.expect(c.nodes[0].show("init", "--sites", "a,b,c", "--wait", "3s").rc != 0, "P62", "init went ahead with a silent address")
 		}
 		c.nodes[2].start()
 		eventually(20*time.Second, func() bool { return c.nodes[2].get("/healthz") == 200 })
@@ -416,16 +416,16 @@ func initTwice(t *T) {
 		c.ready(c.nodes...)
 		c.nodes[0].settles("P62", "one cluster", time.Minute, func(g Group) bool { return len(g.Voters) == 3 })
 		c.nodes[0].put("k", []byte("saved"))
-		t.expect(founded <= 1 && c.nodes[1].try("init").rc != 0, "P62", "init succeeded twice")
+		t.expect(founded <= 1 && c.nodes[1].try("init", "--sites", "a,b,c").rc != 0, "P62", "init succeeded twice")
 		if round == 0 {
 			killAll(c.nodes...)
 			os.RemoveAll(c.nodes[0].data)
 			c.nodes[0].start()
 			sleep(2)
-			t.expect(c.nodes[0].show("init", "--wait", "3s").rc != 0, "P62", "init on a wiped node while the others are down")
+			t.expect(c.nodes[0].show("init", "--sites", "a,b,c", "--wait", "3s").rc != 0, "P62", "init on a wiped node while the others are down")
 			c.nodes[1].start()
 			c.nodes[2].start()
-			t.expect(c.nodes[0].show("init").rc != 0, "P62", "init on a wiped node while the others start")
+			t.expect(c.nodes[0].show("init", "--sites", "a,b,c").rc != 0, "P62", "init on a wiped node while the others start")
 			if !eventually(90*time.Second, func() bool { return c.nodes[0].get("/readyz") == 200 }) {
 				t.broke("P10", "after a power cut that cost a disk, it does not rejoin without an operator: %s", c.nodes[0].lastLine())
 				t.expect(strings.Contains(c.nodes[1].log(), "recover --lost a-1"), "P64", "no log names the command that ends the wait")
