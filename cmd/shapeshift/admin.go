@@ -39,6 +39,7 @@ func changingCommands() []*cobra.Command {
 		memberCommand("replace NODE", "Let an empty disk on another mount take over a dead node's name", "/api/nodes/replace"),
 		memberCommand("remove NODE", "Take out a drained or dead node for good", "/api/nodes/remove"),
 		recoverCommand(),
+		doubtCommand(),
 	}
 }
 

@@ -21,8 +21,8 @@ var errLogged = errors.New("see the log")
 // errPartial is a backup that is sound, but lacks some keys. Scripts can tell it by its exit status.
 var errPartial = errors.New("a PARTIAL backup")
 
-// errInPart has the same status, for a recovery that has finished.
-var errInPart = errors.New("the recovery has finished, but the transactions that it lists may be left IN PART")
+// errInDoubt has the same status, for a recovery that has finished.
+var errInDoubt = errors.New("the recovery has finished, but some keys are IN DOUBT, and unavailable; see `shapeshift doubt`")
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -34,7 +34,7 @@ func main() {
 	if !errors.Is(err, errLogged) {
 		fmt.Fprintln(os.Stderr, "shapeshift:", err)
 	}
-	if errors.Is(err, errPartial) || errors.Is(err, errInPart) {
+	if errors.Is(err, errPartial) || errors.Is(err, errInDoubt) {
 		os.Exit(3)
 	}
 	os.Exit(1)

@@ -23,7 +23,7 @@ func recoverCommand() *cobra.Command {
 			"It first shows what it would do and what may be lost. The lost nodes are removed for good, so make\n" +
 			"sure that they are down, and not merely cut off: they could otherwise go on serving their own clients.\n" +
 			"If they are half of the sites or more, it goes ahead only with --lost and --they-are-off.\n" +
-			"If it is interrupted, run it again. It exits with 3 if it has finished, but may have left transactions in part.",
+			"If it is interrupted, run it again. It exits with 3 if it has finished, and keys are in doubt: see `shapeshift doubt`.",
 		Example: "  shapeshift recover --admin genoa-1:2381\n" +
 			"  shapeshift recover --admin genoa-1:2381 --lost newark,rotterdam,singapore --they-are-off --yes",
 		Args: cobra.NoArgs,
@@ -59,8 +59,8 @@ func recoverCommand() *cobra.Command {
 			if answer.Applied && answer.LeftDown() > 0 {
 				return errors.New("keys that no survivor has are still down; --allow-empty brings them back empty")
 			}
-			if answer.Applied && answer.InPart() {
-				return errInPart
+			if answer.Applied && len(answer.InDoubt) > 0 {
+				return errInDoubt
 			}
 			if answer.Applied || answer.Idle() || !confirmRecovery(ctx, command, request, answer) {
 				return nil

@@ -190,7 +190,7 @@ func (s *State) Replicated() []byte {
 	shared := *s
 	shared.GCThreshold, shared.Kept, shared.Diverged, shared.Secondhand, shared.Sources = 0, nil, false, false, nil
 	shared.Losses = nil // an older release drops these
-	shared.Undone = nil
+	shared.Undone, shared.txns.ties = nil, Ties{}
 	return codec.Marshal(&shared)
 }
 

@@ -114,6 +114,7 @@ type (
 		Keys     keys.Set
 		Revision kv.Revision
 		Verdicts kv.Verdicts
+		InDoubt  bool // it aborts, and puts the keys that it would have written in doubt
 	}
 	// Compact gives up the history below Revision.
 	Compact struct {
@@ -298,6 +299,7 @@ var Commands = codec.NewUnion(map[codec.Number]Command{
 	15: &Check{},
 	16: &Compare{},
 	17: &Lead{},
+	70: &Accept{},
 })
 
 // Code implements codec.Value.
@@ -336,6 +338,7 @@ func (r *Resolve) Code(c *codec.Coder) {
 	codec.Struct(c, 2, &r.Keys)
 	codec.Int(c, 3, &r.Revision)
 	codec.Bytes(c, 4, &r.Verdicts)
+	codec.Bool(c, 70, &r.InDoubt)
 }
 
 // Code implements codec.Value.

@@ -37,21 +37,19 @@ func (s *State) PrepareRecords() iter.Seq[*PrepareRecord] {
 // Within returns a copy of the state for some of its keys.
 func (s *State) Within(span keys.Span) *State {
 	part := *s
-	part.Span, part.txns = span, s.txns.within(span)
+	part.Span, part.txns, part.Doubt = span, s.txns.within(s.Span, span), s.Doubt.Within(span)
 	return &part
 }
 
-// Concede brings the group in line with a transaction that has committed elsewhere. If the group has
-// its part, it applies that. Either way it answers Done from then on, or else whoever asked it first
-// would abort the parts that are still locked.
+// Concede gives the group the outcome of a transaction, Done or InDoubt, and resolves any lock of it. The group answers
+// so from then on, or else whoever asked it first would abort the parts that are still locked.
 func (s *State) Concede(store kv.Writer, id RequestID, everywhere keys.Set, outcome Outcome) error {
 	for _, record := range s.txns.recordsOn(id) {
-		if record.locked() && record.Revision > outcome.Revision {
+		if outcome.Status == Done && record.locked() && record.Revision > outcome.Revision {
 			s.txns.unlock(record, Outcome{Status: Refused}) // a deposed leader's, and not the record that counted
 		}
 	}
-	commit := &Resolve{Request: id, Revision: outcome.Revision, Verdicts: outcome.Verdicts}
-	if err := s.resolve(store, commit); err != nil {
+	if err := s.resolve(store, outcome.Resolve(id, nil)); err != nil {
 		return err
 	}
 	sender := s.txns.sender(id.Node)

@@ -17,7 +17,7 @@ import (
 const lossKeptFor = 7 * 24 * time.Hour
 
 // A Loss records that a recovery has rebuilt some keys without all their writes. In State.Undone it says
-// instead that transactions on those keys are rolled back, and has no Account.
+// instead that transactions on those keys have been given up, and has no Account.
 type Loss struct {
 	Span    keys.Span   // as it was rebuilt, however the groups have split or merged since
 	Resumed kv.Revision // the group's closed revision when it started again
@@ -46,21 +46,9 @@ func (s *State) Lost(set keys.Set, at kv.Revision) bool {
 	return slices.ContainsFunc(s.Losses, covers) || slices.ContainsFunc(s.Undone, covers)
 }
 
-// MayUndo reports whether a lock may be aborted although its transaction was once found to have committed.
-func (s *State) MayUndo(lock *PrepareRecord) bool {
-	return slices.ContainsFunc(s.Undone, func(l Loss) bool { return lock.Revision < l.Resumed && lock.Keys.Touches(l.Span) })
-}
-
 // Remember adds some losses to the state's, and drops any that have expired or are of other keys.
 func (s *State) Remember(more ...Loss) {
 	s.Losses, s.Undone = s.relevant(s.Losses, more), s.relevant(s.Undone, nil)
-}
-
-// NoteUndone adds to Undone, and reports whether that has changed.
-func (s *State) NoteUndone(more ...Loss) bool {
-	old := s.Undone
-	s.Undone = s.relevant(old, more)
-	return !slices.EqualFunc(old, s.Undone, Loss.Same)
 }
 
 func (s *State) relevant(old, more []Loss) (kept []Loss) {

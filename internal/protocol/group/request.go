@@ -20,12 +20,13 @@ const (
 	Prepared                   // its keys here are locked, and it commits if all groups say so
 	Refused                    // it will never take effect
 	Refuted                    // it writes nothing, because a comparison is false and Else only reads; that is no error
+	InDoubt                    // a recovery has lost its outcome; it takes no more effect, and its keys are in doubt
 )
 
 // An Outcome is a group's answer to a request.
 type Outcome struct {
 	Status   Status
-	Revision kv.Revision // Done: the one that it took. Prepared: the least that it may take
+	Revision kv.Revision // Done: the one that it took. Prepared or InDoubt: the least that it may take
 	Verdicts kv.Verdicts
 }
 
@@ -43,6 +44,14 @@ type Finding struct {
 func (o Outcome) With(others Outcome) Outcome {
 	o.Revision, o.Verdicts = max(o.Revision, others.Revision), o.Verdicts.Combine(others.Verdicts)
 	return o
+}
+
+// Resolve returns the command that gives a transaction this outcome on some keys.
+func (o Outcome) Resolve(id RequestID, on keys.Set) *Resolve {
+	if o.Status == Done {
+		return &Resolve{Request: id, Keys: on, Revision: o.Revision, Verdicts: o.Verdicts}
+	}
+	return &Resolve{Request: id, Keys: on, InDoubt: o.Status == InDoubt}
 }
 
 // Code implements codec.Value.
@@ -63,6 +72,9 @@ func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
 			return Outcome{Status: Done}, true
 		}
 		return Outcome{Status: Refused}, s.Compacted >= compact.Revision
+	}
+	if accept, ok := request.(*Accept); ok {
+		return Outcome{Status: Done}, s.Doubt.AcceptedBy == accept.Request && !s.InDoubt(on)
 	}
 	outcome, decided := s.txns.outcome(request.ID(), on)
 	if _, ok := request.(*Resolve); ok {
@@ -89,6 +101,8 @@ func (s *State) applyRequest(store kv.Writer, request Request, e Entry, f kv.Foo
 		s.txns.refuse(r.Request, r.Keys)
 	case *Resolve:
 		return s.resolve(store, r)
+	case *Accept:
+		s.accept(r, e.Stamp)
 	case *Compact:
 		s.Compacted, s.CompactedBy = r.Revision, r.Request
 		s.Closed = max(s.Closed, r.Revision)
@@ -108,9 +122,10 @@ func (s *State) check(store kv.Reader, txn *kv.Txn, e Entry) (kv.Verdicts, error
 
 // write runs a transaction at its entry's stamp. If it meets a lock it does nothing, and has no outcome. The leader's
 // handler sees that when it applies the entry, and has the request wait for the lock and be proposed again.
+// A key in doubt stops it in the same way, and the handler then refuses it.
 func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error {
 	s.txns.note(w.Ticket)
-	if len(s.LocksAgainst(f)) > 0 {
+	if len(s.LocksAgainst(f)) > 0 || s.UsesDoubted(f) {
 		return nil
 	}
 	verdicts, err := s.check(store, w.Txn, e)
@@ -119,6 +134,9 @@ func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error 
 	}
 	rev := max(e.Stamp, s.Closed+1)
 	s.txns.record(w.ID(), Outcome{Status: Done, Revision: rev, Verdicts: verdicts})
+	if len(f.Writes) > 0 && !f.Writes.Bounds().IsPoint() {
+		s.txns.ties.Joint = rev
+	}
 	return s.commit(store, w.Txn, verdicts, rev)
 }
 
@@ -131,7 +149,7 @@ func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) er
 		s.txns.refuse(p.ID(), f.All)
 		return nil
 	}
-	if len(s.LocksAgainst(f)) > 0 {
+	if len(s.LocksAgainst(f)) > 0 || s.UsesDoubted(f) {
 		return nil
 	}
 	verdicts, err := s.check(store, p.Txn, e)
@@ -162,11 +180,17 @@ func (s *State) resolve(store kv.Writer, r *Resolve) error {
 			continue
 		}
 		txn := record.txn
+		if r.InDoubt {
+			s.Hold(record.writes, Withheld{record.Revision, txn})
+			s.txns.unlock(record, Outcome{Status: InDoubt, Revision: record.Revision})
+			continue
+		}
 		if r.Revision == 0 {
 			s.txns.unlock(record, Outcome{Status: Refused})
 			continue
 		}
 		s.txns.unlock(record, Outcome{Status: Done, Revision: r.Revision, Verdicts: r.Verdicts})
+		s.txns.ties.Joint = max(s.txns.ties.Joint, r.Revision)
 		if err := s.commit(store, txn, r.Verdicts, r.Revision); err != nil {
 			return err
 		}
@@ -271,12 +295,12 @@ func (s *State) Senders() iter.Seq[plan.NodeID] {
 	}
 }
 
-// Orphans returns the committed prepare records whose sender will never say that they can be forgotten.
+// Orphans returns the prepare records, Done or InDoubt, whose sender will never say that they can be forgotten.
 func (s *State) Orphans() []*PrepareRecord {
 	var orphans []*PrepareRecord
 	for _, sender := range s.txns.senders {
 		for _, record := range sender.records {
-			if record.Status == Done && sender.closed(record.Request) {
+			if !record.locked() && !record.refusal() && sender.closed(record.Request) {
 				orphans = append(orphans, record)
 			}
 		}

@@ -76,8 +76,9 @@ type State struct {
 	Closer Closer // the last that a Lead has named
 
 	Losses    []Loss      // what recent recoveries have lost of these keys; never modified
-	Undone    []Loss      // where recoveries have rolled back transactions; each replica is told outside the log; never modified
+	Undone    []Loss      // where an Accept has given up transactions that reads may have shown; never modified
 	Exhausted *Exhaustion // nil unless a recovery is under way
+	Doubt     Doubt
 
 	txns txnTable
 }
@@ -191,8 +192,10 @@ func (s *State) Split(split *Split, stamp kv.Revision) *State {
 	// Its first leader must be named afresh. A successor could otherwise ask it what it has closed before it has begun.
 	right.Closer, right.Closed = Closer{}, max(s.Closed, split.Closed)
 	right.ID, right.Applied, right.SplitAt = split.Right, Birth, Position{}
+	whole := s.Span
 	right.Span.Start, s.Span.End = split.Key, split.Key
-	right.txns, s.txns = s.txns.within(right.Span), s.txns.within(s.Span)
+	right.txns, s.txns = s.txns.within(whole, right.Span), s.txns.within(whole, s.Span)
+	right.Doubt, s.Doubt = s.Doubt.Within(right.Span), s.Doubt.Within(s.Span)
 	s.Right, s.Declined, s.SplitAt = right.ID, 0, s.Applied
 	s.Remember()
 	right.Remember()
@@ -215,7 +218,8 @@ func (s *State) Absorb(right *State, stamp kv.Revision) {
 	}
 	s.txns.absorb(&right.txns)
 	s.Remember(right.Losses...)
-	s.NoteUndone(right.Undone...)
+	s.Undone = s.relevant(s.Undone, right.Undone)
+	s.Hold(right.Doubt.Keys, right.Doubt.Withheld...)
 	s.Exhausted = s.Exhausted.merged(right.Exhausted)
 }
 
@@ -245,5 +249,7 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Optional(c, 25, &s.Exhausted)
 	codec.Int(c, 26, &s.Voided)
 	codec.Values(c, 27, &s.Undone)
+	codec.Struct(c, 70, &s.Doubt)
+	s.codeTies(c, 71)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
 }

@@ -20,7 +20,7 @@ type PrepareRecord struct {
 	Keys    keys.Set
 	Outcome
 
-	Everywhere keys.Set // the keys of the transaction in all its groups, with any padding; kept while Prepared or Done
+	Everywhere keys.Set // the keys of the transaction in all its groups, with any padding; kept unless it is a refusal
 	Age        Age
 	Attempt    uint8
 
@@ -66,6 +66,7 @@ type txnTable struct {
 	copies  int              // the sum of theirs
 	// The locks, by the keys that they guard and by those that they may change.
 	using, writing keys.Index[*PrepareRecord]
+	ties           Ties // what is left of the records that it has forgotten
 }
 
 // lastBoot is that of a sender that has been dismissed.
@@ -160,7 +161,7 @@ func (table *txnTable) note(t Ticket) {
 	closed := s.recordsBefore(s.boot, s.lowWater)
 	kept := slices.DeleteFunc(s.records[:closed], func(p *PrepareRecord) bool {
 		resolved := p.Request.Boot == t.Boot && p.Request.Seq >= t.ResolvedFrom
-		return !p.locked() && (p.Status != Done || resolved)
+		return p.refusal() || resolved && table.retire(p)
 	})
 	s.records = slices.Delete(s.records, len(kept), closed)
 }
@@ -174,8 +175,14 @@ func (table *txnTable) dismiss(node plan.NodeID) {
 
 func (table *txnTable) forget(id RequestID) {
 	if s := table.sender(id.Node); s.closed(id) {
-		s.records = slices.DeleteFunc(s.records, func(p *PrepareRecord) bool { return p.Request == id && !p.locked() })
+		s.records = slices.DeleteFunc(s.records, func(p *PrepareRecord) bool { return p.Request == id && table.retire(p) })
 	}
+}
+
+// retire reports whether the record of a transaction that all its groups have resolved may go, and if so adds it to the ties.
+func (table *txnTable) retire(record *PrepareRecord) bool {
+	table.ties.note(record)
+	return !record.locked()
 }
 
 // record remembers the outcome of a write whose ticket has been noted.
@@ -259,9 +266,9 @@ func (table *txnTable) unlock(record *PrepareRecord, outcome Outcome) {
 	record.Outcome, record.txn, record.writes, record.guards = outcome, nil, nil, nil
 }
 
-// within returns a copy of the table for the keys of span.
-func (table *txnTable) within(span keys.Span) txnTable {
-	var part txnTable
+// within returns a copy of the table of a whole group for the keys of span.
+func (table *txnTable) within(whole, span keys.Span) txnTable {
+	part := txnTable{ties: table.ties.divided(whole, span)}
 	for _, s := range table.senders {
 		copied := part.sender(s.node)
 		copied.boot, copied.lowWater, copied.writes = s.boot, s.lowWater, slices.Clone(s.writes)
@@ -281,6 +288,7 @@ func (table *txnTable) within(span keys.Span) txnTable {
 
 // absorb adds all that another group's table knows.
 func (table *txnTable) absorb(other *txnTable) {
+	table.ties.absorb(other.ties)
 	for _, theirs := range other.senders {
 		ours := table.sender(theirs.node)
 		ours.raise(theirs.boot, theirs.lowWater)

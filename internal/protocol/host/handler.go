@@ -88,6 +88,9 @@ func (rep *localReplica) coordinate(out *serve.Output) {
 		})
 	}
 	for _, lock := range out.Recover {
+		if outcome, known := rep.handler.Committed(lock); known { // its other groups may be down, and unable to say so again
+			lock = &group.PrepareRecord{Request: lock.Request, Outcome: outcome, Everywhere: lock.Everywhere}
+		}
 		h.coordinator.Recover(lock, func() {})
 	}
 	for _, id := range out.Watch {

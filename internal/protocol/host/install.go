@@ -20,7 +20,6 @@ type installer struct {
 	host     *Host
 	receiver snapshot.Receiver
 	underWay map[*snapshot.Incoming]installation
-	undone   []group.Loss // what recoveries have told the replicas in this boot; a snapshot may be from before
 }
 
 // A node that is late to apply a split is offered snapshots of the new group meanwhile, since it has no replica. The
@@ -206,9 +205,6 @@ func (in *installer) open(s *snapshot.Incoming) {
 	if err != nil {
 		h.node.fail(err)
 		return
-	}
-	if rep.state().NoteUndone(in.undone...) {
-		h.save(mvcc.Change{}, rep)
 	}
 	rep.size.Installed(s.Bytes)
 	rep.replica.Acknowledge(s.Leader, s.Term, applied)

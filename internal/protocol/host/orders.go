@@ -124,6 +124,11 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		if order.Partner {
 			status.Partner = rep.host.controller.Partner(state.ID)
 		}
+		if order.Withheld > 0 {
+			if all := state.Doubt.Within(keys.Span{Start: order.Key, End: order.End}).Withheld; order.Withheld <= len(all) {
+				status.Withheld = &all[order.Withheld-1]
+			}
+		}
 		return wire.Reply{Status: status}
 	case *wire.Split:
 		if state.Span.Start == order.Key && !state.Frozen() {

@@ -188,6 +188,7 @@ func (rep *localReplica) status() *wire.GroupStatus {
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: rep.host.node.Self, Live: rep.replica.Leadership().Live(),
 		Switching: rep.replica.Steering().Switching() || rebuilding, InForce: rep.replica.Steering().InForce() && !rebuilding,
 		Usage: rep.size.Usage(), Latencies: rep.host.controller.Latencies(state.ID), Comparison: state.Comparison, Blocker: rep.blocker(),
+		Held: state.Doubt.Keys,
 	}
 	status.Heard, status.Decided = rep.replica.Leadership().Heard(), rep.replica.Decided()
 	if newest := rep.replica.Newest(); newest != state.Plan {

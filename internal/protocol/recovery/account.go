@@ -21,10 +21,13 @@ type account struct {
 // losses returns what a span's new group is to remember.
 func losses(span Span, caught []Transaction) []group.Loss {
 	a := account{Span: span}
-	room := maxAccount - len(codec.Marshal(&a))
+	room, from := maxAccount-len(codec.Marshal(&a)), span.Revision+1
 	for _, t := range caught {
 		if t.Fate == Committed || !t.Keys.Touches(span.Keys) {
 			continue
+		}
+		if t.Fate == RolledBack {
+			from = min(from, t.Revision) // reads may have shown it, from its lock
 		}
 		if room -= len(codec.Marshal(&t)); room >= 0 {
 			a.transactions = append(a.transactions, t)
@@ -37,33 +40,9 @@ func losses(span Span, caught []Transaction) []group.Loss {
 	}
 	loss := group.Loss{Span: span.Keys, Resumed: a.Resumed, Account: codec.Marshal(&a)}
 	if !a.Complete {
-		loss.From = a.Revision + 1
+		loss.From = from
 	}
 	return []group.Loss{loss}
-}
-
-// undone returns the revisions and keys at which reads may have shown, from prepare records, the transactions that are
-// rolled back. That can be in a group which has lost nothing. To bound them, each piece has one window around them all.
-func undone(d *decision, caught []Transaction) (windows []group.Loss) {
-	byPiece := make(map[*piece]group.Loss)
-	for _, t := range caught {
-		if t.Fate != RolledBack && t.Fate != InDoubt {
-			continue
-		}
-		for _, p := range overlapping(d.pieces, t.Without) {
-			span, from := t.Without.Within(p.span).Bounds(), t.Revision
-			if old, found := byPiece[p]; found {
-				span, from = keys.NewSet(span, old.Span).Bounds(), min(from, old.From)
-			}
-			byPiece[p] = group.Loss{Span: span, From: from, Resumed: d.resumed()}
-		}
-	}
-	for _, p := range d.pieces {
-		if window, found := byPiece[p]; found {
-			windows = append(windows, window)
-		}
-	}
-	return windows
 }
 
 // recall adds to the result what other runs have lost.

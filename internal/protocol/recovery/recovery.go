@@ -8,8 +8,7 @@
 //  2. Seal. The survivors leave each group that cannot carry on, so that their logs stand still.
 //  3. Exhaust. The best replica applies its log, less any writes that the lost voters may have refused.
 //  4. Force. That replica becomes the only voter of a group in a new era, with the outcomes of the
-//     transactions that it had missed. The other survivors are sent its snapshot, as learners.
-//     Just before, all replicas are told which revisions the transactions that are rolled back may have been read at.
+//     transactions that it had missed, and its keys in doubt. The other survivors are sent its snapshot, as learners.
 //  5. Outlast. If the lost nodes could serve by themselves, Run ends only once they have lapsed (package liveness).
 //     The survivors serve meanwhile.
 //
@@ -17,8 +16,7 @@
 //
 // The package does no I/O: Run reaches the world through a Cluster, so the simulation runs it too.
 // survey.go and layout.go choose the replicas, settle.go the transactions' fates, and steps.go the next step.
-// unconfirmed.go decides which entries count, suspects.go finds the transactions that every group has forgotten,
-// and account.go keeps what was lost for later runs to repeat.
+// unconfirmed.go decides which entries count, and account.go keeps what was lost for later runs to repeat.
 // survivor.go is the other end: what a node reports, and how it carries out a Force.
 package recovery
 
@@ -108,11 +106,8 @@ type Result struct {
 	MayServe        bool   // the lost nodes could serve by themselves, so it takes the operator's word that they are off
 	Spans           []Span // in order
 	Transactions    []Transaction
-	// Suspects are the other writes that may be what is left of a transaction, in order. So may any in Unlisted.
-	Suspects []group.Change
-	Unlisted []Window
-	// Undone is where this run has had reads of the past refused, because it rolls back transactions there.
-	Undone []group.Loss
+	// InDoubt is the keys that are unavailable until an operator accepts them. In a plan it may have too many.
+	InDoubt keys.Set
 }
 
 // A Span is some keys whose group cannot carry on.
@@ -139,6 +134,8 @@ type run struct {
 	Result
 	known commits
 
+	newStore bool // the system group has lost its majority
+
 	fenced     bool        // by this run, which is how it knows that every survivor's fence is durable
 	since      kv.Revision // when that was
 	quiesced   bool
@@ -161,11 +158,10 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 	r.known.learn(s)
 	r.outlasts = r.Apply && (r.MayServe || len(r.Membership.Fenced) > 0)
 	d := decide(s, r.AllowEmpty)
+	r.newStore = r.MayServe || !d.pieces[0].complete
 	if !r.Apply || len(r.Lost) == 0 && len(d.forced) == 0 {
-		caught, _ := settle(d.pieces, r.known, s.reading)
-		r.record(d, d.pieces, caught)
+		r.record(d, d.pieces, settle(d.pieces, r.known, s.reading, r.newStore))
 		r.recall(d)
-		r.findSuspects(d)
 		return &r.Result, r.awaitLapse(s)
 	}
 	for surveys := 0; ; surveys++ {
@@ -262,10 +258,12 @@ func (r *run) conclude(d *decision) error {
 	if r.agreed < confirmations && slices.ContainsFunc(d.pieces, func(p *piece) bool { return !p.working }) {
 		return errors.New("some keys have no replica")
 	}
-	caught, _ := settle(d.pieces, r.known, r.since)
-	r.record(d, d.pieces, caught)
+	s := settle(d.pieces, r.known, r.since, r.newStore)
+	if len(s.locked) > 0 && r.agreed < longestWait {
+		return errors.New("some transactions in doubt still hold locks")
+	}
+	r.record(d, d.pieces, s)
 	r.recall(d)
-	r.findSuspects(d)
 	return nil
 }
 
@@ -294,21 +292,11 @@ func (r *run) seal(seals []Seal) error {
 }
 
 func (r *run) force(d *decision) error {
-	caught, owed := settle(d.pieces, r.known, r.since)
-	r.record(d, d.forced, caught)
-	windows := undone(d, r.Transactions) // as they are listed, which is as the first survey found them
-	r.Undone = append(r.Undone, windows...)
+	s := settle(d.pieces, r.known, r.since, r.newStore)
+	r.record(d, d.forced, s)
 	r.Announce(&r.Result)
-	// The first new group to serve may abort those transactions anywhere, so every replica must know before then.
-	notices := make(map[plan.NodeID][]group.Loss)
-	for _, id := range r.Survivors {
-		notices[id] = windows
-	}
-	if err := send(r, notices, func(some []group.Loss) Request { return Request{Undone: some} }); err != nil {
-		return err
-	}
 	orders := make(map[plan.NodeID][]Force)
-	for _, f := range d.forcings(owed, func(p *piece) []group.Loss { return losses(r.describe(d, p), caught) }) {
+	for _, f := range d.forcings(s, func(p *piece) []group.Loss { return losses(r.describe(d, p), s.caught) }) {
 		if !f.trims() {
 			orders[f.node] = append(orders[f.node], f.Force)
 		} else if err := r.callAll([]*Call{r.call(f.node, Request{Force: []Force{f.Force}})}); err != nil {
@@ -319,7 +307,7 @@ func (r *run) force(d *decision) error {
 }
 
 // record adds to the result. What an earlier survey found stays, since it may have been carried out.
-func (r *run) record(d *decision, pieces []*piece, caught []Transaction) {
+func (r *run) record(d *decision, pieces []*piece, s *settlement) {
 	var spans []Span
 	var covered keys.Set
 	for _, p := range pieces {
@@ -331,7 +319,8 @@ func (r *run) record(d *decision, pieces []*piece, caught []Transaction) {
 	superseded := func(old Span) bool { return len(keys.Set{old.Keys}.Without(covered)) == 0 }
 	r.Spans = append(slices.DeleteFunc(r.Spans, superseded), spans...)
 	r.sortSpans()
-	r.list(caught)
+	r.list(s.caught)
+	r.InDoubt = s.inDoubt(d.pieces)
 }
 
 func (r *run) sortSpans() {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -168,47 +167,12 @@ func TestAnInterruptedSealIsCarriedThrough(t *testing.T) {
 func TestAnOldReplicaIsForcedBeforeOneThatWouldReplaceIt(t *testing.T) {
 	reports := reportsOf(surviving(1, 2, "-m", 2, applied(at(2, 11)), before(7)), surviving(2, 2, "-", 1))
 	reports[0].Epoch, reports[1].Reading = 1_500_000, 5000
-	first := decide(newSurvey(reports), false).forcings(nil, func(*piece) []group.Loss { return nil })[0]
+	first := decide(newSurvey(reports), false).forcings(new(settlement), func(*piece) []group.Loss { return nil })[0]
 	if first.node != 2 || first.Parts[0].Group != 7 || first.Parts[0].Span != span("m-") {
 		t.Errorf("the first is %+v", first)
 	}
 	if first.Epoch < 1_500_000+epochLeap || first.Closed <= 5000 || group.Era(first.Start.Term) == 0 {
 		t.Errorf("%+v does not leap far enough", first.Force)
-	}
-}
-
-func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
-	a, n := keys.Set{keys.Point(keys.User("a"))}, keys.Set{keys.Point(keys.User("n"))}
-	record := func(status group.Status, on keys.Set, revision kv.Revision) func(*Replica) {
-		return voting(PrepareRecord{Keys: on, Outcome: group.Outcome{Status: status, Revision: revision}, Everywhere: slices.Concat(a, n)})
-	}
-	none := voting()
-	// Key a is in a group that works. Key n is in one that may have lost what is above revision 100.
-	for name, test := range map[string]struct {
-		working, forced func(*Replica)
-		want            Fate
-		conceded        bool
-	}{
-		"prepared in both":               {record(group.Prepared, a, 150), record(group.Prepared, n, 150), Committed, false},
-		"the resolution is lost":         {record(group.Done, a, 150), record(group.Prepared, n, 120), Committed, true},
-		"the vote is lost":               {record(group.Prepared, a, 150), none, RolledBack, false},
-		"the vote is lost, too late":     {record(group.Done, a, 150), none, Partial, true},
-		"a deposed leader's vote":        {record(group.Done, a, 150), record(group.Prepared, n, 170), Partial, true},
-		"applied, and forgotten":         {record(group.Done, a, 90), none, "", false},
-		"refused":                        {record(group.Refused, a, 0), record(group.Prepared, n, 150), "", false},
-		"the other group has no records": {none, record(group.Prepared, n, 150), InDoubt, false},
-	} {
-		s := newSurvey(reportsOf(surviving(1, 2, "-m", 2, under(mostLeft), test.working), surviving(1, 7, "m-", 2, test.forced)))
-		known := make(commits)
-		known.learn(s)
-		caught, owed := settle(s.layOut(), known, 1000)
-		var got Fate
-		if len(caught) > 0 {
-			got = caught[0].Fate
-		}
-		if got != test.want || len(owed) > 0 != test.conceded {
-			t.Errorf("%s: got %+v, and the outcomes %v to concede", name, caught, owed)
-		}
 	}
 }
 

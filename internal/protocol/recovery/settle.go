@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -9,10 +10,16 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
-// A transaction across groups has committed exactly when every group has prepared it, and anyone who
-// meets one of its locks finishes it by that rule. The rule keeps working after a recovery, with one
-// exception: a group that has lost its prepare record would refuse a transaction that has committed elsewhere.
-// So those outcomes are written into the new groups before they serve, and the rest is left to the rule.
+// A transaction across groups has committed exactly when every group has prepared it, and anyone who meets one of its
+// locks finishes it by that rule. A group that has lost its prepare record would refuse a transaction that has committed
+// elsewhere, so the new groups are given the outcomes before they serve. Every key that may then lack its part of a
+// transaction is put in doubt (group.Doubt). spec/doubt.pml checks these rules:
+//
+//  1. If a survivor knows that it committed, it commits wherever it is prepared. Its other lost keys are in doubt.
+//  2. If it has a lock, and may have committed, its outcome is group.InDoubt. That reaches the working groups as any
+//     outcome does, and puts the keys of its locks in doubt too.
+//  3. If nothing is left of it but versions, the groups that have those have a group.Tie to its other keys. A key is in
+//     doubt if a tie to it is above the revision that its group has kept.
 
 // A Fate is what becomes of a transaction across groups.
 type Fate string
@@ -21,15 +28,13 @@ type Fate string
 const (
 	// Committed means in all its groups.
 	Committed Fate = "committed"
-	// RolledBack means in all its groups, although its client may have been told that it committed.
+	// RolledBack means in all its groups, although its client may have been told that it committed. Only a new store
+	// does that, and only if no group that has lost nothing has a lock of it.
 	RolledBack Fate = "rolled-back"
 	// Partial means that it has committed, and that its writes to some keys are lost.
 	Partial Fate = "partial"
-	// InDoubt means that it is rolled back where it still held locks. It may have committed in the other
-	// groups, which forget a transaction once all have resolved it.
+	// InDoubt means that it may have committed, and is not applied where it still held locks.
 	InDoubt Fate = "in-doubt"
-	// Suspect is how operators are shown one of Result.Suspects, of which only the surviving writes are known.
-	Suspect Fate = "suspect"
 )
 
 // A Transaction is one that the loss has caught halfway.
@@ -38,7 +43,7 @@ type Transaction struct {
 	Fate     Fate
 	Revision kv.Revision // that it committed at; if it did not, the least that it could have
 	Keys     keys.Set    // all that it used
-	Without  keys.Set    // those of them on which it has no effect
+	Without  keys.Set    // those of them on which it has no effect, or may have none
 	Earlier  bool        // another run has settled it
 }
 
@@ -59,10 +64,12 @@ func (known commits) learn(s *survey) {
 
 // A tally is the prepare records of the pieces on one transaction.
 type tally struct {
-	PrepareRecord          // any that names all its keys
-	locked, done  keys.Set // the keys with such prepare records
-	refused       bool     // a piece that has lost nothing has refused it
-	pending       bool     // such a piece still has it locked, so no group can have forgotten that it committed
+	PrepareRecord             // any that names all its keys
+	locked, done  keys.Set    // the keys with such prepare records
+	earliest      kv.Revision // of its locks
+	refused       bool        // a piece that has lost nothing has refused it
+	pending       bool        // such a piece still has it locked
+	doubted       bool        // a piece has been given the outcome InDoubt already
 }
 
 // tallies goes through the prepare records that the pieces will have.
@@ -96,66 +103,125 @@ func (t *tally) add(record PrepareRecord, own keys.Set, complete bool) {
 		t.done = keys.NewSet(slices.Concat(t.done, own)...)
 	case record.Status == group.Prepared && (t.Status != group.Done || record.Revision <= t.Revision):
 		t.locked, t.pending = keys.NewSet(slices.Concat(t.locked, own)...), t.pending || complete
-		t.Revision = max(t.Revision, record.Revision)
+		t.Revision, t.earliest = max(t.Revision, record.Revision), min(cmp.Or(t.earliest, record.Revision), record.Revision)
 	case record.Status == group.Refused || record.Status == group.Refuted:
 		t.refused = t.refused || complete
+	case record.Status == group.InDoubt:
+		t.doubted = true
 	}
 }
 
-// settle returns the transactions that the loss has caught, and the outcomes that each piece must be
-// given. Those that were sent after since cannot have had a prepare record from a lost node, and are left out.
-func settle(pieces []*piece, known commits, since kv.Revision) (caught []Transaction, owed map[*piece][]PrepareRecord) {
-	all, owed := tallies(pieces, known), make(map[*piece][]PrepareRecord)
+// A settlement is what becomes of the transactions that the loss has caught.
+type settlement struct {
+	caught []Transaction
+	owed   map[*piece][]PrepareRecord // the outcomes that each new group is given
+	lacks  map[*piece]keys.Set        // the keys that it puts in doubt, in no order
+	locked keys.Set                   // those of the locks that have yet to be resolved as InDoubt, in no order
+}
+
+// settle decides that. A transaction that was sent after since cannot have had a prepare record from a lost node.
+func settle(pieces []*piece, known commits, since kv.Revision, newStore bool) *settlement {
+	all, ties := tallies(pieces, known), tiesOf(pieces)
+	s := &settlement{owed: make(map[*piece][]PrepareRecord), lacks: make(map[*piece]keys.Set)}
+	for _, p := range pieces {
+		if !p.complete {
+			s.lacks[p] = ties.Above(p.revision(), keys.Set{p.span})
+		}
+	}
 	for _, id := range slices.SortedFunc(maps.Keys(all), group.RequestID.Compare) {
 		t := all[id]
 		forced := slices.DeleteFunc(overlapping(pieces, t.Everywhere), func(p *piece) bool { return p.working })
 		found := Transaction{ID: id, Fate: Committed, Revision: t.Revision, Keys: t.Everywhere}
+		var lossy keys.Set
+		for _, p := range forced {
+			if !p.complete {
+				lossy = append(lossy, p.span)
+			}
+		}
+		missing := t.Everywhere.Without(t.locked)
+		unprepared := missing.Without(lossy) // unless it has been applied there, and forgotten
 		switch {
-		case len(forced) == 0:
-			continue
 		case t.Status == group.Done:
-			if found.Without = t.concede(forced, owed); len(found.Without) > 0 {
+			if found.Without = s.concede(t, forced); len(found.Without) > 0 {
 				found.Fate = Partial
-			} else if len(t.locked) == 0 {
+			} else if len(t.locked) == 0 || len(forced) == 0 {
 				continue
 			}
 		case len(t.locked) == 0 || t.refused || t.Born > since:
 			continue
-		case !slices.ContainsFunc(forced, func(p *piece) bool { return !p.complete }):
+		case len(lossy) == 0:
+			if t.doubted {
+				s.locked = append(s.locked, t.locked...)
+			}
 			continue
-		case len(t.Everywhere.Without(t.locked)) == 0:
-		case t.pending || !t.mayBeForgotten(pieces):
+		case len(missing) == 0:
+		case t.doubted, len(ties.Above(t.Revision-1, t.locked)) > 0, len(unprepared) == 0 && (t.pending || !newStore):
+			found.Fate, found.Revision, found.Without = InDoubt, t.earliest, t.Everywhere.Without(unprepared)
+			s.doubt(t, forced, missing.Without(unprepared))
+		case len(unprepared) == 0:
 			found.Fate, found.Without = RolledBack, t.Everywhere
 		default:
-			found.Fate, found.Without = InDoubt, t.locked
+			continue // it never committed
 		}
-		caught = append(caught, found)
+		s.caught = append(s.caught, found)
 	}
-	return caught, owed
+	return s
 }
 
-// concede notes which pieces must be told that the transaction has committed, and returns the keys whose
+// concede notes which pieces must be told that a transaction has committed, and returns the keys whose
 // part of it is lost. A piece with no prepare record has either lost it, or has applied the transaction and
 // forgotten it. Its closed revision tells which, since any later prepare record would have asked for a higher revision.
-func (t *tally) concede(forced []*piece, owed map[*piece][]PrepareRecord) (lost keys.Set) {
+func (s *settlement) concede(t *tally, forced []*piece) (lost keys.Set) {
 	for _, p := range forced {
 		unresolved := t.Everywhere.Within(p.span).Without(t.done)
 		missing := unresolved.Without(t.locked)
 		if t.Revision > p.revision() && !p.complete {
-			lost = append(lost, missing...)
+			lost, s.lacks[p] = append(lost, missing...), append(s.lacks[p], missing...)
 		} else {
 			unresolved = unresolved.Without(missing)
 		}
 		if len(unresolved) > 0 {
-			owed[p] = append(owed[p], PrepareRecord{Request: t.Request, Outcome: t.Outcome, Everywhere: t.Everywhere})
+			s.owed[p] = append(s.owed[p], PrepareRecord{Request: t.Request, Outcome: t.Outcome, Everywhere: t.Everywhere})
 		}
 	}
 	return keys.NewSet(lost...)
 }
 
-// mayBeForgotten reports whether some piece that has no prepare record on the transaction could have applied it.
-func (t *tally) mayBeForgotten(pieces []*piece) bool {
-	return slices.ContainsFunc(overlapping(pieces, t.Everywhere.Without(t.locked)), func(p *piece) bool {
-		return p.working || p.source != nil && (p.source.Closed >= t.Revision || len(p.source.Terms) > 0)
-	})
+// doubt notes that a transaction's outcome is lost, with its prepare records for some keys.
+func (s *settlement) doubt(t *tally, forced []*piece, lost keys.Set) {
+	record := t.PrepareRecord
+	record.Status = group.InDoubt
+	for _, p := range forced {
+		s.owed[p], s.lacks[p] = append(s.owed[p], record), append(s.lacks[p], lost.Within(p.span)...)
+	}
+	s.locked = append(s.locked, t.locked...)
+}
+
+// inDoubt returns the keys that are in doubt, or may be once the settlement has been carried out.
+func (s *settlement) inDoubt(pieces []*piece) keys.Set {
+	all := slices.Clone(s.locked)
+	for _, p := range pieces {
+		if p.source != nil {
+			all = append(all, p.source.InDoubt.Within(p.span)...)
+		}
+		if !p.left {
+			all = append(all, s.lacks[p]...)
+		}
+	}
+	return keys.NewSet(all...)
+}
+
+// tiesOf returns the ties of all the pieces together.
+func tiesOf(pieces []*piece) group.Ties {
+	var all []group.Tie
+	for _, p := range pieces {
+		if p.source == nil {
+			continue
+		}
+		all = append(all, p.source.Ties.Others...)
+		if p.span != p.source.Span { // it may have applied an unconfirmed write, whose other keys come from a newer replica
+			all = append(all, group.Tie{Span: p.span, Revision: p.source.Ties.Joint})
+		}
+	}
+	return group.Ties{Others: group.Highest(all)}
 }

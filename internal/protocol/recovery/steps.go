@@ -154,7 +154,7 @@ func (f *forcing) trims() bool { return f.source != nil && f.Parts[0].Span != f.
 
 // forcings returns those that trim their sources first, the oldest of them first. They must be carried
 // out in that order: a new group's snapshot replaces any older replica that it overlaps.
-func (d *decision) forcings(owed map[*piece][]PrepareRecord, losses func(*piece) []group.Loss) (all []*forcing) {
+func (d *decision) forcings(s *settlement, losses func(*piece) []group.Loss) (all []*forcing) {
 	bySource := make(map[*Replica]*forcing)
 	for _, p := range d.forced {
 		f := bySource[p.source]
@@ -163,8 +163,8 @@ func (d *decision) forcings(owed map[*piece][]PrepareRecord, losses func(*piece)
 			all, bySource[p.source] = append(all, f), f
 		}
 		f.Parts = append(f.Parts, Part{
-			Group: p.id, Right: p.right, Span: p.span, Learners: p.holders.Without(f.node), Commits: owed[p],
-			Losses: losses(p),
+			Group: p.id, Right: p.right, Span: p.span, Learners: p.holders.Without(f.node), Outcomes: s.owed[p],
+			InDoubt: keys.NewSet(s.lacks[p]...), Losses: losses(p),
 		})
 	}
 	age := func(f *forcing) plan.Epoch {

@@ -61,6 +61,7 @@ func (r *Report) Describe(local Local) bool {
 		Declined: state.Declined, Diverged: state.Diverged, Disputed: state.InDispute(r.Node), Leads: local.Established(),
 		Term: local.Term(), Applied: state.Applied, Committed: log.At(max(log.Header().Commit, state.Applied.Index)),
 		Plans: []plan.Plan{*state.Plan}, Revision: state.Closed, Closed: state.Closed, Losses: state.Losses,
+		Ties: state.Ties(), InDoubt: state.Doubt.Keys,
 	}
 	if state.Exhausted != nil {
 		described.Exhausted, described.Revision = state.Exhausted, state.Exhausted.Closed
@@ -171,12 +172,13 @@ func Rebuild(
 	change := mvcc.Change{States: make(map[plan.GroupID][]byte)}
 	for _, part := range order.Parts {
 		state := source.Within(part.Span)
-		for _, commit := range part.Commits {
-			if err := state.Concede(store, commit.Request, commit.Everywhere, commit.Outcome); err != nil {
+		for _, owed := range part.Outcomes {
+			if err := state.Concede(store, owed.Request, owed.Everywhere, owed.Outcome); err != nil {
 				return nil, err
 			}
-			witness(state, &group.Resolve{Request: commit.Request, Revision: commit.Revision})
+			witness(state, owed.Resolve(owed.Request, nil))
 		}
+		state.Hold(part.InDoubt)
 		state.Exhausted = nil
 		state.Remember(part.Losses...)
 		restart(state, order, part, self)

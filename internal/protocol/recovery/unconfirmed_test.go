@@ -72,28 +72,3 @@ func TestAMergeInANeighboursLogConfirmsAllUpToTheFreeze(t *testing.T) {
 		t.Errorf("the orders are %+v", orders)
 	}
 }
-
-func TestWhatAScanCannotListItOwnsUpTo(t *testing.T) {
-	h := hosttest.New(t, 1)
-	h.Must(h.Store.Put(kv.Record{Key: keys.User("a"), Created: 10, Modified: 10, Version: 1}))
-	h.Must(h.Store.Put(kv.Record{Key: keys.User("b"), Created: 20, Modified: 20, Version: 1}))
-	h.Must(h.Store.Delete(keys.Point(keys.User("a")), 30))
-	h.Must(h.Store.Delete(span("b-d"), 40))
-	h.Must(h.Store.Put(kv.Record{Key: keys.User("c"), Created: 50, Modified: 50, Version: 1}))
-	for name, test := range map[string]struct {
-		state         *group.State
-		room, changes int
-		above         kv.Revision
-	}{
-		"all is there":        {&group.State{LastWrite: 50}, 1000, 3, 0},
-		"some is collected":   {&group.State{LastWrite: 50, GCThreshold: 25}, 1000, 3, 25},
-		"there is no room":    {&group.State{LastWrite: 50}, 2 * perChange, 1, 40},
-		"the replica is gone": {nil, 1000, 0, 40},
-	} {
-		scans := []Scan{{Window{Keys: keys.Users, Above: 10, UpTo: 40}, test.room}}
-		s := NewScanner(scans, h.Store, func(keys.Span) *group.State { return test.state })
-		if h.Must(s.Run()); len(s.Found[0].Changes) != test.changes || s.Found[0].Above != test.above {
-			t.Errorf("%s: found %+v", name, s.Found)
-		}
-	}
-}

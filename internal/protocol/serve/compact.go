@@ -9,7 +9,8 @@ const compactRetries = 3
 //
 // Any replica serves past revisions without asking the others, so one that had not applied a compaction would go on
 // showing what the client has been told is gone. So the first replica on the request's way holds the reply. What a
-// replica that is down or lags would show is still right, so it is not waited for long.
+// replica that is down or lags would show is still right, so it is not waited for long. An Accept is answered in
+// the same way, so that no live replica goes on refusing its keys.
 func (w *writePath) finishCompaction(req *Request, reply wire.Reply) {
 	if req.Message.Hops > 0 || req.retries >= compactRetries {
 		w.answer(req, reply)

@@ -70,8 +70,6 @@ func (r *readPath) settleLocks(req *Request) (commits []kv.Commit, known bool) {
 			continue
 		}
 		switch status := r.statusOf(lock); {
-		case status.outcome.Status == group.Done && r.replica.State().MayUndo(lock):
-			known = false // a recovery may have lost the records that showed it, so the read waits for the release
 		case status.outcome.Status == group.Done:
 			commits = append(commits, lock.Commit(status.outcome))
 		case status.outcome.Status == 0 && !status.unprepared.covers(req):
@@ -105,10 +103,10 @@ func (r *readPath) statusOf(lock *group.PrepareRecord) *lockStatus {
 }
 
 // Committed returns the outcome of a lock's transaction, if reads have found that it committed. That is in no log, and a
-// recovery must hear of it, since the records that showed it may be lost. Once one may have rolled it back, it is too late.
+// recovery must hear of it, since the records that showed it may be lost.
 func (h *Handler) Committed(lock *group.PrepareRecord) (outcome group.Outcome, known bool) {
 	status := h.reads.statuses[lock]
-	if status == nil || status.outcome.Status != group.Done || h.table.replica.State().MayUndo(lock) {
+	if status == nil || status.outcome.Status != group.Done {
 		return group.Outcome{}, false
 	}
 	return status.outcome, true
@@ -141,7 +139,7 @@ func (r *readPath) inquired(q *Inquiry, found group.Finding) {
 	}
 	status.underWay = slices.DeleteFunc(status.underWay, func(other *Inquiry) bool { return other == q })
 	switch known := &status.unprepared; {
-	case found.Opaque:
+	case found.Opaque || found.Status == group.InDoubt:
 		status.opaque = true
 	case found.Status == group.Prepared || found.Status == group.Done:
 		status.outcome = committed(q.lock, found.Outcome)

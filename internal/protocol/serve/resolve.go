@@ -71,6 +71,8 @@ func (w *writePath) resolveIfDecided(id group.RequestID) {
 	case !known || own.Status != 0 && own.Status != group.Prepared: // it has been resolved
 		return
 	case r.others.Status == group.Refused || r.others.Status == group.Refuted: // abort
+	case r.others.Status == group.InDoubt:
+		resolve.InDoubt = true
 	case own.Status == 0: // it has yet to prepare here
 		return
 	default:

@@ -62,6 +62,10 @@ func (r *readPath) advance(req *Request) {
 	if req.held = r.inDispute(); req.held {
 		return
 	}
+	if read, _ := req.Message.Body.(*wire.Read); r.replica.State().InDoubt(req.Footprint.All) && (read == nil || !read.Salvage) {
+		r.answer(req, wire.Reply{Failure: kv.InDoubt})
+		return
+	}
 	if !r.retained(req) || !r.closed(req) || !r.applied(req) {
 		return
 	}

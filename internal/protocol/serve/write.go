@@ -50,6 +50,8 @@ func (w *writePath) write(req *Request, command group.Request) {
 		req.sent++
 	case !req.Writes(): // it only ends a transaction or compacts, so nothing may hold it back
 		w.propose(req, command)
+	case w.replica.State().UsesDoubted(req.Footprint):
+		w.refuse(req)
 	case w.admitWrite(req) && w.acquire(req) && w.admitCostly(req):
 		w.propose(req, command)
 	}
@@ -69,7 +71,11 @@ func (w *writePath) answerIfDecided(req *Request) bool {
 		return false
 	}
 	reply := wire.Reply{Outcome: outcome}
-	if outcome.Status == group.Refused && w.locks.MeetsStaleLock(&req.Waiter) {
+	switch {
+	case outcome.Status != group.Refused:
+	case req.Writes() && state.UsesDoubted(req.Footprint):
+		reply.Failure = kv.InDoubt
+	case w.locks.MeetsStaleLock(&req.Waiter):
 		reply.Failure = kv.Locked
 	}
 	w.finish(req, reply)
@@ -78,7 +84,8 @@ func (w *writePath) answerIfDecided(req *Request) bool {
 
 // finish answers a request with its outcome, which this replica has applied or another has replied with.
 func (w *writePath) finish(req *Request, reply wire.Reply) {
-	if _, compacts := req.command().(*group.Compact); compacts && reply.Outcome.Status == group.Done {
+	_, compacts := req.command().(*group.Compact)
+	if _, accepts := req.command().(*group.Accept); (compacts || accepts) && reply.Outcome.Status == group.Done {
 		w.finishCompaction(req, reply)
 	} else {
 		w.answer(req, reply)

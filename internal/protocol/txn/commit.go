@@ -112,6 +112,8 @@ func (a *attempt) decided(outcome group.Outcome, ifRefused error) {
 		c.answer(op, a.id, outcome)
 	case outcome.Status == group.Refuted:
 		c.refuted(op, outcome.Revision)
+	case outcome.Status == group.InDoubt:
+		c.fail(op, kv.ErrUnknown)
 	case ifRefused != nil:
 		c.fail(op, ifRefused)
 	default:

@@ -116,7 +116,9 @@ func (c *Coordinator) present() kv.Revision {
 
 func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMode) {
 	txn := cmp.Or(op.conditions, op.txn)
-	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: txn.Clip(span), At: at, Mode: mode} }
+	body := func(span keys.Span) wire.Body {
+		return &wire.Read{Txn: txn.Clip(span), At: at, Mode: mode, Salvage: op.txn.Salvage}
+	}
 	c.gather(op, op.footprint.All, body, func(got parts, err error) {
 		highest, reveals := got.newest()
 		op.reveals = max(op.reveals, reveals)

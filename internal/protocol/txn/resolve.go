@@ -74,14 +74,7 @@ func (r *resolver) refusals(id group.RequestID, all keys.Set, own *group.Ticket)
 // resolve tells every group the outcome, which releases the locks.
 func (r *resolver) resolve(id group.RequestID, all keys.Set, outcome group.Outcome, done func(error)) {
 	invariant.Check(outcome.Status != group.Prepared, "a transaction is resolved only once its outcome is known")
-	if outcome.Status != group.Done {
-		outcome = group.Outcome{}
-	}
-	job := r.job(all, func(part keys.Set) wire.Body {
-		return &wire.Propose{Request: &group.Resolve{
-			Request: id, Keys: part, Revision: outcome.Revision, Verdicts: outcome.Verdicts,
-		}}
-	})
+	job := r.job(all, func(part keys.Set) wire.Body { return &wire.Propose{Request: outcome.Resolve(id, part)} })
 	job.Window, job.Done = r.Knobs.PrepareWindow, done
 	r.Router.Start(job)
 }
@@ -123,7 +116,8 @@ func (r *resolver) Inquire(query wire.StatusQuery, done func(group.Finding)) {
 // the transaction if some group has yet to prepare it. It continues with resolved if every group has resolved it.
 func (r *resolver) Recover(record *group.PrepareRecord, resolved func()) {
 	id, all := record.Request, record.Everywhere
-	if record.Status == group.Done && r.recovered[id] { // or each of its groups would go round all the others
+	decided := record.Status == group.Done || record.Status == group.InDoubt
+	if decided && r.recovered[id] { // or each of its groups would go round all the others
 		r.after(0, resolved)
 		return
 	}
@@ -147,7 +141,7 @@ func (r *resolver) Recover(record *group.PrepareRecord, resolved func()) {
 			resolved()
 		})
 	}
-	if record.Status == group.Done {
+	if decided {
 		finish(tally{Outcome: record.Outcome}, nil)
 	} else {
 		r.poll(r.refusals(id, all, nil), finish)

@@ -49,6 +49,8 @@ type (
 		Txn  *kv.Txn
 		At   kv.Revision
 		Mode ReadMode
+		// Salvage lets it read keys that are in doubt.
+		Salvage bool
 	}
 	// StatusQuery asks for a transaction's prepare record on Keys, without forcing one. If there is none, any that is
 	// logged later will be above At. With Latest, there was none when the query began, either.
@@ -86,6 +88,9 @@ type (
 		Partner bool
 		Check   CheckOrder
 		Stay    bool // its right neighbour is to be merged into it, on the nodes that it has now
+		// Withheld asks for one of the transactions that are withheld from the keys between Key and End, counting from 1.
+		Withheld int
+		End      string
 	}
 	// Split asks that a group start at Key.
 	Split struct{ Key string }
@@ -177,8 +182,10 @@ type GroupStatus struct {
 	Latencies   Latencies
 	Comparison  group.Comparison
 	Blocker     plan.Blocker
-	Explanation []byte // an encoded advice.Explanation, if it was asked for
-	Partner     []byte // an encoded decide.Partner, likewise
+	Explanation []byte          // an encoded advice.Explanation, if it was asked for
+	Partner     []byte          // an encoded decide.Partner, likewise
+	Withheld    *group.Withheld // if it was asked for
+	Held        keys.Set        // the keys that a recovery has left in doubt
 }
 
 // Electing returns the plan by which votes are counted. A change of voters takes effect once it is committed, and a group

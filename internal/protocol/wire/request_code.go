@@ -57,6 +57,8 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Optional(c, 17, &s.Decided)
 	codec.Bytes(c, 18, &s.Explanation)
 	codec.Bytes(c, 19, &s.Partner)
+	codec.Struct(c, 70, &s.Held)
+	codec.Optional(c, 71, &s.Withheld)
 }
 
 // Code implements codec.Value.
@@ -74,6 +76,7 @@ func (b *Read) Code(c *codec.Coder) {
 	codec.Required(c, 1, &b.Txn)
 	codec.Int(c, 2, &b.At)
 	codec.Uint(c, 3, &b.Mode)
+	codec.Bool(c, 70, &b.Salvage)
 	c.Require(b.Mode <= Past)
 }
 
@@ -114,6 +117,8 @@ func (b *Inspect) Code(c *codec.Coder) {
 	codec.Bool(c, 3, &b.Partner)
 	codec.Struct(c, 4, &b.Check)
 	codec.Bool(c, 5, &b.Stay)
+	codec.Int(c, 70, &b.Withheld)
+	codec.String(c, 71, &b.End)
 }
 
 // Code implements codec.Value.

@@ -105,7 +105,9 @@ type Group struct {
 	// A group that is down commits no writes and has no leader. The rest of it is as last known.
 	Down bool `json:"down"`
 	// InDoubt is the keys that are locked by transactions whose outcome depends on a group that is down.
-	InDoubt []Range  `json:"in_doubt,omitempty"`
+	InDoubt []Range `json:"in_doubt,omitempty"`
+	// Held is the keys that a recovery has left in doubt, until `shapeshift doubt accept`.
+	Held    []Range  `json:"held,omitempty"`
 	Waiting *Waiting `json:"waiting,omitempty"`
 	Checked *Checked `json:"checked,omitempty"` // left out until its replicas have been compared
 }

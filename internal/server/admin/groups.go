@@ -84,6 +84,7 @@ func describe(g wire.GroupStatus, r *membership.View) Group {
 		Measured:   g.Latencies.Measured,
 		Waiting:    describeBlocker(g.Blocker, r),
 		Checked:    describeChecks(g, r),
+		Held:       Ranges(g.Held),
 	}
 	group.System = g.Descriptor.Span.Start < keys.Users.Start
 	votes := &g.Plan

@@ -35,16 +35,7 @@ type Recovery struct {
 	Survivors    []string            `json:"survivors"`
 	Spans        []RecoveredSpan     `json:"spans"`
 	Transactions []CaughtTransaction `json:"transactions"`
-	Unlisted     []UnlistedWrites    `json:"unlisted"`
-}
-
-// UnlistedWrites are suspects that could not be listed one by one: any write to these keys with a revision above
-// Above, and up to UpTo, may be what is left of a transaction.
-type UnlistedWrites struct {
-	Start Key         `json:"start"`
-	End   Key         `json:"end"`
-	Above kv.Revision `json:"above"`
-	UpTo  kv.Revision `json:"up_to"`
+	InDoubt      []KeyRange          `json:"in_doubt"` // unavailable until `shapeshift doubt accept`
 }
 
 // A ListedWrite is the keys that one request writes.
@@ -74,8 +65,8 @@ type RecoveredSpan struct {
 
 // A CaughtTransaction is one across groups that the loss has caught halfway.
 type CaughtTransaction struct {
-	ID              string        `json:"id"`   // empty for a suspect
-	Fate            recovery.Fate `json:"fate"` // committed, rolled-back, partial, in-doubt or suspect
+	ID              string        `json:"id"`
+	Fate            recovery.Fate `json:"fate"` // committed, rolled-back, partial or in-doubt
 	Revision        kv.Revision   `json:"revision"`
 	Keys            []KeyRange    `json:"keys"`
 	WithoutEffectOn []KeyRange    `json:"without_effect_on"`
@@ -114,7 +105,7 @@ func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverReque
 	}
 	r := Recovery{
 		Applied: request.Apply, Lost: names(result.Lost), MustBeOff: result.MayServe, Survivors: names(result.Survivors),
-		Spans: []RecoveredSpan{}, Transactions: []CaughtTransaction{}, Unlisted: []UnlistedWrites{},
+		Spans: []RecoveredSpan{}, Transactions: []CaughtTransaction{}, InDoubt: keyRanges(result.InDoubt),
 	}
 	for _, span := range result.Spans {
 		r.Spans = append(r.Spans, recoveredSpan(span, memberOf(result.Membership, span.From).Name))
@@ -124,14 +115,6 @@ func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverReque
 			ID: fmt.Sprintf("%d.%d.%d", t.ID.Node, t.ID.Boot, t.ID.Seq), Fate: t.Fate, Revision: t.Revision,
 			Keys: keyRanges(t.Keys), WithoutEffectOn: keyRanges(t.Without), Earlier: t.Earlier,
 		})
-	}
-	for _, s := range result.Suspects {
-		r.Transactions = append(r.Transactions, CaughtTransaction{
-			Fate: recovery.Suspect, Revision: s.Revision, Keys: keyRanges(s.Keys), WithoutEffectOn: []KeyRange{},
-		})
-	}
-	for _, w := range result.Unlisted {
-		r.Unlisted = append(r.Unlisted, UnlistedWrites{Bound(w.Keys.Start), Bound(w.Keys.End), w.Above, w.UpTo})
 	}
 	return r, nil
 }
@@ -169,13 +152,6 @@ func (r Recovery) Idle() bool {
 	return len(r.Lost) == 0 && !slices.ContainsFunc(r.Spans, func(s RecoveredSpan) bool { return !s.LeftDown && !s.Earlier })
 }
 
-// InPart reports whether some transaction may have been left in part.
-func (r Recovery) InPart() bool {
-	return len(r.Unlisted) > 0 || slices.ContainsFunc(r.Transactions, func(t CaughtTransaction) bool {
-		return t.Fate != recovery.Committed && t.Fate != recovery.RolledBack
-	})
-}
-
 // LeftDown counts the spans that stay down, for want of any replica.
 func (r Recovery) LeftDown() int {
 	return len(slices.DeleteFunc(slices.Clone(r.Spans), func(s RecoveredSpan) bool { return !s.LeftDown }))
@@ -209,7 +185,7 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 	}
 	return errors.Join(
 		printSpans(w, rebuilt, now), printSpans(w, "These groups were rebuilt earlier:", earlier),
-		printDropped(w, r), printCaught(w, r.Transactions), printSuspects(w, r),
+		printDropped(w, r), printCaught(w, r.Transactions), printInDoubt(w, r),
 	)
 }
 
@@ -280,47 +256,30 @@ func printDropped(w io.Writer, r Recovery) error {
 	} else {
 		fmt.Fprintln(w, "They would be dropped. --apply-unconfirmed keeps them, and so may apply one that was refused.")
 	}
-	return printWrites(w, dropped)
-}
-
-func printSuspects(w io.Writer, r Recovery) error {
-	var suspects []ListedWrite
-	for _, t := range r.Transactions {
-		if t.Fate == recovery.Suspect {
-			suspects = append(suspects, ListedWrite{t.Revision, t.Keys})
-		}
-	}
-	if len(suspects) > 0 {
-		fmt.Fprintf(w, "\nSuspects: %d. Each is kept, but is LEFT IN PART if it also wrote to a group that has lost its revision.\n",
-			len(suspects))
-		if err := printWrites(w, suspects); err != nil {
-			return err
-		}
-	}
-	if len(r.Unlisted) == 0 {
-		return nil
-	}
-	fmt.Fprintln(w, "\nAny of these writes, which could not all be listed, may be of a transaction that is LEFT IN PART:")
-	t := newTable(w, "START", "END", "ABOVE REVISION", "UP TO")
-	for _, u := range r.Unlisted {
-		t.row(u.Start, u.End, u.Above, u.UpTo)
-	}
-	return t.Flush()
-}
-
-func printWrites(w io.Writer, writes []ListedWrite) error {
 	t := newTable(w, "REVISION", "KEYS")
-	for _, write := range writes[:min(len(writes), mostRows)] {
+	for _, write := range dropped[:min(len(dropped), mostRows)] {
 		t.row(write.Revision, someKeys(write.Keys))
 	}
-	if len(writes) > mostRows {
-		t.row("...", fmt.Sprintf("and %d more, which --json lists", len(writes)-mostRows))
+	if len(dropped) > mostRows {
+		t.row("...", fmt.Sprintf("and %d more, which --json lists", len(dropped)-mostRows))
 	}
 	return t.Flush()
+}
+
+func printInDoubt(w io.Writer, r Recovery) error {
+	if len(r.InDoubt) == 0 {
+		return nil
+	}
+	verb := "would stay"
+	if r.Applied || r.Idle() {
+		verb = "stay"
+	}
+	_, err := fmt.Fprintf(w, "\nKeys IN DOUBT: %s\nEach may lack its part of a transaction, so they %s unavailable until you accept them. "+
+		"See `shapeshift doubt`.\n", someKeys(r.InDoubt), verb)
+	return err
 }
 
 func printCaught(w io.Writer, all []CaughtTransaction) error {
-	all = slices.DeleteFunc(slices.Clone(all), func(t CaughtTransaction) bool { return t.Fate == recovery.Suspect })
 	broken := slices.DeleteFunc(slices.Clone(all), func(t CaughtTransaction) bool { return t.Fate == recovery.Committed })
 	if len(all) == 0 {
 		return nil

@@ -96,6 +96,8 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/nodes/remove", post(s, s.remove))
 	api.HandleFunc("POST /api/recover", s.startAndRecover)
 	api.Handle("POST /api/finalize", exchange(s, s.finalize))
+	api.Handle("POST /api/doubt/export", exchange(s, exportDoubted))
+	api.Handle("POST /api/doubt/accept", post(s, acceptDoubted))
 	api.HandleFunc("/debug/pprof/", pprof.Index)
 	api.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	api.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

@@ -92,12 +92,15 @@ func PrintGroups(w io.Writer, groups []Group) error {
 // Troubles says in sentences which of the groups are down or waiting, and for what.
 func Troubles(groups []Group) []string {
 	var states, locked []string
-	var joint []plan.GroupID
+	var joint, held []plan.GroupID
 	ids := map[string][]plan.GroupID{}
 	for _, g := range groups {
 		if len(g.InDoubt) > 0 {
 			locked = append(locked, fmt.Sprintf("Group %d has keys locked by transactions that involve a group "+
 				"which is down: %v%s.", g.ID, g.InDoubt[0], andMore(len(g.InDoubt)-1)))
+		}
+		if len(g.Held) > 0 {
+			held = append(held, g.ID)
 		}
 		if g.Waiting == nil {
 			continue
@@ -120,6 +123,10 @@ func Troubles(groups []Group) []string {
 	if len(joint) > 0 {
 		states = append(states, "A group that went down in a change of voters needs a majority of the old ones "+
 			"as well as of the new. Affects "+nameGroups(joint)+".")
+	}
+	if len(held) > 0 {
+		states = append(states, "Some keys are IN DOUBT since a recovery, and unavailable: see `shapeshift doubt`. "+
+			"Affects "+nameGroups(held)+".")
 	}
 	return slices.Concat(states, differences(groups), locked)
 }

@@ -91,27 +91,27 @@ type outage struct {
 	why  string
 }
 
-// outages lists the keys of groups that are down, and those that their transactions keep locked elsewhere. A group in
-// dispute counts as down: its log goes on, but it answers no read.
+// outages lists the keys of groups that are down, those that their transactions keep locked elsewhere, and those in doubt.
+// A group in dispute counts as down: its log goes on, but it answers no read.
 func (r *reach) outages(ctx context.Context) (groups []admin.Group, outages []outage, err error) {
 	if groups, err = r.cluster.groups(ctx); err != nil {
 		return nil, nil, err
 	}
-	for _, g := range groups {
-		ranges, why := g.InDoubt, "locked by a transaction that involves a group which is down"
-		if disputed := g.Waiting != nil && g.Waiting.Reason == plan.Dispute.String(); (g.Down || disputed) && !g.System {
-			ranges = []admin.Range{{Start: g.Start, End: g.End}}
-			why = fmt.Sprintf("group %d is down: %s", g.ID, g.Waiting.Message)
-		}
+	add := func(ranges []admin.Range, why string) {
 		for _, missing := range ranges {
-			span, err := missing.Span()
-			if err != nil {
-				return nil, nil, err
-			}
-			outages = append(outages, outage{span, why})
+			span, bad := missing.Span()
+			outages, err = append(outages, outage{span, why}), errors.Join(err, bad)
 		}
 	}
-	return groups, outages, nil
+	for _, g := range groups {
+		if disputed := g.Waiting != nil && g.Waiting.Reason == plan.Dispute.String(); (g.Down || disputed) && !g.System {
+			add([]admin.Range{{Start: g.Start, End: g.End}}, fmt.Sprintf("group %d is down: %s", g.ID, g.Waiting.Message))
+			continue
+		}
+		add(g.Held, "in doubt since a recovery; see `shapeshift doubt`")
+		add(g.InDoubt, "locked by a transaction that involves a group which is down")
+	}
+	return groups, outages, err
 }
 
 // within returns the parts of a span that have not been left out.

@@ -21,6 +21,7 @@ var refusals = []struct{ ours, etcds error }{
 	{kv.ErrNoSpace, rpctypes.ErrGRPCNoSpace},
 	{kv.ErrOverloaded, rpctypes.ErrGRPCRequestTooManyRequests},
 	{kv.ErrUnavailable, rpctypes.ErrGRPCNoLeader},
+	{kv.ErrInDoubt, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrInDoubt.Error())},
 	{kv.ErrLocked, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrLocked.Error())},
 	{kv.ErrTooWide, status.Error(codes.InvalidArgument, "shapeshift: "+kv.ErrTooWide.Error())},
 	{kv.ErrTooLarge, errTooLarge},

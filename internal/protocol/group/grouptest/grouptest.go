@@ -151,7 +151,7 @@ func ShowKeys(set keys.Set) string {
 
 // ShowOutcome prints a status, with its revision if it has one.
 func ShowOutcome(o group.Outcome) string {
-	name := [...]string{"undecided", "done", "prepared", "refused", "refuted"}[o.Status]
+	name := [...]string{"undecided", "done", "prepared", "refused", "refuted", "in doubt"}[o.Status]
 	if o.Revision == 0 || o.Status == group.Refuted {
 		return name
 	}

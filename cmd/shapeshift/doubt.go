@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+)
+
+func doubtCommand() *cobra.Command {
+	command := parentCommand("doubt", "List, export and accept the keys that a recovery has left in doubt")
+	command.Long = "After `shapeshift recover`, a key is in doubt if it may lack its part of a transaction. Clients can neither\n" +
+		"read nor write it, and backups leave it out. Export such keys, accept them, and then mend them as any client would."
+
+	list := &cobra.Command{Use: "list", Short: "List the keys in doubt"}
+	show := withOutput(list, admin.PrintDoubted)
+	export := &cobra.Command{
+		Use:     "export",
+		Short:   "Print their values, and the writes that are withheld from them, as lines of JSON",
+		Example: "  shapeshift doubt export > doubt.jsonl",
+	}
+	accept := &cobra.Command{
+		Use:   "accept",
+		Short: "Serve them again as they are; this cannot be undone",
+		Long: "Serve keys in doubt again, with the values that they have. Clients may then see a transaction in part.\n" +
+			"The writes that are withheld from them are given up, so export them first. If it fails, run it again.",
+		Example: "  shapeshift doubt accept --prefix accounts/\n  shapeshift doubt accept --prefix \"\"     # all of them",
+	}
+	command.AddCommand(
+		withDoubted(list, func(_ context.Context, _ admin.Client, found []admin.Doubted) error { return show(found) }),
+		withDoubted(export, func(ctx context.Context, client admin.Client, found []admin.Doubted) error {
+			return client.Export(ctx, found, export.OutOrStdout())
+		}),
+		withDoubted(accept, func(ctx context.Context, client admin.Client, found []admin.Doubted) error {
+			if err := client.Accept(ctx, found); err != nil {
+				return err
+			}
+			if len(found) > 0 {
+				fmt.Fprintln(accept.OutOrStdout(), "These are served again:")
+			}
+			return admin.PrintDoubted(accept.OutOrStdout(), found)
+		}),
+	)
+	accept.MarkFlagsOneRequired("prefix", "key")
+	return command
+}
+
+// withDoubted gives a command the flags that choose some keys, and runs it on those of them that are in doubt.
+func withDoubted(command *cobra.Command, run func(context.Context, admin.Client, []admin.Doubted) error) *cobra.Command {
+	var given string
+	command.Args = cobra.NoArgs
+	command.Flags().StringVar(&given, "prefix", "", `only the keys that start so; \xNN for any byte`)
+	command.Flags().StringVar(&given, "key", "", "only this key")
+	command.MarkFlagsMutuallyExclusive("prefix", "key")
+	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
+		key, err := admin.Key(given).Bytes()
+		if err != nil {
+			return err
+		}
+		span := keys.Prefix(keys.User(key))
+		if command.Flags().Changed("key") {
+			span = keys.Point(keys.User(key))
+		}
+		found, down, err := client.InDoubt(ctx, span)
+		if err == nil {
+			err = run(ctx, client, found)
+		}
+		if err == nil && down > 0 {
+			err = fmt.Errorf("groups that are down may have more keys in doubt: %d; see `shapeshift groups`", down)
+		}
+		return err
+	})
+}

@@ -1,0 +1,72 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+)
+
+func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
+	a, n := keys.Set{keys.Point(keys.User("a"))}, keys.Set{keys.Point(keys.User("n"))}
+	both := slices.Concat(a, n)
+	record := func(status group.Status, on keys.Set, revision kv.Revision) func(*Replica) {
+		return voting(PrepareRecord{Keys: on, Outcome: group.Outcome{Status: status, Revision: revision}, Everywhere: both})
+	}
+	tied := func(to keys.Span, revision kv.Revision) func(*Replica) {
+		return func(r *Replica) { r.Ties.Others = []group.Tie{{Span: to, Revision: revision}} }
+	}
+	none := voting()
+	// Key a is in a group that works, unless bothLost. Key n is in one that may have lost what is above revision 100.
+	for name, test := range map[string]struct {
+		working, forced    func(*Replica)
+		bothLost, newStore bool
+		want               Fate
+		conceded           bool
+		inDoubt            keys.Set
+	}{
+		"prepared in both":           {working: record(group.Prepared, a, 150), forced: record(group.Prepared, n, 150), want: Committed},
+		"the resolution is lost":     {working: record(group.Done, a, 150), forced: record(group.Prepared, n, 120), want: Committed, conceded: true},
+		"the vote is lost":           {working: record(group.Prepared, a, 150), forced: none, want: InDoubt, conceded: true, inDoubt: both},
+		"the vote is lost, too late": {working: record(group.Done, a, 150), forced: none, want: Partial, conceded: true, inDoubt: n},
+		"a deposed leader's vote": {
+			working: record(group.Done, a, 150), forced: record(group.Prepared, n, 170), want: Partial, conceded: true, inDoubt: n,
+		},
+		"applied, and forgotten":         {working: record(group.Done, a, 90), forced: none},
+		"refused":                        {working: record(group.Refused, a, 0), forced: record(group.Prepared, n, 150)},
+		"the other group never prepared": {working: tied(n[0], 89), forced: record(group.Prepared, n, 90)},
+		"the other group has forgotten it": {
+			working: tied(n[0], 90), forced: record(group.Prepared, n, 90), want: InDoubt, conceded: true, inDoubt: n,
+		},
+		"only a tie is left":       {working: tied(span("b-p"), 101), forced: none, inDoubt: keys.Set{span("m-p")}},
+		"a tie to what was kept":   {working: tied(span("b-p"), 100), forced: none},
+		"a tie to a working group": {working: none, forced: tied(a[0], 150)},
+		"a new store, with a lock in a working group": {
+			working: record(group.Prepared, a, 150), forced: none, newStore: true, want: InDoubt, conceded: true, inDoubt: both,
+		},
+		"the same store, with no group that works": {
+			working: record(group.Prepared, a, 90), forced: none, bothLost: true, want: InDoubt, conceded: true, inDoubt: both,
+		},
+		"a new store, with no group that works": {
+			working: record(group.Prepared, a, 90), forced: none, bothLost: true, newStore: true, want: RolledBack,
+		},
+	} {
+		left := surviving(1, 2, "-m", 2, under(mostLeft), test.working)
+		if test.bothLost {
+			under(mostLost)(&left)
+		}
+		s := newSurvey(reportsOf(left, surviving(1, 7, "m-", 2, test.forced)))
+		known, pieces := make(commits), s.layOut()
+		known.learn(s)
+		settled := settle(pieces, known, 1000, test.newStore)
+		var got Fate
+		if len(settled.caught) > 0 {
+			got = settled.caught[0].Fate
+		}
+		if inDoubt := settled.inDoubt(pieces); got != test.want || len(settled.owed) > 0 != test.conceded || !slices.Equal(inDoubt, test.inDoubt) {
+			t.Errorf("%s: got %+v, with %v in doubt, and the outcomes %v to concede", name, settled.caught, inDoubt, settled.owed)
+		}
+	}
+}

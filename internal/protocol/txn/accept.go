@@ -1,0 +1,26 @@
+package txn
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// Accept ends the doubt about some keys, in each of their groups by itself. After an error, some may have been accepted.
+func (c *Coordinator) Accept(set keys.Set, done func(error)) {
+	op := c.admit(&kv.Txn{}, c.answerTo(func(_ kv.Result, err error) { done(err) }))
+	if op == nil {
+		return
+	}
+	id := c.tickets.issue()
+	job := c.job(set, func(part keys.Set) wire.Body { return &wire.Propose{Request: &group.Accept{Request: id, Keys: part}} })
+	job.Deadline = op.deadline
+	job.Done = func(err error) {
+		if c.tickets.close(id); err != nil {
+			err = kv.ErrUnknown
+		}
+		c.fail(op, err)
+	}
+	c.Router.Start(job)
+}

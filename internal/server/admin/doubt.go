@@ -1,0 +1,215 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// This file lists, exports and accepts the keys that a recovery has left in doubt.
+
+const (
+	exportRecords, exportBytes = 4096, 4 << 20 // in one page
+	doubtCalls                 = 8             // that a client makes at once
+)
+
+// Doubted is the keys of one group that are in doubt.
+type Doubted struct {
+	Group plan.GroupID `json:"group"`
+	Keys  []Range      `json:"keys"`
+}
+
+// Exported is one line of an export.
+type Exported struct {
+	// Kind is in-doubt for a range of keys, and stored for the value that one of them has. It is withheld-put or
+	// withheld-delete for a write that has not been made, of a transaction that may have committed.
+	Kind string `json:"kind"`
+	KeyRange
+	Value    []byte      `json:"value,omitempty"`
+	Revision kv.Revision `json:"revision,omitempty"` // of a withheld write, the least that it could have had
+	Branch   string      `json:"branch,omitempty"`   // of a withheld write: then, else, then.else and so on
+}
+
+// An exportRequest asks for the next page about some keys of one group. The withheld transactions come first, one a page.
+type exportRequest struct {
+	Range
+	Withheld int `json:"withheld"` // which of those, from 1; zero after the last
+}
+
+type exportPage struct {
+	Lines []Exported     `json:"lines"`
+	Next  *exportRequest `json:"next,omitempty"`
+}
+
+func exportDoubted(ctx context.Context, l *loop.Loop, request exportRequest) (exportPage, error) {
+	span, err := request.Span()
+	if err != nil || span.Empty() {
+		return exportPage{}, err
+	}
+	g, err := loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Withheld(span, request.Withheld, done) })
+	switch {
+	case err != nil:
+		return exportPage{}, err
+	case len(keys.Set{span}.Without(g.Held)) > 0:
+		return exportPage{}, bad("%v: not in doubt in one group; after a split or an accept, export again", request.Range)
+	case g.Withheld != nil:
+		request.Withheld++
+		return exportPage{withheldWrites(g.Withheld.Txn, g.Withheld.Revision, ""), &request}, nil
+	}
+	return exportStored(ctx, l, span, exportRecords)
+}
+
+func exportStored(ctx context.Context, l *loop.Loop, span keys.Span, limit int64) (page exportPage, err error) {
+	read := &kv.Txn{Then: []kv.Op{{Span: span, Query: &kv.Query{Limit: limit, Uncounted: true}}}, Salvage: true}
+	if limit > 1 {
+		read.Room = exportBytes
+	}
+	result, err := l.Txn(ctx, read)
+	if errors.Is(err, kv.ErrTooLarge) && limit > 1 {
+		return exportStored(ctx, l, span, limit/8)
+	} else if err != nil {
+		return page, err
+	}
+	found := result.Ops[0]
+	for _, r := range found.Records {
+		page.Lines = append(page.Lines, Exported{Kind: "stored", KeyRange: KeyRange{Start: Bound(r.Key)}, Value: r.Value, Revision: r.Modified})
+		span.Start = keys.Point(r.Key).End
+	}
+	if found.More {
+		page.Next = &exportRequest{Range: Range{Bound(span.Start), Bound(span.End)}}
+	}
+	return page, nil
+}
+
+func withheldWrites(txn *kv.Txn, revision kv.Revision, within string) (lines []Exported) {
+	add := func(branch string, ops []kv.Op) {
+		for _, op := range ops {
+			kind := "withheld-put"
+			switch {
+			case op.Kind == kv.OpTxn:
+				lines = append(lines, withheldWrites(op.Txn, revision, branch+".")...)
+			case op.Span.Empty() || op.IgnoreValue:
+			case op.Kind == kv.OpDelete:
+				kind = "withheld-delete"
+				fallthrough
+			case op.Kind == kv.OpPut:
+				lines = append(lines, Exported{kind, keyRanges(keys.Set{op.Span})[0], op.Value, revision, branch})
+			}
+		}
+	}
+	add(within+"then", txn.Then)
+	add(within+"else", txn.Else)
+	return lines
+}
+
+func acceptDoubted(ctx context.Context, l *loop.Loop, request Doubted) error {
+	set, err := setOf(request.Keys)
+	if err != nil || len(set) == 0 {
+		return err
+	}
+	return l.Do(ctx, func(h *host.Host, done func(error)) { h.Accept(set, done) })
+}
+
+// setOf is the inverse of Ranges.
+func setOf(ranges []Range) (keys.Set, error) {
+	spans := make([]keys.Span, len(ranges))
+	for i, r := range ranges {
+		var err error
+		if spans[i], err = r.Span(); err != nil {
+			return nil, err
+		}
+	}
+	return keys.NewSet(spans...), nil
+}
+
+// InDoubt lists the keys of a span that are in doubt. It also counts the span's groups that are down, which may have more.
+func (c Client) InDoubt(ctx context.Context, span keys.Span) (found []Doubted, down int, err error) {
+	var groups []Group
+	if err := c.Get(ctx, "/api/groups", &groups); err != nil {
+		return nil, 0, err
+	}
+	found = []Doubted{}
+	for _, g := range groups {
+		own, ownErr := Range{g.Start, g.End}.Span()
+		held, err := setOf(g.Held)
+		if err := errors.Join(ownErr, err); err != nil {
+			return nil, 0, err
+		}
+		if g.Down && own.Overlaps(span) {
+			down++
+		}
+		if held.Touches(span) {
+			found = append(found, Doubted{g.ID, Ranges(held.Within(span))})
+		}
+	}
+	return found, down, nil
+}
+
+// Accept has some keys in doubt served again. After an error, some of them may be.
+func (c Client) Accept(ctx context.Context, all []Doubted) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(doubtCalls)
+	for _, d := range all {
+		calls.Go(func() error { return c.Post(ctx, "/api/doubt/accept", d) })
+	}
+	return calls.Wait()
+}
+
+// Export writes all that survives of some keys in doubt, as lines of JSON in no order.
+func (c Client) Export(ctx context.Context, all []Doubted, w io.Writer) error {
+	var mu sync.Mutex
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	write := func(lines ...Exported) (err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		for i := 0; i < len(lines) && err == nil; i++ {
+			err = encoder.Encode(lines[i])
+		}
+		return err
+	}
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(doubtCalls)
+	for _, d := range all {
+		for _, r := range d.Keys {
+			calls.Go(func() error {
+				err := write(Exported{Kind: "in-doubt", KeyRange: KeyRange{r.Start, &r.End}})
+				for next := (&exportRequest{r, 1}); next != nil && err == nil; {
+					var page exportPage
+					if err = c.Exchange(ctx, "/api/doubt/export", next, &page); err == nil {
+						next, err = page.Next, write(page.Lines...)
+					}
+				}
+				return err
+			})
+		}
+	}
+	return calls.Wait()
+}
+
+// PrintDoubted prints keys in doubt for people.
+func PrintDoubted(w io.Writer, all []Doubted) error {
+	if len(all) == 0 {
+		_, err := fmt.Fprintln(w, "No such key is in doubt.")
+		return err
+	}
+	t := newTable(w, "GROUP", "KEYS")
+	for _, d := range all {
+		for _, r := range d.Keys {
+			t.row(d.Group, r)
+		}
+	}
+	return t.Flush()
+}
