@@ -18,6 +18,9 @@ type recoveryReport struct {
 		KeptUpTo   int64 `json:"kept_up_to"`
 		ResumedAt  int64 `json:"resumed_at"`
 	}
+	InDoubt []struct{} `json:"in_doubt"`
+	// acceptedBy is above the revision at which the keys in doubt were accepted, if there were any.
+	acceptedBy   int64
 	Transactions []struct {
 		ID, Fate        string
 		Revision        int64
@@ -78,7 +81,20 @@ func (r *recoveryReport) refused(seen map[string]bool) (windows []history.Window
 	for _, t := range undone {
 		all.Start, all.End, all.Above = min(all.Start, t.Start), max(all.End, t.End), min(all.Above, t.Above)
 	}
-	return append(windows, history.Window{Tail: all, Below: resumed})
+	return append(windows, history.Window{Tail: all, Below: max(resumed, r.acceptedBy)})
+}
+
+// acceptDoubt accepts every key that is in doubt, and returns a later revision.
+func acceptDoubt(ctx context.Context, via Admin) (int64, error) {
+	var status struct{ Revision int64 }
+	err := retry(ctx, func() error {
+		if err := via.Post(ctx, "doubt/accept", map[string]any{"keys": []any{struct{}{}}}); err != nil {
+			return err
+		}
+		sleep(ctx, calm) // entries are stamped ahead of the clock
+		return via.Get(ctx, "status", &status)
+	})
+	return status.Revision, err
 }
 
 // recoverGroup loses two of a group's three voters for good.
@@ -120,6 +136,9 @@ func (in *injector) recoverFrom(ctx context.Context, f history.Fault, g ownedGro
 			order := newOrder("recover", map[string]any{"lost": lost, "they_are_off": true, "apply": true})
 			order.answer = &report
 			err := in.insist(ctx, in.adminOutside(in.lostSites(o)), order)
+			if err == nil && len(report.InDoubt) > 0 {
+				report.acceptedBy, err = acceptDoubt(ctx, in.adminOutside(in.lostSites(o)))
+			}
 			if in.reported == nil {
 				in.reported = make(map[string]bool)
 			}

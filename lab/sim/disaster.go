@@ -47,6 +47,7 @@ func (n *nemesis) disaster() {
 	n.troubleSurvivors(n.now + pick(n.world, 0, 12*time.Second, 16*time.Second))
 	n.recoverAsOperators(options, pick(n.world, 1, 1, 2))
 	n.await(3*time.Minute, n.over)
+	n.acceptDoubt()
 	n.serveFromSurvivors()
 	if n.chance(0.5) {
 		n.haunt(doomed)
@@ -239,7 +240,7 @@ func (s *session) Call(calls []*recovery.Call) {
 
 func (s *session) deliver(call *recovery.Call, end func(*recovery.Report, error)) {
 	request, p := recode(&call.Request), s.byID[call.To.ID].process
-	changes := request.Fence != nil || len(request.Seal)+len(request.Exhaust)+len(request.Force)+len(request.Undone) > 0
+	changes := request.Fence != nil || len(request.Seal)+len(request.Exhaust)+len(request.Force) > 0
 	if changes && !s.applying {
 		s.fail(Unannounced, "showing the plan sent %+v", request)
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -20,8 +21,9 @@ import (
 //   - Nothing is applied that was refused, unless the operator has asked for unconfirmed entries.
 //   - Each one that is lost is above the revision announced for its key, or its transaction was named.
 //     The run that finishes says so too, whichever run lost it.
-//   - A transaction that is left in part was named, if only as a suspect when no survivor had any record of it.
-//     One that was said to commit in full has.
+//   - Every key that lacks its part of a transaction was refused to clients until the operator accepted it, if another
+//     key has its part, or if the key's own group lost nothing at that revision. Only a new store rolls back instead.
+//   - Such a transaction was named, unless no survivor had any record of it. One that was said to commit in full has.
 //   - The new groups start above every revision and epoch that the old ones reached.
 //
 // The history is then checked as in any run, but for the operations that can have seen what was lost.
@@ -37,8 +39,9 @@ type loss struct {
 	whole map[int]bool          // the operations that were said to commit in full
 
 	rebuilt []keys.Span
-	windows []group.Loss // announced around the transactions that are rolled back
-	refused []*operation // reads of retained revisions of those keys, which were told that those are compacted
+	aborted []recovery.Transaction // those that were announced as rolled back or in doubt
+	windows []group.Loss           // around them, where reads of the past are refused
+	refused []*operation           // reads of retained revisions of those keys, which were told that those are compacted
 
 	keys      []keyLoss
 	unlogged  map[plan.NodeID][]version // the writes that each node may have applied outside the protocol
@@ -50,6 +53,7 @@ type loss struct {
 // A keyLoss is what has become of one key.
 type keyLoss struct {
 	forcedAt time.Duration
+	held     bool // it was in doubt
 	lost     []version
 	since    time.Duration // when the first write was sent that was lost, or was applied only by the recovery
 }
@@ -64,19 +68,19 @@ func newLoss(c *clients) *loss {
 
 func (l *loss) announced(result *recovery.Result) {
 	l.spans = append(l.spans, result.Spans...)
-	for _, w := range result.Undone {
-		if !slices.ContainsFunc(result.Transactions, func(t recovery.Transaction) bool {
-			return (t.Fate == recovery.RolledBack || t.Fate == recovery.InDoubt) && t.Revision <= w.From && t.Without.Touches(w.Span)
-		}) {
-			l.clients.fail(Unannounced, "reads are refused in %+v, where nothing is rolled back: %+v", w, result.Transactions)
-		}
-		l.windows = append(l.windows, w)
-	}
 	for _, t := range result.Transactions {
 		if id := l.clients.witness.prepared[t.ID]; t.Fate != recovery.Committed {
 			l.named[id] = t.Fate
 		} else {
 			l.whole[id] = true
+		}
+		if t.Fate == recovery.RolledBack || t.Fate == recovery.InDoubt {
+			l.aborted = append(l.aborted, t)
+		}
+		for _, s := range result.Spans {
+			if t.Fate == recovery.RolledBack && t.Keys.Touches(s.Keys) {
+				l.windows = append(l.windows, group.Loss{Span: s.Keys, From: t.Revision, Resumed: s.Resumed})
+			}
 		}
 		l.clients.counts["transaction settled as "+string(t.Fate)]++
 	}
@@ -86,6 +90,17 @@ func (l *loss) announced(result *recovery.Result) {
 				l.recorded[l.clients.witness.prepared[record.Request]] = true
 			}
 		}
+	}
+}
+
+// accepted takes in the windows of a state that has just applied an Accept.
+func (l *loss) accepted(state *group.State) {
+	for _, w := range state.Undone {
+		if !slices.ContainsFunc(l.aborted, func(t recovery.Transaction) bool { return t.Revision <= w.From }) ||
+			!slices.ContainsFunc(l.aborted, func(t recovery.Transaction) bool { return t.Without.Touches(w.Span) }) {
+			l.clients.fail(Unannounced, "reads are refused in %+v, where nothing is rolled back: %+v", w, l.aborted)
+		}
+		l.windows = append(l.windows, w)
 	}
 }
 
@@ -114,6 +129,9 @@ func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool
 			l.unlogged[p.id] = append(l.unlogged[p.id], version{writer: writer, revision: revision})
 		}
 	default:
+		if is[*group.Accept](e.Command) {
+			l.accepted(state)
+		}
 		for key := range l.keys {
 			if state.Span.Contains(keyName(key)) && l.keys[key].forcedAt == 0 {
 				l.lastEpoch[key] = max(l.lastEpoch[key], state.Plan.Epoch)
@@ -213,28 +231,6 @@ func (l *loss) dropped(key int, v version) bool {
 			return c.Revision == v.revision && c.Keys.Touches(keys.Point(keyName(key)))
 		})
 	})
-}
-
-// suspected reports whether the last run to finish has pointed to every version that is left of an operation.
-func (l *loss) suspected(o *operation, present []int) bool {
-	how := "transaction left in part, and listed as a suspect"
-	for _, key := range present {
-		chain := l.clients.witness.versions[key]
-		revision := chain[slices.IndexFunc(chain, func(v version) bool { return v.writer == o.id })].revision
-		if slices.ContainsFunc(l.final.Suspects, func(c group.Change) bool {
-			return c.Revision == revision && c.Keys.Touches(keys.Point(keyName(key)))
-		}) {
-			continue
-		}
-		if !slices.ContainsFunc(l.final.Unlisted, func(w recovery.Window) bool {
-			return w.Keys.Contains(keyName(key)) && w.Above < revision && revision <= w.UpTo
-		}) {
-			return false
-		}
-		how = "transaction left in part, in a range of suspects"
-	}
-	l.clients.counts[how]++
-	return true
 }
 
 func (l *loss) operation(id int) *operation {
@@ -385,12 +381,20 @@ func (l *loss) checkExcused(o *operation) *Failure {
 		if o.answered() && fate == "" && !l.flagged(key, o.result.Revision) {
 			return failure(Unannounced, "%v is missing from key %c, and the recovery said %+v", o, 'a'+key, l.spans)
 		}
+		if len(present) > 0 && !l.keys[key].held {
+			return failure(WrongAnswer, "%v is in the keys %v, and key %c was served without it", o, present, 'a'+key)
+		}
+		lostWhole := l.flagged(key, o.result.Revision) || fate == recovery.RolledBack && l.flagged(key, math.MaxInt64)
+		if o.answered() && !lostWhole && !l.keys[key].held {
+			return failure(WrongAnswer, "%v was undone in key %c, which was served without it", o, 'a'+key)
+		}
 	}
 	switch {
 	case l.whole[o.id] && fate == "" && len(missing) > 0:
 		return failure(Unannounced, "%v was said to commit in full, and is not in the keys %v", o, missing)
 	case len(present) == 0 || len(missing) == 0 || fate == recovery.Partial || fate == recovery.InDoubt:
-	case fate == "" && !l.recorded[o.id] && l.suspected(o, present):
+	case fate == "" && !l.recorded[o.id]:
+		l.clients.counts["transaction left in part, and held by a tie"]++
 	default:
 		return failure(Unannounced, "%v is in the keys %v but not %v, with the fate %q", o, present, missing, fate)
 	}

@@ -62,7 +62,7 @@ func (u untold) Call(calls []*recovery.Call) {
 }
 
 // The right group keeps its majority, and has shown the transaction from its prepare record. The left one loses its own
-// record, so the transaction is aborted after the recovery.
+// record, so the transaction is in doubt after the recovery, and is given up when the operator accepts the key.
 func TestARevisionThatARecoveryHasRolledBackInAHealthyGroupIsNotAnsweredOtherwise(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
@@ -83,20 +83,23 @@ func TestARevisionThatARecoveryHasRolledBackInAHealthyGroupIsNotAnsweredOtherwis
 	transfer := s.startPuts(1, 0, 3)
 	s.expect(bound, s.clients.idle)
 	shown := transfer.result.Revision
-	s.expectVersion(s.startReadAt(4, 3, shown))
+	s.expectVersion(s.startReadAt(5, 3, shown)) // a leader that had shown it would resolve it
 	s.destroy(1, 2)
 	mend()
 	result := s.runThrough(s.givingUp(), nil, func(c recovery.Cluster) recovery.Cluster { return untold{c} })
-	if len(result.Transactions) != 1 || result.Transactions[0].Fate != recovery.RolledBack || warnsOf(result, 3, shown) {
+	if len(result.Transactions) != 1 || result.Transactions[0].Fate != recovery.InDoubt || warnsOf(result, 3, shown) {
 		t.Fatalf("the recovery said %+v", *result)
 	}
 	s.sleep(3 * time.Second)
 	early := s.start(4, func(*operation) []step { return []step{s.clients.workload.get(3)} }) // the lock is still there
 	s.sleep(200 * time.Millisecond)
 	release()
-	if s.expect(10*time.Second, s.clients.idle); early.err != nil || early.result.Ops[0].Records[0].Modified != kept {
-		t.Errorf("after %v was rolled back: %v", transfer, early)
+	if s.expect(10*time.Second, s.clients.idle); early.err == nil && early.result.Ops[0].Records[0].Modified != shown {
+		t.Errorf("while %v was in doubt: %v", transfer, early)
 	}
+	s.expect(10*time.Second, s.doubtSettled)
+	s.expectInDoubt(4, 3)
+	s.accept(4, 3)
 
 	check := func() {
 		t.Helper()

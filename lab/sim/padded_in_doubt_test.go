@@ -11,16 +11,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A transaction commits in two groups that are confined to different sites, and the left one forgets it. The right
 // one's survivor has its padded lock and a later write, but not its outcome. So its revision is not among those
-// that may be lost, and its surviving half is no suspect.
+// that may be lost.
 func TestARecoveryIdentifiesAConfinedTransactionThatItLeavesInPart(t *testing.T) {
-	if knownbug.Fails(t, "bug-recover-torn-transactions.md", `neither its key nor its revision is listed`) {
-		return
-	}
 	s := confined(t)
 	left, right := plan.Nodes{1, 2, 4}, plan.Nodes{2, 4, 6}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: left, Voters: left})
@@ -49,6 +45,11 @@ func TestARecoveryIdentifiesAConfinedTransactionThatItLeavesInPart(t *testing.T)
 	behind()
 	result := s.runRecovery(nil)
 
+	if !slices.Equal(result.InDoubt, keys.Set{keys.Point(keyName(2))}) {
+		t.Errorf("%v is left in part, and the key that lacks it is not the one listed: %+v", transfer, *result)
+	}
+	s.expectInDoubt(2, 2)
+	s.accept(2, 2)
 	read := s.start(2, func(*operation) []step { return []step{s.clients.workload.get(0), s.clients.workload.get(2)} })
 	if s.expect(10*time.Second, s.clients.idle); transfer.err != nil || read.err != nil {
 		t.Fatal(transfer, read)
@@ -58,13 +59,5 @@ func TestARecoveryIdentifiesAConfinedTransactionThatItLeavesInPart(t *testing.T)
 	}
 	if !slices.ContainsFunc(result.Transactions, func(c recovery.Transaction) bool { return c.Fate == recovery.InDoubt }) {
 		t.Fatalf("%v is not in doubt: %+v", transfer, result.Transactions)
-	}
-	names := func(revision kv.Revision, set keys.Set) bool {
-		return revision == transfer.result.Revision || slices.Contains(set, keys.Point(keyName(0)))
-	}
-	if !slices.ContainsFunc(result.Transactions, func(c recovery.Transaction) bool { return names(c.Revision, c.Keys) }) &&
-		!slices.ContainsFunc(result.Suspects, func(c group.Change) bool { return names(c.Revision, c.Keys) }) {
-		t.Errorf("%v is left in part, and neither its key nor its revision is listed: %+v, %+v, %+v",
-			transfer, result.Transactions, result.Suspects, result.Unlisted)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // readSinceLoss writes keys 0 and 3 in a transaction that nobody resolves, and destroys the majority of key 0's group. Node 4
@@ -84,9 +83,6 @@ func TestARecoveryKeepsATransactionThatHasBeenReadSinceTheLoss(t *testing.T) {
 }
 
 func TestARecoveryKeepsATransactionThatASurvivorShowedBeforeItRestarted(t *testing.T) {
-	if knownbug.Fails(t, "bug-read-since-loss.md", `and not the write at`) {
-		return
-	}
 	s, shown := readSinceLoss(t, false)
 	s.crash(s.byID[4])
 	s.bootAll(4)

@@ -27,7 +27,7 @@ type recovery struct {
 	Applied bool
 	Lost    []string
 	Spans   []recoveredSpan
-	InPart  bool `json:"-"` // the command has said so by its exit status
+	InDoubt bool `json:"-"` // the command has said so by its exit status
 }
 
 type recoveredSpan struct {
@@ -54,7 +54,7 @@ func (s *story) recover(through cluster.Node, flags ...string) (r recovery, err 
 	var complaint bytes.Buffer
 	command.Stderr = &complaint
 	output, err := command.Output()
-	if r.InPart = command.ProcessState.ExitCode() == 3; r.InPart {
+	if r.InDoubt = command.ProcessState.ExitCode() == 3; r.InDoubt {
 		err = nil
 	} else if err != nil {
 		err = fmt.Errorf("%w: %s", err, &complaint)
@@ -295,8 +295,8 @@ func TestRecoverFromOneNodeThatLacksSomeGroups(t *testing.T) {
 		t.Fatalf("a key that no survivor has was read as %v", got.Kvs)
 	}
 	second, err := s.recover(last, "--yes", "--allow-empty")
-	if must(t, err); !second.InPart {
-		t.Errorf("the write to %s may have been part of one to %s, and the exit status does not say so: %+v", held, lacked, second)
+	if must(t, err); second.InDoubt {
+		t.Errorf("no transaction has written more than one key, and yet some are in doubt: %+v", second)
 	}
 	s.expectValue(lacked, "")
 	s.put(last, lacked, "after")

@@ -373,8 +373,38 @@ var bugs = []bug{
 	},
 	{
 		"recover-hides-rollbacks", "protocol/recovery/settle.go",
-		"case len(t.Everywhere.Without(t.locked)) == 0:",
+		"case len(missing) == 0:",
 		"case true:",
+	},
+	{
+		"recover-ignores-ties", "protocol/recovery/settle.go",
+		"s.lacks[p] = ties.Above(p.revision(), keys.Set{p.span})",
+		"s.lacks[p] = nil",
+	},
+	{
+		"recover-finds-no-ties", "protocol/group/txntable.go",
+		"table.ties.note(record)",
+		"",
+	},
+	{
+		"recover-serves-lost-parts", "protocol/recovery/settle.go",
+		"append(lost, missing...), append(s.lacks[p], missing...)",
+		"append(lost, missing...), s.lacks[p]",
+	},
+	{
+		"recover-frees-doubted-locks", "protocol/group/request.go",
+		"s.Hold(record.writes, Withheld{record.Revision, txn})",
+		"",
+	},
+	{
+		"recover-reads-doubted-keys", "protocol/serve/snapshot.go",
+		"(read == nil || !read.Salvage)",
+		"read == nil",
+	},
+	{
+		"recover-writes-doubted-keys", "protocol/group/doubt.go",
+		"s.InDoubt(f.Used())",
+		"false",
 	},
 	{
 		"recover-keeps-the-floor", "protocol/recovery/survivor.go",
