@@ -69,7 +69,7 @@ type tally struct {
 	earliest      kv.Revision // of its locks
 	refused       bool        // a piece that has lost nothing has refused it
 	pending       bool        // such a piece still has it locked
-	doubted       bool        // a piece has been given the outcome InDoubt already
+	doubted       keys.Set    // those that have been given the outcome InDoubt already
 }
 
 // tallies goes through the prepare records that the pieces will have.
@@ -107,7 +107,7 @@ func (t *tally) add(record PrepareRecord, own keys.Set, complete bool) {
 	case record.Status == group.Refused || record.Status == group.Refuted:
 		t.refused = t.refused || complete
 	case record.Status == group.InDoubt:
-		t.doubted = true
+		t.doubted, t.earliest = keys.NewSet(slices.Concat(t.doubted, own)...), min(cmp.Or(t.earliest, record.Revision), record.Revision)
 	}
 }
 
@@ -138,8 +138,9 @@ func settle(pieces []*piece, known commits, since kv.Revision, newStore bool) *s
 				lossy = append(lossy, p.span)
 			}
 		}
-		missing := t.Everywhere.Without(t.locked)
+		missing := t.Everywhere.Without(t.locked).Without(t.doubted)
 		unprepared := missing.Without(lossy) // unless it has been applied there, and forgotten
+		lost, undecided := missing.Without(unprepared), len(t.locked) > 0 && !t.refused && t.Born <= since && len(lossy) > 0
 		switch {
 		case t.Status == group.Done:
 			if found.Without = s.concede(t, forced); len(found.Without) > 0 {
@@ -147,17 +148,15 @@ func settle(pieces []*piece, known commits, since kv.Revision, newStore bool) *s
 			} else if len(t.locked) == 0 || len(forced) == 0 {
 				continue
 			}
-		case len(t.locked) == 0 || t.refused || t.Born > since:
+		case len(t.doubted) > 0 && len(lost) == 0:
+			s.locked = append(s.locked, t.locked...)
 			continue
-		case len(lossy) == 0:
-			if t.doubted {
-				s.locked = append(s.locked, t.locked...)
-			}
+		case len(t.doubted) > 0, undecided && len(missing) > 0 && t.mayHaveShown(ties, len(unprepared) == 0, newStore):
+			found.Fate, found.Revision, found.Without = InDoubt, t.earliest, t.Everywhere.Without(unprepared)
+			s.doubt(t, forced, lost)
+		case !undecided:
 			continue
 		case len(missing) == 0:
-		case t.doubted, len(ties.Above(t.Revision-1, t.locked)) > 0, len(unprepared) == 0 && (t.pending || !newStore):
-			found.Fate, found.Revision, found.Without = InDoubt, t.earliest, t.Everywhere.Without(unprepared)
-			s.doubt(t, forced, missing.Without(unprepared))
 		case len(unprepared) == 0:
 			found.Fate, found.Without = RolledBack, t.Everywhere
 		default:
@@ -166,6 +165,13 @@ func settle(pieces []*piece, known commits, since kv.Revision, newStore bool) *s
 		s.caught = append(s.caught, found)
 	}
 	return s
+}
+
+// mayHaveShown reports whether the store may have shown a transaction that lacks some prepare records: from versions whose
+// record is forgotten, or from its locks, if the missing records may all have been lost. A new store has shown nothing yet,
+// and answers only for the groups that it has taken over whole.
+func (t *tally) mayHaveShown(ties group.Ties, allLost, newStore bool) bool {
+	return len(ties.Above(t.Revision-1, t.locked)) > 0 || allLost && (t.pending || !newStore)
 }
 
 // concede notes which pieces must be told that a transaction has committed, and returns the keys whose
@@ -190,7 +196,7 @@ func (s *settlement) concede(t *tally, forced []*piece) (lost keys.Set) {
 // doubt notes that a transaction's outcome is lost, with its prepare records for some keys.
 func (s *settlement) doubt(t *tally, forced []*piece, lost keys.Set) {
 	record := t.PrepareRecord
-	record.Status = group.InDoubt
+	record.Status, record.Revision = group.InDoubt, max(t.Revision, t.earliest)
 	for _, p := range forced {
 		s.owed[p], s.lacks[p] = append(s.owed[p], record), append(s.lacks[p], lost.Within(p.span)...)
 	}

@@ -40,6 +40,9 @@ func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
 		"the other group has forgotten it": {
 			working: tied(n[0], 90), forced: record(group.Prepared, n, 90), want: InDoubt, conceded: true, inDoubt: n,
 		},
+		"an earlier run has put its other part in doubt": {
+			working: record(group.InDoubt, a, 90), forced: none, want: InDoubt, conceded: true, inDoubt: n,
+		},
 		"only a tie is left":       {working: tied(span("b-p"), 101), forced: none, inDoubt: keys.Set{span("m-p")}},
 		"a tie to what was kept":   {working: tied(span("b-p"), 100), forced: none},
 		"a tie to a working group": {working: none, forced: tied(a[0], 150)},

@@ -1,0 +1,148 @@
+/*
+ * What a recovery does to a transaction across groups.
+ *
+ * Each group is a single step, as in commit.pml. Some groups lose their majority, and are left with any earlier state.
+ * The others carry on. A recovery surveys them all, and rebuilds the lost ones one at a time. It may be interrupted, and
+ * its next run takes those that it has rebuilt for groups that have lost nothing.
+ *
+ * No group may serve its keys without the transaction, if another serves them with it, or if any read has shown it.
+ * A new store may undo one that was shown, if all its groups were lost. No transaction that was refused is applied.
+ */
+
+#include "rules.pml"
+
+mtype = {
+	forget_when_all_resolved, /* A group forgets a commit, or the outcome "in doubt", only once all have resolved it, */
+	forgetting_ties,          /* and then keeps a tie to its other keys. */
+	concede_commits,          /* If a survivor knows of the commit, each rebuilt group is told, */
+	hold_lost_parts,          /* and one that lacks its part holds its keys. */
+	hold_tied_keys,           /* So does one whose keys have a tie above all that it has kept. */
+	doubt_tied_locks,         /* Otherwise the outcome of a lock is in doubt if its keys have a tie, */
+	doubt_lost_votes,         /* or if each missing prepare record may have been lost: */
+	doubt_working_locks,      /* in a new store, only if a working group has a lock. */
+	doubt_is_final,           /* A later run keeps that outcome, even if no lock is left. */
+	hold_lost_votes,          /* A rebuilt group then holds the keys that have no record, */
+	answer_in_doubt,          /* and gives that outcome to whoever asks. */
+	hold_doubted_locks        /* A group that resolves a lock with it holds the keys. */
+}
+
+/* Bounds: GROUPS (2 or 3). NEW_STORE is 1 if the system group is lost too. */
+
+#define EVERY_GROUP ((1 << GROUPS) - 1)
+
+mtype:record = { PREPARED, REFUSED, DONE, IN_DOUBT, FORGOTTEN }
+#define NO_RECORD 0
+
+mtype:record record[3];
+mtype:record outcome; /* that the last survey has chosen, if any */
+
+/* These are sets of groups. */
+byte prepared;       /* before the loss; any such reply may be used until the recovery has waited them out */
+byte applied, tied, held;
+byte past;           /* they have closed the transaction's revision */
+byte lost, down;
+byte lacking;        /* the last survey found that they must hold their keys */
+
+bool shown;          /* a read has shown the transaction */
+bool remembered;     /* some replica has that in memory */
+bool refused;        /* its client may have been told so */
+bool surveyed;
+
+#define with(r)  ((record[0] == r) | (record[1] == r) << 1 | (record[2] == r) << 2)
+#define working  (EVERY_GROUP & ~down)
+#define locked   with(PREPARED)
+#define resolved (working & ~locked & ~with(NO_RECORD))
+#define says(r)  ((with(r) & working) != 0)
+#define all_said_prepared (!surveyed && prepared == EVERY_GROUP || (locked & working) == EVERY_GROUP)
+#define add_me(set)    set = set | only(g)
+#define remove_me(set) set = set & ~only(g)
+
+#define served_without (working & ~held & ~locked & ~applied)
+#define may_undo       (NEW_STORE && lost == EVERY_GROUP)
+
+inline give(r) {
+	if
+	:: record[g] == PREPARED && r == DONE -> add_me(applied); add_me(past); shown = true
+	:: record[g] == PREPARED && r == IN_DOUBT && keeps(hold_doubted_locks) -> add_me(held)
+	:: else
+	fi;
+	record[g] = r
+}
+
+proctype group(byte g) {
+	do
+	:: atomic { !has(down, g) ->
+		if
+		:: record[g] == NO_RECORD && !has(lost, g) -> record[g] = PREPARED; add_me(prepared)
+		:: record[g] == NO_RECORD -> record[g] = REFUSED; refused = refused || !has(lost, g)
+		:: record[g] == PREPARED && all_said_prepared -> shown = true; remembered = true
+		:: record[g] == PREPARED && (all_said_prepared || remembered || says(DONE)) -> give(DONE)
+		:: record[g] == PREPARED && says(IN_DOUBT) -> give(IN_DOUBT)
+		:: record[g] == PREPARED && (says(REFUSED) || says(FORGOTTEN)) -> give(REFUSED)
+		:: (record[g] == DONE || record[g] == IN_DOUBT) && (resolved == EVERY_GROUP || !keeps(forget_when_all_resolved)) ->
+			record[g] = FORGOTTEN;
+			tied = (keeps(forgetting_ties) -> tied | only(g) : tied)
+		:: record[g] == REFUSED -> record[g] = FORGOTTEN
+		:: !surveyed -> /* it loses its majority, and its best survivor may be behind */
+			add_me(lost); add_me(down);
+			if
+			:: skip
+			:: has(applied, g) -> record[g] = DONE; remove_me(tied)
+			:: has(prepared, g) ->
+				record[g] = PREPARED; remove_me(applied); remove_me(tied);
+				if :: add_me(past) :: remove_me(past) fi
+			:: record[g] = NO_RECORD; remove_me(applied); remove_me(tied); remove_me(past)
+			fi;
+			/* A transaction of which no survivor has a trace is lost like any other write. */
+			shown = shown && (applied | locked) != 0;
+			remembered = remembered && working != 0
+		fi
+	}
+	:: atomic { has(down, g) && surveyed -> /* it is rebuilt */
+		if
+		:: outcome == DONE && keeps(concede_commits) -> give(DONE)
+		:: outcome == IN_DOUBT && keeps(answer_in_doubt) -> give(IN_DOUBT)
+		:: else
+		fi;
+		held = held | lacking & only(g);
+		remove_me(down)
+	}
+	od
+}
+
+#define missing    (EVERY_GROUP & ~locked)
+#define undecided  (locked != 0 && missing != 0 && !says(REFUSED))
+#define votes_lost ((missing & working) == 0 && (NEW_STORE -> keeps(doubt_working_locks) && working != 0 : keeps(doubt_lost_votes)))
+
+proctype recovery() {
+	do
+	:: atomic { down != 0 ->
+		surveyed = true;
+		outcome = NO_RECORD;
+		lacking = (tied != 0 && keeps(hold_tied_keys) -> down & ~past : 0);
+		if
+		:: with(DONE) != 0 ->
+			outcome = DONE;
+			lacking = (keeps(hold_lost_parts) -> lacking | down & missing & ~past : lacking)
+		:: with(DONE) == 0 && (with(IN_DOUBT) != 0 && keeps(doubt_is_final) ||
+		   undecided && (tied != 0 && keeps(doubt_tied_locks) || votes_lost)) ->
+			outcome = IN_DOUBT;
+			lacking = (keeps(hold_lost_votes) -> lacking | down & missing : lacking)
+		:: else
+		fi
+	}
+	:: remembered = false /* a restart */
+	:: assert(served_without == 0 || (applied & working & ~held) == 0 && (!shown || may_undo))
+	:: assert(!refused || applied == 0)
+	od
+}
+
+init {
+	byte g;
+	atomic {
+		for (g : 0 .. GROUPS - 1) {
+			run group(g)
+		}
+		run recovery()
+	}
+}
