@@ -100,6 +100,8 @@ func TestARevisionThatARecoveryHasRolledBackInAHealthyGroupIsNotAnsweredOtherwis
 	s.expect(10*time.Second, s.doubtSettled)
 	s.expectInDoubt(4, 3)
 	s.accept(4, 3)
+	s.sleep(time.Second)
+	accepted := s.byID[4].process.host.Reading()
 
 	check := func() {
 		t.Helper()
@@ -110,7 +112,7 @@ func TestARevisionThatARecoveryHasRolledBackInAHealthyGroupIsNotAnsweredOtherwis
 			if s.expect(bound, s.clients.idle); !errors.Is(read.err, kv.ErrCompacted) {
 				t.Fatalf("after %v was rolled back: %v", transfer, read)
 			}
-			later := kv.Op{Span: keys.Point(keyName(3)), Query: &kv.Query{Revision: result.Spans[0].Resumed}}
+			later := kv.Op{Span: keys.Point(keyName(3)), Query: &kv.Query{Revision: accepted}}
 			if records := s.do(through, later).Records; len(records) != 1 || records[0].Modified != kept {
 				t.Errorf("after the recovery the key is %v", records)
 			}
