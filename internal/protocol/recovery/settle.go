@@ -43,7 +43,7 @@ type Transaction struct {
 	Fate     Fate
 	Revision kv.Revision // that it committed at; if it did not, the least that it could have
 	Keys     keys.Set    // all that it used
-	Without  keys.Set    // those of them on which it has no effect, or may have none
+	Without  keys.Set    // those of them on which it has no effect
 	Earlier  bool        // another run has settled it
 }
 
@@ -152,7 +152,7 @@ func settle(pieces []*piece, known commits, since kv.Revision, newStore bool) *s
 			s.locked = append(s.locked, t.locked...)
 			continue
 		case len(t.doubted) > 0, undecided && len(missing) > 0 && t.mayHaveShown(ties, len(unprepared) == 0, newStore):
-			found.Fate, found.Revision, found.Without = InDoubt, t.earliest, t.Everywhere.Without(unprepared)
+			found.Fate, found.Revision, found.Without = InDoubt, t.earliest, keys.NewSet(slices.Concat(t.locked, t.doubted)...)
 			s.doubt(t, forced, lost)
 		case !undecided:
 			continue
