@@ -85,15 +85,14 @@ func (r *recoveryReport) refused(seen map[string]bool) (windows []history.Window
 }
 
 // acceptDoubt accepts every key that is in doubt, and returns a later revision.
-func acceptDoubt(ctx context.Context, via Admin) (int64, error) {
+func (in *injector) acceptDoubt(ctx context.Context, via Admin) (int64, error) {
+	all := map[string]string{"start": "", "end": ""}
+	if err := in.insist(ctx, via, newOrder("doubt/accept", map[string]any{"keys": []any{all}})); err != nil {
+		return 0, err
+	}
+	sleep(ctx, calm) // entries are stamped ahead of the clock
 	var status struct{ Revision int64 }
-	err := retry(ctx, func() error {
-		if err := via.Post(ctx, "doubt/accept", map[string]any{"keys": []any{struct{}{}}}); err != nil {
-			return err
-		}
-		sleep(ctx, calm) // entries are stamped ahead of the clock
-		return via.Get(ctx, "status", &status)
-	})
+	err := retry(ctx, func() error { return via.Get(context.WithoutCancel(ctx), "status", &status) })
 	return status.Revision, err
 }
 
@@ -137,7 +136,7 @@ func (in *injector) recoverFrom(ctx context.Context, f history.Fault, g ownedGro
 			order.answer = &report
 			err := in.insist(ctx, in.adminOutside(in.lostSites(o)), order)
 			if err == nil && len(report.InDoubt) > 0 {
-				report.acceptedBy, err = acceptDoubt(ctx, in.adminOutside(in.lostSites(o)))
+				report.acceptedBy, err = in.acceptDoubt(ctx, in.adminOutside(in.lostSites(o)))
 			}
 			if in.reported == nil {
 				in.reported = make(map[string]bool)

@@ -83,8 +83,18 @@ func TestATransactionThatWasReadAndWhoseOutcomeIsLostIsHeld(t *testing.T) {
 				s.expectInDoubt(through, 3)
 				s.put(through, 2, bound)
 			}
-			if r := s.leaders()[keyName(2)]; len(r.State().Locks()) > 0 || len(r.State().Doubt.Withheld) != 1 {
-				t.Errorf("its write should be withheld, and hold no lock: %s, %+v", describeReplica(r), r.State().Doubt)
+			if r := s.leaders()[keyName(2)]; len(r.State().Locks()) > 0 {
+				t.Errorf("its lock would hold back the resolved revision: %s", describeReplica(r))
+			}
+			for nth := 1; nth <= 2; nth++ {
+				s.orderThrough(3, func(h *host.Host, done func(error)) {
+					h.Withheld(keys.Point(keyName(3)), nth, func(g wire.GroupStatus, err error) {
+						if found := g.Withheld != nil && operationOf(g.Withheld.Txn) == s.clients.history[0].id; found != (nth == 1) {
+							t.Errorf("withheld transaction %d is %+v", nth, g.Withheld)
+						}
+						done(err)
+					})
+				})
 			}
 		})
 	}

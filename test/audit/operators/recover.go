@@ -80,21 +80,36 @@ type Announcement struct {
 		Keys     []Span
 		Without  []Span `json:"without_effect_on"`
 	}
-	Unlisted []json.RawMessage
+	InDoubt []struct {
+		Start string
+		End   *string // nil for a single key
+	} `json:"in_doubt"`
 }
 
-// finished says whether `recover` ran to its end. Status 3 means that it did, and that transactions may be there in part.
+// holds says whether a key is listed as in doubt. The list spells a zero byte as \x00, and the keys here have no other escape.
+func (a Announcement) holds(k string) bool {
+	raw := strings.NewReplacer(`\x00`, "\x00").Replace
+	for _, r := range a.InDoubt {
+		if r.Start == k || r.End != nil && (Span{Start: raw(r.Start), End: raw(*r.End)}).has(k) {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *Announcement) add(other Announcement) {
+	a.Spans, a.Transactions = append(a.Spans, other.Spans...), append(a.Transactions, other.Transactions...)
+	a.InDoubt = append(a.InDoubt, other.InDoubt...)
+}
+
+// finished says whether `recover` ran to its end. Status 3 means that it did, and that keys are in doubt.
 func finished(o Output) bool { return o.rc == 0 || o.rc == 3 }
 
-// announcement reads what `recover --json` printed, and holds its status to that: 3 if and only if something may be in part.
+// announcement reads what `recover --json` printed, and holds its status to that: 3 if and only if keys are in doubt.
 func (t *T) announcement(o Output) (said Announcement) {
 	os.WriteFile(t.path(fmt.Sprintf("recover-%d.json", serial.Add(1))), []byte(o.out), 0o644) // for whoever reads a failure
 	json.Unmarshal([]byte(o.out), &said)
-	inPart := len(said.Unlisted) > 0
-	for _, txn := range said.Transactions {
-		inPart = inPart || txn.Fate != "rolled-back"
-	}
-	t.expect(!finished(o) || inPart == (o.rc == 3), "P56", "the status does not match the list: %v", o)
+	t.expect(!finished(o) || len(said.InDoubt) > 0 == (o.rc == 3), "P56", "the status does not match the list: %v", o)
 	return said
 }
 
@@ -105,6 +120,13 @@ func (n *Node) recover(args ...string) Output {
 		n.c.t.stop("%v at %s: %v", args, n.name, o)
 	}
 	return o
+}
+
+// acceptDoubt checks that the keys in doubt are not served, and accepts them.
+func (n *Node) acceptDoubt(said Announcement) {
+	_, err := n.raw.Range(within(20), &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, CountOnly: true})
+	n.c.t.expect(strings.Contains(fmt.Sprint(err), "in doubt") == (len(said.InDoubt) > 0), "P56", "%d ranges are in doubt, and a read of all ends with %v", len(said.InDoubt), err)
+	n.do("doubt", "accept", "--prefix", "")
 }
 
 // refuses checks that a majority of the sites is not given up without the operator's word.
@@ -209,11 +231,11 @@ func (r recovery) run(t *T) {
 	}
 	var said Announcement
 	for _, o := range outputs {
-		one := t.announcement(o)
-		said.Spans, said.Transactions = append(said.Spans, one.Spans...), append(said.Transactions, one.Transactions...)
+		said.add(t.announcement(o))
 	}
 	t.logf("recovered in %.0f s: it lists %d ranges and %d transactions", time.Since(began).Seconds(), len(said.Spans), len(said.Transactions))
 	c.ready(survivors...)
+	via.acceptDoubt(said)
 	now := via.dump(false).Kvs
 	if d := differ(survivors[0].dump(false).Kvs, now, false); d != "" {
 		t.broke("P56", "the survivors disagree: %s", d)
@@ -255,9 +277,10 @@ func (r recovery) run(t *T) {
 	c.verify()
 }
 
-// announced checks that every acknowledged write that is gone, and every transaction that is there in part, was listed.
+// announced checks that every acknowledged write that is gone was listed, and that every key which lacks its part of a
+// transaction was in doubt.
 func (t *T) announced(c *Cluster, said Announcement, now []*KV) {
-	present, without, listed := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	present, without := map[string]bool{}, map[string]bool{}
 	for _, kv := range now {
 		present[string(kv.Key)] = true
 	}
@@ -265,9 +288,6 @@ func (t *T) announced(c *Cluster, said Announcement, now []*KV) {
 		for _, k := range slices.DeleteFunc(slices.Clone(txn.Without), Span.confined) {
 			without[k.Start] = true
 			t.expect(!present[k.Start], "P56", "%s is said to be without effect on %s, which is there", txn.ID, k.Start)
-		}
-		for _, k := range slices.DeleteFunc(slices.Clone(txn.Keys), Span.confined) {
-			listed[k.Start] = true
 		}
 	}
 	// The keys of a prefix with --sites, which is t/ here, may be named by their group's bounds. That announces a key
@@ -303,13 +323,9 @@ func (t *T) announced(c *Cluster, said Announcement, now []*KV) {
 	for _, call := range c.history.snapshot() {
 		keys := call.receipts()
 		missing := slices.DeleteFunc(slices.Clone(keys), func(k string) bool { return present[k] })
-		// A range that is listed as lost altogether explains itself.
-		unexplained := slices.ContainsFunc(missing, func(k string) bool {
-			return !slices.ContainsFunc(said.Spans, func(s Span) bool { return s.has(k) && s.MayLose && s.KeptUpTo == 0 })
-		})
-		if unexplained && len(missing) < len(keys) {
+		if 0 < len(missing) && len(missing) < len(keys) {
 			torn++
-			if !slices.ContainsFunc(keys, func(k string) bool { return listed[k] }) {
+			if slices.ContainsFunc(missing, func(k string) bool { return !said.holds(k) }) {
 				if unlisted++; unlisted <= 2 {
 					t.broke("P56 (left in part, and not listed)", "it lacks %v: %v", missing, call)
 				}
@@ -437,8 +453,7 @@ func recoverEmpty(t *T) {
 	for i, args := range [][]string{{"--lost", "a,b,c", "--they-are-off"}, {"--allow-empty"}} {
 		o := via.try(append([]string{"recover", "--yes", "--json"}, args...)...)
 		t.logf("recover %v: rc=%d %s", args, o.rc, o.err)
-		one := t.announcement(o)
-		said.Spans, said.Transactions = append(said.Spans, one.Spans...), append(said.Transactions, one.Transactions...)
+		said.add(t.announcement(o))
 		sleep(5) // the empty nodes join meanwhile
 		c.ready(via)
 		if i == 0 {
@@ -449,6 +464,7 @@ func recoverEmpty(t *T) {
 			t.expect(b.out.rc == 3, "P58", "want a partial backup: %v", b.out)
 		}
 	}
+	via.acceptDoubt(said)
 	t.announced(c, said, via.dump(false).Kvs)
 	if !eventually(20*time.Second, func() bool { return lost[0].get("/readyz") == 200 }) {
 		t.logf("%s says: %s", lost[0].name, lost[0].lastLine())

@@ -1,0 +1,142 @@
+package faults
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/lab/chaos"
+	"github.com/shapeshift-kv/shapeshift/lab/cluster"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
+)
+
+// command runs one against a node, checks its exit status, and returns what it printed.
+func (s *story) command(through cluster.Node, wantStatus int, args ...string) string {
+	s.Helper()
+	command := exec.CommandContext(s.Context(), labtest.Binary(s.T), append(args, "--admin", through.Admin)...)
+	output, _ := command.CombinedOutput()
+	if got := command.ProcessState.ExitCode(); got != wantStatus {
+		s.Fatalf("%q exited with %d, and not %d: %s", args, got, wantStatus, output)
+	}
+	return string(output)
+}
+
+// expectInDoubt reads and writes a key through every running node. All must refuse, and none may ever serve it.
+func (s *story) expectInDoubt(key string) {
+	s.Helper()
+	for _, n := range s.running() {
+		client := dial(s.T, n)
+		for _, op := range []clientv3.Op{clientv3.OpGet(key), clientv3.OpGet("", clientv3.WithPrefix()), clientv3.OpPut(key, "")} {
+			must(s.T, s.await(n.Name+" says that "+key+" is in doubt", timeout, func() error {
+				_, err := client.Do(s.Context(), op)
+				if err == nil {
+					s.Fatalf("%s serves %s", n.Name, key)
+				}
+				if status.Code(err) == codes.FailedPrecondition && strings.Contains(err.Error(), "shapeshift doubt") {
+					return nil
+				}
+				return err
+			}))
+		}
+	}
+}
+
+// The credits are in three of five sites. One of those is cut off while a transfer commits, and the other two are then lost.
+// The debits keep their majority.
+func TestRecoverServesNoTransactionInPart(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("takes up to a minute")
+	}
+	s := &story{T: t, lab: labtest.Start(t, cluster.Options{OnCrash: allowRemoved(t)})}
+	must(t, s.lab.WaitSettled(t.Context()))
+	lost, behind, here := []string{"rotterdam", "genoa"}, "singapore", s.node("newark-1")
+	s.command(here, 0, "policy", "set", "--prefix", "credit/", "--sites", strings.Join(append(lost, behind), ","))
+	s.command(here, 0, "pin", "--prefix", "credit/", "--protocol", "quorum", "--leader", lost[0])
+	s.command(here, 0, "pin", "--prefix", "debit/", "--protocol", "quorum", "--leader", here.Site)
+	must(t, s.await("the credits are in three sites", timeout, func() error {
+		groups, err := admin(here).Groups(t.Context())
+		if !slices.ContainsFunc(groups, func(g chaos.Group) bool { return g.Start == "credit/" && len(g.Replicas) == 3 && !g.Switching }) {
+			return fmt.Errorf("the groups are %+v (%v)", groups, err)
+		}
+		return nil
+	}))
+	stored := map[string]string{"credit/1": "0"}
+	for i := range 6 { // more than one page of an export
+		stored[fmt.Sprint("credit/large/", i)] = strings.Repeat(fmt.Sprint(i), 1<<20)
+	}
+	for key, value := range stored {
+		s.put(here, key, value)
+	}
+	s.command(here, 0, "check", "--prefix", "credit/") // so every replica has those
+
+	client := dial(t, here)
+	transfer := func(ctx context.Context, account string) error {
+		_, err := client.Txn(ctx).Then(clientv3.OpPut("debit/"+account, "-5"), clientv3.OpPut("credit/"+account, "5")).Commit()
+		return err
+	}
+	must(t, s.lab.Cut(behind))
+	must(t, s.await("the transfer commits", timeout, func() error { return transfer(t.Context(), "1") }))
+	must(t, on(s.lab.Kill, lost...)())
+	s.lab.Sever()
+	s.lab.Heal()
+
+	must(t, s.await("the recovery ends", 2*timeout, func() error {
+		done, err := s.recover(here, "--yes", "--lost", strings.Join(lost, ","))
+		if err == nil && !done.InDoubt {
+			t.Errorf("the exit status does not say that keys are in doubt: %+v", done)
+		}
+		return err
+	}))
+	s.expectValue("debit/1", "-5")
+	s.expectInDoubt("credit/1")
+	must(t, s.lab.Kill(behind))
+	must(t, s.lab.Start(behind))
+	s.expectInDoubt("credit/1")
+
+	for _, shown := range []struct {
+		args   []string
+		status int
+		want   string
+	}{
+		{[]string{"doubt", "list"}, 0, `the keys from "credit/" up to "credit0"`},
+		{[]string{"doubt", "list", "--prefix", "debit/"}, 0, "No such key is in doubt"},
+		{[]string{"doubt", "accept"}, 1, "prefix"},
+		{[]string{"groups"}, 0, "IN DOUBT"},
+		{[]string{"backup", filepath.Join(t.TempDir(), "partial")}, 3, `"credit/" up to "credit0": in doubt`},
+	} {
+		if output := s.command(here, shown.status, shown.args...); !strings.Contains(output, shown.want) {
+			t.Errorf("%q does not say %q: %s", shown.args, shown.want, output)
+		}
+	}
+	exported := make(map[string]string)
+	for line := range strings.Lines(s.command(here, 0, "doubt", "export")) {
+		var record struct {
+			Kind, Start string
+			Value       []byte
+		}
+		if must(t, json.Unmarshal([]byte(line), &record)); record.Kind == "stored" {
+			exported[record.Start] = string(record.Value)
+		}
+	}
+	if !maps.Equal(exported, stored) {
+		t.Errorf("the export has other keys or values than were stored: %q", slices.Sorted(maps.Keys(exported)))
+	}
+
+	s.command(here, 0, "doubt", "accept", "--key", "credit/1")
+	s.expectValue("credit/1", "0")
+	s.expectInDoubt("credit/2")
+	s.command(here, 0, "doubt", "accept", "--prefix", "")
+	s.expectValue("credit/2", "")
+	s.command(here, 0, "backup", filepath.Join(t.TempDir(), "whole"))
+}
