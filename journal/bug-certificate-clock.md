@@ -18,6 +18,9 @@ So it now checks a node that it dials by that node's date, if its own certificat
 One case of `TestByWhatTimeANodeChecksCertificates` required the refusal, and now requires the opposite. Two new cases keep it where it is right.
 In a build whose wall clock could be set back, one node of three served with a clock 30 days or 56 years early, with its disk and without, and so did two at once.
 
+Since [certificates are reloaded](operators-faults.md#certificates), every dialler does its own checking. So this also holds for a clock that goes back while the node runs:
+`certs.TestANodeWhoseClockGoesBackAcceptsAPeerWithALaterCertificate`.
+
 **Cost.** Such a node accepts a node's certificate that its authority has dated in the future, or that was made after its own and has since expired. Whoever shows it such a certificate, even without the key,
 moves its time to that date, and it refuses those that end earlier until it has the majority's time or restarts. A node cannot tell a slow clock from a certificate of its own that is dated in the future. Given one, which `shapeshift certs` makes only on a machine whose clock is fast, it checks by that date.
 Peers and clients whose clocks are right refuse that node in any case.
@@ -26,8 +29,6 @@ Peers and clients whose clocks are right refuse that node in any case.
 
 **What is left.**
 
-- A node whose clock goes back while it runs, and that has lost the majority's time, refuses later certificates until it is restarted.
-  `certs.TestANodeWhoseClockGoesBackAcceptsAPeerWithALaterCertificate` is expected to fail.
 - A node that *starts* with a clock past the end of its certificate exits, and its message now names the clock too. It is exactly as if the certificate had expired, and that must be refused.
   `certs.TestANodeWhoseClockIsPastItsCertificateStarts` is expected to fail. To pass it a node would have to start, and accept nobody but a peer, until it had the time.
 - A running node whose clock is past that end goes by the majority's time only while it has a target. After a cut of over 20 s it has none, and so can make no connection until its clock is mended.

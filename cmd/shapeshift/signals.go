@@ -23,7 +23,7 @@ func heedSignals(ctx context.Context, log *logging.Log) context.Context {
 	go func() {
 		for received := range signals {
 			if received == syscall.SIGHUP {
-				log.Info("ignoring SIGHUP; settings and certificates are read only at a start")
+				log.Info("ignoring SIGHUP; settings are read only at a start, and certificates whenever they change")
 				continue
 			}
 			_ = pprof.Lookup("goroutine").WriteTo(log, 2) // which is what people send SIGQUIT for

@@ -78,7 +78,7 @@ func (r Request) Check(dir string) error {
 		return fmt.Errorf("%q cannot name a certificate: use letters, digits, '.', '_' and '-', and not %q",
 			r.Name, authorityName)
 	}
-	if !slices.Contains([]Role{Node, Admin, Client, Monitor}, r.Role) {
+	if !slices.Contains(allRoles, r.Role) {
 		return fmt.Errorf("%q is not a role: use node, admin, client or monitor", r.Role)
 	}
 	if r.Lifetime < 0 {

@@ -5,7 +5,8 @@
 // may only read health and metrics. Only a node's certificate can serve. Everything speaks TLS 1.3,
 // and every caller must show a certificate.
 //
-// A directory holds ca.crt, ca.key, and NAME.crt and NAME.key for each holder. Only the making of
+// A directory holds ca.crt, ca.key, and NAME.crt and NAME.key for each holder. ca.crt may have several
+// authorities, and NAME.crt has any intermediates after the holder's own. Only the making of
 // certificates needs ca.key, which should be kept away from the nodes.
 package certs
 
@@ -14,14 +15,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
-// A Role is what a certificate's holder may do. It is the subject's organizational unit.
+// A Role is what a certificate's holder may do. It is an organizational unit of the subject.
 type Role string
 
 // The roles.
@@ -32,8 +31,9 @@ const (
 	Monitor Role = "monitor"
 )
 
-// nodeHost is a name in every node's certificate and no other. Our own diallers check for it
-// instead of the address, so a node can move without a new certificate.
+var allRoles = []Role{Node, Admin, Client, Monitor}
+
+// nodeHost is a name in every node's certificate that an Authority issues. A client can check for it in place of an address.
 const nodeHost = "node.shapeshift.invalid"
 
 const authorityName = "ca"
@@ -50,58 +50,12 @@ func In(dir, name string) Files {
 	}
 }
 
-// Credentials are a holder's certificate and key, and the authority that it trusts.
-type Credentials struct {
-	certificate tls.Certificate
-	authority   *x509.CertPool
-	// offset returns how far the other nodes have found the wall clock to be ahead. It is nil but for a node.
-	offset func() time.Duration
-	// newest is the latest start, in Unix seconds, of a node's certificate that was met while the time was unknown.
-	newest atomic.Int64
-}
-
-// Load reads a holder's files, and checks that its certificate is valid and has one of the roles.
-// With no roles, any will do.
-func Load(files Files, roles ...Role) (*Credentials, error) { return load(files, nil, roles) }
-
-// LoadNode is Load for a node, whose wall clock may be wrong. offset returns how far ahead it is known to be, or zero.
-func LoadNode(files Files, offset func() time.Duration) (*Credentials, error) {
-	return load(files, offset, []Role{Node})
-}
-
-func load(files Files, offset func() time.Duration, roles []Role) (*Credentials, error) {
-	pem, err := os.ReadFile(files.CA)
-	if err != nil {
-		return nil, fmt.Errorf("%w: make certificates with `shapeshift certs`", err)
-	}
-	c := &Credentials{authority: x509.NewCertPool(), offset: offset}
-	if !c.authority.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("%s holds no certificate: use the ca.crt from `shapeshift certs`", files.CA)
-	}
-	if c.certificate, err = tls.LoadX509KeyPair(files.Cert, files.Key); err != nil {
-		return nil, fmt.Errorf("%s: %w: use a certificate and its key from `shapeshift certs`", files.Cert, err)
-	}
-	leaf := c.certificate.Leaf
-	options := x509.VerifyOptions{
-		Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, CurrentTime: c.now(),
-	}
-	if _, err := leaf.Verify(options); err != nil {
-		return nil, fmt.Errorf("%s: %w: check this machine's clock, or make a new one with the authority in %s", files.Cert, err, files.CA)
-	}
-	if len(roles) > 0 {
-		if err := checkRole(leaf, roles); err != nil {
-			return nil, fmt.Errorf("%s: %w", files.Cert, err)
-		}
-	}
-	return c, nil
-}
-
 // now returns the time by which certificates are checked. That is the wall clock, unless a node's own certificate is
 // not valid by it, so that no node with the same time would accept it. It then goes by the other nodes' time. If that
 // is too early as well, or unknown, it goes by when its certificate was made, or the newest that a node has shown it,
 // which has surely passed.
 func (c *Credentials) now() time.Time {
-	now, own := time.Now(), c.certificate.Leaf
+	now, own := time.Now(), c.current().certificate.Leaf
 	if c.offset == nil || !now.Before(own.NotBefore) && !now.After(own.NotAfter) {
 		return now
 	}
@@ -111,11 +65,11 @@ func (c *Credentials) now() time.Time {
 	return now
 }
 
-// verifyEarly checks a node's certificate for one whose wall clock may be early. Until it has the others' time, the
-// start of a certificate from the authority is the best news of the time that it has.
-func (c *Credentials) verifyEarly(state tls.ConnectionState) error {
-	own, leaf := c.certificate.Leaf, state.PeerCertificates[0] // TLS 1.3 lets no server show none
-	options := x509.VerifyOptions{Roots: c.authority, DNSName: nodeHost, CurrentTime: c.now()}
+// verifyNode checks the certificate of a node that has been dialled. If the dialler's wall clock is early, and it does
+// not have the others' time, the start of a certificate from the authority is the best news of the time that it has.
+func (c *Credentials) verifyNode(state tls.ConnectionState) error {
+	own, leaf := c.current().certificate.Leaf, state.PeerCertificates[0] // TLS 1.3 lets no server show none
+	options := c.current().options(state.PeerCertificates[1:], x509.ExtKeyUsageServerAuth, c.now())
 	unknown := c.Early() && time.Now().Add(-c.offset()).Before(own.NotBefore)
 	made := leaf.NotBefore.Add(backdate)
 	news := unknown && leaf.NotBefore.After(options.CurrentTime) && made.Before(own.NotAfter)
@@ -136,10 +90,10 @@ func (c *Credentials) verifyEarly(state tls.ConnectionState) error {
 }
 
 // Early reports whether the wall clock is before the start of the holder's certificate.
-func (c *Credentials) Early() bool { return time.Now().Before(c.certificate.Leaf.NotBefore) }
+func (c *Credentials) Early() bool { return time.Now().Before(c.current().certificate.Leaf.NotBefore) }
 
-// Expiry returns when the holder's certificate runs out.
-func (c *Credentials) Expiry() time.Time { return c.certificate.Leaf.NotAfter }
+// Expiry returns when the holder's certificate runs out, or one that it depends on, the root included.
+func (c *Credentials) Expiry() time.Time { return c.current().expiry }
 
 // PeerListener returns the settings for a node's peer address, which admits only nodes.
 func (c *Credentials) PeerListener() *tls.Config { return c.listener(Node) }
@@ -154,34 +108,41 @@ func CheckAdmin(state tls.ConnectionState) error { return admit(Admin, Node)(sta
 // ClientListener returns the settings for a node's client address, which admits all but monitors.
 func (c *Credentials) ClientListener() *tls.Config { return c.listener(Client, Admin, Node) }
 
-// Dialer returns the settings for reaching any address of any node.
+// Dialer returns the settings for reaching any address of any node. It checks the node's chain and role, and no host
+// name, so a node can move without a new certificate.
 func (c *Credentials) Dialer() *tls.Config {
-	config := &tls.Config{
-		MinVersion:       tls.VersionTLS13,
-		Certificates:     []tls.Certificate{c.certificate},
-		RootCAs:          c.authority,
-		ServerName:       nodeHost,
-		Time:             c.now,
-		VerifyConnection: admit(Node),
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		ServerName: nodeHost,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.current().certificate, nil
+		},
+		// Package tls has no other way to let the authorities change, or the time depend on the certificate.
+		InsecureSkipVerify: true,
+		VerifyConnection:   c.verifyNode,
 	}
-	if c.offset != nil && c.Early() { // package tls has no other way to let the time depend on the certificate
-		config.InsecureSkipVerify, config.VerifyConnection = true, c.verifyEarly
-	}
-	return config
 }
 
 func (c *Credentials) listener(roles ...Role) *tls.Config {
 	return &tls.Config{
-		MinVersion:       tls.VersionTLS13,
-		Certificates:     []tls.Certificate{c.certificate},
-		ClientCAs:        c.authority,
-		Time:             c.now,
-		ClientAuth:       tls.RequireAndVerifyClientCert,
-		VerifyConnection: admit(roles...),
+		MinVersion: tls.VersionTLS13,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			b := c.current()
+			return &tls.Config{
+				MinVersion:       tls.VersionTLS13,
+				Certificates:     []tls.Certificate{b.certificate},
+				ClientCAs:        b.authority,
+				Time:             c.now,
+				ClientAuth:       tls.RequireAndVerifyClientCert,
+				VerifyConnection: admit(roles...),
+
+				SessionTicketsDisabled: true, // so that every new connection is checked against the present files
+			}, nil
+		},
 	}
 }
 
-// admit checks the other side's role. It runs after the chain is verified, and on resumption too.
+// admit checks the other side's role. It runs after the chain is verified.
 func admit(roles ...Role) func(tls.ConnectionState) error {
 	return func(state tls.ConnectionState) error {
 		if len(state.VerifiedChains) == 0 {
@@ -191,11 +152,17 @@ func admit(roles ...Role) func(tls.ConnectionState) error {
 	}
 }
 
+// checkRole wants exactly one of the subject's organizational units to be a role. An authority may add others.
 func checkRole(certificate *x509.Certificate, roles []Role) error {
-	units := certificate.Subject.OrganizationalUnit
-	if len(units) == 1 && slices.Contains(roles, Role(units[0])) {
+	var held []Role
+	for _, unit := range certificate.Subject.OrganizationalUnit {
+		if slices.Contains(allRoles, Role(unit)) {
+			held = append(held, Role(unit))
+		}
+	}
+	if len(held) == 1 && slices.Contains(roles, held[0]) {
 		return nil
 	}
-	return fmt.Errorf("the certificate of %q has the role %v: use one from `shapeshift certs --%s NAME`",
-		certificate.Subject.CommonName, units, roles[0])
+	return fmt.Errorf("the certificate of %q has the role %v: use one from `shapeshift certs --%s NAME`, or with OU=%[3]s in its subject",
+		certificate.Subject.CommonName, held, roles[0])
 }

@@ -53,10 +53,10 @@ func connects(t *testing.T, server, client *tls.Config) bool {
 func TestWhoMayConnectWhere(t *testing.T) {
 	dir := t.TempDir()
 	node := issue(t, dir, Request{Role: Node, Name: "genoa-1"})
-	foreign := issue(t, t.TempDir(), Request{Role: Node, Name: "genoa-2"}).Dialer()
-	foreign.RootCAs = node.authority
+	foreign := issue(t, t.TempDir(), Request{Role: Node, Name: "genoa-2"})
+	foreign.current().authority = node.current().authority
 	anonymous, outdated := node.Dialer(), node.Dialer()
-	anonymous.Certificates = nil
+	anonymous.GetClientCertificate = nil
 	outdated.MinVersion, outdated.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
 
 	for _, c := range []struct {
@@ -68,7 +68,7 @@ func TestWhoMayConnectWhere(t *testing.T) {
 		{"an admin", issue(t, dir, Request{Role: Admin, Name: "alice"}).Dialer(), [3]bool{false, true, true}},
 		{"a client", issue(t, dir, Request{Role: Client, Name: "node"}).Dialer(), [3]bool{false, false, true}},
 		{"a monitor", issue(t, dir, Request{Role: Monitor, Name: "eye"}).Dialer(), [3]bool{false, true, false}},
-		{"another cluster's node", foreign, [3]bool{}},
+		{"another cluster's node", foreign.Dialer(), [3]bool{}},
 		{"no certificate", anonymous, [3]bool{}},
 		{"TLS 1.2", outdated, [3]bool{}},
 	} {
@@ -105,7 +105,7 @@ func TestOrdinaryClientsCheckHostNames(t *testing.T) {
 		"other.example.com": false, "10.0.1.2": false,
 	} {
 		dialer := &tls.Config{
-			ServerName: host, RootCAs: client.authority, Certificates: []tls.Certificate{client.certificate},
+			ServerName: host, RootCAs: client.current().authority, Certificates: []tls.Certificate{client.current().certificate},
 		}
 		if got := connects(t, node.ClientListener(), dialer); got != want {
 			t.Errorf("connecting to %s: %v, wanted %v", host, got, want)

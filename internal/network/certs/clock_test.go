@@ -24,7 +24,7 @@ func dated(t *testing.T, dir, name string, made, ends, offset time.Duration) *Cr
 	if err != nil {
 		t.Fatal(err)
 	}
-	leaf, signer := c.certificate.Leaf, authority.signer
+	leaf, signer := c.current().certificate.Leaf, authority.signer
 	leaf.NotBefore, leaf.NotAfter = time.Now().Add(made-backdate), time.Now().Add(ends)
 	der, err := x509.CreateCertificate(rand.Reader, leaf, signer.Leaf, leaf.PublicKey, signer.PrivateKey)
 	if err != nil {
@@ -35,14 +35,14 @@ func dated(t *testing.T, dir, name string, made, ends, offset time.Duration) *Cr
 	if err := writePEM(path, 0o644, "CERTIFICATE", der); err != nil {
 		t.Fatal(err)
 	}
-	c.certificate.Certificate, c.offset = [][]byte{der}, func() time.Duration { return offset }
+	c.current().certificate.Certificate, c.offset = [][]byte{der}, func() time.Duration { return offset }
 	return c
 }
 
 // accepts reports whether a node accepts another's certificate, which it must do alike at every address and as a dialler.
 func accepts(t *testing.T, node, other *Credentials) bool {
 	t.Helper()
-	own := []tls.Certificate{other.certificate}
+	own := []tls.Certificate{other.current().certificate}
 	accepted := connects(t, &tls.Config{Certificates: own}, node.Dialer())
 	for _, listener := range []*tls.Config{node.PeerListener(), node.AdminListener(), node.ClientListener()} {
 		if connects(t, listener, &tls.Config{Certificates: own, InsecureSkipVerify: true}) != accepted {
@@ -96,7 +96,7 @@ func TestByWhatTimeANodeChecksCertificates(t *testing.T) {
 func TestANodeWhoseClockIsBehindAcceptsAPeerWithALaterCertificate(t *testing.T) {
 	dir := t.TempDir()
 	node, peer := dated(t, dir, "behind", 10*day, 99*day, 0), dated(t, dir, "later", 20*day, 99*day, 0)
-	if !connects(t, &tls.Config{Certificates: []tls.Certificate{peer.certificate}}, node.Dialer()) {
+	if !connects(t, &tls.Config{Certificates: []tls.Certificate{peer.current().certificate}}, node.Dialer()) {
 		t.Error("it refuses the peer")
 	}
 }
@@ -109,12 +109,12 @@ func TestANodeWhoseClockIsBehindTakesTheTimeOnlyFromANodeOfItsCluster(t *testing
 		return connects(t, &tls.Config{Certificates: []tls.Certificate{certificate}}, node.Dialer())
 	}
 	later, shortLived := dated(t, dir, "later", 20*day, 99*day, 0), dated(t, dir, "short-lived", day, 15*day, 0)
-	stolen := later.certificate
-	stolen.PrivateKey = shortLived.certificate.PrivateKey
+	stolen := later.current().certificate
+	stolen.PrivateKey = shortLived.current().certificate.PrivateKey
 	for name, certificate := range map[string]tls.Certificate{
-		"another cluster's node":       dated(t, t.TempDir(), "foreign", 20*day, 99*day, 0).certificate,
-		"an admin":                     issue(t, dir, Request{Role: Admin, Name: "alice", Hosts: []string{nodeHost}}).certificate,
-		"one that ends before its own": dated(t, dir, "expired", day, 9*day, 0).certificate,
+		"another cluster's node":       dated(t, t.TempDir(), "foreign", 20*day, 99*day, 0).current().certificate,
+		"an admin":                     issue(t, dir, Request{Role: Admin, Name: "alice", Hosts: []string{nodeHost}}).current().certificate,
+		"one that ends before its own": dated(t, dir, "expired", day, 9*day, 0).current().certificate,
 	} {
 		if dials(certificate) {
 			t.Errorf("it accepts %s", name)
@@ -161,14 +161,11 @@ func TestANodeWhoseClockIsPastItsCertificateReconnectsAfterALongCut(t *testing.T
 
 // A node makes its dialler as it starts. Then its clock goes back ten days, and it does not have the others' time.
 func TestANodeWhoseClockGoesBackAcceptsAPeerWithALaterCertificate(t *testing.T) {
-	if knownbug.Fails(t, "bug-certificate-clock.md", "since its clock went back it refuses the peer") {
-		return
-	}
 	dir := t.TempDir()
 	node := dated(t, dir, "node", -day, 99*day, 0)
 	running := node.Dialer()
-	node.certificate.Leaf.NotBefore = node.certificate.Leaf.NotBefore.Add(10 * day)
-	peer := &tls.Config{Certificates: []tls.Certificate{dated(t, dir, "later", 9*day+12*time.Hour, 99*day, 0).certificate}}
+	node.current().certificate.Leaf.NotBefore = node.current().certificate.Leaf.NotBefore.Add(10 * day)
+	peer := &tls.Config{Certificates: []tls.Certificate{dated(t, dir, "later", 9*day+12*time.Hour, 99*day, 0).current().certificate}}
 	if accepted := connects(t, peer, running); !connects(t, peer, node.Dialer()) {
 		t.Error("it refuses the peer even after a restart")
 	} else if !accepted {

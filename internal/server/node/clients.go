@@ -31,7 +31,7 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *g
 	settings := []grpc.ServerOption{grpc.ConnectionTimeout(handshakeTimeout)}
 	limit := socket.Limit
 	if l.credentials != nil {
-		settings = append(settings, grpc.Creds(trusting{credentials.NewTLS(l.credentials.ClientListener())}))
+		settings = append(settings, grpc.Creds(trusting{credentials.NewTLS(l.credentials.ClientListener()), l.process}))
 	} else {
 		limit = socket.LimitIdle
 		options.Requested = func(ctx context.Context) {
@@ -61,9 +61,10 @@ func (l *incarnation) awaitService(running *loop.Loop) {
 	}
 }
 
-// trusting is TLS that tells the listener which connections have shown a certificate.
+// trusting is TLS that tells the listener which connections have shown a certificate, and logs the others.
 type trusting struct {
 	credentials.TransportCredentials
+	process *process
 }
 
 func (t trusting) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -71,6 +72,7 @@ func (t trusting) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo,
 	if err == nil {
 		socket.Trust(raw.LocalAddr())
 	}
+	t.process.handshakes.note(t.process.Logger, "client", raw, err)
 	return c, info, err
 }
 

@@ -41,7 +41,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	if l.credentials != nil {
 		left = time.Until(l.credentials.Expiry()).Seconds()
 	}
-	s.add("certificate_remaining_seconds", "Time until this node's certificate, if any, runs out.", left, nil)
+	s.add("certificate_remaining_seconds", "Time until this node's certificate, if any, or one in its chain runs out.", left, nil)
 	held, waiting := l.answers.Usage()
 	s.add("memory_limit_bytes", "The most memory that this node is to use.", float64(l.memoryBytes()), nil)
 	s.add("answer_memory_bytes", "Memory held for answers that clients have yet to take.", float64(held), nil)

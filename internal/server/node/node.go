@@ -48,6 +48,7 @@ type process struct {
 	givenPeer   string // ListenPeer, before its port was picked
 	dir         *datadir.Dir
 	credentials *certs.Credentials // nil without TLS
+	handshakes  handshakeLog
 	metrics     *metrics
 	incarnation atomic.Pointer[incarnation] // nil between incarnations
 	overdue     chan error                  // the failure that ends the last one, if it has not in stopTimeout
@@ -98,6 +99,9 @@ func (p *process) run(ctx context.Context) (err error) {
 	defer func() { err = cmp.Or(unguard(), err) }()
 	if err := p.identify(); err != nil {
 		return err
+	}
+	if p.credentials != nil {
+		go p.reloadCertificates(ctx)
 	}
 	invariant.SetHandler(p.exitOnViolation)
 	if p.ListenAdmin != "" {
@@ -238,6 +242,8 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 				socket.Trust(c.LocalAddr())
 			case state == http.StateIdle && p.credentials == nil:
 				socket.Distrust(c.LocalAddr())
+			case state == http.StateClosed && p.credentials != nil:
+				p.handshakes.note(p.Logger, "admin", c, c.(*tls.Conn).Handshake()) // which repeats its first result
 			}
 		},
 		MaxHeaderBytes:    admin.MaxHeaderBytes,

@@ -1,0 +1,142 @@
+package certs
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Credentials are a holder's certificate and key, and the authorities that it trusts. The TLS settings that they return
+// follow every Reload.
+type Credentials struct {
+	files  Files
+	roles  []Role
+	bundle atomic.Pointer[bundle]
+	// offset returns how far the other nodes have found the wall clock to be ahead. It is nil but for a node.
+	offset func() time.Duration
+	// newest is the latest start, in Unix seconds, of a node's certificate that was met while the time was unknown.
+	newest atomic.Int64
+}
+
+// A bundle is one reading of a holder's files. It is not modified once it is in use.
+type bundle struct {
+	contents
+	certificate tls.Certificate
+	authority   *x509.CertPool
+	expiry      time.Time
+}
+
+type contents struct{ ca, cert, key string }
+
+func (c *Credentials) current() *bundle { return c.bundle.Load() }
+
+// Load reads a holder's files, and checks that its certificate is valid and has one of the roles.
+// With no roles, any will do.
+func Load(files Files, roles ...Role) (*Credentials, error) { return load(files, nil, roles) }
+
+// LoadNode is Load for a node, whose wall clock may be wrong. offset returns how far ahead it is known to be, or zero.
+func LoadNode(files Files, offset func() time.Duration) (*Credentials, error) {
+	return load(files, offset, []Role{Node})
+}
+
+// Reload reads the files again, and reports whether it has put new ones in use. After an error the old ones stay in
+// use, so the files may be replaced one at a time. It is for one goroutine.
+func (c *Credentials) Reload() (changed bool, err error) {
+	if text, err := read(c.files); err != nil || text == c.current().contents {
+		return false, err
+	}
+	fresh, err := load(c.files, c.offset, c.roles)
+	if err != nil {
+		return false, err
+	}
+	// At a start, that is put down to the clock. Here it would replace a certificate that works with one that does not.
+	if start := fresh.current().certificate.Leaf.NotBefore; fresh.Early() && !c.Early() && time.Until(start) > -c.offset() {
+		return false, fmt.Errorf("%s is not valid until %s", c.files.Cert, start.Format(time.RFC3339))
+	}
+	c.bundle.Store(fresh.current())
+	return true, nil
+}
+
+func read(files Files) (contents, error) {
+	var texts [3]string
+	for i, path := range []string{files.CA, files.Cert, files.Key} {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return contents{}, fmt.Errorf("%w: make certificates with `shapeshift certs`", err)
+		}
+		texts[i] = string(bytes.TrimPrefix(text, []byte("\ufeff"))) // with which package pem would skip the first block
+	}
+	return contents{texts[0], texts[1], texts[2]}, nil
+}
+
+func load(files Files, offset func() time.Duration, roles []Role) (*Credentials, error) {
+	text, err := read(files)
+	if err != nil {
+		return nil, err
+	}
+	b := &bundle{contents: text, authority: x509.NewCertPool()}
+	if !b.authority.AppendCertsFromPEM([]byte(text.ca)) {
+		return nil, fmt.Errorf("%s holds no certificate in PEM: use your authority's, or the ca.crt from `shapeshift certs`", files.CA)
+	}
+	if b.certificate, err = tls.X509KeyPair([]byte(text.cert), []byte(text.key)); err != nil {
+		return nil, fmt.Errorf("%s: %w: put the holder's own certificate first, and its key in %s, in PEM and with no passphrase",
+			files.Cert, err, files.Key)
+	}
+	c := &Credentials{files: files, roles: roles, offset: offset}
+	c.bundle.Store(b)
+	if b.expiry, err = b.verify(x509.ExtKeyUsageClientAuth, c.now()); err == nil && len(roles) > 0 {
+		err = checkRole(b.certificate.Leaf, roles)
+	}
+	if err == nil && offset != nil {
+		_, err = b.verify(x509.ExtKeyUsageServerAuth, c.now())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", files.Cert, err)
+	}
+	return c, nil
+}
+
+// options returns those by which a handshake checks a certificate that comes with some intermediates.
+func (b *bundle) options(intermediates []*x509.Certificate, usage x509.ExtKeyUsage, now time.Time) x509.VerifyOptions {
+	pool := x509.NewCertPool()
+	for _, certificate := range intermediates {
+		pool.AddCert(certificate)
+	}
+	return x509.VerifyOptions{Roots: b.authority, Intermediates: pool, KeyUsages: []x509.ExtKeyUsage{usage}, CurrentTime: now}
+}
+
+// verify checks the holder's own certificate as the other side of a handshake would. It returns when the last of its
+// chains will have broken.
+func (b *bundle) verify(usage x509.ExtKeyUsage, now time.Time) (expiry time.Time, err error) {
+	intermediates, err := x509.ParseCertificates(slices.Concat(b.certificate.Certificate[1:]...))
+	if err != nil {
+		return expiry, err
+	}
+	chains, err := b.certificate.Leaf.Verify(b.options(intermediates, usage, now))
+	if err != nil {
+		return expiry, fmt.Errorf("%w: %s", err, remedy(err))
+	}
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expiry) {
+			expiry = first.NotAfter
+		}
+	}
+	return expiry, nil
+}
+
+func remedy(err error) string {
+	switch invalid, is := errors.AsType[x509.CertificateInvalidError](err); {
+	case is && invalid.Reason == x509.Expired:
+		return fmt.Sprintf("check this machine's clock, or renew the certificate of %q", invalid.Cert.Subject.CommonName)
+	case is && invalid.Reason == x509.IncompatibleUsage:
+		return "every certificate needs the extended key usage clientAuth, and a node's serverAuth too"
+	}
+	return "ca.crt needs its root, and any intermediates must follow it in its own file"
+}
