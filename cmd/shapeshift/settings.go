@@ -91,6 +91,9 @@ func setFromFile(flags *pflag.FlagSet, path string) error {
 
 // parseSettings returns the one document of a file that is not empty.
 func parseSettings(text []byte) (settings map[string]yaml.Node, err error) {
+	if len(bytes.TrimSpace(text)) == 0 { // as a template that has failed leaves it
+		return nil, errors.New("it is empty")
+	}
 	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
 		var document map[string]yaml.Node
 		switch err := decoder.Decode(&document); {

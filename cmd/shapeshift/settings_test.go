@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,6 +30,7 @@ func TestSettingsMeanWhatWasMeantOrAreRefused(t *testing.T) {
 		{env: "SHAPESHIFT_PORT=tcp://127.0.0.1:2379", want: "data=shapeshift-data"},
 
 		{file: "site: a\ndata: null", refusal: ":2: data has no value"},
+		{file: "\n", refusal: "it is empty"},
 		{file: "data:", refusal: "data has no value"},
 		{file: "data: [a, b]", refusal: "data has a list"},
 		{file: "data: {{ dir }}", refusal: "data has a mapping"},
@@ -58,7 +60,7 @@ func TestSettingsMeanWhatWasMeantOrAreRefused(t *testing.T) {
 				t.Setenv(variable, value)
 			}
 			path := filepath.Join(t.TempDir(), "node.yaml")
-			if err := os.WriteFile(path, []byte(c.file), 0o600); err != nil {
+			if err := os.WriteFile(path, []byte(cmp.Or(c.file, "# nothing")), 0o600); err != nil {
 				t.Fatal(err)
 			}
 			t.Chdir(filepath.Dir(path))
