@@ -12,8 +12,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
@@ -29,16 +27,11 @@ const (
 	timeout          = 30 * time.Second
 )
 
-func dial(t *testing.T, address string) pb.KVClient {
-	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { conn.Close() })
-	return pb.NewKVClient(conn)
-}
+func dial(t *testing.T, address string) pb.KVClient { return pb.NewKVClient(connection(t, address)) }
 
-func startEtcd(t *testing.T) pb.KVClient {
+func startEtcd(t *testing.T) pb.KVClient { return dial(t, serveEtcd(t)) }
+
+func serveEtcd(t *testing.T) (address string) {
 	loopback := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	config := embed.NewConfig()
 	config.Dir = t.TempDir()
@@ -58,7 +51,7 @@ func startEtcd(t *testing.T) pb.KVClient {
 	case <-time.After(timeout):
 		t.Fatal("etcd did not start")
 	}
-	return dial(t, server.Clients[0].Addr().String())
+	return server.Clients[0].Addr().String()
 }
 
 type response interface {

@@ -43,7 +43,7 @@ type Status struct {
 	Membership *membership.View
 	Revision   kv.Revision // the present
 	DiskBytes  int64
-	QuotaBytes int64      // zero if there is none
+	QuotaBytes int64      // or the size of the disk
 	Full       plan.Nodes // the nodes, of this one and its peers, whose disks are nearly full
 	Serving    bool
 }

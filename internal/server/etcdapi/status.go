@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/version"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -27,6 +29,9 @@ func (s *maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*
 	if err != nil {
 		return nil, readError(err)
 	}
+	if !node.Serving && requiresLeader(ctx) {
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
 	response := &pb.StatusResponse{
 		Header:        s.header(node.Revision),
 		Version:       version.Version,
@@ -35,6 +40,8 @@ func (s *maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*
 		DbSizeInUse:   max(node.DiskBytes, 1),
 		DbSizeQuota:   node.QuotaBytes,
 		DowngradeInfo: &pb.DowngradeInfo{},
+
+		StorageVersion: version.Cluster(version.Version) + ".0",
 	}
 	if node.Serving {
 		response.Leader = uint64(s.opts.Self)
@@ -45,6 +52,11 @@ func (s *maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*
 		response.Errors = append(response.Errors, alarm.String())
 	}
 	return response, nil
+}
+
+// requiresLeader reports whether a client wants an error, and no answer, from a node that does not serve.
+func requiresLeader(ctx context.Context) bool {
+	return slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 }
 
 func alarms(node Status) (alarms []*pb.AlarmMember) {
@@ -64,7 +76,7 @@ func (s *maintenanceService) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb
 		return nil, readError(err)
 	}
 	response := &pb.AlarmResponse{Header: s.header(node.Revision)}
-	if r.Action == pb.AlarmRequest_GET {
+	if r.Action == pb.AlarmRequest_GET && (r.Alarm == pb.AlarmType_NONE || r.Alarm == pb.AlarmType_NOSPACE) {
 		response.Alarms = alarms(node)
 	}
 	return response, nil
@@ -77,18 +89,14 @@ type clusterService struct {
 
 // MemberList answers from this node's membership, which may be a moment behind.
 func (s *clusterService) MemberList(
-	ctx context.Context, _ *pb.MemberListRequest,
+	ctx context.Context, r *pb.MemberListRequest,
 ) (*pb.MemberListResponse, error) {
 	node, err := s.backend.Status(ctx)
 	if err != nil {
 		return nil, readError(err)
 	}
-	if node.Membership == nil {
+	if node.Membership == nil || !node.Serving && (r.Linearizable || requiresLeader(ctx)) {
 		return nil, rpctypes.ErrGRPCNoLeader
-	}
-	scheme := "http://"
-	if s.opts.TLS {
-		scheme = "https://"
 	}
 	response := &pb.MemberListResponse{Header: s.header(node.Revision)}
 	for _, m := range node.Membership.Members {
@@ -96,12 +104,22 @@ func (s *clusterService) MemberList(
 			response.Members = append(response.Members, &pb.Member{
 				ID:         uint64(m.ID),
 				Name:       m.Name,
-				PeerURLs:   []string{scheme + m.Peer},
-				ClientURLs: []string{scheme + m.Client},
+				PeerURLs:   s.urls(m.Peer),
+				ClientURLs: s.urls(m.Client),
 			})
 		}
 	}
 	return response, nil
+}
+
+func (s *clusterService) urls(address string) []string {
+	switch {
+	case address == "":
+		return nil
+	case s.opts.TLS:
+		return []string{"https://" + address}
+	}
+	return []string{"http://" + address}
 }
 
 const healthInterval = 250 * time.Millisecond
@@ -150,6 +168,10 @@ func (s *healthService) Check(
 		return nil, status.Error(codes.NotFound, "unknown service")
 	}
 	return s.health(ctx, ""), nil
+}
+
+func (s *healthService) List(ctx context.Context, _ *healthpb.HealthListRequest) (*healthpb.HealthListResponse, error) {
+	return &healthpb.HealthListResponse{Statuses: map[string]*healthpb.HealthCheckResponse{"": s.health(ctx, "")}}, nil
 }
 
 func (s *healthService) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_WatchServer) error {

@@ -168,6 +168,7 @@ type passage struct {
 }
 
 func (p *passage) begin() {
+	answerUncompressed(p.Context())
 	headers, _ := p.Context().Value(headersKey{}).(int)
 	a := &p.conn.account
 	a.mu.Lock()

@@ -112,7 +112,7 @@ func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
 		Membership: b.loop.Membership(),
 		Revision:   status.Present,
 		DiskBytes:  b.incarnation.store.DiskBytes(),
-		QuotaBytes: int64(b.incarnation.MaxDiskMiB) << 20,
+		QuotaBytes: status.Space.Total,
 		Full:       fullNodes(b.loop.Self(), status),
 		Serving:    b.incarnation.ready() == nil,
 	}, err
