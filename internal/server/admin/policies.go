@@ -66,26 +66,37 @@ func editPolicy(ctx context.Context, l *loop.Loop, quoted Key, edit func(*policy
 	return describePolicies(r), nil
 }
 
-func setPolicy(ctx context.Context, l *loop.Loop, request PolicyRequest) ([]Policy, error) {
-	var given policy.Policy
-	var err error
-	if request.Survive == nil && request.Protocols == nil && request.Sites == nil {
-		return nil, bad("nothing to set; give survive, protocols or sites")
-	}
+// parse returns the parts of a policy that a request gives, but for its prefix.
+func (request PolicyRequest) parse() (given policy.Policy, err error) {
 	if request.Survive != nil && *request.Survive != "" {
 		if given.Survive, err = policy.ParseSurvive(*request.Survive); err != nil {
-			return nil, bad("survive: %v", err)
+			return given, bad("survive: %v", err)
 		}
 	}
 	if request.Protocols != nil {
 		if given.Protocols, err = policy.ParseProtocols(strings.Join(*request.Protocols, ",")); err != nil {
-			return nil, bad("protocols: %v", err)
+			return given, bad("protocols: %v", err)
 		}
 	}
 	if request.Pin != "" || request.PinLeader != "" {
 		if given.Pin, err = plan.ParseProtocol(request.Pin); err != nil {
-			return nil, bad("pin: %v", err)
+			return given, bad("pin: %v", err)
 		}
+	}
+	if request.Sites != nil {
+		given.Sites = slices.Compact(slices.Sorted(slices.Values(*request.Sites)))
+	}
+	given.PinLeader = request.PinLeader
+	return given, nil
+}
+
+func setPolicy(ctx context.Context, l *loop.Loop, request PolicyRequest) ([]Policy, error) {
+	if request.Survive == nil && request.Protocols == nil && request.Sites == nil {
+		return nil, bad("nothing to set; give survive, protocols or sites")
+	}
+	given, err := request.parse()
+	if err != nil {
+		return nil, err
 	}
 	return editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) {
 		if given.Pin != 0 {
@@ -98,7 +109,7 @@ func setPolicy(ctx context.Context, l *loop.Loop, request PolicyRequest) ([]Poli
 			p.Protocols = given.Protocols
 		}
 		if request.Sites != nil {
-			p.Sites = slices.Compact(slices.Sorted(slices.Values(*request.Sites)))
+			p.Sites = given.Sites
 		}
 	})
 }

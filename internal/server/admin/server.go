@@ -37,6 +37,8 @@ const (
 type Config struct {
 	// Running returns the node's loop, or why it has none just now.
 	Running func() (*loop.Loop, error)
+	// Limits returns what the node of a loop can take.
+	Limits func(*loop.Loop) Limits
 	// Live returns an error while the node's loop is stuck.
 	Live func() error
 	// Ready returns why the node does not serve clients, or nil if it does.
@@ -86,6 +88,8 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/unpin", exchange(s, unpin))
 	api.Handle("GET /api/policies", get(s, policies))
 	api.Handle("POST /api/policies/set", exchange(s, setPolicy))
+	api.Handle("POST /api/policies/check", post(s, checkPolicies))
+	api.Handle("GET /api/limits", get(s, s.limits))
 	api.Handle("POST /api/policies/remove", exchange(s, removePolicy))
 	api.Handle("POST /api/gc-pin", post(s, gcPin))
 	api.Handle("POST /api/advance", post(s, advance))

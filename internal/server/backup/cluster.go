@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
@@ -43,6 +44,9 @@ type node struct {
 	admin admin.Client
 	conn  *link
 	kv    pb.KVClient
+
+	site   plan.Site
+	limits admin.Limits // zero unless it has been asked, and has answered
 }
 
 func connect(ctx context.Context, named admin.Client) (*cluster, error) {
@@ -62,7 +66,7 @@ func connect(ctx context.Context, named admin.Client) (*cluster, error) {
 	}
 	for _, m := range members {
 		conn := newLink(m.Client, named.Cluster, security)
-		n := node{admin.Client{Addr: m.Admin, TLS: named.TLS, Cluster: named.Cluster}, conn, pb.NewKVClient(conn)}
+		n := node{admin.Client{Addr: m.Admin, TLS: named.TLS, Cluster: named.Cluster}, conn, pb.NewKVClient(conn), m.Site, admin.Limits{}}
 		if m.ID == c.status.ID {
 			n.admin = named
 		}

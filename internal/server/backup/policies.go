@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -14,10 +15,7 @@ import (
 // setPolicies sets each policy whole, and after those that it inherits from. So each is valid if the last state is.
 func setPolicies(ctx context.Context, to admin.Client, policies []admin.Policy) error {
 	for _, p := range policies {
-		err := to.Post(ctx, "/api/policies/set", admin.PolicyRequest{
-			Prefix: p.Prefix, Survive: &p.Survive, Protocols: &p.Protocols, Sites: &p.Sites,
-			Pin: p.Pin, PinLeader: p.PinLeader,
-		})
+		err := to.Post(ctx, "/api/policies/set", p.Request())
 		if err == nil && p.Pin != "" { // this only waits
 			err = to.Post(ctx, "/api/pin", admin.PinRequest{Prefix: p.Prefix, Protocol: p.Pin, Leader: p.PinLeader})
 		}
@@ -28,6 +26,33 @@ func setPolicies(ctx context.Context, to admin.Client, policies []admin.Policy) 
 	return nil
 }
 
+// checkPolicies returns the refusal that setPolicies would meet. To bound each request it sends a few policies at a time,
+// with those that they inherit from. The policies are in order of their prefixes.
+func checkPolicies(ctx context.Context, to admin.Client, policies []admin.Policy) error {
+	const atOnce = 64
+	var sent []admin.Policy
+	for next := range slices.Chunk(policies, atOnce) {
+		unrelated := func(p admin.Policy) bool { return !strings.HasPrefix(string(next[0].Prefix), string(p.Prefix)) }
+		sent = append(slices.DeleteFunc(sent, unrelated), next...)
+		if err := to.Post(ctx, "/api/policies/check", sent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sitesOf returns some policies with nothing but their sites. Of two for one prefix, the later counts.
+func sitesOf(policies []admin.Policy) (table policy.Table, err error) {
+	for _, p := range policies {
+		prefix, err := p.Prefix.Bytes()
+		if err != nil {
+			return nil, err
+		}
+		table = table.With(policy.Policy{Prefix: prefix, Sites: p.Sites})
+	}
+	return table, nil
+}
+
 // awaitSites waits until no key would reach a site that the cluster's policies bar. A policy is set at once, but
 // its groups split and move only afterwards. It returns the policies that name sites.
 func (c *cluster) awaitSites(ctx context.Context) (policy.Table, error) {
@@ -35,13 +60,9 @@ func (c *cluster) awaitSites(ctx context.Context) (policy.Table, error) {
 	if err := c.get(ctx, "/api/policies", &policies); err != nil {
 		return nil, err
 	}
-	var table policy.Table // of the sites alone
-	for _, p := range policies {
-		prefix, err := p.Prefix.Bytes()
-		if err != nil {
-			return nil, err
-		}
-		table = table.With(policy.Policy{Prefix: prefix, Sites: p.Sites})
+	table, err := sitesOf(policies)
+	if err != nil {
+		return nil, err
 	}
 	for began := time.Now(); len(table) > 0; time.Sleep(retryPause) {
 		groups, err := c.groups(ctx)

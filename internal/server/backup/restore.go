@@ -35,8 +35,13 @@ var ErrNotEmpty = errors.New("the cluster is not empty; restore into a new one")
 
 // Check reads a whole backup, and fails unless it is just as it was written.
 func Check(ctx context.Context, in io.Reader, progress Progress) (Summary, error) {
+	return check(ctx, in, progress, func(page) {})
+}
+
+func check(ctx context.Context, in io.Reader, progress Progress, visit func(page)) (Summary, error) {
 	var done Size
 	return scan(in, func(p page) error {
+		visit(p)
 		done.add(p)
 		progress("checking", done, Size{})
 		return ctx.Err()
@@ -44,7 +49,7 @@ func Check(ctx context.Context, in io.Reader, progress Progress) (Summary, error
 }
 
 // Restore loads a backup into the empty cluster that a node belongs to. It changes nothing unless
-// the whole file is sound. No client should use the cluster until it has returned.
+// the whole file is sound, and fits. No client should use the cluster until it has returned.
 func Restore(
 	ctx context.Context, named admin.Client, in io.ReadSeeker, withPolicies bool, progress Progress,
 ) (Summary, error) {
@@ -53,14 +58,8 @@ func Restore(
 		return Summary{}, err
 	}
 	defer c.close()
-	s, err := Check(ctx, in, progress)
+	s, err := c.preflight(ctx, in, withPolicies, progress)
 	if err != nil {
-		return s, err
-	}
-	if _, err := in.Seek(0, io.SeekStart); err != nil {
-		return s, fmt.Errorf("a backup is read twice, so give a file and not a pipe: %w", err)
-	}
-	if _, err := c.count(ctx, 0); err != nil {
 		return s, err
 	}
 	// Before the data, which they may bar from some sites.

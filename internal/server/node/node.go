@@ -218,6 +218,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 	server := &http.Server{
 		Handler: admin.Handler(admin.Config{
 			Running: func() (*loop.Loop, error) { return p.incarnation.Load().running() },
+			Limits:  p.limits,
 			Live:    p.alive,
 			Ready:   func() error { return p.incarnation.Load().ready() },
 			Counts:  func() error { return p.incarnation.Load().counts() },

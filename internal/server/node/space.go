@@ -7,20 +7,26 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
 // minDiskMiB is the smallest quota whose reserve holds the files that the log and the store always need.
 const minDiskMiB = 64
 
+// maxSegments is how many files the log keeps, its spares included.
+const maxSegments = 4
+
 // diskBytes returns the size of the node's disk, or its quota if that is less. Zero means that it has no
 // quota, and the system does not say.
 func (l *incarnation) diskBytes() int64 { return l.spaceWith(0).Total }
 
-// segmentBytes returns how much log is written between checkpoints. The log keeps up to four segments and
+// segmentBytes returns how much log is written between checkpoints. The log keeps up to maxSegments and
 // the store has one to flush, which must all be a small part of the reserve.
-func (l *incarnation) segmentBytes() int64 {
-	return min(cmp.Or(l.diskBytes()/64, host.DefaultSegmentBytes), host.DefaultSegmentBytes)
+func (l *incarnation) segmentBytes() int64 { return segmentBytesOn(l.diskBytes()) }
+
+func segmentBytesOn(diskBytes int64) int64 {
+	return min(cmp.Or(diskBytes/64, host.DefaultSegmentBytes), host.DefaultSegmentBytes)
 }
 
 // space returns how much room the node has. Writes that are yet to be flushed count as if they had been.
@@ -71,6 +77,14 @@ func (l *incarnation) reportSpace(running *loop.Loop) {
 			done(nil)
 		})
 	}
+}
+
+func (p *process) limits(running *loop.Loop) admin.Limits {
+	limits := admin.Limits{MaxRequestBytes: p.MaxRequestBytes}
+	if space := running.Status().Space; space.Total > 0 {
+		limits.RoomBytes = new(max(space.Free-space.Reserve()-maxSegments*segmentBytesOn(space.Total), 0))
+	}
+	return limits
 }
 
 // fullNodes returns those of this node and its peers whose disks are nearly full.
