@@ -40,6 +40,12 @@ func (s Set) from(key string) Set {
 	return s[sort.Search(len(s), func(i int) bool { return s[i].End > key }):]
 }
 
+// Contains reports whether key is in s.
+func (s Set) Contains(key string) bool {
+	rest := s.from(key)
+	return len(rest) > 0 && rest[0].Start <= key
+}
+
 // Touches reports whether some key is in both s and span.
 func (s Set) Touches(span Span) bool {
 	rest := s.from(span.Start)

@@ -111,6 +111,7 @@ func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool,
 	if frozen, err := right.applyFreeze(merge.FrozenAt); !frozen {
 		return false, err
 	}
+	right.merged = true
 	right.remove()
 	if _, err := rep.replica.Apply(e, right.state()); err != nil {
 		return false, err

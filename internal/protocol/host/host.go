@@ -118,6 +118,8 @@ type Host struct {
 	reads       *readpool.Pool[*localReplica]
 	serving     serve.Node // what every handler is made from
 
+	feeds feeds
+
 	// These see to replicas coming, going and changing.
 	controller *control.Controller
 	supplier   *reconfig.Supplier
@@ -211,6 +213,7 @@ func (h *Host) makeParts(config Config) {
 	gc.Resume(h.heartbeater.Presumed)
 	gc.HearExpired(h.heartbeater.Expired)
 	n.View.Retains = gc.Retains
+	h.feeds = h.newFeeds()
 	h.coordinator = txn.New(h.router, n.Rand)
 	h.dispatcher = dispatcher{host: h, redirects: redirect.NewTable(&n.View, directory)}
 	h.replicas = &replicaSet{Set: reconfig.NewSet[*localReplica](n.Self, n.Logs, directory), clock: n.Clock}

@@ -82,6 +82,7 @@ func (h *Host) Flush() bool {
 		return false
 	}
 	h.replicas.drainScheduled() // so that no closing goes out that overlooks an entry
+	more = h.flushFeeds() || more
 	// No memo may have the cluster time after a jump without this, and no tick need come in between.
 	h.heartbeater.StoppedAt, h.heartbeater.Presumed = h.maintainer.gc.Unwatched()
 	h.heartbeater.Beat()
@@ -92,7 +93,7 @@ func (h *Host) Flush() bool {
 
 // Due returns the instant by which the host wants an iteration, or zero if the next tick will do.
 func (h *Host) Due() clock.Instant {
-	release, closing := h.coordinator.NextRelease(), h.heartbeater.NextClosing()
+	release, closing := h.feedsDue(h.coordinator.NextRelease()), h.heartbeater.NextClosing()
 	if release == 0 || closing != 0 && closing < release {
 		return closing
 	}
@@ -213,6 +214,7 @@ func (h *Host) tick() {
 	h.coordinator.SoleVoter = h.node.Clock.Adrift() && h.votesAlone()
 	h.coordinator.Tick()
 	h.replicas.tick()
+	h.feeds.tick()
 	h.supplier.Tick()
 	h.installer.receiver.Tick()
 	h.backfiller.tick()

@@ -76,6 +76,10 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.receiveRelayed(m)
 	case wire.ToGroup:
 		h.receiveForGroup(from, m)
+	case *wire.FeedOrders:
+		h.feeds.source.Receive(from, m)
+	case *wire.FeedUpdates:
+		h.feeds.subscriber.Receive(from, m)
 	case *wire.Locate:
 		h.announcer.Answer(from, m, h.node.Knobs.MaxDescriptors)
 	case *wire.Located:

@@ -89,7 +89,9 @@ func (rep *localReplica) discardIfRemoved(news plan.Descriptor) {
 func (rep *localReplica) remove() {
 	h := rep.host
 	invariant.Check(!rep.gone, "a replica is removed twice")
-	rep.gone = true
+	if rep.gone = true; !rep.merged {
+		h.feeds.source.Removed(rep.state().Span)
+	}
 	h.boot.NoteRemoved(rep.state().Span, rep.replica.RollbackCheck())
 	rep.countCopies()
 	h.heartbeater.Closings.Promise(rep.state().ID, closing.Promise{})

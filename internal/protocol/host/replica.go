@@ -55,6 +55,7 @@ type localReplica struct {
 	urgedAt      clock.Instant // when, as the leader, it last told any replica to
 
 	sealed bool // by a recovery
+	merged bool // into its left neighbour, so its keys stay in the store as they are
 
 	saved     group.Position // of the state that the store was last given
 	announced reconfig.Announcement
@@ -71,7 +72,7 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 		return nil, err
 	}
 	rep.replica, err = replica.Open(replica.Config{
-		Node: &h.node.View, Around: rep, Store: h.store, Stamper: &h.node.Stamper,
+		Node: &h.node.View, Around: rep, Store: h.feeds.source.Tap(), Stamper: &h.node.Stamper,
 		Rand:  rand.New(rand.NewPCG(h.node.Rand.Uint64(), 0)),
 		State: state, Log: log, FirstLeader: firstLeader, Check: check,
 	})

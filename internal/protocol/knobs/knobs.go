@@ -107,6 +107,13 @@ type Knobs struct {
 	// MaxSnapshots bounds the snapshots that a node sends at once, and those that it receives. Pinned groups have as
 	// many again. It is at least 2.
 	MaxSnapshots int
+
+	// Feeds of changes.
+
+	// FeedPageBytes bounds the events that a source reads or sends at once.
+	FeedPageBytes int
+	// FeedBacklogBytes bounds a source's notes of the changes that it has yet to send.
+	FeedBacklogBytes int
 }
 
 // DefaultTimeout is the Timeout of production. Old versions are kept for longer than this in any case.
@@ -156,5 +163,8 @@ func Default() Knobs {
 		ChunkBytes:         256 << 10,
 		MinOmittedHistory:  1 << 20,
 		MaxSnapshots:       6,
+
+		FeedPageBytes:    1 << 20,
+		FeedBacklogBytes: 64 << 20,
 	}
 }

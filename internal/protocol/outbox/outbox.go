@@ -182,6 +182,9 @@ func (o *Outbox) requestsQueue(to plan.NodeID) bool {
 	return o.config.Network.Queued(to, wire.Client) > minLimit
 }
 
+// Local returns how many messages TakeLocal would return.
+func (o *Outbox) Local() int { return len(o.local) }
+
 // TakeLocal returns the messages that the node has sent to itself.
 func (o *Outbox) TakeLocal() []wire.Message {
 	local := o.local

@@ -132,4 +132,7 @@ var messages = codec.NewUnion(map[codec.Number]Message{
 	37: &HistoryPage{},
 	38: &CopiesQuery{},
 	39: &Copies{},
+
+	90: &FeedOrders{},
+	91: &FeedUpdates{},
 })

@@ -1,0 +1,185 @@
+package feed
+
+import (
+	"math"
+	"slices"
+
+	"github.com/google/btree"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// maxRegions bounds the regions of one backlog. Beyond it they become one.
+const maxRegions = 256
+
+// never is after every change.
+var never = kv.Change{Revision: math.MaxInt64}
+
+// A backlog covers every change that is in the store and that a subscription has yet to send. It may cover more: a
+// change that did not happen is passed over when it is read.
+type backlog struct {
+	next    kv.Change                // all before this has been sent
+	noted   *btree.BTreeG[kv.Change] // as they were written; nil while there are none
+	listed  []kv.Change              // by scans, in order
+	regions []*region
+	bytes   int // of noted and listed
+}
+
+// A region is some keys whose changes, from a position up to a revision, must be found by a scan.
+type region struct {
+	keys keys.Set
+	from kv.Change
+	upTo kv.Revision
+}
+
+func earlier(a, b kv.Change) kv.Change {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b kv.Change) kv.Change {
+	if a.Before(b) {
+		return b
+	}
+	return a
+}
+
+// note adds one change. A replica that is behind the subscription also writes some that were sent from elsewhere.
+func (b *backlog) note(c kv.Change, nodes *btree.FreeListG[kv.Change]) {
+	if c.Before(b.next) {
+		return
+	}
+	if b.noted == nil {
+		b.noted = btree.NewWithFreeListG(16, kv.Change.Before, nodes)
+	}
+	if _, had := b.noted.ReplaceOrInsert(c); !had {
+		b.bytes += c.Size()
+	}
+}
+
+// noteRegion adds all the changes to some keys between two revisions, both included.
+func (b *backlog) noteRegion(set keys.Set, from, upTo kv.Revision) {
+	if upTo >= b.next.Revision {
+		b.regions = append(b.regions, &region{set, later(b.next, kv.Change{Revision: from}), upTo})
+	}
+}
+
+// collapse frees the backlog's memory, by making it one region over all the subscription's keys.
+func (b *backlog) collapse(all keys.Set) {
+	whole := &region{keys: all, from: b.first()}
+	if b.noted != nil {
+		last, _ := b.noted.Max()
+		whole.upTo = last.Revision
+	}
+	if n := len(b.listed); n > 0 {
+		whole.upTo = max(whole.upTo, b.listed[n-1].Revision)
+	}
+	for _, r := range b.regions {
+		whole.upTo = max(whole.upTo, r.upTo)
+	}
+	if whole.from != never {
+		*b = backlog{next: b.next, regions: []*region{whole}}
+	}
+}
+
+// horizon returns the position before which no scan is needed.
+func (b *backlog) horizon() kv.Change {
+	horizon := never
+	for _, r := range b.regions {
+		horizon = earlier(horizon, r.from)
+	}
+	return horizon
+}
+
+// first returns the earliest position that is covered, or never.
+func (b *backlog) first() kv.Change {
+	first := b.horizon()
+	if len(b.listed) > 0 {
+		first = earlier(first, b.listed[0])
+	}
+	if b.noted != nil {
+		noted, _ := b.noted.Min()
+		first = earlier(first, noted)
+	}
+	return first
+}
+
+// page returns the first changes up to a revision, at most so many. It has none if a scan must come first.
+func (b *backlog) page(upTo kv.Revision, most int) (page []kv.Change) {
+	end := earlier(b.horizon(), kv.Change{Revision: upTo + 1})
+	if b.noted != nil {
+		b.noted.AscendLessThan(end, func(c kv.Change) bool {
+			page = append(page, c)
+			return len(page) < most
+		})
+	}
+	if n, _ := slices.BinarySearchFunc(b.listed, end, kv.Change.Compare); n > 0 {
+		page = union(page, b.listed[:min(n, most)])
+	}
+	return page[:min(len(page), most)]
+}
+
+// union merges two ordered lists, neither of which is modified.
+func union(a, b []kv.Change) []kv.Change {
+	if len(a) == 0 {
+		return b
+	}
+	both := slices.Concat(b, a)
+	slices.SortFunc(both, kv.Change.Compare)
+	return slices.Compact(both)
+}
+
+// sent drops the changes up to one, which ends the part of a page that has been sent.
+func (b *backlog) sent(last kv.Change) {
+	b.next = kv.Change{Revision: last.Revision, Key: keys.Point(last.Key).End}
+	for ; len(b.listed) > 0 && b.listed[0].Before(b.next); b.listed = b.listed[1:] {
+		b.bytes -= b.listed[0].Size()
+	}
+	if len(b.listed) == 0 {
+		b.listed = nil
+	}
+	for b.noted != nil {
+		if c, _ := b.noted.Min(); !c.Before(b.next) {
+			break
+		}
+		c, _ := b.noted.DeleteMin()
+		if b.bytes -= c.Size(); b.noted.Len() == 0 {
+			b.noted = nil
+		}
+	}
+	b.shrink(b.regions, b.next) // it may have collapsed since the page was taken
+}
+
+// due returns the regions that begin at or below a revision, and one that covers them up to there.
+func (b *backlog) due(upTo kv.Revision) (parts []*region, all region) {
+	var spans []keys.Span
+	for _, r := range b.regions {
+		if r.from.Revision <= upTo {
+			parts, spans, all.upTo = append(parts, r), append(spans, r.keys...), max(all.upTo, r.upTo)
+		}
+	}
+	return parts, region{keys.NewSet(spans...), b.horizon(), min(all.upTo, upTo)}
+}
+
+// scanned takes in all the changes that some regions have before a position.
+func (b *backlog) scanned(parts []*region, changes []kv.Change, next kv.Change) {
+	for _, c := range b.listed {
+		b.bytes -= c.Size()
+	}
+	b.listed = union(b.listed, changes)
+	for _, c := range b.listed {
+		b.bytes += c.Size()
+	}
+	b.shrink(parts, next)
+}
+
+// shrink has some regions begin no earlier than a position.
+func (b *backlog) shrink(parts []*region, from kv.Change) {
+	for _, r := range parts {
+		r.from = later(r.from, from)
+	}
+	b.regions = slices.DeleteFunc(b.regions, func(r *region) bool { return r.from.Revision > r.upTo })
+}

@@ -1,0 +1,156 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// This file reads the store for a source, off the loop. A scan turns regions of a backlog into a list of changes, and a
+// fetch turns a page of changes into events.
+
+// Each kind of read has its own workers, so that a feed which is catching up delays none that is current.
+type readKind int
+
+const (
+	smallFetch readKind = iota
+	largeFetch
+	shortScan // of one key, or of less than briefScan of history
+	longScan
+	readKinds
+)
+
+const (
+	jobsPerKind = 2
+	// A page has at most maxPage changes, and is large from largePage. A job takes reads until it has as many, or
+	// scansPerJob short scans, or one long one.
+	maxPage, largePage = 4096, 256
+	scansPerJob        = 64
+	briefScan          = 2 * time.Second
+	// A scan lists up to this fraction of the memory for backlogs.
+	scanShare = 8
+)
+
+// A read is a scan if it has parts, and otherwise a fetch.
+type read struct {
+	sub      *subscription
+	resolved kv.Revision // when it began
+
+	parts   []*region
+	whole   region
+	next    kv.Change
+	changes []kv.Change // the result of a scan, or the page to fetch
+
+	previous bool
+	events   []kv.Event
+	fetched  int // how many of the changes
+
+	done bool // false if its job ran out of room first
+}
+
+// A job is some reads that share a worker, a view of the store and a bound on their results.
+type job struct {
+	reads  []*read
+	weight int
+}
+
+// startRead has a subscription's next changes read, unless the workers for that are all busy.
+func (s *Source) startRead(sub *subscription, resolved kv.Revision) bool {
+	r := &read{sub: sub, resolved: resolved, previous: sub.previous, changes: sub.backlog.page(resolved, largePage)}
+	kind, weight := smallFetch, len(r.changes)
+	switch len(r.changes) {
+	case largePage:
+		kind, weight = largeFetch, maxPage
+	case 0:
+		r.parts, r.whole = sub.backlog.due(resolved)
+		kind, weight = longScan, maxPage
+		if sub.bounds.IsPoint() || clock.Duration(r.whole.upTo-r.whole.from.Revision) < briefScan {
+			kind, weight = shortScan, maxPage/scansPerJob
+		}
+	}
+	if s.filling[kind] == nil {
+		if s.running[kind] == jobsPerKind {
+			return false
+		}
+		s.filling[kind] = new(job)
+		s.running[kind]++
+	}
+	if kind == largeFetch {
+		r.changes = sub.backlog.page(resolved, maxPage)
+	}
+	j := s.filling[kind]
+	sub.read, j.reads = r, append(j.reads, r)
+	if j.weight += weight; j.weight >= maxPage {
+		s.startJob(kind)
+	}
+	return true
+}
+
+func (s *Source) startJobs() {
+	for kind := range readKinds {
+		if s.filling[kind] != nil {
+			s.startJob(kind)
+		}
+	}
+}
+
+func (s *Source) startJob(kind readKind) {
+	j, store, room := s.filling[kind], s.Store, s.Node.Knobs.FeedPageBytes
+	if s.filling[kind] = nil; kind >= shortScan {
+		room = max(s.Node.Knobs.FeedBacklogBytes/scanShare, 1)
+	}
+	s.Effects.Go(func() error { return j.run(store, room) }, func() {
+		s.running[kind]--
+		for _, r := range j.reads { // those that were left out come first next time
+			if !r.done && r.sub.read == r {
+				r.sub.read = nil
+				s.wake(r.sub)
+			}
+		}
+		for _, r := range j.reads {
+			s.finish(r)
+		}
+	})
+}
+
+// run touches no subscription, since the loop goes on using those.
+func (j *job) run(store *mvcc.Store, room int) (err error) {
+	view := store.View()
+	defer view.Close()
+	for i := 0; i < len(j.reads) && room > 0 && err == nil; i++ {
+		r := j.reads[i]
+		if r.done = true; r.parts == nil {
+			r.events, r.fetched, err = view.Events(r.changes, r.previous, room)
+			room -= kv.EventsSize(r.events)
+			continue
+		}
+		r.changes, r.next, err = view.ListChanges(r.whole.keys, r.whole.from, r.whole.upTo, room)
+		for _, c := range r.changes {
+			room -= c.Size()
+		}
+	}
+	return err
+}
+
+// finish takes in a read. Its view was taken at some instant since it began, so it counts only if the keys have not been
+// replaced meanwhile, and their history is still there now.
+func (s *Source) finish(r *read) {
+	sub := r.sub
+	if sub.read != r {
+		return
+	}
+	sub.read = nil
+	if _, intact := s.verify(sub); !intact {
+		return
+	}
+	if r.parts != nil {
+		s.edit(sub, func(b *backlog) { b.scanned(r.parts, r.changes, r.next) })
+	} else {
+		s.edit(sub, func(b *backlog) { b.sent(r.changes[r.fetched-1]) })
+	}
+	if s.report(sub, r.events, r.resolved); sub.waiting() {
+		s.wake(sub)
+	}
+}

@@ -1,0 +1,137 @@
+package feed
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A replica is stale if it has not applied all of its log up to staleAfter ago: it is cut off, or is fed in the
+// background, or its group is down. That is longer than an election, so that one does not move every leg.
+const staleAfter = 1500 * time.Millisecond
+
+// A Replica is what a source reads of one group.
+type Replica interface {
+	State() *group.State
+	Status() replica.Status
+	Leader() plan.NodeID
+	// Closed is as in package replica.
+	Closed(wanted kv.Revision) kv.Revision
+	// Unapplied returns the entries after the state's, in order.
+	Unapplied() []*replica.Entry
+}
+
+// appliedTo returns a revision such that the replica has applied every entry that will ever be stamped at or below it.
+func appliedTo(r Replica, wanted kv.Revision) kv.Revision {
+	closed := r.Closed(wanted)
+	for _, e := range r.Unapplied() {
+		if e.Stamp != 0 { // stamps rise along the log, but a new leader's first entry has none
+			return max(min(closed, e.Stamp-1), r.State().Closed)
+		}
+	}
+	return closed
+}
+
+// belowLocks lowers a revision until no lock on some keys could be resolved into a write at or below it.
+func belowLocks(state *group.State, set keys.Set, revision kv.Revision) kv.Revision {
+	locks := state.Locks()
+	if len(set) == 1 && set[0].IsPoint() {
+		locks = state.LocksAgainst(kv.Footprint{All: set})
+	}
+	for _, lock := range locks {
+		if lock.Revision <= revision && set.Overlaps(lock.Writes()) {
+			revision = lock.Revision - 1
+		}
+	}
+	return revision
+}
+
+// A survey is what a node's replicas can do for a subscription at one instant.
+type survey struct {
+	resolved  kv.Revision // the store has every change that there will ever be up to here, but for the declined keys
+	declined  []keys.Span
+	failure   kv.Failure
+	compacted kv.Revision
+}
+
+func (s *Source) survey(sub *subscription) survey {
+	v := survey{resolved: math.MaxInt64}
+	first, now := sub.backlog.first().Revision, s.Node.Clock.Reading()
+	for _, rest := range sub.keys {
+		for !rest.Empty() {
+			r, part := s.firstPart(rest)
+			if r == nil || !r.Status().InService() || r.State().InDispute(s.Node.Self) || !s.checkHistory(&v, sub, r.State(), part, first) {
+				v.declined = append(v.declined, part)
+			} else {
+				applied := appliedTo(r, now)
+				resolved := belowLocks(r.State(), sub.keys, applied)
+				if resolved <= sub.resolved && s.Node.Clock.Age(applied) > staleAfter {
+					v.declined = append(v.declined, part)
+				} else {
+					v.resolved = min(v.resolved, resolved)
+				}
+			}
+			rest.Start = part.End
+			s.effort++
+		}
+	}
+	return v
+}
+
+// firstPart returns the first keys of a span that are all in one of the node's replicas, or all in none.
+func (s *Source) firstPart(span keys.Span) (Replica, keys.Span) {
+	r := s.ReplicaFrom(span.Start)
+	switch {
+	case r == nil:
+		return nil, span
+	case r.State().Span.Start > span.Start:
+		return nil, keys.Span{Start: span.Start, End: min(span.End, r.State().Span.Start)}
+	}
+	return r, span.Intersect(r.State().Span)
+}
+
+// checkHistory notes in a survey why no replica could go on with some of a subscription's keys, if that is so. It
+// reports false if only this one cannot. first is the earliest revision that may have to be read.
+func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, part keys.Span, first kv.Revision) bool {
+	var start kv.Revision // the feed would have had to start here or later
+	// An event needs the snapshot just below it: a tombstone at the threshold itself may have been collected.
+	if first <= min(state.GCThreshold, state.LastWrite) {
+		if first > state.Compacted && s.Node.Retains(first-1) { // a gap, which a lean snapshot has left
+			return false
+		}
+		start = state.GCThreshold + 1
+	}
+	// What a recovery has lost or rolled back has no events, so whoever follows these keys must read them afresh.
+	for _, loss := range slices.Concat(state.Losses, state.Undone) {
+		if loss.From != 0 && sub.resolved < loss.Resumed && loss.Span.Overlaps(part) {
+			start = max(start, loss.Resumed+1)
+		}
+	}
+	if start != 0 || sub.named && sub.resolved+1 < state.Compacted {
+		v.failure, v.compacted = kv.Compacted, max(v.compacted, start, state.Compacted, state.GCThreshold+1)
+	}
+	return true
+}
+
+// verify acts on a survey of a subscription. It returns the resolved revision, or false if the subscription has
+// ended or has lost some keys.
+func (s *Source) verify(sub *subscription) (resolved kv.Revision, intact bool) {
+	v := s.survey(sub)
+	switch sub.named = false; {
+	case v.failure != 0:
+		s.send(sub, wire.FeedUpdate{Failure: v.failure, Compacted: v.compacted})
+		s.end(sub)
+	case len(v.declined) > 0:
+		s.decline(sub, keys.NewSet(v.declined...))
+	default:
+		return v.resolved, true
+	}
+	return 0, false
+}

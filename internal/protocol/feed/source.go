@@ -1,0 +1,394 @@
+package feed
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+const (
+	// After a poll a source rests for pausePerReplica for each replica that it has looked at, which keeps polls to a few
+	// percent of the loop, and for at least minPause, which gathers events. A poll stops at maxEffort replicas.
+	minPause, pausePerReplica = 2 * time.Millisecond, 8 * time.Microsecond
+	maxEffort                 = 2048
+	// sweepEvery is how often a source looks for replicas whose subscriptions are in trouble, though they may be idle.
+	sweepEvery = 250 * time.Millisecond
+	// A leader with no ceiling closes only what it is asked to, so it is asked once its closings are this old.
+	askToCloseAfter = 500 * time.Millisecond
+)
+
+// SourceConfig is what a source needs of its node.
+type SourceConfig struct {
+	Node      *env.Node
+	Out       *outbox.Outbox
+	Store     *mvcc.Store
+	Directory *directory.Directory
+	// ReplicaFrom returns the first of the source's replicas that ends after a key, or nil.
+	ReplicaFrom func(key string) Replica
+}
+
+// A Source serves legs from some replicas, which must write through its Tap. It is used from one goroutine.
+type Source struct {
+	// Effects is for the host to drain.
+	Effects effect.Queue
+
+	SourceConfig
+
+	sessions []*sourceSession
+	names    sessionNames
+	index    index
+	serial   uint64 // of the last subscription
+	nodes    *btree.FreeListG[kv.Change]
+	bytes    int // of all backlogs
+
+	pending []*subscription // those that the next poll examines
+	rota    []*subscription // all, and some that have ended, in order of progressAt
+	running [readKinds]int
+	filling [readKinds]*job
+
+	effort          int  // the replicas that this poll has looked at
+	deferred        bool // there is reason to poll as soon as the pause is over
+	stirred         bool // some session may have something to send
+	pollAt, sweepAt clock.Instant
+}
+
+type sourceSession struct {
+	session[wire.FeedUpdate]
+	subs map[uint64]*subscription
+}
+
+// A subscription is the source's end of a leg.
+type subscription struct {
+	session  *sourceSession
+	leg      uint64
+	serial   uint64
+	bounds   keys.Span // of the keys that it began with
+	keys     keys.Set  // empty once it has ended
+	previous bool
+	named    bool // see wire.FeedOrder; only until the first survey
+
+	resolved kv.Revision // as the subscriber has been told
+	backlog  backlog
+	read     *read // under way, if any
+
+	credit      bool // it may send events
+	want        kv.Revision
+	progressDue bool
+	progressAt  clock.Instant
+	pending     bool
+}
+
+func (sub *subscription) ended() bool { return len(sub.keys) == 0 }
+
+// NewSource returns a source with no subscriptions.
+func NewSource(config SourceConfig) *Source {
+	return &Source{SourceConfig: config, nodes: btree.NewFreeListG[kv.Change](256)}
+}
+
+// Tap returns the store as the replicas must write to it, so that subscriptions learn of their changes.
+func (s *Source) Tap() kv.Writer { return &tap{s.Store, s} }
+
+type tap struct {
+	*mvcc.Store
+	source *Source
+}
+
+func (t *tap) Put(r kv.Record) error {
+	if !t.source.index.empty() {
+		t.source.noteKey(kv.Change{Revision: r.Modified, Key: r.Key})
+	}
+	return t.Store.Put(r)
+}
+
+func (t *tap) Delete(span keys.Span, rev kv.Revision) error {
+	switch {
+	case t.source.index.empty():
+	case span.IsPoint():
+		t.source.noteKey(kv.Change{Revision: rev, Key: span.Start})
+	default:
+		t.source.noteSpan(span, rev)
+	}
+	return t.Store.Delete(span, rev)
+}
+
+func (s *Source) noteKey(c kv.Change) {
+	s.index.containing(c.Key, func(sub *subscription) {
+		if sub.keys.Contains(c.Key) {
+			s.edit(sub, func(b *backlog) { b.note(c, s.nodes) })
+			s.wake(sub)
+		}
+	})
+}
+
+func (s *Source) noteSpan(span keys.Span, rev kv.Revision) {
+	for _, sub := range s.index.overlapping(span) {
+		if sub.backlog.noteRegion(sub.keys.Within(span), rev, rev); len(sub.backlog.regions) > maxRegions {
+			s.collapse(sub)
+		}
+		s.wake(sub)
+	}
+}
+
+// edit changes a backlog, and keeps count of its memory.
+func (s *Source) edit(sub *subscription, change func(*backlog)) {
+	before := sub.backlog.bytes
+	change(&sub.backlog)
+	s.bytes += sub.backlog.bytes - before
+}
+
+func (s *Source) collapse(sub *subscription) { s.edit(sub, func(b *backlog) { b.collapse(sub.keys) }) }
+
+// shed collapses the largest backlogs until half of their memory is free.
+func (s *Source) shed() {
+	subs := slices.DeleteFunc(slices.Clone(s.rota), func(sub *subscription) bool { return sub.backlog.bytes == 0 })
+	slices.SortStableFunc(subs, func(a, b *subscription) int { return b.backlog.bytes - a.backlog.bytes })
+	for i := 0; s.bytes > s.Node.Knobs.FeedBacklogBytes/2; i++ {
+		s.collapse(subs[i])
+	}
+}
+
+func (s *Source) wake(sub *subscription) {
+	if !sub.pending {
+		sub.pending, s.pending = true, append(s.pending, sub)
+	}
+}
+
+// Receive takes in a subscriber's message.
+func (s *Source) Receive(from plan.NodeID, m *wire.FeedOrders) {
+	s.stirred = true
+	i := slices.IndexFunc(s.sessions, func(c *sourceSession) bool { return c.peer == from && c.header.Subscriber == m.Subscriber })
+	if i < 0 && m.Seq == 1 && m.Source == 0 {
+		s.endSessions(func(c *sourceSession) bool { return c.peer == from })
+		c := &sourceSession{subs: make(map[uint64]*subscription)}
+		c.peer, c.header = from, wire.FeedHeader{Subscriber: m.Subscriber, Source: s.names.next(s.Node)}
+		i, s.sessions = len(s.sessions), append(s.sessions, c)
+	}
+	if i < 0 {
+		s.Out.Send(from, wire.Client, &wire.FeedUpdates{FeedHeader: wire.FeedHeader{Subscriber: m.Subscriber}})
+	} else if c := s.sessions[i]; c.accept(m.FeedHeader, s.Node.Clock.Now()) {
+		for j := range m.Orders {
+			s.obey(c, &m.Orders[j])
+		}
+	}
+}
+
+func (s *Source) obey(c *sourceSession, order *wire.FeedOrder) {
+	if len(order.Keys) > 0 {
+		s.open(c, order)
+	}
+	switch sub := c.subs[order.Leg]; {
+	case sub == nil:
+	case order.Close:
+		s.end(sub)
+	default:
+		sub.credit, sub.want = sub.credit || order.More, max(sub.want, order.Want)
+		if sub.waiting() {
+			s.wake(sub)
+		}
+	}
+}
+
+// waiting reports whether the subscription will have something to send once its resolved revision has risen enough.
+func (sub *subscription) waiting() bool {
+	return sub.credit && sub.backlog.first() != never || sub.resolved < sub.want
+}
+
+// open starts a subscription. What the replicas have written so far must be found by a scan, and the tap sees the rest.
+func (s *Source) open(c *sourceSession, order *wire.FeedOrder) {
+	s.serial++
+	sub := &subscription{
+		session: c, leg: order.Leg, serial: s.serial, bounds: order.Keys.Bounds(), keys: order.Keys,
+		previous: order.Previous, named: order.Named, resolved: order.After, credit: true,
+		backlog: backlog{next: kv.Change{Revision: order.After + 1}}, progressAt: s.Node.Clock.Now().Add(progressEvery),
+	}
+	c.subs[sub.leg], s.rota = sub, append(s.rota, sub)
+	s.index.add(sub)
+	s.wake(sub)
+	var written, absent []keys.Span
+	var lastWrite kv.Revision
+	for _, rest := range sub.keys {
+		for !rest.Empty() {
+			r, part := s.firstPart(rest)
+			if r == nil {
+				absent = append(absent, part) // a snapshot could bring them before the next survey
+			} else if r.State().LastWrite > order.After {
+				written, lastWrite = append(written, part), max(lastWrite, r.State().LastWrite)
+			}
+			rest.Start = part.End
+		}
+	}
+	if len(absent) > 0 {
+		s.decline(sub, keys.NewSet(absent...))
+	}
+	if len(written) > 0 {
+		sub.backlog.noteRegion(keys.NewSet(written...), order.After+1, lastWrite)
+	}
+}
+
+// Removed must be called when the store's keys in a span may change other than through the tap: when their replica is
+// removed, or replaced by a snapshot or a recovery.
+func (s *Source) Removed(span keys.Span) {
+	for _, sub := range s.index.overlapping(span) {
+		s.decline(sub, sub.keys.Within(span))
+	}
+}
+
+// decline takes some keys out of a subscription, and tells its subscriber.
+func (s *Source) decline(sub *subscription, declined keys.Set) {
+	update := wire.FeedUpdate{Declined: declined}
+	for _, span := range declined {
+		update.Groups = append(update.Groups, s.Directory.Within(span, s.Node.Knobs.MaxDescriptors-len(update.Groups))...)
+	}
+	s.send(sub, update)
+	if rest := sub.keys.Without(declined); len(rest) == 0 {
+		s.end(sub)
+	} else {
+		sub.keys, sub.read = rest, nil
+		s.collapse(sub)
+		s.wake(sub)
+	}
+}
+
+func (s *Source) send(sub *subscription, update wire.FeedUpdate) {
+	update.Leg, s.stirred = sub.leg, true
+	sub.session.push(update)
+}
+
+func (s *Source) end(sub *subscription) {
+	s.index.remove(sub)
+	delete(sub.session.subs, sub.leg)
+	s.edit(sub, func(b *backlog) { *b = backlog{} })
+	sub.keys, sub.read, sub.session = nil, nil, nil
+}
+
+func (s *Source) endSessions(over func(*sourceSession) bool) {
+	s.sessions = slices.DeleteFunc(s.sessions, func(c *sourceSession) bool {
+		if !over(c) {
+			return false
+		}
+		for _, leg := range slices.Sorted(maps.Keys(c.subs)) {
+			s.end(c.subs[leg])
+		}
+		return true
+	})
+}
+
+// Flush must end each iteration, since closings, entries and the clock can all raise a resolved revision.
+func (s *Source) Flush() {
+	if s.deferred = len(s.pending) > 0; s.deferred && s.Node.Clock.Now() >= s.pollAt {
+		s.poll()
+	}
+	if s.bytes > s.Node.Knobs.FeedBacklogBytes {
+		s.shed()
+	}
+	if !s.stirred {
+		return
+	}
+	s.stirred = false
+	for _, c := range s.sessions {
+		c.transmit(s.Node, s.Out, false, func(h wire.FeedHeader, updates []wire.FeedUpdate) wire.Message {
+			return &wire.FeedUpdates{FeedHeader: h, Updates: updates}
+		})
+	}
+}
+
+// Due returns when the source wants an iteration, or zero if the next tick will do.
+func (s *Source) Due() clock.Instant {
+	if s.deferred {
+		return s.pollAt
+	}
+	return 0
+}
+
+// poll examines the subscriptions that are pending, in turn.
+func (s *Source) poll() {
+	left := len(s.pending)
+	for s.effort = 0; left > 0 && s.effort < maxEffort; left-- {
+		sub := s.pending[0]
+		s.pending[0], s.pending, sub.pending = nil, s.pending[1:], false
+		if !sub.ended() && sub.read == nil && s.examine(sub) {
+			s.wake(sub)
+		}
+	}
+	s.startJobs()
+	s.deferred = left > 0
+	s.pollAt = s.Node.Clock.Now().Add(max(minPause, time.Duration(min(s.effort, maxEffort))*pausePerReplica))
+}
+
+// examine starts a subscription's next read, or tells of its progress. It reports whether it should stay pending.
+func (s *Source) examine(sub *subscription) bool {
+	if sub.session.bytes > 2*s.Node.Knobs.FeedPageBytes {
+		s.effort++
+		return true
+	}
+	resolved, intact := s.verify(sub)
+	if !intact {
+		return false
+	}
+	if sub.credit && sub.backlog.first().Revision <= resolved {
+		return !s.startRead(sub, resolved)
+	}
+	s.report(sub, nil, resolved)
+	return sub.waiting() && sub.backlog.first().Revision > resolved
+}
+
+// report sends some events, which have left the backlog. With none, it sends the progress if that is wanted.
+func (s *Source) report(sub *subscription, events []kv.Event, resolved kv.Revision) {
+	resolved = max(sub.resolved, min(resolved, sub.backlog.first().Revision-1))
+	if len(events) > 0 || resolved > sub.resolved && (sub.progressDue || sub.resolved < sub.want) {
+		sub.resolved, sub.progressDue, sub.credit = resolved, false, sub.credit && len(events) == 0
+		s.send(sub, wire.FeedUpdate{Events: events, Resolved: resolved})
+	}
+}
+
+// Tick drives the timers.
+func (s *Source) Tick() {
+	now := s.Node.Clock.Now()
+	s.endSessions(func(c *sourceSession) bool { return now.Sub(c.heardAt) > subscriberTimeout })
+	s.stirred = len(s.sessions) > 0
+	for n := 0; n < maxEffort/2 && len(s.rota) > 0 && s.rota[0].progressAt <= now; {
+		sub := s.rota[0]
+		if s.rota[0], s.rota = nil, s.rota[1:]; !sub.ended() {
+			sub.progressDue, sub.progressAt, s.rota = true, now.Add(progressEvery), append(s.rota, sub)
+			s.wake(sub)
+			n++
+		}
+	}
+	if !s.index.empty() && now >= s.sweepAt {
+		s.sweepAt = now.Add(sweepEvery)
+		for r := s.ReplicaFrom(""); r != nil; r = s.ReplicaFrom(r.State().Span.End) {
+			s.sweep(r)
+		}
+	}
+}
+
+// sweep wakes the subscriptions of a replica that cannot serve them. They would otherwise take its silence for idleness.
+func (s *Source) sweep(r Replica) {
+	now, span := s.Node.Clock.Reading(), r.State().Span
+	age := s.Node.Clock.Age(appliedTo(r, now))
+	if age < askToCloseAfter {
+		return
+	}
+	subs := s.index.overlapping(span)
+	if leader := r.Leader(); len(subs) > 0 && leader != 0 && s.Node.Clock.Age(r.Closed(now)) >= askToCloseAfter {
+		query := &wire.StatusQuery{Keys: keys.Set{keys.Point(span.Start)}, At: now}
+		s.Out.Send(leader, wire.Client, &wire.Request{Origin: s.Node.Self, Body: query}) // nobody waits for the reply
+	}
+	for i := 0; i < len(subs) && age > staleAfter; i++ {
+		subs[i].progressDue = true
+		s.wake(subs[i])
+	}
+}

@@ -1,0 +1,59 @@
+package host
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
+)
+
+// feeds is the node's two ends of the feeds of changes. They meet only by messages, even within one node.
+type feeds struct {
+	source     *feed.Source
+	subscriber *feed.Subscriber
+}
+
+func (h *Host) newFeeds() feeds {
+	n := &h.node
+	source := feed.NewSource(feed.SourceConfig{
+		Node: &n.View, Out: n.Out, Store: h.store, Directory: &h.router.Directory,
+		ReplicaFrom: func(key string) feed.Replica {
+			if from := h.replicas.From(key); len(from) > 0 {
+				return flatReplica{from[0].replica}
+			}
+			return nil
+		},
+	})
+	return feeds{source, feed.NewSubscriber(&n.View, n.Out, h.router)}
+}
+
+// Feeds returns the node's subscriber, for use between Advance and Flush, and by the consumers of its batches.
+func (h *Host) Feeds() *feed.Subscriber { return h.feeds.subscriber }
+
+func (f feeds) tick() {
+	f.source.Tick()
+	f.subscriber.Tick()
+}
+
+// flushFeeds ends the feeds' iteration, and reports whether they need another at once.
+func (h *Host) flushFeeds() bool {
+	if !h.heartbeater.Active() {
+		return false
+	}
+	before := h.node.Out.Local()
+	h.feeds.source.Flush()
+	h.node.perform(&h.feeds.source.Effects)
+	h.feeds.subscriber.Flush()
+	for _, delivery := range h.feeds.subscriber.TakeDeliveries() {
+		delivery.Make()
+	}
+	return h.node.Out.Local() > before
+}
+
+// feedsDue returns the earlier of an instant and that by which the feeds want an iteration. Zero stands for never.
+func (h *Host) feedsDue(due clock.Instant) clock.Instant {
+	for _, at := range [...]clock.Instant{h.feeds.source.Due(), h.feeds.subscriber.Due()} {
+		if at != 0 && (due == 0 || at < due) && h.heartbeater.Active() {
+			due = at
+		}
+	}
+	return due
+}
