@@ -33,6 +33,10 @@ func screen(request any, encoded []byte) error {
 			return rpctypes.ErrGRPCTooManyOps
 		}
 	case *pb.RangeRequest, *pb.PutRequest, *pb.DeleteRangeRequest:
+	case *pb.WatchRequest:
+		if len(encoded) > 2*keys.MaxBytes+maxOtherBytes {
+			return rpctypes.ErrGRPCRequestTooLarge
+		}
 	default:
 		if len(encoded) > maxOtherBytes {
 			return rpctypes.ErrGRPCRequestTooLarge

@@ -23,6 +23,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
+	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
 )
 
 // A Backend is the store. Its methods are called concurrently, and return when ctx ends.
@@ -67,6 +68,9 @@ type Options struct {
 	Refused func(admission.Reason)
 	// Requested, if not nil, is given the context of each request as soon as its headers have been read.
 	Requested func(context.Context)
+	// Watches, if not nil, serves the Watch service. That needs Serving, which is Status.Serving without any wait.
+	Watches *watch.Hub
+	Serving func() bool
 }
 
 func (o Options) count(reason admission.Reason) {
@@ -149,7 +153,9 @@ func register(server gated, s service) {
 		&maintenanceService{service: s})
 	server.RegisterService(only(pb.Cluster_ServiceDesc, noMembership, "MemberList"),
 		&clusterService{service: s})
-	server.RegisterService(only(pb.Watch_ServiceDesc, noWatch), nil)
+	if s.opts.Watches != nil {
+		pb.RegisterWatchServer(server, &watchService{service: s})
+	}
 	server.RegisterService(only(pb.Lease_ServiceDesc, noLease), nil)
 	server.RegisterService(only(pb.Auth_ServiceDesc, noAuth), nil)
 	healthpb.RegisterHealthServer(server, &healthService{service: s})

@@ -143,8 +143,6 @@ func TestMissingServicesSaySo(t *testing.T) {
 			t.Errorf("got %v, want Unimplemented: %s", err, message)
 		}
 	}
-	response := <-client.Watch(ctx, "a")
-	expect(noWatch, response.Err())
 	_, err := client.Grant(ctx, 10)
 	expect(noLease, err)
 	_, err = client.KeepAliveOnce(ctx, 1)

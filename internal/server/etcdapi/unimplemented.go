@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	noWatch       = "Watch is not supported: poll with Range instead"
 	noLease       = "Lease is not supported: put keys without a lease, and delete them yourself"
 	noAuth        = "Auth is not supported: connect without a user name"
 	noMembership  = "members cannot be changed through etcd's API: use the shapeshift command"

@@ -375,6 +375,9 @@ func (p *passage) end() {
 	}
 	a := &p.conn.account
 	a.mu.Lock()
+	if p.refusal == nil { // another goroutine may still be receiving, and must count nothing more
+		p.refusal = context.Canceled
+	}
 	p.drop()
 	p.leave()
 	a.settle()

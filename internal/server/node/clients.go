@@ -27,6 +27,7 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *g
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
 		Memory: l.answers, Refused: running.CountRefusal,
+		Watches: l.watches.Load(), Serving: func() bool { return l.ready() == nil },
 	}
 	settings := []grpc.ServerOption{grpc.ConnectionTimeout(handshakeTimeout)}
 	limit := socket.Limit

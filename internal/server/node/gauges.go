@@ -57,6 +57,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.loss(l.peers, running.Membership())
 	s.store(l.store.Metrics())
 	s.versions(l.peers.Versions(), running.Membership().Version)
+	s.watches(l.watches.Load())
 }
 
 type scrape chan<- prometheus.Metric

@@ -1,0 +1,252 @@
+package etcdapi
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
+	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
+)
+
+const (
+	// notifyEvery is how often a quiet watch with progress_notify gets a notice. etcd's ten minutes would be longer than
+	// history is retained, and so of no use for resuming.
+	notifyEvery = 5 * time.Second
+	// A stream that requires a leader is ended once the node has not been serving at leaderChecks checks in a row.
+	leaderCheckEvery, leaderChecks = time.Second, 3
+)
+
+// etcd's reasons for not creating a watch.
+var (
+	errEmptyWatch     = errors.New("mvcc: watcher range is empty")
+	errDuplicateWatch = errors.New("mvcc: duplicate watch ID provided on the WatchStream")
+)
+
+// Clients resume their watches after this, as after any error that is Unavailable.
+var errWatchMemory = status.Error(codes.Unavailable, "shapeshift: too many answers are waiting for their clients to read them")
+
+type watchService struct {
+	service
+	pb.UnimplementedWatchServer
+}
+
+// A watchCall is one stream of the Watch service. Only its handler's goroutine sends, so responses keep their order.
+type watchCall struct {
+	*service
+	grpc    pb.Watch_WatchServer
+	watches *watch.Stream
+}
+
+// Watch serves a stream until its client leaves. That may close its own half first.
+func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
+	ctx := stream.Context()
+	var checkLeader <-chan time.Time
+	if slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader) {
+		if checkLeader = time.Tick(leaderCheckEvery); !s.opts.Serving() {
+			return rpctypes.ErrGRPCNoLeader
+		}
+	}
+	c := watchCall{&s.service, stream, s.opts.Watches.NewStream()}
+	defer c.watches.Close()
+	requests, broken := make(chan *pb.WatchRequest), make(chan error, 1)
+	go c.receive(requests, broken)
+
+	var err error
+	for notify, leaderless := time.Tick(notifyEvery), 0; err == nil; {
+		select {
+		case request := <-requests:
+			err = c.obey(request)
+		case <-c.watches.Ready():
+			err = c.sendNext()
+		case <-notify:
+			c.watches.Notify()
+		case <-checkLeader:
+			if leaderless++; s.opts.Serving() {
+				leaderless = 0
+			} else if leaderless == leaderChecks {
+				err = rpctypes.ErrGRPCNoLeader
+			}
+		case err = <-broken:
+		case <-s.opts.Watches.Done():
+			err = rpctypes.ErrGRPCStopped
+		case <-ctx.Done():
+			err = readError(ctx.Err())
+		}
+	}
+	return err
+}
+
+func (c watchCall) receive(requests chan<- *pb.WatchRequest, broken chan<- error) {
+	for {
+		request, err := c.grpc.Recv()
+		if err != nil {
+			if !errors.Is(err, io.EOF) {
+				broken <- err
+			}
+			return
+		}
+		select {
+		case requests <- request:
+		case <-c.grpc.Context().Done():
+			return
+		}
+	}
+}
+
+// obey ignores a request that it does not know, and the cancellation of a watch that does not exist, as etcd does.
+func (c watchCall) obey(request *pb.WatchRequest) error {
+	switch cancel := request.GetCancelRequest(); {
+	case request.GetCreateRequest() != nil:
+		return c.create(request.GetCreateRequest())
+	case cancel != nil:
+		if revision, found := c.watches.Cancel(cancel.WatchId); found {
+			return c.grpc.Send(&pb.WatchResponse{Header: c.header(revision), WatchId: cancel.WatchId, Canceled: true})
+		}
+	case request.GetProgressRequest() != nil:
+		if err := c.watches.RequestProgress(c.grpc.Context()); err != nil {
+			return rpctypes.ErrGRPCStopped
+		}
+	}
+	return nil
+}
+
+func (c watchCall) create(r *pb.WatchCreateRequest) error {
+	present, err := c.watches.Present(c.grpc.Context())
+	if err != nil {
+		return rpctypes.ErrGRPCStopped
+	}
+	response := &pb.WatchResponse{Header: c.header(present), Created: true}
+	request, err := watchOf(r)
+	if err == nil {
+		response.WatchId, err = c.watches.Create(request, present)
+	}
+	switch {
+	case errors.Is(err, watch.ErrDuplicateID):
+		err = errDuplicateWatch
+	case errors.Is(err, watch.ErrTooMany):
+		err = rpctypes.ErrTooManyRequests
+	}
+	if err != nil {
+		response.WatchId, response.Canceled, response.CancelReason = watch.All, true, err.Error()
+	}
+	return c.grpc.Send(response)
+}
+
+func watchOf(r *pb.WatchCreateRequest) (watch.Request, error) {
+	key := r.Key
+	if len(key) == 0 {
+		key = []byte{0}
+	}
+	request := watch.Request{
+		ID: r.WatchId, Span: spanOf(key, r.RangeEnd), Start: kv.Revision(r.StartRevision), Previous: r.PrevKv, Notify: r.ProgressNotify,
+		Fragments: r.Fragment,
+		NoPuts:    slices.Contains(r.Filters, pb.WatchCreateRequest_NOPUT),
+		NoDeletes: slices.Contains(r.Filters, pb.WatchCreateRequest_NODELETE),
+	}
+	switch {
+	case r.StartRevision < 0:
+		return request, rpctypes.ErrCompacted
+	case request.Span.Empty() && bytes.Compare(key, r.RangeEnd) < 0:
+		return request, errKeyTooLong
+	case request.Span.Empty():
+		return request, errEmptyWatch
+	case r.WatchId == watch.All: // its notices would be taken for those of the whole stream
+		return request, errDuplicateWatch
+	}
+	return request, nil
+}
+
+// sendNext sends a response if one is due. If there is no memory for it, it waits for that, holding nothing meanwhile.
+func (c watchCall) sendNext() error {
+	var allocation *memory.Allocation
+	ctx, lacking := c.grpc.Context(), 0
+	r, found := c.watches.Next(func(bytes int) (fits bool) {
+		if bytes <= triflingBytes {
+			return true
+		}
+		if allocation, fits = c.opts.Memory.Charge(ctx, min(bytes, c.opts.Memory.Largest())); !fits {
+			lacking = min(bytes, c.opts.Memory.Largest())
+		}
+		return fits
+	})
+	switch {
+	case lacking > 0:
+		room, err := c.opts.Memory.Reserve(ctx, lacking)
+		if room.Release(); err != nil {
+			return errWatchMemory
+		}
+		return nil
+	case !found:
+		return nil
+	case len(r.Events) > 0:
+		return c.sendEvents(&r, allocation)
+	}
+	response := &pb.WatchResponse{Header: c.header(r.Revision), WatchId: r.ID, Canceled: r.Err != nil}
+	if errors.Is(r.Err, kv.ErrCompacted) {
+		response.CompactRevision = int64(r.Compacted)
+	} else if r.Err != nil {
+		response.CancelReason = status.Convert(readError(r.Err)).Message()
+	}
+	return c.grpc.Send(response)
+}
+
+// sendEvents sends a response's events, in fragments if they are large and the watch allows that. It takes over their allocation.
+func (c watchCall) sendEvents(r *watch.Response, allocation *memory.Allocation) error {
+	allocation.Ready(r.Bytes)
+	for rest := r.Events; ; {
+		n := len(rest)
+		if r.Fragments {
+			n = fragmentOf(rest, c.opts.maxRequestBytes())
+		}
+		response := &pb.WatchResponse{Header: c.header(r.Revision), WatchId: r.ID, Events: eventsOf(rest[:n]), Fragment: n < len(rest)}
+		if rest = rest[n:]; len(rest) == 0 {
+			allocation.Attach(response)
+			return c.grpc.Send(response)
+		}
+		if err := c.grpc.Send(response); err != nil {
+			allocation.Release()
+			return err
+		}
+	}
+}
+
+// fragmentOf returns how many events fit in size bytes, and at least one.
+func fragmentOf(events []kv.Event, size int) int {
+	for n := range events {
+		if size -= events[n].Size(); size < 0 {
+			return max(n, 1)
+		}
+	}
+	return len(events)
+}
+
+func eventsOf(events []kv.Event) []*mvccpb.Event {
+	all := make([]struct {
+		event mvccpb.Event
+		value mvccpb.KeyValue
+	}, len(events))
+	pointers := make([]*mvccpb.Event, len(events))
+	for i := range events {
+		from, to, key := &events[i], &all[i].event, []byte(keys.Bare(events[i].Key))
+		if to.Kv = setKeyValue(&all[i].value, key, &from.Record); from.Deleted() {
+			to.Type = mvccpb.Event_DELETE
+		}
+		if from.Previous != nil {
+			to.PrevKv = setKeyValue(new(mvccpb.KeyValue), key, from.Previous)
+		}
+		pointers[i] = to
+	}
+	return pointers
+}

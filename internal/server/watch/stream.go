@@ -1,0 +1,348 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+const (
+	// responseBytes bounds the events of a response, unless they are all of one revision.
+	responseBytes = 1 << 20
+	// A watch counts for bytesPerWatch and its keys: about what it takes at the hub, the subscriber and the source, if it
+	// shares nothing. maxWatchBytes bounds a node's watches, and one stream may have half of it.
+	bytesPerWatch, maxWatchBytes = 2 << 10, 512 << 20
+)
+
+// All is the ID of a progress notice that is for every watch of its stream.
+const All = -1
+
+// The reasons for which a watch is not created.
+var (
+	ErrDuplicateID = errors.New("the stream has a watch with that ID")
+	ErrTooMany     = errors.New("too many watches")
+)
+
+// A Request describes a watch.
+type Request struct {
+	ID       int64       // zero to have one chosen; not All
+	Span     keys.Span   // not empty
+	Start    kv.Revision // the first revision wanted, or zero for those after the present
+	Previous bool        // events come with the versions that they replaced
+	Notify   bool        // see Stream.Notify
+
+	NoPuts, NoDeletes bool
+	Fragments         bool // its client takes a response in several messages; the hub only passes this on
+}
+
+// A Response is a watch's next events, or its end if it has Err, or else a progress notice.
+type Response struct {
+	Request // with the watch's ID
+	// The watch has now had every event up to Revision, and none above, so it can be resumed just after.
+	Revision kv.Revision
+	Events   []kv.Event // whole revisions, in order; they must not be modified
+	Bytes    int        // their size
+
+	Err       error
+	Compacted kv.Revision // see feed.Batch
+}
+
+// A Stream is the watches whose responses go down one ordered channel. It is used from one goroutine.
+type Stream struct {
+	hub     *Hub
+	wake    chan struct{}
+	watches map[int64]*watch
+	nextID  int64
+	bytes   int      // that its watches count for
+	ready   []*watch // those that may have a response, in turn
+
+	// A request for progress is answered once no watch lags behind target. One that came meanwhile is for nextTarget.
+	target, nextTarget kv.Revision
+	lagging            int
+}
+
+type watch struct {
+	Request
+	stream *Stream // nil once it has ended
+	topic  *topic
+
+	createdAt kv.Revision // the present then
+	start     kv.Revision // its first cursor
+	cursor    kv.Revision // it has had every event up to here
+	told      kv.Revision // its client would resume after this; at most cursor
+
+	ready, unread bool
+	lagging       bool
+	active        bool // it has had events since the last Notify
+	noticeDue     bool
+}
+
+// NewStream returns a stream with no watches, which must be closed.
+func (h *Hub) NewStream() *Stream {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stats.Streams++
+	return &Stream{hub: h, wake: make(chan struct{}, 1), watches: make(map[int64]*watch)}
+}
+
+// Close ends all the stream's watches.
+func (s *Stream) Close() {
+	for id := range s.watches { // one at a time, so that other streams get the lock
+		s.Cancel(id)
+	}
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	s.hub.stats.Streams--
+}
+
+// Ready receives when Next may have a response.
+func (s *Stream) Ready() <-chan struct{} { return s.wake }
+
+// Present returns the revision after which a watch would start now.
+func (s *Stream) Present(ctx context.Context) (kv.Revision, error) {
+	present, _, err := s.hub.now(ctx)
+	return present, err
+}
+
+// Create adds a watch, and returns its ID. present is what Present has returned since the request arrived.
+func (s *Stream) Create(r Request, present kv.Revision) (int64, error) {
+	h := s.hub
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case r.ID != 0 && s.watches[r.ID] != nil:
+		return 0, ErrDuplicateID
+	case h.watchBytes+s.bytes+2*r.size() > maxWatchBytes: // a stream never has more than is left for the others
+		return 0, ErrTooMany
+	case r.ID == 0:
+		for s.watches[s.nextID] != nil {
+			s.nextID++
+		}
+		r.ID = s.nextID
+		s.nextID++
+	}
+	w := &watch{Request: r, stream: s, createdAt: present, start: present}
+	if r.Start != 0 {
+		w.start = r.Start - 1
+	}
+	w.cursor, w.told, s.watches[r.ID] = w.start, w.start, w
+	s.bytes, h.watchBytes = s.bytes+r.size(), h.watchBytes+r.size()
+	h.stats.Watches++
+	h.attach(w)
+	s.setLagging(w, w.cursor < s.target)
+	return r.ID, nil
+}
+
+func (r *Request) size() int { return bytesPerWatch + 2*(len(r.Span.Start)+len(r.Span.End)) }
+
+// Cancel ends a watch. It returns the revision up to which that has had its events, or false if there is no such watch.
+func (s *Stream) Cancel(id int64) (kv.Revision, bool) {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	w := s.watches[id]
+	if w == nil {
+		return 0, false
+	}
+	s.end(w)
+	return w.cursor, true
+}
+
+// RequestProgress has a notice sent for all the watches, once they have had every event up to the node's clock. It
+// does nothing if there are none, or if one starts well in the future.
+func (s *Stream) RequestProgress(ctx context.Context) error {
+	_, reading, err := s.hub.now(ctx)
+	if err != nil {
+		return err
+	}
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	if s.nextTarget = reading; s.target == 0 {
+		s.pursue()
+	}
+	return nil
+}
+
+// Notify has a notice sent for each watch that wants them, and has had no events since the last call.
+func (s *Stream) Notify() {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	for _, w := range s.watches {
+		if w.Notify && !w.active && w.topic.answered && w.topic.resolved >= w.cursor {
+			w.noticeDue = true
+			w.markReady()
+		}
+		w.active = false
+	}
+}
+
+// Next returns a response, if one is due. Watches take turns. Before it takes any events it asks admit whether there is
+// room for so many bytes, which must not block. If there is not, it leaves them where they are.
+func (s *Stream) Next(admit func(bytes int) bool) (response Response, found bool) {
+	const mostVisited = 256 // before the other streams get the lock
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	if s.target != 0 && s.lagging == 0 {
+		response, found = s.answerProgress()
+	}
+	for visited, refused := 0, false; !found && !refused && len(s.ready) > 0 && visited < mostVisited; visited++ {
+		w := s.ready[0]
+		if s.ready[0], s.ready, w.ready = nil, s.ready[1:], false; w.stream != nil {
+			response, found = s.serve(w, func(bytes int) bool {
+				refused = !admit(bytes)
+				return !refused
+			})
+		}
+	}
+	if len(s.ready) > 0 || s.target != 0 && s.lagging == 0 {
+		signal(s.wake)
+	}
+	return response, found
+}
+
+// The rest of this file needs the hub's lock.
+
+func (w *watch) markReady() {
+	if s := w.stream; !w.ready {
+		w.ready, s.ready = true, append(s.ready, w)
+		signal(s.wake)
+	}
+}
+
+func (w *watch) markUnread() {
+	if w.markReady(); !w.unread {
+		w.unread = true
+		w.topic.unread++
+	}
+}
+
+func (s *Stream) end(w *watch) {
+	h := s.hub
+	h.detach(w)
+	s.setLagging(w, false)
+	delete(s.watches, w.ID)
+	s.bytes, h.watchBytes = s.bytes-w.size(), h.watchBytes-w.size()
+	h.stats.Watches--
+	w.stream, w.topic = nil, nil
+}
+
+// serve moves a watch's cursor as far as one response allows.
+func (s *Stream) serve(w *watch, admit func(bytes int) bool) (Response, bool) {
+	h, r := s.hub, Response{Request: w.Request, Revision: w.cursor}
+	if lead := w.topic.subject.lead; w.cursor < w.topic.from || w.topic != lead && w.topic.answered && lead.serves(w.cursor) {
+		h.detach(w)
+		h.attach(w)
+	}
+	t := w.topic
+	unread := t.after(w.cursor)
+	if len(unread) == 0 && t.err != nil {
+		r.Err, r.Compacted = t.err, t.compacted
+		s.end(w)
+		return r, true
+	}
+	taken := wholeRevisions(unread)
+	r.Events = w.filter(taken)
+	if r.Bytes = kv.EventsSize(r.Events); r.Bytes > 0 && !admit(r.Bytes) {
+		w.markReady()
+		return r, false
+	}
+	if len(taken) < len(unread) {
+		w.cursor = taken[len(taken)-1].Modified
+		w.markReady()
+	} else {
+		w.cursor = max(w.cursor, t.resolved)
+		h.markRead(w)
+		h.ask(t, s.target)
+	}
+	s.setLagging(w, w.cursor < s.target)
+
+	switch {
+	case len(r.Events) > 0:
+		r.Revision, w.active = r.Events[len(r.Events)-1].Modified, true
+		if h.stats.Events += int64(len(r.Events)); w.noticeDue {
+			w.markReady()
+		}
+	case w.noticeDue:
+		r.Revision, w.noticeDue = w.cursor, false
+	default:
+		return r, false
+	}
+	w.told = r.Revision
+	return r, true
+}
+
+// wholeRevisions returns the first revision of some events, and as many more as fit in a response.
+func wholeRevisions(events []kv.Event) []kv.Event {
+	end, bytes := 0, 0
+	for i := range events {
+		if bytes += events[i].Size(); bytes > responseBytes && end > 0 {
+			break
+		}
+		if i+1 == len(events) || events[i+1].Modified != events[i].Modified {
+			end = i + 1
+		}
+	}
+	return events[:end]
+}
+
+func (r *Request) filter(events []kv.Event) []kv.Event {
+	if !r.NoPuts && !r.NoDeletes {
+		return events
+	}
+	return slices.DeleteFunc(slices.Clone(events), func(e kv.Event) bool {
+		return e.Deleted() && r.NoDeletes || !e.Deleted() && r.NoPuts
+	})
+}
+
+func (s *Stream) setLagging(w *watch, lagging bool) {
+	switch {
+	case lagging && !w.lagging:
+		s.lagging++
+	case !lagging && w.lagging:
+		if s.lagging--; s.lagging == 0 {
+			signal(s.wake)
+		}
+	}
+	w.lagging = lagging
+}
+
+// pursue starts on the next request for progress, if there is one.
+func (s *Stream) pursue() {
+	asked := s.nextTarget
+	s.target, s.nextTarget = asked, 0
+	for _, w := range s.watches {
+		s.target = max(s.target, w.told)
+	}
+	if asked == 0 || !within(asked, s.target, currentWithin) {
+		s.target = 0
+		return
+	}
+	for _, w := range s.watches {
+		s.setLagging(w, w.cursor < s.target)
+		w.markReady()
+	}
+	signal(s.wake)
+}
+
+// answerProgress answers a request for progress. A client resumes after the last revision that it was told, so a notice
+// for all the watches must be above no cursor, and below nothing that any has been told. If there is no such revision,
+// each gets its own.
+func (s *Stream) answerProgress() (r Response, found bool) {
+	reached, told := kv.Revision(math.MaxInt64), kv.Revision(0)
+	for _, w := range s.watches {
+		reached, told = min(reached, w.cursor), max(told, w.told)
+	}
+	for _, w := range s.watches {
+		if found = reached >= told; found {
+			w.told = reached
+		} else if w.cursor <= max(w.topic.resolved, s.target) { // or else it starts in the future
+			w.noticeDue = true
+			w.markReady()
+		}
+	}
+	s.pursue()
+	return Response{Request: Request{ID: All}, Revision: reached}, found
+}
