@@ -44,7 +44,7 @@ func TestSameAsEtcdWithGzip(t *testing.T) {
 	address := startStore(t, 1, "genoa").Nodes()[0].Client
 	p := newPair(t, address)
 	zipped := grpc.WithDefaultCallOptions(grpc.UseCompressor("gzip"), grpc.CallContentSubtype("proto"))
-	p.etcd = pb.NewKVClient(connection(t, serveEtcd(t), zipped))
+	p.etcd = pb.NewKVClient(connection(t, runEtcd(t), zipped))
 	p.ours = pb.NewKVClient(connection(t, address, zipped, grpc.WithStatsHandler(uncompressed{t})))
 	p.play(2, nil)
 	p.sendLargeRequests()
@@ -71,7 +71,7 @@ func shape(response proto.Message) string {
 
 func TestStatusAndMembersAreAsEtcdGivesThem(t *testing.T) {
 	t.Parallel()
-	etcd, ours := connection(t, serveEtcd(t)), connection(t, startStore(t, 1, "genoa").Nodes()[0].Client)
+	etcd, ours := connection(t, runEtcd(t)), connection(t, startStore(t, 1, "genoa").Nodes()[0].Client)
 	for _, c := range []struct {
 		method            string
 		request, response proto.Message

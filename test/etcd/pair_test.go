@@ -29,9 +29,8 @@ const (
 
 func dial(t *testing.T, address string) pb.KVClient { return pb.NewKVClient(connection(t, address)) }
 
-func startEtcd(t *testing.T) pb.KVClient { return dial(t, serveEtcd(t)) }
-
-func serveEtcd(t *testing.T) (address string) {
+// runEtcd starts real etcd, and returns its address.
+func runEtcd(t *testing.T, settings ...func(*embed.Config)) string {
 	loopback := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	config := embed.NewConfig()
 	config.Dir = t.TempDir()
@@ -41,6 +40,9 @@ func serveEtcd(t *testing.T) (address string) {
 	config.LogLevel = "panic" // etcd's last words, if it ends the process
 	config.UnsafeNoFsync = true
 	config.EnableGRPCGateway = false
+	for _, set := range settings {
+		set(config)
+	}
 	server, err := embed.StartEtcd(config)
 	if err != nil {
 		t.Fatal(err)
@@ -104,15 +106,20 @@ type pair struct {
 	revisions  revisions
 	generator  generator
 	outcomes   map[string]int // by error text
+
+	etcdAddress string
 }
 
 func newPair(t *testing.T, address string) *pair {
+	etcdAddress := runEtcd(t)
 	p := &pair{
 		t:         t,
-		etcd:      startEtcd(t),
+		etcd:      dial(t, etcdAddress),
 		ours:      dial(t, address),
 		generator: generator{Rand: rand.New(rand.NewPCG(*seed, 0))},
 		outcomes:  make(map[string]int),
+
+		etcdAddress: etcdAddress,
 	}
 	empty := p.headerRevision()
 	p.revisions = revisions{ours: []int64{empty}, highest: empty, rng: rand.New(rand.NewPCG(*seed, 1))}
