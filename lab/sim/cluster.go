@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -30,6 +31,8 @@ type cluster struct {
 	checks   checks
 	tuning   tuning
 	skew     skew
+
+	compacted kv.Revision // the highest that any client has asked for
 
 	// rejoinOld gives a new ID to a machine that has stopped on finding its disk old. In a script it does so at once.
 	rejoinOld func(*machine)
