@@ -26,6 +26,8 @@ type peer struct {
 	links    [wire.Lanes]*link
 	received [wire.Lanes]atomic.Int64
 
+	vouchedUntil atomic.Int64 // until when its address is passed on, though it is not connected
+
 	mu     sync.Mutex // guards base, oneWay, and each link's meter, window and flight
 	base   baseline
 	oneWay oneWay

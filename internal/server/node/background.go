@@ -27,6 +27,7 @@ func (l *incarnation) startBackgroundTasks(running *loop.Loop) *sync.WaitGroup {
 	tasks.Go(func() { l.tend(running) })
 	tasks.Go(func() { l.gaugeDisk(running) })
 	tasks.Go(func() { l.passPartners(running) })
+	tasks.Go(func() { l.findPeers(running) })
 	tasks.Go(func() { l.logWaits(running) })
 	tasks.Go(func() { l.excuseEmpty(running) })
 	tasks.Go(func() { l.watchReadiness(running) })

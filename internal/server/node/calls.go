@@ -23,10 +23,15 @@ const (
 	aboutRecovery
 )
 
+const aboutAddresses byte = 110
+
 func (l *incarnation) caller(topic byte) registry.Caller {
 	return func(ctx context.Context, address string, request []byte) ([]byte, error) {
 		if l == nil {
 			return nil, errStarting
+		}
+		if topic == aboutOverview || topic == aboutCensus || topic == aboutRecovery { // these are for a member, wherever it is
+			address = l.peers.Follow(address)
 		}
 		return l.peers.Call(ctx, address, append([]byte{topic}, request...))
 	}
@@ -55,6 +60,8 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 			return nil, err
 		}
 		return l.census(running).Answer(ctx, call[1:])
+	case len(call) > 0 && call[0] == aboutAddresses:
+		return l.answerAddresses(call[1:])
 	case len(call) > 0 && call[0] == aboutEmptyDisk:
 		return l.answerEmpty(call[1:])
 	case len(call) > 0 && call[0] == aboutFounding:

@@ -1,0 +1,149 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// The membership lists each node's address, and changing that needs a majority. When many nodes move at once they must
+// find each other first. So a node that cannot reach some peers tells its --join addresses where it is, and asks where
+// those are. One running node that the others' --join names is enough.
+
+const (
+	// The pause between searches doubles while no further peer is lost. A node that starts searches for itself, so the
+	// others' long pauses do not delay it.
+	minSearchPause, maxSearchPause = 250 * time.Millisecond, 16 * time.Second
+	searchTimeout                  = 3 * time.Second
+	// maxPerName bounds the machines that are asked, of those that one name in --join resolves to.
+	maxPerName = 3
+)
+
+// An addressExchange is a request, or its response.
+type addressExchange struct {
+	Cluster uint64
+	From    location
+	Others  []location // in a request, with no addresses
+}
+
+type location struct {
+	ID      plan.NodeID
+	Address string
+}
+
+// Code implements codec.Value.
+func (e *addressExchange) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &e.Cluster)
+	codec.Struct(c, 2, &e.From)
+	codec.Slice(c, 3, &e.Others, func(c *codec.Coder, l *location) { l.Code(c) })
+}
+
+// Code implements codec.Value.
+func (l *location) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &l.ID)
+	codec.String(c, 2, &l.Address)
+}
+
+func (l *incarnation) newExchange() addressExchange {
+	return addressExchange{Cluster: l.clusterID(), From: location{l.self.ID, l.self.Peer}}
+}
+
+// findPeers runs until the loop stops.
+func (l *incarnation) findPeers(running *loop.Loop) {
+	ctx := untilHalted(running)
+	var lost plan.Nodes
+	var searchedAt time.Time
+	for pause := minSearchPause; ; {
+		select {
+		case <-time.After(minSearchPause):
+		case <-ctx.Done():
+			return
+		}
+		reached, dialling := l.peers.Reach()
+		if slices.ContainsFunc(dialling, func(id plan.NodeID) bool { return !lost.Has(id) }) {
+			pause = minSearchPause
+		}
+		if lost = dialling; len(lost) > 0 && time.Since(searchedAt) >= pause {
+			l.search(ctx, lost, reached)
+			searchedAt, pause = time.Now(), min(2*pause, maxSearchPause)
+		}
+	}
+}
+
+// search asks the --join addresses for some peers. It also asks a peer that it reaches, whose --join may be another.
+func (l *incarnation) search(ctx context.Context, lost, reached plan.Nodes) {
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	request := l.newExchange()
+	for _, id := range lost {
+		request.Others = append(request.Others, location{ID: id})
+	}
+	encoded := codec.Marshal(&request)
+	var calls sync.WaitGroup
+	if len(reached) > 0 {
+		calls.Go(func() { l.askAddresses(ctx, l.peers.Whereabouts(reached[rand.IntN(len(reached))]), encoded) })
+	}
+	for _, given := range l.Join {
+		calls.Go(func() {
+			for _, address := range l.machinesAt(ctx, given) {
+				calls.Go(func() { l.askAddresses(ctx, address, encoded) })
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// machinesAt returns a few of the addresses that a name stands for. A headless service's name has many, and a dial would
+// always take the first, which may be this node's own.
+func (l *incarnation) machinesAt(ctx context.Context, address string) (addresses []string) {
+	if l.PeerProxy != "" { // which resolves names itself
+		return []string{address}
+	}
+	host, port, _ := net.SplitHostPort(address)
+	ips, _ := net.DefaultResolver.LookupHost(ctx, host) // the next search tries again
+	for _, i := range rand.Perm(len(ips))[:min(len(ips), maxPerName)] {
+		addresses = append(addresses, net.JoinHostPort(ips[i], port))
+	}
+	return addresses
+}
+
+func (l *incarnation) askAddresses(ctx context.Context, address string, request []byte) {
+	var response addressExchange
+	data, err := l.caller(aboutAddresses)(ctx, address, request)
+	if err != nil || codec.Unmarshal(data, &response) != nil {
+		return
+	}
+	l.peers.Hint(response.From.ID, response.From.Address, true)
+	for _, other := range response.Others {
+		l.peers.Hint(other.ID, other.Address, false)
+	}
+}
+
+func (l *incarnation) answerAddresses(data []byte) ([]byte, error) {
+	var request addressExchange
+	if err := codec.Unmarshal(data, &request); err != nil {
+		return nil, err
+	}
+	if _, err := l.running(); err != nil {
+		return nil, err
+	}
+	if request.Cluster != l.clusterID() {
+		return nil, errors.New("this node is in another cluster")
+	}
+	l.peers.Hint(request.From.ID, request.From.Address, true)
+	response := l.newExchange()
+	for _, wanted := range request.Others {
+		if wanted.Address = l.peers.Whereabouts(wanted.ID); wanted.Address != "" {
+			response.Others = append(response.Others, wanted)
+		}
+	}
+	return codec.Marshal(&response), nil
+}
