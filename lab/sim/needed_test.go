@@ -8,7 +8,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -63,52 +62,5 @@ func TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheData(t *testing.T) 
 	s.sleep(10 * time.Second)
 	if t.Logf("it took %v, and the data takes %v; %d writes timed out", took, least, unknown); took > 2*least {
 		t.Fail()
-	}
-}
-
-// Node 2 catches up without history. It then commits writes that node 1 misses, and node 3 loses its disk. So
-// node 1 has the last copy of the history, and can catch up only from a snapshot of node 2's.
-func TestAReplicaKeepsItsHistoryThroughASnapshotThatHasNone(t *testing.T) {
-	for name, thin := range map[string]uint64{"with a gap": 1 << 2, "with none": 0} {
-		t.Run(name, func(t *testing.T) {
-			s := newScript(t, 1, 1, 1)
-			s.withholdHistory()
-			s.quorum(1, 2, 3)
-			overwrite := func(through plan.NodeID) {
-				for range 10 {
-					s.write(through, 0, 200<<10)
-					s.expect(bound, s.clients.idle)
-				}
-				s.sleep(1100 * time.Millisecond)
-			}
-			mend := s.sever(2)
-			s.put(1, 0, bound)
-			first := s.clients.workload.modified[0]
-			overwrite(1)
-			s.tuning.knobs.AssumeThin = 1 << 2
-			mend()
-			s.sleep(2 * time.Second)
-			if s.gcThresholdOf(2) <= first {
-				t.Fatal("node 2 was sent the history")
-			}
-
-			mend = s.sever(1)
-			overwrite(3)
-			s.tuning.knobs.AssumeThin = thin
-			s.crash(s.byID[3])
-			mend()
-			s.sleep(time.Second)
-			s.put(1, 1, bound)
-			s.enrol(s.byID[3])
-			p := s.byID[1].process
-			p.input(func() { p.host.SetMembership(s.members) })
-			s.sleep(500 * time.Millisecond)
-			for _, through := range []plan.NodeID{1, 2} {
-				s.expectVersion(s.startReadAt(through, 0, first))
-			}
-			if gap := s.gcThresholdOf(1) > first; gap != (name == "with a gap") {
-				t.Errorf("node 1 has a gap: %v", gap)
-			}
-		})
 	}
 }

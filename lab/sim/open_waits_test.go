@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
@@ -33,90 +32,6 @@ func TestSpareNodesBesideADeadOneServeAfterAShortOutage(t *testing.T) {
 	serves := func(id plan.NodeID) bool { return id == dead || s.byID[id].process.host.Serving() }
 	if out := slices.DeleteFunc(slices.Clone(ring[3:]), serves); len(out) > 0 {
 		t.Errorf("nodes %v have no replica, and still do not serve", out)
-	}
-}
-
-// Node 1's older history ends before that of nodes 2 and 3 begins. What lay between is lost with the disks of nodes 4 and 5.
-func TestABarredSiteHandsOverHistoryThatEndsBeforeTheOthersBegins(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "bug-history-below-a-gap.md", `the policy still waits for node 1's history`) {
-		return
-	}
-	s := newScript(t, 1, 1, 1, 1, 1)
-	mend := s.withholdHistory()
-	s.quorum(4, 1, 5)
-	s.put(4, 0, bound)
-	s.retainAll()
-	first := s.overwrite(2)
-	heal := s.sever(1)
-	s.outrunLog(4, 0)
-	between := s.clients.workload.modified[0]
-	s.outrunLog(4, 0)
-	s.sleep(5 * time.Second)
-	s.tuning.knobs.AssumeThin = 1<<1 | 1<<2 | 1<<3
-	s.quorum(4, 1, 2, 3, 5)
-	heal()
-	s.sleep(3 * time.Second)
-	s.tuning.knobs.AssumeThin = 0
-	s.quorum(3, 1, 2, 4, 5)
-	for _, id := range (plan.Nodes{4, 5}) {
-		s.crash(s.byID[id])
-		s.enrol(s.byID[id])
-	}
-	if s.fetched(1, first)() != nil || s.fetched(2, first)() == nil || s.fetched(3, first)() == nil {
-		t.Fatal("node 1 does not have the only copy")
-	}
-	for _, id := range (plan.Nodes{1, 2, 3}) {
-		if s.fetched(id, between)() == nil {
-			t.Fatalf("node %d has what lay between", id)
-		}
-	}
-	left := s.barNode1()
-	mend()
-	s.sleep(10 * bound)
-	s.put(3, 0, bound)
-	s.expectVersion(s.startReadAt(3, 2, first))
-	if b := s.leaders()[keys.Users.Start].Blocker(); b.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{1}}) {
-		t.Fatal("the policy still waits for node 1's history: ", left())
-	}
-	s.expect(bound, left)
-}
-
-// Two voters of five are lost just as node 1 returns, and it needs a snapshot. Whichever of nodes 2 and 3 is elected can
-// commit nothing without it. If that one lacks history it asks the other to send the snapshot, which the other may not yet do.
-func TestANewLeaderThatLacksHistoryIsPromptWithASnapshotThatItsWritesNeed(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "bug-waits-for-history-in-vain.md", `under a leader that lacks history`) {
-		return
-	}
-	catchUp := func(lacksHistory bool) time.Duration {
-		s := newScript(t, 1, 1, 1, 1, 1)
-		mend := s.withholdHistory()
-		s.move(0, 4, 1, 5)
-		s.put(4, 0, bound)
-		s.retainAll()
-		s.overwrite(2)
-		s.addWithoutHistory(plan.Nodes{4, 1, 5}, 2, 3)
-		if !lacksHistory {
-			mend()
-		}
-		s.quorum(4, 1, 2, 3, 5)
-		heal := s.sever(1)
-		s.outrunLog(4, 0)
-		s.sleep(5 * time.Second)
-		s.crash(s.byID[4])
-		s.crash(s.byID[5])
-		heal()
-		began := s.now
-		s.expect(5*bound, s.caughtUp(1))
-		took := s.now - began
-		s.put(2, 0, bound)
-		return took
-	}
-	if usual, lacking := catchUp(false), catchUp(true); usual > bound {
-		t.Errorf("node 1 caught up in %v, though every replica had all the history", usual)
-	} else if lacking > bound {
-		t.Errorf("node 1 caught up in %v under a leader that lacks history, and otherwise in %v", lacking, usual)
 	}
 }
 

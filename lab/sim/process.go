@@ -41,8 +41,6 @@ type process struct {
 	logs    *host.Recovery // what the host keeps of that file
 	knobs   knobs.Knobs    // of this iteration
 
-	filling map[plan.GroupID]kv.Revision // the GC threshold of each replica that is fetching history
-
 	bootedAt time.Duration
 	uptime   time.Duration // of its monotonic clock, when it booted
 
@@ -245,7 +243,6 @@ func (p *process) iterate() {
 	}
 	if d := p.machine.disk; !p.dead && !p.scenario.fullSize && !d.old && !d.lost {
 		p.witness.ledger.poll(p)
-		p.checkBackfills()
 	}
 	p.busyIterations++
 	if p.pay() && p.scenario.fullSize || !more { // a node that is saturated always has more to do

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // relocate moves the group of a key to a quorum of some nodes, of which the first leads. Others may be down.
@@ -56,26 +55,6 @@ func TestAReplicaThatMissedASplitStopsNoGroupWhileKeysThatSplitOffAreDown(t *tes
 	}
 }
 
-// That is the price. Node 1 votes in the left half, and cannot learn that the right half lacks what it has.
-func TestAVoterThatMissedASplitKeepsTheHistoryOfARightHalfThatIsDown(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "bug-history-behind-a-split.md", `has been compacted`) {
-		return
-	}
-	s, first, hear := withKeeperOfTheRightHalfAlone(t)
-	s.aimAtQuorum(4, 5, 1)
-	s.sleep(5 * time.Second)
-	s.expectVoters(0, 1, 4, 5)
-	s.crash(s.byID[2])
-	s.crash(s.byID[3])
-	hear()
-	s.boot(s.byID[1], false)
-	s.sleep(5 * time.Second)
-	s.bootAll(2, 3)
-	s.sleep(5 * time.Second)
-	s.expectVersion(s.startReadAt(3, 2, first))
-}
-
 // Node 3 stays although it has heard of its removal, since the right half is cut off. It is added again, and the left half
 // splits once more. So the news and the snapshot leave it different keys to ask about, and an answer takes several ticks.
 func TestAReplicaThatMissedTwoSplitsAndWasAddedAgainCatchesUp(t *testing.T) {
@@ -99,19 +78,4 @@ func TestAReplicaThatMissedTwoSplitsAndWasAddedAgainCatchesUp(t *testing.T) {
 	s.sleep(3 * time.Second)
 	heal()
 	s.expect(5*bound, s.caughtUp(3))
-}
-
-// Node 2 has missed a split, and stays for a majority's worth of copies. Then two voters fail. Node 1 has all the history.
-func TestASecondReplicaOfFiveThatMissedASplitCatchesUpOnceItsVoteIsNeeded(t *testing.T) {
-	t.Parallel()
-	s, first, _ := withSecondCopyBehindASplit(t, 3, 4, 5)
-	s.crash(s.byID[4])
-	s.crash(s.byID[5])
-	s.expect(5*bound, s.caughtUp(2))
-	s.sleep(bound)
-	s.put(3, 0, bound)
-	s.bootAll(4, 5) // node 2 has restarted, and must check its new replica of the right half with more voters
-	s.sleep(3 * bound)
-	s.put(3, 2, bound)
-	s.expectVersion(s.startReadAt(3, 2, first))
 }

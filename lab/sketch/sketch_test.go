@@ -432,6 +432,8 @@ func (c sketchReplica) Lag(id plan.NodeID) (time.Duration, bool) {
 	return c.n.rtt(c.n.id, id), c.n.condition(c.g, id).CaughtUp
 }
 
+func (c sketchReplica) BetterLean(plan.NodeID) bool { return false }
+
 func (c sketchReplica) Owed(plan.NodeID) int64 { return 0 }
 
 func (c sketchReplica) aim(goal plan.Layout, isSwitch bool) {

@@ -31,7 +31,7 @@ const (
 	Recovery                           // a recovery has sealed the replica, and has yet to replace it
 	DiskFull                           // the disk of a replica is nearly full, so puts are refused
 	Provisional                        // the group began with one voter, and holds writes until it has enough
-	History                            // a move, split or merge could lose the last copy of some revisions that are retained
+	History                            // a replica lacks retained history, which it must have to vote or to be merged
 	Lapse                              // the node was long without a majority, so silent peers may have given it up
 	Backlog                            // writes wait, or are slowed, until a replica has caught up
 	Merge                              // a merge has been asked for, and a replica of either group is down or has a slow disk
@@ -53,7 +53,7 @@ var blockerKinds = [...]struct {
 	Recovery:    {"recovery", "a recovery has sealed the replica; if `shapeshift recover` has stopped, run it again", true},
 	DiskFull:    {"disk-full", "puts are refused, as the disk of a replica is nearly full", false},
 	Provisional: {"provisional", "the group is new or recovered, and holds writes until more replicas vote", false},
-	History:     {"history", "a move, split or merge waits until old revisions that it could lose are copied or expire, or `etcdctl compact` gives them up; a snapshot waits for room on the disk to keep them", false},
+	History:     {"history", "a change waits until a replica has been sent the old revisions that it lacks, or they expire, or `etcdctl compact` gives them up", false},
 	Lapse:       {"lapse", "the node was long without a majority, and a recovery elsewhere may have given it up", true},
 	Backlog:     {"backlog", "writes are held back until a replica that is far behind has caught up, which may take more room on its disk", false},
 	Merge:       {"merge", "a merge needs every replica of both groups, and one is down or has a slow disk", false},

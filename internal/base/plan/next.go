@@ -14,7 +14,8 @@ type Condition struct {
 	Dropped     bool    // it is a reader of the plan, and writes have stopped waiting for it or should
 	Thin        bool    // its site can send only so much to the others
 	Queueing    bool    // its entries are queueing on the way from the leader
-	Keeper      bool    // too few other replicas have some revisions that are retained, so it is not removed
+	Gap         bool    // its replica lacks retained history, so it is given no vote
+	Stays       bool    // its replica may have retained history that most voters lack, so it is not removed
 }
 
 // Holds reports whether the node can be counted on now for the group's data.
@@ -200,7 +201,7 @@ func changeReplicas(p *Plan, leader NodeID, condition func(NodeID) Condition, tr
 			_, reads := p.Reader(id)
 			// A leader that was elected just before it stopped being a voter must transfer leadership first.
 			idle := !p.Goal.Replicas.Has(id) && !p.Voters.Has(id) && !reads && id != leader
-			if idle && !condition(id).Keeper && fits(id) && try(p.Replicas.Without(id)) {
+			if idle && !condition(id).Stays && fits(id) && try(p.Replicas.Without(id)) {
 				return true
 			}
 		}
@@ -212,27 +213,11 @@ func changeReplicas(p *Plan, leader NodeID, condition func(NodeID) Condition, tr
 	for _, id := range p.Goal.Replicas {
 		if c := condition(id); c.Alive && !p.Replicas.Has(id) {
 			mates := slices.DeleteFunc(slices.Clone(p.Replicas), func(n NodeID) bool { return condition(n).Site != c.Site })
-			if crowdsKeeper(p, mates, condition) {
-				continue
-			}
 			lagging := func(n NodeID) bool { return mates.Has(n) && !condition(n).CaughtUp }
 			return len(mates) > 1 && (drop(lagging) || drop(mates.Has)) || try(p.Replicas.With(id))
 		}
 	}
 	return drop(func(NodeID) bool { return true })
-}
-
-// crowdsKeeper reports whether a site must wait for another replica until one of its own, which stays only for its
-// history, has gone. With more, the other sites could no longer evict its reader. They are fetching that history
-// meanwhile. Nothing waits if a replica is out of order, since the new one may be its replacement.
-func crowdsKeeper(p *Plan, mates Nodes, condition func(NodeID) Condition) bool {
-	others := len(p.Replicas) - len(mates)
-	if len(mates) < 2 || others != len(mates) { // only then does one more leave the others short of half
-		return false
-	}
-	unfit := func(id NodeID) bool { return !condition(id).Holds() || !mates.Has(id) && !p.Goal.Replicas.Has(id) }
-	kept := func(id NodeID) bool { return !p.Voters.Has(id) && !p.Goal.Replicas.Has(id) && condition(id).Keeper }
-	return slices.ContainsFunc(mates, kept) && !slices.ContainsFunc(p.Replicas, unfit)
 }
 
 // Aim returns a copy of p, in the same epoch, with another goal. A change of protocol is always a

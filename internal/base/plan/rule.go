@@ -10,7 +10,8 @@ import (
 //
 //   - No step leaves fewer voters, or fewer voting sites, than the policy needs. A group that has too
 //     few already, as in a new cluster, may only hold what it has or improve on it.
-//   - No replica votes before it holds the data, and none is dropped before its replacement does.
+//   - No replica votes before it holds the data and all retained history, and none is dropped before its replacement
+//     holds the data.
 //   - No node is removed, or has its name taken over, unless every group works without it.
 
 // A Need is the least that a policy asks of a group's voters. The zero value asks for nothing.
@@ -132,10 +133,10 @@ func sitesInMajority(voters Nodes, condition func(NodeID) Condition) int {
 	return sites
 }
 
-// readyToVote reports whether some voters could commit at once, and every new one holds the data.
+// readyToVote reports whether some voters could commit at once, and every new one holds the data and its history.
 func readyToVote(p *Plan, voters Nodes, condition func(NodeID) Condition) bool {
 	ready := func(id NodeID) bool { return p.Replicas.Has(id) && condition(id).CaughtUp }
-	unfit := func(id NodeID) bool { return !ready(id) && !p.Voters.Has(id) }
+	unfit := func(id NodeID) bool { return (!ready(id) || condition(id).Gap) && !p.Voters.Has(id) }
 	return !slices.ContainsFunc(voters, unfit) && MajorityOf(voters).Met(ready)
 }
 

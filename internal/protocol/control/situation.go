@@ -53,6 +53,11 @@ func (p *planner) situation() *situation {
 		ledFor: view.Clock.Since(p.since), recent: p.traffic.Recent(view.World),
 		choice: view.Places.Choice(goal), switching: p.replica.Switching(), fled: p.lastSwitch.fled(),
 	}
+	for _, node := range s.group.Plan.Replicas {
+		if p.replica.BetterLean(node) {
+			s.group.Lean = append(s.group.Lean, node)
+		}
+	}
 	bounds := view.Places.Bounds(&s.group, view.Backlogged())
 	if bounds.Sites == 0 {
 		return nil

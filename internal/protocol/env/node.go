@@ -33,25 +33,6 @@ type Node struct {
 	Load     admission.Load
 	// Need returns what the policies ask of the voters of a span.
 	Need func(keys.Span) plan.Need
-	// Retains reports whether a revision is within the retention period, or pinned for a backup.
-	Retains func(kv.Revision) bool
-	// Unflushed is the history that a replica has just fetched, for as long as a crash would lose it.
-	Unflushed Fetched
-}
-
-// Fetched is the history of some keys below a revision. The zero value is none.
-type Fetched struct {
-	Keys  keys.Span
-	Below kv.Revision
-}
-
-// DurableFrom returns the GC threshold that a replica is sure to have after a crash. No other copy of the history
-// below that may be given up.
-func (n *Node) DurableFrom(span keys.Span, gcThreshold kv.Revision) kv.Revision {
-	if n.Unflushed.Below > gcThreshold && n.Unflushed.Keys.Overlaps(span) {
-		return n.Unflushed.Below
-	}
-	return gcThreshold
 }
 
 // Clock is the read-only part of a clock.Clock. It stands still during an iteration.

@@ -51,7 +51,6 @@ const (
 	SnapshotAbandoned
 	SnapshotMalformed
 	SnapshotInstalled
-	HistoryFetched
 
 	Overload
 	HealthWorsened
@@ -103,7 +102,6 @@ var kinds = [numKinds]struct {
 	SnapshotAbandoned: {"snapshots_abandoned", slog.LevelInfo, "abandoned a snapshot"},
 	SnapshotMalformed: {"snapshots_malformed", slog.LevelError, "dropped a malformed snapshot"},
 	SnapshotInstalled: {"snapshots_installed", slog.LevelInfo, "installed a snapshot"},
-	HistoryFetched:    {"histories_fetched", slog.LevelInfo, "fetched the history that a snapshot had left out"},
 
 	Overload:       {"overload_refusals", slog.LevelWarn, "refused work because of overload"},
 	HealthWorsened: {"health_worsened", slog.LevelWarn, "a node's health has worsened"},

@@ -103,7 +103,7 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 	var start kv.Revision // the feed would have had to start here or later
 	// An event needs the snapshot just below it: a tombstone at the threshold itself may have been collected.
 	if first <= min(state.GCThreshold, state.LastWrite) {
-		if first > state.Compacted && s.Node.Retains(first-1) { // a gap, which a lean snapshot has left
+		if !state.Expired(first - 1) { // a gap, which a lean snapshot has left
 			return false
 		}
 		start = state.GCThreshold + 1

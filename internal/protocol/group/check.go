@@ -188,7 +188,8 @@ func union(a, b plan.Nodes) plan.Nodes { return plan.NewNodes(slices.Concat(a, b
 // Replicated returns the encoding of all in the state that must be the same on every replica.
 func (s *State) Replicated() []byte {
 	shared := *s
-	shared.GCThreshold, shared.Kept, shared.Diverged, shared.Secondhand, shared.Sources = 0, nil, false, false, nil
+	shared.GCThreshold, shared.Collected, shared.Forfeited, shared.Islands = 0, 0, 0, nil
+	shared.Diverged, shared.Secondhand, shared.Sources = false, false, nil
 	shared.Losses = nil // an older release drops these
 	shared.Undone, shared.txns.ties = nil, Ties{}
 	return codec.Marshal(&shared)

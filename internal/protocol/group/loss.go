@@ -60,26 +60,6 @@ func (s *State) relevant(old, more []Loss) (kept []Loss) {
 	return kept
 }
 
-// Lineage names the last recovery that lost any writes to the state's keys. Unlike an era, it outlasts a split.
-// It is never zero.
-func (s *State) Lineage() kv.Revision {
-	last := unbroken
-	for _, l := range s.Losses {
-		last = max(last, l.Resumed)
-	}
-	return last
-}
-
-// unbroken is the lineage of keys that have lost nothing.
-const unbroken kv.Revision = 1
-
-// HasLineage reports whether the state has been through the same losses of some keys as another group's.
-func (s *State) HasLineage(lineage kv.Revision, span keys.Span) bool {
-	same := func(l Loss) bool { return l.Resumed == lineage }
-	later := func(l Loss) bool { return l.Resumed > lineage && l.Span.Overlaps(span) }
-	return (lineage == unbroken || slices.ContainsFunc(s.Losses, same)) && !slices.ContainsFunc(s.Losses, later)
-}
-
 // An Exhaustion marks a replica that a recovery has taken past the entries that are known to be committed, in a
 // group whose true log may have gone another way. It lasts until the group is rebuilt.
 type Exhaustion struct {

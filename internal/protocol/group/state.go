@@ -58,9 +58,11 @@ type State struct {
 	Compacted   kv.Revision // reads below this are refused
 	CompactedBy RequestID
 
-	// These five differ between replicas, and are here so that they are saved with the data.
+	// These seven differ between replicas, and are here so that they are saved with the data.
 	GCThreshold kv.Revision // this replica's store may have dropped what only reads below it could see
-	Kept        []Interval  // but it has these: older history that it kept when a snapshot had none; never modified
+	Collected   kv.Revision // a collector has found the revisions below it expired; at most GCThreshold
+	Forfeited   kv.Revision // a recovery has given up those below it; at most GCThreshold
+	Islands     []Interval  // readable revisions below a gap, which only disk format 5 wrote; they last until it closes
 	Diverged    bool        // a majority had another checksum; only a snapshot clears this
 	Secondhand  bool        // it came from a snapshot during a dispute, which has not been settled since
 	Sources     plan.Nodes  // whose replicas it is a copy of, by snapshots since it last passed a check
@@ -210,7 +212,7 @@ func (s *State) Absorb(right *State, stamp kv.Revision) {
 	s.Right, s.Declined = right.Right, right.Declined
 	s.Closed = max(s.Closed, right.Closed, stamp)
 	s.LastWrite = max(s.LastWrite, right.LastWrite)
-	s.setHistory(intersect(s.history(forever), right.history(forever)))
+	s.absorbHistory(right)
 	s.Diverged, s.Secondhand = s.Diverged || right.Diverged, s.Secondhand || right.Secondhand
 	s.Comparison, s.Sources = s.Comparison.merged(right.Comparison), union(s.Sources, right.Sources)
 	if right.Compacted > s.Compacted {
@@ -242,13 +244,15 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Struct(c, 15, &s.FrozenAt)
 	codec.Struct(c, 16, &s.SplitAt)
 	codec.Struct(c, 17, &s.txns)
-	codec.Values(c, 18, &s.Kept)
+	codec.Values(c, 18, &s.Islands)
 	codec.Struct(c, 19, &s.Closer)
 	codec.Uints(c, 20, &s.Sources)
 	codec.Values(c, 24, &s.Losses)
 	codec.Optional(c, 25, &s.Exhausted)
 	codec.Int(c, 26, &s.Voided)
 	codec.Values(c, 27, &s.Undone)
+	codec.Int(c, 50, &s.Collected)
+	codec.Int(c, 51, &s.Forfeited)
 	codec.Struct(c, 70, &s.Doubt)
 	s.codeTies(c, 71)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)

@@ -8,7 +8,6 @@
 package heartbeat
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -74,17 +73,8 @@ type Heartbeater struct {
 	Time     *clustertime.Keeper
 	// Out is the node's outbox, whose packets leave by way of the heartbeater.
 	Out *outbox.Outbox
-	// RetainsFrom is for the host to keep up to date. See wire.Heartbeat. RetainsFor is how much longer that can matter.
-	// Both are as the last boot left them, at first.
-	RetainsFrom kv.Revision
-	RetainsFor  time.Duration
-	// StoppedAt and Watched are likewise for the host. Presumed is what the cluster time would be if the outage since
-	// StoppedAt had taken no time. At first it is where the last boot stopped.
-	StoppedAt, Presumed kv.Revision
-	Watched             time.Duration
-	Expired             kv.Revision // kept in the memo, and told with Watched
-
-	askers plan.Nodes // the peers that are to be told Watched
+	// Expired is kept in the memo for the host: see upkeep.Collector.Expired. At first it is as the last boot left it.
+	Expired kv.Revision
 
 	config   Config
 	detours  *detour.Map
@@ -109,11 +99,7 @@ type memo struct {
 	Refusals   []wire.Holder
 	Reading    kv.Revision // of the cluster time
 	Ceiling    kv.Revision // no grant has passed it, nor any stamp
-
-	RetainsFrom kv.Revision
-	RetainsFor  time.Duration
-	Presumed    kv.Revision
-	Expired     kv.Revision
+	Expired    kv.Revision
 }
 
 func (m *memo) Code(c *codec.Coder) {
@@ -121,10 +107,7 @@ func (m *memo) Code(c *codec.Coder) {
 	codec.Values(c, 2, &m.Refusals)
 	codec.Int(c, 3, &m.Reading)
 	codec.Int(c, 4, &m.Ceiling)
-	codec.Int(c, 5, &m.RetainsFrom)
-	codec.Int(c, 6, &m.RetainsFor)
-	codec.Int(c, 7, &m.Presumed)
-	codec.Int(c, 8, &m.Expired)
+	codec.Int(c, 8, &m.Expired) // 5 to 7 are retired
 }
 
 // New returns the heartbeater of a node that has just booted.
@@ -142,8 +125,7 @@ func New(config Config) (*Heartbeater, error) {
 		Time:   clustertime.New(config.Self, config.Clock, remembered.Reading),
 		config: config, iterationAt: config.Clock.Now(),
 	}
-	h.RetainsFrom, h.RetainsFor = remembered.RetainsFrom, remembered.RetainsFor
-	h.Presumed, h.Expired = cmp.Or(remembered.Presumed, remembered.Reading), remembered.Expired
+	h.Expired = remembered.Expired
 	h.Leases.Inherit(remembered.Ceiling)
 	h.Leases.Doubt(boot.Nonce)
 	config.Stamper.SetFloor(remembered.Ceiling)
@@ -227,9 +209,6 @@ func (h *Heartbeater) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wir
 	h.noteReroutes()
 	answers := h.Peers.Hear(from, heartbeat, way != nil)
 	h.Time.Hear(from, heartbeat, answers)
-	if heartbeat.StoppedAt != 0 {
-		h.askers = h.askers.With(from)
-	}
 	h.Leases.HearHighest(from, h.Peers.Nonce(from), &heartbeat.Lease, answers)
 	if members := h.Peers.Membership(); heartbeat.Membership < members.Revision && h.pushes < maxMembershipPushes {
 		h.pushes++
@@ -288,8 +267,7 @@ func (h *Heartbeater) Beat() {
 	if h.Peers.Rollback.Passed() {
 		refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
 		h.config.Log.SetMemo(codec.Marshal(&memo{
-			h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling, h.RetainsFrom, h.RetainsFor, h.Presumed,
-			h.Expired,
+			h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling, h.Expired,
 		}))
 		h.config.Log.AfterSync(func() {
 			h.Leases.Saved(refusals)
@@ -312,10 +290,7 @@ func (h *Heartbeater) SeekDetours() {
 func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat := h.Peers.Heartbeat(to)
 	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.HeartbeatFor(to)
-	heartbeat.Clock, heartbeat.RetainsFrom = h.Time.Sample(to), h.RetainsFrom
-	if heartbeat.StoppedAt = h.StoppedAt; h.askers.Has(to) {
-		heartbeat.Watched, heartbeat.Expired, h.askers = h.Watched, h.Expired, h.askers.Without(to)
-	}
+	heartbeat.Clock = h.Time.Sample(to)
 	heartbeat.Lease.WantsCeiling = h.wantedCeiling(h.Peers.RTT(to))
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())
 	h.Out.Send(to, wire.Control, heartbeat)

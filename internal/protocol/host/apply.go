@@ -6,7 +6,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
@@ -97,7 +96,7 @@ func (rep *localReplica) openRight(born *replica.Born) error {
 		right.replica.Stand() // its keys have waited out one election already
 		right.drain()
 	}
-	right.size, rep.fill = rep.size.Split(), snapshot.Fill{}
+	right.size = rep.size.Split()
 	h.save(mvcc.Change{}, rep, right)
 	return nil
 }
@@ -118,7 +117,6 @@ func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool,
 	}
 	rep.account(e)
 	rep.size.Merge(&right.size)
-	rep.fill = snapshot.Fill{}
 	h.save(mvcc.Change{Forget: []plan.GroupID{merge.Right}}, rep)
 	h.node.Logs.Close(merge.Right, rep.state().Plan.Epoch)
 	rep.applied(e)

@@ -21,31 +21,15 @@ func (rep *localReplica) blocker() plan.Blocker {
 		return b
 	}
 	b := rep.replica.Blocker()
-	if b.Kind == plan.Backlog && !slices.ContainsFunc(b.Nodes, rep.isCatchingUp) {
-		b.Kind = plan.History
-	}
-	if b.Kind == 0 && rep.heldAt != 0 && rep.host.node.Clock.Since(rep.heldAt) < inspectTimeout {
-		return plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{rep.host.node.Self}}
-	}
 	if b.Kind == 0 && rep.mergeAskedAt != 0 && rep.host.node.Clock.Since(rep.mergeAskedAt) < inspectTimeout {
 		if nodes := rep.holdingUpMerge(); len(nodes) > 0 {
 			return plan.Blocker{Kind: plan.Merge, Nodes: nodes}
 		}
-	}
-	return b
-}
-
-// isCatchingUp reports false if a leader's follower seems to be refusing its snapshot, for want of room to keep the last
-// copy of some history. The refusal itself gives no reason.
-func (rep *localReplica) isCatchingUp(id plan.NodeID) bool {
-	lead, supplier := rep.replica.Leadership(), rep.host.supplier
-	for d := range supplier.Deliveries() {
-		if d.Group == rep.state().ID && d.To == id && d.Bytes > 0 {
-			return true
+		if rep.forfeitHoldsMerge() {
+			return plan.Blocker{Kind: plan.History}
 		}
 	}
-	_, fromLog := lead.Owed(id)
-	return fromLog || !lead.KeepsLastCopy(id) || supplier.Delegated(rep.state().ID)
+	return b
 }
 
 // holdingUpMerge returns the failed nodes that a leader needs before it can freeze. A group is merged on its left

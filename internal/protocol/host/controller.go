@@ -110,7 +110,14 @@ func (c controlReplica) Owed(id plan.NodeID) int64 {
 	if bytes, fromLog := c.replica.Leadership().Owed(id); fromLog {
 		return int64(bytes)
 	}
-	return c.size.Usage().LiveBytes
+	if c.replica.Leadership().MayBeLean(id) {
+		return c.size.Usage().LiveBytes
+	}
+	return c.size.Usage().TotalBytes
+}
+
+func (c controlReplica) BetterLean(id plan.NodeID) bool {
+	return c.Group() != plan.SystemGroup && c.host.supplier.BetterLean(flatReplica{c.replica}, &c.size, id)
 }
 
 func (c controlReplica) Unwritten() time.Duration {

@@ -124,7 +124,6 @@ type Host struct {
 	controller *control.Controller
 	supplier   *reconfig.Supplier
 	installer  installer
-	backfiller backfiller
 	announcer  reconfig.Announcer
 	early      reconfig.EarlyMessages
 	absent     *election.Absent
@@ -209,11 +208,8 @@ func (h *Host) makeParts(config Config) {
 		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs,
 	})
 	directory, gc := &h.router.Directory, upkeep.NewCollector(&n.View, h.store, config.Retention, busy)
-	gc.Recall(h.heartbeater.RetainsFrom, h.heartbeater.RetainsFor)
-	gc.Resume(h.heartbeater.Presumed)
-	gc.HearExpired(h.heartbeater.Expired)
-	n.View.Retains = gc.Retains
 	h.feeds = h.newFeeds()
+	gc.Recall(h.heartbeater.Expired)
 	h.coordinator = txn.New(h.router, n.Rand)
 	h.dispatcher = dispatcher{host: h, redirects: redirect.NewTable(&n.View, directory)}
 	h.replicas = &replicaSet{Set: reconfig.NewSet[*localReplica](n.Self, n.Logs, directory), clock: n.Clock}
@@ -229,14 +225,13 @@ func (h *Host) makeParts(config Config) {
 	h.installer = installer{
 		host: h, receiver: snapshot.Receiver{Config: transfers}, underWay: make(map[*snapshot.Incoming]installation),
 	}
-	h.backfiller = backfiller{Backfiller: snapshot.Backfiller{Config: transfers}, host: h}
 	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: directory}
 	h.absent = election.NewAbsent(&n.View)
 	h.checker = consistency.New(consistency.Config{
 		Node: &n.View, Out: n.Out, Store: h.store, Evidence: config.Evidence, Busy: busy,
 		Bytes: func(id plan.GroupID) int64 { return h.replicas.Get(id).size.Usage().TotalBytes },
 	})
-	h.supplier.Trusted, h.supplier.Following = h.checker.Trusted, h.backfiller.following
+	h.supplier.Trusted = h.checker.Trusted
 	h.checker.SetInterval(config.CheckInterval)
 	h.maintainer = maintainer{host: h, gc: gc, logKeeper: upkeep.LogKeeper{
 		Node: &n.View, Logs: n.Logs, Store: h.store, Snapshots: h.supplier,

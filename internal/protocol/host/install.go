@@ -56,57 +56,12 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	if !terms.Wanted && !offer.Background {
 		in.clearWay(s)
 	}
-	// The census goes on while the snapshot is held off, since it may end that wait.
-	if held := h.backfiller.holdsOff(s); terms.Wanted && h.backfiller.mayReplace(s) == snapshot.Stay || held {
-		terms.Wanted = false
-	}
 	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup)
-	rep, own := in.replaced(s.State)
-	if rep != nil {
-		if offer.Thin && rep.splitAt != 0 && h.node.Clock.Since(rep.splitAt) < staleOffersLast {
-			terms.Wanted = false
-		}
-		terms.Own = &snapshot.Own{
-			State: own, Bytes: rep.size.Usage().TotalBytes,
-			Room: upkeep.HistoryRoom(space), Retains: h.maintainer.gc.Retains,
-		}
-		in.addMerged(terms.Own, s.State)
+	if rep := h.replicas.Get(id); rep != nil && offer.Thin && rep.splitAt != 0 && h.node.Clock.Since(rep.splitAt) < staleOffersLast {
+		terms.Wanted = false
 	}
 	if in.receiver.Answer(s, terms) {
 		h.node.Peers.OwnDisk.DeclinedSnapshot()
-	}
-	if s.HeldForHistory {
-		rep.heldAt = h.node.Clock.Now()
-	}
-}
-
-// replaced returns the replica, if any, whose history a snapshot may inherit, and its state for that purpose. It is of
-// the same group, unless this node has missed both a merge and a split at the snapshot's first key.
-func (in *installer) replaced(offered *group.State) (*localReplica, *group.State) {
-	if rep := in.host.replicas.Get(offered.ID); rep != nil {
-		return rep, rep.state()
-	}
-	if old := in.host.replicas.Overlapping(offered.Span); len(old) > 0 && old[0].inService() {
-		if state, trusted := old[0].state().HistoryFor(offered); trusted {
-			return old[0], state
-		}
-	}
-	return nil, nil
-}
-
-// addMerged extends a replica that has missed a merge by the neighbours that its snapshot will replace too. The node may
-// have the last copy of their history.
-func (in *installer) addMerged(own *snapshot.Own, offered *group.State) {
-	for own.State.Span.End < offered.Span.End {
-		right := in.host.replicas.Get(own.State.Right)
-		if right == nil || !right.inService() {
-			return
-		}
-		both, trusted := own.State.JoinHistory(right.state(), offered)
-		if !trusted {
-			return
-		}
-		own.State, own.Bytes = both, own.Bytes+right.size.Usage().TotalBytes
 	}
 }
 
@@ -129,6 +84,9 @@ func (in *installer) wants(s *snapshot.Incoming) bool {
 	if rep != nil && h.checker.AwaitsEvidence(rep.replica) {
 		return false
 	}
+	if rep != nil && rep.replica.Leadership() != nil && s.Term <= rep.replica.Term() {
+		return false // it has been elected since, so its log has the entry
+	}
 	refusal := h.replicas.MayInstall(s.State)
 	if refusal == nil {
 		return true
@@ -148,16 +106,10 @@ func (in *installer) advance() {
 		in.receiver.End(s)
 	}
 	for _, s := range in.receiver.Arrived() {
-		verdict := snapshot.Stay
 		if in.wants(s) {
-			verdict = in.host.backfiller.mayReplace(s)
-		}
-		switch verdict {
-		case snapshot.Leave:
 			in.install(s)
-		case snapshot.Stay:
+		} else {
 			in.receiver.End(s)
-		case snapshot.Undecided: // it arrives again after the next tick
 		}
 	}
 }

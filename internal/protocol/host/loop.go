@@ -70,7 +70,6 @@ func (h *Host) Flush() bool {
 	}
 	if !h.node.failed {
 		h.installer.advance()
-		h.backfiller.advance()
 	}
 	h.dispatcher.beginIteration()
 	h.coordinator.Release()
@@ -83,8 +82,6 @@ func (h *Host) Flush() bool {
 	}
 	h.replicas.drainScheduled() // so that no closing goes out that overlooks an entry
 	more = h.flushFeeds() || more
-	// No memo may have the cluster time after a jump without this, and no tick need come in between.
-	h.heartbeater.StoppedAt, h.heartbeater.Presumed = h.maintainer.gc.Unwatched()
 	h.heartbeater.Beat()
 	h.emit()
 	waiting := h.dispatcher.endIteration()
@@ -159,7 +156,6 @@ func (h *Host) emit() {
 	}
 	h.node.perform(&h.supplier.Effects)
 	h.node.perform(&h.installer.receiver.Effects)
-	h.node.perform(&h.backfiller.Effects)
 	h.node.perform(&h.maintainer.gc.Effects)
 	h.node.perform(&h.maintainer.logKeeper.Effects)
 	h.node.perform(&h.checker.Effects)
@@ -217,7 +213,6 @@ func (h *Host) tick() {
 	h.feeds.tick()
 	h.supplier.Tick()
 	h.installer.receiver.Tick()
-	h.backfiller.tick()
 	h.maintainer.tick()
 	h.tickChecker()
 	h.controller.Tick()

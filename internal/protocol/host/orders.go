@@ -145,7 +145,7 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		rep.requestMerge()
 	case *wire.Absorb:
 		defer rep.drain()
-		if rep.replica.Steering().Absorb(rep.vetHistory(order)) {
+		if rep.replica.Steering().Absorb(order) {
 			return wire.Reply{Outcome: group.Outcome{Status: group.Refused}}
 		}
 		if state.Right != order.Right.Group {

@@ -33,9 +33,6 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
-			h.maintainer.gc.Hear(m.RetainsFrom)
-			h.maintainer.gc.HearOutage(m.Watched, m.StoppedAt)
-			h.maintainer.gc.HearExpired(m.Expired)
 			if h.heartbeater.Hear(from, m, packet.Detour) {
 				h.replicas.wakeSharedWith(from)
 			}
@@ -96,14 +93,6 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.installer.receiver.Query(from, m)
 	case *wire.Receipt:
 		h.supplier.Receive(from, m)
-	case *wire.HistoryQuery:
-		h.backfiller.receiveQuery(from, m)
-	case *wire.HistoryPage:
-		h.backfiller.receivePage(from, m)
-	case *wire.CopiesQuery:
-		h.node.Out.Send(from, wire.Client, h.backfiller.copies(from, m))
-	case *wire.Copies:
-		h.backfiller.receiveCopies(from, m)
 	default:
 		h.controller.Receive(from, message)
 		h.drainController()
@@ -170,9 +159,6 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		}
 	}
 	if rep != nil {
-		if m, ok := message.(*wire.Raft); ok && m.Hasten {
-			rep.hastenedAt = h.node.Clock.Now()
-		}
 		rep.replica.Receive(from, message)
 		rep.drain()
 		return

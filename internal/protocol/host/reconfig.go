@@ -13,7 +13,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -46,6 +45,8 @@ func (r flatReplica) Holds(id plan.NodeID, index uint64) bool  { return r.Leader
 func (r flatReplica) Lag(id plan.NodeID) (time.Duration, bool) { return r.Leadership().Lag(id) }
 func (r flatReplica) LaneTo(id plan.NodeID) wire.Lane          { return r.Leadership().LaneTo(id) }
 func (r flatReplica) Owed(id plan.NodeID) (int, bool)          { return r.Leadership().Owed(id) }
+func (r flatReplica) ReportsGap(id plan.NodeID) bool           { return r.Leadership().HasGap(id) }
+func (r flatReplica) MayBeLean(id plan.NodeID) bool            { return r.Leadership().MayBeLean(id) }
 
 // learn takes in other nodes' descriptors.
 func (h *Host) learn(groups []plan.Descriptor) {
@@ -70,10 +71,6 @@ func (rep *localReplica) discardIfRemoved(news plan.Descriptor) {
 		return
 	}
 	state := rep.state()
-	if rep.staysForRightHalf(news.Span) || rep.census(news.Span) != snapshot.Leave {
-		rep.removal = &news
-		return // an answer to the census, or the audit, brings the news again
-	}
 	rep.remove()
 	rep.closeHandler()
 	h.node.Logs.Close(state.ID, news.Epoch)
@@ -115,6 +112,32 @@ func (h *Host) remedy(refusal *reconfig.Refusal) {
 	}
 }
 
+// requestMerge takes a leader one step towards a merge. The group does not freeze while the left neighbour would only
+// decline it, for want of history.
+func (rep *localReplica) requestMerge() {
+	h := rep.host
+	step := rep.merger.Request(&h.node.View, &h.router.Directory, flatReplica{rep.replica})
+	if left, lead := rep.leftNeighbour(), rep.replica.Leadership(); step.Freeze && left != nil && lead != nil {
+		step.Freeze = len(lead.MakeWhole(left.Newest().Voters)) == 0
+	}
+	step.Freeze = step.Freeze && !rep.forfeitHoldsMerge()
+	rep.stepMerge(step)
+}
+
+// forfeitHoldsMerge reports whether a merge must wait, lest history that a recovery gave up in one half be lost in both.
+func (rep *localReplica) forfeitHoldsMerge() bool {
+	left := rep.leftNeighbour()
+	return rep.state().LacksForfeited() || left != nil && left.state().LacksForfeited()
+}
+
+// leftNeighbour returns the node's replica of the keys just before this one's, or nil.
+func (rep *localReplica) leftNeighbour() *localReplica {
+	for _, left := range rep.host.replicas.Overlapping(keys.Point(reconfig.KeyBefore(rep.state().Span.Start))) {
+		return left
+	}
+	return nil
+}
+
 // stepMerge takes a step towards merging the replica's group into its left neighbour.
 func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
 	switch h := rep.host; {
@@ -125,11 +148,8 @@ func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
 	case step.Freeze && rep.mayFreeze():
 		rep.replica.Steering().Freeze()
 	case step.Offer != nil:
-		if !h.maintainer.gc.LacksHistory(rep.state()) {
-			step.Offer.Keeper = h.node.Self
-		}
-		if rep.leftEndsTooEarly() {
-			step.Offer.FrozenAt = group.Position{}
+		if lead := rep.replica.Leadership(); lead != nil {
+			step.Offer.Gaps = lead.Gaps()
 		}
 		h.order(step.Offer, inspectTimeout, func(reply *wire.Reply, err error) {
 			rep.merger.Answered(step.Offer, err == nil && reply.Outcome.Status == group.Refused)

@@ -20,7 +20,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -35,7 +34,6 @@ type localReplica struct {
 	scheduling
 	pacing
 	size      upkeep.Size
-	fill      snapshot.Fill
 	orphansAt clock.Instant // when its leader last looked for abandoned prepare records
 	effort    uint64        // the entries that it has applied, a large one counting as several
 	copies    copies
@@ -43,16 +41,8 @@ type localReplica struct {
 	freezeAt  clock.Instant // when it may next try to freeze, if it is waiting to
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
-	copiesOfRight snapshot.Census  // of the keys that have split off it, unknown to it
-	pressedAt     clock.Instant    // when it was last in the way of a snapshot of a group in which this node votes
-	removal       *plan.Descriptor // the news of its removal, if that has waited for their history
-
-	heldAt       clock.Instant // when it last put off a merge or a snapshot for want of history
-	neededAt     clock.Instant // when a group that has split off it, unknown to it, last showed a need of its history
 	mergeAskedAt clock.Instant // when it was last asked for a merge
 	stayAskedAt  clock.Instant // when it last asked its left neighbour not to move, for that
-	hastenedAt   clock.Instant // when it was last told to fetch its history in the foreground
-	urgedAt      clock.Instant // when, as the leader, it last told any replica to
 
 	sealed bool // by a recovery
 	merged bool // into its left neighbour, so its keys stay in the store as they are
@@ -67,6 +57,7 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 	if firstLeader != 0 {
 		rep.splitAt = h.node.Clock.Now()
 	}
+	h.maintainer.gc.NoteExpired(state)
 	log, err := h.node.Logs.Open(state.ID, state.Applied)
 	if err != nil {
 		return nil, err
@@ -304,4 +295,10 @@ func (rep *localReplica) HasTurn() bool { return rep.host.replicas.pacer.mayRepl
 // CanSurrender implements replica.Surroundings.
 func (rep *localReplica) CanSurrender(merge *group.Merge) bool {
 	return rep.host.replicas.CanMerge(merge)
+}
+
+// HasGap implements replica.Surroundings.
+func (rep *localReplica) HasGap(id plan.GroupID) bool {
+	other := rep.host.replicas.Get(id)
+	return other != nil && other.replica.HasGap()
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -37,8 +36,7 @@ type maintainer struct {
 func (m *maintainer) tick() {
 	h := m.host
 	m.gc.Tick()
-	h.heartbeater.RetainsFrom, h.heartbeater.RetainsFor = m.gc.BeforeJump()
-	h.heartbeater.Watched, h.heartbeater.Expired = m.gc.Watched(), m.gc.Expired()
+	h.heartbeater.Expired = m.gc.Expired()
 	if m.logKeeper.CheckpointDue() {
 		h.SaveStates()
 		m.logKeeper.Checkpoint()
@@ -82,11 +80,8 @@ func (m *maintainer) visit(rep *localReplica) {
 		m.host.supplier.Abandon(rep.state().ID, before)
 	}
 	if rep.inService() && m.gc.Visit(rep.state(), &rep.size, rep.replica.Leads()) {
-		rep.fill = snapshot.Fill{} // the sweep may drop what it has added
 		m.host.save(mvcc.Change{}, rep)
 	}
-	m.host.backfiller.urge(rep)
-	m.host.backfiller.visit(rep)
 }
 
 // forgetOrphans drops the prepare records of coordinators that gave up or have been removed, once every group

@@ -37,6 +37,10 @@ func (s *Set[R]) MayInstall(snapshot *group.State) *Refusal {
 		return &Refusal{Reason: "it is from before this node's replica was removed"}
 	case group.Era(snapshot.Applied.Term) < group.Era(header.Term):
 		return &Refusal{Reason: "it is from before a recovery"}
+	case !snapshot.Whole() && snapshot.Plan.Votes(s.self):
+		return &Refusal{Reason: "it lacks history, and this node votes"}
+	case !snapshot.Whole() && snapshot.Frozen():
+		return &Refusal{Reason: "it lacks history, and may be merged into a group in which this node votes"}
 	}
 	if own, has := s.byID[snapshot.ID]; has {
 		if refusal := s.mayOverwrite(own, snapshot); refusal != nil {
@@ -61,13 +65,18 @@ func (s *Set[R]) MayInstall(snapshot *group.State) *Refusal {
 // mayOverwrite judges a snapshot against the node's own replica of the same group.
 func (s *Set[R]) mayOverwrite(own R, snapshot *group.State) *Refusal {
 	state, log, applied := own.State(), own.Log(), snapshot.Applied
+	// The log keeps whatever follows such a snapshot, so the replica forgets no entry that it has acknowledged.
+	closesGap := snapshot.Whole() && !state.Whole() && applied.Index >= state.Applied.Index
 	switch {
 	case state.Diverged:
+		if !snapshot.Whole() && log.At(applied.Index) == applied && log.Last() != applied {
+			return &Refusal{Reason: "it lacks history, and the rest of the log may give this node a vote"}
+		}
 		if applied.Index < state.Applied.Index {
 			// Its sender may be yet to learn that it was outvoted too, and the log may not reach back to it.
 			return &Refusal{Reason: "it is older than the diverged replica"}
 		}
-	case log.At(applied.Index) == applied || log.Header().Commit >= applied.Index:
+	case !closesGap && (log.At(applied.Index) == applied || log.Header().Commit >= applied.Index):
 		return &Refusal{Reason: "the log has its entry already", Group: state.ID, Acknowledge: applied}
 	case snapshot.Secondhand && snapshot.ID != plan.SystemGroup && snapshot.Comparison.Disputed.Has(s.self) && !state.Secondhand:
 		return &Refusal{Reason: "the replica is one side of a dispute, and may be the only sound one"}

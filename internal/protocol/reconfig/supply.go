@@ -35,8 +35,6 @@ type Supplier struct {
 	*snapshot.Sender
 	// Trusted returns the node that an operator has told this one is right in a group's dispute, or zero.
 	Trusted func(*group.State) plan.NodeID
-	// Following returns what an offer of a state to a node says of this node's replicas of the next groups.
-	Following func(*group.State, plan.NodeID) []wire.Lack
 
 	node        *env.Node
 	gc          *upkeep.Collector
@@ -61,6 +59,10 @@ type SupplyingReplica interface {
 	LaneTo(plan.NodeID) wire.Lane
 	// Owed reports, among other things, whether a leader's log can bring a follower up to date.
 	Owed(plan.NodeID) (bytes int, fromLog bool)
+	// ReportsGap reports whether a leader knows a replica to lack retained history.
+	ReportsGap(plan.NodeID) bool
+	// MayBeLean reports whether a leader's follower may be sent a snapshot without history.
+	MayBeLean(plan.NodeID) bool
 }
 
 // NewSupplier returns a supplier that sends this node's own snapshots through sender.
@@ -87,6 +89,7 @@ func (s *Supplier) Supply(r SupplyingReplica, size *upkeep.Size, to plan.NodeID)
 	self, now := s.node.Self, s.node.Clock.Now()
 	order := &wire.DelegateSnapshot{
 		Group: r.State().ID, To: to, Term: r.Term(), Keep: r.Log().Base().Index, Background: r.LaneTo(to) == wire.Bulk,
+		Lean: r.MayBeLean(to),
 	}
 	switch d := s.delegationFor(r, to); {
 	case d.by == self || now.Sub(d.confirmedAt) > delegationTimeout || s.overruled(r.State(), to):
@@ -111,7 +114,7 @@ func (s *Supplier) awaitsNeighbour(r SupplyingReplica, to plan.NodeID) bool {
 		}
 	}
 	return slices.ContainsFunc(p.Replicas, func(id plan.NodeID) bool {
-		if id == to || members.SiteOf(id) != members.SiteOf(to) || !s.node.Peers.Health(id).Well() {
+		if id == to || members.SiteOf(id) != members.SiteOf(to) || !s.node.Peers.Health(id).Well() || !hasHistoryFor(r, id, to) {
 			return false
 		}
 		_, keepsUp := r.Lag(id)
@@ -138,7 +141,12 @@ func (s *Supplier) lapsed(d delegation) bool {
 
 func maySend(leader SupplyingReplica, from, to plan.NodeID) bool {
 	_, keepsUp := leader.Lag(from)
-	return keepsUp && from != to
+	return keepsUp && from != to && hasHistoryFor(leader, from, to)
+}
+
+// hasHistoryFor reports whether one replica has as much history as another must be sent.
+func hasHistoryFor(leader SupplyingReplica, from, to plan.NodeID) bool {
+	return !leader.ReportsGap(from) || leader.MayBeLean(to)
 }
 
 // choose returns the replica that should send a node its snapshot: one in the same site, or else the leader unless
@@ -147,12 +155,12 @@ func (s *Supplier) choose(r SupplyingReplica, to plan.NodeID) plan.NodeID {
 	self, members := s.node.Self, s.node.Peers.Membership()
 	cost := func(id plan.NodeID) time.Duration {
 		switch {
+		case !hasHistoryFor(r, id, to):
+			return 2 * time.Hour
 		case members.SiteOf(id) == members.SiteOf(to):
 			return 0
 		case s.node.Links.ThinUplink(id):
 			return time.Hour
-		case id == self && s.gc.LacksHistory(r.State()):
-			return time.Minute
 		case id == self:
 			return 1
 		}
@@ -218,16 +226,14 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 		Pinned: s.Pinned(&state), Routine: s.routine(&state, order.To),
 	}
 	need.Unmeasured = need.Pinned && !size.Measured() && !size.Below(s.node.Knobs.ChunkBytes)
-	if s.gc.LacksHistory(&state) {
-		need.LacksBelow, need.Kept = s.node.DurableFrom(state.Span, state.GCThreshold), state.Kept
-	}
+	need.Full = !order.Lean || state.Plan.Votes(order.To) || state.Frozen()
 	// A delegate's own link may have room, when the thin one is the leader's.
 	if order.Background && (leader == s.node.Self || s.node.Links.Full(order.To)) {
 		need.Lane = wire.Bulk
 	}
-	threshold := s.gcThreshold(&state, usage.TotalBytes-usage.LiveBytes, need, order.Background)
+	threshold := s.gcThreshold(&state, usage.TotalBytes-usage.LiveBytes, need)
 	need.Lean = threshold > state.GCThreshold
-	if state.Diverged || !s.Wants(need) {
+	if state.Diverged || need.Full && !state.Whole() || !s.Wants(need) {
 		return
 	}
 	bytes := usage.TotalBytes
@@ -237,10 +243,7 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 	if need.Unmeasured { // a receiver that does not know of that lets none share a place that is over a chunk
 		bytes = max(bytes, int64(s.node.Knobs.ChunkBytes)+1)
 	}
-	if s.Following != nil {
-		need.Following = s.Following(&state, order.To)
-	}
-	state.GCThreshold, state.Kept = threshold, nil
+	state.GCThreshold, state.Islands = threshold, nil
 	state.MarkAsCopy(s.node.Self)
 	state.Secondhand = state.Secondhand && !s.overruled(&state, order.To) // or the receiver would refuse it
 	s.Send(need, leader, r.Term(), &state, bytes)
@@ -257,24 +260,29 @@ func (s *Supplier) routine(state *group.State, to plan.NodeID) bool {
 }
 
 // gcThreshold returns where the history in a snapshot should start, given how many bytes of it there are. Normally
-// a snapshot has all of it, or moving the replicas in turn would lose revisions that are retained or pinned.
+// a snapshot has all of it, and one for a voter always does.
 //
-// But under a flood of writes the old versions can outweigh the data many times, and a replica could never catch up.
-// So once a snapshot has proved too slow, the next has only what transactions under way may want. Over a thin link
-// it has none, and nor has the first, provided that the history stays elsewhere. For a learner, or a voter in the
-// background, the sender must have it all, and no replica may be moving. For an urgent one, it is enough that the sender
-// stays. The receiver passes older reads to the replicas that have them, until it has fetched the rest.
-func (s *Supplier) gcThreshold(state *group.State, history int64, need snapshot.Need, background bool) kv.Revision {
-	outrun, p := s.Outrun(need.Group, need.To), state.Plan
-	// A replica on a node that has been removed has no history left to lose.
-	leaves := func(id plan.NodeID) bool { return !p.Goal.Replicas.Has(id) && !s.node.Peers.Membership().Removed(id) }
-	staysElsewhere := (background || !p.Votes(need.To)) && !slices.ContainsFunc(p.Replicas, leaves) && !s.gc.LacksHistory(state) ||
-		need.Urgent && p.Goal.Replicas.Has(s.node.Self)
+// But under a flood of writes the old versions can outweigh the data many times. So over a thin link a learner's
+// snapshot has none. Elsewhere, once one has proved too slow, the next has only what transactions under way may want.
+// The receiver passes older reads to the other replicas.
+func (s *Supplier) gcThreshold(state *group.State, history int64, need snapshot.Need) kv.Revision {
 	switch {
-	case history >= int64(s.node.Knobs.MinOmittedHistory) && s.node.Links.Full(need.To) && (outrun || staysElsewhere):
+	case need.Full:
+	case history >= int64(s.node.Knobs.MinOmittedHistory) && s.node.Links.Full(need.To):
 		return s.gc.Threshold(state, 0)
-	case history >= maxHistoryInSnapshot && outrun:
+	case history >= maxHistoryInSnapshot && s.Outrun(need.Group, need.To):
 		return s.gc.Threshold(state, upkeep.MinHistory/4)
 	}
 	return state.GCThreshold
+}
+
+// BetterLean reports whether a leader's follower would be spared much history if it did not vote. It has a gap, or it is
+// behind a thin link and would catch up sooner by a lean snapshot.
+func (s *Supplier) BetterLean(r SupplyingReplica, size *upkeep.Size, id plan.NodeID) bool {
+	if r.ReportsGap(id) {
+		return true
+	}
+	usage, margin := size.Usage(), int64(s.node.Knobs.MinOmittedHistory)
+	owed, fromLog := r.Owed(id)
+	return s.node.Links.Full(id) && usage.TotalBytes-usage.LiveBytes >= margin && (!fromLog || int64(owed) > usage.LiveBytes+margin)
 }

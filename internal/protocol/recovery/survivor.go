@@ -219,4 +219,5 @@ func restart(state *group.State, order Force, part Part, self plan.NodeID) {
 	state.LastWrite = state.Closed                                               // so that no answer has a lower revision than a lost write had
 	state.FrozenAt, state.SplitAt, state.Voided = group.Position{}, group.Position{}, 0
 	state.Diverged, state.Secondhand, state.Comparison = false, false, group.Comparison{}
+	state.ForfeitGap()
 }

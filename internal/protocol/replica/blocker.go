@@ -37,14 +37,12 @@ func (r *Replica) Blocker() plan.Blocker {
 		return plan.Blocker{Kind: plan.DiskFull, Nodes: l.FullReplicas()}
 	case len(l.flow.Lagging()) > 0:
 		return plan.Blocker{Kind: plan.Backlog, Nodes: l.flow.Lagging()}
+	case len(l.awaitedGaps()) > 0:
+		return plan.Blocker{Kind: plan.History, Nodes: l.awaitedGaps()}
 	case r.steering.held:
 		return r.steering.awaited(plan.VoterChange)
 	case !r.steering.need().MetBy(p.Voters, l.memberCondition):
 		return r.steering.awaited(plan.FewVoters)
-	default:
-		if keepers := l.keepers(len(r.steering.splits) > 0); len(keepers) > 0 {
-			return plan.Blocker{Kind: plan.History, Nodes: keepers}
-		}
 	}
 	return plan.Blocker{}
 }

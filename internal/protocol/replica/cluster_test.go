@@ -221,6 +221,8 @@ func (n *node) Saturated() bool                                 { return n.clust
 func (n *node) HasTurn() bool                                   { return true }
 func (n *node) Pressed() bool                                   { return n.cluster.pressed }
 
+func (n *node) HasGap(id plan.GroupID) bool { return n.replica(id) != nil && n.replica(id).HasGap() }
+
 func (n *node) CanSurrender(m *group.Merge) bool {
 	right := n.replica(m.Right)
 	return right != nil && right.Log().At(m.FrozenAt.Index) == m.FrozenAt

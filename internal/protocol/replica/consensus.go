@@ -117,14 +117,13 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 				return
 			}
 			f.Acknowledged(m)
-			f.LacksBelow, f.KeepsOlder = m.LacksBelow, m.KeepsOlder
 		}
 	case raftpb.MsgPreVoteResp:
 		if c.election.CountsPreVote(m) {
 			c.step(from, m)
 		}
 	case raftpb.MsgApp:
-		if m = c.affordable(m); m != nil && c.canMerge(m) && c.hasRoomFor(m) {
+		if m = c.affordable(m); m != nil && c.mayLog(m) && c.hasRoomFor(m) {
 			c.step(from, pastCommit(m, c.log.Header().Commit))
 		} else {
 			c.send(from, &wire.Missing{Group: c.state.ID})
@@ -146,22 +145,6 @@ func pastCommit(m *wire.Raft, commit uint64) *wire.Raft {
 	rest, known := *m, commit-m.Index
 	rest.Index, rest.LogTerm, rest.Entries = commit, m.Entries[known-1].GetTerm(), m.Entries[known:]
 	return &rest
-}
-
-// canMerge reports whether the node has the other party to each merge that an append brings. One
-// that has lost it, to a snapshot or by being removed for a while, could never apply the merge. It
-// must not acknowledge it either, and catches up by snapshot instead.
-func (c *consensus) canMerge(m *wire.Raft) bool {
-	for _, e := range m.Entries {
-		if e.GetType() != raftpb.EntryNormal || !group.IsMerge(e.Data) || e.GetIndex() <= c.state.Applied.Index {
-			continue
-		}
-		content, _ := decode(e) // one that fails stops the node when it reaches the tail
-		if merge, ok := content.Command.(*group.Merge); ok && !c.around.CanSurrender(merge) {
-			return false
-		}
-	}
-	return true
 }
 
 // hasRoomFor reports whether this replica can afford an append. Leaders see to that, but for what was
@@ -330,7 +313,7 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
-		out.LacksBelow, out.KeepsOlder = c.lacksBelow(), c.keepsOlder()
+		out.Gap = c.HasGap()
 		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		out.Start = c.state.Span.Start

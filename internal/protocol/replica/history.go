@@ -49,7 +49,7 @@ func (h *history) checkIndexes() {
 	invariant.Check(last <= h.tail.last(), "the tail holds the rest of the log")
 }
 
-// State returns the applied state, all of which is stable. Only its GCThreshold and Kept may be changed.
+// State returns the applied state, all of which is stable. Only what it says of this replica's history may be changed.
 func (h *history) State() *group.State { return h.state }
 
 // Log returns the replica's log.

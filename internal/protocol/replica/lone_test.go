@@ -61,6 +61,7 @@ func (*lone) Queued(plan.NodeID, wire.Lane) int       { return 0 }
 func (*lone) HasTurn() bool                           { return true }
 func (*lone) Pressed() bool                           { return false }
 func (*lone) CanSurrender(*group.Merge) bool          { return false }
+func (*lone) HasGap(plan.GroupID) bool                { return false }
 func (*lone) Full(plan.NodeID) bool                   { return false }
 func (*lone) ThinUplink(plan.NodeID) bool             { return false }
 func (*lone) Capacity(plan.NodeID) float64            { return 0 }

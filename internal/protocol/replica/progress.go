@@ -152,5 +152,6 @@ func (l *Leadership) memberCondition(id plan.NodeID) plan.Condition {
 	c.Alive = health.Alive() && health != liveness.Leaving && !c.Removed
 	c.CaughtUp = c.Alive && keepsUp
 	c.Lagging = c.Alive && !keepsUp && f != nil && f.HasData()
+	c.Gap = l.HasGap(id)
 	return c
 }

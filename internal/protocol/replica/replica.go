@@ -89,6 +89,8 @@ type Surroundings interface {
 	// CanSurrender reports whether the node has a replica of the right group of a merge, whose log holds the freeze.
 	// If so, the node must keep that replica for as long as it keeps this one.
 	CanSurrender(*group.Merge) bool
+	// HasGap reports whether the node has a replica of a group that lacks retained history.
+	HasGap(plan.GroupID) bool
 	// Pressed reports whether some request is short of time, and could ill afford a pause of the group.
 	Pressed() bool
 	// HasTurn reports whether the node has the time for this group to change its readers now. See Unrest.

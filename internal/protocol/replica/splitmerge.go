@@ -35,12 +35,8 @@ func (s *Steering) canSplitAt(key string) bool {
 // split proposes the last of the pending splits, so that the others stay with this group. It reports whether it did.
 func (s *Steering) split() bool {
 	s.splits = slices.DeleteFunc(s.splits, func(key string) bool { return !s.canSplitAt(key) })
-	if len(s.splits) == 0 {
-		return false
-	}
-	holders := slices.DeleteFunc(slices.Clone(s.state.Plan.Replicas), func(id plan.NodeID) bool { return !s.lead.holdsSplit(id) })
-	if len(holders) > 0 {
-		s.await(holders) // or a flood of writes could keep them behind for as long as it lasts
+	// A replica that missed the split would lose the right half's history to a snapshot of the left.
+	if len(s.splits) == 0 || s.lead.flow.ShortOfHistory() {
 		return false
 	}
 	// IDs are random, so that no split needs anything central. They stay below 2^53 for JSON's sake.
@@ -113,7 +109,7 @@ func (s *Steering) Absorb(offer *wire.Absorb) (declined bool) {
 	case !s.lead.accepting() || left.Frozen() || reshaping[*group.Merge](&s.tail) || reshaping[*group.Decline](&s.tail):
 	case offer.FrozenAt.Index == 0 || !slices.Equal(left.Plan.Replicas, right.Replicas) || !s.lead.established() ||
 		s.disputed() || !s.node.Need(right.Span).KeptBy(offer.Voters, left.Plan.Voters, s.lead.memberCondition) ||
-		s.node.Peers.Membership().Bars(right.Span, slices.Concat(right.Replicas, s.Goal().Replicas)):
+		s.node.Peers.Membership().Bars(right.Span, slices.Concat(right.Replicas, s.Goal().Replicas)) || s.mergeCostsHistory(offer):
 		// The neighbour is stopped until it hears, so this does not wait for other changes to be applied.
 		s.reshape(&group.Decline{Right: right.Group, Epoch: right.Epoch})
 	case s.canReshape():

@@ -260,8 +260,8 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 	s.out.Watch(id)
 	l, peers, p := s.lead, s.node.Peers, s.state.Plan
 	c := l.memberCondition(id)
-	c.Quarantined, c.Thin = peers.Health(id).Impaired(), s.node.Links.ThinUplink(id)
-	c.Keeper = l.keepsHistory(id, l.wantedCopies())
+	c.Quarantined, c.Thin = peers.Health(id).Impaired() || l.unfitToLead(id), s.node.Links.ThinUplink(id)
+	c.Stays = l.flow.ShortOfHistory() && !c.Removed
 	if !c.Quarantined && !l.readers.backedOff(id) {
 		c.Session = s.node.Leases.Session(id)
 	}
@@ -271,7 +271,7 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 	if reader, reads := p.Reader(id); reads {
 		c.Dropped = l.readers.Excused(reader, p) || peers.DownFor(id) > dropIdleReaderAfter
 	}
-	if l.forgoesReaders() {
+	if f := l.follower(id); f != nil && f.Rebuilding() {
 		c.Session, c.Dropped = 0, true
 	}
 	return c

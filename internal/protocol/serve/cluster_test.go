@@ -108,8 +108,7 @@ func (c *cluster) open(n *node, p *plan.Plan) {
 	n.Publisher, n.Table = closing.NewPublisher(&c.clock, n, 1), closing.NewTable(&c.clock)
 	view := &env.Node{
 		Self: id, Knobs: &c.knobs, Clock: &c.clock, Peers: n, Leases: n, Closings: n, Lanes: n, Links: n, Load: n.admission,
-		Need:    func(keys.Span) plan.Need { return plan.Need{} },
-		Retains: func(kv.Revision) bool { return !n.flags["expired"] },
+		Need: func(keys.Span) plan.Need { return plan.Need{} },
 	}
 	state := group.New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
 	state.Plan, state.Closed, state.LastWrite = p, 0, 0
@@ -383,6 +382,7 @@ func (n *node) Full(plan.NodeID) bool                            { return false 
 func (n *node) ThinUplink(plan.NodeID) bool                      { return false }
 func (n *node) Distance(_, _ plan.NodeID) time.Duration          { return 0 }
 func (n *node) CanSurrender(*group.Merge) bool                   { return false }
+func (n *node) HasGap(plan.GroupID) bool                         { return false }
 func (n *node) HasTurn() bool                                    { return true }
 func (n *node) Pressed() bool                                    { return n.handler.Pressed() }
 func (n *node) Cheap(*kv.Txn, kv.Revision) (cheap, tried bool)   { return !n.flags["costly"], true }

@@ -51,8 +51,7 @@ type fanOut struct {
 	poll      *poll       // of a quorum read
 	reply     *wire.Reply // that is held until the replicas have applied a compaction
 
-	inconclusive bool // some node that a search has asked could not tell whether it has the history
-	retained     bool // the search is for a revision that is promised an answer
+	retained bool // the search is for a revision that is promised an answer
 }
 
 func (f *fanOut) asking() bool { return len(f.questions) > 0 }

@@ -130,7 +130,9 @@ func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
 	case "elect":
 		n.replica.Stand()
 	case "collect":
-		n.replica.State().GCThreshold = rev
+		if n.replica.State().GCThreshold = rev; !c.Has("gap") {
+			n.replica.State().Collected = rev
+		}
 	case "joint":
 		p := *n.replica.State().Plan
 		p.Voters, p.Outgoing = nodesOf(t, d, "voters"), p.Voters

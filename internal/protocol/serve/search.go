@@ -9,27 +9,31 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// search answers a read from below this replica's GC threshold. Replicas differ in how much history they hold, and the
-// leader may hold the least, so it asks them all. A revision that should have been retained is called compacted only
-// once every one of them has said so: the read waits for those that are down. Any other waits for those that are up,
-// since it may only seem old after a jump of the cluster time.
+// search answers a read from below this replica's GC threshold, by asking the other replicas that are up.
+//
+// A revision that has expired may still be on one of them. One that is in this replica's gap is on every
+// voter, and the read waits until some replica answers it, or knows it to have expired.
 func (r *readPath) search(req *Request, at kv.Revision) {
-	retained, peers := r.node.Retains(at), r.node.Peers
+	retained, peers := !r.replica.State().Expired(at), r.node.Peers
 	if isForOneReplica(req.Message) {
-		r.answer(req, wire.Reply{Failure: kv.Compacted})
+		if retained {
+			r.answer(req, wire.Reply{Disposition: wire.Later})
+		} else {
+			r.answer(req, wire.Reply{Failure: kv.Compacted})
+		}
 		return
 	}
 	if req.retained = retained; retained {
 		r.neverRetry(req)
 	}
 	for _, id := range r.replica.State().Plan.Replicas.Without(r.node.Self) {
-		if !peers.Membership().Removed(id) && (retained || peers.Health(id) != liveness.Down) {
+		if !peers.Membership().Removed(id) && peers.Health(id) != liveness.Down {
 			req.awaited++
 			r.ask(req, id, toSearch, forOneReplica(*req.Message))
 		}
 	}
 	if req.awaited == 0 {
-		r.answer(req, wire.Reply{Failure: kv.Compacted})
+		r.searchedAll(req)
 	}
 }
 
@@ -38,18 +42,22 @@ func (r *readPath) search(req *Request, at kv.Revision) {
 func (r *readPath) searched(req *Request, reply *wire.Reply) {
 	later := func(d plan.Descriptor) bool { return d.Epoch > r.replica.State().Plan.Epoch }
 	switch {
-	case reply.Disposition == wire.Served && reply.Failure != kv.Compacted:
+	case reply.Disposition == wire.Served && (reply.Failure != kv.Compacted || req.retained):
 		r.answer(req, *reply)
 	case reply.Disposition == wire.Moved && slices.ContainsFunc(reply.Groups, later):
 		r.answer(req, *reply) // this replica is the one behind, so the router must cut the read afresh
 	case reply.Disposition != wire.Busy:
-		req.inconclusive = req.inconclusive || reply.Disposition != wire.Served
-		switch req.awaited--; {
-		case req.awaited > 0:
-		case req.inconclusive && req.retained:
-			r.retrySoon(req)
-		default:
-			r.answer(req, wire.Reply{Failure: kv.Compacted})
+		if req.awaited--; req.awaited == 0 {
+			r.searchedAll(req)
 		}
+	}
+}
+
+// searchedAll ends a search that no replica could answer.
+func (r *readPath) searchedAll(req *Request) {
+	if req.retained {
+		r.retrySoon(req)
+	} else {
+		r.answer(req, wire.Reply{Failure: kv.Compacted})
 	}
 }

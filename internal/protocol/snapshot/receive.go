@@ -8,7 +8,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
@@ -39,16 +38,9 @@ type Incoming struct {
 	Term   uint64      // of that leader
 	State  *group.State
 	Bytes  int64 // that have been stored so far
-	// HeldForHistory says that it was turned down because it would have dropped history that its sender has yet to fetch.
-	HeldForHistory bool
-
-	lacksBelow kv.Revision      // as offered
-	following  []wire.Lack      // likewise
-	senderKept []group.Interval // likewise
 
 	id       uint64
 	size     int64 // as offered
-	kept     int64 // of this node's own history, which is written again with it
 	importer *mvcc.Importer
 	chunks   map[uint64]*wire.Chunk // at most a window of them
 	stored   uint64
@@ -74,17 +66,6 @@ type Terms struct {
 	Room int64
 	// Demand is about how many of its site's reads of the group this node has lately had to send elsewhere.
 	Demand float64
-	// Own is the replica that the snapshot would replace, if any.
-	Own *Own
-}
-
-// Own describes a replica that may have the last copy of some history which a snapshot lacks.
-type Own struct {
-	State *group.State
-	// Bytes is its size, and Room what all snapshots may take if its history is to be kept.
-	Bytes, Room int64
-	// Retains reports whether reads at a revision are still promised an answer.
-	Retains func(kv.Revision) bool
 }
 
 // overlapBytes may be yet to come over a thin link when the next snapshot begins, so that the link stays busy.
@@ -118,7 +99,6 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) *Incoming {
 	t := &Incoming{
 		From: from, Leader: offer.Leader, Term: offer.Term, State: new(group.State),
 		id: offer.Transfer, size: offer.Bytes, thin: offer.Thin, background: offer.Background, unmeasured: offer.Unmeasured,
-		lacksBelow: offer.LacksBelow, following: offer.Following, senderKept: offer.Kept,
 	}
 	if err := codec.Unmarshal(offer.State, t.State); err != nil {
 		r.Effects.Report(event.Event{Kind: event.SnapshotMalformed, Peer: from, Details: []any{"err", err}})
@@ -138,41 +118,18 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) *Incoming {
 // itself, in which case its leader should look for another node.
 func (r *Receiver) Answer(t *Incoming, terms Terms) (tooLarge bool) {
 	overlaps := func(other *Incoming) bool { return other.State.Span.Overlaps(t.State.Span) }
-	promised := r.promised() + t.size
 	switch {
 	case !terms.Wanted || !r.hasPlace(t) || slices.ContainsFunc(r.transfers, overlaps):
 		r.report(t, true)
-	case promised > terms.Room:
+	case r.promised()+t.size > terms.Room:
 		r.report(t, true)
 		return t.size > terms.Room
-	case t.dropsNeededHistory(terms.Own, promised):
-		t.HeldForHistory = true
-		r.report(t, true)
 	case t.thin && r.awaitsTurn(t, terms.Demand):
 		r.Out.Send(t.From, wire.Client, &wire.Receipt{Transfer: t.id, Over: true, Busy: true})
 	default:
-		r.Effects.Fail(r.accept(t, terms.Own, promised))
+		r.Effects.Fail(r.accept(t))
 	}
 	return false
-}
-
-// dropsNeededHistory reports whether there is no room to keep some of a replica's history, which may be the last copy
-// since the sender lacks it. The replica stays in service meanwhile, so that it can be fetched from.
-func (t *Incoming) dropsNeededHistory(own *Own, promised int64) bool {
-	if own == nil || own.Bytes+promised <= own.Room {
-		return false
-	}
-	trial := *t.State
-	kept, some := trial.InheritHistory(own.State, own.Retains)
-	return some && kept.From < t.lacksBelow
-}
-
-// SenderNeeds reports whether a replica that has missed a split has retained history of the keys that split off, which
-// the sender's node lacks. That may be the last copy, and a snapshot of the left half would clear it.
-func (t *Incoming) SenderNeeds(old *group.State, retains func(kv.Revision) bool) bool {
-	needs := func(l wire.Lack) bool { return fills(old, l, t.State.Compacted, retains) }
-	offered := wire.Lack{Start: t.State.Span.Start, Below: t.lacksBelow, Lineage: t.State.Lineage(), Kept: t.senderKept}
-	return needs(offered) || slices.ContainsFunc(t.following, needs)
 }
 
 func (r *Receiver) hasPlace(t *Incoming) bool {
@@ -185,15 +142,9 @@ func (r *Receiver) hasPlace(t *Incoming) bool {
 	return taken < r.Knobs.MaxSnapshots*sharers
 }
 
-func (r *Receiver) accept(t *Incoming, own *Own, promised int64) (err error) {
+func (r *Receiver) accept(t *Incoming) (err error) {
 	if t.importer, err = r.Store.Import(t.State.Span); err != nil {
 		return err
-	}
-	if gcThreshold := t.State.GCThreshold; own != nil && own.Bytes+promised <= own.Room {
-		if kept, some := t.State.InheritHistory(own.State, own.Retains); some {
-			t.importer.Keep(kept.From, kept.To, gcThreshold)
-			t.kept = own.Bytes
-		}
 	}
 	t.chunks, t.heardAt = make(map[uint64]*wire.Chunk), r.Clock.Now()
 	r.transfers = append(r.transfers, t)
@@ -205,7 +156,7 @@ func (r *Receiver) accept(t *Incoming, own *Own, promised int64) (err error) {
 // a quota is not charged for that until they are installed.
 func (r *Receiver) promised() (bytes int64) {
 	for _, t := range r.transfers {
-		bytes += max(t.size, t.Bytes) + t.kept
+		bytes += max(t.size, t.Bytes)
 	}
 	return bytes
 }

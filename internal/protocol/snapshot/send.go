@@ -3,7 +3,7 @@
 // A transfer is an Offer, and then chunks within a window of the receiver's receipts. It goes on, however
 // slowly, for as long as both ends answer each other. Chunks are sent again only when they are known to be lost.
 //
-// A replica whose snapshot left out history fetches that afterwards: see Backfiller.
+// A full snapshot has all the retained history. A lean one leaves some out, and is only for a learner.
 //
 // The package moves the bytes. Who sends a snapshot, and whether a node may install it, is decided in package reconfig.
 package snapshot
@@ -16,7 +16,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
@@ -99,6 +98,7 @@ type Need struct {
 	Keep  uint64  // the leader's log begins after this entry, so an older snapshot is of no use
 	Rate  float64 // the bytes a second that are being written to the group
 	Lean  bool    // a snapshot that began now would leave out history
+	Full  bool    // it must not
 	Live  int64   // about how many bytes the group has without any
 	// Urgent is set for a voter in the foreground. Behind a thin link, that is one for which writes are waiting.
 	Urgent bool
@@ -107,10 +107,6 @@ type Need struct {
 	Routine bool
 	// Unmeasured is set if the group may be of any size, so that neither end must let it share a place.
 	Unmeasured bool
-	// LacksBelow is where the sender's own history starts, if older revisions are retained.
-	LacksBelow kv.Revision
-	Following  []wire.Lack      // see wire.Offer
-	Kept       []group.Interval // likewise
 }
 
 // A Delivery is a group's state as of an entry, on its way to a node.
@@ -119,6 +115,7 @@ type Delivery struct {
 	Index uint64
 	To    plan.NodeID
 	Bytes int64 // that have been stored
+	Full  bool  // see Need
 }
 
 type outgoing struct {
@@ -212,7 +209,7 @@ func (s *Sender) Stuck(id plan.GroupID, to plan.NodeID) bool {
 func (s *Sender) Deliveries() iter.Seq[Delivery] {
 	return func(yield func(Delivery) bool) {
 		for _, t := range s.transfers {
-			if t.accepted && !yield(Delivery{t.Group, t.index, t.To, t.bytes}) {
+			if t.accepted && !yield(Delivery{t.Group, t.index, t.To, t.bytes, t.Full}) {
 				return
 			}
 		}
@@ -280,7 +277,6 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 	s.Out.Send(t.To, wire.Client, &wire.Offer{
 		Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state), Bytes: bytes,
 		Thin: s.Links.Full(t.To), Background: t.Lane == wire.Bulk, Unmeasured: need.Unmeasured,
-		LacksBelow: need.LacksBelow, Following: need.Following, Kept: need.Kept,
 	})
 }
 

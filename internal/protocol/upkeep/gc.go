@@ -42,19 +42,8 @@ type Collector struct {
 
 	sweeping    keys.Span // empty unless a sweep is under way
 	pausedUntil clock.Instant
-	history     []sample // in order; the older they are, the sparser
-	told        sample   // the oldest revision that a peer has said is retained, and when
-
-	recalled      sample // likewise, as this node's last boot said
-	recalledUntil clock.Instant
-
-	// stoppedAt is the cluster time when this node last ran, less any earlier outage that may have been a jump.
-	stoppedAt    kv.Revision
-	watchedSince clock.Instant // this node or a peer has been running since then, and so has seen any jump
-	expired      sample        // the last Expired of this node or a peer, and when
-
-	wall      sample        // the wall clock, at the last tick
-	steppedAt clock.Instant // when that last stepped forward
+	history     []sample    // in order; the older they are, the sparser
+	expired     kv.Revision // the Expired of an earlier boot
 }
 
 // A sample is the cluster time as of an instant.
@@ -73,11 +62,6 @@ func NewCollector(node *env.Node, store *mvcc.Store, retention time.Duration, bu
 // Tick samples the cluster time once a second. Old samples are thinned out, which can only keep versions longer.
 func (c *Collector) Tick() {
 	now := c.node.Clock.Now()
-	wall := c.node.Clock.Wall()
-	if len(c.history) > 0 && c.jumps(c.wall.reading+clock.Revisions(now.Sub(c.wall.at)), wall) {
-		c.steppedAt = now
-	}
-	c.wall = sample{now, wall}
 	if n := len(c.history); n > 0 && now.Sub(c.history[n-1].at) < time.Second {
 		return
 	}
@@ -122,138 +106,19 @@ func (c *Collector) Threshold(state *group.State, history time.Duration) kv.Revi
 	return thresholdAt(state, c.readingAgo(history))
 }
 
-// retainedFrom returns the oldest revision that is within the retention. It goes by the cluster's clock, which a node
-// that has just joined knows too, unless that has jumped ahead: as this node saw, or as a peer did before this booted.
-func (c *Collector) retainedFrom() kv.Revision {
-	from, _ := c.BeforeJump()
-	from = cmp.Or(from, c.node.Clock.Reading()-clock.Revisions(c.age()))
-	if _, presumed := c.Unwatched(); presumed != 0 {
-		from = min(from, max(presumed-clock.Revisions(c.age()), c.Expired()))
+// Expired returns a revision that was the cluster time at least a retention ago, or zero if none is known. This node has
+// measured that on its monotonic clock, in this boot or an earlier one, so it holds whatever has jumped.
+func (c *Collector) Expired() kv.Revision { return cmp.Or(c.readingAgo(c.retention), c.expired) }
+
+// Recall takes in the last Expired of an earlier boot.
+func (c *Collector) Recall(expired kv.Revision) { c.expired = expired }
+
+// NoteExpired records in a state how much of the history that it lacks has expired. That closes a gap in the end.
+func (c *Collector) NoteExpired(state *group.State) {
+	if state.Collected < state.GCThreshold {
+		expired := c.node.Peers.Membership().LowerToPins(c.Expired(), c.node.Clock.Reading())
+		state.Collected = max(state.Collected, min(expired, state.GCThreshold))
 	}
-	if c.told.reading != 0 && (len(c.history) == 0 || c.node.Clock.Since(c.history[0].at) < c.age()) {
-		return min(from, c.toldNow())
-	}
-	return from
-}
-
-// age is the retention, less what a revision may seem younger by for being stamped ahead of the clock.
-func (c *Collector) age() time.Duration { return c.retention - 2*clock.MaxLead }
-
-// Hear takes in a peer's BeforeJump. That is never passed on, since each trip makes it a little older.
-func (c *Collector) Hear(from kv.Revision) {
-	if from != 0 && (c.told.reading == 0 || from < c.toldNow()) {
-		c.told = sample{c.node.Clock.Now(), from}
-	}
-}
-
-func (c *Collector) toldNow() kv.Revision {
-	return c.told.reading + clock.Revisions(c.node.Clock.Since(c.told.at))
-}
-
-// BeforeJump returns the oldest revision that is within the retention, if this node has seen the cluster time jump ahead
-// since then. Otherwise it returns zero. A node that was down cannot tell the jump from a long outage, and must be told.
-// It also returns how much longer that can matter at most.
-func (c *Collector) BeforeJump() (from kv.Revision, lasts time.Duration) {
-	if from = c.seenBeforeJump(); from != 0 {
-		lasts = c.age()
-	}
-	if left := c.recalledUntil.Sub(c.node.Clock.Now()); c.recalled.reading != 0 && left > 0 {
-		recalled := c.recalled.reading + clock.Revisions(c.node.Clock.Since(c.recalled.at))
-		return min(recalled, cmp.Or(from, recalled)), max(lasts, left)
-	}
-	return from, lasts
-}
-
-// Recall takes in the last BeforeJump of an earlier boot. The time for which the node was down is not known, and is
-// taken to be none.
-func (c *Collector) Recall(from kv.Revision, lasts time.Duration) {
-	now := c.node.Clock.Now()
-	c.recalled, c.recalledUntil = sample{now, from}, now.Add(min(lasts, c.age()))
-}
-
-// Resume takes in the cluster time as the last boot left it, which is zero if there was none.
-func (c *Collector) Resume(stoppedAt kv.Revision) {
-	c.stoppedAt, c.watchedSince = stoppedAt, c.node.Clock.Now()
-}
-
-// Unwatched reports an outage through which no node is known to have run. Nothing tells that from a jump of the cluster
-// time, so it is taken to have lasted for no time. It returns the cluster time before the outage, and what that would be
-// by now. Both are zero if there is no such outage, or once a node has run for a whole retention.
-func (c *Collector) Unwatched() (stoppedAt, presumed kv.Revision) {
-	watched := c.node.Clock.Since(c.watchedSince)
-	if presumed = c.stoppedAt + clock.Revisions(watched); c.stoppedAt == 0 || watched >= c.age() || !c.jumps(presumed, c.node.Clock.Reading()) {
-		return 0, 0
-	}
-	return c.stoppedAt, presumed
-}
-
-// Watched returns for how long this node would have seen a jump.
-func (c *Collector) Watched() time.Duration {
-	if len(c.history) == 0 {
-		return 0
-	}
-	return c.node.Clock.Since(c.history[0].at)
-}
-
-// HearOutage takes in a peer's Watched, and the start of its Unwatched. A new node has no other knowledge of that.
-func (c *Collector) HearOutage(watched time.Duration, stoppedAt kv.Revision) {
-	c.stoppedAt = cmp.Or(c.stoppedAt, stoppedAt)
-	c.watchedSince = min(c.watchedSince, c.node.Clock.Now().Add(-watched))
-}
-
-// Expired returns a revision that was the cluster time at least a retention ago, or zero if none is known. Some node has
-// measured that on its monotonic clock, so it holds whatever has jumped. No replica has collected a later one for its age.
-func (c *Collector) Expired() kv.Revision {
-	if seen := c.readingAgo(c.retention); seen != 0 || c.expired.reading == 0 {
-		return seen
-	}
-	return c.expired.reading + clock.Revisions(c.node.Clock.Since(c.expired.at))
-}
-
-// HearExpired takes in the Expired of a peer, or of an earlier boot.
-func (c *Collector) HearExpired(rev kv.Revision) {
-	if rev > c.Expired() {
-		c.expired = sample{c.node.Clock.Now(), rev}
-	}
-}
-
-func (c *Collector) seenBeforeJump() kv.Revision {
-	if len(c.history) == 0 {
-		return 0
-	}
-	age, first := c.age(), c.history[0]
-	from := c.node.Clock.Reading() - clock.Revisions(age)
-	seen := first.reading - clock.Revisions(age-c.node.Clock.Since(first.at))
-	if c.node.Clock.Since(first.at) >= age {
-		seen = c.readingAgo(age)
-	}
-	// The cluster time follows a step of the wall clocks only once a majority is up, by when this node may have restarted.
-	if c.jumps(seen, from) || c.steppedAt != 0 && c.node.Clock.Since(c.steppedAt) < age {
-		return max(seen, 1)
-	}
-	return 0
-}
-
-// jumps reports whether a time is further ahead of the one expected than drift and the spacing of samples explain.
-func (c *Collector) jumps(expected, actual kv.Revision) bool {
-	return actual-expected > clock.Revisions(c.retention/16+time.Second)
-}
-
-// Retains reports whether reads at a revision are still promised an answer.
-func (c *Collector) Retains(rev kv.Revision) bool {
-	return rev >= c.node.Peers.Membership().LowerToPins(c.retainedFrom(), c.node.Clock.Reading())
-}
-
-// Oldest returns a revision a little below any that Retains accepts.
-func (c *Collector) Oldest() kv.Revision {
-	return c.node.Peers.Membership().LowerToPins(c.retainedFrom()-clock.Revisions(2*clock.MaxLead), c.node.Clock.Reading())
-}
-
-// LacksHistory reports whether a replica has come from a snapshot without some versions that are still retained, and
-// has yet to get them onto its disk.
-func (c *Collector) LacksHistory(state *group.State) bool {
-	from := c.node.DurableFrom(state.Span, state.GCThreshold)
-	return from > state.Compacted && c.Retains(from-1)
 }
 
 // Sweeping reports whether a sweep is under way over any of some keys, which must not be replaced meanwhile.
@@ -263,6 +128,7 @@ func (c *Collector) Sweeping(set keys.Set) bool { return set.Touches(c.sweeping)
 // true, and has usually raised the state's GC threshold. The host must then save the state before it starts the task, because after
 // a crash the log is replayed from the saved state over whatever the sweep has left.
 func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
+	c.NoteExpired(state)
 	if !c.sweeping.Empty() || c.node.Clock.Now() < c.pausedUntil {
 		return false
 	}
@@ -270,12 +136,10 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	compacted := min(state.Compacted, c.readingAgo(MinHistory))
 	expired := c.node.Peers.Membership().LowerToPins(c.readingAgo(c.retention), c.node.Clock.Reading())
 	threshold := thresholdAt(state, max(expired, compacted))
-	collect := threshold > state.GCThreshold && (state.LastWrite > state.GCThreshold || state.Kept != nil) &&
-		(c.worthwhile(s, full) || s.collectedAt == 0 || compacted > state.GCThreshold)
+	collect := threshold > state.GCThreshold && (c.worthwhile(s, full) || s.collectedAt == 0 || compacted > state.GCThreshold)
 	// Every replica needs its size once, to know what moving it would cost. The leader must keep up, to split it.
 	measure := !s.measured || leads && s.written > max(minGrowth, s.usage.TotalBytes/4)
-	// Versions below the threshold, which were kept or partly fetched, must go even if it cannot rise.
-	outlived := (state.Kept != nil || s.fetching) && max(expired, compacted) >= state.GCThreshold && !c.LacksHistory(state)
+	outlived := state.Islands != nil && state.Whole() // they must go even if the threshold cannot rise
 	if !collect && !outlived && !measure && (!full || s.reclaimed) {
 		return false
 	}
@@ -287,11 +151,11 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 			// The disk may have been full before a crash, and no later write will have what is dropped compacted.
 			sweep = c.store.CollectAgain
 		}
-		state.GCThreshold, state.Kept, s.collectedAt = threshold, nil, c.node.Clock.Now()
-	case outlived, !s.measured && state.Kept == nil:
+		state.GCThreshold, state.Collected, state.Islands, s.collectedAt = threshold, threshold, nil, c.node.Clock.Now()
+	case outlived, !s.measured && state.Islands == nil:
 		// A crash may have cut the last sweep short, or a merge have brought keys that had a lower threshold. It cannot be
 		// raised again until the group is written to.
-		threshold, sweep, state.Kept = min(state.GCThreshold, state.Resolved()), c.store.CollectAgain, nil
+		threshold, sweep, state.Islands = min(state.GCThreshold, state.Resolved()), c.store.CollectAgain, nil
 	default:
 		threshold = 0 // which only measures
 	}
@@ -300,7 +164,6 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 		s.garbage = max(s.garbage, s.usage.TotalBytes+s.written) // until the sweep has measured it
 	}
 	s.written, s.deleted, s.reclaimed = 0, false, full
-	s.fetching = s.fetching && threshold == 0
 	span := state.Span
 	c.sweep(state, s, func() (mvcc.Usage, error) { return sweep(span, threshold) })
 	return threshold > 0

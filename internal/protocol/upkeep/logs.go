@@ -22,6 +22,8 @@ const DefaultSegmentBytes = 128 << 20
 
 const (
 	defaultLogBytes = 192 << 20
+	// maxBehindHistory bounds the log that is kept outside the budget for the sake of the history in a snapshot.
+	maxBehindHistory = 128 << 20
 	// minSpared bytes of log are kept behind a snapshot that is on its way, however short memory is.
 	minSpared = 256 << 10
 	// A log is worth sending unless it is this many bytes more than a snapshot, or the fewer over a thin link.
@@ -40,6 +42,10 @@ type Progress interface {
 	Holds(id plan.NodeID, index uint64) bool
 	// Lag reports, among other things, whether a leader finds that a node keeps up.
 	Lag(plan.NodeID) (time.Duration, bool)
+	// Owed reports, among other things, whether a leader's log can bring a follower up to date.
+	Owed(plan.NodeID) (bytes int, fromLog bool)
+	// MayBeLean reports whether a leader's follower may be sent a snapshot without history.
+	MayBeLean(plan.NodeID) bool
 }
 
 // A Replica is a local replica, with its size.
@@ -148,7 +154,11 @@ func (k *LogKeeper) favour(replicas []Replica) (id plan.GroupID, bytes int) {
 func (k *LogKeeper) catchingUp(leader Replica, d snapshot.Delivery) bool {
 	log := leader.Log()
 	// The log may be twice the data, because an entry takes more room in memory than its keys do in a snapshot.
-	if !leader.Leads() || !k.Node.Peers.Health(d.To).Alive() || int64(log.Bytes()) > 2*leader.Size.usage.LiveBytes {
+	limit := 2 * leader.Size.usage.LiveBytes
+	if d.Full {
+		limit = max(limit, min(2*leader.Size.Usage().TotalBytes, maxBehindHistory))
+	}
+	if !leader.Leads() || !k.Node.Peers.Health(d.To).Alive() || int64(log.Bytes()) > limit {
 		return false
 	}
 	if leader.Holds(d.To, max(d.Index, log.Base().Index)) {
@@ -160,7 +170,8 @@ func (k *LogKeeper) catchingUp(leader Replica, d snapshot.Delivery) bool {
 
 // Outweighs reports whether a replica's log has become dearer to send than a fresh snapshot. The host then gives up
 // the log, and any snapshot that it follows, of which the last entry is returned. However long a flood of writes
-// lasts, a site then has only the data to catch up on.
+// lasts, a learner then has only the data to catch up on. A voter's snapshot has the history too, so its log is given up
+// only if much of that has expired.
 func (k *LogKeeper) Outweighs(r Replica) (after uint64, outweighs bool) {
 	id, log, usage := r.State().ID, r.Log(), r.Size.usage
 	overwritten := r.Size.measured && usage.TotalBytes > usage.LiveBytes*5/4 // or else the log is the data
@@ -172,7 +183,15 @@ func (k *LogKeeper) Outweighs(r Replica) (after uint64, outweighs bool) {
 		margin = minForgoneThin
 	}
 	size := usage.LiveBytes
+	if k.sparesFullSnapshot(r) {
+		size = r.Size.Usage().TotalBytes
+	}
 	after, saved := log.Base().Index, size // what the log saves sending
+	for d := range k.Snapshots.Deliveries() {
+		if d.Group == id && d.Full {
+			return 0, false // the next would have all that this one has, and the log's writes too
+		}
+	}
 	for d := range k.Snapshots.Deliveries() {
 		if d.Group == id {
 			after, saved = max(after, d.Index), min(size, d.Bytes)
@@ -182,4 +201,13 @@ func (k *LogKeeper) Outweighs(r Replica) (after uint64, outweighs bool) {
 	last := log.Last().Index
 	owed := float64(log.Bytes()) * float64(last-after) / float64(last-log.Base().Index)
 	return after, int64(owed) > saved+max(size/8, margin) && !k.Snapshots.Delegated(id)
+}
+
+// sparesFullSnapshot reports whether a leader's log is kept for a follower that lags, and may not be sent a lean snapshot.
+func (k *LogKeeper) sparesFullSnapshot(r Replica) bool {
+	return r.Leads() && slices.ContainsFunc(r.State().Plan.Replicas, func(id plan.NodeID) bool {
+		_, keepsUp := r.Lag(id)
+		_, fromLog := r.Owed(id)
+		return !keepsUp && fromLog && !r.MayBeLean(id)
+	})
 }

@@ -96,8 +96,8 @@ func (s *script) run(c envtest.Command) {
 	case "room":
 		space := liveness.Space{Total: int64(c.Option("total", "").Int()), Free: int64(c.Option("free", "").Int())}
 		untilFull := int64(c.Option("until-full", "").Int())
-		c.Printf("new=%dM essential=%dM history=%dM", upkeep.SnapshotRoom(space, untilFull, false)>>20,
-			upkeep.SnapshotRoom(space, untilFull, true)>>20, upkeep.HistoryRoom(space)>>20)
+		c.Printf("new=%dM essential=%dM", upkeep.SnapshotRoom(space, untilFull, false)>>20,
+			upkeep.SnapshotRoom(space, untilFull, true)>>20)
 	default:
 		if !s.collect(c) && !s.estimate(c) && !s.keepLogs(c) {
 			s.Run(c)
@@ -115,7 +115,9 @@ func (s *script) collect(c envtest.Command) bool {
 	case "compact":
 		s.replica(0).State().Compacted = s.revisions[c.Arg(1).Int()]
 	case "retains":
-		c.Printf("%v", s.gc.Retains(s.revisions[c.Arg(0).Int()]))
+		lacking := &group.State{GCThreshold: s.revisions[c.Arg(0).Int()] + 1}
+		s.gc.NoteExpired(lacking)
+		c.Printf("%v", !lacking.Whole())
 	default:
 		return false
 	}

@@ -35,7 +35,6 @@ type Size struct {
 	garbage     int64 // written before then, and since old versions were last collected
 	deleted     bool  // since it was last measured; the size of a delete says nothing of the garbage that it makes
 	reclaimed   bool  // its last sweep was on a full disk, and so left no dropped version taking room
-	fetching    bool  // it has versions below its GC threshold, from a backfill that has not ended
 	collectedAt clock.Instant
 
 	scans  int // the entries with ranges that it has applied
@@ -77,12 +76,6 @@ func (s *Size) Copied(bytes int) { s.grow(int64(bytes)) }
 func (s *Size) Installed(bytes int64) { s.grow(bytes) }
 
 func (s *Size) grow(bytes int64) { s.written, s.bound = s.written+bytes, s.bound+bytes }
-
-// Fetched takes account of a page of history.
-func (s *Size) Fetched(bytes int64, last bool) {
-	s.grow(bytes)
-	s.fetching = !last
-}
 
 // Split halves the estimate, and returns that of the new right half. Both are then due to be measured.
 func (s *Size) Split() (right Size) {

@@ -19,12 +19,3 @@ func SnapshotRoom(space liveness.Space, untilFull int64, essential bool) int64 {
 	}
 	return untilFull
 }
-
-// RoomToBackfill reports whether a disk may take more old versions. They must not be what makes it full, which would
-// stop its groups' puts, so they leave half as much again as the reserve.
-func RoomToBackfill(space liveness.Space, untilFull int64) bool {
-	return space.Total == 0 || untilFull > space.Reserve()/2
-}
-
-// HistoryRoom returns how many bytes of snapshots a disk may take, with the older versions that they keep.
-func HistoryRoom(space liveness.Space) int64 { return SnapshotRoom(space, 0, true) }

@@ -5,11 +5,9 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 // The messages between the replicas of one group.
@@ -22,12 +20,8 @@ type (
 		Reject                                   bool
 		Context                                  []byte
 		Entries                                  []*raftpb.Entry
-		// LacksBelow, in an answer to an append, is where the sender's history starts, if older revisions are retained.
-		LacksBelow kv.Revision
-		// KeepsOlder says that it has some of those all the same, from before a snapshot.
-		KeepsOlder bool
-		// Hasten, in an append, says that too few replicas have the history that the receiver lacks.
-		Hasten bool
+		// Gap, in an answer to an append, says that the sender lacks retained history.
+		Gap bool
 		// Start, in a request for a vote, is the group's first key.
 		Start string
 		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
@@ -109,46 +103,19 @@ type (
 		Term       uint64 // the sender's, as leader
 		Keep       uint64 // its log begins after this entry
 		Background bool
+		Lean       bool // the snapshot may leave out retained history
 		Taken      bool // this is the answer of a replica that is sending it, or waiting for its turn to
 	}
 	// An Offer opens the transfer of a snapshot.
 	Offer struct {
 		Transfer   uint64
-		Leader     plan.NodeID      // to tell once it is installed
-		Term       uint64           // in which that leads
-		State      []byte           // a group.State
-		Bytes      int64            // about how much room it needs
-		Thin       bool             // it will cross a link with a known capacity
-		Background bool             // it will take only the bandwidth that is left
-		Unmeasured bool             // it may be far larger than Bytes
-		LacksBelow kv.Revision      // where the sender's own history starts, if older revisions are retained
-		Following  []Lack           // the same for the sender's replicas of the next groups, which may have split off this one
-		Kept       []group.Interval // what the sender has all the same below LacksBelow
-	}
-	// A Lack says that a replica has yet to get the retained history below a revision.
-	Lack struct {
-		Start   string // its first key
-		Below   kv.Revision
-		Lineage kv.Revision      // of its state
-		Wanted  int              // in Copies: how many other copies of that history the asker should wait for
-		Kept    []group.Interval // what it has all the same below Below
-	}
-	// A CopiesQuery asks a node about the history of some keys, which the sender has in a replica that missed their split.
-	CopiesQuery struct {
-		Group plan.GroupID // of that replica
-		Start string       // its first key
-		Keys  keys.Span
-		Round uint64
-	}
-	// Copies answers it, for the node's replicas of those keys that start further on.
-	Copies struct {
-		Query     CopiesQuery
-		Held      keys.Set   // the keys that it speaks for
-		Whole     keys.Set   // those of which the node has all the retained history
-		Lacks     []Lack     // in the groups that the asker is in
-		Replicas  plan.Nodes // of all those groups
-		Compacted kv.Revision
-		Urgent    bool // one of the groups in Lacks has no majority without the asker
+		Leader     plan.NodeID // to tell once it is installed
+		Term       uint64      // in which that leads
+		State      []byte      // a group.State
+		Bytes      int64       // about how much room it needs
+		Thin       bool        // it will cross a link with a known capacity
+		Background bool        // it will take only the bandwidth that is left
+		Unmeasured bool        // it may be far larger than Bytes
 	}
 	// A Chunk is the next piece of a snapshot.
 	Chunk struct {
@@ -171,35 +138,6 @@ type (
 		Round      uint64 // how often the sender has gone back to send chunks again
 		Over       bool
 		Background bool // the transfer now takes only the bandwidth that is left
-	}
-
-	// A HistoryQuery asks a replica for the next page of the history that the sender's lacks.
-	HistoryQuery struct {
-		Group plan.GroupID
-		Era   uint64 // of the sender's state
-		Rest  mvcc.Backfill
-		// Hasten asks for it in the foreground, and Resume for its next piece. Size, if set, is about the most that a
-		// hastened answer may carry. The answer repeats none of these.
-		Hasten bool
-		Resume Piece
-		Size   int
-		// Lineage is that of the sender's state, for a replica from before a split. The answer does not repeat it either.
-		Lineage kv.Revision
-	}
-	// A Piece is a place in a page of history that is too large to send at once.
-	Piece struct {
-		Limit  int    // on the page's size, with which it can be read again
-		Total  int    // its length
-		Sum    uint32 // its checksum
-		Offset int
-	}
-	// A HistoryPage answers it.
-	HistoryPage struct {
-		Query HistoryQuery
-		From  kv.Revision // where its history starts, which may be later than was asked for
-		Data  []byte      // none if the replica will not or cannot send any
-		Thin  bool        // it crosses a link with little bandwidth, in the background
-		Piece Piece       // where Data starts, unless it is the whole page
 	}
 )
 
@@ -248,13 +186,11 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Bool(c, 8, &m.Reject)
 	codec.Bytes(c, 9, &m.Context)
 	group.CodeEntries(c, 10, &m.Entries) // and 11
-	codec.Int(c, 12, &m.LacksBelow)
 	codec.String(c, 13, &m.Start)
 	codec.Int(c, 14, &m.Echo)
 	codec.Uint(c, 15, &m.EchoNonce)
 	codec.Bool(c, 16, &m.Guarded)
-	codec.Bool(c, 17, &m.KeepsOlder)
-	codec.Bool(c, 20, &m.Hasten)
+	codec.Bool(c, 50, &m.Gap) // 12, 17 and 20 are retired
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 
@@ -344,6 +280,7 @@ func (m *DelegateSnapshot) Code(c *codec.Coder) {
 	codec.Uint(c, 4, &m.Keep)
 	codec.Bool(c, 5, &m.Background)
 	codec.Bool(c, 6, &m.Taken)
+	codec.Bool(c, 50, &m.Lean)
 }
 
 // Code implements codec.Value.
@@ -355,68 +292,7 @@ func (m *Offer) Code(c *codec.Coder) {
 	codec.Int(c, 5, &m.Bytes)
 	codec.Bool(c, 6, &m.Thin)
 	codec.Bool(c, 7, &m.Background)
-	codec.Bool(c, 8, &m.Unmeasured)
-	codec.Int(c, 9, &m.LacksBelow)
-	codec.Values(c, 10, &m.Following)
-	codec.Values(c, 11, &m.Kept)
-}
-
-// Code implements codec.Value.
-func (l *Lack) Code(c *codec.Coder) {
-	codec.String(c, 1, &l.Start)
-	codec.Int(c, 2, &l.Below)
-	codec.Int(c, 3, &l.Lineage)
-	codec.Int(c, 4, &l.Wanted)
-	codec.Values(c, 5, &l.Kept)
-}
-
-// Code implements codec.Value.
-func (m *CopiesQuery) Code(c *codec.Coder) {
-	codec.Uint(c, 1, &m.Group)
-	codec.String(c, 2, &m.Start)
-	codec.Struct(c, 3, &m.Keys)
-	codec.Uint(c, 4, &m.Round)
-}
-
-// Code implements codec.Value.
-func (m *Copies) Code(c *codec.Coder) {
-	codec.Struct(c, 1, &m.Query)
-	codec.Struct(c, 2, &m.Held)
-	codec.Struct(c, 3, &m.Whole)
-	codec.Values(c, 4, &m.Lacks)
-	codec.Struct(c, 5, &m.Replicas)
-	codec.Int(c, 6, &m.Compacted)
-	codec.Bool(c, 7, &m.Urgent)
-}
-
-// Code implements codec.Value.
-func (m *HistoryQuery) Code(c *codec.Coder) {
-	codec.Uint(c, 1, &m.Group)
-	codec.Uint(c, 2, &m.Era)
-	codec.Struct(c, 3, &m.Rest)
-	codec.Bool(c, 4, &m.Hasten)
-	codec.Struct(c, 5, &m.Resume)
-	codec.Int(c, 6, &m.Size)
-	codec.Int(c, 7, &m.Lineage)
-	c.Require(m.Size >= 0)
-}
-
-// Code implements codec.Value.
-func (p *Piece) Code(c *codec.Coder) {
-	codec.Int(c, 1, &p.Limit)
-	codec.Int(c, 2, &p.Total)
-	codec.Uint(c, 3, &p.Sum)
-	codec.Int(c, 4, &p.Offset)
-	c.Require(0 <= p.Offset && p.Offset <= p.Total)
-}
-
-// Code implements codec.Value.
-func (m *HistoryPage) Code(c *codec.Coder) {
-	codec.Struct(c, 1, &m.Query)
-	codec.Int(c, 2, &m.From)
-	codec.Bytes(c, 3, &m.Data)
-	codec.Bool(c, 4, &m.Thin)
-	codec.Struct(c, 5, &m.Piece)
+	codec.Bool(c, 8, &m.Unmeasured) // 9 to 11 are retired
 }
 
 // Code implements codec.Value.

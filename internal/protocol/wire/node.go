@@ -41,13 +41,6 @@ type (
 		Unbroken        time.Duration // and for how long that has lasted
 		SawReady        bool          // the receiver has taken part in that time
 		Away            plan.Nodes    // and so have these, which are now silent
-
-		// RetainsFrom is the oldest revision within the retention, if the sender has seen the cluster time jump since then.
-		RetainsFrom kv.Revision
-		// StoppedAt is the cluster time before an outage that may have been a jump, as the sender knows no node that ran through it.
-		StoppedAt kv.Revision
-		Watched   time.Duration // in answer to that: for how long the sender would have seen a jump
-		Expired   kv.Revision   // likewise: a revision that is known to be a retention old, whatever has jumped
 	}
 	// A ClockSample is the part of a heartbeat that concerns the cluster time.
 	ClockSample struct {
@@ -152,10 +145,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Int(c, 51, &m.Unbroken)
 	codec.Bool(c, 52, &m.SawReady)
 	codec.Uints(c, 53, &m.Away)
-	codec.Int(c, 60, &m.RetainsFrom)
-	codec.Int(c, 61, &m.StoppedAt)
-	codec.Int(c, 62, &m.Watched)
-	codec.Int(c, 63, &m.Expired)
+	// 60 to 63 are retired.
 }
 
 // Code implements codec.Value.

@@ -128,11 +128,8 @@ var messages = codec.NewUnion(map[codec.Number]Message{
 	33: &Closings{},
 	34: &Depose{},
 	35: &Deposed{},
-	36: &HistoryQuery{},
-	37: &HistoryPage{},
-	38: &CopiesQuery{},
-	39: &Copies{},
 
 	90: &FeedOrders{},
 	91: &FeedUpdates{},
+	// 36 to 39 are retired.
 })

@@ -103,7 +103,7 @@ type (
 		Voters   plan.Nodes     // of Right
 		FrozenAt group.Position // zero if some replica may lack that entry, so that it must be declined
 		Closed   kv.Revision    // of Right
-		Keeper   plan.NodeID    // the sender, if it has all the history of Right that is retained
+		Gaps     plan.Nodes     // the replicas of Right that lack retained history
 	}
 )
 

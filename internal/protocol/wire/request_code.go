@@ -134,5 +134,5 @@ func (b *Absorb) Code(c *codec.Coder) {
 	codec.Struct(c, 3, &b.Voters)
 	codec.Struct(c, 4, &b.FrozenAt)
 	codec.Int(c, 5, &b.Closed)
-	codec.Uint(c, 6, &b.Keeper)
+	codec.Uints(c, 50, &b.Gaps) // 6 is retired
 }

@@ -26,7 +26,6 @@ type Importer struct {
 	complete  bool   // the last chunk is among them
 	previous  exported
 	deletions []deletion
-	older     *olderHistory // nil unless Keep has been called
 
 	held      []exported // the versions not yet in tables
 	heldBytes int
@@ -54,9 +53,6 @@ func (i *Importer) Add(data []byte) error {
 		return i.end(fmt.Errorf("%w: chunk %d is out of order, or outside %v", ErrBadImport, k.number, i.span))
 	}
 	for _, v := range k.versions {
-		if err := i.older.before(v, i.put); err != nil {
-			return i.end(err)
-		}
 		if err := i.put(v); err != nil {
 			return i.end(err)
 		}
@@ -130,9 +126,6 @@ func (i *Importer) Install(c Change) error {
 		return i.end(fmt.Errorf("%w: the last chunk is missing", ErrBadImport))
 	}
 	defer i.Abort()
-	if err := i.addOlder(); err != nil {
-		return err
-	}
 	defer i.store.pacer.hurry()()
 	return i.store.drained(func() (err error) {
 		if err := i.store.prepareToClear(cleared); err != nil {
@@ -175,9 +168,6 @@ func (i *Importer) end(reason error) error {
 	if i.tables != nil {
 		i.tables.discard()
 	}
-	if i.older != nil {
-		i.older.source.view.Close()
-	}
-	i.err, i.tables, i.held, i.deletions, i.older = reason, nil, nil, nil, nil
+	i.err, i.tables, i.held, i.deletions = reason, nil, nil, nil
 	return reason
 }

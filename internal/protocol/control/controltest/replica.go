@@ -147,3 +147,6 @@ func (l *Log) Printf(format string, args ...any) {
 }
 
 func (l *Log) String() string { return l.text.String() }
+
+// BetterLean implements control.Replica.
+func (r *Replica) BetterLean(plan.NodeID) bool { return false }

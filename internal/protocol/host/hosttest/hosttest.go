@@ -186,6 +186,8 @@ type Replica struct {
 	state  *group.State
 	log    *raftlog.Log
 	splits map[uint64]*group.Split
+	// Gaps are the replicas that lack retained history.
+	Gaps plan.Nodes
 }
 
 // NewReplica returns the replica of State(c), with a log that has nothing more. Its leader is the option leader, or
@@ -245,3 +247,9 @@ func (r *Replica) Splits() iter.Seq2[group.Position, *group.Split] {
 		}
 	}
 }
+
+// ReportsGap reports whether a node is among Gaps.
+func (r *Replica) ReportsGap(id plan.NodeID) bool { return r.Gaps.Has(id) }
+
+// MayBeLean reports whether a node has no vote.
+func (r *Replica) MayBeLean(id plan.NodeID) bool { return !r.State().Plan.Votes(id) }

@@ -34,6 +34,7 @@ type Group struct {
 	Stalled   bool // it has been waiting for its goal's voters for some time
 	Condition func(plan.NodeID) Condition
 	Crowded   plan.Nodes // those to which its leader has so many moves under way that it begins none which can wait
+	Lean      plan.Nodes // those that must be sent much history if they are to vote
 }
 
 // Bounds returns what the group has to choose from. Backlogged sites answer, but cannot keep up.
@@ -124,7 +125,7 @@ func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, backlogged m
 	if a.fewVote() && (a.sites.Len() > 2 || a.local()) {
 		a.layout.Voters = a.nearestVoters(world, backlogged)
 	} else {
-		a.layout.Voters = a.withoutIdleVote(a.allVoters(), backlogged)
+		a.layout.Voters = a.withoutIdleVote(a.withoutLean(a.allVoters()), backlogged)
 	}
 	a.layout.Readers = a.readers(backlogged)
 	if a.outOfReach() {
@@ -310,6 +311,18 @@ func (a *arrangement) allVoters() plan.Nodes {
 	return plan.NewNodes(voters...)
 }
 
+// withoutLean leaves out the voters that are better off as learners, while those that are up still meet the need.
+func (a *arrangement) withoutLean(voters plan.Nodes) plan.Nodes {
+	down := func(node plan.NodeID) bool { return a.group.Condition(node) >= Down }
+	for _, node := range a.group.Lean {
+		up := slices.DeleteFunc(slices.Clone(voters.Without(node)), down)
+		if node != a.layout.Leader && !down(node) && a.votesPerSite() == 1 && len(up) >= max(a.need.Voters, minReplicas) {
+			voters = voters.Without(node)
+		}
+	}
+	return voters
+}
+
 // withoutIdleVote leaves a backlogged site out of an even number of voters. The others survive as many failures without it,
 // and with it they would have to wait for it after the last of those, or else keep to its pace.
 func (a *arrangement) withoutIdleVote(voters plan.Nodes, backlogged model.Sites) plan.Nodes {
@@ -348,7 +361,7 @@ func (a *arrangement) nearestVoters(world *model.World, backlogged model.Sites) 
 		switch {
 		case a.group.Condition(node) >= Down:
 			return down + rtt
-		case !a.established(node) || site != home && backlogged.Has(site):
+		case !a.established(node) || a.group.Lean.Has(node) || site != home && backlogged.Has(site):
 			return unfit + rtt
 		}
 		return rtt

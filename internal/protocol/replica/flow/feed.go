@@ -42,6 +42,7 @@ func (f *Follower) Acknowledged(m *wire.Raft) {
 	l := f.leader
 	invariant.Check(m.Term == l.term, "an acknowledgement counts only in its own term")
 	f.missing = false
+	f.noteGap(m)
 	if m.Reject {
 		// The follower's entry at the hint has LogTerm, so none of a later term can match it or those before it.
 		hint := min(m.RejectHint, l.Log.Last().Index)
@@ -163,16 +164,6 @@ func (f *Follower) nudge() {
 	f.noteAsked(index)
 }
 
-// Hasten tells the follower to fetch the history that it lacks in the foreground. That goes in an empty append after an
-// entry that it has acknowledged, which no other can be upset by, and whose answer says how much it still lacks.
-func (f *Follower) Hasten() {
-	if l := f.leader; f.HasData() && l.Peers.Health(f.ID).Alive() {
-		m := l.appendAfter(f.match, l.term, l.Log.Header().Commit)
-		m.Hasten = true
-		l.out.Send(f.ID, wire.Client, m)
-	}
-}
-
 // tick keeps the follower catching up, and reports whether it still has to.
 func (f *Follower) tick() bool {
 	l, now := f.leader, f.leader.Clock.Now()
@@ -192,7 +183,7 @@ func (f *Follower) tick() bool {
 		f.unpacedUntil = 0
 	}
 	f.tell, f.tickedAt, f.due = f.tell || !f.waiting(), now, l.Group.Proposed()
-	if f.match >= f.due && !f.missing {
+	if f.tendGap(); f.match >= f.due && !f.missing && !f.gap.unwanted { // a nudge finds out if a gap has expired
 		return false
 	}
 	f.hurry()
@@ -216,7 +207,7 @@ func (f *Follower) tick() bool {
 }
 
 // barred reports whether the follower has no replica, and must not be given one: it is in a site that the keys are barred
-// from, and stays only for the history that it may have from before a split.
+// from, and is about to be dropped.
 func (f *Follower) barred() bool {
 	l := f.leader
 	p := l.State.Plan

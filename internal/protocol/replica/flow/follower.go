@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -25,15 +24,13 @@ type Follower struct {
 	ID     plan.NodeID
 	leader *Leader
 
-	LacksBelow kv.Revision // as in its last answer to an append
-	KeepsOlder bool        // likewise
-
 	boot      uint32 // the nonce of its node's boot that last answered
 	inherited uint64 // how far earlier boots had acknowledged the log
 
 	window
 	due uint64 // entries up to here are sent at once, and later ones may wait for the next tick
 	lag lag
+	gap gap
 
 	route                     // that its entries take now
 	leavingAt   clock.Instant // since when it has been waiting for that to empty, so as to take another
@@ -86,7 +83,7 @@ func (f *Follower) Lag() (lag time.Duration, caughtUp bool) {
 	l := f.leader
 	lag = f.lagNow()
 	allowed := caughtUpWithin + max(f.roundTrip(), l.commitLag.at(l.Clock.Now()))
-	return lag, f.proven && !f.missing && lag <= allowed && l.Peers.Health(f.ID).Alive()
+	return lag, f.proven && !f.missing && !f.gap.rebuilding && lag <= allowed && l.Peers.Health(f.ID).Alive()
 }
 
 func (f *Follower) caughtUp() bool {
@@ -172,7 +169,9 @@ func (f *Follower) Lane() wire.Lane {
 // usable reports whether the follower can be expected to acknowledge what it is sent.
 func (f *Follower) usable() bool { return f.leader.Peers.Health(f.ID).Well() && !f.needsSnapshot() }
 
-func (f *Follower) needsSnapshot() bool { return f.missing || f.sent < f.leader.Log.Base().Index }
+func (f *Follower) needsSnapshot() bool {
+	return f.missing || f.sent < f.leader.Log.Base().Index || f.awaitsRebuild()
+}
 
 // hasRole reports whether the follower votes or reads.
 func (f *Follower) hasRole() bool { return f.reads() || f.leader.State.Plan.Votes(f.ID) }
