@@ -13,7 +13,7 @@ import (
 
 // Node 2 has missed the writing of one group, which has four times as much history as data. Node 3 then fails, while
 // that group and three others are offered more writes than node 2's link can carry.
-func TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheData(t *testing.T) {
+func TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheDataAndItsHistory(t *testing.T) {
 	const rate, rows, value = 1e6, 256, 16 << 10
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
@@ -58,9 +58,9 @@ func TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheData(t *testing.T) 
 		}
 		return nil
 	})
-	took, least := s.now-began, rows*value*time.Second/rate
+	took, least := s.now-began, 5*rows*value*time.Second/rate
 	s.sleep(10 * time.Second)
-	if t.Logf("it took %v, and the data takes %v; %d writes timed out", took, least, unknown); took > 2*least {
+	if t.Logf("it took %v, and the data and its history take %v; %d writes timed out", took, least, unknown); took > 2*least {
 		t.Fail()
 	}
 }

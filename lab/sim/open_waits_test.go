@@ -39,7 +39,7 @@ func TestSpareNodesBesideADeadOneServeAfterAShortOutage(t *testing.T) {
 // knows, just as node 2 is lost.
 func TestWritesDoNotWaitForTheHistoryInAVotersSnapshot(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-snapshot-ahead-of-entries.md", `for a snapshot of \d{8} bytes`) {
+	if knownbug.Fails(t, "whole-voters.md", `though the link was known to be thin`) {
 		return
 	}
 	wait := func(knownThin bool) (took time.Duration, sent int) {

@@ -110,10 +110,10 @@ func TestALearnerWithShortHistoryAsksTheOtherReplicas(t *testing.T) {
 func TestARetainedRevisionWaitsForTheReplicaThatHasIt(t *testing.T) {
 	s, first := withShortHistory(t)
 	s.crash(s.byID[1])
-	s.crash(s.byID[2])
+	s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.Request](m) })
 	read := s.startReadAt(3, 0, first)
 	s.sleep(1500 * time.Millisecond)
-	s.bootAll(1, 2)
+	s.boot(s.byID[1], false)
 	s.expectVersion(read)
 }
 

@@ -82,11 +82,10 @@ func TestAReadThatIsFrozenBetweenItsRoundsTimesOut(t *testing.T) {
 	}
 }
 
-// Between its rounds, the only replica that has its snapshot is destroyed.
-func TestAReadThatLosesItsSnapshotBetweenItsRoundsHasNoThird(t *testing.T) {
+// Between its rounds, the only replica that had its snapshot is joined by two over thin links, and is destroyed.
+func TestAReadThatLosesItsReplicaBetweenItsRoundsHasNoThird(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1)
-	s.withholdHistory()
 	s.quorum(1, 2, 3)
 	s.cutAt(1)
 	s.expect(5*time.Second, s.settled)
@@ -119,13 +118,10 @@ func TestAReadThatLosesItsSnapshotBetweenItsRoundsHasNoThird(t *testing.T) {
 		s.sleep(50 * time.Millisecond)
 	}
 	s.sleep(time.Second)
-	s.addWithoutHistory(plan.Nodes{1}, 2, 3)
-	if s.fetched(2, at)() == nil || s.fetched(3, at)() == nil {
-		t.Fatal("a node was sent all the history")
-	}
-	s.loseNode1()
+	s.addThinVoters(plan.Nodes{1}, 2, 3)
+	s.destroyNode(1)
 	mend()
-	if s.expect(2*bound, s.clients.idle); !errors.Is(read.err, kv.ErrUnavailable) {
+	if s.expect(2*bound, s.clients.idle); read.err != nil || read.result.Revision != at {
 		t.Error(read)
 	}
 }

@@ -58,8 +58,6 @@ func describe(thing any) string {
 		return fmt.Sprintf("Offer %d in term %d of %s", m.Transfer, m.Term, describeState(state))
 	case *wire.Chunk:
 		return fmt.Sprintf("Chunk %d of %d, last %v", m.Seq, m.Transfer, m.Last)
-	case *wire.HistoryPage:
-		return fmt.Sprintf("HistoryPage of %d bytes from %d, for %+v", len(m.Data), m.From, m.Query)
 	case *group.Write:
 		return fmt.Sprintf("Write %v, op %d", m.Ticket, operationOf(m.Txn))
 	case *group.Prepare:

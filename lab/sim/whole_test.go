@@ -225,6 +225,7 @@ func TestHistoryOutlivesTwoVotersOfFive(t *testing.T) {
 			s.sleep(2 * time.Second)
 			s.crash(s.byID[fails])
 			s.put(3, 1, bound)
+			s.bootAll(1, 2, fails)
 		}
 	}
 	tellEach(t, func(t *testing.T) (*script, kv.Revision) { return grown(t, fiveOfOne, plan.Nodes{1, 2}, 3, 4, 5) }, stories)

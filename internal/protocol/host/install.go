@@ -56,10 +56,14 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	if !terms.Wanted && !offer.Background {
 		in.clearWay(s)
 	}
-	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup)
-	if rep := h.replicas.Get(id); rep != nil && offer.Thin && rep.splitAt != 0 && h.node.Clock.Since(rep.splitAt) < staleOffersLast {
-		terms.Wanted = false
+	var replaces int64
+	if rep := h.replicas.Get(id); rep != nil {
+		if offer.Thin && rep.splitAt != 0 && h.node.Clock.Since(rep.splitAt) < staleOffersLast {
+			terms.Wanted = false
+		}
+		replaces = rep.size.Usage().TotalBytes
 	}
+	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup, replaces)
 	if in.receiver.Answer(s, terms) {
 		h.node.Peers.OwnDisk.DeclinedSnapshot()
 	}

@@ -28,7 +28,7 @@ import (
 //	log GROUP [split=KEY right=GROUP] [epoch=EPOCH]     appends an entry
 //	news STATE       a descriptor without this node, on which replicas are discarded if they may be
 //	cleared    busy SPAN
-//	snapshot STATE [split-at=ENTRY] [install]    finish
+//	snapshot STATE [split-at=ENTRY] [frozen] [install]    finish
 //	request-merge GROUP    freeze GROUP [lacking=NODES]    tick-merge GROUP    answer GROUP [declined]
 //	can-merge GROUP ENTRY    weaker-neighbour GROUP
 //	write GROUP KEY BYTES TIMES    supply GROUP to=NODE [background] [lacking=NODES]    outrun GROUP    delegated GROUP
@@ -80,8 +80,6 @@ type local struct {
 
 func (r *local) Goal() plan.Layout            { return r.State().Plan.Goal }
 func (r *local) LaneTo(plan.NodeID) wire.Lane { return r.lane }
-
-func (r *local) Owed(id plan.NodeID) (int, bool) { return 0, !r.Lacking.Has(id) }
 
 func (r *local) FreezesIn() plan.Epoch {
 	if r.State().Frozen() {
@@ -157,6 +155,9 @@ func (s *script) news(news plan.Descriptor) {
 func (s *script) snapshot() {
 	state := hosttest.State(s.c)
 	state.SplitAt = s.c.Option("split-at", "").Position()
+	if s.c.Has("frozen") {
+		state.FrozenAt = state.Applied
+	}
 	if refusal := s.set.MayInstall(state); refusal != nil {
 		s.c.Printf("refused: %s", describeRefusal(refusal))
 		return

@@ -33,7 +33,7 @@ import (
 //	found txn=t rev=N|above=N|refused|opaque|nothing    what the oldest inquiry about a transaction has found
 //	clock rev=N                               the clocks jump to a reading, though no time passes
 //	log freeze|thaw|key=K|voters=(1,2)        the leader proposes a change of span or plan
-//	elect, collect rev=N                      the node at= wins an election; it drops old history
+//	elect, collect rev=N [gap]                the node at= wins an election; it drops old history
 //	log dismiss=N                             the leader closes the requests of a node that has been removed
 //	joint voters=(1,2)                        the node at= is halfway through a change to those voters
 //	set FLAG, clear FLAG                      of the nodes at=; see cluster_test.go
@@ -130,7 +130,7 @@ func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
 	case "elect":
 		n.replica.Stand()
 	case "collect":
-		if n.replica.State().GCThreshold = rev; !c.Has("gap") {
+		if n.replica.State().GCThreshold = rev; !d.HasArg("gap") {
 			n.replica.State().Collected = rev
 		}
 	case "joint":
@@ -323,7 +323,7 @@ func (t *trace) describe(reply *wire.Reply) string {
 	var parts []string
 	switch {
 	case reply.Disposition != wire.Served:
-		parts = append(parts, [...]string{wire.Moved: "moved", wire.Busy: "busy", wire.Doubtful: "doubtful", wire.Elsewhere: "elsewhere"}[reply.Disposition])
+		parts = append(parts, [...]string{wire.Moved: "moved", wire.Later: "later", wire.Busy: "busy", wire.Doubtful: "doubtful", wire.Elsewhere: "elsewhere"}[reply.Disposition])
 	case reply.Outcome.Status != 0:
 		parts = append(parts, grouptest.ShowOutcome(reply.Outcome))
 	case reply.Outcome.Revision != 0:

@@ -23,9 +23,7 @@ func (r *readPath) search(req *Request, at kv.Revision) {
 		}
 		return
 	}
-	if req.retained = retained; retained {
-		r.neverRetry(req)
-	}
+	req.retained = retained
 	for _, id := range r.replica.State().Plan.Replicas.Without(r.node.Self) {
 		if !peers.Membership().Removed(id) && peers.Health(id) != liveness.Down {
 			req.awaited++

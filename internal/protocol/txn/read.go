@@ -124,7 +124,7 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 		op.reveals = max(op.reveals, reveals)
 		switch {
 		case errors.Is(err, kv.ErrCompacted) && mode == wire.Again:
-			// The last copy of its snapshot has been destroyed, or this node was frozen for longer than that is kept.
+			// A recovery has given up its snapshot, or this node was frozen for longer than that is kept.
 			c.fail(op, kv.ErrUnavailable)
 		case errors.Is(err, kv.ErrCompacted): // every replica that had that revision has just been rebuilt without it
 			c.retry(op, c.read)

@@ -36,7 +36,7 @@ import (
 //	scans GROUP COUNT                 applies entries with ranges
 //	append GROUP BYTES    sync    checkpoint    flush-store KEY
 //	sending GROUP [delegated]    followers GROUP [lacking=NODES] [lagging=NODES]    shed    outweighs GROUP
-//	room total=BYTES free=BYTES until-full=BYTES
+//	room total=BYTES free=BYTES until-full=BYTES [replaces=BYTES]
 func TestScripts(t *testing.T) {
 	envtest.Walk(t, func() func(envtest.Command) {
 		s := &script{Host: hosttest.New(t, 1), replicas: make(map[plan.GroupID]*local), revisions: []kv.Revision{0}}
@@ -96,8 +96,8 @@ func (s *script) run(c envtest.Command) {
 	case "room":
 		space := liveness.Space{Total: int64(c.Option("total", "").Int()), Free: int64(c.Option("free", "").Int())}
 		untilFull := int64(c.Option("until-full", "").Int())
-		c.Printf("new=%dM essential=%dM", upkeep.SnapshotRoom(space, untilFull, false)>>20,
-			upkeep.SnapshotRoom(space, untilFull, true)>>20)
+		c.Printf("new=%dM essential=%dM", upkeep.SnapshotRoom(space, untilFull, false, 0)>>20,
+			upkeep.SnapshotRoom(space, untilFull, true, int64(c.Option("replaces", "").Int()))>>20)
 	default:
 		if !s.collect(c) && !s.estimate(c) && !s.keepLogs(c) {
 			s.Run(c)

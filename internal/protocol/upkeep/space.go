@@ -9,13 +9,14 @@ import (
 // SnapshotRoom returns how many bytes of snapshots a disk may take, given how many it can before it counts as full.
 //
 // A new replica must leave the reserve alone. An essential snapshot may have half of what is free. That is one of
-// the system group, or one that replaces the node's own replica, which may have no other way to learn of deletes.
-func SnapshotRoom(space liveness.Space, untilFull int64, essential bool) int64 {
+// the system group, or one that replaces the node's own replica, which may have no other way to learn of deletes. The bytes
+// that it replaces will be freed, so they count as free already, until it would take three quarters of what really is.
+func SnapshotRoom(space liveness.Space, untilFull int64, essential bool, replaces int64) int64 {
 	switch {
 	case space.Total == 0:
 		return math.MaxInt64 // its size is not known
 	case essential:
-		return max(untilFull, space.Free/2)
+		return max(untilFull, min((space.Free+replaces)/2, space.Free/4*3))
 	}
 	return untilFull
 }

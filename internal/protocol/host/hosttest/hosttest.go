@@ -159,7 +159,7 @@ func SpanText(span keys.Span) string { return keys.Bare(span.Start) + "-" + keys
 
 // State returns the group that a command's first two arguments and its options describe:
 //
-//	GROUP SPAN [epoch=1] [applied=1/1] [replicas=1,2,3] [voters=NODES] [goal=NODES] [right=GROUP] [diverged]
+//	GROUP SPAN [epoch=1] [applied=1/1] [replicas=1,2,3] [voters=NODES] [goal=NODES] [right=GROUP] [diverged] [gap]
 func State(c envtest.Command) *group.State {
 	state := group.New(plan.GroupID(c.Arg(0).Int()), Span(c.Arg(1).Text), plan.Quorum, 1)
 	replicas := c.Option("replicas", "1,2,3")
@@ -170,6 +170,9 @@ func State(c envtest.Command) *group.State {
 	}
 	state.Applied, state.Right = c.Option("applied", "1/1").Position(), plan.GroupID(c.Option("right", "").Int())
 	state.Diverged = c.Has("diverged")
+	if c.Has("gap") {
+		state.GCThreshold = state.Closed
+	}
 	return state
 }
 
@@ -186,8 +189,6 @@ type Replica struct {
 	state  *group.State
 	log    *raftlog.Log
 	splits map[uint64]*group.Split
-	// Gaps are the replicas that lack retained history.
-	Gaps plan.Nodes
 }
 
 // NewReplica returns the replica of State(c), with a log that has nothing more. Its leader is the option leader, or
@@ -248,8 +249,11 @@ func (r *Replica) Splits() iter.Seq2[group.Position, *group.Split] {
 	}
 }
 
-// ReportsGap reports whether a node is among Gaps.
-func (r *Replica) ReportsGap(id plan.NodeID) bool { return r.Gaps.Has(id) }
+// Owed reports that the log can bring any follower up to date, unless that is Lacking.
+func (r *Replica) Owed(id plan.NodeID) (int, bool) { return 0, !r.Lacking.Has(id) }
+
+// ReportsGap reports whether a node is the leader, and this replica lacks history.
+func (r *Replica) ReportsGap(id plan.NodeID) bool { return id == r.LeaderID && !r.state.Whole() }
 
 // MayBeLean reports whether a node has no vote.
 func (r *Replica) MayBeLean(id plan.NodeID) bool { return !r.State().Plan.Votes(id) }
