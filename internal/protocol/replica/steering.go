@@ -260,7 +260,7 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 	s.out.Watch(id)
 	l, peers, p := s.lead, s.node.Peers, s.state.Plan
 	c := l.memberCondition(id)
-	c.Quarantined, c.Thin = peers.Health(id).Impaired() || l.unfitToLead(id), s.node.Links.ThinUplink(id)
+	c.Quarantined, c.Thin = peers.Health(id).Impaired(), s.node.Links.ThinUplink(id)
 	c.Stays = l.flow.ShortOfHistory() && !c.Removed
 	if !c.Quarantined && !l.readers.backedOff(id) {
 		c.Session = s.node.Leases.Session(id)
@@ -274,5 +274,6 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 	if f := l.follower(id); f != nil && f.Rebuilding() {
 		c.Session, c.Dropped = 0, true
 	}
+	c.Quarantined = c.Quarantined || l.unfitToLead(id) // it may still read
 	return c
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// search answers a read from below this replica's GC threshold, by asking the other replicas that are up.
+// search answers a read from below this replica's GC threshold, by asking all the other replicas.
 //
-// A revision that has expired may still be on one of them. One that is in this replica's gap is on every
+// A revision that has expired may still be on one of those that are up. One that is in this replica's gap is on every
 // voter, and the read waits until some replica answers it, or knows it to have expired.
 func (r *readPath) search(req *Request, at kv.Revision) {
 	retained, peers := !r.replica.State().Expired(at), r.node.Peers
@@ -23,9 +23,11 @@ func (r *readPath) search(req *Request, at kv.Revision) {
 		}
 		return
 	}
-	req.retained = retained
+	if req.retained = retained; retained {
+		r.neverRetry(req)
+	}
 	for _, id := range r.replica.State().Plan.Replicas.Without(r.node.Self) {
-		if !peers.Membership().Removed(id) && peers.Health(id) != liveness.Down {
+		if !peers.Membership().Removed(id) && (retained || peers.Health(id) != liveness.Down) {
 			req.awaited++
 			r.ask(req, id, toSearch, forOneReplica(*req.Message))
 		}

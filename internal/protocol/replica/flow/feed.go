@@ -183,7 +183,7 @@ func (f *Follower) tick() bool {
 		f.unpacedUntil = 0
 	}
 	f.tell, f.tickedAt, f.due = f.tell || !f.waiting(), now, l.Group.Proposed()
-	if f.tendGap(); f.match >= f.due && !f.missing && !f.gap.unwanted { // a nudge finds out if a gap has expired
+	if f.tendGap(); f.match >= f.due && !f.missing && !f.gap.unwanted {
 		return false
 	}
 	f.hurry()

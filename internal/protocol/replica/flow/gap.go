@@ -3,6 +3,7 @@ package flow
 import (
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -17,6 +18,7 @@ type gap struct {
 	open       bool // its newest answer says that it has one
 	unwanted   bool // it has been wanted as a voter since; a goal that changes back abandons no snapshot
 	rebuilding bool
+	askedAt    clock.Instant // whether it has expired, which in an idle group no other answer would say
 }
 
 // noteGap takes in what an answer to an append says of the follower's history, unless a later one has overtaken it.
@@ -74,4 +76,8 @@ func (f *Follower) tendGap() {
 	f.gap.unwanted = f.MustBeWhole()
 	f.gap.rebuilding = f.gap.unwanted && (l.State.Whole() || slices.ContainsFunc(l.followers, whole)) &&
 		!needs(p.Voters) && !needs(p.Outgoing)
+	if f.gap.unwanted && f.match >= l.Group.Proposed() && l.Clock.Since(f.gap.askedAt) > stragglerAfter {
+		f.gap.askedAt = l.Clock.Now()
+		f.nudge()
+	}
 }
