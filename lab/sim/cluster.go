@@ -30,7 +30,9 @@ type cluster struct {
 	tripwire tripwire
 	checks   checks
 	tuning   tuning
-	skew     skew
+
+	promisedBelow func(kv.Revision) kv.Revision // clients.newestPromised; nil if there are none
+	skew          skew
 
 	compacted kv.Revision // the highest that any client has asked for
 

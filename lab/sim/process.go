@@ -53,6 +53,8 @@ type process struct {
 	leaving        bool
 	dead           bool
 	onDeath        []func()
+
+	holdings map[plan.GroupID]holding // as checkWhole last saw them
 }
 
 type pause struct {
@@ -242,6 +244,7 @@ func (p *process) iterate() {
 	}
 	if d := p.machine.disk; !p.dead && !p.scenario.fullSize && !d.old && !d.lost {
 		p.witness.ledger.poll(p)
+		p.checkWhole()
 	}
 	p.busyIterations++
 	if p.pay() && p.scenario.fullSize || !more { // a node that is saturated always has more to do

@@ -1,0 +1,1 @@
+# Every voter has all retained history
