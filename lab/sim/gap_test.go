@@ -240,11 +240,10 @@ func TestVotersThatAnOlderFormatLeftWithGapsLoseNothingAndHeal(t *testing.T) {
 			}
 			s.leaveGap(2)
 			s.leaveGap(3)
-			s.bootAll(2, 3)
-			if keeper != "a learner that is down" {
-				s.bootAll(1)
+			s.bootAll(1, 2, 3)
+			if s.sleep(2 * time.Second); keeper == "a learner that is down" {
+				s.crash(s.byID[1])
 			}
-			s.sleep(2 * time.Second)
 			s.aimAtQuorum(3, 2)
 			s.sleep(3 * time.Second)
 			s.put(3, 0, bound)

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -9,6 +11,9 @@ import (
 // This file checks that every voter has all retained history. Clients seldom read the very revisions that a replica
 // lacks, and the others would answer for it. So each replica is looked at whenever its history or its vote changes.
 // What is retained is judged by what clients have been given, and when, and not by what the replica believes.
+
+// clocksApart allows for a revision that one node gave out by its cluster time, and another has aged by its own.
+const clocksApart = time.Second
 
 // A holding is how much history a replica has, and whether any plan in its state or log gives it a vote.
 type holding struct {
@@ -54,15 +59,10 @@ func (c *clients) newestPromised(limit kv.Revision) (newest kv.Revision) {
 			newest = max(newest, o.result.Revision)
 		}
 	}
-	if !c.promised(newest) {
+	if newest < c.compacted || c.now-c.workload.firstGiven(newest) >= keptFor-c.scenario.readLag-clocksApart {
 		return 0
 	}
 	return newest
-}
-
-// promised reports whether a read at a revision must not be refused as compacted.
-func (c *clients) promised(at kv.Revision) bool {
-	return at >= c.compacted && c.now-c.workload.firstGiven(at) < keptFor-c.scenario.readLag
 }
 
 // checkHistory fails unless a replica holds the right version on both sides of each change that it claims to have.
