@@ -7,38 +7,36 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
-// A replica of a busy group moves from node 3 to node 4 in the same site, far from the leader. Node 3 hears that its
-// snapshot has arrived a round trip late, and may send a second. Installing that must not call for a third.
+// A replica of a busy group moves from node 3 to node 4 in the same site, far from the leader. The leader goes on
+// ordering a snapshot until it hears of the first, and node 3 must not send a second meanwhile.
 func TestAReplicaThatIsInstallingASnapshotAsksForNoOther(t *testing.T) {
 	t.Parallel()
 	for _, rtt := range []time.Duration{150 * time.Millisecond, 250 * time.Millisecond} {
 		for _, sync := range []time.Duration{120 * time.Millisecond, 140 * time.Millisecond, 200 * time.Millisecond} {
 			t.Run(fmt.Sprint(rtt, "/", sync), func(t *testing.T) {
 				t.Parallel()
-				moveFarFromTheLeader(t, rtt, sync)
+				for seed := range uint64(5) {
+					moveFarFromTheLeader(t, *firstFlag+seed, rtt, sync)
+				}
 			})
 		}
 	}
 }
 
-// The same on a slower disk. Whether it shows depends on how the syncs fall against the round trips.
-func TestAReplicaWithAVerySlowDiskIsSentNoMoreThanTwoSnapshots(t *testing.T) {
+// The same on a slower disk.
+func TestAReplicaWithAVerySlowDiskIsSentOneSnapshot(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-resent-snapshots.md", `(?:[3-9]|\d\d) snapshots were sent`) {
-		return
-	}
 	for _, rtt := range []time.Duration{150 * time.Millisecond, 250 * time.Millisecond} {
 		for sync := 460 * time.Millisecond; sync <= 540*time.Millisecond; sync += 20 * time.Millisecond {
-			moveFarFromTheLeader(t, rtt, sync)
+			moveFarFromTheLeader(t, 1, rtt, sync)
 		}
 	}
 }
 
-func moveFarFromTheLeader(t *testing.T, rtt, sync time.Duration) {
-	s := startScript(t, newWorld(1, nil), []int{1, 1, 2}, func(from, to int) time.Duration {
+func moveFarFromTheLeader(t *testing.T, seed uint64, rtt, sync time.Duration) {
+	s := startScript(t, newWorld(seed, nil), []int{1, 1, 2}, func(from, to int) time.Duration {
 		if from == 2 || to == 2 {
 			return rtt
 		}
@@ -59,7 +57,7 @@ func moveFarFromTheLeader(t *testing.T, rtt, sync time.Duration) {
 	for s.sleep(time.Millisecond); s.inPlace() != nil && s.now < began+10*time.Second; s.sleep(50 * time.Millisecond) {
 		s.startPuts(1, 0)
 	}
-	if len(sent) == 0 || len(sent) > 2 { // the move itself may wait, for a disk that is too slow to vote
-		t.Errorf("%d snapshots were sent in %v", len(sent), s.now-began)
+	if len(sent) != 1 { // the move itself may wait, for a disk that is too slow to vote
+		t.Errorf("seed %d: %d snapshots were sent in %v", seed, len(sent), s.now-began)
 	}
 }

@@ -225,6 +225,8 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 		Live: usage.LiveBytes, Urgent: !order.Background && state.Plan.Votes(order.To),
 		Pinned: s.Pinned(&state), Routine: s.routine(&state, order.To),
 	}
+	// The receiver acknowledges after the sync that is under way and one more, and orders are on their way until that arrives.
+	need.Repeats = 2*s.node.Peers.Disk(order.To).Sync + max(s.node.Peers.RTT(leader), s.node.Peers.RTT(order.To)) + remindEvery
 	need.Unmeasured = need.Pinned && !size.Measured() && !size.Below(s.node.Knobs.ChunkBytes)
 	need.Full = !order.Lean || state.Plan.Votes(order.To) || state.Frozen()
 	// A delegate's own link may have room, when the thin one is the leader's.

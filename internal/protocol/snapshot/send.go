@@ -103,6 +103,8 @@ type Need struct {
 	// Urgent is set for a voter in the foreground. Behind a thin link, that is one for which writes are waiting.
 	Urgent bool
 	Pinned bool // see Config.Pinned
+	// Repeats is for how long after the snapshot is installed the leader may still ask for one, not having heard of it.
+	Repeats time.Duration
 	// Routine is set when a replica moves within its site, in a group that lacks no voter.
 	Routine bool
 	// Unmeasured is set if the group may be of any size, so that neither end must let it share a place.
@@ -305,7 +307,9 @@ func (s *Sender) Receive(from plan.NodeID, receipt *wire.Receipt) {
 	}
 	switch {
 	case receipt.Over:
-		s.end(t)
+		if s.end(t); t.complete {
+			t.retryAt = max(t.retryAt, t.heardAt.Add(t.Repeats))
+		}
 	case receipt.Lost && receipt.Round == t.round:
 		t.rewind()
 	}
