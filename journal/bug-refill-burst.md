@@ -19,6 +19,7 @@ groups to refill, a pin took 32 s. On a small machine requests were up to 4.4 s 
 - While 16 of a leader's groups are getting new replicas on one node, it begins no move there for a drain or for evenness (`rebalance/placer.go`). Repairs count but never wait,
   and nor does the relief of a saturated node. A group stops counting after 10 s, so moves that are stuck block no others.
   A leader of over 800 groups may have a fiftieth of them filling. It evaluates 3,000 only once in 3 s, so with 16 it moved five a second (`sketch.TestADrainIsNoSlowerForALeaderOfThousandsOfGroups`).
+  Moves onto a node that begins to drain count against its neighbours too, until they are turned back. Without that a leader had up to 32 under way, in 9 seeds of 12; with it at most 16 in all 12, and the drain takes 7 s where it took 6 or 7.
 - A node sends another of its site 20 snapshots a second at most, unless the group lacks a voter. A delegate that is queueing those confirms them, so that the
   leader does not send them over the WAN after 5 s (`reconfig/supply.go`).
 - Callers that arrive during a flush share the next (`mvcc/store.go`).

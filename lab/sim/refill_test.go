@@ -73,19 +73,24 @@ func TestPinsAndARefillDoNotHoldEachOtherUp(t *testing.T) {
 // A node with 150 replicas is drained, and taken back. They move a few at a time, from one node of the site to the other.
 func TestReplicasMoveAFewAtATime(t *testing.T) {
 	t.Parallel()
-	drainAndTakeBack(t, 16)
+	for seed := *firstFlag; seed < *firstFlag+4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			drainAndTakeBack(t, seed, 16)
+		})
+	}
 }
 
 // The same, however many moves have been begun.
 func TestADrainsSnapshotsArePaced(t *testing.T) {
 	t.Parallel()
-	drainAndTakeBack(t, math.MaxInt)
+	drainAndTakeBack(t, *firstFlag, math.MaxInt)
 }
 
 // mostMoving is for each leader.
-func drainAndTakeBack(t *testing.T, mostMoving int) {
+func drainAndTakeBack(t *testing.T, seed uint64, mostMoving int) {
 	const groups, mostInstalls = 300, 25 // in a second
-	s := withEmptyGroups(t, *firstFlag, groups, 1, 1, 2)
+	s := withEmptyGroups(t, seed, groups, 1, 1, 2)
 	for from, links := range s.network.links[2:4] {
 		links[3-from].delay = time.Millisecond
 	}

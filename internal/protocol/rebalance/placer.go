@@ -2,11 +2,13 @@ package rebalance
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
@@ -84,8 +86,17 @@ func (p *Placer) crowded() plan.Nodes {
 	}
 	b := p.balancer
 	var nodes []plan.NodeID
-	for node, fills := range b.fills {
-		if fills >= max(MaxFilling, b.placers/fillingShare) {
+	fills := maps.Clone(b.fills)
+	for node, count := range b.fills {
+		// Moves onto a node that has begun to drain have yet to be turned back. Its own moves away wait for that.
+		if member, _ := p.view.Membership.Member(node); member.Standing == membership.Draining {
+			for _, neighbour := range p.view.Membership.In(member.Site).Without(node) {
+				fills[neighbour] += count
+			}
+		}
+	}
+	for node, count := range fills {
+		if count >= max(MaxFilling, b.placers/fillingShare) {
 			nodes = append(nodes, node)
 		}
 	}
