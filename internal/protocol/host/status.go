@@ -161,6 +161,9 @@ func (h *Host) Replicas() []*replica.Replica {
 // Switches returns the latest switches that this node has completed as leader, oldest first.
 func (h *Host) Switches() []advice.Switch { return h.controller.Switches() }
 
+// Membership returns the view that the host is using.
+func (h *Host) Membership() *membership.View { return h.node.Peers.Membership() }
+
 // Led looks at up to limit of this node's replicas, starting at a key, and describes those that it
 // leads. It also returns the key to go on from, or "" if there are no more.
 func (h *Host) Led(from string, limit int) (led []wire.GroupStatus, next string) {
