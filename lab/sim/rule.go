@@ -81,7 +81,7 @@ func (p *process) checkChange(state *group.State, command group.Command) {
 
 // checkSites judges the plan that a merge is about to put a group's keys under.
 func (p *process) checkSites(right *group.State, next *plan.Plan) {
-	r := p.machine.disk.members
+	r := p.host.Membership()
 	for _, id := range slices.Concat(next.Replicas, next.Goal.Replicas) {
 		if sites := r.Policies.For(right.Span.Start).Sites; len(sites) > 0 && !slices.Contains(sites, r.SiteOf(id)) {
 			p.fail(Fragile, "group %d may be only in %v, and is being merged onto node %d", right.ID, sites, id)
@@ -90,7 +90,7 @@ func (p *process) checkSites(right *group.State, next *plan.Plan) {
 }
 
 func (p *process) checkVoters(id plan.GroupID, span keys.Span, from, to plan.Nodes) {
-	r := p.machine.disk.members
+	r := p.host.Membership()
 	need, had, has := p.least(span, r), strengthOf(from, r), strengthOf(to, r)
 	if has.voters < min(need.voters, had.voters) || has.sites < min(need.sites, had.sites) {
 		p.fail(Fragile, "group %d needs %+v, and is going from the voters %v to %v", id, need, from, to)
