@@ -552,10 +552,13 @@ func (c *cluster) deliver() (any bool) {
 	return any
 }
 
+// step is the resolution of the scripts' clock. It is their own, so that revisions do not depend on the host's tick.
+const step = 25 * time.Millisecond
+
 // tick lets time pass, and ticks only the replicas that have asked for that.
 func (c *cluster) tick(d time.Duration) {
-	for ; d > 0; d -= replica.Soon {
-		c.world.Advance(replica.Soon)
+	for ; d > 0; d -= step {
+		c.world.Advance(step)
 		now := c.world.Clock.Now()
 		for _, h := range c.all() {
 			if h.tickAt == 0 || h.tickAt > now {

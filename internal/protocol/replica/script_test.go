@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -126,7 +127,7 @@ func (s *script) found(l plan.Layout) {
 		s.nodes[id-1].open(state, l.Leader, rollback.Check{}).drain()
 	}
 	s.settle()
-	s.tick(4 * replica.Soon)
+	s.tick(4 * step)
 	s.news = nil
 }
 
@@ -326,10 +327,18 @@ func (s *script) ask(c envtest.Command, h *hosted) bool {
 		c.Printf("%s: entry %d must be applied first", h.name, h.Probe(set).Index)
 	case "stamp":
 		l := h.Log().Last().Index
-		c.Printf("%s: entry %d is stamped %s", h.name, l, s.relative(h.lastStamp()))
+		stamp := s.relative(h.lastStamp())
+		if ahead := -s.world.Clock.Age(h.lastStamp()).Round(time.Millisecond); c.Has("idle") {
+			stamp = fmt.Sprintf("a heartbeat and %v ahead", ahead-heartbeat)
+		}
+		c.Printf("%s: entry %d is stamped %s", h.name, l, stamp)
 	case "pace":
 		terms := h.promise.Terms
-		c.Printf("%s: closes %v ahead, and tells %s every %v", h.name, h.promise.Ahead, list(terms.Often), terms.Interval)
+		ahead, every := h.promise.Ahead.String(), terms.Interval.String()
+		if terms.Interval == heartbeat {
+			ahead, every = fmt.Sprint("a heartbeat and ", h.promise.Ahead-heartbeat), "heartbeat"
+		}
+		c.Printf("%s: closes %s ahead, and tells %s every %s", h.name, ahead, list(terms.Often), every)
 	case "close":
 		h.Leadership().Close(s.world.Clock.Reading())
 	case "progress":
@@ -340,6 +349,9 @@ func (s *script) ask(c envtest.Command, h *hosted) bool {
 	}
 	return true
 }
+
+// heartbeat is the longest time between two, which depends on the host's tick.
+const heartbeat = liveness.Interval + replica.Soon
 
 func (s *script) relative(revision kv.Revision) string {
 	return fmt.Sprintf("now%+dms", -s.world.Clock.Age(revision).Round(time.Millisecond).Milliseconds())

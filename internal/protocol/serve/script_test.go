@@ -38,14 +38,17 @@ import (
 //	joint voters=(1,2)                        the node at= is halfway through a change to those voters
 //	set FLAG, clear FLAG                      of the nodes at=; see cluster_test.go
 //	hold KIND [at=(2,3)], release KIND, lose KIND    log, closings, requests, replies or evaluations
-//	knob NAME=N, advance D, refusals
+//	knob NAME=N, refusals
+//	advance D, then D                         time passes; "then" carries on with the advance before it
 //
 // With the argument "quietly" a command prints nothing.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := new(script)
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			s.lines, s.began = nil, 0
+			if s.lines = nil; d.Cmd != "then" {
+				s.repeated = make(map[string]bool)
+			}
 			s.run(t, d)
 			s.settle()
 			if d.HasArg("quietly") || d.Cmd == "group" {
@@ -95,7 +98,7 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) {
 	case "knob":
 		name := d.CmdArgs[0].Key
 		reflect.ValueOf(&s.knobs).Elem().FieldByName(name).SetInt(int64(grouptest.Int(t, d, name, 0)))
-	case "advance":
+	case "advance", "then":
 		by, err := time.ParseDuration(d.CmdArgs[0].Key)
 		s.check(err)
 		s.advance(by)
@@ -105,9 +108,15 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) {
 	n.drain()
 }
 
+// step is the resolution of the scripts' clock. It is their own, so that revisions do not depend on the host's tick.
+const step = 25 * time.Millisecond
+
+// advance lets time pass. What happens before its last step is printed as early, so a script's input says when each
+// outcome is due, and its output has no times.
 func (s *script) advance(by time.Duration) {
-	for s.began = replica.Soon; s.began <= by; s.began += replica.Soon {
-		s.clock.Advance(s.clock.Now().Add(replica.Soon), time.Unix(0, 0))
+	for ; by > 0; by -= step {
+		s.early = by > step
+		s.clock.Advance(s.clock.Now().Add(step), time.Unix(0, 0))
 		for _, n := range s.nodes[1:] {
 			if n.handler.Busy() && !n.flags["down"] {
 				n.handler.Tick()
@@ -230,17 +239,18 @@ func (s *script) reshape(t *testing.T, d *datadriven.TestData, n *node) {
 // A trace prints what handlers do.
 type trace struct {
 	grouptest.Script
-	names   map[wire.Body]string
-	ids     map[string]uint64
-	reveals map[string]bool // the reads for which that is printed
-	lines   []string
-	began   time.Duration // how long ago the present advance did
+	names    map[wire.Body]string
+	ids      map[string]uint64
+	reveals  map[string]bool // the reads for which that is printed
+	lines    []string
+	early    bool            // an advance has yet to reach its last step
+	repeated map[string]bool // lines that are printed once in a command
 }
 
 func (t *trace) printf(n *node, format string, args ...any) {
 	line := fmt.Sprintf("n%d: ", n.id) + fmt.Sprintf(format, args...)
-	if t.began > 0 {
-		line = fmt.Sprintf("+%v %s", t.began, line)
+	if t.early {
+		line = "early " + line
 	}
 	t.lines = append(t.lines, line)
 }
@@ -296,7 +306,8 @@ func (t *trace) output(n *node, out *serve.Output) {
 	}
 	for _, lock := range out.Recover {
 		line := "recover " + t.Name(lock.Request)
-		if !slices.ContainsFunc(t.lines, func(l string) bool { return strings.HasSuffix(l, line) }) {
+		if !t.repeated[line] {
+			t.repeated[line] = true
 			t.printf(n, "%s", line) // it is repeated at every tick
 		}
 	}
