@@ -271,6 +271,14 @@ Each was read by somebody who had not made it.
 
 ## With the cluster version and the simulation's verbs
 
+| change | why |
+| --- | --- |
+| `sim.TestALeaderThatWakesProposesNoVotersThatItsPolicyForbids` is a script, and has no mark. The seeds judge a proposal by the membership that the host is using, and not the one on its disk | [The check was wrong](bug-woken-leader-voters.md): it held a leader to a view that it had not been given. |
+| `sim.TestAReplicaWithAVerySlowDiskIsSentNoMoreThanTwoSnapshots` is `TestAReplicaWithAVerySlowDiskIsSentOneSnapshot`, with no mark. `TestAReplicaThatIsInstallingASnapshotAsksForNoOther` runs five seeds | [The store is fixed](bug-resent-snapshots.md). Both allow one snapshot, where they allowed two. |
+| `sim.TestReplicasMoveAFewAtATime` runs four seeds | It passed on 3 of 12 until [the store was fixed](bug-refill-burst.md). Its limits are the same. |
+| The scripts of `serve` and `replica` step their own clock by 25 ms, and `serve`'s print no times | A host's tick of 20 ms failed twelve of them, and now none. Each outcome is still pinned to its step, by the input. |
+| `transport.TestAnotherVersionIsRefused` sends wire format 9, and not one above its own | Later releases keep the greeting's format, and differ in their ranges: `TestARaisedFloorCutsOffAnOlderBuild`. |
+
 ## With the founding note and new stores
 
 | change | why |

@@ -49,7 +49,7 @@ import (
 //	split REPLICA KEY, freeze REPLICA, absorb REPLICA KEY [unready], thaw REPLICA epoch=N, discard REPLICA
 //	snapshot REPLICA to=NODE, shed REPLICA, seal REPLICA, exhaust REPLICA committed=INDEX
 //
-// Questions: status, read REPLICA KEY, probe REPLICA KEY, progress REPLICA, pace REPLICA, stamp REPLICA for its last entry,
+// Questions: status, read REPLICA KEY, probe REPLICA KEY, progress REPLICA, pace REPLICA, stamp REPLICA [idle] for its last entry,
 // and closed, for the revision that each replica takes for closed. Revisions are shown relative to the clock.
 //
 // A LAYOUT is voters=NODES [learners=NODES] [readers=NODES] [leader=NODE].
