@@ -74,7 +74,7 @@ func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
 		return Outcome{Status: Refused}, s.Compacted >= compact.Revision
 	}
 	if accept, ok := request.(*Accept); ok {
-		return Outcome{Status: Done}, s.Doubt.AcceptedBy == accept.Request && !s.InDoubt(on)
+		return Outcome{Status: Done, Revision: s.Closed}, s.Doubt.AcceptedBy == accept.Request && !s.InDoubt(on)
 	}
 	outcome, decided := s.txns.outcome(request.ID(), on)
 	if _, ok := request.(*Resolve); ok {

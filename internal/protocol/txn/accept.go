@@ -8,6 +8,7 @@ import (
 )
 
 // Accept ends the doubt about some keys, in each of their groups by itself. After an error, some may have been accepted.
+// It has a commit wait, so that no later read is given a revision which the accept has made unreadable.
 func (c *Coordinator) Accept(set keys.Set, done func(error)) {
 	op := c.admit(&kv.Txn{}, c.answerTo(func(_ kv.Result, err error) { done(err) }))
 	if op == nil {
@@ -16,11 +17,12 @@ func (c *Coordinator) Accept(set keys.Set, done func(error)) {
 	id := c.tickets.issue()
 	job := c.job(set, func(part keys.Set) wire.Body { return &wire.Propose{Request: &group.Accept{Request: id, Keys: part}} })
 	job.Deadline = op.deadline
+	job.Each = func(_ keys.Span, reply *wire.Reply) { op.reveals = max(op.reveals, reply.Outcome.Revision) }
 	job.Done = func(err error) {
 		if c.tickets.close(id); err != nil {
 			err = kv.ErrUnknown
 		}
-		c.fail(op, err)
+		c.reveal(op, kv.Result{}, err)
 	}
 	c.Router.Start(job)
 }
