@@ -362,6 +362,18 @@ func (l *loss) sawUndone(o *operation, undone [][]kv.Revision) bool {
 	return false
 }
 
+// doubted reports whether an attempt at an operation had committed, and every run that named it said that it is in doubt.
+func (l *loss) doubted(o *operation) (doubted bool) {
+	for _, t := range l.aborted {
+		if w := l.clients.witness; w.prepared[t.ID] == o.id && w.ballots[t.ID] != nil && w.ballots[t.ID].committed {
+			if doubted = t.Fate == recovery.InDoubt; !doubted {
+				break
+			}
+		}
+	}
+	return doubted
+}
+
 // checkExcused checks that each of an operation's puts is there, or else that its absence was announced.
 func (l *loss) checkExcused(o *operation) *Failure {
 	if !o.answered() && len(o.els) > 0 {
@@ -385,7 +397,7 @@ func (l *loss) checkExcused(o *operation) *Failure {
 			return failure(WrongAnswer, "%v is in the keys %v, and key %c was served without it", o, present, 'a'+key)
 		}
 		lostWhole := l.flagged(key, o.result.Revision) || fate == recovery.RolledBack && l.flagged(key, math.MaxInt64)
-		if o.answered() && !lostWhole && !l.keys[key].held {
+		if o.answered() && (!lostWhole || l.doubted(o)) && !l.keys[key].held {
 			return failure(WrongAnswer, "%v was undone in key %c, which was served without it", o, 'a'+key)
 		}
 	}

@@ -13,6 +13,7 @@ var scripts = map[string]string{
 	"campaign-before-sync":   "TestNobodyWinsATermThatItCouldForget",
 	"vote-below-floor":       "TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged",
 	"forget-refusals":        "TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd",
+	"recover-unties-halves":  "TestASplitLeavesNoTransactionWithinAGroupInPart",
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
 }
 
@@ -385,6 +386,11 @@ var bugs = []bug{
 		"recover-finds-no-ties", "protocol/group/txntable.go",
 		"table.ties.note(record)",
 		"",
+	},
+	{
+		"recover-unties-halves", "protocol/group/txntable.go",
+		"table.ties.divided(whole, span)",
+		"table.ties.divided(span, span)",
 	},
 	{
 		"recover-serves-lost-parts", "protocol/recovery/settle.go",
