@@ -1,6 +1,6 @@
 # `recover` left transactions in part without naming them, and applied one that was refused
 
-**Fixed in part.** Whatever may be in part is listed and the exit status says so, and unconfirmed writes are dropped unless the operator asks for them; a transaction can still be left in part.
+**Fixed.** The keys that may lack their part are [held in doubt](keys-in-doubt.md), and unconfirmed writes are dropped unless the operator asks for them. The first fix, below, only listed what might be in part. Its scan for suspects has been deleted.
 
 **How it showed.** With one group's surviving replica 4 s behind, 437 transactions were left in part on real processes, and 412 were not listed. In the simulation, a
 client was told that its comparison had failed, and the recovery then applied that transaction and called it committed.
@@ -36,11 +36,11 @@ entries. They allow the loss of a version that a survivor had logged only if it 
 took the survivor's commit index, which is saved with each round of heartbeats. All are above `kept_up_to`. Scripts must expect status 3, which a recovery under load nearly always gives, as do later runs for a week.
 Each run scans the survivors' recent versions. The recovery's messages have new fields, and a survivor of an older release still applies its whole log.
 
-**Still open: a confined transaction may be listed with nothing that identifies it.** A tester found this on real processes, with two prefixes that `--sites` confined to different sites:
+**What that left: a confined transaction could be listed with nothing that identifies it.** A tester found this on real processes, with two prefixes that `--sites` confined to different sites:
 11 to 41 in each run in which the coordinator was killed first and a survivor was 1 s behind. Such a transaction is `in-doubt`, and the command exits with 3. But its keys are
 [padded](bug-keys-in-barred-sites.md) to its groups' bounds, and the revision shown is its lock's, which can be below its commit's. Its surviving half is no `suspect` if it committed at or below
-the other group's `kept_up_to`. `sim.TestARecoveryIdentifiesAConfinedTransactionThatItLeavesInPart` is expected to fail. The tester's idea for a fix, to start the suspects' window at the
-lowest revision that is in doubt, has not been tried.
+the other group's `kept_up_to`. `sim.TestARecoveryIdentifiesAConfinedTransactionThatItLeavesInPart` showed that. The tester's idea for a fix, to start the suspects' window at the
+lowest revision that is in doubt, was not tried.
 
 **What cannot be fixed.** When every disk that had one part of a transaction is gone, no survivor has those values, so it cannot be completed. To undo the other part would destroy an acknowledged write
-that has survived, with every later one that depends on it, in groups that lost nothing. That is for the operator to decide, from the list. `TestARecoveryLeavesNoTransactionInPart` is expected to fail.
+that has survived, with every later one that depends on it, in groups that lost nothing. That is for the operator to decide, and until then the keys are not served (`TestARecoveryLeavesNoTransactionInPart`).

@@ -291,6 +291,22 @@ Each was read by somebody who had not made it.
 
 ## With keys in doubt
 
+[Keys that may lack their part of a transaction](keys-in-doubt.md) are refused until accepted, and suspects are no longer listed. No fault, seed or limit has changed, but as said here.
+
+| test | change, and why |
+| --- | --- |
+| `sim.TestARecoveryLeavesNoTransactionInPart` | Unmarked. Its read of both keys had to succeed, which only discarding the surviving half allows. It may now fail as in doubt. The surviving half must be served, the other key refused, and its neighbours served. |
+| `sim.TestARecoveryLeavesNoTransactionInPartUnnamed` | It wanted the surviving half among the suspects. It wants exactly the key that lacks its part in doubt, in both runs, and sees the half only after an accept. |
+| `sim.TestARecoveryIdentifiesAConfinedTransactionThatItLeavesInPart` | Unmarked. It wanted the surviving key or the revision named. It wants exactly the key that lacks its part named and refused, and accepts it before its read. |
+| `sim.TestARecoveryKeepsATransactionThatASurvivorShowedBeforeItRestarted` | Unmarked, and otherwise unchanged. |
+| `sim.TestARevisionThatARecoveryHasRolledBackInAHealthyGroupIsNotAnsweredOtherwise` | A follower shows the transaction, since a leader would now keep it. The fate is `in-doubt`, and the old value must not be served before the accept. The later revision that it reads is from after the accept, and not the recovery. |
+| `recovery.TestWhatAScanCannotListItOwnsUpTo` | Removed with the scan. |
+| `recovery.TestATransactionIsKeptWholeOrNamed`, `recovery/testdata/transactions` | A lost vote gives `in-doubt`, and not `rolled-back`. The case of a working group with no record is two: with a tie, and without. Each case also checks the keys in doubt. |
+| `faults.TestRecoverFromOneNodeThatLacksSomeGroups` | It wanted status 3, since any write was a suspect. It writes only single keys, so it now wants 0. |
+| `sim.TestDisasters` | Stricter: being listed no longer excuses a torn transaction. Each key that lacks its part must have refused a read and a write. The operator then accepts all. |
+| `chaos`, `recover-group` and `recover-cluster` | They accept all after the recovery. Looser: reads of the past on a withheld write's keys may be refused up to then. |
+| the operators' audit, `recover*` | They accept all before reading everything. Stricter: every missing key of a torn transaction must be in doubt, in a range that was lost altogether too. |
+
 ## With history on every voter
 
 ## With Watch
