@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -48,11 +49,12 @@ func withClient(
 	command *cobra.Command, run func(ctx context.Context, client admin.Client, args []string) error,
 ) *cobra.Command {
 	var client admin.Client
-	var dir, holder string
+	var dir, holder, user string
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	flags.StringVar(&client.Addr, "admin", node.DefaultAdmin, "any node's admin address (SHAPESHIFT_ADMIN)")
 	flags.StringVar(&dir, "certs", "", "use TLS, with certificates from this directory (SHAPESHIFT_CERTS)")
 	flags.StringVar(&holder, "as", "admin", "the name of the certificate to use (SHAPESHIFT_AS)")
+	flags.StringVar(&user, "user", "", "NAME:PASSWORD of a root user, if Auth is on and there is no TLS (SHAPESHIFT_USER)")
 	command.Flags().AddFlagSet(flags)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if err := setFromEnvironment(flags); err != nil {
@@ -65,6 +67,7 @@ func withClient(
 			}
 			client.TLS = credentials.Dialer()
 		}
+		client.User, client.Password, _ = strings.Cut(user, ":")
 		return run(command.Context(), client, args)
 	}
 	return command

@@ -143,6 +143,10 @@ func showProgress(out io.Writer) backup.Progress {
 func showSummary(out io.Writer, verb, path string, s backup.Summary) error {
 	fmt.Fprintf(out, "%s %v, of cluster %s at revision %d (%s)\n",
 		verb, s.Size, s.Cluster, s.Revision, s.Time.Format(time.RFC3339))
+	if s.Auth != nil {
+		fmt.Fprintf(out, "with %d users and %d roles; Auth was %s\n",
+			len(s.Auth.Users), len(s.Auth.Roles), map[bool]string{true: "on", false: "off"}[s.Auth.Enabled])
+	}
 	if len(s.Omissions) == 0 {
 		return nil
 	}

@@ -49,7 +49,7 @@ var folders = []struct {
 	}},
 	{"network", [][]string{{"certs", "fec", "socket"}, {"transport"}}},
 	{"server", [][]string{
-		{"hugepages", "logging", "memory", "watch"},
+		{"auth", "hugepages", "logging", "memory", "watch"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},
 		{"overview", "registry"},

@@ -21,6 +21,8 @@ type Client struct {
 	TLS  *tls.Config // nil for none
 	// Cluster, if not empty, is the ID of the only cluster that may be called, as its status has it.
 	Cluster string
+	// User and Password are for a node that has Auth on, and no TLS.
+	User, Password string
 }
 
 // clusterHeader names the cluster that a request is meant for, and in a refusal the one that it reached.
@@ -110,6 +112,9 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, answ
 	request.Header.Set("Content-Type", "application/json")
 	if c.Cluster != "" {
 		request.Header.Set(clusterHeader, c.Cluster)
+	}
+	if c.User != "" {
+		request.SetBasicAuth(c.User, c.Password)
 	}
 	client := http.Client{
 		Timeout:   timeout + 10*time.Second,

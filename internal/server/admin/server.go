@@ -20,6 +20,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/dashboard"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -41,6 +42,8 @@ type Config struct {
 	Limits func(*loop.Loop) Limits
 	// Live returns an error while the node's loop is stuck.
 	Live func() error
+	// Auth returns the node's access control, which is nil until it has a loop.
+	Auth func() *auth.Guard
 	// Ready returns why the node does not serve clients, or nil if it does.
 	Ready func() error
 	// Counts is Ready, but also returns an error until the node's replicas count as voters after its start.
@@ -93,6 +96,8 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/policies/remove", exchange(s, removePolicy))
 	api.Handle("POST /api/gc-pin", post(s, gcPin))
 	api.Handle("POST /api/advance", post(s, advance))
+	api.HandleFunc("GET /api/auth", s.exportRules)
+	api.HandleFunc("POST /api/auth", s.importRules)
 	api.Handle("GET /api/nodes", get(s, s.nodes))
 	api.Handle("POST /api/nodes/drain", post(s, drain))
 	api.Handle("POST /api/nodes/undrain", post(s, undrain))
@@ -112,7 +117,7 @@ func Handler(config Config) http.Handler {
 	mux.HandleFunc("GET /healthz", probe(config.Live))
 	mux.HandleFunc("GET /readyz", probe(config.Counts))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
-	mux.Handle("/", Guard(config.Hosts, adminsOnly(s.ownOnly(api))))
+	mux.Handle("/", Guard(config.Hosts, adminsOnly(s.ownOnly(s.rootOnly(api)))))
 	return inTurns(mux)
 }
 
@@ -217,7 +222,7 @@ func statusOf(err error) int {
 	switch {
 	case errors.As(err, new(badRequest)), errors.Is(err, host.ErrBadBound), errors.Is(err, host.ErrWeakerNeighbour):
 		return http.StatusBadRequest
-	case errors.As(err, new(registry.Refusal)):
+	case errors.As(err, new(registry.Refusal)), errors.As(err, new(auth.Conflict)):
 		return http.StatusConflict
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, kv.ErrUnknown):
 		return http.StatusGatewayTimeout

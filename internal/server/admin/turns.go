@@ -51,7 +51,7 @@ func inTurns(next http.Handler) http.Handler {
 		if turns != bodies && !strings.HasPrefix(r.URL.Path, "/debug/") { // a profile takes as long as it is told to
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * timeout)) // for a caller that does not read
 		}
-		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+		r.Body = http.MaxBytesReader(w, r.Body, bodyLimit(r))
 		next.ServeHTTP(w, r)
 	})
 }

@@ -66,9 +66,10 @@ func connect(ctx context.Context, named admin.Client) (*cluster, error) {
 	}
 	for _, m := range members {
 		conn := newLink(m.Client, named.Cluster, security)
-		n := node{admin.Client{Addr: m.Admin, TLS: named.TLS, Cluster: named.Cluster}, conn, pb.NewKVClient(conn), m.Site, admin.Limits{}}
-		if m.ID == c.status.ID {
-			n.admin = named
+		conn.user, conn.password = named.User, named.Password
+		n := node{named, conn, pb.NewKVClient(conn), m.Site, admin.Limits{}}
+		if m.ID != c.status.ID {
+			n.admin.Addr = m.Admin
 		}
 		c.nodes = append(c.nodes, n)
 	}
@@ -87,7 +88,8 @@ func (c *cluster) enter(ctx context.Context, named admin.Client) (admin.Client, 
 			ways[0].Cluster = c.status.Cluster
 			for _, site := range c.status.Sites {
 				if site.Admin != "" {
-					ways = append(ways, admin.Client{Addr: site.Admin, TLS: named.TLS, Cluster: c.status.Cluster})
+					ways = append(ways, ways[0])
+					ways[len(ways)-1].Addr = site.Admin
 				}
 			}
 			i = 0

@@ -2,7 +2,7 @@
 // It is a client of the store: it uses the admin API and etcd's, and touches no node's disk.
 //
 // A backup is the keys and values at one revision, which is at or above that of every write that
-// was acknowledged before it began, together with the policies. It keeps no history,
+// was acknowledged before it began, together with the policies, users and roles. It keeps no history,
 // and no key's own revision or version. A restored cluster's revisions are above the old one's.
 //
 // While groups are down a backup is partial. It lists the ranges of keys that it lacks, and is that
@@ -21,6 +21,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
 // A file is the line magic, and then blocks: the manifest as JSON, any number of pages in no order,
@@ -35,6 +36,9 @@ const (
 	maxBlock    = 320 << 20 // more than the store's largest answer
 
 	omissionsMark = 0
+
+	// magicWithAuth keeps a version that would ignore the users and roles from restoring the keys unprotected.
+	magicWithAuth = magicPrefix + "3\n"
 )
 
 // ErrDamaged reports a file that is not a whole backup, just as it was written.
@@ -48,6 +52,7 @@ type Manifest struct {
 	Time     time.Time      `json:"time"`
 	Revision int64          `json:"revision"`
 	Policies []admin.Policy `json:"policies"`
+	Auth     *auth.Rules    `json:"auth,omitempty"` // nil if there are no users and no roles
 }
 
 // A Summary describes a backup that has been read or written to its end.
@@ -97,7 +102,11 @@ func newWriter(out io.Writer, m Manifest) (*writer, error) {
 		return nil, err
 	}
 	w := &writer{out: bufio.NewWriter(out)}
-	w.out.WriteString(magic)
+	if m.Auth != nil {
+		w.out.WriteString(magicWithAuth)
+	} else {
+		w.out.WriteString(magic)
+	}
 	return w, w.block(manifest)
 }
 
@@ -169,7 +178,7 @@ func (r *reader) manifest() (m Manifest, err error) {
 		return m, err
 	case string(line[:len(magicPrefix)]) != magicPrefix:
 		return m, errors.New("this is not a backup; give a file that `shapeshift backup` wrote")
-	case string(line) != magic:
+	case string(line) != magic && string(line) != magicWithAuth:
 		return m, errors.New("the backup has another format; restore it with the version that wrote it")
 	}
 	r.offset = int64(len(magic))

@@ -25,6 +25,9 @@ type link struct {
 	cluster  string // as the admin API writes it
 	security credentials.TransportCredentials
 
+	user, password string
+	token          atomic.Pointer[string] // nil until the node has asked for one
+
 	turn    chan struct{} // has room for one, who may use checked
 	checked *connection
 }
@@ -66,7 +69,8 @@ func (l *link) connection(ctx context.Context) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	answer, err := pb.NewMaintenanceClient(c).Status(ctx, new(pb.StatusRequest))
+	answer := new(pb.StatusResponse)
+	err = l.invoke(ctx, c, pb.Maintenance_Status_FullMethodName, new(pb.StatusRequest), answer)
 	if err == nil {
 		err = l.check(answer.GetHeader())
 	}
@@ -105,7 +109,7 @@ func (l *link) Invoke(ctx context.Context, method string, request, answer any, o
 	if err != nil {
 		return err
 	}
-	switch err := c.Invoke(ctx, method, request, answer, options...); {
+	switch err := l.invoke(ctx, c, method, request, answer, options...); {
 	case status.Code(err) == codes.Canceled && ctx.Err() == nil: // another call has dropped the connection
 		return status.Errorf(codes.Unavailable, "the connection to %s was lost", l.address)
 	case err != nil:

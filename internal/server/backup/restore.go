@@ -72,6 +72,9 @@ func Restore(
 	if err != nil {
 		return s, fmt.Errorf("no key was restored: %w", err)
 	}
+	if err := restoreRules(ctx, c.nodes[0].admin, s.Auth); err != nil { // before the keys that they protect
+		return s, fmt.Errorf("no key was restored: %w", err)
+	}
 	// The old cluster went on giving out revisions after the backup, at the pace of its clock.
 	old := kv.Revision(s.Revision) + clock.Revisions(max(time.Since(s.Time), 0)+clockSlack)
 	// If both clusters' clocks are right, this one reaches that by itself. A jump would leave its nodes' times apart.

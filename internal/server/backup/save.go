@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -50,7 +49,7 @@ func Save(ctx context.Context, named admin.Client, out io.Writer, progress Progr
 	if err != nil {
 		return s, err
 	}
-	systemDown := slices.ContainsFunc(groups, func(g admin.Group) bool { return g.System && g.Down })
+	systemDown := hasSystemDown(groups)
 	release, err := c.pinRevision(ctx, systemDown)
 	if err != nil {
 		return s, err
@@ -62,6 +61,9 @@ func Save(ctx context.Context, named admin.Client, out io.Writer, progress Progr
 		return s, err
 	}
 	if err := c.get(ctx, "/api/policies", &s.Policies); err != nil {
+		return s, err
+	}
+	if s.Auth, err = c.rules(ctx, systemDown); err != nil {
 		return s, err
 	}
 	err = r.save(ctx, spans, out, &s, func() { progress("saving", s.Size, total) })

@@ -45,6 +45,9 @@ func writeError(err error) error {
 			return refusal.etcds
 		}
 	}
+	if refusal := authError(err); refusal != nil {
+		return refusal
+	}
 	if errors.Is(err, errAnswerDropped) {
 		return errUnread
 	}

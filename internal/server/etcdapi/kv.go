@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
@@ -130,6 +131,9 @@ func (s *kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse,
 
 // Compact ignores the physical flag: each node frees the space in its own time.
 func (s *kvService) Compact(ctx context.Context, r *pb.CompactionRequest) (*pb.CompactionResponse, error) {
+	if err := s.permit(ctx, auth.AsRoot); err != nil {
+		return nil, readError(err)
+	}
 	if r.Revision <= 0 {
 		return nil, rpctypes.ErrGRPCCompacted
 	}

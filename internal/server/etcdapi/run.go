@@ -55,13 +55,7 @@ func (s *service) run(ctx context.Context, q query) (result kv.Result, allocatio
 func (s *service) attempt(
 	ctx context.Context, q query, room int, reserved *memory.Allocation,
 ) (result kv.Result, allocation *memory.Allocation, err error) {
-	txn := q.txn()
-	txn.Room = room
-	if q.writes {
-		result, err = s.write(ctx, txn)
-	} else {
-		result, err = s.backend.Do(ctx, txn)
-	}
+	result, err = s.do(ctx, q, room)
 	size := result.Size()
 	switch {
 	case err != nil || size <= triflingBytes:

@@ -22,6 +22,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
 )
@@ -64,6 +65,8 @@ type Options struct {
 	// Memory is the budget for answers, or nil for one of DefaultAnswerBytes. To tell connections apart, it
 	// needs the server to serve its Listener.
 	Memory *memory.Budget
+	// Auth judges every call. If it is nil, as in tests of other things, there is no Auth service.
+	Auth *auth.Guard
 	// Refused, if not nil, is told of each request that the server itself refuses for overload.
 	Refused func(admission.Reason)
 	// Requested, if not nil, is given the context of each request as soon as its headers have been read.
@@ -157,7 +160,9 @@ func register(server gated, s service) {
 		pb.RegisterWatchServer(server, &watchService{service: s})
 	}
 	server.RegisterService(only(pb.Lease_ServiceDesc, noLease), nil)
-	server.RegisterService(only(pb.Auth_ServiceDesc, noAuth), nil)
+	if s.opts.Auth != nil {
+		pb.RegisterAuthServer(server, &authService{service: s})
+	}
 	healthpb.RegisterHealthServer(server, &healthService{service: s})
 	registerReflection(server)
 }

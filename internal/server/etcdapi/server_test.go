@@ -147,8 +147,6 @@ func TestMissingServicesSaySo(t *testing.T) {
 	expect(noLease, err)
 	_, err = client.KeepAliveOnce(ctx, 1)
 	expect(noLease, err)
-	_, err = client.AuthEnable(ctx)
-	expect(noAuth, err)
 	_, err = client.MemberRemove(ctx, 3)
 	expect(noMembership, err)
 	_, err = client.Defragment(ctx, client.Endpoints()[0])

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
 type maintenanceService struct {
@@ -25,7 +26,7 @@ type maintenanceService struct {
 // Status names this node as the leader whenever it serves: no other node is a better one to call.
 // The version is that of the API, by which clients decide what they may ask.
 func (s *maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
-	node, err := s.backend.Status(ctx)
+	node, err := s.status(ctx, auth.AsNamed)
 	if err != nil {
 		return nil, readError(err)
 	}
@@ -71,7 +72,11 @@ func (s *maintenanceService) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb
 	if r.Action == pb.AlarmRequest_ACTIVATE {
 		return nil, unimplemented("alarms cannot be raised")
 	}
-	node, err := s.backend.Status(ctx)
+	right := auth.AsRoot
+	if r.Action == pb.AlarmRequest_GET {
+		right = auth.AsNamed
+	}
+	node, err := s.status(ctx, right)
 	if err != nil {
 		return nil, readError(err)
 	}
@@ -91,7 +96,7 @@ type clusterService struct {
 func (s *clusterService) MemberList(
 	ctx context.Context, r *pb.MemberListRequest,
 ) (*pb.MemberListResponse, error) {
-	node, err := s.backend.Status(ctx)
+	node, err := s.status(ctx, auth.AsNamed)
 	if err != nil {
 		return nil, readError(err)
 	}

@@ -12,7 +12,6 @@ import (
 
 const (
 	noLease       = "Lease is not supported: put keys without a lease, and delete them yourself"
-	noAuth        = "Auth is not supported: connect without a user name"
 	noMembership  = "members cannot be changed through etcd's API: use the shapeshift command"
 	noMaintenance = "of etcd's Maintenance API, only Status and Alarm are supported"
 )

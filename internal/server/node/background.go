@@ -24,6 +24,7 @@ const (
 func (l *incarnation) startBackgroundTasks(running *loop.Loop) *sync.WaitGroup {
 	tasks := new(sync.WaitGroup)
 	tasks.Go(func() { l.saveMemberships(running) })
+	tasks.Go(func() { l.runGuard(running) })
 	tasks.Go(func() { l.tend(running) })
 	tasks.Go(func() { l.gaugeDisk(running) })
 	tasks.Go(func() { l.passPartners(running) })

@@ -52,6 +52,8 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 			reception.Census = l.census(running).Groups
 		}
 		return reception.Answer(ctx, call[1:])
+	case len(call) > 0 && call[0] == aboutAuth:
+		return l.answerAuth(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutOverview:
 		return l.answerOverview(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutCensus:

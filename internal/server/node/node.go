@@ -25,6 +25,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
@@ -220,6 +221,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Running: func() (*loop.Loop, error) { return p.incarnation.Load().running() },
 			Limits:  p.limits,
 			Live:    p.alive,
+			Auth:    func() *auth.Guard { return p.incarnation.Load().accessControl() },
 			Ready:   func() error { return p.incarnation.Load().ready() },
 			Counts:  func() error { return p.incarnation.Load().counts() },
 			Cluster: func() uint64 { return p.incarnation.Load().clusterID() },

@@ -38,6 +38,9 @@ var (
 
 func memberKey(id plan.NodeID) string { return fmt.Sprintf("%s%08x", memberPrefix, id) }
 
+// MemberKey returns the key of a member's record.
+func MemberKey(id plan.NodeID) string { return memberKey(id) }
+
 // founding is the Revision of a founder's first view, which is on its disk but not yet in the store.
 const founding kv.Revision = 1
 

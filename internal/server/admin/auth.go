@@ -1,0 +1,110 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"net/netip"
+
+	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// rootOnly asks for the password of a user with the role root, while Auth is on and the node has no TLS. The API shows
+// keys, as the bounds of groups, and can compact, move and lose them. With TLS, adminsOnly has done this job.
+func (s *server) rootOnly(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch err := s.checkRoot(r); {
+		case err == nil:
+			next.ServeHTTP(w, r)
+		case auth.IsRefusal(err):
+			w.Header().Set("WWW-Authenticate", `Basic realm="shapeshift", charset="UTF-8"`)
+			http.Error(w, err.Error()+"; Auth is on, so give --user NAME:PASSWORD of a user with the role root",
+				http.StatusUnauthorized)
+		default:
+			respond(w, nil, err)
+		}
+	})
+}
+
+// forOutages reports whether a call is one by which an operator sees or ends an outage. It cannot wait for the
+// present rules.
+func forOutages(r *http.Request) bool {
+	if r.URL.Path == "/api/auth" {
+		return r.Method == http.MethodGet && r.URL.Query().Has("stale")
+	}
+	return r.Method == http.MethodGet || r.URL.Path == "/api/recover" || r.URL.Path == "/api/init"
+}
+
+func (s *server) checkRoot(r *http.Request) error {
+	if r.TLS != nil || s.Auth == nil {
+		return nil
+	}
+	guard := s.Auth()
+	if guard == nil && !forOutages(r) {
+		if _, err := s.Running(); err != nil {
+			return err
+		}
+		guard = s.Auth() // it has just started
+	}
+	if guard.Open() {
+		return nil
+	}
+	login, check := guard.Login, guard.Check
+	if forOutages(r) {
+		login, check = guard.LoginLastKnown, guard.CheckLastKnown
+	}
+	caller := callerOf(r)
+	if name, password, given := r.BasicAuth(); given {
+		var err error
+		if caller.Token, err = login(r.Context(), caller, name, password); err != nil && !errors.Is(err, auth.ErrNotEnabled) {
+			return err
+		}
+	}
+	return check(r.Context(), caller, auth.AsRoot)
+}
+
+func callerOf(r *http.Request) auth.Caller {
+	caller := auth.Caller{Call: r.URL.Path}
+	if address, err := netip.ParseAddrPort(r.RemoteAddr); err == nil {
+		caller.Address = net.TCPAddrFromAddrPort(address)
+	}
+	if r.TLS != nil {
+		caller.Certificate, caller.Operator = certs.Holder(r.TLS)
+	}
+	return caller
+}
+
+// exportRules gives a backup the users and roles. With "stale", for when the system group is down, they are the node's copy.
+func (s *server) exportRules(w http.ResponseWriter, r *http.Request) {
+	s.serve(w, r, func(ctx context.Context, _ *loop.Loop) (any, error) {
+		if r.URL.Query().Has("stale") {
+			return s.Auth().LastKnown(), nil
+		}
+		return s.Auth().Export(ctx)
+	})
+}
+
+// bodyLimit leaves room for the JSON of the most users and roles that a cluster can have.
+func bodyLimit(r *http.Request) int64 {
+	if r.URL.Path == "/api/auth" {
+		return 6 * auth.MaxBytes
+	}
+	return maxBodyBytes
+}
+
+// importRules adds a backup's users and roles.
+func (s *server) importRules(w http.ResponseWriter, r *http.Request) {
+	s.serve(w, r, func(ctx context.Context, _ *loop.Loop) (any, error) {
+		var saved auth.Rules
+		if err := json.NewDecoder(r.Body).Decode(&saved); err != nil {
+			return nil, badRequest{err}
+		}
+		caller := callerOf(r)
+		caller.Operator = true // rootOnly has checked that
+		return struct{}{}, s.Auth().Change(ctx, caller, auth.Import(&saved), "users", len(saved.Users), "roles", len(saved.Roles))
+	})
+}

@@ -1,0 +1,200 @@
+package auth
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// Unsettled reports a change that has been made, but whose caller could not wait for it to be in force everywhere.
+type Unsettled struct {
+	Nodes []string      // which have not answered
+	Left  time.Duration // of their leases, at most
+}
+
+func (u Unsettled) Error() string {
+	return fmt.Sprintf("the change is saved, but %s cannot be reached, and may go by the old rules for another %v; "+
+		"to wait for that, repeat the call with a longer timeout", strings.Join(u.Nodes, ", "), u.Left)
+}
+
+// Change makes an edit for root, or for anyone while Auth is off. It returns once that is in force on every node.
+// subject says, for the log, what is changed.
+func (g *Guard) Change(ctx context.Context, caller Caller, edit Edit, subject ...any) error {
+	var revokes bool
+	var verdict error // of the edit, which may have failed only because it had been made before
+	err := g.update(ctx, func(x *index, r *Rules) (bool, error) {
+		if err := x.judge(caller, AsRoot); err != nil {
+			return false, g.logRefusal(caller, err)
+		}
+		revokes, verdict = edit(r)
+		revokes = revokes && (x.Enabled || r.Enabled)
+		return verdict == nil, nil
+	})
+	if err != nil {
+		return err
+	}
+	if verdict == nil {
+		g.logger.Info("changed the users and roles", append(caller.attributes(caller.claimedName()), subject...)...)
+	}
+	if revokes {
+		err = g.settle(ctx)
+	}
+	return cmp.Or(err, verdict)
+}
+
+// update stores what edit makes of a clone of the present rules, if it says to. It starts again if those have changed.
+func (g *Guard) update(ctx context.Context, edit func(present *index, next *Rules) (store bool, err error)) error {
+	leave, err := g.changing.take(ctx, struct{}{})
+	if err != nil {
+		return err
+	}
+	defer leave()
+	for {
+		x, err := g.refresh(ctx)
+		if err != nil {
+			return err
+		}
+		rules := x.clone()
+		if store, err := edit(x, rules); !store {
+			return err
+		}
+		rules.Changes++
+		next := encode(rules)
+		if rules.Enabled == x.Enabled && rules.enabling == x.enabling &&
+			slices.EqualFunc(next.buckets[:], x.buckets[:], bytes.Equal) {
+			return nil
+		}
+		if next.size() > max(MaxBytes, x.size()) {
+			return ErrTooMany
+		}
+		if done, err := g.store(ctx, &x.records, &next); done || err != nil {
+			return err
+		}
+	}
+}
+
+// settle returns once no node holds a lease on rules that had been replaced when it was called.
+func (g *Guard) settle(ctx context.Context) error {
+	began := time.Now()
+	x, err := g.refresh(ctx)
+	if err != nil {
+		return kv.ErrUnknown
+	}
+	// A member that is not in this view takes its first lease later, and so on the new rules.
+	view, err := g.node.CurrentMembership(ctx)
+	if err != nil {
+		return kv.ErrUnknown
+	}
+	enablingSeen, removed := g.lease.Load().enablingSeen, g.removals.note(view)
+	lapses := make(map[membership.Member]time.Time)
+	for _, m := range view.Members {
+		lastAsked := began // when the member can last have asked for a lease on the old rules
+		if at, found := removed[m.ID]; found {
+			lastAsked = earlier(began, at)
+		}
+		lapses[m] = lastAsked.Add(outlast(guardedTerm))
+		if open := earlier(lastAsked, enablingSeen).Add(outlast(openTerm)); x.enabling != "" && open.After(lapses[m]) {
+			lapses[m] = open
+		}
+	}
+	if err := g.awaitAll(ctx, lapses); err != nil || x.enabling == "" {
+		return err
+	}
+	// If this fails, the next change only waits longer than it has to, and tries again.
+	_ = g.update(ctx, func(present *index, r *Rules) (bool, error) {
+		r.enabling = ""
+		return present.enabling == x.enabling, nil
+	})
+	return nil
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// awaitAll waits until each member has confirmed, or its lease has lapsed. It gives up a little before ctx does, so
+// that the caller hears why.
+func (g *Guard) awaitAll(ctx context.Context, lapses map[membership.Member]time.Time) error {
+	if deadline, has := ctx.Deadline(); has {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/10, time.Second)))
+		defer cancel()
+	}
+	var mu sync.Mutex
+	var unsettled Unsettled
+	var calls sync.WaitGroup
+	for m, lapse := range lapses {
+		calls.Go(func() {
+			if confirmed, left := g.await(ctx, m, lapse), time.Until(lapse); !confirmed && left > 0 {
+				mu.Lock()
+				defer mu.Unlock()
+				unsettled.Nodes = append(unsettled.Nodes, m.Name)
+				unsettled.Left = max(unsettled.Left, left.Truncate(time.Second)+time.Second)
+			}
+		})
+	}
+	if calls.Wait(); unsettled.Nodes == nil {
+		return nil
+	}
+	slices.Sort(unsettled.Nodes)
+	return unsettled
+}
+
+func (g *Guard) await(ctx context.Context, m membership.Member, lapse time.Time) (confirmed bool) {
+	ctx, cancel := context.WithDeadline(ctx, lapse)
+	defer cancel()
+	confirm := func() error { return g.node.Confirm(ctx, m) }
+	if m.ID == g.node.Self() {
+		confirm = func() error { return g.Confirm(ctx) }
+	}
+	for ctx.Err() == nil {
+		if m.Standing != membership.Removed && confirm() == nil {
+			return true
+		}
+		select {
+		case <-time.After(retryPause):
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// Confirm returns once the node goes by rules that were current during the call, and has them on its disk.
+func (g *Guard) Confirm(ctx context.Context) error {
+	if _, err := g.refresh(ctx); err != nil {
+		return err
+	}
+	return g.save()
+}
+
+// removals remembers when this node first saw that each member had been removed. No lease of it begins later.
+type removals struct {
+	mu   sync.Mutex
+	seen map[plan.NodeID]time.Time // replaced, and never modified
+}
+
+func (r *removals) note(view *membership.View) map[plan.NodeID]time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range view.Members {
+		if _, found := r.seen[m.ID]; m.Standing == membership.Removed && !found {
+			seen := map[plan.NodeID]time.Time{m.ID: time.Now()}
+			maps.Copy(seen, r.seen)
+			r.seen = seen
+		}
+	}
+	return r.seen
+}

@@ -1,0 +1,150 @@
+// Package auth keeps the users, roles and permissions, which together are the rules, and judges requests by them.
+//
+// The rules are records in the system group (records.go). Each node judges from its own copy, before it proposes
+// anything, so replicas never disagree on a verdict and a local read stays local. A request that begins after a
+// change has returned is judged by that change, on every node:
+//
+//   - A node permits a request only while it holds a lease on its copy (lease.go).
+//   - A change that takes a right away returns only once every member has read it, or lost its lease (change.go).
+//   - A node reads the records again before it refuses, so a change that only gives rights waits for nobody.
+//
+// spec/auth.pml checks those three.
+package auth
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A Node is the running node that a Guard works through. Its methods are called concurrently.
+type Node interface {
+	Self() plan.NodeID
+	// Txn runs a linearizable transaction.
+	Txn(context.Context, *kv.Txn) (kv.Result, error)
+	// MemberKey returns the key of this node's membership.Member in the system group.
+	MemberKey() string
+	// Membership returns the node's view, which may be stale. CurrentMembership reads it from the system group.
+	Membership() *membership.View
+	CurrentMembership(context.Context) (*membership.View, error)
+	// Confirm has another member call Guard.Confirm.
+	Confirm(context.Context, membership.Member) error
+	// Save keeps data on the node's disk, for the next NewGuard.
+	Save(data []byte) error
+}
+
+// A Guard is one node's access control. It is safe for concurrent use.
+type Guard struct {
+	node   Node
+	logger *slog.Logger
+
+	lease  atomic.Pointer[lease] // never nil; only Run stores it
+	next   atomic.Pointer[round] // the read of the records that has yet to begin
+	wanted chan struct{}         // somebody waits for next
+
+	changing turns[struct{}] // this node's changes go one at a time, or they would only make each other start again
+	removals removals
+	logins   *logins
+	refusals refusalLog
+
+	saving sync.Mutex
+	saved  *index
+}
+
+// NewGuard returns a guard that holds no lease. saved is what the node last saved, or nil.
+func NewGuard(node Node, saved []byte, logger *slog.Logger) *Guard {
+	g := &Guard{node: node, logger: logger, wanted: make(chan struct{}, 1), logins: newLogins(runtime.GOMAXPROCS(0))}
+	g.saved = g.load(saved)
+	g.lease.Store(&lease{index: g.saved})
+	g.next.Store(newRound())
+	return g
+}
+
+// Run keeps the node's copy leased and saved, until ctx ends.
+func (g *Guard) Run(ctx context.Context) {
+	var saver sync.WaitGroup
+	saver.Go(func() { g.keepSaved(ctx) })
+	g.keepLeased(ctx)
+	saver.Wait()
+}
+
+// Open reports whether Auth is surely off, so that Check would permit anything. A nil Guard is always open.
+func (g *Guard) Open() bool {
+	if g == nil {
+		return true
+	}
+	l := g.lease.Load()
+	return !l.Enabled && l.valid(time.Now())
+}
+
+// A Version names one copy of the rules.
+type Version struct{ index *index }
+
+// Version returns that of the node's copy.
+func (g *Guard) Version() Version {
+	if g == nil {
+		return Version{}
+	}
+	return Version{g.lease.Load().index}
+}
+
+// Holds reports whether the node has a lease on that copy, so that every verdict since Version still stands.
+func (g *Guard) Holds(v Version) bool {
+	if g == nil {
+		return true
+	}
+	l := g.lease.Load()
+	return l.index == v.index && l.valid(time.Now())
+}
+
+// Check returns nil if the caller has the right. Otherwise it returns a Refusal, or why the rules cannot be read.
+func (g *Guard) Check(ctx context.Context, caller Caller, right Right) error {
+	_, err := g.passing(ctx, func(x *index) error { return x.judge(caller, right) })
+	return g.logRefusal(caller, err)
+}
+
+// CheckLastKnown is Check for the calls by which operators see and mend an outage. It goes by the node's copy of the
+// rules, however old.
+func (g *Guard) CheckLastKnown(ctx context.Context, caller Caller, right Right) error {
+	_, err := g.passingLastKnown(ctx, func(x *index) error { return x.judge(caller, right) })
+	return g.logRefusal(caller, err)
+}
+
+// Read returns the present rules, which must not be modified, if the caller has the right.
+func (g *Guard) Read(ctx context.Context, caller Caller, right Right) (*Rules, error) {
+	x, err := g.refresh(ctx)
+	if err == nil {
+		err = g.logRefusal(caller, x.judge(caller, right))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return x.Rules, nil
+}
+
+// passing returns a copy of the rules that passes a test. It tries a leased one, and then a fresh one.
+func (g *Guard) passing(ctx context.Context, test func(*index) error) (*index, error) {
+	if l := g.lease.Load(); l.valid(time.Now()) && test(l.index) == nil {
+		return l.index, nil
+	}
+	x, err := g.refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return x, test(x)
+}
+
+func (g *Guard) passingLastKnown(ctx context.Context, test func(*index) error) (*index, error) {
+	if test(g.lease.Load().index) != nil {
+		_, _ = g.refresh(ctx) // if it fails, the refusal stands
+	}
+	x := g.lease.Load().index
+	return x, test(x)
+}

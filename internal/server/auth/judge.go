@@ -1,0 +1,233 @@
+package auth
+
+import (
+	"crypto/subtle"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// A Refusal is why a caller was turned away.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// The refusals.
+const (
+	ErrAnonymous     Refusal = "the caller gave no user name"
+	ErrBadToken      Refusal = "the token is not valid"
+	ErrStranger      Refusal = "no user has the certificate's name"
+	ErrDenied        Refusal = "permission denied"
+	ErrWrongPassword Refusal = "wrong user name or password"
+	ErrNoPassword    Refusal = "the user has no password"
+)
+
+// A Caller is what a request shows of its sender. A token counts before a certificate.
+type Caller struct {
+	Token       string
+	Certificate string // the common name of a certificate that has been verified
+	Operator    bool   // that is an admin's or a node's, which counts as root
+
+	Address net.Addr // of its connection; may be nil
+	Call    string   // for the log
+}
+
+// A Right is what a call needs. The zero value is the role Root.
+type Right struct {
+	kind rightKind
+	name string
+	span keys.Span
+	txn  *kv.Txn
+}
+
+type rightKind uint8
+
+const (
+	beRoot rightKind = iota
+	beNamed
+	beAnybody
+	beUser
+	haveRole
+	readSpan
+	runTxn
+)
+
+// The rights that depend on nothing else.
+var (
+	AsRoot   = Right{}
+	AsNamed  = Right{kind: beNamed} // any valid token or certificate will do
+	AsAnyone = Right{kind: beAnybody}
+)
+
+// AsUser is the right of that user, and of root.
+func AsUser(name string) Right { return Right{kind: beUser, name: name} }
+
+// InRole is the right of those who have that role, and of root.
+func InRole(role string) Right { return Right{kind: haveRole, name: role} }
+
+// ToRead is the right to read all of a span.
+func ToRead(span keys.Span) Right { return Right{kind: readSpan, span: span} }
+
+// ToRun is the right to all that a transaction could read or write, whichever branches it took.
+func ToRun(txn *kv.Txn) Right { return Right{kind: runTxn, txn: txn} }
+
+// An index is one version of the rules, arranged for judging. It is never modified.
+type index struct {
+	*Rules
+	records
+	byName, byToken map[string]*account // the latter by the part before the dot
+}
+
+type account struct {
+	User
+	name string
+	root bool
+	may  [2][]keys.Set // for Read and for Write, the keys of each role
+}
+
+var noRules, _ = newIndex(records{})
+
+func newIndex(s records) (*index, error) {
+	rules, err := s.decode()
+	if err != nil {
+		return nil, err
+	}
+	roles := make(map[string][2]keys.Set, len(rules.Roles))
+	for role, held := range rules.Roles {
+		var spans [2][]keys.Span
+		for _, p := range held {
+			span := p.span()
+			for access := range ReadWrite {
+				if p.Access == access || p.Access == ReadWrite {
+					spans[access] = append(spans[access], span)
+				}
+			}
+		}
+		roles[role] = [2]keys.Set{keys.NewSet(spans[Read]...), keys.NewSet(spans[Write]...)}
+	}
+	x := &index{rules, s, make(map[string]*account), make(map[string]*account)}
+	for name, user := range rules.Users {
+		a := &account{User: user, name: name, root: slices.Contains(user.Roles, Root)}
+		for _, role := range user.Roles {
+			for access, set := range roles[role] {
+				if len(set) > 0 {
+					a.may[access] = append(a.may[access], set)
+				}
+			}
+		}
+		x.byName[name], x.byToken[a.tokenPrefix()] = a, a
+	}
+	return x, nil
+}
+
+// A token is the user's name, a dot and the user's secret. So it holds on every node, and names its user after it has ended.
+func (a *account) token() string { return a.tokenPrefix() + "." + a.secret }
+
+func (a *account) tokenPrefix() string { return base64.RawURLEncoding.EncodeToString([]byte(a.name)) }
+
+// claimedName returns who a caller says that it is.
+func (c Caller) claimedName() string {
+	if c.Token == "" {
+		return c.Certificate
+	}
+	prefix, _, ours := strings.Cut(c.Token, ".")
+	name, err := base64.RawURLEncoding.DecodeString(prefix)
+	if !ours || err != nil {
+		return ""
+	}
+	return string(name)
+}
+
+// judge returns nil, or an error that wraps a Refusal.
+func (x *index) judge(caller Caller, right Right) error {
+	if !x.Enabled {
+		return nil
+	}
+	var a *account
+	switch prefix, secret, _ := strings.Cut(caller.Token, "."); {
+	case caller.Token != "":
+		if a = x.byToken[prefix]; a == nil || subtle.ConstantTimeCompare([]byte(secret), []byte(a.secret)) == 0 {
+			return ErrBadToken
+		}
+	case caller.Operator, right.kind == beAnybody:
+		return nil
+	case caller.Certificate == "":
+		return ErrAnonymous
+	default:
+		a = x.byName[caller.Certificate]
+	}
+	switch {
+	case right.kind == beAnybody, right.kind == beNamed:
+		return nil
+	case a == nil && (right.kind == readSpan || right.kind == runTxn):
+		return fmt.Errorf("%w: %v", ErrDenied, ErrStranger)
+	case a == nil:
+		return ErrStranger
+	case a.root, right.kind == beUser && a.name == right.name, right.kind == haveRole && slices.Contains(a.Roles, right.name):
+		return nil
+	case right.kind == readSpan:
+		return a.check(Read, right.span)
+	case right.kind == runTxn:
+		return a.checkTxn(right.txn)
+	}
+	return fmt.Errorf("%w: it needs the role root", ErrDenied)
+}
+
+func (a *account) checkTxn(t *kv.Txn) error {
+	for i := range t.If {
+		if err := a.check(Read, t.If[i].Span); err != nil {
+			return err
+		}
+	}
+	for _, branch := range [...][]kv.Op{t.Then, t.Else} {
+		for i := range branch {
+			if err := a.checkOp(&branch[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (a *account) checkOp(op *kv.Op) error {
+	switch op.Kind {
+	case kv.OpTxn:
+		return a.checkTxn(op.Txn)
+	case kv.OpRange:
+		return a.check(Read, op.Span)
+	case kv.OpPut, kv.OpDelete:
+		if err := a.check(Write, op.Span); err != nil || !op.Previous {
+			return err
+		}
+		return a.check(Read, op.Span)
+	}
+	return ErrDenied // a new kind of operation is root's alone, until it is listed here
+}
+
+// check requires the user's roles, taken together, to cover a span.
+func (a *account) check(access Access, span keys.Span) error {
+	for from := span.Start; from < span.End; {
+		before := from
+		for _, set := range a.may[access] {
+			if i := sort.Search(len(set), func(i int) bool { return set[i].End > from }); i < len(set) && set[i].Start <= from {
+				if from = set[i].End; from >= span.End {
+					return nil
+				}
+			}
+		}
+		if from == before {
+			return fmt.Errorf("%w: it may not %s %.100q", ErrDenied, [...]string{Read: "read", Write: "write"}[access], keys.Bare(from))
+		}
+	}
+	return nil
+}
+
+// IsRefusal reports whether an error is a verdict on the caller.
+func IsRefusal(err error) bool { return errors.As(err, new(Refusal)) }

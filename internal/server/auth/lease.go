@@ -1,0 +1,122 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// A node may use its copy of the rules for a term after it began the read that showed them to be current. A change
+// waits that long for a node that it cannot reach, and a node stops serving that long after the system group does.
+// See journal/auth.md for the trade.
+const (
+	// guardedTerm, with Auth on, outlasts the 2 s in which the system group replaces a failed leader. Yet a change
+	// that has to wait it out returns within etcdctl's timeout of 5 s.
+	guardedTerm = 3 * time.Second
+	// openTerm, with Auth off, always has 30 s left: as long as data groups serve without the system group.
+	openTerm = 36 * time.Second
+	// A lease is renewed so many times in each term.
+	renewals = 6
+
+	retryPause = 100 * time.Millisecond
+	// readTimeout bounds a read of the records, and a request's wait for one.
+	readTimeout = 7 * time.Second
+)
+
+// outlast returns how long a term can last by another node's clock, which may run 5% faster.
+func outlast(term time.Duration) time.Duration { return term + term/16 }
+
+func (x *index) term() time.Duration {
+	if x.Enabled {
+		return guardedTerm
+	}
+	return openTerm
+}
+
+// A lease is a copy of the rules, and how long it may be used. It is never modified, and never saved.
+type lease struct {
+	*index
+	until time.Time
+	// enablingSeen is when this node first read the present value of Rules.enabling.
+	enablingSeen time.Time
+}
+
+// valid asks the wall clock too, since a frozen machine's monotonic clock may have stood still.
+func (l *lease) valid(now time.Time) bool { return now.Before(l.until) && now.Round(0).Before(l.until) }
+
+// A round is one read of the records, shared by all who asked for one before it began.
+type round struct {
+	done  chan struct{}
+	index *index
+	err   error
+}
+
+func newRound() *round { return &round{done: make(chan struct{})} }
+
+// refresh returns rules that were current at some moment of the call.
+func (g *Guard) refresh(ctx context.Context) (*index, error) {
+	r := g.next.Load()
+	select {
+	case g.wanted <- struct{}{}:
+	default:
+	}
+	select {
+	case <-r.done:
+		return r.index, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(readTimeout):
+		return nil, kv.ErrUnavailable
+	}
+}
+
+// keepLeased runs the rounds, one at a time, so that the node's copy never goes back.
+func (g *Guard) keepLeased(ctx context.Context) {
+	for ctx.Err() == nil {
+		r, pause := g.next.Swap(newRound()), retryPause
+		began := time.Now()
+		switch r.index, r.err = g.renew(ctx); {
+		case r.err == nil:
+			pause = r.index.term()/renewals - time.Since(began)
+		case !errors.Is(r.err, kv.ErrOverloaded):
+			g.logger.Debug("cannot read the users and roles", "err", r.err)
+			r.err = kv.ErrUnavailable // whatever became of the read, the requests that waited for it were not applied
+		}
+		close(r.done)
+		g.removals.note(g.node.Membership())
+		select {
+		case <-g.wanted:
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+	last := g.next.Load()
+	last.err = kv.ErrUnavailable
+	close(last.done)
+}
+
+func (g *Guard) renew(ctx context.Context) (*index, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for old := g.lease.Load(); ; {
+		asked := time.Now()
+		x, err := g.fetch(ctx, old.index)
+		if err != nil {
+			return nil, err
+		}
+		if x.Changes < old.Changes {
+			if err := g.writeBack(ctx, old.index, x); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		next := &lease{index: x, until: asked.Add(x.term()), enablingSeen: old.enablingSeen}
+		if x.enabling != old.enabling || next.enablingSeen.IsZero() {
+			next.enablingSeen = time.Now()
+		}
+		g.lease.Store(next)
+		return x, nil
+	}
+}

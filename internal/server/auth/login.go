@@ -1,0 +1,170 @@
+package auth
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/crypto/bcrypt"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+const (
+	// Hashing gets one core in so many.
+	coresPerHasher = 4
+	// loginWait bounds the wait for a turn.
+	loginWait = 3 * time.Second
+	// maxCost bounds the work that a hash from elsewhere may ask for: 16 times that of our own, or about a second.
+	maxCost = bcrypt.DefaultCost + 4
+	// maxProven is more than the users that fit in MaxBytes.
+	maxProven = 1 << 15
+)
+
+// The errors about passwords, other than refusals.
+var (
+	ErrNotEnabled   = errors.New("authentication is not enabled")
+	ErrLongPassword = bcrypt.ErrPasswordTooLong
+	ErrCostlyHash   = errors.New("the bcrypt cost of a password's hash may be at most 14")
+)
+
+// Login returns the token of a user, given the password.
+func (g *Guard) Login(ctx context.Context, caller Caller, name, password string) (string, error) {
+	x, err := g.passing(ctx, func(x *index) error { return x.mayLogIn(name) })
+	return g.finishLogin(ctx, caller, x, err, name, password)
+}
+
+// LoginLastKnown is to Login as CheckLastKnown is to Check. The token is worth nothing if the password has changed.
+func (g *Guard) LoginLastKnown(ctx context.Context, caller Caller, name, password string) (string, error) {
+	x, err := g.passingLastKnown(ctx, func(x *index) error { return x.mayLogIn(name) })
+	return g.finishLogin(ctx, caller, x, err, name, password)
+}
+
+func (g *Guard) finishLogin(ctx context.Context, caller Caller, x *index, err error, name, password string) (string, error) {
+	if err == nil && !x.Enabled {
+		return "", ErrNotEnabled
+	}
+	if err == nil {
+		err = g.logins.verify(ctx, caller.Address, x.byName[name], password)
+	}
+	if err != nil {
+		return "", g.logRefusalOf(name, caller, err)
+	}
+	return x.byName[name].token(), nil
+}
+
+func (x *index) mayLogIn(name string) error {
+	switch a := x.byName[name]; {
+	case !x.Enabled:
+	case a == nil:
+		return ErrWrongPassword
+	case a.NoPassword:
+		return ErrNoPassword
+	}
+	return nil
+}
+
+// Hash returns the hash of a new password, for a caller who may change the rules.
+func (g *Guard) Hash(ctx context.Context, caller Caller, password string) (hash []byte, err error) {
+	if err := g.Check(ctx, caller, AsRoot); err != nil {
+		return nil, err
+	}
+	err = g.logins.inTurn(ctx, caller.Address, "", func() (err error) {
+		g.logins.hash(func() { hash, err = bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost) })
+		return err
+	})
+	return hash, err
+}
+
+// CheckHash refuses a hash that would take too long to verify. One that is not bcrypt's matches no password.
+func CheckHash(hash []byte) error {
+	if cost, _ := bcrypt.Cost(hash); cost > maxCost {
+		return ErrCostlyHash
+	}
+	return nil
+}
+
+// logins shares out the time for hashing, of which each password takes some 50 ms.
+type logins struct {
+	turns   turns[contender]
+	hashers chan struct{} // has room for each
+	rest    float64       // of a hasher after each hash, as a multiple of the time that it took
+
+	// proven has a keyed digest of each password that has matched its hash. etcd's clients log in again for each stream.
+	key    []byte
+	mu     sync.Mutex
+	proven map[[sha256.Size]byte]bool
+}
+
+// A contender is a connection, a user at one host, or a user.
+type contender struct{ connection, host, user string }
+
+func newLogins(cores int) *logins {
+	return &logins{
+		hashers: make(chan struct{}, max(1, cores/coresPerHasher)),
+		rest:    max(0, coresPerHasher/float64(cores)-1),
+		key:     []byte(rand.Text()),
+		proven:  make(map[[sha256.Size]byte]bool),
+	}
+}
+
+// verify consults proven only in the user's turn, and a wrong password keeps that turn for a whole hash even if its
+// caller leaves. Otherwise a quick answer would tell a guesser that it was right, and a wrong guess would cost nothing.
+func (l *logins) verify(ctx context.Context, from net.Addr, a *account, password string) error {
+	mac := hmac.New(sha256.New, l.key)
+	salt := sha256.Sum256(a.Hash)
+	mac.Write(append(salt[:], password...))
+	digest := [sha256.Size]byte(mac.Sum(nil))
+	return l.inTurn(ctx, from, a.name, func() error {
+		l.mu.Lock()
+		right := l.proven[digest]
+		l.mu.Unlock()
+		if right {
+			return nil
+		}
+		if l.hash(func() { right = bcrypt.CompareHashAndPassword(a.Hash, []byte(password)) == nil }); !right {
+			return ErrWrongPassword
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if len(l.proven) == maxProven {
+			clear(l.proven)
+		}
+		l.proven[digest] = true
+		return nil
+	})
+}
+
+// inTurn runs work once it is first in the queue of each contender that it belongs to. So a flood puts one attempt
+// ahead of another user, of another host with the same user, and of another connection from the same host.
+func (l *logins) inTurn(ctx context.Context, from net.Addr, user string, work func() error) error {
+	contenders := []contender{{user: user}}
+	if from != nil {
+		host, _, _ := net.SplitHostPort(from.String())
+		contenders = []contender{{connection: from.String()}, {host: "@" + host, user: user}, {user: user}}
+	}
+	waiting, cancel := context.WithTimeoutCause(ctx, loginWait, kv.ErrOverloaded)
+	defer cancel()
+	for _, c := range contenders {
+		leave, err := l.turns.take(waiting, c)
+		if err != nil {
+			return context.Cause(waiting)
+		}
+		defer leave()
+	}
+	return work()
+}
+
+// hash runs work on a hasher. At most one call for each user waits here.
+func (l *logins) hash(work func()) {
+	l.hashers <- struct{}{}
+	began := time.Now()
+	work()
+	took := min(time.Since(began), time.Second) // any more was a pause of the process
+	time.AfterFunc(time.Duration(l.rest*float64(took)), func() { <-l.hashers })
+}

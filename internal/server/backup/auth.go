@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+)
+
+// rules returns the users and roles, or nil if there are none. While the system group is down they are a node's copy.
+func (c *cluster) rules(ctx context.Context, systemDown bool) (rules *auth.Rules, err error) {
+	err = c.call(ctx, func(ctx context.Context, n node) error {
+		if rules = new(auth.Rules); systemDown {
+			return n.admin.Get(ctx, "/api/auth?stale", rules)
+		}
+		err := n.admin.Get(ctx, "/api/auth", rules)
+		if err != nil {
+			groups, _ := c.groups(ctx) // the group may have gone down since the backup began
+			systemDown = hasSystemDown(groups)
+		}
+		return err
+	})
+	if err != nil || rules.Empty() {
+		return nil, err
+	}
+	return rules, nil
+}
+
+func hasSystemDown(groups []admin.Group) bool {
+	return slices.ContainsFunc(groups, func(g admin.Group) bool { return g.System && g.Down })
+}
+
+// restoreRules returns once a backup's users and roles are in force on every node.
+func restoreRules(ctx context.Context, client admin.Client, saved *auth.Rules) error {
+	if saved == nil {
+		return nil
+	}
+	if saved.Enabled && client.TLS == nil { // the restore must not shut itself out
+		var own auth.Rules
+		if err := client.Get(ctx, "/api/auth", &own); err != nil {
+			return err
+		}
+		if !own.Enabled && !saved.IsRoot(client.User, client.Password) {
+			return errors.New("the backup has Auth on, so give --user NAME:PASSWORD of one of its users with the role " +
+				"root; or enable Auth on this cluster first, whose user root is then kept")
+		}
+	}
+	return client.Post(ctx, "/api/auth", saved)
+}
+
+// invoke makes a call, and logs in first if the node turns out to ask for that.
+func (l *link) invoke(ctx context.Context, c *connection, method string, request, answer any, options ...grpc.CallOption) error {
+	call := func() error {
+		ctx := ctx
+		if token := l.token.Load(); token != nil {
+			ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, *token)
+		}
+		return c.Invoke(ctx, method, request, answer, options...)
+	}
+	if err := call(); !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
+		return err
+	}
+	login, err := pb.NewAuthClient(c).Authenticate(ctx, &pb.AuthenticateRequest{Name: l.user, Password: l.password})
+	if err != nil {
+		return err
+	}
+	l.token.Store(&login.Token)
+	return call()
+}

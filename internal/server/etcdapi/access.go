@@ -1,0 +1,143 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+)
+
+// callerOf is all that access control knows of the front end.
+func callerOf(ctx context.Context) (c auth.Caller) {
+	c.Call, _ = grpc.Method(ctx)
+	for _, field := range [...]string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
+		if tokens := metadata.ValueFromIncomingContext(ctx, field); len(tokens) > 0 {
+			c.Token = strings.TrimPrefix(tokens[0], "Bearer ")
+			break
+		}
+	}
+	if p, ok := peer.FromContext(ctx); ok {
+		c.Address = p.Addr
+		if info, ok := p.AuthInfo.(credentials.TLSInfo); ok {
+			c.Certificate, c.Operator = certs.Holder(&info.State)
+		}
+	}
+	return c
+}
+
+// permit returns nil if the caller has a right. Its error is one for readError or writeError.
+func (s *service) permit(ctx context.Context, right auth.Right) error {
+	if s.opts.Auth.Open() {
+		return nil
+	}
+	return s.opts.Auth.Check(ctx, callerOf(ctx), right)
+}
+
+// do runs a client's query, if the client may. Every one goes through here.
+//
+// It asks again before it answers, since a request that was held up may have read what was written after a revocation.
+func (s *service) do(ctx context.Context, q query, room int) (result kv.Result, err error) {
+	txn, rules := q.txn(), s.opts.Auth.Version()
+	if err := s.permit(ctx, auth.ToRun(txn)); err != nil {
+		return result, err
+	}
+	if txn.Room = room; q.writes {
+		result, err = s.write(ctx, txn)
+	} else {
+		result, err = s.backend.Do(ctx, txn)
+	}
+	if err != nil || s.opts.Auth.Holds(rules) {
+		return result, err
+	}
+	if txn = q.txn(); q.writes && blind(txn) {
+		return result, nil
+	}
+	switch err := s.permit(ctx, auth.ToRun(txn)); {
+	case err == nil:
+		return result, nil
+	case q.writes:
+		return kv.Result{}, kv.ErrUnknown // a refusal would say that it was not applied
+	default:
+		return kv.Result{}, err
+	}
+}
+
+// blind reports whether a transaction only writes, so that it needs no permission to read.
+func blind(txn *kv.Txn) bool {
+	for i := range txn.Then {
+		if op := &txn.Then[i]; op.Previous || op.Kind != kv.OpPut && op.Kind != kv.OpDelete {
+			return false
+		}
+	}
+	return len(txn.If) == 0
+}
+
+// mayWatch returns etcd's error unless the caller may read all of a span.
+func (s *service) mayWatch(ctx context.Context, span keys.Span) error {
+	if err := s.permit(ctx, auth.ToRead(span)); err != nil {
+		return readError(err)
+	}
+	return nil
+}
+
+// status describes the node to a caller who has a right. It shows no key, and works during an outage.
+func (s *service) status(ctx context.Context, right auth.Right) (Status, error) {
+	if !s.opts.Auth.Open() {
+		if err := s.opts.Auth.CheckLastKnown(ctx, callerOf(ctx), right); err != nil {
+			return Status{}, err
+		}
+	}
+	return s.backend.Status(ctx)
+}
+
+// authErrors are those of package auth, as etcd gives them.
+var authErrors = []struct{ ours, etcds error }{
+	{auth.ErrAnonymous, rpctypes.ErrGRPCUserEmpty},
+	{auth.ErrBadToken, rpctypes.ErrGRPCInvalidAuthToken},
+	{auth.ErrDenied, rpctypes.ErrGRPCPermissionDenied},
+	{auth.ErrStranger, rpctypes.ErrGRPCUserNotFound},
+	{auth.ErrWrongPassword, rpctypes.ErrGRPCAuthFailed},
+	{auth.ErrNoPassword, status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")},
+	{auth.ErrNotEnabled, rpctypes.ErrGRPCAuthNotEnabled},
+	{auth.ErrNoRootUser, rpctypes.ErrGRPCRootUserNotExist},
+	{auth.ErrNoRootRole, rpctypes.ErrGRPCRootRoleNotExist},
+	{auth.ErrRootNeeded, rpctypes.ErrGRPCInvalidAuthMgmt},
+	{auth.ErrBadRange, rpctypes.ErrGRPCInvalidAuthMgmt},
+	{auth.ErrEmptyUser, rpctypes.ErrGRPCUserEmpty},
+	{auth.ErrUserExists, rpctypes.ErrGRPCUserAlreadyExist},
+	{auth.ErrNoSuchUser, rpctypes.ErrGRPCUserNotFound},
+	{auth.ErrEmptyRole, rpctypes.ErrGRPCRoleEmpty},
+	{auth.ErrRoleExists, rpctypes.ErrGRPCRoleAlreadyExist},
+	{auth.ErrNoSuchRole, rpctypes.ErrGRPCRoleNotFound},
+	{auth.ErrRoleNotGranted, rpctypes.ErrGRPCRoleNotGranted},
+	{auth.ErrNoSuchPermission, rpctypes.ErrGRPCPermissionNotGranted},
+	{auth.ErrLongPassword, status.Error(codes.Unknown, auth.ErrLongPassword.Error())},
+	{auth.ErrCostlyHash, status.Error(codes.InvalidArgument, "shapeshift: "+auth.ErrCostlyHash.Error())},
+	{auth.ErrTooMany, status.Error(codes.ResourceExhausted, "shapeshift: "+auth.ErrTooMany.Error())},
+	{rpctypes.ErrGRPCPermissionNotGiven, rpctypes.ErrGRPCPermissionNotGiven},
+}
+
+// authError returns nil for an error that is not about access.
+func authError(err error) error {
+	for _, known := range authErrors {
+		if errors.Is(err, known.ours) {
+			return known.etcds
+		}
+	}
+	if errors.As(err, new(auth.Unsettled)) {
+		return status.Error(codes.Unavailable, "shapeshift: "+err.Error())
+	}
+	return nil
+}
