@@ -66,6 +66,9 @@ type PeerStatus struct {
 	Via    plan.NodeID // the node through which it is reached, while the link to it is cut
 }
 
+// Connected reports whether the node reaches a majority of the sites. If not, it refuses clients' requests at once.
+func (h *Host) Connected() bool { return h.node.Peers.Connected() }
+
 // Serving reports whether the node takes clients' requests.
 func (h *Host) Serving() bool { return h.heartbeater.Active() && h.node.Peers.Connected() }
 

@@ -158,7 +158,7 @@ func (x *index) judge(caller Caller, right Right) error {
 		}
 	case caller.Operator, right.kind == beAnybody:
 		return nil
-	case caller.Certificate == "":
+	case caller.Certificate == "" && right != AsUser(""): // etcd takes that for a question about oneself
 		return ErrAnonymous
 	default:
 		a = x.byName[caller.Certificate]

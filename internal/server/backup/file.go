@@ -55,6 +55,13 @@ type Manifest struct {
 	Auth     *auth.Rules    `json:"auth,omitempty"` // nil if there are no users and no roles
 }
 
+func (m *Manifest) magic() string {
+	if m.Auth != nil {
+		return magicWithAuth
+	}
+	return magic
+}
+
 // A Summary describes a backup that has been read or written to its end.
 type Summary struct {
 	Manifest
@@ -102,11 +109,7 @@ func newWriter(out io.Writer, m Manifest) (*writer, error) {
 		return nil, err
 	}
 	w := &writer{out: bufio.NewWriter(out)}
-	if m.Auth != nil {
-		w.out.WriteString(magicWithAuth)
-	} else {
-		w.out.WriteString(magic)
-	}
+	w.out.WriteString(m.magic())
 	return w, w.block(manifest)
 }
 
@@ -183,7 +186,7 @@ func (r *reader) manifest() (m Manifest, err error) {
 	}
 	r.offset = int64(len(magic))
 	data, err := r.block()
-	if err == nil && json.Unmarshal(data, &m) != nil {
+	if err == nil && (json.Unmarshal(data, &m) != nil || string(line) != m.magic()) {
 		err = r.damaged("its manifest cannot be read")
 	}
 	return m, err
