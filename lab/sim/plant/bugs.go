@@ -32,6 +32,38 @@ var hiddenByClocks = []string{
 }
 
 var bugs = []bug{
+	// Leases on the users and roles.
+	{
+		"auth-lease-never-lapses", "server/auth/lease.go",
+		"return now.Before(l.until) && now.Round(0).Before(l.until)",
+		"return !l.until.IsZero()",
+	},
+	{
+		"auth-lease-from-answer", "server/auth/lease.go",
+		"asked.Add(x.term())",
+		"asked.Add(time.Since(asked) + x.term())",
+	},
+	{
+		"auth-lease-from-disk", "server/auth/guard.go",
+		"&lease{index: g.saved}",
+		"&lease{index: g.saved, until: time.Now().Add(g.saved.term())}",
+	},
+	{
+		"auth-removed-renews", "server/auth/records.go",
+		"self.Standing == membership.Removed",
+		"false",
+	},
+	{
+		"auth-open-lease-forgotten", "server/auth/change.go",
+		"x.enabling != \"\" && open.After(lapses[m])",
+		"false",
+	},
+	{
+		"auth-stale-refusal", "server/auth/guard.go",
+		"l.valid(time.Now()) && test(l.index) == nil {\n\t\treturn l.index, nil",
+		"l.valid(time.Now()) {\n\t\treturn l.index, test(l.index)",
+	},
+
 	// Stability and leases.
 	{
 		"ack-before-readers", "protocol/replica/stability/stability.go",

@@ -66,6 +66,9 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "recover-") {
 		player = "TestDisasters"
 	}
+	if strings.HasPrefix(b.name, "auth-") {
+		player = "TestRevocations"
+	}
 	test := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=1h", "./lab/sim",
 		"-run", cmp.Or(script, player), "-failures", "1", "-seeds", fmt.Sprint(seeds))
 	test.Dir = root
