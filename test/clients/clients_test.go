@@ -90,15 +90,20 @@ func (s *store) testSTM(t *testing.T) {
 	})
 }
 
-func (s *store) testEtcd3(t *testing.T) {
+func etcd3Script(t *testing.T, name string) string {
 	_, noNode := exec.LookPath("node")
 	if _, err := os.Stat("etcd3/node_modules/etcd3"); err != nil || noNode != nil {
 		t.Skip("etcd3 is not tested: install Node.js, and run `npm ci` in test/clients/etcd3")
 	}
-	script := "etcd3/round.js"
+	script := "etcd3/" + name
 	if _, err := os.Stat(script); err != nil { // so that `go test` notices when it changes
 		t.Fatal(err)
 	}
+	return script
+}
+
+func (s *store) testEtcd3(t *testing.T) {
+	script := etcd3Script(t, "round.js")
 	s.throughout(t, 2, func(n int) { run(t, "node", script, s.node(n).Client, s.node(n+2).Client) })
 }
 

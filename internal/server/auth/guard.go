@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/crypto/bcrypt"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -60,7 +62,8 @@ type Guard struct {
 
 // NewGuard returns a guard that holds no lease. saved is what the node last saved, or nil.
 func NewGuard(node Node, saved []byte, logger *slog.Logger) *Guard {
-	g := &Guard{node: node, logger: logger, wanted: make(chan struct{}, 1), logins: newLogins(runtime.GOMAXPROCS(0))}
+	g := &Guard{node: node, logger: logger, wanted: make(chan struct{}, 1)}
+	g.logins = newLogins(runtime.GOMAXPROCS(0), bcrypt.CompareHashAndPassword)
 	g.saved = g.load(saved)
 	g.lease.Store(&lease{index: g.saved})
 	g.next.Store(newRound())

@@ -91,6 +91,7 @@ func CheckHash(hash []byte) error {
 
 // logins shares out the time for hashing, of which each password takes some 50 ms.
 type logins struct {
+	compare func(hash, password []byte) error
 	turns   turns[contender]
 	hashers chan struct{} // has room for each
 	rest    float64       // of a hasher after each hash, as a multiple of the time that it took
@@ -104,8 +105,9 @@ type logins struct {
 // A contender is a connection, a user at one host, or a user.
 type contender struct{ connection, host, user string }
 
-func newLogins(cores int) *logins {
+func newLogins(cores int, compare func(hash, password []byte) error) *logins {
 	return &logins{
+		compare: compare,
 		hashers: make(chan struct{}, max(1, cores/coresPerHasher)),
 		rest:    max(0, coresPerHasher/float64(cores)-1),
 		key:     []byte(rand.Text()),
@@ -127,7 +129,7 @@ func (l *logins) verify(ctx context.Context, from net.Addr, a *account, password
 		if right {
 			return nil
 		}
-		if l.hash(func() { right = bcrypt.CompareHashAndPassword(a.Hash, []byte(password)) == nil }); !right {
+		if l.hash(func() { right = l.compare(a.Hash, []byte(password)) == nil }); !right {
 			return ErrWrongPassword
 		}
 		l.mu.Lock()
