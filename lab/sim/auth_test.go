@@ -56,6 +56,8 @@ func (w *authWorld) locked(f func()) {
 
 func (n *authNode) Self() plan.NodeID { return n.id }
 
+func (*authNode) CutOff() bool { return false }
+
 func (n *authNode) MemberKey() string { return fmt.Sprint(keys.System.Start, "member/", n.id) }
 
 // reach takes a one-way trip, and then does something unless the node is cut off.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc/metadata"
 
+	adminapi "github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
@@ -157,4 +159,39 @@ func TestACutOffNodeRefusesAsPromptlyWithAuthOn(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
+}
+
+// The survivor is a node that has no replica of the system group, so the group's records are all lost.
+func TestARecoveryDoesNotOpenAProtectedStore(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("takes a minute")
+	}
+	g := startGuardedLab(t, 2)
+	var groups []adminapi.Group
+	must(t, adminapi.Client{Addr: g.Nodes()[0].Admin}.Get(t.Context(), "/api/groups?system=true", &groups))
+	g.does(g.root.AuthEnable(t.Context()))
+	login, err := g.root.Authenticate(t.Context(), "ann", "hers")
+	must(t, err)
+	survivor := g.Nodes()[slices.IndexFunc(g.Nodes(), func(n cluster.Node) bool { return !slices.Contains(groups[0].Nodes, n.Name) })]
+	var lost []string
+	for _, n := range g.Nodes() {
+		if n.Name != survivor.Name {
+			lost = append(lost, n.Name)
+		}
+	}
+	must(t, errors.Join(g.Kill(cluster.All), g.Start(survivor.Name)))
+
+	s, flags := &story{T: t, lab: g.Lab}, []string{"--lost", strings.Join(lost, ","), "--yes", "--they-are-off", "--allow-empty"}
+	labtest.Eventually(t, timeout, "the survivor asks for a password", func() bool {
+		return strings.Contains(fmt.Sprint(adminapi.Client{Addr: survivor.Admin}.Get(t.Context(), "/api/status", new(any))), "give --user")
+	})
+	if _, err := s.recover(survivor, flags...); !strings.Contains(fmt.Sprint(err), "give --user") {
+		t.Fatalf("a recovery without the password gave %v", err)
+	}
+	g.does(s.recover(survivor, append(flags, "--user", "root:secret")...))
+	if _, err := g.getter(survivor, "")(); !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
+		t.Errorf("a stranger's get gave %v", err)
+	}
+	g.does(g.getter(survivor, login.Token)())
 }

@@ -20,6 +20,7 @@ import (
 
 // Status is a summary of a host.
 type Status struct {
+	CutOff     bool // it reaches no majority of the sites, and so refuses clients at once
 	Serving    bool // it is past its rollback check, and reaches a majority of the sites
 	Unchecked  bool // it answers no client, until other nodes have checked its clock
 	SlowDisk   bool
@@ -66,9 +67,6 @@ type PeerStatus struct {
 	Via    plan.NodeID // the node through which it is reached, while the link to it is cut
 }
 
-// Connected reports whether the node reaches a majority of the sites. If not, it refuses clients' requests at once.
-func (h *Host) Connected() bool { return h.node.Peers.Connected() }
-
 // Serving reports whether the node takes clients' requests.
 func (h *Host) Serving() bool { return h.heartbeater.Active() && h.node.Peers.Connected() }
 
@@ -76,6 +74,7 @@ func (h *Host) Serving() bool { return h.heartbeater.Active() && h.node.Peers.Co
 func (h *Host) Status() Status {
 	n := &h.node
 	s := Status{
+		CutOff:  !n.Peers.Connected(),
 		Serving: h.Serving(), Reading: n.Clock.Reading(), Membership: n.Peers.Membership(), Census: h.replicas.census(),
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: Counts{Heartbeats: h.heartbeater.Sent()}, SlowDisk: n.Peers.Disk(n.Self).Slow,
 		Partners: h.partners, FullDisk: n.Peers.Disk(n.Self).Full, Space: n.Peers.OwnDisk.Space(), Link: h.controller.View().Link(),

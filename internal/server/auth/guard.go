@@ -31,6 +31,8 @@ type Node interface {
 	Self() plan.NodeID
 	// Txn runs a linearizable transaction.
 	Txn(context.Context, *kv.Txn) (kv.Result, error)
+	// CutOff reports whether the node is refusing all its clients, for want of a majority.
+	CutOff() bool
 	// MemberKey returns the key of this node's membership.Member in the system group.
 	MemberKey() string
 	// Membership returns the node's view, which may be stale. CurrentMembership reads it from the system group.

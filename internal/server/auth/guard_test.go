@@ -35,6 +35,7 @@ type loneNode struct {
 }
 
 func (*loneNode) Self() plan.NodeID { return 1 }
+func (*loneNode) CutOff() bool      { return false }
 func (*loneNode) MemberKey() string { return keys.System.Start + "member" }
 
 func (*loneNode) Confirm(context.Context, membership.Member) error { panic("there is no other member") }

@@ -23,6 +23,8 @@ const (
 	retryPause = 100 * time.Millisecond
 	// readTimeout bounds a read of the records, and a request's wait for one.
 	readTimeout = 7 * time.Second
+	// cutOffCheck is how often a request that waits looks whether the node has been cut off.
+	cutOffCheck = 200 * time.Millisecond
 )
 
 // outlast returns how long a term can last by another node's clock, which may run 5% faster.
@@ -62,14 +64,19 @@ func (g *Guard) refresh(ctx context.Context) (*index, error) {
 	case g.wanted <- struct{}{}:
 	default:
 	}
-	select {
-	case <-r.done:
-		return r.index, r.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-time.After(readTimeout):
-		return nil, kv.ErrUnavailable
+	for range readTimeout / cutOffCheck {
+		select {
+		case <-r.done:
+			return r.index, r.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(cutOffCheck):
+		}
+		if g.node.CutOff() { // the read itself goes on, but a client must be refused promptly
+			break
+		}
 	}
+	return nil, kv.ErrUnavailable
 }
 
 // keepLeased runs the rounds, one at a time, so that the node's copy never goes back.

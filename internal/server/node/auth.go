@@ -3,13 +3,10 @@ package node
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
@@ -24,26 +21,7 @@ type guarded struct {
 	incarnation *incarnation
 }
 
-// Txn fails as soon as the node is cut off, because clients may be waiting for it. The host does that by itself only
-// for clients' keys.
-func (g guarded) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	connected := func() bool {
-		connected, _ := loop.Read(ctx, g.Loop, (*host.Host).Connected)
-		return connected
-	}
-	if !connected() {
-		return kv.Result{}, kv.ErrUnavailable
-	}
-	go func() {
-		defer cancel()
-		for time.Sleep(taskInterval); ctx.Err() == nil && connected(); {
-			time.Sleep(taskInterval)
-		}
-	}()
-	return g.Loop.Txn(ctx, t)
-}
+func (g guarded) CutOff() bool { return g.Status().CutOff }
 
 func (g guarded) MemberKey() string { return registry.MemberKey(g.Self()) }
 
