@@ -55,6 +55,9 @@ func invoke(ctx context.Context, conn *grpc.ClientConn, token string, request pr
 	if r, ok := request.(*pb.RangeRequest); ok && r.Serializable {
 		return receiveAll(ctx, pb.NewKVClient(conn), r)
 	}
+	if r, ok := request.(*pb.WatchCreateRequest); ok {
+		return firstWatchResponse(ctx, conn, r)
+	}
 	services := pb.File_rpc_proto.Services()
 	for i := range services.Len() {
 		for methods, j := services.Get(i).Methods(), 0; j < methods.Len(); j++ {
@@ -75,14 +78,15 @@ type authPair struct {
 	outcomes map[string]int
 }
 
-// both fails the test unless the stores give the same error, and to a call of Auth the same answer.
+// both fails the test unless the stores give the same error, and to a call of Auth or Watch the same answer.
 func (p *authPair) both(v visitor, request proto.Message) (answers [2]proto.Message, ok bool) {
 	p.t.Helper()
 	var errs [2]error
 	var compared [2]proto.Message
 	for i := range 2 {
 		answers[i], errs[i] = invoke(p.t.Context(), v.conns[i], v.tokens[i], request)
-		if errs[i] == nil && strings.HasPrefix(string(proto.MessageName(request).Name()), "Auth") {
+		name := string(proto.MessageName(request).Name())
+		if errs[i] == nil && (strings.HasPrefix(name, "Auth") || strings.HasPrefix(name, "Watch")) {
 			compared[i] = proto.Clone(answers[i])
 			for _, name := range []protoreflect.Name{"header", "token", "authRevision"} {
 				if m := compared[i].ProtoReflect(); m.Descriptor().Fields().ByName(name) != nil {
@@ -208,6 +212,9 @@ func (p *authPair) play(steps int, visitors ...visitor) {
 				p.both(root, request)
 			case n < 7:
 				p.both(v, p.management())
+			case n == 7:
+				key, end := p.bounds()
+				p.both(v, &pb.WatchCreateRequest{Key: key, RangeEnd: end})
 			default:
 				request, _ := p.op(0)
 				if _, ok := p.both(v, request); ok {

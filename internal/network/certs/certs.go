@@ -152,17 +152,10 @@ func admit(roles ...Role) func(tls.ConnectionState) error {
 	}
 }
 
-// checkRole wants exactly one of the subject's organizational units to be a role. An authority may add others.
 func checkRole(certificate *x509.Certificate, roles []Role) error {
-	var held []Role
-	for _, unit := range certificate.Subject.OrganizationalUnit {
-		if slices.Contains(allRoles, Role(unit)) {
-			held = append(held, Role(unit))
-		}
-	}
-	if len(held) == 1 && slices.Contains(roles, held[0]) {
+	if slices.Contains(roles, roleOf(certificate)) {
 		return nil
 	}
 	return fmt.Errorf("the certificate of %q has the role %v: use one from `shapeshift certs --%s NAME`, or with OU=%[3]s in its subject",
-		certificate.Subject.CommonName, held, roles[0])
+		certificate.Subject.CommonName, certificate.Subject.OrganizationalUnit, roles[0])
 }

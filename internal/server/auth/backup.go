@@ -32,6 +32,12 @@ type Conflict string
 
 func (c Conflict) Error() string { return string(c) }
 
+// CheckImport returns the Conflict that Import would meet, if any.
+func (r *Rules) CheckImport(saved *Rules) error {
+	_, err := Import(saved)(r.clone())
+	return err
+}
+
 // Import adds a backup's users and roles, and turns Auth on if it was on. It never turns it off, and can be repeated.
 // A user or role that the cluster has must be the same, but for the user Root of a cluster with Auth on, who is kept.
 func Import(saved *Rules) Edit {

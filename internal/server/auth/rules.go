@@ -87,7 +87,9 @@ func (p Permission) sameRange(q Permission) bool {
 // clone returns rules that can be edited. They share slices with r, so an edit replaces a slice and never modifies one.
 func (r *Rules) clone() *Rules {
 	c := *r
-	c.Users, c.Roles = maps.Clone(r.Users), maps.Clone(r.Roles)
+	c.Users, c.Roles = make(map[string]User), make(map[string][]Permission)
+	maps.Copy(c.Users, r.Users)
+	maps.Copy(c.Roles, r.Roles)
 	return &c
 }
 

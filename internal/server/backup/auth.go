@@ -37,22 +37,20 @@ func hasSystemDown(groups []admin.Group) bool {
 	return slices.ContainsFunc(groups, func(g admin.Group) bool { return g.System && g.Down })
 }
 
-// restoreRules returns once a backup's users and roles are in force on every node.
-func restoreRules(ctx context.Context, client admin.Client, saved *auth.Rules) error {
+// checkRules fails if a backup's users and roles could not be added to the cluster's, or would shut the restore out.
+func (c *cluster) checkRules(ctx context.Context, saved *auth.Rules) error {
 	if saved == nil {
 		return nil
 	}
-	if saved.Enabled && client.TLS == nil { // the restore must not shut itself out
-		var own auth.Rules
-		if err := client.Get(ctx, "/api/auth", &own); err != nil {
-			return err
-		}
-		if !own.Enabled && !saved.IsRoot(client.User, client.Password) {
-			return errors.New("the backup has Auth on, so give --user NAME:PASSWORD of one of its users with the role " +
-				"root; or enable Auth on this cluster first, whose user root is then kept")
-		}
+	var own auth.Rules
+	if err := c.get(ctx, "/api/auth", &own); err != nil {
+		return err
 	}
-	return client.Post(ctx, "/api/auth", saved)
+	if as := c.nodes[0].admin; saved.Enabled && !own.Enabled && as.TLS == nil && !saved.IsRoot(as.User, as.Password) {
+		return errors.New("the backup has Auth on, so give --user NAME:PASSWORD of one of its users with the role " +
+			"root; or enable Auth on this cluster first, whose user root is then kept")
+	}
+	return own.CheckImport(saved)
 }
 
 // invoke makes a call, and logs in first if the node turns out to ask for that.

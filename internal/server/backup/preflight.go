@@ -57,6 +57,9 @@ func (c *cluster) preflight(ctx context.Context, in io.ReadSeeker, withPolicies 
 			return s, fmt.Errorf("nothing was restored; give --no-policies, or mend this: %w", err)
 		}
 	}
+	if err := c.checkRules(ctx, s.Auth); err != nil {
+		return s, fmt.Errorf("nothing was restored: %w", err)
+	}
 	groups, err := c.groups(ctx)
 	if err != nil {
 		return s, err

@@ -72,8 +72,10 @@ func Restore(
 	if err != nil {
 		return s, fmt.Errorf("no key was restored: %w", err)
 	}
-	if err := restoreRules(ctx, c.nodes[0].admin, s.Auth); err != nil { // before the keys that they protect
-		return s, fmt.Errorf("no key was restored: %w", err)
+	if s.Auth != nil { // these must be in force before there is a key to protect
+		if err := c.post(ctx, "/api/auth", s.Auth); err != nil {
+			return s, fmt.Errorf("no key was restored: %w", err)
+		}
 	}
 	// The old cluster went on giving out revisions after the backup, at the pace of its clock.
 	old := kv.Revision(s.Revision) + clock.Revisions(max(time.Since(s.Time), 0)+clockSlack)

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
@@ -82,14 +81,6 @@ func blind(txn *kv.Txn) bool {
 		}
 	}
 	return len(txn.If) == 0
-}
-
-// mayWatch returns etcd's error unless the caller may read all of a span.
-func (s *service) mayWatch(ctx context.Context, span keys.Span) error {
-	if err := s.permit(ctx, auth.ToRead(span)); err != nil {
-		return readError(err)
-	}
-	return nil
 }
 
 // status describes the node to a caller who has a right. It shows no key, and works during an outage.

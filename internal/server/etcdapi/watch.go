@@ -16,6 +16,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
 )
@@ -36,6 +37,11 @@ var (
 
 // Clients resume their watches after this, as after any error that is Unavailable.
 var errWatchMemory = status.Error(codes.Unavailable, "shapeshift: too many answers are waiting for their clients to read them")
+
+// errWatchAccess ends a stream that may no longer be sent some events. Clients log in again and resume its watches,
+// each of which is then judged afresh. If only that watch were cancelled, etcd's client would drop the reason.
+var errWatchAccess = status.Error(codes.Unavailable,
+	"shapeshift: the right to one of the stream's watches has ended, or cannot be checked; log in again, and resume them")
 
 type watchService struct {
 	service
@@ -129,7 +135,12 @@ func (c watchCall) create(r *pb.WatchCreateRequest) error {
 	}
 	response := &pb.WatchResponse{Header: c.header(present), Created: true}
 	request, err := watchOf(r)
-	if err == nil {
+	switch verdict := c.permit(c.grpc.Context(), auth.ToRead(request.Span)); {
+	case auth.IsRefusal(verdict):
+		err = readError(verdict)
+	case verdict != nil:
+		return rpctypes.ErrGRPCNoLeader
+	case err == nil:
 		response.WatchId, err = c.watches.Create(request, present)
 	}
 	switch {
@@ -204,6 +215,10 @@ func (c watchCall) sendNext() error {
 
 // sendEvents sends a response's events, in fragments if they are large and the watch allows that. It takes over their allocation.
 func (c watchCall) sendEvents(r *watch.Response, allocation *memory.Allocation) error {
+	if c.permit(c.grpc.Context(), auth.ToRead(r.Span)) != nil {
+		allocation.Release()
+		return errWatchAccess
+	}
 	allocation.Ready(r.Bytes)
 	for rest := r.Events; ; {
 		n := len(rest)

@@ -5,8 +5,10 @@ import (
 	"errors"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
@@ -19,6 +21,12 @@ const aboutAuth byte = 100
 type guarded struct {
 	*loop.Loop
 	incarnation *incarnation
+}
+
+// Txn goes round the queue of clients' requests, which sheds what finds it full. The host exempts the cluster's own
+// records from its other limits, so an overload does not end the node's lease on the rules.
+func (g guarded) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	return loop.Ask(ctx, g.Loop, func(h *host.Host, done func(kv.Result, error)) { h.Submit(ctx, t, done) })
 }
 
 func (g guarded) CutOff() bool { return g.Status().CutOff }

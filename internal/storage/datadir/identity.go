@@ -105,13 +105,9 @@ func (d *Dir) writeIdentity(path string, id Identity, floor version.Version) err
 
 // Membership returns the membership last saved.
 func (d *Dir) Membership() (*membership.View, error) {
-	data, err := d.files.readFile(d.at(currentName, membershipName))
-	if err != nil || len(data) < crc32.Size {
-		return nil, ErrNoMembership
-	}
-	sum, body := binary.BigEndian.Uint32(data), data[crc32.Size:]
+	body, whole := d.readChecked(d.at(currentName, membershipName))
 	r := new(membership.View)
-	if sum != crc32.ChecksumIEEE(body) || codec.Unmarshal(body, r) != nil {
+	if !whole || codec.Unmarshal(body, r) != nil {
 		return nil, ErrNoMembership
 	}
 	return r, nil
@@ -123,6 +119,19 @@ func (d *Dir) SaveMembership(r *membership.View) error {
 }
 
 func (d *Dir) writeMembership(path string, r *membership.View) error {
-	body := codec.Marshal(r)
+	return d.writeChecked(path, codec.Marshal(r))
+}
+
+// readChecked returns what writeChecked wrote, or false if the file is missing or damaged.
+func (d *Dir) readChecked(path string) (body []byte, whole bool) {
+	data, err := d.files.readFile(path)
+	if err != nil || len(data) < crc32.Size || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) {
+		return nil, false
+	}
+	return data[crc32.Size:], true
+}
+
+// writeChecked replaces a file with a checksum and a body.
+func (d *Dir) writeChecked(path string, body []byte) error {
 	return d.writeFile(path, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...))
 }
