@@ -28,6 +28,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [changing-voters](changing-voters.md) | One rule bounds every change of voters and replicas, so a wrong goal or an unmounted disk costs only a wait. |
 | [keys-in-doubt](keys-in-doubt.md) | After a recovery, the keys that may lack their part of a transaction are held until an operator accepts them. No commit waits for that. |
 | [recovery](recovery.md) | When a majority is gone for good, the survivors fence it, and the best replica restarts its group as the only voter. |
+| [erasing](erasing.md) | A quiet node frees what it has collected, and a barred site rewrites every file that could share the barred bytes. |
+| [operators-faults](operators-faults.md) | Restarts, logs, settings, certificates, restores and new addresses: what went wrong for an operator, and what was chosen. |
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which it pins against garbage collection. |
 
 ## Choosing plans

@@ -315,3 +315,6 @@ Each was read by somebody who had not made it.
 
 ## With the operators' faults
 
+No test was removed. `certs.TestANodeWhoseClockGoesBackAcceptsAPeerWithALaterCertificate` passes, and has lost its mark.
+`certs.TestWhoMayConnectWhere` makes its foreign and anonymous diallers another way, since a dialler now asks for its files at each handshake. Its cases are the same.
+

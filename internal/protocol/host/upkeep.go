@@ -127,6 +127,9 @@ func (h *Host) SaveStates() {
 	h.save(mvcc.Change{}, slices.DeleteFunc(slices.Clone(h.replicas.All()), unchanged)...)
 }
 
+// RequestCheckpoint has the log file soon forget what has been applied.
+func (h *Host) RequestCheckpoint() { h.maintainer.logKeeper.Requested = true }
+
 // SetSpace tells the host how much room its disk has. It should be called several times a second.
 func (h *Host) SetSpace(s Space) {
 	h.saveCopiers()

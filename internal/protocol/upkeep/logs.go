@@ -75,6 +75,9 @@ type LogKeeper struct {
 	// Zero gives the defaults.
 	SegmentBytes, LogBytes int
 
+	// Requested makes one checkpoint due, however little has been written.
+	Requested bool
+
 	// Effects is for the host to drain.
 	Effects effect.Queue
 
@@ -86,7 +89,7 @@ type LogKeeper struct {
 // CheckpointDue reports whether the host should give the store every replica's state, and then call Checkpoint.
 func (k *LogKeeper) CheckpointDue() bool {
 	full := k.Node.Peers.Disk(k.Node.Self).Full && k.Node.Clock.Since(k.checkpointedAt) > checkpointWhileFull
-	return !k.checkpointing && (full || k.Logs.SegmentBytes() > cmp.Or(k.SegmentBytes, DefaultSegmentBytes))
+	return !k.checkpointing && (full || k.Requested || k.Logs.SegmentBytes() > cmp.Or(k.SegmentBytes, DefaultSegmentBytes))
 }
 
 // Checkpoint lets the log file forget what has been applied. The store keeps no log of its own, so
@@ -94,6 +97,7 @@ func (k *LogKeeper) CheckpointDue() bool {
 func (k *LogKeeper) Checkpoint() {
 	invariant.Check(!k.checkpointing, "two checkpoints are under way")
 	k.checkpointing, k.checkpointedAt = true, k.Node.Clock.Now()
+	k.Requested = false
 	k.Logs.Rotate()
 	k.Logs.AfterSync(func() {
 		k.Effects.Go(k.Store.FlushGently, func() {

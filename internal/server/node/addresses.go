@@ -61,12 +61,7 @@ func (l *incarnation) findPeers(running *loop.Loop) {
 	ctx := untilHalted(running)
 	var lost plan.Nodes
 	var searchedAt time.Time
-	for pause := minSearchPause; ; {
-		select {
-		case <-time.After(minSearchPause):
-		case <-ctx.Done():
-			return
-		}
+	for pause := minSearchPause; sleep(ctx, minSearchPause); {
 		reached, dialling := l.peers.Reach()
 		if slices.ContainsFunc(dialling, func(id plan.NodeID) bool { return !lost.Has(id) }) {
 			pause = minSearchPause

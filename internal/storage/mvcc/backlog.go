@@ -18,6 +18,8 @@ const (
 // applying an entry, so it is done off the loop. The store's own cache answers most reads meanwhile;
 // whoever goes to Pebble calls drain first, which keeps all writes in order.
 type backlog struct {
+	written atomic.Int64 // the bytes that it has ever given to Pebble
+
 	db    *pebble.DB
 	pacer *pacer
 	wake  chan struct{} // nil in a small store, which has no goroutine
@@ -76,6 +78,7 @@ func (b *backlog) drain() error {
 	}
 	defer b.drained.Store(number)
 	b.pacer.note(batch)
+	b.written.Add(int64(batch.Len()))
 	return commit(batch, nil)
 }
 

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -47,12 +48,15 @@ func (s *Store) collect(span keys.Span, gcThreshold kv.Revision, again bool) (Us
 	c := collector{reader: s.present(), gcThreshold: gcThreshold}
 	frugal := s.frugal.Load() // for the whole span, even if its first piece frees enough
 	for rest := span; !rest.Empty(); {
+		kept := c.usage.TotalBytes
 		piece, err := c.collectPiece(rest)
 		frugal = frugal || s.frugal.Load() || again && c.dropped > s.tuning.pieceBytes/8
 		// Until compaction removes them, reads step over dropped rows one by one. While the deletions stand,
 		// they need not. Nor is their room free until then, even if it was an earlier call that dropped them.
 		if err == nil && (c.purged > s.tuning.purgeKeys || frugal) {
-			err = s.compact(piece)
+			err = s.compact(s.health.running, piece)
+		} else {
+			s.garbage.add(piece, c.dropped, c.usage.TotalBytes-kept)
 		}
 		if err != nil {
 			return Usage{}, err
@@ -82,11 +86,11 @@ func (c *collector) collectPiece(span keys.Span) (keys.Span, error) {
 }
 
 // compact pushes all the rows of span down to the last level that has any.
-func (s *Store) compact(span keys.Span) error {
+func (s *Store) compact(ctx context.Context, span keys.Span) error {
 	lower, upper := bounds(tableVersions, span)
 	// Pebble picks that level before it starts, and its own compactions may meanwhile go deeper.
 	for range 2 {
-		if err := s.db.Compact(s.health.running, lower, upper, false); err != nil {
+		if err := s.db.Compact(ctx, lower, upper, false); err != nil {
 			return err
 		}
 	}

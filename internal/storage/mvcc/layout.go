@@ -35,6 +35,7 @@ const (
 	tableDeletions = 'd' // one row for each span deleted at a revision, under its start
 	tableFence     = 'f' // one empty row: see tableSet.ingest
 	tableStates    = 's' // one row for each group
+	tableErased    = 't' // one row: see Store.Erased
 	tableVersions  = 'v'
 )
 

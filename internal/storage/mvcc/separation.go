@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,29 +22,33 @@ const (
 // are separated already. Every later compaction would then copy them, and every lookup step over
 // them. So the first compaction of such a table is made to separate all that it reads.
 type separation struct {
-	mixed  atomic.Int32 // the compactions under way that read an ingested table
+	mixed  atomic.Int32           // the compactions under way that read an ingested table, or copy the window's values
+	window atomic.Pointer[window] // nil unless a table is being rewritten
+	jobs   sync.Map               // the IDs of the mixed compactions
 	frugal *atomic.Bool
 }
 
 func (s *separation) compactionBegan(c pebble.CompactionInfo) {
-	if readsIngested(c) {
+	if reads(c, ingested) || s.window.Load().copiesValuesOf(c) {
+		s.jobs.Store(c.JobID, nil)
 		s.mixed.Add(1)
 	}
 }
 
 func (s *separation) compactionEnded(c pebble.CompactionInfo) {
-	if readsIngested(c) {
+	if _, was := s.jobs.LoadAndDelete(c.JobID); was {
 		s.mixed.Add(-1)
 	}
 }
 
-func readsIngested(c pebble.CompactionInfo) bool {
-	// All the rows of an ingested table have one sequence number. The last level's have none.
-	ingested := func(t pebble.TableInfo) bool {
-		return t.SmallestSeqNum == t.LargestSeqNum && t.LargestSeqNum != 0 && t.Size >= minInlineBytes
-	}
+// ingested goes by sequence numbers: all the rows of an ingested table have the same one, and the last level's have none.
+func ingested(t pebble.TableInfo) bool {
+	return t.SmallestSeqNum == t.LargestSeqNum && t.LargestSeqNum != 0 && t.Size >= minInlineBytes
+}
+
+func reads(c pebble.CompactionInfo, matches func(pebble.TableInfo) bool) bool {
 	return slices.ContainsFunc(c.Input, func(level pebble.LevelInfo) bool {
-		return slices.ContainsFunc(level.Tables, ingested)
+		return slices.ContainsFunc(level.Tables, matches)
 	})
 }
 

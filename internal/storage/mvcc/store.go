@@ -55,6 +55,9 @@ type Store struct {
 	pacer   pacer
 	frugal  atomic.Bool
 
+	separation separation
+	garbage    garbage
+
 	manifests manifestGuard
 
 	overlay atomic.Pointer[overlay]

@@ -69,6 +69,7 @@ type Log struct {
 	witness *durable.Witness
 	held    span // as the witness was last told
 	synced  atomic.Uint64
+	scrub   atomic.Int32
 
 	buf []byte
 	err error // once set, nothing more is written: after a failed sync, a good one proves nothing
@@ -113,7 +114,7 @@ func (l *Log) write(b Batch) error {
 		return fmt.Errorf("a batch of %d bytes is too large", len(b.Data))
 	}
 	if b.Rotate && l.offset > 0 {
-		if err := l.startSegment(); err != nil {
+		if err := l.rotate(); err != nil {
 			return err
 		}
 	}
@@ -217,12 +218,13 @@ func (l *Log) retire() error {
 			return err
 		}
 	}
+	l.scrub.CompareAndSwap(awaitingRetire, notScrubbing)
 	return nil
 }
 
 func (l *Log) worthKeeping(s segment) bool {
 	info, err := l.fs.Stat(l.pathOf(s.name()))
-	return err == nil && (l.MaxSpareBytes == 0 || info.Size() <= l.MaxSpareBytes)
+	return err == nil && !l.Scrubbing() && (l.MaxSpareBytes == 0 || info.Size() <= l.MaxSpareBytes)
 }
 
 // Close releases the log's files. It writes nothing.

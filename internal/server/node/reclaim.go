@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+const (
+	reclaimInterval = 10 * time.Second
+	// eraseInterval is also how long the barred keys must stay the same, so that one erasure covers many groups that leave.
+	eraseInterval = 5 * time.Second
+)
+
+// sleep reports whether it slept for all of d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// reclaimSpace gives back the room of deleted data while the node is too quiet for writes to do so. It runs until the
+// loop stops. Here and below, an error is the end of the loop or the store's own failure, which tend reports.
+func (l *incarnation) reclaimSpace(running *loop.Loop) {
+	for ctx := untilHalted(running); sleep(ctx, reclaimInterval); {
+		if freed, _ := l.store.Reclaim(ctx); freed {
+			_ = l.scrubLog(ctx, running)
+		}
+	}
+}
+
+// scrubLog returns once the log's files have only what the node's replicas have yet to save.
+func (l *incarnation) scrubLog(ctx context.Context, running *loop.Loop) (err error) {
+	for l.log.Scrub(); l.log.Scrubbing() && err == nil; sleep(ctx, time.Second) {
+		err = running.Do(ctx, func(h *host.Host, done func(error)) {
+			h.RequestCheckpoint()
+			done(nil)
+		})
+	}
+	return err
+}
+
+// eraseBarred removes from the disk the keys that policies bar from the node's site, once it has no replica of them. It
+// goes by the policies and not by the removal of a replica, so it also covers one that left earlier, and a restart
+// half-way. It runs until the loop stops.
+func (l *incarnation) eraseBarred(running *loop.Loop) {
+	ctx := untilHalted(running)
+	erased, err := l.store.Erased()
+	var before, unwanted keys.Set
+	for ; err == nil && sleep(ctx, eraseInterval); before = unwanted {
+		if unwanted, err = l.unwantedKeys(ctx, running); err != nil {
+			return
+		}
+		known := erased.Without(erased.Without(unwanted))
+		if due := unwanted.Without(erased); len(due) > 0 && slices.Equal(unwanted, before) && l.erase(ctx, running, due) {
+			known = unwanted
+		}
+		if !slices.Equal(known, erased) {
+			erased = known
+			if err = l.store.SetErased(erased); err == nil {
+				err = l.store.FlushGently()
+			}
+		}
+	}
+}
+
+func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Set) bool {
+	began := time.Now()
+	l.Logger.Info("erasing keys that a policy bars from this site", "ranges", len(set))
+	if l.store.Erase(ctx, set) != nil || l.scrubLog(ctx, running) != nil {
+		return false
+	}
+	l.Logger.Info("erased the barred keys", "ranges", len(set), "took", time.Since(began).Round(time.Second))
+	return true
+}
+
+// unwantedKeys returns those that are barred from the node's site, and of which it has no replica.
+func (l *incarnation) unwantedKeys(ctx context.Context, running *loop.Loop) (keys.Set, error) {
+	barred := barredFrom(l.site(), running.Membership().Policies)
+	if len(barred) == 0 {
+		return nil, nil
+	}
+	held, err := loop.Read(ctx, running, func(h *host.Host) (spans []keys.Span) {
+		for _, r := range h.Replicas() {
+			spans = append(spans, r.State().Span)
+		}
+		return spans
+	})
+	return barred.Without(keys.NewSet(held...)), err
+}
+
+func barredFrom(site plan.Site, policies policy.Table) (barred keys.Set) {
+	for _, p := range policies { // a prefix comes before those that override it
+		span := keys.Prefix(keys.User(p.Prefix))
+		if !p.Permits(site) {
+			barred = keys.NewSet(append(barred, span)...)
+		} else if len(p.Sites) > 0 {
+			barred = barred.Without(keys.Set{span})
+		}
+	}
+	return barred
+}

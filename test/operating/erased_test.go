@@ -1,0 +1,113 @@
+package operating_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// randomValue returns one that no compression shortens or hides.
+func randomValue(size int) []byte {
+	value := make([]byte, size)
+	rand.Read(value)
+	return value
+}
+
+// eachFile skips the files that go while it looks.
+func eachFile(dir string, visit func(path string, size int64)) {
+	_ = filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			visit(path, info.Size())
+		}
+		return nil
+	})
+}
+
+func TestDeletedDataGivesItsRoomBackWithNoFurtherWrite(t *testing.T) {
+	t.Parallel()
+	for name, shape := range map[string]struct{ txns, puts, size int }{"large": {40, 1, 1 << 20}, "small": {400, 100, 200}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			c := dial(t, start(t, dir, "--retention", "1s").serving().client, nil)
+			for i := range shape.txns {
+				var puts []clientv3.Op
+				for j := range shape.puts {
+					puts = append(puts, clientv3.OpPut(fmt.Sprint("doc/", i, "/", j), string(randomValue(shape.size))))
+				}
+				_, err := c.Txn(t.Context()).Then(puts...).Commit()
+				must(t, err)
+			}
+			c.put("other", "kept")
+			_, err := c.Delete(t.Context(), "doc/", clientv3.WithPrefix())
+			must(t, err)
+			eventually(t, func() error {
+				var used int64
+				eachFile(dir, func(_ string, size int64) { used += size })
+				if written := int64(shape.txns * shape.puts * shape.size); used > written/4 {
+					return fmt.Errorf("%d bytes are on disk, after %d were written and deleted", used, written)
+				}
+				return nil
+			})
+			c.expect("other", "kept")
+		})
+	}
+}
+
+func TestBarredDataLeavesEveryFileOfItsSite(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	a := startFounder(t, dir, "a")
+	mustCLI(t, "site", "add", "d", "--admin", a.admin)
+	var d *process
+	for _, name := range []string{"b", "c", "d"} {
+		d = startMember(t, dir, name, "--join", a.peer)
+	}
+	settled(t, a.admin, "a", "b", "c", "d")
+	c := dial(t, d.client, nil)
+	var secrets [][]byte
+	kept := string(randomValue(64 << 10))
+	write := func() {
+		for _, size := range []int{32, 1000} {
+			secrets = append(secrets, randomValue(size))
+			c.put(fmt.Sprint("eu/", size), string(secrets[len(secrets)-1]))
+		}
+		c.put("us/1", kept)
+	}
+	onDisk := func() (err error) {
+		eachFile(filepath.Join(dir, "d"), func(path string, _ int64) {
+			data, _ := os.ReadFile(path)
+			for i, secret := range secrets {
+				if bytes.Contains(data, secret[:16]) {
+					err = fmt.Errorf("%s has value %d", path, i)
+				}
+			}
+		})
+		return err
+	}
+	restart := func(signal os.Signal) {
+		d.end(signal)
+		d = startMember(t, dir, "d", "--join", a.peer)
+		c = dial(t, d.client, nil)
+	}
+	write()
+	restart(syscall.SIGTERM) // which flushes the store
+	write()
+	if onDisk() == nil {
+		t.Fatal("the values cannot be found even before the policy")
+	}
+	mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "eu/", "--sites", "a,b,c")
+	eventually(t, onDisk)
+	d.logs("erased the barred keys")
+	must(t, onDisk())
+	restart(syscall.SIGKILL)
+	c.expect("us/1", kept)
+	c.expect("eu/1000", string(secrets[3]))
+}
