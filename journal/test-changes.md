@@ -304,7 +304,7 @@ Each was read by somebody who had not made it.
 | `recovery.TestATransactionIsKeptWholeOrNamed`, `recovery/testdata/transactions` | A lost vote gives `in-doubt`, and not `rolled-back`. The case of a working group with no record is two: with a tie, and without. Each case also checks the keys in doubt. |
 | `faults.TestRecoverFromOneNodeThatLacksSomeGroups` | It wanted status 3, since any write was a suspect. It writes only single keys, so it now wants 0. |
 | `sim.TestDisasters` | Stricter: being listed no longer excuses a torn transaction. Each key that lacks its part must have refused a read and a write. The operator then accepts all. |
-| `chaos`, `recover-group` and `recover-cluster` | They accept all after the recovery. Looser: reads of the past on a withheld write's keys may be refused up to then. |
+| `chaos`, `recover-group` and `recover-cluster` | They accept all after the recovery. Looser: until then, a request for a key that the recovery listed may be refused as in doubt. Revisions up to then may be unreadable on a withheld write's keys. |
 | the operators' audit, `recover*` | They accept all before reading everything. Stricter: every missing key of a torn transaction must be in doubt, in a range that was lost altogether too. |
 
 ## With history on every voter

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-kv/shapeshift/lab/history"
 )
@@ -18,17 +19,28 @@ type recoveryReport struct {
 		KeptUpTo   int64 `json:"kept_up_to"`
 		ResumedAt  int64 `json:"resumed_at"`
 	}
-	InDoubt []struct{} `json:"in_doubt"`
+	InDoubt []listedKeys `json:"in_doubt"`
 	// acceptedBy is above the revision at which the keys in doubt were accepted, if there were any.
 	acceptedBy   int64
 	Transactions []struct {
 		ID, Fate        string
 		Revision        int64
-		WithoutEffectOn []struct {
-			Start string
-			End   *string // nil for a single key
-		} `json:"without_effect_on"`
+		WithoutEffectOn []listedKeys `json:"without_effect_on"`
 	}
+}
+
+type listedKeys struct {
+	Start string
+	End   *string // nil for a single key
+}
+
+// span undoes the one escape that a bound can have, since the keys of a run are printable.
+func (k listedKeys) span() history.Span {
+	unquote := strings.NewReplacer(`\x00`, "\x00").Replace
+	if k.End == nil {
+		return only(unquote(k.Start))
+	}
+	return Group{Start: unquote(k.Start), End: unquote(*k.End)}.keys()
 }
 
 // tails leaves out what the report repeats of earlier faults' recoveries, which excuses nothing now. It adds the rest to seen.
@@ -47,11 +59,7 @@ func (r *recoveryReport) tails(seen map[string]bool) (tails []history.Tail) {
 			continue
 		}
 		for _, keys := range t.WithoutEffectOn {
-			span := only(keys.Start)
-			if keys.End != nil {
-				span = Group{Start: keys.Start, End: *keys.End}.keys()
-			}
-			tails = append(tails, history.Tail{Span: span, Above: t.Revision - 1})
+			tails = append(tails, history.Tail{Span: keys.span(), Above: t.Revision - 1})
 		}
 	}
 	return tails
@@ -84,16 +92,20 @@ func (r *recoveryReport) refused(seen map[string]bool) (windows []history.Window
 	return append(windows, history.Window{Tail: all, Below: max(resumed, r.acceptedBy)})
 }
 
-// acceptDoubt accepts every key that is in doubt, and returns a later revision.
-func (in *injector) acceptDoubt(ctx context.Context, via Admin) (int64, error) {
-	all := map[string]string{"start": "", "end": ""}
-	if err := in.insist(ctx, via, newOrder("doubt/accept", map[string]any{"keys": []any{all}})); err != nil {
-		return 0, err
+// acceptDoubt accepts every key that is in doubt, and records which those were and when that ended.
+func (in *injector) acceptDoubt(ctx context.Context, via Admin, report *recoveryReport, loss *history.Loss) error {
+	for _, keys := range report.InDoubt {
+		loss.InDoubt = append(loss.InDoubt, keys.span())
 	}
-	sleep(ctx, calm) // entries are stamped ahead of the clock
+	all := map[string]string{"start": "", "end": ""}
+	err := in.insist(ctx, via, newOrder("doubt/accept", map[string]any{"keys": []any{all}}))
+	if loss.Accepted = in.recorder.Now(); err != nil {
+		return err
+	}
 	var status struct{ Revision int64 }
-	err := retry(ctx, func() error { return via.Get(context.WithoutCancel(ctx), "status", &status) })
-	return status.Revision, err
+	err = retry(ctx, func() error { return via.Get(context.WithoutCancel(ctx), "status", &status) })
+	report.acceptedBy = status.Revision
+	return err
 }
 
 // recoverGroup loses two of a group's three voters for good.
@@ -136,7 +148,7 @@ func (in *injector) recoverFrom(ctx context.Context, f history.Fault, g ownedGro
 			order.answer = &report
 			err := in.insist(ctx, in.adminOutside(in.lostSites(o)), order)
 			if err == nil && len(report.InDoubt) > 0 {
-				report.acceptedBy, err = in.acceptDoubt(ctx, in.adminOutside(in.lostSites(o)))
+				err = in.acceptDoubt(ctx, in.adminOutside(in.lostSites(o)), &report, f.Loss)
 			}
 			if in.reported == nil {
 				in.reported = make(map[string]bool)

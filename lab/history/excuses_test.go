@@ -87,6 +87,25 @@ func TestARecoveryExcusesOnlyTheRejectionsThatItAnnounced(t *testing.T) {
 	}
 }
 
+func TestKeysMayBeInDoubtOnlyIfListedAndUntilAccepted(t *testing.T) {
+	recovery := Fault{Name: "recover", Loss: &Loss{Since: ms(10), InDoubt: []Span{{"m", "z"}}, Accepted: ms(30)}}
+	for name, c := range map[string]struct {
+		key  string
+		read Op
+		want []Promise
+	}{
+		"listed":          {"x", op(20, 21, refused), nil},
+		"another key":     {"a", op(20, 21, refused), []Promise{Errors}},
+		"before the loss": {"x", op(1, 2, refused), []Promise{Errors}},
+		"once accepted":   {"x", op(31, 32, refused), []Promise{Errors}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.read.Gets, c.read.Error, c.read.Rejected = []string{c.key}, "shapeshift: a key is in doubt", true
+			expect(t, &History{Faults: []Fault{recovery}, FaultsUnknown: true, Ops: []Op{c.read}}, c.want...)
+		})
+	}
+}
+
 func TestARejectionThatARecoveryAnnouncedIsNoFailureButMustBePrompt(t *testing.T) {
 	loss := &Loss{Since: ms(10), Refused: []Window{{Tail{Span{"m", "z"}, 5}, 9}}}
 	recovery := Fault{Name: "recover", Start: ms(5), End: ms(15), Recovered: ms(20), Loss: loss}
