@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -196,6 +198,42 @@ func TestAMergeThatWaitsForHistorySaysSo(t *testing.T) {
 	s.put(1, 3, 200*time.Millisecond)
 	if s.sleep(31 * time.Second); !strings.Contains(fmt.Sprint(merged()), "etcdctl compact") {
 		t.Errorf("the merge ended with: %v", merged())
+	}
+}
+
+// The right half is rebuilt from node 3, whose gap nobody can fill. The left half has kept its voters, and its history.
+func TestARecoveryFromALearnerCompactsItsGapAndNoOtherHistory(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, fiveOfOne...)
+	s.quorum(3, 4, 5)
+	s.cutAt(2)
+	s.relocate(2, 1, 2)
+	left, right := s.overwrite(0), s.overwrite(2)
+	s.retainAll()
+	s.addLeanLearners(2, plan.Nodes{1, 2}, 3)
+	s.aim(keys.System.Start, plan.Layout{Protocol: plan.Quorum, Leader: 3, Replicas: plan.Nodes{3, 4, 5}, Voters: plan.Nodes{3, 4, 5}})
+	s.sleep(3 * time.Second)
+	s.loss = newLoss(s.clients)
+	for _, m := range s.machines[:2] {
+		s.crash(m)
+		m.disk.lost = true
+	}
+	operator := &session{nemesis: newNemesis(s.operator, s.clients), applying: true, timeout: 1 << 20}
+	outcome, told := errors.New("the recovery has not ended"), false
+	operator.start(0, func() {
+		result, err := recovery.Run(operator, s.byID[3].disk.members, s.givingUp())
+		outcome, told = err, slices.ContainsFunc(result.Spans, func(span recovery.Span) bool { return span.CompactedBelow > right })
+	})
+	if s.expect(3*time.Minute, func() error { return outcome }); !told {
+		t.Error("the recovery does not say that it has given up history")
+	}
+	s.put(3, 3, 10*time.Second)
+	s.startMergeAt(3, 2)
+	s.sleep(5 * time.Second)
+	s.expectVersion(s.startReadAt(3, 0, left))
+	read := s.startReadAt(3, 2, right)
+	if s.expect(bound, s.clients.idle); !errors.Is(read.err, kv.ErrCompacted) {
+		t.Error(read)
 	}
 }
 

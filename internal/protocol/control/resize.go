@@ -109,8 +109,12 @@ func (r *resizer) splitForSize(s *situation) bool {
 	if key <= s.span.Start {
 		key, _, _ = strings.Cut(middle, keys.Fill)
 	}
-	return r.replica.Usage().LiveBytes > maxGroupBytes && r.split(s, "size", key)
+	return weight(r.replica.Usage()) > maxGroupBytes && r.split(s, "size", key)
 }
+
+// weight returns a group's size for splitting and merging. A voter's snapshot carries the history too, so that counts
+// once it is most of the group.
+func weight(u wire.Usage) int64 { return max(u.LiveBytes, u.TotalBytes/4) }
 
 // search looks through the group's samples, if it is time to, and returns the keys at which its traffic changes.
 func (r *resizer) search(s *situation) []string {
@@ -166,7 +170,7 @@ func (r *resizer) offerMerge(s *situation) {
 		return
 	}
 	_, startsPolicy := slices.BinarySearch(limits.policyBounds, s.span.Start)
-	if !startsPolicy && r.replica.Usage().LiveBytes <= maxMergedBytes {
+	if !startsPolicy && weight(r.replica.Usage()) <= maxMergedBytes {
 		limits.nextMerge, r.offered = now.Add(mergeInterval), now
 		r.node.out.query(Query{Kind: LeftNeighbour, Group: s.group.ID, Key: s.span.Start})
 	}
@@ -175,7 +179,7 @@ func (r *resizer) offerMerge(s *situation) {
 // hearLeft merges the group into its left neighbour, if that is cold and small too.
 func (r *resizer) hearLeft(q Query, left wire.GroupStatus) {
 	cold := left.Latencies.IdleFor >= coldAfter-mergeRetry && !left.Switching
-	small := left.Usage.LiveBytes+r.replica.Usage().LiveBytes <= maxMergedBytes
+	small := weight(left.Usage)+weight(r.replica.Usage()) <= maxMergedBytes
 	if cold && small && left.Descriptor.Group != plan.SystemGroup {
 		r.node.out.command(Command{Kind: Merge, Group: q.Group, Key: q.Key})
 		r.node.out.report(event.Event{Kind: event.MergeChosen, Group: q.Group, Reason: "idle"})

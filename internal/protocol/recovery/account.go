@@ -35,7 +35,7 @@ func losses(span Span, caught []Transaction) []group.Loss {
 			a.Omitted++
 		}
 	}
-	if a.Complete && !a.Damaged && len(a.transactions)+a.Omitted == 0 {
+	if a.Complete && !a.Damaged && a.CompactedBelow == 0 && len(a.transactions)+a.Omitted == 0 {
 		return nil
 	}
 	loss := group.Loss{Span: span.Keys, Resumed: a.Resumed, Account: codec.Marshal(&a)}
@@ -88,6 +88,7 @@ func (a *account) Code(c *codec.Coder) {
 	codec.Values(c, 7, &a.transactions)
 	codec.Int(c, 8, &a.Omitted)
 	codec.Values(c, 9, &a.Dropped)
+	codec.Int(c, 50, &a.CompactedBelow)
 }
 
 // Code implements codec.Value.

@@ -125,6 +125,8 @@ type Span struct {
 	Earlier  bool           // another run has rebuilt it
 	Dropped  []group.Change // unconfirmed writes that the replica had, and that are left out
 	Omitted  int            // how many of those, or of an earlier run's transactions, there was no room to list
+	// CompactedBelow is set if that replica lacked retained history: the revisions below it can no longer be read.
+	CompactedBelow kv.Revision
 }
 
 // A run is one recovery.
@@ -342,6 +344,7 @@ func (r *run) describe(d *decision, p *piece) Span {
 	span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision(), Resumed: d.resumed(), Left: p.left}
 	if from := p.source; from != nil {
 		span.From, span.Voter, span.Damaged = from.Node, from.Plans[from.InForce].Votes(from.Node), from.Diverged || from.Disputed
+		span.CompactedBelow = from.GapBelow
 		span.Dropped, span.Omitted = p.dropped(r.known)
 	}
 	return span

@@ -96,7 +96,7 @@ func (s *survey) replicas() (all []*Replica) {
 // compare puts the better replica first: the one with the more up-to-date log, as in an election,
 // whether it is a voter or a learner. Without a majority to compare, that rule could pick a log that
 // lacks an entry which another survivor has applied, so having those comes first. A replica that is
-// known to be damaged is the last resort.
+// known to be damaged is the last resort. Of equal logs, the one with more history comes first.
 func (g *remains) compare(a, b *Replica) int {
 	behind := func(r *Replica) int {
 		switch {
@@ -109,7 +109,8 @@ func (g *remains) compare(a, b *Replica) int {
 	}
 	spread := func(r *Replica) uint64 { return (uint64(r.Node) ^ uint64(r.Group)) * 0x9e3779b97f4a7c15 }
 	return cmp.Or(
-		cmp.Compare(behind(a), behind(b)), b.Last().Compare(a.Last()), cmp.Compare(spread(a), spread(b)),
+		cmp.Compare(behind(a), behind(b)), b.Last().Compare(a.Last()), cmp.Compare(a.GapBelow, b.GapBelow),
+		cmp.Compare(spread(a), spread(b)),
 	)
 }
 

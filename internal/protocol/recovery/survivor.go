@@ -59,7 +59,8 @@ func (r *Report) Describe(local Local) bool {
 	described := Replica{
 		Node: r.Node, Group: state.ID, Right: state.Right, Span: state.Span, Epoch: state.Plan.Epoch,
 		Declined: state.Declined, Diverged: state.Diverged, Disputed: state.InDispute(r.Node), Leads: local.Established(),
-		Term: local.Term(), Applied: state.Applied, Committed: log.At(max(log.Header().Commit, state.Applied.Index)),
+		GapBelow: state.GapBelow(),
+		Term:     local.Term(), Applied: state.Applied, Committed: log.At(max(log.Header().Commit, state.Applied.Index)),
 		Plans: []plan.Plan{*state.Plan}, Revision: state.Closed, Closed: state.Closed, Losses: state.Losses,
 		Ties: state.Ties(), InDoubt: state.Doubt.Keys,
 	}

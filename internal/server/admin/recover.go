@@ -61,6 +61,8 @@ type RecoveredSpan struct {
 	Earlier   bool          `json:"earlier,omitempty"`   // another run has rebuilt it, within the last week
 	Dropped   []ListedWrite `json:"dropped,omitempty"`   // they were in its log, but not known to be committed
 	Omitted   int           `json:"omitted,omitempty"`   // how many of those, or of an earlier run's transactions, are not listed
+	// CompactedBelow is set if the replica lacked retained history, which can no longer be read.
+	CompactedBelow kv.Revision `json:"compacted_below,omitempty"`
 }
 
 // A CaughtTransaction is one across groups that the loss has caught halfway.
@@ -123,7 +125,7 @@ func recoveredSpan(span recovery.Span, from string) RecoveredSpan {
 	described := RecoveredSpan{
 		Group: span.Group, System: span.Keys == keys.System, Start: Bound(span.Keys.Start), End: Bound(span.Keys.End),
 		MayLose: !span.Complete, KeptUpTo: span.Revision, LeftDown: span.Left, Damaged: span.Damaged,
-		ResumedAt: span.Resumed, Earlier: span.Earlier, Omitted: span.Omitted,
+		ResumedAt: span.Resumed, Earlier: span.Earlier, Omitted: span.Omitted, CompactedBelow: span.CompactedBelow,
 	}
 	for _, w := range span.Dropped {
 		described.Dropped = append(described.Dropped, ListedWrite{w.Revision, keyRanges(w.Keys)})
@@ -197,6 +199,9 @@ func printSpans(w io.Writer, title string, spans []RecoveredSpan) error {
 	t := newTable(w, "GROUP", "START", "END", "FROM", "WHAT MAY BE LOST")
 	for _, span := range spans {
 		start, from, loss := span.Start, "", span.loss()
+		if span.CompactedBelow != 0 {
+			loss += fmt.Sprintf("; its history below revision %d is compacted", span.CompactedBelow)
+		}
 		if span.System {
 			start = "(system)"
 		}

@@ -5,6 +5,8 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
+	"gap-logs-its-promotion": "TestALearnerWithAGapDoesNotLogItsPromotion",
+	"voter-merges-a-gap":     "TestAMergeGivesNoVoterAGap",
 	"deposed-leader-answers": "TestADeposedLeadersAnswerIsNotPassedOn",
 	"tell-and-close-on":      "TestALeaderThatHasToldItsBoundClosesNothingMore",
 	"ceiling-of-old-voters":  "TestALeaderNeedsACeilingFromTheVotersInItsTail",
@@ -453,6 +455,48 @@ var bugs = []bug{
 		"recover-heeds-the-lost", "base/membership/fence.go",
 		"return !listed || m.Standing == Removed",
 		"return !listed && m.ID != 0",
+	},
+
+	// Retained history.
+	{
+		"lean-snapshot-for-voter", "protocol/reconfig/supply.go",
+		"need.Full = !order.Lean || state.Plan.Votes(order.To) || state.Frozen()",
+		"need.Full = state.Frozen()",
+	},
+	{
+		"lean-snapshot-for-voter", "protocol/reconfig/install.go",
+		"!snapshot.Whole() && snapshot.Plan.Votes(s.self)",
+		"false",
+	},
+	{
+		"gap-is-hidden", "protocol/reconfig/supply.go",
+		"state.GCThreshold, state.Islands = threshold, nil",
+		"state.GCThreshold, state.Collected = threshold, threshold",
+	},
+	{
+		"gap-is-promoted", "protocol/replica/gap.go",
+		"return !c.state.Whole() || slices",
+		"return slices",
+	},
+	{
+		"gap-expires-early", "protocol/upkeep/gc.go",
+		"LowerToPins(c.Expired(), ",
+		"LowerToPins(c.readingAgo(c.retention/8), ",
+	},
+	{
+		"gap-is-compacted", "protocol/serve/search.go",
+		"if isForOneReplica(req.Message) {\n\t\tif retained {",
+		"if isForOneReplica(req.Message) || retained {\n\t\tif false {",
+	},
+	{
+		"gap-logs-its-promotion", "protocol/replica/gap.go",
+		"promoted && gap {",
+		"promoted && gap && false {",
+	},
+	{
+		"voter-merges-a-gap", "protocol/replica/gap.go",
+		" || votes && rightGap {",
+		" {",
 	},
 
 	// Those that need a kind of run of their own.

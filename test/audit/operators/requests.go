@@ -181,7 +181,7 @@ func outrun(t *T, how string) {
 	far.mustServe("P39", "after the flood", time.Minute)
 	sleep(4)
 	state := func(when string) {
-		t.logf("%s: %s has installed %v snapshots and fetched %v histories", when, far.name, far.counter("snapshots_installed"), far.counter("histories_fetched"))
+		t.logf("%s: %s has installed %v snapshots", when, far.name, far.counter("snapshots_installed"))
 	}
 	state(fmt.Sprintf("after %d MiB", written()))
 	far.show("unpin", "--prefix", "")
