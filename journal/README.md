@@ -71,6 +71,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [log-storage](log-storage.md) | All of a node's logs share one flat file, and not Pebble. |
 | [versions](versions.md) | How multi-version data is laid out in Pebble, cached and garbage-collected. |
 | [range-deletes](range-deletes.md) | Each range deletion is stored once, and scans remember and jump runs of deleted keys. |
+| [whole-voters](whole-voters.md) | Every voter has all retained history, and only a learner is sent a snapshot without it. Backfill is gone. |
 | [retention](retention.md) | Snapshots carry history unless the writes outrun them, and a replica that lacks it asks the others. |
 | [full-disks](full-disks.md) | A node keeps a reserve of space; its groups' leaders refuse puts, and its replicas move to other nodes. |
 | [cold-reads](cold-reads.md) | A read that misses the cache leaves the event loop, so it holds up no other. |

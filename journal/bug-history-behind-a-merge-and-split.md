@@ -1,5 +1,7 @@
 # A node that missed a merge, and a split at the same key, lost the right half's history
 
+**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+
 **Fixed.** The new group inherits that history.
 
 **How it showed.** A tester suspected it from the code, and the simulation then showed it. The node had the [only copy](bug-history-on-one-replica.md) of some history of a group, and crashed or fell behind as that was merged to the left.

@@ -1,5 +1,7 @@
 # A replica that missed a split lost the right half's retained history
 
+**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+
 **Fixed in part.** The last copy is now kept, and a split waits for a second copy that lags. Among fewer than five voters, a second copy that crashes just as its group splits can still be given up, and one destroyed disk then loses the revision. A voter gives up even the last copy [if no other replica of the right half answers](bug-silent-right-half.md).
 
 **How it showed.** A reviewer of the earlier fix found it in the simulation, while [some history was on too few replicas](bug-history-on-one-replica.md). One of those missed a split, because it lagged or had crashed a moment before, and later

@@ -1,5 +1,7 @@
 # A barred site could not hand over history that a snapshot had left below a gap
 
+**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+
 **Fixed.** The policy was not met for a whole retention. New writes went on reaching that site, and the history stayed on its one disk.
 
 **How it showed.** A tester found it on real processes, in two runs of two, with no fault. A node behind a thin link had the only copy of some history, and `policy set --sites` left out its site.

@@ -1,5 +1,7 @@
 # A policy dropped the last copy of some history, on a node that had missed a split
 
+**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+
 **Fixed.** Such a node now stays until that history has been fetched or has expired.
 
 **How it showed.** A tester found it on real processes, twice in two runs. The node with the only copy of some history [missed a split](bug-history-behind-a-split.md) and came back. `policy set --sites` then left out its site.

@@ -1,5 +1,7 @@
 # A retained revision is lost with the only replicas that have it
 
+**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+
 **Fixed in part.** A replica now fetches the history that its snapshot left out, and no removal leaves that on fewer disks than a write. A revision is still lost if
 every disk that has it is destroyed before it is fetched, and a read within the retention then gets "compacted". That is one disk, if a second copy has just been
 [given up after it missed a split](bug-history-behind-a-split.md). No current value is lost, and no other answer is wrong. Two stops of writes are open too, each with a marked test below.

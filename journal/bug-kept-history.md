@@ -1,5 +1,7 @@
 # After a merge, a snapshot could hide a committed write on one replica
 
+**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+
 **Fixed.** That replica said that an acknowledged key did not exist, until a comparison of checksums outvoted it.
 
 **How it showed.** With the real group state, store and importer, driven by hand; never in a running cluster. It needs locks that are held through a merge

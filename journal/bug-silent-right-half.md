@@ -1,5 +1,7 @@
 # Asking who has the right half's history stopped writes, or never ended
 
+**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+
 **Fixed, at a price:** a rare loss of old revisions is open again. All three bugs came with the census that [a replica takes when it has missed a split](bug-history-behind-a-split.md). A tester found them, on real processes.
 
 **How they showed.**

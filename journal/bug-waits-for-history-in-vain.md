@@ -1,5 +1,7 @@
 # Two fixes to retained history waited for history that nobody needed
 
+**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+
 **Fixed.** Both cost only time. A tester found them, on real processes.
 
 ## A merge waited a retention for history that every replica had collected

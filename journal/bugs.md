@@ -40,6 +40,8 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A node that missed a merge, and a split at the same key, lost the right half's history](bug-history-behind-a-merge-and-split.md)
 - [A barred site could not hand over history that a snapshot had left below a gap](bug-history-below-a-gap.md)
 - [A policy dropped the last copy of some history, on a node that had missed a split](bug-history-in-a-barred-site.md)
+- [A replica that missed a split lost the right half's retained history](bug-history-behind-a-split.md)
+- [A retained revision is lost with the only replicas that have it](bug-history-on-one-replica.md)
 - [A later boot could have a lower request incarnation](bug-incarnation-wrap.md)
 - [A sweep that a crash cut short was never finished](bug-interrupted-sweep.md)
 - [Small puts with `ignore_value` filled every disk](bug-keep-value.md)
@@ -96,8 +98,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A leader behind a full link left it too slowly, and its site's writes timed out](bug-far-leader.md)
 - [A reader that was frozen with its clocks kept its lease](bug-frozen-reader.md)
 - [Nodes that `recover` gave up could serve behind a cut](bug-given-up-nodes-serve.md)
-- [A replica that missed a split lost the right half's retained history](bug-history-behind-a-split.md)
-- [A retained revision is lost with the only replicas that have it](bug-history-on-one-replica.md)
 - [`init` founded a second cluster beside a silent majority](bug-init-founds-a-second-cluster.md)
 - [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md)
 - [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md)

@@ -309,6 +309,44 @@ Each was read by somebody who had not made it.
 
 ## With history on every voter
 
+These tests of `lab/sim` began by giving a voter a gap, which [can no longer be done](whole-voters.md). Their replacements add voters over thin links in the same way, and keep the faults and the reads of
+retained revisions. They no longer expect a replica to stay, or a split to wait, for its history. In the row of hastened fetches, writes no longer cross the thin link meanwhile, since the receivers do not yet vote.
+
+| removed | replaced by |
+| --- | --- |
+| `TestTheLastReplicaWithARetainedRevisionStays`, `TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDown`, `TestTheLastReplicaWithARetainedRevisionStaysThoughItsDiskIsFull`, `TestTheLastReplicaWithARetainedRevisionStaysThroughASnapshot`, `TestTheLastReplicaWithARetainedRevisionStaysThroughASplitThatItMissed`, `TestTheLastReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`, `TestTheLastReplicaWithARetainedRevisionGoesWhenThatExpiresAlthoughItIsDown`, `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepOfAllClocks`, `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatItsLeaderMissed`, `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoNodeSaw`, `TestTheLastReplicaWithARetainedRevisionStaysThroughAStepThatNoRunningNodeSaw`, `TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownAfterAStepThatOnlyItSaw`, `TestALeaderThatMissedAStepOfAllClocksAsksAgainForARetainedRevision`, `TestANodeThatMissedAStepOfAllClocksIsToldWhatIsRetained`, `TestASplitWaitsForTheLastReplicaWithARetainedRevision`, `TestFetchedHistoryIsDurableBeforeItsSourceIsGivenUp`, `TestFetchedHistoryIsNoCopyUntilItIsFlushed`, `TestAReplicaThatMissedASplitKeepsTheHistoryOfTheRightHalf`, `TestAReplicaThatMissedASplitAndWasRemovedKeepsItsHistoryThroughAnAbsence`, `TestAReplicaThatMissedASplitKeepsItsHistoryInASiteThatIsBarred`, `TestTheLastCopyBehindASplitStaysInABarredSite`, `TestAnEmptyNodeInABarredSiteIsSentNoSnapshotWhileItStaysForHistory`, `TestHistoryBelowAGapIsFetchedFromABarredSite`, `TestAReplicaKeepsItsHistoryThroughASnapshotThatHasNone` | `TestHistoryOutlivesTheOneReplicaThatItWasWrittenOn` |
+| `TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDownBesideALearner`, `TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStays`, `TestOfTwoReplicasThatAreDownTheOneWithTheHistoryStaysUnderANewLeader`, `TestReplicasThatStayWhileTheyAreDownLetNoFailureStopWrites`, `TestARetainedRevisionOutlivesTwoDrainsAndTheLossOfADisk`, `TestASecondReplicaOfFiveThatMissedASplitKeepsItsHistory`, `TestASecondReplicaOfFiveThatMissedASplitCatchesUpOnceItsVoteIsNeeded`, `TestAReplicaThatMissedASplitWaitsForNoHistoryThatOthersHaveKept` | `TestHistoryOutlivesTwoVotersOfFive` |
+| `TestASiteThatKeepsHistoryIsNotGivenAThirdReplica`, `TestARetainedRevisionOutlivesTwoMovesAndTheLossOfASite` | `TestHistoryOutlivesTwoMovesWithinASite` |
+| `TestASplitWaitsForTheSecondReplicaWithARetainedRevision`, `TestASplitWaitsForASecondReplicaWithARetainedRevisionThatLags`, `TestASecondReplicaThatMissedASplitStandsInForAVoterThatIsLost` | `TestASecondReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits` |
+| `TestAReplicaThatMissedASplitKeepsTheHistoryOfARightHalfThatItHasNotHeardFrom` | `TestAVoterThatMissedASplitKeepsTheHistoryOfARightHalfThatIsDown` |
+| `TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt`, `TestARetainedRevisionOutlivesAMoveAndTheLossOfADisk` | `TestARetainedRevisionOutlivesAReplicaThatCouldNotSendIt` |
+| `TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItFallsBehindAsTheyMerge`, `TestTheOnlyNodeWithTheHistoryOfBothHalvesKeepsItIfItMissesAMergeIntoAnIdleGroup`, `TestTheLastCopyOfSomeHistoryOutlivesAMissedMergeAndSplit` | `TestHistoryOutlivesAMissedMerge` |
+| `TestAMergeWaitsForItsLeaderToHaveTheLeftHalf`, `TestAMergeLosesNoHistoryToASnapshotThatComesAfterItsFreeze` | `TestAMergeOfHalvesThatEachLackHistoryLosesNone`, `TestAMergeGivesNoVoterAGap` |
+| `TestTheLastReplicaWithARetainedRevisionKeepsItUnderASnapshotWithLittleRoom`, `TestHistoryIsFetchedFromAReplicaWhoseSnapshotWaitsForThat`, `TestAGroupWhoseWritesWaitForRoomToKeepHistorySaysSo` | `TestWritesGoOnWhileAVoterIsDownAndAnotherHasNoRoomToKeepItsHistory` |
+| `TestHistoryThatIsShortOfCopiesIsFetchedInTheForeground`, `TestAHastenedFetchOfLargeValuesHoldsUpNoWrite`, `TestAHastenedFetchStaysInPiecesOnALinkThatIsNotKnownToBeThin`, `TestAHastenedFetchOverALinkOfUnknownCapacityHoldsUpNoWrite`, `TestAHastenedFetchOverALinkOfOutdatedCapacityHoldsUpNoWrite`, `TestALinkThatTurnsThinDuringAHastenedFetchHoldsUpNoWrite` | `TestGapsAreClosedOverThinLinksWithoutHoldingUpWrites` |
+| `TestABackfillOutlastsWhatInterruptsIt`, `TestAMoveEndsWhenAFollowerHasFetchedTheHistory` | `TestALearnerVotesOnlyOnceItsGapHasClosed`, `TestAReaderWithAGapIsMadeAVoterWhileWritesGoOn` |
+| `TestACompactionEndsABackfill` | `TestACompactionClosesAGap` |
+| `TestALeaderWithShortHistoryAsksTheOtherReplicas` | `TestALearnerWithShortHistoryAsksTheOtherReplicas` |
+| `TestANewLeaderThatLacksHistoryIsPromptWithASnapshotThatItsWritesNeed` | `TestANewLeaderIsPromptWithASnapshotThatItsWritesNeed` |
+
+Changed:
+
+- **Weaker.** `TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheData` is now `TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheDataAndItsHistory`. Its limit is still twice the link's time for what must cross,
+  which is now five times as much: 42 s, from 8.4. It takes 29.2 s. That is the rule's price, and no fault of the old test.
+- `TestWritesDoNotWaitForTheHistoryInAVotersSnapshot` stays marked. It now also fails when the link is known to be thin, so the mark names that symptom.
+- `TestAReadThatLosesItsSnapshotBetweenItsRoundsHasNoThird` is now `TestAReadThatLosesItsReplicaBetweenItsRoundsHasNoThird`. After the same faults the read must succeed, at its revision.
+- In `TestARetainedRevisionWaitsForTheReplicaThatHasIt`, `TestARetainedRevisionIsNotCalledCompactedDuringASplit`, `TestARetainedRevisionIsNotCalledCompactedDuringAMerge`, `TestAMergeThatWaitsForHistorySaysSo` and
+  `TestAMergeOfHalvesThatEachLackHistoryLosesNone`, the replica with the gap is now a learner.
+- Unmarked: `TestARetainedRevisionOutlivesAReplicaThatCouldNotSendIt`, `TestAVoterThatMissedASplitKeepsTheHistoryOfARightHalfThatIsDown`, `TestASecondReplicaWithARetainedRevisionKeepsItIfItCrashesAsTheGroupSplits`, `TestWritesGoOnWhileAVoterIsDownAndAnotherHasNoRoomToKeepItsHistory`, `TestABarredSiteHandsOverHistoryThatEndsBeforeTheOthersBegins`.
+  They no longer drop the messages of backfill, or check first that a voter lacks history.
+
+Removed with the code that they tested:
+
+- `sim`: `TestABackfillTakesLittleOfAThinLinkAndOnlyAfterTheSnapshots`, `TestABackfillThatIsNeverFinishedLeavesNoGarbage`, `TestABackfillWaitsForRoomOnTheDisk`, `TestNoHistoryIsFetchedIntoABarredSite`, `TestAFloodDoesNotPutOffASplitThatWaitsForHistory`.
+- `group`: `TestAMergedGroupIsReadableWhereBothHalvesWere`, `TestASnapshotInheritsTheHistoryThatIsRetainedAndTrustworthy`, `TestAGroupThatSplitsOffWhereAnotherWasMergedInheritsItsHistory`, `TestASnapshotOfAMergeInheritsOnlyWhatBothHalvesHave`.
+- `mvcc`: `TestABackfillFromBelowAGapRestoresHistory`, `TestABackfillOfManyKeysIsBounded`, `TestABackfillRestoresHistory`, `TestAWrongBackfillChangesNothingThatWasReadable`, `TestAnImportKeepsOlderHistory`.
+- `snapshot`: `TestAReplicaThatMissedASplitGivesHistoryUnlessARecoveryHasUndoneWrites`, `TestHistoryIsGivenFromBelowAGapButNotAcrossOne`, `TestOnlyASoundReplicaOfTheSameEraGivesHistory`, `TestKeptHistoryHidesNoWriteOfAPreparedTransaction`, `TestNoHistoryIsKeptAboveALock`.
+
 ## With Watch
 
 ## With Auth

@@ -117,6 +117,55 @@ func TestAReaderWithAGapIsMadeAVoterWhileWritesGoOn(t *testing.T) {
 	s.checkAnswers()
 }
 
+// Nodes 2 and 3 are to vote, and are behind links on which the background gets nothing. Node 1 is lost once they do.
+func TestGapsAreClosedOverThinLinksWithoutHoldingUpWrites(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		rate       float64
+		rows, size int
+		known      uint64
+		thinAfter  time.Duration
+	}{
+		"small values":                   {2 << 20, 800, 12 << 10, 1<<2 | 1<<3, 0},
+		"large values":                   {256 << 10, 4, 1 << 20, 1<<2 | 1<<3, 0},
+		"large values, unknown capacity": {256 << 10, 4, 1 << 20, 0, 0},
+		"small values, unknown capacity": {125e3, 100, 12 << 10, 0, 0},
+		"links that turn thin":           {125e3, 300, 12 << 10, 0, 100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScript(t, threeOfOne...)
+			s.move(0, 1)
+			s.put(1, 0, bound)
+			first := s.clients.workload.modified[0]
+			s.retainAll()
+			for range c.rows {
+				s.write(1, 0, c.size)
+				s.expect(bound, s.clients.idle)
+			}
+			s.put(1, 0, bound)
+			s.sleep(5 * time.Second)
+			s.addLeanLearners(0, plan.Nodes{1}, 2, 3)
+			s.tuning.knobs.AssumeThin = c.known
+			s.after(c.thinAfter, func() {
+				s.network.capacity.limit(1, c.rate, 0)
+				s.network.capacity.limit(2, c.rate, 0)
+			})
+			s.network.disturb(&linkFault{lanes: [wire.Lanes]bool{wire.Bulk: true}, loss: 1}, func(int, int) bool { return true })
+			s.aimAtQuorum(1, 2, 3)
+			began, least := s.now, time.Duration(float64(c.rows*c.size)/c.rate*float64(time.Second))
+			for ; len(s.plan().Voters) < 3 || len(s.plan().Outgoing) > 0; s.sleep(100 * time.Millisecond) {
+				if s.put(1, 1, 500*time.Millisecond); s.now-began > 2*least {
+					t.Fatalf("the links need %v, and after twice that the plan is %+v", least, s.plan())
+				}
+			}
+			s.destroyNode(1)
+			s.sleep(2 * time.Second)
+			s.expectVersion(s.startReadAt(3, 0, first))
+		})
+	}
+}
+
 func TestALearnerWithAGapDoesNotLogItsPromotion(t *testing.T) {
 	t.Parallel()
 	s, first := withLeanLearner(t)

@@ -67,6 +67,7 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 
 func (s *script) describeGroup(c modeltest.Line) {
 	s.group.Plan, s.group.Leader, s.group.Stalled = s.replica.Current, s.replica.LedBy, c.Has("stalled")
+	s.group.Lean = ct.IDs(c, "lean")
 	s.group.Condition = func(node plan.NodeID) place.Condition {
 		switch {
 		case ct.IDs(c, "lost").Has(node):
