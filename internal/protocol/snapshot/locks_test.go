@@ -57,4 +57,3 @@ func TestASnapshotHasWhatItsLocksWillBuildOn(t *testing.T) {
 		t.Errorf("x was put at 10 and at 40, and the receiver has %+v (%v)", record, err)
 	}
 }
-
