@@ -43,7 +43,7 @@ byte fence_at;
 #define epoch_at(n)  ((n) - fenced_by(n))
 #define voters(e)    ((e) == 0 -> BEFORE : AFTER)
 
-byte logged[NODES], applied[NODES], committed;
+byte logged[NODES], committed;
 byte owed[NODES]; /* the committed entries that it had before it restarted */
 byte restarts, waited;
 bool outlasted;
@@ -62,26 +62,32 @@ byte sent_by, sent_left, sent_epoch;
 #define longer(i)       (answer[i] > left)
 #define less(a)         ((a) > 0 -> (a) - 1 : 0)
 
+inline report(applied) {
+	d_step {
+		!sent && applied <= logged[_pid] && applied <= committed && implies(keeps(voter_checked), owed[_pid] == 0) &&
+			implies(keeps(no_pending_fence), fenced_by(logged[_pid]) == fenced_by(applied)) &&
+			implies(keeps(no_pending_plan), epoch_at(logged[_pid]) == epoch_at(applied));
+		printf("voter %d answers, having applied %d entries\n", _pid, applied);
+		sent = true; sent_by = _pid; sent_left = LEASE;
+		sent_fence = fenced_by(applied); sent_epoch = epoch_at(applied)
+	}
+}
+
 active [NODES] proctype Voter() {
 	fence_at > 0;
 	do
 	:: d_step { logged[_pid] <= committed && logged[_pid] < ENTRIES; logged[_pid]++ }
-	:: d_step { applied[_pid] < logged[_pid] && applied[_pid] < committed; applied[_pid]++ }
 	:: d_step {
 		restarts < OLD && logged[_pid] > 0;
 		printf("voter %d restarts from an old disk\n", _pid);
 		restarts++; owed[_pid] = (logged[_pid] < committed -> logged[_pid] : committed);
-		logged[_pid] = 0; applied[_pid] = 0
+		logged[_pid] = 0
 	}
 	:: d_step { owed[_pid] > 0 && logged[_pid] >= owed[_pid]; owed[_pid] = 0 }
-	:: d_step {
-		!sent && implies(keeps(voter_checked), owed[_pid] == 0) &&
-			implies(keeps(no_pending_fence), fenced_by(logged[_pid]) == fenced_by(applied[_pid])) &&
-			implies(keeps(no_pending_plan), epoch_at(logged[_pid]) == epoch_at(applied[_pid]));
-		printf("voter %d answers, having applied %d entries\n", _pid, applied[_pid]);
-		sent = true; sent_by = _pid; sent_left = LEASE;
-		sent_fence = fenced_by(applied[_pid]); sent_epoch = epoch_at(applied[_pid])
-	}
+	:: report(0)
+	:: report(1)
+	:: report(2)
+	:: report(3)
 	od
 }
 

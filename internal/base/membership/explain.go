@@ -39,11 +39,8 @@ func (r *View) Explain(b plan.Blocker) string {
 		awaited = append(awaited[:most], fmt.Sprintf("and %d more", len(awaited)-most))
 	}
 	text := b.Kind.Text() + "; waiting for " + strings.Join(awaited, ", ")
-	switch b.Kind {
-	case plan.DiskCheck:
+	if b.Kind == plan.DiskCheck {
 		text += "; if a disk is lost for good, run `" + r.recovery(b.Nodes, most) + "`"
-	case plan.Lapse:
-		text += "; if they or their disks are gone for good, and `recover` was not run there, run `" + r.recovery(b.Nodes, most) + "`"
 	}
 	return text
 }

@@ -32,7 +32,7 @@ const (
 	DiskFull                           // the disk of a replica is nearly full, so puts are refused
 	Provisional                        // the group began with one voter, and holds writes until it has enough
 	History                            // a replica lacks retained history, which it must have to vote or to be merged
-	Lapse                              // the node was long without a majority, so silent peers may have given it up
+	NoLease                            // the node has no membership lease, as too few of the system group's voters answer
 	Backlog                            // writes wait, or are slowed, until a replica has caught up
 	Merge                              // a merge has been asked for, and a replica of either group is down or has a slow disk
 )
@@ -54,7 +54,7 @@ var blockerKinds = [...]struct {
 	DiskFull:    {"disk-full", "puts are refused, as the disk of a replica is nearly full", false},
 	Provisional: {"provisional", "the group is new or recovered, and holds writes until more replicas vote", false},
 	History:     {"history", "a change waits until a replica has been sent the old revisions that it lacks, or they expire, or `etcdctl compact` gives them up", false},
-	Lapse:       {"lapse", "the node was long without a majority, and a recovery elsewhere may have given it up", true},
+	NoLease:     {"no-lease", "the node needs a membership lease from a majority of the system group's voters", true},
 	Backlog:     {"backlog", "writes are held back until a replica that is far behind has caught up, which may take more room on its disk", false},
 	Merge:       {"merge", "a merge needs every replica of both groups, and one is down or has a slow disk", false},
 }

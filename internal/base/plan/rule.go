@@ -20,11 +20,13 @@ type Need struct {
 	// Sites is how many sites they must be in. No majority of them may be in a minority of so many
 	// sites, or those sites alone could acknowledge a write. From three, no site is given a second voter.
 	Sites int
+	// Shared lifts that last rule, for voters that keep a majority when any minority of their sites is lost.
+	Shared bool
 }
 
 // Max returns a need that is met only when both are.
 func (n Need) Max(other Need) Need {
-	return Need{Voters: max(n.Voters, other.Voters), Sites: max(n.Sites, other.Sites)}
+	return Need{Voters: max(n.Voters, other.Voters), Sites: max(n.Sites, other.Sites), Shared: n.Shared && other.Shared}
 }
 
 // Permits reports whether a group may go from one plan to the next.
@@ -52,7 +54,7 @@ func (n Need) Permits(from, to *Plan, condition func(NodeID) Condition) bool {
 // KeptBy reports whether keys may pass from one set of voters to another, by a change of voters or a merge.
 func (n Need) KeptBy(from, to Nodes, condition func(NodeID) Condition) bool {
 	// A site with two of four voters is no majority, but its loss leaves none either.
-	if n.Sites >= 3 && sharesASite(to, condition) && !sharesASite(from, condition) {
+	if n.Sites >= 3 && n.lopsided(to, condition) && !n.lopsided(from, condition) {
 		return false
 	}
 	worse, better := n.compare(from, to, condition)
@@ -118,16 +120,24 @@ func count(nodes Nodes, condition func(NodeID) Condition, counts func(Condition)
 	return met
 }
 
-// sharesASite reports whether two of the voters are in one site.
-func sharesASite(voters Nodes, condition func(NodeID) Condition) bool {
+// lopsided reports whether some site has more of the voters than the need allows.
+func (n Need) lopsided(voters Nodes, condition func(NodeID) Condition) bool {
 	members := count(voters, condition, Condition.member)
-	return members.Sites < members.Voters
+	if !n.Shared || members.Sites == members.Voters {
+		return members.Sites < members.Voters
+	}
+	return sitesIn(MajorityOf(voters).Blocking(), condition) <= (members.Sites-1)/2
 }
 
 // sitesInMajority returns the fewest sites that hold a majority of the voters between them.
 func sitesInMajority(voters Nodes, condition func(NodeID) Condition) int {
-	votes, sites := slices.Sorted(maps.Values(bySite(voters, condition))), 0
-	for sum := 0; sum < MajorityOf(voters).Size(); sites++ {
+	return sitesIn(MajorityOf(voters), condition)
+}
+
+// sitesIn is the same for any quorum.
+func sitesIn(q QuorumRule, condition func(NodeID) Condition) int {
+	votes, sites := slices.Sorted(maps.Values(bySite(q.members, condition))), 0
+	for sum := 0; sum < q.Size(); sites++ {
 		sum += votes[len(votes)-1-sites]
 	}
 	return sites

@@ -27,7 +27,10 @@ func (c cast) nodes(text string) (nodes Nodes) {
 
 func (c cast) condition(id NodeID) Condition { return c[id] }
 
-var aNode, aSite, twoSites = Need{3, 1}, Need{3, 3}, Need{5, 5}
+var (
+	aNode, aSite, twoSites = Need{Voters: 3, Sites: 1}, Need{Voters: 3, Sites: 3}, Need{Voters: 5, Sites: 5}
+	sharedSites            = Need{Voters: 3, Sites: 3, Shared: true}
+)
 
 func TestChangesOfVoters(t *testing.T) {
 	for _, test := range []struct {
@@ -44,6 +47,11 @@ func TestChangesOfVoters(t *testing.T) {
 		{"enough for a node", aNode, "a1 b1 c1", "a1 a2 a3", true},
 		{"too few for a node", aNode, "a1 a2 b1", "a1 b1", false},
 		{"a majority in one site", aSite, "a1 b1 c1", "a1 a2 a3 b1 c1", false},
+		{"three in each site", aSite, "a1 b1 c1", "a1 a2 a3 b1 b2 b3 c1 c2 c3", false},
+		{"but for the system group", sharedSites, "a1 b1 c1", "a1 a2 a3 b1 b2 b3 c1 c2 c3", true},
+		{"which need not wait for all", sharedSites, "a1 b1 c1", "a1 a2 a3 b1 b2 b3 c1", true},
+		{"unless it would not survive a site", sharedSites, "a1 b1 c1", "a1 a2 a3 b1 b2 c1", false},
+		{"or two of five", sharedSites, "a1 b1 c1 d1 e1", "a1 a2 a3 b1 b2 b3 c1 c2 c3 d1 e1", false},
 		{"a voter that is down may come back", aSite, "a1 b1 c1-", "a1 b1", false},
 		{"one that is removed goes when it is replaced", aSite, "a1 b1 c1!", "a1 b1 c2", true},
 		{"and not before", aSite, "a1 b1 c1!", "a1 b1", false},

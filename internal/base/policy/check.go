@@ -128,6 +128,7 @@ func (t Table) Need(span keys.Span, nodes map[plan.Site]int) plan.Need {
 			need = most.Need(nodes)
 		}
 	}
+	need.Shared = span == keys.System && need.Sites >= 3
 	for _, p := range t {
 		prefix := keys.Prefix(keys.User(p.Prefix))
 		for _, edge := range []string{prefix.Start, prefix.End} {

@@ -12,7 +12,7 @@ import (
 func TestTheSystemGroupSurvivesTwoSitesIfEveryKeyMust(t *testing.T) {
 	table := policy.Table{{Survive: policy.SurviveTwoSites}}
 	nodes := map[plan.Site]int{"a": 1, "b": 1, "c": 1, "d": 1, "e": 1}
-	if system, users := table.Need(keys.System, nodes), table.Need(keys.Users, nodes); system != users {
+	if system, users := table.Need(keys.System, nodes), table.Need(keys.Users, nodes); system.Voters != users.Voters || system.Sites != users.Sites {
 		t.Errorf("the system group needs %+v, and the others %+v", system, users)
 	}
 }

@@ -14,12 +14,8 @@ import (
 //	after a      a peer may object that     so the node waits until                   and meanwhile
 //	boot         its disk is an old copy    the rollback check passes, and one sync   is neither Begun nor Active
 //	long pause   it has been removed        every peer has answered, or for 1.5 s     is Begun, but not Active
-//	lapse        likewise                   it has continuity again (see liveness)    likewise
 //
-// The second wait is for a disaster recovery, which may give up on nodes that are only paused. If those are a majority
-// of some group and wake together, they could serve it among themselves until they heard that the survivors had fenced
-// them out. Such a node has forgotten nothing, so it carries on even if none has answered, unless it has been
-// away for as long as a recovery takes to give up a majority of the sites. That is a lapse.
+// A node that is Active takes part in the system group. For the others it also needs a liveness.MemberLease.
 
 // longPause is shorter than any disaster recovery.
 const longPause = 5 * time.Second
@@ -28,7 +24,7 @@ const longPause = 5 * time.Second
 func (h *Heartbeater) Begun() bool { return h.session != 0 }
 
 // Active reports whether the node takes part in its groups.
-func (h *Heartbeater) Active() bool { return h.Begun() && h.wokeAt == 0 && !h.Peers.Lapsed() }
+func (h *Heartbeater) Active() bool { return h.Begun() && h.wokeAt == 0 }
 
 // Session returns the first lease session of this boot, which no earlier boot has had. It is zero until Begun.
 func (h *Heartbeater) Session() plan.Session { return h.session }

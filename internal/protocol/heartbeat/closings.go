@@ -49,7 +49,7 @@ func (h *Heartbeater) measureFarthest() {
 // Every leader's promise must be up to date.
 func (h *Heartbeater) sendClosings(toAll bool) {
 	now := h.config.Clock.Now()
-	if !h.Active() {
+	if !h.Active() || !h.Peers.Leased() {
 		h.closeAt = 0
 		return
 	}

@@ -156,7 +156,7 @@ func (e exit) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	if !e.Begun() {
 		packet.Messages = slices.DeleteFunc(slices.Clone(packet.Messages), func(m wire.Message) bool {
 			switch m.(type) {
-			case *wire.Heartbeat, *wire.Membership:
+			case *wire.Heartbeat, *wire.Membership, *wire.MemberQuery:
 				return false
 			}
 			return true

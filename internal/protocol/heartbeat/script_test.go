@@ -187,6 +187,7 @@ func (cl *cluster) tick() {
 
 func (n *node) iterate(arrived []delivery) {
 	n.Advance()
+	envtest.GrantLease(n.Peers, &n.clock)
 	n.finishSync()
 	for _, d := range arrived {
 		if d.to == n.id && !n.stopped {

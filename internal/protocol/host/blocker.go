@@ -17,10 +17,10 @@ type Blocked struct {
 
 // blocker returns what the replica is waiting for. Of several things, it picks the one to mend first.
 func (rep *localReplica) blocker() plan.Blocker {
-	if b := rep.host.blocker(); b.Kind != 0 {
-		return b
+	b, ofNode := rep.replica.Blocker(), rep.host.blocker()
+	if ofNode.Kind == plan.NodeCheck || ofNode.Kind != 0 && b.Kind != plan.NoMajority && b.Kind != plan.Recovery {
+		return ofNode
 	}
-	b := rep.replica.Blocker()
 	if b.Kind == 0 && rep.mergeAskedAt != 0 && rep.host.node.Clock.Since(rep.mergeAskedAt) < inspectTimeout {
 		if nodes := rep.holdingUpMerge(); len(nodes) > 0 {
 			return plan.Blocker{Kind: plan.Merge, Nodes: nodes}
@@ -50,18 +50,10 @@ func (h *Host) blocker() plan.Blocker {
 	switch peers := h.node.Peers; {
 	case !peers.Rollback.Passed():
 		return plan.Blocker{Kind: plan.NodeCheck, Nodes: peers.Unconfirmed()}
-	case peers.Lapsed() && h.mostAnswer(): // or else what it lacks is a majority
-		return plan.Blocker{Kind: plan.Lapse, Nodes: peers.PossibleSurvivors()}
+	case !peers.Leased():
+		return peers.Lease.Blocker()
 	}
 	return plan.Blocker{}
-}
-
-// mostAnswer is Peers.MostAnswer, worked out once in an iteration. That may look at every replica, and each of them asks.
-func (h *Host) mostAnswer() bool {
-	if now := h.node.Clock.Now(); h.answeredAsOf != now {
-		h.mostAnswered, h.answeredAsOf = h.node.Peers.MostAnswer(h.groupAnswers), now
-	}
-	return h.mostAnswered
 }
 
 // noteBlocker counts a replica among those that wait for the same thing. Past a bound, it is counted

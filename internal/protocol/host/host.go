@@ -140,8 +140,7 @@ type Host struct {
 	tickAt      clock.Instant
 	persistedAt clock.Instant // when the batch that is being written was given to Env.Persist, or else zero
 
-	mostAnswered bool // see mostAnswer
-	answeredAsOf clock.Instant
+	systemConsulted group.Position // how far the system group had been applied at the last consultSystem
 }
 
 // Found gives an empty store the first groups of a new cluster, durably. expected is the site of each node that

@@ -132,9 +132,14 @@ func (h *Host) continueTransactions() {
 		for _, complete := range completions {
 			complete()
 		}
+		leased := h.node.Peers.Leased()
+		if leased && !h.node.Peers.Lease.Certain() { // answers wait for its renewal, or its end
+			more = len(completions) > 0
+			continue
+		}
 		h.answers = h.coordinator.TakeAnswers(h.answers)
 		for _, answer := range h.answers {
-			if answer.Err == nil && !h.heartbeater.Active() { // a group of which it is the only voter needs no peer
+			if answer.Err == nil && !(leased && h.heartbeater.Active()) { // a group of which it is the only voter needs no peer
 				answer.Result, answer.Err = kv.Result{}, kv.ErrUnknown
 			}
 			answer.Done(answer.Result, answer.Err)
@@ -193,7 +198,7 @@ func (h *Host) tick() {
 	}
 	h.heartbeater.SeekDetours()
 	h.checkDisk()
-	h.node.Peers.RenewContinuity(h.groupAnswers)
+	h.pollSystem()
 	h.node.events.Tick(h.node.Clock.Now())
 	h.node.record(h.node.Admission.Report()...)
 	h.node.record(h.heartbeater.Time.Report()...)

@@ -40,8 +40,10 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 			if h.setMembership(&m.View) {
 				h.node.env.Adopt(&m.View)
 			}
+		case *wire.MemberQuery, *wire.MemberReport:
+			h.deliver(from, message, late)
 		default:
-			if h.heartbeater.Active() && !h.node.failed {
+			if h.heartbeater.Active() && !h.node.failed && (h.node.Peers.Leased() || !needsLease(message)) {
 				h.deliver(from, message, late)
 			}
 		}
@@ -65,6 +67,10 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.deliverReply(h.node.Out.Receive(from, m), m)
 	case *wire.Pending, *wire.Marker:
 		h.node.Out.Receive(from, m)
+	case *wire.MemberQuery:
+		h.answerMemberQuery(from, m)
+	case *wire.MemberReport:
+		h.hearMemberReport(from, m)
 	case *wire.Closings:
 		h.heartbeater.HearClosings(from, m)
 	case *wire.Depose:

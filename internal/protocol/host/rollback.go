@@ -23,7 +23,7 @@ func (h *Host) checkDisk() {
 		for _, rep := range h.replicas.All() {
 			groups = append(groups, rep.state().Plan.Replicas)
 		}
-		peers.CheckRollback(rollback.Quorate(groups, peers.Linked(), peers.Confirms))
+		peers.CheckRollback(rollback.Quorate(groups, peers.Linked(), peers.Confirmed))
 	}
 	if h.boot.Trusted() || !peers.Rollback.Passed() || len(peers.Unconfirmed()) > 0 {
 		return
@@ -37,19 +37,6 @@ func (h *Host) checkDisk() {
 			h.router.Locate(key)
 		}
 	}
-}
-
-// groupAnswers reports whether a majority of the voters of one of the node's groups answers its heartbeats.
-func (h *Host) groupAnswers() bool {
-	return slices.ContainsFunc(h.replicas.All(), func(rep *localReplica) bool {
-		voters, answering := rep.state().Plan.Voters, 0
-		for _, id := range voters {
-			if h.node.Peers.Answering(id) {
-				answering++
-			}
-		}
-		return answering >= voters.Majority()
-	})
 }
 
 // trustedToVote reports whether the node can have forgotten nothing of a group that it lacks, and that starts at a key.
@@ -111,14 +98,13 @@ func (h *Host) votedKeys() keys.Set {
 func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.Rollback.NoteEmpty(id) }
 
 // ExcuseOld tells the host that a member's disk has been found old. No rollback check waits for it to report. It could
-// not be removed from the membership otherwise, since that needs every group to be up. A node that had lapsed by then
-// still waits for it, as it may have survived a recovery. The finding must be at most 2 s old.
-func (h *Host) ExcuseOld(id plan.NodeID) { h.node.Peers.NoteOld(id) }
+// not be removed from the membership otherwise, since that needs every group to be up.
+func (h *Host) ExcuseOld(id plan.NodeID) { h.node.Peers.Rollback.NoteOld(id) }
 
 // witnessesAwaited returns the voters whose reports are wanted by a replica's check, by a new leader, or before the
-// node may vote in a group that it lacks, and the peers that it will wait for if it lapses.
+// node may vote in a group that it lacks.
 func (h *Host) witnessesAwaited(blocked []Blocked) plan.Nodes {
-	awaited := slices.Concat(h.absent.Awaited(), h.node.Peers.DisksInQuestion())
+	awaited := slices.Clone(h.absent.Awaited())
 	for _, b := range blocked {
 		if b.Kind == plan.DiskCheck {
 			awaited = append(awaited, b.Nodes...)

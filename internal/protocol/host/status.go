@@ -20,9 +20,10 @@ import (
 
 // Status is a summary of a host.
 type Status struct {
-	CutOff     bool // it reaches no majority of the sites, and so refuses clients at once
-	Serving    bool // it is past its rollback check, and reaches a majority of the sites
-	Unchecked  bool // it answers no client, until other nodes have checked its clock
+	CutOff     bool         // it reaches no majority of the sites, and so refuses clients at once
+	Serving    bool         // it is past its rollback check, has a membership lease, and reaches a majority of the sites
+	Waiting    plan.Blocker // what the node as a whole is waiting for, if anything
+	Unchecked  bool         // it answers no client, until other nodes have checked its clock
 	SlowDisk   bool
 	FullDisk   bool
 	Space      Space
@@ -68,7 +69,9 @@ type PeerStatus struct {
 }
 
 // Serving reports whether the node takes clients' requests.
-func (h *Host) Serving() bool { return h.heartbeater.Active() && h.node.Peers.Connected() }
+func (h *Host) Serving() bool {
+	return h.heartbeater.Active() && h.node.Peers.Leased() && h.node.Peers.Connected()
+}
 
 // Status returns a summary. On a node with very many replicas, their census may be a second or so old.
 func (h *Host) Status() Status {
@@ -86,8 +89,8 @@ func (h *Host) Status() Status {
 	}
 	s.Waits = Waits{Closing: n.closingWaits, Commit: h.coordinator.CommitWaits, SecondRounds: h.coordinator.SecondRounds}
 	s.Awaited = h.witnessesAwaited(s.Blocked)
-	if b := h.blocker(); b.Kind != 0 && s.Replicas == 0 {
-		s.Blocked = []Blocked{{Blocker: b}}
+	if s.Waiting = h.blocker(); s.Waiting.Kind != 0 && s.Replicas == 0 {
+		s.Blocked = []Blocked{{Blocker: s.Waiting}}
 	}
 	for _, id := range n.Peers.Linked() {
 		health, reason := n.Peers.Diagnose(id)

@@ -48,6 +48,7 @@ const (
 	ShuttingDown Reason = "shutting_down"
 	SlowDisk     Reason = "slow_disk"   // Degraded
 	InMinority   Reason = "in_minority" // Degraded: it has lost touch with most sites
+	NoLease      Reason = "no_lease"    // Degraded: it has no membership lease
 	Flapping     Reason = "flapping"    // Degraded
 	JustBack     Reason = "just_back"   // Quarantined
 )
@@ -55,7 +56,7 @@ const (
 // Diagnose returns a node's health, and the reason for it.
 func (p *Peers) Diagnose(id plan.NodeID) (Health, Reason) {
 	if id == p.self {
-		return assessAlive(p.leaving, p.OwnDisk.slow, p.reach.inMinority, &quarantine{})
+		return assessAlive(p.leaving, p.reach.inMinority && !p.Leased(), p.OwnDisk.slow, p.reach.inMinority, &quarantine{})
 	}
 	if peer := p.byID[id]; peer != nil {
 		return p.assess(peer)
@@ -66,17 +67,19 @@ func (p *Peers) Diagnose(id plan.NodeID) (Health, Reason) {
 func (p *Peers) assess(peer *peer) (Health, Reason) {
 	switch now := p.now(); {
 	case peer.alive(now):
-		return assessAlive(peer.leaving, peer.disk.Slow, peer.inMinority, &peer.quarantine)
+		return assessAlive(peer.leaving, peer.unleased, peer.disk.Slow, peer.inMinority, &peer.quarantine)
 	case peer.suspected(now):
 		return Down, peer.symptom(now)
 	}
 	return Unknown, ""
 }
 
-func assessAlive(leaving, slowDisk, inMinority bool, q *quarantine) (Health, Reason) {
+func assessAlive(leaving, unleased, slowDisk, inMinority bool, q *quarantine) (Health, Reason) {
 	switch {
 	case leaving:
 		return Leaving, ShuttingDown
+	case unleased:
+		return Degraded, NoLease
 	case slowDisk:
 		return Degraded, SlowDisk
 	case inMinority: // the few nodes that still hear it would otherwise go on following it

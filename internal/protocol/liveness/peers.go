@@ -24,16 +24,15 @@ type peer struct {
 	// Heartbeats go both ways for as long as either side wants them.
 	watchedUntil clock.Instant // by this node
 	wantedUntil  clock.Instant // by the peer
+	soughtUntil  clock.Instant // by this node, only to find a detour
 
 	sent       clock.Instant // its newest heartbeat, on its own clock
 	echo       clock.Instant // the newest of this node's that it has answered
-	oldUntil   clock.Instant // see NoteOld
-	readyAfter clock.Instant // the newest that it has answered while it took part in its groups
 	reroutedAt clock.Instant // what was sent to it before then went by a way that had failed
 
 	// What its newest heartbeat says.
 	leaving, inMinority bool
-	wantsContinuity     bool
+	unleased            bool
 	disk                DiskReport
 	syncTime            time.Duration
 
@@ -48,7 +47,7 @@ type peer struct {
 }
 
 func (p *peer) needsHeartbeats(now clock.Instant) bool {
-	return now < max(p.watchedUntil, p.wantedUntil)
+	return now < max(p.watchedUntil, p.wantedUntil, p.soughtUntil)
 }
 
 // Peers is one node's knowledge of the others. It implements View.
@@ -56,6 +55,7 @@ type Peers struct {
 	Watchlist Watchlist
 	OwnDisk   Disk
 	Rollback  RollbackCheck
+	Lease     MemberLease
 
 	self    plan.NodeID
 	clock   *clock.Clock
@@ -66,11 +66,10 @@ type Peers struct {
 	byID map[plan.NodeID]*peer
 	all  []*peer // in order of ID
 
-	timing     timing
-	reach      reach
-	continuity continuity
-	leaving    bool
-	ownHealth  Health // as the last Tick found it
+	timing    timing
+	reach     reach
+	leaving   bool
+	ownHealth Health // as the last Tick found it
 
 	failureAt clock.Instant
 	suspicion kv.Revision // the last time, on the cluster's clock, at which any node found a peer Down
@@ -88,6 +87,7 @@ func New(self plan.NodeID, boot wire.Boot, c *clock.Clock, remembered []SyncCoun
 		timing: newTiming(), ownHealth: Healthy,
 	}
 	p.Watchlist = Watchlist{peers: p, began: c.Now()}
+	p.Lease = MemberLease{peers: p, answers: make(map[plan.NodeID]answer)}
 	return p
 }
 
@@ -148,7 +148,7 @@ func (p *Peers) Leave() { p.leaving = true }
 // Watched reports whether this node is asking another for heartbeats.
 func (p *Peers) Watched(id plan.NodeID) bool {
 	peer := p.byID[id]
-	return peer != nil && p.clock.Now() < peer.watchedUntil
+	return peer != nil && p.clock.Now() < max(peer.watchedUntil, peer.soughtUntil)
 }
 
 // Linked returns the nodes that should be sent heartbeats: those that it watches, and those that watch it.
@@ -173,11 +173,7 @@ func (p *Peers) Advance(gap time.Duration) {
 	invariant.Check(gap >= 0, "the monotonic clock does not go back")
 	p.OwnDisk.advance(gap)
 	p.timing.advance(gap)
-	if !p.Rollback.passed {
-		p.expireConfirmations()
-	} else if p.Lapsed() {
-		p.regainContinuity()
-	}
+	p.Lease.advance()
 	if gap < Interval {
 		return
 	}
@@ -207,14 +203,12 @@ func (p *Peers) Admit(from plan.NodeID, packet *wire.Packet) (rebooted bool, not
 // Heartbeat returns a heartbeat for a node. The caller adds the lease, and whether this node is ready.
 func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 	peer, now, disk := p.peer(to), p.clock.Now(), p.OwnDisk.report()
-	h := &wire.Heartbeat{
+	return &wire.Heartbeat{
 		Sent: now, Echo: peer.sent, EchoNonce: p.Nonce(to), Held: now.Sub(peer.heardAt),
-		Wanted: now < peer.watchedUntil, Leaving: p.leaving, Membership: p.members.Revision,
+		Wanted: p.Watched(to), Leaving: p.leaving, Unleased: !p.Leased(), Membership: p.members.Revision,
 		Sync: p.OwnDisk.recent.Truncate(time.Millisecond), Slow: disk.Slow, Full: disk.Full, LowSpace: disk.LowSpace,
 		InMinority: p.reach.inMinority, Suspicion: p.recentSuspicion(), DiskShortBy: disk.ShortBy,
 	}
-	p.offerContinuity(peer, h)
-	return h
 }
 
 // Hear takes in a heartbeat from a packet that Admit has passed, and whether it came through a third node. It reports
@@ -233,15 +227,12 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 		peer.heardAt, peer.sent, peer.ready = now, h.Sent, h.Ready
 		peer.leaving, peer.inMinority, peer.syncTime = h.Leaving, h.InMinority, h.Sync
 		peer.disk = DiskReport{Slow: h.Slow, StillSlow: stillSlow(h.Slow, h.Sync), Full: h.Full, LowSpace: h.LowSpace, Sync: h.Sync}
-		peer.disk.ShortBy, peer.wantsContinuity = h.DiskShortBy, h.WantsContinuity
+		peer.disk.ShortBy, peer.unleased = h.DiskShortBy, h.Unleased
 	}
 	if h.EchoNonce != p.Rollback.boot.Nonce || h.Echo == 0 {
 		return false
 	}
-	if now.Sub(h.Echo) < Continuity {
-		p.Rollback.peer(from).confirmed = true
-	}
-	p.takeContinuity(peer, h)
+	p.Rollback.peer(from).confirmed = true
 	if h.Echo > peer.echo {
 		peer.echo, peer.answeredAt = h.Echo, max(peer.answeredAt, now.Add(-h.Held))
 		p.timing.measure(from, peer.site, now.Sub(h.Echo)-h.Held)

@@ -52,7 +52,7 @@ type peerBoot struct {
 	metAt     clock.Instant // when it was first heard from; zero if that was before this node booted
 	confirmed bool          // it has found nothing wrong with this node's boot
 	empty     bool          // its machine has been found without a usable disk, since it was last heard from
-	old       bool          // likewise, with a copy of its disk that is known to be old
+	old       bool          // likewise, with a copy of its disk that is known to be old; or an operator has waived its word
 }
 
 func newRollbackCheck(boot wire.Boot, c *clock.Clock, remembered []SyncCount) RollbackCheck {
@@ -105,7 +105,7 @@ func (r *RollbackCheck) Passed() bool { return r.passed }
 // NoteEmpty records that a node's machine is running without a usable disk.
 func (r *RollbackCheck) NoteEmpty(id plan.NodeID) { r.peer(id).empty = true }
 
-// NoteOld records that a node's machine has its disk, and that this has been found old.
+// NoteOld records that no check is to wait for a node: its disk has been found old, or an operator has waived its word.
 func (r *RollbackCheck) NoteOld(id plan.NodeID) { r.peer(id).old = true }
 
 // SyncCounts returns what this node must remember of the others.
@@ -129,32 +129,14 @@ func (p *Peers) Unconfirmed() (nodes plan.Nodes) {
 	return nodes
 }
 
-// Confirms reports whether a node has confirmed this boot, and is still Answering. Probation begins when the check
-// passes, so with older answers it could outlast a recovery that has begun since.
-func (p *Peers) Confirms(id plan.NodeID) bool { return p.Confirmed(id) && p.Answering(id) }
-
-// CheckRollback passes the check once every watched node Confirms this boot. After RollbackCheckTime it is enough
+// CheckRollback passes the check once every watched node has Confirmed this boot. After RollbackCheckTime it is enough
 // that a majority of the sites do, if the caller has found that a majority of one of the node's groups does too.
 func (p *Peers) CheckRollback(groupConfirmed bool) {
 	r := &p.Rollback
 	if r.passed {
 		return
 	}
-	mostConfirmed := groupConfirmed && p.mostSites(func(peer *peer) bool { return p.Confirms(peer.id) })
-	allConfirmed := !slices.ContainsFunc(p.all, func(peer *peer) bool {
-		return peer.watchedUntil != 0 && !p.Confirms(peer.id) && !p.members.Removed(peer.id)
-	})
-	if r.passed = allConfirmed || p.clock.Since(r.bootedAt) > RollbackCheckTime && mostConfirmed; r.passed {
-		p.continuity.probationUntil = p.renewal()
-	}
-}
-
-// expireConfirmations has a boot that is still being checked forget those of peers which have long been silent. They
-// may have given this node up since.
-func (p *Peers) expireConfirmations() {
-	for _, peer := range p.all {
-		if p.Confirmed(peer.id) && p.clock.Since(peer.echo) >= Continuity {
-			p.Rollback.peer(peer.id).confirmed = false
-		}
-	}
+	mostConfirmed := groupConfirmed && p.mostSites(func(peer *peer) bool { return p.Confirmed(peer.id) })
+	allConfirmed := len(slices.DeleteFunc(p.Unconfirmed(), p.DiskLost)) == 0
+	r.passed = allConfirmed || p.clock.Since(r.bootedAt) > RollbackCheckTime && mostConfirmed
 }

@@ -214,6 +214,7 @@ func (f *fakePeer) set(c envtest.Command, option string, now *clock.Clock) {
 func (s *script) iterate(gap time.Duration) liveness.Changes {
 	s.clock.Advance(s.clock.Now().Add(gap), time.Time{})
 	s.Advance(gap)
+	envtest.GrantLease(s.Peers, &s.clock)
 	if s.syncEndsAt != 0 && s.clock.Now() >= s.syncEndsAt {
 		s.OwnDisk.SyncEnded()
 		s.syncEndsAt = 0

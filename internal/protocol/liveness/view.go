@@ -9,7 +9,8 @@
 //	Unknown      it is not watched, or has not had time to answer         requests, but is not counted on
 //	Leaving      it says that it is shutting down                         no new requests
 //	Degraded     its disk is slow, it reaches only a minority of the      requests only as a last resort; it votes,
-//	             sites, or it is back from its second silence of late     but neither leads nor reads
+//	             sites, it has no membership lease, or it is back from    but neither leads nor reads
+//	             its second silence of late
 //	Quarantined  it is back from one silence                              requests, but no new role
 //	Healthy      otherwise                                                everything
 //
@@ -30,7 +31,7 @@
 //   - timing, which has the round trips and how late heartbeats are;
 //   - a [Disk], which judges this node's own disk;
 //   - a [RollbackCheck], which catches a node that boots from an old disk. This one does bear on safety;
-//   - continuity, which stops a node that a recovery may have given up. So does this.
+//   - a [MemberLease], which stops a node that a recovery may have given up. So does this.
 package liveness
 
 import (
@@ -47,6 +48,9 @@ import (
 type View interface {
 	// Membership returns the list of members in use.
 	Membership() *membership.View
+
+	// Leased reports whether this node holds a membership lease, without which it takes part only in the system group.
+	Leased() bool
 
 	// Health returns a node's state.
 	Health(plan.NodeID) Health
@@ -89,8 +93,6 @@ type View interface {
 	// Predates reports whether a candidacy may have begun before this node's boot, or that of a node whose queries it has
 	// answered. An older version's request has no echo, and passes.
 	Predates(request *wire.Raft) bool
-	// Confirmed reports whether a node has found nothing wrong with the disk that this one booted from.
-	Confirmed(plan.NodeID) bool
 	// DiskLost reports whether there is no use in waiting to hear what a node's disk holds: it has been found old,
 	// or a recovery has given it up.
 	DiskLost(plan.NodeID) bool
@@ -222,7 +224,7 @@ func (p *Peers) Rebooted(id plan.NodeID, within time.Duration) bool {
 	return metAt != 0 && p.clock.Since(metAt) < within
 }
 
-// Confirmed implements View.
+// Confirmed reports whether a node has found nothing wrong with the disk that this one booted from.
 func (p *Peers) Confirmed(id plan.NodeID) bool { return id == p.self || p.Rollback.known(id).confirmed }
 
 // DiskLost implements View.

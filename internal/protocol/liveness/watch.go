@@ -26,7 +26,7 @@ const (
 
 // A Watchlist chooses the peers with which a node exchanges heartbeats: those that share its groups, a few witnesses
 // in every site, and a bounded number from which something is late. So their number follows the node's work, and not the
-// size of the cluster. Only a node that has lapsed, or is about to, may watch every member.
+// size of the cluster.
 type Watchlist struct {
 	peers     *Peers
 	began     clock.Instant
@@ -43,6 +43,15 @@ func (w *Watchlist) Watch(id plan.NodeID) {
 	}
 	peer, now := w.peers.peer(id), w.peers.clock.Now()
 	peer.watchedUntil, peer.linkedAt = now.Add(watchFor), cmp.Or(peer.linkedAt, now)
+}
+
+// seekDetour keeps heartbeats going for a moment with a node that does not answer, since only they find a way round a cut
+// link. Unlike with Watch, no rollback check then waits for that node.
+func (w *Watchlist) seekDetour(id plan.NodeID) {
+	if id != w.peers.self {
+		peer, now := w.peers.peer(id), w.peers.clock.Now()
+		peer.soughtUntil, peer.linkedAt = now.Add(pollTakes), cmp.Or(peer.linkedAt, now)
+	}
 }
 
 // expire unlinks the peers that neither side wants heartbeats with any more.

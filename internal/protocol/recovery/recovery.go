@@ -1,17 +1,16 @@
 // Package recovery brings back the groups whose majority is gone for good, from the replicas that survive.
 //
 // It is the one operation that may lose acknowledged writes, so only an operator starts it. Run talks to
-// every survivor directly, outside Raft and the system group, and takes these steps:
+// every survivor directly, and takes these steps:
 //
-//  1. Fence. The lost nodes are removed in each survivor's membership, durably. Run then waits until their
-//     leases have run out, and until the transactions that had their prepare records have ended.
+//  1. Fence. The system group records that the lost nodes are fenced, and then each survivor does, durably. Unless
+//     every group carries on, Run waits until their leases have run out, and their transactions have ended.
 //  2. Seal. The survivors leave each group that cannot carry on, so that their logs stand still.
 //  3. Exhaust. The best replica applies its log, less any writes that the lost voters may have refused.
 //  4. Force. That replica becomes the only voter of a group in a new era, with the outcomes of the
 //     transactions that it had missed, and its keys in doubt. The other survivors are sent its snapshot, as learners.
-//  5. Outlast. If the lost nodes could serve by themselves, Run ends only once they have lapsed (package liveness).
-//     The survivors serve meanwhile.
 //
+// A system group that cannot carry on is taken through the last three steps first, and records the fence afterwards.
 // The controller then repairs each group to its policy. Every member either takes part or is fenced.
 //
 // The package does no I/O: Run reaches the world through a Cluster, so the simulation runs it too.
@@ -33,18 +32,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 )
 
 const (
-	// quiesce outlasts any lease that a survivor granted to a lost node, and any attempt at a transaction
-	// that had a lost node's prepare record. The groups that have kept their majority settle meanwhile.
-	quiesce = lease.MaxTerm + knobs.DefaultTimeout
-	// outlast is a lost node's continuity, by a clock that is as slow as any may be.
-	outlast = liveness.Continuity + liveness.Continuity/16
-
 	// betweenSurveys is the pause while there is nothing to do but wait.
 	betweenSurveys = 400 * time.Millisecond
 	// A group is sealed only once this many surveys in a row call for it. One survey is not an instant,
@@ -138,15 +128,16 @@ type run struct {
 
 	newStore bool // the system group has lost its majority
 
-	fenced     bool        // by this run, which is how it knows that every survivor's fence is durable
-	since      kv.Revision // when that was
-	quiesced   bool
-	outlasts   bool // the lost nodes could serve, or an earlier run's could, which may have been interrupted
-	last       *decision
-	agreed     int // surveys in a row that have had the same decision
-	waited     int
-	leaderless map[plan.GroupID]int    // for how many surveys in a row
-	sealed     map[plan.GroupID]uint64 // the seals that its first survey found
+	committed      plan.Nodes  // the fence that this run has had the system group record
+	fenced         bool        // by this run, which is how it knows that every survivor's fence is durable
+	since          kv.Revision // when that was
+	quiesced       bool
+	rebuildsSystem bool // this run has found that the system group cannot carry on
+	last           *decision
+	agreed         int // surveys in a row that have had the same decision
+	waited         int
+	leaderless     map[plan.GroupID]int    // for how many surveys in a row
+	sealed         map[plan.GroupID]uint64 // the seals that its first survey found
 }
 
 // Run recovers the cluster of which a survivor has the given membership. If it fails, the result has what
@@ -158,18 +149,17 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 		return nil, err
 	}
 	r.known.learn(s)
-	r.outlasts = r.Apply && (r.MayServe || len(r.Membership.Fenced) > 0)
 	d := decide(s, r.AllowEmpty)
 	r.newStore = r.MayServe || !d.pieces[0].complete
 	if !r.Apply || len(r.Lost) == 0 && len(d.forced) == 0 {
 		r.record(d, d.pieces, settle(d.pieces, r.known, s.reading, r.newStore))
 		r.recall(d)
-		return &r.Result, r.awaitLapse(s)
+		return &r.Result, nil
 	}
 	for surveys := 0; ; surveys++ {
 		if err == nil {
 			if err = r.step(s); err == nil {
-				return &r.Result, r.awaitLapse(s)
+				return &r.Result, nil
 			}
 		}
 		if surveys == mostSurveys {
@@ -184,46 +174,37 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 	}
 }
 
-// awaitLapse waits until the lost nodes can never serve again, provided that they have been off since they were fenced.
-func (r *run) awaitLapse(s *survey) error {
-	var left time.Duration
-	for _, report := range s.reports {
-		left = max(left, outlast-report.FencedFor)
-	}
-	if !r.outlasts || left == 0 {
-		return nil
-	}
-	if stopped := r.Sleep(left); stopped != nil {
-		return fmt.Errorf("the recovery was stopped (%w): the groups are back, but the lost nodes could still serve; "+
-			"keep them off, and run it again", stopped)
-	}
-	return nil
-}
-
 // errProgress means that a step has been taken, and that the next needs a new survey.
 var errProgress = errors.New("it is still under way")
 
 // step takes the next step. It returns nil if none is left.
 func (r *run) step(s *survey) error {
 	r.known.learn(s)
-	if done, err := r.fence(s); !done {
-		return cmp.Or(err, errProgress)
-	}
 	r.findStuck(s)
+	if err := r.leaveStore(s); err != nil {
+		return err
+	}
+	systemWorks := s.systemWorks()
+	if err := r.fence(s, systemWorks); err != nil {
+		return err
+	}
+	if err := r.checkReady(s, systemWorks); err != nil {
+		return err
+	}
 	d := decide(s, r.AllowEmpty)
+	if !systemWorks {
+		d.pieces, d.forced = d.pieces[:1], d.forced[:1]
+	}
 	if r.agreed++; !d.agrees(r.last) {
 		r.agreed = 1
 	}
 	r.last = d
-	if i := slices.IndexFunc(s.reports, func(report *Report) bool { return !report.Ready }); i >= 0 {
-		return fmt.Errorf("%s has not heard from the other survivors", r.name(s.reports[i].Node))
+	if systemWorks && !r.quiesced && slices.ContainsFunc(d.pieces, func(p *piece) bool { return !p.working }) {
+		r.quiesced, r.last = true, nil
+		return cmp.Or(r.Sleep(r.quietAfter(s)), errProgress)
 	}
 	if len(d.forced) == 0 {
 		return r.conclude(d)
-	}
-	if !r.quiesced {
-		r.quiesced, r.last = true, nil
-		return cmp.Or(r.Sleep(quiesce), errProgress)
 	}
 	if seals := d.seals(); len(seals) > 0 {
 		if r.agreed < confirmations {
@@ -243,8 +224,9 @@ func (r *run) step(s *survey) error {
 
 func (r *run) findStuck(s *survey) {
 	counts := make(map[plan.GroupID]int)
+	leased := r.checkReady(s, true) == nil
 	for id, g := range s.groups {
-		if !g.led() && g.sealedOn() == 0 {
+		if !g.led() && g.sealedOn() == 0 && (id == plan.SystemGroup || r.fenced && leased) {
 			counts[id] = r.leaderless[id] + 1
 			g.stuck = counts[id] > longestElection
 		}
@@ -267,22 +249,6 @@ func (r *run) conclude(d *decision) error {
 	r.record(d, d.pieces, s)
 	r.recall(d)
 	return nil
-}
-
-// fence reports whether every survivor has fenced every other node that anything still counts on.
-func (r *run) fence(s *survey) (done bool, err error) {
-	r.Membership = r.Membership.Fence(slices.Concat(r.Lost, s.named()))
-	behind := func(report *Report) bool { return !report.Membership.Fences(r.Membership.Fenced) }
-	if r.fenced && !slices.ContainsFunc(s.reports, behind) {
-		return true, nil
-	}
-	var calls []*Call
-	for _, id := range r.Survivors {
-		calls = append(calls, r.call(id, Request{Fence: r.Membership}))
-	}
-	err = r.callAll(calls)
-	r.fenced, r.quiesced, r.since = err == nil, false, 0
-	return false, err
 }
 
 func (r *run) seal(seals []Seal) error {

@@ -178,8 +178,8 @@ func (s *script) Sleep(d time.Duration) error {
 	if s.interrupted {
 		return errors.New("interrupted")
 	}
-	if d > liveness.Continuity {
-		s.Printf("wait for the lost nodes to lapse")
+	if d > liveness.MemberLeaseTerm {
+		s.Printf("wait for the lost nodes' membership leases to end")
 	} else if d > time.Second {
 		s.Printf("wait for the lost nodes' leases and transactions to end")
 	}
@@ -208,6 +208,9 @@ func (s *script) took(n *survivor, step, format string, args ...any) {
 }
 
 func (s *script) assist(n *survivor, request *recovery.Request) error {
+	if len(request.Commit) > 0 {
+		s.took(n, "commit", "the fence of %v", request.Commit)
+	}
 	if request.Fence != nil {
 		n.members = membership.Merge(n.members, request.Fence)
 		s.took(n, "fence", "%v", n.members.Fenced)
@@ -260,7 +263,7 @@ func (s *script) force(n *survivor, order recovery.Force) error {
 }
 
 func (n *survivor) report(from string) *recovery.Report {
-	report := &recovery.Report{Node: n.Self, Ready: true, Membership: n.members, Reading: n.Time.Reading()}
+	report := &recovery.Report{Node: n.Self, Ready: true, Leased: true, Membership: n.members, Reading: n.Time.Reading()}
 	report.DescribeNode(n.Logs, &n.directory, n.set.Has)
 	for _, r := range n.set.From(from) {
 		report.Describe(r)

@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
@@ -45,6 +46,7 @@ func newLone(t *testing.T) *lone {
 	c, k := new(clock.Clock), new(knobs.Default())
 	c.Advance(1, time.Time{})
 	l := &lone{t: t, Clock: c, Peers: liveness.New(1, wire.Boot{Nonce: 1}, c, nil)}
+	envtest.GrantLease(l.Peers, c)
 	header := func() wire.Packet { return wire.Packet{} }
 	l.Out = outbox.New(outbox.Config{Self: 1, Clock: c, Network: l, Links: l, Header: header})
 	l.View = env.Node{

@@ -261,6 +261,9 @@ func (r *Replica) Resume(lane env.Lane) {
 // Tick looks after timeouts, and must be followed by a flush. It returns when it wants to be called again, or zero
 // for not until the replica is woken or the health of one of its group's nodes changes.
 func (r *Replica) Tick() time.Duration {
+	if r.unleased() {
+		return r.tickUnleased()
+	}
 	switch r.Status() {
 	case Sealed:
 		return 0

@@ -45,7 +45,7 @@ func (r *Replica) tickCheck() {
 // askForReport is also called for any node that sends this replica a message, as the voters that an
 // old disk names may all have been replaced.
 func (r *Replica) askForReport(id plan.NodeID) {
-	if id != r.node.Self && r.check.Ask(id, r.Leader() != 0) {
+	if id != r.node.Self && !r.unleased() && r.check.Ask(id, r.Leader() != 0) {
 		r.send(id, &wire.LogQuery{Group: r.state.ID, Nonce: r.node.Peers.Boot().Nonce})
 	}
 }
@@ -76,7 +76,7 @@ func (r *Replica) noteAcknowledgement(from plan.NodeID, m *wire.Raft) {
 
 func (r *Replica) known() rollback.Known {
 	p := r.committedPlan()
-	return rollback.Known{Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing, Gone: p.Gone, Replicas: r.state.Plan.Replicas}
+	return rollback.Known{Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing, Gone: p.Gone}
 }
 
 func (r *Replica) evaluateReports() {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -108,4 +110,25 @@ func (r *Replica) tickDiverged() {
 			r.out.Send(id, wire.Log, &wire.Release{Group: r.state.ID, Since: me.Since, Done: true})
 		}
 	}
+}
+
+// unleased reports whether the replica is of a data group, on a node without a membership lease. It is sent no messages.
+func (r *Replica) unleased() bool { return r.state.ID != plan.SystemGroup && !r.node.Peers.Leased() }
+
+// tickUnleased neither campaigns nor checks the disk. A leader steps down, and tells any voters that still have their
+// leases, since they do not find its node Down. After a pause it first waits for the renewal.
+func (r *Replica) tickUnleased() time.Duration {
+	if r.node.Peers.Paused(Seldom) {
+		return Seldom
+	}
+	r.StepDown()
+	if last := r.lastCloser(); last.Node != r.node.Self || r.gone(last) {
+		return 0
+	}
+	for _, id := range r.Newest().Replicas.Without(r.node.Self) {
+		if r.node.Peers.Health(id).Well() {
+			r.send(id, r.notice(false))
+		}
+	}
+	return Seldom
 }

@@ -36,11 +36,7 @@ type (
 
 		DiskShortBy int64 // see liveness.DiskReport.ShortBy
 
-		WantsContinuity bool          // the sender has little or none left (see liveness.Continuity)
-		Continuity      time.Duration // how much it has, if the receiver wants some
-		Unbroken        time.Duration // and for how long that has lasted
-		SawReady        bool          // the receiver has taken part in that time
-		Away            plan.Nodes    // and so have these, which are now silent
+		Unleased bool // the sender has no membership lease, so it takes part only in the system group
 	}
 	// A ClockSample is the part of a heartbeat that concerns the cluster time.
 	ClockSample struct {
@@ -140,12 +136,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, 32, &m.Lease.WantsHighest)
 	codec.Int(c, 33, &m.Lease.Highest)
 	codec.Int(c, 48, &m.DiskShortBy)
-	codec.Bool(c, 49, &m.WantsContinuity)
-	codec.Int(c, 50, &m.Continuity)
-	codec.Int(c, 51, &m.Unbroken)
-	codec.Bool(c, 52, &m.SawReady)
-	codec.Uints(c, 53, &m.Away)
-	// 60 to 63 are retired.
+	// 49 to 53 and 60 to 63 are retired.
+	codec.Bool(c, 64, &m.Unleased)
 }
 
 // Code implements codec.Value.

@@ -129,6 +129,9 @@ var messages = codec.NewUnion(map[codec.Number]Message{
 	34: &Depose{},
 	35: &Deposed{},
 
+	60: &MemberQuery{},
+	61: &MemberReport{},
+
 	90: &FeedOrders{},
 	91: &FeedUpdates{},
 	// 36 to 39 are retired.

@@ -163,7 +163,7 @@ func compareReplicas(a, b *wire.ReplicaStatus) int {
 		switch {
 		case r.Leads:
 			return 3
-		case r.Blocker.Kind == plan.NodeCheck, r.Blocker.Kind == plan.Lapse:
+		case r.Blocker.Kind == plan.NodeCheck, r.Blocker.Kind == plan.NoLease:
 			return 0
 		case r.Blocker.Kind == plan.NoLeader:
 			return 1

@@ -40,7 +40,7 @@ type peer struct {
 	returnedAt         clock.Instant
 	wasAwayFor         time.Duration
 	boot               uint32
-	unconfirmed        bool
+	unleased           bool
 	diskLost           bool
 	diskMissing        bool
 
@@ -137,8 +137,8 @@ func (n *Node) set(id plan.NodeID, key string, v Value) (known bool) {
 		p.reroutedAt = now
 	case "boot":
 		p.boot = uint32(v.Int())
-	case "unconfirmed", "confirmed":
-		p.unconfirmed = key == "unconfirmed"
+	case "unleased", "leased":
+		p.unleased = key == "unleased"
 	case "disk-lost":
 		p.diskLost = true
 	case "disk-missing":
@@ -178,7 +178,7 @@ func (n *Node) RTT(id plan.NodeID) time.Duration         { return n.peers[id].rt
 func (n *Node) Nonce(id plan.NodeID) uint32              { return n.peers[id].boot }
 func (n *Node) Echo(plan.NodeID) (clock.Instant, uint32) { return 0, 0 }
 func (n *Node) Predates(*wire.Raft) bool                 { return false }
-func (n *Node) Confirmed(id plan.NodeID) bool            { return !n.peers[id].unconfirmed }
+func (n *Node) Leased() bool                             { return !n.peers[n.Self].unleased }
 func (n *Node) DiskLost(id plan.NodeID) bool             { return n.peers[id].diskLost }
 func (n *Node) DiskMissing(id plan.NodeID) bool          { return n.peers[id].diskMissing }
 func (n *Node) Boot() wire.Boot                          { return wire.Boot{Nonce: n.Nonce(n.Self)} }

@@ -13,6 +13,10 @@ import (
 // minReplicas is how many replicas a group has, if there are that many nodes.
 const minReplicas = 3
 
+// Every node's membership lease depends on the system group, so it has more voters than the others: systemVotesPerSite in
+// each site if all have that many nodes, and up to systemVotesAlone in a cluster of one site.
+const systemVotesPerSite, systemVotesAlone = 3, 5
+
 // Condition is what a leader knows of a node, as the holder of a replica of its group.
 type Condition uint8
 
@@ -122,9 +126,12 @@ func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, backlogged m
 	}
 	a.layout.Replicas = plan.NewNodes(a.layout.Replicas...)
 	a.layout.Leader = a.leader()
-	if a.fewVote() && (a.sites.Len() > 2 || a.local()) {
+	switch {
+	case a.system(): // a voter of it is only ever replaced
+		a.layout.Voters = a.allVoters()
+	case a.fewVote() && (a.sites.Len() > 2 || a.local()):
 		a.layout.Voters = a.nearestVoters(world, backlogged)
-	} else {
+	default:
 		a.layout.Voters = a.withoutIdleVote(a.withoutLean(a.allVoters()), backlogged)
 	}
 	a.layout.Readers = a.readers(backlogged)
@@ -134,6 +141,8 @@ func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, backlogged m
 	invariant.Check(a.layout.Valid(), "only replicas have roles, and the leader votes and, unless under quorum, reads")
 	return a.layout
 }
+
+func (a *arrangement) system() bool { return a.group.ID == plan.SystemGroup }
 
 func (a *arrangement) fewVote() bool {
 	return a.choice.Protocol == plan.Owner || a.choice.Protocol == plan.Subset
@@ -148,6 +157,10 @@ func (a *arrangement) local() bool {
 // so that neither alone can acknowledge a write, unless the policy asks only for a number of voters.
 func (a *arrangement) votesPerSite() int {
 	switch sites := a.sites.Len(); {
+	case a.system() && sites == 1:
+		return systemVotesAlone
+	case a.system() && a.shortestRow(a.sites) >= systemVotesPerSite:
+		return systemVotesPerSite
 	case sites == 1:
 		return minReplicas
 	case sites == 2 && a.need.Sites == 1:
@@ -203,7 +216,7 @@ func (a *arrangement) fillSite(site, wanted int) {
 
 	serving := slices.Clone(staying)
 	for i, node := range serving {
-		if len(leaving) == 0 || a.established(node) {
+		if len(leaving) == 0 || a.established(node) || a.system() && a.group.Plan.Voters.Has(node) {
 			continue
 		}
 		if old := leaving[0]; a.group.Condition(old) < Down || a.group.Plan.Voters.Has(old) {

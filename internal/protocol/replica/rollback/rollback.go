@@ -17,9 +17,6 @@
 // had voted already, its report has the term. If not, it now ignores the request, which shows by the heartbeat that it
 // echoes that it may be from before the restart (liveness.Peers.Predates). That takes no clock.
 //
-// If every voter has restarted, the learners' nodes must have accepted this boot as well. A recovery may
-// have carried on from a learner, and the voters that it gave up on must not serve among themselves.
-//
 // Nobody waits for a voter whose disk is known to be lost. One whose disk is only missing may have the last copy of
 // an entry that this replica has forgotten, so it is excused only if they cannot have been a majority together, as with
 // one of five voters. Otherwise the replica waits for as long as it takes, and says for whom. No minority of old disks
@@ -133,7 +130,6 @@ func (c *Check) Record(node *env.Node, from plan.NodeID, m *wire.LogReport) {
 type Known struct {
 	Epoch                  plan.Epoch // of the last committed plan,
 	Voters, Outgoing, Gone plan.Nodes // which has these
-	Replicas               plan.Nodes // of the applied plan
 }
 
 // latest returns what is known, with the voters of a later plan if one has been reported.
@@ -159,7 +155,7 @@ func (c *Check) Weigh(node *env.Node, k Known) (term uint64, rejoined bool) {
 		return 0, false
 	}
 	best, term, enough := c.summarize(node, c.latest(k))
-	if !enough || len(c.unheardLearners(node, k)) > 0 {
+	if !enough {
 		return 0, false
 	}
 	c.best = best
@@ -227,17 +223,6 @@ func diskless(node *env.Node, id plan.NodeID) bool {
 	return node.Peers.DiskLost(id) || node.Peers.DiskMissing(id)
 }
 
-// unheardLearners returns the learners that must still accept this boot, which none must once a voter is trusted.
-func (c *Check) unheardLearners(node *env.Node, k Known) plan.Nodes {
-	voters := c.Voters(k)
-	if slices.ContainsFunc(c.reports, func(r report) bool { return r.Trusted && voters.Has(r.from) }) {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(k.Replicas), func(id plan.NodeID) bool {
-		return voters.Has(id) || node.Peers.Confirmed(id) || diskless(node, id)
-	})
-}
-
 // Advance follows the replica's log, and then its applied state, up to the best log reported.
 func (c *Check) Advance(last, applied group.Position) {
 	if c.stage == catchingUp && last.Compare(c.best) >= 0 {
@@ -252,7 +237,7 @@ func (c *Check) Advance(last, applied group.Position) {
 // else those whose logs it has yet to catch up with.
 func (c *Check) Awaited(node *env.Node, k Known) (nodes plan.Nodes) {
 	if c.stage == asking {
-		return plan.NewNodes(append(c.Unheard(node, k), c.unheardLearners(node, k)...)...)
+		return c.Unheard(node, k)
 	}
 	for _, r := range c.reports {
 		if r.Last == c.best {

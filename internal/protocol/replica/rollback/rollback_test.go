@@ -25,7 +25,6 @@ func (s *script) run(c envtest.Command) {
 	case "plan":
 		s.known = Known{Epoch: 1, Voters: c.Option("voters", "").Nodes(), Outgoing: c.Option("outgoing", "").Nodes()}
 		s.known.Gone = c.Option("gone", "").Nodes()
-		s.known.Replicas = plan.NewNodes(append(check.Voters(s.known), c.Option("learners", "").Nodes()...)...)
 	case "report":
 		check.Record(node, c.Arg(0).Node(), &wire.LogReport{
 			Nonce: uint32(c.Option("boot", "1").Int()), Trusted: c.Has("trusted"), Leads: c.Has("leads"),

@@ -1,0 +1,160 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// MemberLeaseTerm is how long a membership lease lasts, from when it was asked for.
+	MemberLeaseTerm = 30 * time.Second
+	// renewAfter is the age at which it is renewed.
+	renewAfter = 5 * time.Second
+	// pollTakes is longer than a poll of voters that can be reached.
+	pollTakes = time.Second
+)
+
+// A MemberLease is a node's right to take part in data groups and to answer clients. Its invariant is:
+//
+//	MemberLeaseTerm after the system group has committed a fence, every node that holds a lease has that fence.
+//
+// So by then a fenced node holds none, and a node that has booted from an old disk does not deal with the fenced.
+//
+// A lease is a quorum read of the fences, which takes one round trip and no leader. The node polls the system group's
+// voters, and needs Current reports from a majority of the newest plan that it has heard of. No later plan had been
+// committed when it asked, since that would be in one of their logs. Nor had any fence that the reports lack.
+// spec/member.pml checks this.
+type MemberLease struct {
+	peers   *Peers
+	system  wire.System // the newest plan reported, and all the fences
+	answers map[plan.NodeID]answer
+
+	askedAt clock.Instant // when the lease was asked for, by clock.Latest; zero until this boot has had one
+	until   clock.Instant // its end, by clock.Now
+
+	pollingSince, polledAt clock.Instant // zero unless a renewal is due
+	searched               int           // how many members have been asked in turn where the system group is
+}
+
+// An answer is what one node has reported. Its times are those of the queries, by clock.Latest.
+type answer struct {
+	latest, current clock.Instant // of its last report, and its last Current one
+	awaits          plan.Nodes
+}
+
+// Leased implements View.
+func (p *Peers) Leased() bool { return p.clock.Now() < p.Lease.until }
+
+// Certain reports whether the lease holds by both the node's clocks. No client may be answered otherwise. If only the wall
+// clock says that it has ended, then either that has stepped or the machine has been frozen. The node stays Leased for
+// pollTakes, so that a step deposes no leader.
+func (l *MemberLease) Certain() bool { return l.peers.Leased() && l.age(l.askedAt) < MemberLeaseTerm }
+
+// age returns the time since an instant of clock.Latest. Zero stands for never.
+func (l *MemberLease) age(at clock.Instant) time.Duration {
+	if at == 0 {
+		return MemberLeaseTerm
+	}
+	return l.peers.clock.Latest().Sub(at)
+}
+
+// System returns what the node has heard of the system group.
+func (l *MemberLease) System() wire.System { return l.system }
+
+// Learn takes in what the system group has committed. The caller must add its fences to the membership.
+func (l *MemberLease) Learn(s wire.System) {
+	fenced := plan.NewNodes(slices.Concat(l.system.Fenced, s.Fenced)...)
+	if s.Epoch > l.system.Epoch {
+		l.system, l.polledAt = s, 0
+	}
+	if l.system.Fenced = fenced; fenced.Has(l.peers.self) {
+		l.until = 0
+	}
+}
+
+// Hear takes in a report. The caller must add its fences to the membership.
+func (l *MemberLease) Hear(from plan.NodeID, report *wire.MemberReport) {
+	if l.Learn(report.System); report.Query.Nonce != l.peers.Boot().Nonce || l.system.Fenced.Has(l.peers.self) {
+		return
+	}
+	a := l.answers[from]
+	if a.latest, a.awaits = report.Query.Sent, report.Awaits; report.Current {
+		a.current = max(a.current, report.Query.Sent)
+	}
+	l.answers[from] = a
+	askedAt := l.majorityAskedAt(l.system.Voters)
+	if len(l.system.Outgoing) > 0 {
+		askedAt = min(askedAt, l.majorityAskedAt(l.system.Outgoing))
+	}
+	if askedAt > l.askedAt {
+		l.askedAt, l.until = askedAt, max(l.until, l.peers.clock.Now().Add(MemberLeaseTerm-l.age(askedAt)))
+	}
+}
+
+// majorityAskedAt returns the latest instant since which a majority of some voters has sent Current reports, or zero.
+func (l *MemberLease) majorityAskedAt(voters plan.Nodes) clock.Instant {
+	return plan.Reached(plan.MajorityOf(voters), func(id plan.NodeID) (clock.Instant, bool) { return l.answers[id].current, true })
+}
+
+func (l *MemberLease) advance() {
+	if l.age(l.askedAt) >= MemberLeaseTerm {
+		l.until = min(l.until, l.peers.clock.Now().Add(pollTakes))
+	}
+}
+
+// Poll must be called at each tick. It returns a query, and the nodes to send it to, if any.
+func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
+	p, now := l.peers, l.peers.clock.Now()
+	switch {
+	case l.age(l.askedAt) < renewAfter:
+		l.pollingSince, l.polledAt = 0, 0
+		return nil, nil
+	case l.pollingSince == 0:
+		l.pollingSince = now
+	case l.polledAt != 0 && now.Sub(l.polledAt) < Interval:
+		return nil, nil
+	}
+	l.polledAt = now
+	asked, overdue := l.unheard(), now.Sub(l.pollingSince) > pollTakes
+	if overdue {
+		for _, id := range asked {
+			p.Watchlist.seekDetour(id)
+		}
+	}
+	if overdue || len(asked) == 0 { // the voters may have changed, and any node may know the new ones
+		asked = append(asked, p.Linked()...)
+	}
+	if members := p.members.Members; overdue {
+		asked = append(asked, members[l.searched%len(members)].ID)
+		l.searched++
+	}
+	return &wire.MemberQuery{Nonce: p.Boot().Nonce, Sent: p.clock.Latest()}, slices.DeleteFunc(plan.NewNodes(asked...), p.members.Ignores)
+}
+
+// unheard returns the voters that have sent no Current report of late.
+func (l *MemberLease) unheard() plan.Nodes {
+	return slices.DeleteFunc(plan.NewNodes(slices.Concat(l.system.Voters, l.system.Outgoing)...), func(id plan.NodeID) bool {
+		return l.age(l.answers[id].current) < renewAfter
+	})
+}
+
+// Blocker returns what a node without a lease is waiting for: the voters that are silent, or the nodes without which
+// those that answer cannot pass their rollback checks.
+func (l *MemberLease) Blocker() plan.Blocker {
+	var silent, awaited plan.Nodes
+	for _, id := range l.unheard() {
+		if a := l.answers[id]; l.age(a.latest) > pollTakes {
+			silent = append(silent, id)
+		} else {
+			awaited = append(awaited, a.awaits...)
+		}
+	}
+	if len(awaited) > 0 {
+		return plan.Blocker{Kind: plan.DiskCheck, Nodes: plan.NewNodes(awaited...)}
+	}
+	return plan.Blocker{Kind: plan.NoLease, Nodes: silent}
+}

@@ -1,0 +1,100 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+)
+
+// This file stops the lost nodes, before any data group is rebuilt.
+//
+// While the system group works, no membership has a fence until that group has committed it. So a lost node's
+// membership lease ends within its term of when any survivor first had the fence.
+
+const (
+	// quiesce outlasts any read lease that a survivor granted to a lost node, and any attempt at a transaction
+	// that had a lost node's prepare record. The groups that have kept their majority settle meanwhile.
+	quiesce = lease.MaxTerm + knobs.DefaultTimeout
+	// outlast is a lost node's membership lease, by a clock that is as slow as any may be.
+	outlast = liveness.MemberLeaseTerm + liveness.MemberLeaseTerm/16
+)
+
+// systemWorks reports whether the survivors' system group carries on by itself.
+func (s *survey) systemWorks() bool { return s.layOut()[0].working }
+
+// leaveStore precedes every step.
+func (r *run) leaveStore(*survey) error { return nil }
+
+// fence returns nil once every survivor has durably fenced every other node that anything still counts on. If the system
+// group works, it has then committed that too.
+func (r *run) fence(s *survey, systemWorks bool) error {
+	next := r.Membership.Fence(slices.Concat(r.Lost, s.named()))
+	if !systemWorks {
+		r.rebuildsSystem, r.committed = true, nil
+	} else if !slices.Equal(r.committed, next.Fenced) {
+		if err := r.commit(s, next.Fenced); err != nil {
+			return err
+		}
+		r.committed = next.Fenced
+	}
+	r.Membership = next
+	behind := func(report *Report) bool { return !report.Membership.Fences(next.Fenced) }
+	if r.fenced && !slices.ContainsFunc(s.reports, behind) {
+		return nil
+	}
+	err := r.tellAll(Request{Fence: next})
+	r.fenced, r.quiesced, r.since = err == nil, false, 0
+	return cmp.Or(err, errProgress)
+}
+
+// commit has the system group record a fence. Its voters may have restarted, and be waiting for the lost ones to check
+// their disks, so that is waived first.
+func (r *run) commit(s *survey, fenced plan.Nodes) error {
+	if err := r.tellAll(Request{Waive: fenced}); err != nil {
+		return err
+	}
+	i := slices.IndexFunc(s.reports, func(report *Report) bool { return report.Ready && report.Leased })
+	if i < 0 {
+		return errors.New("no survivor has heard from a majority of the system group")
+	}
+	return r.callAll([]*Call{r.call(s.reports[i].Node, Request{Commit: fenced})})
+}
+
+func (r *run) tellAll(request Request) error {
+	var calls []*Call
+	for _, id := range r.Survivors {
+		calls = append(calls, r.call(id, request))
+	}
+	return r.callAll(calls)
+}
+
+// checkReady returns an error unless every survivor has passed its rollback check and, if that is asked, holds a lease.
+// Data groups are judged only then, since none elects a leader or settles a transaction before.
+func (r *run) checkReady(s *survey, leased bool) error {
+	for _, report := range s.reports {
+		switch {
+		case !report.Ready:
+			return fmt.Errorf("%s has not heard from the other survivors", r.name(report.Node))
+		case leased && !report.Leased:
+			return fmt.Errorf("%s has not heard from a majority of the system group", r.name(report.Node))
+		}
+	}
+	return nil
+}
+
+// quietAfter returns how long after a survey, which found every survivor to have the fence, the lost nodes can have no
+// more effect. No wait ends the leases of a system group that was not told.
+func (r *run) quietAfter(s *survey) time.Duration {
+	if r.rebuildsSystem || len(r.Membership.Fenced) == 0 {
+		return quiesce
+	}
+	first := slices.MaxFunc(s.reports, func(a, b *Report) int { return cmp.Compare(a.FencedFor, b.FencedFor) })
+	return max(quiesce, outlast-first.FencedFor)
+}

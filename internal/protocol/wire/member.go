@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// The messages of the membership lease. See liveness.MemberLease.
+type (
+	// A MemberQuery asks what the system group has committed about the membership.
+	MemberQuery struct {
+		Nonce uint32        // the sender's boot
+		Sent  clock.Instant // by its clock.Latest
+	}
+	// A MemberReport answers a MemberQuery. Any node may send one, to say where the system group is.
+	MemberReport struct {
+		Query MemberQuery
+		System
+		// Current says that System is from the sender's own replica, which has passed its rollback check, and has no later
+		// plan or fence in its log. Only such a report counts towards a lease.
+		Current bool
+		Awaits  plan.Nodes // the voters that are down, if its rollback check is waiting for them
+	}
+	// System is a committed plan of the system group, and fences that it has committed, including all before that plan.
+	System struct {
+		Epoch            plan.Epoch
+		Voters, Outgoing plan.Nodes
+		Fenced           plan.Nodes
+	}
+)
+
+// Code implements codec.Value.
+func (m *MemberQuery) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &m.Nonce)
+	codec.Int(c, 2, &m.Sent)
+}
+
+// Code implements codec.Value.
+func (m *MemberReport) Code(c *codec.Coder) {
+	codec.Struct(c, 1, &m.Query)
+	codec.Uint(c, 2, &m.Epoch)
+	codec.Struct(c, 3, &m.Voters)
+	codec.Struct(c, 4, &m.Outgoing)
+	codec.Struct(c, 5, &m.Fenced)
+	codec.Bool(c, 6, &m.Current)
+	codec.Struct(c, 7, &m.Awaits)
+}
