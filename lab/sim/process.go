@@ -311,7 +311,7 @@ func harmless(message wire.Message) bool {
 	switch m := message.(type) {
 	case *wire.Heartbeat:
 		return !m.Ready && m.Lease.Granted == 0 && m.Lease.Current == 0
-	case *wire.RollbackNotice, *wire.Membership:
+	case *wire.RollbackNotice, *wire.Membership, *wire.MemberQuery:
 		return true
 	}
 	return false
