@@ -137,31 +137,6 @@ func (n *nemesis) giveUpRemoved(calmFor time.Duration) {
 	n.after(every, func() { n.giveUpRemoved(calmFor + every) })
 }
 
-// giveUpOld stands in for the `recover --lost` that nodes ask for if they find a disk old only after they have lapsed.
-// An operator runs it once every fault has been over for a while, and only if they wait for nothing but such disks.
-func (n *nemesis) giveUpOld(askedFor time.Duration) {
-	const every, patience = 500 * time.Millisecond, 10 * time.Second
-	var named plan.Nodes
-	for _, m := range n.machines {
-		if m.process != nil && n.over() == nil {
-			for _, b := range m.process.host.Status().Blocked {
-				if b.Kind == plan.Lapse {
-					named = plan.NewNodes(slices.Concat(named, b.Nodes)...)
-				}
-			}
-		}
-	}
-	sound := func(id plan.NodeID) bool { return n.byID[id].disk.id != id || !n.byID[id].disk.setAside }
-	if len(named) == 0 || slices.ContainsFunc(named, sound) {
-		askedFor = 0
-	}
-	for i := 0; askedFor >= patience && i < len(named); i++ {
-		n.note("old disk given up after a lapse", "n%d", named[i])
-		n.rejoin(n.byID[named[i]])
-	}
-	n.after(every, func() { n.giveUpOld(askedFor + every) })
-}
-
 // forgiveUnseen stops counting an old disk as lost once every peer has accepted it, and it has caught up.
 func (c *cluster) forgiveUnseen() {
 	for _, m := range c.machines {

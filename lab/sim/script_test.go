@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,7 +58,32 @@ func startScript(t testing.TB, w *world, sites []int, rtt func(from, to int) tim
 		c.boot(m, m.index == 0)
 	}
 	s.expect(5*time.Second, s.settled)
+	s.systemOn(s.usualSystemVoters()...)
 	return s
+}
+
+// usualSystemVoters returns as many nodes of each site as the controller would give the system group.
+func (s *script) usualSystemVoters() (voters plan.Nodes) {
+	sites, perSite := s.scenario.sites, 1
+	if len(sites) == 1 {
+		perSite = 5
+	} else if slices.Min(sites) >= 3 {
+		perSite = 3
+	}
+	for site := range sites {
+		nodes := s.members.In(s.scenario.siteName(site))
+		voters = append(voters, nodes[:min(perSite, len(nodes))]...)
+	}
+	return voters
+}
+
+// systemOn moves the system group to some voters, of which the first leads.
+func (s *script) systemOn(nodes ...plan.NodeID) {
+	s.t.Helper()
+	voters := plan.NewNodes(nodes...)
+	s.aim(keys.System.Start, plan.Layout{Protocol: plan.Quorum, Leader: nodes[0], Replicas: voters, Voters: voters})
+	s.sleep(time.Millisecond)
+	s.expect(15*time.Second, s.settled)
 }
 
 func (s *script) expect(limit time.Duration, obstacle func() error) {

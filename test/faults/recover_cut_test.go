@@ -87,7 +87,7 @@ func TestAMajorityThatHasLapsedSaysWhomItWaitsFor(t *testing.T) {
 	s := newCoasts(t)
 	s.put(s.node("virginia-1"), "key", "value")
 	must(t, errors.Join(s.lab.Kill("sydney"), s.lab.Pause("ohio")))
-	time.Sleep(liveness.Continuity + time.Second)
+	time.Sleep(liveness.MemberLeaseTerm + time.Second)
 	must(t, s.lab.Resume("ohio"))
 	for _, n := range s.running() {
 		must(t, s.await(n.Name+" names the command", timeout, func() error {
