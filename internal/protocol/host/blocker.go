@@ -18,7 +18,7 @@ type Blocked struct {
 // blocker returns what the replica is waiting for. Of several things, it picks the one to mend first.
 func (rep *localReplica) blocker() plan.Blocker {
 	b, ofNode := rep.replica.Blocker(), rep.host.blocker()
-	if ofNode.Kind == plan.NodeCheck || ofNode.Kind != 0 && b.Kind != plan.NoMajority && b.Kind != plan.Recovery {
+	if explains := b.Kind == plan.NoMajority || b.Kind == plan.Recovery; ofNode.Kind != 0 && !(ofNode.Kind == plan.NoLease && explains) {
 		return ofNode
 	}
 	if b.Kind == 0 && rep.mergeAskedAt != 0 && rep.host.node.Clock.Since(rep.mergeAskedAt) < inspectTimeout {

@@ -56,7 +56,7 @@ const (
 // Diagnose returns a node's health, and the reason for it.
 func (p *Peers) Diagnose(id plan.NodeID) (Health, Reason) {
 	if id == p.self {
-		return assessAlive(p.leaving, p.reach.inMinority && !p.Leased(), p.OwnDisk.slow, p.reach.inMinority, &quarantine{})
+		return assessAlive(p.leaving, p.Lease.ended(), p.OwnDisk.slow, p.reach.inMinority, &quarantine{})
 	}
 	if peer := p.byID[id]; peer != nil {
 		return p.assess(peer)

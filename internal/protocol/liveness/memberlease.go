@@ -1,10 +1,12 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -33,17 +35,19 @@ type MemberLease struct {
 	system  wire.System // the newest plan reported, and all the fences
 	answers map[plan.NodeID]answer
 
-	askedAt clock.Instant // when the lease was asked for, by clock.Latest; zero until this boot has had one
-	until   clock.Instant // its end, by clock.Now
+	askedAt   clock.Instant // when the lease was asked for; zero until this boot has had one
+	askedWall kv.Revision   // the same by the wall clock
+	until     clock.Instant
 
 	pollingSince, polledAt clock.Instant // zero unless a renewal is due
 	searched               int           // how many members have been asked in turn where the system group is
 }
 
-// An answer is what one node has reported. Its times are those of the queries, by clock.Latest.
+// An answer is what one node has reported.
 type answer struct {
-	latest, current clock.Instant // of its last report, and its last Current one
-	awaits          plan.Nodes
+	heardAt clock.Instant
+	current wire.MemberQuery // the newest to which its report was Current
+	awaits  plan.Nodes
 }
 
 // Leased implements View.
@@ -52,15 +56,12 @@ func (p *Peers) Leased() bool { return p.clock.Now() < p.Lease.until }
 // Certain reports whether the lease holds by both the node's clocks. No client may be answered otherwise. If only the wall
 // clock says that it has ended, then either that has stepped or the machine has been frozen. The node stays Leased for
 // pollTakes, so that a step deposes no leader.
-func (l *MemberLease) Certain() bool { return l.peers.Leased() && l.age(l.askedAt) < MemberLeaseTerm }
-
-// age returns the time since an instant of clock.Latest. Zero stands for never.
-func (l *MemberLease) age(at clock.Instant) time.Duration {
-	if at == 0 {
-		return MemberLeaseTerm
-	}
-	return l.peers.clock.Latest().Sub(at)
+func (l *MemberLease) Certain() bool {
+	return l.peers.Leased() && l.peers.clock.Wall()-l.askedWall < clock.Revisions(MemberLeaseTerm)
 }
+
+// ended reports whether this boot has had a lease, and has none now.
+func (l *MemberLease) ended() bool { return l.askedAt != 0 && !l.peers.Leased() }
 
 // System returns what the node has heard of the system group.
 func (l *MemberLease) System() wire.System { return l.system }
@@ -82,26 +83,32 @@ func (l *MemberLease) Hear(from plan.NodeID, report *wire.MemberReport) {
 		return
 	}
 	a := l.answers[from]
-	if a.latest, a.awaits = report.Query.Sent, report.Awaits; report.Current {
-		a.current = max(a.current, report.Query.Sent)
+	if a.heardAt, a.awaits = l.peers.clock.Now(), report.Awaits; report.Current && report.Query.Sent > a.current.Sent {
+		a.current = report.Query
 	}
 	l.answers[from] = a
-	askedAt := l.majorityAskedAt(l.system.Voters)
-	if len(l.system.Outgoing) > 0 {
-		askedAt = min(askedAt, l.majorityAskedAt(l.system.Outgoing))
-	}
-	if askedAt > l.askedAt {
-		l.askedAt, l.until = askedAt, max(l.until, l.peers.clock.Now().Add(MemberLeaseTerm-l.age(askedAt)))
+	if askedAt := reached(l, func(q wire.MemberQuery) clock.Instant { return q.Sent }); askedAt > l.askedAt {
+		l.askedAt, l.until = askedAt, askedAt.Add(MemberLeaseTerm)
+		l.askedWall = reached(l, func(q wire.MemberQuery) kv.Revision { return q.Wall })
 	}
 }
 
-// majorityAskedAt returns the latest instant since which a majority of some voters has sent Current reports, or zero.
-func (l *MemberLease) majorityAskedAt(voters plan.Nodes) clock.Instant {
-	return plan.Reached(plan.MajorityOf(voters), func(id plan.NodeID) (clock.Instant, bool) { return l.answers[id].current, true })
+// reached returns the latest time, by one of the clocks, since which a majority of the voters has sent Current reports,
+// and of the outgoing voters too. It is zero if there is none.
+func reached[T cmp.Ordered](l *MemberLease, sent func(wire.MemberQuery) T) T {
+	since := func(voters plan.Nodes) T {
+		return plan.Reached(plan.MajorityOf(voters), func(id plan.NodeID) (T, bool) {
+			return sent(l.answers[id].current), l.answers[id].current.Sent != 0
+		})
+	}
+	if len(l.system.Outgoing) > 0 {
+		return min(since(l.system.Voters), since(l.system.Outgoing))
+	}
+	return since(l.system.Voters)
 }
 
 func (l *MemberLease) advance() {
-	if l.age(l.askedAt) >= MemberLeaseTerm {
+	if !l.Certain() {
 		l.until = min(l.until, l.peers.clock.Now().Add(pollTakes))
 	}
 }
@@ -110,7 +117,7 @@ func (l *MemberLease) advance() {
 func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 	p, now := l.peers, l.peers.clock.Now()
 	switch {
-	case l.age(l.askedAt) < renewAfter:
+	case l.until.Sub(now) > MemberLeaseTerm-renewAfter:
 		l.pollingSince, l.polledAt = 0, 0
 		return nil, nil
 	case l.pollingSince == 0:
@@ -119,9 +126,9 @@ func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 		return nil, nil
 	}
 	l.polledAt = now
-	asked, overdue := l.unheard(), now.Sub(l.pollingSince) > pollTakes
+	asked, overdue := l.voters(), now.Sub(l.pollingSince) > pollTakes
 	if overdue {
-		for _, id := range asked {
+		for _, id := range l.unheard() {
 			p.Watchlist.seekDetour(id)
 		}
 	}
@@ -132,14 +139,21 @@ func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 		asked = append(asked, members[l.searched%len(members)].ID)
 		l.searched++
 	}
-	return &wire.MemberQuery{Nonce: p.Boot().Nonce, Sent: p.clock.Latest()}, slices.DeleteFunc(plan.NewNodes(asked...), p.members.Ignores)
+	query := &wire.MemberQuery{Nonce: p.Boot().Nonce, Sent: now, Wall: p.clock.Wall()}
+	return query, slices.DeleteFunc(plan.NewNodes(asked...), p.members.Ignores)
+}
+
+func (l *MemberLease) voters() plan.Nodes {
+	return plan.NewNodes(slices.Concat(l.system.Voters, l.system.Outgoing)...)
 }
 
 // unheard returns the voters that have sent no Current report of late.
 func (l *MemberLease) unheard() plan.Nodes {
-	return slices.DeleteFunc(plan.NewNodes(slices.Concat(l.system.Voters, l.system.Outgoing)...), func(id plan.NodeID) bool {
-		return l.age(l.answers[id].current) < renewAfter
-	})
+	return slices.DeleteFunc(l.voters(), func(id plan.NodeID) bool { return l.recent(l.answers[id].current.Sent) })
+}
+
+func (l *MemberLease) recent(at clock.Instant) bool {
+	return at != 0 && l.peers.clock.Since(at) <= pollTakes
 }
 
 // Blocker returns what a node without a lease is waiting for: the voters that are silent, or the nodes without which
@@ -147,7 +161,7 @@ func (l *MemberLease) unheard() plan.Nodes {
 func (l *MemberLease) Blocker() plan.Blocker {
 	var silent, awaited plan.Nodes
 	for _, id := range l.unheard() {
-		if a := l.answers[id]; l.age(a.latest) > pollTakes {
+		if a := l.answers[id]; !l.recent(a.heardAt) {
 			silent = append(silent, id)
 		} else {
 			awaited = append(awaited, a.awaits...)

@@ -40,7 +40,7 @@ func (h *leaseholder) wait(d time.Duration) { h.pass(d, d) }
 
 // report returns what a voter would answer to a query that is sent now.
 func (h *leaseholder) report(s wire.System) *wire.MemberReport {
-	return &wire.MemberReport{Query: wire.MemberQuery{Nonce: 7, Sent: h.clock.Latest()}, System: s, Current: true}
+	return &wire.MemberReport{Query: wire.MemberQuery{Nonce: 7, Sent: h.clock.Now(), Wall: h.clock.Wall()}, System: s, Current: true}
 }
 
 func (h *leaseholder) hear(report *wire.MemberReport, from ...plan.NodeID) {

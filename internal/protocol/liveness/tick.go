@@ -193,7 +193,8 @@ func (p *Peers) updateReach(now moment) {
 	}
 	r, hearsNow := &p.reach, hears(downAfter)
 	r.deaf = !hearsNow && (r.deaf || r.connected && p.timing.punctual())
-	leased := p.Leased() || p.Paused(pollTakes) // after a pause, clients wait for the renewal
+	// After a pause its clients wait for the renewal, as they always do in a cluster of one site.
+	leased := p.Leased() || p.Paused(pollTakes) || len(p.sites) == 1
 	if connected := leased && (hearsNow || hears(cutOffAfter)); connected != r.connected {
 		r.connected, r.inMinority = connected, !connected
 	}
@@ -210,7 +211,7 @@ func (p *Peers) mostSites(match func(*peer) bool) bool {
 	return count > len(p.sites)/2 || len(p.sites) == 0
 }
 
-// Connected reports whether this node has a membership lease, and reaches a majority of the sites.
+// Connected reports whether this node reaches a majority of the sites and, if there are several, has a membership lease.
 func (p *Peers) Connected() bool { return p.reach.connected }
 
 // FitToRead reports whether this node's replicas should hold read leases. They should not if writes would have to wait

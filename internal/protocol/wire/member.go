@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
@@ -11,7 +12,8 @@ type (
 	// A MemberQuery asks what the system group has committed about the membership.
 	MemberQuery struct {
 		Nonce uint32        // the sender's boot
-		Sent  clock.Instant // by its clock.Latest
+		Sent  clock.Instant // by its monotonic clock,
+		Wall  kv.Revision   // and its wall clock
 	}
 	// A MemberReport answers a MemberQuery. Any node may send one, to say where the system group is.
 	MemberReport struct {
@@ -34,6 +36,7 @@ type (
 func (m *MemberQuery) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &m.Nonce)
 	codec.Int(c, 2, &m.Sent)
+	codec.Int(c, 3, &m.Wall)
 }
 
 // Code implements codec.Value.

@@ -14,7 +14,7 @@ import (
 const minReplicas = 3
 
 // Every node's membership lease depends on the system group, so it has more voters than the others: systemVotesPerSite in
-// each site if all have that many nodes, and up to systemVotesAlone in a cluster of one site.
+// each site if all have that many nodes, and likewise systemVotesAlone in a cluster of one site.
 const systemVotesPerSite, systemVotesAlone = 3, 5
 
 // Condition is what a leader knows of a node, as the holder of a replica of its group.
@@ -157,7 +157,7 @@ func (a *arrangement) local() bool {
 // so that neither alone can acknowledge a write, unless the policy asks only for a number of voters.
 func (a *arrangement) votesPerSite() int {
 	switch sites := a.sites.Len(); {
-	case a.system() && sites == 1:
+	case a.system() && sites == 1 && a.shortestRow(a.sites) >= systemVotesAlone:
 		return systemVotesAlone
 	case a.system() && a.shortestRow(a.sites) >= systemVotesPerSite:
 		return systemVotesPerSite
