@@ -118,7 +118,11 @@ func rollBackBehindARemoval(n *nemesis, _ []*machine, _ time.Duration) {
 func (n *nemesis) giveUpRemoved(calmFor time.Duration) {
 	const every, patience = 500 * time.Millisecond, 3 * time.Second
 	members := slices.DeleteFunc(slices.Clone(n.machines), func(m *machine) bool { return m.disk.setAside })
-	if n.over() != nil || n.serve(members) != nil {
+	// If the voter was the system group's, no node serves.
+	waits := func(m *machine) bool {
+		return m.process != nil && m.process.host.Status().Waiting.Kind == plan.DiskCheck
+	}
+	if n.over() != nil || n.serve(slices.DeleteFunc(slices.Clone(members), waits)) != nil {
 		calmFor = 0
 	}
 	var awaited []plan.NodeID

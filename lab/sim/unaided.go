@@ -30,13 +30,7 @@ var restartNobody = []fault{
 }
 
 func (n *nemesis) rejoinUnaided() {
-	n.faults = nil
-	for _, strike := range shuffled(n.world, restartNobody)[:1+n.IntN(4)] {
-		// After 25 s with no majority the others wait for every node, and so need an operator if one has no disk.
-		n.faults = append(n.faults, func(n *nemesis, victims []*machine, lasts time.Duration) {
-			strike(n, victims, min(lasts, 6*time.Second))
-		})
-	}
+	n.faults = shuffled(n.world, restartNobody)[:1+n.IntN(4)]
 	n.await(recoverWithin, n.inPlace)
 	m := pick(n.world, n.machines...)
 	id, copied, old := m.disk.id, m.disk.clone(), n.chance(0.3)
