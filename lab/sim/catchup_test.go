@@ -54,6 +54,7 @@ func TestAReplicaCatchesUpAlthoughItsGroupOutwritesTheLogBudget(t *testing.T) {
 
 func TestARemovedNodesRequestsAreForgotten(t *testing.T) {
 	s := newScript(t, 1, 1, 1, 1)
+	s.systemOn(1, 2, 3)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
 	s.expect(5*time.Second, s.settled)

@@ -170,6 +170,7 @@ func TestADisasterReplaysExactly(t *testing.T) {
 // Both groups start again at one revision, which is further ahead than the ceiling on the survivor's disk.
 func TestARestartJustAfterARecoveryRepeatsNoStamp(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
+	s.systemOn(1)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
 	s.expect(5*time.Second, s.settled)

@@ -26,6 +26,7 @@ func repeatFault(t *testing.T, voters int, fault func(*script) time.Duration) (d
 			s := startScript(t, w, slices.Repeat([]int{1}, voters), func(from, to int) time.Duration {
 				return fiveRegions[region[from]][region[to]] * time.Millisecond
 			})
+			s.systemOn(1) // so that the one election is all that happens
 			s.quorum([]plan.NodeID{1, 2, 3, 4, 5}[:voters]...)
 			s.sleep(21 * time.Second) // until heartbeats count as punctual
 			s.slowest(time.Second, 3)

@@ -414,6 +414,7 @@ func TestAVoterStaysInTheForegroundUntilAnotherHasCaughtUp(t *testing.T) {
 
 func TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown(t *testing.T) {
 	h := newHub(t, 1, 1, 1, 1)
+	h.systemOn(1)
 	h.flood(0.05 * hubRate)
 	h.crash(h.byID[4])
 	h.sleep(time.Second)

@@ -54,6 +54,7 @@ func TestAnOldDiskReusesNoRequestID(t *testing.T) {
 // split, and skips it by snapshot. Node 2, which lacks the write, then asks for its vote.
 func TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite(t *testing.T) {
 	s := newScript(t, 3)
+	s.systemOn(1)
 	s.ownedBy(1, 2, 3)
 	s.sleep(time.Second)
 	old := s.byID[3].disk.clone()
@@ -138,7 +139,7 @@ func TestAVoterThatSkippedASplitVotesOnceAnEmptyDiskIsGivenUp(t *testing.T) {
 	})
 	s.bootAll(3)
 	s.expect(5*time.Second, func() error {
-		if replicas := s.byID[3].process.host.Replicas(); len(replicas) != 1 || replicas[0].State().Span.End != keyName(2) {
+		if replicas := s.dataReplicas(3); len(replicas) != 1 || replicas[0].State().Span.End != keyName(2) {
 			return errors.New("node 3 does not have the left half alone")
 		}
 		return nil

@@ -17,6 +17,7 @@ func TestAnOldDiskCatchesUpUnderTheLeaderThatItAcknowledged(t *testing.T) {
 	s.crash(three)
 	three.disk, old.unseen = old, true
 	mend := s.sever(1)
+	s.sleep(100 * time.Millisecond) // or node 2 could still get a packet from before the crash
 	s.boot(two, false)
 	s.boot(three, false)
 	s.sleep(6 * time.Second)

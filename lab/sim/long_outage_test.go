@@ -70,6 +70,7 @@ func TestLongOutagesNeedNoOperator(t *testing.T) {
 			pauseFor(s, longOutage, s.byID[1])
 		}},
 		"two sites are not back from a power cut": {[]int{1, 1, 1, 1, 1}, func(s *script) {
+			s.systemOn(1, 2, 3) // a voter of it that stays away needs a waiver
 			for _, m := range s.machines {
 				s.crash(m)
 			}

@@ -18,9 +18,9 @@ import (
 func TestARevisionThatARecoveryHasLostIsNotAnsweredOtherwise(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, 1, 1, 1)
-	s.retainAll()
 	s.quorum(1, 2, 3)
 	s.put(1, 0, bound)
+	s.retainAll()
 	kept := s.lastOperation().result.Revision
 	s.sleep(time.Second)
 	mend := s.sever(3)
@@ -28,7 +28,7 @@ func TestARevisionThatARecoveryHasLostIsNotAnsweredOtherwise(t *testing.T) {
 	lost := s.lastOperation().result.Revision
 	s.destroy(1, 2)
 	mend()
-	resumed := s.runRecovery(nil).Spans[0].Resumed
+	resumed := s.runRecovery(nil).Spans[1].Resumed // the first is the system group's
 	s.sleep(5 * time.Second)
 
 	read := func(at kv.Revision) kv.Op { return kv.Op{Span: keys.Point(keyName(0)), Query: &kv.Query{Revision: at}} }

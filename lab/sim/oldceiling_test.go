@@ -118,6 +118,7 @@ func TestAnEmptyDiskExcusesNoCeilingThatAnOldOneHasForgotten(t *testing.T) {
 // then comes up without its volume. It may be the only one that remembers the last ceiling of its earlier boot.
 func TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling(t *testing.T) {
 	s := newScript(t, 4)
+	s.systemOn(2)
 	s.ownedBy(1, 2, 3)
 	s.put(1, 0, bound)
 	for _, m := range s.machines {
@@ -147,6 +148,7 @@ func TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling(t *testing.T) {
 // node is down.
 func silentOnceElected(t *testing.T, voters ...plan.NodeID) (_ *script, silent plan.NodeID) {
 	s, silent := newScript(t, len(voters)+1), voters[len(voters)-1]
+	s.systemOn(1)
 	s.ownedBy(voters...)
 	s.put(1, 0, bound)
 	for _, m := range s.machines {

@@ -19,6 +19,7 @@ import (
 // TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite, but node 3 restarts once more after it has skipped the split.
 func TestAnOldDiskThatSkipsASplitAndRestartsElectsNobodyWhoLacksAWrite(t *testing.T) {
 	s := newScript(t, 3)
+	s.systemOn(1)
 	s.ownedBy(1, 2, 3)
 	s.sleep(time.Second)
 	old := s.byID[3].disk.clone()
@@ -341,6 +342,7 @@ func TestAStaleDirectoryLetsNoOldDiskElectOneWhoLacksAWrite(t *testing.T) {
 func TestASnapshotFromBeforeItsPromotionLetsNoOldDiskElectOneWhoLacksAWrite(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, 5)
+	s.systemOn(1)
 	old := s.byID[3].disk.clone()
 	s.ownedBy(1, 2, 4)
 	s.tryGet(5)

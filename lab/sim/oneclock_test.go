@@ -191,6 +191,7 @@ func TestAReadThatOutlastsALongCutIsOfThePresent(t *testing.T) {
 // It gives up its target after a while, but has nobody to wait for.
 func TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown(t *testing.T) {
 	s := newScript(t, 2)
+	s.systemOn(1)
 	s.move(0, 1)
 	s.crash(s.byID[2])
 	s.sleep(3 * time.Second)

@@ -195,7 +195,7 @@ func TestAnEmptyDiskIsExcusedOnlyIfAnOldOneCouldDoNoHarm(t *testing.T) {
 			}
 			s.giveUp(all[:c.empty]...)
 		}
-		s.put(3, 0, bound)
+		s.putOnceServing(3, 0, bound)
 	}
 }
 
@@ -270,22 +270,18 @@ func ownedWithLearners(t *testing.T) (s *script, mend func()) {
 	return s, s.sever(4, 5)
 }
 
-func TestVotersThatHaveAllRestartedWaitForTheirLearners(t *testing.T) {
+func TestVotersThatHaveAllRestartedDoNotWaitForTheirLearners(t *testing.T) {
 	s, mend := ownedWithLearners(t)
+	mend()
+	s.systemOn(1, 2, 3)
+	s.sever(4, 5)
 	for _, m := range s.machines[:3] {
 		s.crash(m)
 	}
 	s.bootAll(1, 2, 3)
 	s.sleep(5 * time.Second)
-	if o := s.tryGet(1); o.err == nil {
-		t.Errorf("answered although the group may have been recovered without these voters: %v", o)
-	}
-	want := plan.Blocker{Kind: plan.DiskCheck, Nodes: plan.Nodes{4, 5}}
-	if blocked := s.byID[1].process.host.Status().Blocked; len(blocked) != 1 || !blocked[0].Equal(want) {
-		t.Errorf("node 1 says that it waits for %v", blocked)
-	}
-	mend()
 	s.put(1, 0, bound)
+	s.checkAnswers()
 }
 
 func TestVotersThatWakeTogetherLeaveTimeToBeRefused(t *testing.T) {
@@ -359,7 +355,7 @@ func TestAGroupServesUnaidedWhenOneVoterIsWipedAndAnotherRestarts(t *testing.T) 
 	if !unaided {
 		s.giveUp(1)
 	}
-	s.put(3, 0, bound)
+	s.putOnceServing(3, 0, bound)
 	if !unaided {
 		t.Error("the group waited for an operator to give up the empty disk")
 	}

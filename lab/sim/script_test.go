@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -65,7 +66,7 @@ func startScript(t testing.TB, w *world, sites []int, rtt func(from, to int) tim
 // usualSystemVoters returns as many nodes of each site as the controller would give the system group.
 func (s *script) usualSystemVoters() (voters plan.Nodes) {
 	sites, perSite := s.scenario.sites, 1
-	if len(sites) == 1 {
+	if len(sites) == 1 && sites[0] >= 5 {
 		perSite = 5
 	} else if slices.Min(sites) >= 3 {
 		perSite = 3
@@ -84,6 +85,19 @@ func (s *script) systemOn(nodes ...plan.NodeID) {
 	s.aim(keys.System.Start, plan.Layout{Protocol: plan.Quorum, Leader: nodes[0], Replicas: voters, Voters: voters})
 	s.sleep(time.Millisecond)
 	s.expect(15*time.Second, s.settled)
+}
+
+// dataReplicas returns a node's replicas of users' keys.
+func (s *script) dataReplicas(id plan.NodeID) []*replica.Replica {
+	return slices.DeleteFunc(s.byID[id].process.host.Replicas(), func(r *replica.Replica) bool { return r.State().ID == plan.SystemGroup })
+}
+
+// putOnceServing is put through a node that may be refusing clients for now. The limit includes the wait for that to end.
+func (s *script) putOnceServing(through plan.NodeID, key int, limit time.Duration) {
+	s.t.Helper()
+	end := s.now + limit
+	s.expect(limit, func() error { return s.serve([]*machine{s.byID[through]}) })
+	s.put(through, key, end-s.now)
 }
 
 func (s *script) expect(limit time.Duration, obstacle func() error) {
@@ -173,7 +187,7 @@ func (s *script) skipSplitAndLoseLeader(comeBack func()) {
 	mend := s.network.censor(rightHalf)
 	comeBack()
 	s.expect(5*time.Second, func() error {
-		replicas := s.byID[3].process.host.Replicas()
+		replicas := s.dataReplicas(3)
 		if len(replicas) != 1 || replicas[0].State().Span.End != keyName(2) {
 			return errors.New("node 3 does not have the left half alone")
 		}

@@ -106,6 +106,7 @@ func failOverInAChangeOfVoters(t *testing.T, seed uint64, sync time.Duration) {
 		}
 		return 20 * time.Millisecond
 	})
+	s.systemOn(1)
 	layout := plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: plan.Nodes{1, 2, 3, 4}, Voters: plan.Nodes{1, 2, 3}}
 	s.aim(keyName(0), layout)
 	s.sleep(3 * time.Second)
