@@ -13,7 +13,7 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -buildvcs=false -o /out/shapeshift ./cmd/shapeshift && mkdir /out/data
+RUN CGO_ENABLED=0 go build -trimpath -o /out/shapeshift ./cmd/shapeshift && mkdir /out/data
 
 FROM scratch
 COPY --from=build /out/shapeshift /shapeshift

@@ -2,7 +2,9 @@ package node
 
 import (
 	"fmt"
+	"regexp"
 	"runtime/debug"
+	"strings"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
@@ -13,9 +15,24 @@ func Version() string {
 		release(), version.Latest, version.Latest.DiskFormat(), version.From(version.Oldest))
 }
 
+// sourceRelease is the release that this source is, or is to become.
+const sourceRelease = "v0.2.0"
+
+// release is sourceRelease, with the commit if the toolchain knows it.
 func release() string {
-	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-		return build.Main.Version
+	build, ok := debug.ReadBuildInfo()
+	if !ok {
+		return sourceRelease
 	}
-	return "(devel)"
+	return releaseOf(build.Main.Version)
 }
+
+// releaseOf takes the commit from the pseudo-version that Go gives a module at an untagged one.
+func releaseOf(moduleVersion string) string {
+	if commit := pseudoVersion.FindStringSubmatch(moduleVersion); commit != nil {
+		return sourceRelease + "+" + commit[1] + strings.Replace(commit[2], "+", ".", 1)
+	}
+	return sourceRelease
+}
+
+var pseudoVersion = regexp.MustCompile(`\d{14}-([0-9a-f]{12})(\+dirty)?$`)
