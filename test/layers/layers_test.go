@@ -210,3 +210,14 @@ func impurity(node ast.Node) string {
 	}
 	return ""
 }
+
+// The transport imports wire, and so would be rebuilt, and need testing again, with whatever that depends on.
+func TestWireNeedsNeitherTheControllerNorTheStorage(t *testing.T) {
+	all := packages(t)
+	wire := all[slices.IndexFunc(all, func(p goPackage) bool { return p.path() == "internal/protocol/wire" })]
+	for _, dep := range wire.Deps {
+		if under(strings.TrimPrefix(dep, module), "internal/storage", "internal/protocol/control", "internal/protocol/rebalance") {
+			t.Errorf("wire depends on %s", dep)
+		}
+	}
+}
