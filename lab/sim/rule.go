@@ -135,7 +135,7 @@ func (c *cluster) lacks(id plan.NodeID, state *group.State) bool {
 func (c *cluster) checkRemoval(id plan.NodeID, groups []wire.GroupStatus) {
 	for _, g := range groups {
 		for _, voters := range []plan.Nodes{g.Plan.Voters, g.Plan.Outgoing} {
-			if voters.Has(id) && strengthOf(voters.Without(id), c.members).voters < voters.Majority() {
+			if voters.Has(id) && strengthOf(voters.Without(id), c.members).voters < len(voters)/2+1 {
 				c.fail(Fragile, "node %d is removed, and group %d has no majority of %v left", id, g.Descriptor.Group, voters)
 			}
 		}

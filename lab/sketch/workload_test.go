@@ -26,7 +26,7 @@ func (s *sketch) latency(g *sketchGroup, from plan.NodeID, write bool) time.Dura
 			trips = append(trips, (s.rtt(sender, voter)+s.rtt(voter, from))/2)
 		}
 		slices.Sort(trips)
-		return trips[g.plan.Voters.Majority()-1]
+		return trips[plan.MajorityOf(g.plan.Voters).Size()-1]
 	}
 	stable, nearest := majority(g.leader), time.Hour
 	for _, reader := range g.plan.Readers {

@@ -79,12 +79,6 @@ func (n Nodes) Without(id NodeID) Nodes {
 	return slices.DeleteFunc(slices.Clone(n), func(other NodeID) bool { return other == id })
 }
 
-// Majority is the size of a quorum: any two subsets of that size have a node in common.
-func (n Nodes) Majority() int { return len(n)/2 + 1 }
-
-// Half is the size of the smallest subset that is sure to have a node in common with every majority.
-func (n Nodes) Half() int { return (len(n) + 1) / 2 }
-
 // Code implements codec.Value.
 func (n *Nodes) Code(c *codec.Coder) { codec.Uints(c, 1, n) }
 

@@ -135,11 +135,7 @@ func (d *decision) blocks(p *piece) bool {
 		}
 	}
 	best := d.groups[p.id].replicas[0]
-	short := func(voters plan.Nodes) bool {
-		left := slices.DeleteFunc(slices.Clone(free), func(id plan.NodeID) bool { return !voters.Has(id) })
-		return len(voters) > 0 && len(left) < voters.Majority()
-	}
-	return short(best.Plans[best.InForce].Voters) || short(best.Plans[best.InForce].Outgoing)
+	return !best.Plans[best.InForce].Quorate(free.Has)
 }
 
 // A forcing is a Force, and the node that is to carry it out.

@@ -148,7 +148,7 @@ func (g *remains) sealedOn() (count int) {
 func (s *survey) keepsMajority(g *remains) bool {
 	majorityOf := func(voters plan.Nodes) bool {
 		left := slices.DeleteFunc(s.among(voters), g.dropped.Has)
-		return len(voters) == 0 || len(left) >= voters.Majority()
+		return len(voters) == 0 || plan.MajorityOf(voters).Met(left.Has)
 	}
 	best := g.replicas[0]
 	return !slices.ContainsFunc(best.Plans[best.InForce:], func(p plan.Plan) bool {
@@ -160,7 +160,7 @@ func (s *survey) keepsMajority(g *remains) bool {
 // replicas, so a group can be stopped for good although most of its voters survive.
 func (s *survey) canEvict(g *remains) bool {
 	return !slices.ContainsFunc(g.replicas[0].Plans, func(p plan.Plan) bool {
-		return len(s.among(p.ReaderNodes())) < len(p.Readers) && len(s.among(p.Replicas)) < p.Replicas.Half()
+		return len(s.among(p.ReaderNodes())) < len(p.Readers) && !p.EvictionQuorum().Met(s.among(p.Replicas).Has)
 	})
 }
 

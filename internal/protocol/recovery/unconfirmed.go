@@ -27,7 +27,7 @@ func (s *survey) drops(r *Replica) bool {
 	}
 	g := s.groups[r.Group]
 	outvotes := func(voters plan.Nodes) bool {
-		return len(voters) == 0 || len(voters)-len(slices.DeleteFunc(s.among(voters), g.dropped.Has)) >= voters.Majority()
+		return len(voters) == 0 || len(voters)-len(slices.DeleteFunc(s.among(voters), g.dropped.Has)) >= plan.MajorityOf(voters).Size()
 	}
 	begun := r.Exhausted != nil && len(r.Exhausted.Dropped)+r.Exhausted.Omitted > 0
 	return begun || r != g.replicas[0] ||

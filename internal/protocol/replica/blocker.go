@@ -63,13 +63,11 @@ func (r *Replica) lacksCheckedMajority(voters plan.Nodes) bool {
 	if len(r.askers) == 0 {
 		return false
 	}
-	counted := 0
-	for _, id := range voters {
-		if at, asked := r.askers[id]; !r.down(id) && (!asked || r.node.Clock.Since(at) >= askingLasts) {
-			counted++
-		}
+	counts := func(id plan.NodeID) bool {
+		at, asked := r.askers[id]
+		return !r.down(id) && (!asked || r.node.Clock.Since(at) >= askingLasts)
 	}
-	return len(voters) > 0 && counted < voters.Majority() && len(r.silentWitnesses(voters)) > 0
+	return len(voters) > 0 && !plan.MajorityOf(voters).Met(counts) && len(r.silentWitnesses(voters)) > 0
 }
 
 // silentWitnesses returns the voters that are down, and that no rollback check does without.
@@ -80,13 +78,7 @@ func (r *Replica) silentWitnesses(voters plan.Nodes) plan.Nodes {
 }
 
 func (h *history) lacksMajority(voters plan.Nodes) bool {
-	reachable := 0
-	for _, id := range voters {
-		if !h.down(id) {
-			reachable++
-		}
-	}
-	return len(voters) > 0 && reachable < voters.Majority()
+	return len(voters) > 0 && !plan.MajorityOf(voters).Met(func(id plan.NodeID) bool { return !h.down(id) })
 }
 
 func (h *history) downAmong(nodes plan.Nodes) plan.Nodes {

@@ -165,7 +165,7 @@ func (n *node) Session(id plan.NodeID) plan.Session { return n.cluster.nodes[id-
 
 func (n *node) Holds(session plan.Session, replicas plan.Nodes) bool {
 	refuses := func(id plan.NodeID) bool { return n.grantors != nil && !n.grantors.Has(id) }
-	return session > n.ended && len(slices.DeleteFunc(slices.Clone(replicas), refuses)) >= replicas.Majority()
+	return session > n.ended && len(slices.DeleteFunc(slices.Clone(replicas), refuses)) >= plan.MajorityOf(replicas).Size()
 }
 
 func (n *node) Ended(id plan.NodeID, session plan.Session, _ plan.Nodes) bool {
@@ -188,7 +188,7 @@ func (n *node) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
 		return 0
 	}
 	slices.Sort(held)
-	return held[len(held)-voters.Majority()]
+	return held[len(held)-plan.MajorityOf(voters).Size()]
 }
 
 func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.NodeID) bool) (kv.Revision, bool) {

@@ -100,7 +100,7 @@ func (p *predecessor) excuses(voters, gone plan.Nodes) func(plan.NodeID) bool {
 		silent := slices.DeleteFunc(slices.Clone(voters), func(other plan.NodeID) bool {
 			return gone.Has(other) || !peers.DiskLost(other) && !peers.DiskMissing(other)
 		})
-		return gone.Has(id) || peers.DiskLost(id) || silent.Has(id) && len(silent)+1 < voters.Majority()
+		return gone.Has(id) || peers.DiskLost(id) || silent.Has(id) && len(silent)+1 < plan.MajorityOf(voters).Size()
 	}
 }
 

@@ -192,11 +192,5 @@ func (l *Leader) redirect(f *Follower) {
 
 // majority reports whether this leader and the followers that count are a majority of some voters.
 func (l *Leader) majority(voters plan.Nodes, counts func(*Follower) bool) bool {
-	n := 0
-	for _, id := range voters {
-		if id == l.Self || counts(l.Follower(id)) {
-			n++
-		}
-	}
-	return n >= voters.Majority()
+	return plan.MajorityOf(voters).Met(func(id plan.NodeID) bool { return id == l.Self || counts(l.Follower(id)) })
 }

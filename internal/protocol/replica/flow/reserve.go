@@ -68,7 +68,7 @@ func (f *Follower) inReserve() bool {
 			ahead++
 		}
 	}
-	return ahead-max(l.Need(l.State.Span).Voters/2, 1) < p.Voters.Majority()
+	return ahead-max(l.Need(l.State.Span).Voters/2, 1) < p.VoteQuorum().Size()
 }
 
 // replaceable reports whether the goal has enough voters without this one, and those that are new have caught up.

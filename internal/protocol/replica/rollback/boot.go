@@ -75,10 +75,7 @@ func Quorate(groups []plan.Nodes, peers plan.Nodes, confirmed func(plan.NodeID) 
 	if len(groups) == 0 {
 		return slices.ContainsFunc(peers, confirmed)
 	}
-	return slices.ContainsFunc(groups, func(replicas plan.Nodes) bool {
-		unconfirmed := slices.DeleteFunc(slices.Clone(replicas), confirmed)
-		return len(replicas)-len(unconfirmed) >= replicas.Majority()
-	})
+	return slices.ContainsFunc(groups, func(replicas plan.Nodes) bool { return plan.MajorityOf(replicas).Met(confirmed) })
 }
 
 // Incarnation returns the number that a boot puts in the IDs of its requests, given its first session and the cluster's

@@ -188,9 +188,7 @@ func (c *Check) summarize(node *env.Node, k Known) (best group.Position, term ui
 			trusted = trusted.With(r.from)
 		}
 	}
-	meetsEveryMajority := func(set plan.Nodes) bool {
-		return len(slices.DeleteFunc(slices.Clone(trusted), func(id plan.NodeID) bool { return !set.Has(id) })) >= set.Half()
-	}
+	meetsEveryMajority := func(set plan.Nodes) bool { return plan.MajorityOf(set).Blocking().Met(trusted.Has) }
 	vouched := ledTerm == term && term > 0 && meetsEveryMajority(k.Voters) && meetsEveryMajority(k.Outgoing)
 	return best, term, len(voters) > 0 && (vouched || len(c.Unheard(node, k)) == 0)
 }
@@ -211,7 +209,7 @@ func (c *Check) excused(node *env.Node, k Known) plan.Nodes {
 		doubtful := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
 			return k.Gone.Has(id) || id != node.Self && !diskless(node, id)
 		})
-		return len(doubtful) < voters.Majority()
+		return len(doubtful) < plan.MajorityOf(voters).Size()
 	}
 	spare := witnessed(k.Voters) && witnessed(k.Outgoing)
 	return slices.DeleteFunc(c.Voters(k), func(id plan.NodeID) bool {
