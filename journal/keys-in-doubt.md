@@ -69,6 +69,14 @@ resolve is in a majority of sites would narrow it, at no cost in latency; it was
 **Code.** The scan for suspects is gone, and so are the notices of rolled-back revisions that each replica was given outside its log. The files of
 `recover` went from 3,412 lines to 3,189. Ties and held keys add 357 lines, and the command `doubt` 291, so the whole has grown.
 
+## How we know
+
+`TestDisasters` passed 1,500 seeds, in which 352 keys were in doubt, and 118 torn transactions were held by a tie alone. Its seeds catch five of the
+seven planted bugs about doubt; the two about ties take some 200 seeds. Scripts catch the other two. Seeds did not catch `recover-frees-locks`.
+
+On real processes, the operators' audit tore 582 transactions in `recover-torn` and 327 in `recover-empty`, and every key that lacked its part was in doubt.
+`faults.TestRecoverServesNoTransactionInPart` fails on the code before, which serves the key.
+
 ## What went wrong
 
 - The model was written after the first code, and found a bug that 200 seeds had not. A second run looked for locks. If the first had been interrupted after

@@ -15,6 +15,7 @@ var scripts = map[string]string{
 	"campaign-before-sync":   "TestNobodyWinsATermThatItCouldForget",
 	"vote-below-floor":       "TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged",
 	"forget-refusals":        "TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd",
+	"recover-frees-locks":    "TestATransactionThatWasReadAndWhoseOutcomeIsLostIsHeld",
 	"recover-unties-halves":  "TestASplitLeavesNoTransactionWithinAGroupInPart",
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
 }
@@ -432,7 +433,7 @@ var bugs = []bug{
 		"append(lost, missing...), s.lacks[p]",
 	},
 	{
-		"recover-frees-doubted-locks", "protocol/group/request.go",
+		"recover-frees-locks", "protocol/group/request.go",
 		"s.Hold(record.writes, Withheld{record.Revision, txn})",
 		"",
 	},
