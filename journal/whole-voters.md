@@ -38,7 +38,7 @@ The leader avoids proposing what would be refused, but safety does not rest on t
 **Whole is a fact in the state.** The first design compared a replica's threshold with its leader's. But a delegate, a merge and a receiver all need the answer where no leader is at hand.
 So the collector records how far it has found history expired, by its monotonic clock and the pins, and that travels with snapshots. No wall clock counts, and the heartbeat lost four fields.
 
-**A gap is normally left to expire.** The learner reads locally meanwhile, and the controller gives it no vote that the policy can do without. If it must vote or lead, or a merge needs it,
+**A gap is normally left to expire.** The learner reads locally meanwhile, and the controller gives it no vote or lead that the policy can do without. If it must vote or lead, or a merge needs it,
 the leader drops it as a reader, stops feeding it, and sends a full snapshot. We weighed two other ways. Feeding it meanwhile makes each snapshot older than its state, so installing that needs log
 which a checkpoint may have retired. Adding the old versions under a live replica is backfill again.
 
@@ -59,6 +59,8 @@ which a checkpoint may have retired. Adding the old versions under a live replic
 - Replacing a voter, or pinning the leader to a site with a gap, waits for a full snapshot, and that site is served remotely meanwhile.
 - A leader keeps at most 128 MiB of log outside its budget for the sake of a snapshot's history. A voter whose full snapshot is outrun by more stays behind until the flood ends. That was not measured.
   A group is split once its history passes four times the largest size, but one key cannot be.
+- In the operators' `outrun-*`, on real processes and a busy machine, two sites that share 2 MiB/s lack 42 MiB each. The drain that needs their votes took 60 to 87 s, and no request failed in it.
+  With backfill such drains had taken 35 to 60 s.
 - Without a fault or a thin link nothing changes: no message, sync or wait is added.
 
 ## Stores from disk format 5
@@ -67,10 +69,19 @@ Their voters may have gaps, and islands of older history below those. Islands st
 while a majority can commit without them. While most voters have gaps, the group drops no replica, does not split, and sends no lean snapshot. If no replica is whole, the gaps must expire,
 and a voter that needs a snapshot waits until then. One case is not covered: the only copy of a right half is on a node that has missed the split, and the left half sends it a snapshot.
 
+On real processes, 376ec710 was built with backfill off and every link thin, and left two voters of three with gaps and islands. After the upgrade all 60 revisions were read through both,
+and again with the third node stopped. Each had been rebuilt within 6 s.
+
+## Checks
+
+The seeds judge each voter's history by what clients were given (`lab/sim/whole.go`). Three hundred of them make some 200 gaps. Of seven planted bugs they catch five by seed 105. The other two take out
+rules 2 and 3, which matter only when the leader is misinformed: 600 seeds miss them, and a script catches each.
+
 ## Wrong guesses
 
 - A learner with a gap was kept from leading by calling it quarantined, which also kept it from reading. Two seeds of 300 never reached their goals.
 - In an idle group nothing told the leader that a gap had expired. It now asks once a second while a change waits for that.
 - The first check in the seeds failed a voter that had collected a revision 5 ms early, by another node's clock. It now allows a second. The check of clients' reads is as it was.
+- On real processes a second snapshot began just as the first was installed, and took a thin link for 24 s. A receiver now ends a transfer that its replica has got past.
 - A voter with little room refused its snapshot, which had grown by its history. The replica that it replaces now counts as room.
 - The thin hub's phase after the surge swings by 10 ms with any change of timing. Before this change three seeds of six missed its limit of 22.2 ms. One build of this change missed it on seed 1, with 23.0.

@@ -82,6 +82,26 @@ func TestALearnerVotesOnlyOnceItsGapHasClosed(t *testing.T) {
 	}
 }
 
+// No chunk gets through before the gap expires.
+func TestASnapshotEndsWhenItsReceiverHasGotPastIt(t *testing.T) {
+	t.Parallel()
+	s, _ := withLeanLearner(t)
+	var last time.Duration
+	s.network.censor(func(_ *machine, m wire.Message) bool {
+		if is[*wire.Chunk](m) {
+			last = s.now
+		}
+		return is[*wire.Chunk](m)
+	})
+	s.aimAtQuorum(1, 2, 3)
+	s.unpinAll()
+	s.expect(2*retention, s.inPlace)
+	promoted := s.now
+	if s.sleep(3 * bound); last == 0 || last > promoted+bound {
+		t.Errorf("node 3 has voted since %v, and the last chunk came at %v", promoted, last)
+	}
+}
+
 func TestACompactionClosesAGap(t *testing.T) {
 	t.Parallel()
 	s, first := withLeanLearner(t)

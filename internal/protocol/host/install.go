@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
@@ -100,6 +101,16 @@ func (in *installer) wants(s *snapshot.Incoming) bool {
 	}
 	h.remedy(refusal)
 	return false
+}
+
+// tick moves transfers along, and ends those whose replicas have got past them some other way. With its history, the rest
+// of such a snapshot could fill a thin link for minutes.
+func (in *installer) tick() {
+	in.receiver.Cancel(func(s *group.State) bool {
+		rep := in.host.replicas.Get(s.ID)
+		return rep != nil && rep.inService() && rep.state().Applied.Compare(s.Applied) > 0
+	})
+	in.receiver.Tick()
 }
 
 // advance opens the replicas of the snapshots that the store has taken, and gives it those that have arrived.

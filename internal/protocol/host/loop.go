@@ -217,7 +217,7 @@ func (h *Host) tick() {
 	h.replicas.tick()
 	h.feeds.tick()
 	h.supplier.Tick()
-	h.installer.receiver.Tick()
+	h.installer.tick()
 	h.maintainer.tick()
 	h.tickChecker()
 	h.controller.Tick()

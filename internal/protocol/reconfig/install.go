@@ -65,8 +65,8 @@ func (s *Set[R]) MayInstall(snapshot *group.State) *Refusal {
 // mayOverwrite judges a snapshot against the node's own replica of the same group.
 func (s *Set[R]) mayOverwrite(own R, snapshot *group.State) *Refusal {
 	state, log, applied := own.State(), own.Log(), snapshot.Applied
-	// The log keeps whatever follows such a snapshot, so the replica forgets no entry that it has acknowledged.
-	closesGap := snapshot.Whole() && !state.Whole() && applied.Index >= state.Applied.Index
+	// One from before the end of the log would not do: the replica would have applied the rest by the time it arrived.
+	closesGap := snapshot.Whole() && !state.Whole() && applied.Index >= log.Last().Index
 	switch {
 	case state.Diverged:
 		if !snapshot.Whole() && log.At(applied.Index) == applied && log.Last() != applied {

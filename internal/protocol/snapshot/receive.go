@@ -287,6 +287,13 @@ func (r *Receiver) End(t *Incoming) {
 	r.report(t, true)
 }
 
+// Cancel has the next Tick end the transfers of the states that are of no more use.
+func (r *Receiver) Cancel(useless func(*group.State) bool) {
+	for _, t := range r.transfers {
+		t.cancelled = t.cancelled || useless(t.State)
+	}
+}
+
 // Tick moves transfers along, and drops those whose senders have fallen silent.
 func (r *Receiver) Tick() {
 	for _, t := range slices.Clone(r.transfers) {

@@ -64,7 +64,9 @@ func (m *Map) Bounds(g *Group, backlogged model.Sites) model.Bounds {
 			b.Available |= site
 		}
 	}
-	b.Leaders = b.Available
+	// A leader votes, so a site with only lean replicas would first have to be sent their history.
+	whole := m.SitesOf(slices.DeleteFunc(slices.Clone(g.Plan.Replicas), g.Lean.Has))
+	b.Leaders = cmp.Or(b.Available&whole, b.Available)
 	if pinned >= 0 && b.Available.Has(pinned) {
 		b.Leaders = model.Only(pinned)
 	}
@@ -327,7 +329,9 @@ func (a *arrangement) allVoters() plan.Nodes {
 // withoutLean leaves out the voters that are better off as learners, while those that are up still meet the need.
 func (a *arrangement) withoutLean(voters plan.Nodes) plan.Nodes {
 	down := func(node plan.NodeID) bool { return a.group.Condition(node) >= Down }
-	for _, node := range a.group.Lean {
+	// The goal's voters go last, since one of them may be getting its history already.
+	unwanted := slices.DeleteFunc(slices.Clone(a.group.Lean), a.group.Plan.Goal.Voters.Has)
+	for _, node := range slices.Concat(unwanted, a.group.Lean) {
 		up := slices.DeleteFunc(slices.Clone(voters.Without(node)), down)
 		if node != a.layout.Leader && !down(node) && a.votesPerSite() == 1 && len(up) >= max(a.need.Voters, minReplicas) {
 			voters = voters.Without(node)
