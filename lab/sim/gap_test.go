@@ -94,6 +94,7 @@ func TestASnapshotEndsWhenItsReceiverHasGotPastIt(t *testing.T) {
 		return is[*wire.Chunk](m)
 	})
 	s.aimAtQuorum(1, 2, 3)
+	s.sleep(time.Second)
 	s.unpinAll()
 	s.expect(2*retention, s.inPlace)
 	promoted := s.now
