@@ -150,6 +150,10 @@ func record(
 	var running sync.WaitGroup
 	running.Go(func() { load.Run(loading, c.Rate, c.Seed) })
 	running.Go(load.writeInVain)
+	watchers := newWatchers(load, c.Seed)
+	for _, w := range watchers {
+		running.Go(func() { w.run(loading) })
+	}
 	if c.Changes {
 		for _, changer := range s.changers {
 			running.Go(func() { changer.run(loading) })
@@ -166,5 +170,6 @@ func record(
 		sleep(reading, requestTimeout+calm) // other recorders may still be writing
 	}
 	load.ReadEverything(reading)
+	catchUp(reading, watchers)
 	return errors.Join(err, recorder.Close(faultsUnknown))
 }

@@ -17,6 +17,7 @@ type line struct {
 	Op     *Op     `json:"op,omitempty"`
 	Fault  *Fault  `json:"fault,omitempty"`
 	Change *Change `json:"change,omitempty"`
+	Watch  *Watch  `json:"watch,omitempty"`
 	Stall  *Stall  `json:"stall,omitempty"`
 	Plan   *Plan   `json:"plan,omitempty"`
 	End    *ending `json:"end,omitempty"`
@@ -69,6 +70,9 @@ func (r *Recorder) Fault(fault Fault) { r.lines <- line{Fault: &fault} }
 
 // Change records a change that is over.
 func (r *Recorder) Change(change Change) { r.lines <- line{Change: &change} }
+
+// Watch records a watch that is over.
+func (r *Recorder) Watch(watch Watch) { r.lines <- line{Watch: &watch} }
 
 // Plan records what the run sets out to do.
 func (r *Recorder) Plan(plan Plan) { r.lines <- line{Plan: &plan} }
@@ -147,6 +151,8 @@ func (h *History) load(recorder int, path string) error {
 			h.Faults = append(h.Faults, *l.Fault)
 		case l.Change != nil:
 			h.Changes = append(h.Changes, *l.Change)
+		case l.Watch != nil:
+			h.Watches = append(h.Watches, *l.Watch)
 		case l.Stall != nil:
 			h.Stalls = append(h.Stalls, *l.Stall)
 		case l.Plan != nil:

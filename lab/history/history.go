@@ -262,6 +262,7 @@ type History struct {
 	Ops     []Op
 	Faults  []Fault
 	Changes []Change
+	Watches []Watch
 	Stalls  []Stall
 	Plans   []Plan // at most one for each recorder
 	// Uncertainty is how far any recorder's clock may have been from the true time.

@@ -27,6 +27,7 @@ const (
 	Snapshots
 	Headers
 	Changes
+	Watches
 	promiseCount
 )
 
@@ -45,6 +46,7 @@ func (p Promise) String() string {
 		Snapshots:       "  a revision is a snapshot",
 		Headers:         "  headers are an exact order",
 		Changes:         "  a change is carried out",
+		Watches:         "  a watch has each change once",
 	}[p]
 }
 
@@ -126,6 +128,7 @@ func Check(h *History) *Report {
 	h.checkMinorities(&r.Verdicts[Minorities])
 	h.checkDelays(&r.Verdicts[SwitchDelay], &r.Verdicts[Recovery])
 	h.checkChanges(&r.Verdicts[Changes])
+	h.checkWatches(&r.Verdicts[Watches])
 	r.checkCoverage(h)
 	return r
 }
