@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -100,6 +101,9 @@ func (s *Source) firstPart(span keys.Span) (Replica, keys.Span) {
 // checkHistory notes in a survey why no replica could go on with some of a subscription's keys, if that is so. It
 // reports false if only this one cannot. first is the earliest revision that may have to be read.
 func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, part keys.Span, first kv.Revision) bool {
+	if state.InDoubt(keys.Set{part}) {
+		v.failure = kv.InDoubt
+	}
 	var start kv.Revision // the feed would have had to start here or later
 	// An event needs the snapshot just below it: a tombstone at the threshold itself may have been collected.
 	if first <= min(state.GCThreshold, state.LastWrite) {
@@ -115,7 +119,7 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 		}
 	}
 	if start != 0 || sub.named && sub.resolved+1 < state.Compacted {
-		v.failure, v.compacted = kv.Compacted, max(v.compacted, start, state.Compacted, state.GCThreshold+1)
+		v.failure, v.compacted = cmp.Or(v.failure, kv.Compacted), max(v.compacted, start, state.Compacted)
 	}
 	return true
 }

@@ -198,6 +198,9 @@ func (s *Source) obey(c *sourceSession, order *wire.FeedOrder) {
 		if sub.waiting() {
 			s.wake(sub)
 		}
+		if len(order.Keys) > 0 && time.Duration(s.effort)*pausePerReplica < minPause {
+			s.pollAt = 0 // a client may be creating its watches one at a time
+		}
 	}
 }
 

@@ -17,13 +17,8 @@ import (
 )
 
 const (
-	// MaxRevisionBytes bounds the events that one revision may have in a feed. A larger one ends the feed as if it had
-	// been compacted, since a revision is given whole or not at all.
-	MaxRevisionBytes = 64 << 20
-	// maxHeldBytes bounds the events that all of a node's feeds hold back, for their other legs or their consumers.
-	// Beyond it the feeds that hold most drop theirs, and ask for them again after shedPause.
-	maxHeldBytes = 2 * MaxRevisionBytes
-	shedPause    = time.Second
+	// A feed that has had to drop the events that it held asks for them again after shedPause.
+	shedPause = time.Second
 	// wantAhead is how far past an event the other legs are asked to report, so that a busy feed need not keep asking.
 	wantAhead = 50 * time.Millisecond
 )
@@ -154,7 +149,7 @@ func (s *Subscriber) shed() {
 	sort.Slice(feeds, func(i, j int) bool {
 		return feeds[i].held > feeds[j].held || feeds[i].held == feeds[j].held && feeds[i].serial < feeds[j].serial
 	})
-	for i := 1; i < len(feeds) && s.held > maxHeldBytes*3/4; i++ {
+	for i := 1; i < len(feeds) && s.held > s.node.Knobs.FeedHeldBytes*3/4; i++ {
 		s.restart(feeds[i], shedPause)
 	}
 }
@@ -169,7 +164,7 @@ func (s *Subscriber) Flush() {
 			s.advance(f)
 		}
 	}
-	if s.held > maxHeldBytes {
+	if s.held > s.node.Knobs.FeedHeldBytes {
 		s.shed()
 	}
 	s.transmit()
@@ -249,7 +244,7 @@ func (s *Subscriber) solicit(f *Feed, frontier kv.Revision) {
 			nextBytes += l.held
 		}
 	}
-	if nextBytes > MaxRevisionBytes {
+	if nextBytes > s.node.Knobs.FeedHeldBytes/2 { // a revision is given whole or not at all
 		s.fail(f, kv.ErrCompacted, frontier+2)
 		return
 	}

@@ -114,6 +114,9 @@ type Knobs struct {
 	FeedPageBytes int
 	// FeedBacklogBytes bounds a source's notes of the changes that it has yet to send.
 	FeedBacklogBytes int
+	// FeedHeldBytes bounds the events that a subscriber holds back. A revision that has half as much in one feed ends
+	// that feed, as if it had been compacted.
+	FeedHeldBytes int
 }
 
 // DefaultTimeout is the Timeout of production. Old versions are kept for longer than this in any case.
@@ -165,6 +168,7 @@ func Default() Knobs {
 		MaxSnapshots:       6,
 
 		FeedPageBytes:    1 << 20,
-		FeedBacklogBytes: 64 << 20,
+		FeedBacklogBytes: 24 << 20,
+		FeedHeldBytes:    72 << 20,
 	}
 }
