@@ -16,6 +16,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
@@ -27,6 +28,8 @@ const (
 	notifyEvery = 5 * time.Second
 	// A stream that requires a leader is ended once the node has not been serving at leaderChecks checks in a row.
 	leaderCheckEvery, leaderChecks = time.Second, 3
+	// startTimeout is how long a new watch waits for its groups, as any request does.
+	startTimeout = knobs.DefaultTimeout
 )
 
 // etcd's reasons for not creating a watch.
@@ -53,6 +56,10 @@ type watchCall struct {
 	*service
 	grpc    pb.Watch_WatchServer
 	watches *watch.Stream
+
+	// Clients match creations with their responses by order, so no request is taken while a watch is starting.
+	starting int64
+	startBy  <-chan time.Time // nil unless one is
 }
 
 // Watch serves a stream until its client leaves. That may close its own half first.
@@ -64,16 +71,23 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 			return rpctypes.ErrGRPCNoLeader
 		}
 	}
-	c := watchCall{&s.service, stream, s.opts.Watches.NewStream()}
+	c := &watchCall{service: &s.service, grpc: stream, watches: s.opts.Watches.NewStream()}
 	defer c.watches.Close()
 	requests, broken := make(chan *pb.WatchRequest), make(chan error, 1)
 	go c.receive(requests, broken)
 
 	var err error
 	for notify, leaderless := time.Tick(notifyEvery), 0; err == nil; {
+		incoming := requests
+		if c.startBy != nil {
+			incoming = nil
+		}
 		select {
-		case request := <-requests:
+		case request := <-incoming:
 			err = c.obey(request)
+		case <-c.startBy:
+			revision, _ := c.watches.Cancel(c.starting)
+			err = c.sendCreated(c.starting, revision, rpctypes.ErrNoLeader)
 		case <-c.watches.Ready():
 			err = c.sendNext()
 		case <-notify:
@@ -94,7 +108,7 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	return err
 }
 
-func (c watchCall) receive(requests chan<- *pb.WatchRequest, broken chan<- error) {
+func (c *watchCall) receive(requests chan<- *pb.WatchRequest, broken chan<- error) {
 	for {
 		request, err := c.grpc.Recv()
 		if err != nil {
@@ -112,7 +126,7 @@ func (c watchCall) receive(requests chan<- *pb.WatchRequest, broken chan<- error
 }
 
 // obey ignores a request that it does not know, and the cancellation of a watch that does not exist, as etcd does.
-func (c watchCall) obey(request *pb.WatchRequest) error {
+func (c *watchCall) obey(request *pb.WatchRequest) error {
 	switch cancel := request.GetCancelRequest(); {
 	case request.GetCreateRequest() != nil:
 		return c.create(request.GetCreateRequest())
@@ -128,12 +142,11 @@ func (c watchCall) obey(request *pb.WatchRequest) error {
 	return nil
 }
 
-func (c watchCall) create(r *pb.WatchCreateRequest) error {
+func (c *watchCall) create(r *pb.WatchCreateRequest) error {
 	present, err := c.watches.Present(c.grpc.Context())
 	if err != nil {
 		return rpctypes.ErrGRPCStopped
 	}
-	response := &pb.WatchResponse{Header: c.header(present), Created: true}
 	request, err := watchOf(r)
 	switch verdict := c.permit(c.grpc.Context(), auth.ToRead(request.Span)); {
 	case auth.IsRefusal(verdict):
@@ -141,16 +154,25 @@ func (c watchCall) create(r *pb.WatchCreateRequest) error {
 	case verdict != nil:
 		return rpctypes.ErrGRPCNoLeader
 	case err == nil:
-		response.WatchId, err = c.watches.Create(request, present)
+		c.starting, err = c.watches.Create(request, present)
 	}
 	switch {
+	case err == nil:
+		c.startBy = time.After(startTimeout)
+		return nil
 	case errors.Is(err, watch.ErrDuplicateID):
 		err = errDuplicateWatch
 	case errors.Is(err, watch.ErrTooMany):
 		err = rpctypes.ErrTooManyRequests
 	}
-	if err != nil {
-		response.WatchId, response.Canceled, response.CancelReason = watch.All, true, err.Error()
+	return c.sendCreated(0, present, err)
+}
+
+// sendCreated answers a request to create a watch, which has failed if there is a reason.
+func (c *watchCall) sendCreated(id int64, revision kv.Revision, reason error) error {
+	response := &pb.WatchResponse{Header: c.header(revision), WatchId: id, Created: true}
+	if c.startBy = nil; reason != nil {
+		response.WatchId, response.Canceled, response.CancelReason = watch.All, true, reason.Error()
 	}
 	return c.grpc.Send(response)
 }
@@ -180,7 +202,7 @@ func watchOf(r *pb.WatchCreateRequest) (watch.Request, error) {
 }
 
 // sendNext sends a response if one is due. If there is no memory for it, it waits for that, holding nothing meanwhile.
-func (c watchCall) sendNext() error {
+func (c *watchCall) sendNext() error {
 	var allocation *memory.Allocation
 	ctx, lacking := c.grpc.Context(), 0
 	r, found := c.watches.Next(func(bytes int) (fits bool) {
@@ -201,6 +223,8 @@ func (c watchCall) sendNext() error {
 		return nil
 	case !found:
 		return nil
+	case r.Started:
+		return c.sendCreated(r.ID, r.Revision, r.Err)
 	case len(r.Events) > 0:
 		return c.sendEvents(&r, allocation)
 	}
@@ -208,13 +232,13 @@ func (c watchCall) sendNext() error {
 	if errors.Is(r.Err, kv.ErrCompacted) {
 		response.CompactRevision = int64(r.Compacted)
 	} else if r.Err != nil {
-		response.CancelReason = status.Convert(readError(r.Err)).Message()
+		response.CancelReason = r.Err.Error()
 	}
 	return c.grpc.Send(response)
 }
 
 // sendEvents sends a response's events, in fragments if they are large and the watch allows that. It takes over their allocation.
-func (c watchCall) sendEvents(r *watch.Response, allocation *memory.Allocation) error {
+func (c *watchCall) sendEvents(r *watch.Response, allocation *memory.Allocation) error {
 	if c.permit(c.grpc.Context(), auth.ToRead(r.Span)) != nil {
 		allocation.Release()
 		return errWatchAccess

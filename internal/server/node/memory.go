@@ -8,8 +8,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/hugepages"
 )
 
-// A node's memory is its cache and its working memory. A third of the latter is for answers to clients, and a fifth
-// for their open requests. The rest is for the log, the scans under way, and the garbage between two collections.
+// A node's memory is its cache and its working memory. A third of the latter is for answers to clients, a fifth
+// for their open requests, and a fifth for watches. The rest is for the log, the scans under way, and the garbage between two collections.
 const (
 	leastWorkingMiB = 1024
 	programMiB      = 64
@@ -25,6 +25,7 @@ func (c *Config) workingMiB() int {
 
 func (c *Config) memoryBytes() int { return (c.CacheMiB + c.workingMiB()) << 20 }
 func (c *Config) answerBytes() int { return c.workingMiB() << 20 / 3 }
+func (c *Config) watchBytes() int  { return c.workingMiB() << 20 / 5 }
 
 // mostClients bounds the connections of clients, however many files the node may open. An idle one takes 30 KiB.
 func (c *Config) mostClients() int { return 10 * c.workingMiB() }

@@ -9,8 +9,8 @@ import (
 )
 
 // startWatches returns the hub of the node's watches. Once ctx ends so do their streams, and clients resume elsewhere.
-func startWatches(ctx context.Context, running *loop.Loop) *watch.Hub {
-	hub := watch.NewHub(func(ctx context.Context, use func(watch.Feeds)) error {
+func startWatches(ctx context.Context, running *loop.Loop, bytes int) *watch.Hub {
+	hub := watch.NewHub(bytes, func(ctx context.Context, use func(watch.Feeds)) error {
 		return running.Do(ctx, func(h *host.Host, done func(error)) {
 			use(h.Feeds())
 			done(nil)

@@ -22,8 +22,6 @@ import (
 const (
 	// A topic's log keeps topicBytes of events for its slower watches, besides its last batch.
 	topicBytes = 4 << 20
-	// logBytes bounds all the logs. Beyond it, those that have gone longest without a batch are emptied.
-	logBytes = 2 * feed.MaxRevisionBytes
 	// A topic is current if its last batch was within currentWithin of the present. An idle one has a batch at least
 	// every idleFor.
 	currentWithin, idleFor = time.Second, 6 * time.Second
@@ -47,6 +45,8 @@ type Hub struct {
 	loop Loop
 	wake chan struct{}
 	done chan struct{}
+	// Beyond maxLogBytes, the logs that have gone longest without a batch are emptied. Beyond maxWatchBytes, no watch is created.
+	maxLogBytes, maxWatchBytes int
 
 	// The loop takes only this lock, which is never held for long. The inbox has at most one batch of events for each topic.
 	inboxMu sync.Mutex
@@ -104,9 +104,12 @@ type topic struct {
 	compacted kv.Revision
 }
 
-// NewHub returns a hub, which does nothing until it is run.
-func NewHub(loop Loop) *Hub {
-	return &Hub{loop: loop, wake: make(chan struct{}, 1), done: make(chan struct{}), subjects: make(map[subjectKey]*subject)}
+// NewHub returns a hub that takes at most so many bytes. It does nothing until it is run.
+func NewHub(bytes int, loop Loop) *Hub {
+	return &Hub{
+		loop: loop, wake: make(chan struct{}, 1), done: make(chan struct{}),
+		maxLogBytes: bytes / 4, maxWatchBytes: bytes / 4 * 3, subjects: make(map[subjectKey]*subject),
+	}
 }
 
 // Run carries batches from the loop and commands to it, until ctx ends or the loop stops.
@@ -208,7 +211,7 @@ func (h *Hub) publish(t *topic, batch *feed.Batch) {
 		h.logged.MoveToBack(t.place)
 	}
 	t.asking, t.bytes, h.logBytes = false, t.bytes+size, h.logBytes+size
-	for h.logBytes > logBytes && h.logged.Front() != t.place {
+	for h.logBytes > h.maxLogBytes && h.logged.Front() != t.place {
 		h.trim(h.logged.Front().Value.(*topic), 0)
 	}
 }
@@ -242,29 +245,34 @@ func (t *topic) after(revision kv.Revision) []kv.Event {
 	return t.log[sort.Search(len(t.log), func(i int) bool { return t.log[i].Modified > revision }):]
 }
 
-// serves reports whether a topic has, or will have without delay, all the events above a cursor.
-func (t *topic) serves(cursor kv.Revision) bool {
-	if t == nil || t.err != nil || cursor < t.from {
+// serves reports whether a topic has, or will have without delay, all the events that a watch has yet to get.
+func (t *topic) serves(w *watch) bool {
+	if t == nil || t.err != nil || w.cursor < t.from {
 		return false
 	}
-	return cursor <= t.resolved || t.current && within(t.resolved, cursor, idleFor)
+	return w.position() <= t.resolved || t.current && within(t.resolved, w.position(), idleFor)
 }
 
-// attach gives a watch a topic that serves its cursor, or the present if that is lower.
-func (h *Hub) attach(w *watch) {
-	key, after := subjectKey{w.Span, w.Previous}, w.cursor
+// position returns the revision after which a feed for the watch would start: its cursor, unless that is in the future.
+func (w *watch) position() kv.Revision {
 	if w.cursor == w.start {
-		after = min(after, w.createdAt)
+		return min(w.start, w.createdAt)
 	}
+	return w.cursor
+}
+
+// attach gives a watch a topic that serves it.
+func (h *Hub) attach(w *watch) {
+	key, after := subjectKey{w.Span, w.Previous}, w.position()
 	s := h.subjects[key]
 	if s == nil {
 		s = &subject{subjectKey: key}
 		h.subjects[key] = s
 	}
 	switch {
-	case s.lead.serves(after):
+	case s.lead.serves(w):
 		w.topic = s.lead
-	case s.newest.serves(after):
+	case s.newest.serves(w):
 		w.topic = s.newest
 	default:
 		named := w.Start != 0 && w.cursor == w.start

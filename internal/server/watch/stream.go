@@ -14,8 +14,8 @@ const (
 	// responseBytes bounds the events of a response, unless they are all of one revision.
 	responseBytes = 1 << 20
 	// A watch counts for bytesPerWatch and its keys: about what it takes at the hub, the subscriber and the source, if it
-	// shares nothing. maxWatchBytes bounds a node's watches, and one stream may have half of it.
-	bytesPerWatch, maxWatchBytes = 2 << 10, 512 << 20
+	// shares nothing.
+	bytesPerWatch = 1400
 )
 
 // All is the ID of a progress notice that is for every watch of its stream.
@@ -39,13 +39,17 @@ type Request struct {
 	Fragments         bool // its client takes a response in several messages; the hub only passes this on
 }
 
-// A Response is a watch's next events, or its end if it has Err, or else a progress notice.
+// A Response is a watch's start, or its next events, or its end if it has Err, or else a progress notice.
 type Response struct {
 	Request // with the watch's ID
 	// The watch has now had every event up to Revision, and none above, so it can be resumed just after.
 	Revision kv.Revision
 	Events   []kv.Event // whole revisions, in order; they must not be modified
 	Bytes    int        // their size
+
+	// Started marks a watch's first response. One with no Start gets that only once all its groups have resolved
+	// Revision, so it has every write that begins afterwards, whatever the clocks say.
+	Started bool
 
 	Err       error
 	Compacted kv.Revision // see feed.Batch
@@ -75,6 +79,7 @@ type watch struct {
 	cursor    kv.Revision // it has had every event up to here
 	told      kv.Revision // its client would resume after this; at most cursor
 
+	started       bool
 	ready, unread bool
 	lagging       bool
 	active        bool // it has had events since the last Notify
@@ -108,7 +113,7 @@ func (s *Stream) Present(ctx context.Context) (kv.Revision, error) {
 	return present, err
 }
 
-// Create adds a watch, and returns its ID. present is what Present has returned since the request arrived.
+// Create adds a watch, whose first response is Started, and returns its ID. present is what Present has returned since the request arrived.
 func (s *Stream) Create(r Request, present kv.Revision) (int64, error) {
 	h := s.hub
 	h.mu.Lock()
@@ -116,7 +121,7 @@ func (s *Stream) Create(r Request, present kv.Revision) (int64, error) {
 	switch {
 	case r.ID != 0 && s.watches[r.ID] != nil:
 		return 0, ErrDuplicateID
-	case h.watchBytes+s.bytes+2*r.size() > maxWatchBytes: // a stream never has more than is left for the others
+	case h.watchBytes+s.bytes+2*r.size() > h.maxWatchBytes: // a stream never has more than is left for the others
 		return 0, ErrTooMany
 	case r.ID == 0:
 		for s.watches[s.nextID] != nil {
@@ -132,7 +137,9 @@ func (s *Stream) Create(r Request, present kv.Revision) (int64, error) {
 	w.cursor, w.told, s.watches[r.ID] = w.start, w.start, w
 	s.bytes, h.watchBytes = s.bytes+r.size(), h.watchBytes+r.size()
 	h.stats.Watches++
-	h.attach(w)
+	if h.attach(w); r.Start == 0 {
+		h.ask(w.topic, w.start+1)
+	}
 	s.setLagging(w, w.cursor < s.target)
 	return r.ID, nil
 }
@@ -219,6 +226,25 @@ func (w *watch) markUnread() {
 	}
 }
 
+// outlivesCompaction reports whether a watch's topic has ended for want of history that the watch does not need. One of
+// the present that has yet to start needs none, and is moved past it, as happens just after a recovery.
+func (w *watch) outlivesCompaction() bool {
+	after := w.topic.compacted - 1
+	if !errors.Is(w.topic.err, kv.ErrCompacted) || w.cursor < after && (w.started || w.Start != 0) {
+		return false
+	}
+	if w.createdAt = max(w.createdAt, after); w.cursor < after {
+		w.start, w.cursor, w.told = after, after, after
+	}
+	return true
+}
+
+// mayRejoin reports whether a watch can leave its topic for the one that is furthest ahead.
+func (w *watch) mayRejoin() bool {
+	lead := w.topic.subject.lead
+	return w.topic != lead && w.topic.answered && lead.serves(w)
+}
+
 func (s *Stream) end(w *watch) {
 	h := s.hub
 	h.detach(w)
@@ -232,9 +258,12 @@ func (s *Stream) end(w *watch) {
 // serve moves a watch's cursor as far as one response allows.
 func (s *Stream) serve(w *watch, admit func(bytes int) bool) (Response, bool) {
 	h, r := s.hub, Response{Request: w.Request, Revision: w.cursor}
-	if lead := w.topic.subject.lead; w.cursor < w.topic.from || w.topic != lead && w.topic.answered && lead.serves(w.cursor) {
+	if w.outlivesCompaction() || w.cursor < w.topic.from || w.mayRejoin() {
 		h.detach(w)
 		h.attach(w)
+	}
+	if !w.started {
+		return s.start(w)
 	}
 	t := w.topic
 	unread := t.after(w.cursor)
@@ -255,7 +284,9 @@ func (s *Stream) serve(w *watch, admit func(bytes int) bool) (Response, bool) {
 	} else {
 		w.cursor = max(w.cursor, t.resolved)
 		h.markRead(w)
-		h.ask(t, s.target)
+		if h.ask(t, s.target); w.mayRejoin() || t.err != nil {
+			w.markReady()
+		}
 	}
 	s.setLagging(w, w.cursor < s.target)
 
@@ -272,6 +303,23 @@ func (s *Stream) serve(w *watch, admit func(bytes int) bool) (Response, bool) {
 	}
 	w.told = r.Revision
 	return r, true
+}
+
+// start returns a watch's first response, once that is due.
+func (s *Stream) start(w *watch) (Response, bool) {
+	r := Response{Request: w.Request, Revision: w.createdAt, Started: true}
+	switch t := w.topic; {
+	case w.Start != 0 || t.resolved > w.start:
+		w.started = true
+		w.markReady()
+		return r, true
+	case t.err != nil:
+		r.Err = t.err
+		s.end(w)
+		return r, true
+	}
+	s.hub.ask(w.topic, w.start+1)
+	return r, false
 }
 
 // wholeRevisions returns the first revision of some events, and as many more as fit in a response.

@@ -1,5 +1,6 @@
 // One round of the npm package etcd3 against two nodes: node round.js HOST:PORT HOST:PORT
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { Etcd3 } from "etcd3";
 
 const [here, there] = process.argv.slice(2).map((hosts) => new Etcd3({ hosts }));
@@ -28,10 +29,15 @@ await Promise.all([add(here), add(there), add(here)]);
 assert.equal(await there.get("berth/npm").number(), 4);
 
 const shipments = there.namespace("ship/npm/");
+const watcher = await here.watch().prefix("ship/npm/").withPreviousKV().create();
+const [put, deleted] = ["put", "delete"].map((event) => once(watcher, event));
 await shipments.put("silk").value("2");
 assert.deepEqual(await shipments.getAll().strings(), { silk: "2", tea: "4" });
 assert.equal((await here.delete().prefix("ship/npm/")).deleted, "2");
 assert.equal(await shipments.getAll().count(), 0);
+assert.equal((await put)[0].key.toString(), "ship/npm/silk");
+assert.equal((await deleted)[1].value.toString(), "2");
+await watcher.cancel();
 
 here.close();
 there.close();
