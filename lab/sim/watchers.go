@@ -63,6 +63,9 @@ func startWatchers(c *cluster, seed uint64) *watchers {
 	ws := &watchers{cluster: c, dice: &world{Rand: rand.New(rand.NewPCG(seed, watched))}}
 	c.tuning.knobs.FeedPageBytes = pick(ws.dice, 1, 400, 1<<20, 1<<20)
 	c.tuning.knobs.FeedBacklogBytes = pick(ws.dice, 0, 500, 64<<20, 64<<20)
+	if !c.scenario.largeValues && c.scenario.padding == 0 && !c.scenario.rich {
+		c.tuning.knobs.FeedHeldBytes = pick(ws.dice, 8<<10, 64<<20)
+	}
 	for range pick(ws.dice, 2, 4, 8) {
 		c.after(ws.dice.between(0, 3*time.Second), func() { ws.connect(nil) })
 	}

@@ -1,6 +1,18 @@
 package sim
 
-import "testing"
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
 
 func TestWatches(t *testing.T) { playSeeds(t, RunWatched, share()/6) }
 
@@ -12,5 +24,134 @@ func TestAWatchedSeedReplaysExactly(t *testing.T) {
 		if once[i].Fingerprint != again[i].Fingerprint {
 			t.Errorf("seed %d ran differently the second time", once[i].Seed)
 		}
+	}
+}
+
+// A follower is a feed at one node, which takes its batches at once.
+type follower struct {
+	events []kv.Event
+	lastAt time.Duration // when the last event came
+	last   feed.Batch
+}
+
+// follow opens a feed. With a negative revision it starts at the present.
+func (s *script) follow(through plan.NodeID, span keys.Span, after kv.Revision) *follower {
+	p, f := s.byID[through].process, new(follower)
+	p.input(func() {
+		feeds := p.host.Feeds()
+		if after < 0 {
+			after = feeds.Present()
+		}
+		var opened *feed.Feed
+		opened = feeds.Open(feed.Request{Span: span, After: after}, func(batch feed.Batch) {
+			if f.last = batch; len(batch.Runs) > 0 {
+				f.events, f.lastAt = append(f.events, batch.Events()...), s.now
+				p.input(func() { feeds.Ask(opened) })
+			}
+		})
+	})
+	s.sleep(time.Second)
+	return f
+}
+
+// commit runs one operation, and returns its revision and when it was acknowledged.
+func (s *script) commit(through plan.NodeID, op kv.Op) (revision kv.Revision, at time.Duration) {
+	s.t.Helper()
+	s.byID[through].process.submit(&kv.Txn{Then: []kv.Op{op}}, 0, func() {}, func(result kv.Result, _ error) {
+		revision, at = result.Revision, s.now
+	})
+	if s.sleep(time.Second); revision == 0 {
+		s.t.Fatalf("%+v was not acknowledged (%v)", op, s.failure)
+	}
+	return revision, at
+}
+
+// Retention collects a tombstone at the GC threshold itself, as etcd's compaction once did (its issue 18089).
+func TestAFeedFromTheGCThresholdDoesNotMissADeleteThere(t *testing.T) {
+	t.Parallel()
+	s, key := newScript(t, 1), keys.Point(keys.User("watched"))
+	s.commit(1, kv.Op{Kind: kv.OpPut, Span: key})
+	deleted, _ := s.commit(1, kv.Op{Kind: kv.OpDelete, Span: key})
+	quiet := s.follow(1, key, deleted-1)
+	if s.sleep(12 * retention); s.usersReplica(1).State().GCThreshold != deleted {
+		t.Fatalf("the delete at %d has not been collected: %s", deleted, describeReplica(s.usersReplica(1)))
+	}
+	if late := s.follow(1, key, deleted-1); !errors.Is(late.last.Err, kv.ErrCompacted) || late.last.Compacted != deleted+1 {
+		t.Errorf("a feed from the delete at %d had %+v", deleted, late)
+	}
+	resumed := s.follow(1, key, deleted)
+	if s.commit(1, kv.Op{Kind: kv.OpPut, Span: key}); len(resumed.events) != 1 || len(quiet.events) != 2 {
+		t.Errorf("a feed from after it had %+v, and one that was open throughout %+v", resumed, quiet)
+	}
+}
+
+func TestAFeedNeitherShowsKeysInDoubtNorPassesOverThem(t *testing.T) {
+	t.Parallel()
+	s, key := loseAnOutcome(t), keys.Point(keyName(3))
+	open := s.follow(3, key, 0)
+	s.runRecovery(nil)
+	if s.sleep(6 * time.Second); !errors.Is(open.last.Err, kv.ErrInDoubt) || len(open.events) > 0 {
+		t.Errorf("a feed that was open had %+v", open)
+	}
+	if fresh := s.follow(4, keys.Users, -1); !errors.Is(fresh.last.Err, kv.ErrInDoubt) {
+		t.Errorf("a new feed had %+v", fresh)
+	}
+	s.accept(4, 3)
+	s.sleep(time.Second)
+	resumed, fresh := s.follow(5, key, 0), s.follow(5, key, -1)
+	s.put(5, 3, bound)
+	if s.sleep(time.Second); !errors.Is(resumed.last.Err, kv.ErrCompacted) || len(fresh.events) != 1 {
+		t.Errorf("once the key is accepted, a feed from before had %+v, and a new one %+v", resumed, fresh)
+	}
+}
+
+// feedTraffic counts the updates of feeds that are sent between nodes from now on, and their bytes.
+func (s *script) feedTraffic() (messages, bytes *int) {
+	messages, bytes = new(int), new(int)
+	s.network.censor(func(_ *machine, m wire.Message) bool {
+		if is[*wire.FeedUpdates](m) {
+			*messages, *bytes = *messages+1, *bytes+len(codec.Marshal(m))
+		}
+		return false
+	})
+	return messages, bytes
+}
+
+func TestAFeedLeavesAReplicaThatIsNotFedAndComesBack(t *testing.T) {
+	t.Parallel()
+	s, key := newScript(t, 1, 1, 1), keys.Point(keys.User("watched"))
+	s.quorum(1, 2, 3)
+	f := s.follow(3, key, -1)
+	mend := s.network.censor(func(to *machine, m wire.Message) bool { return to == s.byID[3] && is[*wire.Raft](m) })
+	_, at := s.commit(1, kv.Op{Kind: kv.OpPut, Span: key})
+	if s.sleep(3 * time.Second); len(f.events) != 1 || f.lastAt-at > 2500*time.Millisecond {
+		t.Fatalf("after a put at %v, the feed had %+v", at, f)
+	}
+	mend()
+	s.sleep(12 * time.Second)
+	messages, _ := s.feedTraffic()
+	if s.commit(1, kv.Op{Kind: kv.OpPut, Span: key}); len(f.events) != 2 || *messages > 0 {
+		t.Errorf("the feed had %+v, and %d messages came from another site", f, *messages)
+	}
+}
+
+func TestAFeedOfManyIdleGroupsIsPromptAndCheap(t *testing.T) {
+	t.Parallel()
+	const groups, puts = 500, 20
+	s := newScript(t, 1, 1, 2) // node 4 has no replica, and shares its site with node 3
+	s.move(0, 1, 2, 3)
+	s.scenario.fullSize = true // so that the checks do not visit every group in every iteration
+	s.widen(groups)            // which leaves every link 75 ms long
+	s.network.links[2][3].delay, s.network.links[3][2].delay = time.Millisecond/2, time.Millisecond/2
+	s.sleep(5 * time.Second)
+	f, slowest := s.follow(4, keys.Users, -1), time.Duration(0)
+	messages, bytes := s.feedTraffic()
+	for range puts {
+		_, at := s.commit(3, kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), 10000+s.IntN(groups)))})
+		slowest = max(slowest, f.lastAt-at)
+	}
+	t.Logf("%d events, up to %v after their acknowledgements, in %d messages of %d bytes", len(f.events), slowest, *messages, *bytes)
+	if len(f.events) != puts || slowest > 50*time.Millisecond || *bytes > puts*groups {
+		t.Error("each should come within 50 ms, for less than a byte a group")
 	}
 }

@@ -521,4 +521,51 @@ var bugs = []bug{
 		"\twitnessed := func(",
 		"\tk.Gone = nil\n\twitnessed := func(",
 	},
+
+	// Feeds of changes.
+	{
+		"feed-past-tail", "protocol/feed/resolved.go",
+		"if e.Stamp != 0 {",
+		"if e.Stamp < 0 {",
+	},
+	{
+		"feed-past-locks", "protocol/feed/resolved.go",
+		"if lock.Revision <= revision &&",
+		"if lock.Revision < 0 &&",
+	},
+	{
+		"feed-by-the-clock", "protocol/feed/resolved.go",
+		"closed := r.Closed(wanted)",
+		"closed := max(r.Closed(wanted), wanted)",
+	},
+	{
+		"feed-at-threshold", "protocol/feed/resolved.go",
+		"if first <= min(state.GCThreshold, state.LastWrite) {",
+		"if first < min(state.GCThreshold, state.LastWrite) {",
+	},
+	{
+		"feed-over-a-loss", "protocol/feed/resolved.go",
+		"if loss.From != 0 &&",
+		"if loss.From < 0 &&",
+	},
+	{
+		"feed-over-a-snapshot", "protocol/host/reconfig.go",
+		"rep.gone = true; !rep.merged {",
+		"rep.gone = true; false {",
+	},
+	{
+		"feed-without-scan", "protocol/feed/source.go",
+		"if len(written) > 0 {",
+		"if len(written) < 0 {",
+	},
+	{
+		"feed-of-first-leg", "protocol/feed/subscriber.go",
+		"\tfor _, l := range f.legs {\n\t\tfrontier",
+		"\tfor _, l := range f.legs[:1] {\n\t\tfrontier",
+	},
+	{
+		"feed-repeats-part", "protocol/feed/legs.go",
+		"\ts.dropUnresolved(l, set)\n",
+		"",
+	},
 }

@@ -69,6 +69,9 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "auth-") {
 		player = "TestRevocations"
 	}
+	if strings.HasPrefix(b.name, "feed-") {
+		player = "TestWatches"
+	}
 	test := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=1h", "./lab/sim",
 		"-run", cmp.Or(script, player), "-failures", "1", "-seeds", fmt.Sprint(seeds))
 	test.Dir = root
