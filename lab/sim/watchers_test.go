@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -153,5 +155,29 @@ func TestAFeedOfManyIdleGroupsIsPromptAndCheap(t *testing.T) {
 	t.Logf("%d events, up to %v after their acknowledgements, in %d messages of %d bytes", len(f.events), slowest, *messages, *bytes)
 	if len(f.events) != puts || slowest > 50*time.Millisecond || *bytes > puts*groups {
 		t.Error("each should come within 50 ms, for less than a byte a group")
+	}
+}
+
+// Node 3's clock jumps ahead while it can tell nobody, so the leader goes on stamping below that.
+func TestAFeedOfThePresentMissesNoLaterWriteThoughItsClockIsAhead(t *testing.T) {
+	t.Parallel()
+	s, key := newScript(t, 1, 1, 1), keys.Point(keys.User("watched"))
+	s.quorum(1, 2, 3)
+	before, _ := s.commit(3, kv.Op{Kind: kv.OpPut, Span: key})
+	mend := s.lose(func(from, _ int) bool { return from == 2 })
+	p, start := s.byID[3].process, kv.Revision(0)
+	p.input(func() {
+		p.host.Assume(p.host.Reading() + clock.Revisions(300*time.Millisecond))
+		p.host.Feeds().FindStart(key, func(after kv.Revision, closed bool) {
+			if closed {
+				start = after
+			}
+		})
+	})
+	s.sleep(5 * time.Millisecond)
+	present := p.host.Feeds().Present()
+	later, _ := s.commit(1, kv.Op{Kind: kv.OpPut, Span: key})
+	if mend(); !slices.IsSorted([]kv.Revision{before, start, later - 1, present}) {
+		t.Errorf("with puts at %d and %d, and the clock at %d in between, the feed starts after %d", before, later, present, start)
 	}
 }

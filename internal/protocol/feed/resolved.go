@@ -107,7 +107,7 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 	var start kv.Revision // the feed would have had to start here or later
 	// An event needs the snapshot just below it: a tombstone at the threshold itself may have been collected.
 	if first <= min(state.GCThreshold, state.LastWrite) {
-		if !state.Expired(first - 1) { // a gap, which a lean snapshot has left
+		if !state.Whole() || !state.Plan.Votes(s.Node.Self) { // a lean snapshot may have left out what the voters have
 			return false
 		}
 		start = state.GCThreshold + 1

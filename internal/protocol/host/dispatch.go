@@ -42,6 +42,8 @@ func (d *dispatcher) receive(from plan.NodeID, request *wire.Request, late time.
 			reply = wire.Reply{Newest: rep.replica.Probe(body.Keys), Applied: rep.state().Applied}
 		}
 		h.node.Out.Reply(from, request.ID, reply)
+	case *wire.FeedStart:
+		h.node.Out.Reply(from, request.ID, h.feeds.source.Start(body.Keys))
 	default:
 		d.admit(serve.NewRequest(from, request, h.node.Clock.Now()), late)
 	}

@@ -53,6 +53,16 @@ type (
 	}
 )
 
+// FeedStart is the body of a request for a recent closed revision, above which the replica knows of no write to Keys. The
+// reply has that as the revision of its Outcome, or zero if there is none.
+type FeedStart struct{ Keys keys.Set }
+
+// Footprint implements Body.
+func (b *FeedStart) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Code implements codec.Value.
+func (b *FeedStart) Code(c *codec.Coder) { codec.Struct(c, 1, &b.Keys) }
+
 // Size returns about how many bytes an order takes.
 func (o FeedOrder) Size() int {
 	size := 32

@@ -133,6 +133,7 @@ var bodies = codec.NewUnion(map[codec.Number]Body{
 	12: &StatusQuery{},
 	15: &Await{},
 	16: &Ping{},
+	90: &FeedStart{},
 })
 
 // Disposition says whether a request was dealt with.

@@ -28,7 +28,7 @@ const (
 	notifyEvery = 5 * time.Second
 	// A stream that requires a leader is ended once the node has not been serving at leaderChecks checks in a row.
 	leaderCheckEvery, leaderChecks = time.Second, 3
-	// startTimeout is how long a new watch waits for its groups, as any request does.
+	// On such a stream a new watch waits startTimeout for its groups. On another it waits through any outage.
 	startTimeout = knobs.DefaultTimeout
 )
 
@@ -57,9 +57,12 @@ type watchCall struct {
 	grpc    pb.Watch_WatchServer
 	watches *watch.Stream
 
-	// Clients match creations with their responses by order, so no request is taken while a watch is starting.
-	starting int64
-	startBy  <-chan time.Time // nil unless one is
+	needsLeader bool
+
+	// Clients match creations with their responses by order, so one watch is started at a time.
+	starting int64 // its ID, or watch.All if there is none
+	startBy  <-chan time.Time
+	queued   *pb.WatchCreateRequest // the next; no request is taken meanwhile
 }
 
 // Watch serves a stream until its client leaves. That may close its own half first.
@@ -71,7 +74,7 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 			return rpctypes.ErrGRPCNoLeader
 		}
 	}
-	c := &watchCall{service: &s.service, grpc: stream, watches: s.opts.Watches.NewStream()}
+	c := &watchCall{service: &s.service, grpc: stream, watches: s.opts.Watches.NewStream(), needsLeader: checkLeader != nil, starting: watch.All}
 	defer c.watches.Close()
 	requests, broken := make(chan *pb.WatchRequest), make(chan error, 1)
 	go c.receive(requests, broken)
@@ -79,7 +82,10 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	var err error
 	for notify, leaderless := time.Tick(notifyEvery), 0; err == nil; {
 		incoming := requests
-		if c.startBy != nil {
+		if queued := c.queued; queued != nil && c.starting == watch.All {
+			c.queued, err = nil, c.create(queued)
+			continue
+		} else if queued != nil {
 			incoming = nil
 		}
 		select {
@@ -129,7 +135,7 @@ func (c *watchCall) receive(requests chan<- *pb.WatchRequest, broken chan<- erro
 func (c *watchCall) obey(request *pb.WatchRequest) error {
 	switch cancel := request.GetCancelRequest(); {
 	case request.GetCreateRequest() != nil:
-		return c.create(request.GetCreateRequest())
+		c.queued = request.GetCreateRequest()
 	case cancel != nil:
 		if revision, found := c.watches.Cancel(cancel.WatchId); found {
 			return c.grpc.Send(&pb.WatchResponse{Header: c.header(revision), WatchId: cancel.WatchId, Canceled: true})
@@ -143,35 +149,40 @@ func (c *watchCall) obey(request *pb.WatchRequest) error {
 }
 
 func (c *watchCall) create(r *pb.WatchCreateRequest) error {
-	present, err := c.watches.Present(c.grpc.Context())
+	ctx := c.grpc.Context()
+	request, reason := watchOf(r)
+	switch verdict := c.permit(ctx, auth.ToRead(request.Span)); {
+	case auth.IsRefusal(verdict):
+		reason = readError(verdict)
+	case verdict != nil:
+		return rpctypes.ErrGRPCNoLeader
+	}
+	if reason == nil {
+		switch id, err := c.watches.Create(ctx, request); {
+		case errors.Is(err, watch.ErrDuplicateID):
+			reason = errDuplicateWatch
+		case errors.Is(err, watch.ErrTooMany):
+			reason = rpctypes.ErrTooManyRequests
+		case err != nil:
+			return rpctypes.ErrGRPCStopped
+		default:
+			if c.starting = id; c.needsLeader {
+				c.startBy = time.After(startTimeout)
+			}
+			return nil
+		}
+	}
+	present, err := c.watches.Present(ctx)
 	if err != nil {
 		return rpctypes.ErrGRPCStopped
 	}
-	request, err := watchOf(r)
-	switch verdict := c.permit(c.grpc.Context(), auth.ToRead(request.Span)); {
-	case auth.IsRefusal(verdict):
-		err = readError(verdict)
-	case verdict != nil:
-		return rpctypes.ErrGRPCNoLeader
-	case err == nil:
-		c.starting, err = c.watches.Create(request, present)
-	}
-	switch {
-	case err == nil:
-		c.startBy = time.After(startTimeout)
-		return nil
-	case errors.Is(err, watch.ErrDuplicateID):
-		err = errDuplicateWatch
-	case errors.Is(err, watch.ErrTooMany):
-		err = rpctypes.ErrTooManyRequests
-	}
-	return c.sendCreated(0, present, err)
+	return c.sendCreated(0, present, reason)
 }
 
 // sendCreated answers a request to create a watch, which has failed if there is a reason.
 func (c *watchCall) sendCreated(id int64, revision kv.Revision, reason error) error {
 	response := &pb.WatchResponse{Header: c.header(revision), WatchId: id, Created: true}
-	if c.startBy = nil; reason != nil {
+	if c.starting, c.startBy = watch.All, nil; reason != nil {
 		response.WatchId, response.Canceled, response.CancelReason = watch.All, true, reason.Error()
 	}
 	return c.grpc.Send(response)

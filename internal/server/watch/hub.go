@@ -33,6 +33,7 @@ type Feeds interface {
 	Ask(*feed.Feed)
 	Want(*feed.Feed, kv.Revision)
 	Close(*feed.Feed)
+	FindStart(span keys.Span, done func(after kv.Revision, closed bool))
 	Present() kv.Revision
 	Reading() kv.Revision
 }

@@ -47,7 +47,7 @@ type Response struct {
 	Events   []kv.Event // whole revisions, in order; they must not be modified
 	Bytes    int        // their size
 
-	// Started marks a watch's first response. One with no Start gets that only once all its groups have resolved
+	// Started marks a watch's first response. One with no Start gets that only once all its groups have closed
 	// Revision, so it has every write that begins afterwards, whatever the clocks say.
 	Started bool
 
@@ -79,6 +79,7 @@ type watch struct {
 	cursor    kv.Revision // it has had every event up to here
 	told      kv.Revision // its client would resume after this; at most cursor
 
+	tentative     bool // it is of the present, and its groups may not have closed its start
 	started       bool
 	ready, unread bool
 	lagging       bool
@@ -107,14 +108,42 @@ func (s *Stream) Close() {
 // Ready receives when Next may have a response.
 func (s *Stream) Ready() <-chan struct{} { return s.wake }
 
-// Present returns the revision after which a watch would start now.
+// Present returns the revision for a response that concerns no watch.
 func (s *Stream) Present(ctx context.Context) (kv.Revision, error) {
 	present, _, err := s.hub.now(ctx)
 	return present, err
 }
 
-// Create adds a watch, whose first response is Started, and returns its ID. present is what Present has returned since the request arrived.
-func (s *Stream) Create(r Request, present kv.Revision) (int64, error) {
+// Create adds a watch, whose first response is Started, and returns its ID.
+func (s *Stream) Create(ctx context.Context, r Request) (int64, error) {
+	var present kv.Revision
+	var closed bool
+	found := make(chan struct{})
+	done := func(after kv.Revision, isClosed bool) {
+		present, closed = after, isClosed
+		close(found)
+	}
+	err := s.hub.loop(ctx, func(feeds Feeds) {
+		if r.Start == 0 {
+			feeds.FindStart(r.Span, done)
+		} else {
+			done(feeds.Present(), true)
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	select {
+	case <-found:
+		return s.add(r, present, closed)
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case <-s.hub.done:
+		return 0, kv.ErrUnavailable
+	}
+}
+
+func (s *Stream) add(r Request, present kv.Revision, closed bool) (int64, error) {
 	h := s.hub
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -130,14 +159,14 @@ func (s *Stream) Create(r Request, present kv.Revision) (int64, error) {
 		r.ID = s.nextID
 		s.nextID++
 	}
-	w := &watch{Request: r, stream: s, createdAt: present, start: present}
+	w := &watch{Request: r, stream: s, createdAt: present, start: present, tentative: !closed}
 	if r.Start != 0 {
 		w.start = r.Start - 1
 	}
 	w.cursor, w.told, s.watches[r.ID] = w.start, w.start, w
 	s.bytes, h.watchBytes = s.bytes+r.size(), h.watchBytes+r.size()
 	h.stats.Watches++
-	if h.attach(w); r.Start == 0 {
+	if h.attach(w); w.tentative {
 		h.ask(w.topic, w.start+1)
 	}
 	s.setLagging(w, w.cursor < s.target)
@@ -230,7 +259,7 @@ func (w *watch) markUnread() {
 // the present that has yet to start needs none, and is moved past it, as happens just after a recovery.
 func (w *watch) outlivesCompaction() bool {
 	after := w.topic.compacted - 1
-	if !errors.Is(w.topic.err, kv.ErrCompacted) || w.cursor < after && (w.started || w.Start != 0) {
+	if !errors.Is(w.topic.err, kv.ErrCompacted) || w.cursor < after && !w.tentative {
 		return false
 	}
 	if w.createdAt = max(w.createdAt, after); w.cursor < after {
@@ -309,8 +338,8 @@ func (s *Stream) serve(w *watch, admit func(bytes int) bool) (Response, bool) {
 func (s *Stream) start(w *watch) (Response, bool) {
 	r := Response{Request: w.Request, Revision: w.createdAt, Started: true}
 	switch t := w.topic; {
-	case w.Start != 0 || t.resolved > w.start:
-		w.started = true
+	case !w.tentative || t.resolved > w.start:
+		w.started, w.tentative = true, false
 		w.markReady()
 		return r, true
 	case t.err != nil:

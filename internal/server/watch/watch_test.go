@@ -42,6 +42,8 @@ func (s *store) Close(f *feed.Feed)           { delete(s.feeds, f) }
 func (s *store) Present() kv.Revision         { return s.present }
 func (s *store) Reading() kv.Revision         { return s.present + 1 }
 
+func (s *store) FindStart(_ keys.Span, done func(kv.Revision, bool)) { done(s.present, false) }
+
 func (s *store) iterate(input func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -102,8 +104,7 @@ func test(t *testing.T, bytes int, play func(s *store, h *Hub, connect func() *c
 }
 
 func (c *client) watch(r Request) error {
-	present, _ := c.Present(c.t.Context())
-	_, err := c.Create(r, present)
+	_, err := c.Create(c.t.Context(), r)
 	c.read()
 	return err
 }
