@@ -41,19 +41,26 @@ func (h *Host) flushFeeds() bool {
 	before := h.node.Out.Local()
 	h.feeds.source.Flush()
 	h.node.perform(&h.feeds.source.Effects)
-	h.feeds.subscriber.Flush()
-	for _, delivery := range h.feeds.subscriber.TakeDeliveries() {
-		delivery.Make()
+	if h.mayDeliver() {
+		h.feeds.subscriber.Flush()
+		for _, delivery := range h.feeds.subscriber.TakeDeliveries() {
+			delivery.Make()
+		}
 	}
 	return h.node.Out.Local() > before
 }
 
+// mayDeliver reports whether the node may show clients anything: a recovery cannot have given it up.
+func (h *Host) mayDeliver() bool { return h.node.Peers.Leased() && h.node.Peers.Lease.Certain() }
+
 // feedsDue returns the earlier of an instant and that by which the feeds want an iteration. Zero stands for never.
 func (h *Host) feedsDue(due clock.Instant) clock.Instant {
-	for _, at := range [...]clock.Instant{h.feeds.source.Due(), h.feeds.subscriber.Due()} {
-		if at != 0 && (due == 0 || at < due) && h.heartbeater.Active() {
-			due = at
-		}
+	sooner := func(at clock.Instant) bool { return at != 0 && (due == 0 || at < due) && h.heartbeater.Active() }
+	if at := h.feeds.source.Due(); sooner(at) {
+		due = at
+	}
+	if at := h.feeds.subscriber.Due(); sooner(at) && h.mayDeliver() {
+		due = at
 	}
 	return due
 }
