@@ -75,17 +75,15 @@ func TestARemovedCoordinatorIsNotToldThatItsWriteWasRefused(t *testing.T) {
 	s := newScript(t, 2, 1, 1)
 	s.move(0, 1, 3, 4)
 	s.put(2, 0, bound)
-	hear := s.network.censor(func(to *machine, m wire.Message) bool {
-		return to.disk.id == 2 && (is[*wire.Reply](m) || is[*wire.Located](m))
-	})
-	s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.Membership](m) })
+	hear := s.drop(anyOf(replies, groupLocations), 2)
+	s.drop(membershipViews, 2)
 	attempts := s.swallow(proposes[*group.Prepare])
 	write := s.startPuts(2, 0, 3)
 	s.sleep(200 * time.Millisecond)
 	s.cutAt(2)
 	next := s.nextMembership()
 	next.Members[1].Standing = membership.Removed
-	s.byID[1].process.input(func() { s.byID[1].process.host.SetMembership(next) })
+	s.byID[1].process.learn(next)
 	s.expect(6*time.Second, func() error {
 		if !s.leaders()[keys.Users.Start].State().Dismissed(group.RequestID{Node: 2}) {
 			return errors.New("node 2 has not been dismissed")

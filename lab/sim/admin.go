@@ -137,7 +137,7 @@ func (o *operator) rejoinWhenSpared(m *machine) {
 // tellAwaiting stands in for the calls that a node makes to the members that it awaits. It returns how many called.
 func (c *cluster) tellAwaiting(id plan.NodeID, excuse func(*host.Host, plan.NodeID)) (told int) {
 	for _, m := range c.machines {
-		if p := m.process; p != nil && p.host.Status().Awaited.Has(id) {
+		if p := m.process; p != nil && p.status().Awaited.Has(id) {
 			told++
 			p.input(func() { excuse(p.host, id) })
 		}

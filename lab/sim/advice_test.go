@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // Node 2 has heard both other voters, and has yet to catch up, when node 1 fails and node 3 restarts. The message of a
@@ -16,9 +15,7 @@ func TestADiskCheckNamesNoNodeThatIsUp(t *testing.T) {
 	s.quorum(1, 2, 3)
 	s.crash(s.byID[2])
 	s.put(1, 0, bound)
-	mend := s.network.censor(func(to *machine, m wire.Message) bool {
-		return to.disk.id == 2 && (is[*wire.Raft](m) || is[*wire.Offer](m))
-	})
+	mend := s.drop(anyOf(raftMessages, snapshotOffers), 2)
 	s.boot(s.byID[2], false)
 	s.sleep(3 * time.Second)
 	s.crash(s.byID[1])
@@ -27,7 +24,7 @@ func TestADiskCheckNamesNoNodeThatIsUp(t *testing.T) {
 	mend()
 	s.sleep(5 * time.Second)
 	for _, id := range []plan.NodeID{2, 3} {
-		blocked := s.byID[id].process.host.Status().Blocked
+		blocked := s.byID[id].process.status().Blocked
 		if len(blocked) == 0 {
 			t.Errorf("node %d waits for nothing", id)
 		}

@@ -73,11 +73,6 @@ func (n *nemesis) setBackground(chosen func(*machine) bool) {
 	for p, r := range n.replicas() {
 		foreground := func(id plan.NodeID) bool { return !chosen(n.byID[id]) || chosen(p.machine) }
 		background := slices.DeleteFunc(slices.Clone(r.State().Plan.Replicas), foreground)
-		p.input(func() {
-			if slices.Contains(p.host.Replicas(), r) {
-				r.Steering().SetBackground(background)
-				p.host.Drain()
-			}
-		})
+		p.feedInBackground(r, background)
 	}
 }

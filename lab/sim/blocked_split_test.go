@@ -21,10 +21,7 @@ func TestASwitchDoesNotWaitForItsParentsReplicaInTheBackground(t *testing.T) {
 	starved.lanes[wire.Bulk] = true
 	s.network.disturb(starved, func(_, to int) bool { return to == 3 })
 	p, left := s.byID[1].process, s.leaders()[keys.Users.Start]
-	p.input(func() {
-		left.Steering().SetBackground(plan.Nodes{4})
-		p.host.Drain()
-	})
+	p.feedInBackground(left, plan.Nodes{4})
 	s.sleep(time.Second)
 	s.put(1, 0, bound)
 	s.cutAt(2)
@@ -52,15 +49,12 @@ func TestAMergeDoesNotWaitForAReplicaInTheBackground(t *testing.T) {
 	starved.lanes[wire.Bulk] = true
 	s.network.disturb(starved, func(_, to int) bool { return to == 3 })
 	p, right := s.byID[1].process, s.leaders()[keyName(2)]
-	p.input(func() {
-		right.Steering().SetBackground(plan.Nodes{4})
-		p.host.Drain()
-	})
+	p.feedInBackground(right, plan.Nodes{4})
 	s.sleep(time.Second)
 	s.put(1, 2, bound)
 	s.sleep(time.Second)
 
 	outcome := errors.New("the groups have not been merged")
-	p.input(func() { p.host.Merge(keyName(2), func(err error) { outcome = err }) })
+	p.merge(keyName(2), func(err error) { outcome = err })
 	s.expect(10*time.Second, func() error { return outcome })
 }

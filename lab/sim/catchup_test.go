@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // write sends a value of about a size, and does not wait.
@@ -35,12 +34,7 @@ func TestAReplicaCatchesUpAlthoughItsGroupOutwritesTheLogBudget(t *testing.T) {
 	}
 	keepWriting()
 	offers := 0
-	s.network.censor(func(_ *machine, m wire.Message) bool {
-		if is[*wire.Offer](m) {
-			offers++
-		}
-		return false
-	})
+	s.tally(&offers, snapshotOffers)
 	s.byID[3].capped = 70 * time.Millisecond // for each chunk
 	s.boot(s.byID[3], false)
 	s.expect(20*time.Second, func() error {

@@ -24,10 +24,10 @@ func TestChecksFromManyLeadersAtOnceMissNoReplica(t *testing.T) {
 	s.sleep(3 * time.Second)
 	s.expect(10*time.Second, s.inPlace)
 
-	order := wire.CheckOrder{Since: s.byID[1].process.host.Reading()}
+	order := wire.CheckOrder{Since: s.byID[1].process.reading()}
 	for _, start := range slices.Sorted(maps.Keys(s.leaders())) {
 		p := s.byID[1].process
-		p.input(func() { p.host.Check(start, order, func(wire.GroupStatus, error) {}) })
+		p.compareReplicas(start, order)
 	}
 	s.sleep(600 * time.Millisecond)
 	s.byID[5].process.pause.until = s.now + 250*time.Millisecond

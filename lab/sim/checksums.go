@@ -101,7 +101,7 @@ func (c *cluster) endChecks() {
 func (c *cluster) checkEveryGroup(limit time.Duration, trusted plan.NodeID) bool {
 	var since kv.Revision
 	for p := range c.replicas() {
-		since = max(since, p.host.Reading())
+		since = max(since, p.reading())
 	}
 	return c.await(limit, func() (obstacle error) {
 		leaders := c.leaders()
@@ -111,7 +111,7 @@ func (c *cluster) checkEveryGroup(limit time.Duration, trusted plan.NodeID) bool
 			if leaders[state.Span.Start] == r && !agreed {
 				obstacle = fmt.Errorf("the last check found %+v: %s", found, describeReplica(r))
 				order := wire.CheckOrder{Since: max(since, found.At+1), Trusted: trusted}
-				p.input(func() { p.host.Check(state.Span.Start, order, func(wire.GroupStatus, error) {}) })
+				p.compareReplicas(state.Span.Start, order)
 			}
 		}
 		return cmp.Or(obstacle, c.inPlace())
@@ -128,7 +128,7 @@ func (c *cluster) settleDisputes() {
 	for p, r := range c.replicas() {
 		if state := r.State(); len(state.Comparison.Disputed) > 0 && leaders[state.Span.Start] == r {
 			order := wire.CheckOrder{Since: state.Comparison.At + 1, Trusted: p.id}
-			p.input(func() { p.host.Check(state.Span.Start, order, func(wire.GroupStatus, error) {}) })
+			p.compareReplicas(state.Span.Start, order)
 		}
 	}
 }

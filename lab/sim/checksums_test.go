@@ -42,12 +42,10 @@ func everyoneReads(leader plan.NodeID, all ...plan.NodeID) plan.Layout {
 func (s *script) do(through plan.NodeID, op kv.Op) (answer kv.Answer) {
 	s.t.Helper()
 	p, outcome := s.byID[through].process, errors.New("there is no answer")
-	p.input(func() {
-		p.host.Submit(nil, &kv.Txn{Then: []kv.Op{op}}, func(result kv.Result, err error) {
-			if outcome = err; err == nil {
-				answer = result.Ops[0].Answer
-			}
-		})
+	p.request(&kv.Txn{Then: []kv.Op{op}}, func(result kv.Result, err error) {
+		if outcome = err; err == nil {
+			answer = result.Ops[0].Answer
+		}
 	})
 	s.expect(bound, func() error { return outcome })
 	return answer
@@ -98,7 +96,7 @@ func (s *script) checkPeriodically() {
 // diverge has a damaged node found out, and keeps snapshots from it until mend is called.
 func (s *script) diverge(id plan.NodeID) (mend func()) {
 	s.t.Helper()
-	mend = s.network.censor(func(to *machine, m wire.Message) bool { return to == s.byID[id] && is[*wire.Offer](m) })
+	mend = s.drop(snapshotOffers, id)
 	s.checkPeriodically()
 	s.expect(5*time.Second, func() error {
 		if !s.fragileReplica(id).State().Diverged {
@@ -202,10 +200,10 @@ func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
 		t.Fatal("the script has not left the write with node 3 alone")
 	}
 	// Neither of the two may be elected until node 3 has been rebuilt.
-	elections := s.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Raft](m) })
+	elections := s.drop(raftMessages)
 	unaware()
 	s.expect(10*time.Second, func() error {
-		if s.byID[3].process.host.Status().Events.Total(reported.Diverged) == 0 || s.fragileReplica(3) == nil ||
+		if s.byID[3].process.events(reported.Diverged) == 0 || s.fragileReplica(3) == nil ||
 			s.fragileReplica(3).State().Diverged {
 			return errors.New("node 3 has not been rebuilt")
 		}
@@ -238,7 +236,7 @@ func TestWithNoMajorityNoReplicaIsReplaced(t *testing.T) {
 	s.checkPeriodically()
 	s.sleep(5 * time.Second)
 	for _, id := range []plan.NodeID{1, 2} {
-		blocker, status := s.fragileReplica(id).Blocker(), s.byID[id].process.host.Status()
+		blocker, status := s.fragileReplica(id).Blocker(), s.byID[id].process.status()
 		if blocker.Kind != plan.Dispute || !slices.Equal(blocker.Nodes, plan.Nodes{1, 2}) || status.Events.Total(reported.Diverged) > 0 {
 			t.Fatalf("node %d waits for %+v, after %d divergences", id, blocker, status.Events.Total(reported.Diverged))
 		}
@@ -264,7 +262,7 @@ func TestAReplicaMadeDuringADisputeDoesNotSettleIt(t *testing.T) {
 	s.sleep(3 * time.Second)
 	s.boot(s.byID[3], false)
 	s.sleep(10 * time.Second)
-	if s.byID[3].process.host.Status().Events.Total(reported.SnapshotInstalled) == 0 {
+	if s.byID[3].process.events(reported.SnapshotInstalled) == 0 {
 		t.Fatal("the script has not had node 3 catch up by snapshot")
 	}
 	if found := s.fragileReplica(2).State().Comparison; len(found.Disputed) != 3 || len(found.Outvoted) > 0 {
@@ -295,12 +293,10 @@ func (s *script) expectWait(through ...plan.NodeID) {
 			{Span: keys.Prefix(fragile)}, {Span: keys.Prefix(fragile), Query: past}, {Kind: kv.OpPut, Span: keys.Point(fragile + "2")},
 		} {
 			open++
-			p.input(func() {
-				p.host.Submit(nil, &kv.Txn{Then: []kv.Op{op}}, func(_ kv.Result, err error) {
-					if open--; !errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrUnknown) {
-						s.t.Errorf("node %d ends request %d with error %v, though the replicas are known to differ", id, i, err)
-					}
-				})
+			p.request(&kv.Txn{Then: []kv.Op{op}}, func(_ kv.Result, err error) {
+				if open--; !errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrUnknown) {
+					s.t.Errorf("node %d ends request %d with error %v, though the replicas are known to differ", id, i, err)
+				}
 			})
 		}
 	}
@@ -354,7 +350,7 @@ func (s *script) copyToNode3() {
 	s.sleep(3 * time.Second)
 	s.boot(s.byID[3], false)
 	s.expect(10*time.Second, s.settled)
-	if s.byID[3].process.host.Status().Events.Total(reported.SnapshotInstalled) == 0 {
+	if s.byID[3].process.events(reported.SnapshotInstalled) == 0 {
 		s.t.Fatal("the script has not had node 3 catch up by snapshot")
 	}
 }
@@ -366,7 +362,7 @@ func TestADamagedReplicasSnapshotDoesNotOutvoteTheSoundOne(t *testing.T) {
 	s.expectValue(3, "damaged 1")
 	s.checkPeriodically()
 	s.sleep(5 * time.Second)
-	if s.byID[2].process.host.Status().Events.Total(reported.Diverged) > 0 {
+	if s.byID[2].process.events(reported.Diverged) > 0 {
 		t.Fatal("the one sound replica has been outvoted")
 	}
 	s.expectWait(1, 3)
@@ -427,7 +423,7 @@ func TestAnOperatorSettlesADisputeThatHasLeftANeededVoterBehind(t *testing.T) {
 			return nil
 		}
 		order := wire.CheckOrder{Since: leader.State().Comparison.At + 1, Trusted: 1}
-		p.input(func() { p.host.Check(fragile, order, func(wire.GroupStatus, error) {}) })
+		p.compareReplicas(fragile, order)
 		return errors.New("the dispute has not been settled")
 	})
 }
@@ -475,14 +471,11 @@ func TestADisputeIsSettledThoughTheTrustedReplicaIsTheLastToHear(t *testing.T) {
 	s.endChecks()
 	s.sleep(2 * time.Second)
 	starve := func(id plan.NodeID) (feed func()) {
-		return s.network.censor(func(to *machine, m wire.Message) bool {
-			raft, ok := m.(*wire.Raft)
-			return ok && to == s.byID[id] && len(raft.Entries) > 0
-		})
+		return s.drop(logEntries, id)
 	}
 	feed3 := starve(3)
 	p, order := s.byID[1].process, wire.CheckOrder{Since: s.fragileReplica(1).State().Comparison.At + 1, Trusted: 2}
-	p.input(func() { p.host.Check(fragile, order, func(wire.GroupStatus, error) {}) })
+	p.compareReplicas(fragile, order)
 	s.sleep(3 * time.Second)
 	feed2 := starve(2)
 	s.sleep(4 * time.Second)
@@ -510,11 +503,11 @@ func TestADisputeDoesNotSpreadByAMerge(t *testing.T) {
 			s.order(func(done func(error)) { p.host.Split(cut, done) })
 			s.sleep(time.Second)
 			s.dispute()
-			p.input(func() { p.host.Merge(cut, func(error) {}) })
+			p.merge(cut, func(error) {})
 			s.sleep(10 * time.Second)
 			s.put(1, sound, bound)
 			s.trust(1)
-			p.input(func() { p.host.Merge(cut, func(error) {}) })
+			p.merge(cut, func(error) {})
 			s.sleep(5 * time.Second)
 			if !s.fragileReplica(1).State().Span.Contains(keyName(sound)) {
 				t.Error("the groups are not merged once the dispute has been settled")
@@ -561,12 +554,9 @@ func loseTrustedReplica(t *testing.T, replaced bool) {
 	s.sleep(3 * time.Second)
 	s.endChecks()
 	s.sleep(2 * time.Second)
-	feed3 := s.network.censor(func(to *machine, m wire.Message) bool { // so that the check waits for its sum
-		raft, ok := m.(*wire.Raft)
-		return ok && to == s.byID[3] && len(raft.Entries) > 0
-	})
+	feed3 := s.drop(logEntries, 3) // so that the check waits for its sum
 	p, order := s.byID[1].process, wire.CheckOrder{Since: s.fragileReplica(1).State().Comparison.At + 1, Trusted: 2}
-	p.input(func() { p.host.Check(fragile, order, func(wire.GroupStatus, error) {}) })
+	p.compareReplicas(fragile, order)
 	s.sleep(3 * time.Second)
 	s.crash(s.byID[2])
 	feed3()

@@ -43,7 +43,7 @@ func watchClocks(t *testing.T, sites ...int) *clockWatch {
 	}
 	w.bootAll(w.machines)
 	w.sleep(3 * time.Second)
-	w.epsilon = w.machines[0].process.host.Status().Time.Epsilon
+	w.epsilon = w.machines[0].process.status().Time.Epsilon
 	w.sample()
 	return w
 }
@@ -65,8 +65,8 @@ func (w *clockWatch) sample() {
 }
 
 func (w *clockWatch) note(p *process) {
-	if _, served := w.errors[p]; served || p.host.Serving() {
-		off := clock.Time(p.host.Reading()).Sub(epoch.Add(w.now))
+	if _, served := w.errors[p]; served || p.serving() {
+		off := clock.Time(p.reading()).Sub(epoch.Add(w.now))
 		w.errors[p], w.behind, w.ahead = off, max(w.behind, -off), max(w.ahead, off)
 	}
 }
@@ -89,7 +89,7 @@ func (w *clockWatch) expectUnmoved() {
 func (w *clockWatch) expectOutvoted(want []*machine) {
 	w.t.Helper()
 	for _, m := range w.machines {
-		if status := m.process.host.Status().Time; status.Outvoted != slices.Contains(want, m) {
+		if status := m.process.status().Time; status.Outvoted != slices.Contains(want, m) {
 			w.t.Errorf("node %d, whose wall clock is off by %v, has %+v", m.disk.id, m.wallError, status)
 		}
 	}
@@ -243,7 +243,7 @@ func TestARestartOfAllKeepsTheClusterTime(t *testing.T) {
 		before := clock.FromTime(epoch.Add(w.now))
 		w.restart(w.machines, func() { w.setWalls(w.machines, -year) })
 		for _, m := range w.machines {
-			if lost := clock.Duration(before - m.process.host.Reading()); lost > 150*time.Millisecond {
+			if lost := clock.Duration(before - m.process.reading()); lost > 150*time.Millisecond {
 				t.Errorf("%v: node %d has gone back by %v, which is more than a heartbeat and a sync", sites, m.disk.id, lost)
 			}
 		}
@@ -259,7 +259,7 @@ func TestACrashJustAfterAJumpKeepsTheClusterTime(t *testing.T) {
 		s.quorum([]plan.NodeID{1, 2, 3}[:len(s.machines)]...)
 		s.sleep(13 * time.Millisecond) // to between two heartbeats
 		p := s.machines[0].process
-		p.input(func() { p.host.Assume(p.host.Reading() + clock.Revisions(year)) })
+		p.jumpClock(year)
 		s.startPuts(1, 0)
 		s.sleep(15 * time.Millisecond)
 		for _, m := range s.machines {
@@ -309,7 +309,7 @@ func TestSkewWhenMostWallClocksAreWrong(t *testing.T) {
 func TestAClusterTimeThatIsAheadRunsSlowUntilItIsRight(t *testing.T) {
 	w := watchClocks(t, 1, 1, 1)
 	p := w.machines[0].process
-	p.input(func() { p.host.Assume(p.host.Reading() + clock.Revisions(time.Second)) })
+	p.jumpClock(time.Second)
 	w.sleep(time.Second)
 	w.reset()
 	w.sleep(26 * time.Second) // the fastest monotonic clock loses 4%

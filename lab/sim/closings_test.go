@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -86,7 +85,7 @@ func TestSilenceDoesNotMakeARevisionAFutureOne(t *testing.T) {
 	s.move(0, 1)
 	s.lose(func(from, to int) bool { return from == 0 || to == 0 })
 	p := s.byID[1].process
-	p.input(func() { p.host.Assume(p.host.Reading() + clock.Revisions(time.Hour)) })
+	p.jumpClock(time.Hour)
 	s.put(1, 0, bound)
 	read := s.start(2, func(o *operation) []step {
 		o.at = s.clients.history[0].result.Revision

@@ -53,7 +53,7 @@ func (n *nemesis) stranger() (*machine, int) {
 		for _, m := range shuffled(n.world, n.machines) {
 			switch p := m.process; {
 			case p == nil || p.leaving:
-			case slices.ContainsFunc(p.host.Replicas(), holds):
+			case slices.ContainsFunc(p.hosted(), holds):
 				held = true
 			default:
 				stranger = m

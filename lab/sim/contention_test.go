@@ -75,7 +75,7 @@ func gather(seed uint64) *crowd {
 	settle()
 	split := func(key int) {
 		p := o.machines[0].process
-		p.input(func() { p.host.Split(keyName(key), func(error) {}) })
+		p.split(keyName(key), func(error) {})
 		settle()
 	}
 	for shelf := 1; shelf < shelves; shelf++ {

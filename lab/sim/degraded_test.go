@@ -178,7 +178,7 @@ func TestNobodyIsAvoidedWhenEveryDiskIsSlow(t *testing.T) {
 		}
 		for range 20 {
 			s.slowest(time.Second, 2, 3)
-			if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process.host.Status().SlowDisk }) {
+			if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process.status().SlowDisk }) {
 				t.Fatalf("with syncs of %v everywhere, a node finds its own slow", each)
 			}
 		}

@@ -19,9 +19,7 @@ func TestADeposedLeadersAnswerIsNotPassedOn(t *testing.T) {
 	s.crash(s.byID[4]) // the test speaks for it
 
 	// The others lose touch with node 1 for long enough to replace it, and it hears of none of that.
-	hear := s.network.censor(func(to *machine, m wire.Message) bool {
-		return to.disk.id == 1 && !is[*wire.Heartbeat](m)
-	})
+	hear := s.drop(allBut(heartbeats), 1)
 	mute := &linkFault{lanes: allLanes, loss: 1}
 	s.after(700*time.Millisecond, s.network.disturb(mute, func(from, _ int) bool { return from == 0 }))
 	s.sleep(600 * time.Millisecond)
@@ -45,7 +43,7 @@ func TestADeposedLeadersAnswerIsNotPassedOn(t *testing.T) {
 		return false
 	}
 	deposed := s.byID[1].process
-	deposed.input(func() { deposed.host.Receive(4, packet) })
+	deposed.inject(4, packet)
 	s.after(200*time.Millisecond, hear)
 	s.expect(5*time.Second, func() error { return pending })
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // A comparison of the keys from a to c, both included, is clipped to the one key c in a group that starts there. That c
@@ -36,7 +35,7 @@ func TestARangeComparisonHoldsAgainOnceItsNewerKeyIsDeleted(t *testing.T) {
 	outcome, p := errors.New("there is no answer"), s.byID[1].process
 	s.clients.send(p, remove, func() {
 		txn := &kv.Txn{If: []kv.Compare{unchanged}, Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User("z"))}}}
-		p.input(func() { p.host.Submit(nil, txn, func(r kv.Result, err error) { result, outcome = r, err }) })
+		p.request(txn, func(r kv.Result, err error) { result, outcome = r, err })
 	})
 	s.expect(bound, func() error { return outcome })
 
@@ -71,10 +70,8 @@ func TestARangeComparisonThatHoldsAgainLeavesNoTransactionInPart(t *testing.T) {
 	}
 	var result kv.Result
 	outcome, p := errors.New("there is no answer"), s.byID[3].process
-	p.input(func() { p.host.Submit(nil, txn, func(r kv.Result, err error) { result, outcome = r, err }) })
-	s.after(400*time.Millisecond, s.network.censor(func(to *machine, m wire.Message) bool {
-		return to == p.machine && is[*wire.Reply](m)
-	}))
+	p.request(txn, func(r kv.Result, err error) { result, outcome = r, err })
+	s.after(400*time.Millisecond, s.drop(replies, p.id))
 	s.sleep(30 * time.Millisecond)
 	s.start(1, func(*operation) []step { return []step{{kind: kv.OpDelete, from: 1, to: 2}} }) // it wants the lock
 	s.sleep(170 * time.Millisecond)

@@ -120,14 +120,7 @@ func TestTheRevisionOfATransactionThatWroteNothingIsNotFutureAfterARestart(t *te
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
 	s.expect(5*time.Second, s.settled)
-	mend := s.network.censor(func(_ *machine, m wire.Message) bool {
-		request, ok := m.(*wire.Request)
-		if !ok {
-			return false
-		}
-		propose, ok := request.Body.(*wire.Propose)
-		return ok && is[*group.Resolve](propose.Request)
-	})
+	mend := s.drop(proposalsOf[*group.Resolve])
 	across := func(kind kv.OpKind) *operation {
 		o := s.start(2, func(*operation) []step { return []step{{kind: kind, from: 0, to: 4, ranged: true}} })
 		s.expect(bound, s.clients.idle)
@@ -222,10 +215,7 @@ func TestAReadOfThePastDoesNotWaitLongForANeglectedLock(t *testing.T) {
 	s.cutAt(2)
 	s.expect(5*time.Second, s.settled)
 	// The coordinator stays alive, but the leader never hears the outcome from it.
-	s.network.censor(func(_ *machine, message wire.Message) bool {
-		request, isRequest := message.(*wire.Request)
-		return isRequest && is[*wire.Propose](request.Body) && is[*group.Resolve](request.Body.(*wire.Propose).Request)
-	})
+	s.drop(proposalsOf[*group.Resolve])
 	write := s.clients.workload.blank()
 	write.then = []step{s.clients.workload.put(write, 0), s.clients.workload.put(write, 3)}
 	s.clients.send(s.byID[3].process, write, func() {})
@@ -249,7 +239,7 @@ func TestAReplicaFindsOutThatTheLeadHasPassedBeyondItsReach(t *testing.T) {
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 	s.sleep(2 * time.Second)
 	s.slowest(2*time.Second, 1)
-	for _, r := range s.byID[1].process.host.Replicas() {
+	for _, r := range s.byID[1].process.hosted() {
 		if r.State().Span.Contains(keyName(0)) && r.Leader() == 3 {
 			t.Error("node 1 still takes node 3 for the leader")
 		}

@@ -193,8 +193,8 @@ func fillDisk(n *nemesis, victims []*machine, lasts time.Duration) {
 	n.note("full disk", "%v with %d bytes free for %v", ids(victims), space.Free, lasts)
 	for _, m := range victims {
 		if p := m.process; p != nil {
-			p.input(func() { p.host.SetSpace(space) })
-			n.until(lasts, func() { p.input(func() { p.host.SetSpace(host.Space{}) }) })
+			p.setSpace(space)
+			n.until(lasts, func() { p.setSpace(host.Space{}) })
 		}
 	}
 }

@@ -92,7 +92,7 @@ func (h *hub) flood(bytesPerSecond float64) {
 func (h *hub) direct(background ...plan.NodeID) {
 	p := h.byID[1].process
 	p.input(func() {
-		for _, r := range p.host.Replicas() {
+		for _, r := range p.hosted() {
 			r.Steering().SetBackground(background)
 		}
 		p.host.Drain()
@@ -102,7 +102,7 @@ func (h *hub) direct(background ...plan.NodeID) {
 func (h *hub) eachLeader(visit func(*replica.Replica)) {
 	for key := range 4 {
 		m, _ := h.leaderOf(keyName(key))
-		for _, r := range m.process.host.Replicas() {
+		for _, r := range m.process.hosted() {
 			if r.State().Span.Contains(keyName(key)) {
 				visit(r)
 			}
@@ -192,7 +192,7 @@ func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
 			h.tuning.knobs.AssumeThin = 1 << 1
 			h.direct(4, 5)
 			h.flood(0.6 * hubRate) // a fifth more than the link can carry to two voters
-			mend := h.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Relayed](m) })
+			mend := h.drop(relayedAppends)
 			h.sleep(3 * time.Second)
 			mend() // the learners are now far behind
 			goal.Protocol, goal.Replicas = plan.Quorum, h.all
@@ -201,7 +201,7 @@ func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
 			}
 			began := h.now
 			h.expect(time.Second, func() error {
-				for _, r := range h.byID[1].process.host.Replicas() {
+				for _, r := range h.byID[1].process.hosted() {
 					if r.State().ID != plan.SystemGroup && r.Leader() == 1 {
 						return fmt.Errorf("node 1 still leads group %d", r.State().ID)
 					}
@@ -224,7 +224,7 @@ func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
 
 func TestANewLeaderKeepsTheLogForAReplicaThatItHasYetToHearFrom(t *testing.T) {
 	h := newHub(t, 1, 1, 1, 1)
-	mend := h.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 4 && is[*wire.Raft](m) })
+	mend := h.drop(raftMessages, 4)
 	h.flood(0.1 * hubRate)
 	h.sleep(time.Second)
 	h.longest(0)
@@ -349,7 +349,7 @@ func TestAWriteCrossesAThinUplinkOnlyForTheVoters(t *testing.T) {
 func TestALearnerIsFedDirectlyIfItsRelayGetsNothingThrough(t *testing.T) {
 	h := newHub(t, 1, 1, 1, 1)
 	h.tuning.knobs.AssumeThin = 1 << 1
-	h.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Relayed](m) })
+	h.drop(relayedAppends)
 	h.flood(0.05 * hubRate)
 	h.sleep(time.Second)
 	h.writing = false
@@ -425,14 +425,9 @@ func TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown(t *testing.T) {
 	h.boot(h.byID[4], false)
 	h.sleep(5 * time.Second)
 	notices := 0
-	h.network.censor(func(to *machine, m wire.Message) bool {
-		if to.disk.id == 4 && is[*wire.Notice](m) {
-			notices++
-		}
-		return false
-	})
+	h.tally(&notices, groupNotices, 4)
 	h.sleep(5 * time.Second)
-	if kept := len(h.byID[4].process.host.Replicas()); notices > 0 || kept > 0 {
+	if kept := len(h.byID[4].process.hosted()); notices > 0 || kept > 0 {
 		t.Errorf("node 4 keeps %d replicas, and has been sent %d more notices", kept, notices)
 	}
 }

@@ -41,7 +41,7 @@ func TestStampsRiseAcrossAChangeOfLeaderInAFrozenGroup(t *testing.T) {
 			t.Fatal("the group is not being frozen")
 		}
 		if r != nil && r.Leader() == 1 {
-			p.input(func() { p.host.Merge(keyName(3), func(error) {}) })
+			p.merge(keyName(3), func(error) {})
 		}
 	}
 	s.startPuts(1, 3)

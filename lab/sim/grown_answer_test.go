@@ -20,7 +20,7 @@ func TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused(t *testing.T
 		s := newScript(t, 1)
 		run := func(txn *kv.Txn) (result kv.Result, err error) {
 			answered, p := errors.New("there is no answer"), s.byID[1].process
-			p.input(func() { p.host.Submit(nil, txn, func(r kv.Result, e error) { answered, result, err = nil, r, e }) })
+			p.request(txn, func(r kv.Result, e error) { answered, result, err = nil, r, e })
 			s.expect(10*bound, func() error { return answered })
 			return result, err
 		}

@@ -16,14 +16,14 @@ func TestALimitOverManyGroupsCountsOnlyOnceTowardsTheAnswersRoom(t *testing.T) {
 	s := newScript(t, 1)
 	key := func(i int) string { return keys.User(fmt.Sprintf("large/%02d", i)) }
 	for i := range groups {
-		s.order(func(done func(error)) { s.byID[1].process.host.Split(key(i), done) })
+		s.mustSplit(key(i))
 		s.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(key(i)), Value: make([]byte, 400<<10)})
 	}
 	for _, q := range []*kv.Query{{Limit: 2}, {Limit: 2, Descending: true}, {Limit: 2, SortBy: kv.TargetModified}} {
 		txn := &kv.Txn{Then: []kv.Op{{Span: keys.Prefix(keys.User("large/")), Query: q}}, Room: kv.SmallAnswer}
 		var result kv.Result
 		answered, p := errors.New("there is no answer"), s.byID[1].process
-		p.input(func() { p.host.Submit(nil, txn, func(r kv.Result, err error) { result, answered = r, err }) })
+		p.request(txn, func(r kv.Result, err error) { result, answered = r, err })
 		s.expect(bound, func() error { return answered })
 		first, second := key(0), key(1)
 		if q.Descending {

@@ -22,7 +22,7 @@ func (s *script) detours() (count int) {
 		if m.process == nil {
 			continue
 		}
-		for _, peer := range m.process.host.Status().Peers {
+		for _, peer := range m.process.status().Peers {
 			if peer.Via != 0 {
 				count++
 			}
@@ -69,7 +69,7 @@ func TestADetourOutlivesItsThirdNode(t *testing.T) {
 	s.move(0, 1, 2, 3, 4, 5)
 	s.part(0, 1)
 	s.slowest(3*time.Second, 1, 2)
-	via := s.byID[1].process.host.Status().Peers[0].Via
+	via := s.byID[1].process.status().Peers[0].Via
 	if via == 0 {
 		t.Fatal("there is no detour")
 	}

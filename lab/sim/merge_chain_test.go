@@ -23,7 +23,7 @@ func mergeTogether(t *testing.T, leaders int) {
 	s.move(0, 1, 2, 3, 4, 5)
 	key := func(i int) string { return keyName(0) + string(rune('a'+i)) } // the last group holds keyName(1)
 	for i := 1; i < groups; i++ {
-		s.order(func(done func(error)) { s.byID[1].process.host.Split(key(i), done) })
+		s.mustSplit(key(i))
 	}
 	s.expect(5*time.Second, s.settled)
 	for i := 1; i < groups && leaders > 1; i++ {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // Every node has two replicas. A group moves onto its left neighbour's nodes in order to merge, which leaves those with
@@ -27,12 +26,9 @@ func TestAMergeCatchesUpWithANeighbourThatKeepsMoving(t *testing.T) {
 	s.control()
 	_, before := s.leaderOf(keyName(0))
 
-	s.after(6*time.Second, s.network.censor(func(_ *machine, m wire.Message) bool {
-		request, ok := m.(*wire.Request)
-		return ok && is[*wire.Absorb](request.Body)
-	}))
+	s.after(6*time.Second, s.drop(mergeOffers))
 	p, outcome := s.byID[1].process, errors.New("the merge has not ended")
-	p.input(func() { p.host.Merge(keyName(1), func(err error) { outcome = err }) })
+	p.merge(keyName(1), func(err error) { outcome = err })
 	s.expect(12*time.Second, func() error {
 		m, goal := s.leaderOf(keyName(0))
 		if m != nil && s.leaders()[keyName(1)] != nil && !slices.Equal(goal.Replicas, before.Replicas) {

@@ -30,7 +30,7 @@ func TestAReadThatWaitsOutAMergeSeesTheRightHalfsWrites(t *testing.T) {
 	var readAt kv.Revision
 	leader := s.byID[1].process
 	s.tripwire = tripwire{cue: is[*group.Freeze], trip: func(*machine) {
-		leader.input(func() { leader.host.Receive(4, packet) })
+		leader.inject(4, packet)
 		s.tripwire.cue = func(happening any) bool {
 			if reply, ok := happening.(*wire.Reply); ok && reply.ID == call {
 				readAt = reply.Outcome.Revision
@@ -51,9 +51,9 @@ func TestALeaderThatWasCutOffInASplitOutlivesItsGroup(t *testing.T) {
 	s.cutAt(1)
 	s.expect(5*time.Second, s.settled)
 	// The others get the split, and node 1 never hears that they have.
-	hear := s.network.censor(func(to *machine, _ wire.Message) bool { return to.disk.id == 1 })
+	hear := s.drop(allBut(), 1)
 	first := s.byID[1].process
-	first.input(func() { first.host.Split(keyName(3), func(error) {}) })
+	first.split(keyName(3), func(error) {})
 	s.sleep(3 * time.Second)
 	rest := plan.Nodes{2, 3, 4}
 	for key := range 2 {
@@ -61,7 +61,7 @@ func TestALeaderThatWasCutOffInASplitOutlivesItsGroup(t *testing.T) {
 	}
 	s.sleep(3 * time.Second)
 	second := s.byID[2].process
-	second.input(func() { second.host.Merge(keyName(1), func(error) {}) })
+	second.merge(keyName(1), func(error) {})
 	s.sleep(3 * time.Second)
 	hear()
 	s.expect(10*time.Second, s.settled)
@@ -75,7 +75,7 @@ func TestAMergeDoesNotWaitForAQuarantinedNode(t *testing.T) {
 	all := plan.Nodes{1, 2, 3}
 	s.aim(keyName(2), plan.Layout{Protocol: plan.Rowaa, Leader: 3, Replicas: all, Voters: all, Readers: all})
 	s.sleep(time.Second)
-	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(2), done) })
+	s.mustMerge(keyName(2))
 }
 
 func TestAMergeDoesNotWaitForADiskThatIsQuickAgain(t *testing.T) {
@@ -83,8 +83,8 @@ func TestAMergeDoesNotWaitForADiskThatIsQuickAgain(t *testing.T) {
 	s.quorum(1, 2, 3)
 	s.cutAt(2)
 	s.slowDownThrice(3)
-	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(2), done) })
-	if !s.byID[3].process.host.Status().SlowDisk {
+	s.mustMerge(keyName(2))
+	if !s.byID[3].process.status().SlowDisk {
 		t.Error("the disk's quarantine was over")
 	}
 }
@@ -96,7 +96,7 @@ func TestAMergeDoesNotWaitLongForANeighboursSpareReplica(t *testing.T) {
 	voters := plan.Nodes{1, 2, 3}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: voters.With(4), Voters: voters})
 	s.sleep(2 * time.Second)
-	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(2), done) })
+	s.mustMerge(keyName(2))
 }
 
 // The coordinator's word is lost. The left group works the outcome out for itself, and then absorbs the right.
@@ -109,6 +109,6 @@ func TestAMergedGroupUnlocksTheSecondPartOfACommittedTransaction(t *testing.T) {
 	s.startPuts(3, 0, 3)
 	s.expect(bound, s.clients.idle)
 	s.put(1, 0, bound)
-	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(3), done) })
+	s.mustMerge(keyName(3))
 	s.put(1, 3, 400*time.Millisecond)
 }

@@ -35,7 +35,7 @@ func TestAMergeSaysWhomItWaitsFor(t *testing.T) {
 			expectWait(plan.Blocker{})
 
 			outcome := errors.New("the merge has not ended")
-			p.input(func() { p.host.Merge(keyName(2), func(err error) { outcome = err }) })
+			p.merge(keyName(2), func(err error) { outcome = err })
 			for range 10 {
 				s.sleep(time.Second)
 				expectWait(plan.Blocker{Kind: story.kind, Nodes: plan.Nodes{3}})

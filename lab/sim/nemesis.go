@@ -120,12 +120,7 @@ func (n *nemesis) chooseBackground(share float64) {
 	for p, r := range n.replicas() {
 		foreground := func(plan.NodeID) bool { return !n.tuning.dice.chance(share) }
 		background := slices.DeleteFunc(slices.Clone(r.State().Plan.Replicas), foreground)
-		p.input(func() {
-			if slices.Contains(p.host.Replicas(), r) {
-				r.Steering().SetBackground(background)
-				p.host.Drain()
-			}
-		})
+		p.feedInBackground(r, background)
 	}
 }
 

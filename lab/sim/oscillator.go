@@ -81,7 +81,7 @@ func (n *nemesis) watchOtherClocks(wrong *machine) {
 	limit := epsilon(n.members)
 	for _, m := range n.machines {
 		if p := m.process; p != nil && m != wrong {
-			if ahead := clock.Duration(p.host.Reading() - clock.FromTime(epoch.Add(n.now))); ahead > limit {
+			if ahead := clock.Duration(p.reading() - clock.FromTime(epoch.Add(n.now))); ahead > limit {
 				n.fail(Moved, "node %d is %v ahead, and node %d has gained %v", p.id, ahead, wrong.disk.id, wrong.oscillator.gain(n.now))
 			}
 		}

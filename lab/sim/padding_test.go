@@ -36,7 +36,7 @@ func confined(t *testing.T) *script {
 func (s *script) transact(through plan.NodeID, ops ...kv.Op) {
 	s.t.Helper()
 	p, outcome := s.byID[through].process, errors.New("there is no answer")
-	p.input(func() { p.host.Submit(nil, &kv.Txn{Then: ops}, func(_ kv.Result, err error) { outcome = err }) })
+	p.request(&kv.Txn{Then: ops}, func(_ kv.Result, err error) { outcome = err })
 	s.expect(bound, func() error { return outcome })
 }
 
@@ -49,7 +49,7 @@ func TestPaddingBringsInNoGroupThatIsDown(t *testing.T) {
 	s.transact(1, put(0), put(2))
 	s.order(func(done func(error)) {
 		p := s.byID[2].process
-		p.input(func() { p.host.Split(keyName(3), done) })
+		p.split(keyName(3), done)
 	})
 	s.expect(5*time.Second, s.inPlace)
 	s.move(3, 3, 5, 7)

@@ -38,7 +38,7 @@ func (s *script) tell(change func(*membership.View)) {
 	for _, m := range s.machines {
 		if m.disk.members = next; m.process != nil {
 			p := m.process
-			p.input(func() { p.host.SetMembership(next) })
+			p.learn(next)
 		}
 	}
 }
@@ -95,7 +95,7 @@ func TestAMergeDoesNotPutKeysUnderTooFewSites(t *testing.T) {
 	s.expectVoters(0, 1, 2, 3)
 
 	first := s.byID[1].process
-	first.input(func() { first.host.Merge(keyName(2), func(error) {}) })
+	first.merge(keyName(2), func(error) {})
 	for range 500 {
 		s.sleep(10 * time.Millisecond)
 		for _, r := range s.leaders() {
@@ -120,7 +120,7 @@ func TestAMergeCopiesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
 			s.tell(func(next *membership.View) { next.Policies = next.Policies.With(confined) })
 		}
 		first, merged := s.byID[3].process, errors.New("the groups have not merged")
-		first.input(func() { first.host.Merge(keyName(2), func(err error) { merged = err }) })
+		first.merge(keyName(2), func(err error) { merged = err })
 		for range 500 {
 			s.sleep(10 * time.Millisecond)
 			for _, r := range s.leaders() {
@@ -161,7 +161,7 @@ func TestAMergeLetsAGroupSpreadItsVotersFirst(t *testing.T) {
 	// The merge arrives before the new policy has had any effect, and cannot keep two voters in a site.
 	merged := errors.New("the groups have not merged")
 	first := s.byID[1].process
-	first.input(func() { first.host.Merge(keyName(2), func(err error) { merged = err }) })
+	first.merge(keyName(2), func(err error) { merged = err })
 	s.sleep(time.Second)
 	s.tell(func(next *membership.View) { next.Policies = next.Policies.With(policy.Policy{Prefix: narrow.Prefix}) })
 	s.expect(15*time.Second, func() error { return merged })

@@ -128,7 +128,7 @@ func (s *script) widen(groups int) {
 	for p, made := s.byID[1].process, 0; made < groups; made += batch {
 		left := batch
 		for i := range batch {
-			p.input(func() { p.host.Split(fmt.Sprint(keyName(0), 10000+made+i), func(error) { left-- }) })
+			p.split(fmt.Sprint(keyName(0), 10000+made+i), func(error) { left-- })
 		}
 		s.expect(40*time.Second, func() error {
 			if left > 0 {
@@ -156,12 +156,7 @@ func TestADeleteOverThousandsOfGroupsSucceedsAndStallsNobody(t *testing.T) {
 	}
 	s.widen(4000)
 	asked := 0
-	s.network.censor(func(_ *machine, m wire.Message) bool {
-		if request, ok := m.(*wire.Request); ok && (is[*wire.Await](request.Body) || is[*wire.StatusQuery](request.Body)) {
-			asked++
-		}
-		return false
-	})
+	s.tally(&asked, lockInquiries)
 	wide := s.startDeleteAll(2)
 	var others []*operation
 	for range 10 {
@@ -251,9 +246,7 @@ func TestReadsAtARevisionShareOneWindow(t *testing.T) {
 	s.do(4, all) // node 4 has no replica, so all that it asks crosses the network
 	all.Query = &kv.Query{Revision: s.clients.workload.modified[0]}
 	asked, p := s.swallow(is[*wire.Read]), s.byID[4].process
-	p.input(func() {
-		p.host.Submit(nil, &kv.Txn{Then: slices.Repeat([]kv.Op{all}, reads)}, func(kv.Result, error) {})
-	})
+	p.request(&kv.Txn{Then: slices.Repeat([]kv.Op{all}, reads)}, func(kv.Result, error) {})
 	s.sleep(500 * time.Millisecond)
 	if window := knobs.Default().Window; *asked == 0 || *asked > window {
 		t.Errorf("%d requests were sent at once, and the window is %d", *asked, window)

@@ -73,10 +73,7 @@ func TestAnOldWriteDoesNotWaitForAYoungerOnesLock(t *testing.T) {
 	s := newScript(t, 1, 1, 1, 1)
 	s.twoLeaders()
 	// The write is lost on its way, and is sent again once the transaction has its lock.
-	arrive := s.network.censor(func(_ *machine, message wire.Message) bool {
-		request, ok := message.(*wire.Request)
-		return ok && proposes[*group.Write](request.Body)
-	})
+	arrive := s.drop(proposalsOf[*group.Write])
 	old := s.startPuts(3, 0)
 	s.sleep(400 * time.Millisecond)
 	arrive()
@@ -145,17 +142,14 @@ func TestAHandoverWaitsForAnOldWriteButNotForLong(t *testing.T) {
 func TestAFreezeIsDeclinedBeforeItsGroupHasANewLeader(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.twoLeaders()
-	s.network.censor(func(_ *machine, message wire.Message) bool {
-		m, ok := message.(*wire.Raft)
-		return ok && raftpb.MessageType(m.Type) == raftpb.MsgVote
-	})
+	s.drop(voteRequests)
 	declined := false
 	s.tripwire = tripwire{cue: is[*group.Freeze], trip: func(*machine) {
 		s.after(0, func() { s.crash(s.byID[2]) })
 		s.tripwire = tripwire{cue: is[*group.Decline], trip: func(*machine) { declined = true }}
 	}}
 	p := s.byID[1].process
-	p.input(func() { p.host.Merge(keyName(2), func(error) {}) })
+	p.merge(keyName(2), func(error) {})
 	s.sleep(time.Second)
 	if !declined {
 		t.Error("the left neighbour has not been asked to decline")

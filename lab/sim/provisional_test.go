@@ -4,11 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // founding returns a cluster that is to have one node in each of so many sites. Only its founder has started.
@@ -32,9 +29,7 @@ func founding(t *testing.T, sites int) *script {
 
 // withholdSnapshots keeps new replicas from being filled, on the nodes given or else on all.
 func (s *script) withholdSnapshots(nodes ...plan.NodeID) (mend func()) {
-	return s.network.censor(func(to *machine, m wire.Message) bool {
-		return is[*wire.Offer](m) && (len(nodes) == 0 || plan.Nodes(nodes).Has(to.disk.id))
-	})
+	return s.drop(snapshotOffers, nodes...)
 }
 
 // acknowledged reports whether one write was.
@@ -88,11 +83,7 @@ func TestARecoveredGroupAcknowledgesNoWriteOnOneDisk(t *testing.T) {
 		t.Run(outcome, func(t *testing.T) {
 			s := governed(t, policy.Policy{Pin: plan.Quorum}, 1, 1, 1, 1, 1)
 			s.put(4, 0, bound)
-			mend := s.network.censor(func(_ *machine, m wire.Message) bool {
-				offer, ok := m.(*wire.Offer)
-				var state group.State
-				return ok && codec.Unmarshal(offer.State, &state) == nil && state.ID != plan.SystemGroup
-			})
+			mend := s.drop(snapshotsOf(func(id plan.GroupID) bool { return id != plan.SystemGroup }))
 			spans := s.recoverFrom(s.byID[1], s.byID[2], s.byID[3])
 			from := spans[len(spans)-1].From
 			if s.acknowledged(from) {
@@ -126,15 +117,11 @@ func TestTheOnlySiteThatIsLeftAcknowledgesNoWriteOnOneDisk(t *testing.T) {
 func TestARecoveredGroupDoesNotWaitForAGoalThatItMayNotReach(t *testing.T) {
 	s := governed(t, policy.Policy{Survive: policy.SurviveSite}, 1, 1, 1, 2, 2)
 	s.put(4, 0, bound)
-	mend := s.network.censor(func(_ *machine, m wire.Message) bool {
-		offer, ok := m.(*wire.Offer)
-		var state group.State
-		return ok && codec.Unmarshal(offer.State, &state) == nil && state.ID != plan.SystemGroup
-	})
+	mend := s.drop(snapshotsOf(func(id plan.GroupID) bool { return id != plan.SystemGroup }))
 	spans := s.recoverFrom(s.byID[1], s.byID[2], s.byID[3])
 	from := spans[len(spans)-1].From
 	p := s.byID[from].process
-	p.input(func() { p.host.Split(keyName(2), func(error) {}) })
+	p.split(keyName(2), func(error) {})
 	s.sleep(time.Second)
 	o := s.startPuts(from, 3)
 	if s.expect(time.Minute, s.clients.idle); o.err == nil || s.leaders()[keyName(2)] == nil {

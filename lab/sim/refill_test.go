@@ -94,10 +94,10 @@ func drainAndTakeBack(t *testing.T, seed uint64, mostMoving int) {
 	for from, links := range s.network.links[2:4] {
 		links[3-from].delay = time.Millisecond
 	}
-	held := func(id plan.NodeID) int { return len(s.byID[id].process.host.Replicas()) }
+	held := func(id plan.NodeID) int { return len(s.byID[id].process.hosted()) }
 	sent := func(ids ...plan.NodeID) (n int) {
 		for _, id := range ids {
-			n += int(s.byID[id].process.host.Status().Events.Total(reported.SnapshotSent))
+			n += int(s.byID[id].process.events(reported.SnapshotSent))
 		}
 		return n
 	}

@@ -45,7 +45,7 @@ func restartInTurn(t *testing.T, seed uint64) (slowest *operation) {
 	var ask func()
 	ask = func() {
 		s.after(s.between(0, 30*time.Millisecond), ask)
-		if p := pick(s.world, s.machines...).process; p != nil && !p.leaving && p.host.Serving() {
+		if p := pick(s.world, s.machines...).process; p != nil && !p.leaving && p.serving() {
 			o, load := s.clients.workload.blank(), s.clients.workload
 			o.then = []step{pick(s.world, load.get(load.key()), load.put(o, load.key()))}
 			s.clients.send(p, o, func() {

@@ -70,7 +70,7 @@ func (p *process) checkChange(state *group.State, command group.Command) {
 			p.checkReplicas(state, c.Plan)
 		}
 	case *group.Merge:
-		for _, r := range p.host.Replicas() {
+		for _, r := range p.hosted() {
 			if right := r.State(); right.ID == c.Right && right.FrozenAt == c.FrozenAt {
 				p.checkVoters(right.ID, right.Span, right.Plan.Voters, state.Plan.Voters)
 				p.checkSites(right, state.Plan)
@@ -128,7 +128,7 @@ func (c *cluster) lacks(id plan.NodeID, state *group.State) bool {
 	saved, _ := p.store.States() // a replica that a snapshot is replacing is only there
 	_, onDisk := saved[state.ID]
 	same := func(r *replica.Replica) bool { return r.State().ID == state.ID }
-	return !onDisk && !slices.ContainsFunc(p.host.Replicas(), same)
+	return !onDisk && !slices.ContainsFunc(p.hosted(), same)
 }
 
 // checkRemoval judges the removal of an ID by the disks that would be left.

@@ -117,7 +117,7 @@ func (s *skew) begins(p *process, o *operation) {
 	if !s.wild {
 		return
 	}
-	reading := p.host.Reading()
+	reading := p.reading()
 	i := sort.Search(len(s.passed), func(i int) bool { return s.passed[i].revision > reading })
 	if i < len(s.passed) && s.passed[i].moment < o.start {
 		o.slack = o.start - s.passed[i].moment
@@ -127,7 +127,7 @@ func (s *skew) begins(p *process, o *operation) {
 
 // answers is called as a node gives an answer.
 func (s *skew) answers(p *process, moment int) {
-	passed := p.host.Reading() - clock.Revisions(epsilon(p.machine.disk.members))
+	passed := p.reading() - clock.Revisions(epsilon(p.machine.disk.members))
 	if len(s.passed) == 0 || passed > s.passed[len(s.passed)-1].revision {
 		s.passed = append(s.passed, mark{passed, moment})
 	}

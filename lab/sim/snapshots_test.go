@@ -70,7 +70,7 @@ func newOutpost(t *testing.T, groups int) *outpost {
 func (o *outpost) writeRow(key, row int) {
 	put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(key), row)), Value: make([]byte, outpostValue)}
 	p := o.byID[1].process
-	p.input(func() { p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(kv.Result, error) {}) })
+	p.request(&kv.Txn{Then: []kv.Op{put}}, func(kv.Result, error) {})
 }
 
 func (o *outpost) caughtUp() error {
@@ -78,7 +78,7 @@ func (o *outpost) caughtUp() error {
 		_, caughtUp := r.Leadership().Lag(o.machines[3].disk.id)
 		return !caughtUp
 	}
-	if slices.ContainsFunc(o.byID[1].process.host.Replicas(), func(r *replica.Replica) bool {
+	if slices.ContainsFunc(o.byID[1].process.hosted(), func(r *replica.Replica) bool {
 		return r.State().ID != plan.SystemGroup && behind(r)
 	}) {
 		return errors.New("the outpost has not caught up")

@@ -20,7 +20,7 @@ const roomy, nearlyFull, exhausted = 60 << 20, 12 << 20, 2 << 20
 
 func (s *script) setFree(id plan.NodeID, free int64) {
 	p := s.byID[id].process
-	p.input(func() { p.host.SetSpace(host.Space{Total: 64 << 20, Free: free}) })
+	p.setSpace(host.Space{Total: 64 << 20, Free: free})
 	s.sleep(200 * time.Millisecond)
 }
 

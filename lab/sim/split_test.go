@@ -5,10 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -38,11 +36,11 @@ func missSplit(t *testing.T, sites ...int) *script {
 	for range 20 {
 		s.put(1, 0, bound)
 	}
-	s.byID[1].process.input(func() { s.byID[1].process.host.Split(keyName(3), func(error) {}) })
-	mend := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.Notice](m) })
+	s.byID[1].process.split(keyName(3), func(error) {})
+	mend := s.drop(groupNotices, 2)
 	var right plan.GroupID
 	s.expect(bound, func() error {
-		for _, r := range s.byID[1].process.host.Replicas() {
+		for _, r := range s.byID[1].process.hosted() {
 			if r.State().Span.Start == keyName(3) {
 				right = r.State().ID
 				return nil
@@ -52,11 +50,7 @@ func missSplit(t *testing.T, sites ...int) *script {
 	})
 	s.crash(s.byID[2])
 	mend()
-	s.network.censor(func(to *machine, m wire.Message) bool {
-		offer, ok := m.(*wire.Offer)
-		var state group.State
-		return ok && codec.Unmarshal(offer.State, &state) == nil && state.ID == right
-	})
+	s.drop(snapshotsOf(func(id plan.GroupID) bool { return id == right }))
 	reconnect()
 	s.sleep(3 * time.Second)
 	return s
@@ -122,7 +116,7 @@ func TestAWriteFindsASecondGroupThatItsNodeHasNotHeardOf(t *testing.T) {
 	s.move(0, 1, 3, 4)
 	s.cutAt(2)
 	s.move(0, 2, 3, 4)
-	hear := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.Located](m) })
+	hear := s.drop(groupLocations, 2)
 	s.crash(s.byID[2])
 	s.boot(s.byID[2], false)
 	s.sleep(3 * time.Second)

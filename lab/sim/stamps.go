@@ -112,7 +112,7 @@ func (l *ledger) judge(b *belief, id plan.GroupID, entry stamped) {
 
 // poll asks each of a node's replicas how far it takes its group to be closed.
 func (l *ledger) poll(p *process) {
-	for _, r := range p.host.Replicas() {
+	for _, r := range p.hosted() {
 		if r.Status() == replica.Sealed {
 			continue // it serves no reads, and a recovery is giving up the entries that it lacks
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // keepStepping moves a node's wall clock every so often, by each of the steps in turn.
@@ -46,7 +45,7 @@ func TestAVoterWhoseWallClockKeepsSteppingCanBeElected(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.keepStepping(2, 10*time.Millisecond, time.Hour, -time.Hour)
-	mend := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 3 && is[*wire.Raft](m) })
+	mend := s.drop(raftMessages, 3)
 	s.put(1, 0, bound) // so node 3 cannot win
 	s.crash(s.byID[1])
 	s.sleep(100 * time.Millisecond)

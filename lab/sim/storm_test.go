@@ -32,7 +32,7 @@ func (s *script) swallow(match func(any) bool) (count *int) {
 // speakFor delivers messages from a node that is down.
 func (s *script) speakFor(from, to plan.NodeID, messages ...wire.Message) {
 	p, packet := s.byID[to].process, &wire.Packet{Boot: wire.Boot{Nonce: 2, Start: math.MaxUint32}, Messages: messages}
-	p.input(func() { p.host.Receive(from, packet) })
+	p.inject(from, packet)
 }
 
 // pileUp gives node 3 reads of a busy key that it cannot finish. They come from node 4, which it takes down.

@@ -21,12 +21,10 @@ func (s *script) steadyWrites(through plan.NodeID, size int, rate float64, until
 	write = func() {
 		p, began := s.byID[through].process, s.now
 		put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), s.IntN(1e9))), Value: make([]byte, size)}
-		p.input(func() {
-			p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(_ kv.Result, err error) {
-				if *longest = max(*longest, s.now-began); err != nil {
-					*failed++
-				}
-			})
+		p.request(&kv.Txn{Then: []kv.Op{put}}, func(_ kv.Result, err error) {
+			if *longest = max(*longest, s.now-began); err != nil {
+				*failed++
+			}
 		})
 		if s.now < until {
 			s.after(time.Duration(float64(size)/rate*float64(time.Second)), write)
@@ -42,7 +40,7 @@ func TestWritesThatFitALinkAreNotPacedByANewLeader(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*script){
 		"split": func(s *script) {
-			s.order(func(done func(error)) { s.byID[1].process.host.Split(keyName(0)+"1", done) })
+			s.mustSplit(keyName(0) + "1")
 		},
 		"transfer": func(s *script) { s.expect(10*time.Second, s.pinTo(plan.Quorum, "B")) },
 	} {
@@ -124,7 +122,7 @@ func TestALinkIsNotHeldToBeFullOnceItsNodeHasCoresAgain(t *testing.T) {
 		}
 		s.sleep(3 * time.Second)
 	}
-	events := s.byID[3].process.host.Status().Events
+	events := s.byID[3].process.status().Events
 	if events.Total(reported.LinkLimited) > events.Total(reported.LinkUnlimited) {
 		t.Error("a link with no limit is still held to be full, 3 s after the last late packet")
 	}
@@ -150,14 +148,12 @@ func TestAnImportLeavesNoQueueOnABloatedLink(t *testing.T) {
 		var load func(batch int)
 		load = func(batch int) {
 			put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), batch)), Value: make([]byte, c.size)}
-			p.input(func() {
-				p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(_ kv.Result, err error) {
-					if err != nil {
-						s.after(100*time.Millisecond, func() { load(batch) })
-					} else if loaded++; batch+c.loaders < batches {
-						load(batch + c.loaders)
-					}
-				})
+			p.request(&kv.Txn{Then: []kv.Op{put}}, func(_ kv.Result, err error) {
+				if err != nil {
+					s.after(100*time.Millisecond, func() { load(batch) })
+				} else if loaded++; batch+c.loaders < batches {
+					load(batch + c.loaders)
+				}
 			})
 		}
 		for batch := range c.loaders {
@@ -210,7 +206,7 @@ func TestAnAbsenceThatHasBeenMadeUpForExcusesNoFlood(t *testing.T) {
 			voters := s.plan().Voters
 			switch change {
 			case "split":
-				s.order(func(done func(error)) { s.byID[1].process.host.Split(keyName(0)+"1", done) })
+				s.mustSplit(keyName(0) + "1")
 			case "transfer":
 				s.expect(10*time.Second, s.pinTo(plan.Quorum, "B"))
 			case "move":

@@ -30,7 +30,7 @@ func thinThirdSite(t *testing.T, in, out float64) (s *script, holder, spare plan
 func (s *script) submitPut(through plan.NodeID, size int) {
 	p := s.byID[through].process
 	put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), s.IntN(200))), Value: make([]byte, size)}
-	p.input(func() { p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(kv.Result, error) {}) })
+	p.request(&kv.Txn{Then: []kv.Op{put}}, func(kv.Result, error) {})
 }
 
 // A voter behind a link of 1 MB/s is replaced by another node of its site, while 1.5 MB/s are offered.

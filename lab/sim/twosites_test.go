@@ -23,7 +23,7 @@ func TestTwoSitesThatAreLeftComeToTakeWrites(t *testing.T) {
 				})
 				s.expect(5*time.Second, func() error {
 					for _, id := range []plan.NodeID{4, 5, other} {
-						if rs := s.byID[id].process.host.Replicas(); len(rs) == 0 {
+						if rs := s.byID[id].process.hosted(); len(rs) == 0 {
 							return fmt.Errorf("node %d has no replica", id)
 						}
 					}

@@ -14,7 +14,7 @@ func TestALeaderRefusesAWriteThatWouldNotDecode(t *testing.T) {
 	s.move(0, 1, 2, 3)
 	putOfARange := &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Prefix(keys.User("a"))}}}
 	p, outcome := s.byID[1].process, errors.New("there is no answer")
-	p.input(func() { p.host.Submit(nil, putOfARange, func(_ kv.Result, err error) { outcome = err }) })
+	p.request(putOfARange, func(_ kv.Result, err error) { outcome = err })
 	s.expect(bound, func() error {
 		if errors.Is(outcome, kv.ErrOverloaded) {
 			return nil

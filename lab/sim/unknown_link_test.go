@@ -36,7 +36,7 @@ func TestASnapshotOverALinkOfUnknownCapacityHoldsUpNoOtherGroup(t *testing.T) {
 	p := s.byID[2].process
 	for i := range 100 {
 		put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(2), i%2)), Value: make([]byte, 30000)}
-		p.input(func() { p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(kv.Result, error) {}) })
+		p.request(&kv.Txn{Then: []kv.Op{put}}, func(kv.Result, error) {})
 		s.sleep(10 * time.Millisecond)
 	}
 	s.sleep(3 * time.Second)

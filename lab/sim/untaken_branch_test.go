@@ -21,12 +21,10 @@ func TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge(t *testing.T) {
 	large := keys.Prefix(keys.User("large/"))
 	run := func(what string, txn *kv.Txn) {
 		answered, p := errors.New("there is no answer"), s.byID[1].process
-		p.input(func() {
-			p.host.Submit(nil, txn, func(_ kv.Result, err error) {
-				if answered = nil; err != nil {
-					t.Errorf("%s, whose comparison is false and whose answer is empty: %v", what, err)
-				}
-			})
+		p.request(txn, func(_ kv.Result, err error) {
+			if answered = nil; err != nil {
+				t.Errorf("%s, whose comparison is false and whose answer is empty: %v", what, err)
+			}
 		})
 		s.expect(bound, func() error { return answered })
 	}
