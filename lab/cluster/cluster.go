@@ -117,7 +117,7 @@ func (l *Lab) prepare() error {
 func (l *Lab) addNodeLocked(s seat) *node {
 	n := &node{seat: s, data: filepath.Join(l.opts.Dir, s.Name)}
 	l.nodes = append(l.nodes, n)
-	l.network.Attach(s.Site, s.Peer)
+	l.network.Attach(s.Site, s.Peer, s.peerName())
 	return n
 }
 

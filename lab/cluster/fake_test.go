@@ -39,7 +39,7 @@ func fakeNode(args []string) error {
 	join, protocols := flags.String("join", "", ""), flags.String("protocols", "", "")
 	replicas := flags.String("replicas", "a,b,c", "the sites that its one group has reached")
 	flags.Bool("insecure", false, "")
-	for _, ignored := range []string{"name", "site", "state-dir", "listen-client", "listen-peer", "peer-proxy", "survive"} {
+	for _, ignored := range []string{"name", "site", "listen-client", "listen-peer", "peer-proxy", "survive"} {
 		flags.String(ignored, "", "")
 	}
 	if err := flags.Parse(args); err != nil {

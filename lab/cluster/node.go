@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"sync"
@@ -28,6 +29,8 @@ type node struct {
 
 	// busy is held throughout each action on the node, which may be slow. It comes before Lab.mu.
 	busy sync.Mutex
+	// binary, if set, is run in place of Options.Binary. It is guarded by busy.
+	binary string
 
 	// Guarded by Lab.mu.
 	process *process.Process // nil while down
@@ -73,11 +76,12 @@ func (l *Lab) start(n *node) error {
 		return nil
 	}
 	env := []string{fmt.Sprintf("GOMAXPROCS=%d", l.opts.maxProcs(len(l.nodes)))}
+	env = append(env, "SHAPESHIFT_STATE_DIR="+n.data+stateSuffix) // a release without that setting would refuse the flag
 	var disk *process.Disk
 	if l.opts.DiskFaults {
 		disk = &n.disk
 	}
-	p, err := process.StartOn(disk, l.opts.Binary, l.argsLocked(n), append(env, l.opts.NodeEnv...), n.data+logSuffix)
+	p, err := process.StartOn(disk, cmp.Or(n.binary, l.opts.Binary), l.argsLocked(n), append(env, l.opts.NodeEnv...), n.data+logSuffix)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
@@ -88,7 +92,7 @@ func (l *Lab) start(n *node) error {
 
 func (l *Lab) argsLocked(n *node) []string {
 	args := []string{
-		"node", "--name", n.Name, "--site", n.Site, "--data", n.data, "--state-dir", n.data + stateSuffix,
+		"node", "--name", n.Name, "--site", n.Site, "--data", n.data,
 		"--listen-client", n.Client, "--listen-peer", n.Peer, "--listen-admin", n.Admin,
 		"--peer-proxy", l.network.Proxy(n.Site), "--insecure",
 		"--join", strings.Join(l.layout.joinAddresses(n.seat), ","),
@@ -98,6 +102,9 @@ func (l *Lab) argsLocked(n *node) []string {
 	}
 	if l.layout.Survive != "" {
 		args = append(args, "--survive", l.layout.Survive)
+	}
+	if l.opts.NamedPeers {
+		args = append(args, "--advertise-peer", n.peerName())
 	}
 	return append(args, l.opts.NodeFlags...)
 }

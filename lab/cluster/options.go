@@ -35,6 +35,10 @@ type Options struct {
 	// measured. Turn it on for tests of those faults, as chaos does. See journal/ailing.md for what they test.
 	DiskFaults bool
 
+	// NamedPeers has nodes advertise names and not ports, so that their disks can be put into another lab. It is off
+	// because it needs one node in each site: the names resolve only between sites. See journal/cluster-version.md.
+	NamedPeers bool
+
 	StartTimeout time.Duration // by default, two minutes and a second for each node
 	Logger       *slog.Logger  // told of progress and faults; by default, silent
 	OnCrash      func(Crash)   // called, possibly concurrently, when a node exits by itself
