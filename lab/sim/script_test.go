@@ -89,7 +89,7 @@ func (s *script) systemOn(nodes ...plan.NodeID) {
 
 // dataReplicas returns a node's replicas of users' keys.
 func (s *script) dataReplicas(id plan.NodeID) []*replica.Replica {
-	return slices.DeleteFunc(s.byID[id].process.host.Replicas(), func(r *replica.Replica) bool { return r.State().ID == plan.SystemGroup })
+	return slices.DeleteFunc(s.byID[id].process.hosted(), func(r *replica.Replica) bool { return r.State().ID == plan.SystemGroup })
 }
 
 // putOnceServing is put through a node that may be refusing clients for now. The limit includes the wait for that to end.
@@ -125,7 +125,7 @@ func (s *script) order(start func(done func(error))) {
 
 func (s *script) cutAt(key int) {
 	s.t.Helper()
-	s.order(func(done func(error)) { s.byID[1].process.host.Split(keyName(key), done) })
+	s.mustSplit(keyName(key))
 }
 
 func (s *script) put(through plan.NodeID, key int, limit time.Duration) {
@@ -203,9 +203,7 @@ func TestAReplicaThatMissedItsRemovalGoes(t *testing.T) {
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: voters.With(2), Voters: voters})
 	s.sleep(time.Second)
 	s.expect(5*time.Second, s.settled)
-	mend := s.network.censor(func(to *machine, m wire.Message) bool {
-		return to.disk.id == 2 && !is[*wire.Heartbeat](m)
-	})
+	mend := s.drop(allBut(heartbeats), 2)
 	s.move(0, 1, 3, 4)
 	s.sleep(time.Second)
 	mend()
@@ -231,7 +229,7 @@ func TestNeighboursOnDifferentNodesMerge(t *testing.T) {
 	s.cutAt(2)
 	s.expect(5*time.Second, s.inPlace)
 	s.move(3, 4, 1, 2)
-	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(3), done) })
+	s.mustMerge(keyName(3))
 	s.expect(5*time.Second, s.settled)
 	if span := s.leaders()[keys.Users.Start].State().Span; span != keys.Users {
 		t.Errorf("the first group has only %v", span)
@@ -251,7 +249,7 @@ func TestADrainingVoterStaysUntilItIsReplaced(t *testing.T) {
 	s.sleep(5 * time.Second)
 	next := s.nextMembership()
 	next.Members[2].Standing = membership.Draining
-	s.byID[1].process.input(func() { s.byID[1].process.host.SetMembership(next) })
+	s.byID[1].process.learn(next)
 	s.sleep(5 * time.Second)
 	if _, goal := s.leaderOf(keyName(0)); !goal.Voters.Has(3) {
 		t.Errorf("the goal is %v, which would not survive the loss of a site", goal)
