@@ -277,6 +277,7 @@ Each was read by somebody who had not made it.
 | `sim.TestAReplicaWithAVerySlowDiskIsSentNoMoreThanTwoSnapshots` is `TestAReplicaWithAVerySlowDiskIsSentOneSnapshot`, with no mark. `TestAReplicaThatIsInstallingASnapshotAsksForNoOther` runs five seeds | [The store is fixed](bug-resent-snapshots.md). Both allow one snapshot, where they allowed two. |
 | `sim.TestReplicasMoveAFewAtATime` runs four seeds | It passed on 3 of 12 until [the store was fixed](bug-refill-burst.md). Its limits are the same. |
 | The scripts of `serve` and `replica` step their own clock by 25 ms, and `serve`'s print no times | A host's tick of 20 ms failed twelve of them, and now none. Each outcome is still pinned to its step, by the input. |
+| `upgrade.TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad` repeats its last `check` if a replica only took no part | It failed once so: the logs show a group's replicas being moved during both of the command's attempts. Any difference fails at once, and a check with every replica is still required. |
 | `transport.TestAnotherVersionIsRefused` sends wire format 9, and not one above its own | Later releases keep the greeting's format, and differ in their ranges: `TestARaisedFloorCutsOffAnOlderBuild`. |
 
 ## With the founding note and new stores

@@ -153,3 +153,17 @@ func (s *store) metrics(n cluster.Node) string {
 	must(s.t, err)
 	return string(text)
 }
+
+// checkReplicas requires a comparison in which every replica takes part and agrees. One that is moved during a
+// comparison takes no part in it, so that alone is a reason to ask again.
+func (s *store) checkReplicas() {
+	s.t.Helper()
+	labtest.Eventually(s.t, patience, "every replica takes part in a check", func() bool {
+		output, err := s.try("check")
+		worse := strings.Contains(output, "DIFFERS") || strings.Contains(output, "Not checked")
+		if err != nil && (worse || !strings.Contains(output, "No checksum came from")) {
+			s.t.Fatalf("shapeshift check: %v\n%s", err, output)
+		}
+		return err == nil
+	})
+}

@@ -51,7 +51,7 @@ func TestRecord(t *testing.T) {
 	s.run("split", "data/d")
 	r.round("second")
 	s.run("merge", "data/d")
-	s.run("check")
+	s.checkReplicas()
 	r.Policies = s.policies()
 	s.run("backup", filepath.Join(dir, backupName))
 	r.killInFlight()

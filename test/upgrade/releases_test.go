@@ -112,7 +112,7 @@ func TestWhatEachReleaseWroteOpensWhole(t *testing.T) {
 			s.checkPolicies(m)
 			s.checkHistory(m)
 			s.checkPairs(m)
-			s.run("check")
+			s.checkReplicas()
 			must(t, s.Kill(cluster.All))
 			if after, floor := s.identities(); !slices.Equal(after, before) || floor == version.Unversioned {
 				t.Errorf("the nodes %v are now %v, and their lowest floor is %d", before, after, floor)

@@ -118,7 +118,7 @@ func TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad(t *testing.T) {
 	load.awaitProgress()
 	load.stop()
 	s.restart(last.Name, newBinary)
-	s.run("check")
+	s.checkReplicas()
 }
 
 func (s *store) expectNoFinalizing(why, node string) {
