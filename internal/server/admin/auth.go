@@ -34,7 +34,7 @@ func (s *server) rootOnly(next http.Handler) http.Handler {
 // present rules.
 func forOutages(r *http.Request) bool {
 	if r.URL.Path == "/api/auth" {
-		return r.Method == http.MethodGet && r.URL.Query().Has("stale")
+		return false
 	}
 	return r.Method == http.MethodGet || r.URL.Path == "/api/recover" || r.URL.Path == "/api/init"
 }
@@ -78,11 +78,11 @@ func callerOf(r *http.Request) auth.Caller {
 	return caller
 }
 
-// exportRules gives a backup the users and roles. With "stale", for when the system group is down, they are the node's copy.
+// exportRules gives a backup the users and roles. "leased" is for when the system group is down.
 func (s *server) exportRules(w http.ResponseWriter, r *http.Request) {
 	s.serve(w, r, func(ctx context.Context, _ *loop.Loop) (any, error) {
-		if r.URL.Query().Has("stale") {
-			return s.Auth().LastKnown(), nil
+		if r.URL.Query().Has("leased") {
+			return s.Auth().ExportLeased(ctx)
 		}
 		return s.Auth().Export(ctx)
 	})

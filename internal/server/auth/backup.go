@@ -15,8 +15,14 @@ func (g *Guard) Export(ctx context.Context) (*Rules, error) {
 	return g.Read(ctx, Caller{Operator: true}, AsRoot)
 }
 
-// LastKnown returns the node's copy of the rules, however old. It must not be modified.
-func (g *Guard) LastKnown() *Rules { return g.lease.Load().Rules }
+// ExportLeased is Export for when the system group is down. It returns those that the node is serving by.
+func (g *Guard) ExportLeased(ctx context.Context) (*Rules, error) {
+	x, err := g.passing(ctx, func(*index) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	return x.Rules, nil
+}
 
 // Empty reports whether there are no users and no roles.
 func (r *Rules) Empty() bool { return len(r.Users)+len(r.Roles) == 0 }

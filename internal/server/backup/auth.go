@@ -18,7 +18,7 @@ import (
 func (c *cluster) rules(ctx context.Context, systemDown bool) (rules *auth.Rules, err error) {
 	err = c.call(ctx, func(ctx context.Context, n node) error {
 		if rules = new(auth.Rules); systemDown {
-			return n.admin.Get(ctx, "/api/auth?stale", rules)
+			return n.admin.Get(ctx, "/api/auth?leased", rules)
 		}
 		err := n.admin.Get(ctx, "/api/auth", rules)
 		if err != nil {
