@@ -30,6 +30,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [recovery](recovery.md) | When a majority is gone for good, the survivors fence it, and the best replica restarts its group as the only voter. |
 | [erasing](erasing.md) | A quiet node frees what it has collected, and a barred site rewrites every file that could share the barred bytes. |
 | [operators-faults](operators-faults.md) | Restarts, logs, settings, certificates, restores and new addresses: what went wrong for an operator, and what was chosen. |
+| [auth](auth.md) | Each node judges from a leased copy of the users and roles, and a revocation waits until every copy has it or has lapsed. |
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which it pins against garbage collection. |
 
 ## Choosing plans
