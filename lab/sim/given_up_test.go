@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,10 +86,20 @@ func (s *script) suspendAsItAsks(m *machine) (resume func()) {
 // survivor may join them with a disk from before the recovery.
 func TestGivenUp(t *testing.T) {
 	t.Parallel()
+	var failed atomic.Int64
 	for seed := *firstFlag; seed < *firstFlag+max(*seedsFlag, share()/25); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			if failed.Load() >= *failuresFlag {
+				t.SkipNow()
+			}
 			w := newWorld(seed, nil)
+			t.Cleanup(func() {
+				if t.Failed() {
+					failed.Add(1)
+					t.Logf("seed %d: %v", seed, w.failure)
+				}
+			})
 			sites := pick(w, []int{3}, []int{5}, []int{1, 1}, []int{1, 1, 1}, []int{2, 2, 2}, []int{1, 1, 1, 1, 1})
 			rtt := w.between(2*time.Millisecond, 150*time.Millisecond)
 			s := startScript(t, w, sites, func(_, _ int) time.Duration { return rtt })

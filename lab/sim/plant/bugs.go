@@ -7,6 +7,9 @@ type bug struct{ name, file, right, wrong string }
 var scripts = map[string]string{
 	"gap-logs-its-promotion": "TestALearnerWithAGapDoesNotLogItsPromotion",
 	"voter-merges-a-gap":     "TestAMergeGivesNoVoterAGap",
+	"fence-not-committed":    "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
+	"fence-not-adopted":      "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
+
 	"deposed-leader-answers": "TestADeposedLeadersAnswerIsNotPassedOn",
 	"tell-and-close-on":      "TestALeaderThatHasToldItsBoundClosesNothingMore",
 	"ceiling-of-old-voters":  "TestALeaderNeedsACeilingFromTheVotersInItsTail",
@@ -26,6 +29,13 @@ var families = map[string]string{
 	"drift-passed-on":     "TestOscillators",
 	"wide-read-in-part":   "TestCrowded",
 	"gone-voter-awaited":  "TestUnaided",
+
+	"member-lease-never-ends":   "TestGivenUp$",
+	"member-lease-by-one-clock": "TestGivenUp$",
+	"member-lease-from-answer":  "TestGivenUp$",
+	"member-lease-of-minority":  "TestGivenUp$",
+	"unchecked-voter-grants":    "TestGivenUp$",
+	"fence-not-outlasted":       "TestGivenUp$",
 }
 
 // hiddenByClocks are the bugs in the linearizable path, which a read with a good clock does not need.
@@ -65,6 +75,53 @@ var bugs = []bug{
 		"auth-stale-refusal", "server/auth/guard.go",
 		"l.valid(time.Now()) && test(l.index) == nil {\n\t\treturn l.index, nil",
 		"l.valid(time.Now()) {\n\t\treturn l.index, test(l.index)",
+	},
+
+	// The membership lease.
+	{
+		"member-lease-never-ends", "protocol/liveness/memberlease.go",
+		"return p.clock.Now() < p.Lease.until",
+		"return p.Lease.until != 0",
+	},
+	{
+		"member-lease-never-ends", "protocol/liveness/memberlease.go",
+		"l.peers.clock.Wall()-l.askedWall < clock.Revisions(MemberLeaseTerm)",
+		"true",
+	},
+	{
+		"member-lease-by-one-clock", "protocol/liveness/memberlease.go",
+		"l.peers.clock.Wall()-l.askedWall < clock.Revisions(MemberLeaseTerm)",
+		"true",
+	},
+	{
+		"member-lease-from-answer", "protocol/liveness/memberlease.go",
+		"a.current = report.Query",
+		"a.current = wire.MemberQuery{Sent: l.peers.clock.Now(), Wall: l.peers.clock.Wall()}",
+	},
+	{
+		"member-lease-of-minority", "protocol/liveness/memberlease.go",
+		"plan.MajorityOf(voters)",
+		"plan.MajorityOf(slices.DeleteFunc(slices.Clone(voters), l.unheard().Has))",
+	},
+	{
+		"unchecked-voter-grants", "protocol/host/memberlease.go",
+		"r.Status() == replica.Active &&",
+		"r.Status() <= replica.Checking &&",
+	},
+	{
+		"fence-not-outlasted", "protocol/recovery/fence.go",
+		"max(quiesce, outlast-first.FencedFor)",
+		"max(quiesce, outlast/2-first.FencedFor)",
+	},
+	{
+		"fence-not-committed", "protocol/host/recovery.go",
+		"h.commitFence(request.Commit, finish)",
+		"finish(nil)",
+	},
+	{
+		"fence-not-adopted", "protocol/host/memberlease.go",
+		"h.adoptFence(report.Fenced)",
+		"h.adoptFence(nil)",
 	},
 
 	// Stability and leases.

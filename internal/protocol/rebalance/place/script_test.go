@@ -14,7 +14,7 @@ import (
 
 // TestScripts places one group, or evens out the load of node g1. Its commands are:
 //
-//	start [nodes=...]  starts again with a cluster, a group (see controltest.NewReplica) and a policy
+//	start [nodes=...]  starts again with a cluster, a group (see controltest.NewReplica) and a policy; group=1 is the system group
 //	arrange plan=P     prints the group's goals until it has settled; it reaches each at once
 //	bounds             prints what the group has to choose from
 //	move from=A to=B   starts a move, "together" or not, and prints the group's moves
@@ -40,7 +40,7 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 	if c.Name == "start" {
 		cluster := ct.NewCluster(c)
 		cluster.Describe(input)
-		*s = script{place.NewMap(cluster.Members), ct.NewReplica(c), place.Group{ID: 2, Policy: ct.Policy(c)}}
+		*s = script{place.NewMap(cluster.Members), ct.NewReplica(c), place.Group{ID: plan.GroupID(c.NumberOr("group", 2)), Policy: ct.Policy(c)}}
 		return ""
 	}
 	s.describeGroup(c)
