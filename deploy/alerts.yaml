@@ -15,7 +15,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach a majority of the sites, or has not joined."
+          summary: "{{ $labels.instance }} cannot reach a majority of the sites or of the system group, or has not joined."
 
       - alert: SiteUnreachable
         expr: sum by (site) (shapeshift_peers{state="up"} and on (instance) shapeshift_serving == 1) == 0
@@ -37,6 +37,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} replicas cannot serve ({{ $labels.reason }}). `shapeshift groups` names the nodes that they wait for."
+
+      - alert: NodeAwaited
+        expr: count by (awaited) (shapeshift_awaited) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} nodes wait for {{ $labels.awaited }}. Start it, or see `shapeshift groups`."
 
       - alert: VoterChangeWaiting
         expr: sum(shapeshift_waiting_replicas{reason=~"voter-change|few-voters"}) > 0

@@ -2,13 +2,11 @@ package faults
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
@@ -79,30 +77,6 @@ func TestNodesThatWereGivenUpServeNothingWhenTheyRunOnBehindACut(t *testing.T) {
 	must(t, s.lab.Cut(voters...))
 	s.giveUp(key, voters, others)
 	s.expectRefusals(key)
-}
-
-// Sydney is down, and the other two lose each other for longer than a recovery takes. Sydney could have given both up.
-func TestAMajorityThatHasLapsedSaysWhomItWaitsFor(t *testing.T) {
-	t.Parallel()
-	s := newCoasts(t)
-	s.put(s.node("virginia-1"), "key", "value")
-	must(t, errors.Join(s.lab.Kill("sydney"), s.lab.Pause("ohio")))
-	time.Sleep(liveness.MemberLeaseTerm + time.Second)
-	must(t, s.lab.Resume("ohio"))
-	for _, n := range s.running() {
-		must(t, s.await(n.Name+" names the command", timeout, func() error {
-			var status struct{ Problem string }
-			err := admin(n).Get(t.Context(), "status", &status)
-			if err == nil && !strings.Contains(status.Problem, "`shapeshift recover --lost sydney-1`") {
-				err = fmt.Errorf("its problem is %q", status.Problem)
-			}
-			return err
-		}))
-	}
-	if done, err := s.recover(s.node("ohio-1"), "--yes", "--lost", "sydney-1"); err != nil || len(done.Spans) > 0 {
-		t.Fatalf("recover gave %+v, %v", done, err)
-	}
-	s.expectValue("key", "value")
 }
 
 // Sydney gives up the other two, and then starts from a copy of its disk that does not have the recovery.

@@ -15,6 +15,9 @@ import (
 //	boot         its disk is an old copy    the rollback check passes, and one sync   is neither Begun nor Active
 //	long pause   it has been removed        every peer has answered, or for 1.5 s     is Begun, but not Active
 //
+// The second wait is for a recovery that has given up a majority of the system group, which was only paused. When those
+// wake they can grant each other leases, so any survivor that they reach must be able to stop them first.
+//
 // A node that is Active takes part in the system group. For the others it also needs a liveness.MemberLease.
 
 // longPause is shorter than any disaster recovery.

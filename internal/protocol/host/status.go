@@ -68,6 +68,9 @@ type PeerStatus struct {
 	Via    plan.NodeID // the node through which it is reached, while the link to it is cut
 }
 
+// Running reports whether the peer is heard and well, even if it has yet to take part in its groups.
+func (p PeerStatus) Running() bool { return p.Health.Alive() || p.Reason == liveness.NotReady }
+
 // Serving reports whether the node takes clients' requests.
 func (h *Host) Serving() bool {
 	return h.heartbeater.Active() && h.node.Peers.Leased() && h.node.Peers.Connected()

@@ -164,7 +164,7 @@ type Node struct {
 	Client   string      `json:"client"`
 	Admin    string      `json:"admin"`
 	Standing string      `json:"standing"` // active, draining or removed
-	Health   string      `json:"health"`   // up, disk-full, slow-disk, flapping, down, or unknown to the node asked
+	Health   string      `json:"health"`   // up, disk-full, slow-disk, flapping, waiting, down, or unknown to the node asked
 	RTT      float64     `json:"rtt_ms"`   // from the node asked
 	// These count the system group too, and are left out if the groups cannot be listed.
 	Replicas *int `json:"replicas,omitempty"`

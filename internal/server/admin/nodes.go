@@ -23,6 +23,8 @@ const (
 	// These two are up, but neither lead nor read.
 	slowDisk = "slow-disk"
 	flapping = "flapping"
+	// This one runs, but is checking its disk or has no membership lease.
+	waiting = "waiting"
 	// This one is up, but its groups refuse puts.
 	fullDisk = "disk-full"
 )
@@ -54,6 +56,9 @@ func members(l *loop.Loop, r *membership.View) []Node {
 			if l.Status().SlowDisk {
 				self.Health, self.Reason = liveness.Degraded, liveness.SlowDisk
 			}
+			if l.Status().Waiting.Kind != 0 {
+				self.Health, self.Reason = liveness.Degraded, liveness.NoLease
+			}
 			nodes[i].Health = health(self)
 		}
 		byID[m.ID] = &nodes[i]
@@ -73,8 +78,10 @@ func members(l *loop.Loop, r *membership.View) []Node {
 
 func health(peer host.PeerStatus) string {
 	switch {
-	case !peer.Health.Alive():
+	case !peer.Running():
 		return down
+	case peer.Reason == liveness.NotReady || peer.Reason == liveness.NoLease:
+		return waiting
 	case peer.Full:
 		return fullDisk
 	case peer.Reason == liveness.SlowDisk:

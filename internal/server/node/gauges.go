@@ -81,6 +81,15 @@ func (s scrape) host(status *host.Status, r *membership.View) {
 		s.add("waiting_replicas", "Replicas on this node that wait, because it is not safe to go on.",
 			float64(sumBlocked(status.Blocked, kind).Groups), prometheus.Labels{"reason": kind.String()})
 	}
+	var awaited plan.Nodes
+	for _, b := range status.Blocked {
+		if b.Kind.Stuck() {
+			awaited = append(awaited, b.Nodes...)
+		}
+	}
+	for _, name := range r.Names(plan.NewNodes(awaited...)) {
+		s.add("awaited", "A node without which this one, or some of its replicas, cannot serve.", 1, prometheus.Labels{"awaited": name})
+	}
 	slow := 0.0
 	if status.SlowDisk {
 		slow = 1
@@ -111,7 +120,7 @@ func (s scrape) host(status *host.Status, r *membership.View) {
 			if r.SiteOf(peer.ID) != site {
 				continue
 			}
-			counts[peer.Health.Alive()]++
+			counts[peer.Running()]++
 			if peer.Health.Alive() && peer.Via != 0 {
 				detours++
 			}

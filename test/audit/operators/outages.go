@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// long is well over the half minute after which a node that has had no majority lapses.
+// long is well over the half minute after which a node's membership lease ends.
 const long = 42
 
 func init() {

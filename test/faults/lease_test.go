@@ -1,0 +1,49 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+)
+
+// Sydney is down, and the other two lose each other for longer than their membership leases last.
+func TestAMajorityServesUnaidedAfterItsLeasesHaveEnded(t *testing.T) {
+	t.Parallel()
+	s := newCoasts(t)
+	s.put(s.node("virginia-1"), "key", "value")
+	must(t, errors.Join(s.lab.Kill("sydney"), s.lab.Pause("ohio")))
+	time.Sleep(liveness.MemberLeaseTerm + time.Second)
+	must(t, s.lab.Resume("ohio"))
+	s.expectValue("key", "value")
+}
+
+// Ohio restarts while Sydney is down, so the system group waits, and Ohio gets no lease.
+func TestANodeThatWaitsIsNotCalledDown(t *testing.T) {
+	t.Parallel()
+	s := newCoasts(t)
+	s.put(s.node("virginia-1"), "key", "value")
+	must(t, errors.Join(s.lab.Kill("sydney"), s.lab.Kill("ohio"), s.lab.Start("ohio")))
+	for _, n := range s.running() {
+		must(t, s.await(n.Name+" tells the waiting from the dead", timeout, func() error {
+			var nodes []struct{ Name, Health string }
+			err := admin(n).Get(t.Context(), "nodes", &nodes)
+			if listed := fmt.Sprint(nodes); err == nil && listed != "[{ohio-1 waiting} {sydney-1 down} {virginia-1 up}]" {
+				err = errors.New(listed)
+			}
+			return err
+		}))
+	}
+	var status struct{ Problem string }
+	must(t, admin(s.node("ohio-1")).Get(t.Context(), "status", &status))
+	if !strings.Contains(status.Problem, "`shapeshift recover --lost sydney-1`") {
+		t.Errorf("its problem is %q", status.Problem)
+	}
+	if done, err := s.recover(s.node("ohio-1"), "--yes", "--lost", "sydney-1"); err != nil || len(done.Spans) > 0 {
+		t.Fatalf("recover gave %+v, %v", done, err)
+	}
+	s.expectValue("key", "value")
+}
