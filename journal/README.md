@@ -22,6 +22,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [closings](closings.md) | Leaders close revisions outside the log, up to a ceiling that their successors stamp above. |
 | [membership](membership.md) | A node's ID is never used with other files than those that hold its votes and entries. |
 | [old-disks](old-disks.md) | A restarted voter may have been restored from an old disk, so it recovers from the other voters, or waits for them. |
+| [membership-lease](membership-lease.md) | A majority of the system group grants each node a lease, so given-up nodes stop, and no outage waits for every member. |
 | [founding](founding.md) | Only `init` founds a cluster, once every node that it can find says it has none; an operator must add each new site. |
 | [outages](outages.md) | Replicas say what they wait for, and listings and backups go on without the groups that are down. |
 | [checksums](checksums.md) | Replicas compare checksums through their log, and one that has diverged has its state replaced but keeps its log. |

@@ -2,6 +2,8 @@
 
 **Fixed in part.** Nodes that were off, paused or alone while `recover` ran no longer serve afterwards; a majority that runs on still does, and so may nodes that all restart.
 
+Continuity has since been replaced by [the membership lease](membership-lease.md), and [its tests restated](test-changes.md#with-the-membership-lease).
+
 ## How it showed
 
 Three sites of five are given up behind a cut. Either they were all paused and now wake, or one ran on alone and the other two restart beside it.

@@ -2,6 +2,8 @@
 
 **Fixed.** A tester found it, on real processes.
 
+Continuity has since been replaced by [the membership lease](membership-lease.md), and [its tests restated](test-changes.md#with-the-membership-lease).
+
 ## How it showed
 
 In one site of 28 nodes, two voters of each group were paused, and a third was cut off and ran `recover --they-are-off` without all the others. The nodes with

@@ -290,6 +290,23 @@ Each was read by somebody who had not made it.
 
 ## With the membership lease
 
+Scripts used to leave the system group on node 1. They now spread it as the controller would, since [every node depends on it](membership-lease.md).
+
+| change | why |
+| --- | --- |
+| The survivors have the system group's majority in `TestGivenUp`, `TestAnAnswerFromBeforeARecoveryLetsNoRestartedNodeServe`, `TestALostNodeThatWatchesNoSurvivorBringsNoOtherBack`, `TestLostNodesThatWatchNoSurvivorServeNoKeysThatCameBackEmpty`, `TestSpareNodesThatRunOnBringNoLostVoterBack`, `TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsNotMounted`, `TestLostNodesDoNotServeBesideASurvivorWhoseDiskIsOld` and `TestLostNodesDoNotServeBecauseASurvivorOnceHadAnOldDisk` | Otherwise they found a new store, which does not stop the old. The faults and the silence are the same. `TestGivenUp` now also has lost nodes that run on or are frozen, and a survivor's old disk on their side. Findings about a disk are told to the lost nodes unasked. |
+| So they have in `TestGivenUpNodesThatAllRestartServeNoKeysThatCameBackEmpty` and `TestLostNodesThatRestartDoNotServeBesideASurvivorWhoseDiskIsOld`, which lose their marks | They hold within one store. With the system group's majority on the lost side, the old store serves. |
+| `TestAnAnswerFromBeforeARecoveryBeginsNoProbationThatOutlastsIt` is `TestAnAnswerFromBeforeARecoveryBeginsNoLeaseThatOutlastsIt`, in the same way | There is no probation. |
+| `TestAMajorityThatHasLapsedWaitsForTheLastSite` and `TestNodesThatHaveLapsedWaitForAMemberThatTheyDidNotWatch` are removed | They required the wait. `TestAMajorityServesUnaidedAfterALongOutage` and `TestAHundredNodesBesideADeadOneServeAfterAnyOutage` have their faults. |
+| `TestVotersThatHaveAllRestartedWaitForTheirLearners` is `TestVotersThatHaveAllRestartedDoNotWaitForTheirLearners`; `TestAnOldDiskNeedsAnOperatorOnlyAfterALapse` is `TestAnOldDiskNeedsNoOperatorAfterAnOutage`; `TestRestartedVotersNameTheDeadNodeThatALapsedVoterWaitsFor` is `TestRestartedVotersWaitForNoDeadSpareNode`; `faults.TestAMajorityThatHasLapsedSaysWhomItWaitsFor` is `TestAMajorityServesUnaidedAfterItsLeasesHaveEnded` | The same faults must now end with no operator. |
+| `TestALapseDoesNotSlowTheCensusOfManyGroups` is `TestTheEndOfALeaseDoesNotSlowTheCensusOfManyGroups`; `TestAnOldDiskThatWasFoundBeforeALapseNeedsNoOperator` is `TestAnOldDiskThatWasFoundBeforeAnOutageNeedsNoOperator` | Only the names. |
+| Two cases of `rollback/testdata/enough` are removed | They were of the wait for learners. |
+| **Looser:** the system group is put where it survives, in two stories of `TestLongOutagesNeedNoOperator` (most of one site down; two sites not back from a power cut), `TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown` and `TestAGroupThatWaitsOnAPolicyReplacesAFailedVoter` | With the usual layout these faults stop the system group, and so every group. That is the rule's cost. |
+| It is kept on one node, or off the node that is counted or removed, in `repeatFault`, `silentOnceElected`, `failOverInAChangeOfVoters`, `TestARemovedNodesRequestsAreForgotten`, `TestARestartJustAfterARecoveryRepeatsNoStamp`, `TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown`, `TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling`, `TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite`, `TestAnOldDiskThatSkipsASplitAndRestartsElectsNobodyWhoLacksAWrite` and `TestASnapshotFromBeforeItsPromotionLetsNoOldDiskElectOneWhoLacksAWrite` | They drop or count the messages and replicas of every group, and were written for that layout. With it spread, a deaf leader's failover takes 828 ms in the mean of 400 runs; on one node, 803 ms, and 805 ms before. |
+| `TestAnEmptyDiskIsExcusedOnlyIfAnOldOneCouldDoNoHarm` and `TestAGroupServesUnaidedWhenOneVoterIsWipedAndAnotherRestarts` send their last put once the node serves | A node without a lease refuses it. The limit is the same, and includes that wait. |
+| `TestAnOldDiskCatchesUpUnderTheLeaderThatItAcknowledged` boots 100 ms later, and `TestARevisionThatARecoveryHasLostIsNotAnsweredOtherwise` pins after its first put | A packet in flight could expose the old disk. The pin had expired from the start. |
+| The seeds' operator gives up a removed voter while nodes wait for the system group's disk check, and no longer gives up old disks. `TestUnaided` no longer caps outages at 6 s | The first ran only while every node served. The others made up for the lapse. |
+
 ## With keys in doubt
 
 [Keys that may lack their part of a transaction](keys-in-doubt.md) are refused until accepted, and suspects are no longer listed. No fault, seed or limit has changed, but as said here.
