@@ -302,7 +302,7 @@ Scripts used to leave the system group on node 1. They now spread it as the cont
 | `TestALapseDoesNotSlowTheCensusOfManyGroups` is `TestTheEndOfALeaseDoesNotSlowTheCensusOfManyGroups`; `TestAnOldDiskThatWasFoundBeforeALapseNeedsNoOperator` is `TestAnOldDiskThatWasFoundBeforeAnOutageNeedsNoOperator` | Only the names. |
 | Two cases of `rollback/testdata/enough` are removed | They were of the wait for learners. |
 | **Looser:** the system group is put where it survives, in two stories of `TestLongOutagesNeedNoOperator` (most of one site down; two sites not back from a power cut), `TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown` and `TestAGroupThatWaitsOnAPolicyReplacesAFailedVoter` | With the usual layout these faults stop the system group, and so every group. That is the rule's cost. |
-| It is kept on one node, or off the node that is counted or removed, in `repeatFault`, `silentOnceElected`, `failOverInAChangeOfVoters`, `TestARemovedNodesRequestsAreForgotten`, `TestARestartJustAfterARecoveryRepeatsNoStamp`, `TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown`, `TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling`, `TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite`, `TestAnOldDiskThatSkipsASplitAndRestartsElectsNobodyWhoLacksAWrite` and `TestASnapshotFromBeforeItsPromotionLetsNoOldDiskElectOneWhoLacksAWrite` | They drop or count the messages and replicas of every group, and were written for that layout. With it spread, a deaf leader's failover takes 828 ms in the mean of 400 runs; on one node, 803 ms, and 805 ms before. |
+| It is kept on one node, or off the node that is counted or removed, in `repeatFault`, `silentOnceElected`, `failOverInAChangeOfVoters`, `TestARemovedNodesRequestsAreForgotten`, `TestAnAbsenceThatHasBeenMadeUpForExcusesNoFlood`, `TestARestartJustAfterARecoveryRepeatsNoStamp`, `TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown`, `TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling`, `TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite`, `TestAnOldDiskThatSkipsASplitAndRestartsElectsNobodyWhoLacksAWrite` and `TestASnapshotFromBeforeItsPromotionLetsNoOldDiskElectOneWhoLacksAWrite` | They drop or count the messages and replicas of every group, and were written for that layout. With it spread, a deaf leader's failover takes 828 ms in the mean of 400 runs; on one node, 803 ms, and 805 ms before. |
 | `TestAnEmptyDiskIsExcusedOnlyIfAnOldOneCouldDoNoHarm` and `TestAGroupServesUnaidedWhenOneVoterIsWipedAndAnotherRestarts` send their last put once the node serves | A node without a lease refuses it. The limit is the same, and includes that wait. |
 | `TestAnOldDiskCatchesUpUnderTheLeaderThatItAcknowledged` boots 100 ms later, and `TestARevisionThatARecoveryHasLostIsNotAnsweredOtherwise` pins after its first put | A packet in flight could expose the old disk. The pin had expired from the start. |
 | The seeds' operator gives up a removed voter while nodes wait for the system group's disk check, and no longer gives up old disks. `TestUnaided` no longer caps outages at 6 s | The first ran only while every node served. The others made up for the lapse. |

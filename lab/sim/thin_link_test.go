@@ -197,7 +197,8 @@ func TestAnAbsenceThatHasBeenMadeUpForExcusesNoFlood(t *testing.T) {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()
 			const away = 20 * time.Second
-			s, _, _ := thinThirdSite(t, 1e6, 0)
+			s, _, spare := thinThirdSite(t, 1e6, 0)
+			s.systemOn(1, 2, spare) // or the balancer would move a half of the split there
 			s.after(away, s.sever(3, 4))
 			s.sleep(away + 10*time.Second)
 			end := s.now + 20*time.Second
