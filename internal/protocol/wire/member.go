@@ -19,8 +19,8 @@ type (
 	MemberReport struct {
 		Query MemberQuery
 		System
-		// Current says that System is from the sender's own replica, which has passed its rollback check, and has no later
-		// plan or fence in its log. Only such a report counts towards a lease.
+		// Current says that System has every plan and fence in the log of the sender's replica, and that this has passed its
+		// rollback check. Only such a report counts towards a lease.
 		Current bool
 		Awaits  plan.Nodes // the voters that are down, if its rollback check is waiting for them
 	}
