@@ -56,11 +56,12 @@ func startOutage(t *testing.T) (s store, earlier string, killed []string) {
 	// A group that is moving has replicas that nobody waits for, or more than three voters. That is another
 	// outage than the one that is meant, so it is ended and made again.
 	moving := func() bool {
-		return slices.ContainsFunc(groups[:2], func(g admin.Group) bool { return len(s.newestInC(g).Nodes) != 3 })
+		return len(s.newestInC(groups[0]).Voters) != 9 || len(s.newestInC(groups[1]).Nodes) != 3
 	}
 	for range 5 {
 		labtest.Eventually(t, timeout, "no replica is moving", func() bool { return !moving() })
-		if killed = s.killUnderWrites(groups[:2]); !moving() {
+		if killed = s.killUnderWrites(groups[1:2]); !moving() {
+			killed = s.killMostNodes(killed)
 			labtest.Eventually(t, 5*time.Second, "site c has noticed", func() bool { return s.noticedInC(groups[:2]) })
 			return s, earlier, killed
 		}
@@ -69,6 +70,18 @@ func startOutage(t *testing.T) (s store, earlier string, killed []string) {
 	}
 	t.Fatal("a replica was moving at every kill")
 	return s, "", nil
+}
+
+// killMostNodes kills more nodes outside site c, until five of the nine are dead, and returns them all.
+func (s store) killMostNodes(dead []string) []string {
+	for _, n := range s.lab.Nodes() {
+		if len(dead) < 5 && n.Site != "c" && !slices.Contains(dead, n.Name) {
+			must(s.t, s.lab.Kill(n.Name))
+			dead = append(dead, n.Name)
+		}
+	}
+	slices.Sort(dead)
+	return dead
 }
 
 // killUnderWrites keeps the writes brief, since a group that stays busy is split.

@@ -87,8 +87,10 @@ func (s scrape) host(status *host.Status, r *membership.View) {
 			awaited = append(awaited, b.Nodes...)
 		}
 	}
+	const needed = "Whether this node, or some of its replicas, cannot serve without the node named."
+	s.add("awaited", needed, 0, prometheus.Labels{"awaited": ""}) // so that the metric is there while all is well
 	for _, name := range r.Names(plan.NewNodes(awaited...)) {
-		s.add("awaited", "A node without which this one, or some of its replicas, cannot serve.", 1, prometheus.Labels{"awaited": name})
+		s.add("awaited", needed, 1, prometheus.Labels{"awaited": name})
 	}
 	slow := 0.0
 	if status.SlowDisk {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -55,6 +57,24 @@ func (l *incarnation) watchReadiness(running *loop.Loop) {
 	}
 }
 
+// whyNotServing explains a host that takes no clients, given what it says that it is waiting for.
+func whyNotServing(waiting plan.Blocker, members *membership.View) error {
+	const unheard = "the node has not heard from a majority of the sites"
+	switch waiting.Kind {
+	case plan.DiskCheck: // of the system group, which grants no lease meanwhile
+		return everyGroupDown(waiting, members)
+	case plan.NoLease:
+		return errors.New(members.Explain(waiting))
+	case plan.NodeCheck:
+		return errors.New(unheard + ": " + members.Explain(waiting))
+	}
+	return errors.New(unheard)
+}
+
+func everyGroupDown(why plan.Blocker, members *membership.View) error {
+	return errors.New("every group is down: " + members.Explain(why))
+}
+
 func untilHalted(running *loop.Loop) context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
@@ -71,7 +91,7 @@ func (l *incarnation) lookForOutage(ctx context.Context, running *loop.Loop) {
 	case slices.ContainsFunc(groups, func(g census.Group) bool { return !g.Down }):
 		l.outage.Store(nil)
 	default:
-		l.outage.Store(new(errors.New("every group is down: " + running.Membership().Explain(groups[0].Blocker))))
+		l.outage.Store(new(everyGroupDown(groups[0].Blocker, running.Membership())))
 	}
 }
 
