@@ -45,6 +45,7 @@ var folders = []struct {
 		{"consistency", "heartbeat", "reconfig", "serve", "txn"},
 		{"recovery", "redirect"},
 		{"feed", "readpool"},
+		{"node"},
 		{"host"},
 	}},
 	{"network", [][]string{{"certs", "fec", "socket"}, {"transport"}}},

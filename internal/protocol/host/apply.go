@@ -34,7 +34,7 @@ func (rep *localReplica) applyAll(order recovery.Exhaust) error {
 	committed := order.Committed
 	rep.replica.Exhaust(committed)
 	rep.drain()
-	exhauster, err := recovery.NewExhauster(order, flatReplica{rep.replica}.Unapplied(), rep.host.store)
+	exhauster, err := recovery.NewExhauster(order, flatReplica{rep.replica}.Unapplied(), rep.host.node.Store)
 	if err != nil {
 		return err
 	}
@@ -141,9 +141,9 @@ func (rep *localReplica) applied(e *replica.Entry) {
 		rep.watchPeers()
 		rep.host.announcer.Announce(&rep.announced, rep.state().Descriptor())
 	}
-	rep.host.checker.Applied(rep.replica, e.Command, !rep.host.heartbeater.Begun())
+	rep.host.checker.Applied(rep.replica, e.Command, !rep.host.node.Heartbeater.Begun())
 	rep.stopIfDiverged() // before the handler can answer from this state
-	rep.host.node.applied++
+	rep.host.applied++
 	rep.handler.Applied(e)
 	rep.drain()
 }

@@ -17,7 +17,7 @@ type Blocked struct {
 
 // blocker returns what the replica is waiting for. Of several things, it picks the one to mend first.
 func (rep *localReplica) blocker() plan.Blocker {
-	b, ofNode := rep.replica.Blocker(), rep.host.blocker()
+	b, ofNode := rep.replica.Blocker(), rep.host.node.Blocker()
 	if explains := b.Kind == plan.NoMajority || b.Kind == plan.Recovery; ofNode.Kind != 0 && !(ofNode.Kind == plan.NoLease && explains) {
 		return ofNode
 	}
@@ -43,17 +43,6 @@ func (rep *localReplica) holdingUpMerge() plan.Nodes {
 	return slices.DeleteFunc(plan.NewNodes(slices.Concat(state.Plan.Replicas, left.Replicas)...), func(id plan.NodeID) bool {
 		return peers.Membership().Removed(id) || peers.Health(id) != liveness.Down && !peers.Disk(id).StillSlow
 	})
-}
-
-// blocker returns what the node as a whole is waiting for.
-func (h *Host) blocker() plan.Blocker {
-	switch peers := h.node.Peers; {
-	case !peers.Rollback.Passed():
-		return plan.Blocker{Kind: plan.NodeCheck, Nodes: peers.Unconfirmed()}
-	case !peers.Leased():
-		return peers.Lease.Blocker()
-	}
-	return plan.Blocker{}
 }
 
 // noteBlocker counts a replica among those that wait for the same thing. Past a bound, it is counted

@@ -39,8 +39,8 @@ func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 
 // Assume moves the cluster time up to rev, whatever the wall clocks say. Other nodes follow as they hear from this one.
 func (h *Host) Assume(rev kv.Revision) {
-	h.heartbeater.Time.Assume(rev)
-	h.heartbeater.BeatSoon()
+	h.node.Heartbeater.Time.Assume(rev)
+	h.node.Heartbeater.BeatSoon()
 }
 
 // Reading returns the cluster's clock, as this node has it.

@@ -22,23 +22,12 @@ const (
 	bytesPerEffort = 8 << 10
 )
 
-func newController(h *Host, config Config) *control.Controller {
-	return control.New(control.Config{
-		Self: config.Self, Membership: config.Membership, Clock: h.node.Clock, Rand: config.Rand,
-		Peers: h.node.Peers, Lanes: &h.network, Traffic: &h.network.meter, Settings: config.Control,
-	})
-}
-
 // Worked tells the host for what share of the last tenth of a second its loop was working.
-func (h *Host) Worked(share float64) {
-	h.node.Admission.ReportLoad(share)
-	h.controller.Meter().Worked(share)
-	h.controller.Meter().Refusing(h.node.Admission.Overloaded())
-}
+func (h *Host) Worked(share float64) { h.node.Worked(share) }
 
 // drainController carries out what the controller has asked for.
 func (h *Host) drainController() {
-	out := h.controller.Output()
+	out := h.node.Controller.Output()
 	for _, c := range out.Commands {
 		h.command(c)
 	}
@@ -54,7 +43,7 @@ func (h *Host) drainController() {
 	for _, id := range out.Pardon {
 		h.node.Peers.ShortenQuarantine(id)
 	}
-	h.node.record(out.Events...)
+	h.node.Record(out.Events...)
 	out.Reset()
 }
 
@@ -87,7 +76,7 @@ func (h *Host) query(q control.Query) {
 	}
 	h.inspect(request, func(status wire.GroupStatus, err error) {
 		if err == nil {
-			h.controller.Answer(q, status)
+			h.node.Controller.Answer(q, status)
 		}
 	})
 }

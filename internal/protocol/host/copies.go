@@ -1,6 +1,8 @@
 package host
 
-import "github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
 
 // This file keeps count of the values that puts with ignore_value copy. See replica/copies.go.
 //

@@ -12,9 +12,9 @@ type feeds struct {
 }
 
 func (h *Host) newFeeds() feeds {
-	n := &h.node
+	n := h.node
 	source := feed.NewSource(feed.SourceConfig{
-		Node: &n.View, Out: n.Out, Store: h.store, Directory: &h.router.Directory,
+		Node: &n.View, Out: n.Out, Store: h.node.Store, Directory: &h.router.Directory,
 		ReplicaFrom: func(key string) feed.Replica {
 			if from := h.replicas.From(key); len(from) > 0 {
 				return flatReplica{from[0].replica}
@@ -35,12 +35,12 @@ func (f feeds) tick() {
 
 // flushFeeds ends the feeds' iteration, and reports whether they need another at once.
 func (h *Host) flushFeeds() bool {
-	if !h.heartbeater.Active() {
+	if !h.node.Heartbeater.Active() {
 		return false
 	}
 	before := h.node.Out.Local()
 	h.feeds.source.Flush()
-	h.node.perform(&h.feeds.source.Effects)
+	h.node.Perform(&h.feeds.source.Effects)
 	if h.mayDeliver() {
 		h.feeds.subscriber.Flush()
 		for _, delivery := range h.feeds.subscriber.TakeDeliveries() {
@@ -55,7 +55,7 @@ func (h *Host) mayDeliver() bool { return h.node.Peers.Leased() && h.node.Peers.
 
 // feedsDue returns the earlier of an instant and that by which the feeds want an iteration. Zero stands for never.
 func (h *Host) feedsDue(due clock.Instant) clock.Instant {
-	sooner := func(at clock.Instant) bool { return at != 0 && (due == 0 || at < due) && h.heartbeater.Active() }
+	sooner := func(at clock.Instant) bool { return at != 0 && (due == 0 || at < due) && h.node.Heartbeater.Active() }
 	if at := h.feeds.source.Due(); sooner(at) {
 		due = at
 	}

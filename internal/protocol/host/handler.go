@@ -13,7 +13,7 @@ import (
 func (rep *localReplica) drainHandler() {
 	h, out := rep.host, rep.handler.Output()
 	h.node.Admission.Collect(rep.handler.Gate())
-	h.node.closingWaits.Collect(&out.ClosingWaits)
+	h.closingWaits.Collect(&out.ClosingWaits)
 	if !out.Empty() {
 		rep.answerAtOnce(out)
 		rep.send(out)
@@ -111,10 +111,10 @@ func (rep *localReplica) closeHandler() {
 func (h *Host) startReads() {
 	out := h.reads.Output()
 	if out.Err != nil {
-		h.node.fail(out.Err)
+		h.node.Fail(out.Err)
 	}
 	for _, job := range out.Jobs {
-		h.node.background(job.Run, func() {
+		h.node.Go(job.Run, func() {
 			job.Done()
 			h.drainReads()
 		})

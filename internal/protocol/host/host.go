@@ -11,15 +11,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/consistency"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/heartbeat"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/node"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/readpool"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
@@ -33,31 +30,16 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
-	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
 // ErrRolledBack is the error with which a node stops on finding that its disk is an old copy.
 var ErrRolledBack = heartbeat.ErrRolledBack
 
 // A Network carries a host's packets.
-type Network interface {
-	outbox.Network
-	// Pace limits the bytes a second that are written to a node on the Bulk lane. Zero lifts the limit.
-	Pace(to plan.NodeID, bytesPerSecond float64)
-}
+type Network = node.Network
 
 // Env is the world outside a host.
-type Env interface {
-	Network
-	// Persist writes and syncs a batch. Host.Persisted must follow in a later iteration.
-	Persist(wal.Batch)
-	// Go runs work on another goroutine, and then done in a later iteration.
-	Go(work, done func())
-	// Adopt reports a newer membership that the host has heard of, and is already using.
-	Adopt(*membership.View)
-	// Fail reports that the node must stop. The host does nothing more.
-	Fail(error)
-}
+type Env = node.Env
 
 // Recovery takes in the log file's batches through Replay, before the host is made.
 type Recovery = raftlog.Writer
@@ -99,16 +81,12 @@ type Config struct {
 
 // A Host is used from one goroutine.
 type Host struct {
-	node        node
-	network     meteredNetwork
-	store       *mvcc.Store
-	heartbeater *heartbeat.Heartbeater
+	node        *node.Node
 	boot        rollback.Boot
 	newID       bool
 	soughtKey   string // the last that boot has had looked up
 	soughtAt    clock.Instant
-	fencedAt    clock.Instant // when it booted, or last learned of a node that a recovery has given up
-	votedAtBoot keys.Set      // the keys of the replicas that the disk had as voters
+	votedAtBoot keys.Set // the keys of the replicas that the disk had as voters
 
 	// A request passes through these, in order.
 	coordinator *txn.Coordinator
@@ -121,7 +99,6 @@ type Host struct {
 	feeds feeds
 
 	// These see to replicas coming, going and changing.
-	controller *control.Controller
 	supplier   *reconfig.Supplier
 	installer  installer
 	announcer  reconfig.Announcer
@@ -138,9 +115,10 @@ type Host struct {
 	partners    plan.Nodes   // the nodes that it shared groups with at the last watch; never modified
 	watchAt     clock.Instant
 	tickAt      clock.Instant
-	persistedAt clock.Instant // when the batch that is being written was given to Env.Persist, or else zero
 
-	systemConsulted group.Position // how far the system group had been applied at the last consultSystem
+	// These are counted over all its replicas.
+	applied      int
+	closingWaits clock.Waits
 }
 
 // Found gives an empty store the first groups of a new cluster, durably. expected is the site of each node that
@@ -164,32 +142,15 @@ func Found(store *mvcc.Store, self plan.NodeID, expected ...plan.Site) error {
 
 // New returns the host of a node that has just booted, with all that its log says is stable applied.
 func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
-	h := &Host{store: config.Store, witness: config.Witness, proposed: config.Proposed, fencedAt: now, newID: config.NewID}
-	h.node = node{
-		Self: config.Self, Clock: new(clock.Clock), Knobs: cmp.Or(config.Knobs, new(knobs.Default())), Rand: config.Rand,
-		Logger: config.Logger, Logs: config.Recovery, env: config.Env, events: event.NewRecorder(config.Logger),
-	}
-	n := &h.node
-	n.Clock.Advance(now, wall)
-	n.Admission = admission.New(n.Clock, n.Knobs)
-	h.network = meteredNetwork{Network: config.Env, clock: n.Clock}
-	var err error
-	h.heartbeater, err = heartbeat.New(heartbeat.Config{
-		Self: n.Self, Clock: n.Clock, Rand: n.Rand, Log: n.Logs, Network: &h.network, Links: links{h},
-		Gate: n.Admission.Gate(), TickInterval: TickInterval, Stamper: &n.Stamper,
-	})
+	n, err := node.New(node.Config{
+		Self: config.Self, Membership: config.Membership, Store: config.Store, Logs: config.Recovery, Env: config.Env,
+		Rand: config.Rand, Logger: config.Logger, Knobs: cmp.Or(config.Knobs, new(knobs.Default())),
+		Control: config.Control, AnyLayout: config.AnyLayout, TickInterval: TickInterval,
+	}, now, wall)
 	if err != nil {
 		return nil, err
 	}
-	n.Peers, n.Leases, n.Out = h.heartbeater.Peers, h.heartbeater.Leases, h.heartbeater.Out
-	n.Peers.SetMembership(config.Membership)
-	n.takeSlot()
-	n.View = env.Node{
-		Self: n.Self, Knobs: n.Knobs, Clock: n.Clock, Peers: n.Peers, Leases: n.Leases, Lanes: n.Out, Links: links{h},
-		Closings: h.heartbeater.Closings, Load: n.Admission, Need: n.needs(config.AnyLayout),
-	}
-	h.controller = newController(h, config)
-	h.network.paceTo = h.controller.View().Pace
+	h := &Host{node: n, witness: config.Witness, proposed: config.Proposed, newID: config.NewID}
 	h.makeParts(config)
 	if err := h.reopen(); err != nil {
 		return nil, err
@@ -201,25 +162,25 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 
 // makeParts makes all that needs only the node and the controller.
 func (h *Host) makeParts(config Config) {
-	n, busy := &h.node, h.controller.Meter().Busy
+	n, busy := h.node, h.node.Controller.Meter().Busy
 	h.router = route.New(route.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Watchlist: &n.Peers.Watchlist,
 		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs,
 	})
-	directory, gc := &h.router.Directory, upkeep.NewCollector(&n.View, h.store, config.Retention, busy)
+	directory, gc := &h.router.Directory, upkeep.NewCollector(&n.View, h.node.Store, config.Retention, busy)
 	h.feeds = h.newFeeds()
-	gc.Recall(h.heartbeater.Expired)
+	gc.Recall(h.node.Heartbeater.Expired)
 	h.coordinator = txn.New(h.router, n.Rand)
 	h.dispatcher = dispatcher{host: h, redirects: redirect.NewTable(&n.View, directory)}
 	h.replicas = &replicaSet{Set: reconfig.NewSet[*localReplica](n.Self, n.Logs, directory), clock: n.Clock}
 	h.reads = readpool.New[*localReplica](readpool.Config{
-		Self: n.Self, Knobs: n.Knobs, Store: h.store, Gate: n.Admission.Gate(), Clock: n.Clock, Lanes: n.Out,
+		Self: n.Self, Knobs: n.Knobs, Store: h.node.Store, Gate: n.Admission.Gate(), Clock: n.Clock, Lanes: n.Out,
 	})
 	h.serving = serve.Node{
-		Node: &n.View, Admission: n.Admission, Store: h.store, Outbox: n.Out, Costs: h.reads,
+		Node: &n.View, Admission: n.Admission, Store: h.node.Store, Outbox: n.Out, Costs: h.reads,
 	}
 
-	transfers := snapshot.Config{Node: &n.View, Out: n.Out, Store: h.store}
+	transfers := snapshot.Config{Node: &n.View, Out: n.Out, Store: h.node.Store}
 	h.supplier = reconfig.NewSupplier(snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40)), gc)
 	h.installer = installer{
 		host: h, receiver: snapshot.Receiver{Config: transfers}, underWay: make(map[*snapshot.Incoming]installation),
@@ -227,30 +188,16 @@ func (h *Host) makeParts(config Config) {
 	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: directory}
 	h.absent = election.NewAbsent(&n.View)
 	h.checker = consistency.New(consistency.Config{
-		Node: &n.View, Out: n.Out, Store: h.store, Evidence: config.Evidence, Busy: busy,
+		Node: &n.View, Out: n.Out, Store: h.node.Store, Evidence: config.Evidence, Busy: busy,
 		Bytes: func(id plan.GroupID) int64 { return h.replicas.Get(id).size.Usage().TotalBytes },
 	})
 	h.supplier.Trusted = h.checker.Trusted
 	h.checker.SetInterval(config.CheckInterval)
 	h.maintainer = maintainer{host: h, gc: gc, logKeeper: upkeep.LogKeeper{
-		Node: &n.View, Logs: n.Logs, Store: h.store, Snapshots: h.supplier,
+		Node: &n.View, Logs: n.Logs, Store: h.node.Store, Snapshots: h.supplier,
 		SegmentBytes: config.SegmentBytes, LogBytes: config.LogBytes,
 	}}
 }
 
 // SetMembership gives the host a membership, which it uses and passes on if it is newer than its own.
-func (h *Host) SetMembership(r *membership.View) { h.setMembership(r) }
-
-func (h *Host) setMembership(r *membership.View) bool {
-	if !r.Supersedes(h.node.Peers.Membership()) {
-		return false
-	}
-	if !h.node.Peers.Membership().Fences(r.Fenced) {
-		h.fencedAt = h.node.Clock.Now()
-	}
-	h.node.Peers.SetMembership(r)
-	h.node.takeSlot()
-	h.controller.SetMembership(r)
-	h.node.Peers.Watchlist.WatchSites()
-	return true
-}
+func (h *Host) SetMembership(r *membership.View) { h.node.SetMembership(r) }

@@ -169,14 +169,14 @@ func (in *installer) open(s *snapshot.Incoming) {
 	h.early.Take(id) // they were answered, and their answers are out of date
 	rep, err := h.open(s.State, 0, i.check)
 	if err != nil {
-		h.node.fail(err)
+		h.node.Fail(err)
 		return
 	}
 	rep.size.Installed(s.Bytes)
 	rep.replica.Acknowledge(s.Leader, s.Term, applied)
 	rep.drain()
-	h.node.record(event.Event{Kind: event.SnapshotInstalled, Group: id, Peer: s.From, Details: []any{"bytes", s.Bytes}})
+	h.node.Record(event.Event{Kind: event.SnapshotInstalled, Group: id, Peer: s.From, Details: []any{"bytes", s.Bytes}})
 	if i.rebuilds {
-		h.node.record(event.Event{Kind: event.Rebuilt, Group: id, Peer: s.From})
+		h.node.Record(event.Event{Kind: event.Rebuilt, Group: id, Peer: s.From})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
@@ -32,27 +31,19 @@ const worthSendingEarly = 4
 
 // Advance starts an iteration. The clocks must have been read after the iteration's inputs were collected.
 func (h *Host) Advance(now clock.Instant, wall time.Time) {
-	if last := h.node.Clock.Now(); last != 0 {
-		h.network.meter.Stalled(now.Sub(last) - TickInterval) // an idle loop waits for the next tick
-	}
-	h.node.Clock.Advance(now, wall)
-	h.heartbeater.Advance()
+	h.node.Advance(now, wall)
 	h.reads.BeginIteration()
 }
 
 // Persisted reports that the batch last given to Env.Persist is durable.
 func (h *Host) Persisted() {
-	invariant.Check(h.persistedAt != 0, "Persisted is called only while a batch is being written")
-	h.node.Logs.Synced()
-	h.node.Peers.OwnDisk.SyncEnded()
-	h.controller.Meter().Synced(h.node.Clock.Since(h.persistedAt))
-	h.persistedAt = 0
-	hadBegun := h.heartbeater.Begun()
-	if !h.heartbeater.Synced() {
+	h.node.Persisted()
+	hadBegun := h.node.Heartbeater.Begun()
+	if !h.node.Heartbeater.Synced() {
 		return
 	}
 	if !hadBegun {
-		h.coordinator.Begin(rollback.Incarnation(h.heartbeater.Session(), h.node.Clock.Reading()))
+		h.coordinator.Begin(rollback.Incarnation(h.node.Heartbeater.Session(), h.node.Clock.Reading()))
 	}
 	h.replicas.wakeAll() // those that lead must name their own readers afresh
 }
@@ -63,26 +54,26 @@ func (h *Host) Persisted() {
 func (h *Host) Flush() bool {
 	h.resumeSenders()
 	h.replicas.scheduleGathered()
-	if h.node.Clock.Now() >= h.tickAt && !h.node.failed {
+	if h.node.Clock.Now() >= h.tickAt && !h.node.Failed() {
 		// Ticks fall on a grid, so that an owner's timer of the same period misses none.
 		h.tickAt = max(h.tickAt, h.node.Clock.Now().Add(-TickInterval/2)).Add(TickInterval)
 		h.tick()
 	}
-	if !h.node.failed {
+	if !h.node.Failed() {
 		h.installer.advance()
 	}
 	h.dispatcher.beginIteration()
 	h.coordinator.Release()
 	more := true
-	for round := 0; more && round < maxRounds && !h.node.failed; round++ {
+	for round := 0; more && round < maxRounds && !h.node.Failed(); round++ {
 		more = h.work()
 	}
-	if h.node.failed {
+	if h.node.Failed() {
 		return false
 	}
 	h.replicas.drainScheduled() // so that no closing goes out that overlooks an entry
 	more = h.flushFeeds() || more
-	h.heartbeater.Beat()
+	h.node.Heartbeater.Beat()
 	h.emit()
 	waiting := h.dispatcher.endIteration()
 	return h.replicas.resume() || waiting || more
@@ -90,7 +81,7 @@ func (h *Host) Flush() bool {
 
 // Due returns the instant by which the host wants an iteration, or zero if the next tick will do.
 func (h *Host) Due() clock.Instant {
-	release, closing := h.feedsDue(h.coordinator.NextRelease()), h.heartbeater.NextClosing()
+	release, closing := h.feedsDue(h.coordinator.NextRelease()), h.node.Heartbeater.NextClosing()
 	if release == 0 || closing != 0 && closing < release {
 		return closing
 	}
@@ -103,18 +94,18 @@ func (h *Host) work() bool {
 	h.continueTransactions()
 	local := h.node.Out.TakeLocal()
 	for _, message := range local {
-		if h.heartbeater.Begun() {
+		if h.node.Heartbeater.Begun() {
 			h.deliver(h.node.Self, message, 0)
 		}
 	}
 	fed := h.dispatcher.feedHandlers()
 	h.continueTransactions()
-	if h.replicas.sendEarly() >= worthSendingEarly && !h.node.failed {
+	if h.replicas.sendEarly() >= worthSendingEarly && !h.node.Failed() {
 		h.emit()
 	}
 	flushed, err := h.replicas.flush()
 	if err != nil {
-		h.node.fail(err)
+		h.node.Fail(err)
 	}
 	closed := h.replicas.checkClosed()
 	return flushed || fed || closed || len(local) > 0
@@ -139,7 +130,7 @@ func (h *Host) continueTransactions() {
 		}
 		h.answers = h.coordinator.TakeAnswers(h.answers)
 		for _, answer := range h.answers {
-			if answer.Err == nil && !(leased && h.heartbeater.Active()) { // a group of which it is the only voter needs no peer
+			if answer.Err == nil && !(leased && h.node.Heartbeater.Active()) { // a group of which it is the only voter needs no peer
 				answer.Result, answer.Err = kv.Result{}, kv.ErrUnknown
 			}
 			answer.Done(answer.Result, answer.Err)
@@ -154,19 +145,15 @@ func (h *Host) complete(f func()) { h.completions = append(h.completions, f) }
 
 // emit starts all that is ready for the disk, the workers and the network.
 func (h *Host) emit() {
-	if batch, ok := h.node.Logs.Next(!h.node.Peers.Rollback.Passed()); ok {
-		h.persistedAt = h.node.Clock.Now()
-		h.node.Peers.OwnDisk.SyncBegan()
-		h.node.env.Persist(batch)
-	}
-	h.node.perform(&h.supplier.Effects)
-	h.node.perform(&h.installer.receiver.Effects)
-	h.node.perform(&h.maintainer.gc.Effects)
-	h.node.perform(&h.maintainer.logKeeper.Effects)
-	h.node.perform(&h.checker.Effects)
+	h.node.Persist()
+	h.node.Perform(&h.supplier.Effects)
+	h.node.Perform(&h.installer.receiver.Effects)
+	h.node.Perform(&h.maintainer.gc.Effects)
+	h.node.Perform(&h.maintainer.logKeeper.Effects)
+	h.node.Perform(&h.checker.Effects)
 	h.reads.Flush()
 	h.startReads()
-	if !h.node.failed {
+	if !h.node.Failed() {
 		h.node.Out.Flush()
 	}
 }
@@ -188,25 +175,22 @@ func (h *Host) resumeSenders() {
 
 // tick drives every timer. Until the node has passed its rollback check, only those of heartbeats run.
 func (h *Host) tick() {
-	if err := h.store.Err(); err != nil {
-		h.node.fail(err)
+	if err := h.node.Store.Err(); err != nil {
+		h.node.Fail(err)
 		return
 	}
 	if now := h.node.Clock.Now(); now >= h.watchAt {
 		h.watchAt = now.Add(watchEvery)
 		h.watch()
 	}
-	h.heartbeater.SeekDetours()
+	h.node.Heartbeater.SeekDetours()
 	h.checkDisk()
-	h.pollSystem()
-	h.node.events.Tick(h.node.Clock.Now())
-	h.node.record(h.node.Admission.Report()...)
-	h.node.record(h.heartbeater.Time.Report()...)
-	h.notePeers(h.node.Peers.Tick())
-	if !h.heartbeater.Begun() {
+	h.node.PollSystem(h.replicas)
+	h.notePeers(h.node.Tick())
+	if !h.node.Heartbeater.Begun() {
 		return
 	}
-	if h.heartbeater.CheckFitness() {
+	if h.node.Heartbeater.CheckFitness() {
 		h.replicas.wakeAll()
 	}
 	h.reads.Tick()
@@ -220,19 +204,18 @@ func (h *Host) tick() {
 	h.installer.tick()
 	h.maintainer.tick()
 	h.tickChecker()
-	h.controller.Tick()
+	h.node.Controller.Tick()
 	h.drainController()
-	h.network.repace()
+	h.node.Repace()
 	h.early.Expire(h.node.Clock.Now())
 	h.dispatcher.redirects.Tick()
 	h.absent.Expire()
-	h.heartbeater.Closings.Tick()
+	h.node.Heartbeater.Closings.Tick()
 	h.node.Stamper.Forget(h.node.Clock.Reading())
 }
 
 // notePeers wakes the replicas that a change in some node's health may concern.
 func (h *Host) notePeers(changes liveness.Changes) {
-	h.node.record(changes.Events...)
 	for _, id := range changes.Nodes {
 		h.replicas.wakeSharedWith(id)
 		if id != h.node.Self && h.node.Peers.Health(id).Alive() {

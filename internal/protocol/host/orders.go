@@ -87,7 +87,7 @@ func (h *Host) explain(key string, outcome error, done func(error)) {
 
 // order routes a request to the leader of the group that holds its key, and repeats it until that says it is done.
 func (h *Host) order(body wire.Body, timeout time.Duration, done func(*wire.Reply, error)) {
-	if !h.heartbeater.Begun() {
+	if !h.node.Heartbeater.Begun() {
 		done(nil, kv.ErrUnavailable)
 		return
 	}
@@ -113,16 +113,16 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 	case *wire.Inspect:
 		rep.host.checker.Request(rep.replica, order.Check)
 		if order.Stay {
-			rep.host.controller.Stay(state.ID, staysFor)
+			rep.host.node.Controller.Stay(state.ID, staysFor)
 		}
 		status := rep.status()
 		if order.Explain {
-			if e := rep.host.controller.Explain(state.ID); e != nil {
+			if e := rep.host.node.Controller.Explain(state.ID); e != nil {
 				status.Explanation = codec.Marshal(e)
 			}
 		}
 		if order.Partner {
-			status.Partner = rep.host.controller.Partner(state.ID)
+			status.Partner = rep.host.node.Controller.Partner(state.ID)
 		}
 		if order.Withheld > 0 {
 			if all := state.Doubt.Within(keys.Span{Start: order.Key, End: order.End}).Withheld; order.Withheld <= len(all) {

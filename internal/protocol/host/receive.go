@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/node"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
@@ -15,45 +16,27 @@ import (
 
 // Receive takes in a packet. last is the node that it has just come from, which may have relayed it for a third.
 func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
-	if known := h.node.Peers.Membership(); known.Ignores(last) || packet.Detour != nil && known.Ignores(packet.Detour.From) {
-		return
-	}
-	h.network.received(last, packet)
-	if h.node.failed {
-		return
-	}
-	from, err := h.heartbeater.Admit(last, packet)
-	if err != nil {
-		h.node.fail(err)
-	}
+	from := h.node.Admit(last, packet)
 	if from == 0 {
 		return
 	}
-	late := h.lateness(from, packet)
+	late := h.node.Lateness(from, packet)
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
-			if h.heartbeater.Hear(from, m, packet.Detour) {
+			if h.node.Heartbeater.Hear(from, m, packet.Detour) {
 				h.replicas.wakeSharedWith(from)
 			}
 		case *wire.Membership:
-			if h.setMembership(&m.View) {
-				h.node.env.Adopt(&m.View)
-			}
+			h.node.Adopt(&m.View)
 		case *wire.MemberQuery, *wire.MemberReport:
 			h.deliver(from, message, late)
 		default:
-			if h.heartbeater.Active() && !h.node.failed && (h.node.Peers.Leased() || !needsLease(message)) {
+			if h.node.Heartbeater.Active() && !h.node.Failed() && (h.node.Peers.Leased() || !node.NeedsLease(message)) {
 				h.deliver(from, message, late)
 			}
 		}
 	}
-}
-
-// lateness returns how much longer a packet has taken than its distance explains.
-func (h *Host) lateness(from plan.NodeID, packet *wire.Packet) time.Duration {
-	took := h.node.Clock.Age(packet.Reading)
-	return max(took-h.node.Peers.RTT(from)/2, 0)
 }
 
 // deliver takes a message from this node or another to the part that it is for.
@@ -68,11 +51,13 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	case *wire.Pending, *wire.Marker:
 		h.node.Out.Receive(from, m)
 	case *wire.MemberQuery:
-		h.answerMemberQuery(from, m)
+		h.node.AnswerMemberQuery(h.replicas, from, m)
 	case *wire.MemberReport:
-		h.hearMemberReport(from, m)
+		if h.node.HearMemberReport(h.replicas, from, m) {
+			h.replicas.wakeAll()
+		}
 	case *wire.Closings:
-		h.heartbeater.HearClosings(from, m)
+		h.node.Heartbeater.HearClosings(from, m)
 	case *wire.Depose:
 		h.depose(from, m)
 	case *wire.Relayed:
@@ -100,7 +85,7 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	case *wire.Receipt:
 		h.supplier.Receive(from, m)
 	default:
-		h.controller.Receive(from, message)
+		h.node.Controller.Receive(from, message)
 		h.drainController()
 	}
 }
@@ -128,7 +113,7 @@ func (h *Host) depose(from plan.NodeID, m *wire.Depose) {
 		rep.drain()
 	}
 	h.node.Out.Send(from, wire.Control, &wire.Deposed{
-		Group: m.Group, Term: m.Term, Nonce: h.node.Peers.Boot().Nonce, Closed: h.heartbeater.Closings.Bound(),
+		Group: m.Group, Term: m.Term, Nonce: h.node.Peers.Boot().Nonce, Closed: h.node.Heartbeater.Closings.Bound(),
 	})
 }
 
@@ -175,7 +160,7 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 
 // receiveAbsent answers a message for a group that this node has no replica of.
 func (h *Host) receiveAbsent(from plan.NodeID, message wire.ToGroup) {
-	n, id := &h.node, message.GroupID()
+	n, id := h.node, message.GroupID()
 	raft, isRaft := message.(*wire.Raft)
 	answer := h.absent.Receive(from, message, n.Logs.Header(id), isRaft && h.trustedToVote(raft.Start))
 	for _, voter := range answer.Ask {

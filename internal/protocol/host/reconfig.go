@@ -79,7 +79,7 @@ func (rep *localReplica) discardIfRemoved(news plan.Descriptor) {
 		h.replicas.Cleared()
 		h.save(change)
 	})
-	h.node.record(event.Event{Kind: event.ReplicaRemoved, Group: state.ID})
+	h.node.Record(event.Event{Kind: event.ReplicaRemoved, Group: state.ID})
 }
 
 // remove takes a replica out of service. Its handler is still to be closed.
@@ -91,8 +91,8 @@ func (rep *localReplica) remove() {
 	}
 	h.boot.NoteRemoved(rep.state().Span, rep.replica.RollbackCheck())
 	rep.countCopies()
-	h.heartbeater.Closings.Promise(rep.state().ID, closing.Promise{})
-	h.controller.Remove(rep.state().ID)
+	h.node.Heartbeater.Closings.Promise(rep.state().ID, closing.Promise{})
+	h.node.Controller.Remove(rep.state().ID)
 	h.checker.Remove(rep.state().ID)
 	h.replicas.Remove(rep)
 }
@@ -167,7 +167,7 @@ func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
 // each attempt beside one comes after a random wait. Two may still meet, but a long chain will not.
 func (rep *localReplica) mayFreeze() bool {
 	const longestWait = 300 * time.Millisecond
-	n, span, remote := &rep.host.node, rep.state().Span, false
+	n, span, remote := rep.host.node, rep.state().Span, false
 	for _, other := range rep.host.replicas.Overlapping(keys.Span{Start: reconfig.KeyBefore(span.Start), End: span.End + "\x00"}) {
 		if other != rep && other.replica.Steering().FreezesIn() != 0 {
 			rep.freezeAt = 0

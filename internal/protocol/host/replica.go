@@ -72,7 +72,7 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 	}
 	rep.handler = serve.NewHandler(&h.serving, rep.replica)
 	rep.noteSeal()
-	rep.counter = h.controller.Add(controlReplica{rep})
+	rep.counter = h.node.Controller.Add(controlReplica{rep})
 	h.replicas.Add(rep)
 	rep.Schedule()
 	rep.watchPeers()
@@ -87,7 +87,7 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 
 // reopen opens the replicas that the store holds, and applies what the log says is stable.
 func (h *Host) reopen() error {
-	states, err := h.store.States()
+	states, err := h.node.Store.States()
 	if err != nil {
 		return err
 	}
@@ -190,8 +190,8 @@ func (h *Host) save(change mvcc.Change, replicas ...*localReplica) {
 		rep.replica.Log().Saved(rep.saved.Index)
 		change.States[rep.state().ID] = codec.Marshal(rep.state())
 	}
-	if err := h.store.Save(change); err != nil {
-		h.node.fail(err)
+	if err := h.node.Store.Save(change); err != nil {
+		h.node.Fail(err)
 	}
 }
 
@@ -205,7 +205,7 @@ func (rep *localReplica) drain() {
 	rep.countCopies()
 	out := rep.replica.Output()
 	if out.Err != nil {
-		rep.host.node.fail(out.Err)
+		rep.host.node.Fail(out.Err)
 	}
 	if rep.gone {
 		return
@@ -229,7 +229,7 @@ func (rep *localReplica) drain() {
 
 // transmit passes on what the replica has for the network and the disk.
 func (rep *localReplica) transmit(out *env.Output) {
-	n := &rep.host.node
+	n := rep.host.node
 	n.Out.Post(out.Messages)
 	for _, lane := range out.Waits {
 		n.Out.Await(lane.To, lane.Lane, rep)
@@ -246,7 +246,7 @@ func (rep *localReplica) transmit(out *env.Output) {
 
 // updateNode does what the replica has asked of the node's other parts.
 func (rep *localReplica) updateNode(out *replica.Output) {
-	n := &rep.host.node
+	n := rep.host.node
 	for _, e := range out.Appended {
 		rep.host.reads.Expect(e)
 	}
@@ -255,11 +255,11 @@ func (rep *localReplica) updateNode(out *replica.Output) {
 	}
 	for _, reader := range out.Evictions {
 		if n.Leases.Evict(reader.Node, reader.Session) {
-			rep.host.node.record(event.Event{Kind: event.Eviction, Group: rep.state().ID, Peer: reader.Node})
+			rep.host.node.Record(event.Event{Kind: event.Eviction, Group: rep.state().ID, Peer: reader.Node})
 		}
 	}
 	if out.Promised {
-		rep.host.heartbeater.Closings.Promise(rep.state().ID, out.Promise)
+		rep.host.node.Heartbeater.Closings.Promise(rep.state().ID, out.Promise)
 	}
 	if out.Released != 0 {
 		n.Leases.Release(rep.state().ID, out.Released)
@@ -269,7 +269,7 @@ func (rep *localReplica) updateNode(out *replica.Output) {
 	}
 	for _, e := range out.Events {
 		e.Group = rep.state().ID
-		rep.host.node.record(e)
+		rep.host.node.Record(e)
 	}
 	for _, command := range out.Reshapes {
 		rep.host.replicas.pacer.reshaped(rep)

@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
@@ -216,4 +217,18 @@ func (s *replicaSet) resume() bool {
 	s.scheduled = append(s.scheduled, s.deferred...)
 	s.deferred = nil
 	return len(s.scheduled) > 0
+}
+
+// Applied implements node.Replicas.
+func (s *replicaSet) Applied(id plan.GroupID) (group.Position, *plan.Plan) {
+	if rep := s.Get(id); rep != nil && rep.inService() {
+		return rep.state().Applied, rep.state().Plan
+	}
+	return group.Position{}, nil
+}
+
+// Standing implements node.Replicas.
+func (s *replicaSet) Standing(id plan.GroupID, set keys.Set) (current bool, waiting plan.Blocker) {
+	r := s.Get(id).replica
+	return r.Status() == replica.Active && r.Probe(set) == r.State().Applied, r.Blocker()
 }

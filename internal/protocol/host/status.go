@@ -13,7 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/node"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -59,49 +59,33 @@ type Counts struct {
 }
 
 // PeerStatus is what a node knows of one that it exchanges heartbeats with.
-type PeerStatus struct {
-	ID     plan.NodeID
-	Health liveness.Health
-	Reason liveness.Reason
-	Full   bool // its disk is nearly full
-	RTT    time.Duration
-	Via    plan.NodeID // the node through which it is reached, while the link to it is cut
-}
-
-// Running reports whether the peer is heard and well, even if it has yet to take part in its groups.
-func (p PeerStatus) Running() bool { return p.Health.Alive() || p.Reason == liveness.NotReady }
+type PeerStatus = node.PeerStatus
 
 // Serving reports whether the node takes clients' requests.
 func (h *Host) Serving() bool {
-	return h.heartbeater.Active() && h.node.Peers.Leased() && h.node.Peers.Connected()
+	return h.node.Heartbeater.Active() && h.node.Peers.Leased() && h.node.Peers.Connected()
 }
 
 // Status returns a summary. On a node with very many replicas, their census may be a second or so old.
 func (h *Host) Status() Status {
-	n := &h.node
+	n := h.node
 	s := Status{
 		CutOff:  !n.Peers.Connected(),
 		Serving: h.Serving(), Reading: n.Clock.Reading(), Membership: n.Peers.Membership(), Census: h.replicas.census(),
-		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: Counts{Heartbeats: h.heartbeater.Sent()}, SlowDisk: n.Peers.Disk(n.Self).Slow,
-		Partners: h.partners, FullDisk: n.Peers.Disk(n.Self).Full, Space: n.Peers.OwnDisk.Space(), Link: h.controller.View().Link(),
+		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: Counts{Heartbeats: h.node.Heartbeater.Sent()}, SlowDisk: n.Peers.Disk(n.Self).Slow,
+		Partners: h.partners, FullDisk: n.Peers.Disk(n.Self).Full, Space: n.Peers.OwnDisk.Space(), Link: h.node.Controller.View().Link(),
 	}
-	s.Applied, s.Descriptors, s.Hashed = n.applied, h.announcer.Sent, h.checker.Hashed
-	s.Events, s.Time = h.node.events.Counts(), h.heartbeater.Time.Status()
+	s.Applied, s.Descriptors, s.Hashed = h.applied, h.announcer.Sent, h.checker.Hashed
+	s.Events, s.Time = n.Events(), h.node.Heartbeater.Time.Status()
 	if s.Present = s.Reading; h.coordinator.Behind() {
-		s.Present, s.Unchecked = h.heartbeater.Time.Guess(), !n.Clock.Unsure()
+		s.Present, s.Unchecked = h.node.Heartbeater.Time.Guess(), !n.Clock.Unsure()
 	}
-	s.Waits = Waits{Closing: n.closingWaits, Commit: h.coordinator.CommitWaits, SecondRounds: h.coordinator.SecondRounds}
+	s.Waits = Waits{Closing: h.closingWaits, Commit: h.coordinator.CommitWaits, SecondRounds: h.coordinator.SecondRounds}
 	s.Awaited = h.witnessesAwaited(s.Blocked)
-	if s.Waiting = h.blocker(); s.Waiting.Kind != 0 && s.Replicas == 0 {
+	if s.Waiting = h.node.Blocker(); s.Waiting.Kind != 0 && s.Replicas == 0 {
 		s.Blocked = []Blocked{{Blocker: s.Waiting}}
 	}
-	for _, id := range n.Peers.Linked() {
-		health, reason := n.Peers.Diagnose(id)
-		s.Peers = append(s.Peers, PeerStatus{
-			ID: id, Health: health, Reason: reason, RTT: n.Peers.RTT(id),
-			Via: h.heartbeater.Via(id), Full: n.Peers.Disk(id).Full,
-		})
-	}
+	s.Peers = n.PeerStatuses()
 	return s
 }
 
@@ -167,7 +151,7 @@ func (h *Host) Replicas() []*replica.Replica {
 }
 
 // Switches returns the latest switches that this node has completed as leader, oldest first.
-func (h *Host) Switches() []advice.Switch { return h.controller.Switches() }
+func (h *Host) Switches() []advice.Switch { return h.node.Controller.Switches() }
 
 // Membership returns the view that the host is using.
 func (h *Host) Membership() *membership.View { return h.node.Peers.Membership() }
@@ -198,7 +182,7 @@ func (rep *localReplica) status() *wire.GroupStatus {
 	status := &wire.GroupStatus{
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: rep.host.node.Self, Live: rep.replica.Leadership().Live(),
 		Switching: rep.replica.Steering().Switching() || rebuilding, InForce: rep.replica.Steering().InForce() && !rebuilding,
-		Usage: rep.size.Usage(), Latencies: rep.host.controller.Latencies(state.ID), Comparison: state.Comparison, Blocker: rep.blocker(),
+		Usage: rep.size.Usage(), Latencies: rep.host.node.Controller.Latencies(state.ID), Comparison: state.Comparison, Blocker: rep.blocker(),
 		Held: state.Doubt.Keys,
 	}
 	status.Heard, status.Decided = rep.replica.Leadership().Heard(), rep.replica.Decided()

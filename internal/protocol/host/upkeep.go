@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
@@ -36,7 +35,7 @@ type maintainer struct {
 func (m *maintainer) tick() {
 	h := m.host
 	m.gc.Tick()
-	h.heartbeater.Expired = m.gc.Expired()
+	h.node.Heartbeater.Expired = m.gc.Expired()
 	if m.logKeeper.CheckpointDue() {
 		h.SaveStates()
 		m.logKeeper.Checkpoint()
@@ -111,7 +110,7 @@ func (m *maintainer) forgetOrphans(rep *localReplica) {
 
 // audit asks some peer, now and then, where the group of one of the replicas is.
 func (m *maintainer) audit() {
-	n, replicas := &m.host.node, m.host.replicas.All()
+	n, replicas := m.host.node, m.host.replicas.All()
 	if i, due := m.auditor.Next(n.Clock.Now(), len(replicas)); due {
 		if peers := n.Peers.Linked(); len(peers) > 0 {
 			question := &wire.Locate{Key: replicas[i].state().Span.Start, Alone: true}
@@ -133,18 +132,5 @@ func (h *Host) RequestCheckpoint() { h.maintainer.logKeeper.Requested = true }
 // SetSpace tells the host how much room its disk has. It should be called several times a second.
 func (h *Host) SetSpace(s Space) {
 	h.saveCopiers()
-	peers := h.node.Peers
-	changed := peers.OwnDisk.SetSpace(s)
-	h.controller.SetFreeDisk(peers.OwnDisk.Room())
-	if !changed {
-		return
-	}
-	full, kind := peers.Disk(h.node.Self).Full, event.DiskNoLongerFull
-	if full {
-		kind = event.DiskFull
-	}
-	h.store.SetFrugal(full)
-	h.heartbeater.BeatSoon() // at full speed, each moment that the leaders do not know costs some of the reserve
-	details := []any{"free_mib", s.Free >> 20, "reserve_mib", s.Reserve() >> 20, "total_mib", s.Total >> 20}
-	h.node.record(event.Event{Kind: kind, Details: details})
+	h.node.SetSpace(s)
 }

@@ -1,4 +1,4 @@
-package host
+package node
 
 import (
 	"slices"
@@ -47,8 +47,9 @@ func (m *meteredNetwork) received(from plan.NodeID, packet *wire.Packet) {
 	m.meter.Received(pathOf(from, hop.Lane), hop.Size, packet.Boot.Nonce, sent, m.clock.Now(), excused)
 }
 
-// repace passes on the paces that are now in force.
-func (m *meteredNetwork) repace() {
+// Repace passes on the paces that are now in force.
+func (n *Node) Repace() {
+	m := &n.network
 	m.paced = slices.DeleteFunc(m.paced, func(to plan.NodeID) bool {
 		m.Pace(to, m.paceTo(to))
 		return m.Queued(to, wire.Bulk) == 0
@@ -59,23 +60,23 @@ func (m *meteredNetwork) repace() {
 func (m *meteredNetwork) Unsent(p capacity.Path) int { return m.Queued(p.Peer, wire.Lane(p.Lane)) }
 
 // links implements env.Links, from what the controller has measured. The simulation can also have links taken for thin.
-type links struct{ host *Host }
+type links struct{ node *Node }
 
-func (l links) RTT(to plan.NodeID) time.Duration { return l.host.node.Peers.RTT(to) }
-func (l links) Capacity(to plan.NodeID) float64  { return l.host.controller.View().Capacity(to) }
+func (l links) RTT(to plan.NodeID) time.Duration { return l.node.Peers.RTT(to) }
+func (l links) Capacity(to plan.NodeID) float64  { return l.node.Controller.View().Capacity(to) }
 func (l links) Distance(a, b plan.NodeID) time.Duration {
-	return l.host.controller.View().Distance(a, b)
+	return l.node.Controller.View().Distance(a, b)
 }
 
-func (l links) assumedThin(id plan.NodeID) bool { return l.host.node.Knobs.AssumeThin>>(id%64)&1 != 0 }
+func (l links) assumedThin(id plan.NodeID) bool { return l.node.Knobs.AssumeThin>>(id%64)&1 != 0 }
 
 func (l links) ThinUplink(id plan.NodeID) bool {
-	return l.assumedThin(id) || l.host.controller.View().ThinUplink(id)
+	return l.assumedThin(id) || l.node.Controller.View().ThinUplink(id)
 }
 
 func (l links) Full(to plan.NodeID) bool {
-	if n := &l.host.node; l.assumedThin(n.Self) || l.assumedThin(to) {
+	if n := l.node; l.assumedThin(n.Self) || l.assumedThin(to) {
 		return n.Peers.Membership().SiteOf(n.Self) != n.Peers.Membership().SiteOf(to)
 	}
-	return l.host.controller.View().LinkFull(to)
+	return l.node.Controller.View().LinkFull(to)
 }
