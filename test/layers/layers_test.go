@@ -45,7 +45,7 @@ var folders = []struct {
 		{"consistency", "heartbeat", "reconfig", "serve", "txn"},
 		{"recovery", "redirect"},
 		{"feed", "readpool"},
-		{"node"},
+		{"node", "shard"},
 		{"host"},
 	}},
 	{"network", [][]string{{"certs", "fec", "socket"}, {"transport"}}},

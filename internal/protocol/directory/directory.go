@@ -13,6 +13,18 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
+// A View is the read-only part of a Directory.
+type View interface {
+	Lookup(key string) (plan.Descriptor, bool)
+	Within(span keys.Span, limit int) []plan.Descriptor
+}
+
+// A Learner is a View that can be added to.
+type Learner interface {
+	View
+	Learn(plan.Descriptor)
+}
+
 // A Directory's zero value is empty.
 type Directory struct {
 	// entries are in order and do not overlap. One that a newer one has cut into keeps the rest of

@@ -34,6 +34,15 @@ func (q *Queue) Fail(err error) {
 	}
 }
 
+// Take moves the contents of another queue to the end of this one.
+func (q *Queue) Take(from *Queue) {
+	q.Fail(from.Err)
+	if len(from.Tasks)+len(from.Events) > 0 {
+		q.Tasks, q.Events = append(q.Tasks, from.Tasks...), append(q.Events, from.Events...)
+		from.Reset()
+	}
+}
+
 // Reset empties the queue once it has been drained. It keeps the buffers, and any failure.
 func (q *Queue) Reset() {
 	clear(q.Tasks)

@@ -35,7 +35,7 @@ type SourceConfig struct {
 	Node      *env.Node
 	Out       *outbox.Outbox
 	Store     *mvcc.Store
-	Directory *directory.Directory
+	Directory directory.View
 	// ReplicaFrom returns the first of the source's replicas that ends after a key, or nil.
 	ReplicaFrom func(key string) Replica
 }

@@ -1,14 +1,11 @@
 package host
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 )
 
@@ -46,42 +43,20 @@ func (h *Host) Assume(rev kv.Revision) {
 // Reading returns the cluster's clock, as this node has it.
 func (h *Host) Reading() kv.Revision { return h.node.Clock.Reading() }
 
-// votesAlone reports whether this node is the only voter for every client's key.
-func (h *Host) votesAlone() bool {
-	alone := func(p *plan.Plan) bool {
-		return len(p.Outgoing) == 0 && slices.Equal(p.Voters, plan.Nodes{h.node.Self})
-	}
-	var spans []keys.Span
-	for _, rep := range h.replicas.All() {
-		if state := rep.state(); alone(state.Plan) && alone(rep.Newest()) {
-			spans = append(spans, state.Span)
-		}
-	}
-	return len(keys.Set{keys.Users}.Without(keys.NewSet(spans...))) == 0
-}
-
 // Leave has the node stop reading and hand over the groups that it leads, before a shutdown.
 func (h *Host) Leave() {
 	h.node.Peers.Leave()
 	h.node.Leases.Resign()
-	h.replicas.wakeAll()
+	h.shard.WakeAll()
 }
 
 // Left reports whether a node that is leaving can stop without holding anything up.
 func (h *Host) Left() bool {
-	couldTakeOver := func(id plan.NodeID) bool {
-		health := h.node.Peers.Health(id)
-		return id != h.node.Self && health.Alive() && health != liveness.Leaving
-	}
-	for _, rep := range h.replicas.All() {
-		leader := rep.replica.Leader()
-		needed := leader == 0 || rep.replica.Leadership() != nil || rep.handler.Requests() > 0
-		if needed && !rep.state().Diverged && slices.ContainsFunc(rep.state().Plan.Voters, couldTakeOver) {
-			return false
-		}
-	}
-	return h.coordinator.Open() == 0
+	return h.shard.Left() && h.coordinator.Open() == 0
 }
 
 // CountRefusals adds the requests that the server has refused before they reached the host.
 func (h *Host) CountRefusals(refused *admission.Counts) { h.node.Admission.Add(refused) }
+
+// StopReads cuts short the long reads that workers are making, so that a node can shut down without them.
+func (h *Host) StopReads() { h.shard.StopReads() }

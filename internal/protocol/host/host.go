@@ -13,22 +13,17 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/consistency"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/heartbeat"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/node"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/readpool"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/redirect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/shard"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
@@ -81,44 +76,21 @@ type Config struct {
 
 // A Host is used from one goroutine.
 type Host struct {
-	node        *node.Node
-	boot        rollback.Boot
-	newID       bool
-	soughtKey   string // the last that boot has had looked up
-	soughtAt    clock.Instant
-	votedAtBoot keys.Set // the keys of the replicas that the disk had as voters
+	node *node.Node
 
 	// A request passes through these, in order.
 	coordinator *txn.Coordinator
 	router      *route.Router
-	dispatcher  dispatcher
-	replicas    *replicaSet
-	reads       *readpool.Pool[*localReplica]
-	serving     serve.Node // what every handler is made from
+	shard       *shard.Shard
 
-	feeds feeds
-
-	// These see to replicas coming, going and changing.
-	supplier   *reconfig.Supplier
-	installer  installer
-	announcer  reconfig.Announcer
-	early      reconfig.EarlyMessages
-	absent     *election.Absent
-	checker    *consistency.Checker
-	maintainer maintainer
-
-	witness  func(*group.State, *replica.Entry)
-	proposed func(*group.State, group.Command)
+	subscriber *feed.Subscriber   // meets the shard's feed.Source only by messages
+	announcer  reconfig.Announcer // answers searches of the directory
 
 	answers     []txn.Answer // a spare buffer for the coordinator
 	completions []func()     // of the host's own orders and recoveries, to be run from the top of the loop
 	partners    plan.Nodes   // the nodes that it shared groups with at the last watch; never modified
 	watchAt     clock.Instant
 	tickAt      clock.Instant
-
-	// These are counted over all its replicas.
-	applied      int
-	closingWaits clock.Waits
 }
 
 // Found gives an empty store the first groups of a new cluster, durably. expected is the site of each node that
@@ -150,53 +122,33 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{node: n, witness: config.Witness, proposed: config.Proposed, newID: config.NewID}
-	h.makeParts(config)
-	if err := h.reopen(); err != nil {
-		return nil, err
-	}
-	h.boot, h.votedAtBoot = rollback.NewBoot(), h.votedKeys()
-	h.watch()
-	return h, nil
-}
-
-// makeParts makes all that needs only the node and the controller.
-func (h *Host) makeParts(config Config) {
-	n, busy := h.node, h.node.Controller.Meter().Busy
+	h := &Host{node: n}
 	h.router = route.New(route.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Watchlist: &n.Peers.Watchlist,
 		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs,
 	})
-	directory, gc := &h.router.Directory, upkeep.NewCollector(&n.View, h.node.Store, config.Retention, busy)
-	h.feeds = h.newFeeds()
-	gc.Recall(h.node.Heartbeater.Expired)
-	h.coordinator = txn.New(h.router, n.Rand)
-	h.dispatcher = dispatcher{host: h, redirects: redirect.NewTable(&n.View, directory)}
-	h.replicas = &replicaSet{Set: reconfig.NewSet[*localReplica](n.Self, n.Logs, directory), clock: n.Clock}
-	h.reads = readpool.New[*localReplica](readpool.Config{
-		Self: n.Self, Knobs: n.Knobs, Store: h.node.Store, Gate: n.Admission.Gate(), Clock: n.Clock, Lanes: n.Out,
-	})
-	h.serving = serve.Node{
-		Node: &n.View, Admission: n.Admission, Store: h.node.Store, Outbox: n.Out, Costs: h.reads,
-	}
+	h.coordinator = txn.New(h.router, config.Rand)
+	h.subscriber = feed.NewSubscriber(&n.View, n.Out, h.router)
+	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: &h.router.Directory}
+	h.shard = shard.New(shard.Config{
+		View: shard.View{
+			Node: n.View, Status: n, Directory: &h.router.Directory, Disk: &n.Peers.OwnDisk, Busy: n.Controller.Meter().Busy,
+		},
+		Host: link{h},
 
-	transfers := snapshot.Config{Node: &n.View, Out: n.Out, Store: h.node.Store}
-	h.supplier = reconfig.NewSupplier(snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40)), gc)
-	h.installer = installer{
-		host: h, receiver: snapshot.Receiver{Config: transfers}, underWay: make(map[*snapshot.Incoming]installation),
-	}
-	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: directory}
-	h.absent = election.NewAbsent(&n.View)
-	h.checker = consistency.New(consistency.Config{
-		Node: &n.View, Out: n.Out, Store: h.node.Store, Evidence: config.Evidence, Busy: busy,
-		Bytes: func(id plan.GroupID) int64 { return h.replicas.Get(id).size.Usage().TotalBytes },
+		Store: n.Store, Logs: n.Logs, Stamper: &n.Stamper, Logger: config.Logger,
+		Out: n.Out, Admission: n.Admission, Rand: config.Rand,
+
+		Expired: n.Heartbeater.Expired, NewID: config.NewID, Retention: config.Retention,
+		CheckInterval: config.CheckInterval, Evidence: config.Evidence,
+		SegmentBytes: config.SegmentBytes, LogBytes: config.LogBytes, Proposed: config.Proposed, Witness: config.Witness,
 	})
-	h.supplier.Trusted = h.checker.Trusted
-	h.checker.SetInterval(config.CheckInterval)
-	h.maintainer = maintainer{host: h, gc: gc, logKeeper: upkeep.LogKeeper{
-		Node: &n.View, Logs: n.Logs, Store: h.node.Store, Snapshots: h.supplier,
-		SegmentBytes: config.SegmentBytes, LogBytes: config.LogBytes,
-	}}
+	if err := h.shard.Reopen(n.RecallStamp); err != nil {
+		return nil, err
+	}
+	h.drainShard()
+	h.watch()
+	return h, nil
 }
 
 // SetMembership gives the host a membership, which it uses and passes on if it is newer than its own.

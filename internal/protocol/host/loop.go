@@ -5,12 +5,9 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 )
 
 // This file is one iteration of the event loop: Advance, the inputs, and Flush.
@@ -32,7 +29,7 @@ const worthSendingEarly = 4
 // Advance starts an iteration. The clocks must have been read after the iteration's inputs were collected.
 func (h *Host) Advance(now clock.Instant, wall time.Time) {
 	h.node.Advance(now, wall)
-	h.reads.BeginIteration()
+	h.shard.Advance()
 }
 
 // Persisted reports that the batch last given to Env.Persist is durable.
@@ -45,38 +42,38 @@ func (h *Host) Persisted() {
 	if !hadBegun {
 		h.coordinator.Begin(rollback.Incarnation(h.node.Heartbeater.Session(), h.node.Clock.Reading()))
 	}
-	h.replicas.wakeAll() // those that lead must name their own readers afresh
+	h.shard.WakeAll() // those that lead must name their own readers afresh
 }
 
 // Flush ends an iteration. Inputs have only queued work so far. Flush does that work, which may queue more, and then
 // starts one sync and sends one packet for each peer and lane, for all groups together.
 // It reports whether work is left, so that another should follow at once.
 func (h *Host) Flush() bool {
-	h.resumeSenders()
-	h.replicas.scheduleGathered()
+	h.shard.Resume()
+	h.drainShard() // of what the inputs have left there
 	if h.node.Clock.Now() >= h.tickAt && !h.node.Failed() {
 		// Ticks fall on a grid, so that an owner's timer of the same period misses none.
 		h.tickAt = max(h.tickAt, h.node.Clock.Now().Add(-TickInterval/2)).Add(TickInterval)
 		h.tick()
 	}
 	if !h.node.Failed() {
-		h.installer.advance()
+		h.shard.InstallSnapshots()
 	}
-	h.dispatcher.beginIteration()
+	h.shard.AdmitWaiting()
 	h.coordinator.Release()
 	more := true
 	for round := 0; more && round < maxRounds && !h.node.Failed(); round++ {
 		more = h.work()
 	}
+	h.drainShard()
 	if h.node.Failed() {
 		return false
 	}
-	h.replicas.drainScheduled() // so that no closing goes out that overlooks an entry
+	h.shard.DrainScheduled() // so that no closing goes out that overlooks an entry
 	more = h.flushFeeds() || more
 	h.node.Heartbeater.Beat()
 	h.emit()
-	waiting := h.dispatcher.endIteration()
-	return h.replicas.resume() || waiting || more
+	return h.shard.EndIteration() || more
 }
 
 // Due returns the instant by which the host wants an iteration, or zero if the next tick will do.
@@ -98,22 +95,17 @@ func (h *Host) work() bool {
 			h.deliver(h.node.Self, message, 0)
 		}
 	}
-	fed := h.dispatcher.feedHandlers()
+	fed := h.shard.FeedHandlers()
 	h.continueTransactions()
-	if h.replicas.sendEarly() >= worthSendingEarly && !h.node.Failed() {
+	if h.shard.SendEarly() >= worthSendingEarly && !h.node.Failed() {
 		h.emit()
 	}
-	flushed, err := h.replicas.flush()
-	if err != nil {
-		h.node.Fail(err)
-	}
-	closed := h.replicas.checkClosed()
-	return flushed || fed || closed || len(local) > 0
+	return h.shard.Flush() || fed || len(local) > 0
 }
 
 // continueTransactions takes each transaction that has had a reply to its next step, and answers those that have ended.
 func (h *Host) continueTransactions() {
-	h.learn(h.router.TakeLearned())
+	h.shard.Learn(h.router.TakeLearned())
 	for more := true; more; {
 		for progress, ok := h.router.Next(); ok; progress, ok = h.router.Next() {
 			progress.Continue()
@@ -146,30 +138,11 @@ func (h *Host) complete(f func()) { h.completions = append(h.completions, f) }
 // emit starts all that is ready for the disk, the workers and the network.
 func (h *Host) emit() {
 	h.node.Persist()
-	h.node.Perform(&h.supplier.Effects)
-	h.node.Perform(&h.installer.receiver.Effects)
-	h.node.Perform(&h.maintainer.gc.Effects)
-	h.node.Perform(&h.maintainer.logKeeper.Effects)
-	h.node.Perform(&h.checker.Effects)
-	h.reads.Flush()
-	h.startReads()
+	h.shard.GatherEffects()
+	h.drainShard()
+	h.shard.FlushReads()
 	if !h.node.Failed() {
 		h.node.Out.Flush()
-	}
-}
-
-// resumeSenders gives the room that lanes have to the replicas and snapshots which are waiting for it.
-func (h *Host) resumeSenders() {
-	for grant := range h.node.Out.Resume {
-		switch w := grant.Waiter.(type) {
-		case *localReplica:
-			if !w.gone {
-				w.replica.Resume(env.Lane{To: grant.To, Lane: grant.Lane})
-				w.drain()
-			}
-		case snapshot.Waiter:
-			h.supplier.Resume(w)
-		}
 	}
 }
 
@@ -185,31 +158,26 @@ func (h *Host) tick() {
 	}
 	h.node.Heartbeater.SeekDetours()
 	h.checkDisk()
-	h.node.PollSystem(h.replicas)
+	h.node.PollSystem(h.shard)
 	h.notePeers(h.node.Tick())
 	if !h.node.Heartbeater.Begun() {
 		return
 	}
 	if h.node.Heartbeater.CheckFitness() {
-		h.replicas.wakeAll()
+		h.shard.WakeAll()
 	}
-	h.reads.Tick()
-	h.drainReads()
+	h.shard.TickReads()
 	h.router.Tick()
-	h.coordinator.SoleVoter = h.node.Clock.Adrift() && h.votesAlone()
+	h.coordinator.SoleVoter = h.node.Clock.Adrift() && h.shard.VotesAlone()
 	h.coordinator.Tick()
-	h.replicas.tick()
-	h.feeds.tick()
-	h.supplier.Tick()
-	h.installer.tick()
-	h.maintainer.tick()
-	h.tickChecker()
+	h.shard.TickReplicas()
+	h.subscriber.Tick()
+	h.shard.TickBackground()
+	h.drainShard()
 	h.node.Controller.Tick()
 	h.drainController()
 	h.node.Repace()
-	h.early.Expire(h.node.Clock.Now())
-	h.dispatcher.redirects.Tick()
-	h.absent.Expire()
+	h.shard.Expire()
 	h.node.Heartbeater.Closings.Tick()
 	h.node.Stamper.Forget(h.node.Clock.Reading())
 }
@@ -217,27 +185,24 @@ func (h *Host) tick() {
 // notePeers wakes the replicas that a change in some node's health may concern.
 func (h *Host) notePeers(changes liveness.Changes) {
 	for _, id := range changes.Nodes {
-		h.replicas.wakeSharedWith(id)
+		h.shard.WakeSharedWith(id)
 		if id != h.node.Self && h.node.Peers.Health(id).Alive() {
-			h.announcer.Introduce(id, h.announcements)
+			h.shard.Introduce(id)
 		}
 	}
 	for _, id := range changes.Fading {
-		h.replicas.wakeLedBy(id)
+		h.shard.WakeLedBy(id)
 	}
 }
 
 // watch keeps heartbeats going with the nodes that this one shares groups with.
 func (h *Host) watch() {
 	h.node.Peers.Watchlist.WatchSites()
-	var partners plan.Nodes
-	for _, rep := range h.replicas.All() {
-		rep.watchPeers()
-		for _, id := range rep.state().Plan.Replicas {
-			if !partners.Has(id) {
-				partners = partners.With(id)
-			}
-		}
-	}
-	h.partners = partners
+	h.partners = h.shard.WatchPeers()
+}
+
+// Drain acts on the output of every replica. It is for a test that has called into those from Replicas.
+func (h *Host) Drain() {
+	h.shard.Drain()
+	h.drainShard()
 }

@@ -5,22 +5,13 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/shard"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-)
-
-const (
-	inspectTimeout = 5 * time.Second
-	orderTimeout   = 30 * time.Second // a merge may have to move replicas first
-
-	// A group that is to merge asks its left neighbour every askToStayEvery to stay where it is for staysFor.
-	askToStayEvery, staysFor = time.Second, 3 * time.Second
 )
 
 // ErrBadBound is returned for a key at which no group may start or end.
@@ -35,12 +26,12 @@ func (h *Host) Inspect(key string, done func(wire.GroupStatus, error)) {
 }
 
 func (h *Host) inspect(body *wire.Inspect, done func(wire.GroupStatus, error)) {
-	h.order(body, inspectTimeout, func(reply *wire.Reply, err error) {
+	h.order(body, shard.InspectTimeout, func(reply *wire.Reply, err error) {
 		if err != nil || reply.Status == nil {
 			done(wire.GroupStatus{}, kv.ErrUnavailable)
 			return
 		}
-		h.learn([]plan.Descriptor{reply.Status.Descriptor})
+		h.shard.Learn([]plan.Descriptor{reply.Status.Descriptor})
 		done(*reply.Status, nil)
 	})
 }
@@ -51,7 +42,7 @@ func (h *Host) Split(key string, done func(error)) {
 		done(ErrBadBound)
 		return
 	}
-	h.order(&wire.Split{Key: key}, orderTimeout, func(_ *wire.Reply, err error) { h.explain(key, err, done) })
+	h.order(&wire.Split{Key: key}, shard.OrderTimeout, func(_ *wire.Reply, err error) { h.explain(key, err, done) })
 }
 
 // Merge calls done once the group that holds key has been merged into its left neighbour.
@@ -66,7 +57,7 @@ func (h *Host) Merge(key string, done func(error)) {
 		case reconfig.WeakerNeighbour(h.node.View.Need, status.Descriptor.Span):
 			done(ErrWeakerNeighbour)
 		default:
-			h.order(&wire.Merge{Key: start}, orderTimeout, func(_ *wire.Reply, err error) { h.explain(start, err, done) })
+			h.order(&wire.Merge{Key: start}, shard.OrderTimeout, func(_ *wire.Reply, err error) { h.explain(start, err, done) })
 		}
 	})
 }
@@ -105,66 +96,6 @@ func (h *Host) order(body wire.Body, timeout time.Duration, done func(*wire.Repl
 	})
 }
 
-// obey takes one step of an order at the leader. Unless that is the last, it has the sender ask again later.
-func (rep *localReplica) obey(body wire.Body) wire.Reply {
-	state := rep.state()
-	done := wire.Reply{Outcome: group.Outcome{Status: group.Done}}
-	switch order := body.(type) {
-	case *wire.Inspect:
-		rep.host.checker.Request(rep.replica, order.Check)
-		if order.Stay {
-			rep.host.node.Controller.Stay(state.ID, staysFor)
-		}
-		status := rep.status()
-		if order.Explain {
-			if e := rep.host.node.Controller.Explain(state.ID); e != nil {
-				status.Explanation = codec.Marshal(e)
-			}
-		}
-		if order.Partner {
-			status.Partner = rep.host.node.Controller.Partner(state.ID)
-		}
-		if order.Withheld > 0 {
-			if all := state.Doubt.Within(keys.Span{Start: order.Key, End: order.End}).Withheld; order.Withheld <= len(all) {
-				status.Withheld = &all[order.Withheld-1]
-			}
-		}
-		return wire.Reply{Status: status}
-	case *wire.Split:
-		if state.Span.Start == order.Key && !state.Frozen() {
-			return done
-		}
-		rep.replica.Steering().Split(order.Key)
-		rep.drain()
-	case *wire.Merge:
-		if state.Span.Start != order.Key {
-			return done
-		}
-		rep.mergeAskedAt = rep.host.node.Clock.Now()
-		rep.askNeighbourToStay()
-		rep.requestMerge()
-	case *wire.Absorb:
-		defer rep.drain()
-		if rep.replica.Steering().Absorb(order) {
-			return wire.Reply{Outcome: group.Outcome{Status: group.Refused}}
-		}
-		if state.Right != order.Right.Group {
-			return done
-		}
-	}
-	return wire.Reply{Disposition: wire.Later}
-}
-
-// askNeighbourToStay is repeated for as long as a merge is wanted. The group's arrival gives its left neighbour's nodes
-// more than their share. If they gave the neighbour away for that, the group would follow it, and so on for ever.
-func (rep *localReplica) askNeighbourToStay() {
-	h := rep.host
-	if now := h.node.Clock.Now(); rep.stayAskedAt == 0 || now.Sub(rep.stayAskedAt) >= askToStayEvery {
-		rep.stayAskedAt = now
-		h.order(&wire.Inspect{Key: reconfig.KeyBefore(rep.state().Span.Start), Stay: true}, staysFor, func(*wire.Reply, error) {})
-	}
-}
-
 // Explain is Inspect, with the leader's reasons for the group's plan.
 func (h *Host) Explain(key string, done func(wire.GroupStatus, error)) {
 	h.inspect(&wire.Inspect{Key: key, Explain: true}, done)
@@ -172,9 +103,13 @@ func (h *Host) Explain(key string, done func(wire.GroupStatus, error)) {
 
 // SetGoal sends the group that holds key to a layout, if this node leads it. It reports whether it did.
 func (h *Host) SetGoal(key string, goal func(plan.Layout) plan.Layout) bool {
-	for _, rep := range h.replicas.Overlapping(keys.Point(key)) {
-		defer rep.drain()
-		return rep.replica.Steering().SetGoal(goal(rep.replica.Steering().Goal()))
-	}
-	return false
+	return h.shard.SetGoal(key, goal)
 }
+
+// Check is Inspect, and also has the group checked soon. The caller asks again until the status shows that.
+func (h *Host) Check(key string, order wire.CheckOrder, done func(wire.GroupStatus, error)) {
+	h.inspect(&wire.Inspect{Key: key, Check: order}, done)
+}
+
+// SetCheckInterval sets how often the replicas of each group are compared. Zero means only on request.
+func (h *Host) SetCheckInterval(interval time.Duration) { h.shard.SetCheckInterval(interval) }

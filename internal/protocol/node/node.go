@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
@@ -69,8 +70,6 @@ type Node struct {
 	Clock      *clock.Clock
 	Stamper    clock.Stamper
 	Knobs      *knobs.Knobs
-	Rand       *rand.Rand
-	Logger     *slog.Logger
 	Store      *mvcc.Store
 	Logs       *raftlog.Writer
 	Admission  *admission.Controller
@@ -96,8 +95,7 @@ type Node struct {
 // New returns a node that has just booted.
 func New(config Config, now clock.Instant, wall time.Time) (*Node, error) {
 	n := &Node{
-		Self: config.Self, Clock: new(clock.Clock), Knobs: config.Knobs, Rand: config.Rand, Logger: config.Logger,
-		Store: config.Store, Logs: config.Logs,
+		Self: config.Self, Clock: new(clock.Clock), Knobs: config.Knobs, Store: config.Store, Logs: config.Logs,
 		env: config.Env, events: event.NewRecorder(config.Logger), tickInterval: config.TickInterval, fencedAt: now,
 	}
 	n.Clock.Advance(now, wall)
@@ -217,5 +215,16 @@ func (n *Node) needs(anyLayout bool) func(keys.Span) plan.Need {
 			counted, nodes = r, r.Census()
 		}
 		return counted.Policies.Need(span, nodes)
+	}
+}
+
+// RecallStamp moves the clock up to a stamp on disk, if that is further ahead than any leader stamps. The cluster time is
+// saved only with the heartbeats, so it may have jumped since. The group's requests would wait for as long as the jump.
+// In any case it uses no stamp again. After a recovery they may be above the ceiling on disk, which covers the others.
+func (n *Node) RecallStamp(stamp kv.Revision) {
+	n.Stamper.SetFloor(stamp)
+	const furthestAhead = 8 * clock.MaxLead // a recovery stamps half as far
+	if stamp > n.Clock.Reading()+clock.Revisions(furthestAhead) {
+		n.Clock.Hear(stamp)
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -46,3 +47,12 @@ func (n *Node) Blocker() plan.Blocker {
 
 // Events counts the events since the node booted.
 func (n *Node) Events() event.Counts { return n.events.Counts() }
+
+// Begun reports whether the node has passed its rollback check, and synced its log since.
+func (n *Node) Begun() bool { return n.Heartbeater.Begun() }
+
+// Membership returns the membership in use.
+func (n *Node) Membership() *membership.View { return n.Peers.Membership() }
+
+// Linked returns the nodes that this one exchanges heartbeats with, in a new slice.
+func (n *Node) Linked() plan.Nodes { return n.Peers.Linked() }

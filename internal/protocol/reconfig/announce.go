@@ -21,7 +21,7 @@ type Announcer struct {
 	Self      plan.NodeID
 	Peers     SitePeers
 	Out       *outbox.Outbox
-	Directory *directory.Directory
+	Directory directory.Learner
 
 	// Sent counts the descriptors that have been sent.
 	Sent int

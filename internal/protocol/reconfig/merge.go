@@ -63,7 +63,7 @@ type MergeStep struct {
 }
 
 // Request takes a leader one step towards the freeze. It is repeated for as long as the merge is wanted.
-func (m *Merger) Request(node *env.Node, groups *directory.Directory, r MergingReplica) MergeStep {
+func (m *Merger) Request(node *env.Node, groups directory.View, r MergingReplica) MergeStep {
 	span, goal, siteOf := r.State().Span, r.Goal(), node.Peers.Membership().SiteOf
 	before := KeyBefore(span.Start)
 	left, known := groups.Lookup(before)

@@ -17,7 +17,7 @@ import (
 type Set[R Replica] struct {
 	self      plan.NodeID
 	logs      *raftlog.Writer
-	directory *directory.Directory
+	directory directory.View
 
 	byID    map[plan.GroupID]R
 	ordered []R
@@ -28,7 +28,7 @@ type Set[R Replica] struct {
 }
 
 // NewSet returns an empty set, which only reads the logs and the directory.
-func NewSet[R Replica](self plan.NodeID, logs *raftlog.Writer, directory *directory.Directory) *Set[R] {
+func NewSet[R Replica](self plan.NodeID, logs *raftlog.Writer, directory directory.View) *Set[R] {
 	return &Set[R]{self: self, logs: logs, directory: directory, byID: make(map[plan.GroupID]R)}
 }
 

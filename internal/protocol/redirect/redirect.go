@@ -25,7 +25,7 @@ const demandKept = 0.99
 // have said. An entry lapses unless its leader keeps renewing it.
 type Table struct {
 	node      *env.Node
-	directory *directory.Directory
+	directory directory.Learner
 	entries   map[plan.GroupID]entry
 }
 
@@ -37,7 +37,7 @@ type entry struct {
 }
 
 // NewTable returns an empty table.
-func NewTable(node *env.Node, directory *directory.Directory) *Table {
+func NewTable(node *env.Node, directory directory.Learner) *Table {
 	return &Table{node: node, directory: directory, entries: make(map[plan.GroupID]entry)}
 }
 

@@ -240,7 +240,7 @@ var bugs = []bug{
 		"case true:",
 	},
 	{
-		"tell-and-close-on", "protocol/host/receive.go",
+		"tell-and-close-on", "protocol/shard/receive.go",
 		"rep.replica.Depose(m.Term)",
 		"",
 	},

@@ -56,7 +56,7 @@ func (b *Boot) NewCheck() Check {
 // it is no part of. Otherwise it returns a key to look up: a snapshot can skip a split, and the node may then have
 // forgotten the other half. Every peer must have accepted the boot, every replica must have passed its Check, and no
 // snapshot may be half installed.
-func (b *Boot) Account(self plan.NodeID, held keys.Set, groups *directory.Directory) (key string, missing bool) {
+func (b *Boot) Account(self plan.NodeID, held keys.Set, groups directory.View) (key string, missing bool) {
 	for b.doubted = b.doubted.Without(held); len(b.doubted) > 0; {
 		key := b.doubted[0].Start
 		d, known := groups.Lookup(key)

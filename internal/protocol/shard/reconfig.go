@@ -1,4 +1,4 @@
-package host
+package shard
 
 import (
 	"iter"
@@ -48,12 +48,12 @@ func (r flatReplica) Owed(id plan.NodeID) (int, bool)          { return r.Leader
 func (r flatReplica) ReportsGap(id plan.NodeID) bool           { return r.Leadership().HasGap(id) }
 func (r flatReplica) MayBeLean(id plan.NodeID) bool            { return r.Leadership().MayBeLean(id) }
 
-// learn takes in other nodes' descriptors.
-func (h *Host) learn(groups []plan.Descriptor) {
+// Learn takes in other nodes' descriptors, and gives up the replicas that they show to have been removed.
+func (sh *Shard) Learn(groups []plan.Descriptor) {
 	for _, news := range groups {
-		h.router.Directory.Learn(news)
-		if !news.Replicas.Has(h.node.Self) {
-			for _, rep := range h.replicas.Overlapping(news.Span) {
+		sh.host.Learn(news)
+		if !news.Replicas.Has(sh.view.Self) {
+			for _, rep := range sh.replicas.Overlapping(news.Span) {
 				rep.discardIfRemoved(news)
 			}
 		}
@@ -62,48 +62,48 @@ func (h *Host) learn(groups []plan.Descriptor) {
 
 // discardIfRemoved gives up a replica for good if news, which does not name this node, shows that it may.
 func (rep *localReplica) discardIfRemoved(news plan.Descriptor) {
-	h := rep.host
+	sh := rep.shard
 	if rep.gone {
 		return
 	}
-	if refusal := h.replicas.MayDiscard(rep, news); refusal != nil {
-		h.remedy(refusal)
+	if refusal := sh.replicas.MayDiscard(rep, news); refusal != nil {
+		sh.remedy(refusal)
 		return
 	}
 	state := rep.state()
 	rep.remove()
 	rep.closeHandler()
-	h.node.Logs.Close(state.ID, news.Epoch)
-	change := h.replicas.Discard(state)
-	h.node.Logs.AfterSync(func() {
-		h.replicas.Cleared()
-		h.save(change)
+	sh.logs.Close(state.ID, news.Epoch)
+	change := sh.replicas.Discard(state)
+	sh.logs.AfterSync(func() {
+		sh.replicas.Cleared()
+		sh.save(change)
 	})
-	h.node.Record(event.Event{Kind: event.ReplicaRemoved, Group: state.ID})
+	sh.output.Report(event.Event{Kind: event.ReplicaRemoved, Group: state.ID})
 }
 
 // remove takes a replica out of service. Its handler is still to be closed.
 func (rep *localReplica) remove() {
-	h := rep.host
+	sh := rep.shard
 	invariant.Check(!rep.gone, "a replica is removed twice")
 	if rep.gone = true; !rep.merged {
-		h.feeds.source.Removed(rep.state().Span)
+		sh.feed.Removed(rep.state().Span)
 	}
-	h.boot.NoteRemoved(rep.state().Span, rep.replica.RollbackCheck())
+	sh.boot.NoteRemoved(rep.state().Span, rep.replica.RollbackCheck())
 	rep.countCopies()
-	h.node.Heartbeater.Closings.Promise(rep.state().ID, closing.Promise{})
-	h.node.Controller.Remove(rep.state().ID)
-	h.checker.Remove(rep.state().ID)
-	h.replicas.Remove(rep)
+	sh.host.Promise(rep.state().ID, closing.Promise{})
+	sh.host.Removed(rep.state().ID)
+	sh.checker.Remove(rep.state().ID)
+	sh.replicas.Remove(rep)
 }
 
 // remedy takes the steps that may lift a refusal.
-func (h *Host) remedy(refusal *reconfig.Refusal) {
+func (sh *Shard) remedy(refusal *reconfig.Refusal) {
 	if refusal.Locate != "" {
-		h.router.Locate(refusal.Locate)
+		sh.host.Locate(refusal.Locate)
 	}
 	if refusal.Stable.Index != 0 {
-		rep := h.replicas.Get(refusal.Group)
+		rep := sh.replicas.Get(refusal.Group)
 		if refusal.StepDown {
 			rep.replica.StepDown()
 		}
@@ -115,8 +115,8 @@ func (h *Host) remedy(refusal *reconfig.Refusal) {
 // requestMerge takes a leader one step towards a merge. The group does not freeze while the left neighbour would only
 // decline it, for want of history.
 func (rep *localReplica) requestMerge() {
-	h := rep.host
-	step := rep.merger.Request(&h.node.View, &h.router.Directory, flatReplica{rep.replica})
+	sh := rep.shard
+	step := rep.merger.Request(&sh.view.Node, sh.view.Directory, flatReplica{rep.replica})
 	if left, lead := rep.leftNeighbour(), rep.replica.Leadership(); step.Freeze && left != nil && lead != nil {
 		step.Freeze = len(lead.MakeWhole(left.Newest().Voters)) == 0
 	}
@@ -132,7 +132,7 @@ func (rep *localReplica) forfeitHoldsMerge() bool {
 
 // leftNeighbour returns the node's replica of the keys just before this one's, or nil.
 func (rep *localReplica) leftNeighbour() *localReplica {
-	for _, left := range rep.host.replicas.Overlapping(keys.Point(reconfig.KeyBefore(rep.state().Span.Start))) {
+	for _, left := range rep.shard.replicas.Overlapping(keys.Point(reconfig.KeyBefore(rep.state().Span.Start))) {
 		return left
 	}
 	return nil
@@ -140,9 +140,9 @@ func (rep *localReplica) leftNeighbour() *localReplica {
 
 // stepMerge takes a step towards merging the replica's group into its left neighbour.
 func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
-	switch h := rep.host; {
+	switch sh := rep.shard; {
 	case step.Locate != "":
-		h.router.Locate(step.Locate)
+		sh.host.Locate(step.Locate)
 	case step.Goal != nil:
 		rep.replica.Steering().SetGoal(*step.Goal)
 	case step.Freeze && rep.mayFreeze():
@@ -151,11 +151,11 @@ func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
 		if lead := rep.replica.Leadership(); lead != nil {
 			step.Offer.Gaps = lead.Gaps()
 		}
-		h.order(step.Offer, inspectTimeout, func(reply *wire.Reply, err error) {
+		sh.host.Order(step.Offer, InspectTimeout, func(reply *wire.Reply, err error) {
 			rep.merger.Answered(step.Offer, err == nil && reply.Outcome.Status == group.Refused)
 		})
 	case step.Thaw != 0 && rep.replica.Steering().Thaw(step.Thaw):
-		rep.merger.Thawed(h.node.Clock.Now())
+		rep.merger.Thawed(sh.view.Clock.Now())
 		rep.drain()
 		rep.handler.LeaderChanged() // the writes that it holds can follow the thaw into the log
 	}
@@ -167,18 +167,18 @@ func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
 // each attempt beside one comes after a random wait. Two may still meet, but a long chain will not.
 func (rep *localReplica) mayFreeze() bool {
 	const longestWait = 300 * time.Millisecond
-	n, span, remote := rep.host.node, rep.state().Span, false
-	for _, other := range rep.host.replicas.Overlapping(keys.Span{Start: reconfig.KeyBefore(span.Start), End: span.End + "\x00"}) {
+	sh, span, remote := rep.shard, rep.state().Span, false
+	for _, other := range sh.replicas.Overlapping(keys.Span{Start: reconfig.KeyBefore(span.Start), End: span.End + "\x00"}) {
 		if other != rep && other.replica.Steering().FreezesIn() != 0 {
 			rep.freezeAt = 0
 			return false
 		}
-		remote = remote || other.replica.Leader() != n.Self
+		remote = remote || other.replica.Leader() != sh.view.Self
 	}
 	if remote && rep.freezeAt == 0 {
-		rep.freezeAt = n.Clock.Now().Add(time.Duration(n.Rand.Int64N(int64(longestWait))))
+		rep.freezeAt = sh.view.Clock.Now().Add(time.Duration(sh.rand.Int64N(int64(longestWait))))
 	}
-	if n.Clock.Now() < rep.freezeAt {
+	if sh.view.Clock.Now() < rep.freezeAt {
 		return false
 	}
 	rep.freezeAt = 0
@@ -186,8 +186,8 @@ func (rep *localReplica) mayFreeze() bool {
 }
 
 // announcements yields what has last been said of each replica.
-func (h *Host) announcements(yield func(*reconfig.Announcement) bool) {
-	for _, rep := range h.replicas.All() {
+func (sh *Shard) announcements(yield func(*reconfig.Announcement) bool) {
+	for _, rep := range sh.replicas.All() {
 		if !yield(&rep.announced) {
 			return
 		}
@@ -195,4 +195,6 @@ func (h *Host) announcements(yield func(*reconfig.Announcement) bool) {
 }
 
 // busy reports whether any of some keys are being swept, cleared or replaced in the store.
-func (h *Host) busy(set keys.Set) bool { return h.maintainer.gc.Sweeping(set) || h.replicas.Busy(set) }
+func (sh *Shard) busy(set keys.Set) bool {
+	return sh.maintainer.gc.Sweeping(set) || sh.replicas.Busy(set)
+}

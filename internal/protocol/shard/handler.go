@@ -1,4 +1,4 @@
-package host
+package shard
 
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -11,34 +11,34 @@ import (
 
 // drainHandler acts on the output of a replica's handler. It is part of drain.
 func (rep *localReplica) drainHandler() {
-	h, out := rep.host, rep.handler.Output()
-	h.node.Admission.Collect(rep.handler.Gate())
-	h.closingWaits.Collect(&out.ClosingWaits)
+	sh, out := rep.shard, rep.handler.Output()
+	sh.admission.Collect(rep.handler.Gate())
+	sh.counts.ClosingWaits.Collect(&out.ClosingWaits)
 	if !out.Empty() {
 		rep.answerAtOnce(out)
 		rep.send(out)
 		rep.coordinate(out)
-		h.dispatcher.handedBack = append(h.dispatcher.handedBack, out.Redispatch...)
+		sh.dispatcher.handedBack = append(sh.dispatcher.handedBack, out.Redispatch...)
 		out.Reset()
 	}
 	if !rep.gone && rep.handler.AwaitsClosing() {
-		h.replicas.awaitClosing(rep)
+		sh.replicas.awaitClosing(rep)
 	}
 	if !rep.gone && rep.handler.Busy() {
-		h.replicas.wake(rep, replica.Soon/2)
+		sh.replicas.wake(rep, replica.Soon/2)
 	}
 }
 
 // answerAtOnce runs the handler's reads of the store and its operators' orders, before the state can change. Their
 // results add to the output.
 func (rep *localReplica) answerAtOnce(out *serve.Output) {
-	h := rep.host
+	sh := rep.shard
 	for i := 0; i < len(out.Evaluations); i++ {
 		e := &out.Evaluations[i]
-		if reply, done := h.reads.Evaluate(rep, e); done {
+		if reply, done := sh.reads.Evaluate(rep, e); done {
 			rep.handler.Evaluated(e, reply)
 		} else {
-			h.startReads()
+			sh.startReads()
 		}
 	}
 	orders := out.Orders
@@ -51,7 +51,7 @@ func (rep *localReplica) answerAtOnce(out *serve.Output) {
 
 // send gives the outbox a handler's messages.
 func (rep *localReplica) send(out *serve.Output) {
-	outbox := rep.host.node.Out
+	outbox := rep.shard.out
 	for _, call := range out.Cancelled {
 		outbox.Cancel(call.ID)
 	}
@@ -75,29 +75,29 @@ func (rep *localReplica) send(out *serve.Output) {
 
 // coordinate starts what a handler wants done about other groups' transactions.
 func (rep *localReplica) coordinate(out *serve.Output) {
-	h := rep.host
+	sh := rep.shard
 	for _, r := range out.Resolutions {
-		h.coordinator.Await(r.Txn, r.Keys, func(outcome group.Outcome) {
-			h.dispatcher.found = append(h.dispatcher.found, found{rep, func() { rep.handler.Resolved(r, outcome) }})
+		sh.host.Await(r.Txn, r.Keys, func(outcome group.Outcome) {
+			sh.dispatcher.found = append(sh.dispatcher.found, found{rep, func() { rep.handler.Resolved(r, outcome) }})
 		})
 	}
 	for _, q := range out.Inquiries {
 		query := wire.StatusQuery{Request: q.Txn, Keys: q.Keys, At: q.At, Latest: q.Latest}
-		h.coordinator.Inquire(query, func(finding group.Finding) {
-			h.dispatcher.found = append(h.dispatcher.found, found{rep, func() { rep.handler.Inquired(q, finding) }})
+		sh.host.Inquire(query, func(finding group.Finding) {
+			sh.dispatcher.found = append(sh.dispatcher.found, found{rep, func() { rep.handler.Inquired(q, finding) }})
 		})
 	}
 	for _, lock := range out.Recover {
 		if outcome, known := rep.handler.Committed(lock); known { // its other groups may be down, and unable to say so again
 			lock = &group.PrepareRecord{Request: lock.Request, Outcome: outcome, Everywhere: lock.Everywhere}
 		}
-		h.coordinator.Recover(lock, func() {})
+		sh.host.Recover(lock, nil)
 	}
 	for _, id := range out.Watch {
-		h.node.Peers.Watchlist.Inquire(id)
+		sh.host.WatchBriefly(id)
 	}
 	for _, err := range out.Errors {
-		h.node.Logger.Error("refused a request; please report this as a bug", "group", rep.state().ID, "err", err)
+		sh.logger.Error("refused a request; please report this as a bug", "group", rep.state().ID, "err", err)
 	}
 }
 
@@ -108,24 +108,24 @@ func (rep *localReplica) closeHandler() {
 }
 
 // startReads gives the read pool's jobs to the workers.
-func (h *Host) startReads() {
-	out := h.reads.Output()
+func (sh *Shard) startReads() {
+	out := sh.reads.Output()
 	if out.Err != nil {
-		h.node.Fail(out.Err)
+		sh.host.Fail(out.Err)
 	}
 	for _, job := range out.Jobs {
-		h.node.Go(job.Run, func() {
+		sh.host.Go(job.Run, func() {
 			job.Done()
-			h.drainReads()
+			sh.drainReads()
 		})
 	}
 	out.Jobs = nil
 }
 
 // drainReads acts on all of the read pool's output.
-func (h *Host) drainReads() {
-	h.startReads()
-	out := h.reads.Output()
+func (sh *Shard) drainReads() {
+	sh.startReads()
+	out := sh.reads.Output()
 	resume, results := out.Resume, out.Results
 	out.Resume, out.Results = nil, nil
 	for _, rep := range resume {
@@ -141,4 +141,4 @@ func (h *Host) drainReads() {
 }
 
 // StopReads cuts short the long reads that workers are making, so that a node can shut down without them.
-func (h *Host) StopReads() { h.reads.Stop() }
+func (sh *Shard) StopReads() { sh.reads.Stop() }

@@ -1,4 +1,4 @@
-package host
+package shard
 
 import (
 	"time"
@@ -16,7 +16,7 @@ import (
 // A dispatcher takes each request from a router, on this node or another, to the handler of the replica that has its
 // keys. Requests that start new work first pass admission control.
 type dispatcher struct {
-	host *Host
+	shard *Shard
 	// Reads and writes wait apart for the node to have time, so that a flood of either leaves the other its share.
 	reads, writes admission.Queue[*serve.Request]
 	redirects     *redirect.Table
@@ -34,18 +34,18 @@ type found struct {
 
 // receive takes in a request. late is how long it has been queueing on the way, which admission control goes by.
 func (d *dispatcher) receive(from plan.NodeID, request *wire.Request, late time.Duration) {
-	h := d.host
+	sh := d.shard
 	switch body := request.Body.(type) {
 	case *wire.Probe:
 		reply := wire.Reply{Disposition: wire.Moved}
-		if rep := h.replicas.Get(body.Group); rep != nil && rep.replica.Status() == replica.Active {
+		if rep := sh.replicas.Get(body.Group); rep != nil && rep.replica.Status() == replica.Active {
 			reply = wire.Reply{Newest: rep.replica.Probe(body.Keys), Applied: rep.state().Applied}
 		}
-		h.node.Out.Reply(from, request.ID, reply)
+		sh.out.Reply(from, request.ID, reply)
 	case *wire.FeedStart:
-		h.node.Out.Reply(from, request.ID, h.feeds.source.Start(body.Keys))
+		sh.out.Reply(from, request.ID, sh.feed.Start(body.Keys))
 	default:
-		d.admit(serve.NewRequest(from, request, h.node.Clock.Now()), late)
+		d.admit(serve.NewRequest(from, request, sh.view.Clock.Now()), late)
 	}
 }
 
@@ -60,7 +60,7 @@ func (d *dispatcher) admit(req *serve.Request, late time.Duration) {
 		queue = &d.writes
 		_, prepare = write.Request.(*group.Prepare)
 	}
-	if queue.Push(d.host.node.Admission, req, late, prepare) == admission.Refuse {
+	if queue.Push(d.shard.admission, req, late, prepare) == admission.Refuse {
 		d.reply(req, wire.Reply{Disposition: wire.Busy})
 	} else {
 		d.advance(queue)
@@ -70,7 +70,7 @@ func (d *dispatcher) admit(req *serve.Request, late time.Duration) {
 // advance starts or refuses the waiting requests, for as long as the queue gives out any.
 func (d *dispatcher) advance(queue *admission.Queue[*serve.Request]) {
 	for {
-		switch req, verdict := queue.Pop(d.host.node.Admission); verdict {
+		switch req, verdict := queue.Pop(d.shard.admission); verdict {
 		case admission.Admit:
 			d.dispatchNew(req)
 		case admission.Refuse:
@@ -84,7 +84,7 @@ func (d *dispatcher) advance(queue *admission.Queue[*serve.Request]) {
 // dispatchNew is dispatch for a request that has not been at any of this node's handlers yet. It also corrects the
 // sender's directory, and counts the request for the controller.
 func (d *dispatcher) dispatchNew(req *serve.Request) {
-	rep := d.host.replicas.holding(req.Footprint.All)
+	rep := d.shard.replicas.holding(req.Footprint.All)
 	if !d.redirects.Empty() && (rep == nil || !rep.replica.Reads()) {
 		if reply, turnBack := d.redirects.Answer(req); turnBack {
 			d.reply(req, reply)
@@ -96,7 +96,7 @@ func (d *dispatcher) dispatchNew(req *serve.Request) {
 		return
 	}
 	if req.Message.Hops == 0 {
-		d.host.announcer.Correct(&rep.announced, req.From, req.Message.Epoch)
+		d.shard.announcer.Correct(&rep.announced, req.From, req.Message.Epoch)
 	}
 	rep.arrived(req)
 	rep.handler.Take(req)
@@ -105,7 +105,7 @@ func (d *dispatcher) dispatchNew(req *serve.Request) {
 
 // dispatch gives a request to the replica that holds its keys, or else corrects the sender.
 func (d *dispatcher) dispatch(req *serve.Request) {
-	if rep := d.host.replicas.holding(req.Footprint.All); rep != nil {
+	if rep := d.shard.replicas.holding(req.Footprint.All); rep != nil {
 		rep.handler.Take(req)
 		rep.drain()
 	} else {
@@ -115,21 +115,21 @@ func (d *dispatcher) dispatch(req *serve.Request) {
 
 // replyMoved answers a request whose keys are in no one replica here, with what the directory says of them.
 func (d *dispatcher) replyMoved(req *serve.Request) {
-	groups := d.host.router.Directory.Within(req.Footprint.All.Bounds(), d.host.node.Knobs.MaxDescriptors)
+	groups := d.shard.view.Directory.Within(req.Footprint.All.Bounds(), d.shard.view.Knobs.MaxDescriptors)
 	d.reply(req, wire.Reply{Disposition: wire.Moved, Groups: groups})
 }
 
 func (d *dispatcher) reply(req *serve.Request, reply wire.Reply) {
-	d.host.node.Out.Reply(req.From, req.Message.ID, reply)
+	d.shard.out.Reply(req.From, req.Message.ID, reply)
 }
 
 // withdraw stops the work for a request that its sender no longer waits for.
 func (d *dispatcher) withdraw(from plan.NodeID, m *wire.Withdraw) {
-	if rep := d.host.replicas.holding(keys.Set{keys.Point(m.Key)}); rep != nil {
+	if rep := d.shard.replicas.holding(keys.Set{keys.Point(m.Key)}); rep != nil {
 		rep.handler.Withdraw(from, m.ID)
 		rep.drain()
 	}
-	d.host.reads.Withdraw(from, m.ID)
+	d.shard.reads.Withdraw(from, m.ID)
 }
 
 // feedHandlers gives handlers the inputs that have gathered for them, and reports whether there were any.

@@ -1,4 +1,4 @@
-package host
+package shard
 
 import (
 	"slices"
@@ -17,11 +17,11 @@ type Blocked struct {
 
 // blocker returns what the replica is waiting for. Of several things, it picks the one to mend first.
 func (rep *localReplica) blocker() plan.Blocker {
-	b, ofNode := rep.replica.Blocker(), rep.host.node.Blocker()
+	b, ofNode := rep.replica.Blocker(), rep.shard.view.Blocker()
 	if explains := b.Kind == plan.NoMajority || b.Kind == plan.Recovery; ofNode.Kind != 0 && !(ofNode.Kind == plan.NoLease && explains) {
 		return ofNode
 	}
-	if b.Kind == 0 && rep.mergeAskedAt != 0 && rep.host.node.Clock.Since(rep.mergeAskedAt) < inspectTimeout {
+	if b.Kind == 0 && rep.mergeAskedAt != 0 && rep.shard.view.Clock.Since(rep.mergeAskedAt) < InspectTimeout {
 		if nodes := rep.holdingUpMerge(); len(nodes) > 0 {
 			return plan.Blocker{Kind: plan.Merge, Nodes: nodes}
 		}
@@ -38,8 +38,8 @@ func (rep *localReplica) holdingUpMerge() plan.Nodes {
 	if !rep.replica.Leads() {
 		return nil
 	}
-	state, peers := rep.state(), rep.host.node.Peers
-	left, _ := rep.host.router.Directory.Lookup(reconfig.KeyBefore(state.Span.Start))
+	state, peers := rep.state(), rep.shard.view.Peers
+	left, _ := rep.shard.view.Directory.Lookup(reconfig.KeyBefore(state.Span.Start))
 	return slices.DeleteFunc(plan.NewNodes(slices.Concat(state.Plan.Replicas, left.Replicas)...), func(id plan.NodeID) bool {
 		return peers.Membership().Removed(id) || peers.Health(id) != liveness.Down && !peers.Disk(id).StillSlow
 	})

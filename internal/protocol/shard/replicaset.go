@@ -1,4 +1,4 @@
-package host
+package shard
 
 import (
 	"slices"
@@ -7,15 +7,15 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
-// A replicaSet holds a node's replicas, and runs those that have work. The others cost nothing.
+// A replicaSet holds a shard's replicas, and runs those that have work. The others cost nothing.
 type replicaSet struct {
 	*reconfig.Set[*localReplica]
-	clock *clock.Clock
+	clock env.Clock
 
 	scheduled []*localReplica // to be flushed in this iteration
 	deferred  []*localReplica // in the next, having used up this one's budget
@@ -217,18 +217,4 @@ func (s *replicaSet) resume() bool {
 	s.scheduled = append(s.scheduled, s.deferred...)
 	s.deferred = nil
 	return len(s.scheduled) > 0
-}
-
-// Applied implements node.Replicas.
-func (s *replicaSet) Applied(id plan.GroupID) (group.Position, *plan.Plan) {
-	if rep := s.Get(id); rep != nil && rep.inService() {
-		return rep.state().Applied, rep.state().Plan
-	}
-	return group.Position{}, nil
-}
-
-// Standing implements node.Replicas.
-func (s *replicaSet) Standing(id plan.GroupID, set keys.Set) (current bool, waiting plan.Blocker) {
-	r := s.Get(id).replica
-	return r.Status() == replica.Active && r.Probe(set) == r.State().Applied, r.Blocker()
 }

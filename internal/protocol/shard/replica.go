@@ -1,4 +1,4 @@
-package host
+package shard
 
 import (
 	"fmt"
@@ -25,9 +25,9 @@ import (
 )
 
 // A localReplica is this node's part in one group: the replica, the handler that serves from it, and the
-// ties of both to the rest of the node. It is the replica's Surroundings.
+// ties of both to the rest of the shard. It is the replica's Surroundings.
 type localReplica struct {
-	host    *Host
+	shard   *Shard
 	replica *replica.Replica
 	handler *serve.Handler
 	counter *control.Counter
@@ -52,42 +52,43 @@ type localReplica struct {
 }
 
 // open puts a replica in the replica set. firstLeader is zero unless the state has just been born of a split.
-func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.Check) (*localReplica, error) {
-	rep := &localReplica{host: h, saved: state.Applied}
+func (sh *Shard) open(state *group.State, firstLeader plan.NodeID, check rollback.Check) (*localReplica, error) {
+	rep := &localReplica{shard: sh, saved: state.Applied}
 	if firstLeader != 0 {
-		rep.splitAt = h.node.Clock.Now()
+		rep.splitAt = sh.view.Clock.Now()
 	}
-	h.maintainer.gc.NoteExpired(state)
-	log, err := h.node.Logs.Open(state.ID, state.Applied)
+	sh.maintainer.gc.NoteExpired(state)
+	log, err := sh.logs.Open(state.ID, state.Applied)
 	if err != nil {
 		return nil, err
 	}
 	rep.replica, err = replica.Open(replica.Config{
-		Node: &h.node.View, Around: rep, Store: h.feeds.source.Tap(), Stamper: &h.node.Stamper,
-		Rand:  rand.New(rand.NewPCG(h.node.Rand.Uint64(), 0)),
+		Node: &sh.view.Node, Around: rep, Store: sh.feed.Tap(), Stamper: sh.stamper,
+		Rand:  rand.New(rand.NewPCG(sh.rand.Uint64(), 0)),
 		State: state, Log: log, FirstLeader: firstLeader, Check: check,
 	})
 	if err != nil {
 		return nil, err
 	}
-	rep.handler = serve.NewHandler(&h.serving, rep.replica)
+	rep.handler = serve.NewHandler(&sh.serving, rep.replica)
 	rep.noteSeal()
-	rep.counter = h.node.Controller.Add(controlReplica{rep})
-	h.replicas.Add(rep)
+	rep.counter = sh.host.Opened(controlReplica{rep})
+	sh.replicas.Add(rep)
 	rep.Schedule()
 	rep.watchPeers()
-	h.announcer.Announce(&rep.announced, state.Descriptor())
+	sh.announcer.Announce(&rep.announced, state.Descriptor())
 	rep.stopIfDiverged()
-	for _, early := range h.early.Take(state.ID) {
+	for _, early := range sh.early.Take(state.ID) {
 		rep.replica.Receive(early.From, early.Message)
 	}
 	rep.drain()
 	return rep, nil
 }
 
-// reopen opens the replicas that the store holds, and applies what the log says is stable.
-func (h *Host) reopen() error {
-	states, err := h.node.Store.States()
+// Reopen opens the replicas that the store holds, and applies what the log says is stable. It must follow New.
+// It passes recall each replica's newest stamp, before that is applied and again afterwards.
+func (sh *Shard) Reopen(recall func(kv.Revision)) error {
+	states, err := sh.store.States()
 	if err != nil {
 		return err
 	}
@@ -96,37 +97,27 @@ func (h *Host) reopen() error {
 		if err := codec.Unmarshal(states[id], state); err != nil {
 			return fmt.Errorf("the saved state of group %d: %w", id, err)
 		}
-		rep, err := h.open(state, 0, h.boot.NewCheck())
+		rep, err := sh.open(state, 0, sh.boot.NewCheck())
 		if err != nil {
 			return err
 		}
-		h.recallJump(rep.replica.NewestStamp())
+		recall(rep.replica.NewestStamp())
 	}
-	for h.replicas.resume() {
-		if _, err := h.replicas.flush(); err != nil {
+	for sh.replicas.resume() {
+		if _, err := sh.replicas.flush(); err != nil {
 			return err
 		}
 	}
-	for _, rep := range h.replicas.All() { // a split in the log may have opened more
-		h.recallJump(rep.replica.NewestStamp())
+	for _, rep := range sh.replicas.All() { // a split in the log may have opened more
+		recall(rep.replica.NewestStamp())
 	}
-	for _, id := range h.node.Logs.Groups() {
-		if h.replicas.Get(id) == nil {
-			h.node.Logs.Close(id, 0) // given up, and not yet rotated out of the file
+	for _, id := range sh.logs.Groups() {
+		if sh.replicas.Get(id) == nil {
+			sh.logs.Close(id, 0) // given up, and not yet rotated out of the file
 		}
 	}
+	sh.boot, sh.votedAtBoot = rollback.NewBoot(), sh.votedKeys()
 	return nil
-}
-
-// recallJump moves the clock up to a stamp on disk, if that is further ahead than any leader stamps. The cluster time is
-// saved only with the heartbeats, so it may have jumped since. The group's requests would wait for as long as the jump.
-// In any case it uses no stamp again. After a recovery they may be above the ceiling on disk, which covers the others.
-func (h *Host) recallJump(stamp kv.Revision) {
-	h.node.Stamper.SetFloor(stamp)
-	const furthestAhead = 8 * clock.MaxLead // a recovery stamps half as far
-	if stamp > h.node.Clock.Reading()+clock.Revisions(furthestAhead) {
-		h.node.Clock.Hear(stamp)
-	}
 }
 
 func (rep *localReplica) state() *group.State { return rep.replica.State() }
@@ -136,7 +127,7 @@ func (rep *localReplica) inService() bool { return rep.replica.Status().InServic
 
 func (rep *localReplica) watchPeers() {
 	for _, id := range rep.state().Plan.Replicas {
-		rep.host.node.Peers.Watchlist.Watch(id)
+		rep.shard.host.Watch(id)
 	}
 }
 
@@ -151,7 +142,7 @@ func (rep *localReplica) flush() (more bool, err error) {
 	rep.replica.Flush()
 	rep.drain()
 	rep.noteSeal() // word of a new era may have come before the recovery's own seal
-	if state := rep.state(); !state.Plan.Replicas.Has(rep.host.node.Self) {
+	if state := rep.state(); !state.Plan.Replicas.Has(rep.shard.view.Self) {
 		rep.discardIfRemoved(state.Descriptor())
 	}
 	return more, nil
@@ -160,18 +151,18 @@ func (rep *localReplica) flush() (more bool, err error) {
 // tick drives the timers of the replica, its merge and its handler. It returns when the next is wanted, or zero if
 // the replica can sleep until something happens.
 func (rep *localReplica) tick() time.Duration {
-	next := rep.host.replicas.pacer.tick(rep)
+	next := rep.shard.replicas.pacer.tick(rep)
 	rep.drain()
 	if rep.state().Diverged {
-		if rep.host.checker.Repair(rep.replica) {
-			rep.host.router.Locate(rep.state().Span.Start) // it takes no entries, so would not hear of its own removal
+		if rep.shard.checker.Repair(rep.replica) {
+			rep.shard.host.Locate(rep.state().Span.Start) // it takes no entries, so would not hear of its own removal
 		}
 		return next
 	}
 	if rep.replica.Orphaned() {
-		rep.host.router.Locate(rep.state().Span.Start)
+		rep.shard.host.Locate(rep.state().Span.Start)
 	}
-	step, merging := rep.merger.Tick(&rep.host.node.View, flatReplica{rep.replica})
+	step, merging := rep.merger.Tick(&rep.shard.view.Node, flatReplica{rep.replica})
 	rep.stepMerge(step)
 	rep.handler.Tick()
 	if rep.drain(); merging {
@@ -181,7 +172,7 @@ func (rep *localReplica) tick() time.Duration {
 }
 
 // save gives the store the states of replicas, in one step with the rest of a change.
-func (h *Host) save(change mvcc.Change, replicas ...*localReplica) {
+func (sh *Shard) save(change mvcc.Change, replicas ...*localReplica) {
 	change.States = make(map[plan.GroupID][]byte, len(replicas))
 	for _, rep := range replicas {
 		invariant.Check(!rep.gone, "saving a replica that has been removed would bring it back at the next boot")
@@ -190,13 +181,13 @@ func (h *Host) save(change mvcc.Change, replicas ...*localReplica) {
 		rep.replica.Log().Saved(rep.saved.Index)
 		change.States[rep.state().ID] = codec.Marshal(rep.state())
 	}
-	if err := h.node.Store.Save(change); err != nil {
-		h.node.Fail(err)
+	if err := sh.store.Save(change); err != nil {
+		sh.host.Fail(err)
 	}
 }
 
 // Schedule has the replica flushed in this iteration, which drains it too, and ticked soon.
-func (rep *localReplica) Schedule() { rep.host.replicas.schedule(rep) }
+func (rep *localReplica) Schedule() { rep.shard.replicas.schedule(rep) }
 
 // drain carries out what the replica and its handler have asked for in their outputs. It must follow each call that
 // changes either. After a call to the replica alone, Schedule will do instead.
@@ -205,12 +196,12 @@ func (rep *localReplica) drain() {
 	rep.countCopies()
 	out := rep.replica.Output()
 	if out.Err != nil {
-		rep.host.node.Fail(out.Err)
+		rep.shard.host.Fail(out.Err)
 	}
 	if rep.gone {
 		return
 	}
-	rep.host.node.Logs.Stage(rep.replica.Log())
+	rep.shard.logs.Stage(rep.replica.Log())
 	if out.Empty() {
 		return
 	}
@@ -229,13 +220,13 @@ func (rep *localReplica) drain() {
 
 // transmit passes on what the replica has for the network and the disk.
 func (rep *localReplica) transmit(out *env.Output) {
-	n := rep.host.node
-	n.Out.Post(out.Messages)
+	sh := rep.shard
+	sh.out.Post(out.Messages)
 	for _, lane := range out.Waits {
-		n.Out.Await(lane.To, lane.Lane, rep)
+		sh.out.Await(lane.To, lane.Lane, rep)
 	}
 	if ticket := out.Sync; ticket != 0 {
-		n.Logs.AfterSync(func() {
+		sh.logs.AfterSync(func() {
 			if !rep.gone {
 				rep.replica.Synced(ticket)
 				rep.drain()
@@ -246,42 +237,42 @@ func (rep *localReplica) transmit(out *env.Output) {
 
 // updateNode does what the replica has asked of the node's other parts.
 func (rep *localReplica) updateNode(out *replica.Output) {
-	n := rep.host.node
+	sh := rep.shard
 	for _, e := range out.Appended {
-		rep.host.reads.Expect(e)
+		sh.reads.Expect(e)
 	}
 	for _, id := range out.Watched {
-		n.Peers.Watchlist.Watch(id)
+		sh.host.Watch(id)
 	}
 	for _, reader := range out.Evictions {
-		if n.Leases.Evict(reader.Node, reader.Session) {
-			rep.host.node.Record(event.Event{Kind: event.Eviction, Group: rep.state().ID, Peer: reader.Node})
+		if sh.host.Evict(reader.Node, reader.Session) {
+			sh.output.Report(event.Event{Kind: event.Eviction, Group: rep.state().ID, Peer: reader.Node})
 		}
 	}
 	if out.Promised {
-		rep.host.node.Heartbeater.Closings.Promise(rep.state().ID, out.Promise)
+		sh.host.Promise(rep.state().ID, out.Promise)
 	}
 	if out.Released != 0 {
-		n.Leases.Release(rep.state().ID, out.Released)
+		sh.host.Release(rep.state().ID, out.Released)
 	}
 	for _, id := range out.Snapshots {
-		rep.host.supplier.Supply(flatReplica{rep.replica}, &rep.size, id)
+		sh.supplier.Supply(flatReplica{rep.replica}, &rep.size, id)
 	}
 	for _, e := range out.Events {
 		e.Group = rep.state().ID
-		rep.host.node.Record(e)
+		sh.output.Report(e)
 	}
 	for _, command := range out.Reshapes {
-		rep.host.replicas.pacer.reshaped(rep)
-		if rep.host.proposed != nil {
-			rep.host.proposed(rep.state(), command)
+		sh.replicas.pacer.reshaped(rep)
+		if sh.proposed != nil {
+			sh.proposed(rep.state(), command)
 		}
 	}
 }
 
 // Drain acts on the output of every replica. It is for a test that has called into those from Replicas.
-func (h *Host) Drain() {
-	for _, rep := range h.replicas.All() {
+func (sh *Shard) Drain() {
+	for _, rep := range sh.replicas.All() {
 		rep.drain()
 	}
 }
@@ -290,15 +281,15 @@ func (h *Host) Drain() {
 func (rep *localReplica) Pressed() bool { return rep.handler.Pressed() }
 
 // HasTurn implements replica.Surroundings.
-func (rep *localReplica) HasTurn() bool { return rep.host.replicas.pacer.mayReplan(rep) }
+func (rep *localReplica) HasTurn() bool { return rep.shard.replicas.pacer.mayReplan(rep) }
 
 // CanSurrender implements replica.Surroundings.
 func (rep *localReplica) CanSurrender(merge *group.Merge) bool {
-	return rep.host.replicas.CanMerge(merge)
+	return rep.shard.replicas.CanMerge(merge)
 }
 
 // HasGap implements replica.Surroundings.
 func (rep *localReplica) HasGap(id plan.GroupID) bool {
-	other := rep.host.replicas.Get(id)
+	other := rep.shard.replicas.Get(id)
 	return other != nil && other.replica.HasGap()
 }

@@ -1,4 +1,4 @@
-package host
+package shard
 
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -14,12 +14,12 @@ import (
 // applyStable applies stable entries within a budget, and reports whether it has used that up.
 func (rep *localReplica) applyStable() (more bool, err error) {
 	rep.copies.flushed = 0
-	for range rep.host.node.Knobs.ApplyBudget {
+	for range rep.shard.view.Knobs.ApplyBudget {
 		if rep.copies.flushed >= copiesPerFlush {
 			break
 		}
 		e := rep.replica.Next()
-		if e == nil || rep.gone || !rep.host.reads.Ready(rep, e, rep.state()) {
+		if e == nil || rep.gone || !rep.shard.reads.Ready(rep, e, rep.state()) {
 			return false, nil
 		}
 		if applied, err := rep.apply(e); !applied {
@@ -34,7 +34,7 @@ func (rep *localReplica) applyAll(order recovery.Exhaust) error {
 	committed := order.Committed
 	rep.replica.Exhaust(committed)
 	rep.drain()
-	exhauster, err := recovery.NewExhauster(order, flatReplica{rep.replica}.Unapplied(), rep.host.node.Store)
+	exhauster, err := recovery.NewExhauster(order, flatReplica{rep.replica}.Unapplied(), rep.shard.store)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (rep *localReplica) apply(e *replica.Entry) (bool, error) {
 	if save := rep.account(e); born != nil {
 		err = rep.openRight(born)
 	} else if save {
-		rep.host.save(mvcc.Change{}, rep)
+		rep.shard.save(mvcc.Change{}, rep)
 	}
 	rep.applied(e)
 	return err == nil, err
@@ -87,23 +87,23 @@ func (rep *localReplica) apply(e *replica.Entry) (bool, error) {
 
 // openRight opens the right half of a split, and saves both halves together.
 func (rep *localReplica) openRight(born *replica.Born) error {
-	h := rep.host
-	right, err := h.open(born.State, born.FirstLeader, born.Check)
+	sh := rep.shard
+	right, err := sh.open(born.State, born.FirstLeader, born.Check)
 	if err != nil {
 		return err
 	}
-	if rep.replica.Leads() && h.node.Peers.Health(born.FirstLeader) == liveness.Down {
+	if rep.replica.Leads() && sh.view.Peers.Health(born.FirstLeader) == liveness.Down {
 		right.replica.Stand() // its keys have waited out one election already
 		right.drain()
 	}
 	right.size = rep.size.Split()
-	h.save(mvcc.Change{}, rep, right)
+	sh.save(mvcc.Change{}, rep, right)
 	return nil
 }
 
 func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool, error) {
-	h := rep.host
-	right := h.replicas.Get(merge.Right)
+	sh := rep.shard
+	right := sh.replicas.Get(merge.Right)
 	if right == nil {
 		return false, nil
 	}
@@ -117,8 +117,8 @@ func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool,
 	}
 	rep.account(e)
 	rep.size.Merge(&right.size)
-	h.save(mvcc.Change{Forget: []plan.GroupID{merge.Right}}, rep)
-	h.node.Logs.Close(merge.Right, rep.state().Plan.Epoch)
+	sh.save(mvcc.Change{Forget: []plan.GroupID{merge.Right}}, rep)
+	sh.logs.Close(merge.Right, rep.state().Plan.Epoch)
 	rep.applied(e)
 	right.closeHandler()
 	return true, nil
@@ -126,10 +126,10 @@ func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool,
 
 // account counts an entry that has just been applied, and reports whether the state is due to be saved.
 func (rep *localReplica) account(e *replica.Entry) (save bool) {
-	h := rep.host
+	sh := rep.shard
 	rep.effort += uint64(1 + e.Size/bytesPerEffort)
-	if h.witness != nil {
-		h.witness(rep.state(), e)
+	if sh.witness != nil {
+		sh.witness(rep.state(), e)
 	}
 	copied := rep.accountCopies()
 	return rep.size.Applied(e) || copied
@@ -139,11 +139,11 @@ func (rep *localReplica) account(e *replica.Entry) (save bool) {
 func (rep *localReplica) applied(e *replica.Entry) {
 	if group.Reshapes(e.Command) {
 		rep.watchPeers()
-		rep.host.announcer.Announce(&rep.announced, rep.state().Descriptor())
+		rep.shard.announcer.Announce(&rep.announced, rep.state().Descriptor())
 	}
-	rep.host.checker.Applied(rep.replica, e.Command, !rep.host.node.Heartbeater.Begun())
+	rep.shard.checker.Applied(rep.replica, e.Command, !rep.shard.view.Begun())
 	rep.stopIfDiverged() // before the handler can answer from this state
-	rep.host.applied++
+	rep.shard.counts.Applied++
 	rep.handler.Applied(e)
 	rep.drain()
 }

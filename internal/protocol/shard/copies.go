@@ -1,4 +1,4 @@
-package host
+package shard
 
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -31,7 +31,7 @@ func (rep *localReplica) countCopies() (change int) {
 	}
 	if change != 0 {
 		rep.copies.pending += change
-		rep.host.node.Peers.OwnDisk.AddCopies(change)
+		rep.shard.host.AddCopies(change)
 	}
 	return change
 }
@@ -45,15 +45,15 @@ func (rep *localReplica) accountCopies() (save bool) {
 	return rep.copies.unsaved >= saveAfterCopies
 }
 
-// saveCopiers saves the states of the replicas that have made copies.
-func (h *Host) saveCopiers() {
+// SaveCopiers saves the states of the replicas that have made copies.
+func (sh *Shard) SaveCopiers() {
 	var due []*localReplica
-	for _, rep := range h.replicas.All() {
+	for _, rep := range sh.replicas.All() {
 		if rep.copies.unsaved >= saveSoonAfterCopies && rep.inService() {
 			due = append(due, rep)
 		}
 	}
 	if len(due) > 0 {
-		h.save(mvcc.Change{}, due...)
+		sh.save(mvcc.Change{}, due...)
 	}
 }

@@ -1,4 +1,4 @@
-package host
+package shard
 
 import (
 	"time"
@@ -17,7 +17,7 @@ import (
 
 // An installer takes in snapshots. Package snapshot moves the bytes, and package reconfig says what may be replaced.
 type installer struct {
-	host     *Host
+	shard    *Shard
 	receiver snapshot.Receiver
 	underWay map[*snapshot.Incoming]installation
 }
@@ -27,7 +27,7 @@ type installer struct {
 // heard, and sends its log if that will do.
 const staleOffersLast = time.Second
 
-// An installation is what the host remembers of a snapshot while the store takes it.
+// An installation is what the shard remembers of a snapshot while the store takes it.
 type installation struct {
 	*reconfig.Installation
 	check    rollback.Check // that of the replica which it replaces, if any
@@ -46,33 +46,33 @@ func (in *installer) installing(id plan.GroupID) bool {
 
 // receiveOffer gives the receiver the facts on which it accepts or refuses a snapshot.
 func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
-	h := in.host
+	sh := in.shard
 	s := in.receiver.Offer(from, offer)
 	if s == nil {
 		return
 	}
-	id, space := s.State.ID, h.node.Peers.OwnDisk.Space()
-	terms := snapshot.Terms{Wanted: in.wants(s), Demand: h.dispatcher.redirects.Demand(id)}
+	id, space := s.State.ID, sh.view.Disk.Space()
+	terms := snapshot.Terms{Wanted: in.wants(s), Demand: sh.dispatcher.redirects.Demand(id)}
 	if !terms.Wanted && !offer.Background {
 		in.clearWay(s)
 	}
 	var replaces int64
-	if rep := h.replicas.Get(id); rep != nil {
-		if offer.Thin && rep.splitAt != 0 && h.node.Clock.Since(rep.splitAt) < staleOffersLast {
+	if rep := sh.replicas.Get(id); rep != nil {
+		if offer.Thin && rep.splitAt != 0 && sh.view.Clock.Since(rep.splitAt) < staleOffersLast {
 			terms.Wanted = false
 		}
 		replaces = rep.size.Usage().TotalBytes
 	}
-	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup, replaces)
+	terms.Room = upkeep.SnapshotRoom(space, sh.view.Disk.Room(), sh.replicas.Has(id) || id == plan.SystemGroup, replaces)
 	if in.receiver.Answer(s, terms) {
-		h.node.Peers.OwnDisk.DeclinedSnapshot()
+		sh.output.DeclinedSnapshot = true
 	}
 }
 
 // clearWay hurries the replicas of other groups that have a snapshot's keys. One that has yet to apply a split may be in
 // the background, and its leader cannot know that anybody waits for it.
 func (in *installer) clearWay(s *snapshot.Incoming) {
-	for _, old := range in.host.replicas.Overlapping(s.State.Span) {
+	for _, old := range in.shard.replicas.Overlapping(s.State.Span) {
 		if old.state().ID != s.State.ID {
 			old.replica.InTheWay()
 			old.drain()
@@ -82,16 +82,16 @@ func (in *installer) clearWay(s *snapshot.Incoming) {
 
 // wants reports whether a snapshot could be installed as things stand. If not, it does what may help.
 func (in *installer) wants(s *snapshot.Incoming) bool {
-	h := in.host
-	h.router.Directory.Learn(s.State.Descriptor()) // a replica in its way may be waiting to hear of just these keys
-	rep := h.replicas.Get(s.State.ID)
-	if rep != nil && h.checker.AwaitsEvidence(rep.replica) {
+	sh := in.shard
+	sh.host.Learn(s.State.Descriptor()) // a replica in its way may be waiting to hear of just these keys
+	rep := sh.replicas.Get(s.State.ID)
+	if rep != nil && sh.checker.AwaitsEvidence(rep.replica) {
 		return false
 	}
 	if rep != nil && rep.replica.Leadership() != nil && s.Term <= rep.replica.Term() {
 		return false // it has been elected since, so its log has the entry
 	}
-	refusal := h.replicas.MayInstall(s.State)
+	refusal := sh.replicas.MayInstall(s.State)
 	if refusal == nil {
 		return true
 	}
@@ -99,7 +99,7 @@ func (in *installer) wants(s *snapshot.Incoming) bool {
 		rep.replica.Acknowledge(s.Leader, s.Term, refusal.Acknowledge)
 		rep.drain()
 	}
-	h.remedy(refusal)
+	sh.remedy(refusal)
 	return false
 }
 
@@ -107,7 +107,7 @@ func (in *installer) wants(s *snapshot.Incoming) bool {
 // of such a snapshot could fill a thin link for minutes.
 func (in *installer) tick() {
 	in.receiver.Cancel(func(s *group.State) bool {
-		rep := in.host.replicas.Get(s.ID)
+		rep := in.shard.replicas.Get(s.ID)
 		return rep != nil && rep.inService() && rep.state().Applied.Compare(s.Applied) > 0
 	})
 	in.receiver.Tick()
@@ -130,20 +130,20 @@ func (in *installer) advance() {
 
 // install takes the replicas that a snapshot replaces out of service and has it stored, unless that must wait.
 func (in *installer) install(s *snapshot.Incoming) {
-	h := in.host
-	planned, displaced := h.replicas.Prepare(s.State)
-	if h.busy(planned.Change.Clear) {
+	sh := in.shard
+	planned, displaced := sh.replicas.Prepare(s.State)
+	if sh.busy(planned.Change.Clear) {
 		return
 	}
 	i := installation{Installation: planned}
-	if own := h.replicas.Get(s.State.ID); own != nil {
+	if own := sh.replicas.Get(s.State.ID); own != nil {
 		i.check = own.replica.RollbackCheck()
-	} else if h.newID && !s.State.Plan.Votes(h.node.Self) {
-		i.check = h.boot.NewCheck()
-	} else if !h.trustedToVote(s.State.Span.Start) { // even as a learner: it may be from before a promotion
+	} else if sh.newID && !s.State.Plan.Votes(sh.view.Self) {
+		i.check = sh.boot.NewCheck()
+	} else if !sh.trustedToVote(s.State.Span.Start) { // even as a learner: it may be from before a promotion
 		i.check = rollback.NewCheck()
 	}
-	h.save(mvcc.Change{}, displaced...)
+	sh.save(mvcc.Change{}, displaced...)
 	for _, rep := range displaced {
 		rep.remove()
 		i.rebuilds = i.rebuilds || rep.state().Diverged
@@ -151,32 +151,32 @@ func (in *installer) install(s *snapshot.Incoming) {
 	for _, rep := range displaced {
 		rep.closeHandler()
 	}
-	h.replicas.Begin(planned)
+	sh.replicas.Begin(planned)
 	in.underWay[s] = i
 	in.receiver.Install(s, planned.Change)
 }
 
 // open starts the replica of a snapshot that is durable, and tells the leader how far that has got.
 func (in *installer) open(s *snapshot.Incoming) {
-	h := in.host
+	sh := in.shard
 	i, id, applied := in.underWay[s], s.State.ID, s.State.Applied
 	invariant.Check(i.Installation != nil, "the store has taken a snapshot that was never installed")
 	delete(in.underWay, s)
-	h.replicas.Finish(i.Installation)
+	sh.replicas.Finish(i.Installation)
 	for _, forgotten := range i.Change.Forget {
-		h.node.Logs.Close(forgotten, s.State.Plan.Epoch)
+		sh.logs.Close(forgotten, s.State.Plan.Epoch)
 	}
-	h.early.Take(id) // they were answered, and their answers are out of date
-	rep, err := h.open(s.State, 0, i.check)
+	sh.early.Take(id) // they were answered, and their answers are out of date
+	rep, err := sh.open(s.State, 0, i.check)
 	if err != nil {
-		h.node.Fail(err)
+		sh.host.Fail(err)
 		return
 	}
 	rep.size.Installed(s.Bytes)
 	rep.replica.Acknowledge(s.Leader, s.Term, applied)
 	rep.drain()
-	h.node.Record(event.Event{Kind: event.SnapshotInstalled, Group: id, Peer: s.From, Details: []any{"bytes", s.Bytes}})
+	sh.output.Report(event.Event{Kind: event.SnapshotInstalled, Group: id, Peer: s.From, Details: []any{"bytes", s.Bytes}})
 	if i.rebuilds {
-		h.node.Record(event.Event{Kind: event.Rebuilt, Group: id, Peer: s.From})
+		sh.output.Report(event.Event{Kind: event.Rebuilt, Group: id, Peer: s.From})
 	}
 }

@@ -1,4 +1,4 @@
-package host
+package shard
 
 import (
 	"slices"
@@ -17,10 +17,10 @@ const (
 	bytesPerSpan    = 1024
 )
 
-// Report describes up to limit of this node's replicas in span, and returns the rest of the span. It
+// Report describes up to limit of the shard's replicas in span, and returns the rest of the span. It
 // needs no other node, and answers during the rollback check too.
-func (h *Host) Report(span keys.Span, limit int) (replicas []wire.ReplicaStatus, rest keys.Span) {
-	for _, rep := range h.replicas.From(span.Start) {
+func (sh *Shard) Report(span keys.Span, limit int) (replicas []wire.ReplicaStatus, rest keys.Span) {
+	for _, rep := range sh.replicas.From(span.Start) {
 		start := rep.state().Span.Start
 		if start >= span.End {
 			break
@@ -36,11 +36,11 @@ func (h *Host) Report(span keys.Span, limit int) (replicas []wire.ReplicaStatus,
 func (rep *localReplica) report() wire.ReplicaStatus {
 	r, state := rep.replica, rep.state()
 	s := wire.ReplicaStatus{
-		Node: rep.host.node.Self, Leads: r.Leads(), Term: r.Term(),
+		Node: rep.shard.view.Self, Leads: r.Leads(), Term: r.Term(),
 		Last: r.Log().Last(), Committed: r.Log().Header().Commit, Applied: state.Applied,
 	}
 	if s.Leads {
-		s.GroupStatus, s.Overdue = *rep.status(), rep.overdueLocks()
+		s.GroupStatus, s.Overdue = *rep.status(wire.Inspect{}), rep.overdueLocks()
 		return s
 	}
 	s.GroupStatus = wire.GroupStatus{
@@ -56,7 +56,7 @@ func (rep *localReplica) overdueLocks() (locks []wire.OverdueLock) {
 	var writes, everywhere []keys.Span
 	spans := 0
 	for _, record := range rep.state().Locks() {
-		if rep.host.node.Clock.Age(record.Revision) < overdueAfter || len(record.Writes()) == 0 {
+		if rep.shard.view.Clock.Age(record.Revision) < overdueAfter || len(record.Writes()) == 0 {
 			continue
 		}
 		for _, span := range slices.Concat(record.Writes(), record.Everywhere) {

@@ -1,0 +1,57 @@
+package host
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
+)
+
+// This file is about the node's disk: its space, and the checks that it is not an old copy.
+
+// DefaultSegmentBytes is how much log is written between checkpoints.
+const DefaultSegmentBytes = upkeep.DefaultSegmentBytes
+
+// Space is the size of a node's disk, and how much of it is free.
+type Space = liveness.Space
+
+// SetSpace tells the host how much room its disk has. It should be called several times a second.
+func (h *Host) SetSpace(s Space) {
+	h.shard.SaveCopiers()
+	h.node.SetSpace(s)
+}
+
+// SaveStates gives the store every replica's state. Doing so and flushing the store before a shutdown
+// makes the next start quicker.
+func (h *Host) SaveStates() { h.shard.SaveStates() }
+
+// RequestCheckpoint has the log file soon forget what has been applied.
+func (h *Host) RequestCheckpoint() { h.shard.RequestCheckpoint() }
+
+// checkDisk ends the node's rollback check, and then the checks of new replicas, once enough peers have been heard.
+// rollback.Boot has the reasons.
+func (h *Host) checkDisk() {
+	peers := h.node.Peers
+	if !peers.Rollback.Passed() {
+		peers.CheckRollback(rollback.Quorate(h.shard.ReplicaSets(), peers.Linked(), peers.Confirmed))
+	}
+	if h.shard.DiskTrusted() || !peers.Rollback.Passed() || len(peers.Unconfirmed()) > 0 {
+		return
+	}
+	h.node.Leases.RefusalsRecovered()
+	h.shard.AccountForKeys()
+}
+
+// DiskTrusted reports whether every peer has accepted this boot, and every replica has passed its check.
+func (h *Host) DiskTrusted() bool { return h.shard.DiskTrusted() }
+
+// Uncounted looks at every replica.
+func (h *Host) Uncounted() Uncounted { return h.shard.Uncounted() }
+
+// ExcuseEmpty tells the host that a member's machine is running without a usable disk. That may only be unmounted, so
+// the member is excused only from the rollback checks that are sound without it, and only until it is heard from.
+func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.Rollback.NoteEmpty(id) }
+
+// ExcuseOld tells the host that a member's disk has been found old. No rollback check waits for it to report. It could
+// not be removed from the membership otherwise, since that needs every group to be up.
+func (h *Host) ExcuseOld(id plan.NodeID) { h.node.Peers.Rollback.NoteOld(id) }
