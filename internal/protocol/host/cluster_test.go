@@ -33,7 +33,7 @@ const step = 5 * time.Millisecond
 // A cluster runs a few hosts in lockstep, in memory and on virtual time. Unlike the simulation it leaves nothing to
 // chance, so that a script can say exactly what happens.
 type cluster struct {
-	t       *testing.T
+	t       testing.TB
 	now     time.Duration
 	members *membership.View
 	nodes   []*node // in order of ID, from 1

@@ -19,7 +19,7 @@ import (
 const valueBytes, reserve = 100 << 10, 256 << 20
 
 // startThree returns a cluster whose users' group has three voters and is led by the first.
-func startThree(t *testing.T) *cluster {
+func startThree(t testing.TB) *cluster {
 	c, config := &cluster{t: t}, defaultConfig()
 	config.Control.Manual, config.AnyLayout = true, true
 	c.start([]string{"a", "b", "c"}, config)
