@@ -104,7 +104,7 @@ var bugs = []bug{
 		"plan.MajorityOf(slices.DeleteFunc(slices.Clone(voters), l.unheard().Has))",
 	},
 	{
-		"unchecked-voter-grants", "protocol/host/memberlease.go",
+		"unchecked-voter-grants", "protocol/shard/status.go",
 		"r.Status() == replica.Active &&",
 		"r.Status() <= replica.Checking &&",
 	},
@@ -115,13 +115,13 @@ var bugs = []bug{
 	},
 	{
 		"fence-not-committed", "protocol/host/recovery.go",
-		"h.commitFence(request.Commit, finish)",
-		"finish(nil)",
+		"h.Submit(nil, node.FenceTxn(request.Commit), func(_ kv.Result, err error) { finish(err) })",
+		"var _ *kv.Txn = node.FenceTxn(request.Commit); finish(nil)",
 	},
 	{
-		"fence-not-adopted", "protocol/host/memberlease.go",
-		"h.adoptFence(report.Fenced)",
-		"h.adoptFence(nil)",
+		"fence-not-adopted", "protocol/node/memberlease.go",
+		"n.adoptFence(report.Fenced)",
+		"n.adoptFence(nil)",
 	},
 
 	// Stability and leases.
@@ -606,7 +606,7 @@ var bugs = []bug{
 		"if loss.From < 0 &&",
 	},
 	{
-		"feed-over-a-snapshot", "protocol/host/reconfig.go",
+		"feed-over-a-snapshot", "protocol/shard/reconfig.go",
 		"rep.gone = true; !rep.merged {",
 		"rep.gone = true; false {",
 	},
