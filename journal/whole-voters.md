@@ -48,8 +48,8 @@ which a checkpoint may have retired. Adding the old versions under a live replic
 | --- | --- | --- |
 | A learner behind 1 MB/s, four groups, from 10 s on | 7.7 s | 7.7 s |
 | A learner, after 30 s of writes at three times its link | 5.8 s | 5.8 s |
-| `TestAThinLinkAfterOverwritesFailsNoRead`: operations that fail | 566 | 557 |
-| `thin-hub-filing`, fair link, seeds 1 to 6: mean of the phase after the surge | 15.8 to 28.3 ms | 16.3 to 21.9 ms |
+| `TestAThinLinkAfterOverwritesFailsNoRead`: operations that fail | 566 | 475 |
+| `thin-hub-filing`, fair link, seeds 1 to 6: mean of the phase after the surge | 15.8 to 28.3 ms | 16.1 to 17.6 ms |
 | **A needed voter of three behind 1 MB/s, with 4 MB of data and 17 of history** | 5.6 s, no write timed out | **29.2 s, 12 timed out** |
 | **The same, with 20 MiB of overwrites of one key** | under 2 s | **21 s** |
 
@@ -84,4 +84,5 @@ rules 2 and 3, which matter only when the leader is misinformed: 600 seeds miss 
 - The first check in the seeds failed a voter that had collected a revision 5 ms early, by another node's clock. It now allows a second. The check of clients' reads is as it was.
 - On real processes a second snapshot began just as the first was installed, and took a thin link for 24 s. A receiver now ends a transfer that its replica has got past.
 - A voter with little room refused its snapshot, which had grown by its history. The replica that it replaces now counts as room.
-- The thin hub's phase after the surge swings by 10 ms with any change of timing. Before this change three seeds of six missed its limit of 22.2 ms. One build of this change missed it on seed 1, with 23.0.
+- The thin hub's phase after the surge swings by 10 ms with any change of timing. Before this change three seeds of six missed its limit of 22.2 ms. An early build of this change missed it on seed 1, with 23.0.
+  None does now, but seed 6 misses the limit of the first quiet phase (16.0 ms for 15.0). Some leaders stay at the hub there, and no replica has a gap.

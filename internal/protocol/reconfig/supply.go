@@ -286,5 +286,7 @@ func (s *Supplier) BetterLean(r SupplyingReplica, size *upkeep.Size, id plan.Nod
 	}
 	usage, margin := size.Usage(), int64(s.node.Knobs.MinOmittedHistory)
 	owed, fromLog := r.Owed(id)
-	return s.node.Links.Full(id) && usage.TotalBytes-usage.LiveBytes >= margin && (!fromLog || int64(owed) > usage.LiveBytes+margin)
+	// Up to a quarter of what seems to be history may be inserts that have yet to be measured.
+	overwritten := usage.TotalBytes-usage.LiveBytes >= max(margin, usage.LiveBytes/2)
+	return s.node.Links.Full(id) && overwritten && (!fromLog || int64(owed) > usage.LiveBytes+margin)
 }
