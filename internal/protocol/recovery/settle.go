@@ -148,7 +148,7 @@ func settle(pieces []*piece, known commits, since kv.Revision, newStore bool) *s
 			} else if len(t.locked) == 0 || len(forced) == 0 {
 				continue
 			}
-		case len(t.doubted) > 0 && len(lost) == 0:
+		case len(t.doubted) > 0 && len(forced) == 0:
 			s.locked = append(s.locked, t.locked...)
 			continue
 		case len(t.doubted) > 0, undecided && len(missing) > 0 && t.mayHaveShown(ties, len(unprepared) == 0, newStore):

@@ -18,6 +18,7 @@ var scripts = map[string]string{
 	"campaign-before-sync":   "TestNobodyWinsATermThatItCouldForget",
 	"vote-below-floor":       "TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged",
 	"forget-refusals":        "TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd",
+	"recover-leaves-locks":   "TestARecoveryThatIsInterruptedBetweenTwoGroupsServesNoTransactionInPart",
 	"recover-frees-locks":    "TestATransactionThatWasReadAndWhoseOutcomeIsLostIsHeld",
 	"recover-unties-halves":  "TestASplitLeavesNoTransactionWithinAGroupInPart",
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
@@ -488,6 +489,11 @@ var bugs = []bug{
 		"recover-serves-lost-parts", "protocol/recovery/settle.go",
 		"append(lost, missing...), append(s.lacks[p], missing...)",
 		"append(lost, missing...), s.lacks[p]",
+	},
+	{
+		"recover-leaves-locks", "protocol/recovery/settle.go",
+		"case len(t.doubted) > 0 && len(forced) == 0:",
+		"case len(t.doubted) > 0 && len(forced) < 2:",
 	},
 	{
 		"recover-frees-locks", "protocol/group/request.go",
