@@ -28,6 +28,8 @@ type piece struct {
 	complete bool // the survivors have every write that was acknowledged
 
 	drops *remains // its source's group, if that is to leave out the writes that are not known to be committed
+	// logged is the prepares that a working group's source has yet to apply, from the log that its next leader may have.
+	logged []PrepareRecord
 }
 
 // revision returns the one above which writes may be missing.
@@ -118,6 +120,8 @@ func (s *survey) judge(p, left *piece, won keys.Set) {
 	whole := len(won) == 1 && won[0] == newest.Span
 	if p.working = majority && whole && s.canEvict(g) && g.sealedOn() == 0 && !g.stuck; p.working {
 		p.source, p.span = newest, newest.Span
+		applied := func(record PrepareRecord) bool { return record.Index <= newest.Applied.Index }
+		p.logged = slices.DeleteFunc(slices.Clone(g.replicas[0].PrepareRecords), applied)
 	}
 	p.complete = p.working || majority && newest.Span.Covers(p.span) && p.span.Start == newest.Span.Start
 	if !p.complete && s.drops(p.source) {

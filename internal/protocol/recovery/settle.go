@@ -82,7 +82,7 @@ func tallies(pieces []*piece, known commits) map[group.RequestID]*tally {
 		if p.source == nil {
 			continue
 		}
-		for _, record := range p.source.PrepareRecords {
+		for _, record := range slices.Concat(p.source.PrepareRecords, p.logged) {
 			if own := record.Keys.Within(p.span); len(own) > 0 && !p.willDrop(record.Index, record.Request, known) {
 				if all[record.Request] == nil {
 					all[record.Request] = &tally{PrepareRecord: PrepareRecord{Request: record.Request}}

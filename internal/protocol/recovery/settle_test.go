@@ -73,3 +73,20 @@ func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
 		}
 	}
 }
+
+// A group that works may have no leader yet. Its next one has the best log, which need not be the most applied.
+func TestAPrepareInTheBestLogOfAWorkingGroupCounts(t *testing.T) {
+	a, n := keys.Point(keys.User("a")), keys.Point(keys.User("n"))
+	applied := surviving(1, 2, "-m", 2, under(mostLeft))
+	logged := surviving(2, 2, "-m", 2, under(mostLeft))
+	last := group.Position{Term: applied.Applied.Term, Index: applied.Applied.Index + 1}
+	logged.Applied.Index--
+	logged.Committed, logged.Terms = logged.Applied, []group.Position{last}
+	logged.PrepareRecords = []PrepareRecord{{
+		Keys: keys.Set{a}, Outcome: group.Outcome{Status: group.Prepared, Revision: 150}, Everywhere: keys.Set{a, n}, Index: last.Index,
+	}}
+	pieces := newSurvey(reportsOf(applied, logged, surviving(1, 7, "m-", 2))).layOut()
+	if inDoubt := settle(pieces, nil, 1000, false).inDoubt(pieces); !pieces[1].working || !slices.Equal(inDoubt, keys.Set{a, n}) {
+		t.Errorf("%v is in doubt, beside %+v", inDoubt, *pieces[1])
+	}
+}
