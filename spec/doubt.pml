@@ -6,7 +6,7 @@
  * its next run takes those that it has rebuilt for groups that have lost nothing.
  *
  * No group may serve its keys without the transaction, if another serves them with it, or if any read has shown it.
- * A new store may undo one that was shown, if all its groups were lost. No transaction that was refused is applied.
+ * No transaction that was refused is applied.
  */
 
 #include "rules.pml"
@@ -18,15 +18,14 @@ mtype = {
 	hold_lost_parts,          /* and one that lacks its part holds its keys. */
 	hold_tied_keys,           /* So does one whose keys have a tie above all that it has kept. */
 	doubt_tied_locks,         /* Otherwise the outcome of a lock is in doubt if its keys have a tie, */
-	doubt_lost_votes,         /* or if each missing prepare record may have been lost: */
-	doubt_working_locks,      /* in a new store, only if a working group has a lock. */
+	doubt_lost_votes,         /* or if each missing prepare record may have been lost. */
 	doubt_is_final,           /* A later run keeps that outcome, even if no lock is left. */
 	hold_lost_votes,          /* A rebuilt group then holds the keys that have no record, */
 	answer_in_doubt,          /* and gives that outcome to whoever asks. */
 	hold_doubted_locks        /* A group that resolves a lock with it holds the keys. */
 }
 
-/* Bounds: GROUPS (2 or 3). NEW_STORE is 1 if the system group is lost too. */
+/* Bounds: GROUPS (2 or 3). */
 
 #define EVERY_GROUP ((1 << GROUPS) - 1)
 
@@ -58,7 +57,6 @@ bool surveyed;
 #define remove_me(set) set = set & ~only(g)
 
 #define served_without (working & ~held & ~locked & ~applied)
-#define may_undo       (NEW_STORE && lost == EVERY_GROUP)
 
 inline give(r) {
 	if
@@ -112,7 +110,7 @@ proctype group(byte g) {
 
 #define missing    (EVERY_GROUP & ~locked)
 #define undecided  (locked != 0 && missing != 0 && !says(REFUSED))
-#define votes_lost ((missing & working) == 0 && (NEW_STORE -> keeps(doubt_working_locks) && working != 0 : keeps(doubt_lost_votes)))
+#define votes_lost ((missing & working) == 0 && keeps(doubt_lost_votes))
 
 proctype recovery() {
 	do
@@ -132,7 +130,7 @@ proctype recovery() {
 		fi
 	}
 	:: remembered = false /* a restart */
-	:: assert(served_without == 0 || (applied & working & ~held) == 0 && (!shown || may_undo))
+	:: assert(served_without == 0 || (applied & working & ~held) == 0 && !shown)
 	:: assert(!refused || applied == 0)
 	od
 }

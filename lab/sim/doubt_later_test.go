@@ -107,3 +107,30 @@ func TestASecondRecoveryFreesNoKeyThatTheFirstPutInDoubt(t *testing.T) {
 	s.expectInDoubt(5, 0)
 	s.expectInDoubt(5, 3)
 }
+
+// Node 3 is all that is left, of the system group too. It has shown a transaction from its lock on key 3, and has restarted.
+func TestANewStoreUndoesNoTransactionThatWasRead(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	release := s.network.censor(func(to *machine, m wire.Message) bool {
+		request, asks := m.(*wire.Request)
+		r, raft := m.(*wire.Raft)
+		return asks && proposes[*group.Resolve](request.Body) || raft && r.Group == plan.FirstGroup && to.disk.id == 3
+	})
+	transfer := s.startPuts(2, 0, 3)
+	s.expect(bound, s.clients.idle)
+	s.put(1, 2, bound) // so that node 3's disk says that the lock is committed
+	s.sleep(200 * time.Millisecond)
+	s.expectVersion(s.startReadAt(3, 3, transfer.result.Revision))
+	s.destroy(1, 2)
+	release()
+	s.crash(s.byID[3])
+	s.boot(s.byID[3], false)
+	s.runRecovery(nil)
+	s.expectInDoubt(3, 3)
+	s.expectInDoubt(3, 0)
+	s.put(3, 2, bound)
+}

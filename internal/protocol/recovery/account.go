@@ -21,13 +21,10 @@ type account struct {
 // losses returns what a span's new group is to remember.
 func losses(span Span, caught []Transaction) []group.Loss {
 	a := account{Span: span}
-	room, from := maxAccount-len(codec.Marshal(&a)), span.Revision+1
+	room := maxAccount - len(codec.Marshal(&a))
 	for _, t := range caught {
 		if t.Fate == Committed || !t.Keys.Touches(span.Keys) {
 			continue
-		}
-		if t.Fate == RolledBack {
-			from = min(from, t.Revision) // reads may have shown it, from its lock
 		}
 		if room -= len(codec.Marshal(&t)); room >= 0 {
 			a.transactions = append(a.transactions, t)
@@ -40,7 +37,7 @@ func losses(span Span, caught []Transaction) []group.Loss {
 	}
 	loss := group.Loss{Span: span.Keys, Resumed: a.Resumed, Account: codec.Marshal(&a)}
 	if !a.Complete {
-		loss.From = from
+		loss.From = span.Revision + 1
 	}
 	return []group.Loss{loss}
 }

@@ -126,8 +126,6 @@ type run struct {
 	Result
 	known commits
 
-	newStore bool // the system group has lost its majority
-
 	committed      plan.Nodes  // the fence that this run has had the system group record
 	fenced         bool        // by this run, which is how it knows that every survivor's fence is durable
 	since          kv.Revision // when that was
@@ -150,9 +148,8 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 	}
 	r.known.learn(s)
 	d := decide(s, r.AllowEmpty)
-	r.newStore = r.MayServe || !d.pieces[0].complete
 	if !r.Apply || len(r.Lost) == 0 && len(d.forced) == 0 {
-		r.record(d, d.pieces, settle(d.pieces, r.known, s.reading, r.newStore))
+		r.record(d, d.pieces, settle(d.pieces, r.known, s.reading))
 		r.recall(d)
 		return &r.Result, nil
 	}
@@ -242,7 +239,7 @@ func (r *run) conclude(d *decision) error {
 	if r.agreed < confirmations && slices.ContainsFunc(d.pieces, func(p *piece) bool { return !p.working }) {
 		return errors.New("some keys have no replica")
 	}
-	s := settle(d.pieces, r.known, r.since, r.newStore)
+	s := settle(d.pieces, r.known, r.since)
 	if len(s.locked) > 0 && r.agreed < longestWait {
 		return errors.New("some transactions in doubt still hold locks")
 	}
@@ -260,7 +257,7 @@ func (r *run) seal(seals []Seal) error {
 }
 
 func (r *run) force(d *decision) error {
-	s := settle(d.pieces, r.known, r.since, r.newStore)
+	s := settle(d.pieces, r.known, r.since)
 	r.record(d, d.forced, s)
 	r.Announce(&r.Result)
 	orders := make(map[plan.NodeID][]Force)

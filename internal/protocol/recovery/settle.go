@@ -28,8 +28,7 @@ type Fate string
 const (
 	// Committed means in all its groups.
 	Committed Fate = "committed"
-	// RolledBack means in all its groups, although its client may have been told that it committed. Only a new store
-	// does that, and only if no group that has lost nothing has a lock of it.
+	// RolledBack is no longer given.
 	RolledBack Fate = "rolled-back"
 	// Partial means that it has committed, and that its writes to some keys are lost.
 	Partial Fate = "partial"
@@ -68,7 +67,6 @@ type tally struct {
 	locked, done  keys.Set    // the keys with such prepare records
 	earliest      kv.Revision // of its locks
 	refused       bool        // a piece that has lost nothing has refused it
-	pending       bool        // such a piece still has it locked
 	doubted       keys.Set    // those that have been given the outcome InDoubt already
 }
 
@@ -102,7 +100,7 @@ func (t *tally) add(record PrepareRecord, own keys.Set, complete bool) {
 	case record.Status == group.Done && len(record.Everywhere) > 0:
 		t.done = keys.NewSet(slices.Concat(t.done, own)...)
 	case record.Status == group.Prepared && (t.Status != group.Done || record.Revision <= t.Revision):
-		t.locked, t.pending = keys.NewSet(slices.Concat(t.locked, own)...), t.pending || complete
+		t.locked = keys.NewSet(slices.Concat(t.locked, own)...)
 		t.Revision, t.earliest = max(t.Revision, record.Revision), min(cmp.Or(t.earliest, record.Revision), record.Revision)
 	case record.Status == group.Refused || record.Status == group.Refuted:
 		t.refused = t.refused || complete
@@ -120,7 +118,7 @@ type settlement struct {
 }
 
 // settle decides that. A transaction that was sent after since cannot have had a prepare record from a lost node.
-func settle(pieces []*piece, known commits, since kv.Revision, newStore bool) *settlement {
+func settle(pieces []*piece, known commits, since kv.Revision) *settlement {
 	all, ties := tallies(pieces, known), tiesOf(pieces)
 	s := &settlement{owed: make(map[*piece][]PrepareRecord), lacks: make(map[*piece]keys.Set)}
 	for _, p := range pieces {
@@ -139,8 +137,10 @@ func settle(pieces []*piece, known commits, since kv.Revision, newStore bool) *s
 			}
 		}
 		missing := t.Everywhere.Without(t.locked).Without(t.doubted)
-		unprepared := missing.Without(lossy) // unless it has been applied there, and forgotten
-		lost, undecided := missing.Without(unprepared), len(t.locked) > 0 && !t.refused && t.Born <= since && len(lossy) > 0
+		lost := missing.Without(missing.Without(lossy))
+		// Each record that is missing may have been lost, or else a group may have applied the transaction and forgotten it.
+		mayHaveCommitted := len(missing.Without(lost)) == 0 || len(ties.Above(t.Revision-1, t.locked)) > 0
+		undecided := len(t.locked) > 0 && !t.refused && t.Born <= since && len(lossy) > 0
 		switch {
 		case t.Status == group.Done:
 			if found.Without = s.concede(t, forced); len(found.Without) > 0 {
@@ -151,27 +151,15 @@ func settle(pieces []*piece, known commits, since kv.Revision, newStore bool) *s
 		case len(t.doubted) > 0 && len(forced) == 0:
 			s.locked = append(s.locked, t.locked...)
 			continue
-		case len(t.doubted) > 0, undecided && len(missing) > 0 && t.mayHaveShown(ties, len(unprepared) == 0, newStore):
+		case len(t.doubted) > 0, undecided && len(missing) > 0 && mayHaveCommitted:
 			found.Fate, found.Revision, found.Without = InDoubt, t.earliest, keys.NewSet(slices.Concat(t.locked, t.doubted)...)
 			s.doubt(t, forced, lost)
-		case !undecided:
+		case !undecided, len(missing) > 0: // the loss has not touched it, or it never committed
 			continue
-		case len(missing) == 0:
-		case len(unprepared) == 0:
-			found.Fate, found.Without = RolledBack, t.Everywhere
-		default:
-			continue // it never committed
 		}
 		s.caught = append(s.caught, found)
 	}
 	return s
-}
-
-// mayHaveShown reports whether the store may have shown a transaction that lacks some prepare records: from versions whose
-// record is forgotten, or from its locks, if the missing records may all have been lost. A new store has shown nothing yet,
-// and answers only for the groups that it has taken over whole.
-func (t *tally) mayHaveShown(ties group.Ties, allLost, newStore bool) bool {
-	return len(ties.Above(t.Revision-1, t.locked)) > 0 || allLost && (t.pending || !newStore)
 }
 
 // concede notes which pieces must be told that a transaction has committed, and returns the keys whose

@@ -21,11 +21,11 @@ func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
 	none := voting()
 	// Key a is in a group that works, unless bothLost. Key n is in one that may have lost what is above revision 100.
 	for name, test := range map[string]struct {
-		working, forced    func(*Replica)
-		bothLost, newStore bool
-		want               Fate
-		conceded           bool
-		inDoubt            keys.Set
+		working, forced func(*Replica)
+		bothLost        bool
+		want            Fate
+		conceded        bool
+		inDoubt         keys.Set
 	}{
 		"prepared in both":           {working: record(group.Prepared, a, 150), forced: record(group.Prepared, n, 150), want: Committed},
 		"the resolution is lost":     {working: record(group.Done, a, 150), forced: record(group.Prepared, n, 120), want: Committed, conceded: true},
@@ -46,14 +46,8 @@ func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
 		"only a tie is left":       {working: tied(span("b-p"), 101), forced: none, inDoubt: keys.Set{span("m-p")}},
 		"a tie to what was kept":   {working: tied(span("b-p"), 100), forced: none},
 		"a tie to a working group": {working: none, forced: tied(a[0], 150)},
-		"a new store, with a lock in a working group": {
-			working: record(group.Prepared, a, 150), forced: none, newStore: true, want: InDoubt, conceded: true, inDoubt: both,
-		},
-		"the same store, with no group that works": {
+		"no group works": {
 			working: record(group.Prepared, a, 90), forced: none, bothLost: true, want: InDoubt, conceded: true, inDoubt: both,
-		},
-		"a new store, with no group that works": {
-			working: record(group.Prepared, a, 90), forced: none, bothLost: true, newStore: true, want: RolledBack,
 		},
 	} {
 		left := surviving(1, 2, "-m", 2, under(mostLeft), test.working)
@@ -63,7 +57,7 @@ func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
 		s := newSurvey(reportsOf(left, surviving(1, 7, "m-", 2, test.forced)))
 		known, pieces := make(commits), s.layOut()
 		known.learn(s)
-		settled := settle(pieces, known, 1000, test.newStore)
+		settled := settle(pieces, known, 1000)
 		var got Fate
 		if len(settled.caught) > 0 {
 			got = settled.caught[0].Fate
@@ -86,7 +80,7 @@ func TestAPrepareInTheBestLogOfAWorkingGroupCounts(t *testing.T) {
 		Keys: keys.Set{a}, Outcome: group.Outcome{Status: group.Prepared, Revision: 150}, Everywhere: keys.Set{a, n}, Index: last.Index,
 	}}
 	pieces := newSurvey(reportsOf(applied, logged, surviving(1, 7, "m-", 2))).layOut()
-	if inDoubt := settle(pieces, nil, 1000, false).inDoubt(pieces); !pieces[1].working || !slices.Equal(inDoubt, keys.Set{a, n}) {
+	if inDoubt := settle(pieces, nil, 1000).inDoubt(pieces); !pieces[1].working || !slices.Equal(inDoubt, keys.Set{a, n}) {
 		t.Errorf("%v is in doubt, beside %+v", inDoubt, *pieces[1])
 	}
 }

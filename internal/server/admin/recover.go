@@ -68,7 +68,7 @@ type RecoveredSpan struct {
 // A CaughtTransaction is one across groups that the loss has caught halfway.
 type CaughtTransaction struct {
 	ID              string        `json:"id"`
-	Fate            recovery.Fate `json:"fate"` // committed, rolled-back, partial or in-doubt
+	Fate            recovery.Fate `json:"fate"` // committed, partial or in-doubt
 	Revision        kv.Revision   `json:"revision"`
 	Keys            []KeyRange    `json:"keys"`
 	WithoutEffectOn []KeyRange    `json:"without_effect_on"`

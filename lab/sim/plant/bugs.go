@@ -467,8 +467,8 @@ var bugs = []bug{
 	},
 	{
 		"recover-hides-rollbacks", "protocol/recovery/settle.go",
-		"case len(missing) == 0:",
-		"case true:",
+		"mayHaveCommitted := len(missing.Without(lost)) == 0 ||",
+		"mayHaveCommitted :=",
 	},
 	{
 		"recover-ignores-ties", "protocol/recovery/settle.go",
