@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -22,7 +21,7 @@ import (
 //   - Each one that is lost is above the revision announced for its key, or its transaction was named.
 //     The run that finishes says so too, whichever run lost it.
 //   - Every key that lacks its part of a transaction was refused to clients until the operator accepted it, if another
-//     key has its part, or if the key's own group lost nothing at that revision. Only a new store rolls back instead.
+//     key has its part, or if the key's own group lost nothing at that revision.
 //   - Such a transaction was named, unless no survivor had any record of it. One that was said to commit in full has.
 //   - The new groups start above every revision and epoch that the old ones reached.
 //
@@ -39,7 +38,7 @@ type loss struct {
 	whole map[int]bool          // the operations that were said to commit in full
 
 	rebuilt []keys.Span
-	aborted []recovery.Transaction // those that were announced as rolled back or in doubt
+	aborted []recovery.Transaction // those that were announced as in doubt
 	windows []group.Loss           // around them, where reads of the past are refused
 	refused []*operation           // reads of retained revisions of those keys, which were told that those are compacted
 
@@ -74,13 +73,8 @@ func (l *loss) announced(result *recovery.Result) {
 		} else {
 			l.whole[id] = true
 		}
-		if t.Fate == recovery.RolledBack || t.Fate == recovery.InDoubt {
+		if t.Fate == recovery.InDoubt {
 			l.aborted = append(l.aborted, t)
-		}
-		for _, s := range result.Spans {
-			if t.Fate == recovery.RolledBack && t.Keys.Touches(s.Keys) {
-				l.windows = append(l.windows, group.Loss{Span: s.Keys, From: t.Revision, Resumed: s.Resumed})
-			}
 		}
 		l.clients.counts["transaction settled as "+string(t.Fate)]++
 	}
@@ -396,8 +390,7 @@ func (l *loss) checkExcused(o *operation) *Failure {
 		if len(present) > 0 && !l.keys[key].held {
 			return failure(WrongAnswer, "%v is in the keys %v, and key %c was served without it", o, present, 'a'+key)
 		}
-		lostWhole := l.flagged(key, o.result.Revision) || fate == recovery.RolledBack && l.flagged(key, math.MaxInt64)
-		if o.answered() && (!lostWhole || l.doubted(o)) && !l.keys[key].held {
+		if o.answered() && (!l.flagged(key, o.result.Revision) || l.doubted(o)) && !l.keys[key].held {
 			return failure(WrongAnswer, "%v was undone in key %c, which was served without it", o, 'a'+key)
 		}
 	}

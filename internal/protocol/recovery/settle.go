@@ -28,8 +28,6 @@ type Fate string
 const (
 	// Committed means in all its groups.
 	Committed Fate = "committed"
-	// RolledBack is no longer given.
-	RolledBack Fate = "rolled-back"
 	// Partial means that it has committed, and that its writes to some keys are lost.
 	Partial Fate = "partial"
 	// InDoubt means that it may have committed, and is not applied where it still held locks.
