@@ -326,6 +326,8 @@ Scripts used to leave the system group on node 1. They now spread it as the cont
 | `chaos`, `recover-group` and `recover-cluster` | They accept all after the recovery. Looser: until then, a request for a key that the recovery listed may be refused as in doubt. Revisions up to then may be unreadable on a withheld write's keys. |
 | the operators' audit, `recover*` | They accept all before reading everything. Stricter: every missing key of a torn transaction must be in doubt, in a range that was lost altogether too. |
 
+A third model read the change to `TestARecoveryAppliesNothingThatWasRefused`: it first requires the key to be refused, and after the accept makes its old check. It is as strict.
+
 ## With history on every voter
 
 These tests of `lab/sim` began by giving a voter a gap, which [can no longer be done](whole-voters.md). Their replacements add voters over thin links in the same way, and keep the faults and the reads of
