@@ -27,19 +27,25 @@ mtype = {
 	excuse_a_minority,    /* It does without a silent voter only if they and it together are no majority, */
 	gone_is_committed,    /* or if a committed entry says that the voter is gone. */
 	gone_is_ignored,      /* A node that has such an entry has no dealings with that voter. */
+	spare_few,            /* It does without one that may be running only if that and all the old disks are no majority, */
+	depose_the_spared,    /* and the rest have reported from a term above any that they had shown before. */
 	refuse_old_requests   /* Who has reported to it, or is it, gives no vote to a candidacy from before its restart. */
 }
 
 /* Bounds: NODES (at most 5), TERMS, and OLD: the first so many nodes restart once, each from an old
  * disk. That is an empty one, unless IMAGES is 1. Unless ANY is 1, each term has one candidate.
  * The next MISSING nodes may be taken for empty at any time, and if GONE is 1 be removed.
- * If LATE is 1, a voter takes entries in while it is asking, and may acknowledge them at any time after that. */
+ * If LATE is 1, a voter takes entries in while it is asking, and may acknowledge them at any time after that.
+ * A check may do without any SILENT voters. */
 
 #ifndef MISSING
 #define MISSING 0
 #endif
 #ifndef GONE
 #define GONE 0
+#endif
+#ifndef SILENT
+#define SILENT 0
 #endif
 #ifndef LATE
 #define LATE 0
@@ -63,7 +69,7 @@ typedef Voter {
 	byte predates; /* those that have restarted during its candidacy */
 	byte told;     /* those that it has reported to, and itself once it has restarted */
 	byte stage, floor, voted_up_to;
-	byte reported, trusted, highest, led; /* while it is asking */
+	byte reported, trusted, highest, led, demanded; /* while it is asking */
 	bool told_gone;
 	byte owed      /* the terms in which it has taken entries in, and has yet to acknowledge them */
 }
@@ -145,6 +151,7 @@ inline ask(o) {
 	d_step {
 		o < NODES && o != _pid && me.stage == ASKING && !has(me.reported, o);
 		printf("%d reports to %d\n", o, _pid);
+		enter(v[o], me.demanded);
 		me.reported = me.reported | only(o);
 		v[o].told = v[o].told | only(_pid);
 		me.trusted = me.trusted | (implies(keeps(half_are_trusted), v[o].stage == TRUSTED) -> only(o) : 0);
@@ -158,6 +165,8 @@ inline ask(o) {
 #define excused (me.told_gone || implies(keeps(excuse_a_minority), !quorum(missing | only(_pid))) -> missing : 0)
 #define heard_all \
 	(keeps(hear_every_voter) -> (me.reported | excused | only(_pid)) == ALL : quorum(me.reported | only(_pid)))
+#define heard_most (SILENT > 0 && NODES - 1 - size(me.reported) <= SILENT + !keeps(spare_few))
+#define spared     (heard_most && implies(keeps(depose_the_spared), me.demanded != 0))
 #define vouched \
 	(implies(keeps(hear_half), 2 * size(me.trusted) >= NODES) && \
 	 implies(keeps(hear_leader), me.led != 0 && me.led == me.highest))
@@ -201,13 +210,18 @@ active [NODES] proctype Node() {
 	:: acknowledge_late(0) :: acknowledge_late(1) :: acknowledge_late(2) :: acknowledge_late(3) :: acknowledge_late(4)
 	:: ask(0) :: ask(1) :: ask(2) :: ask(3) :: ask(4)
 	:: d_step {
-		me.stage == ASKING && (heard_all || vouched);
+		me.stage == ASKING && heard_most && me.demanded == 0 && me.highest < TERMS;
+		printf("%d asks again, for term %d\n", _pid, me.highest + 1);
+		me.demanded = me.highest + 1; me.reported = 0
+	}
+	:: d_step {
+		me.stage == ASKING && (heard_all || vouched || spared);
 		printf("%d has heard enough\n", _pid);
 		i = (keeps(adopt_highest_term) -> me.highest : 0);
 		enter(me, i);
 		me.stage = CATCHING_UP;
 		me.voted_up_to = me.highest;
-		i = 0; me.reported = 0; me.trusted = 0; me.highest = 0; me.led = 0; me.told_gone = false;
+		i = 0; me.reported = 0; me.trusted = 0; me.highest = 0; me.led = 0; me.demanded = 0; me.told_gone = false;
 		catch_up()
 	}
 	:: d_step {
