@@ -54,9 +54,18 @@ With one of 100 simulated nodes dead, all served 0.2 s after a total partition, 
 In availability:
 
 - **Every group stops 25 to 30 s after the system group,** and a node that restarts meanwhile serves nothing. Before, groups with a majority served on.
-- **After a power cut, one voter of the system group that stays away stops everything,** since the others cannot check their disks. Before, it stopped only its own groups. `recover --lost` waives that check in memory,
+- **After a power cut, one voter of the system group that stays away stops everything,** or [two](#one-silent-voter-of-fifteen), since the others cannot check their disks. Before, it stopped only its own groups. `recover --lost` waives that check in memory,
   commits the fence and rebuilds nothing. A false waiver, beside an old disk, can let given-up nodes serve.
 - **A rebuild in place starts 32 s after the fence,** and not 9 s. A recovery that rebuilds nothing does not wait.
+
+## One silent voter of fifteen
+
+In five sites of three every node votes, so a dead one is never replaced. One long-dead node and a power cut then stopped every key, where the store used to serve.
+But old disks in two sites and one silent voter are 7 of 15, and no majority. So the rollback check, and a new leader's wait for ceilings, do without one (`plan.Slack`).
+That lowers what is tolerated meanwhile from 7 old disks to 6, or from 4 of 9 to 3. With one voter in each site, or an even number of sites, there is no slack.
+
+Counting alone was not enough. The silent voter may be the leader, behind a cut, with an acknowledgement that an old disk has forgotten. A sound voter can report, and *then* acknowledge the same entry.
+`restart.pml` loses a committed entry that way, and `TestASilentLeaderGainsNothingByAForgottenAcknowledgement` has the case. So the others first enter a later term, and report again, which takes one more round trip.
 
 ## Wrong guesses
 

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -78,3 +79,18 @@ func (p *Plan) Quorate(counts func(NodeID) bool) bool {
 // Works reports whether the group can commit writes with only the live replicas. They must be quorate, and able to
 // end a reader's lease.
 func (p *Plan) Works(live Nodes) bool { return p.Quorate(live.Has) && p.EvictionQuorum().Met(live.Has) }
+
+// Slack returns how many of some voters may be silent, if every majority is still to have one that is neither silent nor
+// in the larger half of their sites, rounded down. So many disks may be old. It is zero unless there are several sites,
+// each with several voters.
+func Slack(voters Nodes, siteOf func(NodeID) Site) int {
+	votes := slices.Sorted(maps.Values(bySite(voters, func(id NodeID) Condition { return Condition{Site: siteOf(id)} })))
+	if len(votes) < 2 {
+		return 0
+	}
+	slack := MajorityOf(voters).Size() - 1
+	for _, n := range votes[len(votes)-len(votes)/2:] {
+		slack -= n
+	}
+	return max(slack, 0)
+}

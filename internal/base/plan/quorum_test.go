@@ -40,3 +40,17 @@ func TestAQuorumsValue(t *testing.T) {
 		}
 	}
 }
+
+func TestSlack(t *testing.T) {
+	for _, test := range []struct{ sites, perSite, want int }{
+		{1, 5, 0}, {2, 3, 0}, {3, 1, 0}, {4, 1, 0}, {5, 1, 0}, {3, 3, 1}, {4, 3, 0}, {5, 3, 1},
+	} {
+		var voters plan.Nodes
+		for id := range plan.NodeID(test.sites * test.perSite) {
+			voters = append(voters, id+1)
+		}
+		if got := plan.Slack(voters, func(id plan.NodeID) plan.Site { return plan.Site(rune('a' + int(id)%test.sites)) }); got != test.want {
+			t.Errorf("%+v: got %d", test, got)
+		}
+	}
+}

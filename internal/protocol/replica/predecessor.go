@@ -93,10 +93,13 @@ func (p *predecessor) boundWithout(ignored plan.Nodes) (kv.Revision, bool) {
 }
 
 // excuses returns the test of whether a voter need not say what it has granted. Any one of those that do say may have an
-// old disk, which must not make a majority with the missing ones.
+// old disk, which must not make a majority with the missing ones. Those that are merely down are excused within the voters' slack.
 func (p *predecessor) excuses(voters, gone plan.Nodes) func(plan.NodeID) bool {
 	return func(id plan.NodeID) bool {
 		peers := p.node.Peers
+		if down := p.downAmong(voters); down.Has(id) && len(down) <= plan.Slack(voters, peers.Membership().SiteOf) {
+			return true
+		}
 		silent := slices.DeleteFunc(slices.Clone(voters), func(other plan.NodeID) bool {
 			return gone.Has(other) || !peers.DiskLost(other) && !peers.DiskMissing(other)
 		})

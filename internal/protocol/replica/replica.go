@@ -217,6 +217,7 @@ func (r *Replica) receive(from plan.NodeID, message wire.ToGroup) {
 	case *wire.Handover:
 		r.election.OfferTransfer(m)
 	case *wire.LogQuery:
+		r.enterTerm(m.Term)
 		r.answerLogQuery(from, m)
 	case *wire.LogReport:
 		r.check.Record(r.node, from, m)

@@ -46,7 +46,7 @@ func (r *Replica) tickCheck() {
 // old disk names may all have been replaced.
 func (r *Replica) askForReport(id plan.NodeID) {
 	if id != r.node.Self && !r.unleased() && r.check.Ask(id, r.Leader() != 0) {
-		r.send(id, &wire.LogQuery{Group: r.state.ID, Nonce: r.node.Peers.Boot().Nonce})
+		r.send(id, &wire.LogQuery{Group: r.state.ID, Nonce: r.node.Peers.Boot().Nonce, Term: r.check.Demanded()})
 	}
 }
 

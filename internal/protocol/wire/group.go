@@ -81,6 +81,7 @@ type (
 	LogQuery struct {
 		Group plan.GroupID
 		Nonce uint32 // the sender's boot
+		Term  uint64 // for the receiver to enter first, unless it has
 	}
 	// A LogReport answers a LogQuery.
 	LogReport struct {
@@ -256,6 +257,7 @@ func (m *Missing) Code(c *codec.Coder) { codec.Uint(c, 1, &m.Group) }
 func (m *LogQuery) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &m.Group)
 	codec.Uint(c, 2, &m.Nonce)
+	codec.Uint(c, 60, &m.Term)
 }
 
 // Code implements codec.Value.

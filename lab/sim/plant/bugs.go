@@ -7,6 +7,7 @@ type bug struct{ name, file, right, wrong string }
 var scripts = map[string]string{
 	"gap-logs-its-promotion": "TestALearnerWithAGapDoesNotLogItsPromotion",
 	"voter-merges-a-gap":     "TestAMergeGivesNoVoterAGap",
+	"spared-leader-stays":    "TestASilentLeaderGainsNothingByAForgottenAcknowledgement",
 	"fence-not-committed":    "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
 	"fence-not-adopted":      "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
 
@@ -79,6 +80,11 @@ var bugs = []bug{
 	},
 
 	// The membership lease.
+	{
+		"spared-leader-stays", "protocol/replica/rollback/rollback.go",
+		"highest+1, k.Epoch, nil",
+		"highest, k.Epoch, nil",
+	},
 	{
 		"member-lease-never-ends", "protocol/liveness/memberlease.go",
 		"return p.clock.Now() < p.Lease.until",

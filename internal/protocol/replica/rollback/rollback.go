@@ -17,6 +17,10 @@
 // had voted already, its report has the term. If not, it now ignores the request, which shows by the heartbeat that it
 // echoes that it may be from before the restart (liveness.Peers.Predates). That takes no clock.
 //
+// A group with several voters in each site can also do without as many silent ones as its plan.Slack. One of those may be
+// a leader that holds a forgotten acknowledgement, and could gain the rest of a majority from voters that have already
+// reported. So the others must first enter a term above all that they have shown, and report again.
+//
 // Nobody waits for a voter whose disk is known to be lost. One whose disk is only missing may have the last copy of
 // an entry that this replica has forgotten, so it is excused only if they cannot have been a majority together, as with
 // one of five voters. Otherwise the replica waits for as long as it takes, and says for whom. No minority of old disks
@@ -37,6 +41,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -50,6 +55,10 @@ type Check struct {
 	reports []report   // at most one from each node
 	asked   plan.Nodes // since askedAt
 	askedAt clock.Instant
+
+	// demanded is the term that voters must report from if any is to be done without. It is for the plan of one epoch.
+	demanded   uint64
+	demandedIn plan.Epoch
 
 	// best is the end of the best log reported. No entry that this replica helped to commit is after it.
 	best group.Position
@@ -155,7 +164,7 @@ func (c *Check) Weigh(node *env.Node, k Known) (term uint64, rejoined bool) {
 		return 0, false
 	}
 	best, term, enough := c.summarize(node, c.latest(k))
-	if !enough {
+	if !enough && !c.spareSilent(node, c.latest(k), term) {
 		return 0, false
 	}
 	c.best = best
@@ -191,6 +200,34 @@ func (c *Check) summarize(node *env.Node, k Known) (best group.Position, term ui
 	meetsEveryMajority := func(set plan.Nodes) bool { return plan.MajorityOf(set).Blocking().Met(trusted.Has) }
 	vouched := ledTerm == term && term > 0 && meetsEveryMajority(k.Voters) && meetsEveryMajority(k.Outgoing)
 	return best, term, len(voters) > 0 && (vouched || len(c.Unheard(node, k)) == 0)
+}
+
+// Demanded returns the term that a query asks its receiver to enter, or zero.
+func (c Check) Demanded() uint64 { return c.demanded }
+
+// spareSilent reports whether the check can do without the voters that are silent. The first time that they are few
+// enough, it demands a term above the highest that has been reported.
+func (c *Check) spareSilent(node *env.Node, k Known, highest uint64) bool {
+	reportedFrom := func(term uint64) bool {
+		return c.fewSilent(node, k.Voters, term) && c.fewSilent(node, k.Outgoing, term)
+	}
+	if c.stage != asking || !c.Voters(k).Has(node.Self) || !reportedFrom(0) {
+		return false
+	}
+	if c.demandedIn != k.Epoch {
+		c.demanded, c.demandedIn, c.asked = highest+1, k.Epoch, nil
+	}
+	return reportedFrom(c.demanded)
+}
+
+// fewSilent reports whether the voters that have not reported from a term or later are all down, and within the slack.
+func (c *Check) fewSilent(node *env.Node, voters plan.Nodes, term uint64) bool {
+	silent := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
+		spoke := func(r report) bool { return r.from == id && r.Term >= term }
+		return id == node.Self || !diskless(node, id) && slices.ContainsFunc(c.reports, spoke)
+	})
+	running := func(id plan.NodeID) bool { return node.Peers.Health(id) != liveness.Down }
+	return !slices.ContainsFunc(silent, running) && len(silent) <= plan.Slack(voters, node.Peers.Membership().SiteOf)
 }
 
 // Unheard returns the voters that have not reported, and are not excused.

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// Every node votes in the system group, so a dead one cannot be replaced there. Node 1 led it.
+func TestAPowerCutBesideOneDeadVoterOfTheSystemGroupNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for _, sites := range [][]int{{3, 3, 3}, {3, 3, 3, 3, 3}} {
+		for _, dead := range []plan.Nodes{{1}, {4}, {1, 4}} {
+			t.Run(fmt.Sprint(sites, dead), func(t *testing.T) {
+				t.Parallel()
+				s := newScript(t, sites...)
+				s.quorum(2, 5, 8)
+				s.put(2, 0, bound)
+				for _, m := range s.machines {
+					s.crash(m)
+				}
+				for _, m := range s.machines {
+					if !dead.Has(m.disk.id) {
+						s.boot(m, false)
+					}
+				}
+				s.sleep(2 * bound)
+				if len(dead) > 1 { // with old disks in a minority of the sites, those could have been a majority
+					if waiting := s.byID[2].process.host.Status().Waiting; !waiting.Equal(plan.Blocker{Kind: plan.DiskCheck, Nodes: dead}) {
+						t.Errorf("node 2 waits for %+v", waiting)
+					}
+					return
+				}
+				s.put(2, 0, bound)
+				s.do(2, kv.Op{Kind: kv.OpPut, Span: keys.Point(keys.System.Start + "test")})
+				s.checkAnswers()
+			})
+		}
+	}
+}
+
+// Node 1 leads nine voters. Site B acknowledges a write, and comes back with disks from before it, while node 1 is cut
+// off. Node 1 then reaches node 2 alone, which would be its fifth.
+func TestASilentLeaderGainsNothingByAForgottenAcknowledgement(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 3, 3, 3)
+	s.quorum(nodesOf(s.machines)...)
+	s.put(1, 0, bound)
+	siteB := s.machines[3:6]
+	var old []disk
+	for _, m := range siteB {
+		old = append(old, m.disk.clone())
+	}
+	deliver := s.network.censor(func(to *machine, m wire.Message) bool { return to.index > 0 && to.site != 1 && is[*wire.Raft](m) })
+	s.startPuts(1, 0)
+	s.sleep(100 * time.Millisecond)
+	resume, mend := s.suspend(s.byID[1]), s.sever(1)
+	for _, m := range s.machines[1:] {
+		s.crash(m)
+	}
+	s.sleep(100 * time.Millisecond)
+	deliver()
+	for i, m := range siteB {
+		m.disk = old[i]
+		m.disk.unseen, m.disk.otherSyncs = true, 1000
+	}
+	elect := s.network.censor(func(_ *machine, m wire.Message) bool {
+		r, ok := m.(*wire.Raft)
+		return ok && r.Group == plan.FirstGroup && raftpb.MessageType(r.Type) == raftpb.MsgPreVote
+	})
+	s.bootAll(nodesOf(s.machines[1:])...)
+	s.sleep(2 * bound)
+
+	s.sever(1, 2)
+	mend()
+	resume()
+	s.sleep(bound)
+	elect()
+	s.sleep(2 * bound)
+	s.expectNoFailure()
+	for _, r := range s.dataReplicas(1) {
+		if r.Log().Header().Commit == r.Log().Last().Index {
+			t.Errorf("node 1 has committed a write that two of nine voters have: %s", describeReplica(r))
+		}
+	}
+}
