@@ -241,7 +241,7 @@ func (s *Subscriber) solicit(f *Feed, frontier kv.Revision) {
 	nextBytes := 0
 	for _, l := range f.legs {
 		if newest = max(newest, l.newest()); l.newest() == frontier+1 {
-			nextBytes += l.held
+			nextBytes += l.held - kv.EventsSize(l.events[:l.upTo(frontier)])
 		}
 	}
 	if nextBytes > s.node.Knobs.FeedHeldBytes/2 { // a revision is given whole or not at all
