@@ -19,11 +19,27 @@ var never = kv.Change{Revision: math.MaxInt64}
 // A backlog covers every change that is in the store and that a subscription has yet to send. It may cover more: a
 // change that did not happen is passed over when it is read.
 type backlog struct {
-	next    kv.Change                // all before this has been sent
-	noted   *btree.BTreeG[kv.Change] // as they were written; nil while there are none
-	listed  []kv.Change              // by scans, in order
+	next    kv.Change           // all before this has been sent
+	noted   *btree.BTreeG[note] // as they were written; nil while there are none
+	listed  []kv.Change         // by scans, in order
 	regions []*region
 	bytes   int // of noted and listed
+}
+
+// A note is a change as it was written. That of a put has its version too, which spares a read of the store, unless the
+// event needs the one before it.
+type note struct {
+	kv.Change
+	put *kv.Record
+}
+
+func (n note) before(other note) bool { return n.Before(other.Change) }
+
+func (n note) size() int {
+	if n.put == nil {
+		return n.Size()
+	}
+	return n.Size() + (&kv.Event{Record: *n.put}).Size()
 }
 
 // A region is some keys whose changes, from a position up to a revision, must be found by a scan.
@@ -48,16 +64,17 @@ func later(a, b kv.Change) kv.Change {
 }
 
 // note adds one change. A replica that is behind the subscription also writes some that were sent from elsewhere.
-func (b *backlog) note(c kv.Change, nodes *btree.FreeListG[kv.Change]) {
+func (b *backlog) note(c note, nodes *btree.FreeListG[note]) {
 	if c.Before(b.next) {
 		return
 	}
 	if b.noted == nil {
-		b.noted = btree.NewWithFreeListG(16, kv.Change.Before, nodes)
+		b.noted = btree.NewWithFreeListG(16, note.before, nodes)
 	}
-	if _, had := b.noted.ReplaceOrInsert(c); !had {
-		b.bytes += c.Size()
+	if deleted, had := b.noted.ReplaceOrInsert(c); had { // the same transaction has put the key again
+		b.bytes -= deleted.size()
 	}
+	b.bytes += c.size()
 }
 
 // noteRegion adds all the changes to some keys between two revisions, both included.
@@ -102,7 +119,7 @@ func (b *backlog) first() kv.Change {
 	}
 	if b.noted != nil {
 		noted, _ := b.noted.Min()
-		first = earlier(first, noted)
+		first = earlier(first, noted.Change)
 	}
 	return first
 }
@@ -111,8 +128,8 @@ func (b *backlog) first() kv.Change {
 func (b *backlog) page(upTo kv.Revision, most int) (page []kv.Change) {
 	end := earlier(b.horizon(), kv.Change{Revision: upTo + 1})
 	if b.noted != nil {
-		b.noted.AscendLessThan(end, func(c kv.Change) bool {
-			page = append(page, c)
+		b.noted.AscendLessThan(note{Change: end}, func(n note) bool {
+			page = append(page, n.Change)
 			return len(page) < most
 		})
 	}
@@ -120,6 +137,15 @@ func (b *backlog) page(upTo kv.Revision, most int) (page []kv.Change) {
 		page = union(page, b.listed[:min(n, most)])
 	}
 	return page[:min(len(page), most)]
+}
+
+// put returns the version that a change has made, if that was noted.
+func (b *backlog) put(c kv.Change) *kv.Record {
+	if b.noted == nil {
+		return nil
+	}
+	n, _ := b.noted.Get(note{Change: c})
+	return n.put
 }
 
 // union merges two ordered lists, neither of which is modified.
@@ -146,7 +172,7 @@ func (b *backlog) sent(last kv.Change) {
 			break
 		}
 		c, _ := b.noted.DeleteMin()
-		if b.bytes -= c.Size(); b.noted.Len() == 0 {
+		if b.bytes -= c.size(); b.noted.Len() == 0 {
 			b.noted = nil
 		}
 	}

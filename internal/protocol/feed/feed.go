@@ -8,9 +8,9 @@
 // A subscription is for keys and not for groups, so it goes on through splits, merges and changes of leader. Keys that
 // the source can no longer serve are declined, and the subscriber opens a leg for them elsewhere, from where they were.
 //
-// Events are always read from the store, off the loop. While a key is subscribed to, the loop only notes the revisions
-// at which it is written (backlog.go). Those notes can be dropped at any time, and found again by a scan. So a feed that
-// is not being read takes bounded memory, and can go on for as long as its history is retained.
+// While a key is subscribed to, its changes are noted as they are written (backlog.go). Those notes can be dropped at any
+// time, and found again in the store, off the loop (read.go). So a feed that is not being read takes bounded memory, and
+// can go on for as long as its history is retained.
 //
 // All the legs between two nodes share one session (session.go). An idle leg costs one small update every few seconds.
 package feed

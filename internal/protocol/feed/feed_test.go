@@ -79,7 +79,7 @@ func TestTheIndexStaysShallowWhenKeysComeInOrder(t *testing.T) {
 // A backlog is collapsed at random, during its reads too, while changes go on being noted out of order.
 func TestABacklogGivesEachChangeOnceAndInOrder(t *testing.T) {
 	for seed := range uint64(200) {
-		rng, nodes := rand.New(rand.NewPCG(seed, 0)), btree.NewFreeListG[kv.Change](4)
+		rng, nodes := rand.New(rand.NewPCG(seed, 0)), btree.NewFreeListG[note](4)
 		var b backlog
 		var written, sent []kv.Change
 		var resolved kv.Revision
@@ -89,7 +89,7 @@ func TestABacklogGivesEachChangeOnceAndInOrder(t *testing.T) {
 				if written = append(written, c); rng.IntN(4) == 0 {
 					b.noteRegion(keys.Set{keys.Prefix(c.Key)}, c.Revision, c.Revision)
 				} else {
-					b.note(c, nodes)
+					b.note(note{Change: c}, nodes)
 				}
 			}
 			if rng.IntN(15) == 0 {

@@ -24,11 +24,13 @@ const (
 
 const (
 	jobsPerKind = 2
-	// A page has at most maxPage changes, and is large from largePage. A job takes reads until it has as many, or
+	// A page has at most maxPage changes, and is large if largePage are to be read. A job takes reads until it has as many, or
 	// scansPerJob short scans, or one long one.
 	maxPage, largePage = 4096, 256
 	scansPerJob        = 64
 	briefScan          = 2 * time.Second
+	// Taking this many changes from a backlog is about as much work as looking at one replica.
+	changesPerEffort = 8
 	// A scan lists up to this fraction of the memory for backlogs.
 	scanShare = 8
 )
@@ -43,6 +45,7 @@ type read struct {
 	next    kv.Change
 	changes []kv.Change // the result of a scan, or the page to fetch
 
+	puts     []*kv.Record // for each change of the page, its version if that was noted
 	previous bool
 	events   []kv.Event
 	fetched  int // how many of the changes
@@ -58,12 +61,18 @@ type job struct {
 
 // startRead has a subscription's next changes read, unless the workers for that are all busy.
 func (s *Source) startRead(sub *subscription, resolved kv.Revision) bool {
-	r := &read{sub: sub, resolved: resolved, previous: sub.previous, changes: sub.backlog.page(resolved, largePage)}
-	kind, weight := smallFetch, len(r.changes)
-	switch len(r.changes) {
-	case largePage:
-		kind, weight = largeFetch, maxPage
-	case 0:
+	r := &read{sub: sub, resolved: resolved, previous: sub.previous, changes: sub.backlog.page(resolved, maxPage)}
+	unknown := r.recall(s.Node.Knobs.FeedPageBytes)
+	s.effort += len(r.changes) / changesPerEffort
+	kind, weight := smallFetch, unknown*maxPage/largePage
+	switch {
+	case len(r.changes) > 0 && unknown == 0:
+		_ = r.fetch(nil, s.Node.Knobs.FeedPageBytes) // only the store can fail
+		s.conclude(r)
+		return true
+	case unknown >= largePage:
+		kind = largeFetch
+	case len(r.changes) == 0:
 		r.parts, r.whole = sub.backlog.due(resolved)
 		kind, weight = longScan, maxPage
 		if sub.bounds.IsPoint() || clock.Duration(r.whole.upTo-r.whole.from.Revision) < briefScan {
@@ -77,15 +86,49 @@ func (s *Source) startRead(sub *subscription, resolved kv.Revision) bool {
 		s.filling[kind] = new(job)
 		s.running[kind]++
 	}
-	if kind == largeFetch {
-		r.changes = sub.backlog.page(resolved, maxPage)
-	}
 	j := s.filling[kind]
 	sub.read, j.reads = r, append(j.reads, r)
 	if j.weight += weight; j.weight >= maxPage {
 		s.startJob(kind)
 	}
 	return true
+}
+
+// recall finds the versions of a page that were noted, and cuts the page short once those fill it. It returns how many of
+// its changes must be read from the store.
+func (r *read) recall(room int) (unknown int) {
+	for i := 0; i < len(r.changes) && room > 0; i++ {
+		put := r.sub.backlog.put(r.changes[i])
+		if r.puts = append(r.puts, put); put == nil {
+			unknown++
+		} else {
+			room -= len(put.Value)
+		}
+	}
+	r.changes = r.changes[:len(r.puts)]
+	return unknown
+}
+
+// fetch turns changes into events until those fill some room. The view may be nil if all were noted.
+func (r *read) fetch(view *mvcc.View, room int) error {
+	r.events = make([]kv.Event, 0, len(r.changes))
+	for r.fetched < len(r.changes) && room > 0 {
+		before, end := len(r.events), r.fetched
+		for end < len(r.changes) && r.puts[end] == nil {
+			end++
+		}
+		if end == r.fetched {
+			r.events, r.fetched = append(r.events, kv.Event{Record: *r.puts[end]}), end+1
+		} else {
+			events, read, err := view.Events(r.changes[r.fetched:end], r.previous, room)
+			if err != nil {
+				return err
+			}
+			r.events, r.fetched = append(r.events, events...), r.fetched+read
+		}
+		room -= kv.EventsSize(r.events[before:])
+	}
+	return nil
 }
 
 func (s *Source) startJobs() {
@@ -122,7 +165,7 @@ func (j *job) run(store *mvcc.Store, room int) (err error) {
 	for i := 0; i < len(j.reads) && room > 0 && err == nil; i++ {
 		r := j.reads[i]
 		if r.done = true; r.parts == nil {
-			r.events, r.fetched, err = view.Events(r.changes, r.previous, room)
+			err = r.fetch(view, room)
 			room -= kv.EventsSize(r.events)
 			continue
 		}
@@ -142,9 +185,13 @@ func (s *Source) finish(r *read) {
 		return
 	}
 	sub.read = nil
-	if _, intact := s.verify(sub); !intact {
-		return
+	if _, intact := s.verify(sub); intact {
+		s.conclude(r)
 	}
+}
+
+func (s *Source) conclude(r *read) {
+	sub := r.sub
 	if r.parts != nil {
 		s.edit(sub, func(b *backlog) { b.scanned(r.parts, r.changes, r.next) })
 	} else {

@@ -51,7 +51,7 @@ type Source struct {
 	names    sessionNames
 	index    index
 	serial   uint64 // of the last subscription
-	nodes    *btree.FreeListG[kv.Change]
+	nodes    *btree.FreeListG[note]
 	bytes    int // of all backlogs
 
 	pending []*subscription // those that the next poll examines
@@ -95,7 +95,7 @@ func (sub *subscription) ended() bool { return len(sub.keys) == 0 }
 
 // NewSource returns a source with no subscriptions.
 func NewSource(config SourceConfig) *Source {
-	return &Source{SourceConfig: config, nodes: btree.NewFreeListG[kv.Change](256)}
+	return &Source{SourceConfig: config, nodes: btree.NewFreeListG[note](256)}
 }
 
 // Tap returns the store as the replicas must write to it, so that subscriptions learn of their changes.
@@ -108,7 +108,7 @@ type tap struct {
 
 func (t *tap) Put(r kv.Record) error {
 	if !t.source.index.empty() {
-		t.source.noteKey(kv.Change{Revision: r.Modified, Key: r.Key})
+		t.source.noteKey(kv.Event{Record: r})
 	}
 	return t.Store.Put(r)
 }
@@ -117,19 +117,29 @@ func (t *tap) Delete(span keys.Span, rev kv.Revision) error {
 	switch {
 	case t.source.index.empty():
 	case span.IsPoint():
-		t.source.noteKey(kv.Change{Revision: rev, Key: span.Start})
+		t.source.noteKey(kv.Event{Record: kv.Record{Key: span.Start, Modified: rev}})
 	default:
 		t.source.noteSpan(span, rev)
 	}
 	return t.Store.Delete(span, rev)
 }
 
-func (s *Source) noteKey(c kv.Change) {
-	s.index.containing(c.Key, func(sub *subscription) {
-		if sub.keys.Contains(c.Key) {
-			s.edit(sub, func(b *backlog) { b.note(c, s.nodes) })
-			s.wake(sub)
+func (s *Source) noteKey(e kv.Event) {
+	var put *kv.Record // shared by the subscriptions
+	s.index.containing(e.Key, func(sub *subscription) {
+		if !sub.keys.Contains(e.Key) {
+			return
 		}
+		n := note{Change: e.Change()}
+		if !e.Deleted() && (!sub.previous || e.Created == e.Modified) {
+			if put == nil {
+				put = new(e.Record)
+				put.Value = append([]byte(nil), e.Value...) // which would otherwise keep its whole entry in memory
+			}
+			n.put = put
+		}
+		s.edit(sub, func(b *backlog) { b.note(n, s.nodes) })
+		s.wake(sub)
 	})
 }
 

@@ -244,7 +244,7 @@ func (s *Subscriber) solicit(f *Feed, frontier kv.Revision) {
 			nextBytes += l.held - kv.EventsSize(l.events[:l.upTo(frontier)])
 		}
 	}
-	if nextBytes > s.node.Knobs.FeedHeldBytes/2 { // a revision is given whole or not at all
+	if nextBytes > s.node.Knobs.FeedRevisionBytes { // a revision is given whole or not at all
 		s.fail(f, kv.ErrCompacted, frontier+2)
 		return
 	}

@@ -114,9 +114,10 @@ type Knobs struct {
 	FeedPageBytes int
 	// FeedBacklogBytes bounds a source's notes of the changes that it has yet to send.
 	FeedBacklogBytes int
-	// FeedHeldBytes bounds the events that a subscriber holds back. A revision that has half as much in one feed ends
-	// that feed, as if it had been compacted.
+	// FeedHeldBytes bounds the events that a subscriber holds back.
 	FeedHeldBytes int
+	// FeedRevisionBytes bounds the events of one revision in a feed. More end the feed, as if that had been compacted.
+	FeedRevisionBytes int
 }
 
 // DefaultTimeout is the Timeout of production. Old versions are kept for longer than this in any case.
@@ -167,8 +168,9 @@ func Default() Knobs {
 		MinOmittedHistory:  1 << 20,
 		MaxSnapshots:       6,
 
-		FeedPageBytes:    1 << 20,
-		FeedBacklogBytes: 24 << 20,
-		FeedHeldBytes:    72 << 20,
+		FeedPageBytes:     1 << 20,
+		FeedBacklogBytes:  24 << 20,
+		FeedHeldBytes:     72 << 20,
+		FeedRevisionBytes: 36 << 20,
 	}
 }
