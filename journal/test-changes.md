@@ -370,6 +370,10 @@ Removed with the code that they tested:
 
 ## With Watch
 
+- `etcdapi.TestMissingServicesSaySo` no longer expects Watch to be unimplemented.
+- Seed 114 of `sim.TestWatches` failed while the limit on one revision's events was half of `FeedHeldBytes`, which seeds shrink to 8 KiB: a put of 15 KB ended a
+  watcher, as that rule says. The limit is now a knob of its own, which seeds leave alone, and the check is unchanged. `TestARevisionThatIsTooLargeEndsAFeed` covers the rule.
+
 ## With Auth
 
 ## With the operators' faults

@@ -181,3 +181,18 @@ func TestAFeedOfThePresentMissesNoLaterWriteThoughItsClockIsAhead(t *testing.T) 
 		t.Errorf("with puts at %d and %d, and the clock at %d in between, the feed starts after %d", before, later, present, start)
 	}
 }
+
+func TestARevisionThatIsTooLargeEndsAFeed(t *testing.T) {
+	t.Parallel()
+	s, all := newScript(t, 1), keys.Prefix(keys.User("watched"))
+	s.tuning.knobs.FeedPageBytes, s.tuning.knobs.FeedRevisionBytes = 200, 1000
+	f := s.follow(1, all, -1)
+	for i := range 30 {
+		s.commit(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(all.Start, 10+i))})
+	}
+	s.commit(1, kv.Op{Kind: kv.OpDelete, Span: keys.Prefix(all.Start + "1")})
+	deleted, _ := s.commit(1, kv.Op{Kind: kv.OpDelete, Span: all})
+	if len(f.events) != 30+10 || !errors.Is(f.last.Err, kv.ErrCompacted) || f.last.Compacted != deleted+1 {
+		t.Errorf("with 20 keys deleted at %d, the feed had %d events, and then %+v", deleted, len(f.events), f.last)
+	}
+}
