@@ -9,9 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -51,17 +54,15 @@ func (s *story) expectInDoubt(key string) {
 	}
 }
 
-// The credits are in three of five sites. One of those is cut off while a transfer commits, and the other two are then lost.
-// The debits keep their majority.
-func TestRecoverServesNoTransactionInPart(t *testing.T) {
-	t.Parallel()
+// creditsInThreeSites starts a cluster in which the credits do not survive the loss of two sites, and the debits do.
+func creditsInThreeSites(t *testing.T) (s *story, lost []string, third string, here cluster.Node) {
 	if testing.Short() {
 		t.Skip("takes up to a minute")
 	}
-	s := &story{T: t, lab: labtest.Start(t, cluster.Options{OnCrash: allowRemoved(t)})}
+	s = &story{T: t, lab: labtest.Start(t, cluster.Options{OnCrash: allowRemoved(t)})}
 	must(t, s.lab.WaitSettled(t.Context()))
-	lost, behind, here := []string{"rotterdam", "genoa"}, "singapore", s.node("newark-1")
-	s.command(here, 0, "policy", "set", "--prefix", "credit/", "--sites", strings.Join(append(lost, behind), ","))
+	lost, third, here = []string{"rotterdam", "genoa"}, "singapore", s.node("newark-1")
+	s.command(here, 0, "policy", "set", "--prefix", "credit/", "--sites", strings.Join(append(lost, third), ","))
 	s.command(here, 0, "pin", "--prefix", "credit/", "--protocol", "quorum", "--leader", lost[0])
 	s.command(here, 0, "pin", "--prefix", "debit/", "--protocol", "quorum", "--leader", here.Site)
 	must(t, s.await("the credits are in three sites", timeout, func() error {
@@ -71,6 +72,40 @@ func TestRecoverServesNoTransactionInPart(t *testing.T) {
 		}
 		return nil
 	}))
+	return s, lost, third, here
+}
+
+// exported returns the keys and values of one kind of line in an export.
+func (s *story) exported(through cluster.Node, kind string) map[string]string {
+	values := make(map[string]string)
+	for line := range strings.Lines(s.command(through, 0, "doubt", "export")) {
+		var record struct {
+			Kind, Start string
+			Value       []byte
+		}
+		if must(s.T, json.Unmarshal([]byte(line), &record)); record.Kind == kind {
+			values[record.Start] = string(record.Value)
+		}
+	}
+	return values
+}
+
+// recoverIntoDoubt gives up some sites, which must leave keys in doubt.
+func (s *story) recoverIntoDoubt(through cluster.Node, lost []string) {
+	must(s.T, s.await("the recovery ends", 2*timeout, func() error {
+		done, err := s.recover(through, "--yes", "--lost", strings.Join(lost, ","))
+		if err == nil && !done.InDoubt {
+			s.Errorf("the exit status does not say that keys are in doubt: %+v", done)
+		}
+		return err
+	}))
+}
+
+// The credits are in three of five sites. One of those is cut off while a transfer commits, and the other two are then lost.
+// The debits keep their majority.
+func TestRecoverServesNoTransactionInPart(t *testing.T) {
+	t.Parallel()
+	s, lost, behind, here := creditsInThreeSites(t)
 	stored := map[string]string{"credit/1": "0"}
 	for i := range 6 { // more than one page of an export
 		stored[fmt.Sprint("credit/large/", i)] = strings.Repeat(fmt.Sprint(i), 1<<20)
@@ -91,13 +126,7 @@ func TestRecoverServesNoTransactionInPart(t *testing.T) {
 	s.lab.Sever()
 	s.lab.Heal()
 
-	must(t, s.await("the recovery ends", 2*timeout, func() error {
-		done, err := s.recover(here, "--yes", "--lost", strings.Join(lost, ","))
-		if err == nil && !done.InDoubt {
-			t.Errorf("the exit status does not say that keys are in doubt: %+v", done)
-		}
-		return err
-	}))
+	s.recoverIntoDoubt(here, lost)
 	s.expectValue("debit/1", "-5")
 	s.expectInDoubt("credit/1")
 	must(t, s.lab.Kill(behind))
@@ -119,17 +148,7 @@ func TestRecoverServesNoTransactionInPart(t *testing.T) {
 			t.Errorf("%q does not say %q: %s", shown.args, shown.want, output)
 		}
 	}
-	exported := make(map[string]string)
-	for line := range strings.Lines(s.command(here, 0, "doubt", "export")) {
-		var record struct {
-			Kind, Start string
-			Value       []byte
-		}
-		if must(t, json.Unmarshal([]byte(line), &record)); record.Kind == "stored" {
-			exported[record.Start] = string(record.Value)
-		}
-	}
-	if !maps.Equal(exported, stored) {
+	if exported := s.exported(here, "stored"); !maps.Equal(exported, stored) {
 		t.Errorf("the export has other keys or values than were stored: %q", slices.Sorted(maps.Keys(exported)))
 	}
 
@@ -139,4 +158,54 @@ func TestRecoverServesNoTransactionInPart(t *testing.T) {
 	s.command(here, 0, "doubt", "accept", "--prefix", "")
 	s.expectValue("credit/2", "")
 	s.command(here, 0, "backup", filepath.Join(t.TempDir(), "whole"))
+}
+
+// A transfer starts every few milliseconds while the credits' majority is lost, so some have locked only their debits.
+func TestWithheldWritesAreExported(t *testing.T) {
+	t.Parallel()
+	s, lost, _, here := creditsInThreeSites(t)
+	client, sent := dial(t, here), 0
+	var transfers errgroup.Group
+	ctx, stop := context.WithCancel(t.Context())
+	for ; ctx.Err() == nil; sent++ {
+		account := fmt.Sprint(sent)
+		transfers.Go(func() error {
+			_, _ = client.Txn(ctx).Then(clientv3.OpPut("debit/"+account, account), clientv3.OpPut("credit/"+account, account)).Commit()
+			return nil
+		})
+		if time.Sleep(5 * time.Millisecond); sent == 200 {
+			transfers.Go(func() error {
+				defer time.AfterFunc(200*time.Millisecond, stop)
+				return on(s.lab.Kill, lost...)()
+			})
+		}
+	}
+	stop()
+	must(t, transfers.Wait())
+	s.recoverIntoDoubt(here, lost)
+
+	withheld := s.exported(here, "withheld-put")
+	if t.Logf("%d of %d transfers are withheld", len(withheld), sent); len(withheld) == 0 {
+		t.Error("no write is withheld")
+	}
+	var reads sync.WaitGroup
+	for i := range sent {
+		reads.Go(func() {
+			_, err := client.Get(t.Context(), fmt.Sprint("debit/", i))
+			value, exported := withheld[fmt.Sprint("debit/", i)]
+			if exported != (status.Code(err) == codes.FailedPrecondition) || exported && value != fmt.Sprint(i) {
+				t.Errorf("the export has %q for debit %d, and a read gets %v", value, i, err)
+			}
+		})
+	}
+	reads.Wait()
+	s.command(here, 0, "doubt", "accept", "--prefix", "")
+	debits, err := client.Get(t.Context(), "debit/", clientv3.WithPrefix())
+	must(t, err)
+	for _, record := range debits.Kvs {
+		if _, exported := withheld[string(record.Key)]; exported {
+			t.Errorf("the withheld write of %s has been applied", record.Key)
+		}
+	}
+	s.command(here, 0, "check", "--prefix", "debit/")
 }
