@@ -72,19 +72,21 @@ func TestRefusals(t *testing.T) {
 }
 
 func TestAnotherVersionIsRefused(t *testing.T) {
-	_, b := startPair(t)
-	c, err := net.Dial("tcp", b.member.Peer)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	c.Write(append(binary.BigEndian.AppendUint32([]byte(magic), uint32(version.Unversioned)), "anything"...))
-	var v helloReply
-	if err := readGreeting(c, &v); err != nil || v.Reason != WrongVersion {
-		t.Errorf("got %+v and %v", v, err)
-	}
-	if got := next(t, b.refusals); got.Reason != WrongVersion {
-		t.Errorf("the listener was told %v", got)
+	for _, format := range []uint32{uint32(version.Unversioned), greetingFormat + 1} {
+		_, b := startPair(t)
+		c, err := net.Dial("tcp", b.member.Peer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		c.Write(append(binary.BigEndian.AppendUint32([]byte(magic), format), "anything"...))
+		var v helloReply
+		if err := readGreeting(c, &v); err != nil || v.Reason != WrongVersion {
+			t.Errorf("got %+v and %v", v, err)
+		}
+		if got := next(t, b.refusals); got.Reason != WrongVersion {
+			t.Errorf("the listener was told %v", got)
+		}
 	}
 }
 
