@@ -36,8 +36,8 @@ imitated in the simulation.
 - **A split** ties each half to the other, at the last write of more than one key. The halves may come from different survivors, which tears
   even a transaction within one group.
 
-A new store rolls back, whole, a transaction that only held locks, all in groups that lost their majority. It has shown nothing yet, and the lost
-nodes may have refused that transaction (`TestARecoveryAppliesNothingThatWasRefused`). The old store may have shown it, like any write that it has lost.
+The rule is the same in a new store. It also holds the keys of a transaction that the lost nodes refused, if no survivor knows of that. Nothing of it
+is applied (`TestARecoveryAppliesNothingThatWasRefused`).
 
 ## What it costs
 
@@ -62,9 +62,20 @@ the recovery's plan was taken. Each row is one run, with 30,450 keys.
 | night | 2 | 15,000 | 12 |
 | night | 3 | 30,450 | 0 |
 
-Those runs had about 20 groups, and no survivor was far behind. Ties are coarser where a group shares transactions with many more than 32 others. One that spans
-both lost and healthy groups goes on rising after the loss, and the lost ones are then held whole. That was not measured. Forgetting only once each
+That is the best case: about 20 groups, and no survivor far behind. A joined tie covers keys that no transaction used, and rises with any that it covers.
+For the worst case, `Ties` alone was given 3.6 million transactions, each on two of 40 million keys chosen evenly. A fifth of the groups were lost, and about 330 transactions torn.
+
+| groups | keys of the lost groups that are in doubt | time to combine the ties |
+| --- | --- | --- |
+| 20 | 100% | 3 ms |
+| 1,500 | over 99.9% | 0.1 s |
+| 15,000 | over 99.9% | 0.8 s |
+
+So under such traffic, ties do no better than holding every group that may have lost a write, in the tables that it uses. Forgetting only once each
 resolve is in a majority of sites would narrow it, at no cost in latency; it was not built.
+
+**Names.** A tie's bounds are the starts of keys. They outlast a deletion, and a later `--sites` policy: on real nodes, a key's name was in a barred site's store 50 s after the policy, when
+that of a key with no transaction had been erased. Widening ties before an erasure would not be enough, since unforgotten prepare records and other sites' snapshots bring names back.
 
 **Code.** The scan for suspects is gone, and so are the notices of rolled-back revisions that each replica was given outside its log. The files of
 `recover` went from 3,412 lines to 3,189. Ties and held keys add 357 lines, and the command `doubt` 291, so the whole has grown.
@@ -81,7 +92,12 @@ On real processes, the operators' audit tore 582 transactions in `recover-torn` 
 
 - The model was written after the first code, and found a bug that 200 seeds had not. A second run looked for locks. If the first had been interrupted after
   every lock was resolved as in doubt, a group that was still down came back serving. `doubt_is_final` is the mend.
-- Holding every lock whose outcome is lost, in a new store too, was tried. It refuses the keys of a transaction whose client was told that it had failed.
+- The code then differed from the model. A later run gave the outcome only to groups that had lost their record, and left another's lock to ask for it. A third group, which had applied
+  and forgotten the transaction, could answer first, and that counts as a refusal. So it was served in part. Seeds missed it; a second model's script did not
+  (`TestARecoveryThatIsInterruptedBetweenTwoGroupsServesNoTransactionInPart`).
+- At first a new store rolled back a transaction that held only locks, so as not to refuse the keys of one that had failed. That undid transactions which a survivor had shown, in any
+  recovery of three sites from one (`TestANewStoreUndoesNoTransactionThatWasRead`). In 1,500 seeds, that fate was announced 171 times, and `in-doubt` 161.
+- A working group was judged by the replica that had applied the most. While it has no leader, another's log may have a committed prepare (`TestAPrepareInTheBestLogOfAWorkingGroupCounts`).
 - A leader knew from its own reads that a lock had committed, and still asked the other groups, one of which was down. It now resolves the lock at once.
   Such a transaction is then never in doubt there, and its keys are free while the other group is down.
 - Reads can show a lock's writes until it is resolved, which may be after the recovery. So the revisions that can no longer be read end at the accept.

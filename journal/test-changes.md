@@ -280,6 +280,10 @@ Each was read by somebody who had not made it.
 | `upgrade.TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad` repeats its last `check` if a replica only took no part | It failed once so: the logs show a group's replicas being moved during both of the command's attempts. Any difference fails at once, and a check with every replica is still required. |
 | `transport.TestAnotherVersionIsRefused` sends wire format 9, and not one above its own | Later releases keep the greeting's format, and differ in their ranges: `TestARaisedFloorCutsOffAnOlderBuild`. |
 
+A second model read these against 376ec710. The tests of snapshots and moves are stricter, and keep their old seed. The verbs drop the same messages as the code that they replace.
+The rewritten scripts of `serve` lost only their times, and print nothing as early. The checker is looser, with need: it no longer blames a leader for a view that is still in its queue.
+The woken leader's script has no deposed leader, as its seed had, but a deposed one can commit nothing. `TestAnotherVersionIsRefused` had lost the higher format without need, and now sends both.
+
 ## With the founding note and new stores
 
 | change | why |
@@ -325,6 +329,9 @@ Scripts used to leave the system group on node 1. They now spread it as the cont
 | `sim.TestDisasters` | Stricter: being listed no longer excuses a torn transaction. Each key that lacks its part must have refused a read and a write. The operator then accepts all. |
 | `chaos`, `recover-group` and `recover-cluster` | They accept all after the recovery. Looser: until then, a request for a key that the recovery listed may be refused as in doubt. Revisions up to then may be unreadable on a withheld write's keys. |
 | the operators' audit, `recover*` | They accept all before reading everything. Stricter: every missing key of a torn transaction must be in doubt, in a range that was lost altogether too. |
+| `sim.TestARecoveryAppliesNothingThatWasRefused` | No survivor can tell its transaction from one that was read, so the key must now be refused until it is accepted. Its read follows that, and must still find nothing. |
+| `sim.TestDisasters`, `recovery.TestATransactionIsKeptWholeOrNamed` | Stricter: nothing is excused as rolled back. The two cases of a new store are gone, since they are now the same as two others. |
+| the simulation's `countVotes` | It judges a change when it is first applied, and not again in a replay. Seed 7210939 of `TestDisasters` replayed a step from one voter to two, after both had been destroyed. |
 
 A third model read the change to `TestARecoveryAppliesNothingThatWasRefused`: it first requires the key to be refused, and after the accept makes its old check. It is as strict.
 
@@ -380,4 +387,5 @@ Removed with the code that they tested:
 
 No test was removed. `certs.TestANodeWhoseClockGoesBackAcceptsAPeerWithALaterCertificate` passes, and has lost its mark.
 `certs.TestWhoMayConnectWhere` makes its foreign and anonymous diallers another way, since a dialler now asks for its files at each handshake. Its cases are the same.
+A second model read these against 376ec710, and found them as strict.
 
