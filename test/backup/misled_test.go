@@ -254,3 +254,17 @@ func TestAGuardThatIsInDoubtIsNotPutAgain(t *testing.T) {
 		}
 	}
 }
+
+// A node counts writes that it has yet to flush against its room, so a burst can fill it for a moment.
+func TestARestoreOutlastsADiskThatIsFullForAMoment(t *testing.T) {
+	t.Parallel()
+	source := start(t, "a")
+	source.fill("key/", "saved")
+	target, network := startBehindRelay(t)
+	writes := network.failOnce(pb.KV_Txn_FullMethodName, "saved", false, rpctypes.ErrGRPCNoSpace)
+	_, err := backup.Restore(t.Context(), target.admin, source.save(), true, quiet)
+	must(t, err)
+	if got := target.contents(0); !maps.Equal(got, source.contents(0)) || writes.Load() < 2 {
+		t.Errorf("%d keys were restored, in %d writes", len(got), writes.Load())
+	}
+}

@@ -159,6 +159,11 @@ func (c *cluster) call(ctx context.Context, request func(context.Context, node) 
 			if foreign[at] = err; len(foreign) == len(c.nodes) || time.Since(began) > callTimeout {
 				return misled(err)
 			}
+		case errors.Is(err, rpctypes.ErrGRPCNoSpace):
+			// Writes take several times their room until they have been flushed, so a disk that will hold them all may be full meanwhile.
+			if time.Since(began) > callTimeout {
+				return fmt.Errorf("a disk has been full for %v; give the nodes larger disks or a higher --max-disk-mib: %w", callTimeout, err)
+			}
 		case !passing(err):
 			return err
 		case time.Since(began) > callTimeout && foreign[0] != nil:

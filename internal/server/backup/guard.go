@@ -86,7 +86,8 @@ func (c *cluster) raiseGuard(ctx context.Context, g guard) error {
 			return doubt
 		}
 		_, err = n.kv.Put(ctx, &pb.PutRequest{Key: g})
-		if !errors.Is(err, rpctypes.ErrGRPCNoLeader) && !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		if !errors.Is(err, rpctypes.ErrGRPCNoLeader) && !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) &&
+			!errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 			doubt, since = err, time.Now()
 		}
 		return err
