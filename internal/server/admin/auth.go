@@ -43,13 +43,12 @@ func (s *server) checkRoot(r *http.Request) error {
 	if r.TLS != nil || s.Auth == nil {
 		return nil
 	}
-	guard := s.Auth()
-	if guard == nil && !forOutages(r) {
-		if _, err := s.Running(); err != nil {
+	if !forOutages(r) {
+		if _, err := s.Running(); err != nil { // which says more than the guard could
 			return err
 		}
-		guard = s.Auth() // it has just started
 	}
+	guard := s.Auth()
 	if guard.Open() {
 		return nil
 	}

@@ -72,6 +72,13 @@ func NewGuard(node Node, saved []byte, logger *slog.Logger) *Guard {
 	return g
 }
 
+// NewIdleGuard returns the guard of a node that has yet to start. It is never run, so only the LastKnown calls can pass.
+func NewIdleGuard(saved []byte, logger *slog.Logger) *Guard {
+	g := NewGuard(nil, saved, logger)
+	g.endRounds()
+	return g
+}
+
 // Run keeps the node's copy leased and saved, until ctx ends.
 func (g *Guard) Run(ctx context.Context) {
 	var saver sync.WaitGroup

@@ -72,7 +72,7 @@ func (g *Guard) refresh(ctx context.Context) (*index, error) {
 			return nil, ctx.Err()
 		case <-time.After(cutOffCheck):
 		}
-		if g.node.CutOff() { // the read itself goes on, but a client must be refused promptly
+		if g.node == nil || g.node.CutOff() { // the read itself goes on, but a client must be refused promptly
 			break
 		}
 	}
@@ -99,6 +99,11 @@ func (g *Guard) keepLeased(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+	g.endRounds()
+}
+
+// endRounds makes every refresh fail at once.
+func (g *Guard) endRounds() {
 	last := g.next.Load()
 	last.err = kv.ErrUnavailable
 	close(last.done)

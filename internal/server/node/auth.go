@@ -80,10 +80,5 @@ func (l *incarnation) runGuard(running *loop.Loop) {
 	l.guard.Run(ctx)
 }
 
-// accessControl returns nil until the node has a loop. It may be called on a nil incarnation.
-func (l *incarnation) accessControl() *auth.Guard {
-	if l == nil || l.loop.Load() == nil {
-		return nil
-	}
-	return l.guard
-}
+// loadRules has the admin port go by the rules on the disk, until the node has a loop.
+func (p *process) loadRules() { p.adminGuard.Store(auth.NewIdleGuard(p.dir.Auth(), p.Logger)) }

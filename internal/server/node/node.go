@@ -52,6 +52,7 @@ type process struct {
 	handshakes  handshakeLog
 	metrics     *metrics
 	incarnation atomic.Pointer[incarnation] // nil between incarnations
+	adminGuard  atomic.Pointer[auth.Guard]  // that of the last loop, or else of the rules on the disk
 	overdue     chan error                  // the failure that ends the last one, if it has not in stopTimeout
 
 	// behind is why the present ID's files are taken for an old disk, if they have less than their witnesses say. It
@@ -216,12 +217,13 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			hosts = append(hosts, host)
 		}
 	}
+	p.loadRules()
 	server := &http.Server{
 		Handler: admin.Handler(admin.Config{
 			Running: func() (*loop.Loop, error) { return p.incarnation.Load().running() },
 			Limits:  p.limits,
 			Live:    p.alive,
-			Auth:    func() *auth.Guard { return p.incarnation.Load().accessControl() },
+			Auth:    p.adminGuard.Load,
 			Ready:   func() error { return p.incarnation.Load().ready() },
 			Counts:  func() error { return p.incarnation.Load().counts() },
 			Cluster: func() uint64 { return p.incarnation.Load().clusterID() },

@@ -1,0 +1,30 @@
+package operating_test
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
+)
+
+// A lone member waits, before it has a loop, until `recover` vouches that its disk is not old.
+func TestANodeThatWaitsToStartAsksForThePassword(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	a := startFounder(t, dir, "a")
+	c := dial(t, a.client, nil)
+	does := func(_ any, err error) { must(t, err) }
+	does(c.UserAdd(t.Context(), "root", "secret"))
+	does(c.UserGrantRole(t.Context(), "root", "root"))
+	does(c.AuthEnable(t.Context()))
+	a.end(syscall.SIGKILL)
+
+	admin := labtest.Address(t)
+	a = startNode(t, dir, "a", "--join", labtest.Address(t), "--listen-admin", admin)
+	a.logs("waiting to hear whether this disk is old")
+	refusedCLI(t, "give --user", "recover", "--yes", "--admin", admin)
+	refusedCLI(t, "wrong user name or password", "recover", "--yes", "--admin", admin, "--user", "root:guess")
+	refusedCLI(t, "may be an old copy", "split", "m", "--admin", admin, "--user", "root:secret")
+	mustCLI(t, "recover", "--yes", "--admin", admin, "--user", "root:secret")
+	a.serving()
+}
