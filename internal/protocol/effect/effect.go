@@ -34,13 +34,14 @@ func (q *Queue) Fail(err error) {
 	}
 }
 
+// Empty reports whether there is nothing to drain.
+func (q *Queue) Empty() bool { return len(q.Tasks)+len(q.Events) == 0 && q.Err == nil }
+
 // Take moves the contents of another queue to the end of this one.
 func (q *Queue) Take(from *Queue) {
 	q.Fail(from.Err)
-	if len(from.Tasks)+len(from.Events) > 0 {
-		q.Tasks, q.Events = append(q.Tasks, from.Tasks...), append(q.Events, from.Events...)
-		from.Reset()
-	}
+	q.Tasks, q.Events = append(q.Tasks, from.Tasks...), append(q.Events, from.Events...)
+	from.Reset()
 }
 
 // Reset empties the queue once it has been drained. It keeps the buffers, and any failure.

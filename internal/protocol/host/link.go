@@ -69,7 +69,9 @@ func (l link) Consult(status *wire.GroupStatus, order wire.Inspect) {
 // drainShard carries out what the shard has asked for in its output.
 func (h *Host) drainShard() {
 	out := h.shard.Output()
-	h.node.Perform(&out.Queue)
+	if !out.Queue.Empty() {
+		h.node.Perform(&out.Queue)
+	}
 	if out.DeclinedSnapshot {
 		out.DeclinedSnapshot = false
 		h.node.Peers.OwnDisk.DeclinedSnapshot()

@@ -65,8 +65,8 @@ func (h *Host) Flush() bool {
 	for round := 0; more && round < maxRounds && !h.node.Failed(); round++ {
 		more = h.work()
 	}
-	h.drainShard()
 	if h.node.Failed() {
+		h.drainShard() // its last events may say why
 		return false
 	}
 	h.shard.DrainScheduled() // so that no closing goes out that overlooks an entry

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 )
@@ -110,7 +111,7 @@ func (sh *Shard) DrainScheduled() { sh.replicas.drainScheduled() }
 // FlushFeed sends subscribers the changes that are ready.
 func (sh *Shard) FlushFeed() {
 	sh.feed.Flush()
-	sh.output.Take(&sh.feed.Effects)
+	sh.gather(&sh.feed.Effects)
 }
 
 // FeedDue returns the instant by which FlushFeed should be called, or zero.
@@ -118,11 +119,18 @@ func (sh *Shard) FeedDue() clock.Instant { return sh.feed.Due() }
 
 // GatherEffects moves what the background parts have asked for to the Output.
 func (sh *Shard) GatherEffects() {
-	sh.output.Take(&sh.supplier.Effects)
-	sh.output.Take(&sh.installer.receiver.Effects)
-	sh.output.Take(&sh.maintainer.gc.Effects)
-	sh.output.Take(&sh.maintainer.logKeeper.Effects)
-	sh.output.Take(&sh.checker.Effects)
+	for _, q := range [...]*effect.Queue{
+		&sh.supplier.Effects, &sh.installer.receiver.Effects,
+		&sh.maintainer.gc.Effects, &sh.maintainer.logKeeper.Effects, &sh.checker.Effects,
+	} {
+		sh.gather(q)
+	}
+}
+
+func (sh *Shard) gather(q *effect.Queue) {
+	if !q.Empty() {
+		sh.output.Take(q)
+	}
 }
 
 // FlushReads gives the workers the reads that have gathered.
