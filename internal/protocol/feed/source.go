@@ -20,12 +20,14 @@ import (
 )
 
 const (
-	// After a poll a source rests for pausePerReplica for each replica that it has looked at, which keeps polls to a few
-	// percent of the loop, and for at least minPause, which gathers events. A poll stops at maxEffort replicas.
-	minPause, pausePerReplica = 2 * time.Millisecond, 8 * time.Microsecond
+	// Looking at a replica takes about 1.5 µs, nearly all in cache misses. After a poll a source rests for pausePerReplica
+	// for each, which keeps polls to a tenth of the loop, and for at least minPause, which gathers events. A poll takes no
+	// further subscription after maxEffort replicas.
+	minPause, pausePerReplica = 2 * time.Millisecond, 16 * time.Microsecond
 	maxEffort                 = 2048
 	// sweepEvery is how often a source looks for replicas whose subscriptions are in trouble, though they may be idle.
-	sweepEvery = 250 * time.Millisecond
+	// With thousands of replicas it is less often.
+	sweepEvery, sweepPerReplica = 250 * time.Millisecond, 100 * time.Microsecond
 	// A leader with no ceiling closes only what it is asked to, so it is asked once its closings are this old.
 	askToCloseAfter = 500 * time.Millisecond
 )
@@ -59,7 +61,7 @@ type Source struct {
 	running [readKinds]int
 	filling [readKinds]*job
 
-	effort          int  // the replicas that this poll has looked at
+	effort          int  // the replicas that it has looked at since the last poll ended
 	deferred        bool // there is reason to poll as soon as the pause is over
 	stirred         bool // some session may have something to send
 	pollAt, sweepAt clock.Instant
@@ -208,7 +210,7 @@ func (s *Source) obey(c *sourceSession, order *wire.FeedOrder) {
 		if sub.waiting() {
 			s.wake(sub)
 		}
-		if len(order.Keys) > 0 && time.Duration(s.effort)*pausePerReplica < minPause {
+		if len(order.Keys) > 0 && s.pollAt.Sub(s.Node.Clock.Now()) <= minPause {
 			s.pollAt = 0 // a client may be creating its watches one at a time
 		}
 	}
@@ -329,7 +331,7 @@ func (s *Source) Due() clock.Instant {
 // poll examines the subscriptions that are pending, in turn.
 func (s *Source) poll() {
 	left := len(s.pending)
-	for s.effort = 0; left > 0 && s.effort < maxEffort; left-- {
+	for most := s.effort + maxEffort; left > 0 && s.effort < most; left-- {
 		sub := s.pending[0]
 		s.pending[0], s.pending, sub.pending = nil, s.pending[1:], false
 		if !sub.ended() && sub.read == nil && s.examine(sub) {
@@ -338,7 +340,7 @@ func (s *Source) poll() {
 	}
 	s.startJobs()
 	s.deferred = left > 0
-	s.pollAt = s.Node.Clock.Now().Add(max(minPause, time.Duration(min(s.effort, maxEffort))*pausePerReplica))
+	s.pollAt, s.effort = s.Node.Clock.Now().Add(max(minPause, time.Duration(s.effort)*pausePerReplica)), 0
 }
 
 // examine starts a subscription's next read, or tells of its progress. It reports whether it should stay pending.
@@ -381,10 +383,12 @@ func (s *Source) Tick() {
 		}
 	}
 	if !s.index.empty() && now >= s.sweepAt {
-		s.sweepAt = now.Add(sweepEvery)
+		s.sweepAt = now
 		for r := s.ReplicaFrom(""); r != nil; r = s.ReplicaFrom(r.State().Span.End) {
 			s.sweep(r)
+			s.sweepAt = s.sweepAt.Add(sweepPerReplica)
 		}
+		s.sweepAt = max(s.sweepAt, now.Add(sweepEvery))
 	}
 }
 
