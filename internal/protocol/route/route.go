@@ -35,19 +35,20 @@ const (
 
 // A part is a span of a job that awaits a reply, or its turn to be sent again.
 type part struct {
-	job     *Job
-	span    keys.Span
-	partner string // see wire.Request
-	history history
-	to      plan.NodeID // zero while it is not in flight
-	nonce   uint32      // of that node's boot
-	well    bool        // that node was not degraded when it was sent
-	call    uint64
-	earlier []uint64 // sendings that may yet be served, and would be as good
-	size    int
-	sentAt  clock.Instant
-	retryAt clock.Instant
-	over    bool
+	job      *Job
+	span     keys.Span
+	partner  string // see wire.Request
+	history  history
+	to       plan.NodeID // zero while it is not in flight
+	nonce    uint32      // of that node's boot
+	well     bool        // that node was not degraded when it was sent
+	directed bool        // to that node, by a reply of Elsewhere
+	call     uint64
+	earlier  []uint64 // sendings that may yet be served, and would be as good
+	size     int
+	sentAt   clock.Instant
+	retryAt  clock.Instant
+	over     bool
 }
 
 // history is what a part passes on to the parts that it is cut into. It affects only speed.
@@ -222,6 +223,7 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), r.Peers.Health(to) != liveness.Degraded, r.Clock.Now()
 	r.Watchlist.Await(to, p.sentAt)
+	p.directed = false
 	p.history.sent++
 	p.job.unrefused++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
@@ -286,6 +288,7 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 		r.learn(reply.Groups)
 		if group, _ := r.Directory.Lookup(p.span.Start); r.mayFollow(p, reply.Leader) {
 			r.sendTo(p, group, reply.Leader)
+			p.directed = true
 		} else {
 			p.history.avoid = p.history.avoid.With(from)
 			r.retry(p)
@@ -306,6 +309,12 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 func (r *Router) mayFollow(p *part, to plan.NodeID) bool {
 	members := r.Peers.Membership()
 	return members.SiteOf(to) != members.SiteOf(r.Self) && !p.history.avoid.Has(to) && r.Peers.Health(to).Usable()
+}
+
+// unreached reports whether a part's node has had time to be dialled, and has answered no heartbeat. If the link is cut,
+// no detour is sought until its first answer is a second late, whereas the group's other replicas may have one already.
+func (r *Router) unreached(p *part) bool {
+	return r.Peers.Health(p.to) == liveness.Unknown && r.Clock.Since(p.sentAt) > 3*r.Peers.RTT(p.to)+2*liveness.Interval
 }
 
 // proceed sends more of a job once half of its window is free, and ends it when nothing is left.
@@ -364,6 +373,9 @@ func (r *Router) Tick() {
 		case p.to != 0 && (r.Peers.Lost(p.to, p.sentAt) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
 			r.retry(p)
 		case p.to != 0 && p.well && r.Peers.Health(p.to) == liveness.Degraded:
+			r.retry(p)
+		case p.to != 0 && p.directed && r.unreached(p):
+			p.history.avoid = p.history.avoid.With(p.to)
 			r.retry(p)
 		case p.to == 0 && now >= p.retryAt:
 			r.retry(p)
