@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -44,16 +45,21 @@ type Cluster struct {
 	skewed    bool         // several wall clocks are wrong, so P25 is not promised
 	history   *History
 	closed    atomic.Bool
+	refounded atomic.Bool            // `recover` has been given --they-are-off, so there may be a new store
+	root      atomic.Pointer[string] // root's token, once Auth is on
 }
 
 type Node struct {
 	c                    *Cluster
 	name, site, ip, data string
 	flags                []string
-	alone                bool // started without join
-	direct               bool // reaches other sites without the proxy
-	openFiles            int  // its limit, if not 0
-	slowable             bool // its syncs take syncDelay longer
+	binary               string      // in place of the one under test
+	logTo                *os.File    // in place of its log file
+	movedPort            atomic.Bool // it is in a new store, and takes clients on newPort
+	alone                bool        // started without join
+	direct               bool        // reaches other sites without the proxy
+	openFiles            int         // its limit, if not 0
+	slowable             bool        // its syncs take syncDelay longer
 	syncDelay            atomic.Int64
 	cmd                  *exec.Cmd
 	exited               chan struct{}
@@ -63,9 +69,17 @@ type Node struct {
 	conn                 *grpc.ClientConn
 }
 
-func (n *Node) client() string { return n.ip + ":7379" }
-func (n *Node) peer() string   { return n.ip + ":7380" }
-func (n *Node) admin() string  { return n.ip + ":7381" }
+const oldPort, newPort = "7379", "7479"
+
+func (n *Node) client() string {
+	if n.movedPort.Load() {
+		return n.ip + ":" + newPort
+	}
+	return n.ip + ":" + oldPort
+}
+
+func (n *Node) peer() string  { return n.ip + ":7380" }
+func (n *Node) admin() string { return n.ip + ":7381" }
 
 func (t *T) empty(flags ...string) *Cluster {
 	dir, err := os.MkdirTemp(t.dir, "cluster")
@@ -161,7 +175,10 @@ func (c *Cluster) define(site string, flags ...string) *Node {
 	name := fmt.Sprintf("%s-%d", site, len(c.in(site))+1)
 	n := &Node{c: c, name: name, site: site, ip: fmt.Sprint(c.net, len(c.all())+1), data: filepath.Join(c.dir, name+".data"), flags: flags}
 	var err error
-	n.conn, err = grpc.NewClient("passthrough:///"+n.client(), dialOptions...)
+	follow := func(ctx context.Context, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", n.client())
+	}
+	n.conn, err = grpc.NewClient("passthrough:///"+n.client(), append(slices.Clone(dialOptions), grpc.WithContextDialer(follow), grpc.WithPerRPCCredentials(asRoot{c}))...)
 	c.t.must(err)
 	n.raw = pb.NewKVClient(n.conn)
 	n.kv = pb.NewKVClient(recorded{n.conn, c.history, name})
@@ -175,7 +192,10 @@ func (n *Node) start() *Node {
 	c := n.c
 	args := []string{"node", "--name", n.name, "--site", n.site, "--data", n.data, "--listen-client", n.client(), "--listen-admin", n.admin(), "--cache-mib=64"}
 	if !n.alone {
-		args = append(args, "--state-dir", n.data+".state", "--listen-peer", n.peer(), "--join", strings.Join(c.join, ","), "--insecure")
+		args = append(args, "--listen-peer", n.peer(), "--join", strings.Join(c.join, ","), "--insecure")
+		if cmp.Or(n.binary, binary) != os.Getenv("OLD") {
+			args = append(args, "--state-dir", n.data+".state")
+		}
 		if !n.direct {
 			args = append(args, "--peer-proxy", c.proxy(n.site))
 		}
@@ -184,11 +204,14 @@ func (n *Node) start() *Node {
 	c.t.must(err)
 	defer log.Close()
 	fmt.Fprintln(log, "--- start")
-	cmd := exec.Command(binary, slices.Concat(args, c.flags, n.flags)...)
+	cmd := exec.Command(cmp.Or(n.binary, binary), slices.Concat(args, c.flags, n.flags)...)
 	if n.openFiles > 0 {
 		cmd = exec.Command("sh", append([]string{"-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, n.openFiles), "sh"}, cmd.Args...)...)
 	}
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=3")
+	if n.logTo != nil {
+		cmd.Stderr = n.logTo
+	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	exited := make(chan struct{})
 	if n.slowable {
@@ -277,11 +300,21 @@ func (n *Node) get(path string) int { code, _ := n.fetch(path); return code }
 // ready waits for /readyz, and then lets the load use the nodes.
 func (c *Cluster) ready(nodes ...*Node) {
 	for _, n := range nodes {
-		if !eventually(90*time.Second, func() bool { return n.get("/readyz") == 200 }) {
+		if !eventually(90*time.Second, n.isReady) {
 			c.t.stop("%s is not ready after 90 s: %s", n.name, n.lastLine())
 		}
 		n.used.Store(true)
 	}
+}
+
+// isReady asks /readyz. If that asks for a new client port after a recovery that may found a store, it gives one.
+func (n *Node) isReady() bool {
+	code, why := n.fetch("/readyz")
+	if n.c.refounded.Load() && strings.Contains(why, "shapeshift listen") && n.try("listen", "--port", newPort).rc == 0 {
+		n.movedPort.Store(true)
+		pb.NewMaintenanceClient(n.conn).Status(within(5), &pb.StatusRequest{}, grpc.WaitForReady(true)) // until it has reconnected
+	}
+	return code == 200
 }
 
 type Output struct {
@@ -293,6 +326,10 @@ func (o Output) String() string { return fmt.Sprintf("rc=%d %s", o.rc, strings.T
 
 // launch starts a command, and returns it and a function that waits for it.
 func launch(stdin string, args ...string) (*exec.Cmd, func() Output) {
+	return launchOf(binary, stdin, args...)
+}
+
+func launchOf(binary, stdin string, args ...string) (*exec.Cmd, func() Output) {
 	ctx, cancel := context.WithTimeout(context.Background(), 150*time.Second)
 	cmd := exec.CommandContext(ctx, binary, args...)
 	var out, errs strings.Builder
@@ -311,7 +348,13 @@ func launch(stdin string, args ...string) (*exec.Cmd, func() Output) {
 func command(args ...string) Output { _, wait := launch("", args...); return wait() }
 
 func (n *Node) launch(args ...string) (*exec.Cmd, func() Output) {
-	return launch("", append(args, "--admin", n.admin())...)
+	if slices.Contains(args, "--they-are-off") {
+		n.c.refounded.Store(true)
+	}
+	if n.c.root.Load() != nil {
+		args = append(slices.Clone(args), "--user", "root:"+rootPassword)
+	}
+	return launchOf(cmp.Or(n.binary, binary), "", append(args, "--admin", n.admin())...)
 }
 
 // try runs an operator's command against this node. do stops the scenario if it fails, and show prints it.
