@@ -47,6 +47,8 @@ type Cluster struct {
 	closed    atomic.Bool
 	refounded atomic.Bool            // `recover` has been given --they-are-off, so there may be a new store
 	root      atomic.Pointer[string] // root's token, once Auth is on
+	// dropAbandoned has the proxy close the calls that a node gives up during a cut. With nine nodes they use up its files.
+	dropAbandoned atomic.Bool
 }
 
 type Node struct {
@@ -457,14 +459,14 @@ func (c *Cluster) carry(outwards bool, bytes int) {
 	time.Sleep(time.Until(due) - 2*time.Millisecond)
 }
 
+func (c *Cluster) linked(a, b string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cutOff[a] == c.cutOff[b] && !(c.scattered && c.cutOff[a])
+}
+
 func (c *Cluster) awaitLink(a, b string) {
-	for !c.closed.Load() {
-		c.mu.Lock()
-		open := c.cutOff[a] == c.cutOff[b] && !(c.scattered && c.cutOff[a])
-		c.mu.Unlock()
-		if open {
-			return
-		}
+	for !c.closed.Load() && !c.linked(a, b) {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -502,6 +504,13 @@ func (c *Cluster) connect(from string, conn net.Conn) {
 		return
 	}
 	to := nodes[i].site
+	for c.dropAbandoned.Load() && !c.linked(from, to) {
+		conn.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+		if _, err := in.Peek(1); !os.IsTimeout(err) {
+			return
+		}
+		conn.SetReadDeadline(time.Time{})
+	}
 	c.awaitLink(from, to)
 	out, err := net.Dial("tcp", request.Host)
 	if err != nil {

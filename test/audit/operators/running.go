@@ -8,11 +8,14 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/status"
 )
 
 func init() {
 	register("history-voter", "P85", "a wiped node behind a thin link is refilled, and the other two are lost as soon as it votes", historyVoter)
+	register("ready-wiped", "P94", "a wiped node behind a thin link says that it is ready", readyWiped)
 	register("rolling-client", "P86", "etcd's client, with every endpoint, through three clean rolling restarts", rollingClient)
 	register("log-reader", "P87", "nobody reads any node's log", logReader)
 	register("settings", "P88", "settings that must be refused", settings)
@@ -20,7 +23,8 @@ func init() {
 	register("erase", "P90", "a policy bars two sites from keys that they hold, and one of them is killed meanwhile", erase)
 }
 
-func historyVoter(t *T) {
+// refilling returns a node behind a thin link that has just started with an empty disk, and what it has missed.
+func (t *T) refilling() (*Cluster, *Node, *Model) {
 	c := t.empty("--retention=20m")
 	c.thin = []string{"c"}
 	a, _, far := c.define("a"), c.define("b"), c.define("c")
@@ -33,11 +37,32 @@ func historyVoter(t *T) {
 	sleep(20)
 	l.stop()
 	m := c.replay(a.dump(true).Kvs)
+	return c, far.start(), m
+}
+
+// votesIn counts the groups of which the node is a voter, and all of them.
+func (n *Node) votesIn() (count, of int) {
+	groups := n.groups()
+	return len(slices.DeleteFunc(groups, func(g Group) bool { return !slices.Contains(g.VoterNodes, n.name) || g.Switching })), len(groups)
+}
+
+func readyWiped(t *T) {
+	c, far, _ := t.refilling()
+	c.ready(far)
+	began := time.Now()
+	count, of := far.votesIn()
+	t.expect(count == of, "P94", "it is ready, and votes in %d of %d groups", count, of)
+	eventually(2*time.Minute, func() bool { count, of = far.votesIn(); return count == of })
+	t.logf("it votes in %d of %d groups %.1f s after it was ready", count, of, time.Since(began).Seconds())
+	c.verify()
+}
+
+func historyVoter(t *T) {
+	c, far, m := t.refilling()
 	writes := slices.DeleteFunc(c.history.snapshot(), func(c *Call) bool { return !c.wrote() })
-	for _, p := range prefixes {
-		a.put(p+"later", nil)
+	if !eventually(2*time.Minute, func() bool { count, of := far.votesIn(); return of > 0 && count == of }) {
+		t.stop("%s does not become a voter", far.name)
 	}
-	c.ready(far.start())
 	killAll(c.nodes[:2]...)
 	far.giveUp("a,b")
 	c.ready(far)
@@ -63,6 +88,9 @@ func rollingClient(t *T) {
 	l := c.load().clients(16, 10*time.Millisecond, func(*Node) { // recorded as the application sees them, after the client's own retries
 		k, began := receipt(pick(prefixes)+"calm/"), time.Now()
 		put, err := client.Put(within(10), k, "")
+		if known, ok := err.(rpctypes.EtcdError); ok {
+			err = status.Error(known.Code(), known.Error())
+		}
 		if err != nil {
 			c.history.add("clientv3", began, &pb.PutRequest{Key: []byte(k)}, &pb.PutResponse{}, err)
 			return

@@ -52,6 +52,7 @@ func leaseWaiting(t *T) {
 	outage(t, "a,b,c", 3, func(o *Outage) {
 		dead, via := o.n("a-1"), o.n("b-1")
 		via.settles("P78", "nine voters in the system group", 2*time.Minute, func(g Group) bool { return g.ID != 1 || len(g.VoterNodes) == 9 })
+		o.dropAbandoned.Store(true)
 		dead.kill()
 		sleep(3)
 		o.scatter("a", "b", "c")
