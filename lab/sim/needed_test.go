@@ -9,11 +9,32 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
+func TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheDataAndItsHistory(t *testing.T) {
+	t.Parallel()
+	if took, data := catchUpNeededVoter(t); took > 2*5*data {
+		t.Error("that is over twice as long as the data and its history take")
+	}
+}
+
+// This limit held while a voter could be caught up without its history.
+func TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheData(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "whole-voters.md", `over twice as long as the data takes`) {
+		return
+	}
+	if took, data := catchUpNeededVoter(t); took > 2*data {
+		t.Error("that is over twice as long as the data takes")
+	}
+}
+
+// catchUpNeededVoter returns how long node 2 takes to catch up, and how long its link needs for the data alone.
+//
 // Node 2 has missed the writing of one group, which has four times as much history as data. Node 3 then fails, while
 // that group and three others are offered more writes than node 2's link can carry.
-func TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheDataAndItsHistory(t *testing.T) {
+func catchUpNeededVoter(t *testing.T) (took, data time.Duration) {
 	const rate, rows, value = 1e6, 256, 16 << 10
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
@@ -58,9 +79,8 @@ func TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheDataAndItsHistory(t
 		}
 		return nil
 	})
-	took, least := s.now-began, 5*rows*value*time.Second/rate
+	took, data = s.now-began, rows*value*time.Second/rate
 	s.sleep(10 * time.Second)
-	if t.Logf("it took %v, and the data and its history take %v; %d writes timed out", took, least, unknown); took > 2*least {
-		t.Fail()
-	}
+	t.Logf("it took %v, and the data takes %v; %d writes timed out", took, data, unknown)
+	return took, data
 }
