@@ -10,9 +10,12 @@ import (
 )
 
 // thinReserve returns three sites, of which the first leads and the third has a downlink of some bytes a second.
-func thinReserve(t *testing.T, link float64) *script {
+func thinReserve(t *testing.T, link float64) *script { return thinReserveKeeping(t, link, 0) }
+
+// thinReserveKeeping is thinReserve with a budget for each node's logs.
+func thinReserveKeeping(t *testing.T, link float64, logBytes int) *script {
 	s := newScript(t, 1, 1, 1)
-	s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
+	s.scenario.logBytes, s.scenario.segmentBytes = logBytes, 0 // zero is production's; from the next boot
 	for _, m := range s.machines {
 		s.crash(m)
 		s.boot(m, false)

@@ -84,6 +84,13 @@ func (l *Leadership) Congested() bool { return l.transfer.exclusive || l.flow.Co
 // charges for the write if so.
 func (l *Leadership) Admit(bytes int) bool { return l.flow.Admit(bytes) }
 
+// SetSnapshotToLog sets flow.Leader.SnapshotToLog.
+func (l *Leadership) SetSnapshotToLog(ratio float64) {
+	if l != nil {
+		l.flow.SnapshotToLog = ratio
+	}
+}
+
 // Outruns reports whether the leader is getting far ahead of a replica that is in working order.
 func (l *Leadership) Outruns() bool { return l.flow.Outruns() }
 

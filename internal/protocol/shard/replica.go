@@ -256,6 +256,7 @@ func (rep *localReplica) updateNode(out *replica.Output) {
 		sh.host.Release(rep.state().ID, out.Released)
 	}
 	for _, id := range out.Snapshots {
+		rep.replica.Leadership().SetSnapshotToLog(rep.size.SnapshotToLog())
 		sh.supplier.Supply(flatReplica{rep.replica}, &rep.size, id)
 	}
 	for _, e := range out.Events {

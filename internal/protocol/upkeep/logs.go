@@ -157,12 +157,7 @@ func (k *LogKeeper) favour(replicas []Replica) (id plan.GroupID, bytes int) {
 // catchingUp reports whether the receiver of a snapshot can still catch up by that and the leader's log.
 func (k *LogKeeper) catchingUp(leader Replica, d snapshot.Delivery) bool {
 	log := leader.Log()
-	// The log may be twice the data, because an entry takes more room in memory than its keys do in a snapshot.
-	limit := 2 * leader.Size.usage.LiveBytes
-	if d.Full {
-		limit = max(limit, min(2*leader.Size.Usage().TotalBytes, maxBehindHistory))
-	}
-	if !leader.Leads() || !k.Node.Peers.Health(d.To).Alive() || int64(log.Bytes()) > limit {
+	if !leader.Leads() || !k.Node.Peers.Health(d.To).Alive() || int64(log.Bytes()) > leader.Size.maxLogBehind(d.Full) {
 		return false
 	}
 	if leader.Holds(d.To, max(d.Index, log.Base().Index)) {
@@ -170,6 +165,20 @@ func (k *LogKeeper) catchingUp(leader Replica, d snapshot.Delivery) bool {
 		return !caughtUp
 	}
 	return log.Base().Index <= d.Index && k.Snapshots.Sending(d.Group)
+}
+
+// maxLogBehind returns how much log a leader keeps while a full or a lean snapshot is on its way. It may be twice the
+// snapshot, because an entry takes more room in memory than its keys do there.
+func (s *Size) maxLogBehind(full bool) int64 {
+	if full {
+		return max(2*s.usage.LiveBytes, min(2*s.Usage().TotalBytes, maxBehindHistory))
+	}
+	return 2 * s.usage.LiveBytes
+}
+
+// SnapshotToLog returns how many times larger a full snapshot is than the most log that is kept behind it.
+func (s *Size) SnapshotToLog() float64 {
+	return float64(s.Usage().TotalBytes) / float64(max(s.maxLogBehind(true), 1))
 }
 
 // Outweighs reports whether a replica's log has become dearer to send than a fresh snapshot. The host then gives up

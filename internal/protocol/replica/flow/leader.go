@@ -17,6 +17,10 @@ const RedirectLasts = 600 * time.Millisecond
 // one on, and for each that has been dropped and has yet to be told.
 type Leader struct {
 	*Sender
+	// SnapshotToLog is how many times larger a voter's snapshot is than the log that can be kept behind it. Writes that
+	// are slowed for such a snapshot are slowed by that much more, or they would outrun each one.
+	SnapshotToLog float64
+
 	term      uint64
 	followers []*Follower
 	commitLag lag

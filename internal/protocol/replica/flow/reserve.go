@@ -151,6 +151,9 @@ func (l *Leader) Admit(bytes int) bool {
 		if f.setsPace() {
 			f.pacedAt = now
 			carried := share * float64(max(l.Lanes.Share(f.ID, wire.Log), 1))
+			if f.needsSnapshot() {
+				carried /= max(l.SnapshotToLog, 1)
+			}
 			charge = max(charge, time.Duration(float64(outbox.QueueTime)*float64(bytes)/carried))
 		}
 	}

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// One key is overwritten at half the rate of node 3's link, and node 3 is away for long enough to need a snapshot. That has
+// so much history that, at this rate, more would be written while it crosses than a leader keeps of its log.
+func TestAVoterCatchesUpAlthoughOverwritesWouldOutrunItsSnapshot(t *testing.T) {
+	t.Parallel()
+	const link, size = 16e6, 100_000
+	s := thinReserveKeeping(t, link, 16<<20)
+	s.put(1, 0, bound)
+	s.retainAll()
+	hot, lastServed, longestStop := keyName(0)+"hot", s.now, time.Duration(0)
+	var write func()
+	write = func() {
+		put := kv.Op{Kind: kv.OpPut, Span: keys.Point(hot), Value: make([]byte, size)}
+		s.byID[1].process.request(&kv.Txn{Then: []kv.Op{put}}, func(_ kv.Result, err error) {
+			if err == nil {
+				lastServed, longestStop = s.now, max(longestStop, s.now-lastServed)
+			}
+		})
+		s.after(2*size*time.Second/link, write)
+	}
+	write()
+	s.sleep(35 * time.Second)
+	heal := s.sever(3)
+	s.sleep(5 * time.Second)
+	heal()
+	began := s.now
+	s.expect(2*time.Minute, func() error {
+		for _, leader := range s.leaders() {
+			if _, caughtUp := leader.Leadership().Lag(3); caughtUp && leader.State().Span.Contains(hot) {
+				return nil
+			}
+		}
+		return errors.New("node 3 has not caught up")
+	})
+	t.Logf("it took %v", s.now-began)
+	if s.sleep(time.Second); longestStop > time.Second || s.now-lastServed > time.Second {
+		t.Errorf("writes stopped for %v, and the last was served at %v", longestStop, lastServed)
+	}
+}
