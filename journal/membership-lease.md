@@ -51,6 +51,8 @@ With one of 100 simulated nodes dead, all served 0.2 s after a total partition, 
 | one node dead, and a partition of 40 s | 1.2, was never | 3.4, was never | 0.1, was never |
 | one site down, and another paused for 40 s | 2.1, was 2.0 | 2.7, was 2.8 | 1.8, was never |
 
+The source did not shrink: `internal` has about 330 more lines, with the larger system group and the reports of whom a node awaits. The model has 14 rules in place of 18.
+
 In availability:
 
 - **Every group stops 25 to 30 s after the system group,** and a node that restarts meanwhile serves nothing. Before, groups with a majority served on.
