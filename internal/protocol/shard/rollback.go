@@ -53,6 +53,7 @@ type Uncounted struct {
 
 // Uncounted looks at every replica.
 func (sh *Shard) Uncounted() (u Uncounted) {
+	u.Receiving = len(sh.installer.receiver.Spans()) > 0
 	if sh.boot.Trusted() {
 		return u
 	}
@@ -75,7 +76,6 @@ func (sh *Shard) Uncounted() (u Uncounted) {
 			}
 		}
 	}
-	u.Receiving = len(sh.installer.receiver.Spans()) > 0
 	return u
 }
 

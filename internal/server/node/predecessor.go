@@ -7,21 +7,23 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
 // A node that takes over a name has that name's last ID removed. Each group in which that ID voted must then log as much,
-// and until it has, a voter that restarts waits for the old disk. So the new node is not ready before then. And if it
+// and until it has, a voter that restarts waits for the old disk. The new node is not ready before then, nor until the groups
+// have replaced that ID, since they could not spare another node. If it
 // has seen that disk found old, which ends such a wait, it goes on saying so. It must stop once no group counts on that
 // ID: the only voter to ask after that is one whose own disk is old.
 
 // succeedEvery is the least pause between roll calls. It grows as the wait does.
 const succeedEvery = 200 * time.Millisecond
 
-var errSucceeding = errors.New("the node serves, but some groups have yet to log that its old ID is gone; stop no other node")
+var errSucceeding = errors.New("the node serves, but some groups have yet to replace the replicas of its old disk; stop no other node")
 
-// succeed runs until no group counts on an earlier ID of the node's name, or for countPatience.
+// succeed runs until every group has replaced the earlier IDs of the node's name, or none has for countPatience.
 func (l *incarnation) succeed(running *loop.Loop) {
 	defer l.succeeding.Store(false)
 	defer l.foundOld.Store(0)
@@ -35,18 +37,24 @@ func (l *incarnation) succeed(running *loop.Loop) {
 		return
 	}
 	ctx, began := untilHalted(running), time.Now()
-	for time.Since(began) < countPatience {
+	var w countWait
+	for {
 		roll := l.census(running).RollCall(ctx)
 		groups, stuck := roll.CountingOn(former)
 		heard := slices.ContainsFunc(roll.Replicas, func(r wire.ReplicaStatus) bool { return r.Node != l.self.ID })
-		if heard && len(groups) == 0 {
+		if heard && len(groups)+len(stuck) == 0 || time.Since(began) >= countPatience {
+			l.foundOld.Store(0)
+		}
+		local, _ := loop.Read(ctx, running, (*host.Host).Uncounted) // an error only hides progress, for one round
+		left := host.Uncounted{Groups: len(groups) + roll.Replacing(former, l.self.ID), Receiving: local.Receiving}
+		if heard && w.over(left, time.Now()) || !heard && time.Since(began) >= countPatience {
 			l.succeeding.Store(false)
-			if len(stuck) == 0 || l.foundOld.Load() == 0 {
-				return
-			}
+		}
+		if !l.succeeding.Load() && l.foundOld.Load() == 0 {
+			return
 		}
 		select {
-		case <-time.After(max(succeedEvery, time.Since(began)/10)):
+		case <-time.After(min(max(succeedEvery, time.Since(began)/10), outageEvery)):
 		case <-ctx.Done():
 			return
 		}
