@@ -310,6 +310,7 @@ Scripts used to leave the system group on node 1. They now spread it as the cont
 | `TestAnEmptyDiskIsExcusedOnlyIfAnOldOneCouldDoNoHarm` and `TestAGroupServesUnaidedWhenOneVoterIsWipedAndAnotherRestarts` send their last put once the node serves | A node without a lease refuses it. The limit is the same, and includes that wait. |
 | `TestAnOldDiskCatchesUpUnderTheLeaderThatItAcknowledged` boots 100 ms later, and `TestARevisionThatARecoveryHasLostIsNotAnsweredOtherwise` pins after its first put | A packet in flight could expose the old disk. The pin had expired from the start. |
 | `backup.TestOperatorsSeeAndSaveWhatIsLeftInAnOutage` kills five of its nine nodes | That is now what it takes to stop the system group. |
+| `TestALeaderThatHasToldItsBoundClosesNothingMore` and `TestAPowerCutForgetsNoCeilingThatWasGranted` start at ten points between heartbeats | They had caught their planted bugs only by the timing of the start. |
 | The seeds' operator gives up a removed voter while nodes wait for the system group's disk check, and no longer gives up old disks. `TestUnaided` no longer caps outages at 6 s | The first ran only while every node served. The others made up for the lapse. |
 
 ## With keys in doubt

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -27,18 +28,31 @@ func (s *script) replaceUnawares(passes func(any) bool) {
 	}}
 }
 
-func TestALeaderThatHasToldItsBoundClosesNothingMore(t *testing.T) {
-	s := newScript(t, 1, 1, 1)
-	s.quorum(1, 2, 3)
-	told := false
-	s.replaceUnawares(func(m any) bool {
-		told = told || is[*wire.Depose](m)
-		return is[*wire.Depose](m)
-	})
-	s.sleep(2 * time.Second)
-	if s.put(2, 0, bound); !told {
-		t.Error("the old leader was not asked")
+// atEachPhase plays a story about three voters several times, starting at different points between their heartbeats.
+func atEachPhase(t *testing.T, story func(*testing.T, *script)) {
+	for phase := range 10 {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			s := newScript(t, 1, 1, 1)
+			s.systemOn(1)
+			s.quorum(1, 2, 3)
+			s.sleep(time.Duration(phase) * 10 * time.Millisecond)
+			story(t, s)
+		})
 	}
+}
+
+func TestALeaderThatHasToldItsBoundClosesNothingMore(t *testing.T) {
+	atEachPhase(t, func(t *testing.T, s *script) {
+		told := false
+		s.replaceUnawares(func(m any) bool {
+			told = told || is[*wire.Depose](m)
+			return is[*wire.Depose](m)
+		})
+		s.sleep(2 * time.Second)
+		if s.put(2, 0, bound); !told {
+			t.Error("the old leader was not asked")
+		}
+	})
 }
 
 // The successor has its bound from the incoming voters alone, while an outgoing one goes on granting.
@@ -64,19 +78,19 @@ func TestALeaderNeedsACeilingFromTheVotersInItsTail(t *testing.T) {
 }
 
 func TestAPowerCutForgetsNoCeilingThatWasGranted(t *testing.T) {
-	s := newScript(t, 1, 1, 1)
-	s.quorum(1, 2, 3)
-	for _, m := range s.machines {
-		m.stuckTill, m.wallError = s.now+500*time.Millisecond, time.Hour
-	}
-	s.sleep(450 * time.Millisecond)
-	for _, m := range s.machines {
-		s.crash(m)
-		m.wallError = 0
-		s.boot(m, false)
-	}
-	s.expect(5*time.Second, s.settled)
-	s.put(2, 0, bound)
+	atEachPhase(t, func(t *testing.T, s *script) {
+		for _, m := range s.machines {
+			m.stuckTill, m.wallError = s.now+500*time.Millisecond, time.Hour
+		}
+		s.sleep(450 * time.Millisecond)
+		for _, m := range s.machines {
+			s.crash(m)
+			m.wallError = 0
+			s.boot(m, false)
+		}
+		s.expect(5*time.Second, s.settled)
+		s.put(2, 0, bound)
+	})
 }
 
 // Only node 1 has heard of the revision, and it is cut off.

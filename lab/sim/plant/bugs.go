@@ -422,7 +422,7 @@ var bugs = []bug{
 	{
 		"campaign-before-sync", "protocol/replica/election/campaign.go",
 		"return AfterSync",
-		"e.Synced(m); return Now",
+		"for _, id := range e.state.Plan.Replicas { e.Synced(id, m) }; return Now",
 	},
 	{
 		"ack-before-sync", "protocol/replica/consensus.go",
