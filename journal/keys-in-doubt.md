@@ -83,7 +83,11 @@ that of a key with no transaction had been erased. Widening ties before an erasu
 ## How we know
 
 `TestDisasters` passed 1,500 seeds, in which 352 keys were in doubt, and 118 torn transactions were held by a tie alone. Its seeds catch five of the
-seven planted bugs about doubt; the two about ties take some 200 seeds. Scripts catch the other two. Seeds did not catch `recover-frees-locks`.
+nine planted bugs about doubt; the two about ties take some 200 seeds. Scripts catch the other four.
+
+Another 1,500 ran once with harsher faults, which were not kept: survivors fell behind in each group at a different time, and half the rounds of forcing rebuilt only one group.
+1,809 keys were in doubt, and none was served in part. Two seeds failed, on something that the checker does not yet allow for. An unconfirmed write is dropped and listed, and a later
+transaction on that key is kept. That has its value and revision, but a `version` one lower than clients saw, which the checker takes for a loss.
 
 On real processes, the operators' audit tore 582 transactions in `recover-torn` and 327 in `recover-empty`, and every key that lacked its part was in doubt.
 `faults.TestRecoverServesNoTransactionInPart` fails on the code before, which serves the key.

@@ -20,6 +20,7 @@ var scripts = map[string]string{
 	"vote-below-floor":       "TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged",
 	"forget-refusals":        "TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd",
 	"recover-leaves-locks":   "TestARecoveryThatIsInterruptedBetweenTwoGroupsServesNoTransactionInPart",
+	"recover-undoes-reads":   "TestANewStoreUndoesNoTransactionThatWasRead",
 	"recover-frees-locks":    "TestATransactionThatWasReadAndWhoseOutcomeIsLostIsHeld",
 	"recover-unties-halves":  "TestASplitLeavesNoTransactionWithinAGroupInPart",
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
@@ -473,6 +474,16 @@ var bugs = []bug{
 	},
 	{
 		"recover-hides-rollbacks", "protocol/recovery/settle.go",
+		"mayHaveCommitted := len(missing.Without(lost)) == 0 ||",
+		"mayHaveCommitted :=",
+	},
+	{
+		"recover-hides-rollbacks", "protocol/recovery/settle.go",
+		"case !undecided, len(missing) > 0:",
+		"case !undecided:",
+	},
+	{
+		"recover-undoes-reads", "protocol/recovery/settle.go",
 		"mayHaveCommitted := len(missing.Without(lost)) == 0 ||",
 		"mayHaveCommitted :=",
 	},
