@@ -19,6 +19,9 @@ A drain is not needed. It is enough that some group needs the receiver for its m
 **The test.** `sim.TestASnapshotOverALinkOfUnknownCapacityHoldsUpNoOtherGroup` is expected to fail. With 250 KB a second to each site, a write takes 3.7 s. An earlier form took 3.4, 1.6 and 0.9 s at 250, 500 and 1,000 KB a second,
 which is 850 KB each time, and 43 ms without the drain.
 
+A snapshot that [gives a learner its history](whole-voters.md) does the same: `sim.TestGapsAreClosedOverThinLinksWithoutHoldingUpOtherGroups` is marked too. Writes take 0.8 s over 2 MiB a second, and 3.7 to 8 s over 125 to 256 KB.
+It does not help there to know that the link is thin without knowing its capacity, and a value of 1 MiB is one chunk. Backfill sent history in paced pieces, and its tests held writes to 0.5 to 2 s.
+
 **What was tried,** on that test alone.
 
 - Treating the way as thin once the lane has had a standing queue made it 6.8 s. The first burst has gone by then.
@@ -30,4 +33,4 @@ A lane of their own for urgent snapshots would avoid those, where connections sh
 
 **A sibling, not traced.** In one real run of five, with two of five voters killed, writes waited 82 s for a voter that was being sent 54 MB, nearly all history, over 1 MB a second. Another run had 31 s.
 Its sender presumably did not know that the link was thin, or it would have left the history out.
-`sim.TestWritesDoNotWaitForTheHistoryInAVotersSnapshot` shows that this would be enough, and is marked as expected to fail. With one of three voters down, writes wait 21 s for 21 MB over such a link, and 0.3 s if it is known to be thin.
+`sim.TestWritesDoNotWaitForTheHistoryInAVotersSnapshot` shows that this would be enough, and is marked as expected to fail. With one of three voters down, writes wait 21 s for 21 MB over such a link. It was 0.3 s on one known to be thin, until every voter had to have its history.

@@ -334,6 +334,8 @@ Scripts used to leave the system group on node 1. They now spread it as the cont
 | `sim.TestDisasters`, `recovery.TestATransactionIsKeptWholeOrNamed` | Stricter: nothing is excused as rolled back. The two cases of a new store are gone, since they are now the same as two others. |
 | the simulation's `countVotes` | It judges a change when it is first applied, and not again in a replay. Seed 7210939 of `TestDisasters` replayed a step from one voter to two, after both had been destroyed. |
 
+A second model traced seeds 21 and 34 of `TestUnaided` to replays too, and came to the same change of `countVotes` by itself. Every change of voters is still judged, when it is proposed and when it is first applied.
+
 A third model read the change to `TestARecoveryAppliesNothingThatWasRefused`: it first requires the key to be refused, and after the accept makes its old check. It is as strict.
 
 ## With history on every voter
@@ -371,10 +373,20 @@ Changed:
 
 Removed with the code that they tested:
 
-- `sim`: `TestABackfillTakesLittleOfAThinLinkAndOnlyAfterTheSnapshots`, `TestABackfillThatIsNeverFinishedLeavesNoGarbage`, `TestABackfillWaitsForRoomOnTheDisk`, `TestNoHistoryIsFetchedIntoABarredSite`, `TestAFloodDoesNotPutOffASplitThatWaitsForHistory`.
+- `sim`: `TestABackfillTakesLittleOfAThinLinkAndOnlyAfterTheSnapshots`, `TestABackfillThatIsNeverFinishedLeavesNoGarbage`, `TestABackfillWaitsForRoomOnTheDisk`, `TestNoHistoryIsFetchedIntoABarredSite`, `TestAFloodDoesNotPutOffASplitThatWaitsForHistory`, `TestGroupsDoNotDiscardEachOthersPiecesOfHistory`.
 - `group`: `TestAMergedGroupIsReadableWhereBothHalvesWere`, `TestASnapshotInheritsTheHistoryThatIsRetainedAndTrustworthy`, `TestAGroupThatSplitsOffWhereAnotherWasMergedInheritsItsHistory`, `TestASnapshotOfAMergeInheritsOnlyWhatBothHalvesHave`.
 - `mvcc`: `TestABackfillFromBelowAGapRestoresHistory`, `TestABackfillOfManyKeysIsBounded`, `TestABackfillRestoresHistory`, `TestAWrongBackfillChangesNothingThatWasReadable`, `TestAnImportKeepsOlderHistory`.
 - `snapshot`: `TestAReplicaThatMissedASplitGivesHistoryUnlessARecoveryHasUndoneWrites`, `TestHistoryIsGivenFromBelowAGapButNotAcrossOne`, `TestOnlyASoundReplicaOfTheSameEraGivesHistory`, `TestKeptHistoryHidesNoWriteOfAPreparedTransaction`, `TestNoHistoryIsKeptAboveALock`.
+
+A second model compared the replaced scripts of `lab/sim` with 376ec710's. The check of every voter's history, which runs in all of them, is stricter than their reads were. These were weaker:
+
+| what was lost | now |
+| --- | --- |
+| The limit of twice the data for a needed voter | That is inherent in the rule. The old test is back under its own name, marked. |
+| Writes that cross the thin link while history does | They take up to 8 s, where five of the old tests allowed 0.5 to 2 s and passed. That is not inherent. `TestGapsAreClosedOverThinLinksWithoutHoldingUpOtherGroups` shows it, marked. |
+| A step of the clocks during restarts, on a replica with a gap and with no pin | Restored: `TestAStepOfAllClocksDuringARestartClosesNoGap`. |
+| In `TestARetainedRevisionIsNotCalledCompactedDuringAMerge`, other voters answered for the one that is behind | Restored: they get no reads meanwhile. |
+| A thin voter's snapshot that is outrun; the readers' return after a new leader drops two voters; the second key in a missed merge | Restored in the three `TestHistoryOutlives` tests that replaced them. |
 
 ## With Watch
 

@@ -57,6 +57,7 @@ which a checkpoint may have retired. Adding the old versions under a live replic
   A shorter `--retention` shortens it. `TestWritesDoNotWaitForTheHistoryInAVotersSnapshot` stays marked.
 - A group that has demoted a thin site has four voters of five, or three, for up to a retention. It still meets its policy.
 - Replacing a voter, or pinning the leader to a site with a gap, waits for a full snapshot, and that site is served remotely meanwhile.
+  Over a link of unknown capacity that snapshot [holds up other groups' writes](bug-snapshot-ahead-of-entries.md), which backfill did not.
 - A leader keeps at most 128 MiB of log outside its budget for the sake of a snapshot's history. A group is split once its history passes four times the largest size, but one key cannot be.
   With one key overwritten at half of an 8 MB/s link, a returning voter was sent 6.5 GB in 14 minutes and never caught up: writes were slowed for it, but only to half the link, and outran each snapshot.
   They are now slowed by as many times more as the snapshot is larger than that log. At 16 MB/s, with 320 MB of history, the voter is back in 58 s, of which 20 are its grace. Keeping more log would leave memory unbounded.
@@ -70,6 +71,7 @@ which a checkpoint may have retired. Adding the old versions under a live replic
 Their voters may have gaps, and islands of older history below those. Islands stay readable until the gap closes. A leader with a gap hands over to a whole voter, and voters with gaps are rebuilt
 while a majority can commit without them. While most voters have gaps, the group drops no replica, does not split, and sends no lean snapshot. If no replica is whole, the gaps must expire,
 and a voter that needs a snapshot waits until then. One case is not covered: the only copy of a right half is on a node that has missed the split, and the left half sends it a snapshot.
+What the old collector dropped is not taken for a gap, since a node recorded what had expired. The exception is a replica that was swept within a heartbeat of the stop, which is then rebuilt or waits like the others.
 
 On real processes, 376ec710 was built with backfill off and every link thin, and left two voters of three with gaps and islands. After the upgrade all 60 revisions were read through both,
 and again with the third node stopped. Each had been rebuilt within 6 s.

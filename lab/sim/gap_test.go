@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // withLeanLearner returns a cluster in which nodes 1 and 2 vote. Node 3 lacks the first revision of key 2, which is pinned.
@@ -138,9 +139,27 @@ func TestAReaderWithAGapIsMadeAVoterWhileWritesGoOn(t *testing.T) {
 	s.checkAnswers()
 }
 
-// Nodes 2 and 3 are to vote, and are behind links on which the background gets nothing. Node 1 is lost once they do.
 func TestGapsAreClosedOverThinLinksWithoutHoldingUpWrites(t *testing.T) {
 	t.Parallel()
+	closeGapsOverThinLinks(t, func(*script) {})
+}
+
+// The writes are to another group, which needs node 2 or 3 for each of them.
+func TestGapsAreClosedOverThinLinksWithoutHoldingUpOtherGroups(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-snapshot-ahead-of-entries.md", `there is no answer to op .*\[put b\]`) {
+		return
+	}
+	closeGapsOverThinLinks(t, func(s *script) {
+		s.quorum(1, 2, 3)
+		s.cutAt(1)
+		s.expect(5*time.Second, s.settled)
+	})
+}
+
+// Nodes 2 and 3 are to vote for key 0, and are behind links on which the background gets nothing. Key 1 is written to
+// meanwhile. Node 1 is lost once they vote.
+func closeGapsOverThinLinks(t *testing.T, prepare func(*script)) {
 	for name, c := range map[string]struct {
 		rate       float64
 		rows, size int
@@ -156,6 +175,7 @@ func TestGapsAreClosedOverThinLinksWithoutHoldingUpWrites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newScript(t, threeOfOne...)
+			prepare(s)
 			s.move(0, 1)
 			s.put(1, 0, bound)
 			first := s.clients.workload.modified[0]
@@ -185,6 +205,41 @@ func TestGapsAreClosedOverThinLinksWithoutHoldingUpWrites(t *testing.T) {
 			s.expectVersion(s.startReadAt(3, 0, first))
 		})
 	}
+}
+
+// Nothing is pinned, and no node can tell the step from a long outage. The first answers to node 3 are lost.
+func TestAStepOfAllClocksDuringARestartClosesNoGap(t *testing.T) {
+	t.Parallel()
+	for _, down := range []plan.Nodes{nil, {3}, {2, 3}, {1, 2, 3}} {
+		t.Run(fmt.Sprint(down), func(t *testing.T) {
+			t.Parallel()
+			s, first := withShortHistory(t)
+			s.stepAllClocksBehind(down...)
+			s.after(time.Second, s.network.censor(func(to *machine, m wire.Message) bool {
+				return to.disk.id == 3 && is[*wire.Reply](m)
+			}))
+			s.expectVersion(s.startReadAt(3, 0, first))
+			s.move(0, 3, 1, 2)
+			s.expect(time.Millisecond, s.readable(3, first))
+		})
+	}
+}
+
+// Node 3 never runs for long enough to find that its gap has expired.
+func TestALearnerThatRestartsOftenLearnsWhatIsCompactedAndCanVote(t *testing.T) {
+	t.Parallel()
+	s, first := withShortHistory(t)
+	for range 8 {
+		s.stopFlushed(3)
+		s.bootAll(3)
+		s.sleep(retention / 3)
+		s.put(1, 1, bound)
+	}
+	read := s.startReadAt(3, 0, first)
+	if s.expect(bound, s.clients.idle); !errors.Is(read.err, kv.ErrCompacted) {
+		t.Error(read)
+	}
+	s.quorum(3, 1, 2)
 }
 
 func TestALearnerWithAGapDoesNotLogItsPromotion(t *testing.T) {
@@ -385,4 +440,59 @@ func TestVotersWithGapsAreRebuiltOneAtATime(t *testing.T) {
 	s.expect(5*bound, func() error { return errors.Join(s.readable(2, first)(), s.readable(3, first)(), s.inPlace()) })
 	s.destroyNode(1)
 	s.expectVersion(s.startReadAt(3, 2, first))
+}
+
+// Disk format 5 did not record what had been collected. The nodes stop at various times after a sweep. A node records what
+// has expired once a heartbeat, so one that stops sooner may seem to have a gap, which must then close.
+func TestAnOlderFormatsCollectionsAreNotTakenForGaps(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, threeOfOne...)
+	s.quorum(1, 2, 3)
+	whole := func() error {
+		for p, r := range s.replicas() {
+			if !r.State().Whole() {
+				return fmt.Errorf("node %d has a gap in group %d", p.id, r.State().ID)
+			}
+		}
+		return nil
+	}
+	for _, after := range []time.Duration{time.Second, 100 * time.Millisecond, 0} {
+		for before := s.gcThresholdOf(1); s.gcThresholdOf(1) == before; s.sleep(50 * time.Millisecond) {
+			s.startPuts(1, 0)
+		}
+		s.sleep(after)
+		for id := plan.NodeID(1); id <= 3; id++ {
+			p, state := s.byID[id].process, *s.dataReplicas(id)[0].State()
+			state.Collected = 0
+			if err := p.store.Save(mvcc.Change{States: map[plan.GroupID][]byte{state.ID: codec.Marshal(&state)}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.stopFlushed(1, 2, 3)
+		s.bootAll(1, 2, 3)
+		if err := whole(); err != nil && after > 0 {
+			t.Errorf("stopped %v after a sweep, %v", after, err)
+		}
+		s.putOnceServing(1, 0, 2*bound)
+		s.expect(retention, whole)
+	}
+}
+
+// No replica may send node 3 a snapshot until the gaps have expired, and writes need it.
+func TestAGroupThatAnOlderFormatLeftWithNoWholeReplicaHeals(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, threeOfOne...)
+	s.quorum(1, 2, 3)
+	s.overwrite(2)
+	s.leaveGap(3)
+	s.outrunLog(1, 0)
+	s.sleep(2 * time.Second)
+	s.leaveGap(1)
+	s.leaveGap(2)
+	s.bootAll(1, 2, 3)
+	s.sleep(3 * time.Second)
+	s.put(1, 1, bound)
+	s.crash(s.byID[2])
+	s.expect(retention, s.caughtUp(3))
+	s.put(1, 1, bound)
 }

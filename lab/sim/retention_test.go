@@ -148,8 +148,8 @@ func TestARetainedRevisionIsNotCalledCompactedDuringASplit(t *testing.T) {
 	s.expectVersion(o)
 }
 
-// Only the voters have the history, and one is a second behind on a merge. So no one replica of its holds all the keys that
-// node 3 asks it for.
+// Only the voters have the history, and the only one that gets node 3's reads is a second behind on a merge. So no one
+// replica of its holds all the keys that it is asked for.
 func TestARetainedRevisionIsNotCalledCompactedDuringAMerge(t *testing.T) {
 	s := newScript(t, 1, 1, 1, 1)
 	s.quorum(2, 1, 4)
@@ -159,6 +159,10 @@ func TestARetainedRevisionIsNotCalledCompactedDuringAMerge(t *testing.T) {
 	s.expect(5*time.Second, s.settled)
 
 	s.after(time.Second, s.network.censor(func(to *machine, m wire.Message) bool {
+		if request, ok := m.(*wire.Request); ok {
+			_, reads := request.Body.(*wire.Read)
+			return reads && (to.disk.id == 2 || to.disk.id == 4)
+		}
 		r, ok := m.(*wire.Raft)
 		return ok && to.disk.id == 1 && r.Group == plan.FirstGroup
 	}))

@@ -70,6 +70,25 @@ func TestHistoryOutlivesTheOneReplicaThatItWasWrittenOn(t *testing.T) {
 				s.expect(2*bound, s.inPlace)
 			})
 		},
+		"its snapshot over a thin link is outrun": func(s *script) {
+			s.crash(s.byID[1])
+			s.outrunLog(3, 1)
+			outrun := false
+			s.network.censor(func(_ *machine, m wire.Message) bool {
+				if is[*wire.Chunk](m) && !outrun {
+					outrun = true
+					for range 24 {
+						s.write(3, 1, 200<<10)
+					}
+				}
+				return false
+			})
+			s.tuning.knobs.AssumeThin = 1 << 1
+			s.bootAll(1)
+			if s.expect(2*bound, s.caughtUp(1)); !outrun {
+				s.t.Fatal("node 1 was sent no snapshot")
+			}
+		},
 		"it leaves with a full disk": func(s *script) {
 			s.setFree(1, nearlyFull)
 			s.sleep(2 * time.Second)
@@ -226,6 +245,8 @@ func TestHistoryOutlivesTwoVotersOfFive(t *testing.T) {
 			s.crash(s.byID[fails])
 			s.put(3, 1, bound)
 			s.bootAll(1, 2, fails)
+			s.sleep(time.Second)
+			s.expect(5*bound, s.inPlace)
 		}
 	}
 	tellEach(t, func(t *testing.T) (*script, kv.Revision) { return grown(t, fiveOfOne, plan.Nodes{1, 2}, 3, 4, 5) }, stories)
@@ -306,6 +327,7 @@ func TestHistoryOutlivesAMissedMerge(t *testing.T) {
 	for _, splits := range [][]int{nil, {1}, {2}, {3}, {2, 3}} {
 		for _, fault := range []string{"it falls behind", "it crashes"} {
 			stories[fmt.Sprint(fault, ", with splits at ", splits)] = func(s *script) {
+				firstOfKey3 := s.witness.versions[3][1].revision
 				offered := false
 				send := s.network.censor(func(to *machine, m wire.Message) bool {
 					if request, ok := m.(*wire.Request); ok {
@@ -337,6 +359,8 @@ func TestHistoryOutlivesAMissedMerge(t *testing.T) {
 				s.sleep(5 * time.Second)
 				s.expect(3*bound, s.caughtUp(2))
 				s.crash(s.byID[2])
+				s.sleep(2 * time.Second)
+				s.expectVersion(s.startReadAt(1, 3, firstOfKey3))
 			}
 		}
 	}
@@ -347,6 +371,7 @@ func TestHistoryOutlivesAMissedMerge(t *testing.T) {
 		s.expect(5*time.Second, s.settled)
 		s.quorum(1, 2, 3)
 		first := s.overwrite(2)
+		s.overwrite(3)
 		s.retainAll()
 		s.overThinLinks(plan.Nodes{1, 3}, func() { s.move(2, 2, 1, 3) })
 		s.byID[2].process.flushStore()
