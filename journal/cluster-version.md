@@ -24,7 +24,7 @@ neither talk to its cluster nor go back. It now shakes hands with the members fi
 **What it costs.** No request waits for it. A node writes its record when its release or floor changes, so an upgrade of 100 nodes is about 200 small transactions, each spreading a membership.
 
 **What is left.** A disk that is set back during the finalizing itself can take new entries before it is marked again. No peer would talk to an old build on it, but that build would open it.
-The simulation has no mixed versions, and so no planted bug for these rules: it runs neither the registry nor the transport.
+The simulation runs neither the registry nor the transport, so it is their own tests that catch the three planted bugs, `version-*`.
 
 **The tests** are in `test/upgrade`. The store of 376ec710 is 384 KB, and was killed with 60 transactions in flight; this build commits 12 and aborts 48, each whole. Its nodes advertise names, since
 a membership with ports in it would have them dial whatever has those ports later. The rolling test has ten nodes, and takes about 80 s on four cores. Its second build is this tree with a version that changes

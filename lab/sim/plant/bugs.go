@@ -5,6 +5,10 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
+	"version-before-floors":  "TestAVersionIsActiveOnlyOnceEveryMemberHasItsFloor",
+	"version-sent-to-old":    "TestARaisedFloorCutsOffAnOlderBuild",
+	"version-taken-unmarked": "TestAListenerTakesTheDiallersFloorBeforeItsPackets",
+
 	"gap-logs-its-promotion": "TestALearnerWithAGapDoesNotLogItsPromotion",
 	"voter-merges-a-gap":     "TestAMergeGivesNoVoterAGap",
 	"spared-leader-stays":    "TestASilentLeaderGainsNothingByAForgottenAcknowledgement",
@@ -24,6 +28,13 @@ var scripts = map[string]string{
 	"recover-frees-locks":    "TestATransactionThatWasReadAndWhoseOutcomeIsLostIsHeld",
 	"recover-unties-halves":  "TestASplitLeavesNoTransactionWithinAGroupInPart",
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
+}
+
+// packages names where the script is, for the bugs in code that the simulation does not run.
+var packages = map[string]string{
+	"version-before-floors":  "./internal/server/registry",
+	"version-sent-to-old":    "./internal/network/transport",
+	"version-taken-unmarked": "./internal/network/transport",
 }
 
 // families names the seeds that catch each of the bugs which need a kind of run of their own.
@@ -48,6 +59,23 @@ var hiddenByClocks = []string{
 }
 
 var bugs = []bug{
+	// The cluster version.
+	{
+		"version-before-floors", "server/registry/version.go",
+		"return v.Floor < r.Version.Target()",
+		"return v.Latest < r.Version.Target()",
+	},
+	{
+		"version-sent-to-old", "network/transport/transmit.go",
+		"if tx.conn.versions.Latest < tx.transport.Versions().Floor {",
+		"if false {",
+	},
+	{
+		"version-taken-unmarked", "network/transport/receive.go",
+		"if h.Versions.Floor > v.Versions.Floor {",
+		"if false {",
+	},
+
 	// Leases on the users and roles.
 	{
 		"auth-lease-never-lapses", "server/auth/lease.go",

@@ -72,8 +72,11 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "feed-") {
 		player = "TestWatches"
 	}
-	test := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=1h", "./lab/sim",
-		"-run", cmp.Or(script, player), "-failures", "1", "-seeds", fmt.Sprint(seeds))
+	test := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=1h",
+		cmp.Or(packages[b.name], "./lab/sim"), "-run", cmp.Or(script, player))
+	if packages[b.name] == "" {
+		test.Args = append(test.Args, "-failures", "1", "-seeds", fmt.Sprint(seeds))
+	}
 	test.Dir = root
 	output, err := test.CombinedOutput()
 	switch {
