@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"bytes"
 	"container/list"
 	"errors"
 	"log/slog"
@@ -44,6 +45,9 @@ const (
 	ranks
 )
 
+// tlsHandshake is how a TLS client's first record begins.
+const tlsHandshake = "\x16\x03"
+
 var errTalkative = errors.New("the connection has sent too much before its first request")
 
 // Limit returns l with room for so many connections. When that runs out, or the room for strangers does, a new
@@ -61,7 +65,7 @@ func Limit(l net.Listener, places int, logger *slog.Logger) net.Listener {
 // already be on its way.
 func LimitIdle(l net.Listener, places int, logger *slog.Logger) net.Listener {
 	limited := limit(l, places, maxIdle, logger).(*limited)
-	limited.lingers = true
+	limited.plaintext, limited.tlsWarnings.Interval = true, time.Minute
 	return limited
 }
 
@@ -76,10 +80,10 @@ func limit(l net.Listener, places, mostStrangers int, logger *slog.Logger) net.L
 type limited struct {
 	net.Listener
 	places, mostStrangers int
-	lingers               bool // strangers are closed a grace after the listener
+	plaintext             bool // it is LimitIdle's
 
-	logger   *slog.Logger
-	warnings rate.Sometimes
+	logger                *slog.Logger
+	warnings, tlsWarnings rate.Sometimes
 	// turns has a token for each stranger of a crowd whose input is being worked on. Thousands of handshakes at once
 	// would keep the node's other goroutines from the processors.
 	turns   chan struct{}
@@ -281,7 +285,7 @@ func (l *limited) Close() error {
 	l.closed = true
 	l.mu.Unlock()
 	l.signal()
-	if l.lingers {
+	if l.plaintext {
 		time.AfterFunc(grace, l.closeStrangers)
 	} else {
 		l.closeStrangers()
@@ -379,6 +383,11 @@ func (c *limitedConn) Read(p []byte) (int, error) {
 	}
 	n, err := c.Conn.Read(p[:min(int64(len(p)), left)])
 	c.allowance.Add(-int64(n))
+	if l := c.listener; l.plaintext && left == maxStrangerBytes && bytes.HasPrefix(p[:n], []byte(tlsHandshake)) {
+		l.tlsWarnings.Do(func() {
+			l.logger.Warn("a client uses TLS, but this node has no --certs", "address", l.Addr(), "from", c.RemoteAddr())
+		})
+	}
 	if n == 0 || !c.crowded.Load() {
 		return n, err
 	}
