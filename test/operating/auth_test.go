@@ -7,16 +7,21 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// A lone member waits, before it has a loop, until `recover` vouches that its disk is not old.
-func TestANodeThatWaitsToStartAsksForThePassword(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
+func startGuardedFounder(t *testing.T, dir string) *process {
 	a := startFounder(t, dir, "a")
 	c := dial(t, a.client, nil)
 	does := func(_ any, err error) { must(t, err) }
 	does(c.UserAdd(t.Context(), "root", "secret"))
 	does(c.UserGrantRole(t.Context(), "root", "root"))
 	does(c.AuthEnable(t.Context()))
+	return a
+}
+
+// A lone member waits, before it has a loop, until `recover` vouches that its disk is not old.
+func TestANodeThatWaitsToStartAsksForThePassword(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	a := startGuardedFounder(t, dir)
 	a.end(syscall.SIGKILL)
 
 	admin := labtest.Address(t)
@@ -27,4 +32,20 @@ func TestANodeThatWaitsToStartAsksForThePassword(t *testing.T) {
 	refusedCLI(t, "may be an old copy", "split", "m", "--admin", admin, "--user", "root:secret")
 	mustCLI(t, "recover", "--yes", "--admin", admin, "--user", "root:secret")
 	a.serving()
+}
+
+func TestANodeThatHasOnlyJustJoinedAsksForThePassword(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	a, admin := startGuardedFounder(t, dir), labtest.Address(t)
+	startB := func() *process {
+		b := startNode(t, dir, "b", "--join", a.peer, "--listen-admin", admin)
+		b.logs("msg=started")
+		return b
+	}
+	startB().end(syscall.SIGKILL)
+	a.end(syscall.SIGKILL)
+	startB()
+	refusedCLI(t, "give --user", "nodes", "--admin", admin)
+	refusedCLI(t, "give --user", "recover", "--lost", "a", "--they-are-off", "--allow-empty", "--yes", "--admin", admin)
 }

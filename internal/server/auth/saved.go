@@ -39,6 +39,14 @@ func (g *Guard) load(saved []byte) (x *index) {
 	return x
 }
 
+// Copy returns the node's copy of the rules, as NewGuard takes it, or nil if there have never been any.
+func (g *Guard) Copy() []byte {
+	if x := g.lease.Load().index; x.revision != 0 {
+		return codec.Marshal(&x.records)
+	}
+	return nil
+}
+
 func (g *Guard) save() error {
 	g.saving.Lock()
 	defer g.saving.Unlock()

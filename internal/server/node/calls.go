@@ -49,7 +49,7 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 		}
 		if running, err := l.running(); err == nil {
 			reception.Node, reception.Call = running, l.caller(aboutMembership)
-			reception.Census = l.census(running).Groups
+			reception.Census, reception.Auth = l.census(running).Groups, l.guard.Copy
 		}
 		return reception.Answer(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutAuth:

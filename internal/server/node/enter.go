@@ -236,6 +236,10 @@ func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store)
 		defer store.Close()
 		return fill(store)
 	})
+	if err == nil && len(admission.Auth) > 0 { // an outage may keep the node from ever reading the rules itself
+		err = l.dir.SaveAuth(admission.Auth)
+	}
+	l.loadRules()
 	if err != nil {
 		return diskError(l.Data, err)
 	}

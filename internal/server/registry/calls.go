@@ -60,6 +60,7 @@ type Admission struct {
 	Cluster    uint64
 	ID         plan.NodeID
 	Membership *membership.View // which includes ID
+	Auth       []byte           // a copy of the users and roles, for the new member's disk
 }
 
 type answer struct {
@@ -79,6 +80,7 @@ func (a *answer) Code(c *codec.Coder) {
 	codec.Uint(c, 5, &a.ID)
 	codec.Optional(c, 6, &a.Membership)
 	codec.String(c, 7, &a.Applicant)
+	codec.Bytes(c, 112, &a.Auth)
 	c.Require(a.Outcome != granted || a.Membership != nil)
 }
 
@@ -88,6 +90,7 @@ type Reception struct {
 	Node    Node   // nil while it is not running
 	Call    Caller
 	Census  Census
+	Auth    func() []byte // gives Admission.Auth; may be nil
 	// Applicant is the node's name while it asks for an ID.
 	Applicant string
 }
@@ -117,6 +120,9 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 		a.NewSite = !hasHad(r.Node.Membership(), q.Member.Site)
 		if a.ID, err = r.admit(ctx, q); err == nil {
 			a.Membership, err = Registry{r.Node}.Refresh(ctx)
+		}
+		if err == nil && r.Auth != nil {
+			a.Auth = r.Auth()
 		}
 	}
 	if errors.As(err, new(Refusal)) {
