@@ -86,4 +86,8 @@ repeat. In that run etcd took 58-64 µs with Auth off, and 51-57 with 3 permissi
 | another user's first login meanwhile | 0.64 s | 4.6 s |
 
 Over five regions of one node, by `etcdctl` in Rotterdam: a grant took 0.2 s, a revocation 0.95 s, and with Singapore dead 3.4 s.
-Nothing was measured on many nodes, under overload or behind a full link.
+With 40,000 puts in flight against three nodes on four cores, and then 512 of 1 MB, three reads of the rules failed in 20 s, and no client was told `no leader`.
+Nothing was measured on many nodes, or behind a full link.
+
+Two nodes were at first open to `recover` without a password: one that had no loop yet, and a new one that had never read the rules. The first now goes by its disk, and the second
+is given a copy with its admission. It still has none if it crashes between making its directory and saving that copy.

@@ -33,10 +33,16 @@ Session tickets are off, so that a removed authority cannot resume; each reconne
 Registering gzip is one import, but gRPC then compresses the response too, frees the buffer by which the memory budget counts it, and queues a copy. So responses stay uncompressed.
 Comparing `Status` with etcd's showed no quota or storage version, and reading etcd's code showed the missing refusals for `hasleader`.
 
+Compressed requests were at first all inflated at once, outside any account. A thousand connections, each with four puts of 1.5 MB of zeros, took a node
+limited to 1088 MiB to about 1200 and stalled its loop. With half of the cores inflating it peaked at 805. The gate cannot give the turns, since a slow sender would hold one.
+
 ## Restores
 
 The first pass over the file now finds the largest put, and what each site would store. Raw bytes would refuse a compressible backup that fits, at the worst of times, so the pass compresses as the store does.
 It is an estimate, and assumes an even spread over a site's nodes. A node whose admin port does not answer stops no restore.
+
+A restore that had passed could still fail on busy cores. A node with a quota of 84 MiB and 12 MiB of data called its disk full for 0.2 s, during a burst of writes.
+A larger margin would refuse backups that fit, so the restore now waits out a full disk, for up to two minutes.
 
 ## New addresses
 
