@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 func (n *fakeNode) checkSlots() {
@@ -112,7 +113,7 @@ func TestApplicantsInLockstepNeedFewRounds(t *testing.T) {
 	for ; len(waiting) > 0; rounds++ {
 		waiting = slices.DeleteFunc(waiting, func(slots *slotPicker) bool {
 			id++
-			done, err := g.enrol(t.Context(), membership.Member{ID: id, Name: fmt.Sprint(id)}, slots, nil, nil)
+			done, err := g.enrol(t.Context(), membership.Member{ID: id, Name: fmt.Sprint(id), Versions: version.From(version.Oldest)}, slots, nil, nil)
 			return done && err == nil
 		})
 	}
