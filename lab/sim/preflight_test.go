@@ -148,13 +148,15 @@ func (s *script) startDeleteAll(through plan.NodeID) *operation {
 }
 
 func TestADeleteOverThousandsOfGroupsSucceedsAndStallsNobody(t *testing.T) {
-	t.Parallel() // it takes minutes, on one core
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	for key := range 4 {
 		s.put(1, key, bound)
 	}
+	s.scenario.unscanned = true
 	s.widen(4000)
+	s.scenario.unscanned = false
 	asked := 0
 	s.tally(&asked, lockInquiries)
 	wide := s.startDeleteAll(2)

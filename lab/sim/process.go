@@ -242,7 +242,7 @@ func (p *process) iterate() {
 	if !more && !p.dead {
 		p.checkDrained()
 	}
-	if d := p.machine.disk; !p.dead && !p.scenario.fullSize && !d.old && !d.lost {
+	if d := p.machine.disk; !p.dead && p.scenario.scans() && !d.old && !d.lost {
 		p.witness.ledger.poll(p)
 		p.checkWhole()
 	}
@@ -279,8 +279,8 @@ func (p *process) setTimer() {
 // checkDrained fails if the host has gone idle without acting on some replica's output, which would then wait for
 // the next thing that happens to that replica.
 func (p *process) checkDrained() {
-	if p.scenario.fullSize {
-		return // it would take too long
+	if !p.scenario.scans() {
+		return
 	}
 	for _, r := range p.host.Replicas() {
 		if !r.Output().Empty() || !r.Log().Staged() {
