@@ -61,7 +61,7 @@ which a checkpoint may have retired. Adding the old versions under a live replic
 - A leader keeps at most 128 MiB of log outside its budget for the sake of a snapshot's history. A group is split once its history passes four times the largest size, but one key cannot be.
   With one key overwritten at half of an 8 MB/s link, a returning voter was sent 6.5 GB in 14 minutes and never caught up: writes were slowed for it, but only to half the link, and outran each snapshot.
   They are now slowed by as many times more as the snapshot is larger than that log. At 16 MB/s, with 320 MB of history, the voter is back in 58 s, of which 20 are its grace. Keeping more log would leave memory unbounded.
-  Writes are slowed only for a link with a known limit. By arithmetic, one key that is overwritten at over 6 MB/s outruns a snapshot at its top speed too, for as long as that lasts.
+  Overwrites of 24 MB/s outran each snapshot on a link with no limit too, so there it is taken to cross at 50 MB/s. Only a group with over 128 MiB, most of it history, is ever slowed for this.
 - In the operators' `outrun-*`, on real processes and a busy machine, two sites that share 2 MiB/s lack 42 MiB each. The drain that needs their votes took 60 to 87 s, and no request failed in it.
   With backfill such drains had taken 35 to 60 s.
 - Without a fault or a thin link nothing changes: no message, sync or wait is added.

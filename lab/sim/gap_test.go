@@ -225,6 +225,16 @@ func TestAStepOfAllClocksDuringARestartClosesNoGap(t *testing.T) {
 	}
 }
 
+func TestAFeedFromBelowAGapHasEveryEvent(t *testing.T) {
+	t.Parallel()
+	s, first := withLeanLearner(t)
+	s.after(2*time.Second, s.sever(3))
+	f := s.follow(3, keys.Point(keyName(2)), first-1)
+	if s.sleep(5 * time.Second); f.last.Err != nil || len(f.events) != len(s.witness.versions[2])-1 {
+		t.Errorf("it has %d events of %d, and the error %v", len(f.events), len(s.witness.versions[2])-1, f.last.Err)
+	}
+}
+
 // Node 3 never runs for long enough to find that its gap has expired.
 func TestALearnerThatRestartsOftenLearnsWhatIsCompactedAndCanVote(t *testing.T) {
 	t.Parallel()

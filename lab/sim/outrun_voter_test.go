@@ -9,11 +9,18 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
-// One key is overwritten at half the rate of node 3's link, and node 3 is away for long enough to need a snapshot. That has
+// One key is overwritten at a rate that node 3's link can carry, and node 3 is away for long enough to need a snapshot. That has
 // so much history that, at this rate, more would be written while it crosses than a leader keeps of its log.
 func TestAVoterCatchesUpAlthoughOverwritesWouldOutrunItsSnapshot(t *testing.T) {
 	t.Parallel()
-	const link, size = 16e6, 100_000
+	t.Run("over a thin link", func(t *testing.T) { returnToOverwrites(t, 16e6, 8e6, 35*time.Second) })
+	t.Run("over a link with no limit", func(t *testing.T) { returnToOverwrites(t, 0, 24e6, 15*time.Second) })
+}
+
+// The link and the writes are in bytes a second. Node 3 leaves after they have lasted for some time.
+func returnToOverwrites(t *testing.T, link, writes float64, after time.Duration) {
+	t.Parallel()
+	const size = 100_000
 	s := thinReserveKeeping(t, link, 16<<20)
 	s.put(1, 0, bound)
 	s.retainAll()
@@ -26,10 +33,10 @@ func TestAVoterCatchesUpAlthoughOverwritesWouldOutrunItsSnapshot(t *testing.T) {
 				lastServed, longestStop = s.now, max(longestStop, s.now-lastServed)
 			}
 		})
-		s.after(2*size*time.Second/link, write)
+		s.after(time.Duration(size/writes*float64(time.Second)), write)
 	}
 	write()
-	s.sleep(35 * time.Second)
+	s.sleep(after)
 	heal := s.sever(3)
 	s.sleep(5 * time.Second)
 	heal()

@@ -25,6 +25,9 @@ const (
 	// One that was being kept in reserve gets what earlier leaders logged within this time.
 	inheritanceWithin = 1500 * time.Millisecond
 
+	// snapshotRate is about how many bytes of a snapshot cross a WAN in a second, if its link has no known limit.
+	snapshotRate = 50e6
+
 	// Writes of up to smallWrite bytes have an allowance of their own, so that a flood of large ones does not shut them out.
 	smallWrite = 1 << 10
 	// The shares of the lane that those and the others get. What is left pays off the backlog.
@@ -121,7 +124,24 @@ func (f *Follower) setsPace() bool {
 	}
 	health, thin := l.Peers.Health(f.ID), l.Links.Capacity(f.ID) > 0
 	limited := thin && health.Alive() || f.waiting() && f.usable() && f.moving() && l.Lanes.Slow(f.ID, f.lane)
+	limited = limited || f.mayBeOutrun() && health.Well()
 	return limited && f.overdrawn() && (f.awaited() || f.inReserve())
+}
+
+// mayBeOutrun reports whether the follower needs a snapshot that is larger than the log that can be kept behind it.
+func (f *Follower) mayBeOutrun() bool { return f.needsSnapshot() && f.leader.SnapshotToLog > 1 }
+
+// pace returns how many bytes of writes in QueueTime the follower could just keep up with.
+func (f *Follower) pace() float64 {
+	l := f.leader
+	lane := float64(max(l.Lanes.Share(f.ID, wire.Log), 1))
+	switch {
+	case !f.mayBeOutrun():
+		return lane
+	case l.Links.Capacity(f.ID) > 0:
+		return lane / l.SnapshotToLog
+	}
+	return snapshotRate * outbox.QueueTime.Seconds() / l.SnapshotToLog
 }
 
 // slowsWrites reports whether a write has just been slowed for the follower's sake.
@@ -150,11 +170,7 @@ func (l *Leader) Admit(bytes int) bool {
 	for _, f := range l.followers {
 		if f.setsPace() {
 			f.pacedAt = now
-			carried := share * float64(max(l.Lanes.Share(f.ID, wire.Log), 1))
-			if f.needsSnapshot() {
-				carried /= max(l.SnapshotToLog, 1)
-			}
-			charge = max(charge, time.Duration(float64(outbox.QueueTime)*float64(bytes)/carried))
+			charge = max(charge, time.Duration(float64(outbox.QueueTime)*float64(bytes)/(share*f.pace())))
 		}
 	}
 	if charge == 0 {
