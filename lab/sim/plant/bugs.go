@@ -451,7 +451,7 @@ var bugs = []bug{
 	{
 		"campaign-before-sync", "protocol/replica/election/campaign.go",
 		"return AfterSync",
-		"for _, id := range e.state.Plan.Replicas { e.Synced(id, m) }; return Now",
+		"e.Synced(e.node.Self, m); return Now",
 	},
 	{
 		"ack-before-sync", "protocol/replica/consensus.go",
