@@ -91,3 +91,26 @@ func TestASilentLeaderGainsNothingByAForgottenAcknowledgement(t *testing.T) {
 		}
 	}
 }
+
+// Node 9 is dead. After a power cut node 1 reports an entry that no other voter has, and loses it before the election.
+func TestACheckBesideADeadVoterGivesUpABestLogThatIsLost(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 3, 3, 3)
+	s.quorum(2, 5, 8)
+	s.crash(s.byID[9])
+	s.sleep(3 * time.Second)
+	leader, alive := s.byID[1], s.machines[:8]
+	old, mend := leader.disk.clone(), s.drop(anyOf(raftMessages, relayedAppends))
+	put := kv.Op{Kind: kv.OpPut, Span: keys.Point(keys.System.Start + "test")}
+	leader.process.request(&kv.Txn{Then: []kv.Op{put}}, func(kv.Result, error) {})
+	s.sleep(100 * time.Millisecond)
+	for _, m := range alive {
+		s.crash(m)
+	}
+	s.bootAll(nodesOf(alive)...)
+	s.sleep(2 * bound)
+	s.bootFromCopy(leader, old)
+	mend()
+	s.putOnceServing(2, 0, 3*bound)
+	s.checkAnswers()
+}

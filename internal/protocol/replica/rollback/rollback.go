@@ -211,7 +211,7 @@ func (c *Check) spareSilent(node *env.Node, k Known, highest uint64) bool {
 	reportedFrom := func(term uint64) bool {
 		return c.fewSilent(node, k.Voters, term) && c.fewSilent(node, k.Outgoing, term)
 	}
-	if c.stage != asking || !c.Voters(k).Has(node.Self) || !reportedFrom(0) {
+	if !c.Voters(k).Has(node.Self) || !reportedFrom(0) {
 		return false
 	}
 	if c.demandedIn != k.Epoch {
