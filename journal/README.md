@@ -20,6 +20,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [cluster-time](cluster-time.md) | A node follows its own wall clock unless a majority of the sites outvotes it, and stamps from its own share of the revisions. |
 | [snapshot-reads](snapshot-reads.md) | Every read is a snapshot at a timestamp, in two rounds at most, and takes no lock. |
 | [closings](closings.md) | Leaders close revisions outside the log, up to a ceiling that their successors stamp above. |
+| [watch](watch.md) | Watches share feeds of changes, which follow keys at the nearest replicas and release what every one has resolved. |
 | [membership](membership.md) | A node's ID is never used with other files than those that hold its votes and entries. |
 | [old-disks](old-disks.md) | A restarted voter may have been restored from an old disk, so it recovers from the other voters, or waits for them. |
 | [membership-lease](membership-lease.md) | A majority of the system group grants each node a lease, so given-up nodes stop, and no outage waits for every member. |
