@@ -71,8 +71,8 @@ Five regions, one node in each:
 | harbourline at 1.5% of its rate: the mean with no watch | 25.3, 26.1, 26.6, 27.0, 31.9, 34.3 | 241.5 |
 | the mean with a watch on each of the 100,000 shipments | 27.6, 27.7, 26.2, 27.2, 36.7, 29.6 | 241.3 |
 | one key, beside those | 0.1, 5 to 15 | 0.0, 1.4 |
-| the mean with one watch of the whole store | 26.1 | 242.9 |
-| that watch | 76, 399 | 0.0, 4.0 |
+| the mean with one watch of the whole store | 26.1, 27.6 | 242.9 |
+| that watch, in two runs | 76, 399 and 77, 457 | 0.0, 4.0 |
 
 The medians of the six runs are 26.8 and 27.6 ms. The first three of each are from before notes kept values. A node there has 20 times the watches that it would have among 100, at 1.2 KB each.
 
