@@ -101,6 +101,8 @@ On real processes, the operators' audit tore 582 transactions in `recover-torn` 
   (`TestARecoveryThatIsInterruptedBetweenTwoGroupsServesNoTransactionInPart`).
 - At first a new store rolled back a transaction that held only locks, so as not to refuse the keys of one that had failed. That undid transactions which a survivor had shown, in any
   recovery of three sites from one (`TestANewStoreUndoesNoTransactionThatWasRead`). In 1,500 seeds, that fate was announced 171 times, and `in-doubt` 161.
+- A deposed leader asked about its lock, was told "refused" by a group that had applied and forgotten the transaction, and logged an abort. The recovery applied that, below the revision
+  that it said was kept, so no tie held the key. One seed in 5,500 found it. Such an abort now lowers that revision (`TestAnAbortInADeposedLeadersLogLeavesNoTransactionInPart`).
 - A working group was judged by the replica that had applied the most. While it has no leader, another's log may have a committed prepare (`TestAPrepareInTheBestLogOfAWorkingGroupCounts`).
 - A leader knew from its own reads that a lock had committed, and still asked the other groups, one of which was down. It now resolves the lock at once.
   Such a transaction is then never in doubt there, and its keys are free while the other group is down.

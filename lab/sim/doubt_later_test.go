@@ -134,3 +134,37 @@ func TestANewStoreUndoesNoTransactionThatWasRead(t *testing.T) {
 	s.expectInDoubt(3, 0)
 	s.put(3, 2, bound)
 }
+
+// Node 3 is deposed unawares, with a lock on key 3. The others commit the transaction, forget it, and are lost. Node 3 has
+// logged an abort, as it does if it asks a group that has forgotten.
+func TestAnAbortInADeposedLeadersLogLeavesNoTransactionInPart(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	s.place(2, 3, 1, 2)
+	release := s.drop(proposalsOf[*group.Resolve])
+	transfer := s.startPuts(2, 0, 3)
+	s.expect(bound, s.clients.idle)
+	s.put(3, 2, bound) // so that the group has closed its revision
+	deposed := s.leaders()[keyName(2)]
+	lock, mend := deposed.State().Locks()[0], s.sever(3)
+	s.byID[3].process.onReplica(deposed, func() {
+		abort := &group.Resolve{Request: lock.Request, Keys: lock.Keys}
+		deposed.Leadership().Propose(abort, abort.Footprint())
+	})
+	release()
+	s.sleep(5 * time.Second)
+	s.put(2, 1, bound)
+	hear := s.drop(where(func(m wire.ToGroup) bool { return m.GroupID() == deposed.State().ID }), 3)
+	mend()
+	s.sleep(3 * time.Second)
+	s.expect(bound, func() error { return remembers(s.leaders()[keys.Users.Start]) })
+	s.destroy(1, 2)
+	hear()
+	s.runRecovery(nil)
+	if err := s.shows(3, 0, transfer.result.Revision); err != nil {
+		t.Error(err)
+	}
+	s.expectInDoubt(3, 3)
+}

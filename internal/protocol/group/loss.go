@@ -64,7 +64,7 @@ func (s *State) relevant(old, more []Loss) (kept []Loss) {
 // group whose true log may have gone another way. It lasts until the group is rebuilt.
 type Exhaustion struct {
 	Committed Position    // the last entry that is known to be committed; zero if two marks were merged
-	Closed    kv.Revision // as of that
+	Closed    kv.Revision // as of that, or below any lock that a later entry has aborted
 	Dropped   []Change    // the later writes that it has left out; never modified
 	Omitted   int         // those that there was no room to list
 }

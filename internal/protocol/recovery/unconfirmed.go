@@ -191,6 +191,9 @@ func (x *Exhauster) Take(state *group.State, e *replica.Entry) *replica.Entry {
 	if e.Index > x.order.Committed && x.order.Lossy && state.Exhausted == nil {
 		state.Exhausted = &group.Exhaustion{Committed: state.Applied, Closed: state.Closed}
 	}
+	if abort, ok := e.Command.(*group.Resolve); ok && abort.Revision == 0 && state.Exhausted != nil {
+		distrustAbort(state, abort.Request)
+	}
 	id, change, droppable := changeOf(e)
 	if e.Index <= x.whole || !x.order.Lossy {
 		return e
@@ -215,4 +218,16 @@ func (x *Exhauster) Take(state *group.State, e *replica.Entry) *replica.Entry {
 		}
 	}
 	return &taken
+}
+
+// distrustAbort counts a transaction's writes among those that may be lost, since its abort is not known to be committed. A
+// deposed leader logs one for a transaction that has committed, if it asks a group that has forgotten it.
+func distrustAbort(state *group.State, id group.RequestID) {
+	mark := *state.Exhausted
+	for _, lock := range state.Locks() {
+		if lock.Request == id {
+			mark.Closed = min(mark.Closed, lock.Revision-1)
+		}
+	}
+	state.Exhausted = &mark
 }
