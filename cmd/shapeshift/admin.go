@@ -39,7 +39,7 @@ func changingCommands() []*cobra.Command {
 		memberCommand("undrain NODE", "Let a drained node hold replicas again", "/api/nodes/undrain"),
 		memberCommand("replace NODE", "Let an empty disk on another mount take over a dead node's name", "/api/nodes/replace"),
 		memberCommand("remove NODE", "Take out a drained or dead node for good", "/api/nodes/remove"),
-		recoverCommand(),
+		recoverCommand(), listenCommand(),
 		doubtCommand(),
 	}
 }

@@ -20,9 +20,10 @@ func recoverCommand() *cobra.Command {
 		Use:   "recover",
 		Short: "Bring back the groups whose majority is gone for good; may lose writes",
 		Long: "Bring back the groups whose majority is gone for good, from the best surviving replicas.\n\n" +
-			"It first shows what it would do and what may be lost. The lost nodes are removed for good, so make\n" +
-			"sure that they are down, and not merely cut off: they could otherwise go on serving their own clients.\n" +
-			"If they are half of the sites or more, it goes ahead only with --lost and --they-are-off.\n" +
+			"It first shows what it would do and what may be lost. The lost nodes are removed for good.\n\n" +
+			"If the system group has lost its majority too, the survivors found a NEW STORE. That has a new cluster\n" +
+			"ID, needs new client ports (see `shapeshift listen`), and stops any old node that it reaches. The old\n" +
+			"store serves again if its majority wakes, so this goes ahead only with --lost and --they-are-off.\n\n" +
 			"If it is interrupted, run it again. It exits with 3 if it has finished, and keys are in doubt: see `shapeshift doubt`.",
 		Example: "  shapeshift recover --admin genoa-1:2381\n" +
 			"  shapeshift recover --admin genoa-1:2381 --lost newark,rotterdam,singapore --they-are-off --yes",
@@ -30,10 +31,10 @@ func recoverCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&request.Lost, "lost", nil, "the nodes or sites that are gone (default: all that do not answer)")
-	// This lets a recovery give up half of the sites or more. It is off because those may only be cut off, and would
+	// This lets a recovery found a new store. It is off because the lost nodes may only be cut off, and would
 	// then serve on as a second cluster: 93 stale reads and 93 doomed writes in journal/sixth-audit.md. Turn it on once
-	// they are known to be off. See journal/bug-recover-takes-a-cut-for-a-loss.md.
-	flags.BoolVar(&request.TheyAreOff, "they-are-off", false, "you have made sure that the nodes of --lost are off, and stay off")
+	// they are known to be off. See journal/new-store.md.
+	flags.BoolVar(&request.TheyAreOff, "they-are-off", false, "found a new store if need be: the nodes of --lost are off, and stay off")
 	// This ends the outage of keys that no survivor has; there is no gain to measure beyond that. It is off because
 	// their data is then given up. Turn it on when no disk with them will return. See
 	// journal/bug-given-up-nodes-serve.md.
@@ -74,20 +75,19 @@ func recoverCommand() *cobra.Command {
 // confirmRecovery asks whether to go ahead if there is a person to ask, and otherwise says how to.
 func confirmRecovery(ctx context.Context, command *cobra.Command, asked admin.RecoverRequest, plan admin.Recovery) bool {
 	out := command.ErrOrStderr()
-	if plan.MustBeOff && (len(asked.Lost) == 0 || !asked.TheyAreOff) {
-		fmt.Fprintf(out, "\nNothing has been changed. Once you know that they are off, run it again with --lost %s --they-are-off\n",
-			strings.Join(plan.Lost, ","))
+	var flags []string
+	if len(plan.Lost) > 0 {
+		flags = append(flags, "--lost", strings.Join(plan.Lost, ","))
+	}
+	if plan.NewStore {
+		flags = append(flags, "--they-are-off")
+	}
+	if named := len(asked.Lost) > 0 || len(plan.Lost) == 0; plan.NewStore && !(named && asked.TheyAreOff) {
+		fmt.Fprintln(out, "\nNothing has been changed. Once you know that they are off, run it again with", strings.Join(flags, " "))
 		return false
 	}
 	if asJSON, _ := command.Flags().GetBool("json"); asJSON || !term.IsTerminal(int(os.Stdin.Fd())) {
-		flags := "--yes"
-		if len(plan.Lost) > 0 {
-			flags = fmt.Sprintf("--lost %s --yes", strings.Join(plan.Lost, ","))
-		}
-		if plan.MustBeOff {
-			flags += " --they-are-off"
-		}
-		fmt.Fprintln(out, "\nNothing has been changed. To go ahead, run it again with", flags)
+		fmt.Fprintln(out, "\nNothing has been changed. To go ahead, run it again with", strings.Join(append(flags, "--yes"), " "))
 		return false
 	}
 	fmt.Fprint(out, "\nThis cannot be undone. Type yes to go ahead: ")
@@ -99,11 +99,34 @@ func confirmRecovery(ctx context.Context, command *cobra.Command, asked admin.Re
 	select {
 	case line := <-typed:
 		if line == "yes" {
-			fmt.Fprintln(out, "Recovering, which takes 15 to 40 seconds. Keep the lost nodes off meanwhile.")
+			fmt.Fprintln(out, "Recovering, which takes up to a minute.")
 			return true
 		}
 	case <-ctx.Done():
 	}
 	fmt.Fprintln(out, "Nothing has been changed.")
 	return false
+}
+
+func listenCommand() *cobra.Command {
+	var request admin.ListenRequest
+	command := &cobra.Command{
+		Use:   "listen",
+		Short: "Give a node a new client port, after recover has founded a new store",
+		Long: "Give a node a new client port, after recover has founded a new store.\n\n" +
+			"A new store takes no clients on any port of the old one, so that none can mistake it for that. The\n" +
+			"node listens on the new port at once, advertises it, and keeps it through restarts. Restarting it\n" +
+			"with new ports in --listen-client and --advertise-client does as well.",
+		Example: "  shapeshift listen --admin genoa-1:2381 --port 2479",
+		Args:    cobra.NoArgs,
+	}
+	command.Flags().Uint16Var(&request.Port, "port", 0, "the new port (required)")
+	show := withOutput(command, admin.PrintListening)
+	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
+		var answer admin.Listening
+		if err := client.Exchange(ctx, "/api/listen", request, &answer); err != nil {
+			return err
+		}
+		return show(answer)
+	})
 }

@@ -67,6 +67,7 @@ func Start(ctx context.Context, opts Options) (*Lab, error) {
 		return nil, err
 	}
 	if err = l.prepare(); err == nil {
+		go l.tendPorts()
 		err = l.boot(ctx)
 	}
 	if err != nil {

@@ -21,7 +21,7 @@ const (
 	Down    State = "down"
 )
 
-// Node describes one node. Its addresses never change.
+// Node describes one node. Only its client address ever changes, when it enters a store that a recovery has founded.
 type Node struct {
 	Name   string `json:"name"`
 	Site   string `json:"site"`

@@ -30,7 +30,7 @@ type layout struct {
 	Settled bool `json:"settled"`
 }
 
-// seat is the part of a node that never changes.
+// seat is the part of a node that outlasts its processes.
 type seat struct {
 	Name   string `json:"name"`
 	Site   string `json:"site"`

@@ -23,6 +23,7 @@ type cluster struct {
 	machines []*machine
 	byID     map[plan.NodeID]*machine // retired IDs too
 	members  *membership.View         // the newest; it stands in for the system group's records
+	origin   membership.Origin        // of the newest store, which new nodes join
 	network  *network
 	witness  *witness
 	loss     *loss // nil unless the run has a disaster
@@ -63,6 +64,7 @@ type machine struct {
 type disk struct {
 	fs      *vfs.MemFS
 	id      plan.NodeID
+	origin  membership.Origin
 	members *membership.View
 	old     bool // it is a copy that has been put back
 	lost    bool // to a disaster: nothing boots from it, and a recovery fences it
@@ -81,7 +83,7 @@ func (d disk) clone() disk {
 
 func newCluster(w *world, s *scenario) *cluster {
 	c := &cluster{world: w, scenario: s, byID: make(map[plan.NodeID]*machine), members: new(membership.View)}
-	c.rejoinOld = c.rejoin
+	c.rejoinOld, c.origin.Cluster = c.rejoin, 1
 	c.tuning.restore()
 	for site, nodes := range s.sites {
 		for range nodes {
@@ -119,7 +121,7 @@ func (c *cluster) enrol(m *machine) {
 		ID: id, Name: fmt.Sprint("machine-", m.index), Site: c.scenario.siteName(m.site), Slot: clock.Slot(id),
 	})
 	c.byID[id] = m
-	m.disk = disk{fs: vfs.NewCrashableMem(), id: id, members: next}
+	m.disk = disk{fs: vfs.NewCrashableMem(), id: id, origin: c.origin, members: next}
 }
 
 func (c *cluster) rejoin(m *machine) {

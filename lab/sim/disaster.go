@@ -240,7 +240,7 @@ func (s *session) Call(calls []*recovery.Call) {
 
 func (s *session) deliver(call *recovery.Call, end func(*recovery.Report, error)) {
 	request, p := recode(&call.Request), s.byID[call.To.ID].process
-	changes := request.Fence != nil || len(request.Seal)+len(request.Exhaust)+len(request.Force) > 0
+	changes := request.Leave != nil || request.Fence != nil || len(request.Seal)+len(request.Exhaust)+len(request.Force) > 0
 	if changes && !s.applying {
 		s.fail(Unannounced, "showing the plan sent %+v", request)
 	}
@@ -257,7 +257,7 @@ func (s *session) deliver(call *recovery.Call, end func(*recovery.Report, error)
 	}
 	p.onDeath = append(p.onDeath, func() { s.after(0, func() { end(nil, recovery.ErrSilent) }) })
 	p.input(func() {
-		p.host.Assist(request, func(report *recovery.Report, err error) {
+		p.assist(request, func(report *recovery.Report, err error) {
 			if report != nil {
 				report = recode(report)
 			}

@@ -124,7 +124,7 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 	from.spend(packetCost(packet, len(data)))
 	n.transmit(from, &n.links[from.machine.index][to.index], lane, len(data), func() {
 		p := to.process
-		if p == nil || p.id != id {
+		if p == nil || p.id != id || p.clusterID != from.clusterID {
 			return
 		}
 		received := &wire.Packet{Hop: wire.Hop{Size: len(data)}}

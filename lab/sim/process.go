@@ -40,6 +40,8 @@ type process struct {
 	logs    *host.Recovery // what the host keeps of that file
 	knobs   knobs.Knobs    // of this iteration
 
+	clusterID uint64 // its disk's, when it booted
+
 	bootedAt time.Duration
 	uptime   time.Duration // of its monotonic clock, when it booted
 
@@ -71,6 +73,7 @@ func (c *cluster) boot(m *machine, founds bool) {
 
 func (c *cluster) start(m *machine, founds bool) {
 	p := &process{cluster: c, machine: m, id: m.disk.id, bootedAt: c.now, uptime: c.between(1, time.Hour)}
+	p.clusterID = m.disk.origin.Cluster
 	p.uptime -= m.oscillator.gain(c.now)
 	c.tracef("n%d boots in site %d", p.id, m.site)
 	if m.wrongWall() { // it has no good time of its own to keep
@@ -391,27 +394,31 @@ func (p *process) leave(stopped func()) {
 	const timeout, linger = 5 * time.Second, 300 * time.Millisecond
 	p.leaving = true
 	p.onDeath = append(p.onDeath, stopped)
-	stop := func() {
-		if !p.dead {
-			p.crash(p.machine)
-		}
-	}
 	var poll func()
 	poll = func() {
 		if !p.host.Left() {
 			p.after(host.TickInterval, func() { p.input(poll) })
 			return
 		}
-		p.after(linger, func() {
-			p.input(func() {
-				p.host.SaveStates()
-				p.onDisk(time.Millisecond, p.flushStore, func() { p.after(0, stop) })
-			})
-		})
+		p.after(linger, p.stopCleanly)
 	}
 	p.input(p.host.Leave)
 	p.input(poll)
-	p.after(timeout, stop)
+	p.after(timeout, p.stop)
+}
+
+// stopCleanly saves what the next boot would otherwise replay, and ends the process.
+func (p *process) stopCleanly() {
+	p.input(func() {
+		p.host.SaveStates()
+		p.onDisk(time.Millisecond, p.flushStore, func() { p.after(0, p.stop) })
+	})
+}
+
+func (p *process) stop() {
+	if !p.dead {
+		p.crash(p.machine)
+	}
 }
 
 // flushStore does what the store may do by itself at any moment.

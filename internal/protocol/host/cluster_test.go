@@ -49,6 +49,7 @@ type node struct {
 	id      plan.NodeID
 	disk    *vfs.MemFS
 	members *membership.View
+	origin  membership.Origin
 	cutOff  bool
 
 	host  *host.Host // nil while it is down
@@ -142,10 +143,14 @@ func (c *cluster) Announce(*recovery.Result) {}
 func (c *cluster) Call(calls []*recovery.Call) {
 	for _, call := range calls {
 		call.Err = recovery.ErrSilent
-		if n := c.nodes[call.To.ID-1]; n.host != nil {
+		if n := c.nodes[call.To.ID-1]; n.host != nil && call.Request.Leave != nil {
+			n.origin, call.Err = n.origin.Follow(*call.Request.Leave), nil
+		} else if n.host != nil {
 			n.await(func(done func()) {
 				n.host.Assist(&call.Request, func(report *recovery.Report, err error) {
-					call.Report, call.Err = report, err
+					if call.Report, call.Err = report, err; report != nil {
+						report.Origin = n.origin
+					}
 					done()
 				})
 				if len(call.Request.Force) > 0 && c.duringForce != nil {

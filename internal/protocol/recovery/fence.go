@@ -29,9 +29,6 @@ const (
 // systemWorks reports whether the survivors' system group carries on by itself.
 func (s *survey) systemWorks() bool { return s.layOut()[0].working }
 
-// leaveStore precedes every step.
-func (r *run) leaveStore(*survey) error { return nil }
-
 // fence returns nil once every survivor has durably fenced every other node that anything still counts on. If the system
 // group works, it has then committed that too.
 func (r *run) fence(s *survey, systemWorks bool) error {

@@ -3,6 +3,7 @@
 // It is the one operation that may lose acknowledged writes, so only an operator starts it. Run talks to
 // every survivor directly, and takes these steps:
 //
+//  0. Leave. If the system group has lost its majority, the survivors first move to a new store (newstore.go).
 //  1. Fence. The system group records that the lost nodes are fenced, and then each survivor does, durably. Unless
 //     every group carries on, Run waits until their leases have run out, and their transactions have ended.
 //  2. Seal. The survivors leave each group that cannot carry on, so that their logs stand still.
@@ -86,15 +87,18 @@ type Options struct {
 	AllowEmpty bool     // keys that no survivor has may come back empty
 	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
 	ApplyUnconfirmed bool
-	Apply            bool // otherwise nothing is changed
+	Apply            bool   // otherwise nothing is changed
+	Nonce            uint64 // random, so that no other run draws the same ID for a new store
 }
 
 // A Result is what a recovery has done, or would do.
 type Result struct {
 	Membership      *membership.View
 	Lost, Survivors plan.Nodes
-	MayServe        bool   // the lost nodes could serve by themselves, so it takes the operator's word that they are off
-	Spans           []Span // in order
+	NewStore        bool              // the survivors leave their store, which takes the operator's word that the lost nodes are off
+	Origin          membership.Origin // of the store that they are in; in a plan, OldPorts is as it would be
+	NeedPorts       plan.Nodes        // the survivors whose client ports are among those
+	Spans           []Span            // in order
 	Transactions    []Transaction
 	// InDoubt is the keys that are unavailable until an operator accepts them. In a plan it may have too many.
 	InDoubt keys.Set
@@ -124,7 +128,8 @@ type run struct {
 	Cluster
 	Options
 	Result
-	known commits
+	known    commits
+	priorIDs []uint64 // the open cluster IDs that its first survey found
 
 	committed      plan.Nodes  // the fence that this run has had the system group record
 	fenced         bool        // by this run, which is how it knows that every survivor's fence is durable
@@ -148,7 +153,7 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 	}
 	r.known.learn(s)
 	d := decide(s, r.AllowEmpty)
-	if !r.Apply || len(r.Lost) == 0 && len(d.forced) == 0 {
+	if !r.Apply || len(r.Lost)+len(d.forced) == 0 && !r.NewStore && !s.unfinished() {
 		r.record(d, d.pieces, settle(d.pieces, r.known, s.reading))
 		r.recall(d)
 		return &r.Result, nil
@@ -158,6 +163,9 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 			if err = r.step(s); err == nil {
 				return &r.Result, nil
 			}
+		}
+		if errors.As(err, new(Refusal)) {
+			return &r.Result, err
 		}
 		if surveys == mostSurveys {
 			return &r.Result, fmt.Errorf("the recovery has not finished: %w; run it again", err)

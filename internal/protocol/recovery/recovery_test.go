@@ -190,6 +190,9 @@ func (c *stillCluster) Call(calls []*Call) {
 		switch r := call.Request; {
 		case int(call.To.ID) > len(c.reports):
 			call.Err = ErrSilent
+		case r.Leave != nil:
+			c.changes++
+			c.reports[call.To.ID-1].Origin = c.reports[call.To.ID-1].Origin.Follow(*r.Leave)
 		case r.Fence != nil || len(r.Seal)+len(r.Exhaust)+len(r.Force) > 0:
 			c.changes++
 		default:
@@ -231,41 +234,6 @@ func TestAFenceThatReachedOnlySomeSurvivorsIsFinished(t *testing.T) {
 	c.reports[1].Membership = known.Fence(all[2:])
 	if result, err := Run(c, known, Options{}); err != nil || !slices.Equal(result.Lost, all[2:]) {
 		t.Errorf("got %+v, %v", result, err)
-	}
-}
-
-func TestNodesThatCouldBeServingAreGivenUpOnlyOnTheOperatorsWord(t *testing.T) {
-	lost := []string{"n3", "n4", "n5"}
-	for _, test := range []struct {
-		sites   string // of nodes 1 to 5
-		voters  plan.Plan
-		options Options
-		refused bool
-	}{
-		{"ABCDE", mostLost, Options{}, true},
-		{"ABCDE", mostLost, Options{Named: lost}, true},
-		{"ABCDE", mostLost, Options{TheyAreOff: true}, true},
-		{"ABCDE", mostLost, Options{Named: lost, TheyAreOff: true}, false},
-		{"ABCCC", mostLost, Options{}, false},
-		{"ABBCC", mostLeft, Options{}, true}, // one node is enough for a site to count
-		{"AABBB", mostLost, Options{}, true}, // the other half could do the same
-		{"ABCDD", mostLeft, Options{}, true},
-		{"AABBB", mostLost, Options{Named: lost, TheyAreOff: true}, false},
-		{"AAAAA", mostLost, Options{}, true},
-		{"AAAAA", mostLeft, Options{}, false},
-	} {
-		c, known := newStillCluster()
-		for i := range known.Members {
-			known.Members[i].Site = plan.Site(test.sites[i])
-		}
-		system := surviving(1, plan.SystemGroup, "-", 1, under(test.voters), func(r *Replica) { r.Span = keys.System })
-		c.reports[0].Replicas = []Replica{system, surviving(1, 2, "-", 1, under(test.voters))}
-		test.options.Apply = true
-		_, err := Run(c, known, test.options)
-		refused := errors.As(err, new(Refusal)) && strings.Contains(err.Error(), "--lost n3,n4,n5 --they-are-off")
-		if refused != test.refused || refused != (c.changes == 0) {
-			t.Errorf("%+v made %d changes, and ended with %v", test, c.changes, err)
-		}
 	}
 }
 

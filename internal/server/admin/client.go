@@ -120,6 +120,9 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, answ
 		Timeout:   timeout + 10*time.Second,
 		Transport: &http.Transport{TLSClientConfig: c.TLS, DisableKeepAlives: true},
 	}
+	if path == "/api/recover" {
+		client.Timeout += recoverTimeout
+	}
 	response, err := client.Do(request)
 	if failed := new(url.Error); errors.As(err, &failed) {
 		return fmt.Errorf("no answer from %s (%w); check --admin, and give --certs if it uses TLS",

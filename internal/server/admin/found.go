@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -65,6 +66,9 @@ func PrintFounded(w io.Writer, f Founded) error {
 	return err
 }
 
+// recoverTimeout leaves time for large survivors to restart, as they do to found a new store.
+const recoverTimeout = 15 * time.Minute
+
 // startAndRecover is a recovery, which may first have to let the node start.
 func (s *server) startAndRecover(w http.ResponseWriter, r *http.Request) {
 	var request RecoverRequest
@@ -79,5 +83,8 @@ func (s *server) startAndRecover(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) { return s.recover(ctx, l, request) })
+	ctx, cancel := context.WithTimeout(r.Context(), recoverTimeout)
+	defer cancel()
+	answer, err := s.recover(ctx, request)
+	respond(w, answer, err)
 }

@@ -13,14 +13,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
-	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 // A RecoverRequest brings back the groups whose majority is gone for good, or only shows how it would.
 type RecoverRequest struct {
 	Lost       []string `json:"lost,omitempty"`         // nodes or sites; by default every member that does not answer
-	TheyAreOff bool     `json:"they_are_off,omitempty"` // needed, with Lost, if those could serve by themselves
+	TheyAreOff bool     `json:"they_are_off,omitempty"` // needed, with Lost, to found a new store
 	AllowEmpty bool     `json:"allow_empty,omitempty"`
 	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
 	ApplyUnconfirmed bool `json:"apply_unconfirmed,omitempty"`
@@ -29,6 +28,11 @@ type RecoverRequest struct {
 
 // A Recovery is what `shapeshift recover` has done, or would do.
 type Recovery struct {
+	Cluster   string         `json:"cluster"`             // the ID of the store that the survivors are in
+	NewStore  bool           `json:"new_store,omitempty"` // they leave the store that they were in
+	OldPorts  []uint16       `json:"old_ports,omitempty"` // on which no node takes clients any more
+	NeedPorts []PortlessNode `json:"need_ports,omitempty"`
+
 	Applied      bool                `json:"applied"`
 	Lost         []string            `json:"lost"`
 	MustBeOff    bool                `json:"must_be_off,omitempty"` // the lost nodes could serve by themselves
@@ -81,7 +85,7 @@ type KeyRange struct {
 	End   *Key `json:"end,omitempty"`
 }
 
-func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverRequest) (Recovery, error) {
+func (s *server) recover(ctx context.Context, request RecoverRequest) (Recovery, error) {
 	options := recovery.Options{
 		Named: request.Lost, TheyAreOff: request.TheyAreOff, AllowEmpty: request.AllowEmpty, Apply: request.Apply,
 		ApplyUnconfirmed: request.ApplyUnconfirmed,
@@ -106,8 +110,13 @@ func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverReque
 		return found
 	}
 	r := Recovery{
-		Applied: request.Apply, Lost: names(result.Lost), MustBeOff: result.MayServe, Survivors: names(result.Survivors),
+		Cluster: fmt.Sprintf("%016x", result.Origin.Cluster), NewStore: result.NewStore, OldPorts: result.Origin.OldPorts,
+		Applied: request.Apply, Lost: names(result.Lost), MustBeOff: result.NewStore, Survivors: names(result.Survivors),
 		Spans: []RecoveredSpan{}, Transactions: []CaughtTransaction{}, InDoubt: keyRanges(result.InDoubt),
+	}
+	for _, id := range result.NeedPorts {
+		m := memberOf(result.Membership, id)
+		r.NeedPorts = append(r.NeedPorts, PortlessNode{m.Name, m.Admin})
 	}
 	for _, span := range result.Spans {
 		r.Spans = append(r.Spans, recoveredSpan(span, memberOf(result.Membership, span.From).Name))
@@ -151,7 +160,7 @@ func keyRanges(set keys.Set) []KeyRange {
 
 // Idle reports whether there is nothing to fence and nothing to rebuild.
 func (r Recovery) Idle() bool {
-	return len(r.Lost) == 0 && !slices.ContainsFunc(r.Spans, func(s RecoveredSpan) bool { return !s.LeftDown && !s.Earlier })
+	return len(r.Lost) == 0 && !r.NewStore && !slices.ContainsFunc(r.Spans, func(s RecoveredSpan) bool { return !s.LeftDown && !s.Earlier })
 }
 
 // LeftDown counts the spans that stay down, for want of any replica.
@@ -161,7 +170,8 @@ func (r Recovery) LeftDown() int {
 
 // PrintRecovery prints a plan or its outcome for people.
 func PrintRecovery(w io.Writer, r Recovery) error {
-	if len(r.Lost)+len(r.Spans) == 0 {
+	printNewStore(w, r)
+	if !r.NewStore && len(r.Lost)+len(r.Spans) == 0 {
 		_, err := fmt.Fprintln(w, "Every node answers and every group has a majority, so there is nothing to recover.")
 		return err
 	}
@@ -171,9 +181,6 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 	}
 	if len(r.Lost) > 0 {
 		fmt.Fprintln(w, removed, strings.Join(r.Lost, ", "))
-	}
-	if r.MustBeOff && !r.Applied {
-		fmt.Fprintln(w, "Those are half or more. Make sure that they are off: if they are only cut off, they may be serving.")
 	}
 	fmt.Fprintln(w, "Survivors:", strings.Join(r.Survivors, ", "))
 	earlier := slices.DeleteFunc(slices.Clone(r.Spans), func(s RecoveredSpan) bool { return !s.Earlier })

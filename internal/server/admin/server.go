@@ -60,6 +60,8 @@ type Config struct {
 	Build func() Build
 	// Census returns the means to list the groups through the node's loop.
 	Census func(*loop.Loop) census.Node
+	// Listen gives a client port to a node of a new store.
+	Listen func(port uint16) (Listening, error)
 	// Recover runs a recovery from this node.
 	Recover  func(context.Context, recovery.Options) (*recovery.Result, error)
 	Metrics  prometheus.Gatherer
@@ -104,6 +106,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/nodes/replace", post(s, replace))
 	api.Handle("POST /api/nodes/remove", post(s, s.remove))
 	api.HandleFunc("POST /api/recover", s.startAndRecover)
+	api.Handle("POST /api/listen", exchange(s, s.listen))
 	api.Handle("POST /api/finalize", exchange(s, s.finalize))
 	api.Handle("POST /api/doubt/export", exchange(s, exportDoubted))
 	api.Handle("POST /api/doubt/accept", post(s, acceptDoubted))

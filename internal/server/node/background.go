@@ -32,6 +32,7 @@ func (l *incarnation) startBackgroundTasks(running *loop.Loop) *sync.WaitGroup {
 	tasks.Go(func() { l.passPartners(running) })
 	tasks.Go(func() { l.findPeers(running) })
 	tasks.Go(func() { l.logWaits(running) })
+	tasks.Go(func() { l.seekOldNodes(running) })
 	tasks.Go(func() { l.excuseEmpty(running) })
 	tasks.Go(func() { l.watchReadiness(running) })
 	tasks.Go(func() { l.succeed(running) })
@@ -130,7 +131,7 @@ func (l *incarnation) tend(running *loop.Loop) {
 
 // record tells the system group what it does not know of this node, and then reads the membership back.
 func (l *incarnation) record(running *loop.Loop, refresh bool) error {
-	self := l.self
+	self := l.member()
 	self.Versions = l.peers.Versions()
 	moved := registry.Moved(running.Membership(), self)
 	if !running.Status().Serving || !refresh && !moved && !registry.Unrecorded(running.Membership()) {

@@ -21,6 +21,7 @@ const (
 	aboutFounding
 	aboutEmptyDisk
 	aboutRecovery
+	aboutNewStore byte = 40
 )
 
 const aboutAddresses byte = 110
@@ -46,6 +47,11 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 		}
 		if reception.Cluster == 0 {
 			l.newcomer.Overhear(call[1:])
+		} else {
+			reception.Refounded = l.identity.Load().Refounded
+		}
+		if reception.Refounded != nil && reception.Refounded.Cluster != reception.Cluster {
+			return nil, errNewStore
 		}
 		if running, err := l.running(); err == nil {
 			reception.Node, reception.Call = running, l.caller(aboutMembership)
@@ -71,6 +77,8 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 			return nil, errStarting
 		}
 		return l.newcomer.Answer(l.applicant, l.clusterID(), call[1:])
+	case len(call) > 0 && call[0] == aboutNewStore:
+		return nil, l.answerNotice(call[1:])
 	case len(call) > 0 && call[0] == aboutRecovery:
 		return l.answerRecovery(ctx, call[1:])
 	default:

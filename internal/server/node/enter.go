@@ -47,6 +47,7 @@ func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
 		l.newcomer.Learn(address)
 	}
 	l.applicant = l.self
+	l.identity.Store(&identity)
 	l.cluster.Store(identity.Cluster)
 	l.identified.Store(true)
 
@@ -138,11 +139,12 @@ func (l *incarnation) awaitKnock(ctx context.Context) []string {
 // That holds even of removed members' addresses: the cluster may have grown again since this disk was copied.
 func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addresses []string) (*membership.View, error) {
 	alone := len(registry.Addresses(saved, l.self)) == 0
+	left := slices.Concat(l.origin().Left, l.origin().Leaving)
 	defer l.waitsAlone.Store(false)
 	defer l.heldUp.Store(nil)
 	for round := 0; ctx.Err() == nil; round++ {
 		asking, cancel := context.WithTimeout(ctx, inquiryTimeout)
-		inquiry := l.caller(aboutMembership).Inquire(asking, l.cluster.Load(), addresses)
+		inquiry := l.caller(aboutMembership).Inquire(asking, l.cluster.Load(), addresses, left...)
 		cancel()
 		switch {
 		case inquiry.Membership != nil && inquiry.Membership.Supersedes(saved):
@@ -176,9 +178,9 @@ func (l *incarnation) startAlone(ctx context.Context) error {
 		return nil
 	}
 	l.mayStartAlone.Store(true)
-	for ; l.ready() != nil; time.Sleep(host.TickInterval) {
+	for ; l.working() != nil; time.Sleep(host.TickInterval) {
 		if ctx.Err() != nil {
-			return l.ready()
+			return l.working()
 		}
 	}
 	return nil
@@ -202,7 +204,7 @@ func (l *incarnation) rejoin(
 // join changes nothing on the disk until the cluster has admitted the node.
 func (l *incarnation) join(ctx context.Context, former datadir.Identity, addresses []string) (*membership.View, error) {
 	applicant := registry.Applicant{
-		Member: l.self, Cluster: former.Cluster, Former: former.ID, Answers: true,
+		Member: l.self, Cluster: former.Cluster, Former: former.ID, Answers: true, Left: l.note.Left,
 		Call: l.caller(aboutMembership), Logger: l.Logger,
 		HeldUp: func(why string) { l.heldUp.Store(&why) },
 	}
@@ -223,6 +225,10 @@ func (l *incarnation) join(ctx context.Context, former datadir.Identity, address
 func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store) error) error {
 	l.admitted.Store(&admission)
 	identity := datadir.Identity{Cluster: admission.Cluster, ID: admission.ID, Name: l.Name, Site: l.site()}
+	identity.Refounded = admission.Refounded
+	if former := l.identity.Load(); former != nil {
+		identity.ClientPort = former.ClientPort
+	}
 	err := l.dir.Begin(identity, admission.Membership, func(paths datadir.Paths) error {
 		log, err := wal.Open(l.dir.FS(), paths.Log, func([]byte) error { return nil })
 		if err != nil {
@@ -245,6 +251,7 @@ func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store)
 	}
 	l.self.ID = admission.ID
 	l.behind = ""
+	l.identity.Store(&identity)
 	l.cluster.Store(admission.Cluster)
 	return nil
 }

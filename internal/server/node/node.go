@@ -3,6 +3,7 @@
 // A process has one data directory and one admin server, and one incarnation after another. An incarnation
 // is the time that it spends under one ID. It ends when the node is stopped, when its storage fails, or when
 // its ID is retired because its disk turned out to be old; the next incarnation then joins under a new ID.
+// It also ends when a recovery gives the node a new cluster ID.
 package node
 
 import (
@@ -23,7 +24,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
@@ -230,10 +230,9 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Init: func(ctx context.Context, r admin.InitRequest) (admin.Founded, error) {
 				return p.incarnation.Load().initialize(ctx, r)
 			},
-			Census: func(running *loop.Loop) census.Node { return p.incarnation.Load().census(running) },
-			Recover: func(ctx context.Context, options recovery.Options) (*recovery.Result, error) {
-				return p.incarnation.Load().recover(ctx, options)
-			},
+			Census:     func(running *loop.Loop) census.Node { return p.incarnation.Load().census(running) },
+			Recover:    p.recover,
+			Listen:     func(port uint16) (admin.Listening, error) { return p.incarnation.Load().moveClientPort(port) },
 			StartAlone: func(ctx context.Context) error { return p.incarnation.Load().startAlone(ctx) },
 			Finalize:   func(ctx context.Context) error { return p.incarnation.Load().finalize(ctx) },
 			Build:      func() admin.Build { return p.incarnation.Load().build() },

@@ -39,15 +39,16 @@ func (l *incarnation) readNote(identity datadir.Identity) error {
 		return fmt.Errorf("%s is empty, and the note of its cluster cannot be read: %w; mount its volume, "+
 			"or if that is gone, delete the note", l.Data, err)
 	}
-	return nil
+	return l.checkNotLeft(identity.Origin())
 }
 
 // writeNote brings the note up to date. The node must take no part in its cluster before then.
 func (l *incarnation) writeNote() error {
-	if l.noteFile == nil || l.note.Cluster == l.clusterID() {
+	origin := l.origin()
+	if l.noteFile == nil || l.note.Cluster == origin.Cluster && len(l.note.Left) >= len(origin.Left) {
 		return nil
 	}
-	l.note = datadir.Note{Cluster: l.clusterID()}
+	l.note = datadir.Note{Cluster: origin.Cluster, Left: origin.Left}
 	if err := l.noteFile.Write(l.note); err != nil {
 		return noteError(err)
 	}

@@ -1,13 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
@@ -22,6 +25,7 @@ type recoveryCall struct {
 	Cluster uint64
 	To      plan.NodeID
 	recovery.Request
+	Leaving []uint64 // as in the caller's origin
 }
 
 // Code implements codec.Value.
@@ -29,6 +33,7 @@ func (r *recoveryCall) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &r.Cluster)
 	codec.Uint(c, 2, &r.To)
 	codec.Struct(c, 3, &r.Request)
+	codec.Uints(c, 40, &r.Leaving)
 }
 
 // A recoveryAnswer comes only from the node that was called. So even a Problem shows that it survives.
@@ -53,7 +58,8 @@ func (l *incarnation) answerRecovery(ctx context.Context, data []byte) ([]byte, 
 	}
 	identity, err := l.dir.Identity(l.Name, l.site())
 	unusable := l.dir.Retired() != "" || l.applying.Load() // files that are behind their witnesses are not marked
-	if err != nil || identity.Cluster != call.Cluster || identity.ID != call.To || unusable {
+	related := identity.Origin().Related(membership.Origin{Cluster: call.Cluster, Leaving: call.Leaving})
+	if err != nil || !related || identity.ID != call.To || unusable {
 		return nil, errors.New("the node at its address does not have its disk")
 	}
 	var answer recoveryAnswer
@@ -68,9 +74,21 @@ func (l *incarnation) assist(ctx context.Context, request *recovery.Request) (*r
 	if err != nil {
 		return nil, err
 	}
+	origin := l.origin()
+	switch err := request.Check(origin); {
+	case origin.Cluster != l.clusterID():
+		return nil, errStarting
+	case err != nil:
+		return nil, err
+	case request.Leave != nil:
+		return nil, l.follow(*request.Leave)
+	}
 	report, err := loop.Ask(ctx, running, func(h *host.Host, done func(*recovery.Report, error)) {
 		h.Assist(request, done)
 	})
+	if report != nil {
+		report.Origin, report.Ports = origin, l.port.Load().numbers()
+	}
 	for err == nil && request.Fence != nil {
 		if saved := l.saved.Load(); saved != nil && saved.Fences(request.Fence.Fenced) {
 			break
@@ -81,29 +99,40 @@ func (l *incarnation) assist(ctx context.Context, request *recovery.Request) (*r
 	return report, err
 }
 
-// recover runs a recovery from this node.
-func (l *incarnation) recover(ctx context.Context, options recovery.Options) (*recovery.Result, error) {
-	running, err := l.running()
+// recover runs a recovery from this node. It outlasts the incarnation, if it founds a new store.
+func (p *process) recover(ctx context.Context, options recovery.Options) (*recovery.Result, error) {
+	running, err := p.incarnation.Load().running()
 	if err != nil {
 		return nil, err
 	}
-	result, err := recovery.Run(survivors{l, ctx}, running.Membership(), options)
+	options.Nonce = rand.Uint64()
+	result, err := recovery.Run(survivors{p, ctx, running.Self()}, running.Membership(), options)
 	if err != nil || !options.Apply {
 		return result, err
 	}
-	// The system group's leader would soon do this by itself, but the operator may add nodes at once.
-	for registry := (registry.Registry{Node: running}); ctx.Err() == nil; time.Sleep(taskInterval) {
-		if _, err = registry.Refresh(ctx); err == nil && l.ready() == nil {
+	for ; ctx.Err() == nil; time.Sleep(taskInterval) {
+		if err = p.incarnation.Load().recordRecovery(ctx); err == nil {
 			return result, nil
 		}
 	}
-	return result, fmt.Errorf("the groups are back, but this node does not serve yet: %w", errors.Join(err, l.ready()))
+	return result, fmt.Errorf("the groups are back, but this node does not serve yet: %w", cmp.Or(err, ctx.Err()))
+}
+
+// recordRecovery writes the survivors' membership to the system group, and returns nil if the node then works. That
+// group's leader would soon do so by itself, but the operator may add nodes at once.
+func (l *incarnation) recordRecovery(ctx context.Context) error {
+	running, err := l.running()
+	if err == nil {
+		_, err = registry.Registry{Node: running}.Refresh(ctx)
+	}
+	return errors.Join(err, l.working())
 }
 
 // survivors is the cluster as one recovery sees it.
 type survivors struct {
-	*incarnation
-	ctx context.Context
+	*process
+	ctx  context.Context
+	self plan.NodeID
 }
 
 // Call implements recovery.Cluster.
@@ -118,11 +147,19 @@ func (s survivors) Call(calls []*recovery.Call) {
 func (s survivors) call(call *recovery.Call) (*recovery.Report, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, call.Timeout)
 	defer cancel()
-	if call.To.ID == s.self.ID {
-		return s.assist(ctx, &call.Request)
+	l := s.incarnation.Load()
+	running, err := l.running()
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s cannot call it: %w", s.Name, err)
+	case running.Self() != s.self:
+		return nil, recovery.Refusal(s.Name + " has rejoined under a new ID meanwhile; run this again")
+	case call.To.ID == s.self:
+		return l.assist(ctx, &call.Request)
 	}
-	request := codec.Marshal(&recoveryCall{s.clusterID(), call.To.ID, call.Request})
-	response, err := s.caller(aboutRecovery)(ctx, call.To.Peer, request)
+	origin := l.origin()
+	request := codec.Marshal(&recoveryCall{origin.Cluster, call.To.ID, call.Request, origin.Leaving})
+	response, err := l.caller(aboutRecovery)(ctx, call.To.Peer, request)
 	if s.ctx.Err() != nil {
 		return nil, s.ctx.Err() // which says nothing of the other node
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -32,7 +33,8 @@ type question struct {
 	Token   uint64
 	Member  membership.Member
 	Former  plan.NodeID
-	Answers bool // the applicant can be called back
+	Answers bool     // the applicant can be called back
+	Left    []uint64 // clusters that it must not join
 }
 
 // Code implements codec.Value.
@@ -42,6 +44,7 @@ func (q *question) Code(c *codec.Coder) {
 	codec.Struct(c, 3, &q.Member)
 	codec.Uint(c, 4, &q.Former)
 	codec.Bool(c, 5, &q.Answers)
+	codec.Uints(c, 40, &q.Left)
 }
 
 type outcome uint8
@@ -59,8 +62,9 @@ const (
 type Admission struct {
 	Cluster    uint64
 	ID         plan.NodeID
-	Membership *membership.View // which includes ID
-	Auth       []byte           // a copy of the users and roles, for the new member's disk
+	Membership *membership.View   // which includes ID
+	Refounded  *membership.Origin // if a recovery founded the cluster
+	Auth       []byte             // a copy of the users and roles, for the new member's disk
 }
 
 type answer struct {
@@ -80,6 +84,7 @@ func (a *answer) Code(c *codec.Coder) {
 	codec.Uint(c, 5, &a.ID)
 	codec.Optional(c, 6, &a.Membership)
 	codec.String(c, 7, &a.Applicant)
+	codec.Optional(c, 40, &a.Refounded)
 	codec.Bytes(c, 112, &a.Auth)
 	c.Require(a.Outcome != granted || a.Membership != nil)
 }
@@ -93,6 +98,7 @@ type Reception struct {
 	Auth    func() []byte // gives Admission.Auth; may be nil
 	// Applicant is the node's name while it asks for an ID.
 	Applicant string
+	Refounded *membership.Origin // if a recovery founded the cluster
 }
 
 // Answer serves another node's call. An error tells the caller to try again.
@@ -103,14 +109,18 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	a := answer{Admission: Admission{Cluster: r.Cluster}, Applicant: r.Applicant}
+	a := answer{Admission: Admission{Cluster: r.Cluster, Refounded: r.Refounded}, Applicant: r.Applicant}
 	var err error
 	switch {
 	case r.Cluster == 0:
 		a.Outcome, a.Problem = noCluster, "it has no cluster either; "+FoundingAdvice
+	case r.Refounded != nil && slices.Contains(r.Refounded.Leaving, q.Cluster): // the caller may be about to follow
+		err = errors.New("a recovery is moving it to a new store")
+	case slices.Contains(q.Left, r.Cluster):
+		a.Outcome, a.Problem = noCluster, fmt.Sprintf("it is in cluster %016x, which the applicant has left by a recovery", r.Cluster)
 	case q.Cluster != 0 && q.Cluster != r.Cluster:
 		a.Outcome, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", r.Cluster)
-	case r.Node == nil && r.Applicant != "" && q == question{}: // a call back
+	case r.Node == nil && r.Applicant != "" && q.Cluster|q.Token == 0: // a call back
 		a.Outcome = noCluster
 	case r.Node == nil:
 		err = errors.New("it is starting")
@@ -161,14 +171,14 @@ type Inquiry struct {
 	Silent     string           // an address that did not answer
 }
 
-// Inquire asks each address, once, for a cluster's membership.
-func (call Caller) Inquire(ctx context.Context, cluster uint64, addresses []string) Inquiry {
+// Inquire asks each address, once, for a cluster's membership. A node of a store that it has left counts as having none.
+func (call Caller) Inquire(ctx context.Context, cluster uint64, addresses []string, left ...uint64) Inquiry {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	findings := make(chan Inquiry, len(addresses))
 	for _, address := range addresses {
 		go func() {
-			switch a, err := call.ask(ctx, address, question{Cluster: cluster}); {
+			switch a, err := call.ask(ctx, address, question{Cluster: cluster, Left: left}); {
 			case err != nil:
 				findings <- Inquiry{Silent: address}
 			case a.Outcome == otherCluster:

@@ -28,6 +28,7 @@ type Applicant struct {
 	Cluster uint64      // the one on its disk, or zero
 	Former  plan.NodeID // the ID on its disk, or zero
 	Answers bool        // its node's Reception names it as an applicant meanwhile
+	Left    []uint64    // clusters that it must not join
 	Call    Caller
 	Logger  *slog.Logger
 	// HeldUp, if set, is told why a cluster that has been reached does not admit the applicant yet.
@@ -55,7 +56,7 @@ func (p Applicant) Join(ctx context.Context, addresses []string) (Admission, err
 func (p Applicant) apply(ctx context.Context, addresses []string) (Admission, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	q := question{Cluster: p.Cluster, Token: rand.Uint64() | 1, Member: p.Member, Former: p.Former, Answers: p.Answers}
+	q := question{Cluster: p.Cluster, Token: rand.Uint64() | 1, Member: p.Member, Former: p.Former, Answers: p.Answers, Left: p.Left}
 	idle := append([]string(nil), addresses...) // those with no call under way, least lately tried first
 	attempts := make(chan attempt, len(addresses))
 	next := time.NewTimer(0)

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"os"
+	"path/filepath"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -17,12 +19,31 @@ import (
 // ErrNoMembership reports that the saved membership is missing or damaged. Other nodes have it too.
 var ErrNoMembership = errors.New("the saved list of members is missing or damaged")
 
-// An Identity says whose files these are. It never changes.
+// An Identity says whose files these are. Only a recovery that founds a new store changes it.
 type Identity struct {
 	Cluster uint64      `json:"cluster,string"`
 	ID      plan.NodeID `json:"id"`
 	Name    string      `json:"name"`
 	Site    plan.Site   `json:"site"`
+
+	// These are set only in a store that a recovery has founded.
+	Refounded  *membership.Origin `json:"origin,omitempty"`
+	ClientPort uint16             `json:"client_port,omitempty"` // stands in for a configured port that the old store had
+}
+
+// Origin returns which store the files belong to.
+func (id Identity) Origin() membership.Origin {
+	if id.Refounded == nil {
+		return membership.Origin{Cluster: id.Cluster}
+	}
+	return *id.Refounded
+}
+
+// SetOrigin changes that.
+func (id *Identity) SetOrigin(o membership.Origin) {
+	if id.Cluster, id.Refounded = o.Cluster, nil; len(o.Founders) > 0 {
+		id.Refounded = &o
+	}
 }
 
 type identityFile struct {
@@ -32,7 +53,11 @@ type identityFile struct {
 }
 
 func (id Identity) checksum() uint32 {
-	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %q %q", id.Cluster, id.ID, id.Name, id.Site))
+	text := fmt.Appendf(nil, "%d %d %q %q", id.Cluster, id.ID, id.Name, id.Site)
+	if id.Refounded != nil {
+		text = fmt.Appendf(text, " %x %d", codec.Marshal(id.Refounded), id.ClientPort)
+	}
+	return crc32.ChecksumIEEE(text)
 }
 
 // Identity returns the directory's identity, or the zero one if it has never had any. An empty name
@@ -93,6 +118,27 @@ func (d *Dir) RaiseFloor(v version.Version) (bool, error) {
 		return false, err
 	}
 	return true, d.writeIdentity(d.at(currentName, identityName), file.Identity, v)
+}
+
+// UpdateIdentity changes the identity durably and atomically, and returns it. It must not be called concurrently with Begin.
+func (d *Dir) UpdateIdentity(change func(*Identity)) (Identity, error) {
+	d.raising.Lock()
+	defer d.raising.Unlock()
+	file, err := d.readIdentity()
+	if err != nil {
+		return Identity{}, err
+	}
+	change(&file.Identity)
+	return file.Identity, d.writeIdentity(d.at(currentName, identityName), file.Identity, version.OfDiskFormat(file.Format))
+}
+
+// PeekOrigin returns the origin of a directory that another process may be using, or the zero one if it shows none.
+func PeekOrigin(path string) membership.Origin {
+	var file identityFile
+	if text, err := os.ReadFile(filepath.Join(path, currentName, identityName)); err != nil || json.Unmarshal(text, &file) != nil {
+		return membership.Origin{}
+	}
+	return file.Origin()
 }
 
 func (d *Dir) writeIdentity(path string, id Identity, floor version.Version) error {

@@ -17,8 +17,9 @@ import (
 // A Note records which cluster a data directory belongs to. It is kept off that directory's volume, so that a volume
 // which is not mounted can be told from a new one.
 type Note struct {
-	Data    string `json:"data"` // the data directory's absolute path
-	Cluster uint64 `json:"cluster,string"`
+	Data    string   `json:"data"` // the data directory's absolute path
+	Cluster uint64   `json:"cluster,string"`
+	Left    []uint64 `json:"left,omitempty"` // as in its membership.Origin
 }
 
 // A NoteFile is where the Note of one data directory is kept.

@@ -1,0 +1,161 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
+)
+
+// etcd's clients do not check the cluster ID. So a store that a recovery has founded must not answer where the old one's
+// clients call. Names, proxies and balancers hide which hosts those are, so it goes by port: a node takes no client while
+// it would listen on, or advertise, a client port of the old store. It holds replicas and votes meanwhile.
+
+// A clientPort is the listener for clients. While it is shut, nothing is bound, and Accept waits.
+type clientPort struct {
+	mu               sync.Mutex
+	bound            net.Listener // nil while it is shut
+	listen, announce string
+	settled          chan struct{} // closed once it is open, or has been closed
+	closed           bool
+}
+
+// openClientPort takes over the listener of --listen-client, once the node knows which store it is in.
+func (l *incarnation) openClientPort(configured net.Listener) (*clientPort, error) {
+	c := &clientPort{listen: l.ListenClient, announce: l.self.Client, settled: make(chan struct{})}
+	defer l.port.Store(c)
+	if !l.origin().Refuses(c.numbers()...) {
+		c.open(configured, c.listen, c.announce)
+		return c, nil
+	}
+	configured.Close()
+	moved := l.identity.Load().ClientPort
+	if moved == 0 || l.origin().Refuses(moved) {
+		l.Logger.Warn("taking no clients", "because", l.errOldPort())
+		return c, nil
+	}
+	return c, l.bindClientPort(c, moved, func() error { return nil })
+}
+
+// bindClientPort opens c on another port, if that can be bound and save then succeeds.
+func (l *incarnation) bindClientPort(c *clientPort, port uint16, save func() error) error {
+	address := withPort(c.listen, port)
+	listener, err := l.listen("listen-client", &address)
+	if err != nil {
+		return registry.Refusal(err.Error())
+	}
+	if err := save(); err != nil {
+		listener.Close()
+		return err
+	}
+	c.open(listener, address, withPort(c.announce, port))
+	l.Logger.Info("listening for clients on a new port", "client", address, "instead_of", l.ListenClient)
+	return nil
+}
+
+// moveClientPort carries out `shapeshift listen`. The port is saved, and stands in for an old one at every later start.
+// It may be called on a nil incarnation.
+func (l *incarnation) moveClientPort(port uint16) (admin.Listening, error) {
+	if _, err := l.running(); err != nil {
+		return admin.Listening{}, err
+	}
+	c, origin := l.port.Load(), l.origin()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var err error
+	switch {
+	case c.closed:
+		err = errStarting
+	case origin.Unfinished():
+		err = errUnfinished
+	case port == 0 || origin.Refuses(port):
+		err = registry.Refusal(fmt.Sprintf("give a --port that the old store did not use; it had %v", origin.OldPorts))
+	case c.bound == nil:
+		err = l.bindClientPort(c, port, func() error {
+			return l.updateIdentity(func(id *datadir.Identity) { id.ClientPort = port })
+		})
+	case c.listen != withPort(c.listen, port):
+		err = registry.Refusal(fmt.Sprintf("%s already takes clients at %s; to change that, restart it with another "+
+			"--listen-client", l.Name, c.listen))
+	}
+	return admin.Listening{Name: l.Name, Client: c.announce}, err
+}
+
+// checkClientPort returns why the node takes no clients in its new store, if it takes none.
+func (l *incarnation) checkClientPort() error {
+	switch {
+	case l == nil || l.port.Load() == nil:
+	case l.origin().Unfinished():
+		return errUnfinished
+	case l.origin().Refuses(l.port.Load().numbers()...):
+		return l.errOldPort()
+	}
+	return nil
+}
+
+func (l *incarnation) errOldPort() error {
+	return fmt.Errorf("this node is in a new store, and takes no clients on a port of the old one; run "+
+		"`shapeshift listen --admin %s --port PORT`, or restart it with new ports in --listen-client and --advertise-client",
+		cmp.Or(l.self.Admin, "ADDRESS"))
+}
+
+// member returns the node as the membership should have it.
+func (l *incarnation) member() membership.Member {
+	m := l.self
+	_, m.Client = l.port.Load().addresses()
+	return m
+}
+
+func withPort(address string, port uint16) string {
+	host, _, _ := net.SplitHostPort(address)
+	return net.JoinHostPort(host, fmt.Sprint(port))
+}
+
+// open is called once at most, with c.mu held if c is shared.
+func (c *clientPort) open(bound net.Listener, listen, announce string) {
+	c.bound, c.listen, c.announce = bound, listen, announce
+	close(c.settled)
+}
+
+func (c *clientPort) addresses() (listen, announce string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.listen, c.announce
+}
+
+func (c *clientPort) numbers() []uint16 { return membership.Ports(c.addresses()) }
+
+// Accept implements net.Listener, as do Close and Addr.
+func (c *clientPort) Accept() (net.Conn, error) {
+	if <-c.settled; c.bound == nil {
+		return nil, net.ErrClosed
+	}
+	return c.bound.Accept()
+}
+
+func (c *clientPort) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer func() { c.closed = true }()
+	if c.bound != nil {
+		return c.bound.Close()
+	}
+	if !c.closed {
+		close(c.settled)
+	}
+	return nil
+}
+
+func (c *clientPort) Addr() net.Addr {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.bound == nil {
+		return new(net.TCPAddr)
+	}
+	return c.bound.Addr()
+}
