@@ -54,6 +54,9 @@ func Run(ctx context.Context, lab *cluster.Lab, c Config) error {
 		return errors.New("faults need a topology of at least three sites")
 	}
 	err := record(ctx, lab.Nodes(), c, false, func(s *session) error {
+		for _, client := range s.load.Clients {
+			client.lab.Store(lab)
+		}
 		if len(c.Faults) == 0 {
 			sleep(ctx, c.Duration)
 			return nil

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,13 +34,16 @@ type Client struct {
 	conn     *grpc.ClientConn
 	kv       clientv3.KV
 	recorder *history.Recorder
+	lab      atomic.Pointer[cluster.Lab] // if set, it has the node's present address
 }
 
 // Dial returns a client, which connects when it is first used and again whenever it has to.
 func Dial(node cluster.Node, recorder *history.Recorder) (*Client, error) {
 	// A node is most likely to be wrong in its first moments, so be there for them.
 	eagerly := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1, MaxDelay: 50 * time.Millisecond}
+	c := &Client{Node: node, recorder: recorder}
 	conn, err := grpc.NewClient("passthrough:///"+node.Client,
+		grpc.WithContextDialer(c.connect),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDisableRetry(),
 		grpc.WithNoProxy(),
@@ -47,8 +52,20 @@ func Dial(node cluster.Node, recorder *history.Recorder) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	kv := clientv3.NewKVFromKVClient(pb.NewKVClient(conn), nil)
-	return &Client{Node: node, conn: conn, kv: kv, recorder: recorder}, nil
+	c.conn, c.kv = conn, clientv3.NewKVFromKVClient(pb.NewKVClient(conn), nil)
+	return c, nil
+}
+
+// connect dials the node, whose address changes if a recovery founds a new store.
+func (c *Client) connect(ctx context.Context, address string) (net.Conn, error) {
+	if lab := c.lab.Load(); lab != nil {
+		for _, n := range lab.Nodes() {
+			if n.Name == c.Node.Name {
+				address = n.Client
+			}
+		}
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
 // Close ends the connection.

@@ -190,6 +190,7 @@ func TestARecoveryDoesNotOpenAProtectedStore(t *testing.T) {
 		t.Fatalf("a recovery without the password gave %v", err)
 	}
 	g.does(s.recover(survivor, append(flags, "--user", "root:secret")...))
+	survivor = s.node(survivor.Name) // it has a new client port
 	if _, err := g.getter(survivor, "")(); !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
 		t.Errorf("a stranger's get gave %v", err)
 	}

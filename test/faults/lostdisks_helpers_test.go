@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,18 +66,66 @@ func ownersSites(t *testing.T) (s *story, key string, voters, others []string) {
 	return s, key, voters, others
 }
 
-// giveUp recovers from the others, and writes there. The operator says, wrongly, that the voters are off for good.
-func (s *story) giveUp(key string, voters, others []string) {
-	_, err := s.recover(s.nodeIn(others[0]), "--yes", "--lost", strings.Join(voters, ","), "--they-are-off")
-	must(s.T, err)
-	s.put(s.nodeIn(others[0]), key, "after")
+// A parting is a store as it was before some of its sites gave up the others.
+type parting struct {
+	*story
+	key        string
+	lost, kept []string
+	nodes      []cluster.Node // with the old store's client addresses
+	cluster    uint64
 }
 
-func (s *story) expectRefusals(key string) {
-	s.neverWrong(10*time.Second, key, "after", owner+"-1")
-	ctx, cancel := context.WithTimeout(s.Context(), 2*time.Second)
-	defer cancel()
-	if _, err := dial(s.T, s.nodeIn(owner)).Put(ctx, key, "doomed"); err == nil {
-		s.Error("a node that was given up has acknowledged a write")
+// giveUp recovers from the kept sites, and writes there. The operator says, wrongly, that the lost ones are off for good.
+func (s *story) giveUp(key string, lost, kept []string) parting {
+	p := parting{s, key, lost, kept, s.lab.Nodes(), s.clusterAt(s.nodeIn(kept[0]))}
+	_, err := s.recover(s.nodeIn(kept[0]), "--yes", "--lost", strings.Join(lost, ","), "--they-are-off")
+	must(s.T, err)
+	s.put(s.nodeIn(kept[0]), key, "after")
+	if s.clusterAt(s.nodeIn(kept[0])) == p.cluster {
+		s.Error("the survivors have kept the cluster ID")
 	}
+	return p
+}
+
+// clusterAt returns the cluster ID that a node shows its clients.
+func (s *story) clusterAt(n cluster.Node) uint64 {
+	status, err := dial(s.T, n).Status(s.Context(), n.Client)
+	must(s.T, err)
+	return status.Header.ClusterId
+}
+
+// expectOldStoreOnly reads and writes at each old address for a while. Whatever answers must be the old store, with
+// the last value that its own clients have written. It returns how many writes were acknowledged.
+func (p parting) expectOldStoreOnly(lasts time.Duration) int64 {
+	var clients sync.WaitGroup
+	var written atomic.Int64
+	for _, n := range p.nodes {
+		client := dial(p.T, n)
+		clients.Go(func() {
+			for end := time.Now().Add(lasts); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				ctx, cancel := context.WithTimeout(p.Context(), time.Second)
+				allowed := []string{"doomed", "before"}[:2-min(written.Load(), 1)]
+				got, err := client.Get(ctx, p.key)
+				if err == nil && (got.Header.ClusterId != p.cluster || got.Count != 1 || !slices.Contains(allowed, string(got.Kvs[0].Value))) {
+					p.Errorf("the old address of %s answers %v", n.Name, got)
+					end = time.Now()
+				} else if _, err := client.Put(ctx, p.key, "doomed"); err == nil {
+					written.Add(1)
+				}
+				cancel()
+			}
+		})
+	}
+	clients.Wait()
+	return written.Load()
+}
+
+// expectTwoStores checks that neither store's clients see the other, and that the old one stops once the cut heals.
+// It returns how many writes the old one acknowledged meanwhile.
+func (p parting) expectTwoStores() int64 {
+	written := p.expectOldStoreOnly(10 * time.Second)
+	p.lab.Heal()
+	must(p.T, p.awaitStopped(p.lost))
+	p.expectValue(p.key, "after")
+	return written
 }

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Nothing has failed but one site's link. The other sites are a majority, and are rightly serving.
@@ -45,42 +43,40 @@ func TestRecoverGivesUpNoNodeThatIsReachedThroughAnother(t *testing.T) {
 	}
 }
 
-const servedBehindACut = `after "after" was acknowledged|given up has acknowledged a write`
-
-func TestNodesThatWereGivenUpServeNothingWhenTheyWakeBehindACut(t *testing.T) {
+func TestNodesThatWereGivenUpAreAnotherStoreWhenTheyWakeBehindACut(t *testing.T) {
 	t.Parallel()
 	s, key, voters, others := ownersSites(t)
 	must(t, errors.Join(on(s.lab.Pause, voters...)(), s.lab.Cut(voters...)))
-	s.giveUp(key, voters, others)
+	p := s.giveUp(key, voters, others)
 	must(t, on(s.lab.Resume, voters...)())
-	s.expectRefusals(key)
+	p.expectTwoStores()
 }
 
 // Two of the three are off, as the guide asks. The third is alone, serves nothing, and so seems harmless.
-func TestNodesThatWereGivenUpServeNothingWhenTheyRestartBesideOneThatRanOn(t *testing.T) {
+func TestNodesThatWereGivenUpAreAnotherStoreWhenTheyRestartBesideOneThatRanOn(t *testing.T) {
 	t.Parallel()
 	s, key, voters, others := ownersSites(t)
 	off := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return site == owner })
 	must(t, errors.Join(on(s.lab.Kill, off...)(), s.lab.Cut(voters...)))
-	s.giveUp(key, voters, others)
+	p := s.giveUp(key, voters, others)
 	must(t, on(s.lab.Start, off...)())
-	s.expectRefusals(key)
+	p.expectTwoStores()
 }
 
 // The three cannot tell this from the loss of the other two sites, which they must survive.
-func TestNodesThatWereGivenUpServeNothingWhenTheyRunOnBehindACut(t *testing.T) {
+func TestNodesThatWereGivenUpAreAnotherStoreWhenTheyRunOnBehindACut(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-given-up-nodes-serve.md", servedBehindACut) {
-		return
-	}
 	s, key, voters, others := ownersSites(t)
 	must(t, s.lab.Cut(voters...))
-	s.giveUp(key, voters, others)
-	s.expectRefusals(key)
+	p := s.giveUp(key, voters, others)
+	if p.expectTwoStores() == 0 {
+		t.Error("the majority has not gone on serving its own clients")
+	}
 }
 
 // Sydney gives up the other two, and then starts from a copy of its disk that does not have the recovery.
-func TestNodesThatWereGivenUpServeNothingBesideASurvivorWhoseDiskIsOld(t *testing.T) {
+// With that it would be a node of the old store, at the new store's address.
+func TestNodesThatWereGivenUpAreAnotherStoreBesideASurvivorWhoseDiskIsOld(t *testing.T) {
 	t.Parallel()
 	s := newCoasts(t)
 	lost := []string{"ohio", "virginia"}
@@ -88,12 +84,11 @@ func TestNodesThatWereGivenUpServeNothingBesideASurvivorWhoseDiskIsOld(t *testin
 	s.put(s.node("sydney-1"), "key", "before")
 	time.Sleep(3 * time.Second)
 	must(t, errors.Join(on(s.lab.Pause, lost...)(), s.lab.Cut("sydney")))
-	s.giveUp("key", lost, []string{"sydney"})
+	p := s.giveUp("key", lost, []string{"sydney"})
 	must(t, errors.Join(s.lab.Kill("sydney"), s.lab.Rollback("sydney"), on(s.lab.Resume, lost...)()))
 	s.lab.Heal()
 	must(t, s.lab.Start("sydney"))
-	for _, n := range []string{"ohio-1", "virginia-1"} {
-		must(t, s.await(n+" finds the disk old", timeout, logs(s.node(n), "with an old disk")))
-	}
-	s.neverWrong(10*time.Second, "key", "after", "ohio-1", "virginia-1")
+	must(t, s.await("sydney-1 finds its disk old", timeout, logs(s.node("sydney-1"), "is an old copy")))
+	must(t, s.awaitStopped([]string{"sydney"}))
+	p.expectOldStoreOnly(10 * time.Second)
 }

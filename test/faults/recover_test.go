@@ -24,10 +24,11 @@ import (
 
 // A recovery is what `shapeshift recover --json` prints.
 type recovery struct {
-	Applied bool
-	Lost    []string
-	Spans   []recoveredSpan
-	InDoubt bool `json:"-"` // the command has said so by its exit status
+	Applied  bool
+	NewStore bool `json:"new_store"`
+	Lost     []string
+	Spans    []recoveredSpan
+	InDoubt  bool `json:"-"` // the command has said so by its exit status
 }
 
 type recoveredSpan struct {
@@ -85,7 +86,7 @@ func (s *story) expectValue(key, value string) {
 
 func (s *story) put(through cluster.Node, key, value string) int64 {
 	s.Helper()
-	response, err := dial(s.T, through).Put(s.Context(), key, value)
+	response, err := dial(s.T, s.node(through.Name)).Put(s.Context(), key, value)
 	must(s.T, err)
 	return response.Header.Revision
 }
@@ -93,7 +94,7 @@ func (s *story) put(through cluster.Node, key, value string) int64 {
 // allowRemoved lets the nodes that a recovery has removed end by themselves.
 func allowRemoved(t *testing.T) func(cluster.Crash) {
 	return func(crash cluster.Crash) {
-		if !strings.Contains(crash.Log, "removed from its cluster by a recovery") {
+		if !strings.Contains(crash.Log, "removed from its cluster by a recovery") && !strings.Contains(crash.Log, "has left by a recovery") {
 			t.Error(crash)
 		}
 	}
@@ -291,7 +292,7 @@ func TestRecoverFromOneNodeThatLacksSomeGroups(t *testing.T) {
 	s.expectValue(held, "before")
 	brief, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	if got, err := dial(t, last).Get(brief, lacked); err == nil {
+	if got, err := dial(t, s.node(last.Name)).Get(brief, lacked); err == nil {
 		t.Fatalf("a key that no survivor has was read as %v", got.Kvs)
 	}
 	second, err := s.recover(last, "--yes", "--allow-empty")

@@ -151,7 +151,7 @@ func (p *process) log() string {
 	return string(text)
 }
 
-var startedLine = regexp.MustCompile(`(?s)msg=started .*? client=(\S+) peer=(\S+) admin=(\S+) .*msg=serving`)
+var startedLine = regexp.MustCompile(`(?s)msg=started .*? peer=(\S+) admin=(\S+) .*msg=serving [^\n]*client=(\S+)`)
 
 func (p *process) serving() *process {
 	p.t.Helper()
@@ -165,7 +165,7 @@ func (p *process) serving() *process {
 		if found == nil {
 			return fmt.Errorf("%v is not serving", p.command.Args[1:])
 		}
-		p.client, p.peer, p.admin = found[1], found[2], found[3]
+		p.peer, p.admin, p.client = found[1], found[2], found[3]
 		return nil
 	})
 	return p

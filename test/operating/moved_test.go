@@ -67,10 +67,12 @@ func TestAClusterComesBackWhenEveryAddressHasChanged(t *testing.T) {
 	peers = fresh()[:2]
 	restartAt(peers, peers[0])
 	nodes[0].logs("msg=started")
-	args := nodes[0].command.Args
 	eventually(t, func() error {
-		_, err := cli(t, "recover", "--admin", args[slices.Index(args, "--listen-admin")+1], "--lost", "c,d,e", "--they-are-off", "--yes")
+		_, err := cli(t, "recover", "--admin", nodes[0].flag("--listen-admin"), "--lost", "c,d,e", "--they-are-off", "--yes")
 		return err
 	})
+	for _, p := range nodes {
+		giveNewPort(t, p.flag("--listen-admin"))
+	}
 	allServe()
 }

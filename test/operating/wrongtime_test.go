@@ -107,6 +107,7 @@ func TestANodeWhoseClockIsUncheckedSaysSoUntilItIsRecovered(t *testing.T) {
 	}
 
 	mustCLI(t, "recover", "--admin", a.admin, "--lost", "b,c", "--they-are-off", "--yes")
+	client = dial(t, giveNewPort(t, a.admin), nil)
 	client.expect("k", "v")
 	client.put("k", "w")
 }

@@ -119,7 +119,7 @@ func (l *incarnation) tend(running *loop.Loop) {
 		}
 		switch err := l.ready(); {
 		case err == nil && !serving:
-			l.Logger.Info("serving", "client", l.self.Client)
+			l.Logger.Info("serving", "client", l.member().Client)
 			serving = true
 		case err == nil || l.leaving.Load():
 		case serving, reason != "" && err.Error() != reason: // a later reason may be the one that names the remedy
