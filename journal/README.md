@@ -29,6 +29,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [checksums](checksums.md) | Replicas compare checksums through their log, and one that has diverged has its state replaced but keeps its log. |
 | [changing-voters](changing-voters.md) | One rule bounds every change of voters and replicas, so a wrong goal or an unmounted disk costs only a wait. |
 | [keys-in-doubt](keys-in-doubt.md) | After a recovery, the keys that may lack their part of a transaction are held until an operator accepts them. No commit waits for that. |
+| [new-store](new-store.md) | Survivors without the system group's majority found a new store, on new client ports. The old one serves again if its majority wakes. |
 | [recovery](recovery.md) | When a majority is gone for good, the survivors fence it, and the best replica restarts its group as the only voter. |
 | [erasing](erasing.md) | A quiet node frees what it has collected, and a barred site rewrites every file that could share the barred bytes. |
 | [operators-faults](operators-faults.md) | Restarts, logs, settings, certificates, restores and new addresses: what went wrong for an operator, and what was chosen. |

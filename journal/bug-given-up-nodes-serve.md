@@ -1,6 +1,6 @@
 # Nodes that `recover` gave up could serve behind a cut
 
-**Fixed in part.** Nodes that were off, paused or alone while `recover` ran no longer serve afterwards; a majority that runs on still does, and so may nodes that all restart.
+**Replaced.** Within one store, given-up nodes hold no membership lease. A given-up majority is [another store](new-store.md), and serves its own clients again if it wakes. The rest is about the rule before those.
 
 Continuity has since been replaced by [the membership lease](membership-lease.md), and [its tests restated](test-changes.md#with-the-membership-lease).
 

@@ -89,6 +89,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [Two fixes to retained history waited for history that nobody needed](bug-waits-for-history-in-vain.md)
 - [A leader that was paused for 0.3 s stalled its keys for 3 s](bug-waking-leader.md)
 - [Writes were acknowledged on one disk, in a new cluster and after `recover`](bug-writes-on-one-disk.md)
+- [`init` founded a second cluster beside a silent majority](bug-init-founds-a-second-cluster.md)
 
 ### Fixed in part
 
@@ -98,7 +99,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A leader behind a full link left it too slowly, and its site's writes timed out](bug-far-leader.md)
 - [A reader that was frozen with its clocks kept its lease](bug-frozen-reader.md)
 - [Nodes that `recover` gave up could serve behind a cut](bug-given-up-nodes-serve.md)
-- [`init` founded a second cluster beside a silent majority](bug-init-founds-a-second-cluster.md)
 - [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md)
 - [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md)
 - [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)

@@ -291,6 +291,10 @@ The woken leader's script has no deposed leader, as its seed had, but a deposed 
 | Every test that ran plain `init` gives `--sites`, as does the audit's `init` | Plain `init` is refused, so their refusals would pass for the wrong reason. |
 | `TestInitWithoutSitesRemembersAMembersCall`, `TestInitWithoutSitesWaitsForANodeThatOnlyACallerKnowsOf`, `TestAMistypedSiteGetsNoVoteAfterInitWithoutSites` and `TestInitWithoutSitesAcknowledgesNoWriteOnOneDisk` are now `TestInitRemembersAMembersCall`, `TestInitWaitsForANodeThatOnlyACallerKnowsOf`, `TestAMistypedSiteGetsNoVoteAfterInit` and `TestInitWithTooFewSitesAcknowledgesNoWriteOnOneDisk` | The same. Each lists the sites that plain `init` used to find. |
 | The tests of `init`'s older checks, and `TestASecondClusterAnswersNobodyOnceTheFirstIsBack`, delete the notes with the data | The note would refuse first, and those checks would go untested. |
+| `TestNodesThatWereGivenUpServeNothingWhenTheyWakeBehindACut`, `TestNodesThatWereGivenUpServeNothingWhenTheyRestartBesideOneThatRanOn`, `TestNodesThatWereGivenUpServeNothingWhenTheyRunOnBehindACut` and `TestNodesThatWereGivenUpServeNothingBesideASurvivorWhoseDiskIsOld` have `AreAnotherStore` for `ServeNothing` | **Weaker, by [the trade](new-store.md):** the old store may answer its own clients. The faults are the same. They now want a new cluster ID, no old address to lead to the new store, the old store to keep its own writes, and it to stop when the cut heals. The last wants the old disk refused. |
+| `TestNodesThatCouldBeServingAreGivenUpOnlyOnTheOperatorsWord` is replaced by `TestOnlyTheLossOfTheSystemGroupFoundsANewStoreAndOnlyOnTheOperatorsWord` | Sites are no longer counted. In place, the membership lease stops the lost nodes, and needs nobody's word. |
+| Tests that use a store after `recover --they-are-off`, and the clients of `chaos`, call its new ports | The old ones are closed. |
+| The mark of `TestARecoveryGivesOutNoRevisionBelowALostOne` also allows the checker's complaint about the system group | That group is now rebuilt first, so its revisions are the first to be found lower. It and the frozen reader's test keep their marks, as the limits of the fault model. |
 
 ## With the membership lease
 
