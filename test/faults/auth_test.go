@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	adminapi "github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
@@ -191,6 +192,8 @@ func TestARecoveryDoesNotOpenAProtectedStore(t *testing.T) {
 	}
 	g.does(s.recover(survivor, append(flags, "--user", "root:secret")...))
 	survivor = s.node(survivor.Name) // it has a new client port
+	listen := adminapi.ListenRequest{Port: membership.Ports(survivor.Client)[0]}
+	must(t, adminapi.Client{Addr: survivor.Admin, User: "root", Password: "secret"}.Post(t.Context(), "/api/listen", listen))
 	if _, err := g.getter(survivor, "")(); !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
 		t.Errorf("a stranger's get gave %v", err)
 	}

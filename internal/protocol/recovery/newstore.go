@@ -22,8 +22,8 @@ import (
 // spec/newstore.pml models this.
 
 const (
-	// A survivor that restarts is silent only while it binds its ports again, but may then take minutes to open its store.
-	mostSilentSurveys, mostStartingSurveys = 5, 750
+	// A survivor that restarts is silent only until it has bound its ports and found its peers, but may take minutes to open its store.
+	mostSilentSurveys, mostStartingSurveys = 10, 750
 )
 
 // origins returns each survivor's.

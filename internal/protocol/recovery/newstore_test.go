@@ -21,6 +21,7 @@ func withSystem(p plan.Plan) (*stillCluster, *membership.View) {
 	system := surviving(1, plan.SystemGroup, "-", 1, under(p), func(r *Replica) { r.Span, r.Leads = keys.System, true })
 	c.reports[0].Replicas = []Replica{system, surviving(1, 2, "-", 1, under(mostLost))}
 	c.reports[0].Origin.Cluster, c.reports[1].Origin.Cluster = oldStore, oldStore
+	c.reports[0].Ready, c.reports[0].Leased = true, true
 	return c, known
 }
 

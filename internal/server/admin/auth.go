@@ -36,7 +36,7 @@ func forOutages(r *http.Request) bool {
 	if r.URL.Path == "/api/auth" {
 		return false
 	}
-	return r.Method == http.MethodGet || r.URL.Path == "/api/recover" || r.URL.Path == "/api/init"
+	return r.Method == http.MethodGet || r.URL.Path == "/api/recover" || r.URL.Path == "/api/init" || r.URL.Path == "/api/listen"
 }
 
 func (s *server) checkRoot(r *http.Request) error {

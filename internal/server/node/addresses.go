@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
@@ -32,6 +33,7 @@ type addressExchange struct {
 	Cluster uint64
 	From    location
 	Others  []location // in a request, with no addresses
+	Leaving []uint64   // as in the sender's origin
 }
 
 type location struct {
@@ -44,6 +46,7 @@ func (e *addressExchange) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &e.Cluster)
 	codec.Struct(c, 2, &e.From)
 	codec.Slice(c, 3, &e.Others, func(c *codec.Coder, l *location) { l.Code(c) })
+	codec.Uints(c, 40, &e.Leaving)
 }
 
 // Code implements codec.Value.
@@ -53,7 +56,8 @@ func (l *location) Code(c *codec.Coder) {
 }
 
 func (l *incarnation) newExchange() addressExchange {
-	return addressExchange{Cluster: l.clusterID(), From: location{l.self.ID, l.self.Peer}}
+	origin := l.origin()
+	return addressExchange{Cluster: origin.Cluster, Leaving: origin.Leaving, From: location{l.self.ID, l.self.Peer}}
 }
 
 // findPeers runs until the loop stops.
@@ -130,7 +134,7 @@ func (l *incarnation) answerAddresses(data []byte) ([]byte, error) {
 	if _, err := l.running(); err != nil {
 		return nil, err
 	}
-	if request.Cluster != l.clusterID() {
+	if !l.origin().Related(membership.Origin{Cluster: request.Cluster, Leaving: request.Leaving}) {
 		return nil, errors.New("this node is in another cluster")
 	}
 	l.peers.Hint(request.From.ID, request.From.Address, true)
