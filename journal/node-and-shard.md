@@ -95,3 +95,12 @@ shard's own outbox and admission.
 - A checkpoint saves this shard's states, and then retires the log of all groups. **It must wait for every shard.**
 - `Output.Expired` is stored as the node's. The bounds on snapshots, log memory, hashing, the read pool and the pacer's turns are meant for a node.
 - `feed.Source` takes keys that it has no replica of to be on another node.
+
+## Two smaller seams
+
+**`wire` imported the controller and the storage,** so the transport depended on Pebble. The controller's six messages are now in `control/advice`, which registers
+them with `wire` under their old numbers. An opaque envelope would have needed no registration, but changes the size of every such packet, and so every seed behind a
+thin link; it was not tried. `test/layers` keeps the imports out.
+
+**Quorums were counted on 47 lines.** They now come from `plan.QuorumRule`. It is in package `plan`, and not in one of its own, because a plan must give its quorums
+and a quorum is of nodes. The simulation's checks keep their own arithmetic, so that a bug in that type cannot hide itself.

@@ -395,6 +395,8 @@ A second model compared the replaced scripts of `lab/sim` with 376ec710's. The c
 **Weaker, for time.** `TestADeleteOverThousandsOfGroupsSucceedsAndStallsNobody` took 517 s of CPU: 449 in the checks that scan every replica after each iteration, 83 of those in the new one, and 20 in the store.
 It now makes its 4,000 groups without those three scans. They run from the delete on, and in every other test that makes many groups. On busy cores it takes 115 s, from 560.
 
+Another model read the change to `TestADeleteOverThousandsOfGroupsSucceedsAndStallsNobody`. Its set-up's 4,000 splits are no longer scanned, which is looser; its story and limits are checked as before.
+
 ## With Watch
 
 - `etcdapi.TestMissingServicesSaySo` no longer expects Watch to be unimplemented.
