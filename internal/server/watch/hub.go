@@ -190,8 +190,12 @@ func (h *Hub) publish(t *topic, batch *feed.Batch) {
 	if len(t.watches) == 0 {
 		return
 	}
-	if len(events) > 0 || batch.Err != nil || t.want > t.resolved {
-		for w := range t.watches {
+	awaited := len(events) > 0 || batch.Err != nil || t.want > t.resolved
+	for w := range t.watches {
+		if !w.unread { // or else, if it fell off the log, it would need the history of all the time that it was quiet
+			w.cursor = max(w.cursor, t.resolved)
+		}
+		if awaited {
 			w.markUnread()
 		}
 	}

@@ -152,6 +152,22 @@ func TestASlowWatchFallsBackOnHistoryAndThenSharesAgain(t *testing.T) {
 	})
 }
 
+func TestAWatchThatFallsBehindNeedsNoHistoryFromWhenItWasQuiet(t *testing.T) {
+	test(t, 1<<30, func(s *store, _ *Hub, connect func() *client) {
+		quick, slow := connect(), connect()
+		_, _ = quick.watch(of("a")), slow.watch(of("a"))
+		s.iterate(func() { s.present += 1000 })
+		s.iterate(func() { s.compacted = s.present })
+		for range 10 {
+			s.put("a", megabyte)
+			quick.read()
+		}
+		if slow.read(); slow.events[0] != 10 {
+			t.Errorf("the slow watch had %d events, and then: %v", slow.events[0], slow.responses[len(slow.responses)-1].Err)
+		}
+	})
+}
+
 func TestUnreadLogsKeepWithinTheirMemory(t *testing.T) {
 	test(t, 16<<20, func(s *store, h *Hub, connect func() *client) {
 		c := connect()
