@@ -282,6 +282,7 @@ func TestWatchCorners(t *testing.T) {
 		{"notice/", noticeFollowsEvents},
 		{"quiet/", quietWatchReportsProgress},
 		{"future/", futureStart},
+		{"cancel/", cancelBeforeCreated},
 		{"large/", largeRevisions},
 		{"slow/", slowWatcher},
 		{"compacted/", watchFromCompacted},
@@ -336,6 +337,21 @@ func futureStart(t *testing.T, w writer, open func() *watchStream) {
 	s.until(func(r *pb.WatchResponse) bool { return r.WatchId == near.WatchId })
 	if got := s.events[near.WatchId]; len(got) != 1 || got[0].Kv.ModRevision != written || len(s.events[far.WatchId]) > 0 {
 		t.Errorf("after a write at %d, the events are %v", written, s.events)
+	}
+}
+
+// A client that chooses its IDs need not wait for a watch to be created before it cancels it.
+func cancelBeforeCreated(t *testing.T, _ writer, open func() *watchStream) {
+	request, s := under("cancel/", 0), open()
+	for request.WatchId = 1; request.WatchId <= 20; request.WatchId++ {
+		s.send(request)
+		s.send(&pb.WatchCancelRequest{WatchId: request.WatchId})
+		if r := s.next(timeout); !r.GetCreated() || r.Canceled || r.WatchId != request.WatchId {
+			t.Fatalf("the first response for watch %d is %v", request.WatchId, r)
+		}
+		if r := s.next(timeout); !r.GetCanceled() || r.Created || r.WatchId != request.WatchId {
+			t.Fatalf("the second response for watch %d is %v", request.WatchId, r)
+		}
 	}
 }
 

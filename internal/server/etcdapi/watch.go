@@ -131,21 +131,33 @@ func (c *watchCall) receive(requests chan<- *pb.WatchRequest, broken chan<- erro
 	}
 }
 
-// obey ignores a request that it does not know, and the cancellation of a watch that does not exist, as etcd does.
+// obey ignores a request that it does not know, as etcd does.
 func (c *watchCall) obey(request *pb.WatchRequest) error {
 	switch cancel := request.GetCancelRequest(); {
 	case request.GetCreateRequest() != nil:
 		c.queued = request.GetCreateRequest()
 	case cancel != nil:
-		if revision, found := c.watches.Cancel(cancel.WatchId); found {
-			return c.grpc.Send(&pb.WatchResponse{Header: c.header(revision), WatchId: cancel.WatchId, Canceled: true})
-		}
+		return c.cancel(cancel.WatchId)
 	case request.GetProgressRequest() != nil:
 		if err := c.watches.RequestProgress(c.grpc.Context()); err != nil {
 			return rpctypes.ErrGRPCStopped
 		}
 	}
 	return nil
+}
+
+// cancel ends a watch, if it exists. The creation of one that has yet to start is answered first.
+func (c *watchCall) cancel(id int64) error {
+	revision, found := c.watches.Cancel(id)
+	if !found {
+		return nil
+	}
+	if id == c.starting {
+		if err := c.sendCreated(id, revision, nil); err != nil {
+			return err
+		}
+	}
+	return c.grpc.Send(&pb.WatchResponse{Header: c.header(revision), WatchId: id, Canceled: true})
 }
 
 func (c *watchCall) create(r *pb.WatchCreateRequest) error {
