@@ -182,6 +182,24 @@ func TestAFeedOfThePresentMissesNoLaterWriteThoughItsClockIsAhead(t *testing.T) 
 	}
 }
 
+// Node 3's replica is a moment behind, as a learner's always is.
+func TestAFeedOfThePresentStartsAfterWhatItsNodeHasAnswered(t *testing.T) {
+	t.Parallel()
+	s, key := newScript(t, 1, 1, 1), keys.Point(keys.User("watched"))
+	s.quorum(1, 2, 3)
+	s.commit(3, kv.Op{Kind: kv.OpPut, Span: key})
+	s.network.censor(func(to *machine, m wire.Message) bool { return to == s.byID[3] && is[*wire.Raft](m) })
+	var written, start kv.Revision
+	p := s.byID[3].process
+	p.submit(&kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: key}}}, 0, func() {}, func(result kv.Result, _ error) {
+		written = result.Revision
+		p.input(func() { p.host.Feeds().FindStart(key, func(after kv.Revision, _ bool) { start = after }) })
+	})
+	if s.sleep(2 * time.Second); written == 0 || start < written {
+		t.Errorf("the node acknowledged a put at %d, and then started a feed after %d", written, start)
+	}
+}
+
 func TestARevisionThatIsTooLargeEndsAFeed(t *testing.T) {
 	t.Parallel()
 	s, all := newScript(t, 1), keys.Prefix(keys.User("watched"))

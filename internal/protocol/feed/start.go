@@ -16,6 +16,7 @@ import (
 // revision that all its groups have closed. One way is to start after Present, and wait until the feed is resolved beyond
 // that. But a replica that is not a reader hears of closings a tenth of a second late, and clients create their watches
 // one at a time. So keys within one group start from what their replica has, if it knows of no later write to them.
+// Nor may this node have told a client of one, which the replica has yet to hear of: the feed would begin with that.
 
 // startTimeout bounds the wait for a replica to say that.
 const startTimeout = 500 * time.Millisecond
@@ -32,8 +33,9 @@ func (s *Subscriber) FindStart(span keys.Span, done func(after kv.Revision, clos
 		Keys: set, Origin: s.node.Self, Deadline: s.node.Clock.Now().Add(startTimeout), Whole: true,
 		Body: func(keys.Span) wire.Body { return &wire.FeedStart{Keys: set} },
 		Each: func(_ keys.Span, reply *wire.Reply) {
-			if closed = reply.Outcome.Revision != 0; closed {
-				after = min(after, reply.Outcome.Revision)
+			applied := reply.Outcome.Revision
+			if closed = applied != 0 && !s.revealedAbove(span, applied); closed {
+				after = min(after, applied)
 			}
 		},
 		Done: func(error) { done(after, closed) },

@@ -23,6 +23,7 @@ type heldAnswer struct {
 
 // reveal ends an operation, after its commit wait.
 func (c *Coordinator) reveal(op *operation, result kv.Result, err error) {
+	c.noteRevealed(op)
 	until := max(op.reveals+clock.Revisions(c.Clock.Epsilon()), result.Revision)
 	if until <= c.Clock.Earliest() {
 		c.end(op, result, err)
