@@ -88,10 +88,7 @@ func TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite(t *testing.T) {
 	catchUp := s.network.censor(func(to *machine, m wire.Message) bool {
 		return to.disk.id == 3 && is[wire.ToGroup](m) && !is[*wire.LogQuery](m)
 	})
-	letStand := s.network.censor(func(_ *machine, m wire.Message) bool { // node 1's, in the right half
-		r, ok := m.(*wire.Raft)
-		return ok && r.Group > plan.FirstGroup && raftpb.MessageType(r.Type) == raftpb.MsgPreVote && r.Index > 3
-	})
+	letStand := s.letOnlyNode2Stand()
 	s.bootAll(1, 3)
 	s.sleep(2 * time.Second)
 	for range 15 { // more log than is kept for node 3
@@ -109,6 +106,15 @@ func TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite(t *testing.T) {
 		t.Error(o)
 	}
 	s.checkAnswers()
+}
+
+// letOnlyNode2Stand loses the pre-votes of those with a longer log than node 2's, in the right half of a split.
+func (s *script) letOnlyNode2Stand() (mend func()) {
+	right := s.dataReplicas(2)[1]
+	id, last := right.State().ID, right.Log().Last().Index
+	return s.drop(where(func(m *wire.Raft) bool {
+		return m.Group == id && raftpb.MessageType(m.Type) == raftpb.MsgPreVote && m.Index > last
+	}))
 }
 
 // excuse tells the nodes that are waiting for a member that its machine has an empty disk.

@@ -19,6 +19,7 @@ type network struct {
 	chatterAt   time.Duration // when the last message about any group was sent
 	chatter     wire.Message
 	censors     []*censor
+	alter       func(from plan.NodeID, arriving *wire.Packet)
 	tap         func(from, to *machine, packet *wire.Packet) // if set, is shown all that is sent
 }
 
@@ -133,6 +134,9 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 			return
 		}
 		p.checks.forge(from.machine, to, received)
+		if n.alter != nil {
+			n.alter(sender, received)
+		}
 		for _, c := range n.censors {
 			received.Messages = slices.DeleteFunc(received.Messages, func(m wire.Message) bool {
 				return !c.over && c.loses(to, m)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -52,10 +51,7 @@ func TestAnOldDiskThatSkipsASplitAndRestartsElectsNobodyWhoLacksAWrite(t *testin
 	catchUp := s.network.censor(func(to *machine, m wire.Message) bool {
 		return to.disk.id == 3 && is[wire.ToGroup](m) && !is[*wire.LogQuery](m)
 	})
-	letStand := s.network.censor(func(_ *machine, m wire.Message) bool { // node 1's, in the right half
-		r, ok := m.(*wire.Raft)
-		return ok && r.Group > plan.FirstGroup && raftpb.MessageType(r.Type) == raftpb.MsgPreVote && r.Index > 3
-	})
+	letStand := s.letOnlyNode2Stand()
 	s.bootAll(1, 3)
 	s.sleep(2 * time.Second)
 	for range 15 { // more log than is kept for node 3
@@ -154,51 +150,53 @@ func TestAnOldDiskThatHasNoTraceOfAGroupElectsNobodyWhoLacksAWrite(t *testing.T)
 // The voters are 1, 3 and 8. While 8 is down, 2 replaces 1, which is then removed. After a power cut, 3 has an old disk and
 // 2 is late. Node 3 and node 8 both remember the old voters, and hear from a node of 8's site that 1 has been removed.
 func TestOneOldDiskLosesNoWriteAfterAnotherVoterWasRemoved(t *testing.T) {
-	s := newScript(t, 2, 5, 5)
-	s.ownedBy(1, 3, 8)
-	s.put(1, 0, bound)
-	s.sleep(12 * time.Second)
-	s.crash(s.byID[8])
-	s.sleep(time.Second)
-	old := s.byID[3].disk.clone()
-	now := plan.Nodes{2, 3, 8}
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Owner, Leader: 2, Replicas: now, Voters: now, Readers: plan.Nodes{2}})
-	s.sleep(5 * time.Second)
-	if len(s.holders(0)) != 2 {
-		t.Fatalf("the key is on %v", s.holders(0))
-	}
-	s.crash(s.byID[1])
-	next := s.nextMembership()
-	next.Members[0].Standing = membership.Removed
-	p := s.byID[2].process
-	p.Adopt(next)
-	p.input(func() { p.host.SetMembership(next) })
-	s.sleep(2 * time.Second)
-	s.put(2, 0, bound)
+	withAndWithoutFreeLeases(t, func(t *testing.T, newScript starter) {
+		s := newScript(t, 2, 5, 5)
+		s.ownedBy(1, 3, 8)
+		s.put(1, 0, bound)
+		s.sleep(12 * time.Second)
+		s.crash(s.byID[8])
+		s.sleep(time.Second)
+		old := s.byID[3].disk.clone()
+		now := plan.Nodes{2, 3, 8}
+		s.aim(keyName(0), plan.Layout{Protocol: plan.Owner, Leader: 2, Replicas: now, Voters: now, Readers: plan.Nodes{2}})
+		s.sleep(5 * time.Second)
+		if len(s.holders(0)) != 2 {
+			t.Fatalf("the key is on %v", s.holders(0))
+		}
+		s.crash(s.byID[1])
+		next := s.nextMembership()
+		next.Members[0].Standing = membership.Removed
+		p := s.byID[2].process
+		p.Adopt(next)
+		p.input(func() { p.host.SetMembership(next) })
+		s.sleep(2 * time.Second)
+		s.put(2, 0, bound)
 
-	var stranger plan.NodeID // it has no dealings with node 3
-	for _, id := range []plan.NodeID{9, 10, 11, 12} {
-		known := false
-		for _, peer := range s.byID[id].process.host.Status().Peers {
-			known = known || peer.ID == 3 && peer.Health.Alive()
+		var stranger plan.NodeID // it has no dealings with node 3
+		for _, id := range []plan.NodeID{9, 10, 11, 12} {
+			known := false
+			for _, peer := range s.byID[id].process.host.Status().Peers {
+				known = known || peer.ID == 3 && peer.Health.Alive()
+			}
+			if !known {
+				stranger = id
+			}
 		}
-		if !known {
-			stranger = id
+		if stranger == 0 {
+			t.Fatal("every node exchanges heartbeats with node 3")
 		}
-	}
-	if stranger == 0 {
-		t.Fatal("every node exchanges heartbeats with node 3")
-	}
-	for _, m := range s.machines {
-		s.crash(m)
-	}
-	s.byID[3].disk = old
-	s.byID[3].disk.unseen = true
-	s.bootAll(3, 8, stranger)
-	s.sleep(6 * time.Second)
-	s.expectNoFailure()
-	s.tryGet(8)
-	s.checkAnswers()
+		for _, m := range s.machines {
+			s.crash(m)
+		}
+		s.byID[3].disk = old
+		s.byID[3].disk.unseen = true
+		s.bootAll(3, 8, stranger)
+		s.sleep(6 * time.Second)
+		s.expectNoFailure()
+		s.tryGet(8)
+		s.checkAnswers()
+	})
 }
 
 // removeFirst has node 1 of the voters 1, 2 and 3 fail, and be removed.

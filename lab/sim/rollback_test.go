@@ -78,36 +78,38 @@ func (s *script) checkAnswers() {
 }
 
 func TestAnOldDiskThatNobodyPresentCanCheckIsWaitedOut(t *testing.T) {
-	for name, story := range map[string]struct {
-		voters, acknowledgers, old []plan.NodeID
-		away                       plan.NodeID
-	}{
-		"a follower's": {[]plan.NodeID{1, 2, 3}, []plan.NodeID{1, 2}, []plan.NodeID{2}, 1},
-		"the leader's": {[]plan.NodeID{1, 2, 3}, []plan.NodeID{1, 2}, []plan.NodeID{1}, 2},
-		"two of five":  {[]plan.NodeID{1, 2, 3, 4, 5}, []plan.NodeID{1, 2, 3}, []plan.NodeID{2, 3}, 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScript(t, slices.Repeat([]int{1}, len(story.voters))...)
-			s.ownedBy(story.voters...)
-			s.loseWrite(story.acknowledgers, story.old...)
-			s.crash(s.byID[3])
-			s.bootAll(plan.Nodes(story.voters).Without(story.away)...)
-			s.sleep(4 * time.Second)
-			if o := s.tryGet(3); o.err == nil {
-				t.Errorf("answered while the only node that has the write was away: %v", o)
-			}
-			want := plan.Blocker{Kind: plan.DiskCheck, Nodes: plan.Nodes{story.away}}
-			if blocked := s.byID[3].process.host.Status().Blocked; len(blocked) != 1 || !blocked[0].Equal(want) {
-				t.Errorf("node 3 says that it waits for %v", blocked)
-			}
-			s.bootAll(story.away)
-			s.sleep(5 * time.Second)
-			if o := s.tryGet(story.voters[len(story.voters)-1]); o.err != nil && len(story.old) == 1 {
-				t.Error(o)
-			}
-			s.checkAnswers()
-		})
-	}
+	withAndWithoutFreeLeases(t, func(t *testing.T, newScript starter) {
+		for name, story := range map[string]struct {
+			voters, acknowledgers, old []plan.NodeID
+			away                       plan.NodeID
+		}{
+			"a follower's": {[]plan.NodeID{1, 2, 3}, []plan.NodeID{1, 2}, []plan.NodeID{2}, 1},
+			"the leader's": {[]plan.NodeID{1, 2, 3}, []plan.NodeID{1, 2}, []plan.NodeID{1}, 2},
+			"two of five":  {[]plan.NodeID{1, 2, 3, 4, 5}, []plan.NodeID{1, 2, 3}, []plan.NodeID{2, 3}, 1},
+		} {
+			t.Run(name, func(t *testing.T) {
+				s := newScript(t, slices.Repeat([]int{1}, len(story.voters))...)
+				s.ownedBy(story.voters...)
+				s.loseWrite(story.acknowledgers, story.old...)
+				s.crash(s.byID[3])
+				s.bootAll(plan.Nodes(story.voters).Without(story.away)...)
+				s.sleep(4 * time.Second)
+				if o := s.tryGet(3); o.err == nil {
+					t.Errorf("answered while the only node that has the write was away: %v", o)
+				}
+				want := plan.Blocker{Kind: plan.DiskCheck, Nodes: plan.Nodes{story.away}}
+				if blocked := s.byID[3].process.host.Status().Blocked; len(blocked) != 1 || !blocked[0].Equal(want) {
+					t.Errorf("node 3 says that it waits for %v", blocked)
+				}
+				s.bootAll(story.away)
+				s.sleep(5 * time.Second)
+				if o := s.tryGet(story.voters[len(story.voters)-1]); o.err != nil && len(story.old) == 1 {
+					t.Error(o)
+				}
+				s.checkAnswers()
+			})
+		}
+	})
 }
 
 // Here everybody is present, but the crash came before anybody had saved what it knew of the old disk.
@@ -128,7 +130,10 @@ func TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged(t *testing.T) {
 
 // Nodes 1 and 2 end node 3's lease, and write without it. Then node 2 forgets, and finds itself beside node 3.
 func TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd(t *testing.T) {
-	withAndWithoutLag(t, renewFromOldDisk)
+	withAndWithoutLag(t, func(t *testing.T, newScript starter) {
+		renewFromOldDisk(t, newScript)
+		renewFromOldDisk(t, withFreeLeases(newScript))
+	})
 }
 
 func renewFromOldDisk(t *testing.T, newScript starter) {
@@ -173,55 +178,59 @@ func TestAVoterRestartsWhileOneOfFiveIsAway(t *testing.T) {
 
 // One more old disk would make a majority of three voters, but not of five.
 func TestAnEmptyDiskIsExcusedOnlyIfAnOldOneCouldDoNoHarm(t *testing.T) {
-	for _, c := range []struct {
-		voters, empty int
-		serves        bool
-	}{{3, 1, false}, {4, 1, true}, {5, 1, true}, {5, 2, false}} {
-		s := newScript(t, slices.Repeat([]int{1}, c.voters)...)
-		all := plan.Nodes{1, 2, 3, 4, 5}[:c.voters]
-		s.move(0, all...)
-		s.sleep(time.Second)
-		for _, m := range s.machines {
-			s.crash(m)
-		}
-		s.bootAll(all[c.empty:]...)
-		s.sleep(3 * time.Second)
-		for _, id := range all[:c.empty] {
-			s.excuse(id)
-		}
-		if !c.serves {
-			if s.sleep(5 * time.Second); s.leaders()[keys.Users.Start] != nil {
-				t.Fatalf("%+v: there is a leader", c)
+	withAndWithoutFreeLeases(t, func(t *testing.T, newScript starter) {
+		for _, c := range []struct {
+			voters, empty int
+			serves        bool
+		}{{3, 1, false}, {4, 1, true}, {5, 1, true}, {5, 2, false}} {
+			s := newScript(t, slices.Repeat([]int{1}, c.voters)...)
+			all := plan.Nodes{1, 2, 3, 4, 5}[:c.voters]
+			s.move(0, all...)
+			s.sleep(time.Second)
+			for _, m := range s.machines {
+				s.crash(m)
 			}
-			s.giveUp(all[:c.empty]...)
+			s.bootAll(all[c.empty:]...)
+			s.sleep(3 * time.Second)
+			for _, id := range all[:c.empty] {
+				s.excuse(id)
+			}
+			if !c.serves {
+				if s.sleep(5 * time.Second); s.leaders()[keys.Users.Start] != nil {
+					t.Fatalf("%+v: there is a leader", c)
+				}
+				s.giveUp(all[:c.empty]...)
+			}
+			s.putOnceServing(3, 0, bound)
 		}
-		s.putOnceServing(3, 0, bound)
-	}
+	})
 }
 
 // Nodes 1 and 2 have the write. Node 2's disk is put back, and node 1 boots before its volume is mounted.
 func TestAnOldDiskBesideAnEmptyOneLosesNoWrite(t *testing.T) {
-	s := newScript(t, 1, 1, 1)
-	s.ownedBy(1, 2, 3)
-	s.crash(s.byID[3])
-	s.sleep(time.Second)
-	old := s.byID[2].disk.clone()
-	s.put(1, 0, bound)
-	s.crash(s.byID[1])
-	s.crash(s.byID[2])
-	s.byID[2].disk = old
-	s.byID[2].disk.unseen = true
-	s.sleep(time.Second)
-	s.bootAll(2, 3)
-	s.sleep(3 * time.Second)
-	s.excuse(1)
-	s.sleep(3 * time.Second)
-	s.expectNoFailure()
-	if s.byID[2].disk.id != 2 {
-		t.Fatal("the old disk was noticed")
-	}
-	s.tryGet(3)
-	s.checkAnswers()
+	withAndWithoutFreeLeases(t, func(t *testing.T, newScript starter) {
+		s := newScript(t, 1, 1, 1)
+		s.ownedBy(1, 2, 3)
+		s.crash(s.byID[3])
+		s.sleep(time.Second)
+		old := s.byID[2].disk.clone()
+		s.put(1, 0, bound)
+		s.crash(s.byID[1])
+		s.crash(s.byID[2])
+		s.byID[2].disk = old
+		s.byID[2].disk.unseen = true
+		s.sleep(time.Second)
+		s.bootAll(2, 3)
+		s.sleep(3 * time.Second)
+		s.excuse(1)
+		s.sleep(3 * time.Second)
+		s.expectNoFailure()
+		if s.byID[2].disk.id != 2 {
+			t.Fatal("the old disk was noticed")
+		}
+		s.tryGet(3)
+		s.checkAnswers()
+	})
 }
 
 // A node is cut off for a moment, and its peers are left with detours to it. It then boots from an old disk.
