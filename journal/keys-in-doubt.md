@@ -86,8 +86,7 @@ that of a key with no transaction had been erased. Widening ties before an erasu
 nine planted bugs about doubt; the two about ties take some 200 seeds. Scripts catch the other four.
 
 Another 1,500 ran once with harsher faults, which were not kept: survivors fell behind in each group at a different time, and half the rounds of forcing rebuilt only one group.
-1,809 keys were in doubt, and none was served in part. Two seeds failed, on something that the checker does not yet allow for. An unconfirmed write is dropped and listed, and a later
-transaction on that key is kept. That has its value and revision, but a `version` one lower than clients saw, which the checker takes for a loss.
+1,809 keys were in doubt, and none was served in part. Two seeds failed, on the wrong `version` that is described below.
 
 On real processes, the operators' audit tore 582 transactions in `recover-torn` and 327 in `recover-empty`, and every key that lacked its part was in doubt.
 `faults.TestRecoverServesNoTransactionInPart` fails on the code before, which serves the key.
@@ -107,3 +106,7 @@ On real processes, the operators' audit tore 582 transactions in `recover-torn` 
 - A leader knew from its own reads that a lock had committed, and still asked the other groups, one of which was down. It now resolves the lock at once.
   Such a transaction is then never in doubt there, and its keys are free while the other group is down.
 - Reads can show a lock's writes until it is resolved, which may be after the recovery. So the revisions that can no longer be read end at the accept.
+- A transaction that was known to have committed was kept from an unconfirmed prepare, and served with version 1 and a new create revision, where clients had seen version 2.
+  An earlier put of the key had been dropped. Holding only the keys of dropped writes is not enough: a deposed leader can have the prepare, while the next leader logs a put and then
+  the same prepare, so that no survivor has seen the put. Every key that such a prepare writes is now in doubt, with `--apply-unconfirmed` too
+  (`TestAKeptTransactionIsNotServedWithAnotherVersion`, and the planted `recover-trusts-tails`). The model has one transaction and no versions, so it does not check this rule.

@@ -336,6 +336,7 @@ Scripts used to leave the system group on node 1. They now spread it as the cont
 | the operators' audit, `recover*` | They accept all before reading everything. Stricter: every missing key of a torn transaction must be in doubt, in a range that was lost altogether too. |
 | `sim.TestARecoveryAppliesNothingThatWasRefused` | No survivor can tell its transaction from one that was read, so the key must now be refused until it is accepted. Its read follows that, and must still find nothing. |
 | `sim.TestDisasters`, `recovery.TestATransactionIsKeptWholeOrNamed` | Stricter: nothing is excused as rolled back. The two cases of a new store are gone, since they are now the same as two others. |
+| `sim.TestARecoveryKeepsATransactionThatHasBeenReadSinceTheLoss/committed` | It wanted a key served at once from an unconfirmed prepare, which [can give a wrong version](keys-in-doubt.md#what-went-wrong). It now requires that key to be refused, accepts it, and makes its old checks. The faults are the same. |
 | the simulation's `countVotes` | It judges a change when it is first applied, and not again in a replay. Seed 7210939 of `TestDisasters` replayed a step from one voter to two, after both had been destroyed. |
 
 A second model traced seeds 21 and 34 of `TestUnaided` to replays too, and came to the same change of `countVotes` by itself. Every change of voters is still judged, when it is proposed and when it is first applied.

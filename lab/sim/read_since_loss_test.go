@@ -71,6 +71,10 @@ func TestARecoveryKeepsATransactionThatHasBeenReadSinceTheLoss(t *testing.T) {
 				t.Errorf("the recovery said %+v", result.Transactions)
 			}
 			s.sleep(5 * time.Second)
+			if fate == recovery.Committed { // its prepare is unconfirmed, so key 0 may lack an earlier write
+				s.expectInDoubt(3, 0)
+				s.accept(3, 0)
+			}
 			for _, key := range kept {
 				for _, through := range []plan.NodeID{3, 4, 5} {
 					if err := s.shows(through, key, shown); err != nil {

@@ -67,6 +67,7 @@ type Exhaustion struct {
 	Closed    kv.Revision // as of that, or below any lock that a later entry has aborted
 	Dropped   []Change    // the later writes that it has left out; never modified
 	Omitted   int         // those that there was no room to list
+	Unproven  keys.Set    // the keys of the later writes that it has kept, which may lack the writes before them
 }
 
 // A Change is the keys that a request writes, or may write, and its revision.
@@ -91,6 +92,7 @@ func (e *Exhaustion) merged(other *Exhaustion) *Exhaustion {
 	}
 	return &Exhaustion{
 		Closed: min(e.Closed, other.Closed), Dropped: slices.Concat(e.Dropped, other.Dropped), Omitted: e.Omitted + other.Omitted,
+		Unproven: keys.NewSet(slices.Concat(e.Unproven, other.Unproven)...),
 	}
 }
 
@@ -100,4 +102,5 @@ func (e *Exhaustion) Code(c *codec.Coder) {
 	codec.Values(c, 2, &e.Dropped)
 	codec.Int(c, 3, &e.Omitted)
 	codec.Struct(c, 4, &e.Committed)
+	codec.Struct(c, 45, &e.Unproven)
 }

@@ -27,7 +27,8 @@ type piece struct {
 	left     bool // it has no replica, and may not come back empty
 	complete bool // the survivors have every write that was acknowledged
 
-	drops *remains // its source's group, if that is to leave out the writes that are not known to be committed
+	drops      *remains // its source's group, if that is to leave out the writes that are not known to be committed
+	distrusted *remains // the same, if the end of that log may be wrong, whether or not it is dropped
 	// logged is the prepares that a working group's source has yet to apply, from the log that its next leader may have.
 	logged []PrepareRecord
 }
@@ -124,6 +125,9 @@ func (s *survey) judge(p, left *piece, won keys.Set) {
 		p.logged = slices.DeleteFunc(slices.Clone(g.replicas[0].PrepareRecords), applied)
 	}
 	p.complete = p.working || majority && newest.Span.Covers(p.span) && p.span.Start == newest.Span.Start
+	if !p.complete && s.distrusts(p.source) {
+		p.distrusted = g
+	}
 	if !p.complete && s.drops(p.source) {
 		p.drops = g
 	}

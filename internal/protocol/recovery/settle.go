@@ -122,6 +122,7 @@ func settle(pieces []*piece, known commits, since kv.Revision) *settlement {
 	for _, p := range pieces {
 		if !p.complete {
 			s.lacks[p] = ties.Above(p.revision(), keys.Set{p.span})
+			s.lacks[p] = append(s.lacks[p], p.unproven(known)...)
 		}
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(all), group.RequestID.Compare) {

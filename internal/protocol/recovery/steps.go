@@ -86,8 +86,9 @@ func (d *decision) exhausts(known commits) map[plan.NodeID][]Exhaust {
 		}
 		order := Exhaust{Group: r.Group, Last: r.Last(), Committed: g.committedOn(r), Lossy: !p.complete}
 		order.Drop, order.Confirmed = order.Lossy && d.drops(r), g.confirmedOn(r, known)
+		distrusted := order.Lossy && d.distrusts(r)
 		for _, record := range r.PrepareRecords {
-			if _, committed := known[record.Request]; committed && order.Drop && record.Index > order.Committed {
+			if _, committed := known[record.Request]; committed && distrusted && record.Index > order.Committed {
 				order.Keep = append(order.Keep, record.Request)
 			}
 		}

@@ -15,16 +15,19 @@ import (
 // The end of a surviving log may have been committed by the lost voters, and acknowledged. Or it may be a deposed
 // leader's, whose requests they went on to refuse. No survivor can tell which. The loss of a write is announced, and the
 // appearance of a refused one cannot be, so such writes are dropped unless the operator asks for them.
+//
+// A prepare among them is kept if its transaction is known to have committed. But the true log may have had other writes to
+// its keys before it. A put takes its version, its create revision and perhaps its value from those, so the keys are in doubt.
 
 // maxDropped bounds the bytes of a replica's list of those.
 const maxDropped = maxAccount / 2
 
-// drops reports whether a replica's unconfirmed writes are to be left out. They are not if every majority of the voters
+// drops reports whether a replica's unconfirmed writes are to be left out.
+func (s *survey) drops(r *Replica) bool { return !s.applyUnconfirmed && s.distrusts(r) }
+
+// distrusts reports whether the true log may differ from the end of a replica's. It cannot if every majority of the voters
 // has a survivor: the best log then has each committed entry, and nothing that it holds can have been refused.
-func (s *survey) drops(r *Replica) bool {
-	if s.applyUnconfirmed {
-		return false
-	}
+func (s *survey) distrusts(r *Replica) bool {
 	g := s.groups[r.Group]
 	outvotes := func(voters plan.Nodes) bool {
 		return len(voters) == 0 || len(voters)-len(slices.DeleteFunc(s.among(voters), g.dropped.Has)) >= plan.MajorityOf(voters).Size()
@@ -89,6 +92,26 @@ func (p *piece) dropped(known commits) (changes []group.Change, omitted int) {
 		}
 	}
 	return slices.DeleteFunc(changes, func(c group.Change) bool { return !c.Keys.Touches(p.span) }), omitted
+}
+
+// unproven returns the keys of a piece that are written by unconfirmed prepares which its source has kept, or is going to.
+func (p *piece) unproven(known commits) keys.Set {
+	if p.source == nil {
+		return nil
+	}
+	var all keys.Set
+	if e := p.source.Exhausted; e != nil {
+		all = slices.Clone(e.Unproven)
+	}
+	if p.distrusted != nil {
+		confirmed := p.distrusted.confirmedOn(p.source, known)
+		for _, record := range p.source.PrepareRecords {
+			if _, committed := known[record.Request]; committed && record.Index > confirmed {
+				all = append(all, record.Keys...) // with those that it only reads, until it is applied
+			}
+		}
+	}
+	return keys.NewSet(all...).Within(p.span)
 }
 
 // changeOf returns what an entry is to write, if it is one that a recovery may drop.
@@ -195,6 +218,11 @@ func (x *Exhauster) Take(state *group.State, e *replica.Entry) *replica.Entry {
 		distrustAbort(state, abort.Request)
 	}
 	id, change, droppable := changeOf(e)
+	if e.Index > max(x.order.Committed, x.order.Confirmed) && slices.Contains(x.order.Keep, id) {
+		mark := *state.Exhausted
+		mark.Unproven = keys.NewSet(slices.Concat(mark.Unproven, change.Keys)...)
+		state.Exhausted = &mark
+	}
 	if e.Index <= x.whole || !x.order.Lossy {
 		return e
 	}

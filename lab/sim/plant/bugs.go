@@ -24,6 +24,7 @@ var scripts = map[string]string{
 	"vote-below-floor":       "TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged",
 	"forget-refusals":        "TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd",
 	"recover-leaves-locks":   "TestARecoveryThatIsInterruptedBetweenTwoGroupsServesNoTransactionInPart",
+	"recover-trusts-tails":   "TestAKeptTransactionIsNotServedWithAnotherVersion",
 	"recover-undoes-reads":   "TestANewStoreUndoesNoTransactionThatWasRead",
 	"recover-frees-locks":    "TestATransactionThatWasReadAndWhoseOutcomeIsLostIsHeld",
 	"recover-unties-halves":  "TestASplitLeavesNoTransactionWithinAGroupInPart",
@@ -534,6 +535,11 @@ var bugs = []bug{
 		"recover-serves-lost-parts", "protocol/recovery/settle.go",
 		"append(lost, missing...), append(s.lacks[p], missing...)",
 		"append(lost, missing...), s.lacks[p]",
+	},
+	{
+		"recover-trusts-tails", "protocol/recovery/unconfirmed.go",
+		"all = slices.Clone(e.Unproven)",
+		"all = nil",
 	},
 	{
 		"recover-leaves-locks", "protocol/recovery/settle.go",
