@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // randomValue returns one that no compression shortens or hides.
@@ -110,4 +112,40 @@ func TestBarredDataLeavesEveryFileOfItsSite(t *testing.T) {
 	restart(syscall.SIGKILL)
 	c.expect("us/1", kept)
 	c.expect("eu/1000", string(secrets[3]))
+}
+
+// The key shares a transaction with one of another group, which stays in the barred site.
+func TestABarredKeysNameLeavesEveryFileOfItsSite(t *testing.T) {
+	if labtest.Fails(t, "bug-names-in-ties.md", `has the barred key's name`) {
+		return
+	}
+	dir := t.TempDir()
+	a := startFounder(t, dir, "a")
+	mustCLI(t, "site", "add", "d", "--admin", a.admin)
+	var d *process
+	for _, name := range []string{"b", "c", "d"} {
+		d = startMember(t, dir, name, "--join", a.peer)
+	}
+	settled(t, a.admin, "a", "b", "c", "d")
+	mustCLI(t, "pin", "--admin", a.admin, "--prefix", "eu/", "--protocol", "quorum")
+	eventually(t, func() error {
+		if groups := read[[]any](t, a.admin, "/api/groups"); len(groups) < 3 {
+			return fmt.Errorf("the prefix has no group of its own: %v", groups)
+		}
+		return nil
+	})
+	c, name := dial(t, a.client, nil), rand.Text()[:12]
+	_, err := c.Txn(t.Context()).Then(clientv3.OpPut("eu/"+name, ""), clientv3.OpPut("us/1", "")).Commit()
+	must(t, err)
+	for range 20 { // later writes through that node have the group forget the transaction
+		c.put("us/1", "later")
+	}
+	mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "eu/", "--sites", "a,b,c")
+	d.logs("erased the barred keys")
+	d.end(syscall.SIGTERM)
+	eachFile(filepath.Join(dir, "d"), func(path string, _ int64) {
+		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(name)) {
+			t.Errorf("%s has the barred key's name", path)
+		}
+	})
 }
