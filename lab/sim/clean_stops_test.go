@@ -68,19 +68,7 @@ func stopBesideAnAbsentVoter(t *testing.T, seed uint64, freeLeases bool) {
 	pick(w, func() { s.move(0, 1, 2, 3) }, func() { s.quorum(1, 2, 3) }, func() { s.ownedBy(1, 2, 3) })()
 	s.cutAt(2)
 	s.sleep(2 * time.Second)
-	loaded := true
-	var load func()
-	load = func() {
-		if p, key := pick(w, s.machines...).process, w.IntN(4); loaded && p != nil && !p.leaving {
-			o := s.clients.workload.blank()
-			o.then = []step{pick(w, s.clients.workload.get(key), s.clients.workload.put(o, key))}
-			s.clients.send(p, o, func() {})
-		}
-		if loaded {
-			s.after(w.between(0, 200*time.Millisecond), load)
-		}
-	}
-	load()
+	unload := s.loadEveryNode()
 
 	unlucky := pick(w, s.machines...)
 	copies := []disk{unlucky.disk.clone()}
@@ -118,8 +106,26 @@ func stopBesideAnAbsentVoter(t *testing.T, seed uint64, freeLeases bool) {
 		comeBack()
 		s.sleep(w.between(0, pick(w, 0, 2*time.Second, 2*time.Second)))
 	}
-	loaded = false
+	unload()
 	s.expect(time.Minute, s.allServe)
 	s.expect(time.Minute, s.clients.idle)
 	s.expectAnswer(1)
+}
+
+// loadEveryNode sends about ten reads and writes a second, through any node that runs.
+func (s *script) loadEveryNode() (stop func()) {
+	w, loaded := s.world, true
+	var load func()
+	load = func() {
+		if p, key := pick(w, s.machines...).process, w.IntN(4); loaded && p != nil && !p.leaving {
+			o := s.clients.workload.blank()
+			o.then = []step{pick(w, s.clients.workload.get(key), s.clients.workload.put(o, key))}
+			s.clients.send(p, o, func() {})
+		}
+		if loaded {
+			s.after(w.between(0, 200*time.Millisecond), load)
+		}
+	}
+	load()
+	return func() { loaded = false }
 }

@@ -114,3 +114,54 @@ func TestACheckBesideADeadVoterGivesUpABestLogThatIsLost(t *testing.T) {
 	s.putOnceServing(2, 0, 3*bound)
 	s.checkAnswers()
 }
+
+// Each seed cuts off one of nine voters under load, often the leader. The others restart in waves, those of one site perhaps
+// from old disks that nobody notices. They must serve without it.
+func TestSilentVoters(t *testing.T) {
+	t.Parallel()
+	for seed := *firstFlag; seed < *firstFlag+max(*seedsFlag, share()/200); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(seed, nil)
+			rtt := w.between(2*time.Millisecond, 80*time.Millisecond)
+			s := startScript(t, w, []int{3, 3, 3}, func(_, _ int) time.Duration { return rtt })
+			mixed := shuffled(w, s.machines)
+			s.quorum(nodesOf(mixed)...)
+			unload := s.loadEveryNode()
+			s.sleep(time.Second)
+			silent, oldSite := mixed[w.IntN(2)], pick(w, -1, w.IntN(3))
+			copies := make(map[*machine]disk)
+			for _, m := range s.machines {
+				if m.site == oldSite {
+					copies[m] = m.disk.clone()
+				}
+			}
+			restart := func(m *machine) {
+				s.crash(m)
+				s.after(w.between(200*time.Millisecond, time.Second), func() {
+					if m.site == oldSite && w.chance(0.7) {
+						s.bootFromCopy(m, copies[m])
+					}
+					s.boot(m, false)
+				})
+			}
+			s.sleep(w.between(0, time.Second))
+			mend := s.sever(silent.disk.id)
+			for range 3 {
+				part, spread := pick(w, 0.3, 0.7, 1), pick(w, 0, 100*time.Millisecond, 3*time.Second)
+				for _, m := range s.machines {
+					if m != silent && w.chance(part) {
+						s.after(w.between(0, spread), func() { restart(m) })
+					}
+				}
+				s.sleep(spread + w.between(time.Second, 5*time.Second))
+			}
+			unload()
+			s.sleep(15 * time.Second)
+			s.put(mixed[2].disk.id, 0, bound)
+			mend()
+			s.expect(time.Minute, s.allServe)
+			s.expectAnswer(silent.disk.id)
+		})
+	}
+}
