@@ -69,6 +69,12 @@ That lowers what is tolerated meanwhile from 7 old disks to 6, or from 4 of 9 to
 Counting alone was not enough. The silent voter may be the leader, behind a cut, with an acknowledgement that an old disk has forgotten. A sound voter can report, and *then* acknowledge the same entry.
 `restart.pml` loses a committed entry that way, and `TestASilentLeaderGainsNothingByAForgottenAcknowledgement` has the case. So the others first enter a later term, and report again, which takes one more round trip.
 
+A check that had done without a voter at first never weighed its reports again. If the best log was then lost before an election, the store stayed down: `TestACheckBesideADeadVoterGivesUpABestLogThatIsLost`.
+The wait for ceilings rests on the count alone, and is not modelled with a silent voter.
+
+`TestSilentVoters` fails 5 of the 250 seeds from 990,000, such as 990,163. The group serves, but refuses the writes of a node whose old disk gave it a lower `rollback.Incarnation` than its last boot had.
+Those seeds forge the count of syncs that would expose such a disk. In five tries without the forgery the peers noticed it, and the node took a new ID. That they always would has not been shown.
+
 ## Wrong guesses
 
 - The lease first ran on `clock.Latest`, like a reader's, which adds up every forward step of the wall clock. A clock that flapped by an hour then ended each lease before it arrived, and its node answered nobody:

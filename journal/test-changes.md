@@ -317,6 +317,14 @@ Scripts used to leave the system group on node 1. They now spread it as the cont
 | `TestALeaderThatHasToldItsBoundClosesNothingMore` and `TestAPowerCutForgetsNoCeilingThatWasGranted` start at ten points between heartbeats | They had caught their planted bugs only by the timing of the start. |
 | The seeds' operator gives up a removed voter while nodes wait for the system group's disk check, and no longer gives up old disks. `TestUnaided` no longer caps outages at 6 s | The first ran only while every node served. The others made up for the lapse. |
 
+A second model read these, and found the faults, limits and seeds as listed. It also planted eight bugs in the defences against old disks, in this code and in 376ec710, and compared which scripts failed.
+**Some scripts that had not been edited had become weaker.** Their restarted node got no lease, so they passed with the data groups' rollback check removed, and none noticed a data group that excused every missing disk.
+
+| change | why |
+| --- | --- |
+| `TestAnOldDiskBesideAnEmptyOneLosesNoWrite`, `TestOneOldDiskLosesNoWriteAfterAnotherVoterWasRemoved`, `TestAnOldDiskCatchesUpUnderTheLeaderThatItAcknowledged`, `TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd`, `TestAnOldDiskThatNobodyPresentCanCheckIsWaitedOut`, `TestAnEmptyDiskIsExcusedOnlyIfAnOldOneCouldDoNoHarm` and `TestCleanStops` are played a second time, with leases that any peer grants | The first four catch those bugs again. Without the check, 14 of 20 seeds of `TestCleanStops` fail, and 8 did in 376ec710. |
+| `TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite` and `TestAnOldDiskThatSkipsASplitAndRestartsElectsNobodyWhoLacksAWrite` read the end of node 2's log, where they had a constant | They also lost node 2's pre-votes, and so caught a wrong vote only by chance. |
+
 ## With keys in doubt
 
 [Keys that may lack their part of a transaction](keys-in-doubt.md) are refused until accepted, and suspects are no longer listed. No fault, seed or limit has changed, but as said here.

@@ -80,9 +80,8 @@ func (p *Plan) Quorate(counts func(NodeID) bool) bool {
 // end a reader's lease.
 func (p *Plan) Works(live Nodes) bool { return p.Quorate(live.Has) && p.EvictionQuorum().Met(live.Has) }
 
-// Slack returns how many of some voters may be silent, if every majority is still to have one that is neither silent nor
-// in the larger half of their sites, rounded down. So many disks may be old. It is zero unless there are several sites,
-// each with several voters.
+// Slack returns how many of some voters a check for old disks can do without. Those, and all the voters of up to half of
+// the sites, are no majority. It is zero unless there are several sites, each with several voters.
 func Slack(voters Nodes, siteOf func(NodeID) Site) int {
 	votes := slices.Sorted(maps.Values(bySite(voters, func(id NodeID) Condition { return Condition{Site: siteOf(id)} })))
 	if len(votes) < 2 {
