@@ -242,10 +242,15 @@ func (s *Stream) Next(admit func(bytes int) bool) (response Response, found bool
 // The rest of this file needs the hub's lock.
 
 func (w *watch) markReady() {
-	if s := w.stream; !w.ready {
-		w.ready, s.ready = true, append(s.ready, w)
-		signal(s.wake)
+	if w.ready {
+		return
 	}
+	s, turn := w.stream, 0 // its first response goes ahead of others' events, since the next creation waits for it
+	if w.started {
+		turn = len(s.ready)
+	}
+	w.ready, s.ready = true, slices.Insert(s.ready, turn, w)
+	signal(s.wake)
 }
 
 func (w *watch) markUnread() {
@@ -388,12 +393,13 @@ func (s *Stream) setLagging(w *watch, lagging bool) {
 
 // pursue starts on the next request for progress, if there is one.
 func (s *Stream) pursue() {
-	asked := s.nextTarget
+	asked, future := s.nextTarget, false
 	s.target, s.nextTarget = asked, 0
 	for _, w := range s.watches {
 		s.target = max(s.target, w.told)
+		future = future || w.cursor == w.start && !within(max(asked, w.createdAt), w.start, currentWithin)
 	}
-	if asked == 0 || !within(asked, s.target, currentWithin) {
+	if asked == 0 || future {
 		s.target = 0
 		return
 	}
@@ -415,7 +421,7 @@ func (s *Stream) answerProgress() (r Response, found bool) {
 	for _, w := range s.watches {
 		if found = reached >= told; found {
 			w.told = reached
-		} else if w.cursor <= max(w.topic.resolved, s.target) { // or else it starts in the future
+		} else if w.cursor > w.start || w.cursor <= max(w.topic.resolved, s.target) { // or else it starts in the future
 			w.noticeDue = true
 			w.markReady()
 		}

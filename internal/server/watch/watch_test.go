@@ -214,6 +214,18 @@ func TestAWatchOfThePresentStartsOnlyOnceItsGroupsHaveResolvedThat(t *testing.T)
 	})
 }
 
+func TestANewWatchStartsAheadOfOtherWatchesEvents(t *testing.T) {
+	test(t, 1<<30, func(s *store, _ *Hub, connect func() *client) {
+		c := connect()
+		_ = c.watch(of("a"))
+		s.put("a", nil)
+		synctest.Wait()
+		if _ = c.watch(Request{Span: keys.Point("b"), Start: 5}); !c.responses[0].Started || c.events[0] != 1 {
+			t.Errorf("the responses are %+v", c.responses)
+		}
+	})
+}
+
 func TestACompactionEndsOnlyTheWatchesThatNeedItsHistory(t *testing.T) {
 	test(t, 1<<30, func(s *store, _ *Hub, connect func() *client) {
 		c := connect()
