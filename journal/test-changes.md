@@ -411,6 +411,8 @@ Another model read the change to `TestADeleteOverThousandsOfGroupsSucceedsAndSta
 - `etcdapi.TestMissingServicesSaySo` no longer expects Watch to be unimplemented.
 - Seed 114 of `sim.TestWatches` failed while the limit on one revision's events was half of `FeedHeldBytes`, which seeds shrink to 8 KiB: a put of 15 KB ended a
   watcher, as that rule says. The limit is now a knob of its own, which seeds leave alone, and the check is unchanged. `TestARevisionThatIsTooLargeEndsAFeed` covers the rule.
+- A second model read these two, and found no check weaker. It then changed `etcd.TestWatchesAreTheSameAsEtcds`, which took the store to be empty only from the header of its
+  first read, and so refused a watch that was created just below that. The empty store now begins a second earlier. Headers are compared with writes as before.
 
 ## With Auth
 

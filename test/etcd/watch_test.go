@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 )
 
 // A watchStream is a Watch stream to either store. It checks what etcd guarantees of every stream, as it reads.
@@ -174,6 +176,7 @@ func TestWatchesAreTheSameAsEtcds(t *testing.T) {
 	s := startStore(t, 2, "genoa", "newark", "rotterdam")
 	p := newPair(t, s.Nodes()[0].Client)
 	g, ours, etcds := &p.generator, openWatchStream(t, s.Nodes()[0].Client), openWatchStream(t, p.etcdAddress)
+	p.revisions.ours[0] -= int64(clock.Revisions(time.Second)) // that was a read's header, and the store was as empty before it
 	all := &pb.WatchCreateRequest{RangeEnd: []byte{0}}
 	p.expectSameMessage("watching all", ours.create(all), etcds.create(all))
 	filters := make(map[int64][]pb.WatchCreateRequest_FilterType)
