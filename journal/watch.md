@@ -53,6 +53,12 @@ keys therefore scans them many times. That was not timed on a large store.
 - **Letting a learner say "compacted".** Seeds 74, 125 and 430 cancelled watchers, or overstated where they could resume, from a lean snapshot's threshold. Only a whole voter says so now.
 - **One notice of progress for a stream.** Its watches advance apart, and a notice below an event that one has had would make its client resume too early. Holding
   the others back would let a dead group stall them, so each then gets its own.
+- **Trusting that replica alone.** One that was a moment behind started a watch below a write that the same node had acknowledged, so a put and then a watch showed the put. Remembering
+  the keys of the last 1,024 answers cured that, but the creation's header could still be below a write to other keys. The start must now be at or above all that the node has
+  answered. So a node that answers many writes starts its watches at learners the slow way again. That was not timed anew.
+- **Moving a watch's cursor only when it was served.** One that had long been quiet and then fell off its log was cancelled, for history that it did not need.
+- **Guessing from revisions alone that a watch starts in the future.** A request for progress went unanswered if it had queued for over a second, or if a watch had joined a feed that was behind it.
+- **Letting every whole voter say "compacted".** A `Compact` makes a lean replica whole (seed 71154). For `MinHistory` such a voter now leaves a running feed to the others.
 
 Seed 89 of `TestWatches` also found a transaction that took 2.035 s, with no feed on its node. The router had been directed across a cut link to a node that it had no heartbeats
 with, and waited 0.9 s to try another. It now waits three round trips and 200 ms, and that request takes 1.87 s.
@@ -90,5 +96,5 @@ With no subscription, a write pays two comparisons with nil. Among 100,000, find
 ## Tests
 
 `TestWatches` plays seeds of the other kinds with watchers that are slow, start in the past and move between nodes, and compares their events with the witness's versions.
-It caught each of nine planted bugs by seed 80. The seeds drive feeds, and not package `watch`, which has goroutines. That is covered by its own tests, by
+It caught each of nine planted bugs by seed 80. The seeds drive feeds, and not package `watch`, which has goroutines. That is played at random against a model, and is covered by
 `test/etcd` beside real etcd, and by `chaos`.

@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestWatches(t *testing.T) { playSeeds(t, RunWatched, share()/6) }
@@ -87,6 +88,22 @@ func TestAFeedFromTheGCThresholdDoesNotMissADeleteThere(t *testing.T) {
 	}
 }
 
+// A Compact lets a learner vote without the history that its lean snapshot left out. Seed 71154 of TestWatches found this.
+func TestAFeedThatIsJustBehindACompactLeavesAVoterWithoutThatHistory(t *testing.T) {
+	t.Parallel()
+	s, first := withLeanLearner(t)
+	s.withholdSnapshots(3)
+	s.put(1, 1, bound)
+	s.clients.compacted = s.clients.workload.modified[1]
+	s.order(func(done func(error)) {
+		s.byID[1].process.host.Compact(s.clients.compacted, func(_ kv.Revision, err error) { done(err) })
+	})
+	s.quorum(3, 1, 2)
+	if f := s.follow(3, keys.Point(keyName(2)), first-1); f.last.Err != nil || len(f.events) == 0 || f.events[0].Modified != first {
+		t.Errorf("a feed from %d had %d events, and then: %v", first, len(f.events), f.last.Err)
+	}
+}
+
 func TestAFeedNeitherShowsKeysInDoubtNorPassesOverThem(t *testing.T) {
 	t.Parallel()
 	s, key := loseAnOutcome(t), keys.Point(keyName(3))
@@ -155,6 +172,32 @@ func TestAFeedOfManyIdleGroupsIsPromptAndCheap(t *testing.T) {
 	t.Logf("%d events, up to %v after their acknowledgements, in %d messages of %d bytes", len(f.events), slowest, *messages, *bytes)
 	if len(f.events) != puts || slowest > 50*time.Millisecond || *bytes > puts*groups {
 		t.Error("each should come within 50 ms, for less than a byte a group")
+	}
+}
+
+// The event of a delete is read from the store, as are all those of a feed that is catching up.
+func TestAFeedThatIsCurrentDoesNotQueueBehindThoseThatAreCatchingUp(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-watches-catching-up.md", "after a delete at") {
+		return
+	}
+	s, key, old := newScript(t, 1), keys.Point(keys.User("watched")), keys.Point(keys.User("old"))
+	s.tuning.knobs.FeedPageBytes = 1
+	first, _ := s.commit(1, kv.Op{Kind: kv.OpPut, Span: key})
+	for range 8 {
+		s.commit(1, kv.Op{Kind: kv.OpPut, Span: old})
+	}
+	p, current := s.byID[1].process, s.follow(1, key, -1)
+	p.input(func() {
+		for range 1000 {
+			var behind *feed.Feed
+			behind = p.host.Feeds().Open(feed.Request{Span: old, After: first}, func(feed.Batch) { p.host.Feeds().Ask(behind) })
+		}
+	})
+	s.sleep(time.Second)
+	_, at := s.commit(1, kv.Op{Kind: kv.OpDelete, Span: key})
+	if len(current.events) != 1 || current.lastAt-at > 100*time.Millisecond {
+		t.Errorf("after a delete at %v, the feed had %d events, by %v", at, len(current.events), current.lastAt)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -108,6 +109,10 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 	// An event needs the snapshot just below it: a tombstone at the threshold itself may have been collected.
 	if first <= min(state.GCThreshold, state.LastWrite) {
 		if !state.Whole() || !state.Plan.Votes(s.Node.Self) { // a lean snapshot may have left out what the voters have
+			return false
+		}
+		// So may one whose gap a Compact has closed since. Collectors keep MinHistory behind that, for what is under way.
+		if !sub.named && state.GCThreshold > max(state.Collected, state.Forfeited) && s.Node.Clock.Age(first) < upkeep.MinHistory {
 			return false
 		}
 		start = state.GCThreshold + 1

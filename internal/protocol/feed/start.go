@@ -16,7 +16,7 @@ import (
 // revision that all its groups have closed. One way is to start after Present, and wait until the feed is resolved beyond
 // that. But a replica that is not a reader hears of closings a tenth of a second late, and clients create their watches
 // one at a time. So keys within one group start from what their replica has, if it knows of no later write to them.
-// Nor may this node have told a client of one, which the replica has yet to hear of: the feed would begin with that.
+// Nor may this node have told a client of any later write: the feed could begin with that, or its start be taken for older.
 
 // startTimeout bounds the wait for a replica to say that.
 const startTimeout = 500 * time.Millisecond
@@ -25,6 +25,7 @@ const startTimeout = 500 * time.Millisecond
 // closed, the feed may lack a later write for as long as it is not resolved beyond it.
 func (s *Subscriber) FindStart(span keys.Span, done func(after kv.Revision, closed bool)) {
 	after, closed, set := s.Present(), false, keys.Set{span}
+	revealed := min(s.revealed(), after) // answers above Present are still being held
 	if s.router.Scattered(set) {
 		done(after, false)
 		return
@@ -34,7 +35,7 @@ func (s *Subscriber) FindStart(span keys.Span, done func(after kv.Revision, clos
 		Body: func(keys.Span) wire.Body { return &wire.FeedStart{Keys: set} },
 		Each: func(_ keys.Span, reply *wire.Reply) {
 			applied := reply.Outcome.Revision
-			if closed = applied != 0 && !s.revealedAbove(span, applied); closed {
+			if closed = applied != 0 && applied >= revealed; closed {
 				after = min(after, applied)
 			}
 		},

@@ -128,7 +128,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs,
 	})
 	h.coordinator = txn.New(h.router, config.Rand)
-	h.subscriber = feed.NewSubscriber(&n.View, n.Out, h.router, h.coordinator.RevealedAbove)
+	h.subscriber = feed.NewSubscriber(&n.View, n.Out, h.router, h.coordinator.Revealed)
 	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: &h.router.Directory}
 	h.shard = shard.New(shard.Config{
 		View: shard.View{
