@@ -54,3 +54,23 @@ func returnToOverwrites(t *testing.T, link, writes float64, after time.Duration)
 		t.Errorf("writes stopped for %v, and the last was served at %v", longestStop, lastServed)
 	}
 }
+
+// More than the leader's budget for logs is written in the round trip between the offer of a snapshot and its acceptance.
+func TestALogIsKeptFromTheOfferOfASnapshot(t *testing.T) {
+	t.Parallel()
+	s := startScript(t, newWorld(1, nil), threeOfOne, func(from, to int) time.Duration {
+		if from == 2 || to == 2 {
+			return 130 * time.Millisecond
+		}
+		return 40 * time.Millisecond
+	})
+	s.quorum(1, 2)
+	s.scenario.fullSize = true // the witness is not told of these writes
+	s.steadyWrites(1, 100, 50e3, s.now+10*time.Second)
+	s.sleep(time.Second)
+	offers := 0
+	s.tally(&offers, snapshotOffers)
+	if s.quorum(1, 2, 3); offers != 1 {
+		t.Errorf("node 3 was offered %d snapshots", offers)
+	}
+}

@@ -193,6 +193,11 @@ func (s *Sender) Sending(id plan.GroupID) bool {
 	return slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.Group == id && t.accepted })
 }
 
+// Offering reports whether a snapshot of a group has been offered, and neither accepted nor given up.
+func (s *Sender) Offering(id plan.GroupID) bool {
+	return slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.Group == id && !t.accepted && !t.over })
+}
+
 // Queued reports whether a snapshot is only waiting for its turn, behind others that its receiver is taking in.
 func (s *Sender) Queued(id plan.GroupID, to plan.NodeID) bool {
 	return s.waitlist.waiting[pair{id, to}] != nil && slices.ContainsFunc(s.transfers, func(t *outgoing) bool {

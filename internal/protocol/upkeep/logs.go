@@ -58,7 +58,9 @@ type Replica struct {
 type Snapshots interface {
 	// Sending reports whether this node is sending one.
 	Sending(plan.GroupID) bool
-	// Delegated reports whether it has asked another node to.
+	// Offering reports whether it has offered one, and awaits the answer.
+	Offering(plan.GroupID) bool
+	// Delegated reports whether it has asked another node to send one.
 	Delegated(plan.GroupID) bool
 	// Deliveries yields those that it is sending, oldest first.
 	Deliveries() iter.Seq[snapshot.Delivery]
@@ -129,6 +131,7 @@ func (k *LogKeeper) Shed(replicas []Replica) iter.Seq[plan.GroupID] {
 			id := r.State().ID
 			awaited := k.Snapshots.Sending(id) || k.Snapshots.Delegated(id)
 			spared := awaited && r.Log().Bytes() <= max(k.budget()/4, minSpared)
+			spared = spared || k.Snapshots.Offering(id) && r.Log().Bytes() <= minSpared
 			// In a dispute no snapshot may replace a follower, and the log takes no writes.
 			spared = spared || r.State().InDispute(k.Node.Self)
 			if id != favoured && !spared && !yield(id) {

@@ -67,6 +67,7 @@ type local struct {
 func (r *local) view() upkeep.Replica { return upkeep.Replica{Progress: r.Replica, Size: &r.size} }
 
 func (s *script) Delegated(id plan.GroupID) bool          { return id == s.delegated }
+func (s *script) Offering(plan.GroupID) bool              { return false }
 func (s *script) Deliveries() iter.Seq[snapshot.Delivery] { return slices.Values(s.deliveries) }
 
 func (s *script) Sending(id plan.GroupID) bool {
