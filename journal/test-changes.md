@@ -414,6 +414,8 @@ Another model read the change to `TestADeleteOverThousandsOfGroupsSucceedsAndSta
 - A second model read these two, and found no check weaker. It then changed `etcd.TestWatchesAreTheSameAsEtcds`, which took the store to be empty only from the header of its
   first read, and so refused a watch that was created just below that. The empty store now begins a second earlier. Headers are compared with writes as before.
 
+Another model read the changes to `TestWatchesAreTheSameAsEtcds` and `TestARecoveryKeepsATransactionThatHasBeenReadSinceTheLoss`. The first widens only the revisions at which the store was empty. The second makes all its old checks, after an accept that the new rule needs.
+
 ## With Auth
 
 ## With the operators' faults

@@ -132,3 +132,20 @@ func TestARevisionThatARecoveryHasRolledBackInAHealthyGroupIsNotAnsweredOtherwis
 	}
 	check() // on a replica that was made from a snapshot
 }
+
+// A rebuilt group resumes ahead of the clock, and refuses the revisions below that. A header is a reading of the clock.
+func TestARecoveryEndsOnlyOnceTheRevisionsThatItRefusesHavePassed(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.put(1, 0, bound)
+	s.destroy(2, 3)
+	result := s.runRecovery(nil)
+	if len(result.Spans) == 0 {
+		t.Fatal("nothing was rebuilt")
+	}
+	for _, span := range result.Spans {
+		if reading := s.byID[1].process.reading(); reading < span.Resumed {
+			t.Errorf("the clock is at %d, and %v is refused up to %d", reading, span.Keys, span.Resumed)
+		}
+	}
+}

@@ -247,6 +247,9 @@ func (r *run) conclude(d *decision) error {
 	if r.agreed < confirmations && slices.ContainsFunc(d.pieces, func(p *piece) bool { return !p.working }) {
 		return errors.New("some keys have no replica")
 	}
+	if slices.ContainsFunc(d.reports, r.inLossWindow) && r.agreed < longestWait {
+		return errors.New("the clock has yet to reach the revisions at which the groups resume")
+	}
 	s := settle(d.pieces, r.known, r.since)
 	if len(s.locked) > 0 && r.agreed < longestWait {
 		return errors.New("some transactions in doubt still hold locks")
@@ -254,6 +257,11 @@ func (r *run) conclude(d *decision) error {
 	r.record(d, d.pieces, s)
 	r.recall(d)
 	return nil
+}
+
+// inLossWindow reports whether a survivor's clock, and so a header that it gives out, is at a revision that a rebuilt group refuses.
+func (r *run) inLossWindow(report *Report) bool {
+	return slices.ContainsFunc(r.Spans, func(span Span) bool { return !span.Complete && !span.Left && report.Reading < span.Resumed })
 }
 
 func (r *run) seal(seals []Seal) error {
