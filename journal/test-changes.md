@@ -294,7 +294,7 @@ The woken leader's script has no deposed leader, as its seed had, but a deposed 
 | `TestNodesThatWereGivenUpServeNothingWhenTheyWakeBehindACut`, `TestNodesThatWereGivenUpServeNothingWhenTheyRestartBesideOneThatRanOn`, `TestNodesThatWereGivenUpServeNothingWhenTheyRunOnBehindACut` and `TestNodesThatWereGivenUpServeNothingBesideASurvivorWhoseDiskIsOld` have `AreAnotherStore` for `ServeNothing` | **Weaker, by [the trade](new-store.md):** the old store may answer its own clients. The faults are the same. They now want a new cluster ID, no old address to lead to the new store, the old store to keep its own writes, and it to stop when the cut heals. The last wants the old disk refused. |
 | `TestNodesThatCouldBeServingAreGivenUpOnlyOnTheOperatorsWord` is replaced by `TestOnlyTheLossOfTheSystemGroupFoundsANewStoreAndOnlyOnTheOperatorsWord` | Sites are no longer counted. In place, the membership lease stops the lost nodes, and needs nobody's word. |
 | Tests that use a store after `recover --they-are-off`, and the clients of `chaos`, call its new ports | The old ones are closed. |
-| The mark of `TestARecoveryGivesOutNoRevisionBelowALostOne` also allows the checker's complaint about the system group | That group is now rebuilt first, so its revisions are the first to be found lower. It and the frozen reader's test keep their marks, as the limits of the fault model. |
+| `TestARecoveryGivesOutNoRevisionBelowALostOne` has the checker forget what the lost nodes had closed in the system group | That group is now rebuilt first, so its lower revisions ended the run before a client's key showed them. The faults and the mark's symptom are the same. It and the frozen reader's test keep their marks, as the limits of the fault model. |
 
 ## With the membership lease
 
