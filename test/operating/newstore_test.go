@@ -128,7 +128,8 @@ func TestAnInterruptedFoundingResumesAndTakesInNoOldDisk(t *testing.T) {
 	a.end(syscall.SIGKILL)
 	b.end(syscall.SIGKILL)
 	caught := !strings.Contains(b.log(), "leaving the cluster") // as it is, unless this test was held up
-	a, b = a.again(), b.again()
+	a.again()
+	b = b.again()
 	b.logs("msg=started")
 	if s := read[admin.Status](t, nodes["a"].admin, "/api/status"); caught && !strings.Contains(s.Problem, "if it was interrupted") {
 		t.Errorf("the status is %+v", s)
