@@ -28,6 +28,7 @@ var scripts = map[string]string{
 	"recover-undoes-reads":   "TestANewStoreUndoesNoTransactionThatWasRead",
 	"recover-frees-locks":    "TestATransactionThatWasReadAndWhoseOutcomeIsLostIsHeld",
 	"recover-unties-halves":  "TestASplitLeavesNoTransactionWithinAGroupInPart",
+	"recover-in-old-store":   "TestASurvivorWithoutTheSystemGroupServesOnlyAsAnotherStore",
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
 }
 
@@ -560,6 +561,11 @@ var bugs = []bug{
 		"recover-writes-doubted-keys", "protocol/group/doubt.go",
 		"s.InDoubt(f.Used())",
 		"false",
+	},
+	{
+		"recover-in-old-store", "protocol/recovery/newstore.go",
+		"return s.mixed() || !s.systemWorks()",
+		"return s.mixed()",
 	},
 	{
 		"recover-keeps-the-floor", "protocol/recovery/survivor.go",
