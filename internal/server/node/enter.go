@@ -149,6 +149,8 @@ func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addre
 		switch {
 		case inquiry.Membership != nil && inquiry.Membership.Supersedes(saved):
 			return inquiry.Membership, nil
+		case inquiry.Superseded:
+			return nil, registry.ErrFenced
 		case inquiry.Foreign != "":
 			return nil, fmt.Errorf("%s belongs to cluster %s, and the node at %s to another; correct --join, "+
 				"or give an empty --data", l.Data, clusterName(l.cluster.Load()), inquiry.Foreign)

@@ -116,6 +116,8 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 		a.Outcome, a.Problem = noCluster, "it has no cluster either; "+FoundingAdvice
 	case r.Refounded != nil && slices.Contains(r.Refounded.Leaving, q.Cluster): // the caller may be about to follow
 		err = errors.New("a recovery is moving it to a new store")
+	case r.Refounded != nil && slices.Contains(r.Refounded.Left, q.Cluster):
+		err = ErrFenced
 	case slices.Contains(q.Left, r.Cluster):
 		a.Outcome, a.Problem = noCluster, fmt.Sprintf("it is in cluster %016x, which the applicant has left by a recovery", r.Cluster)
 	case q.Cluster != 0 && q.Cluster != r.Cluster:
@@ -169,6 +171,7 @@ type Inquiry struct {
 	Membership *membership.View // from the first of its members to answer; if none did, the rest is set
 	Foreign    string           // an address that is in another cluster
 	Silent     string           // an address that did not answer
+	Superseded bool             // some address is in a store whose founders have left this cluster
 }
 
 // Inquire asks each address, once, for a cluster's membership. A node of a store that it has left counts as having none.
@@ -181,6 +184,8 @@ func (call Caller) Inquire(ctx context.Context, cluster uint64, addresses []stri
 			switch a, err := call.ask(ctx, address, question{Cluster: cluster, Left: left}); {
 			case err != nil:
 				findings <- Inquiry{Silent: address}
+			case a.Outcome == refused:
+				findings <- Inquiry{Foreign: address, Superseded: true}
 			case a.Outcome == otherCluster:
 				findings <- Inquiry{Foreign: address}
 			default:
@@ -195,6 +200,7 @@ func (call Caller) Inquire(ctx context.Context, cluster uint64, addresses []stri
 			return found
 		}
 		all.Foreign, all.Silent = max(all.Foreign, found.Foreign), max(all.Silent, found.Silent)
+		all.Superseded = all.Superseded || found.Superseded
 	}
 	return all
 }
