@@ -21,6 +21,7 @@ func init() {
 	register("settings", "P88", "settings that must be refused", settings)
 	register("new-addresses", "P89", "every node comes back at a new address", newAddresses)
 	register("erase", "P90", "a policy bars two sites from keys that they hold, and one of them is killed meanwhile", erase)
+	register("space-back", "P91", "300 MB are written and deleted, and then nothing more is written", spaceBack)
 }
 
 // refilling returns a node behind a thin link that has just started with an empty disk, and what it has missed.
@@ -203,5 +204,28 @@ func erase(t *T) {
 	}
 	gone(t)
 	l.stop()
+	c.verify()
+}
+
+func spaceBack(t *T) {
+	c := t.cluster("a,b,c", 1, "--retention=10s")
+	a := c.nodes[0]
+	for i := range 600 {
+		_, err := a.raw.Put(within(30), &pb.PutRequest{Key: fmt.Append(nil, "big/", i), Value: noise(500_000)})
+		t.must(err)
+	}
+	large := func(n *Node) bool { return size(n.data) > 150e6 }
+	shrunk := func(t *T) {
+		for _, n := range c.nodes {
+			t.logf("%s takes %d MB", n.name, size(n.data)/1e6)
+			t.expect(!large(n), "P91", "%s takes over half of what was deleted", n.name)
+		}
+	}
+	t.notices("the disks as they are before the delete", shrunk)
+	_, err := a.raw.DeleteRange(within(30), &pb.DeleteRangeRequest{Key: []byte("big/"), RangeEnd: []byte("big0")})
+	t.must(err)
+	c.fault(c.nodes[1], 0, 2)
+	eventually(3*time.Minute, func() bool { return !slices.ContainsFunc(c.nodes, large) })
+	shrunk(t)
 	c.verify()
 }
