@@ -200,7 +200,11 @@ func erase(t *T) {
 	sleep(10)
 	c.fault(c.n("b-1"), 0, 2)
 	for _, n := range c.in("a", "b") {
-		t.expect(eventually(2*time.Minute, func() bool { return strings.Contains(n.log(), "erased the barred keys") }), "P90", "%s has not erased them after two minutes", n.name)
+		erased := func() bool { // before the kill, or after it
+			log, _ := os.ReadFile(n.logPath())
+			return strings.Contains(string(log), "erased the barred keys")
+		}
+		t.expect(eventually(2*time.Minute, erased), "P90", "%s has not erased them after two minutes", n.name)
 	}
 	gone(t)
 	l.stop()
