@@ -142,6 +142,8 @@ func mixups(t *T) {
 	killAll(c.nodes...)
 	a.wipe()
 	b.wipe()
+	os.RemoveAll(a.data + ".state")
+	os.RemoveAll(b.data + ".state")
 	c.history.calls = nil
 	a.start()
 	b.start()
