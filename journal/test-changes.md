@@ -296,6 +296,8 @@ The woken leader's script has no deposed leader, as its seed had, but a deposed 
 | Tests that use a store after `recover --they-are-off`, and the clients of `chaos`, call its new ports | The old ones are closed. |
 | `TestARecoveryGivesOutNoRevisionBelowALostOne` has the checker forget what the lost nodes had closed in the system group | That group is now rebuilt first, so its lower revisions ended the run before a client's key showed them. The faults and the mark's symptom are the same. It and the frozen reader's test keep their marks, as the limits of the fault model. |
 
+Another model read the change to `TestARecoveryGivesOutNoRevisionBelowALostOne`: it excuses only the system group, and shows its old symptom.
+
 ## With the membership lease
 
 Scripts used to leave the system group on node 1. They now spread it as the controller would, since [every node depends on it](membership-lease.md).
