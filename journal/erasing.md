@@ -14,6 +14,9 @@ sites' logs 13 minutes later. The cause is the same: Pebble and the log both tid
 Compacting after every sweep was not tried: a busy store would pay for what Pebble does anyway.
 With three quarters of 286 MiB deleted key by key, 100 MiB were left 8 s later. With all deleted, the whole directory, log included, fell below a quarter within 42 s of the start.
 
+A sweep that compacted by itself, as the first after a restart does, used to leave no note. So a node that was killed just after a delete kept its log: 269 MB in [the ninth audit](ninth-audit.md).
+It now notes the bytes, with no span to compact again. It does not on a full disk, where the log needs the files that it reuses.
+
 The notes are in memory. A clean stop in the 10 s after a sweep loses them, and that room waits for writes, or for a full disk.
 
 ## Erasure

@@ -40,7 +40,7 @@ Not run at that commit: the 18 `long-*`, `flood-*`, `limits`, `thousand-groups`,
 **A header that was given out just after `recover` was called "compacted"** 1.9 s later, once, in `recover-alone` (P28). The group resumed at a revision 1.6 s ahead of the clock, the node served 0.5 s later,
 and the header fell among the revisions that had been declared lost. A fix came after this audit.
 
-**A node that is killed just after a delete keeps its log's space** (P91; 3 of 3 runs). Of 300 MB deleted, the other two nodes kept under 1 MB. It still had 269 MB three minutes later, in one segment and one spare.
+**A node that is killed just after a delete keeps its log's space** (P91; 3 of 3 runs). Of 300 MB deleted, the other two nodes kept under 1 MB. It still had 269 MB three minutes later, in one segment and one spare. [A fix](erasing.md#space) came after this audit.
 
 **At 5% packet loss the median write took 74 ms,** against 48 with none (P44). No request failed. The cores were full, and it was not run again, so the cause is not known.
 

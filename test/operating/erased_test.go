@@ -34,11 +34,15 @@ func eachFile(dir string, visit func(path string, size int64)) {
 
 func TestDeletedDataGivesItsRoomBackWithNoFurtherWrite(t *testing.T) {
 	t.Parallel()
-	for name, shape := range map[string]struct{ txns, puts, size int }{"large": {40, 1, 1 << 20}, "small": {400, 100, 200}} {
+	for name, shape := range map[string]struct {
+		txns, puts, size int
+		killed           bool // just after the delete
+	}{"large": {40, 1, 1 << 20, false}, "small": {400, 100, 200, false}, "killed": {40, 1, 1 << 20, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
-			c := dial(t, start(t, dir, "--retention", "1s").serving().client, nil)
+			node := start(t, dir, "--retention", "1s").serving()
+			c := dial(t, node.client, nil)
 			for i := range shape.txns {
 				var puts []clientv3.Op
 				for j := range shape.puts {
@@ -50,6 +54,9 @@ func TestDeletedDataGivesItsRoomBackWithNoFurtherWrite(t *testing.T) {
 			c.put("other", "kept")
 			_, err := c.Delete(t.Context(), "doc/", clientv3.WithPrefix())
 			must(t, err)
+			if shape.killed {
+				node.again().serving()
+			}
 			eventually(t, func() error {
 				var used int64
 				eachFile(dir, func(_ string, size int64) { used += size })

@@ -55,6 +55,9 @@ func (s *Store) collect(span keys.Span, gcThreshold kv.Revision, again bool) (Us
 		// they need not. Nor is their room free until then, even if it was an earlier call that dropped them.
 		if err == nil && (c.purged > s.tuning.purgeKeys || frugal) {
 			err = s.compact(s.health.running, piece)
+			if !s.frugal.Load() { // on a full disk the log must keep the files that it reuses
+				s.garbage.add(keys.Span{}, c.dropped, c.usage.TotalBytes-kept)
+			}
 		} else {
 			s.garbage.add(piece, c.dropped, c.usage.TotalBytes-kept)
 		}

@@ -110,11 +110,13 @@ func TestOnlyAQuietStoreIsCompactedForItsGarbage(t *testing.T) {
 		if written += 10 << 20; round%8 == 0 {
 			g.add(span, 80<<20, 320<<20)
 		}
-		if due := g.take(written); len(due) > 0 {
+		if spans, due := g.take(written); due || len(spans) > 0 {
 			t.Fatalf("steady overwrites are compacted in round %d", round)
 		}
 	}
-	if g.add(span, 80<<20, 0); len(g.take(written+1000)) != 1 || len(g.take(written+2000)) != 0 {
+	g.add(span, 80<<20, 0)
+	first, _ := g.take(written + 1000)
+	if second, _ := g.take(written + 2000); len(first) != 1 || len(second) != 0 {
 		t.Error("a quiet store is not compacted just once")
 	}
 }

@@ -27,6 +27,7 @@ type garbage struct {
 	written int64 // the backlog's count, at the last take
 }
 
+// add is given an empty span for what has been compacted already. Those bytes still count, since the log may have them.
 func (g *garbage) add(span keys.Span, dropped, kept int64) {
 	if dropped > kept/sparseShare {
 		g.mu.Lock()
@@ -35,32 +36,32 @@ func (g *garbage) add(span keys.Span, dropped, kept int64) {
 	}
 }
 
-// take returns the spans that should be compacted now.
-func (g *garbage) take(written int64) (due keys.Set) {
+// take reports whether it is time to reclaim, and returns the spans that should then be compacted.
+func (g *garbage) take(written int64) (spans keys.Set, due bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	lately := written - g.written
 	g.written = written
-	if g.bytes >= max(minReclaimBytes, quietRounds*lately) {
-		due, g.bytes = g.spans, 0
+	if due = g.bytes >= max(minReclaimBytes, quietRounds*lately); due {
+		spans, g.bytes = g.spans, 0
 	}
 	// Twice, so that nothing builds up under steady overwrites, which drop as much as they write.
 	if g.bytes -= 2 * lately; g.bytes <= 0 {
 		g.spans, g.bytes = nil, 0
 	}
-	return due
+	return spans, due
 }
 
-// Reclaim frees the room of what has been collected, unless writes will soon do so, and reports whether it did. It should
-// be called every ten seconds or so.
+// Reclaim frees the room of what has been collected, unless writes will soon do so, and reports whether it did, or
+// a sweep already had. It should be called every ten seconds or so.
 func (s *Store) Reclaim(ctx context.Context) (bool, error) {
-	due := s.garbage.take(s.backlog.written.Load())
-	for _, span := range due {
+	spans, due := s.garbage.take(s.backlog.written.Load())
+	for _, span := range spans {
 		if err := s.interruptible(ctx, func(ctx context.Context) error { return s.compact(ctx, span) }); err != nil {
 			return false, err
 		}
 	}
-	return len(due) > 0, nil
+	return due, nil
 }
 
 // interruptible runs an operation that ends early if ctx does, or the store stops. The end of ctx is no failure of the store.

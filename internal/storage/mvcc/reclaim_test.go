@@ -1,0 +1,30 @@
+package mvcc
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+)
+
+// The first sweep after a restart compacts by itself. The node must still hear of it, since its log has the same data.
+func TestReclaimReportsOnceWhatASweepHasDropped(t *testing.T) {
+	t.Parallel()
+	for _, again := range []bool{false, true} {
+		s := openSmall(t, vfs.NewMem())
+		expect := func(when string, want bool) {
+			if freed, err := s.Reclaim(t.Context()); err != nil || freed != want {
+				t.Errorf("%s (again: %v), Reclaim returns %v, %v", when, again, freed, err)
+			}
+		}
+		putRandom(t, s, "k/", 1, 8, minReclaimBytes/4)
+		putRandom(t, s, "k/", 2, 8, 1)
+		expect("before the sweep", false)
+		if _, err := s.sweep(keys.Prefix("k/"), 2, again); err != nil {
+			t.Fatal(err)
+		}
+		expect("after the sweep", true)
+		expect("later", false)
+	}
+}
