@@ -1,6 +1,7 @@
 package operating_test
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
@@ -93,6 +95,22 @@ func TestANewStoreTakesClientsOnlyOnNewPorts(t *testing.T) {
 	address := giveNewPort(t, a.admin)
 	dial(t, address, nil).expect("key", "before")
 	dial(t, address, nil).put("key", "after")
+	syncing := dial(t, address, nil)
+	eventually(t, func() error {
+		list, err := syncing.MemberList(t.Context())
+		must(t, err)
+		var urls []string
+		for _, m := range list.Members {
+			urls = append(urls, m.ClientURLs...)
+		}
+		if len(urls) == 0 {
+			return fmt.Errorf("no member has a client URL: %v", list.Members)
+		}
+		if !slices.Equal(urls, []string{"http://" + address}) {
+			t.Errorf("only %s takes clients, and the members' URLs are %v", address, urls)
+		}
+		return nil
+	})
 	refusedCLI(t, "already takes clients", "listen", "--admin", a.admin, "--port", portOf(labtest.Address(t)))
 	a.again().serving()
 	dial(t, address, nil).expect("key", "after")
@@ -112,45 +130,65 @@ func TestANewStoreTakesClientsOnlyOnNewPorts(t *testing.T) {
 	dial(t, giveNewPort(t, c.admin), nil).expect("key", "after")
 }
 
-// Node a runs the recovery, and is the first to leave. It is killed just then, and both restart, each in its own store.
-// Afterwards b boots from a copy of its disk from before the recovery.
+// interruptFounding kills both survivors when only the first, which has the lower ID and runs the recovery, has left the old
+// store. Beforehand it copies the second's data directory to one that ends in ".old". If it is held up for so long that
+// both leave, it starts again with a new cluster.
+func interruptFounding(t *testing.T) (f fleet, first, second *process, giveUp []string) {
+	for range 5 {
+		f, nodes, giveUp := twoSurvivors(t)
+		first, second := nodes["a"], nodes["b"]
+		if read[admin.Status](t, first.admin, "/api/status").ID > read[admin.Status](t, second.admin, "/api/status").ID {
+			first, second = second, first
+		}
+		giveUp[slices.Index(giveUp, "--admin")+1] = first.admin
+		giveUp = append(giveUp, "--yes")
+		data := second.flag("--data")
+		second.end(syscall.SIGKILL)
+		must(t, os.CopyFS(data+".old", os.DirFS(data)))
+		restarted := second.again()
+		read[admin.Status](t, second.admin, "/api/status")
+		startCommand(t, exec.Command(labtest.Binary(t), giveUp...))
+		first.logs("leaving the cluster")
+		first.end(syscall.SIGKILL)
+		restarted.end(syscall.SIGKILL)
+		if datadir.PeekOrigin(first.flag("--data")).Cluster != datadir.PeekOrigin(data).Cluster {
+			t.Logf("only %s has left", first.flag("--name"))
+			return f, first, second, giveUp
+		}
+		t.Log("both had left before they were killed")
+	}
+	t.Fatal("the founding was never caught half-way")
+	return
+}
+
+// Both survivors restart, each in its own store. Afterwards the second boots from a copy of its disk from before the recovery.
 func TestAnInterruptedFoundingResumesAndTakesInNoOldDisk(t *testing.T) {
 	t.Parallel()
-	f, nodes, giveUp := twoSurvivors(t)
-	a, b, data := nodes["a"], nodes["b"], filepath.Join(f.dir, "b")
-	b.end(syscall.SIGKILL)
-	must(t, os.CopyFS(data+".old", os.DirFS(data)))
-	b = b.again()
-	read[admin.Status](t, nodes["b"].admin, "/api/status")
-	giveUp = append(giveUp, "--yes")
-	startCommand(t, exec.Command(labtest.Binary(t), giveUp...))
-	a.logs("leaving the cluster")
-	a.end(syscall.SIGKILL)
-	b.end(syscall.SIGKILL)
-	caught := !strings.Contains(b.log(), "leaving the cluster") // as it is, unless this test was held up
-	a.again()
-	b = b.again()
-	b.logs("msg=started")
-	if s := read[admin.Status](t, nodes["a"].admin, "/api/status"); caught && !strings.Contains(s.Problem, "if it was interrupted") {
+	f, first, second, giveUp := interruptFounding(t)
+	data := second.flag("--data")
+	first.again()
+	second = second.again()
+	second.logs("msg=started")
+	if s := read[admin.Status](t, first.admin, "/api/status"); !strings.Contains(s.Problem, "if it was interrupted") {
 		t.Errorf("the status is %+v", s)
 	}
-	read[admin.Status](t, nodes["b"].admin, "/api/status")
+	read[admin.Status](t, second.flag("--listen-admin"), "/api/status")
 	mustCLI(t, giveUp...)
-	client := dial(t, giveNewPort(t, nodes["a"].admin), nil)
+	client := dial(t, giveNewPort(t, first.admin), nil)
 	client.expect("key", "before")
 	client.put("key", "after")
 
-	b.end(syscall.SIGKILL)
+	second.end(syscall.SIGKILL)
 	must(t, os.Rename(data, data+".new"))
 	must(t, os.Rename(data+".old", data))
-	b.again().fails("is an old copy")
-	f.loseNote("b")
-	b = b.again()
-	b.logs("removed from its cluster by a recovery")
-	b.wait()
+	second.again().fails("is an old copy")
+	f.loseNote(second.flag("--name"))
+	second = second.again()
+	second.logs("removed from its cluster by a recovery")
+	second.wait()
 
 	must(t, os.RemoveAll(data))
 	must(t, os.Rename(data+".new", data))
-	b.again()
+	second.again()
 	client.expect("key", "after")
 }

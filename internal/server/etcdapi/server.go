@@ -43,6 +43,7 @@ type Backend interface {
 // Status is what a node knows of itself.
 type Status struct {
 	Membership *membership.View
+	Origin     membership.Origin
 	Revision   kv.Revision // the present
 	DiskBytes  int64
 	QuotaBytes int64      // or the size of the disk

@@ -105,6 +105,9 @@ func (s *clusterService) MemberList(
 	}
 	response := &pb.MemberListResponse{Header: s.header(node.Revision)}
 	for _, m := range node.Membership.Members {
+		if node.Origin.Refuses(membership.Ports(m.Client)...) {
+			m.Client = "" // it has no new port yet, and that address may lead to the old store
+		}
 		if m.Standing != membership.Removed {
 			response.Members = append(response.Members, &pb.Member{
 				ID:         uint64(m.ID),

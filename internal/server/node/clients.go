@@ -111,6 +111,7 @@ func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
 	status, err := loop.Read(ctx, b.loop, (*host.Host).Status)
 	return etcdapi.Status{
 		Membership: b.loop.Membership(),
+		Origin:     b.incarnation.origin(),
 		Revision:   status.Present,
 		DiskBytes:  b.incarnation.store.DiskBytes(),
 		QuotaBytes: status.Space.Total,
