@@ -21,6 +21,8 @@ which is 850 KB each time, and 43 ms without the drain.
 
 A snapshot that [gives a learner its history](whole-voters.md) does the same: `sim.TestGapsAreClosedOverThinLinksWithoutHoldingUpOtherGroups` is marked too. Writes take 0.8 s over 2 MiB a second, and 3.7 to 8 s over 125 to 256 KB.
 It does not help there to know that the link is thin without knowing its capacity, and a value of 1 MiB is one chunk. Backfill sent history in paced pieces, and its tests held writes to 0.5 to 2 s.
+In [the ninth audit](ninth-audit.md) the first drain of all six `outrun-*` had a request of 2.0 to 4.8 s, and the second none over 0.21 s. The first took 58 to 75 s, and two copies of the flood's 40 MiB need 40 s of that link.
+That fits this cause, but those runs were not traced.
 
 **What was tried,** on that test alone.
 
