@@ -286,6 +286,9 @@ The woken leader's script has no deposed leader, as its seed had, but a deposed 
 
 ## With the founding note and new stores
 
+The new `TestNoClientOfEitherEarlierStoreReachesASecondNewOne` failed when a node died before its new port had reached the survivor, which then accepted that port for
+itself. It now waits until the survivor lists it. No survivor can know of a port that only a lost node knew of, and the manual says so.
+
 | change | why |
 | --- | --- |
 | Every test that ran plain `init` gives `--sites`, as does the audit's `init` | Plain `init` is refused, so their refusals would pass for the wrong reason. |
@@ -328,6 +331,8 @@ A second model read these, and found the faults, limits and seeds as listed. It 
 | `TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite` and `TestAnOldDiskThatSkipsASplitAndRestartsElectsNobodyWhoLacksAWrite` read the end of node 2's log, where they had a constant | They also lost node 2's pre-votes, and so caught a wrong vote only by chance. |
 
 ## With keys in doubt
+
+`TestThePrepareOfACommittedTransactionIsKept` now requires the key of its unconfirmed prepare to be in doubt, accepts it, and then makes its old checks.
 
 [Keys that may lack their part of a transaction](keys-in-doubt.md) are refused until accepted, and suspects are no longer listed. No fault, seed or limit has changed, but as said here.
 

@@ -148,6 +148,8 @@ func TestThePrepareOfACommittedTransactionIsKept(t *testing.T) {
 	s.destroy(1, 2)
 	mend()
 	result := s.runRecovery(nil)
+	s.expectInDoubt(3, 0) // the true log may have had an earlier write to it
+	s.accept(3, 0)
 	read := s.start(3, func(*operation) []step { return []step{s.clients.workload.get(0), s.clients.workload.get(3)} })
 	if s.expect(10*time.Second, s.clients.idle); transfer.err != nil || read.err != nil {
 		t.Fatal(transfer, read)
