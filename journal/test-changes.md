@@ -291,7 +291,7 @@ itself. It now waits until the survivor lists it. No survivor can know of a port
 
 | change | why |
 | --- | --- |
-| Every test that ran plain `init` gives `--sites`, as does the audit's `init` | Plain `init` is refused, so their refusals would pass for the wrong reason. |
+| Every test that ran plain `init` gives `--sites`, except the two that are about its refusal. So does the audit's `init` | Plain `init` is refused, so their refusals would pass for the wrong reason. |
 | `TestInitWithoutSitesRemembersAMembersCall`, `TestInitWithoutSitesWaitsForANodeThatOnlyACallerKnowsOf`, `TestAMistypedSiteGetsNoVoteAfterInitWithoutSites` and `TestInitWithoutSitesAcknowledgesNoWriteOnOneDisk` are now `TestInitRemembersAMembersCall`, `TestInitWaitsForANodeThatOnlyACallerKnowsOf`, `TestAMistypedSiteGetsNoVoteAfterInit` and `TestInitWithTooFewSitesAcknowledgesNoWriteOnOneDisk` | The same. Each lists the sites that plain `init` used to find. |
 | The tests of `init`'s older checks, and `TestASecondClusterAnswersNobodyOnceTheFirstIsBack`, delete the notes with the data | The note would refuse first, and those checks would go untested. |
 | `TestNodesThatWereGivenUpServeNothingWhenTheyWakeBehindACut`, `TestNodesThatWereGivenUpServeNothingWhenTheyRestartBesideOneThatRanOn`, `TestNodesThatWereGivenUpServeNothingWhenTheyRunOnBehindACut` and `TestNodesThatWereGivenUpServeNothingBesideASurvivorWhoseDiskIsOld` have `AreAnotherStore` for `ServeNothing` | **Weaker, by [the trade](new-store.md):** the old store may answer its own clients. The faults are the same. They now want a new cluster ID, no old address to lead to the new store, the old store to keep its own writes, and it to stop when the cut heals. The last wants the old disk refused. |
@@ -300,6 +300,19 @@ itself. It now waits until the survivor lists it. No survivor can know of a port
 | `TestARecoveryGivesOutNoRevisionBelowALostOne` has the checker forget what the lost nodes had closed in the system group | That group is now rebuilt first, so its lower revisions ended the run before a client's key showed them. The faults and the mark's symptom are the same. It and the frozen reader's test keep their marks, as the limits of the fault model. |
 
 Another model read the change to `TestARecoveryGivesOutNoRevisionBelowALostOne`: it excuses only the system group, and shows its old symptom.
+
+A second model read the other rows against 376ec710. The faults, limits and workloads are the same, and the tests are as strict, except as the table says and in these ways:
+
+- `allowRemoved` let a node of any test exit because it took its disk for an old copy. Only the one test that gives it such a disk now allows that.
+- `TestAMistypedSiteThatIsUpAtInitWithoutSitesGetsNoVote` passed only because plain `init` is refused. It now also wants the stray kept out after `init --sites`.
+- So did the check in the audit's `tls` that a client cannot found a cluster. It now gives `--sites`, and has not been run since.
+- `TestInitFoundsNoSecondClusterWhileEverySiteIsUnmounted` and `TestNodesThatWereGivenUpAreAnotherStoreBesideASurvivorWhoseDiskIsOld` rest on the note. They say nothing of a fault that takes the state directory too.
+
+It also read three corrections to the operators' audit, and found them sound. `erase` accepts a line from before the kill, and still searches the disks; but its kill can come after the erasure has ended.
+`mixups` deletes the notes, and then checks what it did. The kit runs `listen` only after `--they-are-off`, and only for a node that asks.
+Every test function of 376ec710 that is gone is named in this file.
+
+That model changed `TestAnInterruptedFoundingResumesAndTakesInNoOldDisk`, which skipped a check unless `a` happened to leave first. It now kills whichever survivor has the lower ID, and goes on only if the two disks are in different stores.
 
 ## With the membership lease
 

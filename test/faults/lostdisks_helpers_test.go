@@ -15,11 +15,11 @@ import (
 )
 
 // newCoasts is three sites of one node, whose keys Virginia leads under quorum.
-func newCoasts(t *testing.T) *story {
+func newCoasts(t *testing.T, mayExitFor ...string) *story {
 	if testing.Short() {
 		t.Skip("takes up to a minute")
 	}
-	opts := cluster.Options{Topology: labtest.Topology(t, "three-coasts"), OnCrash: allowRemoved(t)}
+	opts := cluster.Options{Topology: labtest.Topology(t, "three-coasts"), OnCrash: allowRemoved(t, mayExitFor...)}
 	s := &story{T: t, lab: labtest.Start(t, opts)}
 	must(t, s.admin().Post(t.Context(), "pin", map[string]string{"prefix": "", "protocol": "quorum", "leader": "virginia"}))
 	must(t, s.lab.WaitSettled(t.Context()))

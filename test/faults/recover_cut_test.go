@@ -78,7 +78,7 @@ func TestNodesThatWereGivenUpAreAnotherStoreWhenTheyRunOnBehindACut(t *testing.T
 // With that it would be a node of the old store, at the new store's address.
 func TestNodesThatWereGivenUpAreAnotherStoreBesideASurvivorWhoseDiskIsOld(t *testing.T) {
 	t.Parallel()
-	s := newCoasts(t)
+	s := newCoasts(t, "has left by a recovery")
 	lost := []string{"ohio", "virginia"}
 	must(t, s.lab.SaveDisk("sydney"))
 	s.put(s.node("sydney-1"), "key", "before")

@@ -91,10 +91,11 @@ func (s *story) put(through cluster.Node, key, value string) int64 {
 	return response.Header.Revision
 }
 
-// allowRemoved lets the nodes that a recovery has removed end by themselves.
-func allowRemoved(t *testing.T) func(cluster.Crash) {
+// allowRemoved lets the nodes that a recovery has removed end by themselves, and those that log one of some other reasons.
+func allowRemoved(t *testing.T, reasons ...string) func(cluster.Crash) {
+	reasons = append(reasons, "removed from its cluster by a recovery")
 	return func(crash cluster.Crash) {
-		if !strings.Contains(crash.Log, "removed from its cluster by a recovery") && !strings.Contains(crash.Log, "has left by a recovery") {
+		if !slices.ContainsFunc(reasons, func(reason string) bool { return strings.Contains(crash.Log, reason) }) {
 			t.Error(crash)
 		}
 	}

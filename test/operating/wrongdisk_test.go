@@ -292,12 +292,13 @@ func TestAMistypedSiteThatIsUpAtInitWithoutSitesGetsNoVote(t *testing.T) {
 	genoa := startNode(t, dir, "genoa", "--join", "127.0.0.1:0").waiting()
 	stray := startNode(t, dir, "genao", "--join", genoa.peer)
 	stray.logs("cannot join yet")
-	if said, err := cli(t, "init", "--admin", genoa.admin); err != nil || !strings.Contains(said, "genao") {
-		t.Log(said, err)
-		return
+	if said, err := cli(t, "init", "--admin", genoa.admin); err == nil {
+		t.Fatalf("plain init has founded a cluster: %s", said)
 	}
-	stray.started()
-	t.Error("a site that nobody listed has joined")
+	mustCLI(t, "init", "--admin", genoa.admin, "--sites", "genoa")
+	if stray.logs("has no site"); strings.Contains(stray.log(), "msg=started") {
+		t.Error("a site that nobody listed has joined")
+	}
 }
 
 // A new machine in site b is given c's name by mistake, while c is restarting.
