@@ -156,6 +156,7 @@ func TestALeaderDoesNotWaitLongForATargetThatItHasRefused(t *testing.T) {
 
 // The leader takes a write as it wakes, so its log is the longest until the winner's first entry arrives.
 func TestALeaderThatWakesDoesNotDeposeItsSuccessor(t *testing.T) {
+	t.Parallel()
 	_, terms := repeatFault(t, 5, func(s *script) time.Duration {
 		s.byID[1].process.pause.until = s.now + s.between(400*time.Millisecond, 500*time.Millisecond)
 		s.startPuts(1, 1)

@@ -418,6 +418,7 @@ func (t *tally) judge() *Failure {
 }
 
 func TestGoodputLevelsOff(t *testing.T) {
+	t.Parallel()
 	goodput := func(rate int) int {
 		total := crowds(t, 1, func(c *crowd) *Failure {
 			return c.play(rate, time.Duration(min(share(), 10))*time.Second, c.settlement(20))

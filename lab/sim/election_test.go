@@ -68,6 +68,7 @@ func TestASplitVoteIsNotRepeated(t *testing.T) {
 }
 
 func TestADeafLeadersEntriesEndNoCampaign(t *testing.T) {
+	t.Parallel()
 	delay, _ := repeatFault(t, 3, func(s *script) time.Duration {
 		s.lose(func(_, to int) bool { return to == 0 })
 		p, put := s.byID[1].process, kv.Op{Kind: kv.OpPut, Span: keys.Point(keyName(1) + "x")}
@@ -85,6 +86,7 @@ func TestADeafLeadersEntriesEndNoCampaign(t *testing.T) {
 }
 
 func TestAnEarlyPreVoteIsDroppedWhenTheLeaderIsHeard(t *testing.T) {
+	t.Parallel()
 	_, terms := repeatFault(t, 5, func(s *script) time.Duration {
 		s.byID[1].process.pause.until = s.now + s.between(150*time.Millisecond, 300*time.Millisecond)
 		return s.slowest(3*time.Second, 3)
@@ -96,6 +98,7 @@ func TestAnEarlyPreVoteIsDroppedWhenTheLeaderIsHeard(t *testing.T) {
 
 // The target of a leader transfer enters a new term unheard, and brings it back long afterwards.
 func TestALeaderThatIsDeposedByAStaleCandidateStandsAtOnce(t *testing.T) {
+	t.Parallel()
 	delay, _ := repeatFault(t, 3, func(s *script) time.Duration {
 		var mend func()
 		s.tripwire.cue = func(happening any) bool {

@@ -317,6 +317,7 @@ func TestAReaderInTheBackgroundIsReleasedAtOnce(t *testing.T) {
 
 // Without a relay, these writes would need 1.6 times the link.
 func TestAWriteCrossesAThinUplinkOnlyForTheVoters(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1, 1, 1)
 	h.tuning.knobs.AssumeThin = 1 << 1
 	h.flood(0.4 * hubRate)

@@ -180,6 +180,7 @@ func TestADeleteOverThousandsOfGroupsSucceedsAndStallsNobody(t *testing.T) {
 }
 
 func TestWideRequestsTakeTurnsAndNarrowOnesDoNot(t *testing.T) {
+	t.Parallel()
 	const groups = 300
 	for name, flood := range map[string]struct {
 		op    kv.Op

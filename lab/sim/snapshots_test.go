@@ -131,6 +131,7 @@ func TestASnapshotOutlastsAStallAndALoss(t *testing.T) {
 }
 
 func TestNoSnapshotIsSentWhileTheWritesOutrunIt(t *testing.T) {
+	t.Parallel()
 	o := newOutpost(t, 1)
 	for i := range 6000 { // three times the link, for 30 s
 		o.writeRow(0, i%outpostRows)
@@ -140,6 +141,7 @@ func TestNoSnapshotIsSentWhileTheWritesOutrunIt(t *testing.T) {
 }
 
 func TestALeaderWithAThinUplinkHasAnotherSiteSendTheSnapshot(t *testing.T) {
+	t.Parallel()
 	o := newOutpost(t, 1)
 	o.tuning.knobs.AssumeThin |= 1 << 1
 	o.network.capacity.limit(0, 0, outpostRate/20)
@@ -148,6 +150,7 @@ func TestALeaderWithAThinUplinkHasAnotherSiteSendTheSnapshot(t *testing.T) {
 
 // Only the leader's large packets reach the outpost, as if the other paths dropped those of full size.
 func TestASupplierThatCannotDeliverIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{0, 3 * time.Second} {
 		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
 			o := newOutpost(t, 1)
@@ -177,6 +180,7 @@ func TestAVoterDoesNotWaitForAnOldLeadersSnapshotInTheBackground(t *testing.T) {
 
 // The outpost has lost its disk, and comes back as node 5. Its old ID stays in the plan until the new one has caught up.
 func TestAReplacedNodeBehindAThinLinkIsSentNoHistory(t *testing.T) {
+	t.Parallel()
 	o := newOutpost(t, 1)
 	m := o.byID[4]
 	o.crash(m)
@@ -191,6 +195,7 @@ func TestAReplacedNodeBehindAThinLinkIsSentNoHistory(t *testing.T) {
 }
 
 func TestASnapshotDropsItsHistoryOnceTheLinkIsKnownToBeThin(t *testing.T) {
+	t.Parallel()
 	o := newOutpost(t, 1)
 	o.crash(o.byID[4])
 	o.tuning.knobs.AssumeThin = 0

@@ -101,6 +101,7 @@ func TestRefusedTransactionsLeaveNothingInAFullGroup(t *testing.T) {
 }
 
 func TestAFullNodeThatWasAwayStaysBehindUntilDeletesMakeRoom(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.setFree(3, exhausted)

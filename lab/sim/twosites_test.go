@@ -12,6 +12,7 @@ import (
 // Three survivors in two sites have a replica, so all three vote at first. One site alone is then a majority, and
 // writes are held until the controller has given the sites as many voters each.
 func TestTwoSitesThatAreLeftComeToTakeWrites(t *testing.T) {
+	t.Parallel()
 	for _, survive := range []policy.Survive{0, policy.SurviveNode, policy.SurviveSite} {
 		for _, sites := range [][]int{{2, 1}, {2, 2}, {3, 1}, {2, 3}} {
 			t.Run(fmt.Sprintf("survive %q in %v", survive, sites), func(t *testing.T) {

@@ -59,6 +59,7 @@ func TestAGroupThatWaitsOnAPolicyPrefersAPermittedSite(t *testing.T) {
 // The last slots have 1,907 revisions a second. A leader with one is offered 4,000 writes a second. It may refuse the
 // excess, or hand over to a node with a larger share.
 func TestWritesDoNotWaitWithoutBoundOnASmallSlot(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.control()
 	s.scenario.fullSize = true // the witness is not told of these writes
