@@ -66,3 +66,9 @@ The rule adds no message or wait to a read or a write. How much longer a recover
 `test/operating/newstore_test.go` has the ports, an interrupted run and an old disk on real processes.
 The planted bug `recover-in-old-store` rebuilds the system group without leaving the store, and `TestASurvivorWithoutTheSystemGroupServesOnlyAsAnotherStore` catches it.
 The simulation has no ports, and its new store stops no old node.
+
+## A port that only a lost node knew of
+
+`listen` first returned as soon as the port was open. If that node was lost within a second, a further new store did not know of the port, and accepted it. The first
+answer was to have the test wait, which a second reader found weaker. `listen` now returns only once the members that answer list the address. A port that is set by a
+restart, or given while the node does not serve, is published a moment after it opens, so that window remains there.

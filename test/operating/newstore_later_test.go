@@ -2,7 +2,6 @@ package operating_test
 
 import (
 	"context"
-	"errors"
 	"os/exec"
 	"slices"
 	"syscall"
@@ -11,7 +10,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
@@ -32,12 +30,6 @@ func TestNoClientOfEitherEarlierStoreReachesASecondNewOne(t *testing.T) {
 	second := dial(t, first, nil)
 	second.expect("key", "second store")
 
-	eventually(t, func() error { // a survivor can refuse only the ports that it has heard of
-		if !slices.ContainsFunc(read[[]admin.Node](t, a.admin, "/api/nodes"), func(n admin.Node) bool { return n.Client == other }) {
-			return errors.New("a has not heard of b's new port")
-		}
-		return nil
-	})
 	b.end(syscall.SIGKILL)
 	eventually(t, func() error { // until a no longer hears it
 		_, err := cli(t, "recover", "--admin", a.admin, "--lost", "b", "--they-are-off", "--yes")

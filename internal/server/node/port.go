@@ -2,12 +2,14 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"sync"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 )
@@ -58,12 +60,44 @@ func (l *incarnation) bindClientPort(c *clientPort, port uint16, save func() err
 	return nil
 }
 
-// moveClientPort carries out `shapeshift listen`. The port is saved, and stands in for an old one at every later start.
-// It may be called on a nil incarnation.
+// moveClientPort carries out `shapeshift listen`. It may be called on a nil incarnation.
 func (l *incarnation) moveClientPort(port uint16) (admin.Listening, error) {
-	if _, err := l.running(); err != nil {
+	running, err := l.running()
+	if err != nil {
 		return admin.Listening{}, err
 	}
+	listening, err := l.takeClientPort(port)
+	if err == nil {
+		l.publishClientPort(running)
+	}
+	return listening, err
+}
+
+// publishClientPort waits, while the node serves, until every member that answers lists its client address. If this node
+// is then lost, a store that they found refuses that port too.
+func (l *incarnation) publishClientPort(running *loop.Loop) {
+	ctx, cancel := context.WithTimeout(context.Background(), taskTimeout)
+	defer cancel()
+	self := l.member()
+	var peers sync.WaitGroup
+	for _, address := range registry.Addresses(running.Membership(), self) {
+		peers.Go(func() {
+			for running.Status().Serving && sleep(ctx, taskInterval) {
+				theirs := l.caller(aboutMembership).Inquire(ctx, l.clusterID(), []string{address}).Membership
+				if theirs == nil {
+					return
+				}
+				if listed, _ := theirs.Member(self.ID); listed.Client == self.Client {
+					return
+				}
+			}
+		})
+	}
+	peers.Wait()
+}
+
+// takeClientPort opens a port and saves it. It stands in for an old one at every later start.
+func (l *incarnation) takeClientPort(port uint16) (admin.Listening, error) {
 	c, origin := l.port.Load(), l.origin()
 	c.mu.Lock()
 	defer c.mu.Unlock()
