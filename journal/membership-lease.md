@@ -43,6 +43,7 @@ In the simulation, five regions of four nodes, with the same 15 voters in the sy
 
 A request sends nothing more, and waits for nothing. Each node asks 15 voters every 5 s, and again every 100 ms until a majority has answered.
 So each of those voters has a connection to every node. That is fine for 100 nodes. With thousands, a node of each site should poll for the others.
+The main workload was [timed with this and the other changes together](cost-of-redesigns.md#the-main-workload), on a host too busy to show or rule out a small cost.
 
 With one of 100 simulated nodes dead, all served 0.2 s after a total partition, and 1.6 s after a pause of ten minutes. On real processes, under load, one run each:
 

@@ -64,6 +64,7 @@ which a checkpoint may have retired. Adding the old versions under a live replic
   Overwrites of 24 MB/s outran each snapshot on a link with no limit too, so there it is taken to cross at 50 MB/s. Only a group with over 128 MiB, most of it history, is ever slowed for this.
 - In the operators' `outrun-*`, on real processes and a busy machine, two sites that share 2 MiB/s lack 42 MiB each. The drain that needs their votes took 60 to 87 s, and no request failed in it.
   With backfill such drains had taken 35 to 60 s.
+- On real processes, with the other changes since 376ec710, `saturate.yaml` kept its mean, and its thin site [recovered 4 to 10 s later](cost-of-redesigns.md#a-thin-link).
 - Without a fault or a thin link nothing changes: no message, sync or wait is added.
 
 ## Stores from disk format 5
