@@ -7,7 +7,7 @@ Of 94 promises, 88 were tested, and 9 were broken. [Three of those breaches are 
 
 ## Method
 
-Every node was its own process, on ten cores of one machine. No limit, timing, workload or seed was changed. **Commits after `93b9e072` were not audited.**
+Every node was its own process, on ten cores of one machine. No limit, timing, workload or seed was changed. **Commits after `93b9e072` had only [a shorter check](#after-the-last-fixes).**
 
 **Faults under load,** at `742d4acc`, which is before new stores. One run of the 14 usual scenarios, with seed 270108, and with data on disk: 992,168 requests answered, 88,231 refused and 12,042 of unknown outcome,
 with 76 faults or bouts of them, and 2,549 pins, splits and merges. All 30 planted violations were found. `restart` and `mayhem` broke promises, as in [the eighth audit](eighth-audit.md).
@@ -90,3 +90,26 @@ and the header fell among the revisions that had been declared lost. A fix came 
 | P94 | kept | After its fix. |
 
 "Kept" means that these runs did not break it. The README's [known issues](../README.md#known-issues) have breaches that neither kit provokes.
+
+## After the last fixes
+
+Another model, which also wrote none of the store, checked `d063fb21`, on ten cores. Each scenario ran once, with new random choices, and with its limits unchanged. Data was on disk, but for `packet-loss`.
+
+| operators' scenario (up to six at a time) | result |
+| --- | --- |
+| `space-back` | Kept, so P91 is cured. The nodes kept 0, 8 and 0 MB. |
+| `new-store`, `doubt`, `recover-torn` | Kept. The recoveries lost 6,640, 455 and 805 acknowledged writes, and announced every lost key. |
+| `watch`, `upgrade-killed`, `tls` | Kept. The first two replayed 26,129 acknowledged writes and 13,184 reads. |
+| `recover-alone` | **BROKEN:** P18 as before, and P28 twice. |
+
+That breach of P28 is not the earlier one: no header from after the recovery was refused. Both reads named one revision, from 1 s before the kills. It was 8 ms above what `recover` said that it had kept,
+and so in the window where [the manual](../docs/failures.md#what-may-be-lost) promises "compacted". Neither P28's wording nor the kit allows for that window. Both were left as they are.
+
+**The latency at 5% packet loss did not recur** (P44). The two builds ran `packet-loss` side by side, on five cores each, with 67% of the CPU idle. Both passed, so the 74 ms were probably due to full cores.
+
+| median write, in ms, at a loss of | 0% | 1% | 5% | 20% |
+| --- | --- | --- | --- | --- |
+| `d063fb21` | 37 | 31 | 36 | 244 |
+| 376ec710 | 29 | 35 | 37 | 230 |
+
+**P81 is broken** in a way that neither kit provokes: [a new store accepts a port that a lost node had just opened](bug-unrecorded-port.md).
