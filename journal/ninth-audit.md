@@ -112,4 +112,8 @@ and so in the window where [the manual](../docs/failures.md#what-may-be-lost) pr
 | `d063fb21` | 37 | 31 | 36 | 244 |
 | 376ec710 | 29 | 35 | 37 | 230 |
 
-**P81 is broken** in a way that neither kit provokes: [a new store accepts a port that a lost node had just opened](bug-unrecorded-port.md).
+**Faults under load,** with seed 1146270: `faults`, `disks` and `two-sites` broke nothing. 226,610 requests were answered, 10,951 refused and 4,051 of unknown outcome, with 31 faults and 945 changes.
+All 30 planted violations were found. There was no time for the other eleven scenarios.
+
+**P81 was broken** in a way that neither kit provokes: [a new store accepted a port that a lost node had just opened](new-store.md#a-port-that-only-a-lost-node-knew-of), in 4 runs of 4 of its test.
+Neither kit was run on the fix, `b53048e1`.

@@ -287,7 +287,8 @@ The woken leader's script has no deposed leader, as its seed had, but a deposed 
 ## With the founding note and new stores
 
 The new `TestNoClientOfEitherEarlierStoreReachesASecondNewOne` failed when a node died before its new port had reached the survivor, which then accepted that port for
-itself. It now waits until the survivor lists it. No survivor can know of a port that only a lost node knew of, and the manual says so.
+itself. For a while it waited until the survivor listed the port. A second model found that **weaker**: it moved the kill past the moment at which the store failed, in 4 runs of 4.
+The two nodes were in touch, so the survivor could have known. [`listen` was then fixed](new-store.md#a-port-that-only-a-lost-node-knew-of), and the test is again exactly as it was.
 
 | change | why |
 | --- | --- |
@@ -370,6 +371,9 @@ A second model read these, and found the faults, limits and seeds as listed. It 
 A second model traced seeds 21 and 34 of `TestUnaided` to replays too, and came to the same change of `countVotes` by itself. Every change of voters is still judged, when it is proposed and when it is first applied.
 
 A third model read the change to `TestARecoveryAppliesNothingThatWasRefused`: it first requires the key to be refused, and after the accept makes its old check. It is as strict.
+
+Another model read the change to `TestThePrepareOfACommittedTransactionIsKept`, and found it sound. It no longer wants the key served at once, which the new rule forbids. It requires a read and a write of it
+to be refused, accepts that key alone, and makes its old checks of both keys. Its faults and limits are the same.
 
 ## With history on every voter
 
