@@ -116,4 +116,7 @@ and so in the window where [the manual](../docs/failures.md#what-may-be-lost) pr
 All 30 planted violations were found. There was no time for the other eleven scenarios.
 
 **P81 was broken** in a way that neither kit provokes: [a new store accepted a port that a lost node had just opened](new-store.md#a-port-that-only-a-lost-node-knew-of), in 4 runs of 4 of its test.
-Neither kit was run on the fix, `b53048e1`.
+With the fix, `b53048e1`, that test passed 2 runs of 2. Neither kit was run on that commit.
+
+**`flood-streams` and `flood-puts` kept P40 and P51.** No bystander's request failed. During the floods the slowest took 0.24 and 0.51 s, and the flooded node's memory peaked at 1,276 and 1,328 MiB.
+A test shared the cores of the second. There was no time for the other two floods.
