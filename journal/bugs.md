@@ -120,6 +120,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [The dashboard's test once could not start its browser](bug-browser-start.md)
 - [The tests of thin links pass on an eased workload, and on chosen seeds](bug-eased-tests.md)
 - [A barred site keeps the names of some keys](bug-names-in-ties.md)
+- [A put takes 2.15 s on one seed](bug-late-put.md)
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
 - [A restart while another of three voters is down stops the group](bug-restart-outage.md)
 - [A snapshot over a link of unknown capacity holds up other groups' entries](bug-snapshot-ahead-of-entries.md)
