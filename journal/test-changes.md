@@ -448,3 +448,19 @@ No test was removed. `certs.TestANodeWhoseClockGoesBackAcceptsAPeerWithALaterCer
 `certs.TestWhoMayConnectWhere` makes its foreign and anonymous diallers another way, since a dialler now asks for its files at each handshake. Its cases are the same.
 A second model read these against 376ec710, and found them as strict.
 
+
+## With the cheaper write
+
+## With shards
+
+## With reads off the loop
+
+## With the HTTP/2 server
+
+## With many groups
+
+## With one key list for a transaction
+
+## With clean restarts
+
+## With Lease and the gateway
