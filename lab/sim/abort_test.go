@@ -17,6 +17,7 @@ import (
 
 // A delete over 256 groups. Its first replies are lost, one group splits, and one busy node refuses a resent prepare.
 func TestAWideTransactionIsSeenAndThenAborted(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2, 1, 1)
 	s.tuning.knobs.PrepareWindow = 256 // so that the split leaves one half waiting for room
 	s.move(0, 1, 3, 4)
@@ -72,6 +73,7 @@ func TestAWideTransactionIsSeenAndThenAborted(t *testing.T) {
 
 // A node is removed while its write is in doubt. The groups then forget that the write took effect.
 func TestARemovedCoordinatorIsNotToldThatItsWriteWasRefused(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2, 1, 1)
 	s.move(0, 1, 3, 4)
 	s.put(2, 0, bound)

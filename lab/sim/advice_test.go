@@ -11,6 +11,7 @@ import (
 // Node 2 has heard both other voters, and has yet to catch up, when node 1 fails and node 3 restarts. The message of a
 // disk check advises giving up the nodes that it names, so node 2 must not name node 3.
 func TestADiskCheckNamesNoNodeThatIsUp(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.crash(s.byID[2])

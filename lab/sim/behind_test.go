@@ -11,6 +11,7 @@ import (
 // The site of nodes 7 and 8 gets no entries for minutes, during which its one group becomes three, with
 // other plans and leaders, on other nodes. Every round trip between sites is 150 ms.
 func TestASiteThatIsFarBehindServesInOneRoundTrip(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2, 2, 2, 2)
 	for from := range s.machines {
 		for to := range s.machines {

@@ -120,6 +120,7 @@ func blip(t *testing.T, protocol plan.Protocol, leader plan.NodeID, pause time.D
 // The request for votes comes after the leader has given the transfer up and written again, so the target cannot win.
 // An earlier hiccup has made heartbeats count as late.
 func TestALeaderDoesNotWaitLongForATargetThatItHasRefused(t *testing.T) {
+	t.Parallel()
 	for hiccup := 200 * time.Millisecond; hiccup <= 300*time.Millisecond; hiccup += 20 * time.Millisecond {
 		t.Run(fmt.Sprint(hiccup), func(t *testing.T) {
 			s := newScript(t, 1, 1, 1)

@@ -42,6 +42,7 @@ func within[T int | time.Duration](t *testing.T, what string, got, least, most T
 }
 
 func TestOnlyABloatedLinkDelaysAQuietConnection(t *testing.T) {
+	t.Parallel()
 	for d, queue := range map[Discipline]time.Duration{Fair: 0, Bloated: time.Second} {
 		r := newRig(d)
 		r.offer(wire.Control, 10)
@@ -55,6 +56,7 @@ func TestOnlyABloatedLinkDelaysAQuietConnection(t *testing.T) {
 }
 
 func TestBulkTakesWhatIsLeftOfABloatedLink(t *testing.T) {
+	t.Parallel()
 	r := newRig(Bloated)
 	r.offer(wire.Log, 700)
 	r.offer(wire.Bulk, 2000)
@@ -70,6 +72,7 @@ func smallPlay(t *testing.T) PlayOptions {
 }
 
 func TestAWorkloadReplaysExactly(t *testing.T) {
+	t.Parallel()
 	once, again := Play(smallPlay(t)), Play(smallPlay(t))
 	if once.Failure != nil || once.All.Operations == 0 || !reflect.DeepEqual(once, again) {
 		t.Errorf("%+v (%v), and then %+v (%v)", once.All, once.Failure, again.All, again.Failure)
@@ -77,6 +80,7 @@ func TestAWorkloadReplaysExactly(t *testing.T) {
 }
 
 func TestRequestsQueueAtASlowNode(t *testing.T) {
+	t.Parallel()
 	o := smallPlay(t)
 	o.Until = 2 * time.Second
 	usual := Play(o)
@@ -88,6 +92,7 @@ func TestRequestsQueueAtASlowNode(t *testing.T) {
 }
 
 func TestARaisedPaceTakesEffectAtOnce(t *testing.T) {
+	t.Parallel()
 	r := newRig(Fair)
 	bulk := r.links[0][1].connections[wire.Bulk]
 	bulk.pace = 100

@@ -20,6 +20,7 @@ func (s *script) write(through plan.NodeID, key, size int) {
 }
 
 func TestAReplicaCatchesUpAlthoughItsGroupOutwritesTheLogBudget(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.crash(s.byID[3])
@@ -47,6 +48,7 @@ func TestAReplicaCatchesUpAlthoughItsGroupOutwritesTheLogBudget(t *testing.T) {
 }
 
 func TestARemovedNodesRequestsAreForgotten(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1)
 	s.systemOn(1, 2, 3)
 	s.move(0, 1, 2, 3)
@@ -67,6 +69,7 @@ func TestARemovedNodesRequestsAreForgotten(t *testing.T) {
 }
 
 func TestANodeThatMissedManySplitsCatchesUp(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.crash(s.byID[3])

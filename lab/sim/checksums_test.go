@@ -118,6 +118,7 @@ func (s *script) expectRebuilt(id plan.NodeID) {
 }
 
 func TestADamagedReplicaStopsServingAndIsRebuilt(t *testing.T) {
+	t.Parallel()
 	for name, victim := range map[string]plan.NodeID{"the leader": 1, "a follower": 3} {
 		t.Run(name, func(t *testing.T) {
 			s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
@@ -162,6 +163,7 @@ func (s *script) expectEvidence(damaged, sound plan.NodeID) {
 
 // The group has no leader without the diverged replica, which must be rebuilt before it may vote.
 func TestADivergedReplicaDoesNotVoteAndNeedsNoLeader(t *testing.T) {
+	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.damage(3)
 	mend := s.diverge(3)
@@ -179,6 +181,7 @@ func TestADivergedReplicaDoesNotVoteAndNeedsNoLeader(t *testing.T) {
 
 // Only the leader and the damaged replica have a write, so the rebuilding must not cost the latter its log.
 func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
+	t.Parallel()
 	all := plan.Nodes{1, 2, 3}
 	s := newCheckedScript(t, plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: all, Voters: all})
 	s.damage(3)
@@ -218,6 +221,7 @@ func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
 }
 
 func TestLearnersOutvoteADamagedSoleVoter(t *testing.T) {
+	t.Parallel()
 	one, all := plan.Nodes{1}, plan.Nodes{1, 2, 3}
 	s := newCheckedScript(t, plan.Layout{Protocol: plan.Owner, Leader: 1, Replicas: all, Voters: one, Readers: one})
 	s.damage(1)
@@ -226,6 +230,7 @@ func TestLearnersOutvoteADamagedSoleVoter(t *testing.T) {
 }
 
 func TestWithNoMajorityNoReplicaIsReplaced(t *testing.T) {
+	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.scenario.logBytes = 1 << 20 // so that node 3 will catch up from the leader's log
 	s.crash(s.byID[1])
@@ -252,6 +257,7 @@ func TestWithNoMajorityNoReplicaIsReplaced(t *testing.T) {
 
 // A new replica agrees with whichever sent its snapshot. Here that is the damaged one.
 func TestAReplicaMadeDuringADisputeDoesNotSettleIt(t *testing.T) {
+	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.damage(1)
 	s.crash(s.byID[3])
@@ -324,6 +330,7 @@ func (s *script) trust(id plan.NodeID) {
 }
 
 func TestAGroupInDisputeWaits(t *testing.T) {
+	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.damage(1)
 	s.damage(3)
@@ -356,6 +363,7 @@ func (s *script) copyToNode3() {
 }
 
 func TestADamagedReplicasSnapshotDoesNotOutvoteTheSoundOne(t *testing.T) {
+	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.damage(1)
 	s.copyToNode3()
@@ -376,6 +384,7 @@ func TestADamagedReplicasSnapshotDoesNotOutvoteTheSoundOne(t *testing.T) {
 }
 
 func TestACopyThatHasPassedACheckCountsAgain(t *testing.T) {
+	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.copyToNode3()
 	s.expectRebuilt(3)
@@ -385,6 +394,7 @@ func TestACopyThatHasPassedACheckCountsAgain(t *testing.T) {
 }
 
 func TestNoReplicaIsDroppedDuringADispute(t *testing.T) {
+	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.damage(1)
 	s.damage(3)
@@ -401,6 +411,7 @@ func TestNoReplicaIsDroppedDuringADispute(t *testing.T) {
 
 // Node 3 is needed for a majority, but needs a snapshot, which it refuses until an operator has said that another is right.
 func TestAnOperatorSettlesADisputeThatHasLeftANeededVoterBehind(t *testing.T) {
+	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.damage(2)
 	s.damage(3)
@@ -438,6 +449,7 @@ func (s *script) dispute() {
 
 // Node 2 is rebuilt from node 1, so the two are no majority to clear node 3.
 func TestAnOperatorSettlesADisputeWhileOnePartyIsDown(t *testing.T) {
+	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.dispute()
 	s.crash(s.byID[3])
@@ -492,6 +504,7 @@ func TestADisputeIsSettledThoughTheTrustedReplicaIsTheLastToHear(t *testing.T) {
 
 // A group that serves nobody looks idle, and so fit to be merged.
 func TestADisputeDoesNotSpreadByAMerge(t *testing.T) {
+	t.Parallel()
 	for name, disputedOnLeft := range map[string]bool{"on the left": true, "on the right": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
@@ -517,6 +530,7 @@ func TestADisputeDoesNotSpreadByAMerge(t *testing.T) {
 }
 
 func TestARecoveryFromOneSideOfADisputeSaysSo(t *testing.T) {
+	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.dispute()
 	s.endChecks()

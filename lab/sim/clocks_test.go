@@ -172,6 +172,7 @@ var clockTroubles = map[string]func(w *clockWatch){
 }
 
 func TestGoodWallClocksKeepClusterTimesTogether(t *testing.T) {
+	t.Parallel()
 	for _, sites := range [][]int{{1}, {4}, {2, 2}, {1, 1, 1}, {3, 2, 1, 1, 1}} {
 		for name, trouble := range clockTroubles {
 			t.Run(fmt.Sprint(sites, " ", name), func(t *testing.T) {
@@ -187,6 +188,7 @@ func TestGoodWallClocksKeepClusterTimesTogether(t *testing.T) {
 }
 
 func TestAWrongWallClockMovesNothing(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		sites     []int
 		wholeSite bool
@@ -221,6 +223,7 @@ func TestAWrongWallClockMovesNothing(t *testing.T) {
 }
 
 func TestAWallClockThatStepsDuringAPauseMovesNothing(t *testing.T) {
+	t.Parallel()
 	for _, by := range []time.Duration{time.Hour, -time.Hour} {
 		w := watchClocks(t, 1, 1, 1)
 		wrong := w.machines[:1]
@@ -238,6 +241,7 @@ func TestAWallClockThatStepsDuringAPauseMovesNothing(t *testing.T) {
 }
 
 func TestARestartOfAllKeepsTheClusterTime(t *testing.T) {
+	t.Parallel()
 	for _, sites := range [][]int{{1}, {3}, {1, 1, 1}} {
 		w := watchClocks(t, sites...)
 		before := clock.FromTime(epoch.Add(w.now))
@@ -254,6 +258,7 @@ func TestARestartOfAllKeepsTheClusterTime(t *testing.T) {
 
 // The time is saved only with the heartbeats, so a write can be on disk before the jump that gave it its revision.
 func TestACrashJustAfterAJumpKeepsTheClusterTime(t *testing.T) {
+	t.Parallel()
 	for _, sites := range [][]int{{1}, {3}} {
 		s := newScript(t, sites...)
 		s.quorum([]plan.NodeID{1, 2, 3}[:len(s.machines)]...)
@@ -276,6 +281,7 @@ func TestACrashJustAfterAJumpKeepsTheClusterTime(t *testing.T) {
 
 // When the vote cannot help, hearing still keeps the nodes within one trip and one heartbeat's drift of each other.
 func TestSkewWhenMostWallClocksAreWrong(t *testing.T) {
+	t.Parallel()
 	const worst = 90 * time.Millisecond
 	for name, c := range map[string]struct {
 		sites []int
@@ -307,6 +313,7 @@ func TestSkewWhenMostWallClocksAreWrong(t *testing.T) {
 }
 
 func TestAClusterTimeThatIsAheadRunsSlowUntilItIsRight(t *testing.T) {
+	t.Parallel()
 	w := watchClocks(t, 1, 1, 1)
 	p := w.machines[0].process
 	p.jumpClock(time.Second)
@@ -321,6 +328,7 @@ func TestAClusterTimeThatIsAheadRunsSlowUntilItIsRight(t *testing.T) {
 
 // Its peers answer its first heartbeats before they know it for a member, and so do not time them.
 func TestANewNodeServesOnlyOnceItsClockIsSet(t *testing.T) {
+	t.Parallel()
 	w := watchClocks(t, 1, 1, 1, 1, 1)
 	m := w.machines[4]
 	w.crash(m)

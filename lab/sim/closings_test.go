@@ -42,6 +42,7 @@ func atEachPhase(t *testing.T, story func(*testing.T, *script)) {
 }
 
 func TestALeaderThatHasToldItsBoundClosesNothingMore(t *testing.T) {
+	t.Parallel()
 	atEachPhase(t, func(t *testing.T, s *script) {
 		told := false
 		s.replaceUnawares(func(m any) bool {
@@ -57,6 +58,7 @@ func TestALeaderThatHasToldItsBoundClosesNothingMore(t *testing.T) {
 
 // The successor has its bound from the incoming voters alone, while an outgoing one goes on granting.
 func TestALeaderNeedsACeilingFromTheVotersInItsTail(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	all := plan.Nodes{1, 2, 3, 4, 5}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: all, Voters: plan.Nodes{1, 2, 3}})
@@ -78,6 +80,7 @@ func TestALeaderNeedsACeilingFromTheVotersInItsTail(t *testing.T) {
 }
 
 func TestAPowerCutForgetsNoCeilingThatWasGranted(t *testing.T) {
+	t.Parallel()
 	atEachPhase(t, func(t *testing.T, s *script) {
 		for _, m := range s.machines {
 			m.stuckTill, m.wallError = s.now+500*time.Millisecond, time.Hour
@@ -95,6 +98,7 @@ func TestAPowerCutForgetsNoCeilingThatWasGranted(t *testing.T) {
 
 // Only node 1 has heard of the revision, and it is cut off.
 func TestSilenceDoesNotMakeARevisionAFutureOne(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1)
 	s.lose(func(from, to int) bool { return from == 0 || to == 0 })

@@ -389,6 +389,7 @@ func severing(rate int, lasts time.Duration) func(*crowd) *Failure {
 // TestHotKeysHoldNobodyUp has the rate that shapeshift chaos has by default, and a lighter one, at which
 // the median that a delay is measured from is lower.
 func TestHotKeysHoldNobodyUp(t *testing.T) {
+	t.Parallel()
 	const whole = 20 * time.Second
 	lasts := min(time.Duration(share()/4)*time.Second, whole)
 	scripts := map[string]func(*crowd) *Failure{

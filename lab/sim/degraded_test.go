@@ -84,6 +84,7 @@ func (s *script) pinTo(protocol plan.Protocol, leader plan.Site) (obstacle func(
 }
 
 func TestAPinDoesNotWaitOutALongQuarantine(t *testing.T) {
+	t.Parallel()
 	for name, ail := range map[string]func(*script, plan.NodeID){"flapping": (*script).flap, "slow": (*script).slowDownThrice} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, 1, 1, 1)
@@ -131,6 +132,7 @@ func TestAPinDoesNotWaitForASiteThatIsNoLongerBehind(t *testing.T) {
 }
 
 func TestASlowDiskIsRoutedAroundUntilItIsWell(t *testing.T) {
+	t.Parallel()
 	for _, each := range []time.Duration{150 * time.Millisecond, 450 * time.Millisecond, 2 * time.Second} {
 		for role, victim := range map[string]plan.NodeID{"leader": 1, "reader": 2} {
 			s := newScript(t, 1, 1, 1)
@@ -149,6 +151,7 @@ func TestASlowDiskIsRoutedAroundUntilItIsWell(t *testing.T) {
 }
 
 func TestASlowDiskLosesItsVoteAndThenItsReplica(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 2, 2, 2, 2)
 	three := plan.Nodes{1, 2, 4}
 	s.aim(keyName(0), plan.Layout{
@@ -169,6 +172,7 @@ func TestASlowDiskLosesItsVoteAndThenItsReplica(t *testing.T) {
 }
 
 func TestNobodyIsAvoidedWhenEveryDiskIsSlow(t *testing.T) {
+	t.Parallel()
 	for _, each := range []time.Duration{200 * time.Millisecond, time.Second} {
 		s := newScript(t, 1, 1, 1, 1, 1)
 		s.move(0, 1, 2, 3, 4, 5)
@@ -189,6 +193,7 @@ func TestNobodyIsAvoidedWhenEveryDiskIsSlow(t *testing.T) {
 }
 
 func TestAFlappingNodeIsRoutedAroundUntilItIsSteady(t *testing.T) {
+	t.Parallel()
 	for role, victim := range map[string]plan.NodeID{"leader": 1, "reader": 3} {
 		s := newScript(t, 2, 2, 1)
 		s.move(0, 1, 3, 5)
@@ -207,6 +212,7 @@ func TestAFlappingNodeIsRoutedAroundUntilItIsSteady(t *testing.T) {
 }
 
 func TestANodeThatHearsOnlyAMinorityIsRoutedAround(t *testing.T) {
+	t.Parallel()
 	for name, layout := range map[string]plan.Layout{
 		"owner":  {Protocol: plan.Owner, Leader: 1, Voters: plan.Nodes{1, 3, 4}, Readers: plan.Nodes{1}},
 		"leader": {Protocol: plan.Rowaa, Leader: 1, Voters: plan.Nodes{1, 3, 4, 5, 6}, Readers: plan.Nodes{1, 3, 4, 5, 6}},

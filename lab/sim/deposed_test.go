@@ -13,6 +13,7 @@ import (
 
 // The read comes from a node whose clock is behind, at a revision that the deposed leader has closed.
 func TestADeposedLeadersAnswerIsNotPassedOn(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.put(1, 0, bound)

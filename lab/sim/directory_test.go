@@ -11,6 +11,7 @@ import (
 )
 
 func TestANodeWithNoReplicaHearsWhoReads(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2, 1, 1)
 	s.move(0, 1, 3, 4)
 	all := plan.Nodes{1, 3, 4}
@@ -29,6 +30,7 @@ func TestANodeWithNoReplicaHearsWhoReads(t *testing.T) {
 }
 
 func TestAReplicaThatHasLostItsLeaderIsToldOfItsOwnGroupOnly(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	for key := 1; key < 4; key++ {

@@ -37,6 +37,7 @@ func (s *script) recoverFrom(lost ...*machine) []recovery.Span {
 }
 
 func TestARecoveryEndsTheWaitForASiteThatNeverReturnsFromAPowerCut(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.put(1, 0, bound)
@@ -56,6 +57,7 @@ func TestARecoveryEndsTheWaitForASiteThatNeverReturnsFromAPowerCut(t *testing.T)
 }
 
 func TestAGroupIsRecoveredTwice(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.move(0, 1, 2, 3, 4, 5)
 	s.put(5, 0, bound)
@@ -72,6 +74,7 @@ func TestAGroupIsRecoveredTwice(t *testing.T) {
 }
 
 func TestAFrozenGroupMayHaveBeenMergedByANeighbourThatIsLost(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.cutAt(2)
 	all := plan.Nodes{1, 2, 3, 4, 5}
@@ -99,6 +102,7 @@ func TestAFrozenGroupMayHaveBeenMergedByANeighbourThatIsLost(t *testing.T) {
 }
 
 func TestSurvivorsOnEitherSideOfASplitEachGiveAHalf(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.move(0, 1, 2, 3, 4, 5)
 	s.put(1, 3, bound)
@@ -135,6 +139,7 @@ func TestSurvivorsOnEitherSideOfASplitEachGiveAHalf(t *testing.T) {
 }
 
 func TestASealedReplicaStillReplaysItsSplitsAfterACrash(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.scenario.segmentBytes = 1 << 30 // so that the store is never flushed, and a restart replays everything
 	s.crash(s.byID[3])
@@ -158,6 +163,7 @@ func TestASealedReplicaStillReplaysItsSplitsAfterACrash(t *testing.T) {
 }
 
 func TestADisasterReplaysExactly(t *testing.T) {
+	t.Parallel()
 	count := max(*seedsFlag, share()/50, 1)
 	once, again := runMany(RunDisaster, *firstFlag, count), runMany(RunDisaster, *firstFlag, count)
 	for i := range min(len(once), len(again)) {
@@ -169,6 +175,7 @@ func TestADisasterReplaysExactly(t *testing.T) {
 
 // Both groups start again at one revision, which is further ahead than the ceiling on the survivor's disk.
 func TestARestartJustAfterARecoveryRepeatsNoStamp(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.systemOn(1)
 	s.move(0, 1, 2, 3)

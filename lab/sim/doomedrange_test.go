@@ -12,6 +12,7 @@ import (
 // A comparison of the keys from a to c, both included, is clipped to the one key c in a group that starts there. That c
 // has a later revision is then no lasting reason for it to fail: once c is deleted, the comparison holds again.
 func TestARangeComparisonHoldsAgainOnceItsNewerKeyIsDeleted(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
@@ -52,6 +53,7 @@ func TestARangeComparisonHoldsAgainOnceItsNewerKeyIsDeleted(t *testing.T) {
 // The same verdict is given to another group's leader, which aborts the transaction there. The coordinator's copy of it is
 // lost. By the time that the prepare is sent again c has been deleted, so it succeeds, and the client is told so.
 func TestARangeComparisonThatHoldsAgainLeavesNoTransactionInPart(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.twoLeaders()
 	s.put(1, 0, bound)

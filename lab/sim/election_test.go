@@ -51,6 +51,7 @@ func (s *script) lose(match func(from, to int) bool) (mend func()) {
 
 // After some rounds in vain nobody stands aside, so both survivors win their pre-votes when the network returns.
 func TestASplitVoteIsNotRepeated(t *testing.T) {
+	t.Parallel()
 	delay, _ := repeatFault(t, 3, func(s *script) time.Duration {
 		s.crash(s.byID[1])
 		mend := s.lose(func(_, _ int) bool { return true })
@@ -120,6 +121,7 @@ func TestALeaderThatIsDeposedByAStaleCandidateStandsAtOnce(t *testing.T) {
 
 // The routes from node 2 and back to it are slow, so node 1 hears of the new term from node 3 first.
 func TestALeaderDoesNotStandAgainstItsTransferTarget(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	for from, delays := range [][]time.Duration{{0, 5, 20}, {100, 0, 5}, {20, 100, 0}} {
 		for to, delay := range delays {
@@ -135,6 +137,7 @@ func TestALeaderDoesNotStandAgainstItsTransferTarget(t *testing.T) {
 }
 
 func TestASoleVoterWithASlowDiskElectsItself(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1)
 	s.crash(s.byID[1])
 	s.byID[1].capped = 250 * time.Millisecond

@@ -54,6 +54,7 @@ func (s *script) forbidVotes(why string) {
 }
 
 func TestNobodyWinsATermThatItCouldForget(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.startTransfer(func() {
 		s.byID[2].stuckTill = s.now + time.Minute
@@ -63,6 +64,7 @@ func TestNobodyWinsATermThatItCouldForget(t *testing.T) {
 }
 
 func TestALeaderTransferDoesNotOutlastAPause(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.startTransfer(func() { s.byID[2].process.pause.until = s.now + 3*time.Second })
 	s.put(3, 0, bound)
@@ -71,6 +73,7 @@ func TestALeaderTransferDoesNotOutlastAPause(t *testing.T) {
 }
 
 func TestANewLeadersSecondAppendIsNotDropped(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.onRaft(func(_ plan.NodeID, kind raftpb.MessageType, m *wire.Raft) {
 		if kind == raftpb.MsgAppResp && m.Reject && s.clients.open > 0 {
@@ -90,6 +93,7 @@ func TestANewLeadersSecondAppendIsNotDropped(t *testing.T) {
 }
 
 func TestAShortSilenceCostsNoElection(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.forbidVotes("a leader was deposed before it could be suspected")
@@ -101,6 +105,7 @@ func TestAShortSilenceCostsNoElection(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffCallsNoRevisionFuture(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from == 2 || to == 2 })
@@ -116,6 +121,7 @@ func TestANodeThatIsCutOffCallsNoRevisionFuture(t *testing.T) {
 
 // A read that meets the locks of a committed transaction reports its revision, even if it changes no key.
 func TestTheRevisionOfATransactionThatWroteNothingIsNotFutureAfterARestart(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
@@ -148,6 +154,7 @@ func TestTheRevisionOfATransactionThatWroteNothingIsNotFutureAfterARestart(t *te
 }
 
 func TestARevisionThatOnlyFailedNodesKnowIsNotFuture(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 3)
 	s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from == 2 || to == 2 })
@@ -162,6 +169,7 @@ func TestARevisionThatOnlyFailedNodesKnowIsNotFuture(t *testing.T) {
 }
 
 func TestTheLastRevisionOfALostLeaderIsNotFuture(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	write := s.clients.workload.blank()
@@ -181,6 +189,7 @@ func TestTheLastRevisionOfALostLeaderIsNotFuture(t *testing.T) {
 }
 
 func TestASiteThatCannotReachTheLeaderIsServedThroughAThird(t *testing.T) {
+	t.Parallel()
 	for _, protocol := range []plan.Protocol{plan.Quorum, plan.Rowaa, plan.Owner} {
 		s := newScript(t, 2, 2, 1)
 		all := plan.Nodes{1, 3, 5}
@@ -210,6 +219,7 @@ func TestASiteThatCannotReachTheLeaderIsServedThroughAThird(t *testing.T) {
 }
 
 func TestAReadOfThePastDoesNotWaitLongForANeglectedLock(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
@@ -231,6 +241,7 @@ func TestAReadOfThePastDoesNotWaitLongForANeglectedLock(t *testing.T) {
 }
 
 func TestAReplicaFindsOutThatTheLeadHasPassedBeyondItsReach(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.quorum(3, 1, 2)
 	s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from+to == 1 })
@@ -248,6 +259,7 @@ func TestAReplicaFindsOutThatTheLeadHasPassedBeyondItsReach(t *testing.T) {
 
 // The leader gives up on a target that is Down, which may be before its offer has expired.
 func TestATargetThatWakesDoesNotDeposeALeaderThatHasGivenUp(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.startTransfer(func() { s.byID[2].process.pause.until = s.now + 600*time.Millisecond })
 	s.forbidVotes("the target took up a leader transfer that had been abandoned")

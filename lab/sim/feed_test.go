@@ -127,6 +127,7 @@ func (h *hub) longest(since time.Duration) (longest time.Duration) {
 }
 
 func TestNoEntryIsSentTwiceOverASlowLinkAsLanesChange(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		discipline Discipline
 		again      float64
@@ -156,6 +157,7 @@ func TestNoEntryIsSentTwiceOverASlowLinkAsLanesChange(t *testing.T) {
 }
 
 func TestALeaderAdmitsOnlyWhatItsLinkCanCarry(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1)
 	h.flood(1.5 * hubRate) // three times what fits
 	h.sleep(5 * time.Second)
@@ -183,6 +185,7 @@ func TestALeaderAdmitsOnlyWhatItsLinkCanCarry(t *testing.T) {
 }
 
 func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
+	t.Parallel()
 	for name, goal := range map[string]plan.Layout{
 		"to a voter":                  {Leader: 2, Voters: plan.Nodes{1, 2, 3}},
 		"to a learner that is behind": {Leader: 4, Voters: plan.Nodes{2, 4, 5}},
@@ -223,6 +226,7 @@ func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
 }
 
 func TestANewLeaderKeepsTheLogForAReplicaThatItHasYetToHearFrom(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1, 1)
 	mend := h.drop(raftMessages, 4)
 	h.flood(0.1 * hubRate)
@@ -238,6 +242,7 @@ func TestANewLeaderKeepsTheLogForAReplicaThatItHasYetToHearFrom(t *testing.T) {
 }
 
 func TestAcknowledgementsDoNotQueueBehindRequests(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1)
 	h.network.capacity.limit(0, hubRate/4, 0)
 	for range 100 { // over three seconds of the link
@@ -253,6 +258,7 @@ func TestAcknowledgementsDoNotQueueBehindRequests(t *testing.T) {
 }
 
 func TestWritesThatWaitForAThinLinkFollowTheLead(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1)
 	h.network.capacity.limit(0, hubRate/2, 0)
 	h.tuning.knobs.AssumeThin = 1 << 2
@@ -277,6 +283,7 @@ func TestWritesThatWaitForAThinLinkFollowTheLead(t *testing.T) {
 }
 
 func TestAVoterLeavesTheBackgroundWhenItIsNeeded(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1, 1)
 	lanes := func(want wire.Lane) {
 		h.eachLeader(func(r *replica.Replica) {
@@ -301,6 +308,7 @@ func TestAVoterLeavesTheBackgroundWhenItIsNeeded(t *testing.T) {
 }
 
 func TestAReaderInTheBackgroundIsReleasedAtOnce(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1)
 	h.move(0, 1, 2, 3)
 	h.direct(3)
@@ -348,6 +356,7 @@ func TestAWriteCrossesAThinUplinkOnlyForTheVoters(t *testing.T) {
 }
 
 func TestALearnerIsFedDirectlyIfItsRelayGetsNothingThrough(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1, 1)
 	h.tuning.knobs.AssumeThin = 1 << 1
 	h.drop(relayedAppends)
@@ -361,6 +370,7 @@ func TestALearnerIsFedDirectlyIfItsRelayGetsNothingThrough(t *testing.T) {
 }
 
 func TestARelayedAppendFromAnotherBootOfTheLeaderIsIgnored(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1, 1)
 	h.tuning.knobs.AssumeThin = 1 << 1
 	h.network.censor(func(_ *machine, message wire.Message) bool {
@@ -378,6 +388,7 @@ func TestARelayedAppendFromAnotherBootOfTheLeaderIsIgnored(t *testing.T) {
 
 // Node 2 has been away, and node 3 has stood in for it. Node 2 is no substitute until it has caught up.
 func TestAVoterStaysInTheForegroundUntilAnotherHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1)
 	h.direct(3)
 	h.flood(0.3 * hubRate)
@@ -414,6 +425,7 @@ func TestAVoterStaysInTheForegroundUntilAnotherHasCaughtUp(t *testing.T) {
 }
 
 func TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1, 1)
 	h.systemOn(1)
 	h.flood(0.05 * hubRate)
@@ -436,6 +448,7 @@ func TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown(t *testing.T) {
 // Only a learner that has the entry by which the voter was found to have diverged can rebuild it, and nobody
 // else can lead.
 func TestADamagedSoleVoterBehindAFullLinkIsRebuilt(t *testing.T) {
+	t.Parallel()
 	h := newHub(t, 1, 1, 1)
 	h.checks.damaged = true
 	for key := range 4 {

@@ -9,6 +9,7 @@ import (
 
 // Three seconds' worth of large puts go to node 1, which leads both groups, through a node of another site.
 func TestAFloodOfLargePutsFromAnotherSiteHoldsUpNoSmallerOne(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		through plan.NodeID
 		sizes   []int

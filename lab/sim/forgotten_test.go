@@ -16,6 +16,7 @@ import (
 // Node 3 boots and makes a write, and the power fails before any peer has saved that it booted. Its disk is
 // then replaced by a copy from before that boot, so its next boot starts from the same count of syncs.
 func TestAnOldDiskReusesNoRequestID(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 20 * time.Millisecond {
 		s := newScript(t, 3)
 		s.ownedBy(1, 2, 3)
@@ -53,6 +54,7 @@ func TestAnOldDiskReusesNoRequestID(t *testing.T) {
 // Nodes 1 and 3 make a write in a group that has just split off, and crash. Node 3 comes back from before the
 // split, and skips it by snapshot. Node 2, which lacks the write, then asks for its vote.
 func TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 3)
 	s.systemOn(1)
 	s.ownedBy(1, 2, 3)
@@ -132,6 +134,7 @@ func (s *script) giveUp(lost ...plan.NodeID) {
 
 // Node 3 has caught up with the left half of a split alone when the power fails, and node 1 loses its disk.
 func TestAVoterThatSkippedASplitVotesOnceAnEmptyDiskIsGivenUp(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.crash(s.byID[3])

@@ -8,6 +8,7 @@ import (
 // Node 3 boots from an old disk while the only node that could tell is away, and runs until its count of syncs has passed the
 // one that is remembered. So its next boot is accepted, by the very leader to which it acknowledged what it has forgotten.
 func TestAnOldDiskCatchesUpUnderTheLeaderThatItAcknowledged(t *testing.T) {
+	t.Parallel()
 	withAndWithoutFreeLeases(t, func(t *testing.T, newScript starter) {
 		s := newScript(t, 1, 1, 1)
 		s.quorum(1, 2, 3)

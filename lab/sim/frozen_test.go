@@ -36,6 +36,7 @@ func readAfterFreeze(t *testing.T, lasts time.Duration, meanwhile func(*machine)
 }
 
 func TestAReaderThatIsFrozenWithItsMonotonicClockServesNothingStale(t *testing.T) {
+	t.Parallel()
 	for _, lasts := range []time.Duration{time.Second, 4 * time.Second, time.Minute} {
 		readAfterFreeze(t, lasts, func(*machine) {})
 	}
@@ -43,6 +44,7 @@ func TestAReaderThatIsFrozenWithItsMonotonicClockServesNothingStale(t *testing.T
 
 // Nothing that the node can see tells this from no freeze at all.
 func TestAReaderThatIsFrozenWithBothItsClocksServesNothingStale(t *testing.T) {
+	t.Parallel()
 	if knownbug.Fails(t, "bug-frozen-reader.md", "the reader missed an acknowledged write") {
 		return
 	}
@@ -52,6 +54,7 @@ func TestAReaderThatIsFrozenWithBothItsClocksServesNothingStale(t *testing.T) {
 
 // Each step forward ends the reader's leases. Its site's requests must then find another way.
 func TestAWallClockThatKeepsSteppingCostsAReaderOnlyTime(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.ownedBy(1, 2, 3)
 	stepping := true

@@ -13,6 +13,7 @@ import (
 // A node that has just restarted stamps writes far ahead of the clock. One of those follows a freeze, and so closes
 // nothing. The next leader must stamp above it all the same.
 func TestStampsRiseAcrossAChangeOfLeaderInAFrozenGroup(t *testing.T) {
+	t.Parallel()
 	s := startScript(t, newWorld(1, nil), []int{1, 1}, func(_, _ int) time.Duration { return 4 * time.Millisecond })
 	s.move(0, 1, 2)
 	s.cutAt(2)

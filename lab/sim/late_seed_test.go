@@ -7,6 +7,7 @@ import (
 )
 
 func TestAPutKeepsTheBoundOnSeed27025284(t *testing.T) {
+	t.Parallel()
 	if knownbug.Fails(t, "bug-late-put.md", `a delay of more than two seconds`) {
 		return
 	}

@@ -43,6 +43,7 @@ func (s *script) get(through plan.NodeID, key int, limit time.Duration) {
 }
 
 func TestASwitchCrossesACutLink(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.move(0, 3, 1, 2, 4, 5)
 	mend := s.part(1, 2)
@@ -65,6 +66,7 @@ func TestASwitchCrossesACutLink(t *testing.T) {
 }
 
 func TestADetourOutlivesItsThirdNode(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.move(0, 1, 2, 3, 4, 5)
 	s.part(0, 1)
@@ -80,6 +82,7 @@ func TestADetourOutlivesItsThirdNode(t *testing.T) {
 }
 
 func TestNobodyMakesADetourToANodeThatIsDown(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2, 2, 2)
 	s.move(0, 1, 3, 5)
 	s.crash(s.byID[3])

@@ -11,6 +11,7 @@ import (
 // The gRPC server throttles all of a node's transactions when some end with an ErrOverloaded that is no ErrContended.
 // Nodes here have no limit on their CPU or links, so eight crowded keys are all that there is to refuse a write for.
 func TestALongQueueForLocksIsNoSignOfOverload(t *testing.T) {
+	t.Parallel()
 	s := startScript(t, newWorld(1, nil), []int{1, 1, 1, 1, 1}, func(from, to int) time.Duration {
 		return fiveRegions[from][to] * time.Millisecond
 	})
@@ -52,6 +53,7 @@ func TestALongQueueForLocksIsNoSignOfOverload(t *testing.T) {
 
 // One group's log is full, on nodes that have all the time in the world for the others.
 func TestOneGroupsBacklogIsNoSignOfANodesOverload(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.cutAt(2)

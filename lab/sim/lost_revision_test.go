@@ -135,6 +135,7 @@ func TestARevisionThatARecoveryHasRolledBackInAHealthyGroupIsNotAnsweredOtherwis
 
 // A rebuilt group resumes ahead of the clock, and refuses the revisions below that. A header is a reading of the clock.
 func TestARecoveryEndsOnlyOnceTheRevisionsThatItRefusesHavePassed(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.put(1, 0, bound)

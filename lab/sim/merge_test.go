@@ -12,6 +12,7 @@ import (
 )
 
 func TestAReadThatWaitsOutAMergeSeesTheRightHalfsWrites(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
@@ -46,6 +47,7 @@ func TestAReadThatWaitsOutAMergeSeesTheRightHalfsWrites(t *testing.T) {
 }
 
 func TestALeaderThatWasCutOffInASplitOutlivesItsGroup(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.cutAt(1)
@@ -68,6 +70,7 @@ func TestALeaderThatWasCutOffInASplitOutlivesItsGroup(t *testing.T) {
 }
 
 func TestAMergeDoesNotWaitForAQuarantinedNode(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.cutAt(2)
@@ -79,6 +82,7 @@ func TestAMergeDoesNotWaitForAQuarantinedNode(t *testing.T) {
 }
 
 func TestAMergeDoesNotWaitForADiskThatIsQuickAgain(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.cutAt(2)
@@ -90,6 +94,7 @@ func TestAMergeDoesNotWaitForADiskThatIsQuickAgain(t *testing.T) {
 }
 
 func TestAMergeDoesNotWaitLongForANeighboursSpareReplica(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 2)
 	s.quorum(1, 2, 3)
 	s.cutAt(2)
@@ -101,6 +106,7 @@ func TestAMergeDoesNotWaitLongForANeighboursSpareReplica(t *testing.T) {
 
 // The coordinator's word is lost. The left group works the outcome out for itself, and then absorbs the right.
 func TestAMergedGroupUnlocksTheSecondPartOfACommittedTransaction(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)

@@ -50,6 +50,7 @@ func forgetCeiling(t *testing.T, delay time.Duration) (_ *script, read *operatio
 }
 
 func TestAnOldDiskForgetsNoCeilingThatItGranted(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 20 * time.Millisecond {
 		s, first := forgetCeiling(t, delay)
 		write := s.startPuts(3, 0)
@@ -65,6 +66,7 @@ func TestAnOldDiskForgetsNoCeilingThatItGranted(t *testing.T) {
 // Node 4 is down throughout, so node 2 never hears from all its peers after its restart. Its word on the leader's
 // ceilings must count all the same, since it has heard from the leader.
 func TestARestartBesideAnUnrelatedOutageHoldsUpNoLaterFailover(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 4)
 	s.ownedBy(1, 2, 3)
 	s.crash(s.byID[4])
@@ -95,6 +97,7 @@ func (s *script) emptyOnceElected() {
 
 // Node 1 has the only sound disk that knows of the ceiling. It votes, but its heartbeats that would say so are lost.
 func TestAnEmptyDiskExcusesNoCeilingThatAnOldOneHasForgotten(t *testing.T) {
+	t.Parallel()
 	s, first := forgetCeiling(t, 0)
 	high := func(r wire.Revocation) bool { return r.Granted >= first.result.Revision }
 	mend := s.network.censor(func(to *machine, m wire.Message) bool {
@@ -117,6 +120,7 @@ func TestAnEmptyDiskExcusesNoCeilingThatAnOldOneHasForgotten(t *testing.T) {
 // After a power cut, nodes 2 and 3 stay in doubt, since node 4 is down. Node 1 lasts until one of them is elected, and
 // then comes up without its volume. It may be the only one that remembers the last ceiling of its earlier boot.
 func TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 4)
 	s.systemOn(2)
 	s.ownedBy(1, 2, 3)
@@ -172,6 +176,7 @@ func silentOnceElected(t *testing.T, voters ...plan.NodeID) (_ *script, silent p
 
 // A node calls only the members that it says it awaits, so a wait that it keeps to itself would never end.
 func TestALeaderSaysWhoseWordOnCeilingsItAwaits(t *testing.T) {
+	t.Parallel()
 	three, five := []plan.NodeID{1, 2, 3}, []plan.NodeID{1, 2, 3, 4, 5}
 	for name, story := range map[string]struct {
 		voters []plan.NodeID

@@ -17,6 +17,7 @@ import (
 
 // TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite, but node 3 restarts once more after it has skipped the split.
 func TestAnOldDiskThatSkipsASplitAndRestartsElectsNobodyWhoLacksAWrite(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 3)
 	s.systemOn(1)
 	s.ownedBy(1, 2, 3)
@@ -78,6 +79,7 @@ func TestAnOldDiskThatSkipsASplitAndRestartsElectsNobodyWhoLacksAWrite(t *testin
 // After a power cut, every replica of the first group stays down. The others are healthy, and every node
 // that runs must find them. One answer about where keys are holds one group, which stands for a store of over 256.
 func TestAGroupThatCannotBeFoundKeepsNoRestartedNodeFromTheOthers(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 12, 12, 12)
 	s.move(0, 1, 13, 25)
 	s.cutAt(2)
@@ -113,6 +115,7 @@ func TestAGroupThatCannotBeFoundKeepsNoRestartedNodeFromTheOthers(t *testing.T) 
 // Node 3's disk is put back to before it had a replica, or before its first boot, and no peer can tell. Node 1 has
 // restarted, and hears nothing of the group. So only node 3 can keep node 2, which lacks a write, from leading.
 func TestAnOldDiskThatHasNoTraceOfAGroupElectsNobodyWhoLacksAWrite(t *testing.T) {
+	t.Parallel()
 	for name, booted := range map[string]bool{"before its first replica": true, "before its first boot": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, 3)
@@ -150,6 +153,7 @@ func TestAnOldDiskThatHasNoTraceOfAGroupElectsNobodyWhoLacksAWrite(t *testing.T)
 // The voters are 1, 3 and 8. While 8 is down, 2 replaces 1, which is then removed. After a power cut, 3 has an old disk and
 // 2 is late. Node 3 and node 8 both remember the old voters, and hear from a node of 8's site that 1 has been removed.
 func TestOneOldDiskLosesNoWriteAfterAnotherVoterWasRemoved(t *testing.T) {
+	t.Parallel()
 	withAndWithoutFreeLeases(t, func(t *testing.T, newScript starter) {
 		s := newScript(t, 2, 5, 5)
 		s.ownedBy(1, 3, 8)
@@ -220,6 +224,7 @@ func removeFirst(t *testing.T) *script {
 }
 
 func TestNobodyWaitsForARemovedVoterOnceItsGroupHasLoggedThat(t *testing.T) {
+	t.Parallel()
 	s := removeFirst(t)
 	s.sleep(time.Second)
 	s.crash(s.byID[2])
@@ -231,6 +236,7 @@ func TestNobodyWaitsForARemovedVoterOnceItsGroupHasLoggedThat(t *testing.T) {
 
 // Node 3 restarts before the group has logged the removal, so it cannot tell that its plan is the present one.
 func TestARecoveryEndsTheWaitForAVoterThatHasOnlyJustBeenRemoved(t *testing.T) {
+	t.Parallel()
 	s := removeFirst(t)
 	s.crash(s.byID[3])
 	s.sleep(time.Second)
@@ -248,6 +254,7 @@ func TestARecoveryEndsTheWaitForAVoterThatHasOnlyJustBeenRemoved(t *testing.T) {
 
 // The same, with no operator.
 func TestAGroupServesUnaidedWhenAVoterRestartsDuringAnothersRemoval(t *testing.T) {
+	t.Parallel()
 	if knownbug.Fails(t, "bug-removed-voter.md", `the group waits for an operator`) {
 		return
 	}
@@ -264,6 +271,7 @@ func TestAGroupServesUnaidedWhenAVoterRestartsDuringAnothersRemoval(t *testing.T
 
 // Node 1 runs on, and node 3 is cut off. A write that nodes 1 and 2 alone acknowledged would be lost with node 2's disk.
 func TestAVoterThatIsGoneCountsForNothing(t *testing.T) {
+	t.Parallel()
 	s := removeFirst(t)
 	s.sleep(time.Second)
 	s.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Membership](m) })
@@ -278,6 +286,7 @@ func TestAVoterThatIsGoneCountsForNothing(t *testing.T) {
 
 // Node 3 fails just after it has asked about its disk. Until the leader notices, it may yet make node 3 a voter.
 func TestNoGroupSparesANodeThatHasOnlyJustAskedAboutItsDisk(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.ownedBy(1, 2, 3)
 	s.sleep(time.Second)
@@ -300,6 +309,7 @@ func TestNoGroupSparesANodeThatHasOnlyJustAskedAboutItsDisk(t *testing.T) {
 
 // As above, but the first answer to node 3's search is from node 4, which has not heard that node 3 joined the group.
 func TestAStaleDirectoryLetsNoOldDiskElectOneWhoLacksAWrite(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 4)
 	old := s.byID[3].disk.clone()
 	s.tryGet(4)

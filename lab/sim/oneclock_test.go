@@ -13,6 +13,7 @@ import (
 // a peer restarts. The first bounds on that peer's clock are as wide as the queue, but they are no evidence that a
 // majority has stepped too. Seed 800011 of TestCongested tells the same story.
 func TestASteppedClockStaysOutvotedBehindAQueue(t *testing.T) {
+	t.Parallel()
 	w := watchClocks(t, 1, 1, 1)
 	wrong := w.lastSite()
 	w.setWalls(wrong, 300*time.Millisecond)
@@ -32,6 +33,7 @@ func TestASteppedClockStaysOutvotedBehindAQueue(t *testing.T) {
 
 // A step of less than a sixteenth of the pause is taken for the monotonic clock's drift, and so is followed.
 func TestASmallStepDuringALongPauseMovesNothing(t *testing.T) {
+	t.Parallel()
 	w := watchClocks(t, 1, 1, 1)
 	wrong := w.machines[2:]
 	wrong[0].process.pause.until = w.now + time.Minute
@@ -49,6 +51,7 @@ func TestASmallStepDuringALongPauseMovesNothing(t *testing.T) {
 
 // A site that is cut off loses its time service too. Its clock gains 0.05%, and is soon out by more than any trip.
 func TestAClockThatDriftsWhileItsSiteIsCutOffMovesNothing(t *testing.T) {
+	t.Parallel()
 	w := watchClocks(t, 1, 1, 1)
 	wrong := w.machines[2]
 	mend := w.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return (from == 2) != (to == 2) })
@@ -65,6 +68,7 @@ func TestAClockThatDriftsWhileItsSiteIsCutOffMovesNothing(t *testing.T) {
 
 // The pause is too short for the node to give up its target, so it must see the step by the rate of its monotonic clock.
 func TestASmallStepDuringAShortPauseMovesNothing(t *testing.T) {
+	t.Parallel()
 	for i := range 3 {
 		w := watchClocks(t, 1, 1, 1)
 		wrong := w.machines[i : i+1]
@@ -82,6 +86,7 @@ func TestASmallStepDuringAShortPauseMovesNothing(t *testing.T) {
 
 // Both of a machine's clocks come from one oscillator, so neither shows that the other drifts.
 func TestAnOscillatorThatDriftsWhileItsSiteIsCutOffMovesNothing(t *testing.T) {
+	t.Parallel()
 	w := watchClocks(t, 1, 1, 1)
 	wrong := w.machines[2]
 	mend := w.sever(3)
@@ -98,6 +103,7 @@ func TestAnOscillatorThatDriftsWhileItsSiteIsCutOffMovesNothing(t *testing.T) {
 }
 
 func TestAnOscillatorThatDriftsInAShortCutMovesNothing(t *testing.T) {
+	t.Parallel()
 	w := watchClocks(t, 3)
 	wrong := w.machines[2]
 	mend := w.sever(3)
@@ -117,6 +123,7 @@ func TestAnOscillatorThatDriftsInAShortCutMovesNothing(t *testing.T) {
 
 // A node that has given up its target is behind when it returns, and must not read at that time.
 func TestANodeThatReturnsWithoutATargetReadsAtThePresent(t *testing.T) {
+	t.Parallel()
 	for _, cut := range []bool{false, true} {
 		for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 40 * time.Millisecond {
 			s := newScript(t, 1, 1, 1)
@@ -142,6 +149,7 @@ func TestANodeThatReturnsWithoutATargetReadsAtThePresent(t *testing.T) {
 
 // A restore does this, if the old cluster's time was ahead of the wall clocks.
 func TestAClusterTimeThatIsAheadKeepsItsNodesTogether(t *testing.T) {
+	t.Parallel()
 	for _, sites := range [][]int{{3}, {1, 1, 1}, {3, 2, 1}} {
 		w := watchClocks(t, sites...)
 		expectTogether := func(when string) {
@@ -165,6 +173,7 @@ func TestAClusterTimeThatIsAheadKeepsItsNodesTogether(t *testing.T) {
 
 // In a single site a node that is cut off still takes requests, and one that waits may outlast the cut.
 func TestAReadThatOutlastsALongCutIsOfThePresent(t *testing.T) {
+	t.Parallel()
 	for _, paused := range []bool{false, true} {
 		for _, early := range []time.Duration{100 * time.Millisecond, 1500 * time.Millisecond} {
 			s := newScript(t, 3)
@@ -190,6 +199,7 @@ func TestAReadThatOutlastsALongCutIsOfThePresent(t *testing.T) {
 
 // It gives up its target after a while, but has nobody to wait for.
 func TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2)
 	s.systemOn(1)
 	s.move(0, 1)
@@ -204,6 +214,7 @@ func TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown(t *testing.T) {
 // A node that has just booted may believe its slow wall clock until a second site has answered. It must not make a
 // longer lead of that.
 func TestASlowClockThatRestartsDoesNotLengthenALead(t *testing.T) {
+	t.Parallel()
 	w := watchClocks(t, 1, 1, 1)
 	w.setWalls(w.lastSite(), -200*time.Millisecond)
 	p := w.machines[0].process
@@ -221,6 +232,7 @@ func TestASlowClockThatRestartsDoesNotLengthenALead(t *testing.T) {
 
 // Every clock is right. Node 3 is the only voter of the second group, so it answers for that with no word from any other.
 func TestWhatANodeAnswersAloneInALongCutIsOfThePresent(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 3)
 	s.quorum(1, 2, 3)
 	s.cutAt(1)
@@ -239,6 +251,7 @@ func TestWhatANodeAnswersAloneInALongCutIsOfThePresent(t *testing.T) {
 
 // The same goes for whatever else needs no other node, however this one came to be alone. It serves again afterwards.
 func TestNoAnswerOfANodeWhoseClockIsUncheckedIsBehind(t *testing.T) {
+	t.Parallel()
 	for name, isolate := range map[string]func(s *script) (mend func()){
 		"a cut":         func(s *script) func() { return s.sever(3) },
 		"a one-way cut": func(s *script) func() { return s.lose(func(from, _ int) bool { return from == 2 }) },

@@ -17,6 +17,7 @@ import (
 // one's survivor has its padded lock and a later write, but not its outcome. So its revision is not among those
 // that may be lost.
 func TestARecoveryIdentifiesAConfinedTransactionThatItLeavesInPart(t *testing.T) {
+	t.Parallel()
 	s := confined(t)
 	left, right := plan.Nodes{1, 2, 4}, plan.Nodes{2, 4, 6}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: left, Voters: left})

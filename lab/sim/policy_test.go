@@ -56,6 +56,7 @@ func (s *script) expectVoters(key int, want ...plan.NodeID) {
 }
 
 func TestAPolicyThatNamesSitesWhichAreDownWaitsForThem(t *testing.T) {
+	t.Parallel()
 	for _, away := range []plan.Nodes{{4, 5}, {5}} {
 		s := governed(t, policy.Policy{Survive: policy.SurviveSite, Sites: []plan.Site{"A", "B", "C"}}, 1, 1, 1, 1, 1)
 		for _, id := range away {
@@ -79,6 +80,7 @@ func TestAPolicyThatNamesSitesWhichAreDownWaitsForThem(t *testing.T) {
 }
 
 func TestThreeNodesInTwoSitesSurviveANode(t *testing.T) {
+	t.Parallel()
 	for _, p := range []policy.Policy{{Pin: plan.Rowaa}, {Pin: plan.Owner, PinLeader: "A"}, {Pin: plan.Owner, PinLeader: "B"}} {
 		p.Survive, p.Sites = policy.SurviveNode, []plan.Site{"A", "B"}
 		s := governed(t, p, 2, 1, 1, 1)
@@ -89,6 +91,7 @@ func TestThreeNodesInTwoSitesSurviveANode(t *testing.T) {
 }
 
 func TestAMergeDoesNotPutKeysUnderTooFewSites(t *testing.T) {
+	t.Parallel()
 	s := governed(t, policy.Policy{Survive: policy.SurviveNode, Pin: plan.Owner, PinLeader: "A"}, 3, 1, 1)
 	s.govern(policy.Policy{Prefix: keys.Bare(keyName(2)), Survive: policy.SurviveSite})
 	s.expect(10*time.Second, s.settled)
@@ -110,6 +113,7 @@ func TestAMergeDoesNotPutKeysUnderTooFewSites(t *testing.T) {
 }
 
 func TestAMergeCopiesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
+	t.Parallel()
 	confined := policy.Policy{Survive: policy.SurviveSite, Sites: []plan.Site{"C", "D", "E"}}
 	for _, neighbourToo := range []bool{false, true} {
 		s := governed(t, policy.Policy{Survive: policy.SurviveSite}, 1, 1, 1, 1, 1)
@@ -139,6 +143,7 @@ func TestAMergeCopiesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
 }
 
 func TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved(t *testing.T) {
+	t.Parallel()
 	s := governed(t, policy.Policy{Pin: plan.Quorum, PinLeader: "A"}, 1, 1, 2)
 	old := s.leaders()[keys.Users.Start].State().Plan.Voters[2]
 	spare := 3 + 4 - old
@@ -153,6 +158,7 @@ func TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved(t *testing.T) {
 }
 
 func TestAMergeLetsAGroupSpreadItsVotersFirst(t *testing.T) {
+	t.Parallel()
 	s := governed(t, policy.Policy{Survive: policy.SurviveSite}, 2, 2, 2)
 	narrow := policy.Policy{Prefix: keys.Bare(keyName(2)), Survive: policy.SurviveNode, Sites: []plan.Site{"A", "B"}}
 	narrow.Pin = plan.Quorum

@@ -35,6 +35,7 @@ func (s *script) apart(nodes ...plan.NodeID) {
 }
 
 func TestNoTransactionLocksAHealthyKeyForAGroupThatIsDown(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		sites       []int
 		nodes       []plan.NodeID // the last two fail
@@ -70,6 +71,7 @@ func TestNoTransactionLocksAHealthyKeyForAGroupThatIsDown(t *testing.T) {
 }
 
 func TestNobodyIsPingedWhileEveryNodeIsUp(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 6, 6, 6)
 	s.apart(1, 7, 13, 4, 10, 16)
 	s.startPuts(2, 0, 1) // node 2 learns where the groups are
@@ -85,6 +87,7 @@ func TestNobodyIsPingedWhileEveryNodeIsUp(t *testing.T) {
 }
 
 func TestAKeyLockedForAGroupThatIsDownSaysSo(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.apart(1, 2, 3, 1, 4, 5)
 	before := s.clients.history[0].result.Revision
@@ -228,6 +231,7 @@ func TestWideRequestsTakeTurnsAndNarrowOnesDoNot(t *testing.T) {
 }
 
 func TestATransactionThatIsTooWideTakesNoLock(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.widen(50)
@@ -240,6 +244,7 @@ func TestATransactionThatIsTooWideTakesNoLock(t *testing.T) {
 }
 
 func TestReadsAtARevisionShareOneWindow(t *testing.T) {
+	t.Parallel()
 	const groups, reads = 100, 128
 	s := newScript(t, 1, 1, 1, 1)
 	s.move(0, 1, 2, 3)

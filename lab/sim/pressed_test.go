@@ -49,6 +49,7 @@ func proposes[T any](body any) bool {
 }
 
 func TestNobodyStandsAsideForATransferTargetThatHasGoneDeaf(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	var votedAt time.Duration
 	s.onRaft(func(to plan.NodeID, kind raftpb.MessageType, _ *wire.Raft) {
@@ -70,6 +71,7 @@ func TestNobodyStandsAsideForATransferTargetThatHasGoneDeaf(t *testing.T) {
 }
 
 func TestAnOldWriteDoesNotWaitForAYoungerOnesLock(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1)
 	s.twoLeaders()
 	// The write is lost on its way, and is sent again once the transaction has its lock.
@@ -119,6 +121,7 @@ func (s *script) twoGroupsApart() {
 }
 
 func TestAHandoverWaitsForAnOldWriteButNotForLong(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.twoGroupsApart()
 	s.crash(s.byID[4]) // the test speaks for it
@@ -140,6 +143,7 @@ func TestAHandoverWaitsForAnOldWriteButNotForLong(t *testing.T) {
 }
 
 func TestAFreezeIsDeclinedBeforeItsGroupHasANewLeader(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.twoLeaders()
 	s.drop(voteRequests)

@@ -40,6 +40,7 @@ func (s *script) acknowledged(through plan.NodeID) bool {
 }
 
 func TestANewClusterServesOnceItsSitesVote(t *testing.T) {
+	t.Parallel()
 	s := founding(t, 3)
 	mend := s.withholdSnapshots()
 	s.boot(s.byID[2], false)
@@ -56,6 +57,7 @@ func TestANewClusterServesOnceItsSitesVote(t *testing.T) {
 }
 
 func TestANewClusterDoesNotWaitForEverForAMinorityOfItsSites(t *testing.T) {
+	t.Parallel()
 	s := founding(t, 3)
 	s.boot(s.byID[2], false)
 	s.sleep(20 * time.Second)
@@ -63,6 +65,7 @@ func TestANewClusterDoesNotWaitForEverForAMinorityOfItsSites(t *testing.T) {
 }
 
 func TestANewClusterThatIsToSurviveTwoSitesWritesToThree(t *testing.T) {
+	t.Parallel()
 	s := founding(t, 5)
 	mend := s.withholdSnapshots(4, 5)
 	for _, m := range s.machines[1:] {
@@ -79,6 +82,7 @@ func TestANewClusterThatIsToSurviveTwoSitesWritesToThree(t *testing.T) {
 }
 
 func TestARecoveredGroupAcknowledgesNoWriteOnOneDisk(t *testing.T) {
+	t.Parallel()
 	for _, outcome := range []string{"the other survivor is filled", "it is lost too"} {
 		t.Run(outcome, func(t *testing.T) {
 			s := governed(t, policy.Policy{Pin: plan.Quorum}, 1, 1, 1, 1, 1)
@@ -100,6 +104,7 @@ func TestARecoveredGroupAcknowledgesNoWriteOnOneDisk(t *testing.T) {
 
 // No group gives a site a second voter while it is to survive the loss of one. But here only one site is left.
 func TestTheOnlySiteThatIsLeftAcknowledgesNoWriteOnOneDisk(t *testing.T) {
+	t.Parallel()
 	s := governed(t, policy.Policy{Survive: policy.SurviveSite}, 1, 1, 3)
 	s.put(3, 0, bound)
 	spans := s.recoverFrom(s.byID[1], s.byID[2])
@@ -115,6 +120,7 @@ func TestTheOnlySiteThatIsLeftAcknowledgesNoWriteOnOneDisk(t *testing.T) {
 
 // The goal gives each of the two sites that are left two voters, which the rule forbids. The group splits while it waits.
 func TestARecoveredGroupDoesNotWaitForAGoalThatItMayNotReach(t *testing.T) {
+	t.Parallel()
 	s := governed(t, policy.Policy{Survive: policy.SurviveSite}, 1, 1, 1, 2, 2)
 	s.put(4, 0, bound)
 	mend := s.drop(snapshotsOf(func(id plan.GroupID) bool { return id != plan.SystemGroup }))

@@ -87,6 +87,7 @@ func TestARecoveryKeepsATransactionThatHasBeenReadSinceTheLoss(t *testing.T) {
 }
 
 func TestARecoveryKeepsATransactionThatASurvivorShowedBeforeItRestarted(t *testing.T) {
+	t.Parallel()
 	s, shown := readSinceLoss(t, false)
 	s.crash(s.byID[4])
 	s.bootAll(4)

@@ -75,6 +75,7 @@ func restartInTurn(t *testing.T, seed uint64) (slowest *operation) {
 }
 
 func TestARollingRestartDelaysNobodyByASecond(t *testing.T) {
+	t.Parallel()
 	const usual = 150 * time.Millisecond
 	for seed := *firstFlag; seed < *firstFlag+max(*seedsFlag, share()/200, 1); seed++ {
 		o := restartInTurn(t, seed)
@@ -119,6 +120,7 @@ func restarting(rate int) func(*crowd) *Failure {
 }
 
 func TestARollingRestartDelaysNoneOfACrowdByASecond(t *testing.T) {
+	t.Parallel()
 	total := crowds(t, max(*seedsFlag, 1), restarting(60))
 	if testing.Verbose() {
 		total.print("rolling restart")

@@ -47,6 +47,7 @@ func (s *script) gcThresholdOf(id plan.NodeID) (gcThreshold kv.Revision) {
 }
 
 func TestAReplicaRebuiltBySnapshotLeadsWithTheHistory(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.crash(s.byID[3])
@@ -57,6 +58,7 @@ func TestAReplicaRebuiltBySnapshotLeadsWithTheHistory(t *testing.T) {
 }
 
 func TestHistorySurvivesTheMovingOfEveryReplica(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2, 2, 2)
 	s.move(0, 1, 3, 5)
 	first := s.overwrite(0)
@@ -96,6 +98,7 @@ func (s *script) outrunNode3() kv.Revision {
 }
 
 func TestALearnerWithShortHistoryAsksTheOtherReplicas(t *testing.T) {
+	t.Parallel()
 	s, first := withShortHistory(t)
 	s.expectVersion(s.startReadAt(3, 0, first))
 
@@ -108,6 +111,7 @@ func TestALearnerWithShortHistoryAsksTheOtherReplicas(t *testing.T) {
 }
 
 func TestARetainedRevisionWaitsForTheReplicaThatHasIt(t *testing.T) {
+	t.Parallel()
 	s, first := withShortHistory(t)
 	s.crash(s.byID[1])
 	s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.Request](m) })
@@ -118,6 +122,7 @@ func TestARetainedRevisionWaitsForTheReplicaThatHasIt(t *testing.T) {
 }
 
 func TestASmallDeleteOfLargeValuesIsCollectedInTime(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1)
 	s.write(1, 0, 1<<20)
 	s.sleep(25 * time.Second) // so that the put has been garbage collected already
@@ -133,6 +138,7 @@ func TestASmallDeleteOfLargeValuesIsCollectedInTime(t *testing.T) {
 // Node 3 lacks the history, and is a second behind on a split. The others have the history, but no one replica of theirs
 // holds all the keys that it asks them for.
 func TestARetainedRevisionIsNotCalledCompactedDuringASplit(t *testing.T) {
+	t.Parallel()
 	s, first := withShortHistory(t)
 	s.expectVersion(s.startReadAt(3, 0, first))
 
@@ -151,6 +157,7 @@ func TestARetainedRevisionIsNotCalledCompactedDuringASplit(t *testing.T) {
 // Only the voters have the history, and the only one that gets node 3's reads is a second behind on a merge. So no one
 // replica of its holds all the keys that it is asked for.
 func TestARetainedRevisionIsNotCalledCompactedDuringAMerge(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1)
 	s.quorum(2, 1, 4)
 	first := s.overwrite(0)

@@ -29,6 +29,7 @@ func (s *script) read(through plan.NodeID, key int) {
 // For a second, clients of node 4 offer three times what a way can carry. Their site's replica is on node 3,
 // and node 1 owns the group.
 func TestNoRequestOrReplyCrossesASlowWayTwice(t *testing.T) {
+	t.Parallel()
 	const size, count, rate = 20 << 10, 75, 500 << 10
 	for name, c := range map[string]struct {
 		slow  [][2]int // links, by the nodes' indices
@@ -82,6 +83,7 @@ func TestNoRequestOrReplyCrossesASlowWayTwice(t *testing.T) {
 
 // The way is busy with other replies, but a marker comes straight back, so the loss is mended on time.
 func TestALostRequestIsSentAgainOnTime(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.own(0, 1, 2, 3)
 	lost := false
@@ -106,6 +108,7 @@ func TestALostRequestIsSentAgainOnTime(t *testing.T) {
 
 // For 20 s, a site asks for three times the replies that its link can carry. Its own replica gets no entries.
 func TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry(t *testing.T) {
+	t.Parallel()
 	const size, rate, seconds = 10 << 10, 500 << 10, 20
 	s := newScript(t, 1, 1, 1, 1)
 	s.own(0, 1, 2, 3, 4)
@@ -137,6 +140,7 @@ func TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry(t *testing.T) {
 
 // Each of these takes longer to cross than a request is waited for, and nothing comes back meanwhile.
 func TestALargeWriteCrossesAThinLinkOnce(t *testing.T) {
+	t.Parallel()
 	const size, count = 500 << 10, 6
 	s := newScript(t, 1, 1, 1)
 	s.own(0, 1, 2, 3)

@@ -78,6 +78,7 @@ func (s *script) checkAnswers() {
 }
 
 func TestAnOldDiskThatNobodyPresentCanCheckIsWaitedOut(t *testing.T) {
+	t.Parallel()
 	withAndWithoutFreeLeases(t, func(t *testing.T, newScript starter) {
 		for name, story := range map[string]struct {
 			voters, acknowledgers, old []plan.NodeID
@@ -114,6 +115,7 @@ func TestAnOldDiskThatNobodyPresentCanCheckIsWaitedOut(t *testing.T) {
 
 // Here everybody is present, but the crash came before anybody had saved what it knew of the old disk.
 func TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.ownedBy(1, 2, 3)
 	s.loseWrite([]plan.NodeID{2, 1}, 1)
@@ -130,6 +132,7 @@ func TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged(t *testing.T) {
 
 // Nodes 1 and 2 end node 3's lease, and write without it. Then node 2 forgets, and finds itself beside node 3.
 func TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd(t *testing.T) {
+	t.Parallel()
 	withAndWithoutLag(t, func(t *testing.T, newScript starter) {
 		renewFromOldDisk(t, newScript)
 		renewFromOldDisk(t, withFreeLeases(newScript))
@@ -162,6 +165,7 @@ func renewFromOldDisk(t *testing.T, newScript starter) {
 }
 
 func TestAVoterRestartsWhileOneOfFiveIsAway(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.move(0, 1, 2, 3, 4, 5)
 	s.crash(s.byID[5])
@@ -178,6 +182,7 @@ func TestAVoterRestartsWhileOneOfFiveIsAway(t *testing.T) {
 
 // One more old disk would make a majority of three voters, but not of five.
 func TestAnEmptyDiskIsExcusedOnlyIfAnOldOneCouldDoNoHarm(t *testing.T) {
+	t.Parallel()
 	withAndWithoutFreeLeases(t, func(t *testing.T, newScript starter) {
 		for _, c := range []struct {
 			voters, empty int
@@ -208,6 +213,7 @@ func TestAnEmptyDiskIsExcusedOnlyIfAnOldOneCouldDoNoHarm(t *testing.T) {
 
 // Nodes 1 and 2 have the write. Node 2's disk is put back, and node 1 boots before its volume is mounted.
 func TestAnOldDiskBesideAnEmptyOneLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	withAndWithoutFreeLeases(t, func(t *testing.T, newScript starter) {
 		s := newScript(t, 1, 1, 1)
 		s.ownedBy(1, 2, 3)
@@ -235,6 +241,7 @@ func TestAnOldDiskBesideAnEmptyOneLosesNoWrite(t *testing.T) {
 
 // A node is cut off for a moment, and its peers are left with detours to it. It then boots from an old disk.
 func TestAnOldDiskBehindStaleDetoursIsTold(t *testing.T) {
+	t.Parallel()
 	for cutFor := 400 * time.Millisecond; cutFor <= 1600*time.Millisecond; cutFor += 130 * time.Millisecond {
 		for _, lives := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second} {
 			s := newScript(t, 1, 1, 1)
@@ -280,6 +287,7 @@ func ownedWithLearners(t *testing.T) (s *script, mend func()) {
 }
 
 func TestVotersThatHaveAllRestartedDoNotWaitForTheirLearners(t *testing.T) {
+	t.Parallel()
 	s, mend := ownedWithLearners(t)
 	mend()
 	s.systemOn(1, 2, 3)
@@ -294,6 +302,7 @@ func TestVotersThatHaveAllRestartedDoNotWaitForTheirLearners(t *testing.T) {
 }
 
 func TestVotersThatWakeTogetherLeaveTimeToBeRefused(t *testing.T) {
+	t.Parallel()
 	s, _ := ownedWithLearners(t)
 	for _, m := range s.machines[:3] {
 		m.process.pause.until = s.now + 9*time.Second
@@ -316,6 +325,7 @@ func TestVotersThatWakeTogetherLeaveTimeToBeRefused(t *testing.T) {
 // A node that boots takes each peer's first answer for all that the peer refuses. Were that left out, an
 // old disk could renew a lease that it had helped to end.
 func TestANodeThatHasJustWokenStillTellsABootWhatItRefuses(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	earlierBoots := map[uint32]bool{0: true}
@@ -346,6 +356,7 @@ func TestANodeThatHasJustWokenStillTellsABootWhatItRefuses(t *testing.T) {
 
 // No power is cut and no disk is old. Node 3 runs throughout.
 func TestAGroupServesUnaidedWhenOneVoterIsWipedAndAnotherRestarts(t *testing.T) {
+	t.Parallel()
 	if knownbug.Fails(t, "bug-empty-disk-excuse.md", `the group waited for an operator`) {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 
 // Its clock is seconds behind, and one of the two groups has a later version. It waits for its clock, and then asks once.
 func TestAReadThatOutlastsALongCutTakesOneRound(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 4)
 	s.quorum(1, 2, 3)
 	s.cutAt(1)
@@ -37,6 +38,7 @@ func TestAReadThatOutlastsALongCutTakesOneRound(t *testing.T) {
 
 // Its monotonic clock stops too, so the read's deadline does not pass. But its snapshot is collected.
 func TestAReadThatIsFrozenBetweenItsRoundsTimesOut(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.cutAt(1)
@@ -128,6 +130,7 @@ func TestAReadThatLosesItsReplicaBetweenItsRoundsHasNoThird(t *testing.T) {
 
 // Its own replica has the old revision, but the header is of the present, and its clock is seconds behind.
 func TestAReadOfThePastInALongCutHasAHeaderOfThePresent(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 3)
 	s.quorum(1, 2, 3)
 	s.put(1, 0, bound)

@@ -37,6 +37,7 @@ func (s *script) serving() (leader plan.NodeID, term uint64) {
 }
 
 func TestAHandoverBetweenSaturatedNodesTakesOneElection(t *testing.T) {
+	t.Parallel()
 	const handovers, iteration = 20, 120 * time.Millisecond
 	all := plan.Nodes{1, 2, 3}
 	s := newScript(t, 1, 1, 1)
@@ -65,6 +66,7 @@ func TestAHandoverBetweenSaturatedNodesTakesOneElection(t *testing.T) {
 }
 
 func TestATransferTargetWhoseFirstEntriesAreSlowIsNotDeposed(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.startTransfer(func() {
 		for _, to := range []plan.NodeID{1, 3} {
@@ -80,6 +82,7 @@ func TestATransferTargetWhoseFirstEntriesAreSlowIsNotDeposed(t *testing.T) {
 }
 
 func TestASaturatedLeaderDoesNotWaitForAQuietMoment(t *testing.T) {
+	t.Parallel()
 	all := plan.Nodes{1, 2, 3}
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.twoGroupsApart()

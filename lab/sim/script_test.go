@@ -140,6 +140,7 @@ func (s *script) put(through plan.NodeID, key int, limit time.Duration) {
 }
 
 func TestASiteIsLostWhileItHasTwoOfFourReplicas(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2, 1, 1)
 	s.move(0, 3, 1, 4)
 	voters := plan.Nodes{1, 3, 4}
@@ -153,6 +154,7 @@ func TestASiteIsLostWhileItHasTwoOfFourReplicas(t *testing.T) {
 }
 
 func TestAVoterThatSkippedASplitStillVotes(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.skipSplitAndLoseLeader(s.sever(3))
@@ -161,6 +163,7 @@ func TestAVoterThatSkippedASplitStillVotes(t *testing.T) {
 
 // After a restart, node 3 cannot tell whether it never had the right half or has forgotten it.
 func TestARestartedVoterThatSkippedASplitWaitsOnlyForTheVoterThatIsDown(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.crash(s.byID[3])
@@ -198,6 +201,7 @@ func (s *script) skipSplitAndLoseLeader(comeBack func()) {
 }
 
 func TestAReplicaThatMissedItsRemovalGoes(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2, 1, 1)
 	voters := plan.Nodes{1, 3, 4}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: voters.With(2), Voters: voters})
@@ -211,6 +215,7 @@ func TestAReplicaThatMissedItsRemovalGoes(t *testing.T) {
 }
 
 func TestAnEvictedLeaderReadsAgainInItsIdleGroups(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.cutAt(2)
 	s.expect(5*time.Second, s.inPlace)
@@ -224,6 +229,7 @@ func TestAnEvictedLeaderReadsAgainInItsIdleGroups(t *testing.T) {
 }
 
 func TestNeighboursOnDifferentNodesMerge(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 2)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
@@ -237,6 +243,7 @@ func TestNeighboursOnDifferentNodesMerge(t *testing.T) {
 }
 
 func TestADrainingVoterStaysUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 2)
 	s.move(0, 1, 2, 3)
 	s.scenario.controlled = true
@@ -257,6 +264,7 @@ func TestADrainingVoterStaysUntilItIsReplaced(t *testing.T) {
 }
 
 func TestACoordinatorThatWasCutOffClearsItsLocks(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
@@ -274,6 +282,7 @@ func TestACoordinatorThatWasCutOffClearsItsLocks(t *testing.T) {
 }
 
 func TestASiteIsNotGivenTwoOfFourVotes(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2, 1, 1)
 	s.move(0, 3, 1, 4)
 	s.scenario.sturdy = true // from their next boot, the nodes heed the default policy

@@ -25,6 +25,7 @@ func (r *restless) Sleep(d time.Duration) error {
 // Node 5 has missed a split. The right half has kept a majority, but only with node 5, which can take no snapshot of it
 // until the left half has been rebuilt. So the recovery must not wait for the right half first.
 func TestARecoveryDoesNotWaitForAGroupThatWaitsForIt(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.move(0, 1, 2, 3, 4, 5)
 	s.crash(s.byID[5])

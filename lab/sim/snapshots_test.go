@@ -98,6 +98,7 @@ func (o *outpost) expectCost(limit time.Duration, most float64) {
 }
 
 func TestSnapshotsCrossAThinLinkInTurnWithoutHistoryAndMostReadFirst(t *testing.T) {
+	t.Parallel()
 	o := newOutpost(t, 4)
 	for range 200 {
 		o.read(4, 2)
@@ -111,6 +112,7 @@ func TestSnapshotsCrossAThinLinkInTurnWithoutHistoryAndMostReadFirst(t *testing.
 }
 
 func TestASnapshotOutlastsAStallAndALoss(t *testing.T) {
+	t.Parallel()
 	o := newOutpost(t, 1)
 	o.sleep(3 * time.Second)
 	stall := &linkFault{holds: true}
@@ -166,6 +168,7 @@ func TestASupplierThatCannotDeliverIsReplaced(t *testing.T) {
 
 // A full link leaves a snapshot in the background 2% of its capacity. The next leader needs the outpost's vote.
 func TestAVoterDoesNotWaitForAnOldLeadersSnapshotInTheBackground(t *testing.T) {
+	t.Parallel()
 	o := newOutpost(t, 1)
 	o.sleep(2 * time.Second)
 	o.network.capacity.limit(3, 0, 0)

@@ -61,6 +61,7 @@ func (s *script) caughtUp(id plan.NodeID) func() error {
 }
 
 func TestAFullFollowerStopsOnlyThePutsThatWouldReachIt(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 2)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
@@ -84,6 +85,7 @@ func TestAFullFollowerStopsOnlyThePutsThatWouldReachIt(t *testing.T) {
 }
 
 func TestRefusedTransactionsLeaveNothingInAFullGroup(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
@@ -126,6 +128,7 @@ func TestAFullNodeThatWasAwayStaysBehindUntilDeletesMakeRoom(t *testing.T) {
 }
 
 func TestAFullNodeGivesItsReplicasAwayAndTakesNone(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 2)
 	s.move(0, 1, 2, 3)
 	s.put(1, 0, bound)
@@ -157,6 +160,7 @@ func TestAFullNodeGivesItsReplicasAwayAndTakesNone(t *testing.T) {
 // Puts go through every node while the leader changes. Some were on their way to the old leader, and
 // are passed on a second time.
 func TestAPutThatMeetsAHandoverIsToldThatADiskIsFull(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.setFree(3, nearlyFull)
@@ -186,6 +190,7 @@ func TestAPutThatMeetsAHandoverIsToldThatADiskIsFull(t *testing.T) {
 
 // The put is first sent to a replica that has just crashed, and then to another.
 func TestAPutThatIsSentAgainIsToldThatADiskIsFull(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2, 1, 1)
 	s.move(0, 3, 1, 4)
 	s.try(2, nil, 1)
@@ -197,6 +202,7 @@ func TestAPutThatIsSentAgainIsToldThatADiskIsFull(t *testing.T) {
 // The first sending of a put is held up on its way to the leader. It arrives when the second has been
 // turned away and there is room again, so only a refusal in the log can stop it.
 func TestAPutThatWasRefusedForSpaceIsNotAppliedLater(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.setFree(3, nearlyFull)

@@ -78,12 +78,14 @@ func (s *script) newTerm() {
 }
 
 func TestASplitIsKeptThroughANewTerm(t *testing.T) {
+	t.Parallel()
 	s := missSplit(t, 1, 1, 1)
 	s.newTerm()
 	s.expectTwoHolders()
 }
 
 func TestASplitIsKeptThroughAnotherAndANewTerm(t *testing.T) {
+	t.Parallel()
 	s := missSplit(t, 1, 1, 1)
 	s.cutAt(2)
 	s.newTerm()
@@ -91,6 +93,7 @@ func TestASplitIsKeptThroughAnotherAndANewTerm(t *testing.T) {
 }
 
 func TestASplitIsKeptThroughAnother(t *testing.T) {
+	t.Parallel()
 	s := missSplit(t, 1, 1, 1)
 	s.cutAt(2)
 	for range 20 {
@@ -100,18 +103,21 @@ func TestASplitIsKeptThroughAnother(t *testing.T) {
 }
 
 func TestASplitIsKeptThroughARemoval(t *testing.T) {
+	t.Parallel()
 	s := missSplit(t, 1, 1, 2)
 	s.quorum(1, 3, 4)
 	s.expectTwoHolders()
 }
 
 func TestASplitIsKeptThroughARemovalAndANewTerm(t *testing.T) {
+	t.Parallel()
 	s := missSplit(t, 1, 1, 2)
 	s.quorum(3, 1, 4)
 	s.expectTwoHolders()
 }
 
 func TestAWriteFindsASecondGroupThatItsNodeHasNotHeardOf(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 2, 1, 1)
 	s.move(0, 1, 3, 4)
 	s.cutAt(2)

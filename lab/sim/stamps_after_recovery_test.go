@@ -8,6 +8,7 @@ import (
 // A recovered group stamps ahead of the clock. Its leader splits it, writes to the right half, and restarts before the
 // store has that half's state, or the clock has caught up.
 func TestARestartAfterARecoveryAndASplitUsesNoStampAgain(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 3)
 	s.quorum(1, 2, 3)
 	s.loss = newLoss(s.clients)

@@ -57,6 +57,7 @@ func (s *script) pileUp(reads int) (caused *int) {
 }
 
 func TestAChangeOfLeaderStartsNoWaitingReadAgain(t *testing.T) {
+	t.Parallel()
 	const reads = 10_000
 	s := newScript(t, 1, 1, 1, 1)
 	s.quorum(1, 2, 3)
@@ -73,6 +74,7 @@ func TestAChangeOfLeaderStartsNoWaitingReadAgain(t *testing.T) {
 }
 
 func TestATermWithNoLeaderStartsNoWaitingReadAgain(t *testing.T) {
+	t.Parallel()
 	const reads, lasts = 10, 4 * time.Second
 	s := newScript(t, 1, 1, 1, 1)
 	s.quorum(1, 2, 3)
@@ -95,6 +97,7 @@ func TestATermWithNoLeaderStartsNoWaitingReadAgain(t *testing.T) {
 }
 
 func TestAReadThatHasNoAnswerAsksEachGroupOnce(t *testing.T) {
+	t.Parallel()
 	const reads, groups = 300, 2
 	s := newScript(t, 1, 1, 1, 1)
 	s.twoLeaders()

@@ -39,6 +39,7 @@ func TestTwoSitesThatAreLeftComeToTakeWrites(t *testing.T) {
 
 // Seeds that have no controller need the same of the operator that stands in for it.
 func TestTheOperatorStaffsTwoSitesThatAreLeft(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 2, 2)
 	s.move(0, 1, 2, 3, 4, 5, 6)
 	s.scenario.sturdy = true // from their next boot, the nodes heed the default policy

@@ -24,6 +24,7 @@ func (s *script) keepInDoubt(id plan.NodeID) (mend func()) {
 
 // Both survivors have logged a write. One has applied it, and a crash has then left it the version, but not the commit index.
 func TestAWriteThatAnySurvivorHasAppliedIsKept(t *testing.T) {
+	t.Parallel()
 	for _, applier := range []plan.NodeID{4, 5} { // one of the two is not the replica that is rebuilt
 		t.Run(fmt.Sprint(applier), func(t *testing.T) {
 			s := newScript(t, 1, 1, 1, 1, 1)
@@ -46,6 +47,7 @@ func TestAWriteThatAnySurvivorHasAppliedIsKept(t *testing.T) {
 
 // Only node 5 has the right half of a split, in a log that ends with a write. Node 4 knows later entries of that term to be committed.
 func TestAWriteThatAnotherSurvivorKnowsToBeCommittedIsKept(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.quorum(1, 2, 3, 4, 5)
 	s.crash(s.byID[4])
@@ -82,6 +84,7 @@ func TestAWriteThatAnotherSurvivorKnowsToBeCommittedIsKept(t *testing.T) {
 // The right group is frozen, and loses its majority with one more entry in its log. The left one keeps its majority, and
 // commits the merge only when one survivor's right replica has been exhausted.
 func TestAMergeWithAnExhaustedReplicaLeavesTheReplicasAlike(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.cutAt(2)
 	all := plan.Nodes{1, 2, 3, 4, 5}
@@ -127,6 +130,7 @@ func TestAMergeWithAnExhaustedReplicaLeavesTheReplicasAlike(t *testing.T) {
 
 // Node 3 has a transaction's outcome in the right group, and in the left only a prepare that it does not know to be committed.
 func TestThePrepareOfACommittedTransactionIsKept(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.cutAt(2)

@@ -10,6 +10,7 @@ import (
 
 // No client can make such a request. If a bug ever lets one, it must not stop the leader.
 func TestALeaderRefusesAWriteThatWouldNotDecode(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	putOfARange := &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Prefix(keys.User("a"))}}}

@@ -45,6 +45,7 @@ func TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer(t *testing.T) {
 }
 
 func TestAReadOfThePastThatIsNotTakenLeavesRoomForAWritesAnswer(t *testing.T) {
+	t.Parallel()
 	if knownbug.Fails(t, "bug-rehearsal.md", `whose answer fits: the answer is too large`) {
 		return
 	}

@@ -20,6 +20,7 @@ import (
 // The group's voters are in A, B and C, and it is to move to C, D and E, two of which are down. Its voter in A then
 // fails for good. A has another node, which is as good a place for that vote as the old one was.
 func TestAGroupThatWaitsOnAPolicyReplacesAFailedVoter(t *testing.T) {
+	t.Parallel()
 	story := func(t *testing.T, sites ...plan.Site) {
 		s := governed(t, policy.Policy{Survive: policy.SurviveSite, Sites: []plan.Site{"A", "B", "C"}}, 2, 1, 1, 1, 1)
 		s.systemOn(3, 3-s.plan().Voters[0], 4, 5, 6) // so that it keeps a majority
