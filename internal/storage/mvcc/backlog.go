@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// The backlog is handed to Pebble in the background at this size, and by the loop itself at the next.
+	// The backlog is handed to Pebble in the background at this size, and by a writer itself at the next.
 	backlogBytes    = 64 << 10
 	maxBacklogBytes = 4 << 20
 )
@@ -24,37 +24,42 @@ type backlog struct {
 	pacer *pacer
 	wake  chan struct{} // nil in a small store, which has no goroutine
 
-	filling sync.Mutex // guards batch and number
+	filling sync.Mutex // guards batch, number and row
 	batch   *pebble.Batch
 	number  uint64 // of that batch
+	row     []byte // scratch space
 
 	draining sync.Mutex    // held while a batch is committed
 	drained  atomic.Uint64 // the number of the last one that was
 
-	// lastIn is the loop's: by hash of key, the last batch that may hold a version of it.
-	lastIn [4096]uint64
-	hash   hasher
+	// lastIn is, by hash of key, the last batch that may hold a version of it. It is set under filling.
+	lastIn [4096]atomic.Uint64
 }
 
-func (b *backlog) slot(key string) *uint64 {
-	return &b.lastIn[b.hash(key)%uint64(len(b.lastIn))]
-}
+func (b *backlog) slot(k hashedKey) *atomic.Uint64 { return &b.lastIn[k.hash%uint64(len(b.lastIn))] }
 
-// add queues the row of a version of key.
-func (b *backlog) add(key string, row, value []byte) error {
+// lastWith returns the last batch that may hold a version of a key.
+func (b *backlog) lastWith(k hashedKey) uint64 { return b.slot(k).Load() }
+
+// add queues a version of a key, and returns the size of the backlog, which must then be passed to relieve.
+func (b *backlog) add(k hashedKey, v version, value []byte) (size int, err error) {
 	b.filling.Lock()
+	defer b.filling.Unlock()
 	if b.batch == nil {
 		b.batch = b.db.NewBatch()
 		b.number++
 	}
-	err := b.batch.Set(row, value, nil)
-	size := b.batch.Len()
-	*b.slot(key) = b.number
-	b.filling.Unlock()
+	b.slot(k).Store(b.number)
+	b.row = appendRow(b.row[:0], k.key, v)
+	err = b.batch.Set(b.row, value, nil)
+	return b.batch.Len(), err
+}
 
+// relieve has a backlog of some size drained, if it is large enough.
+func (b *backlog) relieve(size int) error {
 	switch {
-	case err != nil || size < backlogBytes:
-		return err
+	case size < backlogBytes:
+		return nil
 	case size > maxBacklogBytes || b.wake == nil:
 		return b.drain()
 	}
@@ -83,7 +88,7 @@ func (b *backlog) drain() error {
 }
 
 // drainKey is drain for a reader of one key, and seldom has anything to do.
-func (b *backlog) drainKey(key string) error { return b.drainUpTo(*b.slot(key)) }
+func (b *backlog) drainKey(k hashedKey) error { return b.drainUpTo(b.lastWith(k)) }
 
 // drainUpTo returns once Pebble has the batch of that number.
 func (b *backlog) drainUpTo(number uint64) error {

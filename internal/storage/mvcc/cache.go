@@ -2,86 +2,226 @@ package mvcc
 
 import (
 	"encoding/binary"
-	"sync/atomic"
+	"math/bits"
+	"sync"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
-// A larger value is not cached: copying it costs more than finding it in Pebble does.
-const maxCachedBytes = 4 << 10
+const (
+	// MaxCachedBytes is the largest value that is cached. Copying a larger one costs more than finding it in Pebble does.
+	MaxCachedBytes = 4 << 10
 
-// A cache spares the loop most of its visits to Pebble. It is the loop's alone.
+	maxStripes       = 64
+	leastStripeBytes = 256 << 10 // of newest versions
+)
+
+// A cache has the newest versions of the keys in use, and spares most visits to Pebble. It is cut into stripes by
+// the hash of the key, each with a lock of its own.
 //
-// Deletions of spans are not folded into it, so they need not find their keys. Values have their own
-// ring, so that a few large ones cannot push out the versions of many keys.
-type cache struct {
-	newests    ring   // a key's newest version in Pebble, as a suffix; or the zero version, if it has none
-	values     ring   // a revision of the key, not always its newest, and then its value there
-	generation uint64 // of the overlay under which both were filled
+// Deletions of spans are not folded into it, so they need not find their keys.
+type cache []stripe
 
-	hits, misses atomic.Int64
+type stripe struct {
+	mu      sync.Mutex
+	newests ring   // from a key to its cached
+	values  circle // apart, so that a few large ones cannot push out the versions of many keys
+	// overlay is the one that newests agrees with. It was the store's when mu was last taken.
+	overlay *overlay
+	// expected has the keys that wait for a prefetch or are in one: false once a key has been written.
+	expected     map[string]bool
+	hits, misses int64
+	_            [64]byte // keeps the next stripe's lock off this one's cache lines
 }
 
-// catchUp forgets the keys that have been replaced behind the loop's back.
-func (c *cache) catchUp(o *overlay) {
-	missed := o.generation - c.generation
-	c.generation = o.generation
+func newCache(t tuning, first *overlay) cache {
+	n := int64(1) << (bits.Len64(uint64(min(max(t.newestBytes/leastStripeBytes, 1), maxStripes))) - 1)
+	c := make(cache, n)
+	for i := range c {
+		c[i].newests, c[i].values = newRing(t.newestBytes/n, 80), newCircle(t.valueBytes/n)
+		c[i].overlay, c[i].expected = first, make(map[string]bool)
+	}
+	return c
+}
+
+func (c cache) counts() (hits, misses int64) {
+	for i := range c {
+		c[i].mu.Lock()
+		hits, misses = hits+c[i].hits, misses+c[i].misses
+		c[i].mu.Unlock()
+	}
+	return hits, misses
+}
+
+// A hashedKey is a key with its place in the cache and in the backlog's index.
+type hashedKey struct {
+	key  string
+	hash uint64
+}
+
+func (s *Store) hashed(key string) hashedKey { return hashedKey{key, s.tuning.hash(key)} }
+
+// lock returns a key's stripe, locked, once that has forgotten the keys which have been replaced behind its back.
+func (s *Store) lock(k hashedKey) *stripe {
+	c := &s.cache[k.hash>>48&uint64(len(s.cache)-1)]
+	c.mu.Lock()
+	if o := s.overlay.Load(); o != c.overlay {
+		c.catchUp(o)
+	}
+	return c
+}
+
+func (c *stripe) catchUp(o *overlay) {
+	missed := o.generation - c.overlay.generation
+	c.overlay = o
 	if missed > uint64(len(o.replaced)) {
 		c.newests.reset()
-		c.values.reset()
 		return
 	}
 	for _, span := range o.replaced[uint64(len(o.replaced))-missed:] {
 		c.newests.forget(span)
-		c.values.forget(span)
 	}
 }
 
-func (c *cache) newest(key string) (version, bool) {
-	suffix := c.newests.get(key)
-	if suffix == nil {
-		return version{}, false
+// A cached is a key's newest version, or the zero version if it has none, and where its value is:
+//
+//	revision (8), created (8), number (8), lease (8), the kind (1), the value's position (8) and length (2)
+//
+// The position is zero if the value was not cached. A cached may be used only while its stripe is locked.
+type cached []byte
+
+const cachedBytes = 43
+
+func (e cached) version() version {
+	word := func(i int) int64 { return int64(binary.LittleEndian.Uint64(e[8*i:])) }
+	return version{
+		rev: kv.Revision(word(0)), created: kv.Revision(word(1)), number: word(2), lease: word(3), put: e[32] == kindPut,
 	}
-	return parseSuffix(suffix), true
 }
 
-func (c *cache) setNewest(key string, v version) {
-	if suffix := c.newests.reserve(key, suffixBytes); suffix != nil {
-		appendSuffix(suffix[:0], v)
+func (e cached) setVersion(v version) {
+	for i, word := range [...]int64{int64(v.rev), int64(v.created), v.number, v.lease} {
+		binary.LittleEndian.PutUint64(e[8*i:], uint64(word))
 	}
+	e[32] = v.kind()
 }
 
-// value returns a copy of key's value at exactly rev.
-func (c *cache) value(key string, rev kv.Revision) ([]byte, bool) {
-	entry := c.values.get(key)
-	if entry == nil || binary.LittleEndian.Uint64(entry) != uint64(rev) {
+func (e cached) place() (position uint64, length int) {
+	return binary.LittleEndian.Uint64(e[33:]), int(binary.LittleEndian.Uint16(e[41:]))
+}
+
+func (e cached) setPlace(position uint64, length int) {
+	binary.LittleEndian.PutUint64(e[33:], position)
+	binary.LittleEndian.PutUint16(e[41:], uint16(length))
+}
+
+// value returns the value of a cached version, if that is cached too. It lasts until the stripe is next used.
+func (c *stripe) value(e cached) (value []byte, ok bool) {
+	position, length := e.place()
+	if !c.values.intact(position) {
 		return nil, false
 	}
-	return clone(entry[8:]), true
+	value = c.values.at(position)[:length]
+	if c.values.aging(position) {
+		value = c.appendValue(e, value)
+	}
+	return value, true
 }
 
-func (c *cache) setValue(key string, rev kv.Revision, value []byte) {
-	if len(value) > maxCachedBytes {
-		return
-	}
-	if entry := c.values.reserve(key, 8+len(value)); entry != nil {
-		binary.LittleEndian.PutUint64(entry, uint64(rev))
-		copy(entry[8:], value)
+func (c *stripe) setValue(e cached, value []byte) {
+	switch position, length := e.place(); {
+	case c.values.intact(position) && length == len(value):
+		copy(c.values.at(position), value)
+	case len(value) <= MaxCachedBytes && c.values.fits(len(value)):
+		c.appendValue(e, value)
+	default:
+		e.setPlace(0, 0)
 	}
 }
 
-// wrote notes a new version. It adds no key: Pebble may hold a later version, since the log is
-// replayed over whatever had been flushed.
-func (c *cache) wrote(key string, v version, value []byte) {
-	suffix := c.newests.get(key)
-	if suffix == nil {
+func (c *stripe) appendValue(e cached, value []byte) []byte {
+	position, room := c.values.take(len(value))
+	copy(room, value)
+	e.setPlace(position, len(value))
+	return room
+}
+
+// read returns a key's newest version, and unless that is above at, whether the key exists at at. If value is not nil, the
+// key's value is appended to it. known is false if the cache lacks any of that.
+func (s *Store) read(k hashedKey, at kv.Revision, value *[]byte) (newest version, exists, known bool) {
+	c := s.lock(k)
+	defer c.mu.Unlock()
+	return c.read(k, c.newests.get(k), at, value)
+}
+
+func (c *stripe) read(k hashedKey, e cached, at kv.Revision, value *[]byte) (newest version, exists, known bool) {
+	if known = e != nil; known {
+		newest = e.version()
+		exists = newest.rev <= at && newest.put && !c.overlay.deletions.hides(k.key, newest.rev, at)
+	}
+	if exists && value != nil {
+		var held []byte
+		held, known = c.value(e)
+		*value = append(*value, held...)
+	}
+	if known && newest.rev <= at {
+		c.hits++
+	} else {
+		c.misses++
+	}
+	return newest, exists, known
+}
+
+// A finding is a key's newest version in Pebble, and its value if that was read.
+type finding struct {
+	key      hashedKey
+	newest   version
+	value    []byte
+	hasValue bool
+}
+
+// keep caches a finding, which must be of the newest version still.
+func (c *stripe) keep(f finding) {
+	e := cached(c.newests.get(f.key))
+	if e == nil || e.version() != f.newest {
+		if e = c.newests.reserve(f.key, cachedBytes); e == nil {
+			return
+		}
+		e.setVersion(f.newest)
+		e.setPlace(0, 0)
+	}
+	if f.hasValue {
+		c.setValue(e, f.value)
+	}
+}
+
+// A moment counts the changes that Pebble is sure to have had, for whatever is read from it afterwards.
+type moment struct{ drained, generation uint64 }
+
+func (s *Store) now() moment { return moment{s.backlog.drained.Load(), s.overlay.Load().generation} }
+
+// keep caches what was found in Pebble after a moment, if it is sure to be the newest still.
+func (s *Store) keep(f finding, asOf moment) {
+	c := s.lock(f.key)
+	defer c.mu.Unlock()
+	if c.overlay.generation == asOf.generation && s.backlog.lastWith(f.key) <= asOf.drained {
+		c.keep(f)
+	}
+}
+
+// wrote notes a new version of a key, given the key's entry if it has one. It adds no key: Pebble may hold a later
+// version, since the log is replayed over whatever had been flushed.
+func (c *stripe) wrote(key string, e cached, v version, value []byte) {
+	if c.expected[key] {
+		c.expected[key] = false
+	}
+	if e == nil {
 		return
 	}
-	if newest := parseSuffix(suffix); v.rev < newest.rev || v.rev == newest.rev && newest.put {
+	if newest := e.version(); v.rev < newest.rev || v.rev == newest.rev && newest.put {
 		return
 	}
-	appendSuffix(suffix[:0], v)
-	if v.put {
-		c.setValue(key, v.rev, value)
+	if e.setVersion(v); v.put {
+		c.setValue(e, value)
 	}
 }

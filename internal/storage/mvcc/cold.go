@@ -15,7 +15,7 @@ import (
 // ErrCold means that the cache cannot answer a read. It does not stop the store.
 var ErrCold = errors.New("not in the cache")
 
-// Warm is the store as far as its cache can answer. It is for the loop, and never visits Pebble.
+// Warm is the store as far as its cache can answer. It never visits Pebble.
 type Warm struct{ store *Store }
 
 var _ kv.Reader = Warm{}
@@ -34,14 +34,9 @@ func (w Warm) get(key string, at kv.Revision, withValue bool) (kv.Record, bool, 
 	if err := s.health.err(); err != nil {
 		return kv.Record{}, false, err
 	}
-	r := s.live()
-	if newest, cached := s.cache.newest(key); cached && newest.rev <= at {
-		if record, found, complete := s.fromCache(r, key, newest, at, withValue); complete {
-			s.cache.hits.Add(1)
-			return record, found, nil
-		}
+	if record, found, hit := s.fromCache(s.hashed(key), at, withValue); hit {
+		return record, found, nil
 	}
-	s.cache.misses.Add(1)
 	return kv.Record{}, false, ErrCold
 }
 
@@ -54,25 +49,6 @@ type Lookup struct {
 	View
 	asOf  moment
 	found []finding
-}
-
-// A moment counts the changes that Pebble is sure to have had, for whatever is read from it afterwards.
-type moment struct{ drained, generation uint64 }
-
-func (s *Store) now() moment { return moment{s.backlog.drained.Load(), s.overlay.Load().generation} }
-
-// unchangedSince reports whether a key's newest version is sure to be what it was. It is for the loop.
-func (s *Store) unchangedSince(m moment, key string) bool {
-	s.live()
-	return s.cache.generation == m.generation && *s.backlog.slot(key) <= m.drained
-}
-
-// A finding is a key's newest version, and its value if that was read and is worth caching.
-type finding struct {
-	key      string
-	newest   version
-	value    []byte
-	hasValue bool
 }
 
 // pinnedRows is Pebble as an iterator found it. Unlike a snapshot, that takes none of Pebble's locks.
@@ -88,7 +64,7 @@ func (s *Store) Lookup(points []keys.Span) *Lookup {
 	l := &Lookup{View: View{store: s}}
 	_ = s.health.do(func() error { // an error stops the store, so every read returns it
 		for _, point := range points {
-			if err := s.backlog.drainKey(point.Start); err != nil {
+			if err := s.backlog.drainKey(s.hashed(point.Start)); err != nil {
 				return err
 			}
 		}
@@ -115,21 +91,9 @@ func (l *Lookup) Head(key string, at kv.Revision) (kv.Record, bool, error) {
 func (l *Lookup) get(key string, at kv.Revision, withValue bool) (r kv.Record, exists bool, err error) {
 	err = l.store.health.do(func() error {
 		c := cursor{Iterator: l.pinned.(pinnedRows).Iterator}
-		newest, err := c.find(key, latest)
-		v := newest
-		if err == nil && v.rev > at {
-			v, err = c.find(key, at)
-		}
-		exists = l.reader.exists(key, v, at)
-		if exists && err == nil {
-			r = v.record(key)
-			if withValue {
-				r.Value, err = c.value()
-			}
-		}
-		if err == nil {
-			hasValue := exists && withValue && v == newest
-			l.found = append(l.found, finding{key, newest, r.Value, hasValue})
+		var found finding
+		if r, exists, found, err = l.reader.look(&c, l.store.hashed(key), at, withValue); err == nil {
+			l.found = append(l.found, found)
 		}
 		return err
 	})
@@ -139,14 +103,7 @@ func (l *Lookup) get(key string, at kv.Revision, withValue bool) (r kv.Record, e
 // Finish caches what was found, if it is sure to be the newest still. The values that were read must
 // not have been modified yet.
 func (l *Lookup) Finish() {
-	s := l.store
 	for _, f := range l.found {
-		if !s.unchangedSince(l.asOf, f.key) {
-			continue
-		}
-		s.cache.setNewest(f.key, f.newest)
-		if f.hasValue {
-			s.cache.setValue(f.key, f.newest.rev, f.value)
-		}
+		l.store.keep(f, l.asOf)
 	}
 }

@@ -16,13 +16,14 @@ import (
 // A Pebble key is a prefix, and for a version also a suffix:
 //
 //	prefix  table (1), the key with each 00 written as 00 ff, then 00 00
-//	suffix  the revision's complement (8), the kind (1), created (8), number (8), then the suffix's length (1)
+//	suffix  the revision's complement (8), the kind (1), created (8), number (8), the lease (8) if there is one,
+//	        then the suffix's length (1)
 //
 // No prefix begins another, so plain byte order sorts by key and then newest first, and the last
 // byte tells whether there is a suffix. A later release may add fields before that byte, which this one
 // ignores. A Pebble value is the version's value and nothing else, so that it can lie in a blob file which
 // Head and Collect never open.
-const suffixBytes = 26
+const suffixBytes, leasedSuffixBytes = 26, 34
 
 // The kinds of version. A put hides a tombstone of its own revision, whichever was written first.
 const (
@@ -81,28 +82,36 @@ type version struct {
 	rev     kv.Revision
 	created kv.Revision
 	number  int64 // kv.Record.Version
+	lease   int64
 	put     bool
 }
 
 func versionOf(r kv.Record) version {
-	return version{rev: r.Modified, created: r.Created, number: r.Version, put: true}
+	return version{rev: r.Modified, created: r.Created, number: r.Version, lease: r.Lease, put: true}
 }
 
 func (v version) record(key string) kv.Record {
-	return kv.Record{Key: key, Created: v.created, Modified: v.rev, Version: v.number}
+	return kv.Record{Key: key, Created: v.created, Modified: v.rev, Version: v.number, Lease: v.lease}
 }
 
 // seekTo returns the version whose suffix sorts before all those at or below rev, and after the rest.
 func seekTo(rev kv.Revision) version { return version{rev: max(rev, 0), put: true} }
 
-func appendSuffix(buf []byte, v version) []byte {
-	kind := byte(kindTombstone)
+func (v version) kind() byte {
 	if v.put {
-		kind = kindPut
+		return kindPut
 	}
-	buf = append(binary.BigEndian.AppendUint64(buf, ^uint64(v.rev)), kind)
+	return kindTombstone
+}
+
+func appendSuffix(buf []byte, v version) []byte {
+	buf = append(binary.BigEndian.AppendUint64(buf, ^uint64(v.rev)), v.kind())
 	buf = binary.BigEndian.AppendUint64(buf, uint64(v.created))
-	return append(binary.BigEndian.AppendUint64(buf, uint64(v.number)), suffixBytes)
+	buf = binary.BigEndian.AppendUint64(buf, uint64(v.number))
+	if v.lease != 0 {
+		return append(binary.BigEndian.AppendUint64(buf, uint64(v.lease)), leasedSuffixBytes)
+	}
+	return append(buf, suffixBytes)
 }
 
 func appendRow(buf []byte, key string, v version) []byte {
@@ -115,12 +124,16 @@ func keyOf(prefix []byte) string {
 }
 
 func parseSuffix(suffix []byte) version {
-	return version{
+	v := version{
 		rev:     kv.Revision(^binary.BigEndian.Uint64(suffix)),
 		put:     suffix[8] == kindPut,
 		created: kv.Revision(binary.BigEndian.Uint64(suffix[9:])),
 		number:  int64(binary.BigEndian.Uint64(suffix[17:])),
 	}
+	if len(suffix) >= leasedSuffixBytes {
+		v.lease = int64(binary.BigEndian.Uint64(suffix[25:]))
+	}
+	return v
 }
 
 func parseRow(row []byte) (prefix []byte, v version) {

@@ -13,13 +13,11 @@ import (
 
 var _ kv.Writer = (*Store)(nil)
 
-// live returns a reader of the store's present contents, with which the cache then agrees.
+// live returns a reader of the store's present contents, for the owner of the keys that it will read.
 func (s *Store) live() reader {
-	o := s.overlay.Load()
-	if s.cache.generation != o.generation {
-		s.cache.catchUp(o)
-	}
-	return reader{store: s, rows: s.db, deletions: o.deletions, current: true}
+	r := s.present()
+	r.current = true
+	return r
 }
 
 // Get implements kv.Reader.
@@ -34,36 +32,25 @@ func (s *Store) get(key string, at kv.Revision, withValue bool) (kv.Record, bool
 	if err := s.health.err(); err != nil {
 		return kv.Record{}, false, err
 	}
-	r := s.live()
-	newest, cached := s.cache.newest(key)
-	if cached && newest.rev <= at {
-		if record, found, complete := s.fromCache(r, key, newest, at, withValue); complete {
-			s.cache.hits.Add(1)
-			return record, found, nil
-		}
+	k := s.hashed(key)
+	if record, found, hit := s.fromCache(k, at, withValue); hit {
+		return record, found, nil
 	}
-	if err := s.backlog.drainKey(key); err != nil {
+	if err := s.backlog.drainKey(k); err != nil {
 		return kv.Record{}, false, s.health.fail(err)
 	}
-	if cached && newest.rev > at {
-		record, found, err := r.get(key, at, withValue)
-		return record, found, s.health.fail(err)
-	}
-	s.cache.misses.Add(1)
-	record, found, err := s.fetch(r, key, at, withValue)
+	record, found, err := s.fetch(k, at, withValue)
 	return record, found, s.health.fail(err)
 }
 
 // ValueLength returns the length of a key's value, or zero if it has none. It does not fetch the value.
 func (s *Store) ValueLength(key string, at kv.Revision) (length int, err error) {
-	r := s.live()
-	if newest, cached := s.cache.newest(key); cached && newest.rev <= at {
-		if record, _, complete := s.fromCache(r, key, newest, at, true); complete {
-			return len(record.Value), nil
-		}
+	k, r := s.hashed(key), s.present()
+	if record, _, hit := s.fromCache(k, at, true); hit {
+		return len(record.Value), nil
 	}
 	err = s.health.do(func() error {
-		if err := s.backlog.drainKey(key); err != nil {
+		if err := s.backlog.drainKey(k); err != nil {
 			return err
 		}
 		c, err := r.openPoints()
@@ -79,48 +66,50 @@ func (s *Store) ValueLength(key string, at kv.Revision) (length int, err error) 
 	return length, err
 }
 
-// fromCache answers a read at or above the key's newest version, unless it lacks the value.
-func (s *Store) fromCache(
-	r reader, key string, newest version, at kv.Revision, withValue bool,
-) (record kv.Record, found, complete bool) {
-	if !r.exists(key, newest, at) {
-		return kv.Record{}, false, true
+// fromCache answers a read at or above the key's newest version, if the cache has what it needs.
+func (s *Store) fromCache(k hashedKey, at kv.Revision, withValue bool) (record kv.Record, found, hit bool) {
+	var value []byte
+	into := &value
+	if !withValue {
+		into = nil
 	}
-	record, complete = newest.record(key), true
-	if withValue {
-		record.Value, complete = s.cache.value(key, newest.rev)
+	newest, found, known := s.read(k, at, into)
+	if found {
+		record = newest.record(k.key)
+		record.Value = value
 	}
-	return record, true, complete
+	return record, found, known && newest.rev <= at
 }
 
 // fetch answers a read from Pebble, and caches the key's newest version on the way.
-func (s *Store) fetch(r reader, key string, at kv.Revision, withValue bool) (kv.Record, bool, error) {
+func (s *Store) fetch(k hashedKey, at kv.Revision, withValue bool) (kv.Record, bool, error) {
+	asOf, r := s.now(), s.present()
 	c, err := r.openPoints()
 	if err != nil {
 		return kv.Record{}, false, err
 	}
-	c.buf = s.row
-	v, err := c.find(key, latest)
-	if err != nil {
-		return kv.Record{}, false, c.close(err)
+	record, exists, found, err := r.look(&c, k, at, withValue)
+	if err == nil {
+		s.keep(found, asOf)
 	}
-	s.cache.setNewest(key, v)
-	if v.rev > at {
-		if err := c.close(nil); err != nil {
-			return kv.Record{}, false, err
+	return record, exists, c.close(err)
+}
+
+// look reads a key, and finds its newest version too.
+func (r reader) look(
+	c *cursor, k hashedKey, at kv.Revision, withValue bool,
+) (record kv.Record, exists bool, found finding, err error) {
+	newest, err := c.find(k.key, latest)
+	v := newest
+	if err == nil && v.rev > at {
+		v, err = c.find(k.key, at)
+	}
+	if exists = r.exists(k.key, v, at); exists && err == nil {
+		if record = v.record(k.key); withValue {
+			record.Value, err = c.value()
 		}
-		return r.get(key, at, withValue)
 	}
-	if !r.exists(key, v, at) {
-		return kv.Record{}, false, c.close(nil)
-	}
-	record := v.record(key)
-	if withValue {
-		if record.Value, err = c.value(); err == nil {
-			s.cache.setValue(key, v.rev, record.Value)
-		}
-	}
-	return record, true, c.close(err)
+	return record, exists, finding{k, newest, record.Value, exists && withValue && v == newest}, err
 }
 
 // Scan implements kv.Reader.
@@ -148,11 +137,48 @@ func (s *Store) Put(r kv.Record) error {
 	return s.health.fail(err)
 }
 
+// Update is Put for a record that has been made as if its key were new. If the key exists just below r.Modified, the
+// record takes over its Created, and adds to its Version. Update returns the record as it was written. It costs one
+// search of the cache, where Head and Put would take two.
+func (s *Store) Update(r kv.Record) (kv.Record, error) {
+	if err := s.health.err(); err != nil {
+		return r, err
+	}
+	k, below := s.hashed(r.Key), r.Modified-1
+	c := s.lock(k)
+	e := c.newests.get(k)
+	old, exists, known := c.read(k, e, below, nil)
+	if !known || old.rev > below {
+		c.mu.Unlock()
+		head, found, err := s.Head(r.Key, below)
+		if err != nil {
+			return r, err
+		}
+		c = s.lock(k)
+		e, old, exists = c.newests.get(k), versionOf(head), found
+	}
+	if exists {
+		r.Created, r.Version = old.created, r.Version+old.number
+	}
+	err := s.writeAndUnlock(c, k, e, versionOf(r), r.Value)
+	s.gaps.forgetKey(r.Key)
+	return r, s.health.fail(err)
+}
+
 func (s *Store) write(key string, v version, value []byte) error {
-	s.cache.wrote(key, v, value)
-	s.expected.wrote(key)
-	s.row = appendRow(s.row[:0], key, v)
-	return s.backlog.add(key, s.row, value)
+	k := s.hashed(key)
+	c := s.lock(k)
+	return s.writeAndUnlock(c, k, c.newests.get(k), v, value)
+}
+
+// writeAndUnlock gives a version to the cache and the backlog under the lock of its stripe, so that keep sees both or neither.
+func (s *Store) writeAndUnlock(c *stripe, k hashedKey, e cached, v version, value []byte) error {
+	c.wrote(k.key, e, v, value)
+	size, err := s.backlog.add(k, v, value)
+	if c.mu.Unlock(); err != nil {
+		return err
+	}
+	return s.backlog.relieve(size)
 }
 
 // Delete implements kv.Writer. A put at rev itself stays visible, whether it came before or after.

@@ -1,6 +1,11 @@
 package mvcc
 
-import "slices"
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
 
 const (
 	// maxExpected bounds the keys that wait to be prefetched. The others are looked up when they are used.
@@ -13,38 +18,46 @@ const (
 // more than all the rest of applying an entry. But an entry is known a round trip before it is applied,
 // which is time enough to look its keys up elsewhere.
 
-// expectations are the keys to be prefetched. They are the loop's.
+// expectations are the keys to be prefetched. Each is also in its stripe of the cache, where a write finds it.
 type expectations struct {
-	waiting    []string        // for a prefetch
-	unwritten  map[string]bool // those and the keys of the prefetches under way: false once a key has been written
+	count atomic.Int64 // of the keys that wait, and those of the prefetches under way
+
+	mu         sync.Mutex
+	waiting    []hashedKey
 	prefetches int
 }
 
-func (e *expectations) wrote(key string) {
-	if e.unwritten[key] {
-		e.unwritten[key] = false
-	}
-}
-
-// Expect notes that a key is likely to be used soon. It is for the loop.
+// Expect notes that a key is likely to be used soon.
 func (s *Store) Expect(key string) {
-	s.live()
-	e := &s.expected
-	if _, cached := s.cache.newest(key); cached || len(e.unwritten) >= maxExpected {
-		return
+	e, k := &s.expected, s.hashed(key)
+	c := s.lock(k)
+	_, already := c.expected[key]
+	wanted := !already && c.newests.get(k) == nil && e.count.Load() < maxExpected
+	if wanted {
+		c.expected[key] = true
+		e.count.Add(1)
 	}
-	if _, already := e.unwritten[key]; !already {
-		e.waiting, e.unwritten[key] = append(e.waiting, key), true
+	if c.mu.Unlock(); wanted {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.waiting = append(e.waiting, k)
 	}
 }
 
-// Fetching reports whether a prefetch is yet to bring a key. It is for the loop.
-func (s *Store) Fetching(key string) bool { return s.expected.unwritten[key] }
+// Fetching reports whether a prefetch is yet to bring a key.
+func (s *Store) Fetching(key string) bool {
+	if s.expected.count.Load() == 0 {
+		return false
+	}
+	c := s.lock(s.hashed(key))
+	defer c.mu.Unlock()
+	return c.expected[key]
+}
 
 // A Prefetch brings the expected keys' newest versions into the cache. It affects only speed.
 type Prefetch struct {
 	store      *Store
-	keys       []string
+	keys       []hashedKey
 	newest     []version // of the first keys
 	needs      uint64    // the last batch of the backlog that may hold one of them
 	generation uint64
@@ -56,18 +69,23 @@ type Prefetch struct {
 // Those begun in one iteration take all the keys, since a loop that has fallen behind runs few iterations.
 func (s *Store) Prefetch() *Prefetch {
 	e := &s.expected
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	n, free := len(e.waiting), maxPrefetches-e.prefetches
 	if n == 0 || free == 0 || e.prefetches > 0 && n < keysPerPrefetch {
 		return nil
 	}
 	n /= min(max(n/keysPerPrefetch, 1), free)
 	p := &Prefetch{store: s, keys: e.waiting[:0:n]}
-	for _, key := range e.waiting[:n] {
-		if e.unwritten[key] {
-			p.keys, p.needs = append(p.keys, key), max(p.needs, *s.backlog.slot(key))
+	for _, k := range e.waiting[:n] {
+		c := s.lock(k)
+		if c.expected[k.key] {
+			p.keys, p.needs = append(p.keys, k), max(p.needs, s.backlog.lastWith(k))
 		} else {
-			delete(e.unwritten, key) // the loop could not wait for it
+			delete(c.expected, k.key) // the loop could not wait for it
+			e.count.Add(-1)
 		}
+		c.mu.Unlock()
 	}
 	e.prefetches, e.waiting = e.prefetches+1, e.waiting[n:]
 	return p
@@ -76,7 +94,7 @@ func (s *Store) Prefetch() *Prefetch {
 // Run reads the versions. An error stops the store.
 func (p *Prefetch) Run() {
 	s := p.store
-	slices.Sort(p.keys)
+	slices.SortFunc(p.keys, func(a, b hashedKey) int { return strings.Compare(a.key, b.key) })
 	p.generation = s.overlay.Load().generation
 	_ = s.health.do(func() error {
 		if err := s.backlog.drainUpTo(p.needs); err != nil {
@@ -86,8 +104,8 @@ func (p *Prefetch) Run() {
 		if err != nil {
 			return err
 		}
-		for _, key := range p.keys {
-			v, err := c.find(key, latest)
+		for _, k := range p.keys {
+			v, err := c.find(k.key, latest)
 			if err != nil {
 				return c.close(err)
 			}
@@ -100,12 +118,16 @@ func (p *Prefetch) Run() {
 // Finish caches those of the versions that are sure to be the newest still.
 func (p *Prefetch) Finish() {
 	s, e := p.store, &p.store.expected
-	s.live()
-	e.prefetches--
-	for i, key := range p.keys {
-		if i < len(p.newest) && e.unwritten[key] && s.cache.generation == p.generation {
-			s.cache.setNewest(key, p.newest[i])
+	for i, k := range p.keys {
+		c := s.lock(k)
+		if i < len(p.newest) && c.expected[k.key] && c.overlay.generation == p.generation {
+			c.keep(finding{key: k, newest: p.newest[i]})
 		}
-		delete(e.unwritten, key)
+		delete(c.expected, k.key)
+		c.mu.Unlock()
 	}
+	e.count.Add(-int64(len(p.keys)))
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.prefetches--
 }

@@ -193,8 +193,17 @@ func (w *world) put() {
 	if previous, ok := w.model.get(want.Key, w.rev-1); ok {
 		want.Created, want.Version = previous.Created, previous.Version+1
 	}
+	want.Lease = -int64(want.Modified % 3)
 	w.model.add(exported{Record: want})
 	w.write(func() {
+		if want.Modified%2 == 0 {
+			fresh := want
+			fresh.Created, fresh.Version = want.Modified, 1
+			got, err := w.store.Update(fresh)
+			must(w.t, err)
+			same(w.t, "an update", got, want)
+			return
+		}
 		previous, _, err := w.store.Head(want.Key, want.Modified-1)
 		must(w.t, err)
 		same(w.t, "the version below a put", previous.Version, want.Version-1)

@@ -20,7 +20,7 @@ type reader struct {
 	rows      rows
 	deletions *deletions
 	gaps      gaps
-	current   bool   // it is the loop's, so no key is put while it is in use
+	current   bool   // it is the keys' owner's, so none is put while it is in use
 	meter     *meter // nil if nothing limits the reads
 }
 

@@ -6,19 +6,46 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
 
+// A circle is a buffer to which entries are appended, over the oldest. A position counts all the bytes ever
+// appended, so whatever points into it needs no cleaning: an old position shows its age.
+type circle struct {
+	buf []byte // no entry wraps round the end
+	// The entries at positions p with oldest <= p are intact, and next-oldest <= len(buf). Zero is no position.
+	oldest, next uint64
+}
+
+func newCircle(bytes int64) circle {
+	return circle{buf: make([]byte, max(bytes, 1)), oldest: 1, next: 1}
+}
+
+func (c *circle) intact(position uint64) bool { return position >= c.oldest }
+
+// aging reports whether an entry will soon be overwritten. One that is used then is appended again, so those that are
+// lost are roughly the least recently used.
+func (c *circle) aging(position uint64) bool { return c.next-position >= uint64(len(c.buf))*3/4 }
+
+// fits reports whether an entry is small enough to keep.
+func (c *circle) fits(length int) bool { return length <= len(c.buf)/8 }
+
+func (c *circle) at(position uint64) []byte { return c.buf[position%uint64(len(c.buf)):] }
+
+// take returns the room for a new entry.
+func (c *circle) take(length int) (position uint64, room []byte) {
+	if left := len(c.at(c.next)); left < length {
+		c.next += uint64(left)
+	}
+	position = c.next
+	c.next += uint64(length)
+	c.oldest = max(c.oldest, c.next-min(c.next, uint64(len(c.buf))))
+	return position, c.at(position)[:length:length]
+}
+
 // A ring is a map from keys to bytes that forgets. It allocates nothing and holds no pointers, so a
 // million entries cost the garbage collector nothing.
-//
-// Entries are appended to a circular buffer, over the oldest. One that is used shortly before it would be
-// overwritten is appended again, so those that are lost are roughly the least recently used. A position
-// counts all the bytes ever appended, so the index needs no cleaning: an old position shows its age.
 type ring struct {
-	buf   []byte // entries: the lengths of key (4) and data (4), key, data; none wraps round the end
-	index []bucket
-	hash  hasher
-	// The entries at positions p with oldest <= p < next are intact, and next-oldest <= len(buf).
-	oldest, next uint64
-	purges       []purge // in order of position
+	circle // entries: the lengths of key (4) and data (4), key, data
+	index  []bucket
+	purges []purge // in order of position
 }
 
 // A purge voids the entries for the keys of a span that were appended before a position.
@@ -38,16 +65,10 @@ type slot struct{ hash, position uint64 }
 const entryHeaderBytes = 8
 
 // newRing returns a ring of about the given size in all, for entries of at least a typical size.
-func newRing(bytes, typicalBytes int64, hash hasher) ring {
+func newRing(bytes, typicalBytes int64) ring {
 	const bucketBytes, entriesPerBucket = 64, 2 // half full, so that a bucket seldom overflows
 	buckets := max(bytes/(bucketBytes+entriesPerBucket*typicalBytes), 1)
-	return ring{
-		buf:    make([]byte, max(bytes-buckets*bucketBytes, entryHeaderBytes)),
-		index:  make([]bucket, buckets),
-		hash:   hash,
-		oldest: 1, // an empty slot has position zero
-		next:   1,
-	}
+	return ring{circle: newCircle(bytes - buckets*bucketBytes), index: make([]bucket, buckets)}
 }
 
 func (r *ring) reset() { r.oldest, r.purges = r.next, nil }
@@ -73,13 +94,14 @@ func (r *ring) purged(key string, position uint64) bool {
 }
 
 // find returns key's slot and data. If it has none, the slot is the one that is least missed.
-func (r *ring) find(key string, hash uint64) (*slot, []byte) {
+func (r *ring) find(k hashedKey) (*slot, []byte) {
+	key, hash := k.key, k.hash
 	b := &r.index[hash%uint64(len(r.index))]
 	stalest := &b[0]
 	for i := range b {
 		s := &b[i]
-		if s.hash == hash && s.position >= r.oldest {
-			entry := r.buf[s.position%uint64(len(r.buf)):]
+		if s.hash == hash && r.intact(s.position) {
+			entry := r.at(s.position)
 			keyEnd := entryHeaderBytes + binary.LittleEndian.Uint32(entry)
 			end := keyEnd + binary.LittleEndian.Uint32(entry[4:])
 			if string(entry[entryHeaderBytes:keyEnd]) == key {
@@ -98,41 +120,33 @@ func (r *ring) find(key string, hash uint64) (*slot, []byte) {
 }
 
 // get returns key's data, or nil. The data may be modified in place until r is next used.
-func (r *ring) get(key string) []byte {
-	hash := r.hash(key)
-	s, data := r.find(key, hash)
-	if data == nil || r.next-s.position < uint64(len(r.buf))*3/4 {
+func (r *ring) get(k hashedKey) []byte {
+	s, data := r.find(k)
+	if data == nil || !r.aging(s.position) {
 		return data
 	}
 	// The new entry may overlap the old one, so the data moves before the key is written.
-	return r.append(s, hash, key, len(data), data)
+	return r.append(s, k, len(data), data)
 }
 
 // reserve returns room for key's new data, in place of any old, or nil if it is too large to keep.
-func (r *ring) reserve(key string, length int) []byte {
-	hash := r.hash(key)
-	s, data := r.find(key, hash)
+func (r *ring) reserve(k hashedKey, length int) []byte {
+	s, data := r.find(k)
 	switch {
 	case data != nil && len(data) == length:
 		return data
-	case entryHeaderBytes+len(key)+length <= len(r.buf)/8:
-		return r.append(s, hash, key, length, nil)
+	case r.fits(entryHeaderBytes + len(k.key) + length):
+		return r.append(s, k, length, nil)
 	case data != nil:
 		*s = slot{}
 	}
 	return nil
 }
 
-func (r *ring) append(s *slot, hash uint64, key string, length int, data []byte) []byte {
-	size, keyEnd := uint64(len(r.buf)), entryHeaderBytes+len(key)
-	need := uint64(keyEnd + length)
-	if room := size - r.next%size; room < need {
-		r.next += room
-	}
-	*s = slot{hash, r.next}
-	entry := r.buf[r.next%size:][:need:need]
-	r.next += need
-	r.oldest = max(r.oldest, r.next-min(r.next, size))
+func (r *ring) append(s *slot, k hashedKey, length int, data []byte) []byte {
+	key, keyEnd := k.key, entryHeaderBytes+len(k.key)
+	position, entry := r.take(keyEnd + length)
+	*s = slot{k.hash, position}
 
 	copy(entry[keyEnd:], data)
 	binary.LittleEndian.PutUint32(entry, uint32(len(key)))

@@ -11,7 +11,7 @@ import (
 func TestRingIsNeverStale(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for _, size := range []int64{0, 300, 2000, 20_000} {
-		r, want := newRing(size, 32, secretHasher()), map[string][]byte{}
+		r, hash, want := newRing(size, 32), secretHasher(), map[string][]byte{}
 		for i := range 100_000 {
 			key := fmt.Sprint(rng.IntN(1 + rng.IntN(200)))
 			switch n := rng.IntN(1000); {
@@ -20,9 +20,9 @@ func TestRingIsNeverStale(t *testing.T) {
 				clear(want)
 			case n < 400:
 				want[key] = bytes.Repeat([]byte{byte(i), byte(i >> 8)}, 1<<rng.IntN(8))
-				copy(r.reserve(key, len(want[key])), want[key])
+				copy(r.reserve(hashedKey{key, hash(key)}, len(want[key])), want[key])
 			default:
-				if got := r.get(key); got != nil {
+				if got := r.get(hashedKey{key, hash(key)}); got != nil {
 					same(t, key, got, want[key])
 				}
 			}

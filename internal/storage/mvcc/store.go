@@ -6,9 +6,9 @@
 // over data that may already hold later versions. That is sound because a write is named by its key
 // and revision, and looks only at what lies below that revision: repeating it changes nothing.
 //
-// Get, Head, Scan, Put, Delete, Save and Close belong to one goroutine, the node's loop. The
-// other methods may be called from any. The first error of the disk, wherever it is met, stops the
-// store: every later call returns it.
+// Any goroutine may use a store, but a key has one owner at a time: the goroutine that applies its group's
+// log. Only the owner writes or clears the key, or scans it other than through a View. The first error of
+// the disk, wherever it is met, stops the store: every later call returns it.
 package mvcc
 
 import (
@@ -64,10 +64,8 @@ type Store struct {
 	editing sync.Mutex // held while the next overlay is derived; never while waiting for the disk
 	gaps    gapCache
 
-	backlog backlog
-	cache   cache  // the loop's
-	row     []byte // the loop's scratch space
-
+	backlog  backlog
+	cache    cache
 	expected expectations
 
 	views     sync.Map      // the set of open *View
@@ -95,7 +93,7 @@ func Open(dir string, o Options) (*Store, error) { return open(dir, o, tuningFor
 func newStore(dir string, o Options, t tuning) *Store {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	s := &Store{tuning: t, expected: expectations{unwritten: make(map[string]bool)}}
+	s := &Store{tuning: t}
 	s.health.dir, s.manifests.FS, s.manifests.logged = dir, o.FS, o.Logged
 	s.health.running, s.health.stop = context.WithCancelCause(context.Background())
 	s.options, s.pacer.most = s.pebbleOptions(o), o.DiskBytes/64
@@ -108,7 +106,6 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.cache.newests, s.cache.values = newRing(t.newestBytes, 64, t.hash), newRing(t.valueBytes, 256, t.hash)
 	if o.Small {
 		s.pacer.hurry() // for good: a simulation has no real time to spend
 	}
@@ -124,13 +121,14 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 		_ = s.manifests.witness.Close()
 		return nil, explain(dir, err)
 	}
-	s.backlog.db, s.backlog.pacer, s.backlog.hash = s.db, &s.pacer, t.hash
+	s.backlog.db, s.backlog.pacer = s.db, &s.pacer
 	if !o.Small {
 		s.backlog.wake = make(chan struct{}, 1)
 		go s.drainBacklog()
 	}
 	deleted, err := loadDeletions(s.db)
 	s.overlay.Store(&overlay{deletions: deleted})
+	s.cache = newCache(t, s.overlay.Load())
 	if err = cmp.Or(err, s.options.FS.RemoveAll(s.importDir())); err != nil {
 		return nil, errors.Join(s.health.fail(err), s.Close()) // the first report of damage is the plain one
 	}

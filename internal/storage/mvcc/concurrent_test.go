@@ -1,0 +1,62 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// Each writer has keys of its own. Readers on other goroutines fill the cache, which is too small, while those are written.
+func TestReadsAmongSeveralWritersAreNeverStaleOrTorn(t *testing.T) {
+	t.Parallel()
+	s, err := Open("store", Options{FS: vfs.NewMem(), CacheBytes: 8 << 10})
+	must(t, err)
+	defer s.Close()
+	const writers, keysEach, rounds = 4, 16, 300
+	var written [writers * keysEach]atomic.Int64
+	record := func(key int, n int64) kv.Record {
+		value := bytes.Repeat([]byte{byte(n)}, 1+int(n/3%40))
+		return kv.Record{Key: fmt.Sprint(key), Value: value, Created: 1, Modified: kv.Revision(n), Version: n, Lease: n % 3 * -7}
+	}
+	var writing, reading sync.WaitGroup
+	var done atomic.Bool
+	for w := range writers {
+		writing.Go(func() {
+			for i := range rounds * keysEach {
+				key, n := w*keysEach+i%keysEach, int64(1+i/keysEach)
+				fresh := record(key, n)
+				fresh.Created, fresh.Version = fresh.Modified, 1
+				if got, err := s.Update(fresh); err != nil || fmt.Sprint(got) != fmt.Sprint(record(key, n)) {
+					t.Errorf("put %d of key %d wrote %v: %v", n, key, got, err)
+					return
+				}
+				written[key].Store(n)
+			}
+		})
+	}
+	for _, store := range []kv.Reader{s, s, s.Warm()} {
+		reading.Go(func() {
+			for !done.Load() {
+				key := rand.IntN(len(written))
+				least := written[key].Load()
+				got, found, err := store.Get(fmt.Sprint(key), latest)
+				torn := found && fmt.Sprint(got) != fmt.Sprint(record(key, got.Version))
+				if !errors.Is(err, ErrCold) && (err != nil || got.Version < least || torn) {
+					t.Errorf("key %d read as %v after %d puts: %v", key, got, least, err)
+					return
+				}
+			}
+		})
+	}
+	writing.Wait()
+	done.Store(true)
+	reading.Wait()
+}
