@@ -50,7 +50,7 @@ var folders = []struct {
 	}},
 	{"network", [][]string{{"certs", "fec", "socket"}, {"transport"}}},
 	{"server", [][]string{
-		{"auth", "hugepages", "logging", "memory", "watch"},
+		{"auth", "fastget", "hugepages", "logging", "memory", "watch"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},
 		{"overview", "registry"},
