@@ -73,6 +73,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Int(c, 3, &r.Created)
 	codec.Int(c, 4, &r.Modified)
 	codec.Int(c, 5, &r.Version)
+	codec.Int(c, 6, &r.Lease)
 }
 
 // Code implements codec.Value.
