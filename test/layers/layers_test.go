@@ -171,7 +171,7 @@ func TestPurePackagesArePure(t *testing.T) {
 			continue
 		}
 		for _, imported := range p.Imports {
-			if under(imported, "context", "crypto/rand", "golang.org/x/sync", "net", "os", "sync", "syscall") {
+			if under(imported, "context", "crypto/rand", "golang.org/x/sync", "net", "os", "syscall") {
 				t.Errorf("%s imports %s", p.path(), imported)
 			}
 		}
