@@ -106,6 +106,9 @@ func (t *Throttle) Admits(now time.Time) bool {
 	return false
 }
 
+// Open reports whether everything is let in until this period ends.
+func (t *Throttle) Open() bool { return t.allowance == 0 }
+
 func (t *Throttle) advance(now time.Time) {
 	if elapsed := float64(now.Sub(t.began)) / float64(throttlePeriod); elapsed >= 1 {
 		t.adjust(elapsed)

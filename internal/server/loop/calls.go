@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 )
 
 type outcome[T any] struct {
@@ -16,20 +17,12 @@ type outcome[T any] struct {
 	err   error
 }
 
-// A request carries one transaction to the host and its outcome back. It is used again, closure and
-// channel too, unless its caller gave up: the host may still finish that one.
+// A request carries one transaction to the host.
 type request struct {
-	caller context.Context
+	caller route.Caller
 	txn    *kv.Txn
 	at     clock.Instant
 	finish func(kv.Result, error)
-	reply  chan outcome[kv.Result]
-}
-
-func (l *Loop) newRequest() any {
-	r := &request{reply: make(chan outcome[kv.Result], 1)}
-	r.finish = replyTo(l, r.reply)
-	return r
 }
 
 func replyTo[T any](l *Loop, reply chan<- outcome[T]) func(T, error) {
@@ -40,35 +33,39 @@ func replyTo[T any](l *Loop, reply chan<- outcome[T]) func(T, error) {
 	}
 }
 
+// Submit queues a transaction, and never waits. The caller must then call Wake, which may follow many.
+//
+// Unless Submit fails or the loop stops, finish is called once, on the loop, and must not block. What it is given
+// may be shown to a client only if Err is still nil afterwards.
+func (l *Loop) Submit(caller route.Caller, t *kv.Txn, finish func(kv.Result, error)) error {
+	if l.Err() != nil {
+		return kv.ErrUnavailable
+	}
+	select {
+	case l.requests <- request{caller, t, now(), finish}:
+		return nil
+	default:
+		l.CountRefusal(admission.LoopQueue)
+		return kv.ErrOverloaded
+	}
+}
+
+// Wake has the loop take the transactions that have been submitted.
+func (l *Loop) Wake() { l.nudge() }
+
 // Txn runs a transaction. If ctx ends first it returns ctx's error, and the outcome is unknown.
 func (l *Loop) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
-	if l.Err() != nil {
-		return kv.Result{}, kv.ErrUnavailable
+	reply := make(chan outcome[kv.Result], 1)
+	if err := l.Submit(ctx, t, replyTo(l, reply)); err != nil {
+		return kv.Result{}, err
 	}
-	r := l.spare.Get().(*request)
-	r.caller, r.txn, r.at = ctx, t, now()
-	select {
-	case l.requests <- r:
-		l.nudge()
-	default:
-		l.release(r)
-		l.CountRefusal(admission.LoopQueue)
-		return kv.Result{}, kv.ErrOverloaded
-	}
-	o, answered := await(ctx, l, r.reply)
-	if answered {
-		l.release(r)
-	}
+	l.Wake()
+	o, _ := await(ctx, l, reply)
 	return o.value, o.err
 }
 
 // CountRefusal counts a request that was refused before it reached the host, to be logged and exported with the rest.
 func (l *Loop) CountRefusal(reason admission.Reason) { l.refused[reason].Add(1) }
-
-func (l *Loop) release(r *request) {
-	r.caller, r.txn = nil, nil
-	l.spare.Put(r)
-}
 
 func await[T any](ctx context.Context, l *Loop, reply <-chan outcome[T]) (o outcome[T], answered bool) {
 	select {

@@ -63,14 +63,13 @@ type Loop struct {
 
 	// The inboxes. Whoever adds to one then calls nudge.
 	packets  [wire.Lanes]chan delivery
-	requests chan *request
+	requests chan request
 	tasks    chan func(*host.Host)
 	wake     chan struct{}
 
 	members atomic.Pointer[membership.View]
 	status  atomic.Pointer[host.Status]
 	refused [admission.Reasons]atomic.Int64 // outside the loop, and not yet passed to the host
-	spare   sync.Pool                       // of *request
 
 	publishedAt atomic.Int64 // the clock.Instant of status
 
@@ -91,7 +90,7 @@ type Loop struct {
 func Start(config Config) (*Loop, error) {
 	l := &Loop{
 		config:   config,
-		requests: make(chan *request, admission.MaxLoopQueue),
+		requests: make(chan request, admission.MaxLoopQueue),
 		tasks:    make(chan func(*host.Host), maxWaitingTasks),
 		wake:     make(chan struct{}, 1),
 		halted:   make(chan struct{}),
@@ -102,7 +101,6 @@ func Start(config Config) (*Loop, error) {
 	for lane := range l.packets {
 		l.packets[lane] = make(chan delivery, maxWaitingPackets[lane])
 	}
-	l.spare.New = l.newRequest
 	l.members.Store(config.Host.Membership)
 	l.status.Store(new(host.Status))
 
