@@ -12,10 +12,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 )
 
-// The two namespaces.
+// System is the system group's keys, and Users is those of all other groups. Users has two namespaces: the keys that
+// clients name, and the records of their leases (see package ttl).
 var (
-	System = Span{"\x01", "\x02"}
-	Users  = Span{"\x02", "\x03"}
+	System  = Span{"\x01", "\x02"}
+	Users   = Span{Clients.Start, Leases.End}
+	Clients = Span{"\x02", "\x03"}
+	Leases  = Span{"\x03", "\x04"}
 )
 
 // MaxBytes bounds the length of a client's key. Unlike a value, a key is copied into indexes, locks and
@@ -25,9 +28,9 @@ const MaxBytes = 8 << 10
 // Fill follows a prefix to make a key that is above every start of a group with that prefix. See MayStartGroup.
 var Fill = strings.Repeat("\xff", 257)
 
-// MayStartGroup reports whether a group may start at a key: any that a client could use, unless it has Fill in it.
+// MayStartGroup reports whether a group may start at a key: any of Users that is not empty or too long, unless it has Fill in it.
 func MayStartGroup(key string) bool {
-	return key > Users.Start && Users.Contains(key) && len(Bare(key)) <= MaxBytes && !strings.Contains(key, Fill)
+	return Bare(key) != "" && Users.Contains(key) && len(Bare(key)) <= MaxBytes && !strings.Contains(key, Fill)
 }
 
 // User returns the key under which a client's key is kept.
@@ -102,5 +105,14 @@ func (s *Span) Code(c *codec.Coder) {
 		return
 	}
 	codec.String(c, 2, &s.Start)
-	codec.String(c, 3, &s.End)
+	// Before version 10 the last group ended with Clients. So that end has a field of its own, and in the usual one it
+	// means the end of Users.
+	if c.Decoding() || s.End != Clients.End {
+		if codec.String(c, 3, &s.End); s.End == Clients.End {
+			s.End = Users.End
+		}
+	}
+	if s.End == "" || s.End == Clients.End {
+		codec.String(c, 170, &s.End)
+	}
 }

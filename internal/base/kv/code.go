@@ -41,6 +41,7 @@ func (op *Op) Code(c *codec.Coder) {
 		codec.Optional(c, 8, &op.Query)
 	case OpPut:
 		codec.Bytes(c, 9, &op.Value)
+		codec.Int(c, 170, &op.Lease)
 		c.Require(op.Span.IsPoint() || op.Span.Empty())
 	case OpTxn:
 		codec.Optional(c, 10, &op.Txn)
@@ -63,6 +64,7 @@ func (q *Query) Code(c *codec.Coder) {
 	codec.Int(c, 9, &q.MaxModified)
 	codec.Int(c, 10, &q.MinCreated)
 	codec.Int(c, 11, &q.MaxCreated)
+	codec.Bool(c, 170, &q.Leased)
 	c.Require(q.Limit >= 0 && q.SortBy <= TargetValue)
 }
 

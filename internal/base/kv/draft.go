@@ -47,7 +47,9 @@ type put struct {
 	key       string
 	rev       Revision
 	value     []byte
+	lease     int64
 	keepValue bool  // the value is the snapshot's
+	keepLease bool  // likewise
 	times     int64 // how many operations put the key
 }
 
@@ -57,11 +59,14 @@ func (d *draft) add(s step) {
 	case s.Kind == OpPut:
 		i, again := d.search(s.Span.Start)
 		if !again {
-			d.puts = slices.Insert(d.puts, i, put{key: s.Span.Start, rev: d.rev, keepValue: true})
+			d.puts = slices.Insert(d.puts, i, put{key: s.Span.Start, rev: d.rev, keepValue: true, keepLease: true})
 		}
 		d.puts[i].times++
 		if !s.IgnoreValue {
 			d.puts[i].value, d.puts[i].keepValue = s.Value, false
+		}
+		if !s.MustExist {
+			d.puts[i].lease, d.puts[i].keepLease = s.Lease, false
 		}
 	case s.Kind == OpDelete:
 		from, to := d.within(s.Span)
@@ -92,9 +97,12 @@ func (d *draft) hides(key string) bool {
 // resolve returns the record that a put makes. Unless value is set, it may come without its value.
 func (d *draft) resolve(p put, value bool) (Record, error) {
 	old, exists, err := lookUp(d.snapshot, p.key, min(d.at, p.rev-1), p.keepValue && value)
-	record := Record{Key: p.key, Value: p.value, Created: p.rev, Modified: p.rev, Version: p.times}
+	record := Record{Key: p.key, Value: p.value, Created: p.rev, Modified: p.rev, Version: p.times, Lease: p.lease}
 	if p.keepValue {
 		record.Value = old.Value
+	}
+	if p.keepLease {
+		record.Lease = old.Lease
 	}
 	if exists && !d.hides(p.key) {
 		record.Created = old.Created

@@ -28,8 +28,10 @@ func (op *Op) query() *Query {
 // Pages reports whether q, which may be nil, asks for a limited number of a span's first records.
 func (q *Query) Pages() bool { return q != nil && q.Limit > 0 && q.inKeyOrder() && !q.CountOnly }
 
-// Filters reports whether q leaves out records by their revisions.
-func (q *Query) Filters() bool { return q.MinModified|q.MaxModified|q.MinCreated|q.MaxCreated != 0 }
+// Filters reports whether q leaves out records by their revisions or leases.
+func (q *Query) Filters() bool {
+	return q.Leased || q.MinModified|q.MaxModified|q.MinCreated|q.MaxCreated != 0
+}
 
 func (q *Query) inKeyOrder() bool { return q.SortBy == TargetKey && !q.Descending }
 
@@ -37,7 +39,7 @@ func (q *Query) inKeyOrder() bool { return q.SortBy == TargetKey && !q.Descendin
 func (q *Query) needsValues() bool { return !q.CountOnly && (!q.KeysOnly || q.SortBy == TargetValue) }
 
 func (q *Query) admits(r *Record) bool {
-	return !q.CountOnly &&
+	return !q.CountOnly && (!q.Leased || r.Lease != 0) &&
 		between(r.Modified, q.MinModified, q.MaxModified) &&
 		between(r.Created, q.MinCreated, q.MaxCreated)
 }

@@ -52,6 +52,7 @@ func Merge(a, b *View) *View {
 	}
 	merged := *a
 	merged.Version = a.Version.Merge(b.Version)
+	merged.Leases = a.Leases || b.Leases
 	merged.Members = slices.Clone(a.Members)
 	for _, m := range b.Members {
 		i, listed := slices.BinarySearchFunc(merged.Members, m, func(x, y Member) int { return cmp.Compare(x.ID, y.ID) })

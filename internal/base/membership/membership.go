@@ -80,6 +80,7 @@ type View struct {
 	GCPins   []GCPin
 	Fenced   plan.Nodes // those that a recovery has given up; all are Removed
 	Version  version.Cluster
+	Leases   bool // a client has asked for a lease at some time, so nodes must watch for those that expire
 }
 
 // Active reports whether what a version adds may be sent and stored. A stale view can only say no too often.
@@ -225,4 +226,5 @@ func (r *View) Code(c *codec.Coder) {
 	codec.Values(c, 4, &r.GCPins)
 	codec.Struct(c, 5, &r.Fenced)
 	codec.Struct(c, 80, &r.Version)
+	codec.Bool(c, 170, &r.Leases)
 }

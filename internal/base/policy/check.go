@@ -130,7 +130,7 @@ func (t Table) Need(span keys.Span, nodes map[plan.Site]int) plan.Need {
 	}
 	need.Shared = span == keys.System && need.Sites >= 3
 	for _, p := range t {
-		prefix := keys.Prefix(keys.User(p.Prefix))
+		prefix := p.Span()
 		for _, edge := range []string{prefix.Start, prefix.End} {
 			if span.Contains(edge) {
 				need = need.Max(t.For(edge).Need(nodes))

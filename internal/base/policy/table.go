@@ -114,17 +114,35 @@ func (t Table) For(key string) Policy {
 	}
 	var effective Policy
 	for _, p := range t { // a prefix sorts before its extensions
-		if strings.HasPrefix(keys.Bare(key), p.Prefix) {
+		if p.covers(key) {
 			effective = p.over(effective)
 		}
 	}
 	return effective
 }
 
+// Span returns the keys that p applies to. No group can end just where the clients' keys do, so a prefix that reaches
+// that far, as the empty one does, takes in the records of leases too.
+func (p Policy) Span() keys.Span {
+	span := keys.Prefix(keys.User(p.Prefix))
+	if span.End == keys.Clients.End {
+		span.End = keys.Users.End
+	}
+	return span
+}
+
+// covers reports whether a key of keys.Users is in p's Span.
+func (p Policy) covers(key string) bool {
+	if keys.Leases.Contains(key) {
+		return p.Span().Contains(key)
+	}
+	return strings.HasPrefix(keys.Bare(key), p.Prefix)
+}
+
 // Permits reports whether site may hold every key of a span.
 func (t Table) Permits(span keys.Span, site plan.Site) bool {
 	for _, p := range t {
-		prefix := keys.Prefix(keys.User(p.Prefix))
+		prefix := p.Span()
 		for _, edge := range []string{prefix.Start, prefix.End} {
 			if span.Contains(edge) && !t.For(edge).Permits(site) {
 				return false
@@ -141,7 +159,7 @@ func (t Table) Zone(key string) (zone keys.Span, confined bool) {
 		if len(p.Sites) == 0 {
 			continue
 		}
-		switch prefix := keys.Prefix(keys.User(p.Prefix)); {
+		switch prefix := p.Span(); {
 		case key < prefix.Start:
 			zone.End = min(zone.End, prefix.Start)
 		case key >= prefix.End:
@@ -158,7 +176,7 @@ func (t Table) Zone(key string) (zone keys.Span, confined bool) {
 func (t Table) Bounds() []string {
 	var edges []string
 	for _, p := range t {
-		span := keys.Prefix(keys.User(p.Prefix))
+		span := p.Span()
 		edges = append(edges, span.Start, span.End)
 	}
 	slices.Sort(edges)

@@ -118,12 +118,13 @@ func (c Contents) Dump(w io.Writer) error {
 		Modified kv.Revision `json:"mod_revision"`
 		Version  int64       `json:"version"`
 		Value    []byte      `json:"value"`
+		Lease    int64       `json:"lease,omitempty"`
 	}
 	encoder := json.NewEncoder(w)
 	failed := encoder.Encode(header{fmt.Sprintf("%d of term %d", c.applied.Index, c.applied.Term), c.state})
 	err := c.scan(c.keys, func(r *kv.Record) bool {
 		key := keys.Quote(keys.Bare(r.Key))
-		failed = cmp.Or(failed, encoder.Encode(line{key, r.Created, r.Modified, r.Version, r.Value}))
+		failed = cmp.Or(failed, encoder.Encode(line{key, r.Created, r.Modified, r.Version, r.Value, r.Lease}))
 		return failed == nil
 	})
 	return cmp.Or(err, failed)

@@ -41,7 +41,25 @@ func (k Key) Bytes() (string, error) {
 }
 
 // Bound spells the start or end of a span of users' keys. Both ends of the key space are empty.
-func Bound(key string) Key { return Quote(keys.Bare(key)) }
+func Bound(key string) Key {
+	if key > keys.Leases.Start && key < keys.Leases.End {
+		return leaseMark + Quote(keys.Bare(key))
+	}
+	return Quote(keys.Bare(key))
+}
+
+// leaseMark starts the spelling of a key among the records of leases. It is no escape, so it starts no client's key.
+const leaseMark = `\leases/`
+
+// Stored is the inverse of Bound: it returns a key with its namespace.
+func (k Key) Stored() (string, error) {
+	rest, marked := strings.CutPrefix(string(k), leaseMark)
+	bare, err := Key(rest).Bytes()
+	if marked {
+		return keys.Leases.Start + bare, err
+	}
+	return keys.User(bare), err
+}
 
 // A Range is the users' keys from Start up to, and not including, End.
 type Range struct {
@@ -59,10 +77,10 @@ func Ranges(set keys.Set) (ranges []Range) {
 
 // Span is the inverse of Ranges.
 func (r Range) Span() (keys.Span, error) {
-	start, startErr := r.Start.Bytes()
-	end, endErr := r.End.Bytes()
-	span := keys.Span{Start: keys.User(start), End: keys.User(end)}
-	if end == "" {
+	start, startErr := r.Start.Stored()
+	end, endErr := r.End.Stored()
+	span := keys.Span{Start: start, End: end}
+	if r.End == "" {
 		span.End = keys.Users.End
 	}
 	return span, cmp.Or(startErr, endErr)

@@ -165,9 +165,9 @@ func unheardBefore(ctx context.Context, l *loop.Loop, start string) (string, err
 }
 
 func (r KeyRequest) key() (string, error) {
-	key, err := r.Key.Bytes()
-	if err == nil && key == "" {
+	key, err := r.Key.Stored()
+	if r.Key == "" {
 		err = bad("key: give one")
 	}
-	return keys.User(key), err
+	return key, err
 }

@@ -254,15 +254,15 @@ func spansOf(groups []admin.Group) (spans []keys.Span, size Size, err error) {
 		if !g.System && !g.Down {
 			size.Keys, size.Bytes = size.Keys+g.Keys, size.Bytes+g.Bytes
 		}
-		bare, err := g.Start.Bytes()
+		cut, err := g.Start.Stored()
 		if err != nil {
 			return nil, size, err
 		}
-		if cut := keys.User(bare); cut > start {
+		if cut > start && keys.Clients.Contains(cut) {
 			spans, start = append(spans, keys.Span{Start: start, End: cut}), cut
 		}
 	}
-	return append(spans, keys.Span{Start: start, End: keys.Users.End}), size, nil
+	return append(spans, keys.Span{Start: start, End: keys.Clients.End}), size, nil
 }
 
 // forEach visits a few spans at a time, and stops at the first error.

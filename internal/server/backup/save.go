@@ -98,7 +98,7 @@ func (r *reach) save(ctx context.Context, spans []keys.Span, out io.Writer, s *S
 	if err != nil {
 		return err
 	}
-	if s.Omissions = r.omissions; len(r.within(keys.Users)) == 0 {
+	if s.Omissions = r.omissions; len(r.within(keys.Clients)) == 0 {
 		return fmt.Errorf("no key can be read: %s", s.Omissions[0].Why)
 	}
 	return file.end(s.Omissions...)

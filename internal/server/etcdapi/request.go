@@ -22,7 +22,7 @@ func spanOf(key, end []byte) keys.Span {
 	case "":
 		return keys.Span{Start: start, End: next}
 	case "\x00":
-		return keys.Span{Start: start, End: keys.Users.End}
+		return keys.Span{Start: start, End: keys.Clients.End}
 	default:
 		// An empty range belongs to no group, so its bounds would go to the sites of any. They are dropped.
 		return keys.Span{Start: start, End: keys.Users.Start + string(end)}.Intersect(keys.Users)

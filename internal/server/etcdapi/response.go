@@ -11,7 +11,7 @@ import (
 )
 
 func setKeyValue(to *mvccpb.KeyValue, key []byte, r *kv.Record) *mvccpb.KeyValue {
-	to.Key, to.Value, to.Version = key, r.Value, r.Version
+	to.Key, to.Value, to.Version, to.Lease = key, r.Value, r.Version, r.Lease
 	to.CreateRevision, to.ModRevision = int64(r.Created), int64(r.Modified)
 	return to
 }

@@ -100,7 +100,7 @@ func (l *incarnation) unwantedKeys(ctx context.Context, running *loop.Loop) (key
 
 func barredFrom(site plan.Site, policies policy.Table) (barred keys.Set) {
 	for _, p := range policies { // a prefix comes before those that override it
-		span := keys.Prefix(keys.User(p.Prefix))
+		span := p.Span()
 		if !p.Permits(site) {
 			barred = keys.NewSet(append(barred, span)...)
 		} else if len(p.Sites) > 0 {

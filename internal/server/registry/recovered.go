@@ -34,6 +34,9 @@ func ahead(known, recorded *membership.View) bool {
 func restoration(known, recorded *membership.View) []kv.Op {
 	merged := membership.Merge(recorded, known)
 	writes := []kv.Op{put(fencedKey, &merged.Fenced), put(versionKey, &merged.Version)}
+	if known.Leases {
+		writes = append(writes, putLeases())
+	}
 	for _, m := range merged.Members {
 		old, listed := recorded.Member(m.ID)
 		if old != m {

@@ -132,6 +132,8 @@ func assemble(all []kv.Record) (*membership.View, error) {
 			r.Revision = record.Modified
 		case record.Key == versionKey:
 			err = codec.Unmarshal(record.Value, &r.Version)
+		case record.Key == leasesKey:
+			r.Leases = true
 		case record.Key == fencedKey:
 			err = codec.Unmarshal(record.Value, &r.Fenced)
 		case strings.HasPrefix(record.Key, memberPrefix):
