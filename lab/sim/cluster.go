@@ -19,18 +19,19 @@ import (
 // A cluster is the machines, and what lies between and around them.
 type cluster struct {
 	*world
-	scenario *scenario
-	machines []*machine
-	byID     map[plan.NodeID]*machine // retired IDs too
-	members  *membership.View         // the newest; it stands in for the system group's records
-	origin   membership.Origin        // of the newest store, which new nodes join
-	network  *network
-	witness  *witness
-	loss     *loss // nil unless the run has a disaster
-	onClose  []func()
-	tripwire tripwire
-	checks   checks
-	tuning   tuning
+	scenario  *scenario
+	machines  []*machine
+	byID      map[plan.NodeID]*machine // retired IDs too
+	members   *membership.View         // the newest; it stands in for the system group's records
+	origin    membership.Origin        // of the newest store, which new nodes join
+	network   *network
+	witness   *witness
+	loss      *loss // nil unless the run has a disaster
+	onClose   []func()
+	tripwire  tripwire
+	checks    checks
+	tuning    tuning
+	threading threading
 
 	promisedBelow func(kv.Revision) kv.Revision // clients.newestPromised; nil if there are none
 	skew          skew

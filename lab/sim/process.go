@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,10 +54,12 @@ type process struct {
 	busyIterations int
 	pause          pause
 	leaving        bool
+	forked         bool // it is in Fork
 	dead           bool
 	onDeath        []func()
 
-	holdings map[plan.GroupID]holding // as checkWhole last saw them
+	observing sync.Mutex               // orders the tasks of a fork, for the race detector
+	holdings  map[plan.GroupID]holding // as checkWhole last saw them
 }
 
 type pause struct {
@@ -119,13 +122,15 @@ func (p *process) open(founds bool) (err error) {
 		AnyLayout:     !p.scenario.sturdy && !p.scenario.controlled,
 		Proposed:      p.checkChange,
 		CheckInterval: p.checks.interval, Evidence: p.machine.keepEvidence,
-		Witness: p.applied,
+		Witness: p.applied, Threads: p.threading.threads,
 	}, now, wall)
 	return err
 }
 
 // applied is shown each entry that the node applies.
 func (p *process) applied(state *group.State, e *replica.Entry) {
+	p.observing.Lock()
+	defer p.observing.Unlock()
 	p.spend(entryCost + time.Duration(len(e.Footprint.Writes))*keyCost)
 	if p.loss != nil && p.loss.intercepts(p, state, e) {
 		return
@@ -226,6 +231,7 @@ func (p *process) iterate() {
 		inputs := p.cpu.ration(p.inbox)
 		p.inbox, p.knobs = nil, p.tuning.forIteration(p.world)
 		p.knobs.ReadLag = p.scenario.readLag
+		p.spread()
 		p.host.Advance(p.clocks())
 		for _, feed := range inputs {
 			feed()
@@ -334,6 +340,7 @@ func (p *process) Pace(to plan.NodeID, bytesPerSecond float64) {
 
 // Persist implements host.Env.
 func (p *process) Persist(batch wal.Batch) {
+	p.onLoop()
 	p.tripwire.touch(p.machine, batch)
 	p.spend(bytesCost(len(batch.Data)))
 	p.onDisk(time.Millisecond, func() {
@@ -348,6 +355,7 @@ func (p *process) Persist(batch wal.Batch) {
 
 // Go implements host.Env.
 func (p *process) Go(work, done func()) {
+	p.onLoop()
 	if p.scenario.fullSize {
 		p.onDisk(100*time.Microsecond, work, done)
 		return

@@ -41,11 +41,12 @@
 // and fixed limits are here, and the server reports their refusals through [Controller.Add].
 //
 // A node has one [Controller], which measures its load and keeps its budgets and counts. Each handler asks through a
-// [Gate] of its own, which only reads the controller, so handlers share no mutable state.
+// [Gate] of its own, and the gates of different handlers may be used at the same time.
 package admission
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -88,7 +89,12 @@ type Controller struct {
 	badReports           int     // consecutive load reports that showed overload
 	refusingFor          int     // load reports until it stops refusing
 
+	threads int // that share the next iteration
+
 	retries, bulk, copies budget
+	// What the gates have spent and Collect has yet to take. They may run at the same time.
+	spentBulk, spentCopies atomic.Int64 // of the budgets
+	copiedBytes            atomic.Int64 // which the room that they are told of does not include yet
 
 	gate       Gate // for callers that belong to the node, and not to a replica
 	unreported Counts
@@ -97,7 +103,7 @@ type Controller struct {
 
 // New returns the controller of an idle node.
 func New(c *clock.Clock, k *knobs.Knobs) *Controller {
-	controller := &Controller{clock: c, knobs: k}
+	controller := &Controller{clock: c, knobs: k, threads: 1}
 	controller.gate = NewGate(controller)
 	return controller
 }
@@ -116,6 +122,12 @@ func (c *Controller) ReportLoad(share float64) {
 		c.refusingFor = calmReports
 	}
 }
+
+// Utilization returns the share of time for which the loop has lately been working.
+func (c *Controller) Utilization() float64 { return c.busy }
+
+// SetThreads says how many threads share the work of an iteration, which may start so many times more.
+func (c *Controller) SetThreads(threads int) { c.threads = threads }
 
 // Overloaded reports whether the node refuses new work that is late.
 func (c *Controller) Overloaded() bool { return c.refusingFor > 0 }
@@ -171,8 +183,9 @@ func (c *Controller) Collect(g *Gate) {
 	invariant.Check(g.node == c, "a gate is collected by its own controller")
 	c.Add(&g.refused)
 	c.retries.spend(c.clock.Now(), g.retries)
-	c.bulk.spend(c.clock.Now(), g.bulk)
-	c.copies.spend(c.clock.Now(), g.copies)
+	c.bulk.spend(c.clock.Now(), time.Duration(c.spentBulk.Swap(0)))
+	c.copies.spend(c.clock.Now(), time.Duration(c.spentCopies.Swap(0)))
+	c.copiedBytes.Store(0)
 	*g = NewGate(c)
 }
 

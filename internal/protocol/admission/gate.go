@@ -4,16 +4,14 @@ import (
 	"time"
 )
 
-// A Gate applies the rules for one caller, such as a replica's handler. It reads the node's controller and changes
-// only itself: it tallies what its caller has refused and spent, until [Controller.Collect] takes that over.
+// A Gate applies the rules for one caller, such as a replica's handler.
+// It tallies what its caller has refused and spent, until [Controller.Collect] takes that over.
 type Gate struct {
 	node *Controller
 
-	used          bool // some of the following is not zero
-	refused       Counts
-	retries, bulk time.Duration // spent of the node's budgets
-	copies        time.Duration // likewise
-	copiedBytes   int           // which the room that the caller is told of does not include yet
+	used    bool // it has refused or spent something
+	refused Counts
+	retries time.Duration // spent of the node's budget
 }
 
 // NewGate returns a gate for a caller on the controller's node.

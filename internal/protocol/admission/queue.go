@@ -6,7 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 )
 
-const startsPerIteration = 128 // a few milliseconds of work
+const startsPerIteration = 128 // for each thread: a few milliseconds of work
 
 // A Queue holds the requests that would start new work at a node's replicas, in order of arrival, and lets only so
 // many start in one iteration. All other messages are handled as they arrive, so a node finishes what it has begun
@@ -53,7 +53,7 @@ func (q *Queue[T]) Pop(c *Controller) (request T, verdict Verdict) {
 	switch {
 	case c.isStale(judged):
 		return q.removeHead(), c.refuseLate()
-	case q.started == startsPerIteration:
+	case q.started >= startsPerIteration*c.threads:
 		return request, Hold
 	}
 	q.started++

@@ -88,10 +88,11 @@ func IsBulk(bytes, spans int) bool { return bytes >= 64<<10 && spans != 1 }
 // follow. Their replicas could then neither serve reads nor move, so the load would never spread.
 func (g *Gate) Bulk(bytes int, w Wait) Verdict {
 	const bytesPerSecond, burst = 8 << 20, 250 * time.Millisecond
-	if g.node.bulk.debt(g.node.clock.Now())+g.bulk > burst {
+	if g.node.bulk.debt(g.node.clock.Now())+time.Duration(g.node.spentBulk.Load()) > burst {
 		return g.hold(w, time.Second, Bulk)
 	}
-	g.used, g.bulk = true, g.bulk+time.Duration(bytes)*time.Second/bytesPerSecond
+	g.used = true
+	g.node.spentBulk.Add(int64(bytes) * int64(time.Second) / bytesPerSecond)
 	return Admit
 }
 
@@ -117,7 +118,7 @@ const SmallCopy = 4 << 10
 // RoomForCopies decides on a write that may copy so many bytes of stored values, given the leader's room for those.
 // The room may be taken by copies that are counted twice for a moment, or by a transaction that is about to abort.
 func (g *Gate) RoomForCopies(bytes int, room int64, w Wait) Verdict {
-	if int64(g.copiedBytes+bytes) <= room {
+	if g.node.copiedBytes.Load()+int64(bytes) <= room {
 		return Admit
 	}
 	return g.hold(w, time.Second, DiskFull)
@@ -127,7 +128,8 @@ func (g *Gate) RoomForCopies(bytes int, room int64, w Wait) Verdict {
 // by their own bytes, on their way to the log. These would all be applied at once.
 func (g *Gate) Copies(bytes, unapplied int, w Wait) Verdict {
 	const maxUnapplied, burst = 32 << 20, 125 * time.Millisecond
-	if bytes <= SmallCopy || unapplied < maxUnapplied && g.node.copies.debt(g.node.clock.Now())+g.copies <= burst {
+	debt := g.node.copies.debt(g.node.clock.Now()) + time.Duration(g.node.spentCopies.Load())
+	if bytes <= SmallCopy || unapplied < maxUnapplied && debt <= burst {
 		return Admit
 	}
 	return g.hold(w, 3*time.Second, Copies)
@@ -137,8 +139,9 @@ func (g *Gate) Copies(bytes, unapplied int, w Wait) Verdict {
 // give out its share of the room, since the replicas' reports of that are some tenths of a second old.
 func (g *Gate) ChargeCopies(bytes int, share int64) {
 	const bytesPerSecond = 64 << 20
-	g.used, g.copiedBytes = true, g.copiedBytes+bytes
+	g.used = true
+	g.node.copiedBytes.Add(int64(bytes))
 	if bytes > SmallCopy {
-		g.copies += time.Duration(bytes) * time.Second / time.Duration(min(max(share, 1), bytesPerSecond))
+		g.node.spentCopies.Add(int64(bytes) * int64(time.Second) / min(max(share, 1), bytesPerSecond))
 	}
 }

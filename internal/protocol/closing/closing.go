@@ -40,6 +40,12 @@ type Promise struct {
 	Terms   *Terms
 }
 
+// Extends reports whether a promise differs from an earlier one only in its last entry.
+func (p Promise) Extends(earlier Promise) bool {
+	earlier.Last = p.Last
+	return p == earlier
+}
+
 // Terms is the part of a promise that seldom changes. It is never modified.
 type Terms struct {
 	// No closing may pass the ceiling that each of Quorums has granted to Session.

@@ -20,7 +20,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A Node is all that a replica may ask of its node. Nothing in it can change the node.
+// A Node is all that a replica may ask of its node. Nothing in it can change the node, or may so much as fill a cache,
+// since replicas on several threads ask at once.
 type Node struct {
 	Self     plan.NodeID
 	Knobs    *knobs.Knobs
@@ -65,6 +66,14 @@ type Links interface {
 	ThinUplink(plan.NodeID) bool
 	// Distance returns the round trip between any two nodes.
 	Distance(a, b plan.NodeID) time.Duration
+}
+
+// Threads shares a step of an iteration among a node's threads. See node.Threads.
+type Threads interface {
+	Spread() bool
+	Usable() int
+	For(work int) int
+	Fork(threads, tasks int, run func(task int))
 }
 
 // Patience returns how long to wait for an answer before asking again, given the usual time. On a saturated node the

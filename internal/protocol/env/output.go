@@ -7,7 +7,7 @@ import (
 )
 
 // An Output is what one replica has asked of its node since the host last drained it. The host does that after
-// each call into the replica, so an Output never holds more than one call's worth. The zero value is empty.
+// each call into the replica, or after several if they have asked only for messages, syncs and wake-ups. The zero value is empty.
 type Output struct {
 	// Messages are to be sent in this order.
 	Messages []wire.Envelope

@@ -3,6 +3,7 @@ package feed
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/google/btree"
@@ -42,12 +43,15 @@ type SourceConfig struct {
 	ReplicaFrom func(key string) Replica
 }
 
-// A Source serves legs from some replicas, which must write through its Tap. It is used from one goroutine.
+// A Source serves legs from some replicas, which must write through its Tap. Several may do that at once, but
+// nothing else may use the source meanwhile.
 type Source struct {
 	// Effects is for the host to drain.
 	Effects effect.Queue
 
 	SourceConfig
+
+	tapping sync.Mutex
 
 	sessions []*sourceSession
 	names    sessionNames
@@ -127,6 +131,8 @@ func (t *tap) Delete(span keys.Span, rev kv.Revision) error {
 }
 
 func (s *Source) noteKey(e kv.Event) {
+	s.tapping.Lock()
+	defer s.tapping.Unlock()
 	var put *kv.Record // shared by the subscriptions
 	s.index.containing(e.Key, func(sub *subscription) {
 		if !sub.keys.Contains(e.Key) {
@@ -146,6 +152,8 @@ func (s *Source) noteKey(e kv.Event) {
 }
 
 func (s *Source) noteSpan(span keys.Span, rev kv.Revision) {
+	s.tapping.Lock()
+	defer s.tapping.Unlock()
 	for _, sub := range s.index.overlapping(span) {
 		if sub.backlog.noteRegion(sub.keys.Within(span), rev, rev); len(sub.backlog.regions) > maxRegions {
 			s.collapse(sub)

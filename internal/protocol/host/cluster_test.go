@@ -234,6 +234,12 @@ func (n *node) Send(to plan.NodeID, _ wire.Lane, packet *wire.Packet) {
 	}
 }
 
+func (n *node) Fork(_, tasks int, run func(task int)) {
+	for task := range tasks {
+		run(task)
+	}
+}
+
 func (n *node) Persist(batch wal.Batch) {
 	n.Go(func() { n.must(n.log.Write(batch)) }, n.host.Persisted)
 }

@@ -54,6 +54,7 @@ func (h *Host) Flush() bool {
 	if h.node.Clock.Now() >= h.tickAt && !h.node.Failed() {
 		// Ticks fall on a grid, so that an owner's timer of the same period misses none.
 		h.tickAt = max(h.tickAt, h.node.Clock.Now().Add(-TickInterval/2)).Add(TickInterval)
+		h.shard.RunInboxes() // or a timer could fire for want of an answer that has come
 		h.tick()
 	}
 	if !h.node.Failed() {
@@ -75,6 +76,9 @@ func (h *Host) Flush() bool {
 	h.emit()
 	return h.shard.EndIteration() || more
 }
+
+// Threads returns how many threads would share a long iteration now.
+func (h *Host) Threads() int { return h.node.Threads.Usable() }
 
 // Due returns the instant by which the host wants an iteration, or zero if the next tick will do.
 func (h *Host) Due() clock.Instant {

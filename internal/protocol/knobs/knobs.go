@@ -29,6 +29,13 @@ type Knobs struct {
 	// MaxWideParts groups between them, unless there is only one. So do the narrower ones of over four parts.
 	WideFrom, MaxWideParts int
 
+	// Threads.
+
+	// A node whose loop works for SpreadFrom of the time runs its replicas on several threads. A step gets one for each
+	// WorkPerThread of the inputs, entries and messages in it, which take a few microseconds each.
+	SpreadFrom    float64
+	WorkPerThread int
+
 	// Routing.
 
 	// Window bounds one job's parts in flight. It is at least 2.
@@ -134,6 +141,9 @@ func Default() Knobs {
 		ShedAfter:         2500 * time.Millisecond,
 		WideFrom:          64,
 		MaxWideParts:      2048,
+
+		SpreadFrom:    0.5,
+		WorkPerThread: 32,
 
 		Window:          256,
 		ResendAfter:     900 * time.Millisecond,

@@ -3,6 +3,7 @@ package node
 import (
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -40,6 +41,9 @@ type Env interface {
 	Persist(wal.Batch)
 	// Go runs work on another goroutine, and then done in a later iteration.
 	Go(work, done func())
+	// Fork calls run once for each task from zero up, on at most so many goroutines at once, and returns when all have
+	// ended. The tasks may call only the Network.
+	Fork(threads, tasks int, run func(task int))
 	// Adopt reports a newer membership that the host has heard of, and is already using.
 	Adopt(*membership.View)
 	// Fail reports that the node must stop. The host does nothing more.
@@ -59,6 +63,7 @@ type Config struct {
 	Control      control.Settings
 	AnyLayout    bool
 	TickInterval time.Duration
+	Threads      int
 }
 
 // A Node is used from one goroutine.
@@ -74,6 +79,7 @@ type Node struct {
 	Logs       *raftlog.Writer
 	Admission  *admission.Controller
 	Controller *control.Controller
+	Threads    Threads
 
 	Heartbeater *heartbeat.Heartbeater
 	// These three are the Heartbeater's.
@@ -99,6 +105,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Node, error) {
 		env: config.Env, events: event.NewRecorder(config.Logger), tickInterval: config.TickInterval, fencedAt: now,
 	}
 	n.Clock.Advance(now, wall)
+	n.Threads = Threads{n, config.Threads}
 	n.Admission = admission.New(n.Clock, n.Knobs)
 	n.network = meteredNetwork{Network: config.Env, clock: n.Clock}
 	var err error
@@ -208,9 +215,12 @@ func (n *Node) needs(anyLayout bool) func(keys.Span) plan.Need {
 	if anyLayout {
 		return func(keys.Span) plan.Need { return plan.Need{} }
 	}
+	var mu sync.Mutex
 	var counted *membership.View
 	var nodes map[plan.Site]int
 	return func(span keys.Span) plan.Need {
+		mu.Lock()
+		defer mu.Unlock()
 		if r := n.Peers.Membership(); r != counted {
 			counted, nodes = r, r.Census()
 		}

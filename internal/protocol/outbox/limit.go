@@ -80,7 +80,8 @@ func (o *Outbox) Share(to plan.NodeID, lane wire.Lane) int {
 func (o *Outbox) Room(to plan.NodeID, lane wire.Lane) int {
 	q, room := o.peek(to, lane), 0
 	if len(q.waiters) == 0 {
-		room = max(o.limit(to, &q.limiter)-min(q.counted, o.config.Network.Queued(to, lane)+q.bytes), 0)
+		taken := min(q.counted, o.config.Network.Queued(to, lane)+q.bytes) + int(o.reserved.of(to, lane).Load())
+		room = max(o.limit(to, &q.limiter)-taken, 0)
 	}
 	if q.granted {
 		return max(room, 1)

@@ -82,6 +82,8 @@ type Outbox struct {
 	paced  []*queue // those with entries queued, or senders waiting
 	local  []wire.Message
 
+	reserved reservations
+
 	lastCall uint64
 	calls    map[uint64]call
 	paths    map[plan.NodeID]*path
@@ -163,7 +165,7 @@ func (o *Outbox) enqueue(q *queue, m wire.Message, size int) {
 
 // Queued returns about how many bytes are waiting to leave on a lane.
 func (o *Outbox) Queued(to plan.NodeID, lane wire.Lane) int {
-	return o.config.Network.Queued(to, lane) + o.peek(to, lane).bytes
+	return o.config.Network.Queued(to, lane) + o.peek(to, lane).bytes + int(o.reserved.of(to, lane).Load())
 }
 
 func (o *Outbox) queued(q *queue) int { return o.config.Network.Queued(q.to, q.lane) + q.bytes }

@@ -61,6 +61,8 @@ func (p *Pool[R]) hasKeys(r R, e *replica.Entry) bool {
 	if p.Clock.Since(e.At) > prefetchTimeout || !slices.ContainsFunc(e.Footprint.All, fetching) {
 		return true
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if f := &p.prefetches; !f.listed[r] {
 		f.listed[r], f.waiting = true, append(f.waiting, r)
 	}
@@ -92,7 +94,7 @@ type check[R comparable] struct {
 
 // Cheap implements serve.Costs.
 func (p *Pool[R]) Cheap(txn *kv.Txn, at kv.Revision) (cheap, tried bool) {
-	tried = p.stepsLeft >= 0
+	tried = p.stepsLeft.Load() >= 0
 	return p.tryCheck(txn, at) != nil, tried
 }
 
@@ -107,13 +109,13 @@ func (p *Pool[R]) ValueLength(key string, at kv.Revision) int {
 
 // tryCheck checks a transaction on the loop. It returns nil if that is not cheap.
 func (p *Pool[R]) tryCheck(txn *kv.Txn, at kv.Revision) kv.Verdicts {
-	if p.stepsLeft < 0 {
+	if p.stepsLeft.Load() < 0 {
 		return nil
 	}
 	steps, weight := p.Knobs.CheckSteps, txn.KeyWeight()
 	brief := p.Store.Brief(steps / weight)
 	verdicts, err := kv.CheckEntry(brief, txn, at)
-	p.stepsLeft -= steps - weight*brief.Left()
+	p.spend(steps - weight*brief.Left())
 	if err != nil && !errors.Is(err, mvcc.ErrCutShort) {
 		p.fail(err)
 	}
@@ -122,10 +124,12 @@ func (p *Pool[R]) tryCheck(txn *kv.Txn, at kv.Revision) kv.Verdicts {
 
 func (p *Pool[R]) isChecked(r R, e *replica.Entry, state *group.State) bool {
 	txn, c := group.TxnOf(e.Command), &p.checks
-	switch {
-	case txn == nil || e.Checked != nil || !p.running || !txn.MayBeCostly():
+	if txn == nil || e.Checked != nil || !p.running || !txn.MayBeCostly() {
 		return true
-	case c.listed[e]:
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c.listed[e] {
 		return false
 	}
 	invariant.Check(e.Index == state.Applied.Index+1, "an entry is checked in the state just before it")

@@ -28,6 +28,8 @@ type lookup[R comparable] struct {
 
 // addLookup queues an evaluation, and reports false if it is refused.
 func (p *Pool[R]) addLookup(replica R, e *serve.Evaluation) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	l := &p.lookups
 	if p.Gate.ColdQueue(len(l.waiting)) == admission.Refuse {
 		return false

@@ -15,6 +15,8 @@ package readpool
 
 import (
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -46,14 +48,17 @@ type Config struct {
 	}
 }
 
-// A Pool runs the reads of all the replicas on one loop.
+// A Pool runs the reads of all of a node's replicas. Evaluate, Expect, Ready, Cheap and ValueLength may be called for
+// different replicas at once. The other methods need the pool to themselves.
 type Pool[R comparable] struct {
 	Config
 	out Output[R]
 
 	running   bool // false while the node boots, when it applies all that is stable however long that takes
-	stepsLeft int
+	stepsLeft atomic.Int64
 
+	mu         sync.Mutex // held by those five methods while they change the queues or the jobs
+	failed     sync.Once
 	scans      scans[R]
 	lookups    lookups[R]
 	prefetches prefetches[R]
@@ -94,13 +99,16 @@ func (p *Pool[R]) Output() *Output[R] { return &p.out }
 func (p *Pool[R]) start(run, done func()) { p.out.Jobs = append(p.out.Jobs, Job{run, done}) }
 
 func (p *Pool[R]) fail(err error) {
-	if p.out.Err == nil {
-		p.out.Err = err
-	}
+	p.failed.Do(func() { p.out.Err = err })
 }
 
 // BeginIteration renews the loop's allowance of steps.
-func (p *Pool[R]) BeginIteration() { p.running, p.stepsLeft = true, stepsPerIteration }
+func (p *Pool[R]) BeginIteration() {
+	p.running = true
+	p.stepsLeft.Store(stepsPerIteration)
+}
+
+func (p *Pool[R]) spend(steps int) { p.stepsLeft.Add(-int64(steps)) }
 
 // Flush starts the jobs that wait for the end of an iteration. Lookups and prefetches do so in order to share jobs.
 func (p *Pool[R]) Flush() {
@@ -119,7 +127,7 @@ func (p *Pool[R]) Tick() {
 // Evaluate reads the store as it is now. If it reports false, the reply will be in a later Result, unless the request
 // is withdrawn or runs out of time.
 func (p *Pool[R]) Evaluate(r R, e *serve.Evaluation) (reply wire.Reply, done bool) {
-	if e.Effort == serve.Heavy || p.stepsLeft < 0 { // even a few keys can have a lot of bytes
+	if e.Effort == serve.Heavy || p.stepsLeft.Load() < 0 { // even a few keys can have a lot of bytes
 		return busyUnless(p.addScan(r, e))
 	}
 	var store kv.Reader = p.Store.Warm()
@@ -134,9 +142,9 @@ func (p *Pool[R]) Evaluate(r R, e *serve.Evaluation) (reply wire.Reply, done boo
 		p.fail(err)
 		return wire.Reply{}, false
 	case reply.Failure == kv.TooLarge:
-		p.stepsLeft -= kv.SmallAnswer / mvcc.BytesPerStep
+		p.spend(kv.SmallAnswer / mvcc.BytesPerStep)
 	default:
-		p.stepsLeft -= reply.Size() / mvcc.BytesPerStep
+		p.spend(reply.Size() / mvcc.BytesPerStep)
 	}
 	return reply, true
 }

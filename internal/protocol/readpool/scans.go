@@ -76,6 +76,8 @@ func (p *Pool[R]) overdue(s *scan[R]) bool {
 
 // addScan queues an evaluation, and reports false if it is refused.
 func (p *Pool[R]) addScan(replica R, e *serve.Evaluation) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	short := &p.scans.short
 	if p.Gate.ScanQueue(len(short.waiting)) == admission.Refuse {
 		return false

@@ -19,7 +19,7 @@ func (rep *localReplica) applyStable() (more bool, err error) {
 			break
 		}
 		e := rep.replica.Next()
-		if e == nil || rep.gone || !rep.shard.reads.Ready(rep, e, rep.state()) {
+		if e == nil || rep.gone || !rep.mayApply(e) || !rep.shard.reads.Ready(rep, e, rep.state()) {
 			return false, nil
 		}
 		if applied, err := rep.apply(e); !applied {
@@ -79,7 +79,7 @@ func (rep *localReplica) apply(e *replica.Entry) (bool, error) {
 	if save := rep.account(e); born != nil {
 		err = rep.openRight(born)
 	} else if save {
-		rep.shard.save(mvcc.Change{}, rep)
+		rep.save()
 	}
 	rep.applied(e)
 	return err == nil, err
@@ -143,7 +143,7 @@ func (rep *localReplica) applied(e *replica.Entry) {
 	}
 	rep.shard.checker.Applied(rep.replica, e.Command, !rep.shard.view.Begun())
 	rep.stopIfDiverged() // before the handler can answer from this state
-	rep.shard.counts.Applied++
+	rep.uncounted++
 	rep.handler.Applied(e)
-	rep.drain()
+	rep.settle()
 }

@@ -99,15 +99,13 @@ func (d *dispatcher) dispatchNew(req *serve.Request) {
 		d.shard.announcer.Correct(&rep.announced, req.From, req.Message.Epoch)
 	}
 	rep.arrived(req)
-	rep.handler.Take(req)
-	rep.drain()
+	d.shard.give(rep, input{from: req.From, request: req})
 }
 
 // dispatch gives a request to the replica that holds its keys, or else corrects the sender.
 func (d *dispatcher) dispatch(req *serve.Request) {
 	if rep := d.shard.replicas.holding(req.Footprint.All); rep != nil {
-		rep.handler.Take(req)
-		rep.drain()
+		d.shard.give(rep, input{from: req.From, request: req})
 	} else {
 		d.replyMoved(req)
 	}
@@ -156,5 +154,6 @@ func (d *dispatcher) beginIteration() {
 func (d *dispatcher) endIteration() bool {
 	d.reads.EndIteration()
 	d.writes.EndIteration()
-	return d.reads.Len()+d.writes.Len() > 0
+	d.shard.admission.SetThreads(d.shard.view.Threads.Usable())
+	return d.reads.Len()+d.writes.Len()+len(d.handedBack) > 0
 }

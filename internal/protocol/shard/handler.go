@@ -32,21 +32,30 @@ func (rep *localReplica) drainHandler() {
 // answerAtOnce runs the handler's reads of the store and its operators' orders, before the state can change. Their
 // results add to the output.
 func (rep *localReplica) answerAtOnce(out *serve.Output) {
+	if rep.evaluate(out) {
+		rep.shard.startReads()
+	}
+	orders := out.Orders
+	out.Orders = nil // an order may have the replica drained
+	for _, order := range orders {
+		rep.handler.Obeyed(order, rep.obey(order.Message.Body))
+	}
+}
+
+// evaluate gives the read pool the handler's reads, and reports whether some are left for its workers.
+func (rep *localReplica) evaluate(out *serve.Output) (left bool) {
 	sh := rep.shard
 	for i := 0; i < len(out.Evaluations); i++ {
 		e := &out.Evaluations[i]
 		if reply, done := sh.reads.Evaluate(rep, e); done {
 			rep.handler.Evaluated(e, reply)
 		} else {
-			sh.startReads()
+			left = true
 		}
 	}
-	orders := out.Orders
 	clear(out.Evaluations)
-	out.Evaluations, out.Orders = out.Evaluations[:0], nil // an order may have the replica drained
-	for _, order := range orders {
-		rep.handler.Obeyed(order, rep.obey(order.Message.Body))
-	}
+	out.Evaluations = out.Evaluations[:0]
+	return left
 }
 
 // send gives the outbox a handler's messages.

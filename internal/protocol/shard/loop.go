@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
@@ -93,12 +94,15 @@ func (sh *Shard) AdmitWaiting() { sh.dispatcher.beginIteration() }
 func (sh *Shard) FeedHandlers() bool { return sh.dispatcher.feedHandlers() }
 
 // SendEarly gives the outbox what need not wait for Flush. It returns about how many entries that has to apply.
-func (sh *Shard) SendEarly() int { return sh.replicas.sendEarly() }
+func (sh *Shard) SendEarly() int {
+	sh.RunInboxes()
+	return sh.replicas.sendEarly()
+}
 
 // Flush runs the replicas that have been scheduled, and the reads whose revisions have been closed. It reports whether
 // there were any.
 func (sh *Shard) Flush() bool {
-	flushed, err := sh.replicas.flush()
+	flushed, err := sh.flushScheduled()
 	if err != nil {
 		sh.host.Fail(err)
 	}
@@ -141,6 +145,7 @@ func (sh *Shard) FlushReads() {
 
 // EndIteration reports whether work is left, so that another should follow at once.
 func (sh *Shard) EndIteration() bool {
+	invariant.Check(len(sh.inboxes) == 0, "an input is taken in the iteration that admitted it")
 	waiting := sh.dispatcher.endIteration()
 	return sh.replicas.resume() || waiting
 }

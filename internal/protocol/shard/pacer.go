@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -21,6 +22,8 @@ const leastTurns, firstTurns, mostTurns = 4, 32, maxTicks
 type pacer struct {
 	lines [replica.Settled]line // for each kind of unsettled replica
 	spare int                   // the turns that are left to the lines that share them
+
+	claimed atomic.Int64 // the turns that leaders have taken in a forked step, which are charged at its end
 
 	turns    int // in a tick, that this node's loop has time for
 	used     int // since the last tick began
@@ -176,6 +179,9 @@ func (p *pacer) charge(kind replica.Unrest) {
 // mayReplan reports whether a leader may log a change of readers now. An overloaded node's readers are late, and are
 // released. To drop and add each in every group, again and again, would keep it overloaded.
 func (p *pacer) mayReplan(rep *localReplica) bool {
+	if rep.shard.forked && rep.turnAt != p.tickedAt {
+		return int(p.claimed.Add(1)) <= p.spare+int(p.lines[replica.Replanning].own)
+	}
 	return rep.turnAt == p.tickedAt || p.hasTurn(replica.Replanning)
 }
 

@@ -67,8 +67,7 @@ func (sh *Shard) depose(from plan.NodeID, m *wire.Depose) {
 
 // receiveRelayed takes an append as its leader's, if a packet from that boot of the leader would be admitted.
 func (sh *Shard) receiveRelayed(m *wire.Relayed) {
-	peers := sh.view.Peers
-	if m.Leader != sh.view.Self && peers.Nonce(m.Leader) == m.Nonce && !peers.Membership().Ignores(m.Leader) {
+	if m.Leader != sh.view.Self && sh.admits(m.Leader, m.Nonce) {
 		sh.receiveForGroup(m.Leader, &m.Append)
 	}
 }
@@ -92,11 +91,11 @@ func (sh *Shard) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		if rep != nil && !rep.replica.Reads() {
 			// The site's other nodes will now take most of its link, so a backlog that stayed here would hardly move.
 			rep.handler.Recall(sh.dispatcher.redirects.Answer)
+			rep.drainHandler()
 		}
 	}
 	if rep != nil {
-		rep.replica.Receive(from, message)
-		rep.drain()
+		sh.give(rep, input{from: from, message: message})
 		return
 	}
 	sh.early.Keep(reconfig.Early{From: from, Message: message, At: sh.view.Clock.Now()}, sh.view.Knobs.MaxEarlyMessages)

@@ -33,9 +33,12 @@ type localReplica struct {
 	counter *control.Counter
 	scheduling
 	pacing
+	stepping
+	inbox     inbox
 	size      upkeep.Size
 	orphansAt clock.Instant // when its leader last looked for abandoned prepare records
 	effort    uint64        // the entries that it has applied, a large one counting as several
+	uncounted int           // those that the shard's Counts lack
 	copies    copies
 	merger    reconfig.Merger
 	freezeAt  clock.Instant // when it may next try to freeze, if it is waiting to
@@ -104,7 +107,7 @@ func (sh *Shard) Reopen(recall func(kv.Revision)) error {
 		recall(rep.replica.NewestStamp())
 	}
 	for sh.replicas.resume() {
-		if _, err := sh.replicas.flush(); err != nil {
+		if _, err := sh.flushScheduled(); err != nil {
 			return err
 		}
 	}
@@ -131,21 +134,28 @@ func (rep *localReplica) watchPeers() {
 	}
 }
 
-// flush applies the entries that have become stable, and has the replica send what it has gathered. It reports whether
-// more are left to apply.
-func (rep *localReplica) flush() (more bool, err error) {
+// flush applies the entries that have become stable, and has the replica send what it has gathered. It is a step.
+func (rep *localReplica) flush() {
+	if rep.gone || rep.err != nil {
+		return
+	}
 	rep.replica.Stabilize()
-	rep.drain()
-	if more, err = rep.applyStable(); err != nil || rep.gone {
-		return false, err
+	if !rep.settle() {
+		return
+	}
+	if rep.backlogged, rep.err = rep.applyStable(); rep.err != nil || rep.gone || rep.stopped {
+		return
 	}
 	rep.replica.Flush()
-	rep.drain()
+	rep.settle()
+}
+
+// noteStatus takes a replica out of service if its flush has ended its part in the group.
+func (rep *localReplica) noteStatus() {
 	rep.noteSeal() // word of a new era may have come before the recovery's own seal
 	if state := rep.state(); !state.Plan.Replicas.Has(rep.shard.view.Self) {
 		rep.discardIfRemoved(state.Descriptor())
 	}
-	return more, nil
 }
 
 // tick drives the timers of the replica, its merge and its handler. It returns when the next is wanted, or zero if
@@ -186,6 +196,15 @@ func (sh *Shard) save(change mvcc.Change, replicas ...*localReplica) {
 	}
 }
 
+// save gives the store the replica's state, now or at the end of a forked step.
+func (rep *localReplica) save() {
+	if rep.shard.forked {
+		rep.saveDue = true
+	} else if rep.err == nil { // or the state has passed an entry whose writes have failed
+		rep.shard.save(mvcc.Change{}, rep)
+	}
+}
+
 // Schedule has the replica flushed in this iteration, which drains it too, and ticked soon.
 func (rep *localReplica) Schedule() { rep.shard.replicas.schedule(rep) }
 
@@ -194,6 +213,7 @@ func (rep *localReplica) Schedule() { rep.shard.replicas.schedule(rep) }
 func (rep *localReplica) drain() {
 	rep.drainHandler()
 	rep.countCopies()
+	rep.shard.counts.Applied, rep.uncounted = rep.shard.counts.Applied+rep.uncounted, 0
 	out := rep.replica.Output()
 	if out.Err != nil {
 		rep.shard.host.Fail(out.Err)
@@ -228,8 +248,7 @@ func (rep *localReplica) transmit(out *env.Output) {
 	if ticket := out.Sync; ticket != 0 {
 		sh.logs.AfterSync(func() {
 			if !rep.gone {
-				rep.replica.Synced(ticket)
-				rep.drain()
+				sh.give(rep, input{synced: ticket})
 			}
 		})
 	}
@@ -238,9 +257,7 @@ func (rep *localReplica) transmit(out *env.Output) {
 // updateNode does what the replica has asked of the node's other parts.
 func (rep *localReplica) updateNode(out *replica.Output) {
 	sh := rep.shard
-	for _, e := range out.Appended {
-		sh.reads.Expect(e)
-	}
+	rep.expectAppended(out)
 	for _, id := range out.Watched {
 		sh.host.Watch(id)
 	}
@@ -250,6 +267,7 @@ func (rep *localReplica) updateNode(out *replica.Output) {
 		}
 	}
 	if out.Promised {
+		rep.promise = out.Promise
 		sh.host.Promise(rep.state().ID, out.Promise)
 	}
 	if out.Released != 0 {
@@ -271,6 +289,15 @@ func (rep *localReplica) updateNode(out *replica.Output) {
 	}
 }
 
+// expectAppended takes the new entries from the output, and has their keys fetched.
+func (rep *localReplica) expectAppended(out *replica.Output) {
+	for _, e := range out.Appended {
+		rep.shard.reads.Expect(e)
+	}
+	clear(out.Appended)
+	out.Appended = out.Appended[:0]
+}
+
 // Drain acts on the output of every replica. It is for a test that has called into those from Replicas.
 func (sh *Shard) Drain() {
 	for _, rep := range sh.replicas.All() {
@@ -286,11 +313,10 @@ func (rep *localReplica) HasTurn() bool { return rep.shard.replicas.pacer.mayRep
 
 // CanSurrender implements replica.Surroundings.
 func (rep *localReplica) CanSurrender(merge *group.Merge) bool {
-	return rep.shard.replicas.CanMerge(merge)
+	return rep.shard.askRight(merge.Right, func(*localReplica) bool { return rep.shard.replicas.CanMerge(merge) })
 }
 
 // HasGap implements replica.Surroundings.
 func (rep *localReplica) HasGap(id plan.GroupID) bool {
-	other := rep.shard.replicas.Get(id)
-	return other != nil && other.replica.HasGap()
+	return rep.shard.askRight(id, func(right *localReplica) bool { return right.replica.HasGap() })
 }

@@ -23,6 +23,7 @@ type replicaSet struct {
 	gathering []*localReplica // leaders that hold proposals back
 	unclosed  []*localReplica // those with reads that wait for closings
 
+	due   int // about how many entries the scheduled replicas have to apply
 	pacer pacer
 
 	counted   Census
@@ -36,6 +37,9 @@ type scheduling struct {
 	unclosed  bool
 	tickAt    clock.Instant // zero while asleep
 	gone      bool
+
+	backlogged bool  // its last flush left stable entries to apply
+	err        error // of applying one
 }
 
 // holding returns the replica that has all of set and may serve it, or nil.
@@ -43,11 +47,13 @@ func (s *replicaSet) holding(set keys.Set) *localReplica {
 	if len(set) == 0 {
 		return nil
 	}
-	if from := s.From(set[0].Start); len(from) > 0 && from[0].state().Holds(set) && from[0].inService() {
+	if from := s.From(set[0].Start); len(from) > 0 && from[0].serves(set) {
 		return from[0]
 	}
 	return nil
 }
+
+func (rep *localReplica) serves(set keys.Set) bool { return rep.state().Holds(set) && rep.inService() }
 
 // schedule has a replica flushed in this iteration, and ticked soon.
 func (s *replicaSet) schedule(rep *localReplica) {
@@ -144,27 +150,32 @@ func (s *replicaSet) sendEarly() (due int) {
 			rep.drain()
 		}
 	}
+	s.due = due
 	return due
 }
 
-// flush flushes the replicas that have been scheduled, and reports whether there were any.
-func (s *replicaSet) flush() (bool, error) {
+// flushScheduled flushes the replicas that have been scheduled, and reports whether there were any.
+func (sh *Shard) flushScheduled() (bool, error) {
+	s := sh.replicas
 	scheduled := s.scheduled
 	s.scheduled = nil
 	for _, rep := range scheduled {
+		rep.scheduled = false
+	}
+	sh.step(scheduled, len(scheduled)+s.due, (*localReplica).flush)
+	for _, rep := range scheduled {
+		if rep.err != nil {
+			return false, rep.err
+		}
 		if rep.gone {
 			continue
 		}
-		rep.scheduled = false
-		more, err := rep.flush()
-		if err != nil {
-			return false, err
-		}
+		rep.noteStatus()
 		if !rep.gathering && rep.replica.Gathering() {
 			rep.gathering = true
 			s.gathering = append(s.gathering, rep)
 		}
-		if more && !rep.scheduled {
+		if rep.backlogged && !rep.scheduled {
 			rep.scheduled = true
 			s.deferred = append(s.deferred, rep)
 		}

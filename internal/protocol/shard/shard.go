@@ -55,7 +55,7 @@ type Config struct {
 	Witness                  func(*group.State, *replica.Entry)
 }
 
-// A Shard is used from one goroutine.
+// A Shard is called from one goroutine. See step.go for its use of others.
 type Shard struct {
 	view   View
 	host   Host
@@ -81,6 +81,9 @@ type Shard struct {
 	reads      *readpool.Pool[*localReplica]
 	serving    serve.Node // what every handler is made from
 
+	inboxes []*localReplica // those that have inputs waiting
+	forked  bool            // several threads are running replicas
+
 	feed *feed.Source
 
 	// These see to replicas coming, going and changing.
@@ -102,7 +105,7 @@ type Shard struct {
 func New(config Config) *Shard {
 	sh := &Shard{
 		view: config.View, host: config.Host, output: Output{Expired: config.Expired},
-		store: config.Store, logs: config.Logs, stamper: config.Stamper, logger: config.Logger,
+		store: config.Store, logs: config.Logs, stamper: &lockedStamper{stamper: config.Stamper}, logger: config.Logger,
 		out: config.Out, admission: config.Admission, rand: config.Rand,
 		newID: config.NewID, witness: config.Witness, proposed: config.Proposed,
 	}

@@ -9,6 +9,7 @@ package loop
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,7 @@ import (
 )
 
 const (
-	requestsPerIteration = 256  // a few milliseconds of work
+	requestsPerIteration = 256  // for each thread: a few milliseconds of work
 	queuedPerIteration   = 2048 // with those that are only queued
 	maxWaitingTasks      = 1024
 	statusInterval       = 100 * time.Millisecond
@@ -45,7 +46,7 @@ type Log interface{ Write(wal.Batch) error }
 
 // Config is what a loop is made from.
 type Config struct {
-	Host    host.Config // without its Env
+	Host    host.Config // without its Env and Threads
 	Network Network
 	Log     Log
 	Adopt   func(*membership.View) // is told of each newer view, in order; must not block
@@ -77,6 +78,7 @@ type Loop struct {
 	host     *host.Host
 	writer   *writer
 	workers  *workers
+	helpers  *helpers
 	statusAt clock.Instant
 	worked   time.Duration // in iterations since then
 
@@ -88,6 +90,7 @@ type Loop struct {
 
 // Start makes a host and starts its loop.
 func Start(config Config) (*Loop, error) {
+	config.Host.Threads = threadsFor(runtime.GOMAXPROCS(0))
 	l := &Loop{
 		config:   config,
 		requests: make(chan request, admission.MaxLoopQueue),
@@ -97,6 +100,7 @@ func Start(config Config) (*Loop, error) {
 		stopped:  make(chan struct{}),
 		writer:   newWriter(config.Log, config.Metrics),
 		workers:  newWorkers(),
+		helpers:  newHelpers(config.Host.Threads - 1),
 	}
 	for lane := range l.packets {
 		l.packets[lane] = make(chan delivery, maxWaitingPackets[lane])
@@ -114,6 +118,9 @@ func Start(config Config) (*Loop, error) {
 	l.running.Go(func() { l.writer.run(l) })
 	for range workerCount {
 		l.running.Go(func() { l.workers.run(l) })
+	}
+	for range config.Host.Threads - 1 {
+		l.running.Go(func() { l.helpers.run(l.stopped) })
 	}
 	l.running.Go(l.run)
 	return l, nil
@@ -184,8 +191,8 @@ func (l *Loop) iterate() bool {
 		(<-l.tasks)(l.host)
 	}
 	// One that is queued or refused for its width is little work, and thousands of those may be ahead of a narrow one.
-	taken, before := 0, l.host.NotStarted()
-	for ; taken < min(requests, queuedPerIteration) && taken-(l.host.NotStarted()-before) < requestsPerIteration; taken++ {
+	taken, before, most := 0, l.host.NotStarted(), requestsPerIteration*l.host.Threads()
+	for ; taken < min(requests, queuedPerIteration) && taken-(l.host.NotStarted()-before) < most; taken++ {
 		r := <-l.requests
 		l.host.SubmitLate(r.caller, r.txn, began.Sub(r.at), r.finish)
 	}
@@ -283,6 +290,8 @@ func (e env) Persist(batch wal.Batch) {
 		e.loop.writer.begin(batch)
 	}
 }
+
+func (e env) Fork(threads, tasks int, run func(int)) { e.loop.helpers.fork(threads, tasks, run) }
 
 func (e env) Go(work, done func())     { e.loop.workers.add(job{work, done}) }
 func (e env) Adopt(r *membership.View) { e.loop.adopt(r) }

@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file gives replicas their frequent inputs. A busy node keeps those in each replica's inbox until later in the
+// iteration, so that one step can run them all. To the protocol that is only a little more delay in the network or disk.
+
+// An input is one of a message, a request and the end of a sync.
+type input struct {
+	message wire.ToGroup
+	request *serve.Request
+	synced  env.Ticket
+
+	from  plan.NodeID // of the message or the request
+	nonce uint32      // of the sender's boot, when the input was put in an inbox
+}
+
+// An inbox is a replica's inputs that wait for RunInboxes. It is empty between iterations.
+type inbox struct {
+	inputs []input
+	taken  int
+	strays []*serve.Request // that the replica could no longer serve when their turn came
+}
+
+// give has a replica take an input in this iteration, after those that it has been given already.
+func (sh *Shard) give(rep *localReplica, in input) {
+	if len(rep.inbox.inputs) == 0 {
+		if !sh.view.Threads.Spread() {
+			rep.take(&in)
+			rep.drain()
+			return
+		}
+		sh.inboxes = append(sh.inboxes, rep)
+	}
+	in.nonce = sh.view.Peers.Nonce(in.from)
+	rep.inbox.inputs = append(rep.inbox.inputs, in)
+}
+
+func (rep *localReplica) take(in *input) {
+	switch {
+	case in.message != nil:
+		rep.replica.Receive(in.from, in.message)
+	case in.request != nil:
+		rep.handler.Take(in.request)
+	default:
+		rep.replica.Synced(in.synced)
+	}
+}
+
+// RunInboxes has the replicas take the inputs that are waiting.
+func (sh *Shard) RunInboxes() {
+	if len(sh.inboxes) == 0 {
+		return
+	}
+	work := 0
+	for _, rep := range sh.inboxes {
+		work += len(rep.inbox.inputs)
+	}
+	sh.step(sh.inboxes, work, (*localReplica).runInbox)
+	for _, rep := range sh.inboxes {
+		sh.dispatcher.handedBack = append(sh.dispatcher.handedBack, rep.inbox.strays...)
+		rep.inbox.reset()
+	}
+	clear(sh.inboxes)
+	sh.inboxes = sh.inboxes[:0]
+}
+
+// reset empties an inbox, and keeps its memory unless a burst has made that large.
+func (b *inbox) reset() {
+	const mostKept = 256
+	kept := b.inputs[:0]
+	if clear(b.inputs); cap(kept) > mostKept {
+		kept = nil
+	}
+	*b = inbox{inputs: kept}
+}
+
+func (rep *localReplica) runInbox() {
+	for b := &rep.inbox; b.taken < len(b.inputs); {
+		in := &b.inputs[b.taken]
+		b.taken++
+		switch {
+		case in.from != 0 && in.from != rep.shard.view.Self && !rep.shard.admits(in.from, in.nonce):
+			// A later packet has shown that the sender has restarted, or has been fenced. The replica would take this
+			// for the word of the new boot.
+		case in.request != nil && (rep.gone || !rep.serves(in.request.Footprint.All)):
+			b.strays = append(b.strays, in.request)
+		case !rep.gone:
+			if rep.take(in); !rep.settle() {
+				return
+			}
+		}
+	}
+	if !rep.gone && rep.replica.Output().Wake { // in a forked step, which spares the loop this part of SendEarly
+		rep.replica.SendEarly()
+		rep.settle()
+	}
+}
+
+// admits reports whether a packet from one boot of another node would be admitted now.
+func (sh *Shard) admits(from plan.NodeID, nonce uint32) bool {
+	return sh.view.Peers.Nonce(from) == nonce && !sh.view.Peers.Membership().Ignores(from)
+}

@@ -1,0 +1,146 @@
+package shard
+
+import (
+	"sync"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+)
+
+// This file runs a busy node's replicas on several threads.
+//
+// A step calls one function on each of some replicas. If that is much work, the step is forked: each thread takes one
+// replica after another, and the loop goes on when all have been run. In a forked step:
+//
+//   - The node, the outbox, the log writer and the set of replicas stand still, and may be read.
+//   - A replica changes only itself and its keys in the store. The stamper, the read pool, the source of feeds and
+//     the node's budgets are the exceptions, and have locks.
+//   - Nothing is drained, so outputs pile up. They are drained at the join, in the order of the list.
+//   - A replica stops where it needs more than that, and the loop runs the rest of its step after the join.
+//
+// So whatever else a node does finds every replica between two calls, with its output drained, as on one thread.
+
+// stepping is what a replica needs for forked steps.
+type stepping struct {
+	// running is held by the thread that runs the replica. One that reads its right neighbour takes that lock too,
+	// so locks are taken in key order.
+	running sync.Mutex
+	stopped bool            // it needs the loop for the rest of the step
+	saveDue bool            // its state is to be saved at the join
+	promise closing.Promise // the last that was drained
+
+	// How many of the messages and calls in its outputs have been counted against their lanes.
+	reservedMessages, reservedCalls int
+}
+
+// step calls run on each replica. work is about how many inputs and entries they have between them. A replica that
+// stops is run again, so run must be able to go on from wherever settle reports false.
+func (sh *Shard) step(replicas []*localReplica, work int, run func(*localReplica)) {
+	threads := min(sh.view.Threads.For(work), len(replicas))
+	if threads < 2 {
+		for _, rep := range replicas {
+			run(rep)
+		}
+		return
+	}
+	sh.forked = true
+	sh.view.Threads.Fork(threads, len(replicas), func(i int) {
+		rep := replicas[i]
+		rep.running.Lock()
+		defer rep.running.Unlock()
+		run(rep)
+	})
+	sh.forked = false
+	sh.join(replicas)
+	for _, rep := range replicas {
+		if rep.stopped {
+			rep.stopped = false
+			run(rep)
+		}
+	}
+}
+
+// join carries out all that the replicas have asked for in a forked step.
+func (sh *Shard) join(replicas []*localReplica) {
+	sh.out.EndReservations()
+	sh.replicas.pacer.claimed.Store(0)
+	sh.startReads()
+	for _, rep := range replicas {
+		rep.reservedMessages, rep.reservedCalls = 0, 0
+		if rep.saveDue {
+			rep.saveDue = false
+			rep.save()
+		}
+		rep.drain()
+	}
+}
+
+// settle stands for drain in the code that a step runs, and reports whether the replica may go on. In a forked step it
+// does only what cannot wait for the join: the reads, which are of the state as it is now.
+func (rep *localReplica) settle() bool {
+	sh := rep.shard
+	if !sh.forked {
+		rep.drain()
+		return true
+	}
+	rep.evaluate(rep.handler.Output())
+	rep.expectAppended(rep.replica.Output())
+	rep.reserveLanes()
+	rep.stopped = rep.stopped || rep.needsLoop()
+	return !rep.stopped
+}
+
+// needsLoop reports whether the outputs hold something that must take effect before the replica's next call.
+func (rep *localReplica) needsLoop() bool {
+	out := rep.replica.Output()
+	if out.Promised && !out.Promise.Extends(rep.promise) {
+		return true // the next would replace it, and the node's bound must cover the reads that are served under each
+	}
+	changesNode := out.Released != 0 || len(out.Watched)+len(out.Evictions) > 0
+	readsState := len(out.Snapshots)+len(out.Reshapes)+len(rep.handler.Output().Orders) > 0
+	return out.Err != nil || out.LeaderChanged || changesNode || readsState
+}
+
+// mayApply reports whether the replica may apply an entry now, and stops it if not.
+func (rep *localReplica) mayApply(e *replica.Entry) bool {
+	if !rep.shard.forked {
+		return true
+	}
+	switch e.Command.(type) {
+	case *group.Check, *group.Compare:
+		rep.stopped = true
+	default:
+		copies := rep.copies.pending+rep.replica.PendingCopies() > 0
+		rep.stopped = rep.stopped || group.Reshapes(e.Command) || copies
+	}
+	return !rep.stopped
+}
+
+// reserveLanes counts the replica's new entries and forwards against their lanes. Otherwise every replica in a step
+// would take the same room.
+func (rep *localReplica) reserveLanes() {
+	lanes, messages, calls := rep.shard.out, rep.replica.Output().Messages, rep.handler.Output().Calls
+	for i := rep.reservedMessages; i < len(messages); i++ {
+		if m := &messages[i]; m.Paced {
+			lanes.Reserve(m.To, m.Lane, m.Size)
+		}
+	}
+	for i := rep.reservedCalls; i < len(calls); i++ {
+		to, size := calls[i].To, calls[i].Message.Size()
+		lanes.Reserve(to, lanes.LaneFor(to, size), size)
+	}
+	rep.reservedMessages, rep.reservedCalls = len(messages), len(calls)
+}
+
+// askRight returns the answer to a question about the replica of a group to the asker's right, or false if there is none.
+func (sh *Shard) askRight(id plan.GroupID, question func(*localReplica) bool) bool {
+	right := sh.replicas.Get(id)
+	if right == nil {
+		return false
+	}
+	right.running.Lock()
+	defer right.running.Unlock()
+	return question(right)
+}

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"math/rand/v2"
+)
+
+// threading is how a cluster's nodes spread their replicas over threads. A seed has too little load to make them, so
+// they do it for any step, in all or some of their iterations.
+type threading struct {
+	threads int
+	always  bool
+	dice    *world // apart from the world's, so that they change no seed's scenario
+}
+
+func drawThreading(seed uint64) threading {
+	dice := &world{Rand: rand.New(rand.NewPCG(seed, 125))}
+	return threading{threads: 1 + dice.IntN(4), always: dice.chance(0.7), dice: dice}
+}
+
+// spread sets the knobs of one iteration.
+func (p *process) spread() {
+	if t := p.threading; t.threads > 1 && (t.always || t.dice.chance(0.5)) {
+		p.knobs.SpreadFrom, p.knobs.WorkPerThread = 0, 1
+	}
+}
+
+// Fork implements host.Env. The tasks run one at a time, in an order that the seed chooses.
+func (p *process) Fork(_, tasks int, run func(task int)) {
+	p.forked = true
+	runUnordered(p.threading.dice.Perm(tasks), run)
+	p.forked = false
+}
+
+// onLoop fails if a task of a forked step has reached the world outside its host.
+func (p *process) onLoop() {
+	if p.forked {
+		p.fail(Crashed, "node %d used its Env in a forked step", p.id)
+	}
+}
