@@ -14,6 +14,9 @@ type Set []Span
 
 // NewSet returns the union of spans. It takes over the slice.
 func NewSet(spans ...Span) Set {
+	if len(spans) == 1 && !spans[0].Empty() {
+		return spans
+	}
 	spans = slices.DeleteFunc(spans, Span.Empty)
 	slices.SortFunc(spans, func(a, b Span) int { return strings.Compare(a.Start, b.Start) })
 	set := spans[:0]
@@ -55,17 +58,24 @@ func (s Set) Touches(span Span) bool {
 // Overlaps reports whether some key is in both sets.
 func (s Set) Overlaps(other Set) bool { return slices.ContainsFunc(other, s.Touches) }
 
-// Within returns the keys of s that are in span.
+// touching returns the spans of s that overlap one, which must not be empty.
+func (s Set) touching(span Span) Set {
+	s = s.from(span.Start)
+	return slices.Clip(s[:sort.Search(len(s), func(i int) bool { return s[i].Start >= span.End })])
+}
+
+// Within returns the keys of s that are in span. It copies nothing unless it has to cut a span.
 func (s Set) Within(span Span) Set {
 	if span.Covers(s.Bounds()) {
 		return s
 	}
-	var within Set
-	for _, candidate := range s.from(span.Start) {
-		if !candidate.Overlaps(span) {
-			break
-		}
-		within = append(within, candidate.Intersect(span))
+	within := s.touching(span)
+	if len(within) == 0 || span.Empty() {
+		return nil
+	}
+	if last := len(within) - 1; !span.Covers(within.Bounds()) {
+		within = slices.Clone(within)
+		within[0].Start, within[last].End = max(within[0].Start, span.Start), min(within[last].End, span.End)
 	}
 	return within
 }
@@ -74,7 +84,7 @@ func (s Set) Within(span Span) Set {
 func (s Set) Without(other Set) Set {
 	var rest Set
 	for _, span := range s {
-		for _, hole := range other.Within(span) {
+		for _, hole := range other.touching(span) {
 			if span.Start < hole.Start {
 				rest = append(rest, Span{span.Start, hole.Start})
 			}

@@ -73,10 +73,12 @@ func (p *probe) isRange() bool { return !p.span.Empty() && !p.span.IsPoint() }
 func (t *Txn) visitProbes(visit func(probe)) {
 	position := 0
 	t.visit(func(c *Compare) {
-		visit(probe{span: c.Span, compare: c, values: c.Target == TargetValue, position: position})
-		position++
+		if c.Elided == 0 {
+			visit(probe{span: c.Span, compare: c, values: c.Target == TargetValue, position: position})
+		}
+		position += c.width()
 	}, func(op *Op) {
-		if op.hasVerdict() {
+		if position += int(op.Skipped); op.hasVerdict() {
 			visit(probe{span: op.Span, op: op, values: op.IgnoreValue, position: position})
 			position++
 		}
@@ -96,7 +98,7 @@ func check(r Reader, t *Txn, at Revision, budget int) (Verdicts, error) {
 	var ranges []probe
 	var err error
 	t.visitProbes(func(p probe) {
-		c.found = append(c.found, 0)
+		c.found = append(c.found, make(Verdicts, p.position+1-len(c.found))...)
 		if p.isRange() {
 			ranges = append(ranges, p)
 		} else if err == nil && !p.span.Empty() {

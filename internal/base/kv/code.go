@@ -16,12 +16,14 @@ func (cmp *Compare) Code(c *codec.Coder) {
 	codec.Bool(c, 2, &cmp.Partial)
 	codec.Uint(c, 3, &cmp.Target)
 	codec.Uint(c, 4, &cmp.Relation)
-	c.Require(TargetKey < cmp.Target && cmp.Target <= TargetLease && cmp.Relation <= Greater)
+	c.Require(cmp.Target <= TargetLease && cmp.Relation <= Greater)
 	if cmp.Target == TargetValue {
 		codec.Bytes(c, 5, &cmp.Value)
 	} else {
 		codec.Int(c, 6, &cmp.Number)
 	}
+	codec.Uint(c, 150, &cmp.Elided)
+	c.Require(cmp.Elided == 0 && cmp.Target != TargetKey || cmp.Elided > 0 && cmp.Elided <= MaxVerdicts && cmp.Span.Empty())
 }
 
 // Code implements codec.Value. It codes only the fields that the kind uses, and never Given.
@@ -49,6 +51,8 @@ func (op *Op) Code(c *codec.Coder) {
 	default:
 		c.Require(op.Kind == OpDelete || op.Kind == OpGiven)
 	}
+	codec.Uint(c, 150, &op.Skipped)
+	c.Require(op.Skipped <= MaxVerdicts)
 }
 
 // Code implements codec.Value.

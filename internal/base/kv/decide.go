@@ -8,8 +8,8 @@ type Decision struct {
 	Failure      Failure
 }
 
-// Decide takes the combined verdicts of all groups. It looks at no span and no value, so it gives
-// the same for t and for every clip of t.
+// Decide takes the combined verdicts of all groups. It looks at no span and no value, so it gives the same for t and for
+// every clip of t. For a Cutter's part, Writes and NeedsAnswers may speak only of that part.
 func Decide(t *Txn, v Verdicts) Decision {
 	if v.at(0).has(tooCostly) {
 		return Decision{Failure: TooCostly}
@@ -91,8 +91,13 @@ func (p *path) follow(t *Txn, visit func(step)) bool {
 func (p *path) enter(t *Txn) (branch []Op, succeeded bool) {
 	succeeded = true
 	for i := range t.If {
-		succeeded = succeeded && t.If[i].holds(p.verdicts.at(p.nextVerdict))
-		p.nextVerdict++
+		c := &t.If[i]
+		if c.Elided > 0 {
+			succeeded = succeeded && !p.verdicts.anyRefuted(p.nextVerdict, c.width())
+		} else {
+			succeeded = succeeded && c.holds(p.verdicts.at(p.nextVerdict))
+		}
+		p.nextVerdict += c.width()
 	}
 	if succeeded {
 		return t.Then, true
@@ -111,6 +116,7 @@ func (p *path) leave(t *Txn, succeeded bool) {
 func (p *path) take(op *Op) step {
 	s := step{Op: op, position: p.nextOp}
 	p.nextOp++
+	p.nextVerdict += int(op.Skipped)
 	if op.hasVerdict() {
 		s.found = p.verdicts.at(p.nextVerdict)
 		p.nextVerdict++
@@ -119,5 +125,5 @@ func (p *path) take(op *Op) step {
 }
 
 func (p *path) skip(ops []Op) {
-	visitOps(ops, func(*Compare) { p.nextVerdict++ }, func(op *Op) { p.take(op) })
+	visitOps(ops, func(c *Compare) { p.nextVerdict += c.width() }, func(op *Op) { p.take(op) })
 }

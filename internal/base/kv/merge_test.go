@@ -29,7 +29,7 @@ func TestMergingGroupsIsSortingAllTheirRecords(t *testing.T) {
 		parts, all := sortedParts(rng, q, rng.IntN(12), func() int { return rng.IntN(6) })
 		want := Answer{Records: all, Count: int64(len(all))}
 		q.Arrange(&want)
-		if got := q.merge(parts, 0); !reflect.DeepEqual(got, want) {
+		if got := q.merge(collate(parts, nil)); !reflect.DeepEqual(got, want) {
 			t.Fatalf("%+v: got %v, want %v", q, got, want)
 		}
 	}
@@ -40,6 +40,6 @@ func BenchmarkMergeSorted(b *testing.B) {
 	q := &Query{SortBy: TargetValue}
 	parts, _ := sortedParts(rand.New(rand.NewPCG(1, 2)), q, 8, func() int { return 125_000 })
 	for b.Loop() {
-		q.merge(parts, 0)
+		q.merge(collate(parts, nil))
 	}
 }

@@ -79,14 +79,41 @@ func (q *Query) Arrange(a *Answer) {
 }
 
 // Assemble gives the result of t, whose Decision has no Failure. The parts are the answers of
-// disjoint clips that cover t, in key order; there need be none unless the Decision says so.
+// disjoint spans that cover t, in key order; there need be none unless the Decision says so.
 // The result may share records with the parts, which are not modified.
 func Assemble(t *Txn, v Verdicts, parts []Answers, rev Revision) Result {
 	p := path{verdicts: v}
-	return p.assemble(t, parts, rev)
+	return p.assemble(t, collate(parts, make(collated, 0, 4)), rev)
 }
 
-func (p *path) assemble(t *Txn, parts []Answers, rev Revision) Result {
+// collated is the answers of some parts, in order of position and then of part.
+type collated []placed
+
+type placed struct {
+	*Answer
+	position    int // of its operation in the whole transaction
+	part, index int // where it came from
+}
+
+func collate(parts []Answers, all collated) collated {
+	for i, part := range parts {
+		position := -1
+		for j := range part {
+			position += 1 + int(part[j].skipped)
+			all = append(all, placed{&part[j], position, i, j})
+		}
+	}
+	slices.SortFunc(all, func(a, b placed) int { return cmp.Or(a.position-b.position, a.part-b.part) })
+	return all
+}
+
+// at returns the answers to one operation.
+func (c collated) at(position int) collated {
+	c = c[sort.Search(len(c), func(i int) bool { return c[i].position >= position }):]
+	return c[:sort.Search(len(c), func(i int) bool { return c[i].position > position })]
+}
+
+func (p *path) assemble(t *Txn, parts collated, rev Revision) Result {
 	ops, succeeded := p.enter(t)
 	result := Result{Revision: rev, Succeeded: succeeded, Ops: make([]OpResult, len(ops))}
 	for i := range ops {
@@ -97,7 +124,7 @@ func (p *path) assemble(t *Txn, parts []Answers, rev Revision) Result {
 		case s.Kind == OpGiven && s.Given != nil:
 			result.Ops[i].Answer = *s.Given
 		case s.needsAnswer():
-			result.Ops[i].Answer = s.query().merge(parts, s.position)
+			result.Ops[i].Answer = s.query().merge(parts.at(s.position))
 		case s.Kind == OpDelete && s.found.has(present):
 			result.Ops[i].Count = 1
 		}
@@ -106,18 +133,14 @@ func (p *path) assemble(t *Txn, parts []Answers, rev Revision) Result {
 	return result
 }
 
-func (q *Query) merge(parts []Answers, position int) Answer {
+func (q *Query) merge(parts collated) Answer {
 	dropValues := q.KeysOnly && q.needsValues()
-	if len(parts) == 1 && position < len(parts[0]) && !dropValues {
-		return parts[0][position]
+	if len(parts) == 1 && !dropValues {
+		return Answer{Records: parts[0].Records, Count: parts[0].Count, More: parts[0].More}
 	}
 	var all Answer
 	r, total := runs{query: q}, 0
-	for _, part := range parts {
-		if position >= len(part) {
-			continue
-		}
-		a := &part[position]
+	for _, a := range parts {
 		all.Count, all.More, total = all.Count+a.Count, all.More || a.More, total+len(a.Records)
 		if len(a.Records) > 0 {
 			r.rest = append(r.rest, a.Records)
@@ -138,6 +161,7 @@ func (q *Query) merge(parts []Answers, position int) Answer {
 // what it was.
 func Trim(t *Txn, parts []Answers) []Answers {
 	trimmed, copied, position := slices.Clone(parts), make([]bool, len(parts)), -1
+	all := collate(parts, nil)
 	t.visit(nil, func(op *Op) {
 		position++
 		q := *op.query()
@@ -145,23 +169,20 @@ func Trim(t *Txn, parts []Answers) []Answers {
 			return
 		}
 		q.KeysOnly = false // the values may decide the order
-		kept := q.merge(parts, position).Records
+		kept := q.merge(all.at(position)).Records
 		if int64(len(kept)) < q.Limit {
 			return
 		}
-		for i, part := range parts {
-			if position >= len(part) {
-				continue
-			}
-			records := part[position].Records
+		for _, a := range all.at(position) {
+			i, records := a.part, a.Records
 			n := sort.Search(len(records), func(j int) bool { return q.compare(records[j], kept[len(kept)-1]) > 0 })
 			if n == len(records) {
 				continue
 			}
 			if !copied[i] {
-				trimmed[i], copied[i] = slices.Clone(part), true
+				trimmed[i], copied[i] = slices.Clone(parts[i]), true
 			}
-			trimmed[i][position].Records, trimmed[i][position].More = records[:n], true
+			trimmed[i][a.index].Records, trimmed[i][a.index].More = records[:n], true
 		}
 	})
 	for i, part := range trimmed {

@@ -104,15 +104,19 @@ func (t *Txn) Size() int {
 	return size
 }
 
-// SharedSize returns about how many bytes every clip of t may repeat: the tree itself, and the values that
-// ranges are compared with.
+// SharedSize returns about how many bytes every part of t may repeat: its ranges, with the values that they are compared
+// with, and the operations that can fail it.
 func (t *Txn) SharedSize() (size int) {
 	const perNode = 64
 	t.visit(func(cmp *Compare) {
-		if size += perNode; !cmp.Span.IsPoint() {
-			size += len(cmp.Value)
+		if !cmp.Span.IsPoint() {
+			size += perNode + len(cmp.Value)
 		}
-	}, func(*Op) { size += perNode })
+	}, func(op *Op) {
+		if !op.elidable() || !op.Span.Empty() && !op.Span.IsPoint() {
+			size += perNode
+		}
+	})
 	return size
 }
 
@@ -152,16 +156,20 @@ func (t *Txn) Narrowed(v Verdicts) (narrowed *Txn, kept []*Op) {
 // Clip returns the part of t that concerns the keys of to: the same tree, with smaller spans.
 // It returns t itself if that has no other keys.
 func (t *Txn) Clip(to keys.Span) *Txn {
+	if t.within(to) {
+		return t
+	}
+	return t.clip(to)
+}
+
+func (t *Txn) within(to keys.Span) bool {
 	whole := true
 	t.visit(func(cmp *Compare) {
 		whole = whole && !cuts(to, cmp.Span)
 	}, func(op *Op) {
 		whole = whole && !(op.touchesKeys() && cuts(to, op.Span))
 	})
-	if whole {
-		return t
-	}
-	return t.clip(to)
+	return whole
 }
 
 func cuts(to, span keys.Span) bool { return !span.Empty() && !to.Covers(span) }
@@ -169,28 +177,37 @@ func cuts(to, span keys.Span) bool { return !span.Empty() && !to.Covers(span) }
 func (t *Txn) clip(to keys.Span) *Txn {
 	part := &Txn{If: slices.Clone(t.If), Then: clipOps(t.Then, to), Else: clipOps(t.Else, to), Room: t.Room}
 	for i := range part.If {
-		if cmp := &part.If[i]; cuts(to, cmp.Span) {
-			cmp.Span, cmp.Partial = cmp.Span.Intersect(to), true
-			// A missing key fails every comparison of values, so nobody else needs this one.
-			if cmp.Span.Empty() {
-				cmp.Value = nil
-			}
-		}
+		part.If[i].clip(to)
 	}
 	return part
+}
+
+func (cmp *Compare) clip(to keys.Span) {
+	if cuts(to, cmp.Span) {
+		cmp.Span, cmp.Partial = cmp.Span.Intersect(to), true
+		// A missing key fails every comparison of values, so nobody else needs this one.
+		if cmp.Span.Empty() {
+			cmp.Value = nil
+		}
+	}
+}
+
+func (op *Op) clip(to keys.Span) {
+	if op.touchesKeys() && cuts(to, op.Span) {
+		op.Span, op.Partial = op.Span.Intersect(to), true
+		if op.Span.Empty() {
+			op.Value = nil
+		}
+	}
 }
 
 func clipOps(ops []Op, to keys.Span) []Op {
 	ops = slices.Clone(ops)
 	for i := range ops {
-		op := &ops[i]
-		if op.Kind == OpTxn {
+		if op := &ops[i]; op.Kind == OpTxn {
 			op.Txn = op.Txn.clip(to)
-		} else if op.touchesKeys() && cuts(to, op.Span) {
-			op.Span, op.Partial = op.Span.Intersect(to), true
-			if op.Span.Empty() {
-				op.Value = nil
-			}
+		} else {
+			op.clip(to)
 		}
 	}
 	return ops

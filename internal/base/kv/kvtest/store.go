@@ -29,9 +29,9 @@ func Cut(rng *rand.Rand, bounds []string) []keys.Span {
 // All that would cross the network goes through the codec.
 func Run(w kv.Writer, t *kv.Txn, groups []keys.Span, rev kv.Revision) (kv.Result, kv.Decision, error) {
 	var verdicts kv.Verdicts
-	clips := make([]*kv.Txn, len(groups))
+	clips, cutter := make([]*kv.Txn, len(groups)), t.Cutter()
 	for i, span := range groups {
-		clips[i] = Send(t.Clip(span))
+		clips[i] = Send(cutter.Part(span))
 		v, err := kv.Check(w, clips[i], rev-1)
 		if err != nil {
 			return kv.Result{}, kv.Decision{}, err
@@ -40,7 +40,7 @@ func Run(w kv.Writer, t *kv.Txn, groups []keys.Span, rev kv.Revision) (kv.Result
 	}
 	d := kv.Decide(t, verdicts)
 	var parts []kv.Answers
-	for _, clip := range clips {
+	for i, clip := range clips {
 		if !t.DraftOnly {
 			if err := kv.Apply(w, clip, verdicts, rev); err != nil {
 				return kv.Result{}, d, err
@@ -54,6 +54,7 @@ func Run(w kv.Writer, t *kv.Txn, groups []keys.Span, rev kv.Revision) (kv.Result
 			return kv.Result{}, d, err
 		}
 		parts = append(parts, *Send(&part))
+		cutter.Place(groups[i], parts[i])
 	}
 	if d.Failure != 0 {
 		return kv.Result{}, d, d.Failure.Err()
