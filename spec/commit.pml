@@ -3,7 +3,7 @@
  *
  * A coordinator makes attempts at one transaction. Each group is a single step, as its log makes it.
  * Anyone who meets a lock may finish that attempt. A message may arrive at any time after it was
- * sent, and more than once.
+ * sent, and more than once. Group 0 is the home, and may be the only one whose record lists the others.
  *
  * Every group must end an attempt the same way, the transaction must take effect at most once, and
  * the client must be told the truth.
@@ -21,7 +21,9 @@ mtype = {
 	floor_waits_for_coordinator, /* and raises its floor only past attempts that it is done with. */
 	floor_rejects,               /* A group refuses what is below the floor and unknown to it, */
 	forget_below_floor,          /* and forgets a record only below the floor, */
-	forget_when_all_resolved     /* and that of a commit only once every group has resolved. */
+	forget_when_all_resolved,    /* and that of a commit only once every group has resolved, */
+	outlast_the_home,            /* which it may infer only from the home's having forgotten it. */
+	only_the_list_proves         /* A lock and its home's record are not enough to commit it. */
 }
 
 /* Bounds: GROUPS (2 or 3), ATTEMPTS. */
@@ -47,6 +49,7 @@ byte    applied[GROUPS]; /* how often the transaction has taken effect */
 
 #define may_commit(a) \
 	(keeps(commit_needs_every_prepare) -> attempt[a].said_prepared == EVERY_GROUP : attempt[a].said_prepared != 0)
+#define home_suffices(a) (!keeps(only_the_list_proves) && has(attempt[a].said_prepared, 0))
 #define may_abort(a) (attempt[a].said_refused != 0)
 
 #define add_me(set)    set = set | only(g)
@@ -113,12 +116,15 @@ inline raise_floor() {
 	}
 }
 
+#define home_has_forgotten \
+	(g != 0 && (keeps(outlast_the_home) -> has(it.said_refused, 0) : has(it.committed, 0)))
+
 /* A missing record reads as a refusal, so only a commit need be kept for the other groups' sake. */
 inline forget() {
 	d_step {
 		it.record[g] != NO_RECORD && !has(it.locked, g) &&
 		implies(keeps(forget_below_floor), below_floor) &&
-		implies(keeps(forget_when_all_resolved) && has(it.committed, g), it.committed == EVERY_GROUP);
+		implies(keeps(forget_when_all_resolved) && has(it.committed, g), it.committed == EVERY_GROUP || home_has_forgotten);
 
 		it.record[g] = NO_RECORD
 	}
@@ -130,7 +136,7 @@ active [GROUPS * ATTEMPTS] proctype Participant() {
 	:: prepare()
 	:: inquire()
 	:: inquire_before_split()
-	:: d_step { may_commit(a) && can_resolve -> resolve(it.committed, 1) }
+	:: d_step { (may_commit(a) || home_suffices(a)) && can_resolve -> resolve(it.committed, 1) }
 	:: d_step { may_abort(a) && can_resolve -> resolve(it.aborted, 0) }
 	:: raise_floor()
 	:: forget()

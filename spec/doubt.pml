@@ -5,6 +5,8 @@
  * The others carry on. A recovery surveys them all, and rebuilds the lost ones one at a time. It may be interrupted, and
  * its next run takes those that it has rebuilt for groups that have lost nothing.
  *
+ * With HOME, only the record of group 0 lists the groups. The others have a cover, which may name more.
+ *
  * No group may serve its keys without the transaction, if another serves them with it, or if any read has shown it.
  * No transaction that was refused is applied.
  */
@@ -22,10 +24,12 @@ mtype = {
 	doubt_is_final,           /* A later run keeps that outcome, even if no lock is left. */
 	hold_lost_votes,          /* A rebuilt group then holds the keys that have no record, */
 	answer_in_doubt,          /* and gives that outcome to whoever asks. */
-	hold_doubted_locks        /* A group that resolves a lock with it holds the keys. */
+	hold_doubted_locks,       /* A group that resolves a lock with it holds the keys. */
+	cover_stands_for_list,    /* If the list is lost, any group in the cover may have lost a record, */
+	relist_every_record       /* and the list that the home is given has all those that still have one. */
 }
 
-/* Bounds: GROUPS (2 or 3). */
+/* Bounds: GROUPS (2 or 3), HOME (0 or 1). */
 
 #define EVERY_GROUP ((1 << GROUPS) - 1)
 
@@ -41,11 +45,15 @@ byte applied, tied, held;
 byte past;           /* they have closed the transaction's revision */
 byte lost, down;
 byte lacking;        /* the last survey found that they must hold their keys */
+byte listed;         /* it took them for the transaction's groups */
+byte list[3] = EVERY_GROUP; /* that a group's record has, if it has one */
+byte listing = (HOME -> 1 : EVERY_GROUP); /* their records have a list */
+byte relisted;       /* theirs was made by a survey */
 
 bool shown;          /* a read has shown the transaction */
 bool remembered;     /* some replica has that in memory */
 bool refused;        /* its client may have been told so */
-bool surveyed;
+bool surveyed, list_lost;
 
 #define with(r)  ((record[0] == r) | (record[1] == r) << 1 | (record[2] == r) << 2)
 #define working  (EVERY_GROUP & ~down)
@@ -58,6 +66,10 @@ bool surveyed;
 
 #define served_without (working & ~held & ~locked & ~applied)
 
+#define list_of(g)   (has(listing, g) -> list[g] : list[0])
+#define home_is_done (has(working, 0) && (record[0] == FORGOTTEN || record[0] == REFUSED))
+#define may_forget   ((list_of(g) & ~resolved) == 0 || !has(listing, g) && home_is_done || !keeps(forget_when_all_resolved))
+
 inline give(r) {
 	if
 	:: record[g] == PREPARED && r == DONE -> add_me(applied); add_me(past); shown = true
@@ -65,6 +77,13 @@ inline give(r) {
 	:: else
 	fi;
 	record[g] = r
+}
+
+inline concede(r) {
+	give(r);
+	list[g] = listed;
+	listing = (g == 0 || !list_lost -> listing | only(g) : listing & ~only(g));
+	relisted = (list_lost -> relisted | only(g) : relisted)
 }
 
 proctype group(byte g) {
@@ -77,7 +96,7 @@ proctype group(byte g) {
 		:: record[g] == PREPARED && (all_said_prepared || remembered || says(DONE)) -> give(DONE)
 		:: record[g] == PREPARED && says(IN_DOUBT) -> give(IN_DOUBT)
 		:: record[g] == PREPARED && (says(REFUSED) || says(FORGOTTEN)) -> give(REFUSED)
-		:: (record[g] == DONE || record[g] == IN_DOUBT) && (resolved == EVERY_GROUP || !keeps(forget_when_all_resolved)) ->
+		:: (record[g] == DONE || record[g] == IN_DOUBT) && may_forget ->
 			record[g] = FORGOTTEN;
 			tied = (keeps(forgetting_ties) -> tied | only(g) : tied)
 		:: record[g] == REFUSED -> record[g] = FORGOTTEN
@@ -98,8 +117,8 @@ proctype group(byte g) {
 	}
 	:: atomic { has(down, g) && surveyed -> /* it is rebuilt */
 		if
-		:: outcome == DONE && keeps(concede_commits) -> give(DONE)
-		:: outcome == IN_DOUBT && keeps(answer_in_doubt) -> give(IN_DOUBT)
+		:: outcome == DONE && keeps(concede_commits) && has(listed, g) -> concede(DONE)
+		:: outcome == IN_DOUBT && keeps(answer_in_doubt) && has(listed, g) -> concede(IN_DOUBT)
 		:: else
 		fi;
 		held = held | lacking & only(g);
@@ -108,7 +127,10 @@ proctype group(byte g) {
 	od
 }
 
-#define missing    (EVERY_GROUP & ~locked)
+#define recorded   (locked | with(DONE) | with(IN_DOUBT))
+#define may_lack   (with(DONE) != 0 -> down & ~past : down)
+#define new_list   (1 | (keeps(relist_every_record) -> recorded : 0) | (keeps(cover_stands_for_list) -> may_lack : 0))
+#define missing    (listed & ~locked)
 #define undecided  (locked != 0 && missing != 0 && !says(REFUSED))
 #define votes_lost ((missing & working) == 0 && keeps(doubt_lost_votes))
 
@@ -117,6 +139,8 @@ proctype recovery() {
 	:: atomic { down != 0 ->
 		surveyed = true;
 		outcome = NO_RECORD;
+		list_lost = HOME && (recorded & listing & ~relisted) == 0;
+		listed = (list_lost -> new_list : EVERY_GROUP);
 		lacking = (tied != 0 && keeps(hold_tied_keys) -> down & ~past : 0);
 		if
 		:: with(DONE) != 0 ->
