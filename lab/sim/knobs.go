@@ -88,6 +88,9 @@ func (t *tuning) shrink(seed uint64) {
 	if k.AssumeThin&(1<<63|1<<62) != 0 { // bits of no node, so that no other draw changes
 		k.MinOmittedHistory = 0
 	}
+	if seed%2 == 1 { // likewise
+		k.MaxListings = 0
+	}
 }
 
 // restore brings back production's values.

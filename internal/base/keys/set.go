@@ -55,6 +55,12 @@ func (s Set) Touches(span Span) bool {
 	return len(rest) > 0 && rest[0].Overlaps(span)
 }
 
+// Covers reports whether one span of s has all the keys of another, which is not empty.
+func (s Set) Covers(span Span) bool {
+	rest := s.from(span.Start)
+	return len(rest) > 0 && rest[0].Covers(span)
+}
+
 // Overlaps reports whether some key is in both sets.
 func (s Set) Overlaps(other Set) bool { return slices.ContainsFunc(other, s.Touches) }
 

@@ -90,8 +90,9 @@ type (
 		Ticket     Ticket
 		Age        Age
 		Attempt    uint8
-		Txn        *kv.Txn  // clipped to this part
+		Txn        *kv.Txn  // cut to this part
 		Everywhere keys.Set // the keys of all parts, so that anyone can finish the job
+		Home       *Home    // in place of Everywhere, if another part has that
 		// Others combines the prepare records of all the other keys, if the leader has heard of them all. This
 		// one then decides, and the entry resolves the transaction here as well.
 		Others *Outcome
@@ -107,6 +108,8 @@ type (
 		// Ticket is set if the request's own coordinator asks. A group that rejects all its writes
 		// would otherwise never learn which refusals it may forget.
 		Ticket *Ticket
+		// WantsList asks that the reply list the transaction's keys, if the group's record does.
+		WantsList bool
 	}
 	// Resolve ends a prepared transaction, and releases its locks. With a Revision it commits, and without one it aborts.
 	Resolve struct {
@@ -323,6 +326,7 @@ func (p *Prepare) Code(c *codec.Coder) {
 	codec.Struct(c, 5, &p.Everywhere)
 	codec.Optional(c, 6, &p.Others)
 	codec.Struct(c, 7, &p.Padded)
+	codec.Optional(c, 150, &p.Home)
 }
 
 // Code implements codec.Value.
@@ -330,6 +334,7 @@ func (r *Refuse) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &r.Request)
 	codec.Struct(c, 2, &r.Keys)
 	codec.Optional(c, 3, &r.Ticket)
+	codec.Bool(c, 150, &r.WantsList)
 }
 
 // Code implements codec.Value.
@@ -337,8 +342,9 @@ func (r *Resolve) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &r.Request)
 	codec.Struct(c, 2, &r.Keys)
 	codec.Int(c, 3, &r.Revision)
-	codec.Bytes(c, 4, &r.Verdicts)
+	packed := r.Verdicts.CodePlain(c, 4)
 	codec.Bool(c, 70, &r.InDoubt)
+	r.Verdicts.CodePacked(c, 150, packed)
 }
 
 // Code implements codec.Value.

@@ -41,9 +41,10 @@ func (s *State) Within(span keys.Span) *State {
 	return &part
 }
 
-// Concede gives the group the outcome of a transaction, Done or InDoubt, and resolves any lock of it. The group answers
+// Concede gives the group the record of a transaction, Done or InDoubt, and resolves any lock of it. The group answers
 // so from then on, or else whoever asked it first would abort the parts that are still locked.
-func (s *State) Concede(store kv.Writer, id RequestID, everywhere keys.Set, outcome Outcome) error {
+func (s *State) Concede(store kv.Writer, given *PrepareRecord) error {
+	id, outcome := given.Request, given.Outcome
 	for _, record := range s.txns.recordsOn(id) {
 		if outcome.Status == Done && record.locked() && record.Revision > outcome.Revision {
 			s.txns.unlock(record, Outcome{Status: Refused}) // a deposed leader's, and not the record that counted
@@ -54,6 +55,6 @@ func (s *State) Concede(store kv.Writer, id RequestID, everywhere keys.Set, outc
 	}
 	sender := s.txns.sender(id.Node)
 	sender.records = slices.DeleteFunc(sender.records, func(v *PrepareRecord) bool { return v.Request == id })
-	s.txns.add(&PrepareRecord{Request: id, Keys: everywhere.Within(s.Span), Outcome: outcome, Everywhere: everywhere})
+	s.txns.add(given)
 	return nil
 }

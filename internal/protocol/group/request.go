@@ -58,7 +58,7 @@ func (o Outcome) Resolve(id RequestID, on keys.Set) *Resolve {
 func (o *Outcome) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &o.Status)
 	codec.Int(c, 2, &o.Revision)
-	codec.Bytes(c, 3, &o.Verdicts)
+	o.Verdicts.CodePacked(c, 150, o.Verdicts.CodePlain(c, 3))
 }
 
 // Outcome returns the answer to a request on the given keys, if the entries so far have decided it.
@@ -162,7 +162,7 @@ func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) er
 		record.Outcome = Outcome{Status: Refuted, Revision: max(e.Stamp, s.Closed+1)}
 	} else {
 		record.Outcome = Outcome{Status: Prepared, Revision: max(e.Stamp, s.Closed+1), Verdicts: verdicts}
-		record.Everywhere, record.Age, record.Attempt = p.Everywhere, p.Age, p.Attempt
+		record.Everywhere, record.Home, record.Age, record.Attempt = p.Everywhere, p.Home, p.Age, p.Attempt
 		record.txn, record.writes, record.copies = p.Txn, f.Writes, e.Copies
 	}
 	s.txns.add(record)

@@ -74,7 +74,9 @@ func (s *script) command(t *testing.T, d *datadriven.TestData, state *group.Stat
 	case "merge":
 		state.Absorb(s.right, stamp)
 	case "concede":
-		if err := state.Concede(&s.store, id, grouptest.Keys(d, "keys"), group.Outcome{Status: group.Done, Revision: rev}); err != nil {
+		all, done := grouptest.Keys(d, "keys"), group.Outcome{Status: group.Done, Revision: rev}
+		record := &group.PrepareRecord{Request: id, Keys: all.Within(state.Span), Outcome: done, Everywhere: all}
+		if err := state.Concede(&s.store, record); err != nil {
 			t.Fatal(err)
 		}
 	case "status":

@@ -37,8 +37,10 @@ func (t *Ties) note(record *PrepareRecord) {
 	if record.locked() || record.refusal() {
 		return
 	}
-	for _, span := range record.Everywhere.Without(record.Keys) { // a split ties the record's own keys
-		t.raise(span, record.Revision)
+	for _, span := range record.Reach() {
+		if !record.Keys.Covers(span) { // a split ties the record's own keys
+			t.raise(span, record.Revision)
+		}
 	}
 }
 
@@ -47,7 +49,7 @@ func (t *Ties) raise(span keys.Span, revision kv.Revision) {
 	if span.Empty() || revision == 0 {
 		return
 	}
-	span = widened(span)
+	span = widened(span, maxTieBound)
 	from := t.first(span)
 	if from < len(t.Others) {
 		if old := &t.Others[from]; old.Span.Covers(span) && (old.joined || old.Span == span || old.Revision >= revision) {
@@ -130,11 +132,7 @@ func after(ties []Tie, key string) []Tie {
 func (t *Ties) joinClosest() {
 	best, longest := 0, -1
 	for i := range len(t.Others) - 1 {
-		a, b, shared := t.Others[i].Span.Start, t.Others[i+1].Span.End, 0
-		for shared < min(len(a), len(b)) && a[shared] == b[shared] {
-			shared++
-		}
-		if shared > longest {
+		if shared := commonPrefix(t.Others[i].Span.Start, t.Others[i+1].Span.End); shared > longest {
 			best, longest = i, shared
 		}
 	}
@@ -143,13 +141,13 @@ func (t *Ties) joinClosest() {
 	t.Others = slices.Replace(t.Others, best, best+2, both)
 }
 
-// widened returns a span that covers another, and has short bounds.
-func widened(span keys.Span) keys.Span {
-	if len(span.Start) > maxTieBound {
-		span.Start = strings.Clone(span.Start[:maxTieBound])
+// widened returns a span that covers another, and has bounds of at most so many bytes.
+func widened(span keys.Span, bytes int) keys.Span {
+	if len(span.Start) > bytes {
+		span.Start = strings.Clone(span.Start[:bytes])
 	}
-	if len(span.End) > maxTieBound {
-		span.End = keys.Prefix(span.End[:maxTieBound]).End
+	if len(span.End) > bytes {
+		span.End = keys.Prefix(span.End[:bytes]).End
 	}
 	return span
 }

@@ -20,7 +20,10 @@ type PrepareRecord struct {
 	Keys    keys.Set
 	Outcome
 
-	Everywhere keys.Set // the keys of the transaction in all its groups, with any padding; kept unless it is a refusal
+	// Everywhere lists the keys of the transaction in all its groups, with any padding, or else Home says who does. A
+	// refusal has neither. Only a recovery that has lost the list gives a record both: it then lists the keys to resolve.
+	Everywhere keys.Set
+	Home       *Home
 	Age        Age
 	Attempt    uint8
 
@@ -337,5 +340,6 @@ func (p *PrepareRecord) Code(c *codec.Coder) {
 	codec.Uint(c, 6, &p.Attempt)
 	codec.Optional(c, 7, &p.txn)
 	codec.Struct(c, 8, &p.writes)
+	codec.Optional(c, 150, &p.Home)
 	c.Require(p.locked() == (p.txn != nil))
 }

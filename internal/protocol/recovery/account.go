@@ -26,7 +26,10 @@ func losses(span Span, caught []Transaction) []group.Loss {
 		if t.Fate == Committed || !t.Keys.Touches(span.Keys) {
 			continue
 		}
-		if room -= len(codec.Marshal(&t)); room >= 0 {
+		if room >= 0 {
+			room -= len(codec.Marshal(&t))
+		}
+		if room >= 0 {
 			a.transactions = append(a.transactions, t)
 		} else {
 			a.Omitted++

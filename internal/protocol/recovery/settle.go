@@ -20,6 +20,7 @@ import (
 //     outcome does, and puts the keys of its locks in doubt too.
 //  3. If nothing is left of it but versions, the groups that have those have a group.Tie to its other keys. A key is in
 //     doubt if a tie to it is above the revision that its group has kept.
+//  4. If no survivor has the list of its keys (see group.Home), it may have had any lost key in its cover.
 
 // A Fate is what becomes of a transaction across groups.
 type Fate string
@@ -39,7 +40,7 @@ type Transaction struct {
 	ID       group.RequestID
 	Fate     Fate
 	Revision kv.Revision // that it committed at; if it did not, the least that it could have
-	Keys     keys.Set    // all that it used
+	Keys     keys.Set    // all that it used; if their list is lost, those that have records or may have lost them
 	Without  keys.Set    // those of them on which it has no effect
 	Earlier  bool        // another run has settled it
 }
@@ -52,16 +53,25 @@ func (known commits) learn(s *survey) {
 	for _, r := range s.replicas() {
 		for _, record := range r.PrepareRecords {
 			// An unapplied Resolve tells the outcome too, but does not name the other keys.
-			if record.Status == group.Done && len(known[record.Request].Everywhere) == 0 {
+			if record.Status == group.Done {
+				record.learnKeys(known[record.Request])
 				known[record.Request] = record
 			}
 		}
 	}
 }
 
+// learnKeys takes what another record says of the transaction's keys, unless this one has their exact list.
+func (v *PrepareRecord) learnKeys(other PrepareRecord) {
+	exact := len(v.Everywhere) > 0 && v.Home == nil
+	if !exact && (len(other.Everywhere) > 0 || other.Home != nil) {
+		v.Everywhere, v.Home = other.Everywhere, other.Home
+	}
+}
+
 // A tally is the prepare records of the pieces on one transaction.
 type tally struct {
-	PrepareRecord             // any that names all its keys
+	PrepareRecord             // with the most that any says of its keys
 	locked, done  keys.Set    // the keys with such prepare records
 	earliest      kv.Revision // of its locks
 	refused       bool        // a piece that has lost nothing has refused it
@@ -87,15 +97,42 @@ func tallies(pieces []*piece, known commits) map[group.RequestID]*tally {
 			}
 		}
 	}
+	for _, p := range pieces { // a prepare that is to be dropped has the right list all the same
+		for i := 0; p.source != nil && i < len(p.source.PrepareRecords); i++ {
+			if record := p.source.PrepareRecords[i]; all[record.Request] != nil {
+				all[record.Request].learnKeys(record)
+			}
+		}
+	}
 	return all
 }
 
+// relist replaces a transaction's lost list by its home, the keys that have records, and those that may have lost them.
+func (t *tally) relist(pieces []*piece) {
+	list := slices.Concat(t.Home.Keys(), t.locked, t.done, t.doubted)
+	for _, p := range overlapping(pieces, t.Home.Cover) {
+		if !p.working && !p.complete && (t.Status != group.Done || t.Revision > p.revision()) {
+			list = append(list, t.Home.Cover.Within(p.span)...)
+		}
+	}
+	t.Everywhere = keys.NewSet(list...)
+}
+
+// owedTo returns the record that gives a piece an outcome. A list that relist has made may be long, so only the home gets it.
+func (t *tally) owedTo(p *piece, outcome group.Outcome) PrepareRecord {
+	record := PrepareRecord{Request: t.Request, Keys: t.Everywhere.Within(p.span), Outcome: outcome, Home: t.Home}
+	if t.Home == nil || p.span.Contains(t.Home.Key) {
+		record.Everywhere = t.Everywhere
+	}
+	return record
+}
+
 func (t *tally) add(record PrepareRecord, own keys.Set, complete bool) {
-	if len(record.Everywhere) > 0 {
-		t.Everywhere, t.Born = record.Everywhere, record.Born
+	if t.learnKeys(record); len(record.Everywhere) > 0 || record.Home != nil {
+		t.Born = record.Born
 	}
 	switch {
-	case record.Status == group.Done && len(record.Everywhere) > 0:
+	case record.Status == group.Done:
 		t.done = keys.NewSet(slices.Concat(t.done, own)...)
 	case record.Status == group.Prepared && (t.Status != group.Done || record.Revision <= t.Revision):
 		t.locked = keys.NewSet(slices.Concat(t.locked, own)...)
@@ -127,6 +164,9 @@ func settle(pieces []*piece, known commits, since kv.Revision) *settlement {
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(all), group.RequestID.Compare) {
 		t := all[id]
+		if t.Home != nil {
+			t.relist(pieces)
+		}
 		forced := slices.DeleteFunc(overlapping(pieces, t.Everywhere), func(p *piece) bool { return p.working })
 		found := Transaction{ID: id, Fate: Committed, Revision: t.Revision, Keys: t.Everywhere}
 		var lossy keys.Set
@@ -174,7 +214,7 @@ func (s *settlement) concede(t *tally, forced []*piece) (lost keys.Set) {
 			unresolved = unresolved.Without(missing)
 		}
 		if len(unresolved) > 0 {
-			s.owed[p] = append(s.owed[p], PrepareRecord{Request: t.Request, Outcome: t.Outcome, Everywhere: t.Everywhere})
+			s.owed[p] = append(s.owed[p], t.owedTo(p, t.Outcome))
 		}
 	}
 	return keys.NewSet(lost...)
@@ -182,10 +222,9 @@ func (s *settlement) concede(t *tally, forced []*piece) (lost keys.Set) {
 
 // doubt notes that a transaction's outcome is lost, with its prepare records for some keys.
 func (s *settlement) doubt(t *tally, forced []*piece, lost keys.Set) {
-	record := t.PrepareRecord
-	record.Status, record.Revision = group.InDoubt, max(t.Revision, t.earliest)
+	outcome := group.Outcome{Status: group.InDoubt, Revision: max(t.Revision, t.earliest)}
 	for _, p := range forced {
-		s.owed[p], s.lacks[p] = append(s.owed[p], record), append(s.lacks[p], lost.Within(p.span)...)
+		s.owed[p], s.lacks[p] = append(s.owed[p], t.owedTo(p, outcome)), append(s.lacks[p], lost.Within(p.span)...)
 	}
 	s.locked = append(s.locked, t.locked...)
 }

@@ -69,7 +69,7 @@ func (r *Report) Describe(local Local) bool {
 	}
 	for v := range state.PrepareRecords() {
 		described.PrepareRecords = append(described.PrepareRecords, PrepareRecord{
-			Request: v.Request, Keys: v.Keys, Outcome: v.Outcome, Everywhere: v.Everywhere, Born: v.Age.Born,
+			Request: v.Request, Keys: v.Keys, Outcome: v.Outcome, Everywhere: v.Everywhere, Home: v.Home, Born: v.Age.Born,
 		})
 	}
 	if state.Frozen() {
@@ -92,7 +92,9 @@ func (r *Report) DescribeCommitted(state *group.State, committed func(*group.Pre
 	last := &r.Replicas[len(r.Replicas)-1]
 	for lock := range state.PrepareRecords() {
 		if outcome, known := committed(lock); known && lock.Status == group.Prepared {
-			record := PrepareRecord{Request: lock.Request, Outcome: outcome, Everywhere: lock.Everywhere, Born: lock.Age.Born}
+			record := PrepareRecord{
+				Request: lock.Request, Outcome: outcome, Everywhere: lock.Everywhere, Home: lock.Home, Born: lock.Age.Born,
+			}
 			last.PrepareRecords = append(last.PrepareRecords, record)
 			r.size += max(1, len(codec.Marshal(&record))/bytesPerItem)
 		}
@@ -121,7 +123,7 @@ func (r *Replica) addEntry(e *replica.Entry) {
 	case *group.Prepare:
 		r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{
 			Request: command.ID(), Keys: e.Footprint.All, Outcome: group.Outcome{Status: group.Prepared, Revision: e.Stamp},
-			Everywhere: command.Everywhere, Born: command.Age.Born, Index: e.Index,
+			Everywhere: command.Everywhere, Home: command.Home, Born: command.Age.Born, Index: e.Index,
 		})
 	case *group.Resolve:
 		if command.Revision != 0 {
@@ -174,7 +176,10 @@ func Rebuild(
 	for _, part := range order.Parts {
 		state := source.Within(part.Span)
 		for _, owed := range part.Outcomes {
-			if err := state.Concede(store, owed.Request, owed.Everywhere, owed.Outcome); err != nil {
+			record := &group.PrepareRecord{
+				Request: owed.Request, Keys: owed.Keys, Outcome: owed.Outcome, Everywhere: owed.Everywhere, Home: owed.Home,
+			}
+			if err := state.Concede(store, record); err != nil {
 				return nil, err
 			}
 			witness(state, owed.Resolve(owed.Request, nil))

@@ -131,7 +131,7 @@ func replay(body *wire.Replay, outgrown bool) Work {
 func outgrows(request *wire.Request, reply *wire.Reply) bool {
 	body, replays := request.Body.(*wire.Replay)
 	logged := replays && body.Request != group.RequestID{}
-	return logged && reply.Failure == kv.TooLarge && kv.Decide(body.Txn, body.Outcome.Verdicts).Writes
+	return logged && reply.Failure == kv.TooLarge && body.Changed
 }
 
 // answered turns an answer that is too large into a reply. Any other error is the disk's.

@@ -277,7 +277,7 @@ func (h *Handler) Tick() {
 	}
 	t.compact()
 	h.reads.tick()
-	h.writes.tick()
+	h.writes.tick(h.Committed)
 }
 
 // tend starts a request again if its attempt has got nowhere, and otherwise keeps its sender from doing so.

@@ -24,14 +24,12 @@ import (
 // maxInquiries bounds the inquiries about one lock that are under way. Further reads wait for one of those to end.
 const maxInquiries = 16
 
-// An Inquiry asks for the prepare records of a lock's transaction in its other groups, as a wire.StatusQuery does.
+// An Inquiry asks for the prepare records of a lock's transaction in its other groups.
 type Inquiry struct {
-	Txn    group.RequestID
-	Keys   keys.Set
-	At     kv.Revision
-	Latest bool
+	wire.StatusQuery
 
 	lock    *group.PrepareRecord
+	status  *lockStatus
 	askedAt clock.Instant
 }
 
@@ -48,6 +46,7 @@ type lockStatus struct {
 	unprepared Inquiry
 	opaque     bool // asking is of no use, so reads wait until it is released
 	underWay   []*Inquiry
+	queries    []*Request // of other groups, which wait for one of those; see home.go
 }
 
 // settleLocks returns the transactions that hold locks on a read's keys and have committed. It reports false if some
@@ -94,7 +93,7 @@ func (r *readPath) statusOf(lock *group.PrepareRecord) *lockStatus {
 			r.statuses = make(map[*group.PrepareRecord]*lockStatus)
 		}
 		status = new(lockStatus)
-		if len(lock.Everywhere.Without(lock.Keys)) == 0 {
+		if !lock.Unlisted() && len(lock.Everywhere.Without(lock.Keys)) == 0 {
 			status.outcome = committed(lock, group.Outcome{})
 		}
 		r.statuses[lock] = status
@@ -124,15 +123,18 @@ func (r *readPath) inquire(req *Request, lock *group.PrepareRecord, status *lock
 	if status.opaque || len(status.underWay) >= maxInquiries || slices.ContainsFunc(status.underWay, will) {
 		return
 	}
-	q := &Inquiry{
-		Txn: lock.Request, Keys: lock.Everywhere.Without(lock.Keys), Latest: req.checking,
-		At: max(req.at, r.node.Clock.Reading()), lock: lock, askedAt: r.node.Clock.Now(),
+	q := &Inquiry{lock: lock, status: status, askedAt: r.node.Clock.Now(), StatusQuery: wire.StatusQuery{
+		Request: lock.Request, Keys: lock.Everywhere.Without(lock.Keys), At: max(req.at, r.node.Clock.Reading()), Latest: req.checking,
+	}}
+	if lock.Unlisted() {
+		q.Keys, q.Whole = lock.Home.Keys(), true
 	}
 	status.underWay, r.out.Inquiries = append(status.underWay, q), append(r.out.Inquiries, q)
 }
 
 // inquired takes in what an inquiry has found, and carries on with the reads that have waited for it.
 func (r *readPath) inquired(q *Inquiry, found group.Finding) {
+	defer r.wakeQueries(q.status)
 	status := r.statuses[q.lock]
 	if status == nil || q.lock.Status != group.Prepared {
 		return

@@ -16,7 +16,8 @@ import (
 //
 // Early resolution: a lock usually lasts until the coordinator has heard from every group and has sent back the
 // outcome. But the prepare records alone decide it, so a leader whose keys are wanted asks the other groups for theirs.
-// It unlocks as soon as they are all in, and if its own prepare is the last, takes no lock at all.
+// It unlocks as soon as they are all in, and if its own prepare is the last, takes no lock at all. That needs the list of
+// the transaction's keys, so if only its home has one (see group.Home), only the home does it.
 //
 // Recovery: a transaction that is wounded or seems abandoned is handed to this node's coordinator, which forces every
 // group to decide and then resolves it.
@@ -79,8 +80,12 @@ func (w *writePath) resolveIfDecided(id group.RequestID) {
 		outcome := own.With(r.others)
 		resolve.Revision, resolve.Verdicts = outcome.Revision, outcome.Verdicts
 	}
+	w.unlock(resolve)
+}
+
+func (w *writePath) unlock(resolve *group.Resolve) {
 	w.replica.Leadership().Propose(resolve, resolve.Footprint())
-	w.wake(r.own)
+	w.wake(resolve.Keys)
 }
 
 // resolving reports whether an unapplied entry resolves a transaction.
@@ -154,8 +159,11 @@ func (w *writePath) refuseIfLost(await *Request) {
 	}
 }
 
+// commitsKnown is Handler.Committed.
+type commitsKnown func(*group.PrepareRecord) (group.Outcome, bool)
+
 // recoverLocks has the transactions finished that are wounded or abandoned.
-func (w *writePath) recoverLocks() {
+func (w *writePath) recoverLocks(committed commitsKnown) {
 	state := w.replica.State()
 	for _, lock := range state.Locks() {
 		// Nearly all locks are young and in nobody's way, and a busy leader has thousands.
@@ -165,15 +173,28 @@ func (w *writePath) recoverLocks() {
 		}
 		// After a merge the group can hold one part of a transaction locked, and know its outcome from another.
 		if decided := !state.LockedBy(lock.Request, lock.Keys); decided || w.locks.Wounds(lock) {
-			w.out.Recover = append(w.out.Recover, lock)
+			w.recover(lock, committed)
 			continue
 		}
 		if old && wanted {
 			w.resolveEarly(lock.Request, lock.Keys, lock.Everywhere) // a writer has seen to that already, but not a read
 		}
 		if old && w.abandoned(lock) {
-			w.out.Recover = append(w.out.Recover, lock)
+			w.recover(lock, committed)
 		}
+	}
+}
+
+// recover has a lock's transaction finished. If reads have found that it committed, its other groups may be down, and
+// unable to say so again.
+func (w *writePath) recover(lock *group.PrepareRecord, committed commitsKnown) {
+	switch outcome, known := committed(lock); {
+	case !known:
+		w.out.Recover = append(w.out.Recover, lock)
+	case !lock.Unlisted():
+		w.out.Recover = append(w.out.Recover, &group.PrepareRecord{Request: lock.Request, Outcome: outcome, Everywhere: lock.Everywhere})
+	case !w.replica.Steering().Stopped():
+		w.unlock(outcome.Resolve(lock.Request, lock.Keys))
 	}
 }
 

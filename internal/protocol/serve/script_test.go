@@ -156,7 +156,7 @@ func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
 		i := slices.IndexFunc(n.resolutions, func(r *serve.Resolution) bool { return r.Txn == id })
 		n.handler.Resolved(n.resolutions[i], outcome)
 	case "found":
-		i := slices.IndexFunc(n.inquiries, func(q *serve.Inquiry) bool { return q.Txn == id })
+		i := slices.IndexFunc(n.inquiries, func(q *serve.Inquiry) bool { return q.Request == id })
 		q := n.inquiries[i]
 		n.inquiries = slices.Delete(n.inquiries, i, i+1)
 		n.handler.Inquired(q, finding(t, d, rev))
@@ -302,7 +302,7 @@ func (t *trace) output(n *node, out *serve.Output) {
 	}
 	for _, q := range out.Inquiries {
 		round := map[bool]string{true: ", as of now"}[q.Latest]
-		t.printf(n, "inquire about %s on %s at %d%s", t.Name(q.Txn), grouptest.ShowKeys(q.Keys), q.At, round)
+		t.printf(n, "inquire about %s on %s at %d%s", t.Name(q.Request), grouptest.ShowKeys(q.Keys), q.At, round)
 	}
 	for _, lock := range out.Recover {
 		line := "recover " + t.Name(lock.Request)

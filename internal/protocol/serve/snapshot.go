@@ -210,6 +210,8 @@ func (r *readPath) showKnownRecord(req *Request, query *wire.StatusQuery) bool {
 	switch record, known := r.replica.State().QueryStatus(query.Request, query.Keys); {
 	case !known:
 		r.answer(req, wire.Reply{Failure: kv.Compacted})
+	case record.Status == group.Prepared && query.Whole:
+		r.showWhole(req, r.replica.State().Listing(query.Request, query.Keys))
 	case record.Status != 0:
 		r.answer(req, wire.Reply{Outcome: record})
 	default:

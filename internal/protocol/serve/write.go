@@ -70,7 +70,7 @@ func (w *writePath) answerIfDecided(req *Request) bool {
 	if !decided {
 		return false
 	}
-	reply := wire.Reply{Outcome: outcome}
+	reply := wire.Reply{Outcome: outcome, Everywhere: listFor(state, command)}
 	switch {
 	case outcome.Status != group.Refused:
 	case req.Writes() && state.UsesDoubted(req.Footprint):
@@ -232,11 +232,11 @@ func (w *writePath) absorbRepeat(req *Request) bool {
 	return false
 }
 
-func (w *writePath) tick() {
+func (w *writePath) tick(committed commitsKnown) {
 	w.wake(w.locks.Changed())
 	w.expireResolutions()
 	if w.replica.Leads() {
-		w.recoverLocks()
+		w.recoverLocks(committed)
 	}
 }
 

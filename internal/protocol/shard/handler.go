@@ -91,15 +91,11 @@ func (rep *localReplica) coordinate(out *serve.Output) {
 		})
 	}
 	for _, q := range out.Inquiries {
-		query := wire.StatusQuery{Request: q.Txn, Keys: q.Keys, At: q.At, Latest: q.Latest}
-		sh.host.Inquire(query, func(finding group.Finding) {
+		sh.host.Inquire(q.StatusQuery, func(finding group.Finding) {
 			sh.dispatcher.found = append(sh.dispatcher.found, found{rep, func() { rep.handler.Inquired(q, finding) }})
 		})
 	}
 	for _, lock := range out.Recover {
-		if outcome, known := rep.handler.Committed(lock); known { // its other groups may be down, and unable to say so again
-			lock = &group.PrepareRecord{Request: lock.Request, Outcome: outcome, Everywhere: lock.Everywhere}
-		}
 		sh.host.Recover(lock, nil)
 	}
 	for _, id := range out.Watch {

@@ -59,13 +59,13 @@ func (rep *localReplica) overdueLocks() (locks []wire.OverdueLock) {
 		if rep.shard.view.Clock.Age(record.Revision) < overdueAfter || len(record.Writes()) == 0 {
 			continue
 		}
-		for _, span := range slices.Concat(record.Writes(), record.Everywhere) {
+		for _, span := range slices.Concat(record.Writes(), record.Reach()) {
 			spans += 1 + (len(span.Start)+len(span.End))/bytesPerSpan
 		}
 		if spans <= maxOverdueSpans {
-			locks = append(locks, wire.OverdueLock{Writes: record.Writes(), Everywhere: record.Everywhere})
+			locks = append(locks, wire.OverdueLock{Writes: record.Writes(), Everywhere: record.Reach()})
 		} else {
-			writes, everywhere = append(writes, record.Writes().Bounds()), append(everywhere, record.Everywhere.Bounds())
+			writes, everywhere = append(writes, record.Writes().Bounds()), append(everywhere, record.Reach().Bounds())
 		}
 	}
 	if len(writes) > 0 {

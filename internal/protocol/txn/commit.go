@@ -37,15 +37,23 @@ type attempt struct {
 	all keys.Set
 }
 
-// prepare starts a new attempt. It sends each group a Prepare, and collects their prepare records.
-func (c *Coordinator) prepare(op *operation) {
+// prepare starts a new attempt, over about so many groups. It sends each group a Prepare, and collects their prepare records.
+func (c *Coordinator) prepare(op *operation, groups int) {
 	all, isPadded := c.padded(op.footprint.All)
 	a := &attempt{c, op, c.tickets.issue(), all}
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true}
+	cutter := op.txn.Cutter()
+	var home *group.Home
+	if groups > c.Knobs.MaxListings {
+		home = group.NewHome(a.id, all)
+	}
 	job.Body = func(span keys.Span) wire.Body {
 		prepare := &group.Prepare{
 			Ticket: c.tickets.ticket(a.id), Age: op.age, Attempt: uint8(min(op.attempts, 255)),
-			Txn: op.txn.Clip(span), Everywhere: all,
+			Txn: cutter.Part(span), Everywhere: all,
+		}
+		if home != nil && !span.Contains(home.Key) {
+			prepare.Everywhere, prepare.Home = nil, home
 		}
 		if isPadded {
 			prepare.Padded = all.Within(span)

@@ -2,7 +2,7 @@ package txn
 
 import "github.com/shapeshift-kv/shapeshift/internal/base/keys"
 
-// Every prepare record lists all the keys of its transaction, and is on the disks of all its group's sites. So a key
+// A prepare record may list all the keys of its transaction, and is on the disks of all its group's sites. So a key
 // that a policy confines to some sites must not be told from the list. It is padded out to the whole of its group.
 //
 // The padding is prepared, refused and resolved like a key that the transaction only reads, and its records split and

@@ -15,11 +15,10 @@ import (
 // availability, and while every node is up they send nothing.
 
 const (
-	// Every prepare record lists all the keys of its transaction, and repeats some more of it. This bounds all that
-	// together.
-	maxListedBytes = 64 << 20
+	// Every prepare record repeats some of its transaction (see kv.Txn.SharedSize). This bounds all that together.
+	maxSharedBytes = 64 << 20
 	// Nobody but its coordinator collects the prepare records of a transaction over more groups than this, unless it is
-	// abandoned. If each of its groups had a waiter that did, the work would grow with the square of their number.
+	// abandoned. That would be too much work for one read to cause.
 	maxQueried = 256
 )
 
@@ -34,7 +33,7 @@ func (c *Coordinator) writeAcross(op *operation) {
 	// Padding by old bounds may reach a group that has split off, of whose replicas the directory knows nothing.
 	listed, isPadded := c.padded(all)
 	if groups != nil && c.fits(op, len(groups)) && !c.anyInDoubt(groups) && !(isPadded && c.Peers.AnySuspected()) {
-		c.prepare(op)
+		c.prepare(op, len(groups))
 		return
 	}
 	width := 0
@@ -58,7 +57,7 @@ func (c *Coordinator) writeAcross(op *operation) {
 			case !c.fits(op, width):
 				c.fail(op, kv.ErrTooWide)
 			case c.admitWidth(op, width, c.writeAcross):
-				c.prepare(op)
+				c.prepare(op, width)
 			}
 		},
 	})
@@ -66,12 +65,7 @@ func (c *Coordinator) writeAcross(op *operation) {
 
 // fits reports whether all the prepare records on an operation can be asked for at once.
 func (c *Coordinator) fits(op *operation, groups int) bool {
-	listed := op.txn.SharedSize()
-	all, _ := c.padded(op.footprint.All)
-	for _, span := range all {
-		listed += len(span.Start) + len(span.End) + 32
-	}
-	return groups <= c.Knobs.MaxWidth && groups*listed <= maxListedBytes
+	return groups <= c.Knobs.MaxWidth && groups*op.txn.SharedSize() <= maxSharedBytes
 }
 
 // anyInDoubt reports whether one of some groups may be down. A node watches few others, so when it

@@ -45,24 +45,26 @@ func (p parts) trim(txn *kv.Txn) (size int) {
 	return size
 }
 
-// gather collects the replies to requests that change nothing.
-func (c *Coordinator) gather(op *operation, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error)) {
-	c.Router.Start(c.gathering(op, op.txn, set, body, done))
+// gather collects the replies to requests that change nothing. body makes each from a group's part of txn.
+func (c *Coordinator) gather(op *operation, txn *kv.Txn, body func(*kv.Txn) wire.Body, done func(parts, error)) {
+	c.Router.Start(c.gathering(op, txn, op.footprint.All, body, done))
 }
 
-// gathering returns the job that gather starts. The replies are to clips of txn.
+// gathering returns the job that gather starts.
 func (c *Coordinator) gathering(
-	op *operation, txn *kv.Txn, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error),
+	op *operation, txn *kv.Txn, set keys.Set, body func(*kv.Txn) wire.Body, done func(parts, error),
 ) *route.Job {
 	var got parts
-	held := 0
+	held, cutter := 0, txn.Cutter()
 	job := &route.Job{
-		Keys: set, Origin: c.Self, Deadline: op.deadline, Yields: !op.committed, Caller: op.caller, Body: body,
+		Keys: set, Origin: c.Self, Deadline: op.deadline, Yields: !op.committed, Caller: op.caller,
+		Body: func(span keys.Span) wire.Body { return body(cutter.Part(span)) },
 	}
 	if op.txn.Large() {
 		job.Window = min(largeWindow, c.Knobs.Window)
 	}
 	job.Each = func(span keys.Span, reply *wire.Reply) {
+		cutter.Place(span, reply.Answers)
 		got = append(got, part{span, reply})
 		failure := reply.Failure
 		if failure == 0 {
@@ -116,10 +118,10 @@ func (c *Coordinator) present() kv.Revision {
 
 func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMode) {
 	txn := cmp.Or(op.conditions, op.txn)
-	body := func(span keys.Span) wire.Body {
-		return &wire.Read{Txn: txn.Clip(span), At: at, Mode: mode, Salvage: op.txn.Salvage}
+	body := func(part *kv.Txn) wire.Body {
+		return &wire.Read{Txn: part, At: at, Mode: mode, Salvage: op.txn.Salvage}
 	}
-	c.gather(op, op.footprint.All, body, func(got parts, err error) {
+	c.gather(op, txn, body, func(got parts, err error) {
 		highest, reveals := got.newest()
 		op.reveals = max(op.reveals, reveals)
 		switch {
@@ -163,8 +165,8 @@ func (c *Coordinator) readTaken(op *operation, verdicts kv.Verdicts, at kv.Revis
 	}
 	c.setHeld(op, op.given)
 	outcome := group.Outcome{Status: group.Done, Revision: at + 1, Verdicts: verdicts}
-	body := func(span keys.Span) wire.Body { return &wire.Replay{Txn: op.txn.Clip(span), Outcome: outcome} }
-	c.gather(op, op.footprint.All, body, func(got parts, err error) {
+	body := func(part *kv.Txn) wire.Body { return &wire.Replay{Txn: part, Outcome: outcome} }
+	c.gather(op, op.txn, body, func(got parts, err error) {
 		switch {
 		case errors.Is(err, kv.ErrCompacted):
 			c.retry(op, c.read)
@@ -258,7 +260,7 @@ func (c *Coordinator) recount(op *operation, read kv.Op, window int, done func(k
 		set = keys.Set{read.Span}
 	}
 	txn := &kv.Txn{Then: []kv.Op{read}, Room: op.txn.Room}
-	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: txn.Clip(span), At: at, Mode: wire.Past} }
+	body := func(part *kv.Txn) wire.Body { return &wire.Read{Txn: part, At: at, Mode: wire.Past} }
 	c.rollCall.oncePast(at, op.deadline, func(err error) {
 		if err != nil {
 			done(kv.Answer{}, err)

@@ -19,12 +19,12 @@ const recoverOwnWithin = time.Minute
 // It works the same way for this node's own transactions and for those that another has abandoned.
 type resolver struct {
 	*node
-	recovering map[group.RequestID]bool // at most Knobs.MaxRecoveries
-	recovered  map[group.RequestID]bool // some that every group has lately resolved; as many at most
+	recovering map[group.RequestID]*recovery // at most Knobs.MaxRecoveries
+	recovered  map[group.RequestID]bool      // some that every group has lately resolved; as many at most
 }
 
 func newResolver(n *node) resolver {
-	return resolver{node: n, recovering: make(map[group.RequestID]bool), recovered: make(map[group.RequestID]bool)}
+	return resolver{node: n, recovering: make(map[group.RequestID]*recovery), recovered: make(map[group.RequestID]bool)}
 }
 
 // A tally is what a transaction's prepare records show.
@@ -102,7 +102,7 @@ func (r *resolver) Inquire(query wire.StatusQuery, done func(group.Finding)) {
 		return
 	}
 	job := r.job(query.Keys, func(part keys.Set) wire.Body {
-		return &wire.StatusQuery{Request: query.Request, Keys: part, At: query.At, Latest: query.Latest}
+		return &wire.StatusQuery{Request: query.Request, Keys: part, At: query.At, Latest: query.Latest, Whole: query.Whole}
 	})
 	r.collect(job, group.Outcome{Status: group.Prepared}, func(sum tally, err error) {
 		if err != nil {
@@ -115,37 +115,54 @@ func (r *resolver) Inquire(query wire.StatusQuery, done func(group.Finding)) {
 // Recover finishes the transaction that a prepare record belongs to, unless this node is already doing so. It aborts
 // the transaction if some group has yet to prepare it. It continues with resolved if every group has resolved it.
 func (r *resolver) Recover(record *group.PrepareRecord, resolved func()) {
-	id, all := record.Request, record.Everywhere
-	decided := record.Status == group.Done || record.Status == group.InDoubt
-	if decided && r.recovered[id] { // or each of its groups would go round all the others
+	id := record.Request
+	if final(record.Outcome) && r.recovered[id] { // or each of its groups would go round all the others
 		r.after(0, resolved)
 		return
 	}
-	if r.recovering[id] || len(r.recovering) >= r.Knobs.MaxRecoveries || len(all) == 0 || !r.Peers.Connected() {
+	if rec := r.recovering[id]; rec != nil {
+		rec.meet(record)
 		return
 	}
-	r.recovering[id] = true
+	if len(r.recovering) >= r.Knobs.MaxRecoveries || len(record.Reach()) == 0 || !r.Peers.Connected() {
+		return
+	}
+	rec := &recovery{id: id, resolved: resolved}
+	if r.recovering[id] = rec; record.Unlisted() {
+		r.askHome(rec, record)
+	} else {
+		r.recoverListed(rec, record.Everywhere, record.Outcome)
+	}
+}
+
+// final reports whether a record with an outcome must be kept until every group has been told of it.
+func final(o group.Outcome) bool { return o.Status == group.Done || o.Status == group.InDoubt }
+
+// recoverListed resolves a transaction on all its keys, given the outcome in one of its records.
+func (r *resolver) recoverListed(rec *recovery, all keys.Set, known group.Outcome) {
 	finish := func(found tally, err error) {
 		if err != nil {
-			delete(r.recovering, id)
+			r.endRecovery(rec, false)
 			return
 		}
-		r.resolve(id, all, found.Outcome, func(err error) {
-			if delete(r.recovering, id); err != nil {
-				return
-			}
-			if len(r.recovered) >= r.Knobs.MaxRecoveries {
-				clear(r.recovered)
-			}
-			r.recovered[id] = true
-			resolved()
-		})
+		r.resolve(rec.id, all, found.Outcome, func(err error) { r.endRecovery(rec, err == nil) })
 	}
-	if decided {
-		finish(tally{Outcome: record.Outcome}, nil)
+	if final(known) {
+		finish(tally{Outcome: known}, nil)
 	} else {
-		r.poll(r.refusals(id, all, nil), finish)
+		r.poll(r.refusals(rec.id, all, nil), finish)
 	}
+}
+
+func (r *resolver) endRecovery(rec *recovery, resolvedEverywhere bool) {
+	if delete(r.recovering, rec.id); !resolvedEverywhere {
+		return
+	}
+	if len(r.recovered) >= r.Knobs.MaxRecoveries {
+		clear(r.recovered)
+	}
+	r.recovered[rec.id] = true
+	rec.resolved()
 }
 
 // recoverOwn recovers one of this node's own attempts, as soon as it can before a deadline. Leaders are patient with

@@ -205,8 +205,8 @@ func (c *Coordinator) admitWidth(op *operation, parts int, resume func(*operatio
 	// The cluster's own records are not kept waiting, or an operator could not mend what is wrong.
 	case c.Gate.IsBroad(parts) && op.permit == nil && !op.footprint.All.Touches(keys.System):
 		queue = &c.broad
-		if len(op.footprint.Writes) > 0 { // each group in which another waits for its locks asks all the rest about it
-			parts += parts * parts / 16
+		if len(op.footprint.Writes) > 0 { // where another waits for its locks, a group that has its list asks all the rest
+			parts += parts * min(parts, c.Knobs.MaxListings) / 16
 		} else if c.Gate.MayPass(parts, c.passing.permittedParts()) {
 			c.passing.grant(op, parts)
 			return true

@@ -79,12 +79,12 @@ func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Ou
 		conclude(nil)
 		return
 	}
-	body := func(span keys.Span) wire.Body {
-		return &wire.Replay{Txn: op.txn.Clip(span), Request: id, Outcome: outcome}
+	body := func(part *kv.Txn) wire.Body {
+		return &wire.Replay{Txn: part, Request: id, Outcome: outcome, Changed: decision.Writes}
 	}
 	op.committed, op.changed = true, decision.Writes
 	op.deadline = max(op.deadline, c.Clock.Now().Add(c.Knobs.Timeout/4))
-	c.gather(op, op.footprint.All, body, func(parts parts, err error) {
+	c.gather(op, op.txn, body, func(parts parts, err error) {
 		switch {
 		case err == nil:
 			conclude(parts.answers())

@@ -23,7 +23,7 @@ type ReplicaStatus struct {
 // An OverdueLock is a prepared transaction's hold on some of a group's keys.
 type OverdueLock struct {
 	Writes     keys.Set // in this group
-	Everywhere keys.Set // all the transaction's keys, whose groups decide its outcome
+	Everywhere keys.Set // at least all the transaction's keys, whose groups decide its outcome
 }
 
 // Code implements codec.Value.

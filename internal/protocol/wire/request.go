@@ -59,6 +59,7 @@ type (
 		Keys    keys.Set
 		At      kv.Revision
 		Latest  bool
+		Whole   bool // Keys is the transaction's home, which is to answer for all its keys
 	}
 	// Await asks for the prepare record on Keys, once there is one.
 	Await struct {
@@ -74,6 +75,7 @@ type (
 		Txn     *kv.Txn
 		Request group.RequestID
 		Outcome group.Outcome
+		Changed bool // the transaction has written something, in this group or another
 	}
 	// Probe asks a voter for the newest entry in its log that concerns Keys.
 	Probe struct {
@@ -166,6 +168,8 @@ type Reply struct {
 	Newest  group.Position    // Probe
 	Groups  []plan.Descriptor // Moved
 	Status  *GroupStatus      // Inspect
+
+	Everywhere keys.Set // for a group.Refuse that WantsList
 }
 
 // GroupStatus is a group as its leader sees it.

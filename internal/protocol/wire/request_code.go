@@ -36,6 +36,7 @@ func (m *Reply) Code(c *codec.Coder) {
 	codec.Struct(c, 13, &m.Applied)
 	codec.Values(c, 14, &m.Groups)
 	codec.Optional(c, 16, &m.Status)
+	codec.Struct(c, 150, &m.Everywhere)
 }
 
 // Code implements codec.Value.
@@ -89,6 +90,7 @@ func (b *StatusQuery) Code(c *codec.Coder) {
 	codec.Struct(c, 2, &b.Keys)
 	codec.Int(c, 3, &b.At)
 	codec.Bool(c, 4, &b.Latest)
+	codec.Bool(c, 150, &b.Whole)
 }
 
 // Code implements codec.Value.
@@ -102,6 +104,7 @@ func (b *Replay) Code(c *codec.Coder) {
 	codec.Required(c, 1, &b.Txn)
 	codec.Struct(c, 2, &b.Request)
 	codec.Struct(c, 3, &b.Outcome)
+	codec.Bool(c, 150, &b.Changed)
 }
 
 // Code implements codec.Value.
