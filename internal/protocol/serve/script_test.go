@@ -200,7 +200,8 @@ func (s *script) body(t *testing.T, d *datadriven.TestData, id group.RequestID, 
 		}
 		return &wire.Read{Txn: txn, At: kv.Revision(grouptest.Int(t, d, "from", int(max(s.clock.Reading(), 1))))}
 	case "replay":
-		return &wire.Replay{Txn: txn, Request: id, Outcome: group.Outcome{Status: group.Done, Revision: rev}}
+		done := group.Outcome{Status: group.Done, Revision: rev}
+		return &wire.Replay{Txn: txn, Request: id, Outcome: done, Changed: kv.Decide(txn, nil).Writes}
 	case "status":
 		return &wire.StatusQuery{Request: id, Keys: set, At: rev, Latest: !d.HasArg("again")}
 	case "await":
