@@ -95,6 +95,7 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.DurationVar(&c.CheckInterval, "check-interval", node.DefaultCheckInterval,
 		"how often each group's replicas compare checksums, if their size allows; 0 for never")
 	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
+	f.IntVar(&c.MaxTxnOps, "max-txn-ops", etcdapi.DefaultMaxTxnOps, "the most operations in each list of a transaction")
 	// This saves the second or two that it takes to find a boundary again after a merge; the gain to a workload was not
 	// measured. It is off because groups then only multiply, by 18 a minute in an hour of chaos. Turn it on to keep
 	// splits that were made by hand, as tests do. See journal/splitting.md.

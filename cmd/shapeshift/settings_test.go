@@ -21,6 +21,7 @@ func TestSettingsMeanWhatWasMeantOrAreRefused(t *testing.T) {
 		{file: "data: |\n  /srv/a b\n", want: "data=/srv/a_b"},
 		{file: "data: ~/store", want: "data=/home/me/store"},
 		{file: "insecure: Yes\nno-merging: off", want: "insecure=true no-merging=false"},
+		{file: "max-txn-ops: 500", want: "max-txn-ops=500"},
 		{file: "cache-mib: 0512\nmax-request-bytes: 2.097152e+06", want: "cache-mib=512 max-request-bytes=2097152"},
 		{file: "cache-mib: 4_096\nmemory-mib: 0x2000", want: "cache-mib=4096 memory-mib=8192"},
 		{file: "join: a:1, b:2 c:3,", want: "join=[a:1,b:2,c:3]"},

@@ -16,20 +16,27 @@ import (
 // The checks below give etcd's errors, and of several the one that etcd would give.
 
 const (
-	// maxOps is etcd's limit on each list of a transaction. A nested one gets what its parent leaves.
-	maxOps = 128
-	// maxTree bounds the comparisons and operations of a whole tree, where etcd allows millions.
-	// A tree is applied in one piece, while other requests wait.
+	// DefaultMaxTxnOps is etcd's default limit on each list of a transaction. A nested one gets what its parent leaves.
+	DefaultMaxTxnOps = 128
+	// HighestMaxTxnOps is as far as that may be raised. A tree is applied in one piece, while other requests wait.
+	HighestMaxTxnOps = 4096
+	// maxTree bounds the comparisons and operations of a whole tree, where etcd allows millions, unless three lists may have more.
 	maxTree = 2048
+	// maxDepth bounds nesting, whatever the lists may have, since the codec's depth is bounded.
+	maxDepth = DefaultMaxTxnOps
 )
 
+func (o Options) maxTxnOps() int { return cmp.Or(o.MaxTxnOps, DefaultMaxTxnOps) }
+
+func (o Options) maxTree() int { return max(maxTree, 3*o.maxTxnOps()) }
+
 // screen refuses a request that would take far more memory than its encoding, before it is decoded.
-func screen(request any, encoded []byte) error {
+func (o Options) screen(request any, encoded []byte) error {
 	// Those of the other services have a name at most. Reflection sends each one back, and more.
 	const maxOtherBytes = 16 << 10
 	switch request.(type) {
 	case *pb.TxnRequest: // an empty comparison is two bytes, and some hundred once it is decoded
-		if len(encoded) > 2*maxTree && countEncoded(encoded, maxTree) < 0 {
+		if most := o.maxTree(); len(encoded) > 2*most && countEncoded(encoded, most) < 0 {
 			return rpctypes.ErrGRPCTooManyOps
 		}
 	case *pb.RangeRequest, *pb.PutRequest, *pb.DeleteRangeRequest:
@@ -131,12 +138,12 @@ func checkPut(r *pb.PutRequest) error {
 // A census is what checking a transaction finds out about its whole tree.
 type census struct{ size, writes int }
 
-func checkTxn(r *pb.TxnRequest) (census, error) {
+func (o Options) checkTxn(r *pb.TxnRequest) (census, error) {
 	var c census
-	if err := c.checkTxn(r, maxOps); err != nil {
+	if err := c.checkTxn(r, o.maxTxnOps(), 0); err != nil {
 		return c, err
 	}
-	if c.size > maxTree {
+	if c.size > o.maxTree() {
 		return c, rpctypes.ErrGRPCTooManyOps
 	}
 	if c.writes < 2 {
@@ -147,9 +154,9 @@ func checkTxn(r *pb.TxnRequest) (census, error) {
 	return c, cmp.Or(inSuccess, inFailure)
 }
 
-func (c *census) checkTxn(r *pb.TxnRequest, allowed int) error {
+func (c *census) checkTxn(r *pb.TxnRequest, allowed, depth int) error {
 	allowed -= max(len(r.GetCompare()), len(r.GetSuccess()), len(r.GetFailure()))
-	if allowed < 0 {
+	if allowed < 0 || depth > maxDepth {
 		return rpctypes.ErrGRPCTooManyOps
 	}
 	c.size += len(r.GetCompare())
@@ -160,7 +167,7 @@ func (c *census) checkTxn(r *pb.TxnRequest, allowed int) error {
 	}
 	for _, branch := range [][]*pb.RequestOp{r.GetSuccess(), r.GetFailure()} {
 		for _, op := range branch {
-			if err := c.checkOp(op, allowed); err != nil {
+			if err := c.checkOp(op, allowed, depth); err != nil {
 				return err
 			}
 		}
@@ -168,7 +175,7 @@ func (c *census) checkTxn(r *pb.TxnRequest, allowed int) error {
 	return nil
 }
 
-func (c *census) checkOp(op *pb.RequestOp, allowed int) error {
+func (c *census) checkOp(op *pb.RequestOp, allowed, depth int) error {
 	c.size++
 	switch op := op.GetRequest().(type) {
 	case *pb.RequestOp_RequestRange:
@@ -180,7 +187,7 @@ func (c *census) checkOp(op *pb.RequestOp, allowed int) error {
 		c.writes++
 		return checkKey(op.RequestDeleteRange.GetKey())
 	case *pb.RequestOp_RequestTxn:
-		return c.checkTxn(op.RequestTxn, allowed)
+		return c.checkTxn(op.RequestTxn, allowed, depth+1)
 	default:
 		return rpctypes.ErrGRPCKeyNotFound
 	}

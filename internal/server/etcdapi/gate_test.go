@@ -171,8 +171,8 @@ func TestOperationsAreCountedBeforeTheyAreDecoded(t *testing.T) {
 			tree.Success = append(tree.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}})
 		}
 		encoded, _ := proto.Marshal(tree)
-		_, decoded := checkTxn(tree)
-		if got := screen(new(pb.TxnRequest), encoded); got != want || decoded != want {
+		_, decoded := new(Options).checkTxn(tree)
+		if got := new(Options).screen(new(pb.TxnRequest), encoded); got != want || decoded != want {
 			t.Errorf("%d over the limit: %v before decoding, and %v after", extra, got, decoded)
 		}
 	}

@@ -109,7 +109,7 @@ func (s *kvService) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (
 }
 
 func (s *kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
-	tree, err := checkTxn(r)
+	tree, err := s.opts.checkTxn(r)
 	if err != nil {
 		return nil, err
 	}

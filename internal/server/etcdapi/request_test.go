@@ -95,7 +95,7 @@ func FuzzRequest(f *testing.F) {
 func TestTheDeepestTransactionThatIsAcceptedDecodes(t *testing.T) {
 	deepest := txnWith(&pb.PutRequest{Key: []byte("a")})
 	for {
-		if _, err := checkTxn(txnWith(deepest)); err != nil {
+		if _, err := (Options{MaxTxnOps: HighestMaxTxnOps}).checkTxn(txnWith(deepest)); err != nil {
 			break
 		}
 		deepest = txnWith(deepest)

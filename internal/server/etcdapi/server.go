@@ -62,6 +62,7 @@ type Options struct {
 	Cluster         uint64
 	Self            plan.NodeID
 	MaxRequestBytes int  // zero for the default
+	MaxTxnOps       int  // likewise
 	TLS             bool // the members' URLs start with https
 	// Memory is the budget for answers, or nil for one of DefaultAnswerBytes. To tell connections apart, it
 	// needs the server to serve its Listener.
@@ -102,7 +103,7 @@ func NewServer(backend Backend, opts Options, extra ...grpc.ServerOption) *grpc.
 	}
 	throttled := &throttledBackend{Backend: backend, others: lockedThrottle{index: 1}, refuse: opts.refuse}
 	gate := memory.NewGate(memory.Rules{
-		Largest: opts.largestMessage(), Screen: screen, Weigh: weigh,
+		Largest: opts.largestMessage(), Screen: opts.screen, Weigh: weigh,
 		Refuse: func() error { return opts.refuse(admission.RequestMemory) },
 	})
 	admit := func(ctx context.Context, call *tap.Info) (context.Context, error) {

@@ -115,7 +115,7 @@ func TestTheWholeTreeIsBounded(t *testing.T) {
 	get := &pb.RangeRequest{Key: []byte("a")}
 	inner := txnWith(slices.Repeat([]proto.Message{get}, 63)...)
 	for width, want := range map[int]error{maxTree / 64: nil, maxTree/64 + 1: rpctypes.ErrGRPCTooManyOps} {
-		if _, err := checkTxn(txnWith(slices.Repeat([]proto.Message{inner}, width)...)); !errors.Is(err, want) {
+		if _, err := new(Options).checkTxn(txnWith(slices.Repeat([]proto.Message{inner}, width)...)); !errors.Is(err, want) {
 			t.Errorf("%d operations: got %v, want %v", width*64, err, want)
 		}
 	}
@@ -123,7 +123,7 @@ func TestTheWholeTreeIsBounded(t *testing.T) {
 
 func TestTheDeepestTransactionCanBeSent(t *testing.T) {
 	deepest := txnWith()
-	for range maxOps {
+	for range maxDepth {
 		deepest = txnWith(deepest)
 	}
 	s := serviceOf(newBackend())

@@ -26,7 +26,7 @@ const startPatience = 5 * time.Second
 func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *grpc.Server {
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
-		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard,
+		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard, MaxTxnOps: l.MaxTxnOps,
 		Watches: l.watches.Load(), Serving: func() bool { return l.ready() == nil },
 	}
 	settings := []grpc.ServerOption{grpc.ConnectionTimeout(handshakeTimeout)}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
 	"github.com/shapeshift-kv/shapeshift/internal/server/logging"
 )
 
@@ -55,6 +56,7 @@ type Config struct {
 	Retention       time.Duration
 	CheckInterval   time.Duration
 	MaxRequestBytes int
+	MaxTxnOps       int // zero for the default
 
 	NoQueueTerms, NoMerging bool
 	// ReadLag is the knob of that name. It gives up the order between unrelated keys, and is only for checking the rest.
@@ -85,6 +87,8 @@ func (c *Config) check() error {
 		return errors.New("--check-interval must be at least 1s, or 0 for never")
 	case c.MaxRequestBytes < 1 || c.MaxRequestBytes > 16<<20:
 		return fmt.Errorf("--max-request-bytes must be from 1 to %d", 16<<20)
+	case c.MaxTxnOps != 0 && c.MaxTxnOps < etcdapi.DefaultMaxTxnOps, c.MaxTxnOps > etcdapi.HighestMaxTxnOps: // restore needs the default
+		return fmt.Errorf("--max-txn-ops must be from %d to %d", etcdapi.DefaultMaxTxnOps, etcdapi.HighestMaxTxnOps)
 	case c.AdvertisePeer != "" && c.ListenPeer == "":
 		return errors.New("--advertise-peer needs --listen-peer")
 	case strings.ContainsAny(c.Site, ", \t\n"):
