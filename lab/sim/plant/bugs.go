@@ -226,6 +226,41 @@ var bugs = []bug{
 		"record.Outcome",
 	},
 	{
+		"unlisted-lock-commits", "protocol/serve/locks.go",
+		"!lock.Unlisted() && len(",
+		"len(",
+	},
+	{
+		"home-speaks-for-itself", "protocol/serve/snapshot.go",
+		"record.Status == group.Prepared && query.Whole",
+		"false",
+	},
+	{
+		"home-alone-commits", "protocol/txn/home.go",
+		"r.recoverListed(rec, list, outcome)",
+		"r.recoverListed(rec, keys.NewSet(append(met, record.Home.Keys()...)...), outcome)",
+	},
+	{
+		"forget-before-the-home", "protocol/txn/home.go",
+		"case len(list) > 0:",
+		"case len(list) > 0 && !final(record.Outcome):",
+	},
+	{
+		"recover-ignores-cover", "protocol/recovery/settle.go",
+		"range overlapping(pieces, t.Home.Cover)",
+		"range overlapping(pieces, nil)",
+	},
+	{
+		"recover-lacks-cover-ties", "protocol/group/ties.go",
+		"range record.Reach()",
+		"range record.Everywhere",
+	},
+	{
+		"elided-guards-hold", "base/kv/decide.go",
+		"succeeded && !p.verdicts.anyRefuted(p.nextVerdict, c.width())",
+		"succeeded && true",
+	},
+	{
 		"timeout-means-not-applied", "protocol/txn/coordinator.go",
 		"err != nil && job.MayTakeEffect()",
 		"false",
