@@ -43,7 +43,6 @@ func (op *Op) Code(c *codec.Coder) {
 		codec.Optional(c, 8, &op.Query)
 	case OpPut:
 		codec.Bytes(c, 9, &op.Value)
-		codec.Int(c, 170, &op.Lease)
 		c.Require(op.Span.IsPoint() || op.Span.Empty())
 	case OpTxn:
 		codec.Optional(c, 10, &op.Txn)
@@ -53,6 +52,9 @@ func (op *Op) Code(c *codec.Coder) {
 	}
 	codec.Uint(c, 150, &op.Skipped)
 	c.Require(op.Skipped <= MaxVerdicts)
+	if op.Kind == OpPut {
+		codec.Int(c, 170, &op.Lease)
+	}
 }
 
 // Code implements codec.Value.
