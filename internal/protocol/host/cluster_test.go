@@ -38,6 +38,9 @@ type cluster struct {
 	members *membership.View
 	nodes   []*node // in order of ID, from 1
 	config  host.Config
+	// fullSize gives the stores the caches and memtables of a real node.
+	fullSize bool
+	packet   []byte // the last one sent
 	// duringForce, if set, runs while a node's store is being flushed for the last step of a recovery.
 	duringForce func(*node)
 }
@@ -185,7 +188,7 @@ func (n *node) delayTasks(d time.Duration) {
 
 func (n *node) boot(founds bool) {
 	var err error
-	n.store, err = mvcc.Open("store", mvcc.Options{FS: n.disk, Small: true, Logger: slog.New(slog.DiscardHandler)})
+	n.store, err = mvcc.Open("store", mvcc.Options{FS: n.disk, Small: !n.fullSize, Logger: slog.New(slog.DiscardHandler)})
 	n.must(err)
 	if founds {
 		n.must(host.Found(n.store, n.id))
@@ -229,7 +232,8 @@ func (n *node) Send(to plan.NodeID, _ wire.Lane, packet *wire.Packet) {
 	}
 	if peer := n.nodes[to-1]; peer.host != nil && !n.cutOff && !peer.cutOff {
 		received := new(wire.Packet)
-		n.must(codec.Unmarshal(codec.Marshal(packet), received))
+		n.packet = codec.Append(n.packet[:0], packet)
+		n.must(codec.Unmarshal(slices.Clone(n.packet), received))
 		peer.inbox = append(peer.inbox, func() { peer.host.Receive(n.id, received) })
 	}
 }

@@ -1,23 +1,99 @@
 package host_test
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// BenchmarkRequest measures one request at a time at the leader of three hosts, with all their iterations meanwhile.
-func BenchmarkRequest(b *testing.B) {
-	get := &kv.Txn{Then: []kv.Op{{Span: keys.Point(keys.User("k"))}}}
-	for name, txn := range map[string]*kv.Txn{"put": putOf(100, "k"), "get": get} {
-		b.Run(name, func(b *testing.B) {
-			n := startThree(b).nodes[0]
-			n.mustSubmit(putOf(100, "k"))
-			b.ReportAllocs()
-			for b.Loop() {
-				n.mustSubmit(txn)
+// A traffic is requests of one kind, from each of five sites in turn. Every group has three voters and two learners.
+type traffic struct {
+	name    string
+	groups  int
+	atOnce  int // how many requests the cluster is given in each iteration
+	request func(key func() string) *kv.Txn
+	// budget is the most allocations for each request, by all five hosts and by the test's network and disks.
+	budget float64
+}
+
+var traffics = []traffic{
+	{"get", 1, 200, oneGet, 1000},
+	{"put", 1, 200, onePut, 1000},
+	{"lone put", 200, 10, onePut, 1000}, // with no other in its append
+	{"four puts", 8, 50, func(key func() string) *kv.Txn { return putOf(100, key(), key(), key(), key()) }, 1000},
+}
+
+func onePut(key func() string) *kv.Txn { return putOf(100, key()) }
+
+func oneGet(key func() string) *kv.Txn {
+	return &kv.Txn{Then: []kv.Op{{Span: keys.Point(keys.User(key()))}}}
+}
+
+// start returns a function that plays so many requests, and waits for their answers.
+func (traffic traffic) start(t testing.TB) (play func(requests int)) {
+	const rows = 4000
+	c, name := &cluster{t: t, fullSize: true}, func(row int) string { return fmt.Sprintf("ship/genoa/%010d", row) }
+	c.start([]string{"a", "b", "c", "d", "e"}, defaultConfig())
+	c.until(time.Minute, func() bool { return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.host.Serving() }) })
+	first, key := c.nodes[0], keys.User(name(0))
+	goal := plan.Layout{Protocol: plan.Owner, Leader: 1, Replicas: plan.Nodes{1, 2, 3, 4, 5}, Voters: plan.Nodes{1, 2, 3}, Readers: plan.Nodes{1}}
+	for s := first.inspect(key); !s.Plan.Goal.Equal(goal) || s.Switching || len(s.Live) < 5; s = first.inspect(key) {
+		first.do(func() { first.host.SetGoal(key, func(plan.Layout) plan.Layout { return goal }) })
+	}
+	for i := 1; i < traffic.groups; i++ {
+		first.await(func(done func()) {
+			first.host.Split(keys.User(name(i*rows/traffic.groups)), func(err error) { c.must(err); done() })
+		})
+	}
+	order, used := rand.New(rand.NewPCG(1, 1)).Perm(rows), 0
+	requests := make([]*kv.Txn, rows)
+	for i := range requests {
+		requests[i] = putOf(100, name(i))
+	}
+	sent, answered := 0, 0
+	done := func(_ kv.Result, err error) { c.must(err); answered++ }
+	var inputs []func()
+	for _, n := range c.nodes {
+		inputs = append(inputs, func() {
+			for range traffic.atOnce / len(c.nodes) {
+				n.host.SubmitLate(nil, requests[sent%rows], 0, done)
+				sent++
 			}
+		})
+	}
+	play = func(requests int) {
+		for end := sent + requests; sent < end; c.iterate() {
+			for i, n := range c.nodes {
+				n.inbox = append(n.inbox, inputs[i])
+			}
+		}
+		if !c.until(time.Minute, func() bool { return answered == sent }) {
+			t.Fatalf("%d of %d requests were answered", answered, sent)
+		}
+	}
+	play(rows)
+	for i := range requests {
+		requests[i] = traffic.request(func() string { used++; return name(order[used%rows]) })
+	}
+	play(rows / 4)
+	return play
+}
+
+// BenchmarkRequest measures all that five hosts do for a request.
+func BenchmarkRequest(b *testing.B) {
+	for _, traffic := range traffics {
+		b.Run(traffic.name, func(b *testing.B) {
+			play := traffic.start(b)
+			b.ReportAllocs()
+			b.ResetTimer()
+			play(b.N)
+			b.StopTimer()
 		})
 	}
 }

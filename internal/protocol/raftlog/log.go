@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/fifo"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -39,6 +40,8 @@ type Log struct {
 	header  Header
 	base    group.Position  // the entry before the first one held
 	entries []*raftpb.Entry // entries[i] has index base.Index+1+i
+	last    group.Position  // the last of those, or else the base
+	run     uint64          // the entries from this one on have the term of the last, so At need not look at them
 	bytes   int
 	saved   uint64 // the index of the state last given to the store; only later entries need the file
 
@@ -86,7 +89,11 @@ func (l *Log) splice(entries []*raftpb.Entry) {
 	kept := entries[0].GetIndex() - l.base.Index - 1
 	invariant.Check(kept <= uint64(len(l.entries)), "a log has no gaps, and its base is never replaced")
 	l.bytes += memoryOf(entries) - memoryOf(l.entries[kept:])
-	l.entries = append(l.entries[:kept], entries...)
+	first, last := entries[0].GetIndex(), entries[len(entries)-1]
+	if last.GetTerm() != l.last.Term || first <= l.last.Index {
+		l.run = first + uint64(slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() == last.GetTerm() }))
+	}
+	l.entries, l.last = append(l.entries[:kept], entries...), group.Position{Term: last.GetTerm(), Index: last.GetIndex()}
 }
 
 func memoryOf(entries []*raftpb.Entry) (bytes int) {
@@ -98,7 +105,7 @@ func memoryOf(entries []*raftpb.Entry) (bytes int) {
 
 // restart empties the log, so that it goes on from base.
 func (l *Log) restart(base group.Position) {
-	l.base, l.entries, l.bytes = base, nil, 0
+	l.base, l.last, l.run, l.entries, l.bytes = base, base, base.Index, nil, 0
 }
 
 // Trim lets go of the entries up to index, which must have been applied.
@@ -109,8 +116,7 @@ func (l *Log) Trim(index uint64) {
 	base, n := l.At(index), index-l.base.Index
 	invariant.Check(n <= uint64(len(l.entries)), "a log is not trimmed past its end")
 	l.bytes -= memoryOf(l.entries[:n])
-	clear(l.entries[:n])
-	l.base, l.entries = base, l.entries[n:]
+	l.base, l.run, l.entries = base, max(l.run, index), fifo.Drop(l.entries, int(n))
 }
 
 // Saved notes that the store has been given the group's state as of index.
@@ -123,7 +129,7 @@ func (l *Log) Bytes() int { return l.bytes }
 func (l *Log) Base() group.Position { return l.base }
 
 // Last returns the last entry.
-func (l *Log) Last() group.Position { return l.At(l.base.Index + uint64(len(l.entries))) }
+func (l *Log) Last() group.Position { return l.last }
 
 // At returns the position of the entry at index. Its term is zero if the log does not reach it.
 func (l *Log) At(index uint64) group.Position {
@@ -163,17 +169,16 @@ func (l *Log) Term(index uint64) (uint64, error) {
 		return 0, raft.ErrCompacted
 	case index == l.base.Index:
 		return l.base.Term, nil
-	case index > l.base.Index+uint64(len(l.entries)):
+	case index > l.last.Index:
 		return 0, raft.ErrUnavailable
+	case index >= l.run:
+		return l.last.Term, nil
 	}
 	return l.entries[index-l.base.Index-1].GetTerm(), nil
 }
 
-// FirstIndex implements part of raft.Storage.
-func (l *Log) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
-
 // LastIndex implements part of raft.Storage.
-func (l *Log) LastIndex() (uint64, error) { return l.base.Index + uint64(len(l.entries)), nil }
+func (l *Log) LastIndex() (uint64, error) { return l.last.Index, nil }
 
 // Snapshot implements part of raft.Storage. Snapshots travel outside Raft.
 func (l *Log) Snapshot() (*raftpb.Snapshot, error) {

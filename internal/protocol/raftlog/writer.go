@@ -111,7 +111,9 @@ func (w *Writer) Open(id plan.GroupID, applied group.Position) (*Log, error) {
 		return nil, fmt.Errorf("group %d: the store ends at entry %d, but the log starts after %d",
 			id, applied.Index, l.base.Index)
 	case l.base.Term == 0 && l.base.Index == applied.Index:
-		l.base = applied
+		if l.base = applied; len(l.entries) == 0 {
+			l.last = applied
+		}
 	case l.At(applied.Index) != applied:
 		l.restart(applied)
 		r := w.recordOf(l)

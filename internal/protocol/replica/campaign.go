@@ -117,7 +117,7 @@ func (c *consensus) campaign() {
 	}
 	switch action {
 	case election.PreVote:
-		_ = c.raft.Campaign()
+		_ = c.informRaft().Campaign()
 	case election.Vote:
 		c.Stand()
 	}
@@ -141,7 +141,7 @@ func (c *consensus) evictSuspects() {
 
 func (c *consensus) forgetLeader() {
 	c.election.GiveUp()
-	_ = c.raft.ForgetLeader()
+	_ = c.informRaft().ForgetLeader()
 	c.drain()
 }
 
@@ -171,8 +171,8 @@ func (c *consensus) Stand() {
 		c.follow(unknownLeader, c.Term(), 0) // Raft takes that order only as a follower
 	}
 	c.step(cmp.Or(c.election.Leader(), unknownLeader), raftMessage(raftpb.MsgTimeoutNow, c.Term()))
-	if c.raft.BasicStatus().Lead == uint64(unknownLeader) {
-		_ = c.raft.ForgetLeader() // it would not stand, and requests must not be sent to a leader that is no node
+	if c.raft.node.BasicStatus().Lead == uint64(unknownLeader) {
+		_ = c.informRaft().ForgetLeader() // it would not stand, and requests must not be sent to a leader that is no node
 	}
 }
 
@@ -198,7 +198,7 @@ func (c *consensus) receiveVoteRequest(from plan.NodeID, m *wire.Raft) {
 			return
 		}
 		if c.election.Leader() != 0 {
-			_ = c.raft.ForgetLeader()
+			_ = c.informRaft().ForgetLeader()
 			c.drain()
 		}
 	}
@@ -218,7 +218,7 @@ func (c *consensus) requestVote(to plan.NodeID, m *wire.Raft) {
 // leadFirstTerm makes this replica the first leader of a group that has just split off. No other replica can campaign
 // for that term (see election.FirstTerm), so their votes are counted without being asked for.
 func (c *consensus) leadFirstTerm() {
-	_ = c.raft.Campaign()
+	_ = c.informRaft().Campaign()
 	c.afterSync(unsynced{inherited: raftpb.MsgPreVoteResp})
 }
 

@@ -1,20 +1,18 @@
 package replica
 
 import (
-	"io"
-	"log"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/fifo"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
@@ -30,13 +28,17 @@ type consensus struct {
 	*history
 	around   Surroundings
 	stamper  Stamper
-	raft     *raft.RawNode
+	raft     rawNode
 	election *election.Election
 	sender   *flow.Sender
 	relay    flow.Relay
 	direct   directAcks
 	lead     *Leadership // nil unless this replica leads
 	steering Steering
+
+	durable     uint64          // the log up to here is on the disk
+	taken       uint64          // the changes of voters up to here have been made; it is committed and durable
+	confChanges []*raftpb.Entry // those that come after it
 
 	unsynced []unsynced // in the order of their tickets
 	check    rollback.Check
@@ -47,56 +49,70 @@ type consensus struct {
 	askers map[plan.NodeID]clock.Instant
 }
 
-var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
-
-func raftConfig(node *env.Node, l *raftlog.Log, state *group.State) *raft.Config {
-	return &raft.Config{
-		ID:                        uint64(node.Self),
-		Storage:                   storage{l, confState(state.Plan)},
-		Applied:                   state.Applied.Index,
-		AsyncStorageWrites:        true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		ElectionTick:              10, // required, but never reached
-		HeartbeatTick:             1,
-		MaxCommittedSizePerReady:  1 << 30,
-		MaxInflightMsgs:           1, // its appends are discarded, so it should make as few as it can
-		Logger:                    quietLogger,
-	}
-}
-
-type storage struct {
-	*raftlog.Log
-	conf *raftpb.ConfState
-}
-
-func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	h := s.Header()
-	return &raftpb.HardState{Term: new(h.Term), Vote: new(uint64(h.Vote)), Commit: new(h.Commit)}, s.conf, nil
-}
-
-// A message is a Raft message with the fields that it points to, so that one allocation makes all.
-type message struct {
-	raftpb.Message
-	kind     raftpb.MessageType
-	from, to uint64
-}
-
 // step gives Raft a message. One that Raft rejects is as good as lost.
 func (c *consensus) step(from plan.NodeID, m *wire.Raft) {
 	deposed := m.Term > c.Term()
 	if deposed {
 		c.drain() // what this replica has proposed must get into the log while it still leads
 	}
-	box := &message{kind: raftpb.MessageType(m.Type), from: uint64(from), to: uint64(c.node.Self)}
-	box.Type, box.From, box.To = &box.kind, &box.from, &box.to
-	box.Term, box.Commit = &m.Term, &m.Commit
-	box.LogTerm, box.Index = &m.LogTerm, &m.Index
-	box.Reject, box.RejectHint = &m.Reject, &m.RejectHint
-	box.Context, box.Entries = m.Context, m.Entries
-	_ = c.raft.Step(&box.Message)
+	extends := raftpb.MessageType(m.Type) == raftpb.MsgApp && m.Index >= c.log.Header().Commit
+	if !extends || m.Term != c.Term() || from != c.election.Leader() {
+		c.informRaft()
+	}
+	c.raft.step(from, m)
 	if deposed {
 		c.drain() // and it must not act as the leader for a moment longer
+	}
+}
+
+// informRaft tells the library all that it has been spared, and returns it. That must precede every input but those of
+// plain replication: the leader's next append, an acknowledgement in this term, and a proposal that changes no plan.
+func (c *consensus) informRaft() *raft.RawNode {
+	if commit := c.log.Header().Commit; commit > c.raft.commit { // see commitQuietly
+		m := raftMessage(raftpb.MsgHeartbeat, c.Term())
+		m.Commit, c.raft.commit = commit, commit
+		c.raft.step(c.election.Leader(), m)
+	}
+	c.raft.setApplied(c.taken)
+	return c.raft.input()
+}
+
+// commitQuietly raises the commit index of a follower without telling the library, and reports whether it could. The
+// library must have a leader to hear it from later.
+func (c *consensus) commitQuietly(index uint64) bool {
+	if c.election.Leader() == 0 || c.raft.stepped {
+		return false
+	}
+	header := c.log.Header()
+	header.Commit = index
+	c.log.SetHeader(header)
+	c.takeCommitted()
+	return true
+}
+
+// countAcknowledgements gives a leader's Raft the acknowledgements that may commit something. Most cannot: they come from
+// a learner, or before a majority's or after it. The library would answer each with an append, to be discarded.
+func (c *consensus) countAcknowledgements() {
+	l, p, commit := c.lead, c.state.Plan, c.log.Header().Commit
+	if l == nil || !l.acknowledged {
+		return
+	}
+	l.acknowledged = false
+	changing, needed := len(c.tail.plans)+len(p.Outgoing) > 0, commit+1
+	if !changing {
+		needed = plan.Reached(p.VoteQuorum(), func(id plan.NodeID) (uint64, bool) {
+			if id == c.node.Self {
+				return c.durable, true
+			}
+			return l.follower(id).Match(), true
+		})
+	}
+	for _, f := range l.flow.Followers() {
+		if needed > commit && f.Match() >= needed && (changing || p.Voters.Has(f.ID)) {
+			m := raftMessage(raftpb.MsgAppResp, c.Term())
+			m.Index = f.Match()
+			c.raft.step(f.ID, m)
+		}
 	}
 }
 
@@ -110,13 +126,16 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		c.receiveVoteRequest(from, m)
 	case raftpb.MsgAppResp:
-		c.step(from, m)
+		if m.Term > c.Term() {
+			c.step(from, m)
+		}
 		if f := c.lead.follower(from); f != nil && m.Term == c.Term() {
 			if f.Forgot(c.node.Peers.Nonce(from), m) {
 				c.StepDown() // a match never falls within a term, so only a new one can send it those entries again
 				return
 			}
 			f.Acknowledged(m)
+			c.lead.acknowledged = c.lead.acknowledged || f.Match() > c.log.Header().Commit
 		}
 	case raftpb.MsgPreVoteResp:
 		if c.election.CountsPreVote(m) {
@@ -183,8 +202,8 @@ func (c *consensus) drain() {
 // handleReady is Raft's Ready loop. It gives Raft the proposals that are due, logs its entries, follows its changes of
 // role, and takes in what it has committed. Then it sends the followers their appends.
 func (c *consensus) handleReady() {
-	for c.submitProposals(); c.raft.HasReady(); c.submitProposals() {
-		ready := c.raft.Ready()
+	for c.feedRaft(); c.raft.hasReady(); c.feedRaft() {
+		ready := c.raft.ready()
 		term := c.Term()
 		for _, m := range ready.Messages {
 			if m.GetType() == raftpb.MsgStorageAppend {
@@ -196,8 +215,7 @@ func (c *consensus) handleReady() {
 			switch m.GetType() {
 			case raftpb.MsgStorageAppend:
 			case raftpb.MsgApp: // package flow makes the appends
-			case raftpb.MsgStorageApply:
-				c.takeCommitted(m)
+			case raftpb.MsgStorageApply: // see takeCommitted
 			default:
 				c.sendRaft(m)
 			}
@@ -209,11 +227,15 @@ func (c *consensus) handleReady() {
 	c.relay.Send()
 }
 
-// submitProposals gives Raft an iteration's proposals in one message, which costs far less than one each.
-func (c *consensus) submitProposals() {
+// feedRaft gives Raft what has gathered for it: changes of voters that are committed, acknowledgements and proposals.
+func (c *consensus) feedRaft() {
+	c.takeCommitted()
+	c.countAcknowledgements()
 	if proposals := c.lead.takeProposals(); proposals != nil {
-		m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(c.node.Self)), Entries: proposals}
-		if err := c.raft.Step(m); err != nil {
+		if len(c.tail.plans) > 0 {
+			c.informRaft()
+		}
+		if err := c.raft.propose(proposals); err != nil {
 			invariant.Failf("group %d: Raft dropped a leader's proposals: %v", c.state.ID, err)
 		}
 	}
@@ -222,15 +244,34 @@ func (c *consensus) submitProposals() {
 // logAppend appends to the log and its tail, and holds back the acknowledgements until that is durable.
 // A reader therefore honours an entry before any leader can count on it to.
 func (c *consensus) logAppend(m *raftpb.Message) {
+	header := c.log.Header()
+	// A mere rise of the commit index can wait for the next sync. Its only response repeats one that is waiting already.
+	repeats := len(m.Entries) == 0 && len(m.Responses) == 1 && m.Responses[0].GetType() == raftpb.MsgStorageAppendResp &&
+		m.GetTerm() == header.Term
 	if m.Term != nil {
-		header := c.log.Header()
-		header.Term, header.Vote, header.Commit = m.GetTerm(), plan.NodeID(m.GetVote()), m.GetCommit()
+		header.Term, header.Vote, header.Commit = m.GetTerm(), plan.NodeID(m.GetVote()), max(header.Commit, m.GetCommit())
 		c.log.SetHeader(header)
+		c.raft.commit = m.GetCommit()
 	}
 	c.append(m.Entries)
-	if len(m.Responses) > 0 { // a mere rise of the commit index has none, and can wait for the next sync
+	if len(m.Entries) > 0 {
+		first := m.Entries[0].GetIndex()
+		c.durable = min(c.durable, first-1)
+		kept := slices.DeleteFunc(c.confChanges, func(e *raftpb.Entry) bool { return e.GetIndex() >= first })
+		c.confChanges = appendConfChanges(kept, m.Entries)
+	}
+	if len(m.Responses) > 0 && !repeats {
 		c.afterSync(unsynced{responses: m.Responses})
 	}
+}
+
+func appendConfChanges(changes, entries []*raftpb.Entry) []*raftpb.Entry {
+	for _, e := range entries {
+		if e.GetType() == raftpb.EntryConfChangeV2 {
+			changes = append(changes, e)
+		}
+	}
+	return changes
 }
 
 // An unsynced is what a replica will do once its log is durable up to a ticket. One of the other fields is set.
@@ -282,7 +323,7 @@ func (c *consensus) respond(responses []*raftpb.Message) {
 			c.direct.acknowledge(plan.NodeID(m.GetTo()), m.GetTerm(), m.GetIndex())
 		}
 		if m.GetTo() == uint64(c.node.Self) {
-			_ = c.raft.Step(m)
+			c.respondToSelf(m)
 		} else {
 			c.sendRaft(m)
 		}
@@ -290,17 +331,30 @@ func (c *consensus) respond(responses []*raftpb.Message) {
 }
 
 // takeCommitted takes in committed entries, and makes the changes of voters among them.
-func (c *consensus) takeCommitted(m *raftpb.Message) {
-	for _, e := range m.Entries {
-		if e.GetType() == raftpb.EntryConfChangeV2 && c.out.Err == nil {
-			change, _ := decodeConfChange(e) // the tail has decoded it already
-			c.raft.ApplyConfChange(change)
+func (c *consensus) respondToSelf(m *raftpb.Message) {
+	// In a later term the entry may have been replaced and then put back, by writes that are not durable yet.
+	if m.GetType() == raftpb.MsgStorageAppendResp && m.GetTerm() == c.Term() && c.log.At(m.GetIndex()).Term == m.GetLogTerm() {
+		c.durable = max(c.durable, m.GetIndex())
+	}
+	if c.lead != nil {
+		c.lead.acknowledged = true
+	}
+	_ = c.raft.input().Step(m)
+}
+
+// takeCommitted takes in the entries that are both committed and durable, and makes the changes of voters among them.
+func (c *consensus) takeCommitted() {
+	upTo := min(c.log.Header().Commit, c.durable)
+	if upTo <= c.taken {
+		return
+	}
+	for ; len(c.confChanges) > 0 && c.confChanges[0].GetIndex() <= upTo; c.confChanges = fifo.Drop(c.confChanges, 1) {
+		if c.out.Err == nil {
+			change, _ := decodeConfChange(c.confChanges[0].Data) // the tail has decoded it already
+			c.informRaft().ApplyConfChange(change)
 		}
-		c.committed = max(c.committed, e.GetIndex())
 	}
-	for _, response := range m.Responses {
-		_ = c.raft.Step(response)
-	}
+	c.taken, c.committed = upTo, max(c.committed, upTo)
 }
 
 // sendRaft sends a message of Raft's on its way.

@@ -19,7 +19,7 @@ func TestACandidateAppliesWhatADivergedVoterIsWaitingFor(t *testing.T) {
 	l := newLone(t)
 	r := l.open()
 	l.receive(r, 2, appendAtBirth(nil, &group.Advance{}))
-	_ = r.raft.Campaign()
+	_ = r.informRaft().Campaign()
 	l.flush(r)
 	r.Learn(group.Position{Term: election.FirstTerm, Index: 3})
 	r.HurryApply()

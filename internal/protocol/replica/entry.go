@@ -28,18 +28,24 @@ type Entry struct {
 	earlier *Entry // the one before it for the same request, which may have left the tail
 }
 
+// A proposal is an entry for Raft, which gives it a term and an index.
+type proposal struct {
+	kind raftpb.EntryType
+	data []byte
+}
+
 // encode returns an entry for Raft, to follow a plan. A change of voters or learners rides in Raft's own kind.
-func encode(content *group.Entry, inForce *plan.Plan) *raftpb.Entry {
+func encode(content *group.Entry, inForce *plan.Plan) proposal {
 	size := 96
 	if request, ok := content.Command.(group.Request); ok {
 		size += group.Size(request)
 	}
-	entry := &raftpb.Entry{Data: codec.Append(make([]byte, 0, size), content)}
+	entry := proposal{data: codec.Append(make([]byte, 0, size), content)}
 	if replan, ok := content.Command.(*group.Replan); ok {
 		if change := confChange(inForce, replan.Plan); change != nil {
-			change.Context = entry.Data
-			entry.Type = raftpb.EntryConfChangeV2.Enum()
-			entry.Data, _ = proto.Marshal(change) // a failure leaves an entry that does not decode
+			change.Context = entry.data
+			entry.kind = raftpb.EntryConfChangeV2
+			entry.data, _ = proto.Marshal(change) // a failure leaves an entry that does not decode
 		}
 	}
 	return entry
@@ -47,15 +53,17 @@ func encode(content *group.Entry, inForce *plan.Plan) *raftpb.Entry {
 
 // decode is the only source of the commands that are applied, at the leader too, so that every replica
 // applies the same ones.
-func decode(e *raftpb.Entry) (group.Entry, error) {
-	switch e.GetType() {
+func decode(e *raftpb.Entry) (group.Entry, error) { return proposal{e.GetType(), e.Data}.decode() }
+
+func (e proposal) decode() (group.Entry, error) {
+	switch e.kind {
 	case raftpb.EntryNormal:
-		if len(e.Data) == 0 {
+		if len(e.data) == 0 {
 			return group.Entry{}, nil // a new leader's first entry
 		}
-		return decodeContent(e.Data)
+		return decodeContent(e.data)
 	case raftpb.EntryConfChangeV2:
-		change, err := decodeConfChange(e)
+		change, err := decodeConfChange(e.data)
 		if err != nil {
 			return group.Entry{}, err
 		}
@@ -65,7 +73,7 @@ func decode(e *raftpb.Entry) (group.Entry, error) {
 		}
 		return content, err
 	}
-	return group.Entry{}, fmt.Errorf("%w: its type is %v", codec.ErrMalformed, e.GetType())
+	return group.Entry{}, fmt.Errorf("%w: its type is %v", codec.ErrMalformed, e.kind)
 }
 
 func decodeContent(data []byte) (group.Entry, error) {
@@ -76,9 +84,9 @@ func decodeContent(data []byte) (group.Entry, error) {
 	return content, nil
 }
 
-func decodeConfChange(e *raftpb.Entry) (*raftpb.ConfChangeV2, error) {
+func decodeConfChange(data []byte) (*raftpb.ConfChangeV2, error) {
 	change := new(raftpb.ConfChangeV2)
-	if err := proto.Unmarshal(e.Data, change); err != nil {
+	if err := proto.Unmarshal(data, change); err != nil {
 		return nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
 	}
 	return change, nil

@@ -109,7 +109,7 @@ func (f *follower) receiveNotice(from plan.NodeID, n *wire.Notice) {
 func (f *follower) adoptCommit() {
 	f.matchCommit(f.reportedCommit)
 	commit, upTo := f.log.Header().Commit, f.matchedCommit
-	if f.lead != nil || upTo <= commit {
+	if f.lead != nil || upTo <= commit || f.commitQuietly(upTo) {
 		return
 	}
 	// Telling Raft ends any campaign, which is worth it only if the voters may have changed, or if a
@@ -128,7 +128,7 @@ func (f *follower) adoptCommit() {
 	}
 	f.follow(cmp.Or(leader, unknownLeader), f.Term(), upTo)
 	if leader == 0 {
-		_ = f.raft.ForgetLeader()
+		_ = f.informRaft().ForgetLeader()
 	}
 	f.drain()
 }

@@ -30,7 +30,7 @@ type history struct {
 	state *group.State // as applied
 	tail  Tail         // the entries after that
 
-	// committed is the last entry that Raft has given out as committed and durable here. Changes of voters take
+	// committed is the last entry that is known to be committed, and is durable here. Changes of voters take
 	// effect at that point, and not when they are stable: a dead reader must not hold up an election.
 	committed      uint64
 	reportedCommit group.Position // the newest entry that another replica has said is committed

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -26,11 +24,13 @@ type Leadership struct {
 	// predecessor is set until the leader has a bound on what earlier ones have closed. It proposes nothing meanwhile.
 	predecessor *predecessor
 
-	proposals  []*raftpb.Entry // in the tail, but not yet given to Raft
-	gatherTill clock.Instant   // they wait for more until then
-	latency    time.Duration   // about that of a write
-	reshaped   bool            // every replica should hear at once of what has just been applied
-	outvotedAt uint64          // the last stable comparison of checksums that outvotes this replica
+	proposals  []proposal    // in the tail, but not yet given to Raft
+	gatherTill clock.Instant // they wait for more until then
+	latency    time.Duration // about that of a write
+	reshaped   bool          // every replica should hear at once of what has just been applied
+	outvotedAt uint64        // the last stable comparison of checksums that outvotes this replica
+
+	acknowledged bool // some replica has acknowledged more since that was last counted
 
 	queriedAt map[plan.NodeID]clock.Instant // when each follower's rollback check last asked about the log
 	full      plan.Nodes                    // what FullReplicas returned
@@ -130,7 +130,7 @@ func (l *Leadership) ProposeCopying(
 		content.Direct = waiter
 	}
 	entry := encode(&content, l.state.Plan)
-	decoded, err := decode(entry)
+	decoded, err := entry.decode()
 	if err != nil {
 		return group.Position{}, err
 	}
@@ -143,7 +143,7 @@ func (l *Leadership) ProposeCopying(
 	}
 	l.proposals = append(l.proposals, entry)
 	l.tail.push(&Entry{
-		Position: position, Entry: decoded, Footprint: footprint, At: l.node.Clock.Now(), Size: len(entry.Data),
+		Position: position, Entry: decoded, Footprint: footprint, At: l.node.Clock.Now(), Size: len(entry.data),
 	})
 	l.out.Wake = true
 	l.stamped(command)
@@ -178,7 +178,7 @@ func (l *Leadership) gathering() bool {
 }
 
 // takeProposals returns those that are due to be given to Raft, if any.
-func (l *Leadership) takeProposals() (proposals []*raftpb.Entry) {
+func (l *Leadership) takeProposals() (proposals []proposal) {
 	if l == nil || len(l.proposals) == 0 || l.gathering() {
 		return nil
 	}
@@ -188,7 +188,7 @@ func (l *Leadership) takeProposals() (proposals []*raftpb.Entry) {
 		now := l.node.Clock.Now()
 		l.gatherTill = now.Add(gather - time.Duration(now)%gather)
 	}
-	proposals, l.proposals = l.proposals, nil
+	proposals, l.proposals = l.proposals, l.proposals[:0]
 	return proposals
 }
 

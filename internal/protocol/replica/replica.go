@@ -152,12 +152,14 @@ func Open(c Config) (*Replica, error) {
 	if err := h.tail.append(l.After(applied), now); err != nil {
 		return nil, h.undecodable(err)
 	}
-	rawNode, err := raft.NewRawNode(raftConfig(node, l, state))
+	library, err := raft.NewRawNode(raftConfig(node, l, state))
 	if err != nil {
 		return nil, fmt.Errorf("group %d: %w", state.ID, err)
 	}
 	r := &Replica{store: c.Store, consensus: consensus{
-		history: h, around: c.Around, stamper: c.Stamper, raft: rawNode, election: election.New(node, l, state, c.Rand), check: c.Check,
+		history: h, around: c.Around, stamper: c.Stamper, election: election.New(node, l, state, c.Rand), check: c.Check,
+		raft:    rawNode{node: library, self: node.Self, commit: l.Header().Commit, applied: applied},
+		durable: l.Last().Index, taken: applied, confChanges: appendConfChanges(nil, l.After(applied)),
 		direct: directAcks{history: h}, steering: Steering{history: h, around: c.Around, rand: c.Rand},
 	}}
 	r.sender = flow.NewSender(flow.Config{Node: node, Log: l, State: state, Group: flowView{&r.consensus}}, &h.out.Output)

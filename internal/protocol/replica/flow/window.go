@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/fifo"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 )
 
@@ -64,7 +65,7 @@ func (w *window) noteAcknowledged(index uint64) {
 	for ; done < len(w.inflight) && w.inflight[done].last <= index; done++ {
 		w.bytes, w.earned = w.bytes-w.inflight[done].bytes, w.earned+w.inflight[done].bytes
 	}
-	w.inflight = w.inflight[done:]
+	w.inflight = fifo.Drop(w.inflight, done)
 	invariant.Check(len(w.inflight) > 0 || w.bytes == 0, "an empty window has no bytes in flight")
 }
 
