@@ -151,7 +151,7 @@ func TestAnAbortInADeposedLeadersLogLeavesNoTransactionInPart(t *testing.T) {
 	lock, mend := deposed.State().Locks()[0], s.sever(3)
 	s.byID[3].process.onReplica(deposed, func() {
 		abort := &group.Resolve{Request: lock.Request, Keys: lock.Keys}
-		deposed.Leadership().Propose(abort, abort.Footprint())
+		deposed.Leadership().Propose(abort)
 	})
 	release()
 	s.sleep(5 * time.Second)

@@ -21,6 +21,8 @@ package codec
 import (
 	"errors"
 	"math"
+	"strings"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -46,26 +48,66 @@ type Coder struct {
 	depth    int32  // when decoding
 	decoding bool
 	failed   bool
+	text     strings.Builder // see Join
+}
+
+// coders has those that are not in use. Passing one to an interface's method would otherwise allocate it.
+var coders = sync.Pool{New: func() any { return new(Coder) }}
+
+func newCoder(buf []byte, decoding bool) *Coder {
+	c := coders.Get().(*Coder)
+	c.buf, c.last, c.depth, c.decoding, c.failed = buf, 0, 0, decoding, false
+	return c
+}
+
+// release returns the Coder's buffer. The Coder must not be used again.
+func (c *Coder) release() []byte {
+	buf := c.buf
+	c.buf = nil
+	coders.Put(c)
+	return buf
 }
 
 // Append appends v's encoding to buf.
 func Append(buf []byte, v Value) []byte {
-	c := Coder{buf: buf}
-	v.Code(&c)
-	return c.buf
+	c := newCoder(buf, false)
+	v.Code(c)
+	return c.release()
 }
 
 // Marshal returns v's encoding.
 func Marshal(v Value) []byte { return Append(make([]byte, 0, 128), v) }
 
-// Unmarshal fills the zero value v from the whole of data.
+// Unmarshal fills v from the whole of data. v must be zero, except that it may bring memory for its parts: a Required
+// pointer or a Union may point to such a value, and an empty list may have capacity.
 func Unmarshal(data []byte, v Value) error {
-	c := Coder{buf: data, decoding: true}
-	v.Code(&c)
-	if c.skipRest(); c.failed || len(c.buf) > 0 {
+	c := newCoder(data, true)
+	v.Code(c)
+	c.skipRest()
+	if failed := c.failed; len(c.release()) > 0 || failed {
 		return ErrMalformed
 	}
 	return nil
+}
+
+// Peek returns a Coder from which a few of an encoded value's fields can be read, in order, without decoding the rest.
+// They are zero if the input is malformed before them.
+func Peek(data []byte) *Coder { return &Coder{buf: data, decoding: true} }
+
+// Join returns a string of some decoded bytes and a suffix. Short ones share an allocation of a few hundred bytes.
+func (c *Coder) Join(bytes []byte, suffix string) string {
+	const shared = 256
+	size := len(bytes) + len(suffix)
+	if size > shared/4 {
+		return string(bytes) + suffix
+	}
+	if c.text.Cap()-c.text.Len() < size {
+		c.text.Reset()
+		c.text.Grow(shared)
+	}
+	c.text.Write(bytes)
+	c.text.WriteString(suffix)
+	return c.text.String()[c.text.Len()-size:]
 }
 
 // Decoding reports whether fields are being filled.
@@ -185,6 +227,15 @@ func (c *Coder) peek() (Number, protowire.Type, int) {
 
 // find skips the unknown fields that come before one. If that one is present, it consumes its tag.
 func (c *Coder) find(field Number, kind protowire.Type) bool {
+	if len(c.buf) > 0 && c.buf[0] < 0x80 { // nearly always, the next tag is short and decides it
+		switch tag := c.buf[0]; {
+		case uint64(tag) == protowire.EncodeTag(field, kind):
+			c.buf = c.buf[1:]
+			return true
+		case Number(tag>>3) > field || protowire.Type(tag&7) == protowire.EndGroupType:
+			return false
+		}
+	}
 	for {
 		found, foundKind, n := c.peek()
 		if found > field || foundKind == protowire.EndGroupType {

@@ -40,7 +40,7 @@ func Struct[T any, P pointerTo[T]](c *Coder, field Number, v *T) {
 
 // Required codes a pointer that is never nil.
 func Required[T any, P pointerTo[T]](c *Coder, field Number, v **T) {
-	if c.decoding {
+	if c.decoding && *v == nil {
 		*v = new(T)
 	}
 	Struct[T, P](c, field, *v)
@@ -76,6 +76,17 @@ func Slice[S ~[]T, T any](c *Coder, field Number, v *S, each func(*Coder, *T)) {
 		each(c, extend(v))
 		c.leave(field)
 	}
+	if len(*v) == 0 && *v != nil {
+		*v = nil
+	}
+}
+
+// Count returns how many elements Slice is about to decode from a field. It takes a pass over them.
+func Count(c *Coder, field Number) (n int) {
+	for ahead := Peek(c.buf); ahead.find(field, protowire.StartGroupType); n++ {
+		ahead.skip(field, protowire.StartGroupType)
+	}
+	return n
 }
 
 // Values codes a list of values.
@@ -127,8 +138,8 @@ func Strings[S ~[]T, T ~string](c *Coder, field Number, v *S) {
 
 // extend adds a zero element to a list, and returns it. Most lists have one element, and most others a few.
 func extend[S ~[]T, T any](v *S) *T {
-	if len(*v) == 1 {
-		*v = slices.Grow(*v, 7)
+	if len(*v) == 1 && cap(*v) == 1 {
+		*v = slices.Grow(*v, 3)
 	}
 	var zero T
 	*v = append(*v, zero)

@@ -1,9 +1,7 @@
 package codec
 
 import (
-	"maps"
 	"reflect"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -12,13 +10,21 @@ import (
 
 // A Union codes an interface that holds a pointer to one of several types, as protobuf's oneof does.
 type Union[T Value] struct {
-	types   map[Number]reflect.Type
+	members []member[T]             // by number
 	numbers map[reflect.Type]Number // by pointer type
 }
 
+type member[T Value] struct {
+	example T
+	make    func() T // nil if the number is unused
+}
+
+// A Maker is a member of a union that makes the values to be decoded itself, with memory for their parts. See Unmarshal.
+type Maker interface{ Make() Value }
+
 // NewUnion returns the union of the types of some examples. Their numbers follow the rules for those of fields.
 func NewUnion[T Value](examples map[Number]T) *Union[T] {
-	u := &Union[T]{types: make(map[Number]reflect.Type), numbers: make(map[reflect.Type]Number)}
+	u := &Union[T]{numbers: make(map[reflect.Type]Number)}
 	u.Add(examples)
 	return u
 }
@@ -26,12 +32,24 @@ func NewUnion[T Value](examples map[Number]T) *Union[T] {
 // Add extends the union, before its first use, with types whose numbers it does not have yet.
 func (u *Union[T]) Add(examples map[Number]T) {
 	for number, example := range examples {
-		t := reflect.TypeOf(example)
-		if other, taken := u.types[number]; taken {
-			invariant.Failf("%v and %v both have the number %d", other, t.Elem(), number)
+		if other := u.member(number); other.make != nil {
+			invariant.Failf("%T and %T both have the number %d", other.example, example, number)
 		}
-		u.types[number], u.numbers[t] = t.Elem(), number
+		t := reflect.TypeOf(example)
+		m := member[T]{example, func() T { return reflect.New(t.Elem()).Interface().(T) }}
+		if maker, ok := any(example).(Maker); ok {
+			m.make = func() T { return maker.Make().(T) }
+		}
+		u.members = append(u.members, make([]member[T], max(int(number)+1-len(u.members), 0))...)
+		u.members[number], u.numbers[t] = m, number
 	}
+}
+
+func (u *Union[T]) member(number Number) (m member[T]) {
+	if int(number) < len(u.members) {
+		m = u.members[number]
+	}
+	return m
 }
 
 // Code codes *v, which may be nil. It reports false, and leaves *v nil, if it meets a type of a later release.
@@ -47,7 +65,7 @@ func (u *Union[T]) Code(c *Coder, field Number, v *T) (known bool) {
 	if !c.enter(field) {
 		return true
 	}
-	*v, known = u.take(c)
+	*v, known = u.take(c, *v)
 	c.leave(field)
 	return known
 }
@@ -68,27 +86,29 @@ func (u *Union[T]) List(c *Coder, field Number, v *[]T) {
 		return
 	}
 	for _, kind, _ := c.peek(); kind != protowire.EndGroupType; _, kind, _ = c.peek() {
-		if element, known := u.take(c); known {
+		var none T
+		if element, known := u.take(c, none); known {
 			*extend(v) = element
 		}
 	}
 	c.leave(field)
 }
 
-// Holds reports whether a field of an encoded value holds the same type as example, without decoding it.
-func (u *Union[T]) Holds(data []byte, field Number, example T) bool {
-	c := Coder{buf: data, decoding: true}
-	if !c.enter(field) {
-		return false
+// Peek returns the example of the type that a field of an encoded value holds, or nil, without decoding it.
+func (u *Union[T]) Peek(data []byte, field Number) (example T) {
+	if c := Peek(data); c.enter(field) {
+		number, _, _ := c.peek()
+		example = u.member(number).example
 	}
-	number, _, _ := c.peek()
-	return number == u.numbers[reflect.TypeOf(example)]
+	return example
 }
 
 // Types returns the union's struct types, in order of number.
 func (u *Union[T]) Types() (types []reflect.Type) {
-	for _, number := range slices.Sorted(maps.Keys(u.types)) {
-		types = append(types, u.types[number])
+	for _, m := range u.members {
+		if m.make != nil {
+			types = append(types, reflect.TypeOf(m.example).Elem())
+		}
 	}
 	return types
 }
@@ -103,14 +123,17 @@ func (u *Union[T]) put(c *Coder, v T) {
 	c.close(number)
 }
 
-func (u *Union[T]) take(c *Coder) (v T, known bool) {
+// take decodes a value. It does so into v, if that is not nil, which must then have the type that Peek gives.
+func (u *Union[T]) take(c *Coder, v T) (_ T, known bool) {
 	number, _, _ := c.peek()
 	if c.Require(number > 0 && c.enter(number)); c.failed {
 		return v, false
 	}
-	t, known := u.types[number]
-	if known {
-		v = reflect.New(t).Interface().(T)
+	m := u.member(number)
+	if known = m.make != nil; known {
+		if any(v) == nil {
+			v = m.make()
+		}
 		v.Code(c)
 	}
 	c.leave(number)

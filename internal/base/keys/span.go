@@ -100,7 +100,7 @@ func (s *Span) Code(c *codec.Coder) {
 	}
 	var key []byte
 	if codec.Bytes(c, 1, &key); key != nil {
-		s.End = string(key) + "\x00" // one allocation for both
+		s.End = c.Join(key, "\x00") // one string for both
 		s.Start = s.End[:len(key)]
 		return
 	}

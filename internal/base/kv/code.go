@@ -109,3 +109,16 @@ func (r *OpResult) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &r.Answer)
 	codec.Optional(c, 2, &r.Txn)
 }
+
+// A Single is the memory for a transaction of one operation, as nearly all are. Whatever has a transaction decoded for it
+// can be allocated together with one.
+type Single struct {
+	txn Txn
+	op  [1]Op
+}
+
+// Txn returns an empty transaction to decode into.
+func (s *Single) Txn() *Txn {
+	s.txn.Then = s.op[:0]
+	return &s.txn
+}

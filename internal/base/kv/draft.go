@@ -11,6 +11,10 @@ import (
 // Apply makes, at rev, the writes of the branches that the combined verdicts choose. It reads only
 // below rev, so it can be repeated on a store that already holds rev and later versions.
 func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
+	if op := t.lonePut(); op != nil && len(v) == 0 {
+		_, err := w.Update(Record{Key: op.Span.Start, Value: op.Value, Created: rev, Modified: rev, Version: 1, Lease: op.Lease})
+		return err
+	}
 	if !Decide(t, v).Writes {
 		return nil
 	}
@@ -22,15 +26,35 @@ func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
 		}
 	}
 	for _, p := range d.puts {
-		record, err := d.resolve(p, true)
-		if err != nil {
-			return err
-		}
-		if err := w.Put(record); err != nil {
+		if err := d.write(w, p); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// lonePut returns the operation of a transaction that does nothing but put one key, or else nil.
+func (t *Txn) lonePut() *Op {
+	if len(t.If) > 0 || len(t.Then) != 1 {
+		return nil
+	}
+	if op := &t.Then[0]; op.Kind == OpPut && !op.needsKey() && op.Failure == 0 && !op.Span.Empty() {
+		return op
+	}
+	return nil
+}
+
+// write makes a put. One that keeps nothing of the last version has the store look its key up only once.
+func (d *draft) write(w Writer, p put) error {
+	if !p.keepValue && !p.keepLease && !d.hides(p.key) {
+		_, err := w.Update(p.record())
+		return err
+	}
+	record, err := d.resolve(p, true)
+	if err != nil {
+		return err
+	}
+	return w.Put(record)
 }
 
 // A draft is a snapshot with a transaction's writes so far on top. It holds their net effect:
@@ -51,6 +75,11 @@ type put struct {
 	keepValue bool  // the value is the snapshot's
 	keepLease bool  // likewise
 	times     int64 // how many operations put the key
+}
+
+// record returns what the put would make of a key that is new.
+func (p put) record() Record {
+	return Record{Key: p.key, Value: p.value, Created: p.rev, Modified: p.rev, Version: p.times, Lease: p.lease}
 }
 
 func (d *draft) add(s step) {
@@ -97,7 +126,7 @@ func (d *draft) hides(key string) bool {
 // resolve returns the record that a put makes. Unless value is set, it may come without its value.
 func (d *draft) resolve(p put, value bool) (Record, error) {
 	old, exists, err := lookUp(d.snapshot, p.key, min(d.at, p.rev-1), p.keepValue && value)
-	record := Record{Key: p.key, Value: p.value, Created: p.rev, Modified: p.rev, Version: p.times, Lease: p.lease}
+	record := p.record()
 	if p.keepValue {
 		record.Value = old.Value
 	}

@@ -239,6 +239,8 @@ func (f fenced) Scan(span keys.Span, at kv.Revision, visit func(kv.Record, func(
 	return f.Memory.Scan(span, at, visit)
 }
 
+func (f fenced) Update(r kv.Record) (kv.Record, error) { return kvtest.Update(f, r) }
+
 func (f fenced) Put(r kv.Record) error {
 	f.allow(f.Writes, keys.Point(r.Key))
 	return f.Memory.Put(r)

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
@@ -73,14 +74,21 @@ func (t *Txn) Guards(f Footprint) keys.Set {
 	return keys.NewSet(guarded...)
 }
 
-// Footprint returns the keys that t may touch.
+// Footprint returns the keys that t may touch. It may keep t and its values in memory.
 func (t *Txn) Footprint() Footprint {
+	if len(t.If)+len(t.Else) == 0 && len(t.Then) == 1 && t.Then[0].touchesKeys() && !t.Then[0].Span.Empty() {
+		f := Footprint{All: unsafe.Slice(&t.Then[0].Span, 1)} // neither a transaction nor a set is ever modified
+		if t.Then[0].writes() && !t.DraftOnly {
+			f.Writes = f.All
+		}
+		return f
+	}
 	var reads, writes []keys.Span
 	t.visit(func(cmp *Compare) {
 		reads = append(reads, cmp.Span)
 	}, func(op *Op) {
 		if op.writes() && !t.DraftOnly {
-			writes = append(writes, op.Span)
+			writes = append(slices.Grow(writes, max(len(t.Then)-len(writes), 0)), op.Span)
 		} else if op.touchesKeys() {
 			reads = append(reads, op.Span)
 		}

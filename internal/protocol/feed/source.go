@@ -119,6 +119,14 @@ func (t *tap) Put(r kv.Record) error {
 	return t.Store.Put(r)
 }
 
+func (t *tap) Update(r kv.Record) (kv.Record, error) {
+	r, err := t.Store.Update(r)
+	if err == nil && !t.source.index.empty() {
+		t.source.noteKey(kv.Event{Record: r})
+	}
+	return r, err
+}
+
 func (t *tap) Delete(span keys.Span, rev kv.Revision) error {
 	switch {
 	case t.source.index.empty():

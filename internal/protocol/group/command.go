@@ -268,18 +268,19 @@ func (e *Entry) Code(c *codec.Coder) {
 }
 
 // CopiesOf returns the Copies of a coded Entry, without the cost of decoding it.
-func CopiesOf(entry []byte) int {
-	var only onlyCopies
-	_ = codec.Unmarshal(entry, &only) // such an entry is found out when it is decoded
-	return only.bytes
+func CopiesOf(entry []byte) (bytes int) {
+	codec.Int(codec.Peek(entry), copiesField, &bytes)
+	return bytes
 }
 
-type onlyCopies struct{ bytes int }
+// KindOf returns a command of the type that a coded Entry holds, or nil, without the cost of decoding it.
+func KindOf(entry []byte) Command { return Commands.Peek(entry, commandField) }
 
-func (o *onlyCopies) Code(c *codec.Coder) { codec.Int(c, copiesField, &o.bytes) }
-
-// IsMerge reports whether a coded Entry holds a Merge, without the cost of decoding it.
-func IsMerge(entry []byte) bool { return Commands.Holds(entry, commandField, (*Merge)(nil)) }
+// IsMerge reports whether a coded Entry holds a Merge.
+func IsMerge(entry []byte) bool {
+	_, merges := KindOf(entry).(*Merge)
+	return merges
+}
 
 const commandField, copiesField = 3, 4
 
@@ -304,6 +305,26 @@ var Commands = codec.NewUnion(map[codec.Number]Command{
 	17: &Lead{},
 	70: &Accept{},
 })
+
+// Make implements codec.Maker.
+func (*Write) Make() codec.Value {
+	box := new(struct {
+		write Write
+		kv.Single
+	})
+	box.write.Txn = box.Txn()
+	return &box.write
+}
+
+// Make implements codec.Maker.
+func (*Prepare) Make() codec.Value {
+	box := new(struct {
+		prepare Prepare
+		kv.Single
+	})
+	box.prepare.Txn = box.Txn()
+	return &box.prepare
+}
 
 // Code implements codec.Value.
 func (w *Write) Code(c *codec.Coder) {

@@ -91,6 +91,8 @@ type question struct {
 
 func name(i int) string { return keys.User(string(rune('a' + i))) }
 
+func (w *parties) Update(r kv.Record) (kv.Record, error) { return kvtest.Update(w, r) }
+
 func (w *parties) Put(r kv.Record) error {
 	a := w.attempts[int(r.Value[0])<<8|int(r.Value[1])]
 	if a.wrote[r.Key] != 0 {

@@ -38,8 +38,8 @@ type cluster struct {
 	members *membership.View
 	nodes   []*node // in order of ID, from 1
 	config  host.Config
-	// fullSize gives the stores the caches and memtables of a real node.
-	fullSize bool
+	// measured gives the stores the caches and memtables of a real node, and keeps no record of entries.
+	measured bool
 	packet   []byte // the last one sent
 	// duringForce, if set, runs while a node's store is being flushed for the last step of a recovery.
 	duringForce func(*node)
@@ -188,7 +188,7 @@ func (n *node) delayTasks(d time.Duration) {
 
 func (n *node) boot(founds bool) {
 	var err error
-	n.store, err = mvcc.Open("store", mvcc.Options{FS: n.disk, Small: !n.fullSize, Logger: slog.New(slog.DiscardHandler)})
+	n.store, err = mvcc.Open("store", mvcc.Options{FS: n.disk, Small: !n.measured, Logger: slog.New(slog.DiscardHandler)})
 	n.must(err)
 	if founds {
 		n.must(host.Found(n.store, n.id))
@@ -197,6 +197,9 @@ func (n *node) boot(founds bool) {
 	config.Self, config.Membership, config.Store, config.Env = n.id, n.members, n.store, n
 	config.Rand, config.Logger = rand.New(rand.NewPCG(uint64(n.id), uint64(n.now))), slog.New(n)
 	config.Recovery, config.Witness = new(host.Recovery), n.witness
+	if n.measured {
+		config.Witness = nil
+	}
 	n.log, err = wal.Open(n.disk, "log", config.Recovery.Replay)
 	n.must(err)
 	now, wall := n.clocks()
@@ -245,6 +248,9 @@ func (n *node) Fork(_, tasks int, run func(task int)) {
 }
 
 func (n *node) Persist(batch wal.Batch) {
+	if n.measured { // a file in memory is copied whole at each sync
+		batch.Data = nil
+	}
 	n.Go(func() { n.must(n.log.Write(batch)) }, n.host.Persisted)
 }
 

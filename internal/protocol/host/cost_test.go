@@ -38,7 +38,7 @@ func oneGet(key func() string) *kv.Txn {
 // start returns a function that plays so many requests, and waits for their answers.
 func (traffic traffic) start(t testing.TB) (play func(requests int)) {
 	const rows = 4000
-	c, name := &cluster{t: t, fullSize: true}, func(row int) string { return fmt.Sprintf("ship/genoa/%010d", row) }
+	c, name := &cluster{t: t, measured: true}, func(row int) string { return fmt.Sprintf("ship/genoa/%010d", row) }
 	c.start([]string{"a", "b", "c", "d", "e"}, defaultConfig())
 	c.until(time.Minute, func() bool { return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.host.Serving() }) })
 	first, key := c.nodes[0], keys.User(name(0))

@@ -53,7 +53,7 @@ func TestALeaderAppliesWhatItsFollowersDecode(t *testing.T) {
 	l.elect(r)
 	// The encoding leaves out the fields that a kind of operation does not use.
 	write := writeOf(kv.Op{Kind: kv.OpDelete, Span: keys.Point(keys.User("a")), Value: []byte("not encoded")})
-	position := r.Leadership().Propose(write, write.Footprint())
+	position := r.Leadership().Propose(write)
 	if op := r.tail.between(position.Index-1, position.Index)[0].Command.(*group.Write).Txn.Then[0]; op.Value != nil {
 		t.Errorf("the leader will apply %+v, which is not what it logged", op)
 	}
@@ -65,7 +65,7 @@ func TestALeaderLogsNoRequestThatDoesNotDecode(t *testing.T) {
 	l.elect(r)
 	last := r.Log().Last()
 	write := writeOf(kv.Op{Kind: kv.OpPut, Span: keys.Users}) // a put must name one key
-	if _, err := r.Leadership().ProposeFor(0, write, write.Footprint()); !errors.Is(err, codec.ErrMalformed) {
+	if _, err := r.Leadership().ProposeFor(0, write); !errors.Is(err, codec.ErrMalformed) {
 		t.Errorf("the request was not refused: %v", err)
 	}
 	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: election.FirstTerm + 1, Index: last.Index})

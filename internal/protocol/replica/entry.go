@@ -53,35 +53,70 @@ func encode(content *group.Entry, inForce *plan.Plan) proposal {
 
 // decode is the only source of the commands that are applied, at the leader too, so that every replica
 // applies the same ones.
-func decode(e *raftpb.Entry) (group.Entry, error) { return proposal{e.GetType(), e.Data}.decode() }
+func decode(e *raftpb.Entry) (*Entry, error) { return proposal{e.GetType(), e.Data}.decode() }
 
-func (e proposal) decode() (group.Entry, error) {
-	switch e.kind {
-	case raftpb.EntryNormal:
-		if len(e.data) == 0 {
-			return group.Entry{}, nil // a new leader's first entry
-		}
-		return decodeContent(e.data)
-	case raftpb.EntryConfChangeV2:
-		change, err := decodeConfChange(e.data)
-		if err != nil {
-			return group.Entry{}, err
-		}
-		content, err := decodeContent(change.Context)
-		if _, replans := content.Command.(*group.Replan); err == nil && !replans {
-			return group.Entry{}, fmt.Errorf("%w: it changes the voters with no plan", codec.ErrMalformed)
-		}
-		return content, err
+// decode returns an entry with its content, footprint and size. After an error it has no command.
+func (p proposal) decode() (*Entry, error) {
+	e, err := p.decodeContent()
+	if err != nil {
+		e = new(Entry)
 	}
-	return group.Entry{}, fmt.Errorf("%w: its type is %v", codec.ErrMalformed, e.kind)
+	e.Footprint, e.Size = footprintOf(e.Command), len(p.data)
+	return e, err
 }
 
-func decodeContent(data []byte) (group.Entry, error) {
-	var content group.Entry
-	if err := codec.Unmarshal(data, &content); err != nil {
-		return group.Entry{}, err
+func (p proposal) decodeContent() (*Entry, error) {
+	switch p.kind {
+	case raftpb.EntryNormal:
+		if len(p.data) == 0 {
+			return new(Entry), nil // a new leader's first entry
+		}
+		e := newEntry(group.KindOf(p.data))
+		return e, codec.Unmarshal(p.data, &e.Entry)
+	case raftpb.EntryConfChangeV2:
+		change, err := decodeConfChange(p.data)
+		if err != nil {
+			return nil, err
+		}
+		e := new(Entry)
+		err = codec.Unmarshal(change.Context, &e.Entry)
+		if _, replans := e.Command.(*group.Replan); err == nil && !replans {
+			return nil, fmt.Errorf("%w: it changes the voters with no plan", codec.ErrMalformed)
+		}
+		return e, err
 	}
-	return content, nil
+	return nil, fmt.Errorf("%w: its type is %v", codec.ErrMalformed, p.kind)
+}
+
+// newEntry returns an entry to decode a kind of command into. The common kinds share its allocation. By the time that
+// it is applied it has left the processor's cache, and each part that lay elsewhere would be another miss.
+func newEntry(kind group.Command) *Entry {
+	switch kind.(type) {
+	case *group.Write:
+		box := new(struct {
+			entry Entry
+			write group.Write
+			kv.Single
+		})
+		box.entry.Command, box.write.Txn = &box.write, box.Txn()
+		return &box.entry
+	case *group.Prepare:
+		box := new(struct {
+			entry   Entry
+			prepare group.Prepare
+			kv.Single
+		})
+		box.entry.Command, box.prepare.Txn = &box.prepare, box.Txn()
+		return &box.entry
+	case *group.Resolve:
+		box := new(struct {
+			entry   Entry
+			resolve group.Resolve
+		})
+		box.entry.Command = &box.resolve
+		return &box.entry
+	}
+	return new(Entry)
 }
 
 func decodeConfChange(data []byte) (*raftpb.ConfChangeV2, error) {

@@ -69,7 +69,7 @@ func (l *Leadership) tendClosings() {
 	}
 	l.closer.begin(l.flow.Background())
 	if who, needed := l.closer.wanted(); needed && l.accepting() {
-		l.Propose(&group.Lead{Closer: who}, kv.Footprint{})
+		l.Propose(&group.Lead{Closer: who})
 	}
 }
 
@@ -83,7 +83,7 @@ func (l *Leadership) Close(revision kv.Revision) {
 		stamped = l.tail.entries[n-1].Stamp
 	}
 	if stamped < revision && revision <= l.closer.present() && !l.closer.naming() && !l.state.Frozen() {
-		l.Propose(&group.Advance{}, kv.Footprint{})
+		l.Propose(&group.Advance{})
 	}
 }
 
@@ -101,9 +101,9 @@ func (l *Leadership) follower(id plan.NodeID) *flow.Follower {
 	return l.flow.Follower(id)
 }
 
-// Propose appends a command, whose footprint is given, to the log. It will be applied unless the term changes.
-func (l *Leadership) Propose(command group.Command, footprint kv.Footprint) group.Position {
-	position, err := l.ProposeFor(0, command, footprint)
+// Propose appends a command to the log. It will be applied unless the term changes.
+func (l *Leadership) Propose(command group.Command) group.Position {
+	position, err := l.ProposeFor(0, command)
 	if err != nil {
 		invariant.Failf("group %d: the leader's own %T does not decode: %v", l.state.ID, command, err)
 	}
@@ -113,16 +113,12 @@ func (l *Leadership) Propose(command group.Command, footprint kv.Footprint) grou
 // ProposeFor is Propose for a client's command, which another replica may wait for. If that is in another site, the
 // entry is made direct: its acknowledgements go to the waiter as well as to the leader (see directAcks). A command that
 // would not decode is refused, since it would stop every follower that it reached.
-func (l *Leadership) ProposeFor(
-	waiter plan.NodeID, command group.Command, footprint kv.Footprint,
-) (group.Position, error) {
-	return l.ProposeCopying(waiter, command, footprint, 0)
+func (l *Leadership) ProposeFor(waiter plan.NodeID, command group.Command) (group.Position, error) {
+	return l.ProposeCopying(waiter, command, 0)
 }
 
 // ProposeCopying is ProposeFor for a command that may copy so many bytes of stored values.
-func (l *Leadership) ProposeCopying(
-	waiter plan.NodeID, command group.Command, footprint kv.Footprint, copies int,
-) (group.Position, error) {
+func (l *Leadership) ProposeCopying(waiter plan.NodeID, command group.Command, copies int) (group.Position, error) {
 	invariant.Check(l.predecessor == nil, "a leader stamps nothing until it knows what has been closed")
 	content := group.Entry{Stamp: l.closer.stamp(command), Command: command, Copies: copies}
 	f, members := l.flow.Follower(waiter), l.node.Peers.Membership()
@@ -142,9 +138,8 @@ func (l *Leadership) ProposeCopying(
 		l.flow.Replan(replan.Plan.Replicas)
 	}
 	l.proposals = append(l.proposals, entry)
-	l.tail.push(&Entry{
-		Position: position, Entry: decoded, Footprint: footprint, At: l.node.Clock.Now(), Size: len(entry.data),
-	})
+	decoded.Position, decoded.At = position, l.node.Clock.Now()
+	l.tail.push(decoded)
 	l.out.Wake = true
 	l.stamped(command)
 	return position, nil
@@ -247,7 +242,7 @@ func (l *Leadership) transferTo(target plan.NodeID, reason string) {
 	}
 	// The successor closes nothing until it has the offer, the votes, and its own Lead committed.
 	l.closer.yield(l.node.Peers.RTT(target)/2 + 2*majorityRTT(l.node, l.state.Plan, target))
-	l.Propose(&group.Lead{}, kv.Footprint{})
+	l.Propose(&group.Lead{})
 	l.expedite()
 	l.transfer.offer()
 }

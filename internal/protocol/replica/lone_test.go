@@ -10,7 +10,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
@@ -224,7 +223,7 @@ func TestAReplicaThatIsAddedAgainMustCatchUpAgain(t *testing.T) {
 	r.lead.follower(4).Acknowledged(&wire.Raft{Term: r.Term(), Index: r.Log().Last().Index})
 	next := *r.state.Plan
 	next.Epoch, next.Replicas = next.Epoch+1, next.Replicas.With(4)
-	r.Leadership().Propose(&group.Replan{Plan: &next}, kv.Footprint{})
+	r.Leadership().Propose(&group.Replan{Plan: &next})
 	if f := r.lead.follower(4); f.HasData() || f.Match() > 0 {
 		t.Errorf("it is taken to hold the log up to %d, which it has discarded", f.Match())
 	}

@@ -228,7 +228,7 @@ func (s *script) propose(c envtest.Command, h *hosted) bool {
 				compare.Sums[len(compare.Sums)-1].Value = uint64(id)
 			}
 		}
-		h.Leadership().Propose(compare, kv.Footprint{})
+		h.Leadership().Propose(compare)
 		return true
 	default:
 		return false
@@ -241,7 +241,7 @@ func (s *script) propose(c envtest.Command, h *hosted) bool {
 	case h.Leadership().Congested():
 		c.Printf("held back")
 	default:
-		must(h.Leadership().ProposeFor(c.Option("for", "").Node(), request, request.Footprint()))
+		must(h.Leadership().ProposeFor(c.Option("for", "").Node(), request))
 	}
 	return true
 }

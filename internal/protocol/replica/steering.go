@@ -121,7 +121,7 @@ func (s *Steering) reshape(command group.Command) {
 		}
 	}
 	s.out.Reshapes = append(s.out.Reshapes, command)
-	s.lead.Propose(command, footprintOf(command))
+	s.lead.Propose(command)
 }
 
 // need returns what the policies ask of the voters. They may forbid a site a second voter, so that the group can lose

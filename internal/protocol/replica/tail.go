@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/fifo"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -136,14 +137,13 @@ func (t *Tail) append(entries []*raftpb.Entry, now clock.Instant) (failed error)
 			}
 			t.truncate(position.Index)
 		}
-		content, err := decode(e)
+		decoded, err := decode(e)
 		if err != nil && failed == nil {
 			failed = fmt.Errorf("entry %d of term %d (%d bytes) does not decode: %w",
 				position.Index, position.Term, len(e.Data), err)
 		}
-		t.push(&Entry{
-			Position: position, Entry: content, Footprint: footprintOf(content.Command), At: now, Size: len(e.Data),
-		})
+		decoded.Position, decoded.At = position, now
+		t.push(decoded)
 	}
 	return failed
 }
@@ -230,8 +230,7 @@ func (t *Tail) forget(e *Entry) {
 func (t *Tail) pop() {
 	t.forget(t.entries[0])
 	t.values.pop(t.entries[0])
-	t.entries[0] = nil
-	t.entries = t.entries[1:]
+	t.entries = fifo.Drop(t.entries, 1)
 	t.applied++
 }
 

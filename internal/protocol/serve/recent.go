@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/fifo"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -22,22 +23,35 @@ type recent struct {
 }
 
 type change struct {
-	keys     keys.Set
+	bounds   keys.Span
+	keys     keys.Set // nil if that is all of bounds: the set of one span would keep its entry in memory
 	revision kv.Revision
 	highest  kv.Revision // of this change and all before it, since transactions resolve out of order
+}
+
+func (r *recent) add(set keys.Set, revision, highest kv.Revision) {
+	c := change{bounds: set.Bounds(), revision: revision, highest: highest}
+	if len(set) > 1 {
+		c.keys = set
+	}
+	r.changes = append(r.changes, c)
+}
+
+func (c *change) overlaps(set keys.Set) bool {
+	return set.Touches(c.bounds) && (c.keys == nil || c.keys.Overlaps(set))
 }
 
 // note follows each entry that is applied.
 func (r *recent) note(state *group.State, e *replica.Entry) {
 	resolved := func(id group.RequestID, revision kv.Revision) {
 		for _, set := range state.Prepared(id) { // after a merge there may be several records
-			r.changes = append(r.changes, change{set, revision, state.LastWrite})
+			r.add(set, revision, state.LastWrite)
 		}
 	}
 	switch command := e.Command.(type) {
 	case *group.Write:
 		if state.LastWrite == state.Closed {
-			r.changes = append(r.changes, change{e.Footprint.Writes, state.LastWrite, state.LastWrite})
+			r.add(e.Footprint.Writes, state.LastWrite, state.LastWrite)
 		}
 	case *group.Prepare:
 		if command.Others != nil {
@@ -56,7 +70,7 @@ func (r *recent) note(state *group.State, e *replica.Entry) {
 func (r *recent) trim(below kv.Revision, kept int) {
 	for len(r.changes) > kept || len(r.changes) > 0 && r.changes[0].revision <= below {
 		r.above = max(r.above, r.changes[0].revision)
-		r.changes[0], r.changes = change{}, r.changes[1:]
+		r.changes = fifo.Drop(r.changes, 1)
 	}
 }
 
@@ -67,7 +81,7 @@ func (r *recent) newest(set keys.Set, floor kv.Revision) kv.Revision {
 		if c.highest <= newest {
 			break
 		}
-		if c.revision > newest && c.keys.Overlaps(set) {
+		if c.revision > newest && c.overlaps(set) {
 			newest = c.revision
 		}
 	}
@@ -80,7 +94,11 @@ func (r *recent) newest(set keys.Set, floor kv.Revision) kv.Revision {
 // since returns spans that include every key of a span with a version above a revision, if it knows them.
 func (r *recent) since(span keys.Span, revision kv.Revision) (written []keys.Span, known bool) {
 	for _, c := range r.changes {
-		if c.revision > revision {
+		switch {
+		case c.revision <= revision || !c.bounds.Overlaps(span):
+		case c.keys == nil:
+			written = append(written, c.bounds.Intersect(span))
+		default:
 			written = append(written, c.keys.Within(span)...)
 		}
 	}

@@ -84,7 +84,7 @@ func (w *writePath) resolveIfDecided(id group.RequestID) {
 }
 
 func (w *writePath) unlock(resolve *group.Resolve) {
-	w.replica.Leadership().Propose(resolve, resolve.Footprint())
+	w.replica.Leadership().Propose(resolve)
 	w.wake(resolve.Keys)
 }
 
@@ -155,7 +155,7 @@ func (w *writePath) refuseIfLost(await *Request) {
 	case now.Sub(await.missedAt) < lostAfter:
 		await.retryAt = await.missedAt.Add(lostAfter)
 	default:
-		w.replica.Leadership().Propose(&group.Refuse{Request: await.Txn, Keys: await.Footprint.All}, await.Footprint)
+		w.replica.Leadership().Propose(&group.Refuse{Request: await.Txn, Keys: await.Footprint.All})
 	}
 }
 

@@ -222,14 +222,14 @@ func (s *script) body(t *testing.T, d *datadriven.TestData, id group.RequestID, 
 func (s *script) reshape(t *testing.T, d *datadriven.TestData, n *node) {
 	switch lead := n.replica.Leadership(); {
 	case d.HasArg("freeze"):
-		lead.Propose(&group.Freeze{}, kv.Footprint{All: keys.Set{keys.Users}, Writes: keys.Set{keys.Users}})
+		lead.Propose(&group.Freeze{})
 	case d.HasArg("thaw"):
-		lead.Propose(&group.Thaw{}, kv.Footprint{})
+		lead.Propose(&group.Thaw{})
 	case d.HasArg("dismiss"):
-		lead.Propose(&group.Dismiss{Node: nodesOf(t, d, "dismiss")[0]}, kv.Footprint{})
+		lead.Propose(&group.Dismiss{Node: nodesOf(t, d, "dismiss")[0]})
 	case d.HasArg("key"):
 		moved := keys.Set{{Start: grouptest.Keys(d, "key")[0].Start, End: keys.Users.End}}
-		lead.Propose(&group.Split{Key: moved[0].Start, Right: 9}, kv.Footprint{All: moved, Writes: moved})
+		lead.Propose(&group.Split{Key: moved[0].Start, Right: 9})
 	default:
 		goal := n.replica.Steering().Goal()
 		goal.Voters = nodesOf(t, d, "voters")

@@ -142,7 +142,7 @@ func (w *writePath) refuse(req *Request) {
 		refusal.Ticket = &command.Ticket
 	}
 	req.sent++
-	w.replica.Leadership().Propose(refusal, refusal.Footprint())
+	w.replica.Leadership().Propose(refusal)
 }
 
 // propose appends a request's command to the log.
@@ -161,7 +161,7 @@ func (w *writePath) propose(req *Request, command group.Request) {
 	if !unlocks {
 		direct = req.From
 	}
-	if _, err := w.replica.Leadership().ProposeCopying(direct, command, req.Footprint, req.copies); err != nil {
+	if _, err := w.replica.Leadership().ProposeCopying(direct, command, req.copies); err != nil {
 		w.discard(req, err)
 		return
 	}

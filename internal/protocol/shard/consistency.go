@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/consistency"
 )
 
@@ -29,7 +28,7 @@ func (sh *Shard) stepChecker() bool {
 	})
 	if command != nil {
 		rep := sh.replicas.Get(id)
-		sh.checker.Proposed(rep.replica.Leadership().Propose(command, kv.Footprint{}))
+		sh.checker.Proposed(rep.replica.Leadership().Propose(command))
 		rep.drain()
 	}
 	return command != nil

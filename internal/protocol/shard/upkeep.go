@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
@@ -86,14 +85,14 @@ func (m *maintainer) forgetOrphans(rep *localReplica) {
 	rep.orphansAt = now
 	for _, node := range slices.Collect(rep.state().Senders()) {
 		if sh.view.Peers.Membership().Removed(node) && !rep.state().Frozen() {
-			rep.replica.Leadership().Propose(&group.Dismiss{Node: node}, kv.Footprint{})
+			rep.replica.Leadership().Propose(&group.Dismiss{Node: node})
 			rep.drain()
 		}
 	}
 	for _, record := range rep.state().Orphans() {
 		forget := func() {
 			if !rep.gone && rep.replica.Leads() {
-				rep.replica.Leadership().Propose(&group.Forget{Request: record.Request}, kv.Footprint{})
+				rep.replica.Leadership().Propose(&group.Forget{Request: record.Request})
 				rep.drain()
 			}
 		}

@@ -71,6 +71,21 @@ func (m *Memory) Records(span keys.Span, at kv.Revision) (records []kv.Record) {
 	return records
 }
 
+// Update implements kv.Writer.
+func (m *Memory) Update(r kv.Record) (kv.Record, error) { return Update(m, r) }
+
+// Update does what kv.Writer.Update does, by a writer's other methods.
+func Update(w kv.Writer, r kv.Record) (kv.Record, error) {
+	old, exists, err := w.Head(r.Key, r.Modified-1)
+	if err != nil {
+		return r, err
+	}
+	if exists {
+		r.Created, r.Version = old.Created, r.Version+old.Version
+	}
+	return r, w.Put(r)
+}
+
 // Put implements kv.Writer.
 func (m *Memory) Put(r kv.Record) error {
 	if m.versions == nil {
