@@ -75,8 +75,8 @@ func (p *process) deliver(lane wire.Lane, f func()) {
 	p.wake()
 }
 
-// submit has an iteration start a client's transaction, which has already waited for some time.
-func (p *process) submit(t *kv.Txn, waited time.Duration, begins func(), done func(kv.Result, error)) {
+// enqueue has an iteration start a client's transaction, which has already waited for some time.
+func (p *process) enqueue(t *kv.Txn, waited time.Duration, begins func(), done func(kv.Result, error)) {
 	if !p.costly() {
 		p.input(func() {
 			begins()

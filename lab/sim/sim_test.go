@@ -69,6 +69,8 @@ func TestCongested(t *testing.T) { playSeeds(t, RunCongested, share()/25) }
 
 func TestLagging(t *testing.T) { playSeeds(t, RunLagging, share()/2) }
 
+func TestPermits(t *testing.T) { playSeeds(t, RunPermits, share()/25) }
+
 func TestBackground(t *testing.T) { playSeeds(t, RunBackground, share()/25) }
 
 func TestOscillators(t *testing.T) { playSeeds(t, RunOscillators, share()/15) }

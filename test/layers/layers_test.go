@@ -41,7 +41,7 @@ var folders = []struct {
 		{"replica/flow", "replica/rollback", "replica/stability"},
 		{"replica/election"},
 		{"detour", "replica", "route", "snapshot"},
-		{"upkeep"},
+		{"permit", "upkeep"},
 		{"consistency", "heartbeat", "reconfig", "serve", "txn"},
 		{"recovery", "redirect"},
 		{"feed", "readpool"},

@@ -34,6 +34,9 @@ type Clock struct {
 	offset time.Duration
 	// slack is how much of the last Advance may yet be taken back by Steer.
 	slack time.Duration
+	// target and slowTarget are what Steer was last given.
+	target     kv.Revision
+	slowTarget bool
 
 	// missed is all that the wall clock has gained on the monotonic one, and mark where it must be to gain no more.
 	missed, mark time.Duration
@@ -71,7 +74,7 @@ func (c *Clock) Start(reading kv.Revision) {
 // Steer moves the reading up to a target. If it is ahead of that, it runs slow instead, and twice as much so if the
 // target is itself running slow. Nothing may have read the clock since Advance.
 func (c *Clock) Steer(target kv.Revision, slowTarget bool) {
-	if slowTarget {
+	if c.target, c.slowTarget = target, slowTarget; slowTarget {
 		c.slack *= 2
 	}
 	c.offset, c.slack = c.offset-c.slack, 0
@@ -121,6 +124,11 @@ const MaxLead = 400 * time.Millisecond
 
 // Epsilon returns the bound on the skew between any two nodes' cluster times. Commit wait lasts this long.
 func (c *Clock) Epsilon() time.Duration { return c.epsilon }
+
+// CommitWait returns what Earliest must reach before an answer is given, from its header and the newest write that it shows.
+func (c *Clock) CommitWait(reveals, header kv.Revision) kv.Revision {
+	return max(reveals+Revisions(c.epsilon), header)
+}
 
 // SetSize tells the clock how many sites and nodes the cluster has, which decides Epsilon.
 func (c *Clock) SetSize(sites, nodes int) {

@@ -40,6 +40,12 @@ func (c *Counter) Read() {
 	c.used = c.view.Clock.Now()
 }
 
+// Gets is Read, Arrive and Finish for the gets that have been answered off the loop. Their clients are in this site.
+func (c *Counter) Gets(gets observe.Gets, random *rand.Rand) {
+	c.reads += uint64(gets.Count)
+	c.tally(c.view.SiteOf(c.view.Self)).AddGets(gets, random)
+}
+
 // Reads returns how many reads have been counted.
 func (c *Counter) Reads() uint64 { return c.reads }
 

@@ -30,7 +30,14 @@ type Directory struct {
 	// entries are in order and do not overlap. One that a newer one has cut into keeps the rest of
 	// its span: those keys are most likely still on the same nodes.
 	entries []plan.Descriptor
+	changes uint64
 }
+
+// All returns the entries, in order. They last until the next Learn, and must not be modified.
+func (d *Directory) All() []plan.Descriptor { return d.entries }
+
+// Changes returns how often the entries have changed.
+func (d *Directory) Changes() uint64 { return d.changes }
 
 // first returns the index of the first entry that ends after key.
 func (d *Directory) first(key string) int {
@@ -78,6 +85,7 @@ func (d *Directory) overwrite(news plan.Descriptor, span keys.Span) {
 		return
 	}
 	news.Span = span
+	d.changes++
 	from, to := d.overlapping(span)
 	replacement := []plan.Descriptor{news}
 	if from < to {

@@ -37,11 +37,12 @@ func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 // Assume moves the cluster time up to rev, whatever the wall clocks say. Other nodes follow as they hear from this one.
 func (h *Host) Assume(rev kv.Revision) {
 	h.node.Heartbeater.Time.Assume(rev)
+	h.shareReading()
 	h.node.Heartbeater.BeatSoon()
 }
 
 // Reading returns the cluster's clock, as this node has it.
-func (h *Host) Reading() kv.Revision { return h.node.Clock.Reading() }
+func (h *Host) Reading() kv.Revision { return h.permits.Exchange(h.node.Clock.Reading()) }
 
 // Leave has the node stop reading and hand over the groups that it leads, before a shutdown.
 func (h *Host) Leave() {

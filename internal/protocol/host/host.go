@@ -18,6 +18,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/heartbeat"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/node"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/permit"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -85,6 +86,9 @@ type Host struct {
 	router      *route.Router
 	shard       *shard.Shard
 
+	permits *permit.Table // by which a get passes through none of them
+	listing listing
+
 	subscriber *feed.Subscriber   // meets the shard's feed.Source only by messages
 	announcer  reconfig.Announcer // answers searches of the directory
 
@@ -124,13 +128,13 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{node: n}
+	h := &Host{node: n, permits: permit.NewTable(n.Store, n.Leases)}
 	h.router = route.New(route.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Watchlist: &n.Peers.Watchlist,
 		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs,
 	})
 	h.coordinator = txn.New(h.router, config.Rand)
-	h.subscriber = feed.NewSubscriber(&n.View, n.Out, h.router, h.coordinator.Revealed)
+	h.subscriber = feed.NewSubscriber(&n.View, n.Out, h.router, h.revealed)
 	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: &h.router.Directory}
 	h.shard = shard.New(shard.Config{
 		View: shard.View{
@@ -139,7 +143,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		},
 		Host: link{h},
 
-		Store: n.Store, Logs: n.Logs, Stamper: &n.Stamper, Logger: config.Logger,
+		Store: n.Store, Logs: n.Logs, Stamper: &n.Stamper, Logger: config.Logger, Permits: h.permits,
 		Out: n.Out, Admission: n.Admission, Rand: config.Rand,
 
 		Expired: n.Heartbeater.Expired, NewID: config.NewID, Retention: config.Retention,

@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/permit"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 )
@@ -29,6 +30,8 @@ const worthSendingEarly = 4
 // Advance starts an iteration. The clocks must have been read after the iteration's inputs were collected.
 func (h *Host) Advance(now clock.Instant, wall time.Time) {
 	h.node.Advance(now, wall)
+	h.shareReading()
+	h.publish()
 	h.shard.Advance()
 }
 
@@ -67,6 +70,7 @@ func (h *Host) Flush() bool {
 		more = h.work()
 	}
 	if h.node.Failed() {
+		h.permits.SetNode(permit.Node{})
 		h.drainShard() // its last events may say why
 		return false
 	}
@@ -141,6 +145,7 @@ func (h *Host) complete(f func()) { h.completions = append(h.completions, f) }
 
 // emit starts all that is ready for the disk, the workers and the network.
 func (h *Host) emit() {
+	h.publish()
 	h.node.Persist()
 	h.shard.GatherEffects()
 	h.drainShard()
@@ -171,6 +176,8 @@ func (h *Host) tick() {
 		h.shard.WakeAll()
 	}
 	h.shard.TickReads()
+	h.shard.TickPermits()
+	h.listNeighbours()
 	h.router.Tick()
 	h.coordinator.SoleVoter = h.node.Clock.Adrift() && h.shard.VotesAlone()
 	h.coordinator.Tick()

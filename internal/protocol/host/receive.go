@@ -14,9 +14,13 @@ import (
 
 // Receive takes in a packet. last is the node that it has just come from, which may have relayed it for a third.
 func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
+	before := h.node.Clock.Reading()
 	from := h.node.Admit(last, packet)
 	if from == 0 {
 		return
+	}
+	if h.node.Clock.Reading() != before {
+		h.shareReading()
 	}
 	late := h.node.Lateness(from, packet)
 	for _, message := range packet.Messages {
@@ -52,6 +56,7 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		}
 	case *wire.Closings:
 		h.node.Heartbeater.HearClosings(from, m)
+		h.shard.HeardClosings(from)
 	case *wire.FeedUpdates:
 		h.subscriber.Receive(from, m)
 	case *wire.Locate:

@@ -160,6 +160,7 @@ func (t *Table) revocation(h wire.Holder) wire.Revocation {
 func (t *Table) refuseOwn(session plan.Session) {
 	if own := &t.ceilings; session > own.refused && session <= t.current {
 		own.refused, own.atRefusal, t.urgent = session, own.durable, true
+		t.endings.Add(1)
 		t.mustRenew = t.mustRenew || session == t.current
 	}
 }

@@ -27,7 +27,9 @@ package lease
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -87,8 +89,8 @@ var unknownPeer peer
 type View interface {
 	// Session returns the session in which a node would become a reader, or zero if it has none.
 	Session(plan.NodeID) plan.Session
-	// Holds reports whether this node has a lease for a session from these replicas, at this iteration's instant.
-	Holds(session plan.Session, replicas plan.Nodes) bool
+	// HeldUntil returns the end of this node's lease for a session from these replicas, by clock.Latest, or zero.
+	HeldUntil(session plan.Session, replicas plan.Nodes) clock.Instant
 	// Ended reports whether a node can never again hold a lease for a session from these replicas. Given none, it
 	// reports whether the node has said so itself.
 	Ended(node plan.NodeID, session plan.Session, replicas plan.Nodes) bool
@@ -123,6 +125,7 @@ type Table struct {
 	ending   plan.Nodes // the holders with a refused session that has yet to end here
 	released map[plan.GroupID]plan.Epoch
 	ceilings ceilings
+	endings  atomic.Uint64
 	// recovering is true until every peer has told this boot what it refuses.
 	recovering bool
 	unsaved    bool // there are new refusals
@@ -173,7 +176,10 @@ func (t *Table) Renew(syncCount uint64) bool {
 }
 
 // Resign ends this node's sessions, so that nobody waits for its readers.
-func (t *Table) Resign() { t.oldest, t.urgent = t.current+1, true }
+func (t *Table) Resign() {
+	t.oldest, t.urgent = t.current+1, true
+	t.endings.Add(1)
+}
 
 // Resume undoes Resign, with a new session that starts at the next Renew.
 func (t *Table) Resume() { t.mustRenew = t.mustRenew || t.current < t.oldest }
@@ -194,15 +200,23 @@ func (t *Table) Session(id plan.NodeID) plan.Session {
 	return current
 }
 
-// Holds implements View.
-func (t *Table) Holds(session plan.Session, replicas plan.Nodes) bool {
+// HeldUntil implements View.
+func (t *Table) HeldUntil(session plan.Session, replicas plan.Nodes) clock.Instant {
 	if session < t.oldest || session > t.current {
-		return false
+		return 0
 	}
-	return plan.MajorityOf(replicas).Met(func(id plan.NodeID) bool {
-		p := t.peers[id]
-		return id == t.self || (p != nil && session > p.refusesUs && t.clock.Latest() < p.heldUntil)
+	return plan.Reached(plan.MajorityOf(replicas), func(id plan.NodeID) (clock.Instant, bool) {
+		if id == t.self {
+			return math.MaxInt64, true
+		}
+		p := cmp.Or(t.peers[id], &unknownPeer)
+		return p.heldUntil, session > p.refusesUs
 	})
+}
+
+// Holds reports whether this node has a lease for a session from these replicas, at this iteration's instant.
+func (t *Table) Holds(session plan.Session, replicas plan.Nodes) bool {
+	return Gate{t.HeldUntil(session, replicas)}.Open(t.clock.Latest())
 }
 
 // Ended implements View.
@@ -252,6 +266,7 @@ func (t *Table) refuse(h wire.Holder) {
 		t.refuseOwn(h.Session)
 		if t.oldest <= h.Session && h.Session <= t.current {
 			t.oldest, t.urgent = h.Session+1, true
+			t.endings.Add(1)
 			t.mustRenew = t.mustRenew || h.Session == t.current
 		}
 		return
@@ -266,7 +281,10 @@ func (t *Table) refuse(h wire.Holder) {
 // Release stops for good this node's readers of a group that were added up to an epoch. It need not
 // be durable, since a restart ends the session that they were added with.
 func (t *Table) Release(id plan.GroupID, since plan.Epoch) {
-	t.released[id] = max(t.released[id], since)
+	if since > t.released[id] {
+		t.released[id] = since
+		t.endings.Add(1)
+	}
 }
 
 // Released implements View.

@@ -56,8 +56,20 @@ func (p *Peers) Leased() bool { return p.clock.Now() < p.Lease.until }
 // Certain reports whether the lease holds by both the node's clocks. No client may be answered otherwise. If only the wall
 // clock says that it has ended, then either that has stepped or the machine has been frozen. The node stays Leased for
 // pollTakes, so that a step deposes no leader.
-func (l *MemberLease) Certain() bool {
-	return l.peers.Leased() && l.peers.clock.Wall()-l.askedWall < clock.Revisions(MemberLeaseTerm)
+func (l *MemberLease) Certain() bool { return l.Term().Certain(l.peers.clock) }
+
+// A MemberTerm is how long a membership lease lasts. Any goroutine may use one.
+type MemberTerm struct {
+	until     clock.Instant
+	askedWall kv.Revision
+}
+
+// Term returns that of the lease which the node has now.
+func (l *MemberLease) Term() MemberTerm { return MemberTerm{l.until, l.askedWall} }
+
+// Certain is MemberLease.Certain by a given clock.
+func (t MemberTerm) Certain(c *clock.Clock) bool {
+	return c.Now() < t.until && c.Wall()-t.askedWall < clock.Revisions(MemberLeaseTerm)
 }
 
 // ended reports whether this boot has had a lease, and has none now.

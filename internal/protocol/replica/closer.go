@@ -170,6 +170,16 @@ func (r *Replica) Closed(wanted kv.Revision) kv.Revision {
 	return max(r.state.Closed, r.closing.Revision)
 }
 
+// Closing returns what a leader closes with no further work: all up to ahead past each reading of the clock, as far as
+// ceiling. That lasts until its next entry or change of terms. Both are zero at any other replica.
+func (r *Replica) Closing() (ahead, ceiling kv.Revision) {
+	if r.lead == nil || r.lead.closer.terms == nil {
+		return 0, 0
+	}
+	c := &r.lead.closer
+	return clock.Revisions(c.pace.ahead), c.terms.Ceiling(r.node.Leases)
+}
+
 // NewestStamp returns the highest revision that the state has closed, or that any entry has been stamped with.
 func (h *history) NewestStamp() kv.Revision {
 	newest := max(h.state.Closed, h.state.Voided)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -163,9 +164,12 @@ func (n *node) Boot() wire.Boot { return wire.Boot{Nonce: n.Nonce(n.id)} }
 
 func (n *node) Session(id plan.NodeID) plan.Session { return n.cluster.nodes[id-1].ended + 1 }
 
-func (n *node) Holds(session plan.Session, replicas plan.Nodes) bool {
+func (n *node) HeldUntil(session plan.Session, replicas plan.Nodes) clock.Instant {
 	refuses := func(id plan.NodeID) bool { return n.grantors != nil && !n.grantors.Has(id) }
-	return session > n.ended && len(slices.DeleteFunc(slices.Clone(replicas), refuses)) >= plan.MajorityOf(replicas).Size()
+	if session > n.ended && len(slices.DeleteFunc(slices.Clone(replicas), refuses)) >= plan.MajorityOf(replicas).Size() {
+		return math.MaxInt64
+	}
+	return 0
 }
 
 func (n *node) Ended(id plan.NodeID, session plan.Session, _ plan.Nodes) bool {

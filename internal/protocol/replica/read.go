@@ -7,31 +7,33 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 )
 
 // This file is what a replica may conclude for a read.
 
 // Reads reports whether this replica is, at this iteration's instant, a reader that every write waits for.
+func (r *Replica) Reads() bool { return r.Gate().Open(r.node.Clock.Latest()) }
+
+// Gate returns for how long that is so, unless the log or the state changes.
 //
 // A reader starts late and stops early: it must be named by the applied plan, and by every plan in
 // the tail. It needs a lease under each of them, because the first entry that it lacks may come
 // after any one, and only that plan's replicas need have ended its session.
-func (r *Replica) Reads() bool {
+func (r *Replica) Gate() lease.Gate {
 	me, ok := r.state.Plan.Reader(r.node.Self)
-	if !ok || r.Status() != Active {
-		return false
-	}
 	leases := r.node.Leases
-	if leases.Released(r.state.ID, me.Since) || !leases.Holds(me.Session, r.state.Plan.Replicas) {
-		return false
+	if !ok || r.Status() != Active || leases.Released(r.state.ID, me.Since) {
+		return lease.Gate{}
 	}
+	until := leases.HeldUntil(me.Session, r.state.Plan.Replicas)
 	for _, change := range r.tail.plans {
-		p := change.Plan
-		if still, _ := p.Reader(me.Node); still != me || !leases.Holds(me.Session, p.Replicas) {
-			return false
+		if still, _ := change.Plan.Reader(me.Node); still != me {
+			return lease.Gate{}
 		}
+		until = min(until, leases.HeldUntil(me.Session, change.Plan.Replicas))
 	}
-	return true
+	return lease.Gate{Until: until}
 }
 
 // ReadTargets returns the readers that a read could be passed to. behind says that this one is too far

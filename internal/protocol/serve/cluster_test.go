@@ -1,6 +1,7 @@
 package serve_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -369,7 +370,6 @@ func (n *node) Nonce(plan.NodeID) uint32                         { return 1 }
 func (n *node) Echo(plan.NodeID) (clock.Instant, uint32)         { return 0, 0 }
 func (n *node) Predates(*wire.Raft) bool                         { return false }
 func (n *node) Session(plan.NodeID) plan.Session                 { return 1 }
-func (n *node) Holds(plan.Session, plan.Nodes) bool              { return !n.flags["no-lease"] }
 func (n *node) Ended(plan.NodeID, plan.Session, plan.Nodes) bool { return false }
 func (n *node) Released(plan.GroupID, plan.Epoch) bool           { return false }
 func (n *node) Room(plan.NodeID, wire.Lane) int                  { return 1 << 30 }
@@ -397,4 +397,11 @@ func (n *node) Capacity(id plan.NodeID) float64 {
 		return 1000
 	}
 	return 0
+}
+
+func (n *node) HeldUntil(plan.Session, plan.Nodes) clock.Instant {
+	if n.flags["no-lease"] {
+		return 0
+	}
+	return math.MaxInt64
 }

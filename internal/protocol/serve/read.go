@@ -30,14 +30,19 @@ func (r *readPath) start(req *Request) {
 		return
 	}
 	switch query, _ := req.Message.Body.(*wire.StatusQuery); {
-	case len(r.replica.State().Plan.Expected) > 0 && r.replica.State().ID != plan.SystemGroup:
-		req.held = true // the cluster is still being founded
+	case r.founding():
+		req.held = true
 	case query != nil && r.showKnownRecord(req, query):
 	case req.mayMissWrites():
 		r.readLatest(req)
 	default:
 		r.advance(req)
 	}
+}
+
+// founding reports whether clients must wait because the cluster is still being founded.
+func (r *readPath) founding() bool {
+	return len(r.replica.State().Plan.Expected) > 0 && r.replica.State().ID != plan.SystemGroup
 }
 
 // readLatest finds the way to a state that includes every write acknowledged before now: this replica's lease, the

@@ -89,7 +89,7 @@ func (r *readPath) retained(req *Request) bool {
 	read, _ := req.Message.Body.(*wire.Read)
 	switch {
 	case read != nil && read.Mode == wire.Latest:
-		req.at = max(req.at, state.Compacted, state.GCThreshold)
+		req.at = max(req.at, presentFloor(state))
 	case read != nil && read.Mode == wire.Past && (req.at < state.Compacted || state.Lost(req.Footprint.All, req.at)):
 		r.answer(req, wire.Reply{Failure: kv.Compacted})
 		return false
@@ -99,6 +99,9 @@ func (r *readPath) retained(req *Request) bool {
 	}
 	return true
 }
+
+// presentFloor returns the lowest revision at which the present may be read.
+func presentFloor(state *group.State) kv.Revision { return max(state.Compacted, state.GCThreshold) }
 
 // A closingWait is a read that waits for its revision to be closed.
 type closingWait struct {

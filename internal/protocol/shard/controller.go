@@ -116,6 +116,7 @@ func clientOp(req *serve.Request) (observe.Op, bool) {
 func (rep *localReplica) arrived(req *serve.Request) {
 	if _, reads := req.Message.Body.(*wire.Read); reads {
 		rep.counter.Read()
+		rep.readAt = rep.shard.view.Clock.Now()
 	}
 	if op, ok := clientOp(req); ok {
 		rep.counter.Arrive(req.Message.Origin, op)

@@ -86,6 +86,7 @@ func (rep *localReplica) discardIfRemoved(news plan.Descriptor) {
 func (rep *localReplica) remove() {
 	sh := rep.shard
 	invariant.Check(!rep.gone, "a replica is removed twice")
+	rep.withdrawPermit()
 	if rep.gone = true; !rep.merged {
 		sh.feed.Removed(rep.state().Span)
 	}

@@ -34,6 +34,7 @@ type localReplica struct {
 	scheduling
 	pacing
 	stepping
+	permitting
 	inbox     inbox
 	size      upkeep.Size
 	orphansAt clock.Instant // when its leader last looked for abandoned prepare records
@@ -189,6 +190,7 @@ func (sh *Shard) save(change mvcc.Change, replicas ...*localReplica) {
 		invariant.Check(rep.saved.Index <= rep.state().Applied.Index, "a replica's saved state goes backwards")
 		rep.saved, rep.copies.unsaved = rep.state().Applied, 0
 		rep.replica.Log().Saved(rep.saved.Index)
+		rep.reviewPermit() // its GC threshold may have risen
 		change.States[rep.state().ID] = codec.Marshal(rep.state())
 	}
 	if err := sh.store.Save(change); err != nil {
@@ -221,6 +223,7 @@ func (rep *localReplica) drain() {
 	if rep.gone {
 		return
 	}
+	rep.reviewPermit()
 	rep.shard.logs.Stage(rep.replica.Log())
 	if out.Empty() {
 		return

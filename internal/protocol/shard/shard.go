@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/permit"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/readpool"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
@@ -37,6 +38,7 @@ type Config struct {
 	Logs    *raftlog.Writer
 	Stamper replica.Stamper
 	Logger  *slog.Logger
+	Permits *permit.Table
 
 	// These belong to the loop that runs the shard. That is the node's, so the node uses the same ones.
 	Out       *outbox.Outbox
@@ -84,7 +86,8 @@ type Shard struct {
 	inboxes []*localReplica // those that have inputs waiting
 	forked  bool            // several threads are running replicas
 
-	feed *feed.Source
+	feed    *feed.Source
+	permits permits
 
 	// These see to replicas coming, going and changing.
 	supplier   *reconfig.Supplier
@@ -108,6 +111,7 @@ func New(config Config) *Shard {
 		store: config.Store, logs: config.Logs, stamper: &lockedStamper{stamper: config.Stamper}, logger: config.Logger,
 		out: config.Out, admission: config.Admission, rand: config.Rand,
 		newID: config.NewID, witness: config.Witness, proposed: config.Proposed,
+		permits: permits{table: config.Permits},
 	}
 	view, groups := &sh.view.Node, learner{sh.view.Directory, sh.host}
 	gc := upkeep.NewCollector(view, sh.store, config.Retention, sh.view.Busy)

@@ -24,7 +24,7 @@ type heldAnswer struct {
 // reveal ends an operation, after its commit wait.
 func (c *Coordinator) reveal(op *operation, result kv.Result, err error) {
 	c.revealed = max(c.revealed, op.reveals)
-	until := max(op.reveals+clock.Revisions(c.Clock.Epsilon()), result.Revision)
+	until := c.Clock.CommitWait(op.reveals, result.Revision)
 	if until <= c.Clock.Earliest() {
 		c.end(op, result, err)
 		return

@@ -107,3 +107,23 @@ func (l *Lookup) Finish() {
 		l.store.keep(f, l.asOf)
 	}
 }
+
+// Hash returns the hash by which the store places a key. Outside a simulation, no client can choose keys that collide.
+func (s *Store) Hash(key string) uint64 { return s.tuning.hash(key) }
+
+// Newest reads a key's newest version from the cache, given the key's Hash. It fills in all of r but its Key, and reuses
+// the memory of its Value. changed is when the key was last put or deleted, or zero if no trace of that is left.
+// It allocates nothing, and keeps nothing of the key.
+func (s *Store) Newest(key string, hash uint64, r *kv.Record) (changed kv.Revision, exists, cached bool) {
+	k, value := hashedKey{key, hash}, r.Value[:0]
+	c := s.lock(k)
+	newest, exists, cached := c.read(k, c.newests.get(k), latest, &value)
+	deletions := c.overlay.deletions
+	c.mu.Unlock()
+	if changed = newest.rev; !exists {
+		changed, newest = deletions.covering(key, latest, deletion{rev: changed}).rev, version{}
+	}
+	*r = newest.record("")
+	r.Value = value
+	return changed, exists, cached && s.health.err() == nil
+}

@@ -46,6 +46,20 @@ var families = map[string]string{
 	"wide-read-in-part":   "TestCrowded",
 	"gone-voter-awaited":  "TestUnaided",
 
+	"permit-ignores-entries":     "TestPermits",
+	"permit-ignores-locks":       "TestPermits",
+	"permit-ignores-ranges":      "TestPermits",
+	"permit-outlasts-lease":      "TestPermits",
+	"permit-outlasts-release":    "TestPermits",
+	"permit-above-closed":        "TestPermits",
+	"permit-closes-by-own-clock": "TestPermits",
+	"permit-above-ceiling":       "TestPermits",
+	"permit-no-raise":            "TestPermits",
+	"permit-checked-once":        "TestPermits",
+	"permit-no-commit-wait":      "TestPermits",
+	"permit-published-late":      "TestPermits",
+	"permit-reads-doubted-keys":  "TestDisasters",
+
 	"member-lease-never-ends":   "TestGivenUp$",
 	"member-lease-by-one-clock": "TestGivenUp$",
 	"member-lease-from-answer":  "TestGivenUp$",
@@ -61,6 +75,78 @@ var hiddenByClocks = []string{
 }
 
 var bugs = []bug{
+	// Gets that pass through no loop.
+	{
+		"permit-ignores-entries", "protocol/permit/permit.go",
+		"return e.Footprint.Writes",
+		"return nil",
+	},
+	{
+		"permit-ignores-locks", "protocol/permit/permit.go",
+		"&p.locks, locks,",
+		"&p.locks, locks[:0],",
+	},
+	{
+		"permit-ignores-ranges", "protocol/permit/permit.go",
+		"p.entries.ranges+p.locks.ranges > 0",
+		"false",
+	},
+	{
+		"permit-outlasts-lease", "protocol/permit/pass.go",
+		" || !g.Gate.Open(p.node.Clock.Latest())",
+		"",
+	},
+	{
+		"permit-outlasts-lease", "protocol/permit/pass.go",
+		"> maxAge",
+		"> time.Hour",
+	},
+	{
+		"permit-outlasts-release", "protocol/lease/gate.go",
+		"t.endings.Load()",
+		"0",
+	},
+	{
+		"permit-above-closed", "protocol/permit/pass.go",
+		"a.Revision > t.closed",
+		"false",
+	},
+	{
+		"permit-closes-by-own-clock", "protocol/permit/pass.go",
+		"p.loop+g.Ahead",
+		"p.node.Clock.Reading()+g.Ahead",
+	},
+	{
+		"permit-above-ceiling", "protocol/permit/pass.go",
+		"g.Ahead, g.Ceiling)",
+		"g.Ahead, 2*g.Ceiling)",
+	},
+	{
+		"permit-no-raise", "protocol/permit/pass.go",
+		"max(at, changed, t.grant.Floor)",
+		"max(at, t.grant.Floor)",
+	},
+	{
+		"permit-checked-once", "protocol/permit/pass.go",
+		"t.permit.grant.Load() != t.grant",
+		"false",
+	},
+	{
+		"permit-no-commit-wait", "protocol/permit/pass.go",
+		"c.CommitWait(a.Reveals, a.Revision) > c.Earliest()",
+		"c == nil",
+	},
+	{
+		"permit-published-late", "protocol/host/loop.go",
+		"emit() {\n\th.publish()",
+		"emit() {",
+	},
+	{
+		"permit-reads-doubted-keys", "protocol/serve/permit.go",
+		"len(state.Doubt.Keys) > 0",
+		"false",
+	},
+
 	// The cluster version.
 	{
 		"version-before-floors", "server/registry/version.go",
@@ -123,12 +209,12 @@ var bugs = []bug{
 	},
 	{
 		"member-lease-never-ends", "protocol/liveness/memberlease.go",
-		"l.peers.clock.Wall()-l.askedWall < clock.Revisions(MemberLeaseTerm)",
-		"true",
+		"c.Now() < t.until && c.Wall()-t.askedWall < clock.Revisions(MemberLeaseTerm)",
+		"t.until != 0",
 	},
 	{
 		"member-lease-by-one-clock", "protocol/liveness/memberlease.go",
-		"l.peers.clock.Wall()-l.askedWall < clock.Revisions(MemberLeaseTerm)",
+		"c.Wall()-t.askedWall < clock.Revisions(MemberLeaseTerm)",
 		"true",
 	},
 	{
@@ -184,9 +270,9 @@ var bugs = []bug{
 		"latest.Add(2 * MaxTerm)",
 	},
 	{
-		"lease-never-lapses", "protocol/lease/lease.go",
-		"t.clock.Latest() < p.heldUntil",
-		"p.heldUntil != 0",
+		"lease-never-lapses", "protocol/lease/gate.go",
+		"latest < g.Until",
+		"g.Until != 0",
 	},
 	{
 		"read-after-release", "protocol/replica/read.go",
@@ -205,8 +291,8 @@ var bugs = []bug{
 	},
 	{
 		"read-while-removed", "protocol/replica/read.go",
-		"still != me || !leases.Holds(me.Session, p.Replicas)",
-		"still != me && false",
+		"range r.tail.plans {",
+		"range r.tail.plans[:0] {",
 	},
 	{
 		"quorum-read-of-minority", "protocol/serve/quorum.go",
@@ -440,9 +526,9 @@ var bugs = []bug{
 		"if true {",
 	},
 	{
-		"commit-wait-without-epsilon", "protocol/txn/reveal.go",
-		"op.reveals+clock.Revisions(c.Clock.Epsilon())",
-		"op.reveals",
+		"commit-wait-without-epsilon", "base/clock/clock.go",
+		"reveals+Revisions(c.epsilon)",
+		"reveals",
 	},
 
 	// Splits and merges.

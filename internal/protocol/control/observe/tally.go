@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	samplesPerKind = 16  // in one report; reads and writes are sampled apart, so that the rarer is seen too
-	maxSampledKey  = 255 // bytes; no cut is made deeper into a key than this
+	SamplesPerKind = 16  // in one report; reads and writes are sampled apart, so that the rarer is seen too
+	MaxSampledKey  = 255 // bytes; no cut is made deeper into a key than this
 
 	// A tally is reported once it has busyCount operations, or has been open for slowWindow.
 	busyCount  = 2
@@ -144,7 +144,7 @@ func (r *Report) Code(c *codec.Coder) {
 	codec.Int(c, 3, &r.Longest)
 	codec.Values(c, 4, &r.Samples)
 	codec.String(c, 5, &r.Partner)
-	c.Require(r.Window > 0 && len(r.Samples) <= 2*samplesPerKind)
+	c.Require(r.Window > 0 && len(r.Samples) <= 2*SamplesPerKind)
 }
 
 // An Op is one group's part of a request.
@@ -222,9 +222,9 @@ func (t *Tally) Finish(op Op, latency time.Duration, random *rand.Rand) *Sample 
 	}
 	r.offered++
 	slot := len(r.samples)
-	if slot < samplesPerKind {
+	if slot < SamplesPerKind {
 		r.samples = append(r.samples, Sample{})
-	} else if slot = random.IntN(r.offered); slot >= samplesPerKind {
+	} else if slot = random.IntN(r.offered); slot >= SamplesPerKind {
 		return nil
 	}
 	r.samples[slot] = Sample{Write: op.Write, Weight: mix.Sum()}
@@ -233,8 +233,8 @@ func (t *Tally) Finish(op Op, latency time.Duration, random *rand.Rand) *Sample 
 
 // Describe gives the sample one of its operation's keys, and the bytes of a value.
 func (s *Sample) Describe(key string, bytes int) {
-	if len(key) > maxSampledKey {
-		key = strings.Clone(key[:maxSampledKey])
+	if len(key) > MaxSampledKey {
+		key = strings.Clone(key[:MaxSampledKey])
 	}
 	s.Key, s.Bytes = key, uint32(bytes)
 }

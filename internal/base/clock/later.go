@@ -1,0 +1,21 @@
+package clock
+
+import "time"
+
+// Later returns the clock as an iteration would find it if one began now, for a goroutine that has a copy of it. It reports
+// false if the monotonic and wall clocks disagree on how long it has been, since only the loop can tell what that means.
+//
+// The reading of a node that is alone stands still. It is above all that has been acknowledged, and a later one is not closed.
+func (c Clock) Later(now Instant, wall time.Time) (later Clock, ok bool) {
+	later = c
+	later.Advance(now, wall)
+	passed, byWall := later.now.Sub(c.now), later.wall-c.wall
+	ok = (Duration(byWall) - passed).Abs() <= passed/Slowing+time.Millisecond
+	if c.slowTarget {
+		byWall -= byWall / Slowing
+	}
+	if later.Steer(c.target+byWall, c.slowTarget); c.epsilon == 0 {
+		later.Start(c.Reading())
+	}
+	return later, ok
+}

@@ -1,0 +1,104 @@
+// Package permit lets a get of one key be answered on any goroutine, from the store's cache, without the node's loop.
+//
+// The loop publishes what such a get needs to know. For the node, that is its clock and its right to answer clients
+// (table.go). For each reader that is in use it is a Permit: the lease, the closed revision, and a mark on each key
+// that an unapplied entry or a lock may write. A get that those do not cover is declined, and takes the ordinary path
+// through packages txn and serve. So nothing here waits, and declining is always safe (pass.go).
+//
+// Invariants, which spec/permit.pml checks:
+//   - A permit is its replica as of some moment, and no other node has heard of anything that the replica has done since.
+//     The loop publishes every replica that has changed before it sends or syncs anything, and before its clock moves on.
+//   - While some terms are published, every key that was pending at their moment is marked.
+//   - Whatever cannot wait for that voids the permit at once: the early end of a lease, and the removal of the replica.
+//
+// The cache is not a snapshot. It may be ahead of the permit, which is harmless because whatever is applied may be shown.
+package permit
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+)
+
+// maxPending bounds the entries and locks of a replica that has a permit, since each Publish passes over them.
+const maxPending = 4096
+
+// Terms says which reads of the present a replica may answer, but for the keys that are pending.
+type Terms struct {
+	Span   keys.Span
+	Gate   lease.Gate
+	Floor  kv.Revision // no revision below it can be read
+	Closed kv.Revision
+	// A leader has also closed all revisions up to Ahead past its loop's reading of the clock, as far as Ceiling.
+	Ahead, Ceiling kv.Revision
+}
+
+// A grant is terms that have been published. It is never modified.
+type grant struct {
+	Terms
+	endings uint64 // of the node's leases, when Gate and Ceiling were worked out
+}
+
+// A Permit is one replica's. Its methods are for the loop.
+type Permit struct {
+	table *Table
+	grant atomic.Pointer[grant] // nil while no get may be answered
+
+	listed  keys.Span // where the table has it
+	entries marks[group.Position]
+	locks   marks[*group.PrepareRecord]
+
+	tally tally
+}
+
+// NewPermit returns a permit that allows nothing yet.
+func (t *Table) NewPermit() *Permit { return &Permit{table: t} }
+
+// Publish replaces what the permit allows. entries are the replica's unapplied ones, and locks those of its applied state.
+func (p *Permit) Publish(terms Terms, entries []*replica.Entry, locks []*group.PrepareRecord) {
+	t := p.table
+	if terms.Gate == (lease.Gate{}) || len(entries)+len(locks) > maxPending {
+		p.Withdraw()
+		return
+	}
+	follow(t, &p.entries, entries,
+		func(e *replica.Entry) group.Position { return e.Position },
+		func(e *replica.Entry) keys.Set { return e.Footprint.Writes })
+	follow(t, &p.locks, locks, func(l *group.PrepareRecord) *group.PrepareRecord { return l }, (*group.PrepareRecord).Writes)
+
+	switch next, last := (grant{terms, t.leases.Endings()}), p.grant.Load(); {
+	case p.entries.ranges+p.locks.ranges > 0:
+		p.grant.Store(nil)
+	case last == nil || *last != next:
+		p.grant.Store(new(next))
+	}
+	t.unmark()
+	p.list(terms.Span)
+}
+
+// Withdraw ends the permit until the next Publish. It must precede the clearing of the replica's keys.
+func (p *Permit) Withdraw() {
+	p.grant.Store(nil)
+	p.entries.drop(p.table)
+	p.locks.drop(p.table)
+	p.table.unmark()
+	p.list(keys.Span{})
+}
+
+// list has the table send the gets of a span to the permit, and no others.
+func (p *Permit) list(span keys.Span) {
+	if span == p.listed {
+		return
+	}
+	p.listed = span
+	all := slices.DeleteFunc(slices.Clone(*p.table.permits.Load()), func(s Place[*Permit]) bool { return s.At == p })
+	if !span.Empty() {
+		all = slices.Insert(all, after(all, span.Start), Place[*Permit]{span, p})
+	}
+	p.table.permits.Store(&all)
+}

@@ -1,0 +1,94 @@
+package permit
+
+import (
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// A Table is all that one boot of a node has published. Any goroutine may call Begin. The other methods are for the loop.
+type Table struct {
+	store  *mvcc.Store
+	leases *lease.Table
+
+	// These lists are in order of key, and are never modified.
+	permits    atomic.Pointer[[]Place[*Permit]]
+	neighbours atomic.Pointer[[]Place[plan.NodeID]]
+
+	revealed atomic.Int64 // the newest version that a get has shown
+	pending  [slots]atomic.Int32
+	released []uint32 // slots that are about to be counted down
+
+	mu      sync.Mutex
+	node    Node
+	highest kv.Revision // of all the readings that the loop or any pass has taken
+}
+
+// A Node is what gets need to know of their node, as of one iteration of its loop.
+type Node struct {
+	// Serving says that the loop would start a client's read at once, and give its answer.
+	Serving bool
+	Clock   clock.Clock
+	Lease   liveness.MemberTerm
+	Members *membership.View
+	ReadLag time.Duration // see knobs.Knobs
+}
+
+// A Place says where the gets of some keys go.
+type Place[T any] struct {
+	Span keys.Span
+	At   T
+}
+
+// after returns the index of the first place that starts after a key.
+func after[T any](places []Place[T], key string) int {
+	return sort.Search(len(places), func(i int) bool { return places[i].Span.Start > key })
+}
+
+// find returns where a key goes, or the zero value.
+func find[T any](places []Place[T], key string) (at T) {
+	if i := after(places, key); i > 0 && key < places[i-1].Span.End {
+		return places[i-1].At
+	}
+	return at
+}
+
+// NewTable returns a table that allows nothing yet.
+func NewTable(store *mvcc.Store, leases *lease.Table) *Table {
+	t := &Table{store: store, leases: leases}
+	t.permits.Store(new([]Place[*Permit]))
+	t.SetNeighbours(nil)
+	return t
+}
+
+// SetNode publishes the node's state. Every permit must be up to date, since leaders' closings move on with the clock.
+func (t *Table) SetNode(n Node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.node = n
+}
+
+// Exchange takes the loop's reading, and returns the highest that has been taken on the node, which the loop must adopt.
+// So the headers of a node's answers never fall, whichever paths they take.
+func (t *Table) Exchange(reading kv.Revision) kv.Revision {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.highest = max(t.highest, reading)
+	return t.highest
+}
+
+// SetNeighbours says which keys are read by other nodes of the site. A wrong place costs only time.
+func (t *Table) SetNeighbours(places []Place[plan.NodeID]) { t.neighbours.Store(&places) }
+
+// Revealed returns the revision of the newest write that a get has shown.
+func (t *Table) Revealed() kv.Revision { return kv.Revision(t.revealed.Load()) }
