@@ -76,7 +76,7 @@ func (l *link) race(ctx context.Context, troubled bool) (*conn, error) {
 	won := make(chan *conn)
 	lost := make(chan error, 1)
 	attempt := func(timeout time.Duration) {
-		c, err := l.dial(ctx, timeout)
+		c, err := l.dial(ctx, timeout, false)
 		if err != nil {
 			if timeout == patientDial {
 				lost <- err
@@ -113,7 +113,7 @@ func (l *link) race(ctx context.Context, troubled bool) (*conn, error) {
 }
 
 // dial makes one attempt at a connection and its handshake.
-func (l *link) dial(ctx context.Context, timeout time.Duration) (*conn, error) {
+func (l *link) dial(ctx context.Context, timeout time.Duration, duplex bool) (*conn, error) {
 	t, target := l.transport, *l.peer.member.Load()
 	id := t.identity.Load()
 	if id == nil {
@@ -123,9 +123,9 @@ func (l *link) dial(ctx context.Context, timeout time.Duration) (*conn, error) {
 	defer cancel()
 
 	remote := target.Site != id.self.Site
-	h := &hello{Cluster: id.cluster, From: id.self, Expected: target.ID, Lane: l.lane, Versions: t.Versions()}
+	h := &hello{Cluster: id.cluster, From: id.self, Expected: target.ID, Lane: l.lane, Duplex: duplex, Versions: t.Versions()}
 	c, err := t.open(ctx, target.Peer, remote, func(c *conn) error {
-		if remote && t.config.Proxy == "" {
+		if remote && t.config.Proxy == "" && !duplex {
 			c.path, h.Protected = t.pathTo(target.Site), true
 		}
 		began := now()

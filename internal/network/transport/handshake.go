@@ -42,6 +42,7 @@ type hello struct {
 	Expected  plan.NodeID
 	Lane      wire.Lane
 	Protected bool // the packets come through package fec
+	Duplex    bool // the connection is for Config.Duplex, and not for packets
 	Versions  version.Range
 }
 
@@ -53,6 +54,7 @@ func (h *hello) Code(c *codec.Coder) {
 	codec.Uint(c, 5, &h.Lane)
 	codec.Bool(c, 6, &h.Protected)
 	codec.Struct(c, 80, &h.Versions)
+	codec.Bool(c, 130, &h.Duplex)
 	c.Require(h.Lane < wire.Lanes && (h.Call || h.From.ID != 0))
 }
 

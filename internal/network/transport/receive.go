@@ -97,6 +97,10 @@ func (t *Transport) serve(tcp net.Conn) {
 	// From here a dialler that vanishes is found by TCP's keep-alive, which Go's listeners turn on.
 	c.SetDeadline(time.Time{})
 	defer context.AfterFunc(p.ctx, hangUp)()
+	if h.Duplex {
+		t.config.Duplex(p.id, c)
+		return
+	}
 	if h.Protected {
 		c = fec.NewReceiver(c, t.endpoint)
 		defer c.Close()

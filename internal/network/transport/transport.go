@@ -53,6 +53,8 @@ type Config struct {
 	Deliver func(from plan.NodeID, lane wire.Lane, packets []*wire.Packet)
 	// Answer serves another node's Call, from the start. It may be nil.
 	Answer func(ctx context.Context, request []byte) ([]byte, error)
+	// Duplex serves the connection of another node's Duplex, which is closed when it returns.
+	Duplex func(from plan.NodeID, c net.Conn)
 	// Refused is told of every handshake that either side refused. It must not block, and may be nil.
 	Refused func(Refusal)
 	// RaiseFloor is told of a member whose floor is above this node's, before any of its packets are delivered. Those

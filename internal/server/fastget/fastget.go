@@ -1,14 +1,27 @@
 // Package fastget answers gets of one key on the goroutines that read connections, without the node's event loop.
+//
+// Package permit decides which gets may be. This package is the clocks, sockets and goroutines around it. A get whose
+// reader is on another node of the site goes there on a connection of its own, so it wakes neither node's loop
+// (neighbour.go, serve.go). Gets that arrive together share one reading of the clocks and one write.
 package fastget
 
-import "github.com/shapeshift-kv/shapeshift/internal/base/kv"
+import (
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/permit"
+)
 
 // An Answer is a key as of a revision.
-type Answer struct {
-	Revision kv.Revision
-	Found    bool
-	Record   kv.Record // without its Key
-}
+type Answer = permit.Answer
 
 // A State says what has become of a get.
 type State uint8
@@ -28,18 +41,153 @@ type Waiter interface {
 	Flush()
 }
 
+// Config is what a Service is made from. Its functions are called from many goroutines at once.
+type Config struct {
+	Permits *permit.Table
+	Clocks  func() (clock.Instant, time.Time) // the loop's
+	Serving func() bool                       // false stops all answers
+	// Duplex runs use on a connection whose other end is given to a node's Serve.
+	Duplex func(to plan.NodeID, use func(net.Conn)) error
+	// Answered is told of this node's clients' gets that have been answered, and how long each took.
+	Answered func(gets int, took time.Duration)
+}
+
 // A Service is one node's. Nil declines every get.
-type Service struct{}
+type Service struct {
+	config     Config
+	neighbours sync.Map // from plan.NodeID to *neighbour
+
+	_      [64]byte // every get reads what is above
+	counts [permit.Outcomes]atomic.Int64
+}
+
+// New returns a service. Its goroutines end with their connections.
+func New(config Config) *Service { return &Service{config: config} }
+
+// Counts is a number of gets for each outcome.
+type Counts [permit.Outcomes]int
+
+// Counts returns what has become of the gets of this node's clients.
+func (s *Service) Counts() (counts Counts) {
+	for outcome := range counts {
+		counts[outcome] = int(s.counts[outcome].Load())
+	}
+	return counts
+}
+
+// report adds up some gets that began together, and zeroes their counts.
+func (s *Service) report(counts *Counts, began time.Time) {
+	if counts[permit.OK] > 0 {
+		s.config.Answered(counts[permit.OK], time.Since(began))
+	}
+	for outcome, n := range counts {
+		if n > 0 {
+			s.counts[outcome].Add(int64(n))
+		}
+	}
+	*counts = Counts{}
+}
+
+// begin starts a pass for all that has been read so far.
+func (s *Service) begin(pass *permit.Pass) (wall time.Time, serving bool) {
+	now, wall := s.config.Clocks()
+	return wall, s.config.Serving() && s.config.Permits.Begin(pass, now, wall)
+}
+
+// borrow returns a key as a string that lasts only until the bytes change. Package permit keeps nothing of a key.
+func borrow(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
+
+// read answers a get by a permit, which may be nil.
+func read(pass *permit.Pass, own *permit.Permit, key string, at kv.Revision, a *Answer) permit.Outcome {
+	ticket, outcome := pass.Enter(own, key)
+	if outcome != permit.OK {
+		return outcome
+	}
+	return ticket.Read(at, a)
+}
 
 // A Getter is for the one goroutine that reads a connection.
-type Getter struct{}
+type Getter struct {
+	service *Service
+	waiter  Waiter
+
+	// These are of the gets since the last Flush.
+	began    time.Time // zero until the first
+	serving  bool
+	pass     permit.Pass
+	counts   Counts
+	forwards []batch
+
+	key    []byte
+	answer Answer
+}
+
+// A batch is the requests that a getter has for one neighbour.
+type batch struct {
+	to       *neighbour
+	requests []byte
+}
 
 // NewGetter returns the getter of a connection.
-func (s *Service) NewGetter(Waiter) *Getter { return new(Getter) }
+func (s *Service) NewGetter(waiter Waiter) *Getter { return &Getter{service: s, waiter: waiter} }
 
 // Try starts a get of a client's key, which it does not keep. It never blocks. The answer lasts until the next call.
-func (g *Getter) Try(key []byte, tag uint64) (*Answer, State) { return nil, Declined }
+func (g *Getter) Try(key []byte, tag uint64) (*Answer, State) {
+	if g.service == nil || len(key) >= maxKeyBytes {
+		return nil, Declined
+	}
+	if g.began.IsZero() {
+		g.began, g.serving = g.service.begin(&g.pass)
+	}
+	outcome := permit.NotServing
+	if g.serving {
+		g.key = append(append(g.key[:0], keys.Users.Start...), key...)
+		switch own, id := g.pass.Find(borrow(g.key)); {
+		case id == 0:
+			outcome = read(&g.pass, own, borrow(g.key), g.pass.Present(), &g.answer)
+		case g.forward(id, tag):
+			return nil, Forwarded
+		default:
+			outcome = permit.Unanswered
+		}
+	}
+	if outcome == permit.OK {
+		outcome = g.pass.Reveal(&g.answer)
+	}
+	if g.counts[outcome]++; outcome != permit.OK {
+		return nil, Declined
+	}
+	return &g.answer, Answered
+}
+
+// forward adds the get in hand to a neighbour's batch, unless there is no connection to that.
+func (g *Getter) forward(id plan.NodeID, tag uint64) bool {
+	i := slices.IndexFunc(g.forwards, func(b batch) bool { return b.to.id == id })
+	if i < 0 {
+		i, g.forwards = len(g.forwards), append(g.forwards, batch{to: g.service.neighbour(id)})
+	}
+	b := &g.forwards[i]
+	if !b.to.ready() {
+		return false
+	}
+	b.requests = request{tag, g.pass.Present(), g.key}.append(b.requests)
+	return true
+}
 
 // Flush must be called before the connection is next read. It sends the gets that have been forwarded. Those tried
 // between two calls share one reading of the clock, so all of them must have arrived before the first is tried.
-func (g *Getter) Flush() {}
+//
+// It blocks only if a neighbour has stopped reading, and then for permit.Patience at most.
+func (g *Getter) Flush() {
+	if g.began.IsZero() {
+		return
+	}
+	for i := range g.forwards {
+		if b := &g.forwards[i]; len(b.requests) > 0 {
+			b.to.send(b.requests, g.waiter, g.began)
+			b.requests = b.requests[:0]
+		}
+	}
+	g.service.report(&g.counts, g.began)
+	g.began = time.Time{}
+}

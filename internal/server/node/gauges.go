@@ -55,6 +55,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.events(running.Status().Events)
 	s.traffic(l.peers.Stats(), running.Membership())
 	s.loss(l.peers, running.Membership())
+	s.gets(l.gets.Counts())
 	s.store(l.store.Metrics())
 	s.versions(l.peers.Versions(), running.Membership().Version)
 	s.watches(l.watches.Load())

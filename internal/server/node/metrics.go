@@ -84,7 +84,7 @@ type metrics struct {
 	meter    overview.Meter // finer than the histograms, for the dashboard
 	// Looked up once, to keep the labels' hashing off each request.
 	requests  [len(operationNames)][len(outcomeNames)]prometheus.Counter
-	latencies [len(operationNames)]prometheus.Observer
+	latencies latencies
 }
 
 func newMetrics(current func() *incarnation) *metrics {
@@ -92,18 +92,12 @@ func newMetrics(current func() *incarnation) *metrics {
 		Name: "shapeshift_requests_total",
 		Help: "Clients' requests to this node, by how they ended.",
 	}, []string{"op", "outcome"})
-	latencies := prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    "shapeshift_request_seconds",
-		Help:    "Time from a client's request reaching this node to its answer.",
-		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 17),
-	}, []string{"op"})
 
 	m := &metrics{registry: prometheus.NewRegistry()}
-	m.registry.MustRegister(requests, latencies, gauges(current),
+	m.registry.MustRegister(requests, &m.latencies, gauges(current),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.loop = loop.NewMetrics(m.registry)
 	for op, opName := range operationNames {
-		m.latencies[op] = latencies.WithLabelValues(opName)
 		for ending, endingName := range outcomeNames {
 			m.requests[op][ending] = requests.WithLabelValues(opName, endingName)
 		}
@@ -121,10 +115,17 @@ func (m *metrics) countDropped(log *logging.Log) {
 func (m *metrics) noteRequest(op operation, err error, took time.Duration) {
 	ending := outcomeOf(err)
 	m.requests[op][ending].Inc()
-	m.latencies[op].Observe(took.Seconds())
+	m.latencies.observe(op, 1, took)
 	if ending == succeeded || ending == rejected {
-		m.meter.Answered(took)
+		m.meter.Answered(1, took)
 	} else {
 		m.meter.Failed()
 	}
+}
+
+// noteGets is noteRequest for some gets that have succeeded together.
+func (m *metrics) noteGets(gets int, took time.Duration) {
+	m.requests[opRange][succeeded].Add(float64(gets))
+	m.latencies.observe(opRange, gets, took)
+	m.meter.Answered(gets, took)
 }

@@ -21,11 +21,11 @@ type Meter struct {
 	micros, failed atomic.Uint64
 }
 
-// Answered notes a request that got its answer.
-func (m *Meter) Answered(latency time.Duration) {
+// Answered notes some requests that got their answers.
+func (m *Meter) Answered(requests int, latency time.Duration) {
 	micros := uint64(max(latency.Microseconds(), 0))
-	m.counts[bucketOf(micros)].Add(1)
-	m.micros.Add(micros)
+	m.counts[bucketOf(micros)].Add(uint64(requests))
+	m.micros.Add(uint64(requests) * micros)
 }
 
 // Failed notes a request that was refused, or whose outcome is unknown.

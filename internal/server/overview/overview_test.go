@@ -49,7 +49,7 @@ func TestLatenciesOfSeveralNodesAddUp(t *testing.T) {
 		// The second node is a twentieth as busy and far slower, so the p99 is neither's own.
 		for range []int{20000, 1000}[i] {
 			ms := rng.ExpFloat64() * []float64{1, 100}[i]
-			meters[i].Answered(time.Duration(ms * float64(time.Millisecond)))
+			meters[i].Answered(1, time.Duration(ms*float64(time.Millisecond)))
 			latencies, sum = append(latencies, ms), sum+ms
 		}
 		meters[i].Failed()

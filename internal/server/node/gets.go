@@ -1,0 +1,32 @@
+package node
+
+import (
+	"net"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/permit"
+	"github.com/shapeshift-kv/shapeshift/internal/server/fastget"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+func (l *incarnation) newGets(running *loop.Loop) *fastget.Service {
+	return fastget.New(fastget.Config{
+		Permits: running.Permits(), Clocks: loop.Clocks, Duplex: l.peers.Duplex, Answered: l.metrics.noteGets,
+		Serving: func() bool { return running.Err() == nil && l.rivals.err() == nil },
+	})
+}
+
+func (l *incarnation) serveGets(from plan.NodeID, c net.Conn) {
+	if l.loop.Load() != nil {
+		l.gets.Serve(from, c)
+	}
+}
+
+func (s scrape) gets(counts fastget.Counts) {
+	for outcome, n := range counts {
+		s.add("fast_gets_total", "Clients' gets that were answered without the event loop, or why they were not.",
+			float64(n), prometheus.Labels{"outcome": permit.Outcome(outcome).String()})
+	}
+}
