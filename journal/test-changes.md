@@ -457,6 +457,16 @@ A second model read these against 376ec710, and found them as strict.
 
 ## With the HTTP/2 server
 
+Nothing in `test/limits` has changed. Three unit tests of `server/memory` reached into its work-arounds for grpc-go, which are gone.
+
+| test | what became of it |
+| --- | --- |
+| `TestAFloodLeavesFewGoroutinesReadyToRun` | moved to `network/rpc`, with the same 8,000 calls and limit of 500, now over a real connection |
+| `TestOnlyAFewRequestsAreInflatedAtOnce` | moved to `network/rpc`, over a real connection; it also sends a message that inflates too far |
+| `TestARequestThatExpiresWhileItsReaderGivesWayIsNotCounted` | removed with the count of announced requests; `TestADeadlineEndsACallInAnyState` and both fuzzers check that nothing stays counted |
+
+`TestThousandsOfRequestsOfManyOperationsWaitForEachOtherAlone` now calls `awaitTurn` itself, with the same numbers. The tests of `etcdapi` that start a server give it a `Queue`, as a node does.
+
 ## With many groups
 
 ## With one key list for a transaction

@@ -48,7 +48,7 @@ var folders = []struct {
 		{"node", "shard"},
 		{"host"},
 	}},
-	{"network", [][]string{{"certs", "fec", "socket"}, {"transport"}}},
+	{"network", [][]string{{"certs", "fec", "socket"}, {"rpc", "transport"}}},
 	{"server", [][]string{
 		{"auth", "fastget", "hugepages", "logging", "memory", "watch"},
 		{"dashboard", "etcdapi", "loop"},

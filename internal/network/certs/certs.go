@@ -96,17 +96,19 @@ func (c *Credentials) Early() bool { return time.Now().Before(c.current().certif
 func (c *Credentials) Expiry() time.Time { return c.current().expiry }
 
 // PeerListener returns the settings for a node's peer address, which admits only nodes.
-func (c *Credentials) PeerListener() *tls.Config { return c.listener(Node) }
+func (c *Credentials) PeerListener() *tls.Config { return c.listener(nil, Node) }
 
 // AdminListener returns the settings for a node's admin address. It admits monitors too, so all
 // but health and metrics must be behind CheckAdmin.
-func (c *Credentials) AdminListener() *tls.Config { return c.listener(Admin, Node, Monitor) }
+func (c *Credentials) AdminListener() *tls.Config { return c.listener(nil, Admin, Node, Monitor) }
 
 // CheckAdmin returns why the other side of a connection may not administer, or nil if it may.
 func CheckAdmin(state tls.ConnectionState) error { return admit(Admin, Node)(state) }
 
 // ClientListener returns the settings for a node's client address, which admits all but monitors.
-func (c *Credentials) ClientListener() *tls.Config { return c.listener(Client, Admin, Node) }
+func (c *Credentials) ClientListener() *tls.Config {
+	return c.listener([]string{"h2"}, Client, Admin, Node)
+}
 
 // Dialer returns the settings for reaching any address of any node. It checks the node's chain and role, and no host
 // name, so a node can move without a new certificate.
@@ -123,7 +125,7 @@ func (c *Credentials) Dialer() *tls.Config {
 	}
 }
 
-func (c *Credentials) listener(roles ...Role) *tls.Config {
+func (c *Credentials) listener(protocols []string, roles ...Role) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
@@ -135,6 +137,7 @@ func (c *Credentials) listener(roles ...Role) *tls.Config {
 				Time:             c.now,
 				ClientAuth:       tls.RequireAndVerifyClientCert,
 				VerifyConnection: admit(roles...),
+				NextProtos:       protocols,
 
 				SessionTicketsDisabled: true, // so that every new connection is checked against the present files
 			}, nil

@@ -335,6 +335,9 @@ type localAddr struct {
 // LocalAddr implements net.Conn.
 func (c *limitedConn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
 
+// NetConn returns the connection that c wraps.
+func (c *limitedConn) NetConn() net.Conn { return c.Conn }
+
 // Trust ends a connection's time as a stranger, given its LocalAddr. Under TLS that must follow the whole handshake:
 // when the certificate is verified, the other side has yet to prove that it holds the key.
 func Trust(local net.Addr) {

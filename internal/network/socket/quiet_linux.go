@@ -32,6 +32,7 @@ type quiet struct {
 	net.Conn
 	raw     syscall.RawConn
 	in, out transfer
+	backlog *Backlog // nil while writes may block
 }
 
 // A transfer is the read or the write that is under way. It is reused, so that neither allocates.
@@ -54,7 +55,26 @@ func (q *quiet) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (q *quiet) Write(p []byte) (int, error) { return q.out.run("write", q.raw.Write, p) }
+func (q *quiet) Write(p []byte) (int, error) {
+	if q.backlog != nil {
+		return q.backlog.write(p)
+	}
+	return q.writeAll(p)
+}
+
+func (q *quiet) writeAll(p []byte) (int, error) { return q.out.run("write", q.raw.Write, p) }
+
+func (q *quiet) neverBlock() *Backlog {
+	once := new(transfer)
+	once.attempt = func(fd uintptr) bool {
+		if !once.write(fd) {
+			once.errno = 0
+		}
+		return true
+	}
+	q.backlog = &Backlog{writeAll: q.writeAll, writeSome: func(p []byte) (int, error) { return once.run("write", q.raw.Write, p) }}
+	return q.backlog
+}
 
 func (t *transfer) run(name string, untilFinished func(func(uintptr) bool) error, p []byte) (int, error) {
 	t.Lock()

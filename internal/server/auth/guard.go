@@ -107,6 +107,14 @@ func (g *Guard) Version() Version {
 	return Version{g.lease.Load().index}
 }
 
+// Restricts reports whether Auth is on in that copy.
+func (v Version) Restricts() bool { return v.index != nil && v.index.Enabled }
+
+// Permits reports whether the caller has the right by that copy. It never waits, and counts only while Guard.Holds.
+func (v Version) Permits(caller Caller, right Right) bool {
+	return !v.Restricts() || v.index.judge(caller, right) == nil
+}
+
 // Holds reports whether the node has a lease on that copy, so that every verdict since Version still stands.
 func (g *Guard) Holds(v Version) bool {
 	if g == nil {

@@ -19,14 +19,29 @@ import (
 )
 
 // callerOf is all that access control knows of the front end.
-func callerOf(ctx context.Context) (c auth.Caller) {
+func callerOf(ctx context.Context) auth.Caller {
+	c := peerOf(ctx)
 	c.Call, _ = grpc.Method(ctx)
-	for _, field := range [...]string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
-		if tokens := metadata.ValueFromIncomingContext(ctx, field); len(tokens) > 0 {
-			c.Token = strings.TrimPrefix(tokens[0], "Bearer ")
-			break
+	c.Token = tokenIn(func(name string) (string, bool) {
+		if values := metadata.ValueFromIncomingContext(ctx, name); len(values) > 0 {
+			return values[0], true
+		}
+		return "", false
+	})
+	return c
+}
+
+func tokenIn(header func(name string) (value string, found bool)) string {
+	for _, name := range [...]string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
+		if token, found := header(name); found {
+			return strings.TrimPrefix(token, "Bearer ")
 		}
 	}
+	return ""
+}
+
+// peerOf returns what is the same for every call on a connection.
+func peerOf(ctx context.Context) (c auth.Caller) {
 	if p, ok := peer.FromContext(ctx); ok {
 		c.Address = p.Addr
 		if info, ok := p.AuthInfo.(credentials.TLSInfo); ok {
@@ -44,10 +59,12 @@ func (s *service) permit(ctx context.Context, right auth.Right) error {
 	return s.opts.Auth.Check(ctx, callerOf(ctx), right)
 }
 
-// do runs a client's query, if the client may. Every one goes through here.
-//
-// It asks again before it answers, since a request that was held up may have read what was written after a revocation.
+// do runs a client's query, if the client may. Every one goes through here, but for those that a session begins and
+// answers under one leased version of the rules.
 func (s *service) do(ctx context.Context, q query, room int) (result kv.Result, err error) {
+	if first := takeFirstAttempt(ctx); first != nil {
+		return s.recheck(ctx, q, *first)
+	}
 	txn, rules := q.txn(), s.opts.Auth.Version()
 	if err := s.permit(ctx, auth.ToRun(txn)); err != nil {
 		return result, err
@@ -57,15 +74,28 @@ func (s *service) do(ctx context.Context, q query, room int) (result kv.Result, 
 	} else {
 		result, err = s.backend.Do(ctx, txn)
 	}
-	if err != nil || s.opts.Auth.Holds(rules) {
-		return result, err
+	return s.recheck(ctx, q, attempted{rules, result, err})
+}
+
+// An attempted is how a transaction ended, and the version of the rules that permitted it.
+type attempted struct {
+	rules  auth.Version
+	result kv.Result
+	err    error
+}
+
+// recheck asks again before a query is answered, since one that was held up may have read what was written after a revocation.
+func (s *service) recheck(ctx context.Context, q query, a attempted) (kv.Result, error) {
+	if a.err != nil || s.opts.Auth.Holds(a.rules) {
+		return a.result, a.err
 	}
-	if txn = q.txn(); q.writes && blind(txn) {
-		return result, nil
+	txn := q.txn()
+	if q.writes && blind(txn) {
+		return a.result, nil
 	}
 	switch err := s.permit(ctx, auth.ToRun(txn)); {
 	case err == nil:
-		return result, nil
+		return a.result, nil
 	case q.writes:
 		return kv.Result{}, kv.ErrUnknown // a refusal would say that it was not applied
 	default:

@@ -51,7 +51,7 @@ func putWhileStalled(t *testing.T, budget *memory.Budget, n, size int) int64 {
 		t.Fatal(err)
 	}
 	backend := &stalledBackend{resumed: make(chan struct{})}
-	server := NewServer(backend, Options{Memory: budget})
+	server := NewServer(backend, Options{Memory: budget, Queue: queueOf{backend}})
 	go server.Serve(budget.Listener(listener))
 	defer server.Stop()
 	var clients [3]pb.KVClient
@@ -112,7 +112,7 @@ func TestAClientThatAcceptsNoStatusCanLoseItsStreams(t *testing.T) {
 		t.Fatal(err)
 	}
 	budget, backend := memory.NewBudget(answers), &stalledBackend{resumed: make(chan struct{})}
-	server := NewServer(backend, Options{Memory: budget})
+	server := NewServer(backend, Options{Memory: budget, Queue: queueOf{backend}})
 	go server.Serve(budget.Listener(listener))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -71,10 +71,7 @@ func (s *kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRes
 	if err != nil {
 		return nil, err
 	}
-	reply := newRangeReply(r, result.Ops[0].Answer)
-	reply.response.Header = s.fill(&reply.header, result.Revision)
-	allocation.Attach(&reply.response)
-	return &reply.response, nil
+	return attached(allocation, s.answerRange(r, &result)), nil
 }
 
 func (s *kvService) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
@@ -85,14 +82,7 @@ func (s *kvService) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse,
 	if err != nil {
 		return nil, err
 	}
-	reply := new(struct {
-		response pb.PutResponse
-		header   pb.ResponseHeader
-	})
-	reply.response.Header = s.fill(&reply.header, result.Revision)
-	reply.response.PrevKv = replaced(r, result.Ops[0].Answer)
-	allocation.Attach(&reply.response)
-	return &reply.response, nil
+	return attached(allocation, s.answerPut(r, &result)), nil
 }
 
 func (s *kvService) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
@@ -103,9 +93,7 @@ func (s *kvService) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (
 	if err != nil {
 		return nil, err
 	}
-	response := deleteResponse(s.header(result.Revision), result.Ops[0].Answer)
-	allocation.Attach(response)
-	return response, nil
+	return attached(allocation, s.answerDelete(r, &result)), nil
 }
 
 func (s *kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
@@ -123,10 +111,38 @@ func (s *kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse,
 	if err != nil {
 		return nil, err
 	}
-	response := txnResponse(r, &result)
-	s.fill(response.Header, result.Revision)
+	return attached(allocation, s.answerTxn(r, &result)), nil
+}
+
+func attached[R proto.Message](allocation *memory.Allocation, response R) R {
 	allocation.Attach(response)
-	return response, nil
+	return response
+}
+
+func (s *kvService) answerRange(r *pb.RangeRequest, result *kv.Result) *pb.RangeResponse {
+	reply := newRangeReply(r, result.Ops[0].Answer)
+	reply.response.Header = s.fill(&reply.header, result.Revision)
+	return &reply.response
+}
+
+func (s *kvService) answerPut(r *pb.PutRequest, result *kv.Result) *pb.PutResponse {
+	reply := new(struct {
+		response pb.PutResponse
+		header   pb.ResponseHeader
+	})
+	reply.response.Header = s.fill(&reply.header, result.Revision)
+	reply.response.PrevKv = replaced(r, result.Ops[0].Answer)
+	return &reply.response
+}
+
+func (s *kvService) answerDelete(_ *pb.DeleteRangeRequest, result *kv.Result) *pb.DeleteRangeResponse {
+	return deleteResponse(s.header(result.Revision), result.Ops[0].Answer)
+}
+
+func (s *kvService) answerTxn(r *pb.TxnRequest, result *kv.Result) *pb.TxnResponse {
+	response := txnResponse(r, result)
+	s.fill(response.Header, result.Revision)
+	return response
 }
 
 // Compact ignores the physical flag: each node frees the space in its own time.

@@ -36,18 +36,24 @@ func (s *service) run(ctx context.Context, q query) (result kv.Result, allocatio
 		}
 		last := room >= s.opts.Memory.Largest()
 		room = min(room, s.opts.Memory.Largest())
-		if allocation, err = s.opts.Memory.Reserve(ctx, room); errors.Is(err, memory.ErrFull) {
-			s.opts.count(admission.AnswerMemory)
-			err = kv.ErrOverloaded
-		}
-		if err == nil {
-			result, allocation, err = s.attempt(ctx, q, room, allocation)
-		}
+		result, allocation, err = s.reserveAndAttempt(ctx, q, room)
 		if last {
 			break
 		}
 	}
 	return result, allocation, err
+}
+
+func (s *service) reserveAndAttempt(ctx context.Context, q query, room int) (kv.Result, *memory.Allocation, error) {
+	reserved, err := s.opts.Memory.Reserve(ctx, room)
+	if errors.Is(err, memory.ErrFull) {
+		s.opts.count(admission.AnswerMemory)
+		err = kv.ErrOverloaded
+	}
+	if err != nil {
+		return kv.Result{}, nil, err
+	}
+	return s.attempt(ctx, q, room, reserved)
 }
 
 // attempt runs a query once. It takes over the reservation, if there is one. After kv.ErrTooLarge nothing
@@ -71,7 +77,7 @@ func (s *service) attempt(
 	case q.writes:
 		return kv.Result{}, nil, errAnswerDropped
 	}
-	return kv.Result{}, nil, kv.ErrTooLarge
+	return s.reserveAndAttempt(ctx, q, size) // the answer is dropped meanwhile
 }
 
 // write first finds out whether a write's answer will have room, while it can still be refused. A rehearsal whose

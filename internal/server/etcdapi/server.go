@@ -8,21 +8,22 @@ package etcdapi
 import (
 	"cmp"
 	"context"
-	"math"
+	"net"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/tap"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+	"github.com/shapeshift-kv/shapeshift/internal/server/fastget"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
 )
@@ -38,6 +39,15 @@ type Backend interface {
 	Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error)
 	// Status describes this node, without asking any other.
 	Status(ctx context.Context) (Status, error)
+}
+
+// A Queue is Backend.Do in steps, none of which waits.
+type Queue interface {
+	// Submit starts t, once Wake has been called. Unless it fails or the node stops, it calls done once, on an event loop.
+	Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error)) error
+	Wake()
+	// Conclude must follow done. It is given that error, and returns the one that Do would have.
+	Conclude(t *kv.Txn, err error, took time.Duration) error
 }
 
 // Status is what a node knows of itself.
@@ -71,8 +81,14 @@ type Options struct {
 	Auth *auth.Guard
 	// Refused, if not nil, is told of each request that the server itself refuses for overload.
 	Refused func(admission.Reason)
-	// Requested, if not nil, is given the context of each request as soon as its headers have been read.
+	// Prepare is that of rpc.Config.
+	Prepare func(net.Conn) net.Conn
+	// Requested, if not nil, is given a connection's context as soon as the headers of its first request have been read.
 	Requested func(context.Context)
+	// Queue, if not nil, lets small requests of the KV service run with no goroutine each.
+	Queue Queue
+	// Gets, if not nil, is asked first for each get of one key. It needs Queue.
+	Gets *fastget.Service
 	// Watches, if not nil, serves the Watch service. That needs Serving, which is Status.Serving without any wait.
 	Watches *watch.Hub
 	Serving func() bool
@@ -97,54 +113,26 @@ func (o Options) largestMessage() int { return o.maxRequestBytes() + 512<<10 }
 
 // NewServer returns a server of etcd's services, and of gRPC's own health and reflection services.
 // A client may watch the node's health for ever, so a graceful stop needs a time limit.
-func NewServer(backend Backend, opts Options, extra ...grpc.ServerOption) *grpc.Server {
+func NewServer(backend Backend, opts Options) *rpc.Server {
 	if opts.Memory == nil {
 		opts.Memory = memory.NewBudget(DefaultAnswerBytes)
 	}
-	throttled := &throttledBackend{Backend: backend, others: lockedThrottle{index: 1}, refuse: opts.refuse}
-	gate := memory.NewGate(memory.Rules{
-		Largest: opts.largestMessage(), Screen: opts.screen, Weigh: weigh,
-		Refuse: func() error { return opts.refuse(admission.RequestMemory) },
-	})
-	admit := func(ctx context.Context, call *tap.Info) (context.Context, error) {
-		if opts.Requested != nil {
-			opts.Requested(ctx)
-		}
-		if _, err := throttled.admit(ctx, call); err != nil {
-			return ctx, err
-		}
-		return gate.Announce(ctx, call)
+	noRoom := func() error { return opts.refuse(admission.RequestMemory) }
+	throttled := &throttledBackend{Backend: backend, others: lockedThrottle{index: 1}}
+	s := service{backend: throttled, opts: opts}
+	f := &front{
+		kvService: &kvService{service: s}, throttled: throttled, answerers: newAnswerers(),
+		gate: memory.NewGate(memory.Rules{Screen: opts.screen, Weigh: weigh, Refuse: noRoom}),
 	}
-	server := grpc.NewServer(append(append(settings(opts), grpc.InTapHandle(admit)), extra...)...)
-	register(gated{server, gate}, service{backend: throttled, opts: opts})
+	server := rpc.NewServer(rpc.Config{Prepare: opts.Prepare, MaxMessage: opts.largestMessage(), NewSession: f.newSession, NoRoom: noRoom})
+	pb.RegisterKVServer(gated{server, f.gate}, f.kvService)
+	register(gated{server, f.gate}, s)
 	return server
-}
-
-func settings(opts Options) []grpc.ServerOption {
-	// Windows that grow by themselves are measured with pings, which cost a quarter of the CPU
-	// of a lightly loaded server.
-	const window = 4 << 20
-	return []grpc.ServerOption{
-		// A worker's stack has already grown to what a request needs. Past these, each gets a new goroutine.
-		grpc.NumStreamWorkers(128),
-		grpc.StaticStreamWindowSize(memory.StreamWindow),
-		grpc.StaticConnWindowSize(window),
-		grpc.MaxRecvMsgSize(opts.largestMessage()),
-		grpc.MaxHeaderListSize(16 << 10), // a byte of compressed headers can take forty once it is decoded
-		grpc.MaxSendMsgSize(math.MaxInt32),
-		grpc.MaxConcurrentStreams(memory.MaxStreams),
-		grpc.ForceServerCodecV2(memory.Codec()),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{
-			MinTime:             5 * time.Second,
-			PermitWithoutStream: true,
-		}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * time.Hour, Timeout: 20 * time.Second}),
-	}
 }
 
 // gated is a server that puts every service behind a gate.
 type gated struct {
-	*grpc.Server
+	*rpc.Server
 	gate *memory.Gate
 }
 
@@ -153,7 +141,6 @@ func (g gated) RegisterService(service *grpc.ServiceDesc, implementation any) {
 }
 
 func register(server gated, s service) {
-	pb.RegisterKVServer(server, &kvService{service: s})
 	server.RegisterService(only(pb.Maintenance_ServiceDesc, noMaintenance, "Status", "Alarm"),
 		&maintenanceService{service: s})
 	server.RegisterService(only(pb.Cluster_ServiceDesc, noMembership, "MemberList"),

@@ -64,7 +64,7 @@ func serve(t *testing.T, backend Backend) *clientv3.Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	opts := Options{Cluster: 77, Self: 2}
+	opts := Options{Cluster: 77, Self: 2, Queue: queueOf{backend}}
 	server := NewServer(backend, opts)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)

@@ -8,21 +8,19 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/tap"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
-// A throttledBackend refuses excess requests from their headers, before gRPC gives each a goroutine. Go has no
-// priorities, so thousands of those would leave the node's loop no time to finish anything.
+// A throttledBackend keeps the throttles by which a session refuses excess requests from their headers, before they
+// cost the node's loop anything.
 //
 // Ranges are throttled apart from the rest, since they seldom load the same nodes.
 type throttledBackend struct {
 	Backend
 	ranges, others lockedThrottle
-	refuse         func(admission.Reason) error
 }
 
 type lockedThrottle struct {
@@ -31,26 +29,29 @@ type lockedThrottle struct {
 	index    int // in a connection's Senders
 }
 
-// conn may be nil, here and below.
-func (t *lockedThrottle) admits(conn *memory.Connection) bool {
+// admits also reports whether the throttle is open. conn may be nil, here and below.
+func (t *lockedThrottle) admits(conn *memory.Connection) (admitted, open bool) {
 	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if conn == nil {
-		return t.throttle.Admits(now)
+		return t.throttle.Admits(now), t.throttle.Open()
 	}
-	return t.throttle.AdmitsFrom(&conn.Senders[t.index], now)
+	return t.throttle.AdmitsFrom(&conn.Senders[t.index], now), t.throttle.Open()
 }
 
-func (t *lockedThrottle) ended(conn *memory.Connection, refused bool) {
+// ended notes that so many requests have been served, or else refused.
+func (t *lockedThrottle) ended(conn *memory.Connection, requests int, refused bool) {
 	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if conn == nil {
-		t.throttle.Ended(refused)
-		return
+	for range requests {
+		if conn == nil {
+			t.throttle.Ended(refused)
+		} else {
+			t.throttle.EndedFrom(&conn.Senders[t.index], refused, now)
+		}
 	}
-	t.throttle.EndedFrom(&conn.Senders[t.index], refused, now)
 }
 
 // throttle returns nil for a method that is always let in.
@@ -62,13 +63,6 @@ func (b *throttledBackend) throttle(method string) *lockedThrottle {
 		return &b.others
 	}
 	return nil
-}
-
-func (b *throttledBackend) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
-	if t := b.throttle(call.FullMethodName); t != nil && !t.admits(memory.ConnectionOf(ctx)) {
-		return ctx, b.refuse(admission.Throttled)
-	}
-	return ctx, nil
 }
 
 // A caller is a request's context as a txn.Client, so that connections take turns in the coordinator's queues.
@@ -89,7 +83,7 @@ func (b *throttledBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, erro
 	method, _ := grpc.Method(ctx)
 	refused := showsOverload(txn, err)
 	if t := b.throttle(method); t != nil && (refused || err == nil) {
-		t.ended(conn, refused)
+		t.ended(conn, 1, refused)
 	}
 	return result, err
 }

@@ -46,7 +46,7 @@ func connectTo(t *testing.T, backend Backend) func() pb.KVClient {
 		t.Fatal(err)
 	}
 	budget := memory.NewBudget(DefaultAnswerBytes)
-	server := NewServer(backend, Options{Memory: budget})
+	server := NewServer(backend, Options{Memory: budget, Queue: queueOf{backend}})
 	go server.Serve(budget.Listener(listener))
 	t.Cleanup(server.Stop)
 	return func() pb.KVClient {

@@ -1,5 +1,5 @@
 // Package memory bounds what clients can make a node hold: their requests (request.go, account.go), and their
-// answers, from before those are read until gRPC has written them to the socket.
+// answers, from before those are read until they are written to the socket.
 //
 // An answer's size is not known until it has been read. So a small one is read first and counted
 // afterwards, and a large one waits for a reservation and is then read. The two have separate pools, so
@@ -241,7 +241,8 @@ func (h *Allocation) Release() {
 	b.grant()
 }
 
-// Ready says that the answer now takes so many bytes, and waits only for its client to take it.
+// Ready says that the answer now takes so many bytes, and waits only for its client to take it. It is never counted
+// for more than was granted, or a burst of answers could overrun the part of a pool that is kept.
 func (h *Allocation) Ready(bytes int) {
 	if h == nil {
 		return
@@ -250,6 +251,7 @@ func (h *Allocation) Ready(bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if h.conn.allocations[h] {
+		bytes = min(bytes, h.bytes)
 		b.add(h, bytes-h.bytes, bytes-h.lasting)
 		h.bytes, h.lasting, h.readyAt = bytes, bytes, time.Now()
 	}

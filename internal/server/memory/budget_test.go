@@ -16,7 +16,7 @@ const mib = 1 << 20
 // connect returns a connection, and the context of its requests.
 func connect(t *testing.T, b *Budget) (*Connection, context.Context) {
 	ours, _ := net.Pipe()
-	c := &Connection{Conn: ours, budget: b, account: account{ledger: &b.requests}}
+	c := &Connection{Conn: ours, budget: b}
 	return c, peer.NewContext(t.Context(), &peer.Peer{Addr: c.RemoteAddr()})
 }
 
@@ -117,4 +117,14 @@ func TestSlowReadersLeaveRoomForOthers(t *testing.T) {
 			t.Error("there is no room for a prompt client's large answer")
 		}
 	})
+}
+
+func TestAnAnswerIsNeverCountedForMoreThanWasGranted(t *testing.T) {
+	b := NewBudget(512 * mib)
+	_, ctx := connect(t, b)
+	h, _ := b.Charge(ctx, 400<<10)
+	h.Ready(mib)
+	if held, _ := b.Usage(); held != 400<<10 {
+		t.Errorf("it counts for %d bytes", held)
+	}
 }

@@ -20,7 +20,7 @@ const (
 	neglectedAfter = 20 * time.Second
 )
 
-// A Connection is a client's connection, with its account.
+// A Connection is a client's connection, with what it holds for answers.
 type Connection struct {
 	net.Conn
 	// ID is not zero, and no other of the budget's connections has had it.
@@ -28,8 +28,7 @@ type Connection struct {
 	// Senders has its record with each of the server's throttles, which guard them.
 	Senders [2]admission.Sender
 
-	budget  *Budget
-	account account
+	budget *Budget
 
 	slots chan struct{}       // has a token for each request that is being received, or waits for heavy
 	heavy *semaphore.Weighted // the weight of the heavy requests under way
@@ -45,7 +44,7 @@ type Connection struct {
 	closed      bool
 }
 
-// Listener returns l, with an account for each connection that it accepts.
+// Listener returns l, with a Connection for each that it accepts.
 func (b *Budget) Listener(l net.Listener) net.Listener { return listener{l, b} }
 
 type listener struct {
@@ -58,12 +57,10 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := &Connection{
-		Conn: c, ID: l.budget.accepted.Add(1), budget: l.budget, account: account{ledger: &l.budget.requests},
+	return &Connection{
+		Conn: c, ID: l.budget.accepted.Add(1), budget: l.budget,
 		slots: make(chan struct{}, ownSlots), heavy: semaphore.NewWeighted(connectionWeight),
-	}
-	l.budget.requests.connections.Store(conn, nil)
-	return conn, nil
+	}, nil
 }
 
 // An address leads from a request's context back to its connection, at no cost to the requests that do not ask.
@@ -92,26 +89,20 @@ func (b *Budget) connectionOf(ctx context.Context) *Connection {
 	return &b.stranger
 }
 
-// Read implements net.Conn.
-func (c *Connection) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.account.read(n)
-	return n, err
-}
+// NetConn returns the connection that c wraps.
+func (c *Connection) NetConn() net.Conn { return c.Conn }
 
 // Write implements net.Conn.
 func (c *Connection) Write(p []byte) (int, error) {
-	c.account.writing.Store(true)
 	n, err := c.Conn.Write(p)
-	c.account.wrote()
 	if total := c.written.Add(int64(n)); total/progressBytes != (total-int64(n))/progressBytes {
 		c.progressedAt.Store(new(time.Now()))
 	}
 	return n, err
 }
 
-// Close implements net.Conn. gRPC drops the answers of a closed connection without freeing them all, so
-// they are released here. Those still being built are released by their handlers.
+// Close implements net.Conn. It releases the answers that wait for the client at once, since whoever evicts a
+// connection is about to take their room. Those still being built are released by their handlers.
 func (c *Connection) Close() error {
 	b := c.budget
 	b.mu.Lock()
@@ -123,10 +114,6 @@ func (c *Connection) Close() error {
 	}
 	b.grant()
 	b.mu.Unlock()
-	b.requests.connections.Delete(c)
-	c.account.mu.Lock()
-	c.account.closed = true
-	c.account.settle()
 	return c.Conn.Close()
 }
 

@@ -2,37 +2,39 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
-// handshakeTimeout is well within stopTimeout, since gRPC does not stop until every handshake has ended.
+// handshakeTimeout bounds a client's TLS handshake.
 const handshakeTimeout = 5 * time.Second
 
 // startPatience is how long a node that has started, but cannot serve, keeps clients waiting. After that it takes their
 // connections, so that they are told "no leader", and Status and the health service answer.
 const startPatience = 5 * time.Second
 
-func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *grpc.Server {
+func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *rpc.Server {
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
 		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard, MaxTxnOps: l.MaxTxnOps,
 		Watches: l.watches.Load(), Serving: func() bool { return l.ready() == nil },
+		Queue: backend{l, running},
 	}
-	settings := []grpc.ServerOption{grpc.ConnectionTimeout(handshakeTimeout)}
 	limit := socket.Limit
 	if l.credentials != nil {
-		settings = append(settings, grpc.Creds(trusting{credentials.NewTLS(l.credentials.ClientListener()), l.process}))
+		config := l.credentials.ClientListener()
+		options.Prepare = func(raw net.Conn) net.Conn { return l.shakeHands(raw, config) }
 	} else {
 		limit = socket.LimitIdle
 		options.Requested = func(ctx context.Context) {
@@ -42,7 +44,7 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *g
 		}
 	}
 	listener = limit(socket.Listener(listener), min(connectionPlaces().client, l.mostClients()), l.Logger)
-	server := etcdapi.NewServer(backend{l, running}, options, settings...)
+	server := etcdapi.NewServer(backend{l, running}, options)
 	go func() {
 		l.awaitService(running)
 		if err := server.Serve(l.answers.Listener(listener)); err != nil && !l.leaving.Load() {
@@ -62,19 +64,18 @@ func (l *incarnation) awaitService(running *loop.Loop) {
 	}
 }
 
-// trusting is TLS that tells the listener which connections have shown a certificate, and logs the others.
-type trusting struct {
-	credentials.TransportCredentials
-	process *process
-}
-
-func (t trusting) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	c, info, err := t.TransportCredentials.ServerHandshake(raw)
-	if err == nil {
-		socket.Trust(raw.LocalAddr())
+// shakeHands tells the listener which connections have shown a certificate. It logs and closes the others, and returns nil.
+func (l *incarnation) shakeHands(raw net.Conn, config *tls.Config) net.Conn {
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	secure := tls.Server(raw, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		l.handshakes.note(l.Logger, "client", raw, err)
+		raw.Close()
+		return nil
 	}
-	t.process.handshakes.note(t.process.Logger, "client", raw, err)
-	return c, info, err
+	socket.Trust(raw.LocalAddr())
+	return secure
 }
 
 // backend is the store as etcd's API sees it.
@@ -91,6 +92,27 @@ func (b backend) Do(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	result, err := b.loop.Txn(ctx, t)
 	b.incarnation.metrics.noteRequest(op, err, time.Since(began))
 	return result, err
+}
+
+func (b backend) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error)) error {
+	if b.incarnation.rivals.err() != nil {
+		return kv.ErrUnavailable
+	}
+	err := b.loop.Submit(caller, t, done)
+	if err != nil {
+		b.incarnation.metrics.noteRequest(operationOf(t), err, 0)
+	}
+	return err
+}
+
+func (b backend) Wake() { b.loop.Wake() }
+
+func (b backend) Conclude(t *kv.Txn, err error, took time.Duration) error {
+	if b.loop.Err() != nil {
+		err = kv.ErrUnknown
+	}
+	b.incarnation.metrics.noteRequest(operationOf(t), err, took)
+	return err
 }
 
 func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error) {

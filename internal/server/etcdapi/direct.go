@@ -1,0 +1,234 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
+)
+
+// mostDirectAnswer bounds the answers that an answerer encodes, since other connections' wait meanwhile.
+const mostDirectAnswer = 64 << 10
+
+// A directCall is a request of the KV service that has no goroutine. Its connection's reader submits it, the event loop
+// passes it to an answerer, and that answers it. This covers only a request that is valid, is permitted, and takes one
+// attempt. As soon as it turns out to be any other, it is handed over to its ordinary handler.
+type directCall struct {
+	*session
+	stream  *rpc.Stream
+	request any
+	turn    *memory.Turn
+	began   time.Time
+	txn     *kv.Txn
+	attempted
+}
+
+// Err and Connection make the call a txn.Client.
+func (d *directCall) Err() error { return d.stream.Err() }
+
+func (d *directCall) Connection() uint64 {
+	if d.socket == nil {
+		return 0
+	}
+	return d.socket.ID
+}
+
+// begin takes a call over. The caller must then flush the session.
+func (s *session) begin(stream *rpc.Stream, request any, turn *memory.Turn, now time.Time) {
+	d := &directCall{session: s, stream: stream, request: request, turn: turn, began: now, txn: s.plainTxn(request)}
+	d.rules = s.opts.Auth.Version()
+	if d.txn == nil || d.rules.Restricts() && !d.rules.Permits(s.callerOf(stream), auth.ToRun(d.txn)) || !s.opts.Auth.Holds(d.rules) {
+		d.handOver(nil)
+		return
+	}
+	d.txn.Room = rooms[0]
+	if err := s.opts.Queue.Submit(d, d.txn, d.finish); err != nil {
+		d.err = err
+		d.answer()
+		return
+	}
+	s.submitted.Store(true)
+}
+
+// plainTxn returns a request's transaction, if it is valid and its handler would do no more than run that.
+func (s *service) plainTxn(request any) (txn *kv.Txn) {
+	switch r := request.(type) {
+	case *pb.RangeRequest:
+		if checkRange(r) == nil && !isPage(r) {
+			return single(rangeOp(r))
+		}
+	case *pb.PutRequest:
+		if checkPut(r) == nil {
+			txn = single(putOp(r))
+		}
+	case *pb.DeleteRangeRequest:
+		if checkKey(r.Key) == nil {
+			txn = single(deleteOp(r))
+		}
+	case *pb.TxnRequest:
+		if _, err := s.opts.checkTxn(r); err == nil {
+			txn = txnOf(r)
+		}
+	}
+	if txn == nil || txn.Rehearsal() != nil || namesLease(txn) {
+		return nil
+	}
+	return txn
+}
+
+func namesLease(txn *kv.Txn) bool {
+	names := func(op kv.Op) bool { return op.Lease != 0 || op.Txn != nil && namesLease(op.Txn) }
+	return slices.ContainsFunc(txn.Then, names) || slices.ContainsFunc(txn.Else, names)
+}
+
+// finish runs on the event loop.
+func (d *directCall) finish(result kv.Result, err error) {
+	d.result, d.err = result, err
+	d.answerer.add(d)
+}
+
+// answer never waits. The caller must then flush the session.
+func (d *directCall) answer() {
+	if t := d.throttled.throttle(d.stream.Method()); d.err == nil {
+		d.served[t.index].Add(1)
+	} else if showsOverload(d.txn, d.err) {
+		t.ended(d.socket, 1, true)
+	}
+	switch size := d.result.Size(); {
+	case d.err != nil && !errors.Is(d.err, kv.ErrTooLarge):
+		d.turn.End(d.stream)
+		d.stream.End(writeError(d.err))
+	case d.err != nil || size > mostDirectAnswer || !d.opts.Auth.Holds(d.rules):
+		d.handOver(new(d.attempted))
+	case size <= triflingBytes:
+		d.turn.End(d.stream)
+		reply(d.stream, d.response())
+	default:
+		if allocation, fits := d.opts.Memory.Charge(d.conn.Context(), size); fits {
+			d.turn.End(d.stream)
+			d.stream.End(d.opts.Memory.Send(d.stream, attached(allocation, d.response())))
+		} else {
+			d.handOver(new(d.attempted))
+		}
+	}
+	d.result = kv.Result{} // the coordinator may keep the call for a while
+}
+
+func (d *directCall) response() proto.Message {
+	switch r := d.request.(type) {
+	case *pb.RangeRequest:
+		return d.answerRange(r, &d.result)
+	case *pb.PutRequest:
+		return d.answerPut(r, &d.result)
+	case *pb.DeleteRangeRequest:
+		return d.answerDelete(r, &d.result)
+	default:
+		return d.answerTxn(r.(*pb.TxnRequest), &d.result)
+	}
+}
+
+// spareMessages are buffers for trifling answers.
+var spareMessages = sync.Pool{New: func() any { return new(rpc.Message) }}
+
+func reply(stream *rpc.Stream, response proto.Message) {
+	message := spareMessages.Get().(*rpc.Message)
+	defer spareMessages.Put(message)
+	var err error
+	if *message, err = rpc.Encode(*message, response); err != nil {
+		stream.End(err)
+	} else {
+		stream.Reply(*message)
+	}
+}
+
+// handOver runs the call's ordinary handler. If an attempt has been made, the handler takes that for its first.
+func (d *directCall) handOver(first *attempted) {
+	d.stream.Go(func() error {
+		defer d.turn.End(d.stream)
+		response, err := d.handle(context.WithValue(d.stream.Context(), firstAttemptKey{}, &first))
+		if err != nil {
+			return err
+		}
+		return d.opts.Memory.Send(d.stream, response)
+	})
+}
+
+func (d *directCall) handle(ctx context.Context) (any, error) {
+	switch r := d.request.(type) {
+	case *pb.RangeRequest:
+		return d.Range(ctx, r)
+	case *pb.PutRequest:
+		return d.Put(ctx, r)
+	case *pb.DeleteRangeRequest:
+		return d.DeleteRange(ctx, r)
+	default:
+		return d.Txn(ctx, r.(*pb.TxnRequest))
+	}
+}
+
+type firstAttemptKey struct{}
+
+// takeFirstAttempt returns, only once, the attempt that a call was handed over with.
+func takeFirstAttempt(ctx context.Context) (first *attempted) {
+	if made, ok := ctx.Value(firstAttemptKey{}).(**attempted); ok {
+		first, *made = *made, nil
+	}
+	return first
+}
+
+// An answerer answers the calls that the event loop has finished, for some of the connections, so that the loop neither
+// encodes nor writes. It has a goroutine only while it has calls. Those that gather meanwhile share their connections' writes.
+type answerer struct {
+	mu       sync.Mutex
+	finished []*directCall
+	running  bool
+	batch    []*directCall // belongs to the goroutine
+}
+
+func newAnswerers() []answerer { return make([]answerer, (runtime.GOMAXPROCS(0)+3)/4) }
+
+func (a *answerer) add(d *directCall) {
+	a.mu.Lock()
+	idle := !a.running
+	a.finished, a.running = append(a.finished, d), true
+	a.mu.Unlock()
+	if idle {
+		go a.run()
+	}
+}
+
+func (a *answerer) run() {
+	for a.takeBatch() {
+		now := time.Now()
+		for _, d := range a.batch {
+			d.err = d.opts.Queue.Conclude(d.txn, d.err, now.Sub(d.began))
+			d.answer()
+			d.unflushed = true
+		}
+		for _, d := range a.batch {
+			if d.unflushed {
+				d.unflushed = false
+				d.Flush()
+			}
+		}
+		clear(a.batch)
+	}
+}
+
+func (a *answerer) takeBatch() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.batch, a.finished = a.finished, a.batch[:0]
+	a.running = len(a.batch) > 0
+	return a.running
+}

@@ -1,0 +1,103 @@
+package etcdapi
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+	"github.com/shapeshift-kv/shapeshift/internal/server/fastget"
+)
+
+// gets is the part of a session that serves plain gets of one key with no event loop, and no allocation.
+type gets struct {
+	getter  *fastget.Getter // belongs to the goroutine that reads the connection, as does lastTag
+	lastTag uint64
+
+	mu        sync.Mutex
+	forwarded map[uint64]pendingGet // by tag
+}
+
+// A pendingGet is a call, and the version of the rules that permitted it.
+type pendingGet struct {
+	stream *rpc.Stream
+	rules  auth.Version
+}
+
+// plainKey returns the key of an encoded RangeRequest that asks for nothing more, or else nil. To be serializable, or to
+// have a limit, makes no difference to a get of one key.
+func plainKey(encoded []byte) (key []byte) {
+	const keyField, limitField, serializableField = 1, 3, 7
+	for len(encoded) > 0 {
+		n := -1
+		switch tag, rest := uint64(encoded[0]), encoded[1:]; tag {
+		case protowire.EncodeTag(keyField, protowire.BytesType):
+			key, n = protowire.ConsumeBytes(rest)
+		case protowire.EncodeTag(limitField, protowire.VarintType), protowire.EncodeTag(serializableField, protowire.VarintType):
+			_, n = protowire.ConsumeVarint(rest)
+		}
+		if n < 0 || len(key) > keys.MaxBytes {
+			return nil
+		}
+		encoded = encoded[1+n:]
+	}
+	return key
+}
+
+func (s *session) get(stream *rpc.Stream, encoded []byte) rpc.Verdict {
+	key, get := plainKey(encoded), pendingGet{stream, s.opts.Auth.Version()}
+	if len(key) == 0 || get.rules.Restricts() && !get.rules.Permits(s.callerOf(stream), auth.ToRead(spanOf(key, nil))) {
+		return rpc.Declined
+	}
+	g := &s.gets
+	g.lastTag++
+	switch answer, state := g.getter.Try(key, g.lastTag); {
+	case state == fastget.Answered && s.answerGet(get, key, answer):
+		return rpc.Answered
+	case state != fastget.Forwarded:
+		return rpc.Declined
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.forwarded == nil {
+		g.forwarded = make(map[uint64]pendingGet)
+	}
+	g.forwarded[g.lastTag] = get
+	return rpc.Kept
+}
+
+// Got implements fastget.Waiter.
+func (s *session) Got(tag uint64, key []byte, answer *fastget.Answer) {
+	g := &s.gets
+	g.mu.Lock()
+	get := g.forwarded[tag]
+	delete(g.forwarded, tag)
+	g.mu.Unlock()
+	if answer == nil || !s.answerGet(get, key, answer) {
+		s.begin(get.stream, &pb.RangeRequest{Key: bytes.Clone(key)}, nil, time.Now())
+	}
+}
+
+var spareRangeReplies = sync.Pool{New: func() any { return new(rangeReply) }}
+
+// answerGet reports false if the rules that permitted the get may have changed.
+func (s *session) answerGet(get pendingGet, key []byte, answer *fastget.Answer) bool {
+	if !s.opts.Auth.Holds(get.rules) {
+		return false
+	}
+	r := spareRangeReplies.Get().(*rangeReply)
+	defer spareRangeReplies.Put(r)
+	r.response.Header, r.response.Kvs, r.response.Count = s.fill(&r.header, answer.Revision), nil, 0
+	if answer.Found {
+		r.list[0] = setKeyValue(&r.value, key, &answer.Record)
+		r.response.Kvs, r.response.Count = r.list[:], 1
+	}
+	reply(get.stream, &r.response)
+	s.served[s.throttled.ranges.index].Add(1)
+	return true
+}
