@@ -123,7 +123,7 @@ func unpin(ctx context.Context, l *loop.Loop, request PrefixRequest) ([]Policy, 
 }
 
 // pin only writes the policy. Each group's leader acts on it when the membership reaches it.
-func pin(ctx context.Context, l *loop.Loop, request PinRequest) ([]Policy, error) {
+func (s *server) pin(ctx context.Context, l *loop.Loop, request PinRequest) ([]Policy, error) {
 	protocol, err := plan.ParseProtocol(request.Protocol)
 	if err != nil {
 		return nil, bad("protocol: %v", err)
@@ -135,16 +135,16 @@ func pin(ctx context.Context, l *loop.Loop, request PinRequest) ([]Policy, error
 		return nil, err
 	}
 	prefix, _ := request.Prefix.Bytes()
-	return all, awaitPin(ctx, l, keys.Prefix(keys.User(prefix)))
+	return all, awaitPin(ctx, s.Census(l), keys.Prefix(keys.User(prefix)))
 }
 
 // awaitPin waits until the groups in span obey the newest policies, which may include a later pin.
-func awaitPin(ctx context.Context, l *loop.Loop, span keys.Span) error {
+func awaitPin(ctx context.Context, n census.Node, span keys.Span) error {
 	var obstacle error
 	for {
-		groups, err := census.Leaders(ctx, l, span)
+		groups, err := n.Leaders(ctx, span)
 		if err == nil {
-			if err = checkPinned(groups, l.Membership()); err == nil {
+			if err = checkPinned(groups, n.Loop.Membership()); err == nil {
 				return nil
 			}
 		}
@@ -153,8 +153,8 @@ func awaitPin(ctx context.Context, l *loop.Loop, span keys.Span) error {
 		}
 		select {
 		case <-time.After(pollInterval + time.Duration(len(groups))*100*time.Microsecond):
-		case <-l.Stopped():
-			return fmt.Errorf("the pin is set, but %w; watch it with `shapeshift groups`", l.Err())
+		case <-n.Loop.Stopped():
+			return fmt.Errorf("the pin is set, but %w; watch it with `shapeshift groups`", n.Loop.Err())
 		case <-ctx.Done():
 			return fmt.Errorf("the pin is set, but after %v %v; see if `shapeshift nodes` has any down: %w",
 				timeout, obstacle, ctx.Err())

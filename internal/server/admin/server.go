@@ -89,7 +89,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/check", exchange(s, s.check))
 	api.Handle("POST /api/split", post(s, split))
 	api.Handle("POST /api/merge", post(s, merge))
-	api.Handle("POST /api/pin", exchange(s, pin))
+	api.Handle("POST /api/pin", exchange(s, s.pin))
 	api.Handle("POST /api/unpin", exchange(s, unpin))
 	api.Handle("GET /api/policies", get(s, policies))
 	api.Handle("POST /api/policies/set", exchange(s, setPolicy))

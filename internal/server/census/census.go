@@ -1,6 +1,6 @@
 // Package census lists a cluster's groups, including those that are down.
 //
-// No node has a list of the groups. While all is well their leaders are asked, by key (leaders.go). A
+// No node has a list of the groups. While all is well their leaders are asked, by key or by node (leaders.go). A
 // group that is down has no leader to ask, so then every member is asked for its replicas (roll.go).
 // The answers are not of one instant, and they are what one node can reach: to a node on the small
 // side of a partition, groups that are serving on the other side are down.
@@ -58,7 +58,7 @@ func (n Node) Groups(ctx context.Context, span keys.Span) ([]Group, error) {
 	stuck := func(b host.Blocked) bool { return b.Kind.Stuck() }
 	if !slices.ContainsFunc(n.Loop.Status().Blocked, stuck) {
 		var err error
-		led, err = askLeaders(ctx, n.Loop, span, leaderTimeout)
+		led, err = n.askLeaders(ctx, span, leaderTimeout)
 		if err == nil && !slices.ContainsFunc(led, isDown) {
 			return combine(span, led, nil), nil
 		}
@@ -107,7 +107,7 @@ func (n Node) awaitLeaders(ctx context.Context, known, led []wire.GroupStatus) (
 	var asking sync.WaitGroup
 	for _, span := range spansOf(hopeful).Without(spansOf(led)) {
 		asking.Go(func() {
-			answers, _ := askLeaders(ctx, n.Loop, span, electionTimeout) // the rest are down
+			answers, _ := n.askLeaders(ctx, span, electionTimeout) // the rest are down
 			mu.Lock()
 			defer mu.Unlock()
 			found = append(found, answers...)

@@ -16,32 +16,33 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
-// parallelProbes covers 10,000 groups in twenty round trips, without crowding out clients.
+// parallelProbes is how many leaders can be asked at once without crowding out clients. If there are more groups than
+// that, it is quicker to ask each member for all that it leads, though a call takes several round trips.
 const parallelProbes = 512
 
 // An inspector returns the status of the group that holds a key.
 type inspector func(ctx context.Context, key string) (wire.GroupStatus, error)
 
 // Leaders is Groups for a caller that has no use for a partial answer: it fails if any group is down.
-func Leaders(ctx context.Context, l *loop.Loop, span keys.Span) ([]wire.GroupStatus, error) {
-	found, err := askLeaders(ctx, l, span, time.Minute) // the host gives up sooner
+func (n Node) Leaders(ctx context.Context, span keys.Span) ([]wire.GroupStatus, error) {
+	found, err := n.askLeaders(ctx, span, time.Minute) // the host gives up sooner
 	if err != nil {
 		return nil, err
 	}
 	if i := slices.IndexFunc(found, isDown); i >= 0 {
-		return nil, fmt.Errorf("group %d is down: %s", found[i].Descriptor.Group, l.Membership().Explain(found[i].Blocker))
+		return nil, fmt.Errorf("group %d is down: %s", found[i].Descriptor.Group, n.Loop.Membership().Explain(found[i].Blocker))
 	}
 	return found, nil
 }
 
 // askLeaders gives each leader so long to answer. If one does not, it returns what it has, and an error.
-func askLeaders(ctx context.Context, l *loop.Loop, span keys.Span, timeout time.Duration) ([]wire.GroupStatus, error) {
+func (n Node) askLeaders(ctx context.Context, span keys.Span, timeout time.Duration) ([]wire.GroupStatus, error) {
 	inspect := func(ctx context.Context, key string) (wire.GroupStatus, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		return loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Inspect(key, done) })
+		return loop.Ask(ctx, n.Loop, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Inspect(key, done) })
 	}
-	known, err := loop.Read(ctx, l, func(h *host.Host) []plan.Descriptor { return h.Directory(span) })
+	known, err := loop.Read(ctx, n.Loop, func(h *host.Host) []plan.Descriptor { return h.Directory(span) })
 	if err != nil {
 		return nil, err
 	}
@@ -51,15 +52,35 @@ func askLeaders(ctx context.Context, l *loop.Loop, span keys.Span, timeout time.
 			hints = append(hints, d.Span.Start)
 		}
 	}
-	return cover(ctx, inspect, span, hints)
+	var found []wire.GroupStatus
+	if len(hints) > parallelProbes {
+		found = n.askMembers(ctx, span)
+	}
+	return cover(ctx, inspect, span, hints, found...)
+}
+
+// askMembers returns the working groups in span that the members say they lead. It skips those known to be down.
+func (n Node) askMembers(ctx context.Context, span keys.Span) (led []wire.GroupStatus) {
+	var down plan.Nodes
+	for _, peer := range n.Loop.Status().Peers {
+		if !peer.Health.Alive() {
+			down = down.With(peer.ID)
+		}
+	}
+	replicas := n.roll(ctx, question{Span: span, Led: true}, down).Replicas
+	led = make([]wire.GroupStatus, len(replicas))
+	for i := range replicas {
+		led[i] = replicas[i].GroupStatus
+	}
+	return latest(slices.DeleteFunc(led, isDown))
 }
 
 // cover returns, in order, groups that cover span and do not overlap, or with an error some of them.
 // No node has a list of them all, so it asks about keys, starting with the hints, until the answers
 // cover the span. Asking for one group after another would take a round trip for each.
-func cover(ctx context.Context, inspect inspector, span keys.Span, hints []string) ([]wire.GroupStatus, error) {
-	var found []wire.GroupStatus
-	for probes := append(hints, span.Start); len(probes) > 0; probes = probesFor(found, span) {
+// It does not ask about the groups that have been found already, which are in order.
+func cover(ctx context.Context, inspect inspector, span keys.Span, hints []string, found ...wire.GroupStatus) ([]wire.GroupStatus, error) {
+	for probes := slices.DeleteFunc(append(hints, span.Start), spansOf(found).Contains); len(probes) > 0; probes = probesFor(found, span) {
 		answers := make([]wire.GroupStatus, len(probes))
 		round, ctx := errgroup.WithContext(ctx)
 		round.SetLimit(parallelProbes)

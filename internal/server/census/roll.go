@@ -76,6 +76,7 @@ type question struct {
 	Node    plan.NodeID
 	Span    keys.Span
 	Paged   bool // the asker goes on from a report's Rest, as an older version would not
+	Led     bool // only the replicas that lead are wanted, and only their GroupStatus
 }
 
 func (q *question) Code(c *codec.Coder) {
@@ -83,6 +84,7 @@ func (q *question) Code(c *codec.Coder) {
 	codec.Uint(c, 2, &q.Node)
 	codec.Struct(c, 3, &q.Span)
 	codec.Bool(c, 4, &q.Paged)
+	codec.Bool(c, 140, &q.Led)
 }
 
 type report struct {
@@ -99,14 +101,19 @@ func (r *report) Code(c *codec.Coder) {
 // paused or cut off. The calls go outside the protocol, so they need no majority, and reach nodes that are
 // still in their rollback check.
 func (n Node) Replicas(ctx context.Context, span keys.Span) Roll {
+	return n.roll(ctx, question{Span: span}, nil)
+}
+
+// roll puts a question to every member but some.
+func (n Node) roll(ctx context.Context, q question, except plan.Nodes) Roll {
 	members := n.Loop.Membership().Members
 	reports, failures := make([][]wire.ReplicaStatus, len(members)), make([]error, len(members))
 	var calls errgroup.Group
 	calls.SetLimit(parallelCalls)
 	for i, m := range members {
-		if m.Standing != membership.Removed {
+		if m.Standing != membership.Removed && !except.Has(m.ID) {
 			calls.Go(func() error {
-				reports[i], failures[i] = n.ask(ctx, m, span)
+				reports[i], failures[i] = n.ask(ctx, m, q)
 				return nil
 			})
 		}
@@ -126,20 +133,22 @@ func (n Node) Replicas(ctx context.Context, span keys.Span) Roll {
 // RollCall is Replicas for every group.
 func (n Node) RollCall(ctx context.Context) Roll { return n.Replicas(ctx, Everything) }
 
-func (n Node) ask(ctx context.Context, m membership.Member, span keys.Span) ([]wire.ReplicaStatus, error) {
+func (n Node) ask(ctx context.Context, m membership.Member, q question) ([]wire.ReplicaStatus, error) {
 	if m.ID != n.Loop.Self() {
-		return n.call(ctx, m, span)
+		return n.call(ctx, m, q)
 	}
 	ctx, cancel := context.WithTimeout(ctx, rollTimeout)
 	defer cancel()
-	return n.OwnReplicas(ctx, span)
+	r, err := q.answer(n.reader(ctx, q.Led))
+	return r.Replicas, err
 }
 
 // call asks another member for one page after another, and gives it the same time for each.
-func (n Node) call(ctx context.Context, m membership.Member, span keys.Span) (all []wire.ReplicaStatus, err error) {
+func (n Node) call(ctx context.Context, m membership.Member, q question) (all []wire.ReplicaStatus, err error) {
+	q.Cluster, q.Node, q.Paged = n.Cluster, m.ID, true
 	for {
 		calling, cancel := context.WithTimeout(ctx, rollTimeout)
-		response, err := n.Call(calling, m.Peer, codec.Marshal(&question{n.Cluster, m.ID, span, true}))
+		response, err := n.Call(calling, m.Peer, codec.Marshal(&q))
 		cancel()
 		if err != nil {
 			return nil, err
@@ -148,16 +157,16 @@ func (n Node) call(ctx context.Context, m membership.Member, span keys.Span) (al
 		if err := codec.Unmarshal(response, &r); err != nil {
 			return nil, err
 		}
-		if all = append(all, r.Replicas...); r.Rest <= span.Start {
+		if all = append(all, r.Replicas...); r.Rest <= q.Span.Start {
 			return all, nil
 		}
-		span.Start = r.Rest
+		q.Span.Start = r.Rest
 	}
 }
 
 // OwnReplicas describes this node's replicas in span, in key order. It asks no other node.
 func (n Node) OwnReplicas(ctx context.Context, span keys.Span) ([]wire.ReplicaStatus, error) {
-	r, err := (&question{Span: span}).answer(n.reader(ctx))
+	r, err := (&question{Span: span}).answer(n.reader(ctx, false))
 	return r.Replicas, err
 }
 
@@ -170,25 +179,43 @@ func (n Node) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	if q.Cluster != n.Cluster || q.Node != n.Loop.Self() {
 		return nil, errors.New("another node has this address now")
 	}
-	r, err := q.answer(n.reader(ctx))
+	r, err := q.answer(n.reader(ctx, q.Led))
 	return codec.Marshal(&r), err
 }
 
 // A reader describes the first few of a node's replicas in a span, and returns the rest of the span.
 type reader func(keys.Span) (replicas []wire.ReplicaStatus, rest keys.Span, err error)
 
-func (n Node) reader(ctx context.Context) reader {
+func (n Node) reader(ctx context.Context, led bool) reader {
 	type batch struct {
 		replicas []wire.ReplicaStatus
 		rest     keys.Span
 	}
 	return func(span keys.Span) ([]wire.ReplicaStatus, keys.Span, error) {
 		b, err := loop.Read(ctx, n.Loop, func(h *host.Host) (b batch) {
-			b.replicas, b.rest = h.Report(span, replicasPerIteration)
+			if led {
+				b.replicas, b.rest = ledIn(h, span)
+			} else {
+				b.replicas, b.rest = h.Report(span, replicasPerIteration)
+			}
 			return b
 		})
 		return b.replicas, b.rest, err
 	}
+}
+
+// ledIn is Host.Report for a question that wants only the leaders.
+func ledIn(h *host.Host, span keys.Span) (replicas []wire.ReplicaStatus, rest keys.Span) {
+	led, next := h.Led(span.Start, 4*replicasPerIteration)
+	for _, g := range led {
+		if g.Descriptor.Span.Overlaps(span) {
+			replicas = append(replicas, wire.ReplicaStatus{GroupStatus: g, Node: g.Leader, Leads: true})
+		}
+	}
+	if next == "" || next >= span.End {
+		return replicas, keys.Span{}
+	}
+	return replicas, keys.Span{Start: next, End: span.End}
 }
 
 func (q *question) answer(read reader) (r report, err error) {

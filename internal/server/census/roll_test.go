@@ -46,7 +46,7 @@ func TestANodeWithManyLongBoundsAnswersARollCall(t *testing.T) {
 		}
 		return nil, fmt.Errorf("an answer with %d replicas is too large", len(r.Replicas))
 	}}
-	got, err := n.call(t.Context(), membership.Member{ID: 2}, Everything)
+	got, err := n.call(t.Context(), membership.Member{ID: 2}, question{Span: Everything})
 	if err != nil || len(got) != len(all) {
 		t.Fatalf("%d replicas of %d: %v", len(got), len(all), err)
 	}
