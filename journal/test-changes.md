@@ -469,6 +469,12 @@ Nothing in `test/limits` has changed. Three unit tests of `server/memory` reache
 
 ## With many groups
 
+Trends have gone, since [runs](runs.md) pool the evidence that they stood in for.
+
+- `TestATrendHastensTheGroupsThatShareItAndNoOthers` in `control/decide` is replaced by `TestThinGroupsSwitchTogetherAndUnlikeOnesStay` in `lab/sketch`. That has the same
+  400 written and 100 read groups at the same rates. It allows 6 s in place of 25, and 10 stragglers in place of 40. No read group may go along in either.
+- The two `trend` cases of `control/decide/testdata/evidence` went with their verb.
+
 ## With one key list for a transaction
 
 ## With clean restarts

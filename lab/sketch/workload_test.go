@@ -304,14 +304,18 @@ func TestAHotSliceIsCutOutAndSpread(t *testing.T) {
 	}
 }
 
-var groupsPerSite = flag.Int("groups", 0, "BenchmarkWorkloads first cuts each site's rows of each table into so many groups")
+var (
+	groupsPerSite = flag.Int("groups", 0, "BenchmarkWorkloads first cuts each site's rows of each table into so many groups")
+	rateScale     = flag.Float64("rate-scale", 0.5, "and multiplies the rates by this")
+	timeScale     = flag.Float64("time-scale", 1, "and the durations by this")
+)
 
 // BenchmarkWorkloads reports the mean latencies that the controller's decisions alone would give.
 func BenchmarkWorkloads(b *testing.B) {
 	files, _ := filepath.Glob("../../workloads/*.yaml")
 	for _, file := range files {
 		b.Run(filepath.Base(file), func(b *testing.B) {
-			w, err := workload.Load(file, workload.Scale{Rate: 0.5})
+			w, err := workload.Load(file, workload.Scale{Rate: *rateScale, Time: *timeScale})
 			if err != nil {
 				b.Fatal(err)
 			}

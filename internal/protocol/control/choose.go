@@ -81,11 +81,7 @@ func (p *planner) evidence(s *situation, w window) (model.Flows, time.Duration) 
 		p.justSplit = false
 		rates := s.model.Demand.Rates
 		seconds := min(inheritedFor.Seconds(), float64(len(p.traffic.Samples))/max(rates.Total().Sum(), 1))
-		counts := make(model.Flows, len(rates))
-		for site, mix := range rates {
-			counts[site] = model.Mix{}.Plus(seconds, mix)
-		}
-		return counts, inheritedFor
+		return rates.Times(seconds), inheritedFor
 	}
 	if w.arrived.Sum() == 0 {
 		return nil, 0
@@ -117,16 +113,8 @@ type chooser struct {
 
 // choose enters some operations in the ledger, at the latencies that priced predicts.
 func (c *chooser) choose(s *situation, priced *model.Model, counts model.Flows, elapsed time.Duration) decision {
-	step := decide.Step{
-		Model:   priced,
-		Current: s.choice,
-		Counts:  counts,
-		Grains:  observe.Grains(s.recent),
-		Elapsed: elapsed,
-		Cost:    func(to model.Choice) float64 { return c.node.switches.cost(s.model, s.choice, to) },
-		Barred:  func(to model.Choice) bool { return c.claimant.Refused(s.model, s.choice, to) },
-		Trends:  &c.node.trends,
-	}
+	step := c.node.step(s, priced, counts, elapsed)
+	step.Barred = func(to model.Choice) bool { return c.claimant.Refused(s.model, s.choice, to) }
 	var ahead bool
 	if c.candidate, ahead = c.ledger.Record(step); !ahead {
 		return decision{Choice: s.choice}
@@ -145,6 +133,18 @@ func (c *chooser) choose(s *situation, priced *model.Model, counts model.Flows, 
 	c.claimant.Take(c.claimant.ForSwitch(s.model, s.choice, best.Choice))
 	return decision{best.Choice, "latency",
 		fmt.Sprintf("it would have saved %.0f%% of the latency in the last %.1f s", 100*best.Saving, best.Age.Seconds())}
+}
+
+// step returns what a ledger is shown of some operations.
+func (n *shared) step(s *situation, priced *model.Model, counts model.Flows, elapsed time.Duration) decide.Step {
+	return decide.Step{
+		Model:   priced,
+		Current: s.choice,
+		Counts:  counts,
+		Grains:  observe.Grains(s.recent),
+		Elapsed: elapsed,
+		Cost:    func(to model.Choice) float64 { return n.switches.cost(s.model, s.choice, to) },
+	}
 }
 
 // obstacle says why a switch that has been earned must wait, if it must.

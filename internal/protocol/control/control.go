@@ -10,6 +10,9 @@
 //	         once another plan has earned it                                    package decide
 //	place    find nodes for the chosen sites, and make that the group's goal    package rebalance
 //
+// A node that leads many groups sorts them into runs with like traffic (runs.go), and prices each run as if it were one
+// group (run.go). Its groups follow its verdicts, and are otherwise evaluated only every few seconds.
+//
 // Start reading at planner.evaluate. The Controller only schedules: it visits the node's replicas, exchanges load
 // reports with its peers, and passes messages to the planners, the monitor and the balancer.
 //
@@ -30,7 +33,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
@@ -126,7 +128,7 @@ type shared struct {
 	rand     *rand.Rand
 
 	planners int // how many there are, which is how many groups the node leads
-	trends   decide.Trends
+	runs     runSet
 	switches switchLog
 	resizing resizeLimits
 }
@@ -162,9 +164,13 @@ func (c *Controller) SetMembership(members *membership.View) {
 	before := c.monitor.Places.Sites
 	c.monitor.SetMembership(members)
 	c.shared.resizing.policyBounds = members.Policies.Bounds()
+	for p := range c.planners {
+		p.enrolment.epoch = 0 // its policy may have changed
+	}
 	if after := c.monitor.Places.Sites; !slices.Equal(before, after) {
-		c.shared.trends = decide.Trends{}
+		c.shared.runs = runSet{}
 		for p := range c.planners {
+			p.enrolment = enrolment{}
 			p.links.renumber(before, after)
 		}
 	}
@@ -240,9 +246,11 @@ func (c *Controller) receiveTraffic(msg *advice.Traffic) {
 	case m == nil || m.Leader() == 0:
 	case m.Leader() == c.monitor.Self:
 		m.wake()
-		traffic := &c.lead(m).traffic
-		traffic.Add(c.monitor.Clock.Now(), msg.Site, msg.Report, m.Span())
-		traffic.Offer(msg.Report, c.shared.rand)
+		p := c.lead(m)
+		p.traffic.Add(c.monitor.Clock.Now(), msg.Site, msg.Report, m.Span())
+		p.traffic.Offer(msg.Report, c.shared.rand)
+		c.shared.runs.enrol(p)
+		p.enrolment.count(msg.Site, &msg.Report)
 	case !msg.Relayed:
 		relayed := *msg
 		relayed.Relayed = true
@@ -255,7 +263,7 @@ func (c *Controller) Answer(q Query, status wire.GroupStatus) {
 	switch m := c.members[q.Group]; {
 	case m == nil || m.planner == nil:
 	case q.Kind == Partner:
-		m.planner.partners.hear(q, status)
+		m.planner.partnership().hear(q, status)
 	case q.Kind == LeftNeighbour:
 		m.planner.resizer.hearLeft(q, status)
 	}
@@ -274,6 +282,7 @@ func (c *Controller) Tick() {
 	}
 	c.shared.resizing.searches = searchesPerTick
 	c.shared.switches.freeSlots(now)
+	c.shared.runs.tick(c.ticks)
 	for i, m := range c.shares[c.ticks%ticksPerRound] {
 		if m.due(c.ticks/ticksPerRound + uint64(i)) {
 			c.visit(m)
@@ -297,7 +306,6 @@ func (c *Controller) startRound() {
 		c.balancer.Balance()
 		c.inherited.expire()
 	}
-	c.shared.trends.Fade(round)
 	link := view.Link()
 	c.monitor.UpdateWorld()
 	c.announce("in", link.In, view.Link().In)
@@ -345,7 +353,10 @@ func (c *Controller) visit(m *member) {
 	m.report(m.Group(), leader, c.Output())
 	if leader != c.monitor.Self {
 		c.follow(m, leader)
-	} else if p := c.lead(m); m.Steerable() && p.due() {
+		return
+	}
+	p := c.lead(m)
+	if c.shared.runs.enrol(p); p.due() && m.Steerable() {
 		spared := p.links.spared
 		if wrote := p.evaluate(); wrote {
 			c.monitor.NoteLags(m, spared)
@@ -368,6 +379,7 @@ func (c *Controller) lead(m *member) *planner {
 func (c *Controller) follow(m *member, leader plan.NodeID) {
 	if p := m.planner; p != nil {
 		c.inherited.keep(inheritedStats{InheritedStats: p.stats()})
+		p.enrolment.leave()
 		p.placer.Close()
 		m.planner = nil
 		c.shared.planners--

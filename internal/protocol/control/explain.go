@@ -46,7 +46,7 @@ func (c *Controller) Partner(group plan.GroupID) []byte {
 	if choice.Leader < 0 {
 		return nil
 	}
-	return codec.Marshal(&decide.Partner{Group: group, Plan: choice, Preferred: cmp.Or(p.partners.Preferred, choice)})
+	return codec.Marshal(&decide.Partner{Group: group, Plan: choice, Preferred: cmp.Or(p.partnership().Preferred, choice)})
 }
 
 // Latencies sums up a group that this node leads. However many dashboards ask, it is worked out no more
@@ -94,7 +94,13 @@ func (c *Controller) Explain(group plan.GroupID) *advice.Explanation {
 	}
 	e := &advice.Explanation{Plan: s.view.World.Describe(s.choice), Options: options(s.model), Sites: siteTraffic(s)}
 	e.Last = p.lastSwitch.snapshot()
-	e.Decision = explainDecision(s, e.Last, p.chooser.candidate)
+	best := p.chooser.candidate
+	if p.enrolment.pooled() && p.pending() == nil {
+		best = p.enrolment.run.candidate
+	}
+	if e.Decision = explainDecision(s, e.Last, best); p.enrolment.pooled() {
+		e.Decision += fmt.Sprintf("; it is priced together with %d like groups", p.enrolment.run.pooled-1)
+	}
 	return e
 }
 

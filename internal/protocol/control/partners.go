@@ -28,6 +28,14 @@ type partnership struct {
 	awaiting bool
 }
 
+// partnership returns the one that the group goes by, which is its run's if that chooses for it.
+func (p *planner) partnership() *partnership {
+	if p.enrolment.pooled() {
+		return &p.enrolment.run.partners
+	}
+	return &p.partners
+}
+
 // consult queries one of the group's partners, if it has any that matter and it is time to. It reports whether the
 // group has yet to settle on a plan with them.
 func (p *partnership) consult(s *situation, traffic *observe.Traffic, out *Output) (unsettled bool) {

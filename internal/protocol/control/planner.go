@@ -23,6 +23,9 @@ const (
 	quietInterval = time.Second
 	// A node evaluates one group in evaluationSpacing at most, on average, so that thousands cannot swamp its loop.
 	evaluationSpacing = time.Millisecond
+	// A group that its run chooses for needs evaluating only for what is its own, such as a hot key or its size. A node
+	// does that for one group in restSpacing, but for each at least once in longestRest.
+	restSpacing, longestRest = 10 * time.Millisecond, 15 * time.Second
 	// A node's groups share maxSamples, or those of thousands would be most of its memory.
 	maxSamples, minSamples = 256 << 10, 128
 
@@ -45,13 +48,16 @@ type planner struct {
 	links      linkGuard
 	partners   partnership
 	chooser    chooser
+	enrolment  enrolment
 	lastSwitch switchTracker
 	placer     *rebalance.Placer
 
 	evaluated clock.Instant // when the group was last evaluated
+	priced    clock.Instant // and when its own ledger was last shown its traffic
 	version   uint64        // of the View, at that time
 	epoch     plan.Epoch    // of the plan, at that time
 	busy      bool          // it wants to be evaluated again in the next round
+	slowed    bool          // some of its replicas are being fed in the background
 
 	// Controller.Latencies keeps its last answer here.
 	summary    wire.Latencies
@@ -80,16 +86,34 @@ func (p *planner) idle() bool { return !p.busy && len(p.placer.Moves()) == 0 && 
 func (p *planner) due() bool {
 	view := p.node.view
 	switch since := view.Clock.Since(p.evaluated); {
+	case p.pending() != nil && !p.node.switches.full() && (p.evaluated < p.pending().at || since >= warmUp):
+		return true
 	case since < p.minInterval():
 		return false
 	case p.version != view.Version: // what a failure calls for does not wait for a slot
 		return true
 	case p.node.switches.full():
 		return false
+	case p.busy || p.epoch != p.replica.Plan().Epoch || len(p.placer.Moves()) > 0:
+		return true
+	case p.resting():
+		return since >= p.rest() || p.traffic.Fresh() >= min(max(p.node.planners, searchAfter), observe.MaxSamples/2) ||
+			since >= quietInterval && weight(p.replica.Usage()) > maxGroupBytes
 	default:
-		return p.busy || p.epoch != p.replica.Plan().Epoch || len(p.placer.Moves()) > 0 ||
-			p.traffic.Fresh() >= searchAfter || since >= quietInterval
+		return p.traffic.Fresh() >= searchAfter || since >= quietInterval
 	}
+}
+
+// resting reports whether the group can leave its plan to its run. Thin links and a saturated node are relieved
+// group by group.
+func (p *planner) resting() bool {
+	in, out := p.node.view.World.Thin()
+	return p.enrolment.pooled() && in|out|p.node.view.Backlogged() == 0 && !p.slowed && !p.placer.Spilling()
+}
+
+// rest returns the time between the evaluations of a group that is resting.
+func (p *planner) rest() time.Duration {
+	return min(max(time.Duration(p.node.planners)*restSpacing, quietInterval), longestRest)
 }
 
 // A decision is the choice that a group is to follow. A choice is a plan in terms of sites; place turns it into a
@@ -111,7 +135,7 @@ func (p *planner) evaluate() (wrote bool) {
 		return false
 	}
 	p.trackSwitch(s, w)
-	if unsettled := p.partners.consult(s, &p.traffic, &p.node.out); unsettled {
+	if !p.enrolment.pooled() && p.partners.consult(s, &p.traffic, &p.node.out) {
 		p.busy = true
 	}
 	p.resizer.resize(s)
@@ -138,7 +162,7 @@ func (p *planner) observe() (w window) {
 		p.traffic.Keep(max(maxSamples/p.node.planners, minSamples))
 		p.resizer.active = p.evaluated
 	}
-	p.busy = w.arrived.Sum() > busyRate*w.elapsed.Seconds() || p.replica.Switching()
+	p.busy = w.arrived.Sum() > busyRate*w.elapsed.Seconds() && !p.resting() || p.replica.Switching()
 	return w
 }
 
@@ -158,14 +182,16 @@ func (p *planner) trackSwitch(s *situation, w window) {
 //  1. Relieve a link that is nearly full (linkGuard).
 //  2. Obey the policy, and replace a leader that has failed (conform).
 //  3. Relieve this node, if it is saturated (Placer.Spill).
-//  4. Lower the latency, once another plan has earned enough credit (chooser).
+//  4. Lower the latency, once another plan has earned enough credit in the group's run (obey) or in the group (chooser).
 //  5. Spread the leaders of quiet groups (scatter).
 func (p *planner) choose(s *situation, w window) decision {
 	d := p.links.choose(s)
 	if !d.made() {
 		d = conform(s)
 	}
-	p.node.out.command(Command{Kind: SetBackground, Group: s.group.ID, Nodes: p.links.background(s)})
+	background := p.links.background(s)
+	p.slowed = len(background) > 0
+	p.node.out.command(Command{Kind: SetBackground, Group: s.group.ID, Nodes: background})
 	if d.made() {
 		return d
 	}
@@ -175,15 +201,30 @@ func (p *planner) choose(s *situation, w window) decision {
 	if s.splitting || !s.ledFromHome() { // its halves will want different plans, or the next leader is to decide
 		return d
 	}
+	if v := p.pending(); v != nil {
+		return p.obey(s, v)
+	}
 	if counts, elapsed := p.evidence(s, w); counts != nil {
 		if to, ok := p.placer.Spill(s.model, s.choice); ok {
 			return decision{to, "saturated", "its leader's node was saturated"}
 		}
-		if d = p.chooser.choose(s, p.partners.price(s, counts, elapsed), counts, elapsed); d.made() {
+		if d = p.price(s, counts, elapsed); d.made() {
 			return d
 		}
 	}
 	return p.scatter(s)
+}
+
+// price enters some operations in the group's own ledger. In a run, that is only to find what the others do not share.
+func (p *planner) price(s *situation, counts model.Flows, elapsed time.Duration) decision {
+	if !p.enrolment.pooled() {
+		return p.chooser.choose(s, p.partners.price(s, counts, elapsed), counts, elapsed)
+	}
+	if p.resting() && p.evaluated.Sub(p.priced) < p.rest() {
+		return decision{Choice: s.choice}
+	}
+	p.priced = p.evaluated
+	return p.chooser.choose(s, p.partnership().Price(s.model, observe.SharedReads(s.recent)), counts, elapsed)
 }
 
 // place finds nodes for a decision, and makes them the group's goal.
@@ -200,10 +241,11 @@ func (p *planner) place(s *situation, d decision) {
 	if d.Choice = s.view.Places.Choice(goal); d.Choice != s.choice && d.Leader >= 0 {
 		kind = Switch
 		won := p.chooser.takeCandidate()
-		if len(p.partners.Partners) > 0 {
+		if len(p.partnership().Partners) > 0 {
 			won = decide.Candidate{} // its latencies include the charges for differing from them
 		}
 		p.lastSwitch.begin(s, d, won)
+		p.enrolment.leave()
 	}
 	p.setGoal(s, kind, goal)
 }

@@ -71,6 +71,9 @@ func (p *planner) situation() *situation {
 		Contention: p.resizer.contention,
 		Home:       view.Home,
 	}
+	if v := p.pending(); v != nil { // its own rates are too few to have shown the change yet
+		demand.Rates = v.rates.Times(p.enrolment.share)
+	}
 	if !view.DistancesOnly {
 		demand.Extra, demand.Load = p.correction, p.placer.LeadingShare()
 	}

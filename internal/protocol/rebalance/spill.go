@@ -55,11 +55,18 @@ func (q *quota) renew(load *nodeLoad, neighbours []place.Neighbour) {
 	}
 }
 
+// Spilling reports whether the node wants some of its groups to spill, or this one has been chosen to.
+func (p *Placer) Spilling() bool { return p.balancer.quota.spill > 0 || p.chosenToSpill() }
+
+func (p *Placer) chosenToSpill() bool {
+	return p.spilled != 0 && p.view.Clock.Since(p.spilled) < spillTimeout
+}
+
 // Spill returns the group's choice under a leader in another site, if it should relieve this node and has been
 // granted room there.
 func (p *Placer) Spill(m *model.Model, from model.Choice) (model.Choice, bool) {
 	b := p.balancer
-	chosen := p.spilled != 0 && p.view.Clock.Since(p.spilled) < spillTimeout
+	chosen := p.chosenToSpill()
 	slight := 2*p.replica.leading.Work*float64(b.placers) < b.load.leadingWork // beside the node's other groups
 	if !chosen && (b.quota.spill <= 0 || slight) {
 		return from, false

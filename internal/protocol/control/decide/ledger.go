@@ -90,7 +90,6 @@ type Step struct {
 	Grains  model.Flows // how much each operation counts for; nil if each is a whole one
 	Elapsed time.Duration
 	Cost    func(to model.Choice) float64 // the latency that a switch would cause
-	Trends  *Trends                       // of the node's groups; may be nil
 	// Barred reports whether a plan is out of the question for now. It earns no credit meanwhile, so
 	// the next best can win. It may be nil.
 	Barred func(model.Choice) bool
@@ -252,7 +251,6 @@ func (a *account) add(step Step, from, to model.Flows) {
 }
 
 func (l *Ledger) judge(a *account, step Step, alike float64) Candidate {
-	a, needed := l.trending(a, step.Trends)
 	candidate := Candidate{Choice: a.choice, Saving: a.credit / a.latency}
 	candidate.Count, candidate.Before = a.count, a.latency/a.count
 	candidate.After = (a.latency*(1-margin)-a.credit)/a.count - minSaving
@@ -261,7 +259,7 @@ func (l *Ledger) judge(a *account, step Step, alike float64) Candidate {
 	switch {
 	case a.credit < a.highest:
 		candidate.Obstacle = "its advantage is shrinking"
-	case a.credit < needed*math.Sqrt(a.variance):
+	case a.credit < deviations*math.Sqrt(a.variance):
 		candidate.Obstacle = "too few operations have been seen to rule out chance"
 	case a.age < max(minAge, minAgeIfAlike*alike*alike) || candidate.Saving < bar:
 		candidate.Obstacle = "so small a gain must last longer"
@@ -278,9 +276,6 @@ func (l *Ledger) judge(a *account, step Step, alike float64) Candidate {
 func (l *Ledger) Switch(step Step, to model.Choice) {
 	winner, rates := l.accountOf(to), step.Model.Demand.Rates
 	invariant.Check(winner.credit > 0, "a group switches only to a plan that has credit")
-	if step.Trends != nil {
-		step.Trends.note(l.current, to)
-	}
 	if regretted := l.excursion.credit < l.excursion.highest; regretted {
 		l.Hysteresis.remember(l.excursion.peak)
 		l.Hysteresis.Between = [2]model.Flows{l.chosenFor, rates}

@@ -18,7 +18,6 @@ import (
 //	start plan=P           gives the group a new ledger and a plan, and optionally some protocols to choose from
 //	run for=D              plays the listed traffic, and prints the best candidate whenever that or its obstacle changes.
 //	                       stall is how many round trips moving the leader holds writes for, and barred a plan with no room
-//	trend from=P to=Q n=N  has N other groups of the node switch, on the listed traffic
 //	partners plan=P preferred=Q n=N  has N partners answer
 //	transfer               sends the ledger to another leader
 func TestScripts(t *testing.T) {
@@ -32,7 +31,6 @@ type script struct {
 	bounds  model.Bounds
 	current model.Choice
 	ledger  decide.Ledger
-	trends  decide.Trends
 	cohort  decide.Cohort
 }
 
@@ -43,14 +41,6 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 		*s = script{world: s.world, bounds: modeltest.Bounds(c.Protocols()...), current: choice("plan")}
 	case "run":
 		return s.play(c, modeltest.Demand(s.world, input))
-	case "trend":
-		for range int(c.Number("n")) {
-			var other decide.Ledger
-			step := s.step(modeltest.Demand(s.world, input), 0)
-			step.Current = choice("from")
-			other.Record(step)
-			other.Switch(step, choice("to"))
-		}
 	case "partners":
 		for i := range plan.GroupID(c.Number("n")) {
 			s.cohort.Meet(decide.Partner{Group: i, Plan: choice("plan"), Preferred: choice("preferred")})
@@ -76,7 +66,6 @@ func (s *script) step(demand model.Demand, stallTrips float64) decide.Step {
 	s.cohort.Prefer(m, counts, stepTime)
 	return decide.Step{
 		Model: s.cohort.Price(m, make([]float64, len(counts))), Current: s.current, Counts: counts, Elapsed: stepTime,
-		Trends: &s.trends,
 		Cost: func(to model.Choice) float64 {
 			stall := stallTrips * s.world.Trip(s.current.Leader, to.Leader)
 			return demand.Rates.Total().Writes / 1000 * stall * stall / 2
@@ -88,7 +77,6 @@ func (s *script) play(c modeltest.Line, demand model.Demand) string {
 	var out strings.Builder
 	last := ""
 	for now := stepTime; now <= c.Duration("for"); now += stepTime {
-		s.trends.Fade(stepTime)
 		step := s.step(demand, c.Number("stall"))
 		step.Barred = func(to model.Choice) bool { return s.world.Describe(to) == c.Text("barred") }
 		text, saving := "no plan has credit", ""

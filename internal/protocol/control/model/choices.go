@@ -28,6 +28,12 @@ func (m *Model) Choices() []Choice {
 	return slices.DeleteFunc(choices, func(c Choice) bool { return !m.Fits(c) })
 }
 
+// Allows reports whether the sites that a choice names could take on their roles now, and it fits the links.
+func (m *Model) Allows(c Choice) bool {
+	return (m.Bounds.Leaders & m.Bounds.Available).Has(c.Leader) && c.Readers&^m.Bounds.Available == 0 &&
+		slices.Contains(m.Bounds.Protocols, c.Protocol) && m.Fits(c)
+}
+
 // fewSites is the most sites among which every subset of readers is tried.
 const fewSites = 5
 

@@ -61,6 +61,15 @@ func (f Flows) Total() Mix {
 	return total
 }
 
+// Times returns a multiple of f.
+func (f Flows) Times(times float64) Flows {
+	product := make(Flows, len(f))
+	for site, mix := range f {
+		product[site] = Mix{}.Plus(times, mix)
+	}
+	return product
+}
+
 // Dot returns the total latency of f's operations.
 func (f Flows) Dot(latencies Flows) float64 {
 	total := 0.0

@@ -97,6 +97,24 @@ func (t *Traffic) Add(now clock.Instant, site plan.Site, r Report, span keys.Spa
 	invariant.Check(len(t.Samples) <= MaxSamples, "a group's samples are bounded")
 }
 
+// Pool is Add for a Traffic that sums up many groups. It takes only a report's counts, which are paid out over some time.
+func (t *Traffic) Pool(now clock.Instant, site plan.Site, counts Counts, over time.Duration) {
+	if t.Idle() {
+		t.stepped = now
+	}
+	t.heard = now
+	// Reports that come close together share an entry.
+	for i := len(t.pending) - 1; i >= 0 && t.pending[i].until.Sub(now) > over-over/8; i-- {
+		if p := &t.pending[i]; p.site == site {
+			p.counts = p.counts.Plus(1, counts)
+			return
+		}
+	}
+	if len(t.pending) < maxPending {
+		t.pending = append(t.pending, pending{site, counts, now, now.Add(over)})
+	}
+}
+
 // Offer enters a report's partner in the draw for TakePartner.
 func (t *Traffic) Offer(r Report, random *rand.Rand) {
 	if r.Partner == "" {

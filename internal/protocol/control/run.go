@@ -1,0 +1,161 @@
+package control
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
+)
+
+const (
+	// verdictLasts is how long a group may take to begin a switch that its run has chosen.
+	verdictLasts = 10 * time.Second
+	// barredFor is how long a run passes over a plan for which one of its groups has been refused room.
+	barredFor = 2 * time.Second
+)
+
+// A run is groups that this node leads, which follow one choice under one policy, are neighbours among such groups,
+// and have like traffic. It is priced as one group would be, on the sum of their traffic. So the cost of pricing, and
+// the time that it takes to tell a change from chance, depend on how many kinds of traffic there are, and not on how
+// finely the keys are split.
+type run struct {
+	node  *shared
+	id    uint64
+	key   runKey
+	start string
+
+	members   []*planner    // in key order
+	pooled    int           // how many of them were not apart, when they were last compared
+	newcomers int           // how many have been admitted since it last took a member's ledger
+	tried     clock.Instant // when it was last compared with the run before it
+
+	pricing
+}
+
+// pricing is what a run has learned from its traffic.
+type pricing struct {
+	traffic   observe.Traffic // without samples
+	partners  partnership
+	ledger    decide.Ledger
+	candidate decide.Candidate // the best other plan, at the last step
+	verdict   *verdict         // the last
+	barred    map[model.Choice]clock.Instant
+}
+
+// A verdict is a switch that has won in a run's ledger. Each group makes it when it has a slot and has been granted room.
+type verdict struct {
+	decide.Candidate
+	groups int
+	rates  model.Flows   // of them all
+	ledger decide.Ledger // as it is after the switch
+	at     clock.Instant
+	void   bool // the traffic no longer favours it
+}
+
+// evaluate enters the run's latest traffic in its ledger, and gives its groups the verdict if a plan has won.
+func (r *run) evaluate() {
+	view, now := r.node.view, r.node.view.Clock.Now()
+	if r.traffic.Idle() {
+		return
+	}
+	sites, elapsed := r.traffic.Step(now, view.World)
+	if r.pooled < minRun || observe.Sum(sites).Arrived.Sum() == 0 {
+		return
+	}
+	s, single := r.situation()
+	if s == nil {
+		return
+	}
+	if v := r.verdict; v != nil && !v.void && s.model.Mean(v.Choice) > s.model.Mean(s.choice) {
+		v.void = true
+	}
+	r.partners.consult(s, &r.traffic, &r.node.out)
+	counts := r.traffic.Ahead(lookahead, observe.Arrivals(sites), elapsed.Seconds())
+	step := r.node.step(s, r.partners.price(s, counts, elapsed), counts, elapsed)
+	step.Barred = func(to model.Choice) bool { return now < r.barred[to] || !single.Fits(to) }
+	var ahead bool
+	if r.candidate, ahead = r.ledger.Record(step); !ahead || r.candidate.Obstacle != "" {
+		return
+	}
+	r.verdict = &verdict{Candidate: r.candidate, groups: r.pooled, rates: s.model.Demand.Rates, ledger: r.ledger, at: now}
+	r.verdict.ledger.Switch(step, r.candidate.Choice)
+	r.ledger = r.ledger.Memory() // the groups that are left behind must earn their next verdict afresh
+	total, movers := max(operations(r.members), 1), r.members
+	// The load of so many leaders could cost more than a slight gain is worth, so only some go until it is earned again.
+	if share := r.candidate.Saving / rebalance.GreatSaving; share < 1 && r.candidate.Choice.Leader != s.choice.Leader {
+		movers = movers[:int(math.Ceil(share*float64(len(movers))))]
+	}
+	for _, p := range movers {
+		if e := &p.enrolment; !e.apart && now.Sub(e.joined) >= warmUp {
+			e.verdict, e.share = r.verdict, e.profile.Total().Sum()/total
+		}
+	}
+}
+
+// situation returns that of one of the run's groups, but with the traffic of all, and that group's own model. It
+// prefers a group with no replica behind, since that would rule out plans which the others could take.
+func (r *run) situation() (s *situation, single *model.Model) {
+	const tries = 4
+	for range tries {
+		p := r.members[r.node.rand.IntN(len(r.members))]
+		if !p.replica.Steerable() {
+			continue
+		}
+		own := p.situation()
+		if own == nil || own.choice != r.key.choice {
+			continue
+		}
+		if s == nil || own.model.Bounds.Available.Len() > s.model.Bounds.Available.Len() {
+			s = own
+		}
+		if s.model.Bounds.Available == s.model.Bounds.Live {
+			break
+		}
+	}
+	if s == nil {
+		return nil, nil
+	}
+	single, demand := s.model, s.model.Demand
+	s.recent = r.traffic.Recent(s.view.World)
+	demand.Rates, demand.Sizes = r.traffic.Ahead(lookahead, observe.Arrivals(s.recent), 1), observe.Sizes(s.recent)
+	demand.Present, demand.Contention = nil, model.Contention{} // links and keys are each group's own concern
+	s.model = model.New(single.World, single.Bounds, demand)
+	return s, single
+}
+
+// pending returns the verdict that the group has yet to follow, or nil.
+func (p *planner) pending() *verdict {
+	if v := p.enrolment.verdict; v != nil && !v.void && p.node.view.Clock.Since(v.at) < verdictLasts {
+		return v
+	}
+	return nil
+}
+
+// obey decides on a verdict's choice, unless something that concerns this group alone is in the way.
+func (p *planner) obey(s *situation, v *verdict) decision {
+	c, r := &p.chooser, p.enrolment.run
+	if c.claimant.Refused(s.model, s.choice, v.Choice) {
+		if r.barred == nil {
+			r.barred = make(map[model.Choice]clock.Instant)
+		}
+		r.barred[v.Choice], p.enrolment.verdict = s.view.Clock.Now().Add(barredFor), nil
+		return decision{Choice: s.choice}
+	}
+	if c.candidate = v.Candidate; !s.model.Allows(v.Choice) {
+		c.candidate.Obstacle = "a replica that it needs is behind, or a link has no room"
+		return decision{Choice: s.choice}
+	}
+	c.candidate.Age += s.view.Clock.Since(v.at)
+	if c.candidate.Obstacle = c.obstacle(s, &c.candidate); c.candidate.Obstacle != "" {
+		return decision{Choice: s.choice}
+	}
+	c.ledger, p.partners.Partners, p.enrolment.verdict = v.ledger, r.partners.Partners, nil
+	c.claimant.Take(c.claimant.ForSwitch(s.model, s.choice, v.Choice))
+	return decision{v.Choice, "latency", fmt.Sprintf("it would have saved %.0f%% of the latency of %d like groups in the last %.1f s",
+		100*v.Saving, v.groups, v.Age.Seconds())}
+}
