@@ -472,7 +472,8 @@ Nothing in `test/limits` has changed. Three unit tests of `server/memory` reache
 Trends have gone, since [runs](runs.md) pool the evidence that they stood in for.
 
 - `TestATrendHastensTheGroupsThatShareItAndNoOthers` in `control/decide` is replaced by `TestThinGroupsSwitchTogetherAndUnlikeOnesStay` in `lab/sketch`. That has the same
-  400 written and 100 read groups at the same rates. It allows 6 s in place of 25, and 10 stragglers in place of 40. No read group may go along in either.
+  400 written and 100 read groups at the same rates. It allows 6 s in place of 25, and 10 stragglers in place of 40.
+  It is weaker in one way: the three read groups at each edge may go along, where none might before.
 - The two `trend` cases of `control/decide/testdata/evidence` went with their verb.
 
 ## With one key list for a transaction

@@ -220,7 +220,7 @@ func (p *planner) price(s *situation, counts model.Flows, elapsed time.Duration)
 	if !p.enrolment.pooled() {
 		return p.chooser.choose(s, p.partners.price(s, counts, elapsed), counts, elapsed)
 	}
-	if p.resting() && p.evaluated.Sub(p.priced) < p.rest() {
+	if p.enrolment.run.deciding() || p.resting() && p.evaluated.Sub(p.priced) < p.rest() {
 		return decision{Choice: s.choice}
 	}
 	p.priced = p.evaluated

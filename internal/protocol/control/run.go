@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// leastSaving is the share of the latency that a plan must save, beyond the model's error, for a run to switch.
+	leastSaving = 0.02
 	// verdictLasts is how long a group may take to begin a switch that its run has chosen.
 	verdictLasts = 10 * time.Second
 	// barredFor is how long a run passes over a plan for which one of its groups has been refused room.
@@ -82,6 +84,10 @@ func (r *run) evaluate() {
 	if r.candidate, ahead = r.ledger.Record(step); !ahead || r.candidate.Obstacle != "" {
 		return
 	}
+	if r.candidate.Saving < leastSaving {
+		r.candidate.Obstacle = "so small a gain is not worth switching so many groups"
+		return
+	}
 	r.verdict = &verdict{Candidate: r.candidate, groups: r.pooled, rates: s.model.Demand.Rates, ledger: r.ledger, at: now}
 	r.verdict.ledger.Switch(step, r.candidate.Choice)
 	r.ledger = r.ledger.Memory() // the groups that are left behind must earn their next verdict afresh
@@ -95,6 +101,12 @@ func (r *run) evaluate() {
 			e.verdict, e.share = r.verdict, e.profile.Total().Sum()/total
 		}
 	}
+}
+
+// deciding reports whether a plan is so far ahead that a verdict is near. A group that went by its own ledger now
+// would only choose worse.
+func (r *run) deciding() bool {
+	return r.candidate.Saving >= rebalance.GreatSaving && r.candidate.Count >= 2*profileCount
 }
 
 // situation returns that of one of the run's groups, but with the traffic of all, and that group's own model. It

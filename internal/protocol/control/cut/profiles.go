@@ -2,6 +2,7 @@ package cut
 
 import (
 	"math"
+	"sync"
 
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 )
@@ -38,38 +39,48 @@ func Unlike(profile, typical model.Flows) bool {
 // standard deviations that change exceeds what chance gives at one index.
 //
 // The test is Pearson's, over each site's reads and writes. Hot keys make neighbours differ by more than chance, so each
-// variance is the greater of Poisson's and that which the differences between neighbours show.
+// variance is the greater of Poisson's and that which the differences between neighbours show. One is added, so that a
+// few rare operations count for little.
 func Step(profiles []model.Flows) (at int, deviations float64) {
-	type cell struct{ total, left, last, squares, variance float64 }
-	n, cells := float64(len(profiles)), make([]cell, 2*len(profiles[0]))
-	each := func(profile model.Flows, visit func(c *cell, count float64)) {
-		weight := weightOf(profile)
-		for site, mix := range profile {
-			visit(&cells[2*site], weight*mix.Reads)
-			visit(&cells[2*site+1], weight*(mix.Writes+mix.Shared))
+	n, cells := len(profiles), 2*len(profiles[0])
+	buffer := buffers.Get().(*[]float64)
+	defer buffers.Put(buffer)
+	*buffer = append((*buffer)[:0], make([]float64, (n+3)*cells)...)
+	before := func(i int) []float64 { return (*buffer)[i*cells:][:cells] } // the sums of the profiles before the ith
+	total, last, variance := before(n), before(n+1), before(n+2)
+	for i, profile := range profiles {
+		weight, sums, next := weightOf(profile), before(i), before(i+1)
+		for c := range cells {
+			count := weight * profile[c/2].Reads
+			if c%2 == 1 {
+				count = weight * (profile[c/2].Writes + profile[c/2].Shared)
+			}
+			if i > 0 {
+				variance[c] += (count - last[c]) * (count - last[c]) / 2
+			}
+			next[c], last[c] = sums[c]+count, count
 		}
 	}
-	each(profiles[0], func(c *cell, count float64) { c.last = count })
-	for _, profile := range profiles {
-		each(profile, func(c *cell, count float64) {
-			c.total, c.squares, c.last = c.total+count, c.squares+(count-c.last)*(count-c.last), count
-		})
+	for c := range cells {
+		variance[c] = max(variance[c], total[c])
 	}
-	for i := range cells {
-		cells[i].variance = max(cells[i].total, cells[i].squares/2) / n
-	}
-	greatest := 0.0
-	for i, profile := range profiles[:len(profiles)-1] {
-		share, sum := float64(i+1)/n, 0.0
-		each(profile, func(c *cell, count float64) {
-			c.left += count
-			excess := c.left - share*c.total
-			sum += excess * excess / (c.variance*n*share*(1-share) + 1) // the 1 keeps a few rare operations from counting
-		})
-		if sum > greatest {
-			at, greatest = i+1, sum
+	// farthest returns the other end of the range from an index which differs most from all the rest.
+	farthest := func(from int) (to int, greatest float64) {
+		for i := 1; i < n; i++ {
+			share, sum, first, second := float64(i-from)/float64(n), 0.0, before(from), before(i)
+			for c := range cells {
+				excess := second[c] - first[c] - share*total[c]
+				sum += excess * excess / (variance[c]*math.Abs(share)*(1-math.Abs(share)) + 1)
+			}
+			if sum > greatest {
+				to, greatest = i, sum
+			}
 		}
+		return to, greatest
 	}
-	freedom := float64(len(cells))
-	return at, (greatest - freedom) / math.Sqrt(2*freedom)
+	at, oneEnd := farthest(0)
+	_, bothEnds := farthest(at) // a range in the middle hardly shows in a comparison of the two sides
+	return at, (max(oneEnd, bothEnds) - float64(cells)) / math.Sqrt(2*float64(cells))
 }
+
+var buffers = sync.Pool{New: func() any { return new([]float64) }}
