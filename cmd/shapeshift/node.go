@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -122,6 +123,9 @@ func runNode(command *cobra.Command, c node.Config, logLevel, logFormat string) 
 	slog.SetDefault(log.Logger)
 	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(log.Handler(), slog.LevelError).Writer()))
 	node.TuneCollector(c)
+	if runtime.GOMAXPROCS(0) < 2 {
+		runtime.GOMAXPROCS(2) // with one thread, the loop stands still for much of each sync
+	}
 	switch err := node.Run(heedSignals(command.Context(), log), c); {
 	case err == nil:
 		return nil

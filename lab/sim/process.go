@@ -122,7 +122,7 @@ func (p *process) open(founds bool) (err error) {
 		AnyLayout:     !p.scenario.sturdy && !p.scenario.controlled,
 		Proposed:      p.checkChange,
 		CheckInterval: p.checks.interval, Evidence: p.machine.keepEvidence,
-		Witness: p.applied, Threads: p.threading.threads,
+		Witness: p.applied,
 	}, now, wall)
 	return err
 }

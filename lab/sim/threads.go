@@ -5,7 +5,7 @@ import (
 )
 
 // threading is how a cluster's nodes spread their replicas over threads. A seed has too little load to make them, so
-// they do it for any step, in all or some of their iterations.
+// they do it in all or some of their iterations.
 type threading struct {
 	threads int
 	always  bool
@@ -17,11 +17,13 @@ func drawThreading(seed uint64) threading {
 	return threading{threads: 1 + dice.IntN(4), always: dice.chance(0.7), dice: dice}
 }
 
-// spread sets the knobs of one iteration.
+// spread sets the threads of one iteration.
 func (p *process) spread() {
+	threads := 1
 	if t := p.threading; t.threads > 1 && (t.always || t.dice.chance(0.5)) {
-		p.knobs.SpreadFrom, p.knobs.WorkPerThread = 0, 1
+		threads = t.threads
 	}
+	p.host.SetThreads(threads)
 }
 
 // Fork implements host.Env. The tasks run one at a time, in an order that the seed chooses.

@@ -123,9 +123,6 @@ func (c *Controller) ReportLoad(share float64) {
 	}
 }
 
-// Utilization returns the share of time for which the loop has lately been working.
-func (c *Controller) Utilization() float64 { return c.busy }
-
 // SetThreads says how many threads share the work of an iteration, which may start so many times more.
 func (c *Controller) SetThreads(threads int) { c.threads = threads }
 

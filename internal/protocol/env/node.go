@@ -71,9 +71,7 @@ type Links interface {
 // Threads shares a step of an iteration among a node's threads. See node.Threads.
 type Threads interface {
 	Spread() bool
-	Usable() int
-	For(work int) int
-	Fork(threads, tasks int, run func(task int))
+	Fork(tasks, work int, run func(task int))
 }
 
 // Patience returns how long to wait for an answer before asking again, given the usual time. On a saturated node the

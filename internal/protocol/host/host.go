@@ -62,8 +62,6 @@ type Config struct {
 	// memory for replicas that lag. Zero gives the defaults; simulations make them small.
 	SegmentBytes, LogBytes int
 	Control                control.Settings
-	// Threads is the most that may run replicas at once, the loop's own included.
-	Threads int
 	// Knobs is nil for the values of production.
 	Knobs *knobs.Knobs
 	// AnyLayout lets goals have fewer voters than the policies need, so that simulations can try those.
@@ -123,7 +121,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n, err := node.New(node.Config{
 		Self: config.Self, Membership: config.Membership, Store: config.Store, Logs: config.Recovery, Env: config.Env,
 		Rand: config.Rand, Logger: config.Logger, Knobs: cmp.Or(config.Knobs, new(knobs.Default())),
-		Control: config.Control, AnyLayout: config.AnyLayout, TickInterval: TickInterval, Threads: config.Threads,
+		Control: config.Control, AnyLayout: config.AnyLayout, TickInterval: TickInterval,
 	}, now, wall)
 	if err != nil {
 		return nil, err
@@ -139,7 +137,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.shard = shard.New(shard.Config{
 		View: shard.View{
 			Node: n.View, Status: n, Directory: &h.router.Directory, Disk: &n.Peers.OwnDisk, Busy: n.Controller.Meter().Busy,
-			Threads: n.Threads,
+			Threads: &n.Threads,
 		},
 		Host: link{h},
 

@@ -81,8 +81,8 @@ func (h *Host) Flush() bool {
 	return h.shard.EndIteration() || more
 }
 
-// Threads returns how many threads would share a long iteration now.
-func (h *Host) Threads() int { return h.node.Threads.Usable() }
+// SetThreads sets the most threads that may run replicas at once, the loop's own included. At first that is one.
+func (h *Host) SetThreads(threads int) { h.node.SetThreads(threads) }
 
 // Due returns the instant by which the host wants an iteration, or zero if the next tick will do.
 func (h *Host) Due() clock.Instant {

@@ -31,9 +31,8 @@ type Knobs struct {
 
 	// Threads.
 
-	// A node whose loop works for SpreadFrom of the time runs its replicas on several threads. A step gets one for each
-	// WorkPerThread of the inputs, entries and messages in it, which take a few microseconds each.
-	SpreadFrom    float64
+	// A busy node gives a step one thread for each WorkPerThread of its replicas, inputs and entries, which take a few
+	// microseconds each.
 	WorkPerThread int
 
 	// Routing.
@@ -145,8 +144,7 @@ func Default() Knobs {
 		WideFrom:          64,
 		MaxWideParts:      2048,
 
-		SpreadFrom:    0.5,
-		WorkPerThread: 32,
+		WorkPerThread: 48,
 
 		Window:          256,
 		ResendAfter:     900 * time.Millisecond,

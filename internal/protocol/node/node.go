@@ -41,8 +41,8 @@ type Env interface {
 	Persist(wal.Batch)
 	// Go runs work on another goroutine, and then done in a later iteration.
 	Go(work, done func())
-	// Fork calls run once for each task from zero up, on at most so many goroutines at once, and returns when all have
-	// ended. The tasks may call only the Network.
+	// Fork calls run once for each task from zero up, on several goroutines at once, and returns when all have ended.
+	// threads is how many seem worth it. Of the Env, the tasks may call only Queued.
 	Fork(threads, tasks int, run func(task int))
 	// Adopt reports a newer membership that the host has heard of, and is already using.
 	Adopt(*membership.View)
@@ -63,7 +63,6 @@ type Config struct {
 	Control      control.Settings
 	AnyLayout    bool
 	TickInterval time.Duration
-	Threads      int
 }
 
 // A Node is used from one goroutine.
@@ -105,7 +104,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Node, error) {
 		env: config.Env, events: event.NewRecorder(config.Logger), tickInterval: config.TickInterval, fencedAt: now,
 	}
 	n.Clock.Advance(now, wall)
-	n.Threads = Threads{n, config.Threads}
+	n.Threads = Threads{node: n, usable: 1}
 	n.Admission = admission.New(n.Clock, n.Knobs)
 	n.network = meteredNetwork{Network: config.Env, clock: n.Clock}
 	var err error

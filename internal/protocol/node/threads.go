@@ -1,29 +1,23 @@
 package node
 
-// Threads decides how many threads share a step of an iteration. Waking one costs tens of microseconds, so a node
-// uses more than one only while its loop is busy, and only for steps that are much longer than that.
+// Threads decides how many threads share a step of an iteration. Waking one costs tens of microseconds, so each must
+// have much more work than that.
 type Threads struct {
-	node *Node
-	most int
+	node   *Node
+	usable int
 }
 
-// Spread reports whether the node is busy enough to use several threads.
-func (t Threads) Spread() bool {
-	return t.most > 1 && t.node.Admission.Utilization() >= t.node.Knobs.SpreadFrom
+// SetThreads sets the most threads that may share a step, the loop's own included.
+func (n *Node) SetThreads(threads int) {
+	n.Threads.usable = threads
+	n.Admission.SetThreads(threads)
+	n.Controller.Meter().SetThreads(threads)
 }
 
-// Usable returns how many threads a long step would get now.
-func (t Threads) Usable() int {
-	if t.Spread() {
-		return t.most
-	}
-	return 1
-}
+// Spread reports whether a step may have several threads.
+func (t *Threads) Spread() bool { return t.usable > 1 }
 
-// For returns how many threads should share a step with so much work. See Knobs.WorkPerThread.
-func (t Threads) For(work int) int {
-	return max(min(work/t.node.Knobs.WorkPerThread, t.Usable()), 1)
+// Fork runs the tasks of a step, which have so much work between them. See Knobs.WorkPerThread.
+func (t *Threads) Fork(tasks, work int, run func(task int)) {
+	t.node.env.Fork(max(min(work/t.node.Knobs.WorkPerThread, t.usable, tasks), 1), tasks, run)
 }
-
-// Fork is Env.Fork.
-func (t Threads) Fork(threads, tasks int, run func(task int)) { t.node.env.Fork(threads, tasks, run) }

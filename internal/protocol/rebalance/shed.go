@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -131,7 +132,9 @@ func (s *shedder) count(n *neighbourhood, m move, share float64) {
 func (s *shedder) shed(n *neighbourhood) {
 	var offloads []place.Offload
 	if len(n.neighbours) > 0 && (!s.view.Overloaded() || n.urgent) { // a move is work too
-		offloads = s.choose(n, s.splitBusiest(n.meanWork))
+		offloads = s.choose(n, s.splitBusiest(min(tooBusyShare*n.meanWork, s.threadLimit())))
+	} else if limit := s.threadLimit(); limit < math.Inf(1) {
+		s.splitBusiest(limit)
 	}
 	switch now := s.view.Clock.Now(); {
 	case len(offloads) == 0:
@@ -206,10 +209,19 @@ func (s *shedder) premature() bool {
 	}
 }
 
-// splitBusiest asks for the groups that are too much for one node to be split, and returns them.
-func (s *shedder) splitBusiest(meanWork float64) (split []plan.GroupID) {
+// threadLimit returns the most work that one replica should have on this node. A replica runs on one thread at a time,
+// so a node that is pressed can keep its threads busy only if each has a few.
+func (s *shedder) threadLimit() float64 {
+	if threads := s.view.Threads(); threads > 1 && s.load.busy > pressed {
+		return s.load.total.Work / float64(2*threads)
+	}
+	return math.Inf(1)
+}
+
+// splitBusiest asks for the groups that have more work than a limit to be split, and returns them.
+func (s *shedder) splitBusiest(limit float64) (split []plan.GroupID) {
 	for _, r := range s.load.replicas {
-		if r.load.Work < max(significantWork, tooBusyShare*meanWork) {
+		if r.load.Work < max(significantWork, limit) {
 			r.tooBusyFor = 0
 			continue
 		}

@@ -154,6 +154,5 @@ func (d *dispatcher) beginIteration() {
 func (d *dispatcher) endIteration() bool {
 	d.reads.EndIteration()
 	d.writes.EndIteration()
-	d.shard.admission.SetThreads(d.shard.view.Threads.Usable())
 	return d.reads.Len()+d.writes.Len()+len(d.handedBack) > 0
 }

@@ -52,12 +52,12 @@ func (rep *localReplica) take(in *input) {
 	}
 }
 
-// RunInboxes has the replicas take the inputs that are waiting.
+// RunInboxes has the replicas take the inputs that are waiting, and log and send what follows from them.
 func (sh *Shard) RunInboxes() {
 	if len(sh.inboxes) == 0 {
 		return
 	}
-	work := 0
+	work := len(sh.inboxes)
 	for _, rep := range sh.inboxes {
 		work += len(rep.inbox.inputs)
 	}
@@ -96,8 +96,8 @@ func (rep *localReplica) runInbox() {
 			}
 		}
 	}
-	if !rep.gone && rep.replica.Output().Wake { // in a forked step, which spares the loop this part of SendEarly
-		rep.replica.SendEarly()
+	if !rep.gone && (rep.scheduled || rep.replica.Output().Wake) {
+		rep.due = rep.replica.SendEarly()
 		rep.settle()
 	}
 }

@@ -95,8 +95,13 @@ func (sh *Shard) FeedHandlers() bool { return sh.dispatcher.feedHandlers() }
 
 // SendEarly gives the outbox what need not wait for Flush. It returns about how many entries that has to apply.
 func (sh *Shard) SendEarly() int {
+	for _, rep := range sh.replicas.scheduled {
+		if len(rep.inbox.inputs) == 0 {
+			sh.inboxes = append(sh.inboxes, rep)
+		}
+	}
 	sh.RunInboxes()
-	return sh.replicas.sendEarly()
+	return sh.replicas.due()
 }
 
 // Flush runs the replicas that have been scheduled, and the reads whose revisions have been closed. It reports whether

@@ -23,7 +23,6 @@ type replicaSet struct {
 	gathering []*localReplica // leaders that hold proposals back
 	unclosed  []*localReplica // those with reads that wait for closings
 
-	due   int // about how many entries the scheduled replicas have to apply
 	pacer pacer
 
 	counted   Census
@@ -38,6 +37,7 @@ type scheduling struct {
 	tickAt    clock.Instant // zero while asleep
 	gone      bool
 
+	due        int   // about how many entries its next flush will apply
 	backlogged bool  // its last flush left stable entries to apply
 	err        error // of applying one
 }
@@ -141,28 +141,23 @@ func (s *replicaSet) tick() {
 	}
 }
 
-// sendEarly calls SendEarly on the replicas that have been scheduled, and returns about how many entries they have
-// to apply.
-func (s *replicaSet) sendEarly() (due int) {
+// due returns about how many entries the replicas that have been scheduled have to apply.
+func (s *replicaSet) due() (entries int) {
 	for _, rep := range s.scheduled {
-		if !rep.gone {
-			due += rep.replica.SendEarly()
-			rep.drain()
-		}
+		entries += rep.due
 	}
-	s.due = due
-	return due
+	return entries
 }
 
 // flushScheduled flushes the replicas that have been scheduled, and reports whether there were any.
 func (sh *Shard) flushScheduled() (bool, error) {
 	s := sh.replicas
-	scheduled := s.scheduled
+	scheduled, due := s.scheduled, s.due()
 	s.scheduled = nil
 	for _, rep := range scheduled {
-		rep.scheduled = false
+		rep.scheduled, rep.due = false, 0
 	}
-	sh.step(scheduled, len(scheduled)+s.due, (*localReplica).flush)
+	sh.step(scheduled, len(scheduled)+due, (*localReplica).flush)
 	for _, rep := range scheduled {
 		if rep.err != nil {
 			return false, rep.err

@@ -11,7 +11,7 @@ import (
 
 // This file runs a busy node's replicas on several threads.
 //
-// A step calls one function on each of some replicas. If that is much work, the step is forked: each thread takes one
+// A step calls one function on each of some replicas. On a busy node the step is forked: each thread takes one
 // replica after another, and the loop goes on when all have been run. In a forked step:
 //
 //   - The node, the outbox, the log writer and the set of replicas stand still, and may be read.
@@ -38,15 +38,14 @@ type stepping struct {
 // step calls run on each replica. work is about how many inputs and entries they have between them. A replica that
 // stops is run again, so run must be able to go on from wherever settle reports false.
 func (sh *Shard) step(replicas []*localReplica, work int, run func(*localReplica)) {
-	threads := min(sh.view.Threads.For(work), len(replicas))
-	if threads < 2 {
+	if !sh.view.Threads.Spread() || len(replicas) < 2 {
 		for _, rep := range replicas {
 			run(rep)
 		}
 		return
 	}
 	sh.forked = true
-	sh.view.Threads.Fork(threads, len(replicas), func(i int) {
+	sh.view.Threads.Fork(len(replicas), work, func(i int) {
 		rep := replicas[i]
 		rep.running.Lock()
 		defer rep.running.Unlock()

@@ -46,7 +46,7 @@ type Log interface{ Write(wal.Batch) error }
 
 // Config is what a loop is made from.
 type Config struct {
-	Host    host.Config // without its Env and Threads
+	Host    host.Config // without its Env
 	Network Network
 	Log     Log
 	Adopt   func(*membership.View) // is told of each newer view, in order; must not block
@@ -90,7 +90,6 @@ type Loop struct {
 
 // Start makes a host and starts its loop.
 func Start(config Config) (*Loop, error) {
-	config.Host.Threads = threadsFor(runtime.GOMAXPROCS(0))
 	l := &Loop{
 		config:   config,
 		requests: make(chan request, admission.MaxLoopQueue),
@@ -100,7 +99,7 @@ func Start(config Config) (*Loop, error) {
 		stopped:  make(chan struct{}),
 		writer:   newWriter(config.Log, config.Metrics),
 		workers:  newWorkers(),
-		helpers:  newHelpers(config.Host.Threads - 1),
+		helpers:  newHelpers(runtime.GOMAXPROCS(0)),
 	}
 	for lane := range l.packets {
 		l.packets[lane] = make(chan delivery, maxWaitingPackets[lane])
@@ -119,7 +118,7 @@ func Start(config Config) (*Loop, error) {
 	for range workerCount {
 		l.running.Go(func() { l.workers.run(l) })
 	}
-	for range config.Host.Threads - 1 {
+	for range l.helpers.count() {
 		l.running.Go(func() { l.helpers.run(l.stopped) })
 	}
 	l.running.Go(l.run)
@@ -191,7 +190,7 @@ func (l *Loop) iterate() bool {
 		(<-l.tasks)(l.host)
 	}
 	// One that is queued or refused for its width is little work, and thousands of those may be ahead of a narrow one.
-	taken, before, most := 0, l.host.NotStarted(), requestsPerIteration*l.host.Threads()
+	taken, before, most := 0, l.host.NotStarted(), requestsPerIteration*l.helpers.threads
 	for ; taken < min(requests, queuedPerIteration) && taken-(l.host.NotStarted()-before) < most; taken++ {
 		r := <-l.requests
 		l.host.SubmitLate(r.caller, r.txn, began.Sub(r.at), r.finish)
@@ -217,7 +216,8 @@ func (l *Loop) publish(at clock.Instant) {
 	status := l.host.Status()
 	l.status.Store(&status)
 	l.publishedAt.Store(int64(at))
-	l.host.Worked(min(l.worked.Seconds()/at.Sub(l.statusAt).Seconds(), 1))
+	l.host.Worked(l.helpers.review(l.worked, at.Sub(l.statusAt)))
+	l.host.SetThreads(l.helpers.threads)
 	l.statusAt, l.worked = at, 0
 	l.config.Metrics.noteQueues(l)
 }

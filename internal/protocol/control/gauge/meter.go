@@ -22,6 +22,7 @@ type Meter struct {
 	paths    []meteredPath // in the order first seen
 	disk     float64
 	busy     float64
+	threads  int
 	refusing bool
 }
 
@@ -60,6 +61,12 @@ func (m *Meter) Synced(took time.Duration) { m.disk += (1.5*observe.Millis(took)
 
 // Worked notes the share of the last moment for which the node was busy.
 func (m *Meter) Worked(share float64) { m.busy += (share - m.busy) / 8 }
+
+// SetThreads notes how many threads the node is running its replicas on.
+func (m *Meter) SetThreads(threads int) { m.threads = threads }
+
+// Threads returns that number, or zero if it has not been set.
+func (m *Meter) Threads() int { return m.threads }
 
 // Refusing notes whether the node has lately had to refuse work.
 func (m *Meter) Refusing(refusing bool) { m.refusing = refusing }

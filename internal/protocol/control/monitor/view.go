@@ -37,6 +37,9 @@ type View struct {
 // Busy returns the share of the time that this node's loop is working.
 func (v *View) Busy() float64 { return v.meter.Busy() }
 
+// Threads returns how many threads this node is running its replicas on.
+func (v *View) Threads() int { return max(v.meter.Threads(), 1) }
+
 // Refusing reports whether this node has lately refused work.
 func (v *View) Refusing() bool { return v.meter.IsRefusing() }
 
