@@ -123,6 +123,16 @@ func (rep *localReplica) arrived(req *serve.Request) {
 	}
 }
 
+// countServed calls served for those of some replies that have yet to be counted.
+func (rep *localReplica) countServed(replies []serve.Reply) {
+	for i := range replies {
+		if reply := &replies[i]; reply.Served {
+			reply.Served = false
+			rep.served(reply.Request, &reply.Reply)
+		}
+	}
+}
+
 // served tells the controller of a request that has been answered.
 func (rep *localReplica) served(req *serve.Request, reply *wire.Reply) {
 	op, ok := clientOp(req)
@@ -132,7 +142,7 @@ func (rep *localReplica) served(req *serve.Request, reply *wire.Reply) {
 	if !op.Write {
 		op.Bytes = reply.Size()
 	}
-	sample := rep.counter.Finish(req.Message.Origin, op, rep.shard.view.Clock.Since(req.Arrived), rep.shard.rand)
+	sample := rep.counter.Finish(req.Message.Origin, op, rep.shard.view.Clock.Since(req.Arrived), rep.rand)
 	if sample == nil {
 		return
 	}
@@ -149,5 +159,5 @@ func (rep *localReplica) served(req *serve.Request, reply *wire.Reply) {
 			}
 		}
 	}
-	sample.Describe(spans[rep.shard.rand.IntN(len(spans))].Start, bytes/max(values, 1))
+	sample.Describe(spans[rep.rand.IntN(len(spans))].Start, bytes/max(values, 1))
 }

@@ -98,8 +98,7 @@ func (d *dispatcher) dispatchNew(req *serve.Request) {
 	if req.Message.Hops == 0 {
 		d.shard.announcer.Correct(&rep.announced, req.From, req.Message.Epoch)
 	}
-	rep.arrived(req)
-	d.shard.give(rep, input{from: req.From, request: req})
+	d.shard.give(rep, input{from: req.From, request: req, fresh: true})
 }
 
 // dispatch gives a request to the replica that holds its keys, or else corrects the sender.

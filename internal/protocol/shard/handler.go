@@ -70,11 +70,9 @@ func (rep *localReplica) send(out *serve.Output) {
 	for _, call := range out.Chased {
 		outbox.Chase(call.ID, call.Due)
 	}
+	rep.countServed(out.Replies)
 	for i := range out.Replies {
 		reply := &out.Replies[i]
-		if reply.Served {
-			rep.served(reply.Request, &reply.Reply)
-		}
 		outbox.Reply(reply.Request.From, reply.Request.Message.ID, reply.Reply)
 	}
 	for _, req := range out.Pending {

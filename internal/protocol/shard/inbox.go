@@ -16,6 +16,7 @@ type input struct {
 	request *serve.Request
 	synced  env.Ticket
 
+	fresh bool        // the request has been at none of this node's handlers
 	from  plan.NodeID // of the message or the request
 	nonce uint32      // of the sender's boot, when the input was put in an inbox
 }
@@ -46,6 +47,9 @@ func (rep *localReplica) take(in *input) {
 	case in.message != nil:
 		rep.replica.Receive(in.from, in.message)
 	case in.request != nil:
+		if in.fresh {
+			rep.arrived(in.request)
+		}
 		rep.handler.Take(in.request)
 	default:
 		rep.replica.Synced(in.synced)

@@ -31,6 +31,7 @@ type localReplica struct {
 	replica *replica.Replica
 	handler *serve.Handler
 	counter *control.Counter
+	rand    *rand.Rand
 	scheduling
 	pacing
 	stepping
@@ -66,9 +67,10 @@ func (sh *Shard) open(state *group.State, firstLeader plan.NodeID, check rollbac
 	if err != nil {
 		return nil, err
 	}
+	rep.rand = rand.New(rand.NewPCG(sh.rand.Uint64(), 0))
 	rep.replica, err = replica.Open(replica.Config{
 		Node: &sh.view.Node, Around: rep, Store: sh.feed.Tap(), Stamper: sh.stamper,
-		Rand:  rand.New(rand.NewPCG(sh.rand.Uint64(), 0)),
+		Rand:  rep.rand,
 		State: state, Log: log, FirstLeader: firstLeader, Check: check,
 	})
 	if err != nil {
@@ -184,6 +186,7 @@ func (rep *localReplica) tick() time.Duration {
 
 // save gives the store the states of replicas, in one step with the rest of a change.
 func (sh *Shard) save(change mvcc.Change, replicas ...*localReplica) {
+	invariant.Check(!sh.forked, "only the loop saves states")
 	change.States = make(map[plan.GroupID][]byte, len(replicas))
 	for _, rep := range replicas {
 		invariant.Check(!rep.gone, "saving a replica that has been removed would bring it back at the next boot")
@@ -213,6 +216,7 @@ func (rep *localReplica) Schedule() { rep.shard.replicas.schedule(rep) }
 // drain carries out what the replica and its handler have asked for in their outputs. It must follow each call that
 // changes either. After a call to the replica alone, Schedule will do instead.
 func (rep *localReplica) drain() {
+	invariant.Check(!rep.shard.forked, "only the loop drains a replica")
 	rep.drainHandler()
 	rep.countCopies()
 	rep.shard.counts.Applied, rep.uncounted = rep.shard.counts.Applied+rep.uncounted, 0

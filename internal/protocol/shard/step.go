@@ -33,6 +33,7 @@ type stepping struct {
 
 	// How many of the messages and calls in its outputs have been counted against their lanes.
 	reservedMessages, reservedCalls int
+	countedReplies                  int // and how many replies for the controller
 }
 
 // step calls run on each replica. work is about how many inputs and entries they have between them. A replica that
@@ -67,7 +68,7 @@ func (sh *Shard) join(replicas []*localReplica) {
 	sh.replicas.pacer.claimed.Store(0)
 	sh.startReads()
 	for _, rep := range replicas {
-		rep.reservedMessages, rep.reservedCalls = 0, 0
+		rep.reservedMessages, rep.reservedCalls, rep.countedReplies = 0, 0, 0
 		if rep.saveDue {
 			rep.saveDue = false
 			rep.save()
@@ -84,7 +85,10 @@ func (rep *localReplica) settle() bool {
 		rep.drain()
 		return true
 	}
-	rep.evaluate(rep.handler.Output())
+	out := rep.handler.Output()
+	rep.evaluate(out)
+	rep.countServed(out.Replies[rep.countedReplies:])
+	rep.countedReplies = len(out.Replies)
 	rep.expectAppended(rep.replica.Output())
 	rep.reserveLanes()
 	rep.stopped = rep.stopped || rep.needsLoop()

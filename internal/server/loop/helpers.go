@@ -37,9 +37,9 @@ type step struct {
 	unfinished sync.WaitGroup // counts tasks
 }
 
-// newHelpers leaves half of the cores to connections, the log and compactions.
+// newHelpers leaves one core to connections, the log and compactions, which have the others too between steps.
 func newHelpers(cores int) *helpers {
-	return &helpers{threads: 1, wake: make(chan struct{}, max(min(cores/2, maxThreads)-1, 0))}
+	return &helpers{threads: 1, wake: make(chan struct{}, max(min(cores-1, maxThreads)-1, 0))}
 }
 
 func (h *helpers) count() int { return cap(h.wake) }
