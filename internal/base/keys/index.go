@@ -65,27 +65,29 @@ func (x *Index[T]) Remove(set Set, item T) {
 // Overlapping yields the items that share a key with set: in no particular order, and some of them
 // more than once. The index must not change meanwhile.
 func (x *Index[T]) Overlapping(set Set) iter.Seq[T] {
-	return func(yield func(T) bool) {
-		for _, r := range x.ranges {
-			if set.Touches(r.span) && !yield(r.item) {
+	return func(yield func(T) bool) { x.each(set, yield) } // small enough to inline, so that a loop over it allocates nothing
+}
+
+func (x *Index[T]) each(set Set, yield func(T) bool) {
+	for _, r := range x.ranges {
+		if set.Touches(r.span) && !yield(r.item) {
+			return
+		}
+	}
+	if len(x.points) == 0 {
+		return
+	}
+	if !slices.ContainsFunc(set, func(span Span) bool { return !span.IsPoint() }) {
+		for _, span := range set {
+			if h, taken := x.points[span.Start]; taken && !h.each(yield) {
 				return
 			}
 		}
-		if len(x.points) == 0 {
+		return
+	}
+	for key, h := range x.points {
+		if rest := set.from(key); len(rest) > 0 && rest[0].Start <= key && !h.each(yield) {
 			return
-		}
-		if !slices.ContainsFunc(set, func(span Span) bool { return !span.IsPoint() }) {
-			for _, span := range set {
-				if h, taken := x.points[span.Start]; taken && !h.each(yield) {
-					return
-				}
-			}
-			return
-		}
-		for key, h := range x.points {
-			if rest := set.from(key); len(rest) > 0 && rest[0].Start <= key && !h.each(yield) {
-				return
-			}
 		}
 	}
 }

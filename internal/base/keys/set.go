@@ -30,6 +30,16 @@ func NewSet(spans ...Span) Set {
 	return set
 }
 
+// Add returns the union of s and a span that is not empty. It takes over s.
+func (s Set) Add(span Span) Set {
+	from := sort.Search(len(s), func(i int) bool { return s[i].End >= span.Start })
+	to := from
+	for ; to < len(s) && s[to].Start <= span.End; to++ {
+		span = Span{min(span.Start, s[to].Start), max(span.End, s[to].End)}
+	}
+	return slices.Replace(s, from, to, span)
+}
+
 // Bounds returns the least span that covers s.
 func (s Set) Bounds() Span {
 	if len(s) == 0 {
@@ -88,6 +98,9 @@ func (s Set) Within(span Span) Set {
 
 // Without returns the keys of s that are not in other.
 func (s Set) Without(other Set) Set {
+	if slices.Equal(s, other) {
+		return nil
+	}
 	var rest Set
 	for _, span := range s {
 		for _, hole := range other.touching(span) {

@@ -20,7 +20,7 @@ func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
 	}
 	d := draft{snapshot: w, at: rev - 1, rev: rev}
 	follow(t, v, d.add)
-	for _, span := range keys.NewSet(slices.Clone(d.deleted)...) { // no key is visited twice
+	for _, span := range d.deleted {
 		if err := w.Delete(span, rev); err != nil {
 			return err
 		}
@@ -62,7 +62,7 @@ func (d *draft) write(w Writer, p put) error {
 type draft struct {
 	snapshot Reader
 	at, rev  Revision
-	deleted  []keys.Span
+	deleted  keys.Set
 	puts     []put // in key order, one for each key
 }
 
@@ -101,7 +101,7 @@ func (d *draft) add(s step) {
 		from, to := d.within(s.Span)
 		d.puts = slices.Delete(d.puts, from, to)
 		if s.found.has(present) {
-			d.deleted = append(d.deleted, s.Span)
+			d.deleted = d.deleted.Add(s.Span)
 		}
 	}
 }
@@ -119,9 +119,7 @@ func (d *draft) within(span keys.Span) (from, to int) {
 	return from, to
 }
 
-func (d *draft) hides(key string) bool {
-	return slices.ContainsFunc(d.deleted, func(span keys.Span) bool { return span.Contains(key) })
-}
+func (d *draft) hides(key string) bool { return d.deleted.Contains(key) }
 
 // resolve returns the record that a put makes. Unless value is set, it may come without its value.
 func (d *draft) resolve(p put, value bool) (Record, error) {

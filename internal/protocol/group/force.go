@@ -2,7 +2,6 @@ package group
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -54,7 +53,7 @@ func (s *State) Concede(store kv.Writer, given *PrepareRecord) error {
 		return err
 	}
 	sender := s.txns.sender(id.Node)
-	sender.records = slices.DeleteFunc(sender.records, func(v *PrepareRecord) bool { return v.Request == id })
+	sender.dropRecords(len(sender.records), func(v *PrepareRecord) bool { return v.Request == id })
 	s.txns.add(given)
 	return nil
 }

@@ -33,6 +33,8 @@ type PrepareRecord struct {
 	copies int      // its entry's Copies. That decides nothing, and is neither saved nor compared between replicas
 }
 
+func (p *PrepareRecord) number() number { return number{p.Request.Boot, p.Request.Seq} }
+
 func (p *PrepareRecord) locked() bool { return p.Status == Prepared }
 
 func (p *PrepareRecord) refusal() bool { return p.Status == Refused || p.Status == Refuted }
@@ -82,6 +84,12 @@ type sender struct {
 	lowWater uint64
 	writes   []written        // of this boot, at or above lowWater, in order
 	records  []*PrepareRecord // of any boot, in order
+	numbers  []number         // of the records' requests, so that a search follows no pointers
+}
+
+type number struct {
+	boot plan.Session
+	seq  uint64
 }
 
 type written struct {
@@ -110,9 +118,31 @@ func (s *sender) findWrite(seq uint64) (int, bool) {
 
 // recordsBefore returns how many of the records are for requests before the given one.
 func (s *sender) recordsBefore(boot plan.Session, seq uint64) int {
-	compare := func(p *PrepareRecord, id RequestID) int { return p.Request.Compare(id) }
-	i, _ := searchBack(s.records, RequestID{s.node, boot, seq}, compare)
+	i, _ := searchBack(s.numbers, number{boot, seq}, func(a, b number) int {
+		if a.boot != b.boot {
+			return cmp.Compare(a.boot, b.boot)
+		}
+		return cmp.Compare(a.seq, b.seq)
+	})
 	return i
+}
+
+// dropRecords drops some of the first n records. It moves none of the later ones.
+func (s *sender) dropRecords(n int, drop func(*PrepareRecord) bool) {
+	kept := len(slices.DeleteFunc(s.records[:n], drop))
+	switch n {
+	case kept:
+		return
+	case len(s.records):
+		s.records, s.numbers = s.records[:kept], s.numbers[:kept]
+	default:
+		copy(s.records[n-kept:n], s.records[:kept])
+		clear(s.records[:n-kept])
+		s.records, s.numbers = s.records[n-kept:], s.numbers[n-kept:]
+	}
+	for i, record := range s.records[:kept] {
+		s.numbers[i] = record.number()
+	}
 }
 
 // recordsOn returns part of s.records.
@@ -161,24 +191,22 @@ func (table *txnTable) note(t Ticket) {
 	if !s.raise(t.Boot, t.LowWater) {
 		return
 	}
-	closed := s.recordsBefore(s.boot, s.lowWater)
-	kept := slices.DeleteFunc(s.records[:closed], func(p *PrepareRecord) bool {
+	s.dropRecords(s.recordsBefore(s.boot, s.lowWater), func(p *PrepareRecord) bool {
 		resolved := p.Request.Boot == t.Boot && p.Request.Seq >= t.ResolvedFrom
 		return p.refusal() || resolved && table.retire(p)
 	})
-	s.records = slices.Delete(s.records, len(kept), closed)
 }
 
 // dismiss leaves only the prepare records that are locks, or that other groups may still ask about.
 func (table *txnTable) dismiss(node plan.NodeID) {
 	s := table.sender(node)
 	s.raise(lastBoot, 0)
-	s.records = slices.DeleteFunc(s.records, (*PrepareRecord).refusal)
+	s.dropRecords(len(s.records), (*PrepareRecord).refusal)
 }
 
 func (table *txnTable) forget(id RequestID) {
 	if s := table.sender(id.Node); s.closed(id) {
-		s.records = slices.DeleteFunc(s.records, func(p *PrepareRecord) bool { return p.Request == id && table.retire(p) })
+		s.dropRecords(len(s.records), func(p *PrepareRecord) bool { return p.Request == id && table.retire(p) })
 	}
 }
 
@@ -245,7 +273,7 @@ func (table *txnTable) add(record *PrepareRecord) {
 	for i := at - 1; i >= 0 && s.records[i].Request == record.Request; i-- {
 		invariant.Check(!s.records[i].Keys.Overlaps(record.Keys), "a key is in only one of a transaction's prepare records")
 	}
-	s.records = slices.Insert(s.records, at, record)
+	s.records, s.numbers = slices.Insert(s.records, at, record), slices.Insert(s.numbers, at, record.number())
 	table.index(record)
 }
 
@@ -314,6 +342,7 @@ func (table *txnTable) Code(c *codec.Coder) {
 	}
 	for _, s := range table.senders {
 		for _, record := range s.records {
+			s.numbers = append(s.numbers, record.number())
 			table.index(record)
 		}
 	}

@@ -79,7 +79,9 @@ func (t *Tail) InFlight(id group.RequestID) iter.Seq[*Entry] {
 }
 
 // Preparing yields, in no order, the entries that will lock any of set.
-func (t *Tail) Preparing(set keys.Set) iter.Seq[*Entry] { return t.index().prepares.Overlapping(set) }
+func (t *Tail) Preparing(set keys.Set) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) { t.index().prepares.Overlapping(set)(yield) } // so that it inlines
+}
 
 // Splits yields the splits, in order.
 func (t *Tail) Splits() iter.Seq2[group.Position, *group.Split] {

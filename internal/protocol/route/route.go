@@ -150,12 +150,24 @@ func (r *Router) Scattered(set keys.Set) bool {
 // Groups returns the groups that are believed to hold set, up to a limit, or nil if some are unknown.
 func (r *Router) Groups(set keys.Set, limit int) []plan.Descriptor {
 	var groups []plan.Descriptor
-	for from := ""; len(set) > 0 && len(groups) < limit; {
+	if r.visitGroups(set, limit, func(d plan.Descriptor) { groups = append(groups, d) }) == 0 {
+		return nil
+	}
+	return groups
+}
+
+// Width returns how many Groups there are.
+func (r *Router) Width(set keys.Set, limit int) int {
+	return r.visitGroups(set, limit, func(plan.Descriptor) {})
+}
+
+func (r *Router) visitGroups(set keys.Set, limit int, visit func(plan.Descriptor)) (groups int) {
+	for from := ""; len(set) > 0 && groups < limit; groups++ {
 		d, known := r.Directory.Lookup(max(from, set[0].Start))
 		if !known {
-			return nil
+			return 0
 		}
-		groups = append(groups, d)
+		visit(d)
 		for from = d.Span.End; len(set) > 0 && set[0].End <= from; {
 			set = set[1:]
 		}

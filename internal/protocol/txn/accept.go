@@ -10,7 +10,7 @@ import (
 // Accept ends the doubt about some keys, in each of their groups by itself. After an error, some may have been accepted.
 // It has a commit wait, so that no later read is given a revision which the accept has made unreadable.
 func (c *Coordinator) Accept(set keys.Set, done func(error)) {
-	op := c.admit(&kv.Txn{}, c.answerTo(func(_ kv.Result, err error) { done(err) }))
+	op := c.admit(&kv.Txn{}, func(_ kv.Result, err error) { done(err) })
 	if op == nil {
 		return
 	}

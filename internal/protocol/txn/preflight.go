@@ -26,14 +26,14 @@ const (
 // Usually that is known already, and it goes straight to prepare. Otherwise it pings each group first.
 func (c *Coordinator) writeAcross(op *operation) {
 	all := op.footprint.All
-	groups := c.Router.Groups(all, c.Knobs.MaxWidth+1)
-	if !c.admitWidth(op, len(groups), c.writeAcross) {
+	groups := c.Router.Width(all, c.Knobs.MaxWidth+1)
+	if !c.admitWidth(op, groups, c.writeAcross) {
 		return
 	}
 	// Padding by old bounds may reach a group that has split off, of whose replicas the directory knows nothing.
 	listed, isPadded := c.padded(all)
-	if groups != nil && c.fits(op, len(groups)) && !c.anyInDoubt(groups) && !(isPadded && c.Peers.AnySuspected()) {
-		c.prepare(op, len(groups))
+	if groups > 0 && c.fits(op, groups) && !c.anyInDoubt(all, groups) && !(isPadded && c.Peers.AnySuspected()) {
+		c.prepare(op, groups)
 		return
 	}
 	width := 0
@@ -48,8 +48,8 @@ func (c *Coordinator) writeAcross(op *operation) {
 		Each: func(keys.Span, *wire.Reply) { width++ },
 		Done: func(err error) {
 			// The pings have corrected the directory, which may have known nothing of some merges.
-			if known := c.Router.Groups(all, width); known != nil {
-				width = len(known)
+			if known := c.Router.Width(all, width); known > 0 {
+				width = known
 			}
 			switch {
 			case err != nil:
@@ -68,15 +68,15 @@ func (c *Coordinator) fits(op *operation, groups int) bool {
 	return groups <= c.Knobs.MaxWidth && groups*op.txn.SharedSize() <= maxSharedBytes
 }
 
-// anyInDoubt reports whether one of some groups may be down. A node watches few others, so when it
+// anyInDoubt reports whether one of the groups of some keys may be down. A node watches few others, so when it
 // hears of a failure anywhere it trusts only the groups whose replicas it can vouch for itself.
-func (c *Coordinator) anyInDoubt(groups []plan.Descriptor) bool {
+func (c *Coordinator) anyInDoubt(all keys.Set, groups int) bool {
 	unheard := func(id plan.NodeID) bool { return !c.Peers.Health(id).Alive() }
 	return c.Peers.AnySuspected() &&
-		slices.ContainsFunc(groups, func(d plan.Descriptor) bool { return slices.ContainsFunc(d.Replicas, unheard) })
+		slices.ContainsFunc(c.Router.Groups(all, groups), func(d plan.Descriptor) bool { return slices.ContainsFunc(d.Replicas, unheard) })
 }
 
 // tooWideToQuery reports whether whoever meets a lock on some keys had better just wait for it to go.
 func (n *node) tooWideToQuery(on keys.Set) bool {
-	return len(n.Router.Groups(on, maxQueried+1)) > maxQueried
+	return n.Router.Width(on, maxQueried+1) > maxQueried
 }

@@ -251,7 +251,7 @@ func (c *Coordinator) historyWidth(historic []*kv.Op) (parts int) {
 		if read.Span.IsPoint() {
 			parts++
 		} else {
-			parts += max(len(c.Router.Groups(keys.Set{read.Span}, most-parts)), 1)
+			parts += max(c.Router.Width(keys.Set{read.Span}, most-parts), 1)
 		}
 		if parts >= most {
 			break
@@ -266,5 +266,5 @@ func (c *Coordinator) readWidth(op *operation) int {
 	if len(all) == 0 || (len(all) == 1 && all[0].IsPoint()) || !c.Router.Scattered(all) {
 		return 0
 	}
-	return len(c.Router.Groups(all, max(c.Knobs.MaxWideParts, c.Knobs.WideFrom)))
+	return c.Router.Width(all, max(c.Knobs.MaxWideParts, c.Knobs.WideFrom))
 }

@@ -11,27 +11,39 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
+// A writing is one attempt at a write in one group. It is one allocation, since most requests are these.
+type writing struct {
+	c       *Coordinator
+	op      *operation
+	job     route.Job
+	command group.Write
+	propose wire.Propose
+	outcome group.Outcome
+	reason  kv.Failure // of a refusal
+}
+
 // write runs a transaction whose keys are believed to be in one group.
 func (c *Coordinator) write(op *operation) {
-	id := c.tickets.issue()
-	var outcome group.Outcome
-	var reason kv.Failure // of a refusal
-	job := &route.Job{Keys: op.footprint.All, Origin: c.Self, Deadline: op.deadline, Whole: true, Yields: true}
-	job.Body = func(keys.Span) wire.Body {
-		return &wire.Propose{Request: &group.Write{Ticket: c.tickets.ticket(id), Age: op.age, Txn: op.txn}}
+	w := &writing{c: c, op: op, command: group.Write{Ticket: c.tickets.ticket(c.tickets.issue()), Age: op.age, Txn: op.txn}}
+	w.propose.Request = &w.command
+	w.job = route.Job{
+		Keys: op.footprint.All, Origin: c.Self, Deadline: op.deadline, Whole: true, Yields: true,
+		Body: func(keys.Span) wire.Body { return &w.propose },
+		Each: func(_ keys.Span, reply *wire.Reply) { w.outcome, w.reason = reply.Outcome, reply.Failure },
+		Done: w.done,
 	}
-	job.Each = func(_ keys.Span, reply *wire.Reply) { outcome, reason = reply.Outcome, reply.Failure }
-	job.Done = func(err error) {
-		switch {
-		case errors.Is(err, route.ErrScattered):
-			c.fence(op, id, nil)
-		case errors.Is(err, kv.ErrNoSpace) && job.MayTakeEffect():
-			c.fence(op, id, kv.ErrNoSpace)
-		default:
-			c.wrote(op, id, outcome, cmp.Or(doubtful(job, err), reason.Err()))
-		}
+	c.Router.Start(&w.job)
+}
+
+func (w *writing) done(err error) {
+	switch c, op, id := w.c, w.op, w.command.ID(); {
+	case errors.Is(err, route.ErrScattered):
+		c.fence(op, id, nil)
+	case errors.Is(err, kv.ErrNoSpace) && w.job.MayTakeEffect():
+		c.fence(op, id, kv.ErrNoSpace)
+	default:
+		c.wrote(op, id, w.outcome, cmp.Or(doubtful(&w.job, err), w.reason.Err()))
 	}
-	c.Router.Start(job)
 }
 
 // fence settles the fate of a write whose group has split under it, or has had no space for one of its
@@ -74,9 +86,8 @@ func (c *Coordinator) wrote(op *operation, id group.RequestID, outcome group.Out
 func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Outcome) {
 	decision := kv.Decide(op.txn, outcome.Verdicts)
 	op.reveals = max(op.reveals, outcome.Revision)
-	conclude := func(answers []kv.Answers) { c.conclude(op, outcome.Verdicts, answers, outcome.Revision) }
 	if !decision.NeedsAnswers || decision.Failure != 0 {
-		conclude(nil)
+		c.conclude(op, outcome.Verdicts, nil, outcome.Revision)
 		return
 	}
 	body := func(part *kv.Txn) wire.Body {
@@ -87,7 +98,7 @@ func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Ou
 	c.gather(op, op.txn, body, func(parts parts, err error) {
 		switch {
 		case err == nil:
-			conclude(parts.answers())
+			c.conclude(op, outcome.Verdicts, parts.answers(), outcome.Revision)
 		case decision.Writes:
 			c.fail(op, kv.ErrUnknown) // it took effect, and no other error may say so
 		case errors.Is(err, kv.ErrCompacted):
@@ -100,7 +111,7 @@ func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Ou
 
 // Compact gives up the history of all groups below a revision.
 func (c *Coordinator) Compact(rev kv.Revision, done func(kv.Revision, error)) {
-	op := c.admit(&kv.Txn{}, c.answerTo(func(_ kv.Result, err error) { done(c.Clock.Reading(), err) }))
+	op := c.admit(&kv.Txn{}, func(_ kv.Result, err error) { done(c.Clock.Reading(), err) })
 	if op == nil {
 		return
 	}
@@ -116,7 +127,7 @@ func (c *Coordinator) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 // compact logs a compaction in every group, so it takes its turn among the wide requests however few those are.
 func (c *Coordinator) compact(op *operation, rev kv.Revision) {
 	all := keys.Set{keys.Users}
-	width := max(len(c.Router.Groups(all, c.Knobs.MaxWideParts)), c.Knobs.WideFrom)
+	width := max(c.Router.Width(all, c.Knobs.MaxWideParts), c.Knobs.WideFrom)
 	if !c.admitWidth(op, width, func(op *operation) { c.compact(op, rev) }) {
 		return
 	}
