@@ -160,6 +160,36 @@ func TestGroupsAgree(t *testing.T) {
 	})
 }
 
+func TestPartsAgreeWithTheWhole(t *testing.T) {
+	forEachTxn(t, func(g generator, txn *kv.Txn, store, _ *kvtest.Memory) {
+		cutter := txn.Cutter()
+		var parts []*kv.Txn
+		var verdicts kv.Verdicts
+		whole, _ := kv.Check(store, txn, g.now-1)
+		want := kv.Decide(txn, whole)
+		for _, span := range kvtest.Cut(g.Rand, universe) {
+			part := kvtest.Send(cutter.Part(span))
+			if got, want := part.Footprint().All, txn.Footprint().All.Within(span); !slices.Equal(got, want) {
+				t.Errorf("the part for %v touches %v, want %v", span, got, want)
+			}
+			v, _ := kv.Check(store, part, g.now-1)
+			if v.Refutes(part) && want.Succeeded {
+				t.Error("a transaction was refuted, and succeeded")
+			}
+			parts, verdicts = append(parts, part, part.Clip(g.span())), verdicts.Combine(v) // a split clips a lock's part
+		}
+		for _, part := range parts {
+			got := kv.Decide(part, verdicts)
+			if got.Succeeded != want.Succeeded || got.Failure != want.Failure || part.ElseOnlyReads() != txn.ElseOnlyReads() {
+				t.Errorf("%+v decides %+v, want %+v", part, got, want)
+			}
+		}
+		if err := kv.Apply(store, txn, whole, g.now); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // A read after a transaction must see what a read at its end sees.
 func TestOperationsSeeEarlierWrites(t *testing.T) {
 	forEachTxn(t, func(g generator, txn *kv.Txn, store, _ *kvtest.Memory) {

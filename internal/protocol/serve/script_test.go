@@ -27,7 +27,7 @@ import (
 //	write, prepare, refuse, resolve, compact  commands
 //	read [from=N] [width=N] [reveals]         a read of the present, whose coordinator's clock reads N, or else the node's
 //	read rev=N [again]                        one at a revision that its client has named, or its second round
-//	replay rev=N, status [rev=N], await, ping, order    other requests
+//	replay rev=N, status [rev=N] [whole], await, ping, order    other requests
 //	withdraw txn=r, recall, close             other inputs of a handler
 //	heard txn=t [rev=N]                       other groups have prepared a transaction, or with no rev, refused it
 //	found txn=t rev=N|above=N|refused|opaque|nothing    what the oldest inquiry about a transaction has found
@@ -203,7 +203,7 @@ func (s *script) body(t *testing.T, d *datadriven.TestData, id group.RequestID, 
 		done := group.Outcome{Status: group.Done, Revision: rev}
 		return &wire.Replay{Txn: txn, Request: id, Outcome: done, Changed: kv.Decide(txn, nil).Writes}
 	case "status":
-		return &wire.StatusQuery{Request: id, Keys: set, At: rev, Latest: !d.HasArg("again")}
+		return &wire.StatusQuery{Request: id, Keys: set, At: rev, Latest: !d.HasArg("again"), Whole: d.HasArg("whole")}
 	case "await":
 		return &wire.Await{Request: id, Keys: set}
 	case "ping":

@@ -34,13 +34,14 @@ type rig struct {
 //	submit [if-absent=K] [put=(K...)] [get=(K...)] [else-get=K] [at=REV] [limit=N] [uncounted] [room=BYTES] [connection=N] [times=N]
 //	compact at=REV
 //	recover keys=(K...) [rev=REV]    finishes another node's transaction; with rev, it is known to have committed
+//	recover keys=(K...) home=K [rev=REV]    likewise, from a record for those keys that has no list
 //	await keys=(K...)
 //	inquire keys=(K...)              asks for another node's prepare records, as a read that meets a lock does
 //	confine prefix=P                 a policy keeps those keys to some sites
 //	epsilon                          the cluster has several sites, so answers wait 5 ms
-//	knobs [wide-from=N] [max-wide-parts=N] [max-width=N] [max-open=N]
+//	knobs [wide-from=N] [max-wide-parts=N] [max-width=N] [max-open=N] [max-listings=N]
 //
-// A reply may have status=done|prepared|refused|refuted, rev=REV, reveals=REV, and compacted.
+// A reply may have status=done|prepared|refused|refuted, rev=REV, reveals=REV, list=(K...), and compacted.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		r := &rig{Rig: routetest.New()}
@@ -78,6 +79,10 @@ func (r *rig) command(t *testing.T, d *datadriven.TestData) (handled bool) {
 		c.Compact(number[kv.Revision](t, d, "at"), func(_ kv.Revision, err error) { r.Printf("compacted: %v", err) })
 	case "recover":
 		record := &group.PrepareRecord{Request: other, Everywhere: keysOf(d, "keys")}
+		if home := keysOf(d, "home"); len(home) > 0 {
+			record.Keys, record.Everywhere = record.Everywhere, nil
+			record.Home = &group.Home{Key: home[0].Start, Cover: keys.Set{keys.Users}}
+		}
 		if record.Revision = number[kv.Revision](t, d, "rev"); record.Revision != 0 {
 			record.Status = group.Done
 		}
@@ -100,6 +105,7 @@ func (r *rig) command(t *testing.T, d *datadriven.TestData) (handled bool) {
 		d.MaybeScanArgs(t, "max-wide-parts", &k.MaxWideParts)
 		d.MaybeScanArgs(t, "max-width", &k.MaxWidth)
 		d.MaybeScanArgs(t, "max-open", &k.MaxOpen)
+		d.MaybeScanArgs(t, "max-listings", &k.MaxListings)
 	default:
 		return false
 	}
@@ -175,6 +181,9 @@ func describe(body wire.Body) string {
 		if detail = fmt.Sprintf(", attempt %d", b.Request.ID().Seq); b.Request.ID().Node != 1 {
 			detail = ""
 		}
+		if prepare, ok := b.Request.(*group.Prepare); ok && prepare.Home != nil {
+			detail += ", home " + routetest.Names(prepare.Home.Keys())
+		}
 		if resolve, ok := b.Request.(*group.Resolve); ok && resolve.Revision != 0 {
 			detail += fmt.Sprintf(": commit at %d", resolve.Revision)
 		} else if ok {
@@ -187,7 +196,7 @@ func describe(body wire.Body) string {
 
 // serve answers as a group with no locks would, unless the script says otherwise.
 func (r *rig) serve(t *testing.T, d *datadriven.TestData, body wire.Body) wire.Reply {
-	reply := wire.Reply{Outcome: group.Outcome{Status: group.Done}}
+	reply := wire.Reply{Outcome: group.Outcome{Status: group.Done}, Everywhere: keysOf(d, "list")}
 	reply.Outcome.Revision = cmp.Or(number[kv.Revision](t, d, "rev"), 10)
 	switch b := body.(type) {
 	case *wire.Read: // it ignores Room, so that the coordinator must look after that

@@ -121,6 +121,9 @@ func (s *Script) Request(t testing.TB, d *datadriven.TestData, kind string, now 
 	case "prepare":
 		p := &group.Prepare{Ticket: ticket, Age: age, Txn: Txn(t, d), Attempt: uint8(Int(t, d, "attempt", 0))}
 		p.Everywhere = keys.NewSet(append(Spans(d, "elsewhere"), p.Footprint().All...)...)
+		if d.HasArg("home") {
+			p.Everywhere, p.Home = nil, &group.Home{Key: Keys(d, "home")[0].Start, Cover: keys.Set{keys.Users}}
+		}
 		if d.HasArg("others") {
 			p.Others = &group.Outcome{Status: group.Prepared, Revision: kv.Revision(Int(t, d, "others", 0))}
 		}

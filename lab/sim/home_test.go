@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// These are scripts about transactions over so many groups that only their home lists their keys.
+
+const settled = 200 // accounts, each in a group of its own
+
+// account returns a key in one of the groups that widen has made.
+func account(i int) keys.Span { return keys.Point(fmt.Sprint(keyName(0), 10000+i, "/account")) }
+
+// settlementOf returns a transaction that writes so many accounts, with a guard on each that holds.
+func settlementOf(n int) *kv.Txn {
+	txn := new(kv.Txn)
+	for i := range n {
+		txn.If = append(txn.If, kv.Compare{Span: account(i), Target: kv.TargetModified, Relation: kv.NotEqual, Number: 1})
+		txn.Then = append(txn.Then, kv.Op{Kind: kv.OpPut, Span: account(i), Value: make([]byte, 100)})
+	}
+	return txn
+}
+
+// startTxn returns a function that gives the transaction's error, once it has ended.
+func (s *script) startTxn(through plan.NodeID, txn *kv.Txn, check func(kv.Result)) func() error {
+	outcome := errors.New("there is no answer")
+	s.byID[through].process.request(txn, func(result kv.Result, err error) {
+		if outcome = err; err == nil {
+			check(result)
+		}
+	})
+	return func() error { return outcome }
+}
+
+func (s *script) settleAccounts(through plan.NodeID, n int, limit time.Duration) {
+	s.t.Helper()
+	s.expect(limit, s.startTxn(through, settlementOf(n), func(result kv.Result) {
+		if !result.Succeeded {
+			s.t.Error("a guard has failed")
+		}
+	}))
+}
+
+func requestsFor(match func(body any) bool) class {
+	return func(m wire.Message) bool {
+		request, ok := m.(*wire.Request)
+		return ok && match(request.Body)
+	}
+}
+
+func TestATransactionsBytesAreInProportionToItsKeys(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.widen(settled)
+	s.settleAccounts(2, settled, bound)
+	bytes := 0
+	s.drop(requestsFor(func(body any) bool {
+		if propose, ok := body.(*wire.Propose); ok {
+			bytes += len(codec.Marshal(propose))
+		}
+		return false
+	}))
+	perKey := func(n int) int {
+		s.sleep(time.Second)
+		bytes = 0
+		s.settleAccounts(2, n, bound)
+		s.sleep(time.Second)
+		return bytes / n
+	}
+	few, many := perKey(4), perKey(settled)
+	if t.Logf("a key takes %d bytes among 4, and %d among %d", few, many, settled); few < 100 || many < 100 || many > few*11/10 {
+		t.Fail()
+	}
+}
+
+func TestTheReadsThatMeetAWideTransactionsLocksDoNotWaitForThem(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.widen(settled)
+	s.drop(requestsFor(proposes[*group.Resolve]))
+	s.settleAccounts(2, settled, bound)
+	var reads []func() error
+	for i := range settled {
+		reads = append(reads, s.startTxn(3, &kv.Txn{Then: []kv.Op{{Span: account(i)}}}, func(result kv.Result) {
+			if result.Ops[0].Count != 1 {
+				t.Errorf("account %d lacks the settlement", i)
+			}
+		}))
+	}
+	s.sleep(400 * time.Millisecond)
+	for i, ended := range reads {
+		if err := ended(); err != nil {
+			t.Fatalf("account %d: %v", i, err)
+		}
+	}
+	if len(s.leaders()[fmt.Sprint(keyName(0), 10007)].State().Locks()) == 0 {
+		t.Error("the reads met no lock")
+	}
+}
+
+// Nobody has the list, so each leader must find out for itself.
+func TestTheLocksOfADeadCoordinatorGoInTimeThoughItsHomeNeverPrepared(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.widen(settled)
+	mend := s.drop(requestsFor(func(body any) bool {
+		return proposes[*group.Prepare](body) && body.(*wire.Propose).Request.(*group.Prepare).Home == nil
+	}))
+	locks := func(want int) func() error {
+		return func() error {
+			found := 0
+			for _, r := range s.leaders() {
+				found += len(r.State().Locks())
+			}
+			if found != want {
+				return fmt.Errorf("there are %d locks, and not %d", found, want)
+			}
+			return nil
+		}
+	}
+	s.startTxn(2, settlementOf(settled), func(kv.Result) { t.Error("it has committed") })
+	s.expect(time.Second, locks(settled-1))
+	s.crash(s.byID[2])
+	s.expect(bound, locks(0))
+	mend()
+	s.settleAccounts(3, settled, bound)
+}
