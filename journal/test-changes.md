@@ -481,3 +481,8 @@ Trends have gone, since [runs](runs.md) pool the evidence that they stood in for
 ## With clean restarts
 
 ## With Lease and the gateway
+
+- `etcdapi.TestAMissingStreamIsRefusedOnlyOnceItsRequestHasBeenSent` is removed, with the code that it tested: `LeaseKeepAlive` was the last stream of requests that was not served.
+- `etcdapi.TestMissingServicesSaySo` no longer expects `Grant` and `KeepAliveOnce` to be refused.
+- `layers.TestTheBinaryLinksNothingMeantForTests` lets the binary link `v3lock` and `v3election`. They are in the module of etcd's server, but import only its client. The rest of that module is still barred.
+- `etcd.TestSameAsEtcdInMemory` gives its server a lessor, since a put that names a lease is now refused by the store. Its requests are the same.

@@ -8,7 +8,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
+	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 )
 
 type memoryBackend struct{ *kvtest.Store }
@@ -17,14 +19,20 @@ func (b memoryBackend) Status(context.Context) (etcdapi.Status, error) {
 	return etcdapi.Status{Revision: b.Newest(), Serving: true}, nil
 }
 
+// noPolicies is all of a node that a put with a lease asks about.
+type noPolicies struct{ lessor.Node }
+
+func (noPolicies) Membership() *membership.View { return new(membership.View) }
+
 // startInMemory serves the API over a store that cuts each transaction into groups at random.
 func startInMemory(t *testing.T) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	opts := etcdapi.Options{Cluster: 1, Self: 1}
-	server := etcdapi.NewServer(memoryBackend{kvtest.NewStore(*seed, allKeys...)}, opts)
+	store := kvtest.NewStore(*seed, allKeys...)
+	opts := etcdapi.Options{Cluster: 1, Self: 1, Leases: lessor.New(noPolicies{})}
+	server := etcdapi.NewServer(memoryBackend{store}, opts)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()

@@ -28,7 +28,7 @@ var folders = []struct {
 		{"event"},
 		{"effect"},
 		{"control/model", "directory", "group", "knobs"},
-		{"admission", "checksum", "control/observe", "locktable", "wire"},
+		{"admission", "checksum", "control/observe", "locktable", "ttl", "wire"},
 		// The parts of the controller whose state travels in messages come below those.
 		{"control/capacity", "control/cut", "control/decide", "control/gauge", "raftlog"},
 		{"rebalance/place", "rebalance/reserve"},
@@ -50,7 +50,7 @@ var folders = []struct {
 	}},
 	{"network", [][]string{{"certs", "fec", "socket"}, {"rpc", "transport"}}},
 	{"server", [][]string{
-		{"auth", "fastget", "hugepages", "logging", "memory", "watch"},
+		{"auth", "fastget", "hugepages", "lessor", "logging", "memory", "watch"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},
 		{"overview", "registry"},
@@ -72,6 +72,12 @@ var testAids = []string{
 
 // etcdUsers may use etcd's types. Backup is a client of the store, like any other.
 var etcdUsers = []string{"internal/server/etcdapi", "internal/server/backup", "lab", "examples"}
+
+// etcdRecipes are the Lock and Election services. They are in the module of etcd's server, but use only its client.
+var etcdRecipes = []string{
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election",
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock",
+}
 
 type goPackage struct {
 	ImportPath, Dir        string
@@ -159,7 +165,8 @@ func TestTheBinaryLinksNothingMeantForTests(t *testing.T) {
 	binary := all[slices.IndexFunc(all, func(p goPackage) bool { return p.path() == "cmd/shapeshift" })]
 	for _, linked := range binary.Deps {
 		aid := slices.Contains(testAids, strings.TrimPrefix(linked, module+"internal/"))
-		if aid || under(linked, "go.etcd.io/etcd/server", "github.com/chromedp", module+"lab/labtest") {
+		server := under(linked, "go.etcd.io/etcd/server") && !under(linked, etcdRecipes...)
+		if aid || server || under(linked, "github.com/chromedp", module+"lab/labtest") {
 			t.Errorf("the binary links %s", linked)
 		}
 	}

@@ -20,9 +20,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/dashboard"
+	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
@@ -60,6 +62,8 @@ type Config struct {
 	Build func() Build
 	// Census returns the means to list the groups through the node's loop.
 	Census func(*loop.Loop) census.Node
+	// Leases returns the means to save and restore leases through the node's loop.
+	Leases func(*loop.Loop) *lessor.Lessor
 	// Listen gives a client port to a node of a new store.
 	Listen func(port uint16) (Listening, error)
 	// Recover runs a recovery from this node.
@@ -98,6 +102,9 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/policies/remove", exchange(s, removePolicy))
 	api.Handle("POST /api/gc-pin", post(s, gcPin))
 	api.Handle("POST /api/advance", post(s, advance))
+	api.Handle("POST /api/leases/list", exchange(s, s.listLeases))
+	api.Handle("POST /api/leases/hold", post(s, s.restoreLeases(ttl.Hold)))
+	api.Handle("POST /api/leases/start", post(s, s.restoreLeases(ttl.Start)))
 	api.HandleFunc("GET /api/auth", s.exportRules)
 	api.HandleFunc("POST /api/auth", s.importRules)
 	api.Handle("GET /api/nodes", get(s, s.nodes))

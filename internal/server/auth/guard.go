@@ -130,6 +130,12 @@ func (g *Guard) Check(ctx context.Context, caller Caller, right Right) error {
 	return g.logRefusal(caller, err)
 }
 
+// Allows reports whether Check would surely pass. It neither waits nor logs.
+func (g *Guard) Allows(caller Caller, right Right) bool {
+	l := g.lease.Load()
+	return l.valid(time.Now()) && l.judge(caller, right) == nil
+}
+
 // CheckLastKnown is Check for the calls by which operators see and mend an outage. It goes by the node's copy of the
 // rules, however old.
 func (g *Guard) CheckLastKnown(ctx context.Context, caller Caller, right Right) error {

@@ -56,6 +56,7 @@ const (
 	beUser
 	haveRole
 	readSpan
+	writeSpan
 	runTxn
 )
 
@@ -74,6 +75,9 @@ func InRole(role string) Right { return Right{kind: haveRole, name: role} }
 
 // ToRead is the right to read all of a span.
 func ToRead(span keys.Span) Right { return Right{kind: readSpan, span: span} }
+
+// ToWrite is the right to write all of a span.
+func ToWrite(span keys.Span) Right { return Right{kind: writeSpan, span: span} }
 
 // ToRun is the right to all that a transaction could read or write, whichever branches it took.
 func ToRun(txn *kv.Txn) Right { return Right{kind: runTxn, txn: txn} }
@@ -166,7 +170,7 @@ func (x *index) judge(caller Caller, right Right) error {
 	switch {
 	case right.kind == beAnybody, right.kind == beNamed:
 		return nil
-	case a == nil && (right.kind == readSpan || right.kind == runTxn):
+	case a == nil && (right.kind == readSpan || right.kind == writeSpan || right.kind == runTxn):
 		return fmt.Errorf("%w: %v", ErrDenied, ErrStranger)
 	case a == nil:
 		return ErrStranger
@@ -174,6 +178,8 @@ func (x *index) judge(caller Caller, right Right) error {
 		return nil
 	case right.kind == readSpan:
 		return a.check(Read, right.span)
+	case right.kind == writeSpan:
+		return a.check(Write, right.span)
 	case right.kind == runTxn:
 		return a.checkTxn(right.txn)
 	}

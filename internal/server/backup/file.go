@@ -2,7 +2,7 @@
 // It is a client of the store: it uses the admin API and etcd's, and touches no node's disk.
 //
 // A backup is the keys and values at one revision, which is at or above that of every write that
-// was acknowledged before it began, together with the policies, users and roles. It keeps no history,
+// was acknowledged before it began, together with the policies, users, roles and leases. It keeps no history,
 // and no key's own revision or version. A restored cluster's revisions are above the old one's.
 //
 // While groups are down a backup is partial. It lists the ranges of keys that it lacks, and is that
@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
@@ -37,8 +38,8 @@ const (
 
 	omissionsMark = 0
 
-	// magicWithAuth keeps a version that would ignore the users and roles from restoring the keys unprotected.
-	magicWithAuth = magicPrefix + "3\n"
+	// magicExtended keeps a version that would ignore the users, roles and leases from restoring the keys without them.
+	magicExtended = magicPrefix + "3\n"
 )
 
 // ErrDamaged reports a file that is not a whole backup, just as it was written.
@@ -53,11 +54,12 @@ type Manifest struct {
 	Revision int64          `json:"revision"`
 	Policies []admin.Policy `json:"policies"`
 	Auth     *auth.Rules    `json:"auth,omitempty"` // nil if there are no users and no roles
+	Leases   []ttl.Lease    `json:"leases,omitempty"`
 }
 
 func (m *Manifest) magic() string {
-	if m.Auth != nil {
-		return magicWithAuth
+	if m.Auth != nil || len(m.Leases) > 0 {
+		return magicExtended
 	}
 	return magic
 }
@@ -79,7 +81,10 @@ func (s *Size) add(p page) {
 	s.Bytes += int64(p.bytes())
 }
 
-type record struct{ key, value []byte }
+type record struct {
+	key, value []byte
+	lease      int64
+}
 
 // A page is some records, in key order.
 type page []record
@@ -88,6 +93,7 @@ func (p *page) Code(c *codec.Coder) {
 	codec.Slice(c, 1, p, func(c *codec.Coder, r *record) {
 		codec.Bytes(c, 1, &r.key)
 		codec.Bytes(c, 2, &r.value)
+		codec.Int(c, 3, &r.lease)
 	})
 }
 
@@ -181,7 +187,7 @@ func (r *reader) manifest() (m Manifest, err error) {
 		return m, err
 	case string(line[:len(magicPrefix)]) != magicPrefix:
 		return m, errors.New("this is not a backup; give a file that `shapeshift backup` wrote")
-	case string(line) != magic && string(line) != magicWithAuth:
+	case string(line) != magic && string(line) != magicExtended:
 		return m, errors.New("the backup has another format; restore it with the version that wrote it")
 	}
 	r.offset = int64(len(magic))

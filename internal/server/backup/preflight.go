@@ -42,13 +42,14 @@ func (c *cluster) preflight(ctx context.Context, in io.ReadSeeker, withPolicies 
 	if withPolicies {
 		policies = append(policies, s.Policies...)
 	}
-	need := demand{stored: make(map[string]int64)}
+	need := demand{stored: make(map[string]int64), leases: make(map[int64]bool)}
 	if need.sites, err = sitesOf(policies); err != nil {
 		return s, err
 	}
 	if s, err = check(ctx, in, progress, need.add); err != nil {
 		return s, err
 	}
+	s.Leases = withUnlisted(s.Leases, need.leases)
 	if _, err := c.count(ctx, 0); err != nil {
 		return s, err
 	}
@@ -87,6 +88,7 @@ type demand struct {
 	stored     map[string]int64 // the estimated bytes on disk, by the prefix whose policy places them
 	largestPut int              // as --max-request-bytes measures it
 	largestKey string
+	leases     map[int64]bool // that its keys name
 
 	block, compressed []byte
 }
@@ -94,7 +96,10 @@ type demand struct {
 func (d *demand) add(p page) {
 	var prefix string
 	for _, r := range p {
-		if size := proto.Size(&pb.PutRequest{Key: r.key, Value: r.value}); size > d.largestPut {
+		if r.lease != 0 {
+			d.leases[r.lease] = true
+		}
+		if size := proto.Size(&pb.PutRequest{Key: r.key, Value: r.value, Lease: r.lease}); size > d.largestPut {
 			d.largestPut, d.largestKey = size, string(r.key)
 		}
 		if own := d.sites.For(keys.User(string(r.key))).Prefix; own != prefix || len(d.block) >= storeBlockBytes {

@@ -84,6 +84,9 @@ func Restore(
 	if err := c.advance(ctx, old); err != nil {
 		return s, fmt.Errorf("no key was restored: %w", err)
 	}
+	if err := c.postLeases(ctx, "/api/leases/hold", s.Leases); err != nil {
+		return s, fmt.Errorf("no key was restored: %w", err)
+	}
 	if err := c.load(ctx, newGuards(sites), in, s.Size, progress); err != nil {
 		return s, fmt.Errorf("the cluster has only part of the backup; start again with a new one: %w", err)
 	}
@@ -92,6 +95,9 @@ func Restore(
 		return s, errors.New("another client wrote during the restore; start again with a new cluster")
 	case err != nil:
 		return s, fmt.Errorf("every key was written, but they could not be counted: %w", err)
+	}
+	if err := c.postLeases(ctx, "/api/leases/start", s.Leases); err != nil {
+		return s, fmt.Errorf("every key was written, but some leases will not expire; start again with a new cluster: %w", err)
 	}
 	if err := c.hideHistory(ctx); err != nil {
 		return s, fmt.Errorf("every key was written, but reads of the past may find only some: %w", err)
@@ -187,7 +193,7 @@ func (c *cluster) write(ctx context.Context, g guard, batch page) error {
 	absent := &pb.Compare{Key: batch[0].key, Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{}}
 	request := &pb.TxnRequest{Compare: []*pb.Compare{absent, g.stands()}}
 	for _, r := range batch {
-		put := &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: r.key, Value: r.value}}
+		put := &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: r.key, Value: r.value, Lease: r.lease}}
 		request.Success = append(request.Success, &pb.RequestOp{Request: put})
 	}
 	_, err := c.txn(metadata.AppendToOutgoingContext(ctx, etcdapi.RestoreKey, "true"), request)

@@ -66,6 +66,9 @@ func Save(ctx context.Context, named admin.Client, out io.Writer, progress Progr
 	if s.Auth, err = c.rules(ctx, systemDown); err != nil {
 		return s, err
 	}
+	if s.Leases, err = r.leases(ctx, s.Revision); err != nil {
+		return s, err
+	}
 	err = r.save(ctx, spans, out, &s, func() { progress("saving", s.Size, total) })
 	switch {
 	case !errors.Is(err, rpctypes.ErrGRPCCompacted):
@@ -197,7 +200,7 @@ func (r *reach) readPages(ctx context.Context, s keys.Span, revision int64, each
 		}
 		p := make(page, len(response.Kvs))
 		for i, found := range response.Kvs {
-			p[i] = record{found.Key, found.Value}
+			p[i] = record{found.Key, found.Value, found.Lease}
 		}
 		if err := each(p); err != nil {
 			return err

@@ -70,7 +70,7 @@ func (s *service) do(ctx context.Context, q query, room int) (result kv.Result, 
 		return result, err
 	}
 	if txn.Room = room; q.writes {
-		result, err = s.write(ctx, txn)
+		result, err = s.writeAttaching(ctx, txn)
 	} else {
 		result, err = s.backend.Do(ctx, txn)
 	}

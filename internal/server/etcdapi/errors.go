@@ -10,6 +10,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 )
 
 // refusals are the errors after which nothing has changed. Clients know them by their exact text.
@@ -18,6 +19,8 @@ var refusals = []struct{ ours, etcds error }{
 	{kv.ErrFuture, rpctypes.ErrGRPCFutureRev},
 	{kv.ErrNoSuchKey, rpctypes.ErrGRPCKeyNotFound},
 	{kv.ErrNoSuchLease, rpctypes.ErrGRPCLeaseNotFound},
+	{ttl.ErrExists, rpctypes.ErrGRPCLeaseExist},
+	{ttl.ErrTooLong, rpctypes.ErrGRPCLeaseTTLTooLarge},
 	{kv.ErrNoSpace, rpctypes.ErrGRPCNoSpace},
 	{kv.ErrOverloaded, rpctypes.ErrGRPCRequestTooManyRequests},
 	{kv.ErrUnavailable, rpctypes.ErrGRPCNoLeader},

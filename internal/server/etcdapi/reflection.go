@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	electionpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	lockpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
@@ -27,6 +29,8 @@ var schema = sync.OnceValue(func() *protoregistry.Files {
 	files := new(protoregistry.Files)
 	for _, file := range []protoreflect.FileDescriptor{
 		pb.File_rpc_proto,
+		lockpb.File_v3lock_proto,
+		electionpb.File_v3election_proto,
 		healthpb.File_grpc_health_v1_health_proto,
 		reflectionpb.File_grpc_reflection_v1_reflection_proto,
 		oldreflectionpb.File_grpc_reflection_v1alpha_reflection_proto,

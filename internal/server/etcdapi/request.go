@@ -88,18 +88,15 @@ func rangeOp(r *pb.RangeRequest) kv.Op {
 }
 
 func putOp(r *pb.PutRequest) kv.Op {
-	op := kv.Op{
+	return kv.Op{
 		Kind:        kv.OpPut,
 		Span:        spanOf(r.Key, nil),
 		Value:       r.Value,
+		Lease:       r.Lease,
 		IgnoreValue: r.IgnoreValue,
 		MustExist:   r.IgnoreLease,
 		Previous:    r.PrevKv,
 	}
-	if r.Lease != 0 {
-		op.Failure = kv.NoSuchLease
-	}
-	return op
 }
 
 func deleteOp(r *pb.DeleteRangeRequest) kv.Op {

@@ -24,6 +24,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/fastget"
+	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
 )
@@ -92,6 +93,8 @@ type Options struct {
 	// Watches, if not nil, serves the Watch service. That needs Serving, which is Status.Serving without any wait.
 	Watches *watch.Hub
 	Serving func() bool
+	// Leases is needed for puts that name a lease. With Watches, it serves the Lease, Lock and Election services.
+	Leases *lessor.Lessor
 }
 
 func (o Options) count(reason admission.Reason) {
@@ -148,7 +151,9 @@ func register(server gated, s service) {
 	if s.opts.Watches != nil {
 		pb.RegisterWatchServer(server, &watchService{service: s})
 	}
-	server.RegisterService(only(pb.Lease_ServiceDesc, noLease), nil)
+	if s.opts.Leases != nil && s.opts.Watches != nil {
+		registerLeases(server, s)
+	}
 	if s.opts.Auth != nil {
 		pb.RegisterAuthServer(server, &authService{service: s})
 	}

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -143,29 +142,10 @@ func TestMissingServicesSaySo(t *testing.T) {
 			t.Errorf("got %v, want Unimplemented: %s", err, message)
 		}
 	}
-	_, err := client.Grant(ctx, 10)
-	expect(noLease, err)
-	_, err = client.KeepAliveOnce(ctx, 1)
-	expect(noLease, err)
-	_, err = client.MemberRemove(ctx, 3)
+	_, err := client.MemberRemove(ctx, 3)
 	expect(noMembership, err)
 	_, err = client.Defragment(ctx, client.Endpoints()[0])
 	expect(noMaintenance, err)
-}
-
-// Sending on a stream that has ended gives only io.EOF, and that is what etcd's client then reports.
-func TestAMissingStreamIsRefusedOnlyOnceItsRequestHasBeenSent(t *testing.T) {
-	stream, err := pb.NewLeaseClient(serve(t, newBackend()).ActiveConnection()).LeaseKeepAlive(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	time.Sleep(200 * time.Millisecond)
-	if err := stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}); err != nil {
-		t.Fatalf("sending gave %v", err)
-	}
-	if _, err := stream.Recv(); status.Code(err) != codes.Unimplemented || !strings.Contains(err.Error(), noLease) {
-		t.Errorf("got %v, want Unimplemented: %s", err, noLease)
-	}
 }
 
 func TestStatusAlarmsAndMembers(t *testing.T) {

@@ -7,11 +7,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 const (
-	noLease       = "Lease is not supported: put keys without a lease, and delete them yourself"
 	noMembership  = "members cannot be changed through etcd's API: use the shapeshift command"
 	noMaintenance = "of etcd's Maintenance API, only Status and Alarm are supported"
 )
@@ -29,13 +27,8 @@ func only(service grpc.ServiceDesc, message string, methods ...string) *grpc.Ser
 		}
 	}
 	service.Streams = slices.Clone(service.Streams)
-	for i, method := range service.Streams {
-		service.Streams[i].Handler = func(_ any, stream grpc.ServerStream) error {
-			if method.ClientStreams { // a client that has yet to send its request would get io.EOF, and no reason
-				_ = stream.RecvMsg(new(emptypb.Empty))
-			}
-			return err
-		}
+	for i := range service.Streams {
+		service.Streams[i].Handler = func(any, grpc.ServerStream) error { return err }
 	}
 	return &service
 }

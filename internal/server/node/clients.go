@@ -27,7 +27,7 @@ const startPatience = 5 * time.Second
 func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *rpc.Server {
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
-		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard, MaxTxnOps: l.MaxTxnOps,
+		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard, MaxTxnOps: l.MaxTxnOps, Leases: l.leases,
 		Watches: l.watches.Load(), Serving: func() bool { return l.ready() == nil },
 		Queue: backend{l, running},
 	}

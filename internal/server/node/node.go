@@ -231,6 +231,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 				return p.incarnation.Load().initialize(ctx, r)
 			},
 			Census:     func(running *loop.Loop) census.Node { return p.incarnation.Load().census(running) },
+			Leases:     p.lessor,
 			Recover:    p.recover,
 			Listen:     func(port uint16) (admin.Listening, error) { return p.incarnation.Load().moveClientPort(port) },
 			StartAlone: func(ctx context.Context) error { return p.incarnation.Load().startAlone(ctx) },

@@ -1,0 +1,97 @@
+package ttl
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// A reaper that has just started must not give each lease its whole TTL again, or restarts could keep one for ever. Nor may
+// it take a timer's age from its revision, which follows the wall clocks. So reapers pass on what their monotonic clocks
+// have measured, in one row for all leases. What that row says stays true, so it needs no lock, and an old one is only late.
+
+// A mark says that every timer with a revision up to its own was written by a certain time.
+type mark struct {
+	revision kv.Revision
+	by       clock.Instant // on this node's clock; in the row, relative to the moment before that was written
+}
+
+// marks are in order of revision, and of time.
+type marks []mark
+
+// Code implements codec.Value.
+func (m *marks) Code(c *codec.Coder) {
+	codec.Slice(c, 1, m, func(c *codec.Coder, k *mark) {
+		codec.Int(c, 1, &k.revision)
+		codec.Int(c, 2, &k.by)
+	})
+}
+
+// writtenBy returns a time by which a timer had been written, given that it has been now.
+func (m marks) writtenBy(rev kv.Revision, now clock.Instant) clock.Instant {
+	i, _ := slices.BinarySearchFunc(m, rev, func(k mark, rev kv.Revision) int { return cmp.Compare(k.revision, rev) })
+	if i == len(m) {
+		return now
+	}
+	return m[i].by
+}
+
+func (m marks) shifted(by clock.Instant) marks {
+	m = slices.Clone(m)
+	for i := range m {
+		m[i].by += by
+	}
+	return m
+}
+
+// merged returns what two lists say together. It leaves out marks without which no age is more than 1/32 too low, so
+// their number grows with the logarithm of the oldest's age.
+func (m marks) merged(other marks, now clock.Instant) (kept marks) {
+	all := slices.Concat(m, other)
+	slices.SortFunc(all, func(a, b mark) int { return cmp.Or(cmp.Compare(b.revision, a.revision), cmp.Compare(a.by, b.by)) })
+	for _, k := range all { // from the newest
+		switch n := len(kept); {
+		case n > 0 && k.by >= kept[n-1].by:
+		case n > 1 && kept[n-2].by-k.by <= (now-kept[n-2].by)/32:
+			kept[n-1] = k
+		default:
+			kept = append(kept, k)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+func loadMarks(n Node) (m marks, err error) {
+	result, err := n.Do(&kv.Txn{Then: []kv.Op{get(agesRow)}})
+	if err == nil && len(result.Ops[0].Records) > 0 {
+		err = codec.Unmarshal(result.Ops[0].Records[0].Value, &m)
+	}
+	return m.shifted(n.Now()), err
+}
+
+// save adds a mark for the present to these and the stored ones, and stores them all.
+func (m marks) save(n Node) marks {
+	stored, err := loadMarks(n)
+	if err != nil {
+		return m
+	}
+	// This read stops at the first row of each group, and closes its revision in them all.
+	if result, err := n.Do(&kv.Txn{If: []kv.Compare{absent(keys.Prefix(leaseTable))}}); err == nil {
+		stored = append(stored, mark{result.Revision, n.Now()})
+	}
+	m = m.merged(stored, n.Now())
+	relative := m.shifted(-n.Now())
+	_, _ = n.Do(&kv.Txn{Then: []kv.Op{put(agesRow, codec.Marshal(&relative))}}) // the next attempt says all this too
+	return m
+}
+
+// saveEvery is how often a node saves marks: about once a second in the whole cluster, and more often after a start.
+func saveEvery(running time.Duration, nodes int) time.Duration {
+	return max(min(running/4, time.Duration(nodes)*time.Second), time.Second/2)
+}

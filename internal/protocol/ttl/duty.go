@@ -1,0 +1,53 @@
+package ttl
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A duty is the leases that one node watches. The nodes form teams, and each team divides all the positions among its
+// members. So every lease has a reaper in each team, and none needs to know whether the others are up. Duties that
+// overlap, as they may while the membership changes, only repeat work.
+type duty struct {
+	team, teams     int
+	member, members int // of that team; no members means no duty
+}
+
+// dutyOf makes a team of each site. With too few sites to survive the loss of one, it deals the nodes into five.
+func dutyOf(view *membership.View, self plan.NodeID) duty {
+	sites := view.Sites()
+	var teams [][]plan.NodeID
+	present := slices.DeleteFunc(slices.Clone(view.Members), func(m membership.Member) bool { return m.Standing == membership.Removed })
+	for i, m := range present {
+		team := i % 5
+		if len(sites) >= 3 {
+			team = slices.Index(sites, m.Site)
+		}
+		for len(teams) <= team {
+			teams = append(teams, nil)
+		}
+		teams[team] = append(teams[team], m.ID)
+	}
+	for i, team := range teams {
+		if member := slices.Index(team, self); member >= 0 {
+			return duty{i, len(teams), member, len(team)}
+		}
+	}
+	return duty{}
+}
+
+// of returns the duty's part of a table.
+func (d duty) of(table string) keys.Span {
+	span, width := keys.Prefix(table), math.MaxUint64/position(d.members)
+	if span.Start = (width * position(d.member)).in(table); d.member+1 < d.members {
+		span.End = (width * position(d.member+1)).in(table)
+	}
+	return span
+}
+
+// rank returns how many of a lease's reapers have their turn before this one. Each team is first for an equal share.
+func (d duty) rank(id int64) int { return (int(positionOf(id)>>16&0xffff) + d.team) % d.teams }

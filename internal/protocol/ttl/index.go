@@ -1,0 +1,220 @@
+package ttl
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// An index row's value is a span in which its lease may have keys. Only a key's record says whether it is attached now,
+// so a write that detaches a key leaves the index alone, and costs nothing more.
+//
+// The span is the key itself, unless a policy confines that to some sites. The index is in every site, so it then has only
+// the bounds of the key's group, which every node knows anyway, and the key is found by a scan.
+
+// indexPut returns the put of the index row for a key.
+func indexPut(s Store, id int64, key string) (kv.Op, error) {
+	span := keys.Point(key)
+	if zone, confined := s.Membership().Policies.Zone(key); confined {
+		group, err := groupOf(s, key)
+		if err != nil {
+			return kv.Op{}, err
+		}
+		span = zone.Intersect(group).Intersect(keys.Clients)
+	}
+	value := codec.Marshal(&span)
+	name, stripe := sha256.Sum256(value), sha256.Sum256([]byte(key))
+	name[0] ^= stripe[0] % 16 // so that the puts of one group's confined keys do not all queue for one row
+	return put(keys.Point(indexOf(id).Start+string(name[:16])), value), nil
+}
+
+// Named returns the leases that the puts of t name, in any branch.
+func Named(t *kv.Txn) (ids []int64) {
+	for _, branch := range [...][]kv.Op{t.Then, t.Else} {
+		for i := range branch {
+			if op := &branch[i]; op.Kind == kv.OpTxn {
+				ids = append(ids, Named(op.Txn)...)
+			} else if op.Lease != 0 {
+				ids = append(ids, op.Lease)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// Attaching returns a copy of a client's transaction in which each put that names a lease also writes its index row,
+// or fails the transaction with kv.ErrNoSuchLease. Pass its result to Unwrap.
+func Attaching(s Store, t *kv.Txn) (_ *kv.Txn, err error) {
+	copied := *t
+	copied.Then, copied.Else = slices.Clone(t.Then), slices.Clone(t.Else)
+	for _, branch := range [...][]kv.Op{copied.Then, copied.Else} {
+		for i := 0; i < len(branch) && err == nil; i++ {
+			if op := &branch[i]; op.Kind == kv.OpTxn {
+				op.Txn, err = Attaching(s, op.Txn)
+			} else if op.Lease != 0 {
+				*op, err = attaching(s, *op)
+			}
+		}
+	}
+	return &copied, err
+}
+
+func attaching(s Store, put kv.Op) (kv.Op, error) {
+	index, err := indexPut(s, put.Lease, put.Span.Start)
+	check := when(exists(rowOf(put.Lease, gateRow)), index)
+	check.Txn.Else = []kv.Op{{Kind: kv.OpGiven, Failure: kv.NoSuchLease}}
+	return kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{Then: []kv.Op{check, put}}}, err
+}
+
+// Unwrap turns the result of Attaching(t) into that of t.
+func Unwrap(t *kv.Txn, result *kv.Result) {
+	branch := t.Else
+	if result.Succeeded {
+		branch = t.Then
+	}
+	for i := range branch {
+		if op := &branch[i]; op.Kind == kv.OpTxn {
+			Unwrap(op.Txn, result.Ops[i].Txn)
+		} else if op.Lease != 0 {
+			result.Ops[i] = result.Ops[i].Txn.Ops[1]
+		}
+	}
+}
+
+// Every stands for all leases, in Keys.
+const Every = 0
+
+// Keys visits the keys of some leases, in no order, until visit fails. It looks only in the spans that wanted accepts.
+func Keys(s Store, ids []int64, wanted func(keys.Span) bool, visit func(key string) error) error {
+	f := finder{Store: s, wanted: wanted, visit: visit}
+	// Most leases have few keys, so one read has the indexes of many.
+	const leases, rows = 256, 4
+	for some := range slices.Chunk(ids, leases) {
+		t := new(kv.Txn)
+		for _, id := range some {
+			op := kv.Op{Span: indexOf(id), Query: &kv.Query{Limit: rows, Uncounted: true}}
+			if id == Every {
+				op.Span = keys.Prefix(indexTable)
+			}
+			t.Then = append(t.Then, op)
+		}
+		result, err := s.Do(t)
+		if err != nil {
+			return err
+		}
+		var found []kv.Record
+		for i, index := range result.Ops {
+			if !index.More {
+				found = append(found, index.Records...)
+			} else if err := f.search(t.Then[i].Span); err != nil {
+				return err
+			}
+		}
+		if err := f.follow(found); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Anywhere accepts every span, for Keys.
+func Anywhere(keys.Span) bool { return true }
+
+// An entry is what an index row says.
+type entry struct {
+	id   int64
+	span keys.Span
+}
+
+func entryOf(row kv.Record) (e entry, err error) {
+	e.id, err = idOf(row.Key), codec.Unmarshal(row.Value, &e.span)
+	return e, err
+}
+
+// A finder goes from index rows to the keys that are attached now.
+type finder struct {
+	Store
+	with    []kv.Compare // as in scan
+	wanted  func(keys.Span) bool
+	visit   func(key string) error
+	covered map[int64]keys.Set // by lease, the spans of more than one key that have been scanned
+}
+
+func (f *finder) search(index keys.Span) error {
+	_, err := scan{span: index, with: f.with}.each(f, f.follow)
+	return err
+}
+
+// follow may visit a key twice, if it has been attached both before and after a policy confined it.
+func (f *finder) follow(rows []kv.Record) error {
+	var points []entry
+	for _, row := range rows {
+		e, err := entryOf(row)
+		switch {
+		case err != nil || !f.wanted(e.span):
+		case e.span.IsPoint():
+			points = append(points, e)
+		default:
+			err = f.scan(e)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	current, err := areCurrent(f, f.with, points)
+	for i := 0; i < len(points) && err == nil; i++ {
+		if current[i] {
+			err = f.visit(points[i].span.Start)
+		}
+	}
+	return err
+}
+
+func (f *finder) scan(e entry) error {
+	if f.covered == nil {
+		f.covered = make(map[int64]keys.Set)
+	}
+	fresh := keys.Set{e.span}.Without(f.covered[e.id])
+	f.covered[e.id] = keys.NewSet(append(slices.Clone(f.covered[e.id]), e.span)...)
+	for _, span := range fresh {
+		_, err := scan{span, kv.Query{Leased: true, KeysOnly: true}, f.with}.each(f, func(page []kv.Record) (err error) {
+			for _, r := range page {
+				if err == nil && r.Lease == e.id {
+					err = f.visit(r.Key)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// areCurrent reports, of each of some entries for single keys, whether the key is attached to its lease.
+func areCurrent(s Store, with []kv.Compare, points []entry) ([]bool, error) {
+	if len(points) == 0 {
+		return nil, nil
+	}
+	t, keysOnly := &kv.Txn{If: with}, &kv.Query{KeysOnly: true}
+	for _, e := range points {
+		t.Then = append(t.Then, kv.Op{Span: e.span, Query: keysOnly})
+	}
+	result, err := s.Do(t)
+	if err != nil {
+		return nil, err
+	}
+	if !result.Succeeded {
+		return nil, errOvertaken
+	}
+	current := make([]bool, len(points))
+	for i, found := range result.Ops {
+		current[i] = len(found.Records) > 0 && found.Records[0].Lease == points[i].id
+	}
+	return current, nil
+}

@@ -1,0 +1,152 @@
+package ttl
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// The bounds of a TTL, in seconds. They are etcd's.
+const MinTTL, MaxTTL = 2, 9_000_000_000
+
+// The reasons for which a lease is not granted.
+var (
+	ErrExists  = errors.New("a lease with that ID exists")
+	ErrTooLong = errors.New("the TTL is too large")
+)
+
+// A Lease is an ID, which is not zero, and the TTL in seconds that it was granted.
+type Lease struct {
+	ID  int64 `json:"id,string"`
+	TTL int64 `json:"ttl"`
+}
+
+// NewID draws a positive ID. The rows of those drawn in one site are together, so the controller can give them a
+// group that is led from there.
+func NewID(members *membership.View, self plan.NodeID, random func() uint64) int64 {
+	sites := members.Sites()
+	nth, width := uint64(max(slices.Index(sites, members.SiteOf(self)), 0)), math.MaxUint64/uint64(max(len(sites), 1))
+	for {
+		if id := position(nth*width + random()%width).id(); id > 0 {
+			return id
+		}
+	}
+}
+
+func (l Lease) put(kind rune) kv.Op { return put(rowOf(l.ID, kind), encodeTTL(l.TTL)) }
+
+// create makes a lease unless it exists.
+func (l Lease) create() kv.Op {
+	return when(absent(rowOf(l.ID, headerRow)), l.put(headerRow), l.put(gateRow), l.put(timerRow))
+}
+
+// Grant makes a lease, whose TTL may be longer than was asked for.
+func Grant(s Store, l Lease) (Lease, kv.Revision, error) {
+	if l.TTL = max(l.TTL, MinTTL); l.TTL > MaxTTL {
+		return l, 0, ErrTooLong
+	}
+	result, err := s.Do(l.create().Txn)
+	if err == nil && !result.Succeeded {
+		err = ErrExists
+	}
+	return l, result.Revision, err
+}
+
+// Renew starts the TTLs of some leases afresh, in one transaction. It returns each TTL, or zero for a lease that has ended.
+func Renew(s Store, ids []int64) (ttls []int64, rev kv.Revision, err error) {
+	read := &kv.Txn{Then: make([]kv.Op, len(ids))}
+	for i, id := range ids {
+		read.Then[i] = get(rowOf(id, timerRow))
+	}
+	result, err := s.Do(read)
+	if err != nil {
+		return nil, 0, err
+	}
+	ttls = make([]int64, len(ids))
+	write, places := new(kv.Txn), []int(nil)
+	for i, timer := range result.Ops {
+		if len(timer.Records) == 0 {
+			continue
+		}
+		row, value := read.Then[i].Span, timer.Records[0].Value
+		write.Then = append(write.Then, when(kv.Compare{Span: row, Target: kv.TargetValue, Value: value}, put(row, value)))
+		ttls[i], places = decodeTTL(value), append(places, i)
+	}
+	if len(places) > 0 {
+		if result, err = s.Do(write); err != nil {
+			return nil, 0, err
+		}
+	}
+	for j, i := range places {
+		if !result.Ops[j].Txn.Succeeded {
+			ttls[i] = 0
+		}
+	}
+	return ttls, result.Revision, nil
+}
+
+// TimeToLive returns a lease's TTL, or zero if it is not there, and the whole seconds that it has left. Those are
+// by the cluster time, and do not decide when it ends.
+func TimeToLive(s Store, id int64) (granted, left int64, rev kv.Revision, err error) {
+	result, err := s.Do(&kv.Txn{Then: []kv.Op{get(rowOf(id, headerRow)), get(rowOf(id, timerRow))}})
+	if err != nil {
+		return 0, 0, 0, err
+	}
+	for _, header := range result.Ops[0].Records {
+		granted = decodeTTL(header.Value)
+	}
+	for _, timer := range result.Ops[1].Records {
+		age := clock.Duration(max(result.Revision-timer.Modified, 1))
+		left = int64(max(duration(granted)-age, 0) / time.Second)
+	}
+	return granted, left, result.Revision, nil
+}
+
+// List visits the leases at a revision, or else the present ones, until visit fails. It starts after some ID, or else at the first.
+func List(s Store, at kv.Revision, after int64, visit func(Lease) error) (kv.Revision, error) {
+	rest := keys.Span{Start: rowOf(after, timerRow).End, End: keys.Prefix(leaseTable).End}
+	return scan{span: rest, query: kv.Query{Revision: at}}.each(s, func(rows []kv.Record) (err error) {
+		for _, row := range rows {
+			if err == nil && kindOf(row.Key) == headerRow {
+				err = visit(Lease{idOf(row.Key), decodeTTL(row.Value)})
+			}
+		}
+		return err
+	})
+}
+
+// Hold makes those of some leases that do not exist, without timers. They take keys, but do not expire until Start.
+func Hold(s Store, leases []Lease) error {
+	var ops []kv.Op
+	for _, l := range leases {
+		ops = append(ops, when(absent(rowOf(l.ID, headerRow)), l.put(headerRow), l.put(gateRow)))
+	}
+	return doAll(s, ops)
+}
+
+// Start gives a timer to each of some leases that is held.
+func Start(s Store, leases []Lease) error {
+	var ops []kv.Op
+	for _, l := range leases {
+		open := kv.Compare{Span: rowOf(l.ID, gateRow), Target: kv.TargetValue, Value: encodeTTL(l.TTL)}
+		ops = append(ops, when(open, when(absent(rowOf(l.ID, timerRow)), l.put(timerRow))))
+	}
+	return doAll(s, ops)
+}
+
+// doAll runs operations that do not depend on each other.
+func doAll(s Store, ops []kv.Op) error {
+	for some := range slices.Chunk(ops, pageRows) {
+		if _, err := s.Do(&kv.Txn{Then: some}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

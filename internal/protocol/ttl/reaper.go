@@ -1,0 +1,246 @@
+package ttl
+
+import (
+	"container/heap"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+const (
+	// pollEvery is how often a reaper looks for leases that are due.
+	pollEvery = 100 * time.Millisecond
+	// turn is how long each of a lease's reapers has before the next tries too, and the pause after a failure.
+	turn = time.Second
+	// maxWorkers bounds the leases that a node is ending at once, in each of the two steps.
+	maxWorkers = 64
+)
+
+// A Node is what a reaper runs on. Its methods are called concurrently, and all return once it is stopping.
+type Node interface {
+	Store
+	Self() plan.NodeID
+	// Now reads a monotonic clock.
+	Now() clock.Instant
+	// Sleep reports false if the node is stopping.
+	Sleep(time.Duration) bool
+	// Go runs a task concurrently.
+	Go(task func())
+	// Follow passes on the changes to a span after a revision, in whole revisions, until the feed fails or each returns
+	// false. It calls each every few seconds at least.
+	Follow(span keys.Span, after kv.Revision, each func([]kv.Event) bool)
+}
+
+// lifetime returns how long after a renewal a lease may be sealed. The margin is for the answer's way to the client, and
+// for a clock that is 5% fast, up to a second.
+func lifetime(ttl time.Duration) time.Duration {
+	return ttl + 100*time.Millisecond + min(ttl/20, time.Second)
+}
+
+// A reaper ends the leases of its node's duty.
+type reaper struct {
+	Node
+
+	mu     sync.Mutex
+	duty   duty
+	leases map[int64]*watched
+	// A lease whose keys are in a group that is down holds a worker for long, so it must not delay the sealing of others.
+	toSeal, toFinish queue
+}
+
+// watched is a lease's rows, as a reaper last saw them.
+type watched struct {
+	id           int64
+	header, gate bool
+	timer        kv.Revision // zero if there is none
+	expires      clock.Instant
+	attempts     int
+
+	due   clock.Instant
+	queue *queue // nil if it is in none
+	place int
+}
+
+// A queue is a heap of leases by when they are due.
+type queue struct {
+	leases  []*watched
+	workers int
+}
+
+func (q *queue) Len() int           { return len(q.leases) }
+func (q *queue) Less(i, j int) bool { return q.leases[i].due < q.leases[j].due }
+
+func (q *queue) Swap(i, j int) {
+	q.leases[i], q.leases[j] = q.leases[j], q.leases[i]
+	q.leases[i].place, q.leases[j].place = i, j
+}
+
+func (q *queue) Push(lease any) {
+	w := lease.(*watched)
+	w.queue, w.place, q.leases = q, len(q.leases), append(q.leases, w)
+}
+
+func (q *queue) Pop() any {
+	last := len(q.leases) - 1
+	w := q.leases[last]
+	w.queue, q.leases[last], q.leases = nil, nil, q.leases[:last]
+	return w
+}
+
+// Reap starts the tasks that end leases and look after their rows. They run until the node stops.
+func Reap(n Node) {
+	r := &reaper{Node: n}
+	n.Go(r.watch)
+	n.Go(r.dispatch)
+	n.Go(r.saveMarks)
+	n.Go(func() { tidy(n) })
+	n.Go(func() { repair(n) })
+}
+
+// watch keeps the reaper's leases up to date.
+func (r *reaper) watch() {
+	for ok := true; ok; ok = r.Sleep(turn) {
+		view := r.Membership()
+		d := dutyOf(view, r.Self())
+		if d.members == 0 {
+			continue
+		}
+		rev, err := r.load(d)
+		if err != nil {
+			continue
+		}
+		r.Follow(d.of(leaseTable), rev, func(events []kv.Event) bool {
+			r.mu.Lock()
+			now := r.Now()
+			for i := range events {
+				r.note(&events[i].Record, now, now)
+			}
+			r.mu.Unlock()
+			r.staff(&r.toFinish)
+			old := view
+			view = r.Membership()
+			return view == old || dutyOf(view, r.Self()) == d
+		})
+	}
+}
+
+// load reads the leases of a duty afresh, and returns a revision after which it may have missed changes.
+func (r *reaper) load(d duty) (kv.Revision, error) {
+	known, _ := loadMarks(r) // without them, leases only last longer
+	r.mu.Lock()
+	r.duty, r.leases, r.toSeal.leases, r.toFinish.leases = d, make(map[int64]*watched), nil, nil
+	r.mu.Unlock()
+	return scan{span: d.of(leaseTable)}.each(r, func(rows []kv.Record) error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		now := r.Now()
+		for i := range rows {
+			r.note(&rows[i], known.writtenBy(rows[i].Modified, now), now)
+		}
+		return nil
+	})
+}
+
+// note takes in a row, or its deletion, that was written by some time. It needs the lock.
+func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
+	id, present := idOf(row.Key), row.Version != 0
+	w := r.leases[id]
+	if w == nil {
+		w = &watched{id: id}
+		r.leases[id] = w
+	}
+	switch kind := kindOf(row.Key); {
+	case kind == headerRow:
+		w.header = present
+	case kind == gateRow:
+		w.gate = present
+	case present:
+		w.timer, w.expires = row.Modified, written.Add(lifetime(duration(decodeTTL(row.Value))))
+	default:
+		w.timer = 0
+	}
+	if w.queue != nil {
+		heap.Remove(w.queue, w.place)
+	}
+	switch wait := time.Duration(r.duty.rank(id)) * turn; {
+	case w.timer != 0:
+		w.due = w.expires.Add(wait)
+		heap.Push(&r.toSeal, w)
+	case w.gate: // a restore holds it
+	case w.header:
+		if now < w.expires { // it has been revoked, and whoever did that has the first turn
+			wait += turn
+		}
+		w.due = now.Add(wait)
+		heap.Push(&r.toFinish, w)
+	default:
+		delete(r.leases, id)
+	}
+}
+
+// dispatch starts workers for the leases that are due.
+func (r *reaper) dispatch() {
+	for r.Sleep(pollEvery) {
+		r.staff(&r.toSeal)
+		r.staff(&r.toFinish)
+	}
+}
+
+func (r *reaper) staff(q *queue) {
+	for {
+		w, timer := r.take(q)
+		if w == nil {
+			return
+		}
+		r.Go(func() {
+			var err error
+			if timer != 0 {
+				_, err = seal(r, w.id, modifiedAt(rowOf(w.id, timerRow), timer))
+			} else {
+				_, err = finish(r, w.id)
+			}
+			if r.release(q, w, timer); err == nil {
+				r.staff(q)
+			}
+		})
+	}
+}
+
+// take returns a lease that is due, if there is a worker for it, and the timer that has run out.
+func (r *reaper) take(q *queue) (*watched, kv.Revision) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if q.workers == maxWorkers || q.Len() == 0 || q.leases[0].due > r.Now() {
+		return nil, 0
+	}
+	q.workers++
+	w := heap.Pop(q).(*watched)
+	return w, w.timer
+}
+
+// release ends a worker's attempt. Whatever came of it, it is repeated until the feed shows that the lease has changed.
+func (r *reaper) release(q *queue, w *watched, timer kv.Revision) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if q.workers--; r.leases[w.id] == w && w.queue == nil && w.timer == timer {
+		w.attempts = min(w.attempts+1, 8)
+		w.due = r.Now().Add(time.Duration(w.attempts) * turn)
+		heap.Push(q, w)
+	}
+}
+
+func (r *reaper) saveMarks() {
+	var known marks
+	for began := r.Now(); r.Sleep(saveEvery(r.Now().Sub(began), len(r.Membership().Members))); {
+		r.mu.Lock()
+		idle := len(r.leases) == 0
+		r.mu.Unlock()
+		if !idle {
+			known = known.save(r)
+		}
+	}
+}

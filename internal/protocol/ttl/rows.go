@@ -1,0 +1,157 @@
+// Package ttl implements etcd's leases, which give keys a time to live. (Package lease is about the leases of readers.)
+//
+// It is a client of the store: a lease is some rows in keys.Leases, and each step is an ordinary transaction.
+//
+//	row      is there                        and is
+//	header   until the keys are deleted      never rewritten
+//	gate     until the lease is sealed       compared by each put that attaches a key
+//	timer    until the lease is sealed       rewritten by each renewal
+//	index    for each key that was attached  written with that key
+//
+// The gate and the timer are apart so that renewals and puts never wait for each other's locks. A lease ends in two steps.
+// To seal it is to delete its gate and timer, after which no renewal or put succeeds. To finish it is to delete its keys,
+// its index and its header, in one transaction. Anybody may finish a lease that is sealed.
+//
+// Invariants, which spec/ttl.pml checks:
+//
+//   - A key whose record names a lease is in the span of one of that lease's index rows.
+//   - A lease is sealed for expiry only if its timer is unchanged since at least its TTL ago, by monotonic clocks.
+//
+// The functions block on their Store, and use no goroutine or clock of their own, so the simulation runs them too.
+package ttl
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+)
+
+// A Store runs transactions for one caller.
+type Store interface {
+	// Do runs t, which it may keep.
+	Do(t *kv.Txn) (kv.Result, error)
+	Membership() *membership.View
+	// Group returns the keys of the group that is believed to hold key, or an empty span if none is known.
+	Group(key string) keys.Span
+}
+
+// The tables. In the first two, a row's key goes on with its lease's position.
+var (
+	leaseTable = keys.Leases.Start + "l"
+	indexTable = keys.Leases.Start + "i"
+	agesRow    = keys.Point(keys.Leases.Start + "a")
+)
+
+// The last bytes of the keys of a lease's rows in leaseTable. The value of each is the TTL.
+const headerRow, gateRow, timerRow = 'h', 'g', 't'
+
+// A position is an ID multiplied by an odd number, which spreads consecutive IDs evenly over a table.
+type position uint64
+
+const spread, unspread = 0x9e3779b97f4a7c15, 0xf1de83e19937733d // their product is 1
+
+func positionOf(id int64) position { return position(id) * spread }
+
+func (p position) id() int64 { return int64(p * unspread) }
+
+func (p position) in(table string) string {
+	return string(binary.BigEndian.AppendUint64([]byte(table), uint64(p)))
+}
+
+// idOf returns the lease that a row of either table belongs to.
+func idOf(row string) int64 {
+	return position(binary.BigEndian.Uint64([]byte(row[len(leaseTable):]))).id()
+}
+
+func kindOf(row string) byte { return row[len(row)-1] }
+
+func rowOf(id int64, kind rune) keys.Span {
+	return keys.Point(positionOf(id).in(leaseTable) + string(kind))
+}
+
+func indexOf(id int64) keys.Span { return keys.Prefix(positionOf(id).in(indexTable)) }
+
+// TimerKey returns the key that a lease's renewals write.
+func TimerKey(id int64) string { return rowOf(id, timerRow).Start }
+
+func encodeTTL(seconds int64) []byte { return binary.AppendVarint(nil, seconds) }
+
+func decodeTTL(value []byte) (seconds int64) {
+	seconds, _ = binary.Varint(value)
+	return seconds
+}
+
+func duration(seconds int64) time.Duration { return time.Duration(seconds) * time.Second }
+
+func get(span keys.Span) kv.Op    { return kv.Op{Kind: kv.OpRange, Span: span} }
+func remove(span keys.Span) kv.Op { return kv.Op{Kind: kv.OpDelete, Span: span} }
+
+func put(row keys.Span, value []byte) kv.Op { return kv.Op{Kind: kv.OpPut, Span: row, Value: value} }
+
+func when(condition kv.Compare, then ...kv.Op) kv.Op {
+	return kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: []kv.Compare{condition}, Then: then}}
+}
+
+func exists(row keys.Span) kv.Compare {
+	return kv.Compare{Span: row, Target: kv.TargetVersion, Relation: kv.Greater}
+}
+
+func absent(row keys.Span) kv.Compare { return modifiedAt(row, 0) }
+
+func modifiedAt(row keys.Span, rev kv.Revision) kv.Compare {
+	return kv.Compare{Span: row, Target: kv.TargetModified, Number: int64(rev)}
+}
+
+func attachedTo(key string, id int64) kv.Compare {
+	return kv.Compare{Span: keys.Point(key), Target: kv.TargetLease, Number: id}
+}
+
+// pageRows bounds the rows that one transaction reads, or tidies.
+const pageRows = 1000
+
+// A scan reads a span in pages, each at a revision of its own.
+type scan struct {
+	span  keys.Span
+	query kv.Query
+	// with is compared in each read, whose revision is thus at or above the last write to the compared keys.
+	with []kv.Compare
+}
+
+// each visits the pages that have records, and returns the least revision that it read at.
+func (c scan) each(s Store, visit func([]kv.Record) error) (first kv.Revision, err error) {
+	c.query.Limit, c.query.Uncounted = pageRows, true
+	for more := true; more && err == nil; {
+		var result kv.Result
+		if result, err = s.Do(&kv.Txn{If: c.with, Then: []kv.Op{{Span: c.span, Query: &c.query}}}); err != nil {
+			break
+		}
+		if !result.Succeeded {
+			return 0, errOvertaken
+		}
+		if first == 0 || result.Revision < first {
+			first = result.Revision
+		}
+		page := result.Ops[0].Records
+		if more = result.Ops[0].More; len(page) > 0 {
+			c.span.Start, err = page[len(page)-1].Key+"\x00", visit(page)
+		}
+	}
+	return first, err
+}
+
+// groupOf returns the keys of the group that holds key, or lately did.
+func groupOf(s Store, key string) (keys.Span, error) {
+	if span := s.Group(key); span.Contains(key) {
+		return span, nil
+	}
+	if _, err := s.Do(&kv.Txn{If: []kv.Compare{exists(keys.Point(key))}}); err != nil { // the node learns it on the way
+		return keys.Span{}, err
+	}
+	if span := s.Group(key); span.Contains(key) {
+		return span, nil
+	}
+	return keys.Span{}, kv.ErrUnavailable
+}

@@ -1,0 +1,259 @@
+package ttl
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+)
+
+// A testStore is one node's, in memory.
+type testStore struct {
+	t      *testing.T
+	data   *kvtest.Store
+	view   *membership.View
+	refuse func(*kv.Txn) error
+}
+
+func newStore(t *testing.T) *testStore {
+	view := &membership.View{Revision: 1, Members: []membership.Member{{ID: 1, Site: "a"}}}
+	return &testStore{t, kvtest.NewStore(1, "eu/", "k"), view, func(*kv.Txn) error { return nil }}
+}
+
+func (s *testStore) Membership() *membership.View { return s.view }
+func (s *testStore) Group(string) keys.Span       { return keys.Users }
+
+func (s *testStore) Do(t *kv.Txn) (kv.Result, error) {
+	if err := s.refuse(t); err != nil {
+		return kv.Result{}, err
+	}
+	return s.data.Do(context.Background(), t)
+}
+
+func (s *testStore) must(err error) {
+	if s.t.Helper(); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *testStore) grant(l Lease, names ...string) {
+	_, _, err := Grant(s, l)
+	s.must(err)
+	for _, name := range names {
+		t, err := Attaching(s, &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User(name)), Lease: l.ID}}})
+		s.must(err)
+		s.must(doAll(s, t.Then))
+	}
+}
+
+func (s *testStore) read(span keys.Span) []kv.Record {
+	result, err := s.data.Do(context.Background(), &kv.Txn{Then: []kv.Op{get(span)}})
+	s.must(err)
+	return result.Ops[0].Records
+}
+
+func (s *testStore) expect(span keys.Span, want int) {
+	if s.t.Helper(); len(s.read(span)) != want {
+		s.t.Fatalf("%v has %d keys, want %d", span, len(s.read(span)), want)
+	}
+}
+
+func numbered(prefix string, n int) (names []string) {
+	for i := range n {
+		names = append(names, fmt.Sprint(prefix, i))
+	}
+	return names
+}
+
+// reap runs a reaper, whose clock starts afresh, for some time.
+func (s *testStore) reap(d time.Duration) {
+	n := &testNode{testStore: s, began: time.Now(), lasts: d}
+	Reap(n)
+	n.Wait()
+}
+
+type testNode struct {
+	*testStore
+	sync.WaitGroup
+	began time.Time
+	lasts time.Duration
+}
+
+func (n *testNode) Self() plan.NodeID  { return 1 }
+func (n *testNode) Now() clock.Instant { return clock.Instant(time.Since(n.began)) }
+
+func (n *testNode) Sleep(d time.Duration) bool {
+	time.Sleep(d)
+	return time.Since(n.began) < n.lasts
+}
+
+// Follow polls.
+func (n *testNode) Follow(span keys.Span, after kv.Revision, each func([]kv.Event) bool) {
+	for n.Sleep(200 * time.Millisecond) {
+		result, err := n.data.Do(context.Background(), &kv.Txn{Then: []kv.Op{{Span: span, Query: &kv.Query{Revision: after}}, get(span)}})
+		n.must(err)
+		var events []kv.Event
+		for _, old := range result.Ops[0].Records {
+			if !slices.ContainsFunc(result.Ops[1].Records, func(r kv.Record) bool { return r.Key == old.Key }) {
+				events = append(events, kv.Event{Record: kv.Record{Key: old.Key}})
+			}
+		}
+		for _, r := range result.Ops[1].Records {
+			if r.Modified > after {
+				events = append(events, kv.Event{Record: r})
+			}
+		}
+		each(events)
+		after = result.Revision
+	}
+}
+
+func TestALeaseEndsThoughItsReaperKeepsRestarting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.grant(Lease{1, 100}, "old")
+		for boot := range 30 {
+			if s.reap(5 * time.Second); boot == 19 {
+				s.expect(keys.Clients, 1)
+				s.grant(Lease{2, 51}, "young")
+			}
+		}
+		if left := s.read(keys.Clients); len(left) != 1 || left[0].Lease != 2 {
+			t.Errorf("after 150 s there are %v", left)
+		}
+	})
+}
+
+func TestMarksStayFewAndNeverOverstateAnAge(t *testing.T) {
+	const seconds = 20_000
+	var m marks
+	for now := range clock.Instant(seconds) {
+		m = m.merged(marks{{kv.Revision(now), now}}, now)
+	}
+	for written := range clock.Instant(seconds) {
+		if by := m.writtenBy(kv.Revision(written), seconds); by < written || by-written > (seconds-written)/32 {
+			t.Fatalf("what was written at %d counts from %d", written, by)
+		}
+	}
+	if len(m) > 500 {
+		t.Errorf("there are %d marks", len(m))
+	}
+}
+
+func TestARevocationThatFailsIsFinishedByAReaper(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, back := newStore(t), time.Now().Add(time.Minute)
+		s.grant(Lease{1, 1000}, "a", "z")
+		s.refuse = func(t *kv.Txn) error {
+			if t.Footprint().All.Touches(keys.Point(keys.User("z"))) && time.Now().Before(back) {
+				return kv.ErrUnavailable
+			}
+			return nil
+		}
+		if _, err := Revoke(s, 1); err != kv.ErrUnknown {
+			t.Errorf("the revocation gave %v", err)
+		}
+		s.reap(30 * time.Second)
+		s.expect(keys.Clients, 2)
+		s.reap(45 * time.Second)
+		s.expect(keys.Clients, 0)
+	})
+}
+
+func TestKeysInMoreGroupsThanAWriteMaySpanAreAllDeleted(t *testing.T) {
+	s := newStore(t)
+	s.grant(Lease{1, 10}, numbered("k", pageRows+10)...)
+	s.refuse = func(t *kv.Txn) error {
+		if len(t.Footprint().Writes) > 200 {
+			return kv.ErrTooWide
+		}
+		return nil
+	}
+	_, err := Revoke(s, 1)
+	s.must(err)
+	s.expect(keys.Users, 0)
+}
+
+func TestTheIndexNamesNoConfinedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.grant(Lease{1, 1000}, "eu/secret-before", "free")
+		s.view.Policies = policy.Table{{Prefix: "eu/", Sites: []plan.Site{"a"}}}
+		s.grant(Lease{2, 1000}, numbered("eu/secret-after", 30)...)
+		s.reap(3 * time.Second)
+		for _, row := range s.read(keys.Leases) {
+			if strings.Contains(row.Key, "secret") || bytes.Contains(row.Value, []byte("secret")) {
+				t.Errorf("the row %q has %q", row.Key, row.Value)
+			}
+		}
+		for id, left := range []int{30, 0} {
+			_, err := Revoke(s, int64(id+1))
+			s.must(err)
+			s.expect(keys.Clients, left)
+		}
+	})
+}
+
+func TestTheIndexForgetsDetachedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.grant(Lease{1, 1000}, append(numbered("gone", 100), numbered("kept", 20)...)...)
+		s.must(doAll(s, []kv.Op{remove(keys.Prefix(keys.User("gone")))}))
+		s.reap(3 * time.Second)
+		if rows := len(s.read(indexOf(1))); rows > 20+fewRows {
+			t.Errorf("it has %d rows", rows)
+		}
+		_, err := Revoke(s, 1)
+		s.must(err)
+		s.expect(keys.Clients, 0)
+	})
+}
+
+func TestKeysExpireWhateverRowsARecoveryHasLost(t *testing.T) {
+	for name, lost := range map[string]keys.Span{"all": keys.Leases, "the index": indexOf(1), "the timer": rowOf(1, timerRow)} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Log("without", name)
+			s := newStore(t)
+			s.grant(Lease{1, LostTTL}, "a", "z")
+			s.must(doAll(s, []kv.Op{remove(lost)}))
+			s.view.Fenced = plan.Nodes{2}
+			s.reap((LostTTL - 1) * time.Second)
+			s.expect(keys.Clients, 2)
+			s.reap(10 * time.Second)
+			s.expect(keys.Clients, 0)
+		})
+	}
+}
+
+func TestEveryLeaseHasAReaperOfEachRank(t *testing.T) {
+	for _, sites := range []string{"a", "aaa", "aaaabbb", "abc", "aaabbcddddde"} {
+		view := new(membership.View)
+		for i, site := range sites {
+			view.Members = append(view.Members, membership.Member{ID: plan.NodeID(i + 1), Site: plan.Site(site)})
+		}
+		for id := int64(-100); id < 100; id++ {
+			ranks := make([]int, dutyOf(view, 1).teams)
+			for _, m := range view.Members {
+				if d := dutyOf(view, m.ID); d.of(leaseTable).Contains(TimerKey(id)) {
+					ranks[d.rank(id)]++
+				}
+			}
+			if slices.Min(ranks) != 1 || slices.Max(ranks) != 1 || len(ranks) < min(len(sites), 3) || idOf(TimerKey(id)) != id {
+				t.Fatalf("in %s, lease %d has %v reapers by rank", sites, id, ranks)
+			}
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package ttl
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+const (
+	// A node goes through its part of the index this often, and whenever the membership changes, as it does with a policy.
+	tidyEvery = time.Minute
+	// A lease keeps fewRows index rows, even if its keys have been detached.
+	fewRows = 8
+	// LostTTL is the TTL, in seconds, of a lease that is known only from its keys.
+	LostTTL = 60
+)
+
+// tidy drops the index rows of keys that have been detached, and hides the keys that a policy has since confined.
+func tidy(n Node) {
+	var tidied kv.Revision // the membership's, then
+	for last := n.Now(); n.Sleep(turn); {
+		view := n.Membership()
+		if view.Revision == tidied && n.Now().Sub(last) < tidyEvery {
+			continue
+		}
+		if d := dutyOf(view, n.Self()); d.members > 0 {
+			_, _ = scan{span: d.of(indexTable)}.each(n, func(rows []kv.Record) error {
+				_ = tidyRows(n, d, rows) // whatever fails waits for the next time
+				return nil
+			})
+		}
+		tidied, last = view.Revision, n.Now()
+	}
+}
+
+func tidyRows(s Store, d duty, rows []kv.Record) error {
+	var ops, drops []kv.Op
+	var doubted []entry
+	for i, row := range rows {
+		e, err := entryOf(row)
+		if err != nil {
+			return err
+		}
+		// A put that attaches the key again rewrites the row.
+		drop := when(modifiedAt(keys.Point(row.Key), row.Modified), remove(keys.Point(row.Key)))
+		switch _, confined := s.Membership().Policies.Zone(e.span.Start); {
+		case !e.span.IsPoint():
+		case confined:
+			hidden, err := indexPut(s, e.id, e.span.Start)
+			if err != nil {
+				return err
+			}
+			ops = append(ops, when(exists(rowOf(e.id, gateRow)), drop, hidden)) // a sealed lease's index must stand still
+		case d.rank(e.id) == 0 && i >= fewRows && idOf(rows[i-fewRows].Key) == e.id:
+			doubted, drops = append(doubted, e), append(drops, drop)
+		}
+	}
+	// Comparing the rows keeps this read from being below any of them.
+	with := []kv.Compare{{Span: keys.Span{Start: rows[0].Key, End: rows[len(rows)-1].Key + "\x00"}, Target: kv.TargetVersion, Relation: kv.Greater, Number: -1}}
+	current, _ := areCurrent(s, with, doubted)
+	for i, attached := range current {
+		if !attached {
+			ops = append(ops, drops[i])
+		}
+	}
+	return doAll(s, ops)
+}
+
+// repairedRow lists the nodes that had been given up when the last repair began.
+var repairedRow = keys.Point(keys.Leases.Start + "r")
+
+// repair restores the invariants after each recovery, which may have lost a lease's rows and kept its keys. It goes
+// through every key of the store, so one node of each team has the job, and they take turns.
+func repair(n Node) {
+	var repaired []byte
+	for n.Sleep(turn) {
+		view := n.Membership()
+		if len(view.Fenced) == 0 {
+			continue
+		}
+		fenced, d := codec.Marshal(&view.Fenced), dutyOf(view, n.Self())
+		if bytes.Equal(fenced, repaired) || d.member != 0 || !n.Sleep(time.Duration(d.team)*tidyEvery) {
+			continue
+		}
+		result, err := n.Do(&kv.Txn{If: []kv.Compare{{Span: repairedRow, Target: kv.TargetValue, Value: fenced}}})
+		if err != nil {
+			continue
+		}
+		if repaired = fenced; result.Succeeded {
+			continue
+		}
+		// Groups that are still down, and keys in doubt, are tried again until they can be read.
+		for left := repairKeys(n, keys.Set{keys.Clients}); len(left) > 0 || startAll(n) != nil; left = repairKeys(n, left) {
+			if !n.Sleep(5 * turn) {
+				return
+			}
+		}
+		_ = doAll(n, []kv.Op{put(repairedRow, fenced)}) // or else another node repeats it
+	}
+}
+
+// startAll gives a timer to each lease that has lost its own.
+func startAll(s Store) error {
+	var page []Lease
+	_, err := List(s, 0, 0, func(l Lease) (err error) {
+		if page = append(page, l); len(page) == pageRows {
+			page, err = nil, Start(s, page)
+		}
+		return err
+	})
+	return cmp.Or(err, Start(s, page))
+}
+
+// repairKeys gives each key of a set that names a lease its index row, and that lease too if it is gone. It returns the
+// keys that it could not deal with.
+func repairKeys(s Store, set keys.Set) (left keys.Set) {
+	for _, span := range set {
+		for !span.Empty() {
+			part, err := groupOf(s, span.Start)
+			if err != nil {
+				left = append(left, span)
+				break
+			}
+			part = part.Intersect(span)
+			mend := func(page []kv.Record) error { return reattach(s, page) }
+			if _, err := (scan{span: part, query: kv.Query{Leased: true, KeysOnly: true}}).each(s, mend); err != nil {
+				left = append(left, part)
+			}
+			span.Start = part.End
+		}
+	}
+	return left
+}
+
+func reattach(s Store, page []kv.Record) error {
+	var ops []kv.Op
+	for _, r := range page {
+		index, err := indexPut(s, r.Lease, r.Key)
+		if err != nil {
+			return err
+		}
+		// Whoever is finishing a sealed lease may have read its index already.
+		ops = append(ops, when(attachedTo(r.Key, r.Lease), kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{
+			If:   []kv.Compare{exists(rowOf(r.Lease, headerRow)), absent(rowOf(r.Lease, gateRow))},
+			Then: []kv.Op{remove(keys.Point(r.Key))},
+			Else: []kv.Op{Lease{r.Lease, LostTTL}.create(), index},
+		}}))
+	}
+	return doAll(s, ops)
+}

@@ -1,0 +1,52 @@
+package admin
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// These calls are for backups. LeasePage bounds the leases in each.
+const LeasePage = 1000
+
+// A ListLeasesRequest asks for a page of the leases at a revision. One that is not full is the last.
+type ListLeasesRequest struct {
+	Revision kv.Revision `json:"revision"`
+	After    int64       `json:"after,string"` // the ID that ended the page before, or zero
+}
+
+var errPageFull = errors.New("the page is full")
+
+func (s *server) listLeases(ctx context.Context, l *loop.Loop, r ListLeasesRequest) (page []ttl.Lease, err error) {
+	if !l.Membership().Leases {
+		return nil, nil
+	}
+	_, err = ttl.List(s.Leases(l).Store(ctx), r.Revision, r.After, func(lease ttl.Lease) error {
+		if page = append(page, lease); len(page) == LeasePage {
+			return errPageFull
+		}
+		return nil
+	})
+	if errors.Is(err, errPageFull) {
+		err = nil
+	}
+	return page, err
+}
+
+// restoreLeases serves one of the two steps by which a restore makes its leases.
+func (s *server) restoreLeases(step func(ttl.Store, []ttl.Lease) error) func(context.Context, *loop.Loop, []ttl.Lease) error {
+	return func(ctx context.Context, l *loop.Loop, leases []ttl.Lease) error {
+		for _, lease := range leases {
+			if lease.ID == 0 || lease.TTL < ttl.MinTTL || lease.TTL > ttl.MaxTTL {
+				return bad("no lease can have the ID %d and a TTL of %d", lease.ID, lease.TTL)
+			}
+		}
+		if err := s.Leases(l).Use(ctx); err != nil {
+			return err
+		}
+		return step(s.Leases(l).Store(ctx), leases)
+	}
+}

@@ -1,0 +1,165 @@
+package etcdapi
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
+)
+
+type leaseService struct {
+	service
+	pb.UnimplementedLeaseServer
+}
+
+// permitKeys returns nil if the caller is known, and has a right to every key of some leases.
+func (s *service) permitKeys(ctx context.Context, right func(keys.Span) auth.Right, ids ...int64) error {
+	if s.opts.Auth.Open() {
+		return nil
+	}
+	caller := callerOf(ctx)
+	doubtful := func(span keys.Span) bool { return !s.opts.Auth.Allows(caller, right(span)) }
+	if err := s.permit(ctx, auth.AsNamed); err != nil || !doubtful(keys.Clients) {
+		return err
+	}
+	return ttl.Keys(s.opts.Leases.Store(ctx), ids, doubtful, func(key string) error { return s.permit(ctx, right(keys.Point(key))) })
+}
+
+// writeAttaching is write for a transaction whose puts may name leases.
+func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (result kv.Result, err error) {
+	ids := ttl.Named(txn)
+	if len(ids) == 0 {
+		return s.write(ctx, txn)
+	}
+	if err := s.permitKeys(ctx, auth.ToWrite, ids...); err != nil {
+		return result, err
+	}
+	attaching, err := ttl.Attaching(s.opts.Leases.Store(ctx), txn)
+	if err != nil {
+		return result, err
+	}
+	if result, err = s.write(ctx, attaching); err == nil {
+		ttl.Unwrap(txn, &result)
+	}
+	return result, err
+}
+
+func (s *leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	if err := s.permit(ctx, auth.AsNamed); err != nil {
+		return nil, readError(err)
+	}
+	lease, rev, err := s.opts.Leases.Grant(ctx, ttl.Lease{ID: r.ID, TTL: r.TTL})
+	if err != nil {
+		return nil, writeError(err)
+	}
+	return &pb.LeaseGrantResponse{Header: s.header(rev), ID: lease.ID, TTL: lease.TTL}, nil
+}
+
+func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	if err := s.permitKeys(ctx, auth.ToWrite, someLease(r.ID)...); err != nil {
+		return nil, readError(err)
+	}
+	rev, err := ttl.Revoke(s.opts.Leases.Store(ctx), r.ID)
+	if err != nil {
+		return nil, writeError(err)
+	}
+	return &pb.LeaseRevokeResponse{Header: s.header(rev)}, nil
+}
+
+// someLease leaves out the ID zero, which no lease has, and which is ttl.Every.
+func someLease(ids ...int64) []int64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id int64) bool { return id == ttl.Every })
+}
+
+func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	if err := s.permit(ctx, auth.AsNamed); err != nil {
+		return nil, readError(err)
+	}
+	var attached [][]byte
+	store, room := s.opts.Leases.Store(ctx), growingAnswer{service: &s.service, ctx: ctx}
+	defer room.release()
+	if r.Keys {
+		err := ttl.Keys(store, someLease(r.ID), ttl.Anywhere, func(key string) error {
+			if err := s.permit(ctx, auth.ToRead(keys.Point(key))); err != nil {
+				return err
+			}
+			attached = append(attached, []byte(keys.Bare(key)))
+			return room.add(len(key))
+		})
+		if err != nil {
+			return nil, readError(err)
+		}
+	}
+	// This comes second, so that the keys of a lease which ends meanwhile are not listed in part.
+	granted, left, rev, err := ttl.TimeToLive(store, r.ID)
+	if err != nil {
+		return nil, readError(err)
+	}
+	response := &pb.LeaseTimeToLiveResponse{Header: s.header(rev), ID: r.ID, TTL: -1}
+	if granted != 0 {
+		slices.SortFunc(attached, bytes.Compare)
+		response.TTL, response.GrantedTTL, response.Keys = left, granted, slices.CompactFunc(attached, bytes.Equal)
+	}
+	room.take().Attach(response)
+	return response, nil
+}
+
+func (s *leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	if err := s.permitKeys(ctx, auth.ToRead, ttl.Every); err != nil {
+		return nil, readError(err)
+	}
+	response, room := new(pb.LeaseLeasesResponse), growingAnswer{service: &s.service, ctx: ctx}
+	defer room.release()
+	rev, err := ttl.List(s.opts.Leases.Store(ctx), 0, 0, func(lease ttl.Lease) error {
+		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID})
+		return room.add(0)
+	})
+	if err != nil {
+		return nil, readError(err)
+	}
+	response.Header = s.header(rev)
+	room.take().Attach(response)
+	return response, nil
+}
+
+// A growingAnswer counts, against the memory for answers, a list that is built from several reads.
+type growingAnswer struct {
+	*service
+	ctx           context.Context
+	size, charged int
+	allocation    *memory.Allocation
+}
+
+// add counts an element that has so many bytes of its own.
+func (a *growingAnswer) add(bytes int) error {
+	const elementBytes = 64
+	if a.size += elementBytes + bytes; a.size <= max(a.charged, triflingBytes) {
+		return nil
+	}
+	if a.size > a.opts.Memory.Largest() {
+		return kv.ErrTooLarge
+	}
+	a.release()
+	a.charged = min(2*a.size, a.opts.Memory.Largest())
+	var err error
+	if a.allocation, err = a.opts.Memory.Reserve(a.ctx, a.charged); err != nil {
+		a.opts.count(admission.AnswerMemory)
+		return kv.ErrOverloaded
+	}
+	return nil
+}
+
+func (a *growingAnswer) take() (allocation *memory.Allocation) {
+	allocation, a.allocation = a.allocation, nil
+	return allocation
+}
+
+func (a *growingAnswer) release() { a.take().Release() }

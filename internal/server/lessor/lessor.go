@@ -1,0 +1,148 @@
+// Package lessor runs package ttl, which implements etcd's leases, on a node's goroutines. It also batches renewals.
+package lessor
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+)
+
+// A Node is the running node. Its methods are called concurrently, and return when ctx ends.
+type Node interface {
+	Self() plan.NodeID
+	Membership() *membership.View
+	Txn(ctx context.Context, t *kv.Txn) (kv.Result, error)
+	// Groups returns, in order, the keys of the groups in a span that the node knows of.
+	Groups(ctx context.Context, span keys.Span) []keys.Span
+	// UseFeeds calls use on the goroutine that owns the feeds.
+	UseFeeds(ctx context.Context, use func(*feed.Subscriber)) error
+	// UseLeases sets membership.View.Leases.
+	UseLeases(ctx context.Context) error
+}
+
+// A Lessor serves one node's part in leases. It is safe for concurrent use.
+type Lessor struct {
+	node     Node
+	firstUse singleflight.Group
+	renewer
+}
+
+// New returns a lessor. No lease expires by its doing until it is run.
+func New(node Node) *Lessor {
+	return &Lessor{node: node, renewer: renewer{lanes: make(map[string]*lane)}}
+}
+
+// Store returns the store, for the functions of package ttl.
+func (l *Lessor) Store(ctx context.Context) ttl.Store { return store{l.node, ctx} }
+
+type store struct {
+	Node
+	ctx context.Context
+}
+
+func (s store) Do(t *kv.Txn) (kv.Result, error) { return s.Txn(s.ctx, t) }
+
+func (s store) Group(key string) keys.Span {
+	for _, span := range s.Groups(s.ctx, keys.Point(key)) {
+		return span
+	}
+	return keys.Span{}
+}
+
+// Grant makes a lease, and chooses its ID if that is zero.
+func (l *Lessor) Grant(ctx context.Context, asked ttl.Lease) (ttl.Lease, kv.Revision, error) {
+	if err := l.Use(ctx); err != nil {
+		return asked, 0, err
+	}
+	for lease := asked; ; {
+		if asked.ID == 0 {
+			lease.ID = ttl.NewID(l.node.Membership(), l.node.Self(), rand.Uint64)
+		}
+		if granted, rev, err := ttl.Grant(l.Store(ctx), lease); asked.ID != 0 || !errors.Is(err, ttl.ErrExists) {
+			return granted, rev, err
+		}
+	}
+}
+
+// Use has every node start its reaper. It must come before a lease is made.
+func (l *Lessor) Use(ctx context.Context) error {
+	if l.node.Membership().Leases {
+		return nil
+	}
+	if _, err, _ := l.firstUse.Do("", func() (any, error) { return nil, l.node.UseLeases(context.WithoutCancel(ctx)) }); err != nil {
+		return kv.ErrUnavailable
+	}
+	return nil
+}
+
+// Run ends the leases that expire, until ctx ends. It sends nothing in a store that has never had a lease.
+func (l *Lessor) Run(ctx context.Context) {
+	r := &runner{store: store{l.node, ctx}, began: time.Now()}
+	for !r.Membership().Leases {
+		if !r.Sleep(200 * time.Millisecond) {
+			return
+		}
+	}
+	ttl.Reap(r)
+	r.Wait()
+}
+
+// A runner is a ttl.Node.
+type runner struct {
+	store
+	sync.WaitGroup
+	began time.Time
+}
+
+func (r *runner) Now() clock.Instant { return clock.Instant(time.Since(r.began)) }
+
+func (r *runner) Sleep(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-r.ctx.Done():
+	}
+	return r.ctx.Err() == nil
+}
+
+func (r *runner) Follow(span keys.Span, after kv.Revision, each func([]kv.Event) bool) {
+	batches := make(chan feed.Batch, 3) // one without events, one with, and the end
+	deliver := func(b feed.Batch) {
+		if len(b.Runs) > 0 || b.Err != nil || len(batches) == 0 {
+			batches <- b
+		}
+	}
+	var f *feed.Feed
+	ctx := context.WithoutCancel(r.ctx)
+	err := r.UseFeeds(ctx, func(s *feed.Subscriber) {
+		f = s.Open(feed.Request{Span: span, After: min(after, s.Present())}, deliver)
+	})
+	if err != nil {
+		return
+	}
+	defer r.UseFeeds(ctx, func(s *feed.Subscriber) { s.Close(f) })
+	for err == nil {
+		select {
+		case b := <-batches:
+			if b.Err != nil || !each(b.Events()) {
+				return
+			}
+			if len(b.Runs) > 0 {
+				err = r.UseFeeds(ctx, func(s *feed.Subscriber) { s.Ask(f) })
+			}
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}

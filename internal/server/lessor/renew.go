@@ -1,0 +1,123 @@
+package lessor
+
+import (
+	"context"
+	"errors"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+)
+
+const (
+	// maxBatch bounds the renewals of one transaction.
+	maxBatch = 2048
+	// Beyond maxWaiting renewals at a node, more are refused.
+	maxWaiting = 1 << 17
+)
+
+// A Renewed is the outcome of a renewal.
+type Renewed struct {
+	ttl.Lease // with no TTL if it has ended
+	Revision  kv.Revision
+	Err       error
+}
+
+type renewal struct {
+	id   int64
+	done func(Renewed)
+}
+
+// A renewer has a lane for each group that holds timers, so that one which is down delays no other's.
+type renewer struct {
+	mu       sync.Mutex
+	lanes    map[string]*lane // by the group's first key
+	waiting  int
+	groups   []keys.Span
+	lookedAt time.Time // for those
+}
+
+// A lane renews all that is waiting in one transaction, and then all that has arrived meanwhile. Only a full batch
+// starts beside another.
+type lane struct {
+	waiting []renewal
+	running int
+}
+
+// Renew starts a lease's TTL afresh, and calls done, which must not block, from another goroutine.
+func (l *Lessor) Renew(id int64, done func(Renewed)) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.waiting == maxWaiting {
+		return kv.ErrOverloaded
+	}
+	key, start := ttl.TimerKey(id), ""
+	if i := sort.Search(len(l.groups), func(i int) bool { return l.groups[i].Start > key }); i > 0 {
+		start = l.groups[i-1].Start
+	}
+	in := l.lanes[start]
+	if in == nil {
+		in = new(lane)
+		l.lanes[start] = in
+	}
+	l.waiting++
+	if in.waiting = append(in.waiting, renewal{id, done}); in.running == 0 || len(in.waiting) == maxBatch {
+		go l.drain(start, in, in.waiting)
+		in.running, in.waiting = in.running+1, nil
+	}
+	return nil
+}
+
+func (l *Lessor) drain(start string, in *lane, batch []renewal) {
+	for len(batch) > 0 {
+		l.renew(batch)
+		l.lookAtGroups()
+		l.mu.Lock()
+		l.waiting -= len(batch)
+		if batch, in.waiting = in.waiting, nil; in.running > 1 {
+			batch, in.waiting = nil, batch
+		}
+		if len(batch) == 0 {
+			if in.running--; in.running == 0 {
+				delete(l.lanes, start)
+			}
+		}
+		l.mu.Unlock()
+	}
+}
+
+func (l *Lessor) renew(batch []renewal) {
+	ids := make([]int64, len(batch))
+	for i, r := range batch {
+		ids[i] = r.id
+	}
+	ttls, rev, err := ttl.Renew(l.Store(context.Background()), ids)
+	if half := len(batch) / 2; half > 0 && (errors.Is(err, kv.ErrInDoubt) || errors.Is(err, kv.ErrLocked)) {
+		l.renew(batch[:half]) // those are of single keys, which must not fail the rest
+		l.renew(batch[half:])
+		return
+	}
+	for i, r := range batch {
+		outcome := Renewed{Lease: ttl.Lease{ID: r.id}, Revision: rev, Err: err}
+		if err == nil {
+			outcome.TTL = ttls[i]
+		}
+		r.done(outcome)
+	}
+}
+
+func (l *Lessor) lookAtGroups() {
+	l.mu.Lock()
+	fresh := time.Since(l.lookedAt) < time.Second
+	l.mu.Unlock()
+	if fresh {
+		return
+	}
+	groups := l.node.Groups(context.Background(), keys.Leases)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.groups, l.lookedAt = groups, time.Now()
+}
