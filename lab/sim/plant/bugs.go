@@ -60,6 +60,12 @@ var families = map[string]string{
 	"permit-published-late":      "TestPermits",
 	"permit-reads-doubted-keys":  "TestDisasters",
 
+	"ttl-seals-any-timer":    "TestTenants",
+	"ttl-ends-early":         "TestTenants",
+	"ttl-renews-the-sealed":  "TestTenants",
+	"ttl-attaches-to-sealed": "TestTenants",
+	"ttl-takes-older-mark":   "TestTenants",
+
 	"member-lease-never-ends":   "TestGivenUp$",
 	"member-lease-by-one-clock": "TestGivenUp$",
 	"member-lease-from-answer":  "TestGivenUp$",
@@ -145,6 +151,32 @@ var bugs = []bug{
 		"permit-reads-doubted-keys", "protocol/serve/permit.go",
 		"len(state.Doubt.Keys) > 0",
 		"false",
+	},
+	// etcd's leases.
+	{
+		"ttl-seals-any-timer", "protocol/ttl/reaper.go",
+		"modifiedAt(rowOf(w.id, timerRow), timer))",
+		"exists(rowOf(w.id, timerRow)))",
+	},
+	{
+		"ttl-ends-early", "protocol/ttl/reaper.go",
+		"return ttl + 100*time.Millisecond",
+		"return ttl - 500*time.Millisecond",
+	},
+	{
+		"ttl-renews-the-sealed", "protocol/ttl/lease.go",
+		"if !result.Ops[j].Txn.Succeeded {",
+		"if j < 0 {",
+	},
+	{
+		"ttl-attaches-to-sealed", "protocol/ttl/index.go",
+		"exists(rowOf(put.Lease, gateRow))",
+		"exists(rowOf(put.Lease, headerRow))",
+	},
+	{
+		"ttl-takes-older-mark", "protocol/ttl/ages.go",
+		"return m[i].by",
+		"return m[0].by",
 	},
 
 	// The cluster version.
