@@ -82,13 +82,13 @@ func (f *finisher) flush(last ...kv.Op) error {
 }
 
 // delete deletes those of some keys that are still attached, and runs the last operations with the last of them. It takes
-// one transaction, unless the keys are in more groups than one may span.
+// one transaction, unless the coordinator finds that too large to send to all their groups.
 func (f *finisher) delete(attached []string, last []kv.Op) error {
 	ops := make([]kv.Op, 0, len(attached)+len(last))
 	for _, key := range attached {
 		ops = append(ops, when(attachedTo(key, f.id), remove(keys.Point(key))))
 	}
-	result, err := f.Do(&kv.Txn{If: f.same, Then: append(ops, last...)})
+	result, err := f.Do(&kv.Txn{If: f.same, Then: append(ops, last...), AnyWidth: true})
 	switch half := len(attached) / 2; {
 	case errors.Is(err, kv.ErrTooWide) && half > 0:
 		if err := f.delete(attached[:half], nil); err != nil {

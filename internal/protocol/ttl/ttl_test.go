@@ -173,7 +173,7 @@ func TestARevocationThatFailsIsFinishedByAReaper(t *testing.T) {
 	})
 }
 
-func TestKeysInMoreGroupsThanAWriteMaySpanAreAllDeleted(t *testing.T) {
+func TestKeysThatFitInNoOneWriteAreAllDeleted(t *testing.T) {
 	s := newStore(t)
 	s.grant(Lease{1, 10}, numbered("k", pageRows+10)...)
 	s.refuse = func(t *kv.Txn) error {

@@ -65,7 +65,7 @@ func (c *Coordinator) writeAcross(op *operation) {
 
 // fits reports whether all the prepare records on an operation can be asked for at once.
 func (c *Coordinator) fits(op *operation, groups int) bool {
-	return groups <= c.Knobs.MaxWidth && groups*op.txn.SharedSize() <= maxSharedBytes
+	return (groups <= c.Knobs.MaxWidth || op.txn.AnyWidth) && groups*op.txn.SharedSize() <= maxSharedBytes
 }
 
 // anyInDoubt reports whether one of the groups of some keys may be down. A node watches few others, so when it
