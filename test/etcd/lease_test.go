@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -103,7 +104,7 @@ func TestLeasesAreTheSameAsEtcds(t *testing.T) {
 		g.chooseKeys()
 		for range requestsPerRound {
 			if g.newest = p.revisions.newest(); !g.oneIn(3) {
-				if request := g.request(); request.ProtoReflect().Descriptor().Name() != "CompactionRequest" {
+				if request := pick[proto.Message](g, g.request(), g.request(), &pb.PutRequest{Key: g.key(), Lease: g.leaseID()}); request.ProtoReflect().Descriptor().Name() != "CompactionRequest" {
 					g.spareEtcd(request)
 					g.addLeases(request)
 					p.expectSame(request, false)
@@ -120,11 +121,16 @@ func TestLeasesAreTheSameAsEtcds(t *testing.T) {
 	}
 	ours.catchUp(p.revisions.highest)
 	etcds.catchUp(p.revisions.newest())
-	got, want := ours.events[0], netEffects(etcds.events[0])
+	exists := make(map[string]bool)
+	got, want := ours.events[0], slices.DeleteFunc(netEffects(etcds.events[0]), func(e *mvccpb.Event) bool {
+		existed := exists[string(e.Kv.Key)]
+		exists[string(e.Kv.Key)] = e.Type == mvccpb.Event_PUT
+		return !existed && e.Type == mvccpb.Event_DELETE // one transaction has made it and deleted it
+	})
 	if len(got) != len(want) || revocations < 3 {
-		t.Fatalf("%d events, where etcd had %d; %d revocations deleted keys", len(got), len(want), revocations)
+		t.Errorf("%d events, where etcd had %d; %d revocations deleted keys", len(got), len(want), revocations)
 	}
-	for i := range got {
+	for i := range min(len(got), len(want)) {
 		p.expectSameMessage(fmt.Sprint("event ", i), got[i], want[i])
 	}
 }

@@ -41,7 +41,7 @@ func TestAFileReadsBack(t *testing.T) {
 		return nil
 	})
 	if err != nil || s.Revision != 7 || s.Size != (Size{4, 8}) || !reflect.DeepEqual(pages, samplePages) {
-		t.Errorf("got %+v, %q, %v", s, pages, err)
+		t.Errorf("got %+v, %v, %v", s, pages, err)
 	}
 }
 

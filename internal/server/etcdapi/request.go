@@ -135,7 +135,7 @@ func opsOf(branch []*pb.RequestOp) []kv.Op {
 // compareOf follows etcd also for numbers that are in neither enumeration: an unknown target
 // compares as equal, and an unknown relation holds for every record.
 func compareOf(r *pb.Compare) kv.Compare {
-	c := kv.Compare{Span: spanOf(r.Key, r.RangeEnd), Target: kv.TargetLease}
+	c := kv.Compare{Span: spanOf(r.Key, r.RangeEnd)}
 	switch r.Target {
 	case pb.Compare_VERSION:
 		c.Target, c.Number = kv.TargetVersion, r.GetVersion()
@@ -148,7 +148,7 @@ func compareOf(r *pb.Compare) kv.Compare {
 			c.Value = r.GetValue()
 		}
 	case pb.Compare_LEASE:
-		c.Number = r.GetLease()
+		c.Target, c.Number = kv.TargetLease, r.GetLease()
 	}
 	switch r.Result {
 	case pb.Compare_EQUAL:
@@ -165,5 +165,12 @@ func compareOf(r *pb.Compare) kv.Compare {
 			c.Number = 0 // a comparison of values still needs a key
 		}
 	}
-	return c
+	switch {
+	case c.Target != kv.TargetKey:
+		return c
+	case c.Relation == kv.Equal:
+		return kv.Compare{Span: c.Span, Target: kv.TargetVersion, Relation: kv.Greater, Number: -1}
+	default:
+		return kv.Compare{Span: c.Span, Target: kv.TargetVersion, Relation: kv.Less}
+	}
 }
