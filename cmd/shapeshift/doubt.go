@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
@@ -60,7 +61,7 @@ func withDoubted(command *cobra.Command, run func(context.Context, admin.Client,
 		if err != nil {
 			return err
 		}
-		span := keys.Prefix(keys.User(key))
+		span := policy.Policy{Prefix: key}.Span() // so the empty one has the records of leases too
 		if command.Flags().Changed("key") {
 			span = keys.Point(keys.User(key))
 		}

@@ -42,7 +42,7 @@ func (k Key) Bytes() (string, error) {
 
 // Bound spells the start or end of a span of users' keys. Both ends of the key space are empty.
 func Bound(key string) Key {
-	if key > keys.Leases.Start && key < keys.Leases.End {
+	if keys.Leases.Contains(key) {
 		return leaseMark + Quote(keys.Bare(key))
 	}
 	return Quote(keys.Bare(key))

@@ -135,7 +135,7 @@ func (s *server) pin(ctx context.Context, l *loop.Loop, request PinRequest) ([]P
 		return nil, err
 	}
 	prefix, _ := request.Prefix.Bytes()
-	return all, awaitPin(ctx, s.Census(l), keys.Prefix(keys.User(prefix)))
+	return all, awaitPin(ctx, s.Census(l), policy.Policy{Prefix: prefix}.Span())
 }
 
 // awaitPin waits until the groups in span obey the newest policies, which may include a later pin.
