@@ -28,7 +28,7 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *r
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
 		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard, MaxTxnOps: l.MaxTxnOps, Leases: l.leases,
-		Watches: l.watches.Load(), Serving: func() bool { return l.ready() == nil },
+		Watches: l.watches.Load(), Gets: l.gets, Serving: func() bool { return l.ready() == nil },
 		Queue: backend{l, running},
 	}
 	limit := socket.Limit
