@@ -108,6 +108,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md)
 - [A removed voter was excused in a plan that was out of date](bug-removed-voter.md)
 - [A replica that moved far from its leader was sent one snapshot after another](bug-resent-snapshots.md)
+- [A restart while another of three voters was down stopped the group](bug-restart-outage.md)
 - [Revisions can go back after `recover`](bug-revisions-after-recovery.md)
 - [The simulation's seeds seldom had many groups, and never timed a voter in the background](bug-seed-gaps.md)
 - [No leader was elected while every disk was slow](bug-slow-disk-elections.md)
@@ -122,7 +123,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A barred site keeps the names of some keys](bug-names-in-ties.md)
 - [A put takes 2.15 s on one seed](bug-late-put.md)
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
-- [A restart while another of three voters is down stops the group](bug-restart-outage.md)
 - [A snapshot over a link of unknown capacity holds up other groups' entries](bug-snapshot-ahead-of-entries.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
 - [A leader that woke from a pause proposed voters in too few sites](bug-woken-leader-voters.md)

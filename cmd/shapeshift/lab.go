@@ -21,6 +21,7 @@ func labCommand() *cobra.Command {
 	lab.AddCommand(
 		labUpCommand(dir),
 		labVerb(dir, "kill NODE_OR_SITE", "Kill with SIGKILL"),
+		labVerb(dir, "reboot NODE_OR_SITE", "Kill, and lose the machine's memory too; `lab start` brings it back"),
 		labVerb(dir, "stop NODE_OR_SITE", "Stop with SIGTERM"),
 		labVerb(dir, "start NODE_OR_SITE", "Start again whatever is down"),
 		labVerb(dir, "wait NODE_OR_SITE", "Wait until it serves"),

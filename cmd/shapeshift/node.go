@@ -69,6 +69,8 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.StringVar(&c.Data, "data", node.DefaultData, "the data directory")
 	f.StringVar(&c.StateDir, "state-dir", "",
 		"where a member notes its cluster, off the data volume (default: shapeshift in $XDG_STATE_HOME or ~/.local/state)")
+	f.StringVar(&c.RunDir, "run-dir", node.DefaultRunDir,
+		"where a member keeps its restart token: on a tmpfs that outlives the process, but not a reboot")
 	f.StringVar(&c.ListenClient, "listen-client", node.DefaultClient, "the address for etcd's gRPC API")
 	f.StringVar(&c.ListenPeer, "listen-peer", "",
 		"the address for other nodes (default: none, or with --join "+node.DefaultPeer+")")

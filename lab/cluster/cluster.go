@@ -45,13 +45,14 @@ type Lab struct {
 	watchers sync.WaitGroup // one for each live process
 	close    func() error
 
-	mu        sync.Mutex
-	ports     ports.Pool
-	layout    *layout
-	nodes     []*node // parallel to layout.Seats
-	crashes   []Crash
-	published bool // cluster.json exists, and must be kept current
-	closed    bool
+	mu           sync.Mutex
+	ports        ports.Pool
+	layout       *layout
+	nodes        []*node // parallel to layout.Seats
+	crashes      []Crash
+	published    bool // cluster.json exists, and must be kept current
+	coldRestarts bool
+	closed       bool
 }
 
 // Start starts the lab in opts.Dir, or resumes the one that is there, and returns once every node
@@ -137,7 +138,7 @@ func (l *Lab) shutDown() error {
 	if l.control != nil {
 		l.control.close()
 	}
-	err = errors.Join(err, inParallel(nodes, l.stop))
+	err = errors.Join(err, inParallel(nodes, l.stop), inParallel(nodes, (*node).loseMemory))
 	l.watchers.Wait()
 	if l.network != nil {
 		l.network.Close()

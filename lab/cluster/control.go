@@ -18,7 +18,7 @@ const socketName = "lab.sock"
 
 // Command is a request from another process to a running lab.
 type Command struct {
-	// Verb is kill, stop, start, pause, resume, wipe, save-disk, rollback, unmount, mount, wait, add, cut,
+	// Verb is kill, reboot, stop, start, pause, resume, wipe, save-disk, rollback, unmount, mount, wait, add, cut,
 	// cut-out, cut-in, cut-link, cut-way or heal. A cut-out loses only what the sites send, and a cut-in only what
 	// they receive. A cut-link parts two sites, and a cut-way loses only what the first sends to the second.
 	Verb string `json:"verb"`
@@ -130,7 +130,7 @@ func (c *controlServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (c *controlServer) execute(ctx context.Context, command Command) (string, error) {
 	l := c.lab
 	actions := map[string]func(string) error{
-		"kill": l.Kill, "stop": l.Stop, "start": l.Start, "pause": l.Pause, "resume": l.Resume,
+		"kill": l.Kill, "reboot": l.Reboot, "stop": l.Stop, "start": l.Start, "pause": l.Pause, "resume": l.Resume,
 		"wipe": l.Wipe, "save-disk": l.SaveDisk, "rollback": l.Rollback, "unmount": l.Unmount, "mount": l.Mount,
 	}
 	if action, ok := actions[command.Verb]; ok {

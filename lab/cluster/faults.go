@@ -15,8 +15,18 @@ import (
 // All is the target that means every node.
 const All = "*"
 
-// Kill ends the target with SIGKILL, and returns once it is gone.
+// Kill ends the target with SIGKILL, and returns once it is gone. Its machine stays up, so it restarts warm.
 func (l *Lab) Kill(target string) error { return l.act("kill", target, l.kill) }
+
+// Reboot is Kill, but the machine's memory is lost too, as in a power cut. The target stays down until Start.
+func (l *Lab) Reboot(target string) error { return l.act("reboot", target, l.reboot) }
+
+// SetColdRestarts has every node start as after Reboot from now on, however it was ended.
+func (l *Lab) SetColdRestarts(cold bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.coldRestarts = cold
+}
 
 // Stop ends the target with SIGTERM, or SIGKILL if that takes too long, and returns once it is gone.
 func (l *Lab) Stop(target string) error { return l.act("stop", target, l.stop) }
@@ -107,6 +117,13 @@ func (l *Lab) startFenced(n *node) error {
 		return fmt.Errorf("%s ended (%v) without saying that it was removed: %s", n.Name, p.Status(), last)
 	}
 	return l.publishLocked()
+}
+
+func (l *Lab) reboot(n *node) error {
+	if err := l.kill(n); err != nil {
+		return err
+	}
+	return n.loseMemory()
 }
 
 func (l *Lab) wipe(n *node) error {

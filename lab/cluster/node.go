@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -51,6 +53,13 @@ func (c Crash) Error() string {
 	return fmt.Sprintf("node %s ended by itself (%s); its log says:\n%s", c.Node, c.Status, c.Log)
 }
 
+// runDir stands for the memory of the node's machine. The node makes it, for its restart token.
+func (n *node) runDir() string {
+	return fmt.Sprintf("/dev/shm/shapeshift-lab-%.8x", sha256.Sum256([]byte(n.data)))
+}
+
+func (n *node) loseMemory() error { return os.RemoveAll(n.runDir()) }
+
 func (n *node) describeLocked() Node {
 	d := Node{
 		Name: n.Name, Site: n.Site, Client: n.Client, Admin: n.Admin, Peer: n.Peer,
@@ -77,6 +86,12 @@ func (l *Lab) start(n *node) error {
 	}
 	env := []string{fmt.Sprintf("GOMAXPROCS=%d", l.opts.maxProcs(len(l.nodes)))}
 	env = append(env, "SHAPESHIFT_STATE_DIR="+n.data+stateSuffix) // a release without that setting would refuse the flag
+	env = append(env, "SHAPESHIFT_RUN_DIR="+n.runDir())
+	if l.coldRestarts {
+		if err := n.loseMemory(); err != nil {
+			return err
+		}
+	}
 	var disk *process.Disk
 	if l.opts.DiskFaults {
 		disk = &n.disk

@@ -149,6 +149,9 @@ func changeMembers(p *Plan, leader NodeID, need Need, condition func(NodeID) Con
 	try := func(voters, outgoing, replicas Nodes) bool {
 		next := *p
 		next.Voters, next.Outgoing, next.Replicas = voters, outgoing, replicas
+		if len(p.Outgoing) > 0 && len(outgoing) == 0 {
+			next.Generation++
+		}
 		if !need.Permits(p, &next, condition) {
 			held = true
 			return false

@@ -144,6 +144,8 @@ type Plan struct {
 	// Gone is the voters that have been removed from the cluster. Nothing of theirs counts from this plan on, so a
 	// majority of the others holds all that was committed before it.
 	Gone Nodes
+	// Generation rises by one whenever a change of voters ends, which is when Outgoing is cleared.
+	Generation uint64
 
 	// Provisional is set in a group that began with one voter, at a founding or a recovery. It takes no client's
 	// write until a later plan clears this, which its leader logs once the voters are Durable.
@@ -166,6 +168,14 @@ func (p *Plan) Reader(node NodeID) (Reader, bool) {
 // Votes reports whether node is a voter, old or new.
 func (p *Plan) Votes(node NodeID) bool { return p.Voters.Has(node) || p.Outgoing.Has(node) }
 
+// Incumbents returns the voters of the plan's Generation: the old ones, for as long as they are changing.
+func (p *Plan) Incumbents() Nodes {
+	if len(p.Outgoing) > 0 {
+		return p.Outgoing
+	}
+	return p.Voters
+}
+
 // ReaderNodes returns the nodes of the plan's readers.
 func (p *Plan) ReaderNodes() Nodes {
 	ids := make([]NodeID, len(p.Readers))
@@ -187,6 +197,7 @@ func (p *Plan) Code(c *codec.Coder) {
 	codec.Struct(c, 8, &p.Gone)
 	codec.Bool(c, 12, &p.Provisional)
 	codec.Strings(c, 13, &p.Expected)
+	codec.Uint(c, 160, &p.Generation)
 }
 
 // A Descriptor says where a group's keys were to be found, as of an epoch.

@@ -51,6 +51,7 @@ type Terms struct {
 	// No closing may pass the ceiling that each of Quorums has granted to Session.
 	Session plan.Session
 	Quorums []plan.Nodes
+	Counted []uint32 // the doubtful boots whose grants count: see package lease
 	// Audience is the nodes that are told, with each heartbeat. Those in Often are told at every Interval too.
 	Audience, Often plan.Nodes
 	Interval        time.Duration
@@ -59,20 +60,20 @@ type Terms struct {
 // Equal reports whether two terms are the same.
 func (t *Terms) Equal(other *Terms) bool {
 	return t.Session == other.Session && t.Interval == other.Interval &&
-		slices.EqualFunc(t.Quorums, other.Quorums, slices.Equal) &&
+		slices.EqualFunc(t.Quorums, other.Quorums, slices.Equal) && slices.Equal(t.Counted, other.Counted) &&
 		slices.Equal(t.Audience, other.Audience) && slices.Equal(t.Often, other.Often)
 }
 
 // Ceilings is the part of a lease.View that bounds closings.
 type Ceilings interface {
-	Ceiling(plan.Session, plan.Nodes) kv.Revision
+	Ceiling(plan.Session, plan.Nodes, ...uint32) kv.Revision
 }
 
 // Ceiling returns the highest revision that may be closed on these terms.
 func (t *Terms) Ceiling(granted Ceilings) kv.Revision {
-	ceiling := granted.Ceiling(t.Session, t.Quorums[0])
+	ceiling := granted.Ceiling(t.Session, t.Quorums[0], t.Counted...)
 	for _, voters := range t.Quorums[1:] {
-		ceiling = min(ceiling, granted.Ceiling(t.Session, voters))
+		ceiling = min(ceiling, granted.Ceiling(t.Session, voters, t.Counted...))
 	}
 	return ceiling
 }

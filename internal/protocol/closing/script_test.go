@@ -53,7 +53,7 @@ func newLink() *link {
 	return l
 }
 
-func (l *link) Ceiling(plan.Session, plan.Nodes) kv.Revision { return l.ceiling }
+func (l *link) Ceiling(plan.Session, plan.Nodes, ...uint32) kv.Revision { return l.ceiling }
 
 func (l *link) restart(id plan.NodeID) {
 	if id == follower {

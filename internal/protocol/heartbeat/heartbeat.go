@@ -46,6 +46,8 @@ type Log interface {
 	Memo() []byte
 	// SetMemo has the log synced with a new memo.
 	SetMemo([]byte)
+	// StageMemo has the next sync carry a memo, whenever that is.
+	StageMemo([]byte)
 	// AfterSync has the host call f once every change so far is durable.
 	AfterSync(f func())
 }
@@ -63,6 +65,8 @@ type Config struct {
 	TickInterval time.Duration
 	// Stamper is the node's, which must not repeat the stamps of an earlier boot.
 	Stamper *clock.Stamper
+	// Warm says that the log matches its restart token.
+	Warm bool
 }
 
 // A Heartbeater belongs to one boot of a node.
@@ -85,29 +89,16 @@ type Heartbeater struct {
 	wokeAt      clock.Instant // from a long pause; zero once the peers have had their chance to object
 	confirmedAt clock.Instant // by then every peer had answered this boot
 
+	rejoined bool // see Rejoined
+	// How many lineages had been forgotten at the last memo, and at the last that is durable.
+	forgottenStaged, forgottenSaved int
+
 	beatAt clock.Instant
 	pushes int // of the membership, since then
 	sent   int
 
 	farthest time.Duration // the longest round trip to a peer that is well
 	closeAt  clock.Instant
-}
-
-// A memo is what a node remembers of others across a restart.
-type memo struct {
-	SyncCounts []liveness.SyncCount
-	Refusals   []wire.Holder
-	Reading    kv.Revision // of the cluster time
-	Ceiling    kv.Revision // no grant has passed it, nor any stamp
-	Expired    kv.Revision
-}
-
-func (m *memo) Code(c *codec.Coder) {
-	codec.Values(c, 1, &m.SyncCounts)
-	codec.Values(c, 2, &m.Refusals)
-	codec.Int(c, 3, &m.Reading)
-	codec.Int(c, 4, &m.Ceiling)
-	codec.Int(c, 8, &m.Expired) // 5 to 7 are retired
 }
 
 // New returns the heartbeater of a node that has just booted.
@@ -128,6 +119,7 @@ func New(config Config) (*Heartbeater, error) {
 	h.Expired = remembered.Expired
 	h.Leases.Inherit(remembered.Ceiling)
 	h.Leases.Doubt(boot.Nonce)
+	h.takeLineage(remembered)
 	config.Stamper.SetFloor(remembered.Ceiling)
 	h.Closings = Closings{closing.NewPublisher(config.Clock, h.Leases, boot.Nonce), closing.NewTable(config.Clock)}
 	h.detours = detour.New(config.Self, config.Clock, h.Peers, config.Network)
@@ -265,14 +257,7 @@ func (h *Heartbeater) Beat() {
 	}
 	h.sendClosings(true)
 	if h.Peers.Rollback.Passed() {
-		refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
-		h.config.Log.SetMemo(codec.Marshal(&memo{
-			h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling, h.Expired,
-		}))
-		h.config.Log.AfterSync(func() {
-			h.Leases.Saved(refusals)
-			h.Leases.CeilingSaved(ceiling)
-		})
+		h.saveMemo()
 	}
 }
 

@@ -75,6 +75,7 @@ type node struct {
 
 func (n *node) SyncCount() uint64                 { return n.disk.syncCount }
 func (n *node) Memo() []byte                      { return n.disk.memo }
+func (n *node) StageMemo([]byte)                  {}
 func (n *node) SetMemo(memo []byte)               { n.nextMemo = append([]byte{}, memo...) }
 func (n *node) AfterSync(f func())                { n.afterSync = append(n.afterSync, f) }
 func (n *node) Queued(plan.NodeID, wire.Lane) int { return 0 }

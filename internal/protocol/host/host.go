@@ -52,6 +52,8 @@ type Config struct {
 	// NewID says that this very process was given Self, so that no earlier boot can have been promoted. An empty disk
 	// does not show that, since it may be a copy from before the first boot.
 	NewID bool
+	// Warm says that the log matches its restart token: see wal.Token.
+	Warm bool
 	// Retention is how long a version stays readable after it has been replaced.
 	Retention time.Duration
 	// CheckInterval is how often the replicas of each group are compared. Zero means only on request.
@@ -122,6 +124,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		Self: config.Self, Membership: config.Membership, Store: config.Store, Logs: config.Recovery, Env: config.Env,
 		Rand: config.Rand, Logger: config.Logger, Knobs: cmp.Or(config.Knobs, new(knobs.Default())),
 		Control: config.Control, AnyLayout: config.AnyLayout, TickInterval: TickInterval,
+		Warm: config.Warm,
 	}, now, wall)
 	if err != nil {
 		return nil, err

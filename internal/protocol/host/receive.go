@@ -64,8 +64,8 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	case *wire.Located:
 		h.shard.Learn(m.Groups)
 	case *wire.LogQuery:
-		h.node.Peers.NoteLogQuery(from)
-		h.shard.Receive(from, m, late)
+		h.node.Peers.NoteLogQuery(from, m.Lineage)
+		h.node.Heartbeater.AfterForgetting(func() { h.shard.Receive(from, m, late) })
 	default:
 		if !h.shard.Receive(from, message, late) {
 			h.node.Controller.Receive(from, message)

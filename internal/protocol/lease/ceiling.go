@@ -56,8 +56,10 @@ type grants struct {
 	boots        []uint32 // its boots that have answered this one, while this node is doubtful
 
 	// It as a grantor: to this node, and to the others whose sessions this node has asked it to refuse.
-	held    kv.Revision
-	revoked map[plan.NodeID]wire.Revocation
+	held        kv.Revision // from boots that were not doubtful
+	heldInDoubt kv.Revision // from its present boot, while that was
+	boot        uint32      // that boot's nonce
+	revoked     map[plan.NodeID]wire.Revocation
 }
 
 // ceilings is what a node keeps about its own.
@@ -68,8 +70,9 @@ type ceilings struct {
 	// inherited is at least all that earlier boots granted, to anybody, unless the node is doubtful.
 	inherited kv.Revision
 	doubtful  bool
-	boot      uint32      // this one's nonce
-	heard     kv.Revision // the highest that its peers have told of meanwhile
+	boot      uint32          // this one's nonce
+	heard     kv.Revision     // the highest that its peers have told of meanwhile
+	earlier   *wire.Assurance // after a warm restart: see warm.go
 	// This node, too, can be asked to refuse its own sessions.
 	first, refused plan.Session
 	atRefusal      kv.Revision
@@ -84,7 +87,7 @@ func (t *Table) Closer() plan.Session {
 }
 
 // Ceiling implements View.
-func (t *Table) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
+func (t *Table) Ceiling(session plan.Session, voters plan.Nodes, counted ...uint32) kv.Revision {
 	if own := &t.ceilings; session < own.first || session <= own.refused || session > t.current {
 		return 0
 	}
@@ -93,6 +96,9 @@ func (t *Table) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
 			return t.ceilings.durable, true
 		}
 		if p := t.peers[id]; p != nil && session > p.refusesUs {
+			if slices.Contains(counted, p.ceilings.boot) {
+				return max(p.ceilings.held, p.ceilings.heldInDoubt), true
+			}
 			return p.ceilings.held, true
 		}
 		return 0, false
@@ -100,7 +106,9 @@ func (t *Table) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
 }
 
 // Revoked implements View.
-func (t *Table) Revoked(h wire.Holder, boot uint32, voters plan.Nodes, lost func(plan.NodeID) bool) (kv.Revision, bool) {
+func (t *Table) Revoked(
+	h wire.Holder, boot uint32, voters plan.Nodes, lost func(plan.NodeID) bool, resumed ...uint32,
+) (kv.Revision, bool) {
 	var sure, all []kv.Revision
 	awaited := false
 	for _, id := range voters {
@@ -114,7 +122,8 @@ func (t *Table) Revoked(h wire.Holder, boot uint32, voters plan.Nodes, lost func
 			awaited = awaited || !lost(id)
 			continue
 		}
-		if all = append(all, r.Granted); !r.Doubtful || slices.Contains(r.Boots, boot) {
+		wasSure := slices.Contains(resumed, r.Nonce) && r.Earlier.Covers(boot)
+		if all = append(all, r.Granted); !r.Doubtful || slices.Contains(r.Boots, boot) || wasSure {
 			sure = append(sure, r.Granted)
 		}
 	}
@@ -148,6 +157,9 @@ func (t *Table) revocation(h wire.Holder) wire.Revocation {
 		granted = max(granted, p.ceilings.atRefusal)
 	}
 	r := wire.Revocation{Holder: h, Granted: granted, Doubtful: own.doubtful}
+	if r.Doubtful && own.earlier != nil {
+		r.Earlier, r.Nonce = own.earlier, own.boot
+	}
 	if r.Doubtful && h.Node == t.self {
 		r.Boots = []uint32{own.boot}
 	} else if r.Doubtful {
@@ -172,7 +184,11 @@ func (t *Table) hearCeilings(p *peer, l *wire.Lease, answers, renew bool) {
 		p.ceilings.wantedAt = t.clock.Now()
 	}
 	if answers {
-		p.ceilings.held = max(p.ceilings.held, l.Ceiling)
+		held := &p.ceilings.held
+		if l.WantsHighest {
+			held = &p.ceilings.heldInDoubt
+		}
+		*held = max(*held, l.Ceiling)
 		t.ceilings.highest = max(t.ceilings.highest, l.Ceiling)
 	}
 	for _, r := range l.Revoked {
@@ -220,12 +236,15 @@ func (t *Table) Doubt(boot uint32) {
 	t.ceilings.doubtful, t.ceilings.boot = true, boot
 }
 
-// Doubtful reports whether Reassure has yet to follow Doubt.
+// Doubtful implements View: Reassure has yet to follow Doubt.
 func (t *Table) Doubtful() bool { return t.ceilings.doubtful }
 
 // HearHighest must follow every heartbeat, which is from the sender's boot with that nonce.
 func (t *Table) HearHighest(from plan.NodeID, boot uint32, l *wire.Lease, answers bool) {
 	own, g := &t.ceilings, &t.peer(from).ceilings
+	if g.boot != boot {
+		g.boot, g.heldInDoubt = boot, 0
+	}
 	if g.wantsHighest = l.WantsHighest; !own.doubtful || !answers {
 		return
 	}

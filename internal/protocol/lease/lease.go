@@ -101,10 +101,14 @@ type View interface {
 	// resigned from reading still has one.
 	Closer() plan.Session
 	// Ceiling returns the highest revision that a majority of some voters lets a session of this node close.
-	Ceiling(session plan.Session, voters plan.Nodes) kv.Revision
+	// A doubtful voter's grants count only if its boot is among those counted.
+	Ceiling(session plan.Session, voters plan.Nodes, counted ...uint32) kv.Revision
 	// Revoked returns the most that any majority of some voters will ever have granted to a session, if that is known.
 	// The session is of the holder's boot with that nonce, and lost tells the voters that will never answer.
-	Revoked(holder wire.Holder, boot uint32, voters plan.Nodes, lost func(plan.NodeID) bool) (kv.Revision, bool)
+	// resumed is the boots whose replicas of the group have resumed after a warm restart.
+	Revoked(holder wire.Holder, boot uint32, voters plan.Nodes, lost func(plan.NodeID) bool, resumed ...uint32) (kv.Revision, bool)
+	// Doubtful reports whether this node may have forgotten a ceiling that it granted.
+	Doubtful() bool
 }
 
 // A Table is one node's side of all its leases, as holder, grantor and evictor.

@@ -208,6 +208,7 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 		Wanted: p.Watched(to), Leaving: p.leaving, Unleased: !p.Leased(), Membership: p.members.Revision,
 		Sync: p.OwnDisk.recent.Truncate(time.Millisecond), Slow: disk.Slow, Full: disk.Full, LowSpace: disk.LowSpace,
 		InMinority: p.reach.inMinority, Suspicion: p.recentSuspicion(), DiskShortBy: disk.ShortBy,
+		Lineage: p.Rollback.lineage, Unconfirmed: !p.Rollback.lineageConfirmed,
 	}
 }
 
@@ -229,6 +230,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 		peer.disk = DiskReport{Slow: h.Slow, StillSlow: stillSlow(h.Slow, h.Sync), Full: h.Full, LowSpace: h.LowSpace, Sync: h.Sync}
 		peer.disk.ShortBy, peer.unleased = h.DiskShortBy, h.Unleased
 	}
+	p.Rollback.hearLineage(from, h)
 	if h.EchoNonce != p.Rollback.boot.Nonce || h.Echo == 0 {
 		return false
 	}
@@ -249,7 +251,8 @@ func (p *Peers) Echo(id plan.NodeID) (clock.Instant, uint32) {
 }
 
 // NoteLogQuery must be told of each query from a node that has restarted, before it is answered.
-func (p *Peers) NoteLogQuery(from plan.NodeID) {
+func (p *Peers) NoteLogQuery(from plan.NodeID, lineage wire.Lineage) {
+	p.Rollback.noteLineage(from, lineage)
 	p.queriedBoot = max(p.queriedBoot, p.Rollback.known(from).metAt)
 }
 

@@ -16,9 +16,10 @@ const RollbackCheckTime = 1500 * time.Millisecond
 
 // A SyncCount is what a node remembers of another's disk.
 type SyncCount struct {
-	Node  plan.NodeID
-	Nonce uint32
-	Count uint64
+	Node    plan.NodeID
+	Nonce   uint32
+	Count   uint64
+	Lineage wire.Lineage
 }
 
 // Code implements codec.Value.
@@ -26,6 +27,7 @@ func (m *SyncCount) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &m.Node)
 	codec.Uint(c, 2, &m.Nonce)
 	codec.Uint(c, 3, &m.Count)
+	codec.Uint(c, 160, &m.Lineage)
 }
 
 // A RollbackCheck catches a node that boots from an old copy of its disk.
@@ -43,6 +45,11 @@ type RollbackCheck struct {
 	bootedAt clock.Instant
 	passed   bool
 	peers    map[plan.NodeID]*peerBoot
+
+	// See lineage.go.
+	lineage          wire.Lineage
+	lineageConfirmed bool
+	forgotten        int
 }
 
 // A peerBoot is the newest boot of a peer that has been admitted.
@@ -50,6 +57,7 @@ type peerBoot struct {
 	nonce     uint32
 	syncCount uint64        // never falls, even from one boot to the next
 	metAt     clock.Instant // when it was first heard from; zero if that was before this node booted
+	lineage   wire.Lineage  // zero if it is not known
 	confirmed bool          // it has found nothing wrong with this node's boot
 	empty     bool          // its machine has been found without a usable disk, since it was last heard from
 	old       bool          // likewise, with a copy of its disk that is known to be old; or an operator has waived its word
@@ -57,6 +65,7 @@ type peerBoot struct {
 
 func newRollbackCheck(boot wire.Boot, c *clock.Clock, remembered []SyncCount) RollbackCheck {
 	r := RollbackCheck{clock: c, boot: boot, bootedAt: c.Now(), peers: make(map[plan.NodeID]*peerBoot)}
+	r.lineage, r.lineageConfirmed = wire.Lineage(boot.Nonce), true
 	for _, count := range remembered {
 		r.peers[count.Node] = &peerBoot{nonce: count.Nonce, syncCount: count.Count}
 	}
@@ -113,7 +122,7 @@ func (r *RollbackCheck) SyncCounts() []SyncCount {
 	counts := make([]SyncCount, 0, len(r.peers))
 	for _, id := range slices.Sorted(maps.Keys(r.peers)) {
 		if peer := r.peers[id]; peer.syncCount > 0 {
-			counts = append(counts, SyncCount{id, peer.nonce, peer.syncCount})
+			counts = append(counts, SyncCount{id, peer.nonce, peer.syncCount, peer.lineage})
 		}
 	}
 	return counts
@@ -131,12 +140,15 @@ func (p *Peers) Unconfirmed() (nodes plan.Nodes) {
 
 // CheckRollback passes the check once every watched node has Confirmed this boot. After RollbackCheckTime it is enough
 // that a majority of the sites do, if the caller has found that a majority of one of the node's groups does too.
+// After a warm restart that is enough as soon as the rest are Down.
 func (p *Peers) CheckRollback(groupConfirmed bool) {
 	r := &p.Rollback
 	if r.passed {
 		return
 	}
 	mostConfirmed := groupConfirmed && p.mostSites(func(peer *peer) bool { return p.Confirmed(peer.id) })
-	allConfirmed := len(slices.DeleteFunc(p.Unconfirmed(), p.DiskLost)) == 0
-	r.passed = allConfirmed || p.clock.Since(r.bootedAt) > RollbackCheckTime && mostConfirmed
+	awaited := slices.DeleteFunc(p.Unconfirmed(), p.DiskLost)
+	mayAnswer := func(id plan.NodeID) bool { return p.Health(id) != Down }
+	waited := p.clock.Since(r.bootedAt) > RollbackCheckTime || r.Warm() && !slices.ContainsFunc(awaited, mayAnswer)
+	r.passed = len(awaited) == 0 || waited && mostConfirmed
 }

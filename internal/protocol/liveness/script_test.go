@@ -306,7 +306,14 @@ func (s *script) describeSelf(question string) any {
 		"linked": s.Linked(), "connected": s.Connected(), "fit-to-read": s.FitToRead(),
 		"recent-failure": s.RecentFailure(), "any-suspected": s.AnySuspected(),
 		"lateness": s.Lateness().Round(time.Millisecond), "overdue": s.Overdue().Round(time.Millisecond),
-		"nearest": liveness.Nearest(s, s.watched, usable), "remembers": s.Rollback.SyncCounts(),
+		"nearest": liveness.Nearest(s, s.watched, usable), "remembers": s.remembered(),
 		"all-answered": s.AllAnswered(s.markedAt),
 	}[question]
+}
+
+func (s *script) remembered() (counts []string) {
+	for _, c := range s.Rollback.SyncCounts() {
+		counts = append(counts, fmt.Sprintf("{%d %d %d}", c.Node, c.Nonce, c.Count))
+	}
+	return counts
 }

@@ -86,6 +86,10 @@ type View interface {
 	Boot() wire.Boot
 	// Nonce tells a peer's boots apart. It is zero until the peer has been heard from.
 	Nonce(plan.NodeID) uint32
+	// Lineage returns the lineage that a node is known to be in, or zero. This node always knows its own.
+	Lineage(plan.NodeID) wire.Lineage
+	// LineageConfirmed reports whether this boot began its lineage, or all its replicas have rejoined.
+	LineageConfirmed() bool
 	// Rebooted reports whether a node has been heard to boot within a time.
 	Rebooted(id plan.NodeID, within time.Duration) bool
 	// Echo returns the Sent of a node's newest heartbeat, and the boot that it came from. The first is never zero.

@@ -62,6 +62,7 @@ type Config struct {
 	Knobs        *knobs.Knobs
 	Control      control.Settings
 	AnyLayout    bool
+	Warm         bool
 	TickInterval time.Duration
 }
 
@@ -110,7 +111,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Node, error) {
 	var err error
 	n.Heartbeater, err = heartbeat.New(heartbeat.Config{
 		Self: n.Self, Clock: n.Clock, Rand: config.Rand, Log: n.Logs, Network: &n.network, Links: links{n},
-		Gate: n.Admission.Gate(), TickInterval: config.TickInterval, Stamper: &n.Stamper,
+		Gate: n.Admission.Gate(), TickInterval: config.TickInterval, Stamper: &n.Stamper, Warm: config.Warm,
 	})
 	if err != nil {
 		return nil, err

@@ -21,6 +21,7 @@ type record struct {
 	Header  Header
 	Restart group.Position // if set, the log was emptied to go on from here, before Entries were added
 	Entries []*raftpb.Entry
+	Counted *Counted // nil if it has not changed
 }
 
 func (b *batch) Code(c *codec.Coder) {
@@ -38,6 +39,7 @@ func (r *record) Code(c *codec.Coder) {
 	codec.Uint(c, 6, &r.Header.Removed)
 	codec.Struct(c, 7, &r.Restart)
 	group.CodeEntries(c, 8, &r.Entries) // and 9
+	codec.Optional(c, 160, &r.Counted)
 }
 
 // size is a generous guess at the length of the record's encoding.

@@ -45,6 +45,9 @@ type Log struct {
 	bytes   int
 	saved   uint64 // the index of the state last given to the store; only later entries need the file
 
+	record        Counted
+	recordChanged bool // since it was last put in a batch
+
 	// The changes since the last Stage.
 	changed  bool
 	appended []*raftpb.Entry

@@ -64,6 +64,9 @@ func (w *Writer) Blank() wal.Batch {
 
 func (l *Log) replay(r *record) {
 	l.header = r.Header
+	if r.Counted != nil {
+		l.record = *r.Counted
+	}
 	if r.Restart.Index != 0 {
 		l.restart(r.Restart)
 	}
@@ -106,6 +109,7 @@ func (w *Writer) log(id plan.GroupID) *Log {
 func (w *Writer) Open(id plan.GroupID, applied group.Position) (*Log, error) {
 	l := w.log(id)
 	w.Stage(l)
+	committed := max(l.header.Commit, l.base.Index)
 	switch {
 	case l.base.Index > applied.Index && len(l.entries) > 0:
 		return nil, fmt.Errorf("group %d: the store ends at entry %d, but the log starts after %d",
@@ -120,6 +124,9 @@ func (w *Writer) Open(id plan.GroupID, applied group.Position) (*Log, error) {
 		r.Restart, r.Entries, l.changed = applied, nil, true
 	case l.base.Term == 0:
 		l.Trim(l.base.Index + 1) // Raft needs the base's term
+	}
+	if committed > l.Last().Index { // the store is older than the log, and lacks what that has let go of
+		l.SetCounted(Counted{})
 	}
 	l.saved = applied.Index
 	l.header.Commit = min(max(l.header.Commit, applied.Index), l.Last().Index)
@@ -136,6 +143,7 @@ func (w *Writer) Open(id plan.GroupID, applied group.Position) (*Log, error) {
 func (w *Writer) Close(id plan.GroupID, removed plan.Epoch) {
 	l := w.log(id)
 	l.restart(group.Position{})
+	l.SetCounted(Counted{})
 	l.header.Removed, l.changed = max(l.header.Removed, removed), true
 	w.Stage(l)
 }
@@ -179,6 +187,9 @@ func (w *Writer) recordOf(l *Log) *record {
 		w.next.Records = append(w.next.Records, l.pending)
 	}
 	l.pending.Header = l.header
+	if l.recordChanged {
+		l.pending.Counted, l.recordChanged = new(l.record), false
+	}
 	return l.pending
 }
 
@@ -190,9 +201,12 @@ func (w *Writer) Memo() []byte { return w.memo }
 
 // SetMemo has the next batch carry what the node must remember besides its logs.
 func (w *Writer) SetMemo(memo []byte) {
-	w.memo, w.next.Memo = memo, memo
+	w.StageMemo(memo)
 	w.wanted = true
 }
+
+// StageMemo is SetMemo, but waits for a sync and does not call for one.
+func (w *Writer) StageMemo(memo []byte) { w.memo, w.next.Memo = memo, memo }
 
 // AfterSync calls f once every change so far is durable.
 func (w *Writer) AfterSync(f func()) {
@@ -212,6 +226,7 @@ func (w *Writer) Rotate() {
 	for _, id := range slices.Sorted(maps.Keys(w.logs)) {
 		l := w.logs[id]
 		w.Stage(l)
+		l.recordChanged = l.record.Lineage != 0
 		r := w.recordOf(l)
 		if len(l.entries) == 0 || l.saved >= l.Last().Index {
 			continue

@@ -216,6 +216,7 @@ func restart(state *group.State, order Force, part Part, self plan.NodeID) {
 	state.Plan = &plan.Plan{
 		Epoch: order.Epoch, Replicas: replicas, Voters: plan.Nodes{self}, Goal: goal, Switches: old.Switches,
 		Provisional: part.Group != plan.SystemGroup,
+		Generation:  uint64(order.Epoch), // well past any of the old era, so that no replica resumes from that
 	}
 	if state.Right != part.Right {
 		state.Declined = 0

@@ -57,11 +57,7 @@ func (r *Replica) Apply(e *Entry, right *group.State) (born *Born, err error) {
 func (r *Replica) execute(e *Entry, right *group.State) (*Born, error) {
 	switch command := e.Command.(type) {
 	case *group.Split:
-		born := &Born{State: r.state.Split(command, e.Stamp), FirstLeader: command.FirstLeader}
-		if !r.check.Passed() { // a split after all that this replica can have forgotten makes a group that is new to it
-			born.Check = rollback.NewCheck()
-		}
-		return born, nil
+		return &Born{State: r.state.Split(command, e.Stamp), FirstLeader: command.FirstLeader, Check: r.check.ForSplit()}, nil
 	case *group.Merge:
 		invariant.Check(right.ID == command.Right && right.FrozenAt == command.FrozenAt, "a merge takes the state that it names")
 		r.state.Absorb(right, e.Stamp)

@@ -83,6 +83,9 @@ func (c *consensus) takeLead() {
 		c.out.Report(event.Event{Kind: event.ElectionWon, Details: []any{"term", c.Term()}})
 	}
 	c.lead = newLeadership(c.history, c.sender.Lead(), c.stamper)
+	if c.check.Resumed() {
+		c.lead.noteRejoin(c.node.Peers.Boot().Nonce, c.rejoinedBy())
+	}
 	c.steering.steeringTerm = steeringTerm{lead: c.lead, due: true}
 	if c.election.Attempts() > 0 {
 		c.steering.pauses.stayUntil = c.node.Clock.Now().Add(stayAfterFailover)

@@ -36,6 +36,7 @@ type closer struct {
 	namedAt  uint64       // which has this index; zero if it has made none
 	session  plan.Session // in which it closes; zero while it may not
 	terms    *closing.Terms
+	counted  []uint32        // for those; never modified
 	farewell closing.Closing // its last closing, while it is handing over
 }
 
@@ -103,6 +104,7 @@ func (c *closer) review(background plan.Nodes) {
 	}
 	terms := &closing.Terms{
 		Session: c.session, Quorums: c.quorums(), Audience: audience, Often: c.pace.often, Interval: c.pace.interval,
+		Counted: c.counted,
 	}
 	switch {
 	case c.terms == nil || !c.terms.Equal(terms):

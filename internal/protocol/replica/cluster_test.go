@@ -176,10 +176,12 @@ func (n *node) Ended(id plan.NodeID, session plan.Session, _ plan.Nodes) bool {
 	return session <= n.cluster.nodes[id-1].ended
 }
 
+func (n *node) Doubtful() bool { return false }
+
 func (n *node) Closer() plan.Session { return n.ended + 1 }
 
 // Ceiling is a second ahead of the clock, unless so many of the voters are stingy that it has stuck.
-func (n *node) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
+func (n *node) Ceiling(session plan.Session, voters plan.Nodes, _ ...uint32) kv.Revision {
 	var held []kv.Revision
 	for _, id := range voters {
 		if voter := n.cluster.nodes[id-1]; voter.stingy {
@@ -195,7 +197,7 @@ func (n *node) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
 	return held[len(held)-plan.MajorityOf(voters).Size()]
 }
 
-func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.NodeID) bool) (kv.Revision, bool) {
+func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.NodeID) bool, _ ...uint32) (kv.Revision, bool) {
 	holder := n.cluster.nodes[h.Node-1]
 	return holder.revoked, len(voters) > 0 && h.Session <= holder.closed
 }

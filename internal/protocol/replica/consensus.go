@@ -42,6 +42,7 @@ type consensus struct {
 
 	unsynced []unsynced // in the order of their tickets
 	check    rollback.Check
+	recorded [2]*plan.Plan   // the committed and the newest plan, at the last RecordCounted
 	withheld *raftpb.Message // the newest acknowledgement that the check has kept back
 	// guardWanted says that some candidate has asked for Guarded in its votes.
 	guardWanted bool
@@ -136,6 +137,9 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			}
 			f.Acknowledged(m)
 			c.lead.acknowledged = c.lead.acknowledged || f.Match() > c.log.Header().Commit
+			if m.Rejoin != 0 {
+				c.lead.noteRejoin(c.node.Peers.Nonce(from), m.Rejoin)
+			}
 		}
 	case raftpb.MsgPreVoteResp:
 		if c.election.CountsPreVote(m) {
@@ -254,6 +258,7 @@ func (c *consensus) logAppend(m *raftpb.Message) {
 		c.raft.commit = m.GetCommit()
 	}
 	c.append(m.Entries)
+	c.RecordCounted()
 	if len(m.Entries) > 0 {
 		first := m.Entries[0].GetIndex()
 		c.durable = min(c.durable, first-1)
@@ -367,7 +372,7 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
-		out.Gap = c.HasGap()
+		out.Gap, out.Rejoin = c.HasGap(), c.rejoinedBy()
 		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		out.Start = c.state.Span.Start

@@ -27,6 +27,7 @@ type predecessor struct {
 	since, askedAt clock.Instant
 	told           kv.Revision
 	hasTold        bool
+	resumed        []uint32 // the boots whose replicas are known to have resumed after a warm restart
 }
 
 // lastCloser returns the closer that the log names at its end.
@@ -82,7 +83,8 @@ func (p *predecessor) boundWithout(ignored plan.Nodes) (kv.Revision, bool) {
 	holder, newest := wire.Holder{Node: p.Node, Session: p.Session}, p.Newest()
 	revoked := func(voters plan.Nodes) (kv.Revision, bool) {
 		excused := p.excuses(voters, newest.Gone)
-		return p.node.Leases.Revoked(holder, p.Nonce, voters, func(id plan.NodeID) bool { return ignored.Has(id) || excused(id) })
+		lost := func(id plan.NodeID) bool { return ignored.Has(id) || excused(id) }
+		return p.node.Leases.Revoked(holder, p.Nonce, voters, lost, p.resumed...)
 	}
 	bound, known := revoked(newest.Voters)
 	other, ok := revoked(newest.Outgoing)

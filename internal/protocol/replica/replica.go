@@ -140,6 +140,7 @@ func Open(c Config) (*Replica, error) {
 	// The leader that a split names takes the first term with no election, unless it may have led that term before
 	// and forgotten. Every other replica starts in that term, so that none can campaign for it.
 	inherits := first == node.Self && c.Check.Passed()
+	hadLog := l.Header().Commit > group.Birth.Index || l.Header().Term > group.Birth.Term
 	if header := l.Header(); header.Term < election.FirstTerm && !inherits {
 		header.Term = election.FirstTerm
 		l.SetHeader(header)
@@ -164,6 +165,7 @@ func Open(c Config) (*Replica, error) {
 	}}
 	r.sender = flow.NewSender(flow.Config{Node: node, Log: l, State: state, Group: flowView{&r.consensus}}, &h.out.Output)
 	r.relay.Sender, r.follower.consensus = r.sender, &r.consensus
+	r.recallCounted(hadLog)
 	if inherits {
 		r.leadFirstTerm()
 	} else if first != 0 && first != node.Self {

@@ -46,7 +46,7 @@ func (r *Replica) tickCheck() {
 // old disk names may all have been replaced.
 func (r *Replica) askForReport(id plan.NodeID) {
 	if id != r.node.Self && !r.unleased() && r.check.Ask(id, r.Leader() != 0) {
-		r.send(id, &wire.LogQuery{Group: r.state.ID, Nonce: r.node.Peers.Boot().Nonce, Term: r.check.Demanded()})
+		r.send(id, r.check.Query(r.node, r.state.ID))
 	}
 }
 
@@ -59,12 +59,20 @@ func (r *Replica) answerLogQuery(from plan.NodeID, query *wire.LogQuery) {
 		r.askers[from] = r.node.Clock.Now()
 	}
 	r.drain()
+	r.send(from, r.logReport(query))
+}
+
+func (r *Replica) logReport(query *wire.LogQuery) *wire.LogReport {
 	p := r.committedPlan()
-	r.send(from, &wire.LogReport{
+	report := &wire.LogReport{
 		Group: r.state.ID, Nonce: query.Nonce, Term: r.Term(), Last: r.log.Last(),
 		Trusted: r.check.Trusted(), Leads: r.lead != nil, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing,
 		Gone: p.Gone,
-	})
+	}
+	if query.Warm {
+		report.Witness = r.witness()
+	}
+	return report
 }
 
 // noteAcknowledgement takes an acknowledgement as proof that its sender has stopped asking.
@@ -80,6 +88,11 @@ func (r *Replica) known() rollback.Known {
 }
 
 func (r *Replica) evaluateReports() {
+	if r.check.Warm() {
+		if term, resumed := r.check.Resume(r.node.Self, r.logReport(&wire.LogQuery{Warm: true})); resumed {
+			r.rejoin(term)
+		}
+	}
 	if term, rejoined := r.check.Weigh(r.node, r.known()); rejoined {
 		r.rejoin(term)
 	}
@@ -101,4 +114,5 @@ func (r *Replica) advanceCheck() {
 	if !r.check.Passed() {
 		r.check.Advance(r.log.Last(), r.state.Applied)
 	}
+	r.RecordCounted()
 }

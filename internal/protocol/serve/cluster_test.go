@@ -341,14 +341,18 @@ func (n *node) RTT(id plan.NodeID) time.Duration {
 	return time.Duration(id)
 }
 
-func (n *node) Ceiling(plan.Session, plan.Nodes) kv.Revision {
+func (n *node) Doubtful() bool                   { return false }
+func (n *node) Lineage(plan.NodeID) wire.Lineage { return 0 }
+func (n *node) LineageConfirmed() bool           { return true }
+
+func (n *node) Ceiling(plan.Session, plan.Nodes, ...uint32) kv.Revision {
 	if n.flags["no-ceiling"] {
 		return 0
 	}
 	return clock.MaxReading
 }
 
-func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.NodeID) bool) (kv.Revision, bool) {
+func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.NodeID) bool, _ ...uint32) (kv.Revision, bool) {
 	return n.clock.Reading(), len(voters) > 0 && n.nodes[h.Node].flags["down"]
 }
 

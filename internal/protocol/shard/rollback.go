@@ -35,6 +35,22 @@ func (sh *Shard) AccountForKeys() {
 	}
 }
 
+// Rejoined reports whether every replica has rejoined its group since the node booted. It must be called at each tick.
+func (sh *Shard) Rejoined() bool {
+	if !sh.view.Peers.LineageConfirmed() {
+		waits := func(rep *localReplica) bool { return !rep.replica.Rejoined() }
+		return len(sh.replicas.Installing()) == 0 && !slices.ContainsFunc(sh.replicas.All(), waits)
+	}
+	if !sh.confirmed {
+		sh.confirmed = true
+		for _, rep := range sh.replicas.All() {
+			rep.replica.RecordCounted()
+			sh.logs.Stage(rep.replica.Log())
+		}
+	}
+	return true
+}
+
 // trustedToVote reports whether the node can have forgotten nothing of a group that it lacks, and that starts at a key.
 func (sh *Shard) trustedToVote(start string) bool {
 	passed := func(rep *localReplica) bool { return rep.replica.RollbackCheck().Passed() }

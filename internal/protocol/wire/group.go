@@ -22,6 +22,8 @@ type (
 		Entries                                  []*raftpb.Entry
 		// Gap, in an answer to an append, says that the sender lacks retained history.
 		Gap bool
+		// Rejoin is in an answer to an append too.
+		Rejoin Rejoin
 		// Start, in a request for a vote, is the group's first key.
 		Start string
 		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
@@ -82,6 +84,9 @@ type (
 		Group plan.GroupID
 		Nonce uint32 // the sender's boot
 		Term  uint64 // for the receiver to enter first, unless it has
+
+		Lineage Lineage // the sender's
+		Warm    bool    // it wants a Witness
 	}
 	// A LogReport answers a LogQuery.
 	LogReport struct {
@@ -94,6 +99,8 @@ type (
 		// The last plan that the sender knows to be committed.
 		Epoch                  plan.Epoch
 		Voters, Outgoing, Gone plan.Nodes
+
+		Witness *Witness
 	}
 
 	// DelegateSnapshot asks a replica to send a snapshot in its leader's place. With no
@@ -192,6 +199,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Uint(c, 15, &m.EchoNonce)
 	codec.Bool(c, 16, &m.Guarded)
 	codec.Bool(c, 50, &m.Gap) // 12, 17 and 20 are retired
+	codec.Uint(c, 160, &m.Rejoin)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 
@@ -258,6 +266,8 @@ func (m *LogQuery) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &m.Group)
 	codec.Uint(c, 2, &m.Nonce)
 	codec.Uint(c, 60, &m.Term)
+	codec.Uint(c, 160, &m.Lineage)
+	codec.Bool(c, 161, &m.Warm)
 }
 
 // Code implements codec.Value.
@@ -272,6 +282,7 @@ func (m *LogReport) Code(c *codec.Coder) {
 	codec.Struct(c, 8, &m.Voters)
 	codec.Struct(c, 9, &m.Outgoing)
 	codec.Struct(c, 10, &m.Gone)
+	codec.Optional(c, 160, &m.Witness)
 }
 
 // Code implements codec.Value.

@@ -37,6 +37,9 @@ type (
 		DiskShortBy int64 // see liveness.DiskReport.ShortBy
 
 		Unleased bool // the sender has no membership lease, so it takes part only in the system group
+
+		Lineage     Lineage
+		Unconfirmed bool // the sender has restarted warm, and some of its replicas have yet to rejoin
 	}
 	// A ClockSample is the part of a heartbeat that concerns the cluster time.
 	ClockSample struct {
@@ -77,6 +80,9 @@ type (
 		// Doubtful says that the sender may have forgotten a higher one, unless the session is of one of these boots.
 		Doubtful bool
 		Boots    []uint32
+		// Earlier is what it was sure of before a warm restart. That holds where its boot with this Nonce has resumed.
+		Earlier *Assurance
+		Nonce   uint32
 	}
 	// A Holder is a node's sessions up to and including one.
 	Holder struct {
@@ -138,6 +144,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Int(c, 48, &m.DiskShortBy)
 	// 49 to 53 and 60 to 63 are retired.
 	codec.Bool(c, 64, &m.Unleased)
+	codec.Uint(c, 160, &m.Lineage)
+	codec.Bool(c, 161, &m.Unconfirmed)
 }
 
 // Code implements codec.Value.
@@ -163,6 +171,8 @@ func (r *Revocation) Code(c *codec.Coder) {
 	codec.Int(c, 2, &r.Granted)
 	codec.Bool(c, 3, &r.Doubtful)
 	codec.Uints(c, 4, &r.Boots)
+	codec.Optional(c, 160, &r.Earlier)
+	codec.Uint(c, 161, &r.Nonce)
 }
 
 // Code implements codec.Value.

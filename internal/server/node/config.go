@@ -38,6 +38,7 @@ type Config struct {
 	Name, Site string // if empty: the data directory's, else the machine's name and DefaultSite
 	Data       string
 	StateDir   string // if empty: shapeshift, under $XDG_STATE_HOME or ~/.local/state
+	RunDir     string // if empty: DefaultRunDir
 
 	ListenClient, ListenPeer, ListenAdmin string // an empty peer or admin address is not listened on
 	AdvertiseClient, AdvertisePeer        string

@@ -138,7 +138,8 @@ func (l *Log) replaySegment(s segment, replay func([]byte) error) (end int64, er
 	size := info.Size()
 	in := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), int(min(size, readBytes)))
 	for {
-		batch, whole, err := readFrame(in, size-end, s.salt, l.next)
+		var id frameID
+		batch, whole, err := readFrame(in, &id, size-end, s.salt, l.next)
 		if err != nil {
 			return 0, fmt.Errorf("reading %s: %w", l.pathOf(s.name()), err)
 		}
@@ -150,6 +151,7 @@ func (l *Log) replaySegment(s segment, replay func([]byte) error) (end int64, er
 		}
 		end += headerBytes + int64(len(batch))
 		l.next++
+		l.noteFrame(id[:])
 	}
 	if s != l.current() {
 		return end, nil // the next segment's name tells whether any batch is missing
@@ -161,9 +163,8 @@ func (l *Log) replaySegment(s segment, replay func([]byte) error) (end int64, er
 	return end, err
 }
 
-// readFrame reads the batch of the given number, if it lies whole within the next left bytes.
-func readFrame(in io.Reader, left int64, salt, number uint64) (batch []byte, whole bool, err error) {
-	var buf [headerBytes]byte
+// readFrame reads the batch of the given number, and its header into buf, if it lies whole within the next left bytes.
+func readFrame(in io.Reader, buf *frameID, left int64, salt, number uint64) (batch []byte, whole bool, err error) {
 	if left < headerBytes {
 		return nil, false, nil
 	}

@@ -71,6 +71,9 @@ type Log struct {
 	synced  atomic.Uint64
 	scrub   atomic.Int32
 
+	token            Token
+	last, beforeLast frameID
+
 	buf []byte
 	err error // once set, nothing more is written: after a failed sync, a good one proves nothing
 }
@@ -124,6 +127,9 @@ func (l *Log) write(b Batch) error {
 	if err := l.file.SyncData(); err != nil {
 		return err
 	}
+	if err := l.storeToken(l.last[:]); err != nil {
+		return err
+	}
 	l.synced.Store(l.next)
 	l.held.Last = l.next
 	l.next++
@@ -141,6 +147,7 @@ func (l *Log) write(b Batch) error {
 
 func (l *Log) appendFrame(data []byte) error {
 	l.buf = appendHeader(l.buf[:0], l.current().salt, l.next, data)
+	l.noteFrame(l.buf)
 	end := l.offset + headerBytes + int64(len(data))
 	if len(data) > smallBytes {
 		if _, err := l.file.WriteAt(data, l.offset+headerBytes); err != nil {

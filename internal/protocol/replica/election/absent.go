@@ -96,7 +96,7 @@ func (a *Absent) check(candidate plan.NodeID, m *wire.Raft, term uint64, answer 
 		a.checks[m.Group] = c
 	}
 	c.wantedAt = a.node.Clock.Now()
-	answer.Query = &wire.LogQuery{Group: m.Group, Nonce: a.node.Peers.Boot().Nonce}
+	answer.Query = &wire.LogQuery{Group: m.Group, Nonce: a.node.Peers.Boot().Nonce, Lineage: a.node.Peers.Lineage(a.node.Self)}
 	answer.Ask = c.Voters(rollback.Known{}).With(candidate).Without(a.node.Self)
 	c.Weigh(a.node, rollback.Known{})
 	may, refusal := c.MayVote(m, term)

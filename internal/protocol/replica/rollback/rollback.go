@@ -28,6 +28,8 @@
 //
 // The disk of a voter that has been removed is only missing, until a committed plan has it as gone. A removal shows
 // that the group's present voters could do without it, and the plan that a check goes by may be an earlier one.
+//
+// A process that restarts on a machine that stayed up needs only a majority: see warm.go.
 package rollback
 
 import (
@@ -42,6 +44,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -64,6 +67,9 @@ type Check struct {
 	best group.Position
 	// votedUpTo is the highest term in which it may have voted. It outlasts the check.
 	votedUpTo uint64
+
+	counted raftlog.Counted // see Recall
+	resumed bool            // it outlasts the check too
 }
 
 type stage uint8
@@ -202,8 +208,12 @@ func (c *Check) summarize(node *env.Node, k Known) (best group.Position, term ui
 	return best, term, len(voters) > 0 && (vouched || len(c.Unheard(node, k)) == 0)
 }
 
-// Demanded returns the term that a query asks its receiver to enter, or zero.
-func (c Check) Demanded() uint64 { return c.demanded }
+// Query returns what to send to a node that is asked.
+func (c Check) Query(node *env.Node, id plan.GroupID) *wire.LogQuery {
+	return &wire.LogQuery{
+		Group: id, Nonce: node.Peers.Boot().Nonce, Term: c.demanded, Lineage: node.Peers.Lineage(node.Self), Warm: c.Warm(),
+	}
+}
 
 // spareSilent reports whether the check can do without the voters that are silent. The first time that they are few
 // enough, it demands a term above the highest that has been reported.
@@ -261,10 +271,10 @@ func diskless(node *env.Node, id plan.NodeID) bool {
 // Advance follows the replica's log, and then its applied state, up to the best log reported.
 func (c *Check) Advance(last, applied group.Position) {
 	if c.stage == catchingUp && last.Compare(c.best) >= 0 {
-		*c = Check{stage: applying, best: c.best, votedUpTo: c.votedUpTo}
+		*c = Check{stage: applying, best: c.best, votedUpTo: c.votedUpTo, counted: c.counted}
 	}
 	if c.stage == applying && applied.Passed(c.best) {
-		*c = Check{votedUpTo: c.votedUpTo}
+		*c = Check{votedUpTo: c.votedUpTo, resumed: c.resumed}
 	}
 }
 

@@ -1,0 +1,56 @@
+package liveness
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file keeps the record of each peer's lineage, on which warm restarts rest (see package rollback).
+//
+// A node forgets a peer's lineage as soon as it hears from another, and all of them when it boots cold. It learns one only
+// from a boot that is running, and whose lineage is confirmed: that boot began it, or all its replicas have rejoined.
+// So a disk that was left behind when its node moved cannot make itself known again until it has caught up.
+
+// Continue makes this boot a warm restart in a lineage. It must follow New, which was given the same records.
+func (r *RollbackCheck) Continue(lineage wire.Lineage, remembered []SyncCount) {
+	r.lineage, r.lineageConfirmed = lineage, false
+	for _, count := range remembered {
+		r.peers[count.Node].lineage = count.Lineage
+	}
+}
+
+// Warm reports whether this boot is a warm restart.
+func (r *RollbackCheck) Warm() bool { return r.lineage != wire.Lineage(r.boot.Nonce) }
+
+// ConfirmLineage says that every replica has passed its check, and that the log has been synced since.
+func (r *RollbackCheck) ConfirmLineage() { r.lineageConfirmed = true }
+
+// Forgotten returns how many lineages this boot has forgotten.
+func (r *RollbackCheck) Forgotten() int { return r.forgotten }
+
+// noteLineage takes in that a peer has run in a lineage.
+func (r *RollbackCheck) noteLineage(from plan.NodeID, lineage wire.Lineage) {
+	if peer := r.peer(from); peer.lineage != 0 && peer.lineage != lineage {
+		peer.lineage = 0
+		r.forgotten++
+	}
+}
+
+// hearLineage takes in a heartbeat. A late one from an earlier boot echoes nothing that was sent since it arrived.
+func (r *RollbackCheck) hearLineage(from plan.NodeID, h *wire.Heartbeat) {
+	r.noteLineage(from, h.Lineage)
+	if peer := r.peer(from); !h.Unconfirmed && h.EchoNonce == r.boot.Nonce && h.Echo >= max(peer.metAt, 1) {
+		peer.lineage = h.Lineage
+	}
+}
+
+// Lineage implements View.
+func (p *Peers) Lineage(id plan.NodeID) wire.Lineage {
+	if id == p.self {
+		return p.Rollback.lineage
+	}
+	return p.Rollback.known(id).lineage
+}
+
+// LineageConfirmed implements View.
+func (p *Peers) LineageConfirmed() bool { return p.Rollback.lineageConfirmed }

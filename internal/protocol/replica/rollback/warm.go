@@ -1,0 +1,89 @@
+package rollback
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file is the shorter check after a warm restart: that of a process whose machine has stayed up, and whose restart
+// token (wal.Token) shows that its log is the last that ran there. spec/warm.pml checks it.
+//
+// Such a replica has forgotten nothing, unless a copy of its disk has counted on another machine since. That copy booted
+// cold, so it began a new lineage and made the full check. The voters that reported to it meet every majority, and each
+// forgot the old lineage first (package liveness). So the replica resumes once it has reports from a majority of the
+// voters that it had when it last counted, itself included, each of which
+//
+//   - still knows its lineage;
+//   - has no plan that does without those voters, for the copy may have been checked by later ones; and
+//   - is trusted, or else could itself resume, from no earlier voters, in a lineage that all the rest know.
+//
+// The full check runs beside this one, on the same reports, and serves if the voters have changed.
+
+// Recall gives a check that is asking the record that its replica has counted in this node's present lineage.
+func (c *Check) Recall(counted raftlog.Counted) {
+	if c.Asking() {
+		c.counted = counted
+	}
+}
+
+// Counted returns that record, until the check has passed. It is zero if the replica cannot resume.
+func (c Check) Counted() raftlog.Counted { return c.counted }
+
+// Warm reports whether the replica may yet resume.
+func (c Check) Warm() bool { return c.counted.Lineage != 0 && !c.Trusted() }
+
+// Resumed reports whether the replica has been shown to have forgotten nothing in its node's last restart.
+func (c Check) Resumed() bool { return c.resumed }
+
+// ForSplit returns the check of a group that splits off from the replica's. A split after all that the replica can have
+// missed makes a group that is new to every copy of its disk.
+func (c Check) ForSplit() Check {
+	if c.Passed() {
+		return Check{resumed: c.resumed}
+	}
+	return Check{stage: asking, counted: c.counted}
+}
+
+// Resume trusts a Warm replica if the reports allow, given the one that it would make itself. It returns the term
+// that the replica must then enter.
+func (c *Check) Resume(self plan.NodeID, own *wire.LogReport) (term uint64, resumed bool) {
+	// A store that is older than its log has earlier plans than the record.
+	if !c.vouches(own, own) || own.Witness.Generation < c.counted.Generation {
+		return 0, false
+	}
+	reports := append([]report{{self, own}}, c.reports...)
+	reports = slices.DeleteFunc(reports, func(r report) bool {
+		votes := c.counted.Voters.Has(r.from) || c.counted.Incoming.Has(r.from)
+		return !votes && r.from != self || !c.vouches(r.LogReport, own)
+	})
+	var sound plan.Nodes
+	best := own.Last
+	for _, r := range reports {
+		doubts := func(other report) bool { return !slices.Contains(other.Witness.Knows, r.Witness.Lineage) }
+		if r.Trusted || !slices.ContainsFunc(reports, doubts) {
+			sound, term = sound.With(r.from), max(term, r.Term)
+			if r.Last.Compare(best) > 0 {
+				best = r.Last
+			}
+		}
+	}
+	most := func(voters plan.Nodes) bool { return len(voters) == 0 || plan.MajorityOf(voters).Met(sound.Has) }
+	if !most(c.counted.Voters) || !most(c.counted.Incoming) {
+		return 0, false
+	}
+	// An earlier boot's check may have barred votes up to the replica's own term.
+	*c = Check{stage: applying, best: best, votedUpTo: max(c.votedUpTo, term), counted: c.counted, resumed: true}
+	return term, true
+}
+
+func (c *Check) vouches(r, own *wire.LogReport) bool {
+	w, counted := r.Witness, c.counted
+	if w == nil || !slices.Contains(w.Knows, own.Witness.Lineage) {
+		return false
+	}
+	next := w.Generation == counted.Generation+1 && slices.Equal(w.Voters, counted.Incoming)
+	return (w.Generation <= counted.Generation || next) && (r.Trusted || w.CountedIn >= counted.Generation)
+}

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
+)
+
+// DefaultRunDir is where a member keeps its restart token, unless --run-dir says otherwise.
+const DefaultRunDir = "/dev/shm"
+
+// keepToken gives the log its restart token, and reports whether this is a warm restart. A node that can have no token
+// only waits longer at each boot, as it would after a power cut. A store of one node needs none.
+func (l *incarnation) keepToken(log *wal.Log) (warm bool, release func(), err error) {
+	if l.self.Peer == "" {
+		return false, func() {}, nil
+	}
+	name := fmt.Sprintf("shapeshift-%s-%d", clusterName(l.cluster.Load()), l.self.ID)
+	token, err := datadir.OpenToken(cmp.Or(l.RunDir, DefaultRunDir), name)
+	if err != nil {
+		l.Logger.Warn("cannot keep a restart token, so a restart while another voter is down can stop this node's groups",
+			"error", err, "hint", "give --run-dir a directory on a tmpfs that outlives the process")
+		return false, func() {}, nil
+	}
+	warm, err = log.KeepToken(token)
+	return warm, func() { _ = token.Close() }, err
+}
