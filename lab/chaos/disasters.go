@@ -105,7 +105,7 @@ func (in *injector) rollBackUnseen(ctx context.Context, f history.Fault, g owned
 	in.saved = append(in.saved, forgetful.Name)
 	return in.cutPower(ctx, f, inTurn(
 		func() error { return in.writeBehindACut(g, func() error { return in.lab.SaveDisk(forgetful.Name) }) },
-		onEach([]string{cluster.All}, in.lab.Kill),
+		onEach([]string{cluster.All}, in.lab.Reboot),
 		onEach([]string{forgetful.Name}, in.lab.Rollback),
 		in.heal,
 		onEach(early, in.lab.Start),
@@ -116,7 +116,7 @@ func (in *injector) rollBackUnseen(ctx context.Context, f history.Fault, g owned
 // was founded back before the others, with an empty disk.
 func (in *injector) returnEmptyAndFirst(ctx context.Context, f history.Fault) error {
 	first := []string{in.lab.Nodes()[0].Name}
-	kill := onEach([]string{cluster.All}, in.lab.Kill)
+	kill := onEach([]string{cluster.All}, in.lab.Reboot)
 	apply := inTurn(kill, onEach(first, in.lab.Wipe), onEach(first, in.lab.Start))
 	return in.cutPower(ctx, f, apply, func(ctx context.Context) error { return in.giveUpDisk(ctx, in.node(first[0])) })
 }

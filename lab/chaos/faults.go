@@ -29,7 +29,8 @@ type injector struct {
 	*session
 	lab    *cluster.Lab
 	logger *slog.Logger
-	saved  []string // the nodes that have a saved disk
+	saved  []string       // the nodes that have a saved disk
+	kills  map[string]int // how often each kind of fault has killed
 
 	reported map[string]bool // the losses that recoveries have listed so far
 }
@@ -41,17 +42,17 @@ type faultKind struct {
 
 var faultKinds = []faultKind{
 	{"kill-node", func(in *injector, ctx context.Context, f history.Fault) error {
-		return in.strike(ctx, in.aNode(f), in.hold(), in.lab.Kill, in.lab.Start)
+		return in.strike(ctx, in.aNode(f), in.hold(), in.kill(f), in.lab.Start)
 	}},
 	{"kill-site", func(in *injector, ctx context.Context, f history.Fault) error {
-		return in.strike(ctx, in.someSites(f, 1), in.hold(), in.lab.Kill, in.lab.Start)
+		return in.strike(ctx, in.someSites(f, 1), in.hold(), in.kill(f), in.lab.Start)
 	}},
 	{"kill-all", func(in *injector, ctx context.Context, f history.Fault) error {
 		f.Sites, f.Severe = in.lab.Sites(), true
-		return in.strike(ctx, f, 0, func(string) error { return in.lab.Kill(cluster.All) }, in.lab.Start)
+		return in.strike(ctx, f, 0, func(string) error { return in.kill(f)(cluster.All) }, in.lab.Start)
 	}},
 	{"bounce-node", func(in *injector, ctx context.Context, f history.Fault) error {
-		return in.strike(ctx, in.aNode(f), 0, in.lab.Kill, in.lab.Start)
+		return in.strike(ctx, in.aNode(f), 0, in.kill(f), in.lab.Start)
 	}},
 	{"pause-node", func(in *injector, ctx context.Context, f history.Fault) error {
 		return in.strike(ctx, in.aNode(f), in.anyHold(), in.lab.Pause, in.lab.Resume)
@@ -143,6 +144,20 @@ func (in *injector) round(names []string) (kinds []faultKind) {
 		}
 	}
 	return kinds
+}
+
+// kill returns how a fault ends its victims. Each kind reboots their machines and kills only their processes by turns.
+func (in *injector) kill(f history.Fault) func(target string) error {
+	if in.kills == nil {
+		in.kills = make(map[string]int)
+	}
+	if _, seen := in.kills[f.Name]; !seen {
+		in.kills[f.Name] = len(in.kills) // so that a run of one round has both
+	}
+	if in.kills[f.Name]++; in.kills[f.Name]%2 == 0 {
+		return in.lab.Kill
+	}
+	return in.lab.Reboot
 }
 
 func (in *injector) aNode(f history.Fault) history.Fault {

@@ -106,7 +106,7 @@ func (in *injector) someOutage(f history.Fault, site string) outage {
 	case 1:
 		return newOutage(f, in.hold(), in.lab.Pause, in.lab.Resume)
 	}
-	return newOutage(f, in.hold(), in.lab.Kill, in.lab.Start)
+	return newOutage(f, in.hold(), in.kill(f), in.lab.Start)
 }
 
 // amid has an operator begin in the first moments of an outage, through a node that it leaves alone,

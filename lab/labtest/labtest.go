@@ -186,6 +186,7 @@ func Start(t testing.TB, opts cluster.Options) *cluster.Lab {
 		showLogs(t, opts.Dir)
 		t.Fatalf("start the lab: %v", err)
 	}
+	lab.SetColdRestarts(!warm)
 	t.Cleanup(func() {
 		// Before the nodes stop, so that their farewells do not push out what matters.
 		if t.Failed() {

@@ -48,6 +48,7 @@ type machine struct {
 	disk        disk
 	process     *process // nil while it is down
 	boots       int
+	token       token // in its memory
 
 	rate       float64       // of its monotonic clock
 	wallError  time.Duration // of its wall clock

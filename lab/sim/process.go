@@ -112,11 +112,15 @@ func (p *process) open(founds bool) (err error) {
 	if p.log, err = wal.Open(d.fs, "log", recovery.Replay); err != nil {
 		return err
 	}
+	warm, err := p.log.KeepToken(&p.machine.token)
+	if err != nil {
+		return err
+	}
 	now, wall := p.clocks()
 	p.knobs = p.tuning.knobs
 	p.host, err = host.New(host.Config{
 		Self: p.id, Membership: d.members, Store: p.store, Recovery: recovery, Env: p, NewID: p.machine.boots == 0,
-		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: keep,
+		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: keep, Warm: warm,
 		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes, Knobs: &p.knobs,
 		Control:       control.Settings{Manual: !p.scenario.controlled},
 		AnyLayout:     !p.scenario.sturdy && !p.scenario.controlled,
@@ -150,6 +154,9 @@ func (c *cluster) crash(m *machine) {
 	}
 	c.tracef("n%d is down", p.id)
 	m.disk, m.process = m.disk.clone(), nil
+	if !c.staysUp() {
+		m.token = nil
+	}
 	p.release()
 	for _, notify := range p.onDeath {
 		notify()

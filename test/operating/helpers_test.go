@@ -64,7 +64,7 @@ type process struct {
 func start(t *testing.T, data string, flags ...string) *process {
 	t.Helper()
 	args := []string{
-		"node", "--data", data, "--state-dir", stateDir(data),
+		"node", "--data", data, "--state-dir", stateDir(data), "--run-dir", labtest.RunDir(t),
 		"--listen-client", labtest.Address(t), "--listen-admin", labtest.Address(t),
 	}
 	flags, peer := slices.Clone(flags), labtest.Address(t)

@@ -15,6 +15,11 @@ var scripts = map[string]string{
 	"fence-not-committed":    "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
 	"fence-not-adopted":      "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
 
+	"resume-unknown-lineage": "TestMovedDisks",
+	"lineage-not-forgotten":  "TestMovedDisks",
+	"lineage-learned-early":  "TestMovedDisks",
+	"resume-any-record":      "TestAWarmRestartDoesNotEndTheCheckOfAColdBoot",
+
 	"deposed-leader-answers": "TestADeposedLeadersAnswerIsNotPassedOn",
 	"tell-and-close-on":      "TestALeaderThatHasToldItsBoundClosesNothingMore",
 	"ceiling-of-old-voters":  "TestALeaderNeedsACeilingFromTheVotersInItsTail",
@@ -810,6 +815,36 @@ var bugs = []bug{
 		"feed-by-the-clock", "protocol/feed/resolved.go",
 		"closed := r.Closed(wanted)",
 		"closed := max(r.Closed(wanted), wanted)",
+	},
+	{
+		"resume-unknown-lineage", "protocol/replica/rollback/warm.go",
+		"if w == nil || !slices.Contains(w.Knows, own.Witness.Lineage) {",
+		"if w == nil {",
+	},
+	{
+		"resume-unknown-lineage", "protocol/replica/rollback/warm.go",
+		"if r.Trusted || !slices",
+		"if r.Trusted || r.from == self || !slices",
+	},
+	{
+		"lineage-not-forgotten", "protocol/liveness/lineage.go",
+		"peer.lineage != 0 && peer.lineage != lineage {",
+		"false {",
+	},
+	{
+		"lineage-not-forgotten", "protocol/liveness/lineage.go",
+		"; !h.Unconfirmed &&",
+		"; peer.lineage == 0 && !h.Unconfirmed &&",
+	},
+	{
+		"lineage-learned-early", "protocol/liveness/lineage.go",
+		"!h.Unconfirmed && ",
+		"",
+	},
+	{
+		"resume-any-record", "protocol/replica/warm.go",
+		"if wire.Lineage(counted.Lineage) != c.node.Peers.Lineage(c.node.Self) {",
+		"if false {",
 	},
 	{
 		"feed-at-threshold", "protocol/feed/resolved.go",

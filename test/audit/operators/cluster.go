@@ -52,6 +52,8 @@ type Cluster struct {
 }
 
 type Node struct {
+	reboots bool // each start follows a power cut
+
 	c                    *Cluster
 	name, site, ip, data string
 	flags                []string
@@ -149,6 +151,7 @@ func (c *Cluster) discard() {
 	c.close()
 	for _, n := range c.all() {
 		os.RemoveAll(n.data)
+		os.RemoveAll(n.runDir())
 	}
 }
 
@@ -190,8 +193,14 @@ func (c *Cluster) define(site string, flags ...string) *Node {
 	return n
 }
 
+// runDir stands for the memory of the node's machine, where it keeps its restart token.
+func (n *Node) runDir() string { return fmt.Sprintf("/dev/shm/shapeshift-audit-%d-%s", os.Getpid(), n.ip) }
+
 func (n *Node) start() *Node {
 	c := n.c
+	if n.reboots || os.Getenv("REBOOT") != "" {
+		c.t.must(os.RemoveAll(n.runDir()))
+	}
 	args := []string{"node", "--name", n.name, "--site", n.site, "--data", n.data, "--listen-client", n.client(), "--listen-admin", n.admin(), "--cache-mib=64"}
 	if !n.alone {
 		args = append(args, "--listen-peer", n.peer(), "--join", strings.Join(c.join, ","), "--insecure")
@@ -210,7 +219,7 @@ func (n *Node) start() *Node {
 	if n.openFiles > 0 {
 		cmd = exec.Command("sh", append([]string{"-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, n.openFiles), "sh"}, cmd.Args...)...)
 	}
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=3")
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=3", "SHAPESHIFT_RUN_DIR="+n.runDir())
 	if n.logTo != nil {
 		cmd.Stderr = n.logTo
 	}

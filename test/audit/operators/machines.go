@@ -226,6 +226,7 @@ func power(t *T, sites ...string) {
 		t.must(exec.Command("mkfs.ext4", "-q", d.image, "3G").Run())
 		d.mount()
 		t.cleanups = append(t.cleanups, func() { c.close(); syscall.Unmount(d.dir, syscall.MNT_DETACH) })
+		n.reboots = true
 		n.data, n.alone, disks[n] = filepath.Join(d.dir, "data"), len(sites) == 1, d
 	}
 	if len(sites) == 1 {

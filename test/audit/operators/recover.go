@@ -355,6 +355,7 @@ func recoverPowerCut(t *T) {
 	l := c.load()
 	sleep(5)
 	killAll(c.nodes...)
+	c.n("b-1").reboots, c.n("c-1").reboots = true, true
 	b := c.n("b-1").start()
 	c.n("c-1").start()
 	sleep(5)
