@@ -16,18 +16,20 @@ mtype = {
 	copy_has_no_token,       /* A copy of a disk boots cold, which starts a lineage, */
 	record_names_lineage,    /* voids the record that its replica has counted, */
 	cold_boot_forgets,       /* and forgets the lineages of the others. */
+	full_check_forgets,      /* A warm boot that needs the full check forgets those that it took from its disk, too. */
 	forget_before_reporting, /* A voter durably forgets any other lineage of a node before it reports to it. */
 	learn_from_settled,      /* It learns a lineage only from the boot that started it, or from one that counts. */
 	witnesses_are_majority,  /* A warm boot resumes once a majority has reported, itself included, */
 	voters_of_the_record,    /* of the voters that it had when it last counted. */
 	witness_knows_asker,     /* Each of those knows its lineage, */
 	no_later_voters,         /* has no plan that does without those voters, */
-	witness_is_warm,         /* and either counts, or is warm, */
-	witnesses_know_witness,  /* in a lineage that all the rest know, */
-	witness_is_no_older      /* with a record that is of no earlier generation. */
+	witnesses_know_witness   /* and either counts, or is warm in a lineage that all the rest know. */
 }
 
-/* Bounds: NODES (at most 5), BOOTS in all, and PLANS: the number of the last. The first MOVED nodes have two machines,
+/* The record of such a warm witness must be of no earlier generation. That is for two moves amid a change of voters,
+ * which is beyond these bounds, so no run shows that it is needed. */
+
+/* Bounds: NODES (at most 5), BOOTS in all, and PLANS: the number of the last. The first MOVED nodes (1 or 2) have two machines,
  * and the first RESTARTED ones restart. V0, V1 and V2 are the voters of each generation.
  * A node that never moves is never behind, so it may end its check at any time, and its lineage is taken as known.
  * If LEAN is 1, nodes only move, to copies that were taken at the start, only those that move learn lineages, and
@@ -47,7 +49,7 @@ mtype = {
 #define older(plan)       voters((plan) / 2)
 #define newer(plan)       voters(((plan) + 1) / 2)
 
-#define NONE 15
+#define NONE 7
 
 typedef Disk {
 	byte lineage;
@@ -62,7 +64,9 @@ typedef Disk {
 typedef Check {
 	bool asking, warm;
 	byte reported, trusted, latest; /* for the full check */
-	byte witnesses, unproven, unknown
+	byte witnesses, unproven;
+	byte told;   /* the lineages in which they know the other node that moves. That node knows its own */
+	byte learned /* the nodes whose lineages this warm boot has learned for itself */
 }
 
 Disk  disk[NODES], away[MOVED];
@@ -82,13 +86,13 @@ inline assign(a, b) {
 }
 
 inline clear_reports() {
-	mine.reported = 0; mine.trusted = 0; mine.latest = 0; mine.witnesses = 0; mine.unproven = 0; mine.unknown = 0
+	mine.reported = 0; mine.trusted = 0; mine.latest = 0; mine.witnesses = 0; mine.unproven = 0; mine.told = 0
 }
 
 inline boot() {
 	boots++;
 	clear_reports();
-	mine.asking = true;
+	mine.asking = true; mine.learned = 0;
 	mine.warm = !me.cold;
 	printf("%d boots, with token %d\n", _pid, mine.warm);
 	if
@@ -110,16 +114,16 @@ inline note_counting() {
 	fi
 }
 
-inline pass() { clear_reports(); mine.asking = false; mine.warm = false; note_counting() }
+inline pass() { clear_reports(); mine.asking = false; mine.warm = false; mine.learned = 0; note_counting() }
 
 #define from_plan (keeps(voters_of_the_record) -> me.from : me.committed)
 #define to_plan   (keeps(voters_of_the_record) -> me.to : me.newest)
 #define in_reach(o) implies(keeps(no_later_voters), disk[o].newest / 2 <= (to_plan + 1) / 2)
-#define resumable(o) (disk[o].recorded && implies(keeps(witness_is_no_older), disk[o].from / 2 >= from_plan / 2))
+#define resumable(o) (disk[o].recorded && disk[o].from / 2 >= from_plan / 2)
 
 #define in_turn(o) (mine.warm -> o == NODES - 1 || has(mine.reported, o + 1) : o == MOVED || has(mine.reported << 1, o))
 
-/* A node reports to itself as to any other. What a witness knows is compared with the lineages of that moment. */
+/* A node reports to itself as to any other. */
 inline ask(o) {
 	d_step {
 		o < NODES && _pid < MOVED && mine.asking && !has(mine.reported, o) && implies(LEAN, check[1 - _pid].reported == 0) &&
@@ -134,11 +138,10 @@ inline ask(o) {
 		mine.latest = max(mine.latest, disk[o].committed);
 		if
 		:: me.recorded && in_reach(o) && implies(keeps(witness_knows_asker), disk[o].knows[_pid] == me.lineage) &&
-		   implies(keeps(witness_is_warm), !check[o].asking || resumable(o)) ->
+		   (!check[o].asking || resumable(o)) ->
 			mine.witnesses = mine.witnesses | only(o);
-			mine.unproven = mine.unproven | (check[o].asking && o != _pid -> only(o) : 0);
-			for (i : 0 .. MOVED - 1) { mine.unknown = mine.unknown | (disk[o].knows[i] == disk[i].lineage -> 0 : only(i)) }
-			i = 0
+			mine.unproven = mine.unproven | (check[o].asking && o == 1 - _pid && o < MOVED -> only(o) : 0);
+			mine.told = mine.told | (MOVED > 1 -> only(disk[o].knows[1 - _pid]) : 0)
 		:: else
 		fi
 	}
@@ -147,14 +150,15 @@ inline ask(o) {
 inline meet(o) {
 	d_step {
 		o < MOVED && o != _pid && implies(LEAN, _pid < MOVED) &&
-		me.knows[o] != disk[o].lineage && implies(keeps(learn_from_settled), !check[o].warm);
+		(me.knows[o] != disk[o].lineage || mine.warm && _pid < MOVED) && implies(keeps(learn_from_settled), !check[o].warm);
 		printf("%d learns the lineage of %d\n", _pid, o);
-		me.knows[o] = disk[o].lineage
+		me.knows[o] = disk[o].lineage;
+		mine.learned = mine.learned | (mine.warm && _pid < MOVED -> only(o) : 0)
 	}
 }
 
 #define everybody (older(mine.latest) | newer(mine.latest))
-#define sound     (mine.witnesses & ~(keeps(witnesses_know_witness) -> mine.unproven & mine.unknown : 0))
+#define sound     (mine.witnesses & ~(keeps(witnesses_know_witness) && (mine.told & (mine.told - 1)) != 0 -> mine.unproven : 0))
 
 active [NODES] proctype Node() {
 	byte i;
@@ -172,6 +176,10 @@ active [NODES] proctype Node() {
 		_pid >= MOVED && mine.asking || has(mine.reported, _pid) &&
 		((everybody & ~mine.reported) == 0 || blocks(mine.trusted, older(mine.latest)) && blocks(mine.trusted, newer(mine.latest)));
 		printf("%d passes the full check\n", _pid);
+		for (i : 0 .. MOVED - 1) {
+			me.knows[i] = (mine.warm && _pid < MOVED && i != _pid && !has(mine.learned, i) && keeps(full_check_forgets) -> NONE : me.knows[i])
+		}
+		i = 0;
 		me.newest = proposed; me.committed = max(me.committed + 1, proposed) - 1;
 		pass()
 	}

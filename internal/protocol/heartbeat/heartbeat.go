@@ -89,7 +89,7 @@ type Heartbeater struct {
 	wokeAt      clock.Instant // from a long pause; zero once the peers have had their chance to object
 	confirmedAt clock.Instant // by then every peer had answered this boot
 
-	rejoined bool // see Rejoined
+	rejoined, checkedInFull bool // see Rejoined
 	// How many lineages had been forgotten at the last memo, and at the last that is durable.
 	forgottenStaged, forgottenSaved int
 

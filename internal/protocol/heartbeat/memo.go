@@ -44,11 +44,11 @@ func (h *Heartbeater) takeLineage(remembered memo) {
 
 // saveMemo has the log synced with a new memo.
 func (h *Heartbeater) saveMemo() {
-	check, rejoined := &h.Peers.Rollback, h.rejoined
+	check, rejoined, inherit := &h.Peers.Rollback, h.rejoined, !h.checkedInFull
 	refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
 	h.config.Log.SetMemo(codec.Marshal(&memo{
-		check.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling, h.Expired,
-		h.Peers.Lineage(h.config.Self), h.Leases.Assurance(!rejoined),
+		check.SyncCounts(inherit), refusals, h.config.Clock.Reading(), ceiling, h.Expired,
+		h.Peers.Lineage(h.config.Self), h.Leases.Assurance(inherit),
 	}))
 	forgotten := check.Forgotten()
 	h.forgottenStaged = forgotten
@@ -58,11 +58,15 @@ func (h *Heartbeater) saveMemo() {
 		if h.forgottenSaved = forgotten; rejoined {
 			check.ConfirmLineage()
 		}
+		if !inherit {
+			check.Disinherit()
+		}
 	})
 }
 
-// Rejoined says that every replica has rejoined its group. The node's lineage is confirmed with the next memo.
-func (h *Heartbeater) Rejoined() { h.rejoined = true }
+// Rejoined says that every replica has rejoined its group, so the next memo confirms the node's lineage. If any has
+// done so without resuming, memos also leave out what this boot has only inherited.
+func (h *Heartbeater) Rejoined(checkedInFull bool) { h.rejoined, h.checkedInFull = true, checkedInFull }
 
 // AfterForgetting calls f once the disk has no lineage that the node has forgotten. That is usually at once.
 func (h *Heartbeater) AfterForgetting(f func()) {

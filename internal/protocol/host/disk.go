@@ -35,8 +35,8 @@ func (h *Host) checkDisk() {
 	if !peers.Rollback.Passed() {
 		peers.CheckRollback(rollback.Quorate(h.shard.ReplicaSets(), peers.Linked(), peers.Confirmed))
 	}
-	if h.shard.Rejoined() {
-		h.node.Heartbeater.Rejoined()
+	if rejoined, checkedInFull := h.shard.Rejoined(); rejoined {
+		h.node.Heartbeater.Rejoined(checkedInFull)
 	}
 	if h.shard.DiskTrusted() || !peers.Rollback.Passed() || len(peers.Unconfirmed()) > 0 {
 		return

@@ -10,12 +10,16 @@ import (
 // A node forgets a peer's lineage as soon as it hears from another, and all of them when it boots cold. It learns one only
 // from a boot that is running, and whose lineage is confirmed: that boot began it, or all its replicas have rejoined.
 // So a disk that was left behind when its node moved cannot make itself known again until it has caught up.
+//
+// Such a disk may also have lineages that its node has since forgotten. So those that a warm restart inherits from its disk
+// hold only for the groups in which it resumes.
 
 // Continue makes this boot a warm restart in a lineage. It must follow New, which was given the same records.
 func (r *RollbackCheck) Continue(lineage wire.Lineage, remembered []SyncCount) {
-	r.lineage, r.lineageConfirmed = lineage, false
+	r.lineage, r.lineageConfirmed, r.inherits = lineage, false, true
 	for _, count := range remembered {
-		r.peers[count.Node].lineage = count.Lineage
+		peer := r.peers[count.Node]
+		peer.lineage, peer.inherited = count.Lineage, true
 	}
 }
 
@@ -24,6 +28,9 @@ func (r *RollbackCheck) Warm() bool { return r.lineage != wire.Lineage(r.boot.No
 
 // ConfirmLineage says that every replica has passed its check, and that the log has been synced since.
 func (r *RollbackCheck) ConfirmLineage() { r.lineageConfirmed = true }
+
+// Disinherit says that the disk no longer has anything which this boot has only inherited.
+func (r *RollbackCheck) Disinherit() { r.inherits = false }
 
 // Forgotten returns how many lineages this boot has forgotten.
 func (r *RollbackCheck) Forgotten() int { return r.forgotten }
@@ -40,7 +47,7 @@ func (r *RollbackCheck) noteLineage(from plan.NodeID, lineage wire.Lineage) {
 func (r *RollbackCheck) hearLineage(from plan.NodeID, h *wire.Heartbeat) {
 	r.noteLineage(from, h.Lineage)
 	if peer := r.peer(from); !h.Unconfirmed && h.EchoNonce == r.boot.Nonce && h.Echo >= max(peer.metAt, 1) {
-		peer.lineage = h.Lineage
+		peer.lineage, peer.inherited = h.Lineage, false
 	}
 }
 
@@ -52,5 +59,8 @@ func (p *Peers) Lineage(id plan.NodeID) wire.Lineage {
 	return p.Rollback.known(id).lineage
 }
 
-// LineageConfirmed implements View.
-func (p *Peers) LineageConfirmed() bool { return p.Rollback.lineageConfirmed }
+// Inherited implements View.
+func (p *Peers) Inherited(id plan.NodeID) bool { return p.Rollback.known(id).inherited }
+
+// Inherits implements View.
+func (p *Peers) Inherits() bool { return p.Rollback.inherits }

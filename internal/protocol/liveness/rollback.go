@@ -49,6 +49,7 @@ type RollbackCheck struct {
 	// See lineage.go.
 	lineage          wire.Lineage
 	lineageConfirmed bool
+	inherits         bool
 	forgotten        int
 }
 
@@ -58,6 +59,7 @@ type peerBoot struct {
 	syncCount uint64        // never falls, even from one boot to the next
 	metAt     clock.Instant // when it was first heard from; zero if that was before this node booted
 	lineage   wire.Lineage  // zero if it is not known
+	inherited bool          // this boot has that from its disk alone
 	confirmed bool          // it has found nothing wrong with this node's boot
 	empty     bool          // its machine has been found without a usable disk, since it was last heard from
 	old       bool          // likewise, with a copy of its disk that is known to be old; or an operator has waived its word
@@ -117,12 +119,16 @@ func (r *RollbackCheck) NoteEmpty(id plan.NodeID) { r.peer(id).empty = true }
 // NoteOld records that no check is to wait for a node: its disk has been found old, or an operator has waived its word.
 func (r *RollbackCheck) NoteOld(id plan.NodeID) { r.peer(id).old = true }
 
-// SyncCounts returns what this node must remember of the others.
-func (r *RollbackCheck) SyncCounts() []SyncCount {
+// SyncCounts returns what this node must remember of the others, with or without the lineages that it has only inherited.
+func (r *RollbackCheck) SyncCounts(inherited bool) []SyncCount {
 	counts := make([]SyncCount, 0, len(r.peers))
 	for _, id := range slices.Sorted(maps.Keys(r.peers)) {
 		if peer := r.peers[id]; peer.syncCount > 0 {
-			counts = append(counts, SyncCount{id, peer.nonce, peer.syncCount, peer.lineage})
+			count := SyncCount{Node: id, Nonce: peer.nonce, Count: peer.syncCount}
+			if inherited || !peer.inherited {
+				count.Lineage = peer.lineage
+			}
+			counts = append(counts, count)
 		}
 	}
 	return counts

@@ -312,7 +312,7 @@ func (s *script) describeSelf(question string) any {
 }
 
 func (s *script) remembered() (counts []string) {
-	for _, c := range s.Rollback.SyncCounts() {
+	for _, c := range s.Rollback.SyncCounts(true) {
 		counts = append(counts, fmt.Sprintf("{%d %d %d}", c.Node, c.Nonce, c.Count))
 	}
 	return counts

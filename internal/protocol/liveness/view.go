@@ -88,8 +88,10 @@ type View interface {
 	Nonce(plan.NodeID) uint32
 	// Lineage returns the lineage that a node is known to be in, or zero. This node always knows its own.
 	Lineage(plan.NodeID) wire.Lineage
-	// LineageConfirmed reports whether this boot began its lineage, or all its replicas have rejoined.
-	LineageConfirmed() bool
+	// Inherited reports whether a peer's lineage is known only from the disk, after a warm restart.
+	Inherited(plan.NodeID) bool
+	// Inherits reports whether the disk may still have such a lineage, or an assurance about ceilings from earlier boots.
+	Inherits() bool
 	// Rebooted reports whether a node has been heard to boot within a time.
 	Rebooted(id plan.NodeID, within time.Duration) bool
 	// Echo returns the Sent of a node's newest heartbeat, and the boot that it came from. The first is never zero.

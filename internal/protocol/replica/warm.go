@@ -29,14 +29,14 @@ func (c *consensus) recallCounted(hadLog bool) {
 	c.RecordCounted()
 }
 
-// RecordCounted brings the log's record up to date. It must be called once the node's lineage is Confirmed.
+// RecordCounted brings the log's record up to date. It must be called once the node no longer Inherits.
 func (c *consensus) RecordCounted() {
 	if !c.check.Passed() {
 		return
 	}
 	plans := [2]*plan.Plan{c.committedPlan(), c.Newest()}
-	// Until then the disk may keep an assurance about ceilings that is false of a replica which did not resume.
-	if plans == c.recorded || !c.check.Resumed() && !c.node.Peers.LineageConfirmed() {
+	// What the node inherits may be false for a replica that did not resume, so the next boot must not resume with it.
+	if plans == c.recorded || !c.check.Resumed() && c.node.Peers.Inherits() {
 		return
 	}
 	c.recorded = plans
@@ -67,7 +67,7 @@ func (c *consensus) witness() *wire.Witness {
 		Generation: newest.Generation, Voters: newest.Incumbents(),
 	}
 	for _, id := range plan.NewNodes(slices.Concat(c.state.Plan.Replicas, newest.Replicas)...) {
-		if lineage := peers.Lineage(id); lineage != 0 {
+		if lineage := peers.Lineage(id); lineage != 0 && (c.check.Warm() || c.check.Resumed() || !peers.Inherited(id)) {
 			w.Knows = append(w.Knows, lineage)
 		}
 	}

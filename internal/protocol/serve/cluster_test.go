@@ -343,7 +343,8 @@ func (n *node) RTT(id plan.NodeID) time.Duration {
 
 func (n *node) Doubtful() bool                   { return false }
 func (n *node) Lineage(plan.NodeID) wire.Lineage { return 0 }
-func (n *node) LineageConfirmed() bool           { return true }
+func (n *node) Inherited(plan.NodeID) bool       { return false }
+func (n *node) Inherits() bool                   { return false }
 
 func (n *node) Ceiling(plan.Session, plan.Nodes, ...uint32) kv.Revision {
 	if n.flags["no-ceiling"] {

@@ -62,6 +62,9 @@ func (sh *Shard) open(state *group.State, firstLeader plan.NodeID, check rollbac
 	if firstLeader != 0 {
 		rep.splitAt = sh.view.Clock.Now()
 	}
+	if sh.rejoining.done && !check.Resumed() {
+		sh.rejoining.checkedInFull = true
+	}
 	sh.maintainer.gc.NoteExpired(state)
 	log, err := sh.logs.Open(state.ID, state.Applied)
 	if err != nil {

@@ -35,20 +35,30 @@ func (sh *Shard) AccountForKeys() {
 	}
 }
 
-// Rejoined reports whether every replica has rejoined its group since the node booted. It must be called at each tick.
-func (sh *Shard) Rejoined() bool {
-	if !sh.view.Peers.LineageConfirmed() {
-		waits := func(rep *localReplica) bool { return !rep.replica.Rejoined() }
-		return len(sh.replicas.Installing()) == 0 && !slices.ContainsFunc(sh.replicas.All(), waits)
+// rejoining is how far the replicas have come since a warm restart. No field goes back to false.
+type rejoining struct {
+	done          bool
+	checkedInFull bool // some replica did not resume
+	recorded      bool // those have been told that they may record that they count
+}
+
+// Rejoined reports whether every replica has rejoined its group since the node booted, and whether any replica since
+// then has not resumed. It must be called at each tick.
+func (sh *Shard) Rejoined() (all, checkedInFull bool) {
+	r, replicas := &sh.rejoining, sh.replicas.All()
+	waits := func(rep *localReplica) bool { return !rep.replica.Rejoined() }
+	if !r.done && len(sh.replicas.Installing()) == 0 && !slices.ContainsFunc(replicas, waits) {
+		r.done = true
+		r.checkedInFull = slices.ContainsFunc(replicas, func(rep *localReplica) bool { return !rep.replica.RollbackCheck().Resumed() })
 	}
-	if !sh.confirmed {
-		sh.confirmed = true
-		for _, rep := range sh.replicas.All() {
+	if !r.recorded && !sh.view.Peers.Inherits() {
+		r.recorded = true
+		for _, rep := range replicas {
 			rep.replica.RecordCounted()
 			sh.logs.Stage(rep.replica.Log())
 		}
 	}
-	return true
+	return r.done, r.checkedInFull
 }
 
 // trustedToVote reports whether the node can have forgotten nothing of a group that it lacks, and that starts at a key.

@@ -73,7 +73,7 @@ type Shard struct {
 
 	boot        rollback.Boot
 	newID       bool
-	confirmed   bool   // the replicas have been told that the node's lineage is
+	rejoining   rejoining
 	soughtKey   string // the last that boot has had looked up
 	soughtAt    clock.Instant
 	votedAtBoot keys.Set // the keys of the replicas that the disk had as voters

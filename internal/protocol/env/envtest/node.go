@@ -178,7 +178,8 @@ func (n *Node) RTT(id plan.NodeID) time.Duration         { return n.peers[id].rt
 func (n *Node) Nonce(id plan.NodeID) uint32              { return n.peers[id].boot }
 func (n *Node) Echo(plan.NodeID) (clock.Instant, uint32) { return 0, 0 }
 func (n *Node) Lineage(plan.NodeID) wire.Lineage         { return 0 }
-func (n *Node) LineageConfirmed() bool                   { return true }
+func (n *Node) Inherited(plan.NodeID) bool               { return false }
+func (n *Node) Inherits() bool                           { return false }
 func (n *Node) Predates(*wire.Raft) bool                 { return false }
 func (n *Node) Leased() bool                             { return !n.peers[n.Self].unleased }
 func (n *Node) DiskLost(id plan.NodeID) bool             { return n.peers[id].diskLost }
