@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -119,7 +118,7 @@ func (l *Leadership) promptRestarted() {
 				l.prompted = make(map[plan.NodeID]uint32)
 			}
 			l.prompted[f.ID] = boot
-			l.Propose(&group.Advance{}, kv.Footprint{})
+			l.Propose(&group.Advance{})
 			return
 		}
 	}

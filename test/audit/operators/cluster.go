@@ -194,7 +194,9 @@ func (c *Cluster) define(site string, flags ...string) *Node {
 }
 
 // runDir stands for the memory of the node's machine, where it keeps its restart token.
-func (n *Node) runDir() string { return fmt.Sprintf("/dev/shm/shapeshift-audit-%d-%s", os.Getpid(), n.ip) }
+func (n *Node) runDir() string {
+	return fmt.Sprintf("/dev/shm/shapeshift-audit-%d-%s", os.Getpid(), n.ip)
+}
 
 func (n *Node) start() *Node {
 	c := n.c
