@@ -26,6 +26,7 @@ const (
 // A call is a request that awaits its reply.
 type call struct {
 	address
+	id    uint64
 	owner any
 	size  int
 	scans string // where the request has a range scanned, if it does; no client's key is empty
@@ -63,7 +64,7 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, owner any) uint64 {
 	o.lastCall++
 	request.ID = o.lastCall
 	size := request.Size()
-	c := call{address: address{to, o.LaneFor(to, size)}, owner: owner, size: size, madeAt: o.now()}
+	c := call{address: address{to, o.LaneFor(to, size)}, id: request.ID, owner: owner, size: size, madeAt: o.now()}
 	if txn := request.Reads(); txn != nil {
 		c.scans = txn.FirstRange().Start
 	}
@@ -73,7 +74,7 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, owner any) uint64 {
 	} else {
 		o.SendLarge(to, c.lane, &request, size)
 	}
-	o.calls[request.ID] = c
+	o.calls.add(c)
 	return request.ID
 }
 
@@ -95,7 +96,10 @@ func (o *Outbox) LaneFor(to plan.NodeID, size int) wire.Lane {
 }
 
 // Unsent reports whether a call is still waiting for its window. If it is cancelled now, it has had no effect.
-func (o *Outbox) Unsent(id uint64) bool { return o.calls[id].unsent != nil }
+func (o *Outbox) Unsent(id uint64) bool {
+	c := o.calls.find(id)
+	return c != nil && c.unsent != nil
+}
 
 // CancelUnsent cancels a call if it is Unsent, and reports whether it did.
 func (o *Outbox) CancelUnsent(id uint64) bool {
@@ -108,18 +112,21 @@ func (o *Outbox) CancelUnsent(id uint64) bool {
 
 // Cancel stops waiting for a reply, and withdraws the request if it scans.
 func (o *Outbox) Cancel(id uint64) {
-	c := o.calls[id]
+	c := o.calls.find(id)
+	if c == nil {
+		return
+	}
 	if c.scans != "" && c.unsent == nil {
 		o.Send(c.to, wire.Client, &wire.Withdraw{ID: id, Key: c.scans})
 	}
-	o.forget(id, &c)
+	o.forget(c)
 }
 
-func (o *Outbox) forget(id uint64, c *call) {
-	delete(o.calls, id)
+func (o *Outbox) forget(c *call) {
 	if c.windowed {
 		o.paths[c.to].windows[c.lane].forget(c)
 	}
+	o.calls.remove(c)
 }
 
 // Reply answers a request.
@@ -136,14 +143,13 @@ func (o *Outbox) Reply(to plan.NodeID, id uint64, reply wire.Reply) {
 func (o *Outbox) Receive(from plan.NodeID, message wire.Message) (owner any) {
 	switch m := message.(type) {
 	case *wire.Reply:
-		if c, waits := o.calls[m.ID]; waits {
-			o.forget(m.ID, &c)
+		if c := o.calls.find(m.ID); c != nil {
 			owner = c.owner
+			o.forget(c)
 		}
 	case *wire.Pending:
-		if c, waits := o.calls[m.ID]; waits {
+		if c := o.calls.find(m.ID); c != nil {
 			c.pendingAt = o.now()
-			o.calls[m.ID] = c
 		}
 	case *wire.Marker:
 		if !m.Returned {
@@ -186,21 +192,21 @@ type finding struct {
 // examine judges a call whose reply was due at an instant.
 func (o *Outbox) examine(id uint64, due clock.Instant) (f finding) {
 	now := o.now()
-	c, waits := o.calls[id]
-	if !waits {
+	c := o.calls.find(id)
+	if c == nil {
 		return finding{overdue: now >= due}
 	}
 	if c.pendingAt != 0 {
 		due = max(due, c.pendingAt.Add(2*PendingEvery))
 	}
 	// Once a marker sent after markFrom has been there and back, any reply that was made in time has come too.
-	markFrom := due.Add(-o.config.Links.RTT(c.to) - markAhead)
+	markFrom := o.ChaseFrom(c.to, due)
 	if now < markFrom {
 		return f
 	}
 	p := o.paths[c.to]
 	if cleared := c.to == o.config.Self || p.cleared[c.lane] >= markFrom && c.unsent == nil; !cleared {
-		return finding{overdue: now >= due && !o.moving(&c), mark: now.Sub(p.markedAt[c.lane]) >= markEvery}
+		return finding{overdue: now >= due && !o.moving(c), mark: now.Sub(p.markedAt[c.lane]) >= markEvery}
 	}
 	// A marker that was late may have caught up with the request in a queue, so that it has only just arrived.
 	f.extend = now >= due && p.lateAt[c.lane] > markFrom && !c.extended
@@ -218,18 +224,22 @@ func (o *Outbox) moving(c *call) bool {
 
 // Chase looks into a call whose reply is due at an instant, and reports whether it should be sent again. It should not
 // while its receiver says that it is Pending, or while it or its reply may be in a queue that is moving. Call this at
-// every tick, also before that instant.
+// every tick, from ChaseFrom on.
 func (o *Outbox) Chase(id uint64, due clock.Instant) (overdue bool) {
 	f := o.examine(id, due)
 	switch {
 	case f.mark:
-		o.mark(o.calls[id].address)
+		o.mark(o.calls.find(id).address)
 	case f.extend:
-		c := o.calls[id]
+		c := o.calls.find(id)
 		c.pendingAt, c.extended = o.paths[c.to].lateAt[c.lane], true
-		o.calls[id] = c
 	}
 	return f.overdue
+}
+
+// ChaseFrom returns the instant before which Chase has nothing to do for a call to a node.
+func (o *Outbox) ChaseFrom(to plan.NodeID, due clock.Instant) clock.Instant {
+	return due.Add(-o.config.Links.RTT(to) - markAhead)
 }
 
 // IsOverdue returns what Chase would, and changes nothing.

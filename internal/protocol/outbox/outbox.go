@@ -64,6 +64,9 @@ type address struct {
 	lane wire.Lane
 }
 
+// key packs an address into a word, which a map hashes several times faster.
+func (a address) key() uint64 { return uint64(a.to)<<8 | uint64(a.lane) }
+
 // A queue is one lane to one peer.
 type queue struct {
 	address
@@ -77,15 +80,16 @@ type queue struct {
 type Outbox struct {
 	config Config
 
-	queues map[address]*queue
-	used   []*queue // those with messages
-	paced  []*queue // those with entries queued, or senders waiting
+	queues map[uint64]*queue // by the key of their address
+	used   []*queue          // those with messages
+	paced  []*queue          // those with entries queued, or senders waiting
 	local  []wire.Message
+	taken  []wire.Message // what TakeLocal last returned
 
 	reserved reservations
 
 	lastCall uint64
-	calls    map[uint64]call
+	calls    callTable
 	paths    map[plan.NodeID]*path
 	holding  []address // the windows for which calls wait
 }
@@ -93,8 +97,8 @@ type Outbox struct {
 // New returns an empty outbox.
 func New(config Config) *Outbox {
 	return &Outbox{
-		config: config, queues: make(map[address]*queue),
-		lastCall: config.FirstCall, calls: make(map[uint64]call), paths: make(map[plan.NodeID]*path),
+		config: config, queues: make(map[uint64]*queue),
+		lastCall: config.FirstCall, paths: make(map[plan.NodeID]*path),
 	}
 }
 
@@ -127,10 +131,10 @@ func (o *Outbox) Post(envelopes []wire.Envelope) {
 
 // queue returns a lane's queue, which it adds if there is none.
 func (o *Outbox) queue(to plan.NodeID, lane wire.Lane) *queue {
-	q := o.queues[address{to, lane}]
+	q := o.queues[address{to, lane}.key()]
 	if q == nil {
 		q = &queue{address: address{to, lane}}
-		o.queues[q.address] = q
+		o.queues[q.key()] = q
 	}
 	return q
 }
@@ -140,7 +144,7 @@ var unused queue
 
 // peek is queue for a caller that changes nothing.
 func (o *Outbox) peek(to plan.NodeID, lane wire.Lane) *queue {
-	if q := o.queues[address{to, lane}]; q != nil {
+	if q := o.queues[address{to, lane}.key()]; q != nil {
 		return q
 	}
 	return &unused
@@ -187,11 +191,11 @@ func (o *Outbox) requestsQueue(to plan.NodeID) bool {
 // Local returns how many messages TakeLocal would return.
 func (o *Outbox) Local() int { return len(o.local) }
 
-// TakeLocal returns the messages that the node has sent to itself.
+// TakeLocal returns the messages that the node has sent to itself. The slice lasts until the next call.
 func (o *Outbox) TakeLocal() []wire.Message {
-	local := o.local
-	o.local = nil
-	return local
+	clear(o.taken)
+	o.local, o.taken = o.taken[:0], o.local
+	return o.taken
 }
 
 // Flush hands everything to the network.

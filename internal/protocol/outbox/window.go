@@ -93,8 +93,8 @@ func (o *Outbox) releaseHeld() {
 
 // release reports whether a held call has stopped waiting.
 func (o *Outbox) release(w *window, id uint64) bool {
-	c, waits := o.calls[id]
-	if !waits {
+	c := o.calls.find(id)
+	if c == nil {
 		return true
 	}
 	invariant.Check(c.unsent != nil, "a call that waits for its window has not been sent")
@@ -113,7 +113,6 @@ func (o *Outbox) release(w *window, id uint64) bool {
 		o.SendLarge(c.to, c.lane, c.unsent, c.size)
 		w.inFlight, w.bytes, w.heldBytes = w.inFlight+1, w.bytes+c.size, w.heldBytes-c.size
 		c.unsent = nil
-		o.calls[id] = c
 	}
 	return true
 }

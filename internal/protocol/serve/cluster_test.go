@@ -329,6 +329,8 @@ func (n *node) Queued(plan.NodeID, wire.Lane) int {
 	return 0
 }
 
+func (n *node) ChaseFrom(_ plan.NodeID, due clock.Instant) clock.Instant { return due }
+
 func (n *node) IsOverdue(_ uint64, due clock.Instant) bool {
 	return n.clock.Now() >= due && !n.flags["slow-link"]
 }

@@ -109,7 +109,7 @@ func (t *table) mayForward(req *Request, to plan.NodeID) bool {
 func (t *table) supersede(req *Request) {
 	switch call := req.forwarded; {
 	case call == nil:
-	case call.ID == 0 || t.node.Outbox.Unsent(call.ID):
+	case !t.hasLeft(call):
 		t.cancel(call)
 		req.sent--
 		invariant.Check(req.sent >= 0, "only a forward that was counted is recalled")
@@ -119,6 +119,8 @@ func (t *table) supersede(req *Request) {
 	req.nextHop, req.forwarded = 0, nil
 }
 
+func (t *table) hasLeft(call *Call) bool { return call.ID != 0 && !t.node.Outbox.Unsent(call.ID) }
+
 // relay takes in the reply to a forward, and reports whether it is the request's answer. It may amend the reply.
 func (t *table) relay(call *Call, reply *wire.Reply) bool {
 	req := call.request
@@ -126,6 +128,7 @@ func (t *table) relay(call *Call, reply *wire.Reply) bool {
 		return reply.Disposition == wire.Served
 	}
 	req.forwarded = nil
+	t.rouse(req)
 	switch reply.Disposition {
 	case wire.Busy:
 		if req.sent == 1 || req.command() == nil && req.OpensWork() {

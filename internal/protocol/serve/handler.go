@@ -60,6 +60,7 @@ type Outbox interface {
 	LaneFor(to plan.NodeID, size int) wire.Lane
 	Queued(plan.NodeID, wire.Lane) int
 	Unsent(call uint64) bool
+	ChaseFrom(to plan.NodeID, due clock.Instant) clock.Instant
 	IsOverdue(call uint64, due clock.Instant) bool
 }
 
@@ -268,11 +269,11 @@ func (h *Handler) Busy() bool {
 // Tick looks after the requests and locks that are overdue.
 func (h *Handler) Tick() {
 	t := &h.table
-	if !h.sweep.Due(t.node.Admission, len(t.requests)+len(t.replica.State().Locks())) {
+	if !h.sweep.Due(t.node.Admission, t.count+len(t.replica.State().Locks())) {
 		return
 	}
 	h.writes.congested, h.writes.slowed.small, h.writes.slowed.large = false, false, false
-	for req := range t.all() {
+	for req := range t.awake() {
 		h.tend(req)
 	}
 	t.compact()

@@ -16,8 +16,9 @@ type Request struct {
 	// Waiter has the request's footprint, its time of arrival, and the transaction that it is about.
 	locktable.Waiter[*Request]
 
-	table *table // that holds it; nil once it has been answered, dropped or handed back
-	slot  int    // its place there
+	table *table      // that holds it; nil once it has been answered, dropped or handed back
+	slot  int         // its place there
+	alone [1]*Request // itself, as a list for the table's index
 
 	attempt
 	forwarding
@@ -51,7 +52,7 @@ type attempt struct {
 // NewRequest returns a request that has just arrived.
 func NewRequest(from plan.NodeID, message *wire.Request, now clock.Instant) *Request {
 	req := &Request{From: from, Message: message}
-	req.Owner, req.Footprint, req.Arrived = req, message.Body.Footprint(), now
+	req.Owner, req.alone[0], req.Footprint, req.Arrived = req, req, message.Body.Footprint(), now
 	switch body := message.Body.(type) {
 	case *wire.Propose:
 		req.Txn = body.Request.ID()

@@ -4,11 +4,14 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -24,16 +27,53 @@ type table struct {
 	gate    admission.Gate
 	out     Output
 
-	requests []*Request // in order of arrival, with nil for those that have left since the last tick
-	count    int        // those that have not
+	requests []slot // in order of arrival, with gaps for some that have left
+	count    int    // those that have not
 	byTxn    map[group.RequestID][]*Request
 	locks    *locktable.Table[*Request]
+}
+
+// A slot is a request's place in a table. Most writes wait for one reply or entry, which comes in good time. They rest
+// until then: a tick learns from the slot that they need nothing, and does not fetch them from memory.
+type slot struct {
+	req       *Request
+	restUntil clock.Instant
+	nextHop   plan.NodeID // it rests only while this node, if any, has not been lost
+}
+
+// rest has ticks pass over a command that has just been forwarded or proposed, until its reply is to be chased or its
+// sender told to wait.
+func (t *table) rest(req *Request) {
+	until := min(req.retryAt, req.Arrived.Add(min(outbox.PendingEvery, t.node.Knobs.RequestLifetime)))
+	if req.nextHop != 0 {
+		until = min(until, t.node.Outbox.ChaseFrom(req.nextHop, req.retryAt))
+	}
+	t.requests[req.slot] = slot{req, until, req.nextHop}
+}
+
+// rouse ends a request's rest.
+func (t *table) rouse(req *Request) { t.requests[req.slot].restUntil = 0 }
+
+// awake is all, without the requests that are resting.
+func (t *table) awake() iter.Seq[*Request] {
+	return func(yield func(*Request) bool) {
+		now, hop, lost := t.node.Clock.Now(), plan.NodeID(0), false
+		for i := 0; i < len(t.requests); i++ {
+			s := t.requests[i]
+			if now < s.restUntil && s.nextHop != hop {
+				hop, lost = s.nextHop, s.nextHop != 0 && t.node.Peers.Lost(s.nextHop, now.Add(-outbox.PendingEvery))
+			}
+			if s.req != nil && (now >= s.restUntil || lost) && !yield(s.req) {
+				return
+			}
+		}
+	}
 }
 
 func (t *table) add(req *Request) {
 	invariant.Check(req.table == nil, "a request is in one table at a time")
 	req.table, req.slot, req.snapshot = t, len(t.requests), snapshotOf(req.Message.Body)
-	t.requests, t.count = append(t.requests, req), t.count+1
+	t.requests, t.count = append(t.requests, slot{req: req}), t.count+1
 }
 
 func (t *table) has(req *Request) bool { return req.table == t }
@@ -42,20 +82,22 @@ func (t *table) has(req *Request) bool { return req.table == t }
 func (t *table) all() iter.Seq[*Request] {
 	return func(yield func(*Request) bool) {
 		for i := 0; i < len(t.requests); i++ {
-			if req := t.requests[i]; req != nil && !yield(req) {
+			if req := t.requests[i].req; req != nil && !yield(req) {
 				return
 			}
 		}
 	}
 }
 
-// compact closes the gaps that requests have left.
+// compact closes the gaps that requests have left, once they are half of the table.
 func (t *table) compact() {
-	t.requests = slices.DeleteFunc(t.requests, func(req *Request) bool { return req == nil })
-	for slot, req := range t.requests {
-		req.slot = slot
+	if len(t.requests) >= 2*t.count {
+		t.requests = slices.DeleteFunc(t.requests, func(s slot) bool { return s.req == nil })
+		for i, s := range t.requests {
+			s.req.slot = i
+		}
+		invariant.Check(len(t.requests) == t.count, "the table's count of its requests is exact")
 	}
-	invariant.Check(len(t.requests) == t.count, "the table's count of its requests is exact")
 	invariant.Check(len(t.byTxn) <= t.count && t.locks.Len() <= t.count, "a request that has left is in no index or queue")
 }
 
@@ -64,7 +106,9 @@ func (t *table) index(req *Request) {
 	if t.byTxn == nil {
 		t.byTxn = make(map[group.RequestID][]*Request)
 	}
-	if others := t.byTxn[req.Txn]; !slices.Contains(others, req) {
+	if others := t.byTxn[req.Txn]; others == nil {
+		t.byTxn[req.Txn] = req.alone[:]
+	} else if !slices.Contains(others, req) {
 		t.byTxn[req.Txn] = append(others, req)
 	}
 }
@@ -92,6 +136,7 @@ func (t *table) begin(req *Request) bool {
 
 // abandon ends a request's attempt, so that it waits for nothing. Only a reply to a forward can still answer it.
 func (t *table) abandon(req *Request) {
+	t.rouse(req)
 	req.round++
 	req.validFrom, req.held = req.round, false
 	t.locks.Remove(&req.Waiter)
@@ -118,7 +163,11 @@ func (t *table) handBack(req *Request) {
 
 // drop takes a request out of the table, with no answer.
 func (t *table) drop(req *Request) {
-	invariant.Check(t.has(req) && t.requests[req.slot] == req, "a request leaves its table once")
+	invariant.Check(t.has(req) && t.requests[req.slot].req == req, "a request leaves its table once")
+	if call := req.forwarded; call != nil && t.hasLeft(call) { // abandon would go on listening for it
+		t.cancel(call)
+		req.forwarded = nil
+	}
 	t.abandon(req)
 	t.endClosingWait(req)
 	for _, call := range req.superseded {
@@ -128,8 +177,8 @@ func (t *table) drop(req *Request) {
 		t.unindex(req)
 	}
 	req.table, req.superseded = nil, nil
-	t.requests[req.slot], t.count = nil, t.count-1
-	for n := len(t.requests); n > 0 && t.requests[n-1] == nil; n-- {
+	t.requests[req.slot], t.count = slot{}, t.count-1
+	for n := len(t.requests); n > 0 && t.requests[n-1].req == nil; n-- {
 		t.requests = t.requests[:n-1] // so a read that is answered at once leaves no gap
 	}
 }

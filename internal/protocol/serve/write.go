@@ -44,7 +44,9 @@ func (w *writePath) write(req *Request, command group.Request) {
 		req.held = true
 	case w.answerIfDecided(req): // an earlier sending has taken effect, or has been refused
 	case !w.replica.Leads():
-		w.forwardToLeader(req)
+		if w.forwardToLeader(req); req.forwarded != nil {
+			w.rest(req)
+		}
 	case w.replica.Steering().Stopped(): // until the group is thawed or merged
 	case w.inLog(req):
 		req.sent++
@@ -166,6 +168,7 @@ func (w *writePath) propose(req *Request, command group.Request) {
 		return
 	}
 	req.sent++
+	w.rest(req)
 	if unlocks {
 		w.wake(req.Footprint.All) // the writers will follow it in the log, so they need not wait until it is stable
 	}
