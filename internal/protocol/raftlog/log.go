@@ -52,9 +52,10 @@ type Log struct {
 	changed  bool
 	appended []*raftpb.Entry
 
-	// These two are the Writer's.
-	counted int     // the log's share of Writer.bytes
-	pending *record // its changes in the next batch, if any
+	// These are the Writer's.
+	counted int    // the log's share of Writer.bytes
+	pending record // its changes in the next batch,
+	listed  bool   // if it has any
 }
 
 // Header returns the log's header.
@@ -145,7 +146,7 @@ func (l *Log) After(index uint64) []*raftpb.Entry {
 	return slices.Clone(l.entries[index-l.base.Index:])
 }
 
-// Entries implements part of raft.Storage.
+// Entries is as in raft.Storage, except that the slice lasts only until the log next changes.
 func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if lo <= l.base.Index {
 		return nil, raft.ErrCompacted
@@ -162,7 +163,7 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 			break
 		}
 	}
-	return slices.Clone(entries), nil
+	return entries, nil
 }
 
 // Term implements part of raft.Storage.

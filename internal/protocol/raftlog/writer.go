@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/fifo"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -26,6 +27,7 @@ type Writer struct {
 	segment   int    // bytes written since the last rotation
 
 	next          batch
+	listed        []*Log   // those with records in it
 	after         []func() // to call once next is durable
 	wanted        bool     // something waits for next
 	rotate        bool
@@ -182,15 +184,15 @@ func (w *Writer) Groups() []plan.GroupID {
 
 // recordOf returns a log's record in the next batch, with its header up to date.
 func (w *Writer) recordOf(l *Log) *record {
-	if l.pending == nil {
-		l.pending = &record{Group: l.id}
-		w.next.Records = append(w.next.Records, l.pending)
+	if !l.listed {
+		l.listed, l.pending.Group = true, l.id
+		w.next.Records, w.listed = append(w.next.Records, &l.pending), append(w.listed, l)
 	}
 	l.pending.Header = l.header
 	if l.recordChanged {
 		l.pending.Counted, l.recordChanged = new(l.record), false
 	}
-	return l.pending
+	return &l.pending
 }
 
 // SyncCount returns how many batches this disk has made durable.
@@ -256,7 +258,6 @@ func (w *Writer) Next(inRollbackCheck bool) (wal.Batch, bool) {
 	}
 	size := len(w.next.Memo) + 32
 	for _, r := range w.next.Records {
-		w.logs[r.Group].pending = nil
 		size += r.size()
 	}
 	data := codec.Append(slices.Grow(w.spare[:0], size), &w.next)
@@ -267,8 +268,11 @@ func (w *Writer) Next(inRollbackCheck bool) (wal.Batch, bool) {
 	if !w.rotate {
 		w.segment += len(out.Data)
 	}
+	for _, l := range w.listed {
+		l.listed, l.pending = false, record{Entries: fifo.Drop(l.pending.Entries, len(l.pending.Entries))}
+	}
 	w.busy, w.busySyncCount, w.busyAfter = true, w.next.SyncCount, w.after
-	w.next, w.after = batch{}, nil
+	w.next, w.listed, w.after = batch{Records: w.next.Records[:0]}, w.listed[:0], make([]func(), 0, len(w.after))
 	w.wanted, w.rotate, w.retire = false, false, false
 	return out, true
 }

@@ -52,11 +52,11 @@ func (d *directAcks) acknowledge(leader plan.NodeID, term, index uint64) {
 	if _, reads := p.Reader(self); d.tail.direct <= since || !reads && !p.Voters.Has(self) {
 		return
 	}
-	message, told := &wire.DirectAck{Group: d.state.ID, Term: term, Index: index}, make(plan.Nodes, 0, 8)
+	told := make(plan.Nodes, 0, 8)
 	for _, e := range d.tail.between(since, index) {
 		if id := e.Direct; id != 0 && id != self && !told.Has(id) {
 			if told = append(told, id); !d.redundantTo(leader).Has(id) {
-				d.out.Send(id, d.node.Lanes.AckLane(id), message)
+				d.out.Send(id, d.node.Lanes.AckLane(id), &wire.DirectAck{Group: d.state.ID, Term: term, Index: index})
 			}
 		}
 	}

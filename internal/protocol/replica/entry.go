@@ -112,8 +112,9 @@ func newEntry(kind group.Command) *Entry {
 		box := new(struct {
 			entry   Entry
 			resolve group.Resolve
+			key     [1]keys.Span
 		})
-		box.entry.Command = &box.resolve
+		box.entry.Command, box.resolve.Keys = &box.resolve, box.key[:0]
 		return &box.entry
 	}
 	return new(Entry)

@@ -25,7 +25,8 @@ type Leadership struct {
 	predecessor *predecessor
 
 	proposals  []proposal    // in the tail, but not yet given to Raft
-	gatherTill clock.Instant // they wait for more until then
+	content    group.Entry   // of the one that is being encoded, which would otherwise be allocated
+	gatherTill clock.Instant // the proposals wait for more until then
 	latency    time.Duration // about that of a write
 	reshaped   bool          // every replica should hear at once of what has just been applied
 	outvotedAt uint64        // the last stable comparison of checksums that outvotes this replica
@@ -121,12 +122,14 @@ func (l *Leadership) ProposeFor(waiter plan.NodeID, command group.Command) (grou
 // ProposeCopying is ProposeFor for a command that may copy so many bytes of stored values.
 func (l *Leadership) ProposeCopying(waiter plan.NodeID, command group.Command, copies int) (group.Position, error) {
 	invariant.Check(l.predecessor == nil, "a leader stamps nothing until it knows what has been closed")
-	content := group.Entry{Stamp: l.closer.stamp(command), Command: command, Copies: copies}
+	content := &l.content
+	*content = group.Entry{Stamp: l.closer.stamp(command), Command: command, Copies: copies}
 	f, members := l.flow.Follower(waiter), l.node.Peers.Membership()
 	if f != nil && members.SiteOf(waiter) != members.SiteOf(l.node.Self) {
 		content.Direct = waiter
 	}
-	entry := encode(&content, l.state.Plan)
+	entry := encode(content, l.state.Plan)
+	content.Command = nil
 	decoded, err := entry.decode()
 	if err != nil {
 		return group.Position{}, err

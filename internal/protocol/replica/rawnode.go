@@ -3,6 +3,7 @@ package replica
 import (
 	"io"
 	"log"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -65,7 +66,8 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if lo <= s.Base().Index {
 		return []*raftpb.Entry{{Index: new(lo)}}, nil
 	}
-	return s.Log.Entries(lo, hi, maxSize)
+	entries, err := s.Log.Entries(lo, hi, maxSize)
+	return slices.Clone(entries), err
 }
 
 // A message is a Raft message with the fields that it points to, so that one allocation makes all.

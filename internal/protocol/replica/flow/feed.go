@@ -2,6 +2,7 @@ package flow
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -124,10 +125,23 @@ func (f *Follower) sendAppend() []*raftpb.Entry {
 	if f.probing && l.Lanes.Slow(f.ID, f.lane) {
 		size = min(size, probeBytes)
 	}
-	m := l.appendAfter(f.sent, l.term, l.Log.Header().Commit)
-	m.Entries = l.entries(f.sent, l.Log.Last().Index, size)
+	m := l.appendOf(f.sent, l.entries(f.sent, l.Log.Last().Index, size))
 	l.out.SendPaced(f.ID, f.lane, m, sizeOf(m.Entries))
 	return m.Entries
+}
+
+// appendOf returns an append of the entries that follow an index. Followers that are level with each other share one.
+func (l *Leader) appendOf(after uint64, entries []*raftpb.Entry) *wire.Raft {
+	commit := l.Log.Header().Commit
+	if n := len(l.out.Messages); n > 0 {
+		m, ok := l.out.Messages[n-1].Message.(*wire.Raft)
+		if ok && len(m.Entries) == len(entries) && m.Index == after && m.Term == l.term && m.Commit == commit {
+			return m
+		}
+	}
+	m := l.appendAfter(after, l.term, commit)
+	m.Entries = slices.Clone(entries)
+	return m
 }
 
 // sendOrder has the follower's relay pass on the next entries that the relay has been sent, and returns them.

@@ -96,6 +96,7 @@ func (s *Sender) appendAfter(index, term, commit uint64) *wire.Raft {
 }
 
 // entries returns the first of the entries after one index and up to another: about size bytes, and at least one.
+// The slice lasts until the log next changes.
 func (s *Sender) entries(after, upTo uint64, size int) []*raftpb.Entry {
 	entries, err := s.Log.Entries(after+1, upTo+1, uint64(min(max(size, minAppendBytes), s.Knobs.MaxAppendBytes)))
 	invariant.Check(err == nil && len(entries) > 0, "only entries that are in the log are sent")

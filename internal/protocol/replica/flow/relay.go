@@ -81,7 +81,7 @@ func (r *Relay) deliver(d *delivery) bool {
 			return false
 		}
 		m := relayed()
-		m.Append.Entries = r.entries(d.After, d.Last.Index, r.appendSize(lane))
+		m.Append.Entries = slices.Clone(r.entries(d.After, d.Last.Index, r.appendSize(lane)))
 		r.out.SendPaced(d.To, d.Lane, m, sizeOf(m.Append.Entries))
 		d.After += uint64(len(m.Append.Entries))
 	}
