@@ -315,8 +315,11 @@ func (c *consensus) Synced(ticket env.Ticket) {
 // respond gives out the answers that were waiting for a sync. An acknowledgement is kept back while the rollback check
 // is asking, since it could count for a leader that this replica has helped to depose.
 func (c *consensus) respond(responses []*raftpb.Message) {
-	c.out.Wake = true
+	defer c.wakeIfStable()
 	for _, m := range responses {
+		if kind := m.GetType(); kind != raftpb.MsgAppResp && kind != raftpb.MsgStorageAppendResp {
+			c.out.Wake = true
+		}
 		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
 			if c.check.Asking() {
 				c.withheld = m
@@ -336,6 +339,17 @@ func (c *consensus) respond(responses []*raftpb.Message) {
 }
 
 // takeCommitted takes in committed entries, and makes the changes of voters among them.
+// wakeIfStable asks for a flush after an acknowledgement, unless this is a follower with nothing that it could now
+// apply, and no change of voters that it could make.
+func (c *consensus) wakeIfStable() {
+	if c.lead == nil && c.Status() == Active && len(c.confChanges) == 0 {
+		if c.direct.count(); c.stable() <= c.state.Applied.Index {
+			return
+		}
+	}
+	c.out.Wake = true
+}
+
 func (c *consensus) respondToSelf(m *raftpb.Message) {
 	// In a later term the entry may have been replaced and then put back, by writes that are not durable yet.
 	if m.GetType() == raftpb.MsgStorageAppendResp && m.GetTerm() == c.Term() && c.log.At(m.GetIndex()).Term == m.GetLogTerm() {

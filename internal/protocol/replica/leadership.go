@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/stability"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // A Leadership is one term as leader. It makes proposals, finds out which entries are stable, and knows how far each
@@ -101,6 +102,12 @@ func (l *Leadership) follower(id plan.NodeID) *flow.Follower {
 		return nil
 	}
 	return l.flow.Follower(id)
+}
+
+// needsNothingFor reports whether an answer in this term only acknowledges stable entries, and so ends no wait.
+func (l *Leadership) needsNothingFor(from plan.NodeID, m *wire.Raft) bool {
+	f := l.follower(from)
+	return f != nil && !m.Reject && m.Index <= l.stable() && f.Content() && l.transfer.target == 0
 }
 
 // Propose appends a command to the log. It will be applied unless the term changes.

@@ -193,6 +193,9 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 	if gone := r.Newest().Gone; gone.Has(from) || gone.Has(r.node.Self) || r.election.Ignores(from) {
 		return
 	}
+	if r.Status() == Active && r.receiveQuietly(from, message) {
+		return
+	}
 	r.out.Wake = true
 	switch r.Status() {
 	case Sealed:
@@ -205,6 +208,24 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 	case Active:
 		r.receive(from, message)
 	}
+}
+
+// receiveQuietly takes in an acknowledgement that may well leave nothing to do, and reports whether the message was one.
+// It asks for a flush only if there is. With many groups, each flush must fetch the whole replica from memory.
+func (r *Replica) receiveQuietly(from plan.NodeID, message wire.ToGroup) bool {
+	switch m := message.(type) {
+	case *wire.DirectAck:
+		r.direct.receive(from, m)
+		r.wakeIfStable()
+		return true
+	case *wire.Raft:
+		if raftpb.MessageType(m.Type) == raftpb.MsgAppResp && m.Term == r.Term() && r.lead.needsNothingFor(from, m) {
+			r.receive(from, m)
+			r.lead.follower(from).MeasureLag()
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Replica) receive(from plan.NodeID, message wire.ToGroup) {

@@ -160,6 +160,14 @@ func (f *Follower) Drained() bool {
 	return f.Direct() && f.sent >= f.leader.Group.Proposed() && f.usable()
 }
 
+// Content reports whether the follower has caught up in this term, and has been sent all that is due to it.
+func (f *Follower) Content() bool { return f.proven && !f.missing && !f.probing && f.sent >= f.due }
+
+// MeasureLag does for one follower what Announce does for all, after an acknowledgement that no flush will follow.
+func (f *Follower) MeasureLag() {
+	f.lag.update(f.match, f.leader.Group.Proposed(), f.leader.Clock.Now())
+}
+
 // Lane returns the lane on which the follower should be fed. That is Bulk for a replica in the background, unless
 // the group is waiting for it, or soon might be.
 func (f *Follower) Lane() wire.Lane {
