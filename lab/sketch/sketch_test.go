@@ -417,6 +417,7 @@ type sketchReplica struct {
 func (c sketchReplica) Group() plan.GroupID      { return c.g.id }
 func (c sketchReplica) Span() keys.Span          { return c.g.span }
 func (c sketchReplica) Plan() *plan.Plan         { return c.g.plan }
+func (c sketchReplica) Epoch() plan.Epoch        { return c.g.plan.Epoch }
 func (c sketchReplica) Leader() plan.NodeID      { return c.g.leader }
 func (c sketchReplica) Unwritten() time.Duration { return c.g.unwritten }
 

@@ -2,6 +2,7 @@ package closing
 
 import (
 	"container/list"
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 // stoppedLasts is for how long peers are told that a group has stopped. One that has missed it is sent all the groups afresh.
 const stoppedLasts = 5 * time.Second
+
+// visitEvery is how often such groups are looked for.
+const visitEvery = time.Second
 
 // A message may always repeat freeRepeats changes, and one more for each repeatCost since the last that repeated any.
 // After maxRepeatWait it may repeat them all. A thousand groups can change at once, and repeating those at every
@@ -43,6 +47,12 @@ type Publisher struct {
 	reviewAt clock.Instant
 	retimed  bool
 	bound    kv.Revision
+
+	// Items with the same session and quorums have the same ceiling. classes has a promise for each such kind of running
+	// item, which is as far ahead as any of them, and maybe some of kinds that have ended.
+	classes map[string]Promise
+	key     []byte        // a buffer
+	visitAt clock.Instant // when each item must next be looked at, to be let go or dropped
 }
 
 type item struct {
@@ -66,7 +76,7 @@ type audience struct {
 func NewPublisher(c *clock.Clock, ceilings Ceilings, nonce uint32) *Publisher {
 	return &Publisher{
 		clock: c, ceilings: ceilings, nonce: nonce,
-		items: make(map[plan.GroupID]*item), peers: make(map[plan.NodeID]*audience),
+		items: make(map[plan.GroupID]*item), peers: make(map[plan.NodeID]*audience), classes: make(map[string]Promise),
 	}
 }
 
@@ -144,11 +154,25 @@ func (p *Publisher) limit(it *item) bool {
 	case !promise.Running:
 		it.told.Fixed = min(promise.Fixed, ceiling)
 	case validTo < p.clock.Reading():
-		it.told.Fixed = ceiling
+		it.told.Fixed, p.visitAt = ceiling, 0
 	default:
 		it.told.Running, it.told.Ahead, p.validTo = true, promise.Ahead, min(p.validTo, validTo)
+		p.classify(promise)
 	}
 	return it.told != was
+}
+
+func (p *Publisher) classify(promise *Promise) {
+	p.key = binary.AppendUvarint(p.key[:0], uint64(promise.Terms.Session))
+	for _, voters := range promise.Terms.Quorums {
+		p.key = binary.AppendUvarint(p.key, uint64(len(voters)))
+		for _, id := range voters {
+			p.key = binary.AppendUvarint(p.key, uint64(id))
+		}
+	}
+	if known, ok := p.classes[string(p.key)]; !ok || promise.Ahead > known.Ahead {
+		p.classes[string(p.key)] = *promise
+	}
 }
 
 func (p *Publisher) changed(it *item) {
@@ -158,14 +182,22 @@ func (p *Publisher) changed(it *item) {
 }
 
 // Advance must come before each round of messages. It holds back the items that have reached their ceilings, lets go
-// those whose ceilings have risen, and drops those that stopped long ago. That takes a visit to every item, which is
-// needed only about as often as heartbeats bring new ceilings.
+// those whose ceilings have risen, and drops those that stopped long ago. It looks at the ceilings about as often as
+// heartbeats bring new ones. While they are high enough for every class, it visits the items only once in visitEvery.
 func (p *Publisher) Advance(reviewEvery time.Duration) {
 	now := p.clock.Now()
 	if p.retimed = false; p.clock.Reading() <= p.validTo && now < p.reviewAt {
 		return
 	}
 	p.validTo, p.reviewAt = math.MaxInt64, now.Add(reviewEvery)
+	for _, class := range p.classes {
+		p.validTo = min(p.validTo, class.Terms.Ceiling(p.ceilings)-clock.Revisions(class.Ahead))
+	}
+	if p.clock.Reading() <= p.validTo && now < p.visitAt {
+		return
+	}
+	p.validTo, p.visitAt = math.MaxInt64, now.Add(visitEvery)
+	clear(p.classes)
 	var changed []*item
 	for e := p.changes.Front(); e != nil; {
 		it := e.Value.(*item)

@@ -65,6 +65,7 @@ type Replica interface {
 	Group() plan.GroupID
 	Span() keys.Span
 	Plan() *plan.Plan         // the applied plan, with the newest goal
+	Epoch() plan.Epoch        // of that
 	Leader() plan.NodeID      // zero if unknown
 	Applied() uint64          // how many entries it has applied, a large one counting as several
 	Unwritten() time.Duration // the time since its last write, by the cluster's clock; zero if it has had none
@@ -249,7 +250,9 @@ func (c *Controller) receiveTraffic(msg *advice.Traffic) {
 		p := c.lead(m)
 		p.traffic.Add(c.monitor.Clock.Now(), msg.Site, msg.Report, m.Span())
 		p.traffic.Offer(msg.Report, c.shared.rand)
-		c.shared.runs.enrol(p)
+		if p.enrolment.run == nil {
+			c.shared.runs.enrol(p)
+		}
 		p.enrolment.count(msg.Site, &msg.Report)
 	case !msg.Relayed:
 		relayed := *msg

@@ -45,7 +45,7 @@ func (m *member) due(round uint64) bool {
 	if m.Dormant() && m.seen.version == m.view.Version && round%dormantRounds != 0 {
 		return false
 	}
-	now := fingerprint{m.Applied(), m.view.Version, m.Plan().Epoch, m.Leader()}
+	now := fingerprint{m.Applied(), m.view.Version, m.Epoch(), m.Leader()}
 	if now != m.seen || m.planner != nil && !m.planner.idle() {
 		m.seen = now
 		m.wake()

@@ -94,7 +94,7 @@ func (p *planner) due() bool {
 		return true
 	case p.node.switches.full():
 		return false
-	case p.busy || p.epoch != p.replica.Plan().Epoch || len(p.placer.Moves()) > 0:
+	case p.busy || p.epoch != p.replica.Epoch() || len(p.placer.Moves()) > 0:
 		return true
 	case p.resting():
 		return since >= p.rest() || p.traffic.Fresh() >= min(max(p.node.planners, searchAfter), observe.MaxSamples/2) ||
@@ -155,7 +155,7 @@ type window struct {
 // observe starts an evaluation, and returns the traffic that has been reported since the last.
 func (p *planner) observe() (w window) {
 	view := p.node.view
-	p.evaluated, p.version, p.epoch = view.Clock.Now(), view.Version, p.replica.Plan().Epoch
+	p.evaluated, p.version, p.epoch = view.Clock.Now(), view.Version, p.replica.Epoch()
 	if !p.traffic.Idle() {
 		w.sites, w.elapsed = p.traffic.Step(p.evaluated, view.World)
 		w.arrived = observe.Sum(w.sites).Arrived

@@ -84,10 +84,10 @@ func (s *runSet) enrol(p *planner) {
 		e.leave()
 		return
 	}
-	current := p.replica.Plan()
-	if e.run != nil && e.epoch == current.Epoch && e.run.key.spared == p.links.spared {
+	if e.run != nil && e.epoch == p.replica.Epoch() && e.run.key.spared == p.links.spared {
 		return
 	}
+	current := p.replica.Plan()
 	key := runKey{view.Places.Choice(current.Goal), p.links.spared, view.Membership.Policies.For(p.span.Start).Prefix}
 	if e.epoch = current.Epoch; e.run != nil && e.run.key == key {
 		return

@@ -47,6 +47,7 @@ type controlReplica struct{ *localReplica }
 
 func (c controlReplica) Group() plan.GroupID { return c.state().ID }
 func (c controlReplica) Span() keys.Span     { return c.state().Span }
+func (c controlReplica) Epoch() plan.Epoch   { return c.state().Plan.Epoch }
 func (c controlReplica) Leader() plan.NodeID { return c.replica.Leader() }
 func (c controlReplica) Applied() uint64     { return c.effort }
 func (c controlReplica) Usage() wire.Usage   { return c.size.Usage() }

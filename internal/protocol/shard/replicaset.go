@@ -19,11 +19,11 @@ type replicaSet struct {
 
 	scheduled []*localReplica // to be flushed in this iteration
 	deferred  []*localReplica // in the next, having used up this one's budget
-	awake     []*localReplica // those with a tickAt
 	gathering []*localReplica // leaders that hold proposals back
 	unclosed  []*localReplica // those with reads that wait for closings
 
-	pacer pacer
+	pacer  pacer
+	alarms alarms
 
 	counted   Census
 	countedAt clock.Instant
@@ -34,7 +34,7 @@ type scheduling struct {
 	scheduled bool
 	gathering bool
 	unclosed  bool
-	tickAt    clock.Instant // zero while asleep
+	alarm     int // see alarms.times; zero while asleep
 	gone      bool
 
 	due        int   // about how many entries its next flush will apply
@@ -69,19 +69,17 @@ func (s *replicaSet) queue(rep *localReplica) {
 	}
 }
 
-// wake has a replica ticked after d at the latest.
+// wake has a replica ticked after d at the latest, or a little later if very many are in use.
 func (s *replicaSet) wake(rep *localReplica, d time.Duration) {
-	at := s.clock.Now().Add(d)
-	if rep.tickAt == 0 {
-		s.awake = append(s.awake, rep)
-		rep.tickAt = at
+	if d > 0 {
+		d += s.alarms.slack
 	}
-	rep.tickAt = min(rep.tickAt, at)
+	s.alarms.set(rep, s.clock.Now().Add(d))
 }
 
 // rouse is wake for one of many replicas. If it was idle, it may have to wait for its turn.
 func (s *replicaSet) rouse(rep *localReplica) {
-	if rep.tickAt == 0 || rep.tickAt.Sub(s.clock.Now()) > replica.Seldom/2 {
+	if rep.alarm == 0 || s.alarms.times[rep.alarm].Sub(s.clock.Now()) > replica.Seldom/2 {
 		rep.roused = true
 	}
 	s.wake(rep, 0)
@@ -118,19 +116,12 @@ const maxTicks = 384
 func (s *replicaSet) tick() {
 	s.pacer.begin(s.clock.Now())
 	s.pacer.serve(s)
-	var due []*localReplica
-	s.awake = slices.DeleteFunc(s.awake, func(rep *localReplica) bool {
-		taken := !rep.gone && rep.tickAt <= s.clock.Now() && len(due) < maxTicks
-		if taken {
-			due = append(due, rep)
-		}
-		return taken || rep.gone
-	})
+	due := s.alarms.due(s.clock.Now())
+	s.alarms.adjust(due, len(s.pacer.lines[replica.Electing].waiting) > 0)
 	for _, rep := range due {
-		if rep.gone {
+		if s.alarms.clear(rep); rep.gone {
 			continue
 		}
-		rep.tickAt = 0
 		busy := rep.handler.Busy()
 		if next := rep.tick(); next > 0 {
 			s.wake(rep, next-replica.Soon/2) // behind those that were left over

@@ -62,6 +62,9 @@ func (r *Replica) Span() keys.Span { return r.Keys }
 // Plan implements control.Replica.
 func (r *Replica) Plan() *plan.Plan { return r.Current }
 
+// Epoch implements control.Replica.
+func (r *Replica) Epoch() plan.Epoch { return r.Current.Epoch }
+
 // Leader implements control.Replica.
 func (r *Replica) Leader() plan.NodeID { return r.LedBy }
 
