@@ -38,7 +38,13 @@ type Group struct {
 
 // keys returns the group's span. The keys of a run are printable, so they need no unquoting.
 func (g Group) keys() history.Span {
-	return history.Span{Start: g.Start, End: cmp.Or(g.End, everything.End)}
+	bound := func(key string) string {
+		if strings.HasPrefix(key, `\leases/`) { // the records of leases follow every client's key
+			return everything.End
+		}
+		return key
+	}
+	return history.Span{Start: bound(g.Start), End: bound(cmp.Or(g.End, everything.End))}
 }
 
 func (g Group) within(s history.Span) bool { return s.Start <= g.Start && g.keys().End <= s.End }

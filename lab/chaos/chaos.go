@@ -29,6 +29,7 @@ type Config struct {
 	Rate      float64 // tasks a second, over all nodes; a task is up to three requests
 	Seed      uint64  // fixes the faults, changes and tasks, but not how they interleave
 	Changes   bool    // force switches, leader moves, splits and merges
+	Leases    bool    // take leases, and contend with them for a lock and in an election
 	Faults    []string
 	EachFault bool // go on past the duration until every kind in Faults has been used
 	Logger    *slog.Logger
@@ -157,6 +158,17 @@ func record(
 	for _, w := range watchers {
 		running.Go(func() { w.run(loading) })
 	}
+	var following sync.WaitGroup
+	finally, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	for i := 0; c.Leases && i < tenants; i++ {
+		running.Go(func() {
+			if c.Changes && i < 2 { // so that each queue is in two groups, until the controller merges them
+				_ = load.admins[0].Post(loading, "split", map[string]string{"key": load.Keys.lock(i) + "/4"})
+			}
+			load.rent(loading, finally, &following, c.Seed, i)
+		})
+	}
 	if c.Changes {
 		for _, changer := range s.changers {
 			running.Go(func() { changer.run(loading) })
@@ -174,5 +186,7 @@ func record(
 	}
 	load.ReadEverything(reading)
 	catchUp(reading, watchers)
+	context.AfterFunc(reading, giveUp)
+	following.Wait()
 	return errors.Join(err, recorder.Close(faultsUnknown))
 }

@@ -108,6 +108,7 @@ func checkRunOn(t *testing.T, nodesPerSite int, lasts time.Duration, faults ...s
 		Rate:      100,
 		Seed:      1,
 		Changes:   true,
+		Leases:    true,
 		Faults:    faults,
 		EachFault: true,
 		Logger:    slog.New(slog.NewTextHandler(t.Output(), nil)),

@@ -41,6 +41,9 @@ func (k Keys) register(shelf, era, n int) string { return fmt.Sprintf("%sr%02d",
 
 func (k Keys) receipt(shelf, era int, value string) string { return k.era(shelf, era) + "w" + value }
 
+// lock returns the name of the lock, or of the election. Their keys are on no shelf.
+func (k Keys) lock(n int) string { return k.Prefix + [...]string{"lock", "election"}[n] }
+
 // inside returns an unused key that is in a span and on a shelf, or "" if it finds none.
 func (k Keys) inside(s history.Span, value string) string {
 	for shelf := range Shelves {

@@ -14,13 +14,14 @@ import (
 
 // A line of a history file, which is gzipped JSON, has one of these fields.
 type line struct {
-	Op     *Op     `json:"op,omitempty"`
-	Fault  *Fault  `json:"fault,omitempty"`
-	Change *Change `json:"change,omitempty"`
-	Watch  *Watch  `json:"watch,omitempty"`
-	Stall  *Stall  `json:"stall,omitempty"`
-	Plan   *Plan   `json:"plan,omitempty"`
-	End    *ending `json:"end,omitempty"`
+	Op     *Op      `json:"op,omitempty"`
+	Fault  *Fault   `json:"fault,omitempty"`
+	Change *Change  `json:"change,omitempty"`
+	Watch  *Watch   `json:"watch,omitempty"`
+	Lease  *Tenancy `json:"lease,omitempty"`
+	Stall  *Stall   `json:"stall,omitempty"`
+	Plan   *Plan    `json:"plan,omitempty"`
+	End    *ending  `json:"end,omitempty"`
 }
 
 // An ending shows that a file is whole. Without it, writes in flight may be missing.
@@ -70,6 +71,9 @@ func (r *Recorder) Fault(fault Fault) { r.lines <- line{Fault: &fault} }
 
 // Change records a change that is over.
 func (r *Recorder) Change(change Change) { r.lines <- line{Change: &change} }
+
+// Tenancy records a lease that is over.
+func (r *Recorder) Tenancy(t Tenancy) { r.lines <- line{Lease: &t} }
 
 // Watch records a watch that is over.
 func (r *Recorder) Watch(watch Watch) { r.lines <- line{Watch: &watch} }
@@ -153,6 +157,8 @@ func (h *History) load(recorder int, path string) error {
 			h.Changes = append(h.Changes, *l.Change)
 		case l.Watch != nil:
 			h.Watches = append(h.Watches, *l.Watch)
+		case l.Lease != nil:
+			h.Leases = append(h.Leases, *l.Lease)
 		case l.Stall != nil:
 			h.Stalls = append(h.Stalls, *l.Stall)
 		case l.Plan != nil:

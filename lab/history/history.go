@@ -263,6 +263,7 @@ type History struct {
 	Faults  []Fault
 	Changes []Change
 	Watches []Watch
+	Leases  []Tenancy
 	Stalls  []Stall
 	Plans   []Plan // at most one for each recorder
 	// Uncertainty is how far any recorder's clock may have been from the true time.

@@ -28,6 +28,8 @@ const (
 	Headers
 	Changes
 	Watches
+	Leases
+	Locks
 	promiseCount
 )
 
@@ -47,6 +49,8 @@ func (p Promise) String() string {
 		Headers:         "  headers are an exact order",
 		Changes:         "  a change is carried out",
 		Watches:         "  a watch has each change once",
+		Leases:          "  a lease ends, and not early",
+		Locks:           "  a lock has one holder",
 	}[p]
 }
 
@@ -129,6 +133,7 @@ func Check(h *History) *Report {
 	h.checkDelays(&r.Verdicts[SwitchDelay], &r.Verdicts[Recovery])
 	h.checkChanges(&r.Verdicts[Changes])
 	h.checkWatches(&r.Verdicts[Watches])
+	h.checkLeases(&r.Verdicts[Leases], &r.Verdicts[Locks])
 	r.checkCoverage(h)
 	return r
 }
