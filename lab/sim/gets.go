@@ -48,7 +48,7 @@ func (p *process) offLoop(step func()) {
 	run = func() {
 		switch {
 		case p.dead:
-		case p.now < p.pause.until:
+		case p.now < p.pause.until && !(p.midIteration && p.scenario.getPause > 0): // that may be of the loop alone
 			p.after(p.pause.until-p.now, run)
 		default:
 			step()
@@ -151,8 +151,8 @@ func (g *get) end(pass *permit.Pass, a *permit.Answer, outcome permit.Outcome) b
 	return true
 }
 
-// RunPermits is Run for a seed with many more gets, which may be paused between their steps. In odd seeds they get no
-// help from the clocks.
+// RunPermits is Run for a seed with many more gets, which may be paused between their steps, as may the loops amid
+// their iterations. In odd seeds they get no help from the clocks.
 func RunPermits(seed uint64, trace io.Writer) Report {
 	w := newWorld(seed, trace)
 	s := newScenario(w)
@@ -176,6 +176,9 @@ func (c *clients) poll(m *machine) {
 			o := c.workload.blank()
 			o.then = []step{c.workload.get(c.workload.key())}
 			c.send(p, o, func() {})
+			if c.scenario.getPause > 0 && c.chance(0.1) {
+				p.pause.midIteration = max(p.pause.midIteration, c.between(1, 60*time.Millisecond))
+			}
 		}
 		c.poll(m)
 	})

@@ -60,8 +60,8 @@ func (l *MemberLease) Certain() bool { return l.Term().Certain(l.peers.clock) }
 
 // A MemberTerm is how long a membership lease lasts. Any goroutine may use one.
 type MemberTerm struct {
-	until     clock.Instant
-	askedWall kv.Revision
+	Until     clock.Instant
+	AskedWall kv.Revision // when it was asked for, by the wall clock
 }
 
 // Term returns that of the lease which the node has now.
@@ -69,7 +69,7 @@ func (l *MemberLease) Term() MemberTerm { return MemberTerm{l.until, l.askedWall
 
 // Certain is MemberLease.Certain by a given clock.
 func (t MemberTerm) Certain(c *clock.Clock) bool {
-	return c.Now() < t.until && c.Wall()-t.askedWall < clock.Revisions(MemberLeaseTerm)
+	return c.Now() < t.Until && c.Wall()-t.AskedWall < clock.Revisions(MemberLeaseTerm)
 }
 
 // ended reports whether this boot has had a lease, and has none now.

@@ -5,6 +5,11 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
+	"permit-outlasts-release":    "TestAReleaseEndsAPermit",
+	"permit-closes-by-own-clock": "TestWhatDeclinesAGet",
+	"permit-above-ceiling":       "TestWhatDeclinesAGet",
+	"permit-checked-once":        "TestWhatDeclinesAGet",
+
 	"version-before-floors":  "TestAVersionIsActiveOnlyOnceEveryMemberHasItsFloor",
 	"version-sent-to-old":    "TestARaisedFloorCutsOffAnOlderBuild",
 	"version-taken-unmarked": "TestAListenerTakesTheDiallersFloorBeforeItsPackets",
@@ -39,6 +44,10 @@ var scripts = map[string]string{
 
 // packages names where the script is, for the bugs in code that the simulation does not run.
 var packages = map[string]string{
+	"permit-closes-by-own-clock": "./internal/protocol/permit",
+	"permit-above-ceiling":       "./internal/protocol/permit",
+	"permit-checked-once":        "./internal/protocol/permit",
+
 	"version-before-floors":  "./internal/server/registry",
 	"version-sent-to-old":    "./internal/network/transport",
 	"version-taken-unmarked": "./internal/network/transport",
@@ -51,19 +60,14 @@ var families = map[string]string{
 	"wide-read-in-part":   "TestCrowded",
 	"gone-voter-awaited":  "TestUnaided",
 
-	"permit-ignores-entries":     "TestPermits",
-	"permit-ignores-locks":       "TestPermits",
-	"permit-ignores-ranges":      "TestPermits",
-	"permit-outlasts-lease":      "TestPermits",
-	"permit-outlasts-release":    "TestPermits",
-	"permit-above-closed":        "TestPermits",
-	"permit-closes-by-own-clock": "TestPermits",
-	"permit-above-ceiling":       "TestPermits",
-	"permit-no-raise":            "TestPermits",
-	"permit-checked-once":        "TestPermits",
-	"permit-no-commit-wait":      "TestPermits",
-	"permit-published-late":      "TestPermits",
-	"permit-reads-doubted-keys":  "TestDisasters",
+	"permit-ignores-entries":    "TestPermits",
+	"permit-ignores-locks":      "TestPermits",
+	"permit-ignores-ranges":     "TestPermits",
+	"permit-outlasts-lease":     "TestPermits",
+	"permit-above-closed":       "TestPermits",
+	"permit-no-raise":           "TestPermits",
+	"permit-no-commit-wait":     "TestPermits",
+	"permit-reads-doubted-keys": "TestDisasters",
 
 	"ttl-seals-any-timer":    "TestTenants",
 	"ttl-ends-early":         "TestTenants",
@@ -146,11 +150,6 @@ var bugs = []bug{
 		"permit-no-commit-wait", "protocol/permit/pass.go",
 		"c.CommitWait(a.Reveals, a.Revision) > c.Earliest()",
 		"c == nil",
-	},
-	{
-		"permit-published-late", "protocol/host/loop.go",
-		"emit() {\n\th.publish()",
-		"emit() {",
 	},
 	{
 		"permit-reads-doubted-keys", "protocol/serve/permit.go",
@@ -246,12 +245,12 @@ var bugs = []bug{
 	},
 	{
 		"member-lease-never-ends", "protocol/liveness/memberlease.go",
-		"c.Now() < t.until && c.Wall()-t.askedWall < clock.Revisions(MemberLeaseTerm)",
-		"t.until != 0",
+		"c.Now() < t.Until && c.Wall()-t.AskedWall < clock.Revisions(MemberLeaseTerm)",
+		"t.Until != 0",
 	},
 	{
 		"member-lease-by-one-clock", "protocol/liveness/memberlease.go",
-		"c.Wall()-t.askedWall < clock.Revisions(MemberLeaseTerm)",
+		"c.Wall()-t.AskedWall < clock.Revisions(MemberLeaseTerm)",
 		"true",
 	},
 	{
