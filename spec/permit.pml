@@ -13,7 +13,8 @@
 
 mtype = {
 	publish_before_sending, /* The loop publishes before any acknowledgement leaves, */
-	publish_before_reading, /* and before it publishes a later reading of its clock. */
+	publish_before_reading, /* and before it publishes a later reading of a leader's clock. */
+	review_when_listed,     /* A closing that the leader has replaced is a change. */
 	mark_entries,           /* It marks the keys of unapplied entries */
 	mark_locks,             /* and of locks, */
 	mark_first,             /* before it replaces the terms, */
@@ -43,13 +44,15 @@ bool lapsed;    /* real time has passed the end of the lease */
 
 /* The replica. */
 bool logged, acked, resigned, cleared;
-byte heard, lock, cache, reading;
+bool runs = LEADS; /* its closing moves on with the leader's clock */
+byte base, heard, lock, cache, reading;
 
 /* What the loop has published. step is how far it has come with the next. */
 byte terms, serial, terms_closed, terms_reading, step;
-bool mark, terms_void, changed = true;
+bool mark, terms_runs, terms_void, changed = true;
 
 #define wants_mark (keeps(mark_entries) && logged || keeps(mark_locks) && lock != 0)
+#define has_all    (entry == 0 || logged || lock != 0)
 #define is_idle    (step == 0)
 
 inline log() { logged = true; changed = true; printf("the replica logs %d\n", entry) }
@@ -66,10 +69,17 @@ end:
 	}
 	:: d_step { !LEADS && closed < TOP; closed++ }
 	:: d_step { !LEADS && is_idle && entry != 0 && !logged && lock == 0; log() }
-	:: d_step { !LEADS && is_idle && (entry == 0 || logged || lock != 0); heard = closed; changed = true }
+	:: d_step {
+		!LEADS && is_idle;
+		changed = changed || keeps(review_when_listed) && runs && !has_all;
+		base = closed; runs = has_all; heard = (runs -> base : heard);
+		printf("a closing at %d comes; the log holds its last entry: %d\n", base, runs)
+	}
+	:: d_step { !LEADS && is_idle && !changed; terms_reading = base }
+	:: d_step { is_idle; changed = true }
 	:: d_step {
 		!LEADS && is_idle && logged && !acked && !has(committed, entry);
-		logged = false; heard = 0; changed = true;
+		logged = false; heard = 0; runs = false; changed = true;
 		printf("another leader replaces the entry here, and a third may yet commit it\n")
 	}
 	:: d_step {
@@ -107,8 +117,8 @@ end:
 	}
 	:: d_step {
 		step == 1;
-		serial = serial + (terms == 0 || terms_closed != max(heard, cache)); /* the same terms are left in place */
-		terms = (resigned -> 0 : serial); terms_closed = max(heard, cache); step = 2;
+		serial = serial + (terms == 0 || terms_closed != max(heard, cache) || terms_runs != runs); /* the same terms are left in place */
+		terms = (resigned -> 0 : serial); terms_closed = max(heard, cache); terms_runs = runs; step = 2;
 		printf("the loop publishes terms %d, closed to %d\n", terms, terms_closed)
 	}
 	:: d_step { step == 2; mark = wants_mark; changed = false; step = 0 }
@@ -117,10 +127,10 @@ end:
 
 active proctype Get() {
 	byte owed, at, held, limit, version;
-	bool late;
+	bool late, running;
 	atomic {
 		select(at : 0 .. TOP);
-		late = lapsed; limit = terms_reading; owed = shown
+		late = lapsed; owed = shown
 	}
 	if
 	:: d_step { !keeps(clock_after_arrival); owed = shown }
@@ -129,11 +139,11 @@ active proctype Get() {
 end_terms:
 	d_step {
 		terms != 0 && !terms_void && implies(keeps(within_lease), !late);
-		held = terms; limit = max(limit, terms_closed); version = (keeps(mark_before_cache) -> 0 : cache);
+		held = terms; limit = terms_closed; running = terms_runs; version = (keeps(mark_before_cache) -> 0 : cache);
 		printf("a get at %d, which is owed %d, takes terms %d\n", at, owed, held)
 	}
 end_mark:
-	!mark;
+	d_step { !mark; limit = (running -> max(limit, terms_reading) : limit); running = false }
 	d_step { version = (keeps(mark_before_cache) -> cache : version); at = (keeps(raise_to_version) -> max(at, version) : at) }
 end_answer:
 	d_step {

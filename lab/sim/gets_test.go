@@ -27,6 +27,7 @@ func TestAnIdleGroupsGetsNeedNoLoopAndAreCounted(t *testing.T) {
 	s.put(1, 0, bound)
 	for _, id := range []plan.NodeID{1, 2, 3, 4} {
 		s.quickGet(id, 0)
+		s.quickGet(id, 0)
 		for range 60 {
 			s.sleep(70 * time.Millisecond)
 			if o, quick := s.quickGet(id, 0); !quick || len(o.result.Ops[0].Records) != 1 {
@@ -52,6 +53,7 @@ func TestAReleaseEndsAPermit(t *testing.T) {
 	s.move(0, 1, 2, 3)
 	s.put(1, 0, bound)
 	s.sleep(5 * time.Second)
+	s.quickGet(3, 0)
 	s.quickGet(3, 0)
 	if _, quick := s.quickGet(3, 0); !quick {
 		t.Fatal("the reader has no permit")

@@ -24,6 +24,11 @@ const (
 type View interface {
 	// Best returns a group's highest closing that a log can use, or else the zero value.
 	Best(plan.GroupID, Log) Closing
+	// Running returns a node whose Base advances a closing of a group that a log can use, and how far ahead of it that is.
+	// It returns zero if there is none. That holds until a message of that node lists the group, or starts afresh.
+	Running(plan.GroupID, Log) (from plan.NodeID, ahead kv.Revision)
+	// Base returns the reading that a node's running closings have reached, or zero.
+	Base(from plan.NodeID) kv.Revision
 	// Bound is that of the node's Publisher.
 	Bound() kv.Revision
 }
@@ -40,6 +45,7 @@ type Table struct {
 }
 
 type sender struct {
+	id      plan.NodeID
 	nonce   uint32
 	seq     uint64 // this node has had all of its changes up to here
 	base    kv.Revision
@@ -84,6 +90,26 @@ func (t *Table) Best(id plan.GroupID, log Log) (best Closing) {
 	return best
 }
 
+// Running is as in View.
+func (t *Table) Running(id plan.GroupID, log Log) (from plan.NodeID, ahead kv.Revision) {
+	if h, best := t.groups[id], kv.Revision(0); h != nil {
+		for _, r := range h.running {
+			if c := r.now(); c.Revision > best && log.Holds(c.Last) {
+				from, ahead, best = r.from.id, r.ahead, c.Revision
+			}
+		}
+	}
+	return from, ahead
+}
+
+// Base is as in View.
+func (t *Table) Base(from plan.NodeID) kv.Revision {
+	if s := t.senders[from]; s != nil {
+		return s.base
+	}
+	return 0
+}
+
 // Receive takes in a message, unless it has been overtaken, or counts on changes that this node has not had.
 func (t *Table) Receive(from plan.NodeID, m *wire.Closings) {
 	s := t.senders[from]
@@ -96,7 +122,7 @@ func (t *Table) Receive(from plan.NodeID, m *wire.Closings) {
 		}
 	case m.Since > 0:
 		if s == nil { // its next acknowledgement says that this node has had nothing, so that it starts afresh
-			t.senders[from] = &sender{nonce: m.Nonce, heardAt: t.clock.Now()}
+			t.senders[from] = &sender{id: from, nonce: m.Nonce, heardAt: t.clock.Now()}
 		}
 		return
 	case s == nil:
@@ -110,7 +136,7 @@ func (t *Table) Receive(from plan.NodeID, m *wire.Closings) {
 	for i := range m.Changed {
 		t.change(s, &m.Changed[i])
 	}
-	*s = sender{nonce: m.Nonce, seq: m.Seq, base: m.Base, heardAt: t.clock.Now()}
+	*s = sender{id: from, nonce: m.Nonce, seq: m.Seq, base: m.Base, heardAt: t.clock.Now()}
 }
 
 func (t *Table) change(from *sender, c *wire.Closing) {

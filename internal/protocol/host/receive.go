@@ -56,7 +56,7 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		}
 	case *wire.Closings:
 		h.node.Heartbeater.HearClosings(from, m)
-		h.shard.HeardClosings(from)
+		h.shard.HeardClosings(from, m)
 	case *wire.FeedUpdates:
 		h.subscriber.Receive(from, m)
 	case *wire.Locate:

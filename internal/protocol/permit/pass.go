@@ -49,8 +49,7 @@ func (o Outcome) String() string {
 // A Pass is one reading of the clocks, for any number of gets that had arrived by then. It is for one goroutine.
 type Pass struct {
 	table *Table
-	node  Node        // with its clock moved on
-	loop  kv.Revision // the reading of the iteration that published it
+	node  Node // with its clock moved on
 }
 
 // Begin starts a pass. It reports false if the node may answer no get.
@@ -64,7 +63,7 @@ func (t *Table) Begin(p *Pass, now clock.Instant, wall time.Time) bool {
 	}
 	later.Hear(t.highest)
 	t.highest = later.Reading()
-	*p = Pass{t, t.node, last.Reading()}
+	*p = Pass{t, t.node}
 	p.node.Clock = later
 	return true
 }
@@ -106,7 +105,7 @@ func (p *Pass) Enter(permit *Permit, key string) (Ticket, Outcome) {
 	if t.pending[slotOf(hash)].Load() != 0 {
 		return Ticket{}, Pending
 	}
-	return Ticket{permit, g, key, hash, max(g.Closed, min(p.loop+g.Ahead, g.Ceiling))}, OK
+	return Ticket{permit, g, key, hash, max(g.Closed, min(kv.Revision(g.base.Load())+g.Ahead, g.Ceiling))}, OK
 }
 
 // An Answer is a key as of a revision.
@@ -126,14 +125,14 @@ func (t *Ticket) Read(at kv.Revision, a *Answer) Outcome {
 	}
 	a.Revision = max(at, changed, t.grant.Floor)
 	switch {
-	case t.permit.grant.Load() != t.grant: // the marks or the cache may have been of other terms
+	case t.permit.grant.Load() != t.grant: // the marks, the base or the cache may have been of other terms
 		return NoPermit
 	case !cached:
 		return Uncached
 	case a.Revision > t.closed:
 		return Unclosed
 	}
-	t.permit.tally.count(kv.Record{Key: t.key, Value: a.Record.Value}, found, uint64(at))
+	t.permit.count(kv.Record{Key: t.key, Value: a.Record.Value}, found, uint64(at))
 	return OK
 }
 

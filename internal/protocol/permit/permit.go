@@ -7,7 +7,7 @@
 //
 // Invariants, which spec/permit.pml checks:
 //   - A permit is its replica as of some moment, and no other node has heard of anything that the replica has done since.
-//     The loop publishes every replica that has changed before it sends or syncs anything, and before its clock moves on.
+//     The loop publishes every replica that has changed before it sends or syncs anything, and before a base moves on.
 //   - While some terms are published, every key that was pending at their moment is marked.
 //   - Whatever cannot wait for that voids the permit at once: the early end of a lease, and the removal of the replica.
 //
@@ -20,6 +20,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -34,19 +35,22 @@ type Terms struct {
 	Gate   lease.Gate
 	Floor  kv.Revision // no revision below it can be read
 	Closed kv.Revision
-	// A leader has also closed all revisions up to Ahead past its loop's reading of the clock, as far as Ceiling.
+	// So are all revisions up to Ahead past the base of Closer, as far as Ceiling. See Table.SetBase.
+	Closer         plan.NodeID
 	Ahead, Ceiling kv.Revision
 }
 
 // A grant is terms that have been published. It is never modified.
 type grant struct {
 	Terms
-	endings uint64 // of the node's leases, when Gate and Ceiling were worked out
+	base    *atomic.Int64 // of Closer
+	endings uint64        // of the node's leases, when Gate and Ceiling were worked out
 }
 
 // A Permit is one replica's. Its methods are for the loop.
 type Permit struct {
 	table *Table
+	group plan.GroupID
 	grant atomic.Pointer[grant] // nil while no get may be answered
 
 	listed  keys.Span // where the table has it
@@ -57,7 +61,7 @@ type Permit struct {
 }
 
 // NewPermit returns a permit that allows nothing yet.
-func (t *Table) NewPermit() *Permit { return &Permit{table: t} }
+func (t *Table) NewPermit(id plan.GroupID) *Permit { return &Permit{table: t, group: id} }
 
 // Publish replaces what the permit allows. entries are the replica's unapplied ones, and locks those of its applied state.
 func (p *Permit) Publish(terms Terms, entries []*replica.Entry, locks []*group.PrepareRecord) {
@@ -71,7 +75,7 @@ func (p *Permit) Publish(terms Terms, entries []*replica.Entry, locks []*group.P
 		func(e *replica.Entry) keys.Set { return e.Footprint.Writes })
 	follow(t, &p.locks, locks, func(l *group.PrepareRecord) *group.PrepareRecord { return l }, (*group.PrepareRecord).Writes)
 
-	switch next, last := (grant{terms, t.leases.Endings()}), p.grant.Load(); {
+	switch next, last := (grant{terms, t.base(terms.Closer), t.leases.Endings()}), p.grant.Load(); {
 	case p.entries.ranges+p.locks.ranges > 0:
 		p.grant.Store(nil)
 	case last == nil || *last != next:

@@ -49,7 +49,8 @@ func newFixture(t *testing.T) *fixture {
 	c.Advance(began, clock.Time(ms(0)))
 	c.Steer(ms(0), false)
 	f.table = NewTable(store, lease.New(1, c, nil))
-	f.permit = f.table.NewPermit()
+	f.permit = f.table.NewPermit(2)
+	f.table.SetBase(1, ms(0))
 	f.terms = Terms{Span: keys.Span{Start: "a", End: "z"}, Gate: lease.Gate{Until: began.Add(time.Second)}, Closed: ms(100)}
 	f.put("k", ms(-1000))
 	return f
@@ -132,7 +133,7 @@ func TestWhatDeclinesAGet(t *testing.T) {
 }
 
 func (f *fixture) lead(stampsAbove, ceiling kv.Revision) {
-	f.terms.Closed, f.terms.Ahead, f.terms.Ceiling = 1, stampsAbove-ms(0), ceiling
+	f.terms.Closed, f.terms.Closer, f.terms.Ahead, f.terms.Ceiling = 1, 1, stampsAbove-ms(0), ceiling
 }
 
 func TestTheLoopLearnsWhatAGetHasShown(t *testing.T) {

@@ -28,6 +28,10 @@ type Table struct {
 	revealed atomic.Int64 // the newest version that a get has shown
 	pending  [slots]atomic.Int32
 	released []uint32 // slots that are about to be counted down
+	bases    map[plan.NodeID]*atomic.Int64
+
+	using       sync.Mutex
+	used, spare []*Permit // those whose tallies are not empty, and the last such list
 
 	mu      sync.Mutex
 	node    Node
@@ -65,13 +69,25 @@ func find[T any](places []Place[T], key string) (at T) {
 
 // NewTable returns a table that allows nothing yet.
 func NewTable(store *mvcc.Store, leases *lease.Table) *Table {
-	t := &Table{store: store, leases: leases}
+	t := &Table{store: store, leases: leases, bases: make(map[plan.NodeID]*atomic.Int64)}
 	t.permits.Store(new([]Place[*Permit]))
 	t.SetNeighbours(nil)
 	return t
 }
 
-// SetNode publishes the node's state. Every permit must be up to date, since leaders' closings move on with the clock.
+// SetBase moves on the closings of all the permits whose Closer is a node, so that an idle group's need not be published
+// again. This node's base is the reading of its loop's clock, and another's is that of its closings. Every permit must
+// be up to date before a base rises, and a base must fall before any permit that needs the lower one is published.
+func (t *Table) SetBase(closer plan.NodeID, base kv.Revision) { t.base(closer).Store(int64(base)) }
+
+func (t *Table) base(closer plan.NodeID) *atomic.Int64 {
+	if t.bases[closer] == nil {
+		t.bases[closer] = new(atomic.Int64)
+	}
+	return t.bases[closer]
+}
+
+// SetNode publishes the node's state.
 func (t *Table) SetNode(n Node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 )
 
@@ -27,12 +28,17 @@ type sample struct {
 // The loop takes the total at each tick, and no get is allowed once it is late, so neither part can overflow.
 const byteBits = 40
 
-func (t *tally) count(r kv.Record, found bool, seed uint64) {
-	add := uint64(1 << byteBits)
+func (p *Permit) count(r kv.Record, found bool, seed uint64) {
+	t, add := &p.tally, uint64(1<<byteBits)
 	if found {
 		add += uint64(kv.Answers{{Records: []kv.Record{r}}}.Size())
 	}
 	n := t.total.Add(add) >> byteBits
+	if n == 1 {
+		p.table.using.Lock()
+		p.table.used = append(p.table.used, p)
+		p.table.using.Unlock()
+	}
 	slot := n - 1
 	if n > observe.SamplesPerKind {
 		if slot, _ = bits.Mul64(rand.NewPCG(seed, n).Uint64(), n); slot >= observe.SamplesPerKind {
@@ -48,12 +54,19 @@ func (t *tally) count(r kv.Record, found bool, seed uint64) {
 	s.key, s.bytes = append(s.key[:0], r.Key[:min(len(r.Key), observe.MaxSampledKey)]...), len(r.Value)
 }
 
-// TakeGets passes on the gets that the permit has allowed since the last call, if there are any.
-func (p *Permit) TakeGets(count func(observe.Gets)) {
-	t := &p.tally
-	if t.total.Load() == 0 {
-		return
+// TakeGets passes on the gets that each permit has allowed since the last call, if there are any.
+func (t *Table) TakeGets(count func(plan.GroupID, observe.Gets)) {
+	t.using.Lock()
+	t.used, t.spare = t.spare[:0], t.used
+	t.using.Unlock()
+	for _, p := range t.spare {
+		p.takeGets(count)
 	}
+	clear(t.spare)
+}
+
+func (p *Permit) takeGets(count func(plan.GroupID, observe.Gets)) {
+	t := &p.tally
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	total := t.total.Swap(0)
@@ -62,7 +75,7 @@ func (p *Permit) TakeGets(count func(observe.Gets)) {
 	for sampled < min(gets, len(t.samples)) && len(t.samples[sampled].key) > 0 { // a get may be between its two steps
 		sampled++
 	}
-	count(observe.Gets{Count: gets, Bytes: int(total % (1 << byteBits)), Sampled: sampled, Samples: t})
+	count(p.group, observe.Gets{Count: gets, Bytes: int(total % (1 << byteBits)), Sampled: sampled, Samples: t})
 }
 
 // Sample implements observe.Sampler.

@@ -172,14 +172,18 @@ func (r *Replica) Closed(wanted kv.Revision) kv.Revision {
 	return max(r.state.Closed, r.closing.Revision)
 }
 
-// Closing returns what a leader closes with no further work: all up to ahead past each reading of the clock, as far as
-// ceiling. That lasts until its next entry or change of terms. Both are zero at any other replica.
-func (r *Replica) Closing() (ahead, ceiling kv.Revision) {
-	if r.lead == nil || r.lead.closer.terms == nil {
-		return 0, 0
+// Running returns how the replica's closed revision moves on with no change to the replica: it is ahead past the readings
+// of a node's clock, as far as a ceiling. If that is another node, the readings are those of its closings. All are zero if
+// it does not move on.
+func (r *Replica) Running() (by plan.NodeID, ahead, ceiling kv.Revision) {
+	if r.lead != nil && r.lead.closer.terms != nil {
+		c := &r.lead.closer
+		return r.node.Self, clock.Revisions(c.pace.ahead), c.terms.Ceiling(r.node.Leases)
 	}
-	c := &r.lead.closer
-	return clock.Revisions(c.pace.ahead), c.terms.Ceiling(r.node.Leases)
+	if by, ahead = r.node.Closings.Running(r.state.ID, r.history); by != 0 {
+		ceiling = clock.MaxReading // the sender keeps to its own
+	}
+	return by, ahead, ceiling
 }
 
 // NewestStamp returns the highest revision that the state has closed, or that any entry has been stamped with.

@@ -211,6 +211,12 @@ func (n *node) revoke(session plan.Session) {
 
 func (n *node) Best(id plan.GroupID, log closing.Log) closing.Closing { return n.heard.Best(id, log) }
 
+func (n *node) Base(from plan.NodeID) kv.Revision { return n.heard.Base(from) }
+
+func (n *node) Running(id plan.GroupID, log closing.Log) (plan.NodeID, kv.Revision) {
+	return n.heard.Running(id, log)
+}
+
 // publish sends the node's closings to all the others.
 func (n *node) publish() {
 	n.Publisher.Advance(0)

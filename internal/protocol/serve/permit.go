@@ -18,6 +18,6 @@ func (h *Handler) Terms() permit.Terms {
 		return permit.Terms{}
 	}
 	terms := permit.Terms{Span: state.Span, Gate: gate, Floor: presentFloor(state), Closed: r.Closed(math.MaxInt64)}
-	terms.Ahead, terms.Ceiling = r.Closing()
+	terms.Closer, terms.Ahead, terms.Ceiling = r.Running()
 	return terms
 }

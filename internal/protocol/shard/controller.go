@@ -117,7 +117,7 @@ func clientOp(req *serve.Request) (observe.Op, bool) {
 func (rep *localReplica) arrived(req *serve.Request) {
 	if _, reads := req.Message.Body.(*wire.Read); reads {
 		rep.counter.Read()
-		rep.readAt = rep.shard.view.Clock.Now()
+		rep.earnPermit(1)
 	}
 	if op, ok := clientOp(req); ok {
 		rep.counter.Arrive(req.Message.Origin, op)

@@ -2,100 +2,152 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/permit"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file keeps the replicas' permits up to date. Only a replica that is being read has one, so that the others still
-// cost nothing. The first read takes the ordinary path, and so asks for it.
+// This file keeps the replicas' permits up to date. Only a replica whose reads pay for that has one, so one that is idle,
+// or mostly written, still costs nothing. The first reads take the ordinary path.
 
-// permitLasts is how long a permit is kept up after the replica's last read.
-const permitLasts = 2 * time.Second
+// A replica earns readCredit for each read, which is about the work that a permit spares the loop. It spends one for each
+// iteration in which its permit is published, or would be. A reader gets a permit once it has more than one read's
+// credit, and keeps it until it has none. One that is at rest keeps little, or it would be renewed for minutes.
+const readCredit, restingCredit, mostCredit = 40, 50, 1000
+
+// renewWithin is how long before its lease or ceiling ends a permit is published again.
+const renewWithin = 3 * replica.Soon
 
 // permits is the replicas that have permits.
 type permits struct {
 	table   *permit.Table
-	all     []*localReplica
+	all     []permitted
+	byGroup map[plan.GroupID]*localReplica
 	stale   []*localReplica // those to be published before anything is sent
 	closers plan.Nodes      // the nodes whose closings have come since the last were
 	endings uint64          // of the node's leases, by then
 }
 
+// A permitted has what a pass over all the permits needs, so that it touches no replica.
+type permitted struct {
+	replica *localReplica
+	closer  plan.NodeID // as in its terms
+	renewAt clock.Instant
+}
+
 // permitting is their notes on one replica.
 type permitting struct {
-	permit      *permit.Permit // nil unless it is among them
-	terms       permit.Terms   // as last published
-	closer      plan.NodeID    // its leader then
+	permit      *permit.Permit // nil unless it is among them,
+	permitIndex int            // at this place
 	permitStale bool
-	readAt      clock.Instant // zero unless it has been read lately
+	credit      int
+	chargedAt   clock.Instant
+}
+
+func (rep *localReplica) earnPermit(reads int) {
+	rep.credit = min(rep.credit+reads*readCredit, mostCredit)
 }
 
 // reviewPermit must follow each change to the replica, before any message that comes of it is sent.
 func (rep *localReplica) reviewPermit() {
-	if rep.readAt == 0 || rep.permitStale || rep.gone {
+	if rep.credit == 0 || rep.permitStale || rep.gone {
 		return
 	}
 	p := &rep.shard.permits
-	if rep.permit == nil {
-		rep.permit, p.all = p.table.NewPermit(), append(p.all, rep)
+	if rep.permit == nil && rep.credit > readCredit && rep.replica.Reads() {
+		rep.permit, rep.permitIndex = p.table.NewPermit(rep.state().ID), len(p.all)
+		p.all, p.byGroup[rep.state().ID] = append(p.all, permitted{replica: rep}), rep
 	}
-	rep.permitStale, p.stale = true, append(p.stale, rep)
+	if now := rep.shard.view.Clock.Now(); rep.chargedAt != now {
+		rep.credit, rep.chargedAt = rep.credit-1, now
+	}
+	if rep.credit == 0 {
+		rep.withdrawPermit()
+	} else if rep.permit != nil {
+		rep.permitStale, p.stale = true, append(p.stale, rep)
+	}
 }
 
 // withdrawPermit stops the replica's gets at once.
 func (rep *localReplica) withdrawPermit() {
-	if rep.permit != nil {
-		rep.permit.Withdraw()
+	if rep.permit == nil {
+		return
+	}
+	rep.permit.Withdraw()
+	p := &rep.shard.permits
+	delete(p.byGroup, rep.state().ID)
+	last := len(p.all) - 1
+	p.all[rep.permitIndex], p.all[last].replica.permitIndex = p.all[last], rep.permitIndex
+	p.all, rep.permit = slices.Delete(p.all, last, last+1), nil
+}
+
+// HeardClosings must follow each message of closings.
+func (sh *Shard) HeardClosings(from plan.NodeID, m *wire.Closings) {
+	p := &sh.permits
+	if !slices.Contains(p.closers, from) {
+		p.closers = append(p.closers, from)
+	}
+	if afresh := m.Seq != 0 && m.Since == 0; afresh { // which stops all that it does not list, and may be of a new boot
+		p.table.SetBase(from, 0)
+		p.review(func(one *permitted) bool { return one.closer == from })
+	}
+	for i := range m.Changed {
+		if rep := p.byGroup[m.Changed[i].Group]; rep != nil {
+			rep.reviewPermit()
+		}
 	}
 }
 
-// HeardClosings notes that a node may have closed more revisions.
-func (sh *Shard) HeardClosings(from plan.NodeID) {
-	if p := &sh.permits; !slices.Contains(p.closers, from) {
-		p.closers = append(p.closers, from)
+// review has some of the permits published again.
+func (p *permits) review(due func(*permitted) bool) {
+	for i := len(p.all) - 1; i >= 0; i-- { // backwards, since one that is withdrawn is replaced by the last
+		if due(&p.all[i]) {
+			p.all[i].replica.reviewPermit()
+		}
 	}
 }
 
 // PublishPermits must precede all that the node sends or syncs. endings is that of its leases.
 func (sh *Shard) PublishPermits(endings uint64) {
-	p := &sh.permits
-	if void := endings != p.endings; void || len(p.closers) > 0 {
-		for _, rep := range p.all {
-			if void || rep.terms.Gate.Until != 0 && slices.Contains(p.closers, rep.closer) {
-				rep.reviewPermit()
-			}
-		}
+	p, c := &sh.permits, sh.view.Clock
+	if endings != p.endings {
+		p.review(func(*permitted) bool { return true })
 	}
 	for _, rep := range p.stale {
-		if rep.permitStale = false; rep.permit != nil && !rep.gone {
-			rep.terms, rep.closer = rep.handler.Terms(), rep.replica.Leader()
-			rep.permit.Publish(rep.terms, rep.replica.Tail().Entries(), rep.state().Locks())
+		if rep.permitStale = false; rep.permit == nil {
+			continue
 		}
+		terms := rep.handler.Terms()
+		rep.permit.Publish(terms, rep.replica.Tail().Entries(), rep.state().Locks())
+		lasts := min(terms.Gate.Until.Sub(c.Latest()), -c.Age(terms.Ceiling))
+		p.all[rep.permitIndex] = permitted{rep, terms.Closer, c.Now().Add(lasts - renewWithin)}
 	}
+	for _, id := range p.closers {
+		p.table.SetBase(id, sh.view.Closings.Base(id))
+	}
+	p.table.SetBase(sh.view.Self, c.Reading())
 	clear(p.stale)
 	p.stale, p.closers, p.endings = p.stale[:0], p.closers[:0], endings
 }
 
-// TickPermits counts the gets that permits have allowed, renews their leases and ceilings, and drops those that are idle.
+// TickPermits counts the gets that permits have allowed, and renews their leases and ceilings.
 func (sh *Shard) TickPermits() {
-	now := sh.view.Clock.Now()
-	renewBy := sh.view.Clock.Latest().Add(liveness.Interval)
-	sh.permits.all = slices.DeleteFunc(sh.permits.all, func(rep *localReplica) bool {
-		rep.permit.TakeGets(func(gets observe.Gets) {
-			rep.readAt = now
+	sh.permits.table.TakeGets(func(id plan.GroupID, gets observe.Gets) {
+		if rep := sh.replicas.Get(id); rep != nil {
 			rep.counter.Gets(gets, sh.rand)
-		})
-		if rep.gone || now.Sub(rep.readAt) > permitLasts {
-			rep.permit.Withdraw()
-			rep.permit, rep.readAt = nil, 0
-		} else if rep.closer == sh.view.Self || !rep.terms.Gate.Open(renewBy) {
-			rep.reviewPermit()
+			rep.earnPermit(gets.Count)
 		}
-		return rep.permit == nil
+	})
+	now := sh.view.Clock.Now()
+	sh.permits.review(func(one *permitted) bool {
+		due := one.renewAt <= now
+		if due && one.closer != 0 {
+			one.replica.credit = min(one.replica.credit, restingCredit)
+		}
+		return due
 	})
 }

@@ -112,7 +112,7 @@ func New(config Config) *Shard {
 		store: config.Store, logs: config.Logs, stamper: &lockedStamper{stamper: config.Stamper}, logger: config.Logger,
 		out: config.Out, admission: config.Admission, rand: config.Rand,
 		newID: config.NewID, witness: config.Witness, proposed: config.Proposed,
-		permits: permits{table: config.Permits},
+		permits: permits{table: config.Permits, byGroup: make(map[plan.GroupID]*localReplica)},
 	}
 	view, groups := &sh.view.Node, learner{sh.view.Directory, sh.host}
 	gc := upkeep.NewCollector(view, sh.store, config.Retention, sh.view.Busy)

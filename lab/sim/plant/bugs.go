@@ -60,6 +60,7 @@ var families = map[string]string{
 	"wide-read-in-part":   "TestCrowded",
 	"gone-voter-awaited":  "TestUnaided",
 
+	"permit-outruns-closing":    "TestPermits",
 	"permit-ignores-entries":    "TestPermits",
 	"permit-ignores-locks":      "TestPermits",
 	"permit-ignores-ranges":     "TestPermits",
@@ -91,6 +92,11 @@ var hiddenByClocks = []string{
 
 var bugs = []bug{
 	// Gets that pass through no loop.
+	{
+		"permit-outruns-closing", "protocol/shard/permit.go",
+		"range m.Changed {",
+		"range m.Changed[:0] {",
+	},
 	{
 		"permit-ignores-entries", "protocol/permit/permit.go",
 		"return e.Footprint.Writes",
@@ -128,7 +134,7 @@ var bugs = []bug{
 	},
 	{
 		"permit-closes-by-own-clock", "protocol/permit/pass.go",
-		"p.loop+g.Ahead",
+		"kv.Revision(g.base.Load())+g.Ahead",
 		"p.node.Clock.Reading()+g.Ahead",
 	},
 	{
