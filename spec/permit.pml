@@ -29,7 +29,7 @@ mtype = {
 	revision_is_closed      /* which must be closed. */
 }
 
-/* Bounds: TOP (at most 7), the highest revision, and LEADS. */
+/* Bounds: TOP (at most 7), the highest revision; LEADS; TERMS, how many are published; and FAULTS (at most 3). */
 
 #define up_to(r) ((2 << (r)) - 1)
 
@@ -53,6 +53,7 @@ bool mark, terms_runs, terms_void, changed = true;
 
 #define wants_mark (keeps(mark_entries) && logged || keeps(mark_locks) && lock != 0)
 #define has_all    (entry == 0 || logged || lock != 0)
+#define may_fail   (lapsed + resigned + cleared < FAULTS)
 #define is_idle    (step == 0)
 
 inline log() { logged = true; changed = true; printf("the replica logs %d\n", entry) }
@@ -100,19 +101,19 @@ end:
 		printf("the replica applies it\n")
 	}
 	:: d_step { is_idle && lock != 0 && !cleared; cache = lock; lock = 0; entry = 0; changed = true }
-	:: d_step { !lapsed; lapsed = true; printf("the lease lapses\n") }
+	:: d_step { may_fail && !lapsed; lapsed = true; printf("the lease lapses\n") }
 	:: d_step {
-		is_idle && !resigned;
+		is_idle && may_fail && !resigned;
 		resigned = true; terms_void = keeps(count_endings); changed = true;
 		printf("the node gives up its lease\n")
 	}
 	:: d_step {
-		is_idle && !cleared;
+		is_idle && may_fail && !cleared;
 		cleared = true; cache = 0; terms = (keeps(withdraw_to_clear) -> 0 : terms);
 		printf("a snapshot clears the key\n")
 	}
 	:: d_step {
-		is_idle && changed && !cleared && serial < 4;
+		is_idle && changed && !cleared && serial < TERMS;
 		mark = mark && (wants_mark || keeps(unmark_last)) || wants_mark && keeps(mark_first); step = 1
 	}
 	:: d_step {
