@@ -22,7 +22,7 @@ var folders = []struct {
 	name   string
 	layers [][]string
 }{
-	{"base", [][]string{{"fifo", "invariant"}, {"codec"}, {"keys", "version"}, {"kv", "plan"}, {"clock", "policy"}, {"membership"}}},
+	{"base", [][]string{{"fifo", "invariant", "prefetch"}, {"codec"}, {"keys", "version"}, {"kv", "plan"}, {"clock", "policy"}, {"membership"}}},
 	{"storage", [][]string{{"durable"}, {"datadir", "mvcc", "wal"}}},
 	{"protocol", [][]string{
 		{"event"},

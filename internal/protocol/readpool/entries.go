@@ -35,14 +35,21 @@ type prefetches[R comparable] struct {
 	listed  map[R]bool
 }
 
-// Expect has the keys of an entry that has just reached the log brought into the store's cache.
-func (p *Pool[R]) Expect(e *replica.Entry) {
-	if _, resolves := e.Command.(*group.Resolve); resolves {
-		return // its keys came with the prepare
-	}
-	for _, span := range e.Footprint.All {
-		if span.IsPoint() {
-			p.Store.Expect(span.Start)
+// Expect has the keys of entries that have just reached the log brought into the store's cache.
+func (p *Pool[R]) Expect(entries ...*replica.Entry) {
+	eachKey(entries, func(_ *replica.Entry, key string) { p.Store.Approach(key) })
+	eachKey(entries, func(e *replica.Entry, key string) { e.Places = p.Store.Expect(key) })
+}
+
+func eachKey(entries []*replica.Entry, visit func(*replica.Entry, string)) {
+	for _, e := range entries {
+		if _, resolves := e.Command.(*group.Resolve); resolves {
+			continue // its keys came with the prepare
+		}
+		for _, span := range e.Footprint.All {
+			if span.IsPoint() {
+				visit(e, span.Start)
+			}
 		}
 	}
 }

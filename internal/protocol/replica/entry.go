@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/prefetch"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
@@ -23,6 +24,7 @@ type Entry struct {
 	Footprint kv.Footprint
 	At        clock.Instant // when this replica got it
 	Size      int
+	Places    [3]prefetch.Region // where the store has its last key, if the host has said
 
 	offset  int    // the bytes that the tail had taken in before it
 	earlier *Entry // the one before it for the same request, which may have left the tail

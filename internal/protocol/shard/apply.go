@@ -14,7 +14,11 @@ import (
 // applyStable applies stable entries within a budget, and reports whether it has used that up.
 func (rep *localReplica) applyStable() (more bool, err error) {
 	rep.copies.flushed = 0
-	for range rep.shard.view.Knobs.ApplyBudget {
+	warm := 0
+	for i := range rep.shard.view.Knobs.ApplyBudget {
+		if i == warm {
+			warm += rep.replica.WarmStable()
+		}
 		if rep.copies.flushed >= copiesPerFlush {
 			break
 		}

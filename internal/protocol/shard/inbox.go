@@ -32,6 +32,7 @@ type inbox struct {
 func (sh *Shard) give(rep *localReplica, in input) {
 	if len(rep.inbox.inputs) == 0 {
 		if !sh.view.Threads.Spread() {
+			rep.warm()
 			rep.take(&in)
 			rep.drain()
 			return
@@ -85,6 +86,7 @@ func (b *inbox) reset() {
 }
 
 func (rep *localReplica) runInbox() {
+	rep.warm()
 	for b := &rep.inbox; b.taken < len(b.inputs); {
 		in := &b.inputs[b.taken]
 		b.taken++

@@ -118,6 +118,7 @@ func (sh *Shard) PublishPermits(endings uint64) {
 		p.review(func(*permitted) bool { return true })
 	}
 	for _, rep := range p.stale {
+		rep.warm()
 		if rep.permitStale = false; rep.permit == nil {
 			continue
 		}

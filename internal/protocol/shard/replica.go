@@ -27,6 +27,7 @@ import (
 // A localReplica is this node's part in one group: the replica, the handler that serves from it, and the
 // ties of both to the rest of the shard. It is the replica's Surroundings.
 type localReplica struct {
+	warming
 	shard   *Shard
 	replica *replica.Replica
 	handler *serve.Handler
@@ -142,6 +143,7 @@ func (rep *localReplica) watchPeers() {
 
 // flush applies the entries that have become stable, and has the replica send what it has gathered. It is a step.
 func (rep *localReplica) flush() {
+	rep.warm()
 	if rep.gone || rep.err != nil {
 		return
 	}
@@ -167,6 +169,7 @@ func (rep *localReplica) noteStatus() {
 // tick drives the timers of the replica, its merge and its handler. It returns when the next is wanted, or zero if
 // the replica can sleep until something happens.
 func (rep *localReplica) tick() time.Duration {
+	rep.listRegions()
 	next := rep.shard.replicas.pacer.tick(rep)
 	rep.drain()
 	if rep.state().Diverged {
@@ -301,9 +304,7 @@ func (rep *localReplica) updateNode(out *replica.Output) {
 
 // expectAppended takes the new entries from the output, and has their keys fetched.
 func (rep *localReplica) expectAppended(out *replica.Output) {
-	for _, e := range out.Appended {
-		rep.shard.reads.Expect(e)
-	}
+	rep.shard.reads.Expect(out.Appended...)
 	clear(out.Appended)
 	out.Appended = out.Appended[:0]
 }

@@ -122,6 +122,7 @@ func (s *replicaSet) tick() {
 		if s.alarms.clear(rep); rep.gone {
 			continue
 		}
+		rep.warm()
 		busy := rep.handler.Busy()
 		if next := rep.tick(); next > 0 {
 			s.wake(rep, next-replica.Soon/2) // behind those that were left over

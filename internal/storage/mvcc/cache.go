@@ -61,9 +61,11 @@ type hashedKey struct {
 
 func (s *Store) hashed(key string) hashedKey { return hashedKey{key, s.tuning.hash(key)} }
 
+func (s *Store) stripe(k hashedKey) *stripe { return &s.cache[k.hash>>48&uint64(len(s.cache)-1)] }
+
 // lock returns a key's stripe, locked, once that has forgotten the keys which have been replaced behind its back.
 func (s *Store) lock(k hashedKey) *stripe {
-	c := &s.cache[k.hash>>48&uint64(len(s.cache)-1)]
+	c := s.stripe(k)
 	c.mu.Lock()
 	if o := s.overlay.Load(); o != c.overlay {
 		c.catchUp(o)

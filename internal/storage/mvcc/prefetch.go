@@ -5,6 +5,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/prefetch"
 )
 
 const (
@@ -27,12 +29,23 @@ type expectations struct {
 	prefetches int
 }
 
-// Expect notes that a key is likely to be used soon.
-func (s *Store) Expect(key string) {
+// Approach has the processor start loading what Expect will first need for a key.
+func (s *Store) Approach(key string) {
+	k := s.hashed(key)
+	prefetch.Load(prefetch.Of(s.stripe(k).newests.bucket(k)))
+}
+
+// Expect notes that a key is likely to be used soon. It returns the memory that a write of it will touch in the cache.
+func (s *Store) Expect(key string) (places [3]prefetch.Region) {
 	e, k := &s.expected, s.hashed(key)
 	c := s.lock(k)
 	_, already := c.expected[key]
-	wanted := !already && c.newests.get(k) == nil && e.count.Load() < maxExpected
+	entry := cached(c.newests.get(k))
+	if places[0] = prefetch.Of(c.newests.bucket(k)); entry != nil {
+		position, length := entry.place()
+		places[1], places[2] = prefetch.Slice(entry).WithPrefix(entryHeaderBytes+len(key)), prefetch.Slice(c.values.at(position)[:length])
+	}
+	wanted := !already && entry == nil && e.count.Load() < maxExpected
 	if wanted {
 		c.expected[key] = true
 		e.count.Add(1)
@@ -42,6 +55,7 @@ func (s *Store) Expect(key string) {
 		defer e.mu.Unlock()
 		e.waiting = append(e.waiting, k)
 	}
+	return places
 }
 
 // Fetching reports whether a prefetch is yet to bring a key.

@@ -93,10 +93,12 @@ func (r *ring) purged(key string, position uint64) bool {
 	return false
 }
 
+func (r *ring) bucket(k hashedKey) *bucket { return &r.index[k.hash%uint64(len(r.index))] }
+
 // find returns key's slot and data. If it has none, the slot is the one that is least missed.
 func (r *ring) find(k hashedKey) (*slot, []byte) {
 	key, hash := k.key, k.hash
-	b := &r.index[hash%uint64(len(r.index))]
+	b := r.bucket(k)
 	stalest := &b[0]
 	for i := range b {
 		s := &b[i]

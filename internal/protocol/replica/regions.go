@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/prefetch"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+)
+
+// Regions appends the memory that nearly every input, flush and tick of the replica uses.
+func (r *Replica) Regions(regions []prefetch.Region) []prefetch.Region {
+	p := r.state.Plan
+	regions = append(regions,
+		prefetch.Of(r), prefetch.Of(r.history), prefetch.Of(r.log), prefetch.Of(r.state), prefetch.Of(p),
+		prefetch.Of(r.election), prefetch.Of(r.out), prefetch.Of(r.sender),
+		prefetch.Slice(p.Replicas), prefetch.Slice(p.Voters), prefetch.Slice(p.Readers),
+		prefetch.Slice(r.tail.entries), prefetch.Slice(r.out.Messages), prefetch.Slice(r.unsynced),
+	)
+	if r.lead != nil {
+		followers := r.lead.flow.Followers()
+		regions = append(regions, prefetch.Of(r.lead), prefetch.Of(r.lead.flow), prefetch.Slice(followers))
+		for _, f := range followers {
+			regions = append(regions, prefetch.Of(f))
+		}
+	}
+	return regions
+}
+
+// WarmStable starts loading the first few entries that can be applied, and returns how many that is.
+func (r *Replica) WarmStable() int {
+	const few, commandBytes = 8, 320 // see newEntry
+	applied := r.state.Applied.Index
+	entries := r.tail.between(applied, min(r.stable(), r.committed, applied+few))
+	for _, e := range entries {
+		prefetch.Load(prefetch.Of(e).WithSuffix(commandBytes))
+	}
+	for _, e := range entries {
+		prefetch.Load(e.Places[:]...)
+		if txn := group.TxnOf(e.Command); txn != nil && len(txn.Then) > 0 {
+			prefetch.Load(prefetch.String(txn.Then[0].Span.End), prefetch.Slice(txn.Then[0].Value))
+		}
+	}
+	return len(entries)
+}
