@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/fifo"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -67,6 +68,7 @@ func (id RequestID) Compare(other RequestID) int {
 // transaction once no other group can still need to ask about it.
 type txnTable struct {
 	senders []*sender        // in order of node
+	nodes   []plan.NodeID    // of the senders, so that a search follows no pointers
 	locks   []*PrepareRecord // the senders' records that are Prepared
 	copies  int              // the sum of theirs
 	// The locks, by the keys that they guard and by those that they may change.
@@ -149,7 +151,7 @@ func (s *sender) dropRecords(n int, drop func(*PrepareRecord) bool) {
 func (s *sender) recordsOn(id RequestID) []*PrepareRecord {
 	from := s.recordsBefore(id.Boot, id.Seq)
 	to := from
-	for to < len(s.records) && s.records[to].Request == id {
+	for to < len(s.records) && s.numbers[to] == (number{id.Boot, id.Seq}) {
 		to++
 	}
 	return s.records[from:to]
@@ -162,7 +164,7 @@ func (s *sender) raise(boot plan.Session, lowWater uint64) bool {
 		s.writes = nil
 	case boot == s.boot && lowWater > s.lowWater:
 		i, _ := s.findWrite(lowWater)
-		s.writes = s.writes[i:]
+		s.writes = fifo.Drop(s.writes, i)
 	default:
 		return false
 	}
@@ -171,16 +173,14 @@ func (s *sender) raise(boot plan.Session, lowWater uint64) bool {
 }
 
 func (table *txnTable) find(node plan.NodeID) (int, bool) {
-	return slices.BinarySearchFunc(table.senders, node, func(s *sender, node plan.NodeID) int {
-		return cmp.Compare(s.node, node)
-	})
+	return slices.BinarySearch(table.nodes, node)
 }
 
 // sender returns a node's entry, making one if need be.
 func (table *txnTable) sender(node plan.NodeID) *sender {
 	i, found := table.find(node)
 	if !found {
-		table.senders = slices.Insert(table.senders, i, &sender{node: node})
+		table.senders, table.nodes = slices.Insert(table.senders, i, &sender{node: node}), slices.Insert(table.nodes, i, node)
 	}
 	return table.senders[i]
 }
@@ -270,7 +270,7 @@ func (table *txnTable) refuse(id RequestID, on keys.Set) {
 func (table *txnTable) add(record *PrepareRecord) {
 	s := table.sender(record.Request.Node)
 	at := s.recordsBefore(record.Request.Boot, record.Request.Seq+1)
-	for i := at - 1; i >= 0 && s.records[i].Request == record.Request; i-- {
+	for i := at - 1; i >= 0 && s.numbers[i] == record.number(); i-- {
 		invariant.Check(!s.records[i].Keys.Overlaps(record.Keys), "a key is in only one of a transaction's prepare records")
 	}
 	s.records, s.numbers = slices.Insert(s.records, at, record), slices.Insert(s.numbers, at, record.number())
@@ -341,6 +341,7 @@ func (table *txnTable) Code(c *codec.Coder) {
 		return
 	}
 	for _, s := range table.senders {
+		table.nodes = append(table.nodes, s.node)
 		for _, record := range s.records {
 			s.numbers = append(s.numbers, record.number())
 			table.index(record)
