@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -38,6 +39,7 @@ type cluster struct {
 	members *membership.View
 	nodes   []*node // in order of ID, from 1
 	config  host.Config
+	threads int // of each host, if several
 	// measured gives the stores the caches and memtables of a real node, and keeps no record of entries.
 	measured bool
 	packet   []byte // the last one sent
@@ -63,6 +65,7 @@ type node struct {
 	tasks, delayed []func()
 	delayedUntil   time.Duration
 
+	witnessing      sync.Mutex
 	applied, logged []string
 	copied          int // the sum of the Copies of the entries that it has applied
 	failure         error
@@ -205,6 +208,7 @@ func (n *node) boot(founds bool) {
 	now, wall := n.clocks()
 	n.host, err = host.New(config, now, wall)
 	n.must(err)
+	n.host.SetThreads(max(n.threads, 1))
 }
 
 // crash stops the node, and drops whatever it had not synced.
@@ -216,6 +220,8 @@ func (n *node) crash() {
 }
 
 func (n *node) witness(state *group.State, e *replica.Entry) {
+	n.witnessing.Lock()
+	defer n.witnessing.Unlock()
 	n.copied += e.Copies
 	if text := describeEntry(e.Command); text != "" && state.ID != plan.SystemGroup {
 		n.applied = append(n.applied, describeSpan(state.Span)+" "+text)
@@ -238,12 +244,6 @@ func (n *node) Send(to plan.NodeID, _ wire.Lane, packet *wire.Packet) {
 		n.packet = codec.Append(n.packet[:0], packet)
 		n.must(codec.Unmarshal(slices.Clone(n.packet), received))
 		peer.inbox = append(peer.inbox, func() { peer.host.Receive(n.id, received) })
-	}
-}
-
-func (n *node) Fork(_, tasks int, run func(task int)) {
-	for task := range tasks {
-		run(task)
 	}
 }
 

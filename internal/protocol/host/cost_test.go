@@ -35,17 +35,22 @@ func oneGet(key func() string) *kv.Txn {
 	return &kv.Txn{Then: []kv.Op{{Span: keys.Point(keys.User(key()))}}}
 }
 
+// layOut waits for a new cluster to serve, and sends its group of users' keys to a layout.
+func (c *cluster) layOut(goal plan.Layout) {
+	c.until(time.Minute, func() bool { return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.host.Serving() }) })
+	first, key := c.nodes[0], keys.User("k")
+	for s := first.inspect(key); !s.Plan.Goal.Equal(goal) || s.Switching || len(s.Live) < len(goal.Replicas); s = first.inspect(key) {
+		first.do(func() { first.host.SetGoal(key, func(plan.Layout) plan.Layout { return goal }) })
+	}
+}
+
 // start returns a function that plays so many requests, and waits for their answers.
 func (traffic traffic) start(t testing.TB) (play func(requests int)) {
 	const rows = 4000
 	c, name := &cluster{t: t, measured: true}, func(row int) string { return fmt.Sprintf("ship/genoa/%010d", row) }
 	c.start([]string{"a", "b", "c", "d", "e"}, defaultConfig())
-	c.until(time.Minute, func() bool { return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.host.Serving() }) })
-	first, key := c.nodes[0], keys.User(name(0))
-	goal := plan.Layout{Protocol: plan.Owner, Leader: 1, Replicas: plan.Nodes{1, 2, 3, 4, 5}, Voters: plan.Nodes{1, 2, 3}, Readers: plan.Nodes{1}}
-	for s := first.inspect(key); !s.Plan.Goal.Equal(goal) || s.Switching || len(s.Live) < 5; s = first.inspect(key) {
-		first.do(func() { first.host.SetGoal(key, func(plan.Layout) plan.Layout { return goal }) })
-	}
+	c.layOut(plan.Layout{Protocol: plan.Owner, Leader: 1, Replicas: plan.Nodes{1, 2, 3, 4, 5}, Voters: plan.Nodes{1, 2, 3}, Readers: plan.Nodes{1}})
+	first := c.nodes[0]
 	for i := 1; i < traffic.groups; i++ {
 		first.await(func(done func()) {
 			first.host.Split(keys.User(name(i*rows/traffic.groups)), func(err error) { c.must(err); done() })

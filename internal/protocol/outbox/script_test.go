@@ -99,6 +99,10 @@ func (s *script) run(c envtest.Command) {
 		s.queued[lane()] = c.Arg(1).Int()
 	case "send":
 		s.out.Post([]wire.Envelope{{To: to, Lane: lane(), Message: &wire.Chunk{}, Size: size, Paced: c.Has("paced")}})
+	case "reserve":
+		s.out.Reserve(to, lane(), size)
+	case "end-reservations":
+		s.out.EndReservations()
 	case "await":
 		s.out.Await(to, lane(), c.Arg(1).Text)
 	case "resume":

@@ -105,6 +105,7 @@ func (s *script) play(d time.Duration) {
 		for range 16 { // as often as the loop would
 			s.monitor.Meter().Worked(s.command.Number("busy"))
 		}
+		s.monitor.Meter().SetThreads(int(s.command.Number("threads")))
 		s.monitor.Meter().Refusing(s.command.Has("refusing"))
 		for _, g := range s.groups {
 			g.ReadCount += uint64(g.Line.Number("reads") * capacity.Period.Seconds())

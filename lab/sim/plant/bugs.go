@@ -14,6 +14,8 @@ var scripts = map[string]string{
 	"version-sent-to-old":    "TestARaisedFloorCutsOffAnOlderBuild",
 	"version-taken-unmarked": "TestAListenerTakesTheDiallersFloorBeforeItsPackets",
 
+	"step-trusts-old-boot": "TestAMessageInAnInboxDoesNotOutliveItsSendersBoot",
+
 	"gap-logs-its-promotion": "TestALearnerWithAGapDoesNotLogItsPromotion",
 	"voter-merges-a-gap":     "TestAMergeGivesNoVoterAGap",
 	"spared-leader-stays":    "TestASilentLeaderGainsNothingByAForgottenAcknowledgement",
@@ -48,6 +50,7 @@ var packages = map[string]string{
 	"permit-above-ceiling":       "./internal/protocol/permit",
 	"permit-checked-once":        "./internal/protocol/permit",
 
+	"step-trusts-old-boot":   "./internal/protocol/host",
 	"version-before-floors":  "./internal/server/registry",
 	"version-sent-to-old":    "./internal/network/transport",
 	"version-taken-unmarked": "./internal/network/transport",
@@ -860,6 +863,31 @@ var bugs = []bug{
 		"feed-over-a-loss", "protocol/feed/resolved.go",
 		"if loss.From != 0 &&",
 		"if loss.From < 0 &&",
+	},
+	{
+		"step-loses-promise", "protocol/shard/step.go",
+		"\t\t}\n\t\trep.drain()\n",
+		"\t\t}\n\t\tif rep.replica.Output().Promised = false; true {\n\t\t\trep.drain()\n\t\t}\n",
+	},
+	{
+		"step-reads-at-join", "protocol/shard/step.go",
+		"\trep.evaluate(out)\n",
+		"",
+	},
+	{
+		"step-reshapes", "protocol/shard/step.go",
+		" || group.Reshapes(e.Command)",
+		"",
+	},
+	{
+		"step-replaces-promise", "protocol/shard/step.go",
+		"if out.Promised && !out",
+		"if false && !out",
+	},
+	{
+		"step-trusts-old-boot", "protocol/shard/inbox.go",
+		"case in.from != 0 &&",
+		"case false &&",
 	},
 	{
 		"feed-over-a-snapshot", "protocol/shard/reconfig.go",
