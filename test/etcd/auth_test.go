@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
@@ -292,5 +293,16 @@ func TestAuthIsEtcdsByCertificate(t *testing.T) {
 		_, err := invoke(t.Context(), visitors[0].conns[1], "", &pb.RangeRequest{Key: []byte("a")})
 		return err == nil
 	})
-	newAuthPair(t).play(3000+requestsPerRound**rounds, visitors...)
+	p := newAuthPair(t)
+	p.play(3000+requestsPerRound**rounds, visitors...)
+
+	// etcd's gateway refuses a certificate that has a name. Ours goes by it, even from a client that would rather speak HTTP/2.
+	p.both(visitors[0], new(pb.AuthEnableRequest))
+	for name, want := range map[string]string{"root": "200", "anybody": "403"} {
+		transport := &http.Transport{TLSClientConfig: sure(certs.Load(issue(certs.Client, name)))(t).Dialer(), ForceAttemptHTTP2: true}
+		c := &jsonClient{t, &http.Client{Transport: transport}, "https://" + ours, make(http.Header)}
+		if got := c.call(`POST /v3/kv/range {"key":"YQ=="}`); !strings.HasPrefix(got, want) {
+			t.Errorf("by JSON, %s got %s", name, got)
+		}
+	}
 }

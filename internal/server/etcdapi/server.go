@@ -144,6 +144,13 @@ func (g gated) RegisterService(service *grpc.ServiceDesc, implementation any) {
 }
 
 func register(server gated, s service) {
+	registerEtcd(server, s)
+	healthpb.RegisterHealthServer(server, &healthService{service: s})
+	registerReflection(server)
+}
+
+// registerEtcd registers all of etcd's services but KV.
+func registerEtcd(server grpc.ServiceRegistrar, s service) {
 	server.RegisterService(only(pb.Maintenance_ServiceDesc, noMaintenance, "Status", "Alarm"),
 		&maintenanceService{service: s})
 	server.RegisterService(only(pb.Cluster_ServiceDesc, noMembership, "MemberList"),
@@ -157,8 +164,6 @@ func register(server gated, s service) {
 	if s.opts.Auth != nil {
 		pb.RegisterAuthServer(server, &authService{service: s})
 	}
-	healthpb.RegisterHealthServer(server, &healthService{service: s})
-	registerReflection(server)
 }
 
 // service is what all the services share.

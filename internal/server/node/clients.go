@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/peer"
@@ -24,17 +25,36 @@ const handshakeTimeout = 5 * time.Second
 // connections, so that they are told "no leader", and Status and the health service answer.
 const startPatience = 5 * time.Second
 
-func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *rpc.Server {
+// clientServers share the client port.
+type clientServers struct {
+	grpc    *rpc.Server
+	gateway *etcdapi.Gateway
+}
+
+// GracefulStop returns once the calls under way have ended, as they do after Stop.
+func (s clientServers) GracefulStop() {
+	var both sync.WaitGroup
+	both.Go(s.grpc.GracefulStop)
+	_ = s.gateway.Shutdown(context.Background())
+	both.Wait()
+}
+
+func (s clientServers) Stop() {
+	s.grpc.Stop()
+	_ = s.gateway.Close()
+}
+
+func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) clientServers {
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
 		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard, MaxTxnOps: l.MaxTxnOps, Leases: l.leases,
 		Watches: l.watches.Load(), Gets: l.gets, Serving: func() bool { return l.ready() == nil },
 		Queue: backend{l, running},
 	}
-	limit := socket.Limit
+	limit, secure := socket.Limit, func(raw net.Conn) net.Conn { return raw }
 	if l.credentials != nil {
 		config := l.credentials.ClientListener()
-		options.Prepare = func(raw net.Conn) net.Conn { return l.shakeHands(raw, config) }
+		secure = func(raw net.Conn) net.Conn { return l.shakeHands(raw, config) }
 	} else {
 		limit = socket.LimitIdle
 		options.Requested = func(ctx context.Context) {
@@ -44,6 +64,13 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *r
 		}
 	}
 	listener = limit(socket.Listener(listener), min(connectionPlaces().client, l.mostClients()), l.Logger)
+	gateway := etcdapi.NewGateway(backend{l, running}, options, l.Logger)
+	options.Prepare = func(c net.Conn) net.Conn {
+		if c = secure(c); c == nil {
+			return nil
+		}
+		return gateway.Divert(c)
+	}
 	server := etcdapi.NewServer(backend{l, running}, options)
 	go func() {
 		l.awaitService(running)
@@ -51,7 +78,7 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *r
 			running.Halt(err)
 		}
 	}()
-	return server
+	return clientServers{server, gateway}
 }
 
 // awaitService returns once a node that has just started can serve, or is stopping, or has tried for startPatience.
