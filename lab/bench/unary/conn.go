@@ -1,5 +1,5 @@
 // Package unary is a gRPC client cut down to what a load generator needs: unary calls over one
-// plaintext HTTP/2 connection. The standard client costs several times the CPU, which a benchmark
+// HTTP/2 connection. The standard client costs several times the CPU, which a benchmark
 // would take from the nodes that it measures; see journal/benchmark.md.
 //
 // Callers append frames to a buffer, which one goroutine writes, so calls made together share a system
@@ -10,6 +10,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"math"
 	"net"
@@ -77,7 +78,10 @@ type Conn struct {
 }
 
 // Dial connects, and waits for the server to say something.
-func Dial(ctx context.Context, address string) (*Conn, error) {
+func Dial(ctx context.Context, address string) (*Conn, error) { return DialTLS(ctx, address, nil) }
+
+// DialTLS is Dial with TLS, unless config is nil. That must offer the protocol h2.
+func DialTLS(ctx context.Context, address string, config *tls.Config) (*Conn, error) {
 	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -87,6 +91,9 @@ func Dial(ctx context.Context, address string) (*Conn, error) {
 		flush: make(chan struct{}, 1), greeted: make(chan struct{}),
 		retired: make(chan struct{}), closed: make(chan struct{}),
 		window: initialWindow, streamWindow: initialWindow, maxFrame: initialFrameSize, maxInFlight: math.MaxInt32,
+	}
+	if config != nil {
+		c.socket = tls.Client(c.socket, config)
 	}
 	c.windowGrew.L, c.streamFreed.L = &c.mu, &c.mu
 	c.framer, c.encoder = http2.NewFramer(&c.unsent, nil), hpack.NewEncoder(&c.headers)
