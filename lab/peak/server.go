@@ -53,7 +53,7 @@ func (s *server) args(etcd bool) ([]string, error) {
 	data, files := filepath.Join(s.dir, "data"), certs.In(s.dir, string(certs.Node))
 	args := []string{
 		"node", "--name", string(certs.Node), "--data", data, "--state-dir", filepath.Join(s.dir, "state"),
-		"--listen-client", client, "--listen-peer", peer, "--listen-admin", admin,
+		"--listen-client", client, "--listen-admin", admin,
 	}
 	withTLS, url := []string{"--certs", s.dir}, "http://"+client
 	if *secure {
