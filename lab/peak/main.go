@@ -2,8 +2,8 @@
 
 // Peak measures the most gets and puts that one node serves, and one member of etcd on the same cores:
 //
-//	go build -o . ./cmd/shapeshift ./lab/etcdlab ./lab/peak
-//	./peak --cores 2,8 ./shapeshift ./etcdlab
+//	go build -o bin/ ./cmd/shapeshift ./lab/etcdlab ./lab/peak
+//	bin/peak --cores 2,8 bin/shapeshift bin/etcdlab
 //
 // Each server starts afresh, with its default settings, on the first of the cores that this program may use. The client
 // takes the rest. A few keys are far more popular than others, and every answer is checked. It needs taskset.
