@@ -138,3 +138,49 @@ func TestTheLocksOfADeadCoordinatorGoInTimeThoughItsHomeNeverPrepared(t *testing
 	mend()
 	s.settleAccounts(3, settled, bound)
 }
+
+// A transaction writes keys 0, 1 and 2, in three groups. No survivor has heard of it in the last two, so only key 0's group has
+// a trace of it: a lock, a record of the commit, or a tie. Each key is its home in turn.
+func TestARecoveryThatHasLostATransactionsListServesItNowhereInPart(t *testing.T) {
+	t.Parallel()
+	for _, trace := range []string{"lock", "record", "tie"} {
+		for turn := range 3 {
+			t.Run(fmt.Sprint(trace, turn), func(t *testing.T) {
+				s := newScript(t, 1, 1, 1, 1, 1)
+				s.tuning.knobs.MaxListings = 0
+				s.cutAt(1)
+				s.cutAt(2)
+				s.place(0, 4, 3, 5)
+				s.place(1, 1, 2, 3)
+				s.place(2, 1, 2, 3)
+				healthy := s.leaders()[keys.Users.Start]
+				mend := s.drop(func(m wire.Message) bool {
+					about, ok := m.(wire.ToGroup)
+					return ok && about.GroupID() != healthy.State().ID && about.GroupID() != plan.SystemGroup
+				}, 3)
+				release := s.drop(requestsFor(func(body any) bool { return trace == "lock" && proposes[*group.Resolve](body) }))
+				for range turn {
+					s.put(1, 3, bound)
+				}
+				transfer := s.startPuts(1, 0, 1, 2)
+				s.expect(bound, s.clients.idle)
+				if s.sleep(300 * time.Millisecond); trace == "tie" {
+					s.transact(1, kv.Op{Kind: kv.OpPut, Span: account(0)})
+					s.expect(bound, func() error { return remembers(healthy) })
+				}
+				s.destroy(1, 2)
+				mend()
+				release()
+
+				s.runRecovery(nil)
+				s.expectInDoubt(4, 1)
+				s.expectInDoubt(4, 2)
+				if trace == "lock" {
+					s.expectInDoubt(4, 0)
+				} else if err := s.shows(4, 0, transfer.result.Revision); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}

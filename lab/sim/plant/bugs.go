@@ -14,7 +14,9 @@ var scripts = map[string]string{
 	"version-sent-to-old":    "TestARaisedFloorCutsOffAnOlderBuild",
 	"version-taken-unmarked": "TestAListenerTakesTheDiallersFloorBeforeItsPackets",
 
-	"step-trusts-old-boot": "TestAMessageInAnInboxDoesNotOutliveItsSendersBoot",
+	"step-trusts-old-boot":     "TestAMessageInAnInboxDoesNotOutliveItsSendersBoot",
+	"recover-ignores-cover":    "TestARecoveryThatHasLostATransactionsListServesItNowhereInPart",
+	"recover-lacks-cover-ties": "TestARecoveryThatHasLostATransactionsListServesItNowhereInPart",
 
 	"gap-logs-its-promotion": "TestALearnerWithAGapDoesNotLogItsPromotion",
 	"voter-merges-a-gap":     "TestAMergeGivesNoVoterAGap",
