@@ -59,7 +59,7 @@ type Knobs struct {
 	// prepared, so it asks PrepareWindow of them at once, which is all of them unless groups have just split.
 	MaxWidth, PrepareWindow int
 	// Over at most MaxListings groups, each prepare record lists all the transaction's keys, so whoever meets a lock can ask
-	// the other groups at once. Over more, only one record does (see group.Home).
+	// the other groups at once. Over more, only one record does (see group.Home, and journal/one-key-list.md).
 	MaxListings int
 	// A lock that has outlived its coordinator's round trips by AbandonedAfter is taken for abandoned, or by
 	// NeglectedAfter if the coordinator is known to be alive. A wrong guess costs the transaction one
@@ -156,7 +156,7 @@ func Default() Knobs {
 		Timeout:             DefaultTimeout,
 		MaxWidth:            5000,
 		PrepareWindow:       8192,
-		MaxListings:         8,
+		MaxListings:         12,
 		AbandonedAfter:      450 * time.Millisecond,
 		NeglectedAfter:      2500 * time.Millisecond,
 		WoundAfter:          100 * time.Millisecond,
