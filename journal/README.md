@@ -14,6 +14,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [three-hops](three-hops.md) | Followers also acknowledge to the writer's replica, which saves a write one WAN hop. |
 | [transaction-steps](transaction-steps.md) | Each group evaluates its share of every comparison, which is enough for etcd's exact semantics. |
 | [commit-across-groups](commit-across-groups.md) | A transaction has committed once all its prepare records are stable: one round, and no logged decision. |
+| [one-key-list](one-key-list.md) | Over many groups, one prepare record lists the keys and each part has only its own operations, so a transaction's cost is linear. |
 | [aborts](aborts.md) | Only a logged refusal aborts a transaction, and "not applied" rests on that or on one counter. |
 | [preflight](preflight.md) | No transaction takes locks if one of its groups is down, or if it has too many. |
 | [revisions](revisions.md) | A revision is a timestamp that each group keeps rising, and there is no sequencer. |

@@ -478,6 +478,14 @@ Trends have gone, since [runs](runs.md) pool the evidence that they stood in for
 
 ## With one key list for a transaction
 
+No test was removed.
+
+- The simulation's witness learns a transaction's keys from all its prepares, since the first may have no list. Until it has seen the list, it counts the home as missing.
+- A quarter of the seeds that draw their own bounds set `MaxListings` to 0, which draws no number. They no longer reach early resolution or a last prepare, except at the home. The others do.
+- `kvtest.Run` cuts with a `Cutter`, as the coordinator does. `TestGroupsAgree` still checks `Clip`, and `TestPartsAgreeWithTheWhole` checks a clip of a part.
+- `serve`'s scripts say in a replay whether its transaction wrote, and `group`'s give `Concede` a record. Their outputs are the same.
+- `TestTheDeepestTransactionThatIsAcceptedDecodes` runs with the highest `--max-txn-ops`.
+
 ## With clean restarts
 
 ## With Lease and the gateway

@@ -88,7 +88,7 @@ func (t *tuning) shrink(seed uint64) {
 	if k.AssumeThin&(1<<63|1<<62) != 0 { // bits of no node, so that no other draw changes
 		k.MinOmittedHistory = 0
 	}
-	if seed%2 == 1 { // likewise
+	if seed%4 == 3 { // likewise
 		k.MaxListings = 0
 	}
 }
