@@ -72,6 +72,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [redesign](redesign.md) | Protocol packages return what happened, and are tested where they live. |
 | [formats](formats.md) | The codec numbers its fields as protobuf does, so formats change without a flag day. |
 | [cluster-version](cluster-version.md) | Two releases run side by side until the operator finalizes, which marks every disk before anything new is used. |
+| [front-end](front-end.md) | Our own gRPC server gives a small call no goroutine, and never waits for a client; one node beside etcd. |
 | [event-loop](event-loop.md) | One goroutine runs a node's protocol; who waits when a queue is full; how syncs are spaced. |
 | [node-and-shard](node-and-shard.md) | The replicas are in a package apart from the node; what still ties them to its thread. |
 | [turn-order](turn-order.md) | An iteration of the event loop syncs and sends before it applies; ten other changes were measured, and lost. |
