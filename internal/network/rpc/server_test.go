@@ -324,12 +324,9 @@ func TestAGracefulStopAnswersWhatItHasTaken(t *testing.T) {
 
 func TestH2spec(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("h2spec"); err != nil {
-		t.Skip("needs h2spec, from github.com/summerwind/h2spec/cmd/h2spec")
-	}
 	for flags, e := range map[string]*echo{"-Sk": start(t), "-Skt": start(t, secured)} {
 		host, port, _ := net.SplitHostPort(e.address)
-		output, err := exec.Command("h2spec", flags, "--timeout", "20", "-h", host, "-p", port).CombinedOutput()
+		output, err := exec.Command("go", "tool", "h2spec", flags, "--timeout", "20", "-h", host, "-p", port).CombinedOutput()
 		if _, failures, _ := bytes.Cut(output, []byte("Failures:")); err != nil {
 			t.Errorf("%s: %v%s", flags, err, failures)
 		}
