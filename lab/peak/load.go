@@ -214,7 +214,7 @@ type result struct {
 	micros             float64
 }
 
-func (l *load) saturate(do operation) (r result, err error) {
+func (l *load) saturate(do operation, settle time.Duration) (r result, err error) {
 	var over atomic.Bool
 	all, wait := l.start(do, func() func() *tableRow {
 		// Of 100,000 keys, the first hundredth get about 40% of the requests.
@@ -232,7 +232,7 @@ func (l *load) saturate(do operation) (r result, err error) {
 		}
 		return served, refused
 	}
-	time.Sleep(*warmUp)
+	time.Sleep(settle)
 	cpuBefore, errBefore := l.server.cpu()
 	began := time.Now()
 	before, _ := count()

@@ -32,8 +32,8 @@ var (
 	valueBytes  = flag.Int("value-bytes", 1000, "the size of a value")
 	connections = flag.Int("connections", 16, "how many connections the callers share")
 	callers     = flag.Int("callers", 1024, "how many requests are open at once")
-	warmUp      = flag.Duration("warm-up", 2*time.Second, "how long each load runs before it is measured")
-	duration    = flag.Duration("duration", 5*time.Second, "how long it is measured")
+	warmUp      = flag.Duration("warm-up", 25*time.Second, "how long the first puts run unmeasured, while a node splits its keys into groups")
+	duration    = flag.Duration("duration", 5*time.Second, "how long each load is measured")
 )
 
 func main() {
@@ -95,16 +95,18 @@ func measure(binary string, cores []string) error {
 			return err
 		}
 		defer l.close()
+		settle := time.Second
 		if i == 0 {
+			settle = *warmUp
 			if err := l.fill(); err != nil {
 				return err
 			}
 		}
-		puts, err := l.saturate((*caller).put)
+		puts, err := l.saturate((*caller).put, settle)
 		if err != nil {
 			return err
 		}
-		gets, err := l.saturate((*caller).get)
+		gets, err := l.saturate((*caller).get, time.Second)
 		if err != nil {
 			return err
 		}

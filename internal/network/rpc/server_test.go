@@ -231,7 +231,8 @@ func TestEveryCallGetsItsOwnAnswer(t *testing.T) {
 					for range 40 {
 						sizes := []int{10, 10, 10, 10, 1000, 1000, frameBytes, MaxOffered, streamWindow, 3 * streamWindow}
 						request, response := &text{Value: make([]byte, sizes[rng.IntN(len(sizes))]-rng.IntN(11))}, new(text)
-						_, err := noise.Read(request.Value)
+						_, _ = noise.Read(request.Value)
+						var err error
 						method := []string{"/echo/Now", "/echo/Later", "/echo/Handled"}[rng.IntN(3)]
 						switch rng.IntN(5) {
 						case 0:
