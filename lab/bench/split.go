@@ -72,21 +72,9 @@ func awaitSpread(ctx context.Context, node admin.Client) error {
 	return nil
 }
 
-// bounds returns, in order, the first keys of so many equal runs of the tables' rows.
-func bounds(tables []*workload.Table, groups int) []admin.Key {
-	const keyBytes = 32
-	size := func(t *workload.Table) int { return t.Rows() * (keyBytes + t.Bytes) }
-	total := 0
-	for _, t := range tables {
-		total += size(t)
+func bounds(tables []*workload.Table, groups int) (keys []admin.Key) {
+	for _, key := range workload.Bounds(tables, groups) {
+		keys = append(keys, admin.Quote(key))
 	}
-	var keys []admin.Key
-	for _, t := range tables {
-		share := min(max(groups*size(t)/total, 1), t.Rows())
-		for i := range share {
-			keys = append(keys, admin.Quote(string(t.AppendKey(nil, workload.Row(i*t.Rows()/share)))))
-		}
-	}
-	slices.Sort(keys)
 	return keys
 }

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/lab/bench"
 	"github.com/shapeshift-kv/shapeshift/lab/bench/oracle"
 	"github.com/shapeshift-kv/shapeshift/lab/report"
@@ -24,6 +25,8 @@ type PlayOptions struct {
 	CPU float64
 	// Slow lists times at which some nodes' work costs more still.
 	Slow []Slowdown
+	// Groups is about how many the tables are split into, before the rows load.
+	Groups int
 	// FreeLoad lifts the caps while the rows load.
 	FreeLoad bool
 	// BatchScale shrinks the batches in which they load. Bench's are the same at any scale, so a link
@@ -113,7 +116,7 @@ func Play(o PlayOptions) (result Playback) {
 		p.summarize()
 		result = p.Playback
 	}()
-	if p.found() && p.loadRows() {
+	if p.found() && p.splitTables() && p.loadRows() {
 		p.playPhases()
 	}
 	return result
@@ -145,6 +148,28 @@ func (p *playing) found() bool {
 		}
 		return p.inPlace()
 	})
+}
+
+// splitTables halves every group in each round, since a group makes one split at a time.
+func (p *playing) splitTables() bool {
+	if p.Groups == 0 {
+		return true
+	}
+	bounds := spec.Bounds(p.Workload.Tables, p.Groups)
+	left := len(bounds)
+	var halve func(at []string)
+	halve = func(at []string) {
+		if middle := len(at) / 2; len(at) > 0 {
+			p.machines[left%len(p.machines)].process.split(keys.User(at[middle]), func(error) {
+				left--
+				p.after(time.Second, func() { halve(at[:middle]); halve(at[middle+1:]) })
+			})
+		}
+	}
+	for halve(bounds); left > 0 && p.failure == nil; {
+		p.sleep(time.Second)
+	}
+	return p.failure == nil
 }
 
 func (p *playing) setCaps() {
