@@ -56,6 +56,10 @@ type sender struct {
 type heard struct {
 	running []running // at most one from each sender
 	fixed   []Closing // the oldest first
+
+	// The slices start out here, so that reaching them is no further cache miss.
+	runningRoom [1]running
+	fixedRoom   [maxFixed]Closing
 }
 
 type running struct {
@@ -143,6 +147,7 @@ func (t *Table) change(from *sender, c *wire.Closing) {
 	h := t.groups[c.Group]
 	if h == nil {
 		h = new(heard)
+		h.running, h.fixed = h.runningRoom[:0], h.fixedRoom[:0]
 		t.groups[c.Group] = h
 	}
 	h.stop(from)

@@ -25,7 +25,7 @@ const (
 	evaluationSpacing = time.Millisecond
 	// A group that its run chooses for needs evaluating only for what is its own, such as a hot key or its size. A node
 	// does that for one group in restSpacing, but for each at least once in longestRest.
-	restSpacing, longestRest = 10 * time.Millisecond, 15 * time.Second
+	restSpacing, longestRest = 40 * time.Millisecond, 15 * time.Second
 	// A node's groups share maxSamples, or those of thousands would be most of its memory.
 	maxSamples, minSamples = 256 << 10, 128
 
@@ -97,7 +97,7 @@ func (p *planner) due() bool {
 	case p.busy || p.epoch != p.replica.Epoch() || len(p.placer.Moves()) > 0:
 		return true
 	case p.resting():
-		return since >= p.rest() || p.traffic.Fresh() >= min(max(p.node.planners, searchAfter), observe.MaxSamples/2) ||
+		return since >= p.rest() || p.traffic.Fresh() >= min(max(2*p.node.planners, searchAfter), observe.MaxSamples/2) ||
 			since >= quietInterval && weight(p.replica.Usage()) > maxGroupBytes
 	default:
 		return p.traffic.Fresh() >= searchAfter || since >= quietInterval

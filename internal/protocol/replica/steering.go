@@ -171,7 +171,7 @@ func (s *Steering) step() {
 	// A leader that is to escape a full link logs only the goal. Any step would wait in that link's queue.
 	var next plan.Step
 	if p == s.state.Plan || plan.Escape(p, s.node.Self, s.condition) == 0 {
-		next = plan.Next(p, s.node.Self, s.need(), s.condition)
+		next = plan.Next(p, s.node.Self, s.need(), s.conditions())
 	}
 	if next.Plan != nil && s.dropsDisputant(next.Plan) {
 		next = plan.Step{Held: true}
@@ -252,6 +252,18 @@ func (s *Steering) transferTo(target plan.NodeID, reason string) bool {
 	s.lead.transferTo(target, reason)
 	s.due = true // to carry on with it
 	return true
+}
+
+// conditions returns condition, worked out only once for each node. It is good until the replica or its node changes.
+func (s *Steering) conditions() func(plan.NodeID) plan.Condition {
+	nodes, known := make([]plan.NodeID, 0, 8), make([]plan.Condition, 0, 8)
+	return func(id plan.NodeID) plan.Condition {
+		i := slices.Index(nodes, id)
+		if i < 0 {
+			i, nodes, known = len(nodes), append(nodes, id), append(known, s.condition(id))
+		}
+		return known[i]
+	}
 }
 
 // condition is what plan.Next is told of a node. The node is then watched, so that a change of its health wakes this

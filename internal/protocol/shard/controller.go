@@ -42,13 +42,14 @@ func (sh *Shard) Command(c control.Command) {
 	rep.drain()
 }
 
-// controlReplica is the controller's view of a replica.
+// controlReplica is the controller's view of a replica. What it reads in every round comes from the localReplica's own
+// fields, since each pointer beyond that would be a cache miss.
 type controlReplica struct{ *localReplica }
 
-func (c controlReplica) Group() plan.GroupID { return c.state().ID }
-func (c controlReplica) Span() keys.Span     { return c.state().Span }
-func (c controlReplica) Epoch() plan.Epoch   { return c.state().Plan.Epoch }
-func (c controlReplica) Leader() plan.NodeID { return c.replica.Leader() }
+func (c controlReplica) Group() plan.GroupID { return c.announced.Descriptor.Group }
+func (c controlReplica) Span() keys.Span     { return c.announced.Descriptor.Span }
+func (c controlReplica) Epoch() plan.Epoch   { return c.announced.Descriptor.Epoch }
+func (c controlReplica) Leader() plan.NodeID { return c.leader }
 func (c controlReplica) Applied() uint64     { return c.effort }
 func (c controlReplica) Usage() wire.Usage   { return c.size.Usage() }
 func (c controlReplica) Switching() bool     { return c.replica.Steering().Switching() }

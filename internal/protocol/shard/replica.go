@@ -55,6 +55,7 @@ type localReplica struct {
 
 	saved     group.Position // of the state that the store was last given
 	announced reconfig.Announcement
+	leader    plan.NodeID // as of the last drain
 }
 
 // open puts a replica in the replica set. firstLeader is zero unless the state has just been born of a split.
@@ -82,11 +83,12 @@ func (sh *Shard) open(state *group.State, firstLeader plan.NodeID, check rollbac
 	}
 	rep.handler = serve.NewHandler(&sh.serving, rep.replica)
 	rep.noteSeal()
+	sh.announcer.Announce(&rep.announced, state.Descriptor())
+	rep.leader = rep.replica.Leader()
 	rep.counter = sh.host.Opened(controlReplica{rep})
 	sh.replicas.Add(rep)
 	rep.Schedule()
 	rep.watchPeers()
-	sh.announcer.Announce(&rep.announced, state.Descriptor())
 	rep.stopIfDiverged()
 	for _, early := range sh.early.Take(state.ID) {
 		rep.replica.Receive(early.From, early.Message)
@@ -246,6 +248,7 @@ func (rep *localReplica) drain() {
 		rep.Schedule()
 	}
 	if leaderChanged {
+		rep.leader = rep.replica.Leader()
 		rep.handler.LeaderChanged()
 		rep.drain() // requests that have started again may have been proposed
 	}
