@@ -165,8 +165,8 @@ func (ts *tenants) attach(n taskNode, l *tenancy, key string) {
 }
 
 func (ts *tenants) renew(n taskNode, l *tenancy) {
-	sent := ts.now
-	if ttls, _, err := ttl.Renew(n, []int64{l.ID}); err == nil && ttls[0] == 0 {
+	sent, guess := ts.now, &ttl.Lease{ID: l.ID, TTL: pick[int64](ts.dice, 0, 2, 3)}
+	if _, err := ttl.Renew(n, []*ttl.Lease{guess}); err == nil && guess.TTL == 0 {
 		ts.ended(l)
 	} else if err == nil {
 		ts.counts["lease renewed"]++

@@ -1,6 +1,7 @@
 package ttl
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -59,37 +60,48 @@ func Grant(s Store, l Lease) (Lease, kv.Revision, error) {
 	return l, result.Revision, err
 }
 
-// Renew starts the TTLs of some leases afresh, in one transaction. It returns each TTL, or zero for a lease that has ended.
-func Renew(s Store, ids []int64) (ttls []int64, rev kv.Revision, err error) {
-	read := &kv.Txn{Then: make([]kv.Op, len(ids))}
-	for i, id := range ids {
-		read.Then[i] = get(rowOf(id, timerRow))
+// Renew starts the TTLs of some leases afresh, in one write. It sets each TTL, to zero if the lease has ended. One that
+// is not zero beforehand is a guess, which saves a read if it is right.
+func Renew(s Store, leases []*Lease) (rev kv.Revision, err error) {
+	unknown := slices.DeleteFunc(slices.Clone(leases), func(l *Lease) bool { return l.TTL != 0 })
+	if len(unknown) > 0 {
+		read := &kv.Txn{Then: make([]kv.Op, len(unknown))}
+		for i, l := range unknown {
+			read.Then[i] = get(rowOf(l.ID, timerRow))
+		}
+		result, err := s.Do(read)
+		if err != nil {
+			return 0, err
+		}
+		for i, l := range unknown {
+			for _, timer := range result.Ops[i].Records {
+				l.TTL = decodeTTL(timer.Value)
+			}
+		}
+		rev = result.Revision
 	}
-	result, err := s.Do(read)
+	alive := slices.DeleteFunc(slices.Clone(leases), func(l *Lease) bool { return l.TTL == 0 })
+	if len(alive) == 0 {
+		return rev, nil
+	}
+	slices.SortFunc(alive, func(a, b *Lease) int { return cmp.Compare(positionOf(a.ID), positionOf(b.ID)) }) // cheaper to apply
+	write := &kv.Txn{Then: make([]kv.Op, len(alive))}
+	for i, l := range alive {
+		timer := l.put(timerRow)
+		write.Then[i] = when(kv.Compare{Span: timer.Span, Target: kv.TargetValue, Value: timer.Value}, timer)
+	}
+	result, err := s.Do(write)
 	if err != nil {
-		return nil, 0, err
+		return 0, err
 	}
-	ttls = make([]int64, len(ids))
-	write, places := new(kv.Txn), []int(nil)
-	for i, timer := range result.Ops {
-		if len(timer.Records) == 0 {
-			continue
-		}
-		row, value := read.Then[i].Span, timer.Records[0].Value
-		write.Then = append(write.Then, when(kv.Compare{Span: row, Target: kv.TargetValue, Value: value}, put(row, value)))
-		ttls[i], places = decodeTTL(value), append(places, i)
-	}
-	if len(places) > 0 {
-		if result, err = s.Do(write); err != nil {
-			return nil, 0, err
+	var missed []*Lease
+	for i, l := range alive {
+		if !result.Ops[i].Txn.Succeeded {
+			l.TTL, missed = 0, append(missed, l)
 		}
 	}
-	for j, i := range places {
-		if !result.Ops[j].Txn.Succeeded {
-			ttls[i] = 0
-		}
-	}
-	return ttls, result.Revision, nil
+	_, err = Renew(s, missed)
+	return result.Revision, err
 }
 
 // TimeToLive returns a lease's TTL, or zero if it is not there, and the whole seconds that it has left. Those are

@@ -17,6 +17,8 @@ const (
 	maxBatch = 2048
 	// Beyond maxWaiting renewals at a node, more are refused.
 	maxWaiting = 1 << 17
+	// Beyond maxGuesses, a node forgets the TTLs of the leases that it has renewed.
+	maxGuesses = 1 << 18
 )
 
 // A Renewed is the outcome of a renewal.
@@ -27,7 +29,7 @@ type Renewed struct {
 }
 
 type renewal struct {
-	id   int64
+	ttl.Lease
 	done func(Renewed)
 }
 
@@ -36,6 +38,7 @@ type renewer struct {
 	mu       sync.Mutex
 	lanes    map[string]*lane // by the group's first key
 	waiting  int
+	guesses  map[int64]int64 // by ID, the TTL of the last renewal
 	groups   []keys.Span
 	lookedAt time.Time // for those
 }
@@ -64,7 +67,7 @@ func (l *Lessor) Renew(id int64, done func(Renewed)) error {
 		l.lanes[start] = in
 	}
 	l.waiting++
-	if in.waiting = append(in.waiting, renewal{id, done}); in.running == 0 || len(in.waiting) == maxBatch {
+	if in.waiting = append(in.waiting, renewal{ttl.Lease{ID: id, TTL: l.guesses[id]}, done}); in.running == 0 || len(in.waiting) == maxBatch {
 		go l.drain(start, in, in.waiting)
 		in.running, in.waiting = in.running+1, nil
 	}
@@ -76,7 +79,12 @@ func (l *Lessor) drain(start string, in *lane, batch []renewal) {
 		l.renew(batch)
 		l.lookAtGroups()
 		l.mu.Lock()
-		l.waiting -= len(batch)
+		if l.waiting -= len(batch); len(l.guesses) > maxGuesses {
+			clear(l.guesses)
+		}
+		for _, r := range batch {
+			l.guesses[r.ID] = r.TTL
+		}
 		if batch, in.waiting = in.waiting, nil; in.running > 1 {
 			batch, in.waiting = nil, batch
 		}
@@ -90,22 +98,18 @@ func (l *Lessor) drain(start string, in *lane, batch []renewal) {
 }
 
 func (l *Lessor) renew(batch []renewal) {
-	ids := make([]int64, len(batch))
-	for i, r := range batch {
-		ids[i] = r.id
+	leases := make([]*ttl.Lease, len(batch))
+	for i := range batch {
+		leases[i] = &batch[i].Lease
 	}
-	ttls, rev, err := ttl.Renew(l.Store(context.Background()), ids)
+	rev, err := ttl.Renew(l.Store(context.Background()), leases)
 	if half := len(batch) / 2; half > 0 && (errors.Is(err, kv.ErrInDoubt) || errors.Is(err, kv.ErrLocked)) {
 		l.renew(batch[:half]) // those are of single keys, which must not fail the rest
 		l.renew(batch[half:])
 		return
 	}
-	for i, r := range batch {
-		outcome := Renewed{Lease: ttl.Lease{ID: r.id}, Revision: rev, Err: err}
-		if err == nil {
-			outcome.TTL = ttls[i]
-		}
-		r.done(outcome)
+	for _, r := range batch {
+		r.done(Renewed{r.Lease, rev, err})
 	}
 }
 

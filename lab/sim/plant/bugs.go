@@ -180,8 +180,8 @@ var bugs = []bug{
 	},
 	{
 		"ttl-renews-the-sealed", "protocol/ttl/lease.go",
-		"if !result.Ops[j].Txn.Succeeded {",
-		"if j < 0 {",
+		"if !result.Ops[i].Txn.Succeeded {",
+		"if i < 0 {",
 	},
 	{
 		"ttl-attaches-to-sealed", "protocol/ttl/index.go",
