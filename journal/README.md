@@ -35,6 +35,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [erasing](erasing.md) | A quiet node frees what it has collected, and a barred site rewrites every file that could share the barred bytes. |
 | [operators-faults](operators-faults.md) | Restarts, logs, settings, certificates, restores and new addresses: what went wrong for an operator, and what was chosen. |
 | [auth](auth.md) | Each node judges from a leased copy of the users and roles, and a revocation waits until every copy has it or has lapsed. |
+| [etcd-leases](etcd-leases.md) | A lease is a few rows, renewals are batched writes, and one node in each site watches for its expiry. |
+| [gateway](gateway.md) | etcd's generated JSON handlers call the services in the process, as the HTTP client. |
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which it pins against garbage collection. |
 
 ## Choosing plans
