@@ -12,7 +12,7 @@ import (
 )
 
 // Pebble 2.1.7 dereferences nil when it fails to finish a blob file. A blobGuard ends the process
-// first, with the line that tells the operator what to do. It also has blob files paced, and
+// first, with the line that tells the operator what to do. It also has files buffered and paced, and
 // finds damage before Pebble can: see checkedFile.
 type blobGuard struct {
 	vfs.FS
@@ -22,13 +22,15 @@ type blobGuard struct {
 
 func (g blobGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := g.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".blob") {
+	switch {
+	case err == nil && strings.HasSuffix(name, ".sst"):
+		return buffered(file), nil
+	case err != nil || !strings.HasSuffix(name, ".blob"):
 		return file, err
-	}
-	if paces(category) {
+	case paces(category):
 		file = g.pacer.pace(file)
 	}
-	return guardedBlob{file, g.logger}, nil
+	return guardedBlob{buffered(file), g.logger}, nil
 }
 
 func (g blobGuard) Unwrap() vfs.FS { return g.FS }
