@@ -208,7 +208,10 @@ func (p *process) backgroundTasks() {
 	if !p.scenario.fullSize && p.chance(0.003) {
 		p.flushStore()
 	}
-	p.inbox = append(p.inbox, func() { p.host.Worked(share) })
+	p.inbox = append(p.inbox, func() {
+		p.host.Worked(share)
+		p.host.Borrow(clock.Loan{AsOf: clock.MaxReading, Highest: clock.Slots}) // no registry runs here, so the least that any gives
+	})
 	p.after(every, p.backgroundTasks)
 }
 

@@ -57,7 +57,7 @@ func TestAGroupThatWaitsOnAPolicyPrefersAPermittedSite(t *testing.T) {
 	s.expectVoters(0, 4, 5, 6)
 }
 
-// The last slots have 1,907 revisions a second. A leader with one is offered 4,000 writes a second. It may refuse the
+// The last slots have 2,861 revisions a second. A leader with one is offered 4,000 writes a second. It may refuse the
 // excess, or hand over to a node with a larger share.
 func TestWritesDoNotWaitWithoutBoundOnASmallSlot(t *testing.T) {
 	t.Parallel()

@@ -159,5 +159,8 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	return h, nil
 }
 
+// Borrow gives the node a loan of revisions.
+func (h *Host) Borrow(loan clock.Loan) { h.node.Stamper.Borrow(loan) }
+
 // SetMembership gives the host a membership, which it uses and passes on if it is newer than its own.
 func (h *Host) SetMembership(r *membership.View) { h.node.SetMembership(r) }

@@ -172,3 +172,25 @@ func TestEntriesAreLimitedInSizeButNeverToNone(t *testing.T) {
 		}
 	}
 }
+
+func TestALogBesideAnOldStoreHasNotCounted(t *testing.T) {
+	d := &disk{flushed: group.Birth}
+	w, l := d.boot(t)
+	last := group.Position{Term: 2, Index: group.Birth.Index + 1}
+	l.Append([]*raftpb.Entry{{Term: &last.Term, Index: &last.Index}})
+	l.SetHeader(Header{Term: last.Term, Commit: last.Index, Stable: last.Index})
+	l.SetCounted(Counted{Lineage: 9, Voters: plan.Nodes{1, 2, 3}})
+	w.Stage(l)
+	d.sync(w)
+	l.saved, d.flushed = last.Index, last
+	w.Rotate()
+	w.Retire()
+	d.sync(w)
+	if _, l = d.boot(t); l.Counted().Lineage != 9 {
+		t.Errorf("after a checkpoint the record is %+v", l.Counted())
+	}
+	d.flushed = group.Birth
+	if _, l = d.boot(t); l.Counted().Lineage != 0 {
+		t.Errorf("a committed entry is lost, and the record is still %+v", l.Counted())
+	}
+}

@@ -36,6 +36,7 @@ func (l *incarnation) startBackgroundTasks(running *loop.Loop) *sync.WaitGroup {
 	tasks.Go(func() { l.excuseEmpty(running) })
 	tasks.Go(func() { l.watchReadiness(running) })
 	tasks.Go(func() { l.succeed(running) })
+	tasks.Go(func() { l.renewLoans(running) })
 	return tasks
 }
 

@@ -2,9 +2,11 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -16,16 +18,46 @@ import (
 
 // This file gives each new member a slot, which is its share of the revisions. The members' records say who has which.
 // Each slot also has a key with no value, which is put whenever the slot is given. Two nodes that join at once conflict
-// only if they want the same one.
+// only if they want the same one. No such key is ever deleted, so they also show which slots have been in use, and since when.
 
 // slotRest is how long a removed member's slot lies unused. The revisions that it gave out must all be in the past
 // before another node stamps with it, and it may not have heard of its removal at once. The slot of one that a
 // recovery has fenced is never used again, since no survivor knows how far its revisions went.
 const slotRest = 10 * time.Minute
 
-func slotKey(slot clock.Slot) string { return fmt.Sprintf("%sslot/%04d", keys.System.Start, slot) }
+var slotKeys = keys.Prefix(keys.System.Start + "slot/")
+
+func slotKey(slot clock.Slot) string { return fmt.Sprintf("%s%04d", slotKeys.Start, slot) }
 
 func putSlot(slot clock.Slot) kv.Op { return kv.Op{Kind: kv.OpPut, Span: keys.Point(slotKey(slot))} }
+
+// Loan reads what the node needs to know to use its part of the pool of revisions.
+func (g Registry) Loan(ctx context.Context) (loan clock.Loan, err error) {
+	known := g.Node.Membership()
+	self, _ := known.Member(g.Node.Self())
+	for _, m := range known.Members {
+		loan.Highest = max(loan.Highest, m.Slot)
+	}
+	result, err := g.Node.Txn(ctx, &kv.Txn{Then: []kv.Op{
+		{Kind: kv.OpRange, Span: keys.Point(slotKey(self.Slot))},
+		{Kind: kv.OpRange, Span: keys.Span{Start: slotKey(loan.Highest + 1), End: slotKeys.End}},
+	}})
+	if err != nil {
+		return loan, err
+	}
+	loan.AsOf = result.Revision
+	if own := result.Ops[0].Records; len(own) > 0 {
+		loan.Given = own[0].Created
+	} else if self.Slot != 1 { // a founder's has no key
+		return loan, errors.New("the system group has no record of this node's slot")
+	}
+	if higher := result.Ops[1].Records; len(higher) > 0 {
+		var slot uint64
+		slot, err = strconv.ParseUint(higher[len(higher)-1].Key[len(slotKeys.Start):], 10, 16)
+		loan.Highest = clock.Slot(slot)
+	}
+	return loan, err
+}
 
 // A slotPicker offers slots to one applicant.
 //

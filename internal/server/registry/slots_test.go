@@ -125,3 +125,27 @@ func TestApplicantsInLockstepNeedFewRounds(t *testing.T) {
 		t.Errorf("%d applicants took %d rounds", applicants, rounds)
 	}
 }
+
+// A node that has heard of no later member, and may run as any.
+type laggingNode struct {
+	*fakeNode
+	self  plan.NodeID
+	known *membership.View
+}
+
+func (n laggingNode) Self() plan.NodeID            { return n.self }
+func (n laggingNode) Membership() *membership.View { return n.known }
+
+func TestALoanCountsTheSlotsThatItsNodeHasNotHeardOf(t *testing.T) {
+	n, _ := found(t, policy.Policy{})
+	n.now = 5000
+	b := laggingNode{fakeNode: n, self: n.joinsWithSlot("b", 2)}
+	b.known, n.now = n.Membership(), 7000
+	n.joinsWithSlot("c", 3)
+	n.joinsWithSlot("d", 4)
+	n.now = 9000
+	loan, err := Registry{b}.Loan(t.Context())
+	if err != nil || loan.AsOf != 9000 || loan.Highest != 4 || loan.Given/1000 != 5 {
+		t.Errorf("the loan is %+v (%v)", loan, err)
+	}
+}
