@@ -164,16 +164,3 @@ func TestACandidateThatIsFrozenWithBothItsClocksCountsNoOldVote(t *testing.T) {
 	t.Parallel()
 	countVoteAfterFreeze(t, func(m *machine, lasts time.Duration) { m.wallError -= lasts })
 }
-
-// It has asked for votes that do not expire, as it would while disks were slow.
-func TestAFrozenCandidateCountsNoOldVoteThatIsGuarded(t *testing.T) {
-	t.Parallel()
-	countVoteAfterFreeze(t, func(m *machine, _ time.Duration) {
-		m.process.network.censor(func(_ *machine, message wire.Message) bool {
-			if request, ok := message.(*wire.Raft); ok && raftpb.MessageType(request.Type) == raftpb.MsgVote {
-				request.Guarded = true
-			}
-			return false
-		})
-	})
-}

@@ -97,7 +97,7 @@ type View interface {
 	// Echo returns the Sent of a node's newest heartbeat, and the boot that it came from. The first is never zero.
 	Echo(plan.NodeID) (clock.Instant, uint32)
 	// Predates reports whether a candidacy may have begun before this node's boot, or that of a node whose queries it has
-	// answered. An older version's request has no echo, and passes.
+	// answered. A request for a pre-vote has no echo, and passes.
 	Predates(request *wire.Raft) bool
 	// DiskLost reports whether there is no use in waiting to hear what a node's disk holds: it has been found old,
 	// or a recovery has given it up.

@@ -184,7 +184,6 @@ func (c *consensus) receiveVoteRequest(from plan.NodeID, m *wire.Raft) {
 	if c.node.Peers.Predates(m) { // see package rollback
 		return
 	}
-	c.guardWanted = c.guardWanted || m.Guarded
 	preVote := raftpb.MessageType(m.Type) == raftpb.MsgPreVote
 	if !preVote {
 		c.election.NoteRival(from, m)

@@ -44,8 +44,6 @@ type consensus struct {
 	check    rollback.Check
 	recorded [2]*plan.Plan   // the committed and the newest plan, at the last RecordCounted
 	withheld *raftpb.Message // the newest acknowledgement that the check has kept back
-	// guardWanted says that some candidate has asked for Guarded in its votes.
-	guardWanted bool
 	// askers is when the checks of other voters last asked about the log. It serves only to say what the group waits for.
 	askers map[plan.NodeID]clock.Instant
 }
@@ -153,9 +151,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 		}
 	case raftpb.MsgVoteResp:
 		c.election.NoteAnswer(from, m)
-		if c.election.CountsVote(m) {
-			c.step(from, m)
-		}
+		c.step(from, m)
 	}
 }
 
@@ -392,11 +388,9 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 		out.Start = c.state.Span.Start
 		if m.GetType() == raftpb.MsgVote {
 			out.Echo, out.EchoNonce = c.node.Peers.Echo(to)
-			out.Guarded = c.election.WantsGuard()
 		}
 		c.requestVote(to, out)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		out.Guarded = c.guardWanted
 		c.send(to, out)
 	}
 }

@@ -7,11 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -70,37 +68,6 @@ func TestAReturningLeaderCallsOffOnlyTheCampaignOfItsOwnTerm(t *testing.T) {
 		if stood := r.Term() > before; stood != termMoved {
 			t.Errorf("the term had moved on: %v, and it stood: %v", termMoved, stood)
 		}
-	}
-}
-
-// The vote may have been forgotten meanwhile, by a voter that has restarted from an old disk.
-func TestAPausedCandidateDoesNotWinOnOldVotes(t *testing.T) {
-	l := newLone(t)
-	r := l.open()
-	l.receive(r, 2, appendAtBirth(nil))
-	r.Stand()
-	l.flush(r)
-	l.said()
-	l.Clock.Advance(l.Clock.Now().Add(liveness.RollbackCheckTime), time.Time{})
-	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, election.FirstTerm+1))
-	if !r.election.Standing() || r.Leads() {
-		t.Errorf("it is a candidate: %v, and leads: %v", r.election.Standing(), r.Leads())
-	}
-}
-
-// Only its wall clock shows how long it has been away.
-func TestAFrozenCandidateDoesNotWinOnOldVotes(t *testing.T) {
-	l := newLone(t)
-	r := l.open()
-	l.receive(r, 2, appendAtBirth(nil))
-	l.Clock.Advance(l.Clock.Now(), clock.Time(0))
-	r.Stand()
-	l.flush(r)
-	l.said()
-	l.Clock.Advance(l.Clock.Now(), clock.Time(0).Add(liveness.RollbackCheckTime))
-	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, election.FirstTerm+1))
-	if !r.election.Standing() || r.Leads() {
-		t.Errorf("it is a candidate: %v, and leads: %v", r.election.Standing(), r.Leads())
 	}
 }
 

@@ -29,8 +29,6 @@ type (
 		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
 		Echo      clock.Instant
 		EchoNonce uint32
-		// Guarded asks whether the voter checks those, and in the answer says that it does. An older version does not.
-		Guarded bool
 	}
 	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.
 	Relay struct {
@@ -197,8 +195,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.String(c, 13, &m.Start)
 	codec.Int(c, 14, &m.Echo)
 	codec.Uint(c, 15, &m.EchoNonce)
-	codec.Bool(c, 16, &m.Guarded)
-	codec.Bool(c, 50, &m.Gap) // 12, 17 and 20 are retired
+	codec.Bool(c, 50, &m.Gap) // 12, 16, 17 and 20 are retired
 	codec.Uint(c, 160, &m.Rejoin)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }

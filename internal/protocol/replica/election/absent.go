@@ -119,7 +119,7 @@ func vote(candidate plan.NodeID, m *wire.Raft, header raftlog.Header) (*wire.Raf
 	if preVote || answer.Reject {
 		return answer, nil
 	}
-	header.Term, header.Vote, answer.Guarded = m.Term, candidate, m.Guarded
+	header.Term, header.Vote = m.Term, candidate
 	return answer, &header
 }
 

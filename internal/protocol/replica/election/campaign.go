@@ -25,14 +25,6 @@ const (
 	backoffStep, maxBackoff = 100 * time.Millisecond, 800 * time.Millisecond
 	// maxSlowSyncs is the most that a round allows for slow disks.
 	maxSlowSyncs = 20 * time.Second
-
-	// A voter could vote, restart from an old disk and pass its rollback check while the candidate is paused, and the
-	// candidate then win on the forgotten vote. Voters guard against that with no clock (see package rollback), unless they
-	// are of an older version. So a vote that does not say that it is guarded counts only for votesLast. A boot that the
-	// candidate has not checked itself is kept out for longer, whatever the clocks' drift. Either clock may say that the
-	// time is up, since a frozen machine's monotonic one may stop. If all votes expired, no node would be elected while its
-	// wall clock kept stepping, or while syncs took longer than that.
-	votesLast = liveness.RollbackCheckTime * 9 / 10
 )
 
 // campaign is a replica's own attempts to be elected.
@@ -45,9 +37,7 @@ type campaign struct {
 	splitIn     uint64        // the last term in which it was the better of two candidates
 	unanswered  plan.Nodes    // the voters, outgoing ones too, that it has asked in this term and not heard from
 	unsynced    int           // requests for votes that wait for the disk; no other campaign begins meanwhile
-	solicitedAt clock.Instant // when it last asked for votes,
-	latestThen  clock.Instant // and the same by Clock.Latest
-	expired     bool          // a vote has come after votesLast
+	solicitedAt clock.Instant // when it last asked for votes
 }
 
 // An Action is what a replica with no leader should do next.
@@ -217,7 +207,7 @@ func (e *Election) Synced(to plan.NodeID, m *wire.Raft) (send bool) {
 	if !e.Standing() || e.term != m.Term {
 		return false
 	}
-	e.solicitedAt, e.latestThen, e.unanswered = e.node.Clock.Now(), e.node.Clock.Latest(), e.unanswered.With(to)
+	e.solicitedAt, e.unanswered = e.node.Clock.Now(), e.unanswered.With(to)
 	e.campaignAt = max(e.campaignAt, e.solicitedAt.Add(e.votingRound()))
 	e.stretched = max(e.stretched, e.slowSyncs())
 	return true
@@ -243,15 +233,3 @@ func (e *Election) lostDespiteSlowSyncs() bool {
 	asked := e.term > FirstTerm && e.unsynced == 0
 	return e.role == Candidate && asked && !slices.ContainsFunc(e.unanswered, e.mayAnswer) && e.slowSyncs() > 0
 }
-
-// CountsVote reports whether an answer to a request for a vote should be given to Raft. See votesLast.
-func (e *Election) CountsVote(m *wire.Raft) bool {
-	if m.Reject || e.node.Clock.Latest().Sub(e.latestThen) < votesLast {
-		return true
-	}
-	e.expired = true
-	return m.Guarded
-}
-
-// WantsGuard reports whether requests for votes should ask the voters to say that they guard against forgotten ones.
-func (e *Election) WantsGuard() bool { return e.expired || e.slowSyncs() > 0 }

@@ -121,7 +121,7 @@ func (s *script) tick(c envtest.Command, at time.Duration) {
 func (s *script) request(c envtest.Command, kind raftpb.MessageType) *wire.Raft {
 	last := c.Option("last", "3/5").Position()
 	return &wire.Raft{
-		Group: plan.GroupID(c.Option("group", "7").Int()), Type: uint8(kind), Reject: c.Has("refused"), Guarded: c.Has("guarded"),
+		Group: plan.GroupID(c.Option("group", "7").Int()), Type: uint8(kind), Reject: c.Has("refused"),
 		Term: c.Option("term", fmt.Sprint(s.term+1)).Uint(), LogTerm: last.Term, Index: last.Index,
 	}
 }
@@ -139,10 +139,6 @@ func (s *script) runMessage(c envtest.Command) {
 		s.NoteRival(c.Arg(0).Node(), s.request(c, raftpb.MsgVote))
 	case "pre-vote-answer":
 		say(s.CountsPreVote(s.request(c, raftpb.MsgPreVoteResp)), "count", "drop")
-	case "vote-answer":
-		say(s.CountsVote(s.request(c, raftpb.MsgVoteResp)), "count", "drop")
-	case "wants-guard":
-		say(s.WantsGuard(), "yes", "no")
 	case "message-from":
 		say(s.Ignores(c.Arg(0).Node()), "ignore", "heed")
 	case "solicit":
