@@ -23,6 +23,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [closings](closings.md) | Leaders close revisions outside the log, up to a ceiling that their successors stamp above. |
 | [watch](watch.md) | Watches share feeds of changes, which follow keys at the nearest replicas and release what every one has resolved. |
 | [membership](membership.md) | A node's ID is never used with other files than those that hold its votes and entries. |
+| [pool-of-revisions](pool-of-revisions.md) | Half of the revisions are divided among the members that a cluster has, and not those that it might have. |
+| [warm-restarts](warm-restarts.md) | A process that restarts on a machine that stayed up needs only a majority, and no copy of its disk can pass for it. |
 | [old-disks](old-disks.md) | A restarted voter may have been restored from an old disk, so it recovers from the other voters, or waits for them. |
 | [membership-lease](membership-lease.md) | A majority of the system group grants each node a lease, so given-up nodes stop, and no outage waits for every member. |
 | [founding](founding.md) | Only `init` founds a cluster, once every node that it can find says it has none; an operator must add each new site. |

@@ -3,10 +3,14 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 func init() {
@@ -40,9 +44,10 @@ func (s *script) swapMachines(m *machine, other *otherMachine) {
 func eachSeed(t *testing.T, usual uint64, play func(*testing.T, *world)) {
 	t.Parallel()
 	for seed := *firstFlag; seed < *firstFlag+max(*seedsFlag, usual); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			play(t, newWorld(seed, nil))
+		t.Run(fmt.Sprint(seed), func(one *testing.T) {
+			if one.Parallel(); !t.Failed() {
+				play(one, newWorld(seed, nil))
+			}
 		})
 	}
 }
@@ -97,6 +102,46 @@ func TestAWarmRestartDoesNotEndTheCheckOfAColdBoot(t *testing.T) {
 	s.expectAnswer(3)
 }
 
+// Nodes 1 and 2 see the clocks leap behind a cut, while node 2 runs on a copy of its disk. Its first machine knows of no
+// ceiling that the copy has granted, and resumes beside node 3.
+func TestAMovedDiskLetsNoWriteInBelowARead(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 3)
+	s.ownedBy(1, 2, 3)
+	s.put(1, 0, bound)
+	s.sleep(time.Second)
+	one, two := s.byID[1], s.byID[2]
+	hear := s.network.censor(func(to *machine, m wire.Message) bool { // node 3 hears only node 1, which so keeps its place
+		beat, ok := m.(*wire.Heartbeat)
+		return to.disk.id == 3 && (ok && beat.Lease.WantsHighest || is[*wire.LogQuery](m))
+	})
+	other := otherMachine{disk: two.disk.clone()}
+	s.swapMachines(two, &other)
+	s.sleep(3 * time.Second)
+	mend := s.sever(3)
+	s.sleep(100 * time.Millisecond)
+	hear()
+	one.wallError, two.wallError = time.Hour, time.Hour
+	var closed kv.Revision
+	for range 100 {
+		if s.sleep(20 * time.Millisecond); s.leaders()[keys.Users.Start] != nil {
+			closed = max(closed, s.leaders()[keys.Users.Start].Closed(math.MaxInt64))
+		}
+	}
+	s.crash(one)
+	one.wallError, two.wallError = 0, 0
+	s.swapMachines(two, &other)
+	s.sleep(time.Second)
+	mend()
+	s.sleep(3 * time.Second)
+	write := s.startPuts(3, 0)
+	s.sleep(5 * time.Second)
+	s.expectNoFailure()
+	if write.err != nil || write.result.Revision <= closed {
+		t.Errorf("%v is not above %d, which node 1 had closed", write, closed)
+	}
+}
+
 // Each seed loses as many voters as it can spare. The processes of the rest are killed in waves, under load and amid a
 // split, and often again before they have rejoined. They must serve with no operator.
 func TestWarmRestartsBesideDeadVoters(t *testing.T) {
@@ -147,28 +192,38 @@ func TestMovedDisks(t *testing.T) {
 		for i, m := range moved {
 			others[i].disk = m.disk.clone()
 		}
-		rest := shuffled(w, mixed[len(moved):])
-		cut := w.IntN(1 + len(rest)/2)
-		sides := [][]*machine{rest[:cut], rest[cut+w.IntN(2):]}
-		for turn := range 2 + w.IntN(3) {
-			mend := s.sever(nodesOf(sides[turn%2])...)
+		rest := mixed[len(moved):]
+		move := func(spread time.Duration) {
 			for i, m := range moved {
-				s.after(w.between(0, pick(w, 0, 3*time.Second)), func() { s.swapMachines(m, &others[i]) })
+				s.after(w.between(0, spread), func() { s.swapMachines(m, &others[i]) })
 			}
+		}
+		move(pick(w, 0, 3*time.Second))
+		for range 1 + w.IntN(3) {
+			rest = shuffled(w, rest)
+			few := len(mixed)/2 + 1 - len(moved) // with those that move, they are a majority
+			lagging, ahead := rest[:few], rest[few:]
 			if m := pick(w, mixed...); w.chance(0.4) {
-				s.after(w.between(0, 6*time.Second), func() {
+				s.after(w.between(0, 8*time.Second), func() {
 					pick(w, s.kill, s.crash)(m)
 					s.boot(m, false)
 				})
 			}
-			s.sleep(4 * time.Second)
-			if w.chance(0.4) {
+			mend := s.sever(nodesOf(lagging[:w.IntN(2)])...)
+			s.sleep(5 * time.Second)
+			if w.chance(0.3) {
 				voters := nodesOf(shuffled(w, mixed)[:pick(w, 2*len(moved)+1, len(mixed))])
 				s.aim(keyName(0), plan.Layout{
 					Protocol: plan.Quorum, Leader: voters[0], Replicas: plan.NewNodes(nodesOf(mixed)...), Voters: plan.NewNodes(voters...),
 				})
 			}
-			s.sleep(w.between(2*time.Second, 4*time.Second))
+			mend()
+			mend = s.sever(nodesOf(lagging)...)
+			s.sleep(w.between(200*time.Millisecond, 2*time.Second))
+			move(0)
+			mend()
+			mend = s.sever(nodesOf(ahead)...)
+			s.sleep(5 * time.Second)
 			mend()
 		}
 		unload()

@@ -113,3 +113,19 @@ func TestAPowerCutAndOneOldDiskNeedNoOperator(t *testing.T) {
 	must(t, errors.Join(s.lab.Kill(cluster.All), s.lab.Rollback("ohio"), s.lab.Start(cluster.All)))
 	s.expectValue("key", "saved")
 }
+
+// The machines stay up throughout. Two of the three serve after a kill of all, but not if one's disk has been put back.
+func TestAnOldDiskDoesNotRestartWarm(t *testing.T) {
+	t.Parallel()
+	s := newCoasts(t)
+	s.lab.SetColdRestarts(false)
+	s.put(s.node("virginia-1"), "key", "old")
+	must(t, errors.Join(s.lab.Kill(cluster.All), on(s.lab.Start, "virginia", "ohio")()))
+	s.expectValue("key", "old")
+	must(t, s.lab.SaveDisk("ohio"))
+	s.put(s.node("virginia-1"), "key", "new")
+	must(t, errors.Join(s.lab.Kill(cluster.All), s.lab.Rollback("ohio"), on(s.lab.Start, "ohio", "sydney")()))
+	s.neverWrong(5*time.Second, "key", "new", "sydney-1")
+	must(t, s.lab.Start("virginia"))
+	s.expectValue("key", "new")
+}

@@ -24,6 +24,8 @@ var scripts = map[string]string{
 	"fence-not-committed":    "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
 	"fence-not-adopted":      "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
 
+	"loan-begins-early":      "TestLoansNeverOverlapWhileMembersJoin",
+	"ceiling-from-a-copy":    "TestAMovedDiskLetsNoWriteInBelowARead",
 	"resume-unknown-lineage": "TestMovedDisks",
 	"lineage-not-forgotten":  "TestMovedDisks",
 	"lineage-learned-early":  "TestMovedDisks",
@@ -53,6 +55,7 @@ var packages = map[string]string{
 	"permit-checked-once":        "./internal/protocol/permit",
 
 	"step-trusts-old-boot":   "./internal/protocol/host",
+	"loan-begins-early":      "./internal/base/clock",
 	"version-before-floors":  "./internal/server/registry",
 	"version-sent-to-old":    "./internal/network/transport",
 	"version-taken-unmarked": "./internal/network/transport",
@@ -825,6 +828,16 @@ var bugs = []bug{
 		"feed-by-the-clock", "protocol/feed/resolved.go",
 		"closed := r.Closed(wanted)",
 		"closed := max(r.Closed(wanted), wanted)",
+	},
+	{
+		"loan-begins-early", "base/clock/stamper.go",
+		"l.Given + Revisions(LoanTerm)",
+		"l.Given + Revisions(LoanTerm/2)",
+	},
+	{
+		"ceiling-from-a-copy", "protocol/lease/ceiling.go",
+		"if slices.Contains(counted, p.ceilings.boot) {",
+		"if true {",
 	},
 	{
 		"resume-unknown-lineage", "protocol/replica/rollback/warm.go",
