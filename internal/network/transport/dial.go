@@ -50,8 +50,9 @@ func (c *conn) abort() {
 // connect dials until it succeeds. It returns nil if ctx ends, or if an attempt fails when no packet
 // is left waiting.
 func (l *link) connect(ctx context.Context, troubled bool) *conn {
+	began := now()
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		c, err := l.race(ctx, troubled)
+		c, err := l.race(ctx, troubled, now()-began >= patientDial)
 		if err == nil {
 			return c
 		}
@@ -67,7 +68,7 @@ func (l *link) connect(ctx context.Context, troubled bool) *conn {
 }
 
 // race makes one patient attempt, and brief ones beside it. The first to succeed wins.
-func (l *link) race(ctx context.Context, troubled bool) (*conn, error) {
+func (l *link) race(ctx context.Context, troubled, longCut bool) (*conn, error) {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -99,17 +100,25 @@ func (l *link) race(ctx context.Context, troubled bool) (*conn, error) {
 	for {
 		select {
 		case c := <-won:
+			l.peer.connectedAt.Store(int64(now()))
 			return c, nil
 		case err := <-lost:
 			return nil, err
 		case <-hedge.C:
 			l.queue.expire(now() - staleUnconnected)
-			if l.queue.bytes.Load() > 0 || l.standsBy() {
+			if wanted := l.queue.bytes.Load() > 0 || l.standsBy(); wanted && (!longCut || l.peer.mayHedge()) {
 				attempts.Go(func() { attempt(briefDial) })
 			}
 			hedge.Reset(hedgeEvery)
 		}
 	}
+}
+
+// mayHedge has a peer's lanes share one brief attempt in each hedgeEvery, unless one has lately connected.
+// Otherwise the attempts of a whole cluster arrive together as a cut heals, and can make each other too slow for good.
+func (p *peer) mayHedge() bool {
+	last, at := p.hedgedAt.Load(), int64(now())
+	return at-p.connectedAt.Load() < int64(patientDial) || at-last >= int64(hedgeEvery) && p.hedgedAt.CompareAndSwap(last, at)
 }
 
 // dial makes one attempt at a connection and its handshake.
