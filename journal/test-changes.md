@@ -488,6 +488,16 @@ No test was removed.
 
 ## With clean restarts
 
+No checker changed, and no limit, timing, workload or seed. Every restart in an existing test is still a reboot, in the simulation and through `labtest`, but for the first two rows.
+
+| test | change | why |
+| --- | --- | --- |
+| `operating.TestACrashWhileAnotherVoterIsDownStopsNoGroup`, `TestACleanRestartWhileAnotherVoterIsDownStopsNoGroup` | Unmarked, and their restarts are warm. | They are about a process that restarts. After a reboot the group still waits: `TestAnOutageIsNotHiddenByALeaderThatKeepsItsPlace`. |
+| `chaos`, and the operators' audit | Kills are reboots and warm restarts by turns, with no new random draw. The audit's are warm unless `REBOOT=1`. Power cuts are reboots in both. | Both ways must be played. |
+| `replica.TestAPausedCandidateDoesNotWinOnOldVotes`, `TestAFrozenCandidateDoesNotWinOnOldVotes`, and one case each in `election/testdata/campaign` and `slow-disks` | Removed. | They tested the expiry of votes, which is gone. `sim.TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote` and `TestACandidateThatIsFrozenWithBothItsClocksCountsNoOldVote` keep the fault, and check the answers. |
+| `sim.TestAFrozenCandidateCountsNoOldVoteThatIsGuarded` | Removed. | Every vote is now guarded, so it had become the first of those two. |
+| `clock.TestSlotsDivideAllRevisions`, `TestAStampIsTheLeastThatIsFree`, `TestNoStampIsHandedOutAgain` | Restated for fixed shares and a pool. The second's clock runs 2.5 times as fast, and it allows 20 words for two bitmaps. | A fixed share is half as large. |
+
 ## With Lease and the gateway
 
 - `etcdapi.TestAMissingStreamIsRefusedOnlyOnceItsRequestHasBeenSent` is removed, with the code that it tested: `LeaseKeepAlive` was the last stream of requests that was not served.

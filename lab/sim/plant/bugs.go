@@ -500,7 +500,7 @@ var bugs = []bug{
 	},
 	{
 		"reuse-stamp", "base/clock/stamper.go",
-		"s.used[i].bits |= 1 << bit",
+		"wanted &^= s.used[at].bits",
 		"",
 	},
 

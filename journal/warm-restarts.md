@@ -1,0 +1,68 @@
+# A process that restarts needs only a majority
+
+**Summary.** Every restart used to be treated as [a return from an old disk](old-disks.md), so one restart beside a dead voter needed an operator. A *restart token* in tmpfs now names the log's last sync.
+A boot whose log matches it is *warm*, and each of its replicas resumes on reports from a majority of its voters. A copy of the disk on another machine is told apart by *lineages*, which those voters remember.
+A reboot is checked as before.
+
+## The problem
+
+In 13 of 21 pairs of ordinary faults, each of which left a majority running with its disks, the store stayed down until somebody ran `recover`. etcd served within 3 s. [The membership lease](membership-lease.md) cured
+the partitions and pauses. What remained was a crash or a clean restart beside a dead or wiped node, and a kill of all. [An earlier fix](bug-restart-outage.md) for clean stops could lose writes, and was undone.
+
+A machine's memory outlives a process, and no image of a disk has it. So a token there proves that a disk is the last that ran *on this machine*. It cannot prove that a copy has not run on another since.
+
+## Options
+
+Only the last was built. The first four failed in models or in the simulation, during the design.
+
+| option | result |
+| --- | --- |
+| The token excuses every replica. | An old disk restarts twice, and is trusted. So each replica's log records that it has counted, and in which lineage. |
+| The token, and no lineage. | A node moves, its first machine starts again, and a term has two leaders. |
+| A peer ignores a warm boot of any lineage but the last that it reported to. | A voter that was promoted after the move has never heard of it. |
+| Neighbours vouch for a node's count of syncs. | A site that is restored whole vouches for itself. |
+| A cold boot commits its lineage in the system group, whose own replicas resume by a majority. | A move waits 32 s. So would every reboot, unless hardware had an ID that no disk has. It needs two mechanisms. |
+| **Every group resumes by a majority.** | It is one more way for the existing check to have heard enough. It needs no new message, no commit and no timer. |
+
+`replica/rollback/warm.go` has the rule, and `spec/warm.pml` checks it: 100,351 states for three voters, 1.3 million for a change of voters, and 3.3 million for two moved disks among five.
+The last two take copies only at the start, and the last fixes the order of the reports. With fewer restrictions they passed 13 to 44 million states without finishing, so two moves *amid* a change of voters rest on reasoning and on seeds.
+
+**Ceilings** needed a rule of their own, which is not in the model. A warm boot must be as sure of its grants as the last was, or a leader's restart beside a dead voter stops the group. But a copy could
+grant ceilings without passing any check. So a leader now uses a doubtful boot's grants only once that has acknowledged an entry in the group. `TestAMovedDiskLetsNoWriteInBelowARead` fails without that.
+
+## Wrong guesses
+
+- A disk that was left behind, and then caught up by the full check, looked as good as any. The model showed it vouching for the old lineage of a second node that had moved. Inherited lineages now hold only where a replica has resumed.
+- The first seeds with moved disks cut the network and moved the disk at the same instant, so no write was ever at stake.
+- A long partition looked cured. On three cores, 15 nodes never reconnected after one of 40 s: every lane to every peer dialled five times a second, the lab's proxy ran out of files, and each handshake outlasted its 1.5 s.
+  After 10 s a peer's lanes now share one such attempt, until one connects.
+
+## What it costs
+
+A write sends nothing more, and waits for no more syncs. Each sync is followed by one `pwrite` of some 70 bytes to tmpfs. A heartbeat is 7 bytes longer.
+After a restart beside a dead voter, each idle group logs one entry.
+
+A voter that has rebooted and is still waiting no longer keeps its leader's reads going by its ceilings. That group's writes were stopped already.
+After a cut of over 10 s, all but one lane to a peer reconnect up to 0.2 s and a handshake later.
+
+## What remains
+
+- **A reboot beside a dead voter** still waits, and so does a power cut that costs one of three voters its disk (P10, P17, P35). The survivors cannot tell that from an old disk.
+- So does a warm restart in a group that changed its voters while the node was down, and has lost another since.
+- **A cluster's only member** waits at each restart (P18). Nobody is left who could know of a copy.
+- If copies of a *majority* have run, the first machines vouch for each other. So does one first machine with a voter that `recover` gave up while the copy ran. Each looks exactly like a kill of all beside a dead node.
+  Before, both waited. [The promises](../docs/promises.md#warm-restarts) exclude them.
+- Like [the doubt about ceilings](bug-forgotten-ceiling.md) itself, the new rule takes a copy's peers to include the voters of each group in which it grants.
+
+## Size
+
+The full check stays, so this added source. It made one timer needless, the expiry of votes, and a warm boot no longer waits 1.5 s for a peer that is down. These are lines of whole files under `internal`, without tests:
+
+| | 376ec710 | now |
+| --- | --- | --- |
+| founding | 980 | 1,163 |
+| history | 1,438 | 252 |
+| the membership lease, and continuity before it | 212 | 379 |
+| restarts | 1,071 | 1,840 |
+| `recover`, with new stores and keys in doubt | 3,276 | 4,524 |
+| all | 6,977 | 8,158 |
