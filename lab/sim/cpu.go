@@ -80,7 +80,7 @@ func (p *process) enqueue(t *kv.Txn, waited time.Duration, begins func(), done f
 	if !p.costly() {
 		p.input(func() {
 			begins()
-			p.host.SubmitLate(nil, t, waited, done)
+			p.submitSoon(t, waited, done)
 		})
 		return
 	}
@@ -92,7 +92,7 @@ func (p *process) enqueue(t *kv.Txn, waited time.Duration, begins func(), done f
 	p.cpu.requests = append(p.cpu.requests, func() {
 		p.spend(requestCost + time.Duration(len(t.Then))*keyCost)
 		begins()
-		p.host.SubmitLate(nil, t, p.now-since, done)
+		p.submitSoon(t, p.now-since, done)
 	})
 	p.wake()
 }

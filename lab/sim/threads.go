@@ -2,6 +2,9 @@ package sim
 
 import (
 	"math/rand/v2"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
 // threading is how a cluster's nodes spread their replicas over threads. A seed has too little load to make them, so
@@ -31,6 +34,17 @@ func (p *process) Fork(_, tasks int, run func(task int)) {
 	p.forked = true
 	runUnordered(p.threading.dice.Perm(tasks), run)
 	p.forked = false
+}
+
+// submitSoon submits a client's transaction as package loop does.
+func (p *process) submitSoon(t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
+	p.host.SubmitSoon(1, func() {
+		p.host.SubmitLate(nil, t, waited, func(result kv.Result, err error) {
+			p.observing.Lock() // a refusal comes at once
+			defer p.observing.Unlock()
+			done(result, err)
+		})
+	})
 }
 
 // onLoop fails if a task of a forked step has reached the world outside its host.

@@ -31,7 +31,7 @@ func (s *Subscriber) FindStart(span keys.Span, done func(after kv.Revision, clos
 		return
 	}
 	s.router.Start(&route.Job{
-		Keys: set, Origin: s.node.Self, Deadline: s.node.Clock.Now().Add(startTimeout), Whole: true,
+		Keys: set, Origin: s.node.Self, Deadline: s.node.Clock.Now().Add(startTimeout), Whole: true, OnLoop: true,
 		Body: func(keys.Span) wire.Body { return &wire.FeedStart{Keys: set} },
 		Each: func(_ keys.Span, reply *wire.Reply) {
 			applied := reply.Outcome.Revision

@@ -94,6 +94,8 @@ type Host struct {
 
 	answers     []txn.Answer // a spare buffer for the coordinator
 	completions []func()     // of the host's own orders and recoveries, to be run from the top of the loop
+	submitters  []func()     // see SubmitSoon
+	submitting  int          // the transactions that they have
 	partners    plan.Nodes   // the nodes that it shared groups with at the last watch; never modified
 	watchAt     clock.Instant
 	tickAt      clock.Instant
@@ -132,7 +134,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h := &Host{node: n, permits: permit.NewTable(n.Store, n.Leases)}
 	h.router = route.New(route.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Watchlist: &n.Peers.Watchlist,
-		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs,
+		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs, Later: h.complete,
 	})
 	h.coordinator = txn.New(h.router, config.Rand)
 	h.subscriber = feed.NewSubscriber(&n.View, n.Out, h.router, h.revealed)

@@ -105,18 +105,19 @@ func (h *Host) work() bool {
 	}
 	fed := h.shard.FeedHandlers()
 	h.continueTransactions()
-	if h.shard.SendEarly() >= worthSendingEarly && !h.node.Failed() {
+	coordinated := h.router.Waiting()+h.submitting > 0
+	if h.sendEarly() >= worthSendingEarly && !h.node.Failed() {
 		h.emit()
 	}
-	return h.shard.Flush() || fed || len(local) > 0
+	return h.flushReplicas() || coordinated || fed || len(local) > 0
 }
 
 // continueTransactions takes each transaction that has had a reply to its next step, and answers those that have ended.
 func (h *Host) continueTransactions() {
 	h.shard.Learn(h.router.TakeLearned())
 	for more := true; more; {
-		for progress, ok := h.router.Next(); ok; progress, ok = h.router.Next() {
-			progress.Continue()
+		if !h.node.Threads.Spread() {
+			h.continueJobs()
 		}
 		completions := h.completions
 		h.completions = nil

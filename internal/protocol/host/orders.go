@@ -84,14 +84,14 @@ func (h *Host) order(body wire.Body, timeout time.Duration, done func(*wire.Repl
 	}
 	var reply *wire.Reply
 	h.router.Start(&route.Job{
-		Keys: body.Footprint().All, Origin: h.node.Self, Deadline: h.node.Clock.Now().Add(timeout),
+		Keys: body.Footprint().All, Origin: h.node.Self, Deadline: h.node.Clock.Now().Add(timeout), OnLoop: true,
 		Body: func(keys.Span) wire.Body { return body },
 		Each: func(_ keys.Span, r *wire.Reply) { reply = r },
 		Done: func(err error) {
 			if err != nil {
 				err = kv.ErrUnknown
 			}
-			h.complete(func() { done(reply, err) })
+			done(reply, err)
 		},
 	})
 }

@@ -26,6 +26,7 @@ type Job struct {
 	Deadline clock.Instant
 	Whole    bool   // fail with ErrScattered, rather than be cut into parts
 	Yields   bool   // fail with ErrBusy if a group is overloaded or full, rather than keep trying
+	OnLoop   bool   // Done may use more than the router and the job's owner, so it goes to Config.Later
 	Window   int    // bounds its parts in flight; zero for the usual
 	Caller   Caller // if it is not nil and has left, the job fails with ErrTimeout
 

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -24,6 +25,10 @@ type search struct {
 // Only a node that knows nothing of the key is told of the groups after it too. One that has lost its
 // leaders asks all the time, and such answers would keep full the very link that lost them.
 func (r *Router) Locate(key string) {
+	if r.held.on {
+		r.held.sought = cmp.Or(r.held.sought, key)
+		return
+	}
 	if r.Clock.Since(r.search.at) < pause {
 		return
 	}

@@ -70,6 +70,7 @@ type Router struct {
 	taken    int
 	learned  []plan.Descriptor
 	search   search
+	held     held
 	pairing  int // counts the spans that have been cut into parts
 }
 
@@ -97,6 +98,8 @@ type Config struct {
 	Out       *outbox.Outbox
 	Admission *admission.Controller
 	Knobs     *knobs.Knobs
+	// Later has a function called from the top of the loop, in this iteration or the next.
+	Later func(func())
 }
 
 // New returns a router with an empty directory.
@@ -106,7 +109,15 @@ func New(config Config) *Router { return &Router{Config: config} }
 func (r *Router) Parts() int { return len(r.parts) }
 
 // Start sends a job on its way.
-func (r *Router) Start(job *Job) { r.dispatch(job, job.Keys.Bounds(), history{}) }
+func (r *Router) Start(job *Job) {
+	if done := job.Done; job.OnLoop {
+		job.Done = func(err error) { r.Later(func() { done(err) }) }
+	}
+	r.dispatch(job, job.Keys.Bounds(), history{})
+}
+
+// Waiting returns how much progress has yet to be taken.
+func (r *Router) Waiting() int { return len(r.progress) - r.taken }
 
 // Next returns the oldest progress that has not been taken yet, if there is any.
 func (r *Router) Next() (p Progress, ok bool) {
@@ -234,7 +245,6 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 
 func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), r.Peers.Health(to) != liveness.Degraded, r.Clock.Now()
-	r.Watchlist.Await(to, p.sentAt)
 	p.directed = false
 	p.history.sent++
 	p.job.unrefused++
@@ -242,7 +252,7 @@ func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 	request.Epoch, request.Partner, p.size = group.Epoch, p.partner, request.Size()
 	p.retryAt = r.Clock.Now().Add(request.Timeout(r.Knobs.ResendAfter) << min(p.history.tries/2, 2))
 	tries := p.history.tries
-	p.call = r.Out.Call(to, request, func(reply *wire.Reply) {
+	r.call(&heldRequest{p, request, func(reply *wire.Reply) {
 		if reply.Disposition == wire.Busy || reply.Disposition == wire.Elsewhere {
 			p.job.unrefused--
 			invariant.Check(p.job.unrefused >= 0, "a request is refused at most once")
@@ -250,7 +260,7 @@ func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 		if tries == p.history.tries || reply.Disposition == wire.Served {
 			r.receive(p, reply)
 		}
-	})
+	}})
 }
 
 // choose returns the replica to send to: a reader in this site, or else the nearest replica of any kind.

@@ -58,15 +58,14 @@ func (rep *localReplica) take(in *input) {
 }
 
 // RunInboxes has the replicas take the inputs that are waiting, and log and send what follows from them.
-func (sh *Shard) RunInboxes() {
-	if len(sh.inboxes) == 0 {
-		return
-	}
+func (sh *Shard) RunInboxes() { sh.runInboxes(Task{}) }
+
+func (sh *Shard) runInboxes(beside Task) {
 	work := len(sh.inboxes)
 	for _, rep := range sh.inboxes {
 		work += len(rep.inbox.inputs)
 	}
-	sh.step(sh.inboxes, work, (*localReplica).runInbox)
+	sh.step(sh.inboxes, work, (*localReplica).runInbox, beside)
 	for _, rep := range sh.inboxes {
 		sh.dispatcher.handedBack = append(sh.dispatcher.handedBack, rep.inbox.strays...)
 		rep.inbox.reset()

@@ -59,6 +59,7 @@ func (sh *Shard) Introduce(id plan.NodeID) { sh.announcer.Introduce(id, sh.annou
 
 // TickReads drives the timers of the read pool.
 func (sh *Shard) TickReads() {
+	sh.admission.Collect(sh.reads.Gate)
 	sh.reads.Tick()
 	sh.drainReads()
 }
@@ -94,20 +95,20 @@ func (sh *Shard) AdmitWaiting() { sh.dispatcher.beginIteration() }
 func (sh *Shard) FeedHandlers() bool { return sh.dispatcher.feedHandlers() }
 
 // SendEarly gives the outbox what need not wait for Flush. It returns about how many entries that has to apply.
-func (sh *Shard) SendEarly() int {
+func (sh *Shard) SendEarly(beside Task) int {
 	for _, rep := range sh.replicas.scheduled {
 		if len(rep.inbox.inputs) == 0 {
 			sh.inboxes = append(sh.inboxes, rep)
 		}
 	}
-	sh.RunInboxes()
+	sh.runInboxes(beside)
 	return sh.replicas.due()
 }
 
 // Flush runs the replicas that have been scheduled, and the reads whose revisions have been closed. It reports whether
 // there were any.
-func (sh *Shard) Flush() bool {
-	flushed, err := sh.flushScheduled()
+func (sh *Shard) Flush(beside Task) bool {
+	flushed, err := sh.flushScheduled(beside)
 	if err != nil {
 		sh.host.Fail(err)
 	}

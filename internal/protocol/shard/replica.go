@@ -116,7 +116,7 @@ func (sh *Shard) Reopen(recall func(kv.Revision)) error {
 		recall(rep.replica.NewestStamp())
 	}
 	for sh.replicas.resume() {
-		if _, err := sh.flushScheduled(); err != nil {
+		if _, err := sh.flushScheduled(Task{}); err != nil {
 			return err
 		}
 	}

@@ -142,14 +142,14 @@ func (s *replicaSet) due() (entries int) {
 }
 
 // flushScheduled flushes the replicas that have been scheduled, and reports whether there were any.
-func (sh *Shard) flushScheduled() (bool, error) {
+func (sh *Shard) flushScheduled(beside Task) (bool, error) {
 	s := sh.replicas
 	scheduled, due := s.scheduled, s.due()
 	s.scheduled = nil
 	for _, rep := range scheduled {
 		rep.scheduled, rep.due = false, 0
 	}
-	sh.step(scheduled, len(scheduled)+due, (*localReplica).flush)
+	sh.step(scheduled, len(scheduled)+due, (*localReplica).flush, beside)
 	for _, rep := range scheduled {
 		if rep.err != nil {
 			return false, rep.err

@@ -129,7 +129,7 @@ func New(config Config) *Shard {
 	sh.dispatcher = dispatcher{shard: sh, redirects: redirect.NewTable(view, groups)}
 	sh.replicas = &replicaSet{Set: reconfig.NewSet[*localReplica](view.Self, sh.logs, sh.view.Directory), clock: view.Clock}
 	sh.reads = readpool.New[*localReplica](readpool.Config{
-		Self: view.Self, Knobs: view.Knobs, Store: sh.store, Gate: sh.admission.Gate(), Clock: view.Clock, Lanes: sh.out,
+		Self: view.Self, Knobs: view.Knobs, Store: sh.store, Gate: new(admission.NewGate(sh.admission)), Clock: view.Clock, Lanes: sh.out,
 	})
 	sh.serving = serve.Node{Node: view, Admission: sh.admission, Store: sh.store, Outbox: sh.out, Costs: sh.reads}
 

@@ -36,18 +36,33 @@ type stepping struct {
 	countedReplies                  int // and how many replies for the controller
 }
 
+// A Task is run beside the replicas in a step, unless its Work is zero. It may read the node as they do, and must change
+// nothing that they use. Work is as in Knobs.WorkPerThread.
+type Task struct {
+	Work int
+	Run  func()
+}
+
 // step calls run on each replica. work is about how many inputs and entries they have between them. A replica that
 // stops is run again, so run must be able to go on from wherever settle reports false.
-func (sh *Shard) step(replicas []*localReplica, work int, run func(*localReplica)) {
-	if !sh.view.Threads.Spread() || len(replicas) < 2 {
+func (sh *Shard) step(replicas []*localReplica, work int, run func(*localReplica), beside Task) {
+	others := min(beside.Work, 1)
+	if !sh.view.Threads.Spread() || others+len(replicas) < 2 {
+		if others > 0 {
+			beside.Run()
+		}
 		for _, rep := range replicas {
 			run(rep)
 		}
 		return
 	}
 	sh.forked = true
-	sh.view.Threads.Fork(len(replicas), work, func(i int) {
-		rep := replicas[i]
+	sh.view.Threads.Fork(others+len(replicas), beside.Work+work, func(i int) {
+		if i < others { // first, as it is likely to be the longest
+			beside.Run()
+			return
+		}
+		rep := replicas[i-others]
 		rep.running.Lock()
 		defer rep.running.Unlock()
 		run(rep)

@@ -24,10 +24,12 @@ import (
 )
 
 const (
-	requestsPerIteration = 256  // for each thread: a few milliseconds of work
+	requestsPerIteration = 256  // a few milliseconds of work
 	queuedPerIteration   = 2048 // with those that are only queued
 	maxWaitingTasks      = 1024
-	statusInterval       = 100 * time.Millisecond
+	// An iteration takes requestsPerIteration for each of its threads, unless it has lasted for longIteration already.
+	longIteration  = 10 * time.Millisecond
+	statusInterval = 100 * time.Millisecond
 )
 
 // maxWaitingPackets bounds each lane's inbox. Beyond it the lane's connections stop being read.
@@ -189,11 +191,8 @@ func (l *Loop) iterate() bool {
 	for range tasks {
 		(<-l.tasks)(l.host)
 	}
-	// One that is queued or refused for its width is little work, and thousands of those may be ahead of a narrow one.
-	taken, before, most := 0, l.host.NotStarted(), requestsPerIteration*l.helpers.threads
-	for ; taken < min(requests, queuedPerIteration) && taken-(l.host.NotStarted()-before) < most; taken++ {
-		r := <-l.requests
-		l.host.SubmitLate(r.caller, r.txn, began.Sub(r.at), r.finish)
+	if requests > 0 {
+		l.host.SubmitSoon(requests, func() { l.submit(requests, began) })
 	}
 	more := l.host.Flush()
 	l.writer.endIteration(synced)
@@ -204,7 +203,23 @@ func (l *Loop) iterate() bool {
 	took := now().Sub(began)
 	l.worked += took
 	l.config.Metrics.noteIteration(took)
-	return more || requests > taken
+	return more || len(l.requests) > 0
+}
+
+// submit gives the host as many of some waiting requests as one iteration should take.
+func (l *Loop) submit(waiting int, began clock.Instant) {
+	before, most := l.host.NotStarted(), requestsPerIteration
+	for taken := range min(waiting, queuedPerIteration) {
+		// One that is queued or refused for its width is little work, and thousands of those may be ahead of a narrow one.
+		if taken-(l.host.NotStarted()-before) >= most {
+			if most >= requestsPerIteration*l.helpers.threads || now().Sub(began) > longIteration {
+				return
+			}
+			most += requestsPerIteration
+		}
+		r := <-l.requests
+		l.host.SubmitLate(r.caller, r.txn, began.Sub(r.at), r.finish)
+	}
 }
 
 func (l *Loop) publish(at clock.Instant) {
