@@ -11,6 +11,8 @@
 // inputs in, and calls Flush (loop.go). The network, the log file and background work are reached through an Env,
 // so the same code runs in production and in a seeded simulation.
 //
+// On a busy node, Flush has Env.Fork run the replicas on several threads, and the coordinator beside them (beside.go).
+//
 // # A put
 //
 //  1. The event loop calls SubmitLate (client.go), which gives it to the coordinator of package txn. The router of

@@ -71,7 +71,7 @@ type Config struct {
 	Around Surroundings
 	// Store is shared by the node's replicas, but each reads and writes only its own span.
 	Store kv.Writer
-	// Stamper is shared too. Replicas on different cores would each have a part of the node's revisions.
+	// Stamper is shared too, and must be safe for concurrent use.
 	Stamper Stamper
 	Rand    *rand.Rand // the replica's own
 	// State is what the store holds of the group, and Log the entries that follow from it.

@@ -2,8 +2,8 @@
 // ask for. A node has one shard, which package host calls from the node's event loop (loop.go).
 //
 // A shard reads its node through a [View]. It leaves what can wait in an [Output], and makes every other change through
-// a [Host]. [Config] names what the two share besides, such as the store and the log. journal/node-and-shard.md lists
-// what keeps a shard from having a goroutine of its own.
+// a [Host]. [Config] names what the two share besides, such as the store and the log. A busy shard keeps its replicas'
+// inputs in inboxes (inbox.go), and runs the replicas on several threads (step.go).
 //
 // # A put
 //
