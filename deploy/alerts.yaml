@@ -129,11 +129,11 @@ groups:
           summary: "The certificate of {{ $labels.instance }} runs out within 30 days. docs/deploying.md says how to renew it."
 
       - alert: NodeSaturated
-        expr: rate(shapeshift_loop_iteration_seconds_sum[5m]) > 0.8
+        expr: avg_over_time(shapeshift_loop_load[5m]) > 0.8
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "The event loop of {{ $labels.instance }} is over 80% busy. Add a node to its site."
+          summary: "The event loop of {{ $labels.instance }} is at over 80% of its capacity. Add a node to its site."
 
       - alert: AnswersWaitForMemory
         expr: shapeshift_answers_waiting > 0

@@ -231,8 +231,10 @@ func (l *Loop) publish(at clock.Instant) {
 	status := l.host.Status()
 	l.status.Store(&status)
 	l.publishedAt.Store(int64(at))
-	l.host.Worked(l.helpers.review(l.worked, at.Sub(l.statusAt)))
+	share := l.helpers.review(l.worked, at.Sub(l.statusAt))
+	l.host.Worked(share)
 	l.host.SetThreads(l.helpers.threads)
+	l.config.Metrics.noteLoad(share, l.helpers.threads)
 	l.statusAt, l.worked = at, 0
 	l.config.Metrics.noteQueues(l)
 }

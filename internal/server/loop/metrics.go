@@ -10,6 +10,8 @@ import (
 // Metrics measures a process's loops, of which there is one at a time.
 type Metrics struct {
 	iterations prometheus.Histogram
+	load       prometheus.Gauge
+	threads    prometheus.Gauge
 	syncs      prometheus.Histogram
 	logBytes   prometheus.Counter
 	queues     *prometheus.GaugeVec
@@ -23,6 +25,14 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 			Name:    "shapeshift_loop_iteration_seconds",
 			Help:    "Length of the event loop's iterations. The rate of the sum is the share of time that it is busy.",
 			Buckets: prometheus.ExponentialBuckets(16e-6, 4, 9),
+		}),
+		load: with.NewGauge(prometheus.GaugeOpts{
+			Name: "shapeshift_loop_load",
+			Help: "The share of time that the event loop is busy, less what more of its threads would save. It is saturated at 1.",
+		}),
+		threads: with.NewGauge(prometheus.GaugeOpts{
+			Name: "shapeshift_loop_threads",
+			Help: "Threads that may share a step of the event loop. That is one until it is busy.",
 		}),
 		syncs: with.NewHistogram(prometheus.HistogramOpts{
 			Name:    "shapeshift_log_sync_seconds",
@@ -41,6 +51,11 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 }
 
 func (m *Metrics) noteIteration(took time.Duration) { m.iterations.Observe(took.Seconds()) }
+
+func (m *Metrics) noteLoad(share float64, threads int) {
+	m.load.Set(share)
+	m.threads.Set(float64(threads))
+}
 
 func (m *Metrics) noteSync(took time.Duration, bytes int) {
 	m.syncs.Observe(took.Seconds())

@@ -25,6 +25,7 @@ type measure struct {
 var measures = []measure{
 	{"CPU, % of a core", "process_cpu_seconds_total", "", 100},
 	{"loop busy, %", "shapeshift_loop_iteration_seconds", "", 100},
+	{"loop load, %", "shapeshift_loop_load", "", 100},
 	{"memory, MB", "process_resident_memory_bytes", "", 1e-6},
 	{"disk, MB", "shapeshift_store_disk_bytes", "", 1e-6},
 	{"compaction debt, MB", "shapeshift_store_compaction_debt_bytes", "", 1e-6},
