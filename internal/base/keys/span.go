@@ -45,6 +45,17 @@ func Quote(bare string) string {
 	return quoted[1 : len(quoted)-1]
 }
 
+// LeaseMark starts the spelling of a key of Leases. It is no escape, so it starts no client's key.
+const LeaseMark = `\leases/`
+
+// Spell returns a key as operators see it.
+func Spell(key string) string {
+	if Leases.Contains(key) {
+		return LeaseMark + Quote(Bare(key))
+	}
+	return Quote(Bare(key))
+}
+
 // A Span is the keys k with Start <= k < End. It is empty unless Start < End.
 type Span struct{ Start, End string }
 

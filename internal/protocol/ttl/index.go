@@ -7,18 +7,38 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 )
 
 // An index row's value is a span in which its lease may have keys. Only a key's record says whether it is attached now,
 // so a write that detaches a key leaves the index alone, and costs nothing more.
 //
-// The span is the key itself, unless a policy confines that to some sites. The index is in every site, so it then has only
+// The span is the key itself, unless a policy confines that to some sites. The index may be in any site, so it then has only
 // the bounds of the key's group, which every node knows anyway, and the key is found by a scan.
+
+// mustHide reports whether a key is confined by some other list of sites than the index is.
+func mustHide(policies policy.Table, key string) bool {
+	ofKey, ofIndex := -1, -1
+	for i, p := range policies { // a prefix sorts before its extensions
+		if len(p.Sites) == 0 {
+			continue
+		}
+		span := p.Span()
+		if span.Contains(key) {
+			ofKey = i
+		}
+		if span.Contains(indexTable) {
+			ofIndex = i
+		}
+	}
+	return ofKey >= 0 && ofKey != ofIndex
+}
 
 // indexPut returns the put of the index row for a key.
 func indexPut(s Store, id int64, key string) (kv.Op, error) {
 	span := keys.Point(key)
-	if zone, confined := s.Membership().Policies.Zone(key); confined {
+	if policies := s.Membership().Policies; mustHide(policies, key) {
+		zone, _ := policies.Zone(key)
 		group, err := groupOf(s, key)
 		if err != nil {
 			return kv.Op{}, err

@@ -47,9 +47,9 @@ func tidyRows(s Store, d duty, rows []kv.Record) error {
 		}
 		// A put that attaches the key again rewrites the row.
 		drop := when(modifiedAt(keys.Point(row.Key), row.Modified), remove(keys.Point(row.Key)))
-		switch _, confined := s.Membership().Policies.Zone(e.span.Start); {
+		switch {
 		case !e.span.IsPoint():
-		case confined:
+		case mustHide(s.Membership().Policies, e.span.Start):
 			hidden, err := indexPut(s, e.id, e.span.Start)
 			if err != nil {
 				return err

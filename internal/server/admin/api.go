@@ -41,19 +41,11 @@ func (k Key) Bytes() (string, error) {
 }
 
 // Bound spells the start or end of a span of users' keys. Both ends of the key space are empty.
-func Bound(key string) Key {
-	if keys.Leases.Contains(key) {
-		return leaseMark + Quote(keys.Bare(key))
-	}
-	return Quote(keys.Bare(key))
-}
-
-// leaseMark starts the spelling of a key among the records of leases. It is no escape, so it starts no client's key.
-const leaseMark = `\leases/`
+func Bound(key string) Key { return Key(keys.Spell(key)) }
 
 // Stored is the inverse of Bound: it returns a key with its namespace.
 func (k Key) Stored() (string, error) {
-	rest, marked := strings.CutPrefix(string(k), leaseMark)
+	rest, marked := strings.CutPrefix(string(k), keys.LeaseMark)
 	bare, err := Key(rest).Bytes()
 	if marked {
 		return keys.Leases.Start + bare, err

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -13,12 +14,18 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock"
 	lockpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 )
+
+// maxWaiters bounds the calls at a node that may wait for another client. Each has a watch, and several goroutines.
+const maxWaiters = 4096
 
 // recipes serves Lock and Election. Those are etcd's own code, run as a client of the other services.
 type recipes struct {
 	conn     *localConn
 	stopping <-chan struct{}
+	waiters  atomic.Int64
 	lockpb.UnimplementedLockServer
 	electionpb.UnimplementedElectionServer
 }
@@ -33,6 +40,16 @@ func registerLeases(server grpc.ServiceRegistrar, s service) {
 	lockpb.RegisterLockServer(server, r)
 	electionpb.RegisterElectionServer(server, r)
 }
+
+// enter counts a call that may wait, which must leave even if it is refused.
+func (r *recipes) enter() error {
+	if r.waiters.Add(1) > maxWaiters {
+		return r.conn.opts.refuse(admission.RequestMemory)
+	}
+	return nil
+}
+
+func (r *recipes) leave() { r.waiters.Add(-1) }
 
 // asCaller runs a recipe with a client of its own, whose every call has the caller's rights and counts towards its bounds.
 func asCaller[T any](ctx context.Context, r *recipes, run func(context.Context, *clientv3.Client) (T, error)) (T, error) {
@@ -88,6 +105,10 @@ func recipe[Server, Request, Response any](
 }
 
 func (r *recipes) Lock(ctx context.Context, request *lockpb.LockRequest) (*lockpb.LockResponse, error) {
+	defer r.leave()
+	if err := r.enter(); err != nil {
+		return nil, err
+	}
 	return recipe(ctx, r, v3lock.NewLockServer, lockpb.LockServer.Lock, request)
 }
 
@@ -97,6 +118,10 @@ func (r *recipes) Unlock(ctx context.Context, request *lockpb.UnlockRequest) (*l
 
 // Campaign checks that the winner's key is still there. etcd's does not, and so elects a candidate whose lease ended as it waited.
 func (r *recipes) Campaign(ctx context.Context, request *electionpb.CampaignRequest) (*electionpb.CampaignResponse, error) {
+	defer r.leave()
+	if err := r.enter(); err != nil {
+		return nil, err
+	}
 	won, err := recipe(ctx, r, v3election.NewElectionServer, electionpb.ElectionServer.Campaign, request)
 	if err != nil {
 		return nil, err
@@ -123,6 +148,10 @@ func (r *recipes) Resign(ctx context.Context, request *electionpb.ResignRequest)
 }
 
 func (r *recipes) Observe(request *electionpb.LeaderRequest, stream electionpb.Election_ObserveServer) error {
+	defer r.leave()
+	if err := r.enter(); err != nil {
+		return err
+	}
 	_, err := asCaller(stream.Context(), r, func(ctx context.Context, c *clientv3.Client) (any, error) {
 		return nil, v3election.NewElectionServer(c).Observe(request, observer{stream, ctx})
 	})

@@ -16,7 +16,8 @@ import (
 
 const (
 	// keepAliveWindow bounds the renewals that a stream has begun and not answered. Its client waits to send more.
-	keepAliveWindow = 1 << 14
+	// While all streams together have maxUnanswered, as they may if clients do not read, each has only leastWindow.
+	keepAliveWindow, leastWindow, maxUnanswered = 1 << 14, 64, 1 << 18
 	// Renewals are answered in order, but pass one that has taken overtakeAfter, whose group may be down.
 	overtakeAfter = time.Second
 )
@@ -41,15 +42,17 @@ type pendingRenewal struct {
 // fails ends the stream.
 func (s *leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err error) {
 	c := &keepAliveCall{service: &s.service, grpc: stream, wake: make(chan struct{}, 1)}
-	requests, broken := make(chan int64, 128), make(chan error, 1)
+	requests, broken := make(chan int64, leastWindow), make(chan error, 1)
 	go c.receive(requests, broken)
+	counted := 0
+	defer func() { s.unanswered.Add(int64(-counted)) }()
 	for err == nil && (requests != nil || len(c.pending) > 0) {
 		var late <-chan time.Time
 		if len(c.pending) > 1 {
 			late = time.After(overtakeAfter / 4)
 		}
-		incoming := requests
-		if len(c.pending) >= keepAliveWindow {
+		incoming, all := requests, s.unanswered.Add(int64(len(c.pending)-counted))
+		if counted = len(c.pending); counted >= keepAliveWindow || counted >= leastWindow && all >= maxUnanswered {
 			incoming = nil
 		}
 		select {

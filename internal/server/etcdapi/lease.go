@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -18,6 +19,7 @@ import (
 type leaseService struct {
 	service
 	pb.UnimplementedLeaseServer
+	unanswered atomic.Int64 // renewals, on all streams
 }
 
 // permitKeys returns nil if the caller is known, and has a right to every key of some leases.

@@ -87,6 +87,6 @@ type Shift struct {
 	MeasuredAfter   float64 `json:"measured_after_ms"`
 }
 
-func spell(key string) string { return keys.Quote(keys.Bare(key)) }
+func spell(key string) string { return keys.Spell(key) }
 
 func millis(d time.Duration) float64 { return round(float64(d) / float64(time.Millisecond)) }
