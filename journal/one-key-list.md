@@ -78,7 +78,7 @@ The morning went from 16.8 to 17.2, with one group switching later.
 ## How we know
 
 [`spec/commit.pml`](../spec/commit.pml) and [`spec/doubt.pml`](../spec/doubt.pml) have two more rules each, and fail without any of them. A quarter of the seeds that draw their own bounds give every transaction a home.
-Seeds 2, 3 and 91 caught five of the seven planted bugs. 250 seeds of `TestDisasters` missed the two about the cover, so
+700 new seeds of `TestDisasters` passed with a home for every transaction. Seeds 2, 3 and 91 caught five of the seven planted bugs. 250 seeds of `TestDisasters` missed the two about the cover, so
 `TestARecoveryThatHasLostATransactionsListServesItNowhereInPart` scripts them. The scripts about locks and recovery also passed once with a home for every transaction.
 A record with the whole list means what it did, so those that 376ec710 stored resolve as before (`test/upgrade`).
 
@@ -89,4 +89,5 @@ On three processes 40 ms apart, etcd's client settled 500 guarded accounts in 50
 - The tree in every part looked like the larger cost. Dropping it halved the bytes allocated, and saved no CPU. The list did.
 - A conceded record at a lost home was first to have no list. It would then be forgotten at once, and a working group's lock would be aborted. So the recovery makes
   it a list, of the keys that have records or may have lost them (`relist_every_record`).
+- The bound on what all the parts repeat first left out the home's key, which may have a megabyte, and the nesting around a range.
 - The collapse was put down to admission, which sheds single parts. It went with the square. Parts can still be shed, by a leader that is late for any reason.

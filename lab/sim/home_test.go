@@ -3,6 +3,8 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,6 +83,24 @@ func TestATransactionsBytesAreInProportionToItsKeys(t *testing.T) {
 	few, many := perKey(4), perKey(settled)
 	if t.Logf("a key takes %d bytes among 4, and %d among %d", few, many, settled); few < 100 || many < 100 || many > few*11/10 {
 		t.Fail()
+	}
+}
+
+func TestATransactionThatWouldRepeatTooMuchInEachGroupIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.widen(settled)
+	all := keys.Span{Start: account(0).Start, End: keyName(1)}
+	deep := kv.Op{Kind: kv.OpDelete, Span: all}
+	for range 120 {
+		deep = kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{Then: []kv.Op{deep}}}
+	}
+	all.Start += strings.Repeat("x", 1<<20)
+	for name, ops := range map[string][]kv.Op{"a long home": {{Kind: kv.OpDelete, Span: all}}, "deep ranges": slices.Repeat([]kv.Op{deep}, 50)} {
+		ended := s.startTxn(1, &kv.Txn{Then: ops}, func(kv.Result) {})
+		if s.sleep(time.Second); !errors.Is(ended(), kv.ErrTooWide) {
+			t.Errorf("%s: got %v", name, ended())
+		}
 	}
 }
 

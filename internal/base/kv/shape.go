@@ -113,18 +113,25 @@ func (t *Txn) Size() int {
 }
 
 // SharedSize returns about how many bytes every part of t may repeat: its ranges, with the values that they are compared
-// with, and the operations that can fail it.
+// with, the operations that can fail it, and the transactions that those are nested in.
 func (t *Txn) SharedSize() (size int) {
 	const perNode = 64
-	t.visit(func(cmp *Compare) {
-		if !cmp.Span.IsPoint() {
-			size += perNode + len(cmp.Value)
+	for i := range t.If {
+		if !t.If[i].Span.IsPoint() {
+			size += perNode + len(t.If[i].Value)
 		}
-	}, func(op *Op) {
-		if !op.elidable() || !op.Span.Empty() && !op.Span.IsPoint() {
-			size += perNode
+	}
+	for _, branch := range [...][]Op{t.Then, t.Else} {
+		for i := range branch {
+			op, nested := &branch[i], 0
+			if op.Kind == OpTxn {
+				nested = op.Txn.SharedSize()
+			}
+			if nested > 0 || !op.elidable() || !op.Span.Empty() && !op.Span.IsPoint() {
+				size += perNode + nested
+			}
 		}
-	})
+	}
 	return size
 }
 

@@ -15,7 +15,7 @@ import (
 // availability, and while every node is up they send nothing.
 
 const (
-	// Every prepare record repeats some of its transaction (see kv.Txn.SharedSize). This bounds all that together.
+	// Every prepare record repeats some of its transaction (see kv.Txn.SharedSize), and may name its home. This bounds all that together.
 	maxSharedBytes = 64 << 20
 	// Nobody but its coordinator collects the prepare records of a transaction over more groups than this, unless it is
 	// abandoned. That would be too much work for one read to cause.
@@ -65,7 +65,11 @@ func (c *Coordinator) writeAcross(op *operation) {
 
 // fits reports whether all the prepare records on an operation can be asked for at once.
 func (c *Coordinator) fits(op *operation, groups int) bool {
-	return (groups <= c.Knobs.MaxWidth || op.txn.AnyWidth) && groups*op.txn.SharedSize() <= maxSharedBytes
+	longest := 0 // any key may be the home
+	for _, span := range op.footprint.All {
+		longest = max(longest, len(span.Start))
+	}
+	return (groups <= c.Knobs.MaxWidth || op.txn.AnyWidth) && groups*(op.txn.SharedSize()+longest) <= maxSharedBytes
 }
 
 // anyInDoubt reports whether one of the groups of some keys may be down. A node watches few others, so when it
