@@ -45,6 +45,25 @@ After a restart beside a dead voter, each idle group logs one entry.
 A voter that has rebooted and is still waiting no longer keeps its leader's reads going by its ceilings. That group's writes were stopped already.
 After a cut of over 10 s, all but one lane to a peer reconnect up to 0.2 s and a handshake later.
 
+## What it gains
+
+These are the seconds from the last fault until every key was served, on real processes under load, with no operator. Two clusters shared three cores. No acknowledged write was lost.
+
+| | five sites of one node | five sites of three | three nodes |
+| --- | --- | --- | --- |
+| One node is dead, and a second crashes | 2.6 | 3.6 | 1.8 |
+| One site is down, and the rest restart in turn (the worst) | 3.0 | 4.0 | 2.5 |
+| One is dead, and all are killed for 5 s | 3.6 | 4.1 | 2.6 |
+| The same, for 40 s | 2.8 | 3.8 | 2.5 |
+| One is dead, and all sites are apart for 40 s | 1.7 | 5.7 | 0.8 |
+| One is wiped, and a second crashes | 6.9 | 5.0 | 3.2 |
+| One site is down, and another is paused for 40 s | 2.4 | 4.3 | 2.1 |
+
+The 5.7 and the 5.0 are from second attempts. The first ones played no fault, since the controller chose `subset` where the script waits for `owner`.
+In an earlier pass, before the fix to dialling, the first of those never recovered. The second ran beside it, and took 17.4 s.
+
+In the simulation, with 40 ms between sites, a put succeeds within 2 s of a warm boot beside a dead voter.
+
 ## What remains
 
 - **A reboot beside a dead voter** still waits, and so does a power cut that costs one of three voters its disk (P10, P17, P35). The survivors cannot tell that from an old disk.
