@@ -496,6 +496,7 @@ No checker changed, and no limit, timing, workload or seed. Every restart in an 
 | `chaos`, and the operators' audit | Kills are reboots and warm restarts by turns, with no new random draw. The audit's are warm unless `REBOOT=1`. Power cuts are reboots in both. | Both ways must be played. |
 | `replica.TestAPausedCandidateDoesNotWinOnOldVotes`, `TestAFrozenCandidateDoesNotWinOnOldVotes`, and one case each in `election/testdata/campaign` and `slow-disks` | Removed. | They tested the expiry of votes, which is gone. `sim.TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote` and `TestACandidateThatIsFrozenWithBothItsClocksCountsNoOldVote` keep the fault, and check the answers. |
 | `sim.TestAFrozenCandidateCountsNoOldVoteThatIsGuarded` | Removed. | Every vote is now guarded, so it had become the first of those two. |
+| `sim.TestALeaderSaysWhoseWordOnCeilingsItAwaits` | It also drops answers to the pre-votes of all but node 1. Its checks are the same. | Its story has node 1 elected, which with five voters was luck. Node 4 came to win, and rightly named the awaited voter. |
 | `clock.TestSlotsDivideAllRevisions`, `TestAStampIsTheLeastThatIsFree`, `TestNoStampIsHandedOutAgain` | Restated for fixed shares and a pool. The second's clock runs 2.5 times as fast, and it allows 20 words for two bitmaps. | A fixed share is half as large. |
 
 ## With Lease and the gateway

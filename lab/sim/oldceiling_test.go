@@ -163,7 +163,10 @@ func silentOnceElected(t *testing.T, voters ...plan.NodeID) (_ *script, silent p
 			beat.Lease.Revoked = nil // as if those answers were late
 		}
 		r, ok := m.(*wire.Raft)
-		return ok && raftpb.MessageType(r.Type) == raftpb.MsgPreVote && to.disk.id == 1
+		if ok && to.disk.id != 1 { // of five voters, the others could elect one without node 1
+			return raftpb.MessageType(r.Type) == raftpb.MsgPreVoteResp
+		}
+		return ok && raftpb.MessageType(r.Type) == raftpb.MsgPreVote
 	})
 	s.bootAll(voters...)
 	s.sleep(4 * time.Second)
