@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -73,6 +74,7 @@ func (rep *localReplica) applyFreeze(frozenAt group.Position) (bool, error) {
 
 // apply applies the replica's next entry. It reports false if that is a merge whose neighbour is not ready.
 func (rep *localReplica) apply(e *replica.Entry) (bool, error) {
+	invariant.Check(len(rep.handler.Output().Evaluations) == 0, "a read is made in the state that allowed it")
 	if merge, ok := e.Command.(*group.Merge); ok {
 		return rep.applyMerge(e, merge)
 	}
