@@ -79,6 +79,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [front-end](front-end.md) | Our own gRPC server gives a small call no goroutine, and never waits for a client; one node beside etcd. |
 | [event-loop](event-loop.md) | One goroutine runs a node's protocol; who waits when a queue is full; how syncs are spaced. |
 | [node-and-shard](node-and-shard.md) | The replicas are in a package apart from the node; what still ties them to its thread. |
+| [forked-steps](forked-steps.md) | A busy node runs its replicas on several threads, by fork and join, and not in loops of their own. |
 | [turn-order](turn-order.md) | An iteration of the event loop syncs and sends before it applies; ten other changes were measured, and lost. |
 | [log-storage](log-storage.md) | All of a node's logs share one flat file, and not Pebble. |
 | [versions](versions.md) | How multi-version data is laid out in Pebble, cached and garbage-collected. |

@@ -45,6 +45,8 @@ loop would have to share.
 
 ## What still ties the shard to the node's thread
 
+[Forked steps](forked-steps.md) have since given a node several threads without cutting these ties.
+
 **1. `shard.View` is read-only, but live.** Its interfaces point at the node's own objects: the clock, `liveness.Peers`, the lease table, the table
 of closings, the controller's picture of the links, the disk's room and the directory. `Need` fills a cache when it is read. Each needs a copy that
 is published. A shard needs its own clock, read after its inputs were collected, since leases are judged by it. `Lanes` and `Load` should be the

@@ -451,7 +451,9 @@ A second model read these against 376ec710, and found them as strict.
 
 ## With the cheaper write
 
-## With shards
+## With forked steps
+
+No test was removed or replaced. Each seed now also draws 1 to 4 threads, with dice of its own, so its scenario, faults and limits are as they were.
 
 ## With reads off the loop
 

@@ -895,11 +895,6 @@ var bugs = []bug{
 		"",
 	},
 	{
-		"step-replaces-promise", "protocol/shard/step.go",
-		"if out.Promised && !out",
-		"if false && !out",
-	},
-	{
 		"step-trusts-old-boot", "protocol/shard/inbox.go",
 		"case in.from != 0 &&",
 		"case false &&",

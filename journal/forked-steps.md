@@ -1,0 +1,58 @@
+# Several threads in a node: forked steps
+
+**The problem.** At the night's full rate every node's one loop was 85 to 98% busy while a fifth of the machine was idle. With one node in each
+site, 28% of the night's requests failed. [node-and-shard](node-and-shard.md) lists what tied the replicas to that thread.
+
+**The decision.** A busy node forks the two long steps of an iteration, and joins before it does anything else (`shard/step.go`). No thread owns a group.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Stages: store, codec and I/O on other threads | Not built. They are 35 to 40% of a busy loop, so the gain was put at 1.5 to 1.7 times. |
+| Loops that each own some groups, and send the node messages | Not built. Four lone nodes in one process took 140,000 puts a second on 7 cores where one took 49,000, which bounds it. It needs a stream of closings for each loop, a published copy of the node's view, a hand-over before each merge, an arbiter of spans, a checkpoint across loops, and a round trip for whatever ends a right early. Each is a new safety rule. The coordinator would still be one. |
+| The same loops under locks, all parked for anything rare | Not built. Heartbeats, closings and ticks all change what replicas read, hundreds of times a second, so it is a fork and join with more ways to be wrong. |
+| Fork and join, each thread with its own groups | Not built. Load is uneven, so every step would wait for its slowest share, and for any thread that had no core. |
+| **Fork and join, each thread taking the next replica** | Chosen. Replicas shared nothing already, and left what they wanted in outputs. The loop takes tasks too, so a helper that wakes late delays nothing. |
+
+The traps of the earlier design do not arise. There is one set of replicas, so `election.Absent` cannot vote twice, and a checkpoint sees every log.
+The wire format is as it was.
+
+## The rules
+
+`spec/step.pml` has six. It is a small model, and checks the order of events; that replicas share no memory is for the race detector.
+
+| rule | planted bug | caught by |
+| --- | --- | --- |
+| Every output is drained at the join | `step-loses-promise` | seed 1: an entry at a closed revision |
+| A read is made before the replica's next call | `step-reads-at-join` | seed 2, by an invariant. Without that, 60 seeds passed: a read at a revision gets the same answer later. |
+| A replica stops before a split, a merge or a new plan | `step-reshapes` | seed 1, by an invariant |
+| An input is dropped if its sender has restarted meanwhile | `step-trusts-old-boot` | a test of package `host` |
+| A replica stops once its promise changes in more than its last entry | none | Nothing: 300 seeds passed without it. The harm needs a leader to close further ahead, serve a read up there and be deposed, all in one step. |
+| The loop waits for every task | none | a test of package `loop` checks it |
+
+Three budgets were charged only when an output was drained, so every replica in a step would have taken the same room: a lane's queue, the disk's room for
+copies with the bulk rate, and the pacer's turns. They are now charged at once, and can be overdrawn by one request for each thread.
+
+**Finding shared memory.** The simulation runs a step's tasks one after another, in a seeded order. Under the race detector each has a goroutine, and they
+take turns by a counter that the detector cannot see. So it treats them as concurrent, and the seed still replays. On the store as it was, with a cache for
+one thread, ten seeds gave races in twelve functions. A lock or atomic that both tasks use can still hide a race between them.
+
+## Measurements
+
+MEASUREMENTS
+
+## Wrong guesses
+
+- **That a loop with helpers would look less busy.** It stayed at 95%: iterations get shorter until their steps are too small to share. The controller and
+  admission control took that for saturation. The loop now reports its time less what its unused threads would have saved.
+- **That inputs and applying were all the parallel work.** Leaders that had gathered proposals logged and sent them outside both, which was 13% of the loop.
+  Counting requests for the controller was a tenth of what remained on a lone node, all in cache misses. Both are now in the steps.
+- **That there would be groups enough.** A lone node with 100 MB has one, since groups were split for load only to even out a site's nodes.
+  A pressed node now splits until none has more than half of a thread's share.
+
+## What it costs
+
+- Heartbeats, leases and the controller still wait for the iteration. That is bounded as before, but for starting up to 128 reads and 128 writes for each thread.
+- A helper that loses its core in the middle of a task holds up the join, as the loop's own thread would.
+- One group's work is on one thread, and the unforked part of an iteration bounds the gain. Hence the limit of 8.
