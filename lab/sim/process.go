@@ -310,6 +310,8 @@ func (p *process) checkDrained() {
 
 // Send implements host.Env.
 func (p *process) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
+	p.observing.Lock()
+	defer p.observing.Unlock()
 	p.tracePacket(p.id, "->", to, packet)
 	for _, message := range packet.Messages {
 		p.tripwire.touch(p.machine, message)
@@ -343,6 +345,8 @@ func (p *process) Queued(to plan.NodeID, lane wire.Lane) int {
 
 // Pace implements host.Env.
 func (p *process) Pace(to plan.NodeID, bytesPerSecond float64) {
+	p.observing.Lock()
+	defer p.observing.Unlock()
 	if c := p.network.links[p.machine.index][p.byID[to].index].connections[wire.Bulk]; c != nil {
 		c.pace = bytesPerSecond
 	}

@@ -40,8 +40,10 @@ func (p *process) Fork(_, tasks int, run func(task int)) {
 func (p *process) submitSoon(t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
 	p.host.SubmitSoon(1, func() {
 		p.host.SubmitLate(nil, t, waited, func(result kv.Result, err error) {
-			p.observing.Lock() // a refusal comes at once
-			defer p.observing.Unlock()
+			if p.forked { // a refusal comes at once
+				p.observing.Lock()
+				defer p.observing.Unlock()
+			}
 			done(result, err)
 		})
 	})

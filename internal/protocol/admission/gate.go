@@ -11,7 +11,6 @@ type Gate struct {
 
 	used    bool // it has refused or spent something
 	refused Counts
-	retries time.Duration // spent of the node's budget
 }
 
 // NewGate returns a gate for a caller on the controller's node.
@@ -56,9 +55,10 @@ func (g *Gate) MayRetry(bytes int) bool {
 		// A large request counts as one more for each so many bytes, since it is likely to be what fills the link.
 		bytesPerRetry = 8 << 10
 	)
-	if g.node.retries.debt(g.node.clock.Now())+g.retries > (burst-1)*cost {
+	if g.node.retries.debt(g.node.clock.Now())+time.Duration(g.node.spentRetries.Load()) > (burst-1)*cost {
 		return false
 	}
-	g.used, g.retries = true, g.retries+time.Duration(1+bytes/bytesPerRetry)*cost
+	g.used = true
+	g.node.spentRetries.Add(int64(1+bytes/bytesPerRetry) * int64(cost))
 	return true
 }

@@ -68,12 +68,6 @@ type Links interface {
 	Distance(a, b plan.NodeID) time.Duration
 }
 
-// Threads shares a step of an iteration among a node's threads. See node.Threads.
-type Threads interface {
-	Spread() bool
-	Fork(tasks, work int, run func(task int))
-}
-
 // Patience returns how long to wait for an answer before asking again, given the usual time. On a saturated node the
 // answer is most likely queueing, and if every group asked again it would queue for ever.
 func (n *Node) Patience(usual time.Duration) time.Duration {

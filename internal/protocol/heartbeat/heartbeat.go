@@ -23,6 +23,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/clustertime"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/detour"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
@@ -61,6 +62,7 @@ type Config struct {
 	Network outbox.Network
 	Links   outbox.Links
 	Gate    *admission.Gate
+	Threads effect.Threads // for the outbox
 	// TickInterval is the longest time between two calls of Beat.
 	TickInterval time.Duration
 	// Stamper is the node's, which must not repeat the stamps of an earlier boot.
@@ -124,7 +126,7 @@ func New(config Config) (*Heartbeater, error) {
 	h.Closings = Closings{closing.NewPublisher(config.Clock, h.Leases, boot.Nonce), closing.NewTable(config.Clock)}
 	h.detours = detour.New(config.Self, config.Clock, h.Peers, config.Network)
 	h.Out = outbox.New(outbox.Config{
-		Self: config.Self, Clock: config.Clock, Network: exit{h}, Links: config.Links, Gate: config.Gate,
+		Self: config.Self, Clock: config.Clock, Network: exit{h}, Links: config.Links, Gate: config.Gate, Threads: config.Threads,
 		Header: h.header, FirstCall: config.Rand.Uint64N(1 << 40),
 	})
 	return h, nil

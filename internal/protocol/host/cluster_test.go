@@ -236,6 +236,8 @@ func (n *node) Adopt(members *membership.View)    { n.members = members }
 func (n *node) Fail(err error)                    { n.failure = err }
 
 func (n *node) Send(to plan.NodeID, _ wire.Lane, packet *wire.Packet) {
+	n.witnessing.Lock()
+	defer n.witnessing.Unlock()
 	if n.failure != nil {
 		n.t.Errorf("node %d has sent a packet after failing", n.id)
 	}

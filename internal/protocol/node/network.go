@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -19,6 +20,8 @@ type meteredNetwork struct {
 
 	clock *clock.Clock
 	meter capacity.Meter
+
+	sending sync.Mutex // held by Send while it changes the rest
 }
 
 func pathOf(peer plan.NodeID, lane wire.Lane) capacity.Path {
@@ -28,12 +31,22 @@ func pathOf(peer plan.NodeID, lane wire.Lane) capacity.Path {
 // Send implements outbox.Network.
 func (m *meteredNetwork) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	packet.Hop = wire.Hop{Lane: lane, Sent: time.Duration(m.clock.Now()).Milliseconds()}
-	if lane == wire.Bulk && !m.paced.Has(to) {
+	if lane == wire.Bulk {
+		m.startPacing(to)
+	}
+	m.Network.Send(to, lane, packet)
+	m.sending.Lock()
+	defer m.sending.Unlock()
+	m.meter.Sent(pathOf(to, lane), packet.Hop.Size)
+}
+
+func (m *meteredNetwork) startPacing(to plan.NodeID) {
+	m.sending.Lock()
+	defer m.sending.Unlock()
+	if !m.paced.Has(to) {
 		m.paced = m.paced.With(to)
 		m.Pace(to, m.paceTo(to))
 	}
-	m.Network.Send(to, lane, packet)
-	m.meter.Sent(pathOf(to, lane), packet.Hop.Size)
 }
 
 func (m *meteredNetwork) received(from plan.NodeID, packet *wire.Packet) {

@@ -42,7 +42,7 @@ type Env interface {
 	// Go runs work on another goroutine, and then done in a later iteration.
 	Go(work, done func())
 	// Fork calls run once for each task from zero up, on several goroutines at once, and returns when all have ended.
-	// threads is how many seem worth it. Of the Env, the tasks may call only Queued.
+	// threads is how many seem worth it. Of the Env, the tasks may call only the Network.
 	Fork(threads, tasks int, run func(task int))
 	// Adopt reports a newer membership that the host has heard of, and is already using.
 	Adopt(*membership.View)
@@ -111,7 +111,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Node, error) {
 	var err error
 	n.Heartbeater, err = heartbeat.New(heartbeat.Config{
 		Self: n.Self, Clock: n.Clock, Rand: config.Rand, Log: n.Logs, Network: &n.network, Links: links{n},
-		Gate: n.Admission.Gate(), TickInterval: config.TickInterval, Stamper: &n.Stamper, Warm: config.Warm,
+		Gate: n.Admission.Gate(), TickInterval: config.TickInterval, Stamper: &n.Stamper, Threads: &n.Threads, Warm: config.Warm,
 	})
 	if err != nil {
 		return nil, err

@@ -14,10 +14,10 @@ func (n *Node) SetThreads(threads int) {
 	n.Controller.Meter().SetThreads(threads)
 }
 
-// Spread reports whether a step may have several threads.
+// Spread implements effect.Threads.
 func (t *Threads) Spread() bool { return t.usable > 1 }
 
-// Fork runs the tasks of a step, which have so much work between them. See Knobs.WorkPerThread.
+// Fork implements effect.Threads.
 func (t *Threads) Fork(tasks, work int, run func(task int)) {
 	t.node.env.Fork(max(min(work/t.node.Knobs.WorkPerThread, t.usable, tasks), 1), tasks, run)
 }

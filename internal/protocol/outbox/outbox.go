@@ -18,6 +18,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -30,7 +31,7 @@ const (
 
 // A Network carries packets. It may drop them.
 type Network interface {
-	// Send never blocks, and has finished with p when it returns.
+	// Send never blocks, and has finished with p when it returns. It may be called from several goroutines at once.
 	Send(to plan.NodeID, lane wire.Lane, p *wire.Packet)
 	// Queued returns the bytes that Send has accepted and not yet written.
 	Queued(to plan.NodeID, lane wire.Lane) int
@@ -53,6 +54,7 @@ type Config struct {
 	Network Network
 	Links   Links
 	Gate    *admission.Gate
+	Threads effect.Threads // may be nil
 	// Header returns a packet with no messages, as of now.
 	Header func() wire.Packet
 	// FirstCall must be random, so that a reply meant for an earlier boot of this node answers no request of this one.
@@ -205,10 +207,23 @@ func (o *Outbox) Flush() {
 		return
 	}
 	packet := o.config.Header()
-	for _, q := range o.used {
-		o.transmit(q, &packet)
+	if threads := o.config.Threads; threads != nil && threads.Spread() && len(o.used) > 1 {
+		threads.Fork(len(o.used), o.encodingWork(), func(i int) { o.transmit(o.used[i], new(packet)) })
+	} else {
+		for _, q := range o.used {
+			o.transmit(q, &packet)
+		}
 	}
 	o.used = o.used[:0]
+}
+
+// encodingWork returns what the queued messages will cost the network to take, as in Knobs.WorkPerThread.
+func (o *Outbox) encodingWork() (work int) {
+	const messagesPerUnit, bytesPerUnit = 4, 4 << 10
+	for _, q := range o.used {
+		work += 1 + len(q.messages)/messagesPerUnit + q.bytes/bytesPerUnit
+	}
+	return work
 }
 
 func (o *Outbox) transmit(q *queue, packet *wire.Packet) {

@@ -25,7 +25,7 @@ type View struct {
 	Status
 	Directory directory.View
 	Disk      Disk
-	Threads   env.Threads
+	Threads   effect.Threads
 	// Busy is the load by which background work is paced.
 	Busy func() float64
 }

@@ -10,11 +10,12 @@ import (
 // This file gives replicas their frequent inputs. A busy node keeps those in each replica's inbox until later in the
 // iteration, so that one step can run them all. To the protocol that is only a little more delay in the network or disk.
 
-// An input is one of a message, a request and the end of a sync.
+// An input is one of a message, a request, the end of a sync and a tick of the handler.
 type input struct {
 	message wire.ToGroup
 	request *serve.Request
 	synced  env.Ticket
+	tick    bool
 
 	fresh bool        // the request has been at none of this node's handlers
 	from  plan.NodeID // of the message or the request
@@ -52,6 +53,8 @@ func (rep *localReplica) take(in *input) {
 			rep.arrived(in.request)
 		}
 		rep.handler.Take(in.request)
+	case in.tick:
+		rep.handler.Tick()
 	default:
 		rep.replica.Synced(in.synced)
 	}

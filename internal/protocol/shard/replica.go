@@ -185,8 +185,8 @@ func (rep *localReplica) tick() time.Duration {
 	}
 	step, merging := rep.merger.Tick(&rep.shard.view.Node, flatReplica{rep.replica})
 	rep.stepMerge(step)
-	rep.handler.Tick()
-	if rep.drain(); merging {
+	rep.shard.give(rep, input{tick: true})
+	if merging {
 		return replica.Soon
 	}
 	return next
