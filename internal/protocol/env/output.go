@@ -1,6 +1,8 @@
 package env
 
 import (
+	"time"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -16,6 +18,8 @@ type Output struct {
 	Waits []Lane
 	// Sync, if not zero, is to be passed to Synced once all of the log's changes so far are durable.
 	Sync Ticket
+	// Urgent says that somebody is waiting for that. Otherwise it may begin SyncSlack after the last sync did.
+	Urgent bool
 
 	Watched   []plan.NodeID // the peers with which the node should exchange heartbeats
 	Evictions []plan.Reader // the readers whose sessions the node should have ended
@@ -41,6 +45,10 @@ type Lane struct {
 
 // A Ticket names a point in a replica's log writes. Tickets rise, and become durable in order.
 type Ticket uint64
+
+// SyncSlack is the least time from the start of one sync to that of the next, unless that is urgent. A sync costs the
+// processor as much as applying twenty writes, whatever it holds. See journal/unhurried-syncs.md.
+const SyncSlack = 8 * time.Millisecond
 
 // Send queues a small message.
 func (o *Output) Send(to plan.NodeID, lane wire.Lane, m wire.Message) {
@@ -69,6 +77,12 @@ func (o *Output) AwaitRoom(to plan.NodeID, lane wire.Lane) { o.Waits = append(o.
 // AwaitSync asks for the log to be synced. What has been written to it so far is durable once Synced is called with
 // the ticket that is returned, or with a later one.
 func (o *Output) AwaitSync() Ticket {
+	o.Urgent = true
+	return o.AwaitAnySync()
+}
+
+// AwaitAnySync is AwaitSync for a sync that is not urgent.
+func (o *Output) AwaitAnySync() Ticket {
 	o.tickets++
 	o.Sync = o.tickets
 	return o.Sync
@@ -94,5 +108,5 @@ func (o *Output) Reset() {
 	clear(o.Messages)
 	o.Messages, o.Waits, o.Watched = o.Messages[:0], o.Waits[:0], o.Watched[:0]
 	o.Evictions, o.Snapshots, o.Events = o.Evictions[:0], o.Snapshots[:0], o.Events[:0]
-	o.Sync, o.Released, o.LeaderChanged, o.Wake = 0, 0, false, false
+	o.Sync, o.Released, o.Urgent, o.LeaderChanged, o.Wake = 0, 0, false, false, false
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -57,8 +58,11 @@ func (n *Node) Tick() liveness.Changes {
 
 // Persist starts writing the log's next batch, if there is one.
 func (n *Node) Persist() {
+	if !n.Logs.Urgent() && n.Clock.Since(n.lastPersistAt) < env.SyncSlack {
+		return // until a later iteration, of which a busy node has many
+	}
 	if batch, ok := n.Logs.Next(!n.Peers.Rollback.Passed()); ok {
-		n.persistedAt = n.Clock.Now()
+		n.persistedAt, n.lastPersistAt = n.Clock.Now(), n.Clock.Now()
 		n.Peers.OwnDisk.SyncBegan()
 		n.env.Persist(batch)
 	}

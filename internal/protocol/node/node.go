@@ -95,6 +95,7 @@ type Node struct {
 
 	fencedAt        clock.Instant  // when it booted, or last learned of a node that a recovery has given up
 	persistedAt     clock.Instant  // when the batch that is being written was given to Env.Persist, or else zero
+	lastPersistAt   clock.Instant  // likewise, but it stays when the batch is durable
 	systemConsulted group.Position // how far the system group had been applied at the last consultSystem
 }
 

@@ -30,6 +30,7 @@ type Writer struct {
 	listed        []*Log   // those with records in it
 	after         []func() // to call once next is durable
 	wanted        bool     // something waits for next
+	urgent        bool     // and not all of that has time
 	rotate        bool
 	retire        bool
 	busy          bool // a batch is on its way
@@ -204,7 +205,7 @@ func (w *Writer) Memo() []byte { return w.memo }
 // SetMemo has the next batch carry what the node must remember besides its logs.
 func (w *Writer) SetMemo(memo []byte) {
 	w.StageMemo(memo)
-	w.wanted = true
+	w.wanted, w.urgent = true, true
 }
 
 // StageMemo is SetMemo, but waits for a sync and does not call for one.
@@ -213,8 +214,14 @@ func (w *Writer) StageMemo(memo []byte) { w.memo, w.next.Memo = memo, memo }
 // AfterSync calls f once every change so far is durable.
 func (w *Writer) AfterSync(f func()) {
 	w.after = append(w.after, f)
-	w.wanted = true
+	w.wanted, w.urgent = true, true
 }
+
+// AfterAnySync is AfterSync for a caller that has time. It does not make the next batch Urgent, and nor do entries alone.
+func (w *Writer) AfterAnySync(f func()) { w.after, w.wanted = append(w.after, f), true }
+
+// Urgent reports whether the next batch should be written as soon as it can be.
+func (w *Writer) Urgent() bool { return w.urgent }
 
 // Bytes returns about how much memory all the entries take.
 func (w *Writer) Bytes() int { return w.bytes }
@@ -243,7 +250,7 @@ func (w *Writer) Rotate() {
 }
 
 // Retire deletes the segments before the last rotation, which must be durable.
-func (w *Writer) Retire() { w.retire, w.wanted = true, true }
+func (w *Writer) Retire() { w.retire, w.wanted, w.urgent = true, true, true }
 
 // Next returns the batch to write now, if there is one. Its data lasts until Synced. A node in its
 // rollback check leaves its sync counter as it is: were it to restart with a higher one, its peers could no longer
@@ -273,7 +280,7 @@ func (w *Writer) Next(inRollbackCheck bool) (wal.Batch, bool) {
 	}
 	w.busy, w.busySyncCount, w.busyAfter = true, w.next.SyncCount, w.after
 	w.next, w.listed, w.after = batch{Records: w.next.Records[:0]}, w.listed[:0], make([]func(), 0, len(w.after))
-	w.wanted, w.rotate, w.retire = false, false, false
+	w.wanted, w.urgent, w.rotate, w.retire = false, false, false, false
 	return out, true
 }
 

@@ -262,8 +262,22 @@ func (c *consensus) logAppend(m *raftpb.Message) {
 		c.confChanges = appendConfChanges(kept, m.Entries)
 	}
 	if len(m.Responses) > 0 && !repeats {
-		c.afterSync(unsynced{responses: m.Responses})
+		c.afterSync(unsynced{responses: m.Responses, hasTime: c.hasTimeToSync(m)})
 	}
+}
+
+// hasTimeToSync reports whether no client would wait longer if the entries that have just been logged were synced a
+// little later. It affects only speed.
+func (c *consensus) hasTimeToSync(m *raftpb.Message) bool {
+	leader, quorumReads := c.election.Leader(), len(c.state.Plan.Readers) == 0
+	if len(m.Entries) == 0 || quorumReads || len(c.tail.reshapes) > 0 || c.state.Applied.Term != c.Term() || leader == 0 {
+		return false
+	}
+	waiting := c.direct.standing(leader).awaitedBy
+	return !waiting.Has(leader) && !slices.ContainsFunc(c.tail.between(m.Entries[0].GetIndex()-1, c.log.Last().Index), func(e *Entry) bool {
+		_, request := e.Command.(group.Request)
+		return !request || waiting.Has(e.Direct)
+	})
 }
 
 func appendConfChanges(changes, entries []*raftpb.Entry) []*raftpb.Entry {
@@ -275,9 +289,11 @@ func appendConfChanges(changes, entries []*raftpb.Entry) []*raftpb.Entry {
 	return changes
 }
 
-// An unsynced is what a replica will do once its log is durable up to a ticket. One of the other fields is set.
+// An unsynced is what a replica will do once its log is durable up to a ticket. One of responses, request
+// and inherited is set.
 type unsynced struct {
 	ticket    env.Ticket
+	hasTime   bool               // the sync is not urgent
 	responses []*raftpb.Message  // Raft's acknowledgements and votes, to others and to itself
 	request   *wire.Raft         // a request for a vote,
 	to        plan.NodeID        // and its voter
@@ -286,7 +302,11 @@ type unsynced struct {
 
 // afterSync asks for a sync, and keeps something to be done when it has finished.
 func (c *consensus) afterSync(u unsynced) {
-	u.ticket = c.out.AwaitSync()
+	if u.hasTime {
+		u.ticket = c.out.AwaitAnySync()
+	} else {
+		u.ticket = c.out.AwaitSync()
+	}
 	c.unsynced = append(c.unsynced, u)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/stability"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -26,9 +27,20 @@ type directAcks struct {
 	tally stability.Tally
 	news  bool // the tally has changed since it was last counted
 
-	redundant   plan.Nodes // the replicas that hear from a majority well before they would from this one
-	redundantIn *plan.Plan
-	redundantAt clock.Instant
+	cached standing
+}
+
+// A standing is how a replica's acknowledgements compare with the others' on their ways to each replica, the leader
+// and itself included.
+type standing struct {
+	// redundantTo hear from a majority well before they would from it. Should one of those voters fail, they hear from
+	// the leader instead.
+	redundantTo plan.Nodes
+	// awaitedBy would find an entry stable later, if this replica's sync began env.SyncSlack later.
+	awaitedBy plan.Nodes
+
+	plan *plan.Plan
+	at   clock.Instant
 }
 
 // current reports whether a term is the present one, and forgets what belongs to an earlier.
@@ -55,39 +67,51 @@ func (d *directAcks) acknowledge(leader plan.NodeID, term, index uint64) {
 	told := make(plan.Nodes, 0, 8)
 	for _, e := range d.tail.between(since, index) {
 		if id := e.Direct; id != 0 && id != self && !told.Has(id) {
-			if told = append(told, id); !d.redundantTo(leader).Has(id) {
+			if told = append(told, id); !d.standing(leader).redundantTo.Has(id) {
 				d.out.Send(id, d.node.Lanes.AckLane(id), &wire.DirectAck{Group: d.state.ID, Term: term, Index: index})
 			}
 		}
 	}
 }
 
-// redundantTo returns the replicas to which this one's direct ack would bring no news, because a majority's acks get
-// there first. Should one of those voters fail, they hear from the leader instead. The answer is cached.
-func (d *directAcks) redundantTo(leader plan.NodeID) plan.Nodes {
+// standing returns this replica's under the leader of the present term. The answer is cached.
+func (d *directAcks) standing(leader plan.NodeID) *standing {
+	// A way is the sum of two round trips, and so twice the time that it takes.
 	const (
 		cacheFor = time.Second
-		margin   = 10 * time.Millisecond // a voter is quicker only if its round trips are shorter by this much
+		margin   = 10 * time.Millisecond // a voter is quicker only if its way is shorter by this much
+		slack    = 2*env.SyncSlack + margin
 	)
 
-	p, n := d.state.Plan, d.node
-	if d.redundantIn == p && n.Clock.Since(d.redundantAt) < cacheFor {
-		return d.redundant
+	p, n, s := d.state.Plan, d.node, &d.cached
+	if d.current(d.Term()); s.plan == p && n.Clock.Since(s.at) < cacheFor {
+		return s
 	}
-	d.redundant, d.redundantIn, d.redundantAt = nil, p, n.Clock.Now()
-	if _, reads := p.Reader(n.Self); reads {
-		return nil // it is always waited for
-	}
+	*s = standing{redundantTo: s.redundantTo[:0], awaitedBy: s.awaitedBy[:0], plan: p, at: n.Clock.Now()}
+	_, reads := p.Reader(n.Self)
 	for _, listener := range p.Replicas {
-		way := func(by plan.NodeID) time.Duration {
-			return n.Links.Distance(leader, by) + n.Links.Distance(by, listener)
+		way := func(by plan.NodeID) (time.Duration, bool) {
+			return n.Links.Distance(leader, by) + n.Links.Distance(by, listener), n.Peers.Health(by).Well()
 		}
-		quicker := func(id plan.NodeID) bool { return way(id)+margin < way(n.Self) && n.Peers.Health(id).Well() }
-		if p.VoteQuorum().Met(quicker) {
-			d.redundant = d.redundant.With(listener)
+		own, _ := way(n.Self)
+		redundant := !reads && p.VoteQuorum().Met(func(id plan.NodeID) bool {
+			other, well := way(id)
+			return well && other+margin < own
+		})
+		if redundant {
+			s.redundantTo = append(s.redundantTo, listener)
+		}
+		slowest := plan.Soonest(p.VoteQuorum(), way) // of those that are needed
+		for _, reader := range p.Readers {
+			if other, well := way(reader.Node); well {
+				slowest = max(slowest, other)
+			}
+		}
+		if needed := reads || listener == n.Self || p.Votes(n.Self) && !redundant; needed && own+slack > slowest {
+			s.awaitedBy = append(s.awaitedBy, listener)
 		}
 	}
-	return d.redundant
+	return s
 }
 
 func (d *directAcks) receive(from plan.NodeID, m *wire.DirectAck) {

@@ -262,7 +262,11 @@ func (rep *localReplica) transmit(out *env.Output) {
 		sh.out.Await(lane.To, lane.Lane, rep)
 	}
 	if ticket := out.Sync; ticket != 0 {
-		sh.logs.AfterSync(func() {
+		after := sh.logs.AfterAnySync
+		if out.Urgent {
+			after = sh.logs.AfterSync
+		}
+		after(func() {
 			if !rep.gone {
 				sh.give(rep, input{synced: ticket})
 			}

@@ -628,7 +628,7 @@ var bugs = []bug{
 	},
 	{
 		"ack-before-sync", "protocol/replica/consensus.go",
-		"c.afterSync(unsynced{responses: m.Responses})",
+		"c.afterSync(unsynced{responses: m.Responses, hasTime: c.hasTimeToSync(m)})",
 		"c.out.AwaitSync(); c.respond(m.Responses)",
 	},
 	{
