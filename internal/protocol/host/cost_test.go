@@ -3,6 +3,7 @@ package host_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -23,10 +24,10 @@ type traffic struct {
 }
 
 var traffics = []traffic{
-	{"get", 1, 200, oneGet, 1000},
-	{"put", 1, 200, onePut, 1000},
-	{"lone put", 200, 10, onePut, 1000}, // with no other in its append
-	{"four puts", 8, 50, func(key func() string) *kv.Txn { return putOf(100, key(), key(), key(), key()) }, 1000},
+	{"get", 1, 200, oneGet, 38},
+	{"put", 1, 200, onePut, 34},
+	{"lone put", 200, 10, onePut, 275}, // with no other in its append
+	{"four puts", 8, 50, func(key func() string) *kv.Txn { return putOf(100, key(), key(), key(), key()) }, 380},
 }
 
 func onePut(key func() string) *kv.Txn { return putOf(100, key()) }
@@ -88,6 +89,23 @@ func (traffic traffic) start(t testing.TB) (play func(requests int)) {
 	}
 	play(rows / 4)
 	return play
+}
+
+// It is not parallel, since it counts the allocations of the whole process.
+func TestRequestsKeepToTheirBudgetsOfAllocations(t *testing.T) {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector allocates, and empties pools")
+	}
+	for _, traffic := range traffics {
+		t.Run(traffic.name, func(t *testing.T) {
+			const requests = 2000
+			play := traffic.start(t)
+			each := testing.AllocsPerRun(1, func() { play(requests) }) / requests
+			if t.Logf("%.1f allocations", each); each > traffic.budget {
+				t.Errorf("the budget is %v", traffic.budget)
+			}
+		})
+	}
 }
 
 // BenchmarkRequest measures all that five hosts do for a request.
