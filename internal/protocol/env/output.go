@@ -47,12 +47,19 @@ type Lane struct {
 type Ticket uint64
 
 // SyncSlack is the least time from the start of one sync to that of the next, unless that is urgent. A sync costs the
-// processor as much as applying twenty writes, whatever it holds. See journal/unhurried-syncs.md.
+// processor as much as applying twenty writes, whatever it holds. See journal/slack.md.
 const SyncSlack = 8 * time.Millisecond
 
 // Send queues a small message.
 func (o *Output) Send(to plan.NodeID, lane wire.Lane, m wire.Message) {
 	o.Messages = append(o.Messages, wire.Envelope{To: to, Lane: lane, Message: m})
+}
+
+// Unhurry lets the small messages that have been queued wait to share a packet, except for the first few.
+func (o *Output) Unhurry(except int) {
+	for i := except; i < len(o.Messages); i++ {
+		o.Messages[i].Unhurried = true
+	}
 }
 
 // SendPaced queues a message with about size bytes of log entries. The lane must have room.

@@ -74,16 +74,20 @@ type queue struct {
 	address
 	messages []wire.Message // of this iteration
 	bytes    int            // of the large ones among them
+	riders   []wire.Message // that wait for a packet to this peer
+	sentAt   clock.Instant  // of the last packet
 	limiter
 }
 
-// An Outbox holds no messages between iterations. A node's messages to itself take the same path as any other, short
+// An Outbox holds no messages between iterations, but for those of ride.go.
+// A node's messages to itself take the same path as any other, short
 // of the network, so that no handler is ever called from inside another.
 type Outbox struct {
 	config Config
 
 	queues map[uint64]*queue // by the key of their address
 	used   []*queue          // those with messages
+	riding []*queue          // those with riders
 	paced  []*queue          // those with entries queued, or senders waiting
 	local  []wire.Message
 	taken  []wire.Message // what TakeLocal last returned
@@ -123,9 +127,12 @@ func (o *Outbox) SendLarge(to plan.NodeID, lane wire.Lane, m wire.Message, size 
 // Post queues the messages from somebody's output, in order.
 func (o *Outbox) Post(envelopes []wire.Envelope) {
 	for _, e := range envelopes {
-		if e.Paced {
+		switch {
+		case e.Paced:
 			o.SendLimited(e.To, e.Lane, e.Message, e.Size)
-		} else {
+		case o.mayRide(&e):
+			o.holdRider(&e)
+		default:
 			o.SendLarge(e.To, e.Lane, e.Message, e.Size)
 		}
 	}
@@ -203,6 +210,7 @@ func (o *Outbox) TakeLocal() []wire.Message {
 // Flush hands everything to the network.
 func (o *Outbox) Flush() {
 	o.releaseHeld()
+	o.boardRiders()
 	if len(o.used) == 0 {
 		return
 	}
@@ -233,5 +241,5 @@ func (o *Outbox) transmit(q *queue, packet *wire.Packet) {
 	packet.Messages = q.messages
 	o.config.Network.Send(q.to, q.lane, packet)
 	clear(q.messages)
-	q.messages, q.bytes = q.messages[:0], 0
+	q.messages, q.bytes, q.sentAt = q.messages[:0], 0, o.now()
 }

@@ -22,8 +22,9 @@ import (
 // away, unless they have to=NODE. Calls are numbered from 1.
 //
 //	advance DURATION | flush
-//	link [thin] [capacity=BYTES] | queued LANE BYTES     say what the network reports
+//	link [thin|near] [capacity=BYTES] | queued LANE BYTES    say what the network reports
 //	send LANE [size=BYTES] [paced] | await LANE NAME | resume | lane LANE | ack-lane
+//	notice LANE                                          send a message that is in no hurry
 //	call read|scan|write|inspect [size=BYTES] [count=N] | cancel ID | cancel-unsent ID
 //	chase ID due=DURATION                                the time is counted from the call
 //	reply ID | pending ID | marker | echo                receive those; echo returns the last marker that was sent
@@ -45,6 +46,7 @@ type script struct {
 	clock    clock.Clock
 	out      *outbox.Outbox
 	thin     bool
+	near     bool
 	capacity int
 	queued   [wire.Lanes]int
 	madeAt   []clock.Instant // of each call
@@ -53,8 +55,14 @@ type script struct {
 
 func (s *script) Full(plan.NodeID) bool                    { return s.thin }
 func (s *script) Capacity(plan.NodeID) float64             { return float64(s.capacity) }
-func (s *script) RTT(plan.NodeID) time.Duration            { return 40 * time.Millisecond }
 func (s *script) Queued(_ plan.NodeID, lane wire.Lane) int { return s.queued[lane] }
+
+func (s *script) RTT(plan.NodeID) time.Duration {
+	if s.near {
+		return time.Millisecond
+	}
+	return 40 * time.Millisecond
+}
 
 func (s *script) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	s.command.Printf("to %d on %s: %s", to, envtest.LaneNames[lane], s.describe(packet.Messages))
@@ -94,7 +102,7 @@ func (s *script) run(c envtest.Command) {
 	case "flush":
 		s.flush(c)
 	case "link":
-		s.thin, s.capacity = c.Has("thin"), c.Option("capacity", "").Int()
+		s.thin, s.near, s.capacity = c.Has("thin"), c.Has("near"), c.Option("capacity", "").Int()
 	case "queued":
 		s.queued[lane()] = c.Arg(1).Int()
 	case "send":
@@ -103,6 +111,8 @@ func (s *script) run(c envtest.Command) {
 		s.out.Reserve(to, lane(), size)
 	case "end-reservations":
 		s.out.EndReservations()
+	case "notice":
+		s.out.Post([]wire.Envelope{{To: to, Lane: lane(), Message: &wire.Notice{}, Unhurried: true}})
 	case "await":
 		s.out.Await(to, lane(), c.Arg(1).Text)
 	case "resume":

@@ -266,8 +266,8 @@ func (c *consensus) logAppend(m *raftpb.Message) {
 	}
 }
 
-// hasTimeToSync reports whether no client would wait longer if the entries that have just been logged were synced a
-// little later. It affects only speed.
+// hasTimeToSync reports whether no client would wait longer if the entries that have just been logged were synced and
+// acknowledged a little later. It affects only speed.
 func (c *consensus) hasTimeToSync(m *raftpb.Message) bool {
 	leader, quorumReads := c.election.Leader(), len(c.state.Plan.Readers) == 0
 	if len(m.Entries) == 0 || quorumReads || len(c.tail.reshapes) > 0 || c.state.Applied.Term != c.Term() || leader == 0 {
@@ -293,7 +293,7 @@ func appendConfChanges(changes, entries []*raftpb.Entry) []*raftpb.Entry {
 // and inherited is set.
 type unsynced struct {
 	ticket    env.Ticket
-	hasTime   bool               // the sync is not urgent
+	hasTime   bool               // neither the sync nor the responses are urgent
 	responses []*raftpb.Message  // Raft's acknowledgements and votes, to others and to itself
 	request   *wire.Raft         // a request for a vote,
 	to        plan.NodeID        // and its voter
@@ -316,7 +316,10 @@ func (c *consensus) Synced(ticket env.Ticket) {
 	for ; done < len(c.unsynced) && c.unsynced[done].ticket <= ticket; done++ {
 		switch u := c.unsynced[done]; {
 		case u.responses != nil:
-			c.respond(u.responses)
+			before := len(c.out.Messages)
+			if c.respond(u.responses); u.hasTime {
+				c.out.Unhurry(before)
+			}
 		case u.request != nil:
 			if c.election.Synced(u.to, u.request) {
 				c.send(u.to, u.request)

@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/stability"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -36,7 +37,7 @@ type standing struct {
 	// redundantTo hear from a majority well before they would from it. Should one of those voters fail, they hear from
 	// the leader instead.
 	redundantTo plan.Nodes
-	// awaitedBy would find an entry stable later, if this replica's sync began env.SyncSlack later.
+	// awaitedBy would find an entry stable later, if this replica's sync and acknowledgement were not urgent.
 	awaitedBy plan.Nodes
 
 	plan *plan.Plan
@@ -80,7 +81,7 @@ func (d *directAcks) standing(leader plan.NodeID) *standing {
 	const (
 		cacheFor = time.Second
 		margin   = 10 * time.Millisecond // a voter is quicker only if its way is shorter by this much
-		slack    = 2*env.SyncSlack + margin
+		slack    = 2*(env.SyncSlack+outbox.RideWithin) + margin
 	)
 
 	p, n, s := d.state.Plan, d.node, &d.cached

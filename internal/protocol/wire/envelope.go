@@ -9,4 +9,6 @@ type Envelope struct {
 	Message Message
 	Size    int  // about how many bytes the message has, or zero if it is small
 	Paced   bool // its size counts against the lane's limit on queued log entries
+	// Unhurried says that it is small, and may wait a few milliseconds to share a packet.
+	Unhurried bool
 }

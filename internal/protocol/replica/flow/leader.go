@@ -163,7 +163,8 @@ func (l *Leader) Announce(reshaped bool) {
 			notice = l.Notice()
 		}
 		f.told = header.Stable
-		l.out.Send(f.ID, f.ownLane(), notice)
+		// A reader waits for it only if one of the keys that have just been written is being read.
+		l.out.Messages = append(l.out.Messages, wire.Envelope{To: f.ID, Lane: f.ownLane(), Message: notice, Unhurried: !urgent && !dropped})
 	}
 }
 
