@@ -49,6 +49,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [link-capacity](link-capacity.md) | A site learns its link's capacity from its own queue; plans are priced in bytes, and a group may stop waiting for a site whose link is full. |
 | [shared-transactions](shared-transactions.md) | Groups that share requests are charged for choosing different plans; how far each workload is from its ideal latency, and why. |
 | [switching-rule](switching-rule.md) | A plan earns credit for the latency that it would have saved, so lasting changes are followed and oscillations are not. |
+| [runs](runs.md) | Neighbouring groups with like traffic are priced as one; what else thousands of groups cost. |
 | [splitting](splitting.md) | Groups are split where samples show that the mix of traffic changes. |
 | [reservations](reservations.md) | A leader reserves capacity at a site before it moves there, and a leader transfer survives saturated nodes. |
 | [placement](placement.md) | A node with too much load moves replicas to its neighbours, and there is no master. |

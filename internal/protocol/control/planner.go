@@ -57,7 +57,7 @@ type planner struct {
 	version   uint64        // of the View, at that time
 	epoch     plan.Epoch    // of the plan, at that time
 	busy      bool          // it wants to be evaluated again in the next round
-	slowed    bool          // some of its replicas are being fed in the background
+	lagging   bool          // some of its replicas are down, behind or fed in the background
 
 	// Controller.Latencies keeps its last answer here.
 	summary    wire.Latencies
@@ -105,10 +105,10 @@ func (p *planner) due() bool {
 }
 
 // resting reports whether the group can leave its plan to its run. Thin links and a saturated node are relieved
-// group by group.
+// group by group, and a replica that catches up is given its roles back by an evaluation.
 func (p *planner) resting() bool {
 	in, out := p.node.view.World.Thin()
-	return p.enrolment.pooled() && in|out|p.node.view.Backlogged() == 0 && !p.slowed && !p.placer.Spilling()
+	return p.enrolment.pooled() && in|out|p.node.view.Backlogged() == 0 && !p.lagging && !p.placer.Spilling()
 }
 
 // rest returns the time between the evaluations of a group that is resting.
@@ -190,7 +190,7 @@ func (p *planner) choose(s *situation, w window) decision {
 		d = conform(s)
 	}
 	background := p.links.background(s)
-	p.slowed = len(background) > 0
+	p.lagging = len(background) > 0 || s.unspared.Available != s.unspared.Sites
 	p.node.out.command(Command{Kind: SetBackground, Group: s.group.ID, Nodes: background})
 	if d.made() {
 		return d

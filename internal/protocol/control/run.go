@@ -52,11 +52,12 @@ type pricing struct {
 // A verdict is a switch that has won in a run's ledger. Each group makes it when it has a slot and has been granted room.
 type verdict struct {
 	decide.Candidate
-	groups int
-	rates  model.Flows   // of them all
-	ledger decide.Ledger // as it is after the switch
-	at     clock.Instant
-	void   bool // the traffic no longer favours it
+	groups  int           // that were priced
+	portion int           // how many it is for
+	rates   model.Flows   // of them all
+	ledger  decide.Ledger // as it is after the switch
+	at      clock.Instant
+	void    bool // the traffic no longer favours it
 }
 
 // evaluate enters the run's latest traffic in its ledger, and gives its groups the verdict if a plan has won.
@@ -88,17 +89,31 @@ func (r *run) evaluate() {
 		r.candidate.Obstacle = "so small a gain is not worth switching so many groups"
 		return
 	}
-	r.verdict = &verdict{Candidate: r.candidate, groups: r.pooled, rates: s.model.Demand.Rates, ledger: r.ledger, at: now}
-	r.verdict.ledger.Switch(step, r.candidate.Choice)
-	r.ledger = r.ledger.Memory() // the groups that are left behind must earn their next verdict afresh
-	total, movers := max(operations(r.members), 1), r.members
-	// The load of so many leaders could cost more than a slight gain is worth, so only some go until it is earned again.
-	if share := r.candidate.Saving / rebalance.GreatSaving; share < 1 && r.candidate.Choice.Leader != s.choice.Leader {
-		movers = movers[:int(math.Ceil(share*float64(len(movers))))]
+	r.pronounce(s, step)
+}
+
+// pronounce gives the run's groups the verdict for its candidate. The load of many leaders could cost more than a slight
+// gain is worth, so for such a gain they go in portions, and each waits until the load of the last has shown.
+func (r *run) pronounce(s *situation, step decide.Step) {
+	v := &verdict{Candidate: r.candidate, groups: r.pooled, rates: s.model.Demand.Rates, ledger: r.ledger, at: s.view.Clock.Now()}
+	if v.portion = len(r.members); v.Choice.Leader != s.choice.Leader && v.Saving < rebalance.GreatSaving {
+		v.portion = int(math.Ceil(v.Saving / rebalance.GreatSaving * float64(len(r.members))))
+		if last := r.verdict; last != nil && last.Choice == v.Choice && v.at.Sub(last.at) < verdictLasts {
+			if v.at.Sub(last.at) < demandLag {
+				r.candidate.Obstacle = "other groups are going there first"
+				return
+			}
+			v.portion = min(max(v.portion, last.portion), len(r.members))
+		}
 	}
-	for _, p := range movers {
-		if e := &p.enrolment; !e.apart && now.Sub(e.joined) >= warmUp {
-			e.verdict, e.share = r.verdict, e.profile.Total().Sum()/total
+	v.ledger.Switch(step, v.Choice)
+	if r.verdict = v; v.portion == len(r.members) {
+		r.ledger = r.ledger.Memory() // the groups that are left behind must earn their next verdict afresh
+	}
+	total := max(operations(r.members), 1)
+	for _, p := range r.members[:v.portion] {
+		if e := &p.enrolment; !e.apart && v.at.Sub(e.joined) >= warmUp {
+			e.verdict, e.share = v, e.profile.Total().Sum()/total
 		}
 	}
 }

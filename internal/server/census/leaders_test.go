@@ -109,3 +109,24 @@ func TestCensusAmidSplitsAndMerges(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheGroupsThatNoMemberClaimsAreAskedAbout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var starts []string
+		for i := range 2000 {
+			starts = append(starts, fmt.Sprint(10000+i))
+		}
+		s := newKeySpace(starts)
+		var claimed []wire.GroupStatus
+		for i := range s.epochs {
+			if i%100 != 7 {
+				claimed = append(claimed, wire.GroupStatus{Descriptor: plan.Descriptor{Span: keys.Span{Start: s.bounds[i], End: s.bounds[i+1]}}})
+			}
+		}
+		began := time.Now()
+		found, err := cover(t.Context(), s.inspect, keys.Users, slices.Clone(s.bounds[1:len(s.epochs)]), claimed...)
+		if err != nil || len(found) != len(s.epochs) || time.Since(began) != time.Second {
+			t.Errorf("found %d of %d groups in %v: %v", len(found), len(s.epochs), time.Since(began), err)
+		}
+	})
+}
