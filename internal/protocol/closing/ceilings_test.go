@@ -13,19 +13,21 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// grants has a ceiling for each of two sessions and three sets of voters, which go by their last nodes.
+// grants has a ceiling for each of two sessions and three sets of voters, which go by their last nodes. Counting a
+// doubtful boot raises it.
 type grants struct {
 	ceilings [2][3]kv.Revision
 	asked    int
 }
 
-func (g *grants) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
+func (g *grants) Ceiling(session plan.Session, voters plan.Nodes, counted ...uint32) kv.Revision {
 	g.asked++
-	return g.ceilings[session%2][voters[len(voters)-1]%3]
+	return g.ceilings[session%2][voters[len(voters)-1]%3] + kv.Revision(len(counted))*clock.Revisions(40*time.Millisecond)
 }
 
 func anyPromise(rng *rand.Rand) closing.Promise {
 	terms := &closing.Terms{Session: plan.Session(1 + rng.IntN(2)), Audience: plan.Nodes{follower}}
+	terms.Counted = make([]uint32, rng.IntN(2))
 	for range 1 + rng.IntN(2) {
 		terms.Quorums = append(terms.Quorums, plan.Nodes{1, 2, plan.NodeID(3 + rng.IntN(3))})
 	}
@@ -75,7 +77,7 @@ func TestAReviewOfCeilingsDoesNotLookAtEachGroup(t *testing.T) {
 	publisher.Advance(0)
 	g.asked = 0
 	l.advance(100 * time.Millisecond)
-	if publisher.Advance(0); g.asked > 50 {
+	if publisher.Advance(0); g.asked > 100 {
 		t.Errorf("it asked for %d ceilings", g.asked)
 	}
 }

@@ -48,10 +48,10 @@ type Publisher struct {
 	retimed  bool
 	bound    kv.Revision
 
-	// Items with the same session and quorums have the same ceiling. classes has a promise for each such kind of running
+	// Items whose terms ask the same questions have the same ceiling. classes has a promise for each such kind of running
 	// item, which is as far ahead as any of them, and maybe some of kinds that have ended.
 	classes map[string]Promise
-	key     []byte        // a buffer
+	key     questions     // a buffer
 	visitAt clock.Instant // when each item must next be looked at, to be let go or dropped
 }
 
@@ -162,14 +162,25 @@ func (p *Publisher) limit(it *item) bool {
 	return it.told != was
 }
 
-func (p *Publisher) classify(promise *Promise) {
-	p.key = binary.AppendUvarint(p.key[:0], uint64(promise.Terms.Session))
-	for _, voters := range promise.Terms.Quorums {
-		p.key = binary.AppendUvarint(p.key, uint64(len(voters)))
-		for _, id := range voters {
-			p.key = binary.AppendUvarint(p.key, uint64(id))
-		}
+// questions records what it is asked, which is all that a ceiling can depend on.
+type questions []byte
+
+func (q *questions) Ceiling(session plan.Session, voters plan.Nodes, counted ...uint32) kv.Revision {
+	*q = appendList(appendList(binary.AppendUvarint(*q, uint64(session)), voters), counted)
+	return 0
+}
+
+func appendList[T ~uint32 | ~uint64](b []byte, list []T) []byte {
+	b = binary.AppendUvarint(b, uint64(len(list)))
+	for _, n := range list {
+		b = binary.AppendUvarint(b, uint64(n))
 	}
+	return b
+}
+
+func (p *Publisher) classify(promise *Promise) {
+	p.key = p.key[:0]
+	promise.Terms.Ceiling(&p.key)
 	if known, ok := p.classes[string(p.key)]; !ok || promise.Ahead > known.Ahead {
 		p.classes[string(p.key)] = *promise
 	}
