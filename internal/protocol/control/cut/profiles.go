@@ -45,16 +45,18 @@ func Step(profiles []model.Flows) (at int, deviations float64) {
 	n, cells := len(profiles), 2*len(profiles[0])
 	buffer := buffers.Get().(*[]float64)
 	defer buffers.Put(buffer)
-	*buffer = append((*buffer)[:0], make([]float64, (n+3)*cells)...)
+	*buffer = append((*buffer)[:0], make([]float64, (n+4)*cells)...)
 	before := func(i int) []float64 { return (*buffer)[i*cells:][:cells] } // the sums of the profiles before the ith
-	total, last, variance := before(n), before(n+1), before(n+2)
+	total, last, variance, most := before(n), before(n+1), before(n+2), before(n+3)
+	typical := Typical(profiles)
+	for c := range cells {
+		mean := cell(typical, c) / float64(n)
+		most[c] = mean + 2*math.Sqrt(mean) + 1
+	}
 	for i, profile := range profiles {
 		weight, sums, next := weightOf(profile), before(i), before(i+1)
 		for c := range cells {
-			count := weight * profile[c/2].Reads
-			if c%2 == 1 {
-				count = weight * (profile[c/2].Writes + profile[c/2].Shared)
-			}
+			count := min(weight*cell(profile, c), most[c]) // so that no one group makes a step
 			if i > 0 {
 				variance[c] += (count - last[c]) * (count - last[c]) / 2
 			}
@@ -81,6 +83,14 @@ func Step(profiles []model.Flows) (at int, deviations float64) {
 	at, oneEnd := farthest(0)
 	_, bothEnds := farthest(at) // a range in the middle hardly shows in a comparison of the two sides
 	return at, (max(oneEnd, bothEnds) - float64(cells)) / math.Sqrt(2*float64(cells))
+}
+
+// cell returns a site's reads for an even number, and its writes for the next.
+func cell(profile model.Flows, c int) float64 {
+	if c%2 == 0 {
+		return profile[c/2].Reads
+	}
+	return profile[c/2].Writes + profile[c/2].Shared
 }
 
 var buffers = sync.Pool{New: func() any { return new([]float64) }}

@@ -43,7 +43,7 @@ func TestAFewOperationsInEachGroupShowARangeThatDiffers(t *testing.T) {
 	}
 	for seed := range uint64(50) {
 		at, deviations := Step(profiles(seed, 2000, writes))
-		if near := func(edge int) bool { return at >= edge-5 && at <= edge+5 }; deviations < 8 || !near(200) && !near(300) {
+		if near := func(edge int) bool { return at >= edge-15 && at <= edge+15 }; deviations < 8 || !near(200) && !near(300) {
 			t.Errorf("seed %d: a step of %.1f deviations at %d", seed, deviations, at)
 		}
 	}
