@@ -42,6 +42,9 @@ Both steps only delete, so they work on a full disk.
 - A comparison with an unknown target was run as one of the lease, which had always been zero. The comparison with etcd found it.
 - etcd 3.7 leaves the lease out of a `keys_only` read, and under Auth leaves the key of a cancelled `Lock`. Neither is copied.
 
+The five planted bugs are caught by seeds 2, 2, 3, 6 and 10. One run of `chaos --each-fault`, on ten nodes at 20 tasks a second, had 41 faults, 406 leases and 330 holders, and kept every promise.
+By hand: the name of a confined key with a lease was on no barred site's disk, and after `recover --allow-empty` lost every lease row, the lease was made again within 11 s of `doubt accept`, and then expired.
+
 ## Figures
 
 Five regions of one node, on three cores of a busy machine; `lab/leasebench`, median of 7, in ms. The store was new, so its plans had not adapted: every group was `rowaa`, led from Genoa, at the end.
@@ -64,6 +67,7 @@ Five regions of one node, on three cores of a busy machine; `lab/leasebench`, me
 - **100,000 leases of 60 s,** each with a key, were granted in 79 s with the cores saturated. Their 5,000 renewals a second then took 1.8 cores over the five nodes, against 0.35 idle: about 0.3 ms each, spread over
   lookups, Pebble, the feed and wake-ups. The median renewal took 184 ms, and p99 1.4 s. Each then began with a read, about 7% of the profile, which a remembered TTL has since replaced.
   When all were abandoned within 20 s, the last key went 116 s late, again saturated. Other leases wait in that queue, as they do in etcd's of 1,000 a second.
+  What they add to the main job's mean at its full rate was not measured. They take about 4.5% of 32 cores, in proportion to 1/TTL, so the goal of 5% is in doubt.
 - **A lease of 20,000 keys** was revoked at one revision in 1.4 s, in one group and in 300. Another client's slowest put meanwhile took 206 and 459 ms.
 - kube-apiserver 1.34.3, with its keys under three more leaders, made 300 objects, paged them by 17, watched all 304 changes, and expired 100 events. `make-mirror` ran both ways with etcd.
   Python's `etcd3` and `etcd3gw` and npm's `etcd3` ran their leases, watches and locks.
