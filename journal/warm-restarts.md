@@ -33,7 +33,7 @@ grant ceilings without passing any check. So a leader now uses a doubtful boot's
 ## Wrong guesses
 
 - A disk that was left behind, and then caught up by the full check, looked as good as any. The model showed it vouching for the old lineage of a second node that had moved. Inherited lineages now hold only where a replica has resumed.
-- The first seeds with moved disks cut the network and moved the disk at the same instant, so no write was ever at stake.
+- The first seeds with moved disks left no voter behind before a move, so they seldom had a write at stake. As rewritten, `TestMovedDisks` catches three planted bugs within 60 seeds.
 - A long partition looked cured. On three cores, 15 nodes never reconnected after one of 40 s: every lane to every peer dialled five times a second, the lab's proxy ran out of files, and each handshake outlasted its 1.5 s.
   After 10 s a peer's lanes now share one such attempt, until one connects.
 
