@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,8 +31,8 @@ var (
 	secure      = flag.Bool("tls", false, "use TLS, with clients' certificates")
 	keyCount    = flag.Int("keys", 100_000, "how many keys there are")
 	valueBytes  = flag.Int("value-bytes", 1000, "the size of a value")
-	connections = flag.Int("connections", 16, "how many connections the callers share")
-	callers     = flag.Int("callers", 1024, "how many requests are open at once")
+	connections = flag.Int("connections", 32, "how many connections the callers share")
+	callers     = flag.Int("callers", 4096, "how many requests are open at once")
 	warmUp      = flag.Duration("warm-up", 25*time.Second, "how long the first puts run unmeasured, while a node splits its keys into groups")
 	duration    = flag.Duration("duration", 5*time.Second, "how long each load is measured")
 )
@@ -68,6 +69,8 @@ func run(binaries []string) error {
 		return fmt.Errorf("taskset: %w", err)
 	}
 	runtime.GOMAXPROCS(len(cores) - most)
+	// The client's live heap is small, so it would spend its time collecting, and be what is measured.
+	debug.SetGCPercent(1000)
 	fmt.Printf(row, "SERVER", "CORES", "CLIENT", "PUTS/S", "µS", "GETS/S", "µS", "REFUSED")
 	for _, n := range *coreCounts {
 		for _, binary := range binaries {
