@@ -35,6 +35,9 @@ type link struct {
 	sent      atomic.Int64
 	excused   atomic.Uint32 // milliseconds, for wire.Hop
 
+	transmitter  atomic.Pointer[transmitter] // of the current connection, or nil
+	lingersUntil atomic.Int64                // it gathers packets until this instant
+
 	// Guarded by peer.mu.
 	flight flight // of the current connection
 	meter  meter
@@ -53,7 +56,11 @@ func (l *link) send(packet *wire.Packet) {
 		return
 	}
 	packet.Hop.Excused = l.excused.Load()
-	if l.queue.push(packet, now()) {
+	switch at := now(); {
+	case !l.queue.push(packet, at):
+	case l.connected.Load() && l.lane != wire.Bulk:
+		l.transport.flusher.add(l, at)
+	default:
 		l.rouse()
 	}
 }

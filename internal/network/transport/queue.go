@@ -96,6 +96,16 @@ func (q *queue) pop() *segment {
 	return q.popLocked()
 }
 
+// popLast is pop for a queue that has one segment, of fewer than so many bytes. It reports whether the queue is then empty.
+func (q *queue) popLast(bytes int) (s *segment, empty bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.head != nil && q.head == q.tail && len(q.head.data) < bytes {
+		s = q.popLocked()
+	}
+	return s, q.head == nil
+}
+
 func (q *queue) popLocked() *segment {
 	s := q.head
 	if s == nil {

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -32,12 +34,18 @@ const (
 	smallWrite    = 32 << 10
 )
 
-// A transmitter is a link's use of one connection: one goroutine writes, and one reads acknowledgements.
+// A transmitter is a link's use of one connection: one goroutine writes what the flusher does not, and one reads
+// acknowledgements.
 type transmitter struct {
 	*link
 	conn  *conn
-	acked chan struct{} // the window may have opened
-	timer *time.Timer   // for the writer's pauses
+	acked chan struct{}   // the window may have opened
+	timer *time.Timer     // for the writer's pauses
+	ctx   context.Context // ends with the connection
+	fail  context.CancelCauseFunc
+
+	writing sync.Mutex      // is held from popping a segment until it is written, so that segments stay in order
+	backlog *socket.Backlog // nil if a write may block
 
 	protected *fec.Sender // nil unless conn writes through it
 	confirmed int64       // bytes, by reports on datagrams; guarded by peer.mu
@@ -57,10 +65,14 @@ func (l *link) transmit(ctx context.Context, c *conn) error {
 	l.rouseSiblings()
 
 	ctx, fail := context.WithCancelCause(ctx)
-	tx := &transmitter{link: l, conn: c, acked: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
+	tx := &transmitter{link: l, conn: c, acked: make(chan struct{}, 1), timer: time.NewTimer(time.Hour), ctx: ctx, fail: fail}
 	if c.path != nil {
 		tx.protect()
+	} else if l.lane != wire.Bulk {
+		tx.backlog = socket.NeverBlock(c.Conn)
 	}
+	tx.queue.expire(now() - staleUnconnected)
+	l.transmitter.Store(tx)
 	context.AfterFunc(ctx, func() {
 		c.abort()
 		c.Close() // which now only releases what is above the socket
@@ -77,36 +89,89 @@ func (l *link) transmit(ctx context.Context, c *conn) error {
 	}
 	fail(err)
 	<-deaf
+	tx.writing.Lock() // the flusher must not add to the next connection's flight
+	defer tx.writing.Unlock()
+	l.transmitter.Store(nil)
 	return err
 }
 
 func (tx *transmitter) writeQueue(ctx context.Context) error {
 	idle := time.NewTicker(tx.idleAfter())
 	defer idle.Stop()
-	tx.queue.expire(now() - staleUnconnected)
-	for used := false; ; {
-		s := tx.queue.pop()
-		if s == nil {
-			select {
-			case <-tx.wake:
-			case <-idle.C:
-				if !used && !tx.standsBy() {
-					return nil
-				}
-				used = false
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			continue
-		}
-		used = true
-		if err := tx.writeSegment(ctx, s); err != nil {
+	for sent := tx.sent.Load(); ; {
+		if err := tx.flush(); err != nil {
 			return err
+		}
+		select {
+		case <-tx.wake:
+		case <-idle.C:
+			if !tx.standsBy() && tx.endIfUnused(sent) {
+				return nil
+			}
+			sent = tx.sent.Load()
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }
 
+// endIfUnused ends the connection if the link has still sent only so many bytes.
+func (tx *transmitter) endIfUnused(sent int64) (ended bool) {
+	tx.writing.Lock()
+	defer tx.writing.Unlock()
+	if ended = tx.sent.Load() == sent; ended {
+		tx.fail(nil)
+	}
+	return ended
+}
+
+// flush writes until the queue is empty.
+func (tx *transmitter) flush() error {
+	tx.writing.Lock()
+	defer tx.writing.Unlock()
+	err := tx.drain()
+	for err == nil && tx.queue.bytes.Load() > 0 {
+		if wait := time.Duration(tx.lingersUntil.Load()) - now(); wait > 0 {
+			err = tx.pause(tx.ctx, wait, nil)
+		} else if s := tx.queue.pop(); s != nil {
+			err = tx.writeSegment(tx.ctx, s)
+		}
+	}
+	return err
+}
+
+// drain waits until the socket has taken all that has been written.
+func (tx *transmitter) drain() error {
+	if tx.backlog == nil {
+		return nil
+	}
+	return tx.backlog.Drain()
+}
+
+// tryFlush writes the queue if that is small, and never waits. It reports whether nothing is left for flush.
+func (tx *transmitter) tryFlush() (done bool) {
+	if tx.backlog == nil || !tx.writing.TryLock() {
+		return false
+	}
+	defer tx.writing.Unlock()
+	if tx.ctx.Err() != nil || tx.backlog.Len() > 0 {
+		return false
+	}
+	s, empty := tx.queue.popLast(smallWrite)
+	if s != nil {
+		if err := tx.write(tx.ctx, s, func() error { return nil }); err != nil {
+			tx.fail(err)
+		}
+	}
+	return empty && tx.backlog.Len() == 0
+}
+
 func (tx *transmitter) writeSegment(ctx context.Context, s *segment) error {
+	return tx.write(ctx, s, tx.drain)
+}
+
+// write calls settle after each write, before the bytes cease to count as queued.
+func (tx *transmitter) write(ctx context.Context, s *segment, settle func() error) error {
 	if tx.expires() && now()-s.born > staleConnected {
 		tx.queue.discard(s, len(s.data))
 		return nil
@@ -120,6 +185,9 @@ func (tx *transmitter) writeSegment(ctx context.Context, s *segment) error {
 		if err == nil {
 			_, err = tx.conn.Write(rest[:n])
 		}
+		if err == nil {
+			err = settle()
+		}
 		if err != nil {
 			tx.queue.discard(s, len(rest))
 			return err
@@ -131,7 +199,7 @@ func (tx *transmitter) writeSegment(ctx context.Context, s *segment) error {
 	trickle := len(s.data) < smallChunk || (tx.lane != wire.Bulk && len(s.data) < smallWrite)
 	s.recycle()
 	if linger := tx.linger(); linger > 0 && trickle {
-		return tx.pause(ctx, linger, nil)
+		tx.lingersUntil.Store(int64(now() + linger))
 	}
 	return nil
 }

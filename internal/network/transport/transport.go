@@ -74,6 +74,7 @@ type Transport struct {
 	endpoint  *fec.Endpoint // nil without Datagrams
 	paths     sync.Map      // plan.Site -> *fec.Path
 	tcpStats  func(net.Conn) fec.TCPStats
+	flusher   *flusher
 
 	versions atomic.Pointer[version.Range] // replaced under mu
 	identity atomic.Pointer[identity]
@@ -100,6 +101,7 @@ func Start(config Config) *Transport {
 		config:    config,
 		idleAfter: idleAfter,
 		tcpStats:  readTCPStats,
+		flusher:   newFlusher(),
 		members:   &membership.View{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -110,6 +112,7 @@ func Start(config Config) *Transport {
 		t.spawn(t.endpoint.Serve)
 	}
 	t.spawn(t.listen)
+	t.spawn(func() { t.flusher.run(t.ctx) })
 	return t
 }
 
