@@ -18,6 +18,7 @@ type get struct {
 	*process
 	key      string
 	at       kv.Revision
+	fetched  bool
 	over     bool
 	ordinary func() // has it take the ordinary path
 	done     func(kv.Result, error)
@@ -81,7 +82,7 @@ func (p *process) begin(pass *permit.Pass) bool {
 	return p.host.Permits().Begin(pass, now, wall)
 }
 
-// readAt checks a permit, and later reads the cache.
+// readAt checks a permit, and later reads the cache. If the key is not there, it fetches that and tries once more.
 func (g *get) readAt(p *process, pass *permit.Pass, own *permit.Permit, then func(*permit.Answer, permit.Outcome)) {
 	p.offLoop(func() {
 		ticket, outcome := pass.Enter(own, g.key)
@@ -91,7 +92,15 @@ func (g *get) readAt(p *process, pass *permit.Pass, own *permit.Permit, then fun
 		}
 		p.offLoop(func() {
 			a := new(permit.Answer)
-			then(a, ticket.Read(g.at, a))
+			if outcome := ticket.Read(g.at, a); outcome != permit.Uncached || g.fetched {
+				then(a, outcome)
+				return
+			}
+			g.fetched = true
+			p.offLoop(func() {
+				p.host.Permits().Fetch(g.key)
+				g.readAt(p, pass, own, then)
+			})
 		})
 	})
 }

@@ -1,12 +1,14 @@
 package permit
 
 import (
+	"errors"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 // This file is the steps of a get, each of which may decline it:
@@ -36,14 +38,15 @@ const (
 	NoPermit           // the site has no reader of the key, or that has published nothing
 	Pending            // an entry or a lock may write the key
 	Uncached           // the cache lacks the key or its value
+	Large              // the value is too large for the cache
 	Unclosed           // the revision is not closed yet
 	CommitWait         // the version is too new to be shown
-	Unanswered         // the neighbour cannot be reached, or is slow
+	Unanswered         // the neighbour cannot be reached, or it or the disk is slow
 	Outcomes
 )
 
 func (o Outcome) String() string {
-	return [Outcomes]string{"ok", "not-serving", "no-permit", "pending", "uncached", "unclosed", "commit-wait", "unanswered"}[o]
+	return [Outcomes]string{"ok", "not-serving", "no-permit", "pending", "uncached", "large", "unclosed", "commit-wait", "unanswered"}[o]
 }
 
 // A Pass is one reading of the clocks, for any number of gets that had arrived by then. It is for one goroutine.
@@ -118,7 +121,7 @@ type Answer struct {
 
 // Read answers the get, at a revision or above. It reuses the memory of the answer's value, and keeps nothing of the key.
 func (t *Ticket) Read(at kv.Revision, a *Answer) Outcome {
-	changed, found, cached := t.permit.table.store.Newest(t.key, t.hash, &a.Record)
+	changed, found, err := t.permit.table.store.Newest(t.key, t.hash, &a.Record)
 	a.Found, a.Reveals = found, changed
 	if changed == 0 { // its tombstone may have been collected
 		a.Reveals = t.grant.Floor
@@ -127,7 +130,9 @@ func (t *Ticket) Read(at kv.Revision, a *Answer) Outcome {
 	switch {
 	case t.permit.grant.Load() != t.grant: // the marks, the base or the cache may have been of other terms
 		return NoPermit
-	case !cached:
+	case errors.Is(err, mvcc.ErrNeverCached):
+		return Large
+	case err != nil:
 		return Uncached
 	case a.Revision > t.closed:
 		return Unclosed

@@ -149,6 +149,19 @@ func TestTheLoopLearnsWhatAGetHasShown(t *testing.T) {
 	}
 }
 
+func TestAFetchHelpsOnlyASmallValue(t *testing.T) {
+	for length, want := range map[int]Outcome{0: OK, 1000: OK, mvcc.MaxCachedBytes + 1: Large} {
+		f := newFixture(t)
+		f.must(f.table.store.Save(mvcc.Change{Clear: []keys.Span{f.terms.Span}}))
+		f.must(f.table.store.Put(kv.Record{Key: "k", Value: make([]byte, length), Created: 1, Modified: 1, Version: 1}))
+		_, before := f.get()
+		f.table.Fetch("k")
+		if a, after := f.get(); before != Uncached || after != want || want == OK && len(a.Record.Value) != length {
+			t.Errorf("a get of %d bytes is %v, and then %v, with %d", length, before, after, len(a.Record.Value))
+		}
+	}
+}
+
 // Otherwise a busy node's clock could never lose a lead.
 func TestGetsKeepAClockThatIsAheadRunningSlow(t *testing.T) {
 	f := newFixture(t)

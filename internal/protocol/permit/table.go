@@ -16,7 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// A Table is all that one boot of a node has published. Any goroutine may call Begin. The other methods are for the loop.
+// A Table is all that one boot of a node has published. Any goroutine may call Begin and Fetch. The other methods are for the loop.
 type Table struct {
 	store  *mvcc.Store
 	leases *lease.Table
@@ -105,6 +105,9 @@ func (t *Table) Exchange(reading kv.Revision) kv.Revision {
 
 // SetNeighbours says which keys are read by other nodes of the site. A wrong place costs only time.
 func (t *Table) SetNeighbours(places []Place[plan.NodeID]) { t.neighbours.Store(&places) }
+
+// Fetch waits for the disk, so that the next get of a key is not likely to be Uncached.
+func (t *Table) Fetch(key string) { t.store.Fetch(key) }
 
 // Revealed returns the revision of the newest write that a get has shown.
 func (t *Table) Revealed() kv.Revision { return kv.Revision(t.revealed.Load()) }

@@ -30,7 +30,7 @@ type State uint8
 const (
 	Declined  State = iota // it must take the ordinary path
 	Answered               // it is over
-	Forwarded              // to another node of the site, so the Waiter will be told
+	Forwarded              // to another node of the site or to the disk, so the Waiter will be told
 )
 
 // A Waiter is told the ends of a connection's forwarded gets, on other goroutines. Neither method may block.
@@ -57,8 +57,9 @@ type Service struct {
 	config     Config
 	neighbours sync.Map // from plan.NodeID to *neighbour
 
-	_      [64]byte // every get reads what is above
-	counts [permit.Outcomes]atomic.Int64
+	_       [64]byte // every get reads what is above
+	counts  [permit.Outcomes]atomic.Int64
+	fetches atomic.Int32
 }
 
 // New returns a service. Its goroutines end with their connections.
@@ -106,6 +107,14 @@ func read(pass *permit.Pass, own *permit.Permit, key string, at kv.Revision, a *
 	return ticket.Read(at, a)
 }
 
+// reveal is the last step of a get, at its client's node.
+func reveal(pass *permit.Pass, outcome permit.Outcome, a *Answer) permit.Outcome {
+	if outcome != permit.OK {
+		return outcome
+	}
+	return pass.Reveal(a)
+}
+
 // A Getter is for the one goroutine that reads a connection.
 type Getter struct {
 	service *Service
@@ -117,6 +126,7 @@ type Getter struct {
 	pass     permit.Pass
 	counts   Counts
 	forwards []batch
+	uncached []*slowGet
 
 	key    []byte
 	answer Answer
@@ -151,9 +161,11 @@ func (g *Getter) Try(key []byte, tag uint64) (*Answer, State) {
 			outcome = permit.Unanswered
 		}
 	}
-	if outcome == permit.OK {
-		outcome = g.pass.Reveal(&g.answer)
+	if g.service.mayFetch(outcome) {
+		g.uncached = append(g.uncached, &slowGet{service: g.service, waiter: g.waiter, tag: tag, key: string(g.key), began: g.began})
+		return nil, Forwarded
 	}
+	outcome = reveal(&g.pass, outcome, &g.answer)
 	if g.counts[outcome]++; outcome != permit.OK {
 		return nil, Declined
 	}
@@ -188,6 +200,10 @@ func (g *Getter) Flush() {
 			b.requests = b.requests[:0]
 		}
 	}
+	for _, get := range g.uncached {
+		go get.fetchHere(g.pass.Present())
+	}
+	g.uncached = slices.Delete(g.uncached, 0, len(g.uncached))
 	g.service.report(&g.counts, g.began)
 	g.began = time.Time{}
 }

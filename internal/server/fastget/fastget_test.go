@@ -1,6 +1,7 @@
 package fastget_test
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -36,10 +37,10 @@ func (outside) Pace(plan.NodeID, float64)                 {}
 func (outside) Queued(plan.NodeID, wire.Lane) int         { return 0 }
 func (outside) Write(wal.Batch) error                     { return nil }
 
-// Of so many keys, the first does not exist.
+// Of so many keys, the first does not exist. It has a new name each time round, which is not cached.
 const keyCount = 50
 
-func keyOf(i uint64) []byte   { return fmt.Append(nil, "key", i%keyCount) }
+func keyOf(i uint64) []byte   { return fmt.Append(nil, "key", cmp.Or(i%keyCount, i)) }
 func valueOf(i uint64) []byte { return fmt.Appendf(nil, "%*d", int(i%keyCount)*40, i%keyCount) }
 
 // frozen returns the configuration of a node whose loop has stopped just after it has read all the keys, and whose clocks
@@ -105,7 +106,8 @@ func check(t testing.TB, i uint64, a *fastget.Answer) {
 func TestAGetNeedsNoLoopAndAllocatesNothing(t *testing.T) {
 	config := frozen(t)
 	s := fastget.New(config)
-	g := s.NewGetter(nil)
+	c := &client{t: t}
+	g := s.NewGetter(c)
 	for i := range uint64(keyCount) {
 		a, state := g.Try(keyOf(i), i)
 		if state != fastget.Answered {
@@ -117,9 +119,14 @@ func TestAGetNeedsNoLoopAndAllocatesNothing(t *testing.T) {
 	if n := testing.AllocsPerRun(99, func() { g.Try(key, 0); g.Flush() }); n > 0 {
 		t.Errorf("a get makes %v allocations", n)
 	}
-	g.Try([]byte("never read"), 0)
+	c.open.Add(1)
+	if _, state := g.Try(keyOf(keyCount), keyCount); state != fastget.Forwarded {
+		t.Fatalf("a key that is not cached: %v", state)
+	}
 	g.Flush()
-	if got, want := s.Counts(), (fastget.Counts{permit.OK: keyCount + 100, permit.Uncached: 1}); got != want {
+	c.open.Wait()
+	want := fastget.Counts{permit.OK: keyCount + 100 + int(c.answered.Load()), permit.Unanswered: int(c.declined.Load())}
+	if got := s.Counts(); got != want {
 		t.Errorf("the counts are %v, and not %v", got, want)
 	}
 
@@ -199,7 +206,8 @@ func TestEveryForwardedGetEndsOnce(t *testing.T) {
 		})
 	}
 	clients.Wait()
-	want := fastget.Counts{permit.OK: int(answered.Load()), permit.Unanswered: int(declined.Load())}
+	unfetched := s.Counts()[permit.Uncached]
+	want := fastget.Counts{permit.OK: int(answered.Load()), permit.Uncached: unfetched, permit.Unanswered: int(declined.Load()) - unfetched}
 	if answered.Load()+declined.Load() != sent.Load() || declined.Load() == 0 || s.Counts() != want {
 		t.Errorf("of %d gets, clients were told of %v, and the counts are %v", sent.Load(), want, s.Counts())
 	}

@@ -8,15 +8,24 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/permit"
 )
 
-// On a connection between neighbours, each request has one reply, in order. Numbers are little-endian.
+// On a connection between neighbours, each request has one reply, in order. If that says fetching, another follows
+// later, out of order. It is marked late, and has the number of the request on that connection. Numbers are little-endian.
 //
 //	request  the key's length (2), tag (8), revision (8), key
-//	reply    the value's length (2), outcome (1), found (1), revision, reveals, created, modified, version, lease (8 each), value
+//	reply    the value's length (2), outcome (1), flags (1),
+//	         revision, reveals, created, modified, version, lease, number (8 each), value
 const (
-	requestHeader, replyHeader = 18, 52
+	requestHeader, replyHeader = 18, 60
 
 	maxKeyBytes = 1 << 10 // a get of a longer key takes the ordinary path
 	bufferBytes = 128 << 10
+)
+
+// The flags of a reply.
+const (
+	found = 1 << iota
+	fetching
+	late
 )
 
 var order = binary.LittleEndian
@@ -36,29 +45,35 @@ func parseRequest(message []byte) request {
 	return request{order.Uint64(message[2:]), kv.Revision(order.Uint64(message[10:])), message[requestHeader:]}
 }
 
-func appendReply(buf []byte, outcome permit.Outcome, a *Answer) []byte {
-	if outcome != permit.OK {
+type reply struct {
+	outcome permit.Outcome
+	flags   byte
+	number  uint64
+}
+
+func (h reply) append(buf []byte, a *Answer) []byte {
+	if h.outcome != permit.OK {
 		a = &Answer{}
 	}
-	r, found := &a.Record, byte(0)
 	if a.Found {
-		found = 1
+		h.flags |= found
 	}
-	buf = append(order.AppendUint16(buf, uint16(len(r.Value))), byte(outcome), found)
+	r := &a.Record
+	buf = append(order.AppendUint16(buf, uint16(len(r.Value))), byte(h.outcome), h.flags)
 	for _, n := range [...]int64{int64(a.Revision), int64(a.Reveals), int64(r.Created), int64(r.Modified), r.Version, r.Lease} {
 		buf = order.AppendUint64(buf, uint64(n))
 	}
-	return append(buf, r.Value...)
+	return append(order.AppendUint64(buf, h.number), r.Value...)
 }
 
 // parseReply fills in an answer, whose value is then part of the message.
-func parseReply(message []byte, a *Answer) permit.Outcome {
+func parseReply(message []byte, a *Answer) reply {
 	number := func(i int) int64 { return int64(order.Uint64(message[4+8*i:])) }
-	*a = Answer{Found: message[3] != 0, Revision: kv.Revision(number(0)), Reveals: kv.Revision(number(1)), Record: kv.Record{
+	*a = Answer{Found: message[3]&found != 0, Revision: kv.Revision(number(0)), Reveals: kv.Revision(number(1)), Record: kv.Record{
 		Created: kv.Revision(number(2)), Modified: kv.Revision(number(3)), Version: number(4), Lease: number(5),
 		Value: message[replyHeader:],
 	}}
-	return min(permit.Outcome(message[2]), permit.Unanswered)
+	return reply{min(permit.Outcome(message[2]), permit.Unanswered), message[3], uint64(number(6))}
 }
 
 // cut returns the first message of some bytes, or nil if that is not whole, and the rest.

@@ -146,25 +146,35 @@ func (n *neighbour) read(conn net.Conn, r *replies) {
 		_, serving := n.service.begin(&pass)
 		serving = serving && pass.Heeds(n.id)
 		for len(data) > 0 {
-			if len(r.left.batches) == 0 {
-				n.mu.Lock()
-				n.take(r)
-				if n.mu.Unlock(); len(r.left.batches) == 0 {
-					return // nobody has asked for it
-				}
-			}
 			var message []byte
 			message, data = cut(data, replyHeader)
-			outcome := parseReply(message, &answer)
+			h := parseReply(message, &answer)
 			if !serving {
-				outcome = permit.NotServing
-			} else if outcome == permit.OK {
-				outcome = pass.Reveal(&answer)
+				h.outcome = permit.NotServing
 			}
-			r.give(outcome, &answer)
+			switch h.outcome = reveal(&pass, h.outcome, &answer); {
+			case h.flags&late != 0:
+				if get, waits := r.slow.LoadAndDelete(h.number); waits {
+					get.(*slowGet).finish(h.outcome, &answer)
+				}
+			case n.awaited(r):
+				r.give(h, &answer)
+			default:
+				return
+			}
 		}
 		r.flush()
 	}
+}
+
+// awaited reports whether any call has yet to have its first reply.
+func (n *neighbour) awaited(r *replies) bool {
+	if len(r.left.batches) == 0 {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.take(r)
+	}
+	return len(r.left.batches) > 0
 }
 
 // take gives the reader the calls that have been sent, in place of those that it has finished with. The caller holds mu.
@@ -195,19 +205,20 @@ type replies struct {
 	taken, left calls // the second is the end of the first
 	counts      Counts
 	unflushed   []Waiter
+	slow        sync.Map // from the number of a request to its *slowGet
 }
 
-// give ends the first call that is left.
-func (r *replies) give(outcome permit.Outcome, a *Answer) {
+// give takes in the reply to the first call that is left.
+func (r *replies) give(h reply, a *Answer) {
 	var message []byte
 	message, r.left.requests = cut(r.left.requests, requestHeader)
 	asked, owner := parseRequest(message), &r.left.batches[0]
-	if r.counts[outcome]++; outcome != permit.OK {
-		a = nil
-	}
-	owner.waiter.Got(asked.tag, asked.key[len(keys.Users.Start):], a)
-	if !slices.Contains(r.unflushed, owner.waiter) {
-		r.unflushed = append(r.unflushed, owner.waiter)
+	if h.flags&fetching != 0 {
+		get := &slowGet{service: r.service, waiter: owner.waiter, tag: asked.tag, key: string(asked.key), began: owner.began}
+		r.slow.Store(h.number, get)
+		get.start(func() { r.slow.Delete(h.number) })
+	} else {
+		r.tell(owner.waiter, asked, h.outcome, a)
 	}
 	if owner.bytes -= len(message); owner.bytes > 0 {
 		return
@@ -215,6 +226,16 @@ func (r *replies) give(outcome permit.Outcome, a *Answer) {
 	r.service.report(&r.counts, owner.began)
 	if r.left.batches = r.left.batches[1:]; len(r.unflushed) >= maxUnflushed {
 		r.flush()
+	}
+}
+
+func (r *replies) tell(waiter Waiter, asked request, outcome permit.Outcome, a *Answer) {
+	if r.counts[outcome]++; outcome != permit.OK {
+		a = nil
+	}
+	waiter.Got(asked.tag, asked.key[len(keys.Users.Start):], a)
+	if !slices.Contains(r.unflushed, waiter) {
+		r.unflushed = append(r.unflushed, waiter)
 	}
 }
 
@@ -229,7 +250,7 @@ func (r *replies) flush() {
 // abandon has some gets take the ordinary path.
 func (r *replies) abandon(unanswered calls) {
 	for r.left = unanswered; len(r.left.batches) > 0; {
-		r.give(permit.Unanswered, nil)
+		r.give(reply{outcome: permit.Unanswered}, nil)
 	}
 	r.flush()
 }

@@ -94,6 +94,9 @@ type cached []byte
 
 const cachedBytes = 43
 
+// tooLong stands for the position of a value that the cache does not take.
+const tooLong = firstPosition - 1
+
 func (e cached) version() version {
 	word := func(i int) int64 { return int64(binary.LittleEndian.Uint64(e[8*i:])) }
 	return version{
@@ -137,7 +140,7 @@ func (c *stripe) setValue(e cached, value []byte) {
 	case len(value) <= MaxCachedBytes && c.values.fits(len(value)):
 		c.appendValue(e, value)
 	default:
-		e.setPlace(0, 0)
+		e.setPlace(tooLong, 0)
 	}
 }
 
@@ -180,6 +183,7 @@ type finding struct {
 	newest   version
 	value    []byte
 	hasValue bool
+	tooLong bool // its value was not read, since it would not be cached
 }
 
 // keep caches a finding, which must be of the newest version still.
@@ -194,6 +198,8 @@ func (c *stripe) keep(f finding) {
 	}
 	if f.hasValue {
 		c.setValue(e, f.value)
+	} else if f.tooLong {
+		e.setPlace(tooLong, 0)
 	}
 }
 

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +15,9 @@ import (
 
 // ErrCold means that the cache cannot answer a read. It does not stop the store.
 var ErrCold = errors.New("not in the cache")
+
+// ErrNeverCached means that a value is too large for the cache. It does not stop the store either.
+var ErrNeverCached = errors.New("too large for the cache")
 
 // Warm is the store as far as its cache can answer. It never visits Pebble.
 type Warm struct{ store *Store }
@@ -113,11 +117,20 @@ func (s *Store) Hash(key string) uint64 { return s.tuning.hash(key) }
 
 // Newest reads a key's newest version from the cache, given the key's Hash. It fills in all of r but its Key, and reuses
 // the memory of its Value. changed is when the key was last put or deleted, or zero if no trace of that is left.
-// It allocates nothing, and keeps nothing of the key.
-func (s *Store) Newest(key string, hash uint64, r *kv.Record) (changed kv.Revision, exists, cached bool) {
+// It allocates nothing, and keeps nothing of the key. After ErrCold, Fetch may help.
+func (s *Store) Newest(key string, hash uint64, r *kv.Record) (changed kv.Revision, exists bool, err error) {
 	k, value := hashedKey{key, hash}, r.Value[:0]
 	c := s.lock(k)
-	newest, exists, cached := c.read(k, c.newests.get(k), latest, &value)
+	e := cached(c.newests.get(k))
+	newest, exists, known := c.read(k, e, latest, &value)
+	if !known {
+		err = ErrCold
+	}
+	if exists {
+		if position, _ := e.place(); position == tooLong {
+			err = ErrNeverCached
+		}
+	}
 	deletions := c.overlay.deletions
 	c.mu.Unlock()
 	if changed = newest.rev; !exists {
@@ -125,5 +138,31 @@ func (s *Store) Newest(key string, hash uint64, r *kv.Record) (changed kv.Revisi
 	}
 	*r = newest.record("")
 	r.Value = value
-	return changed, exists, cached && s.health.err() == nil
+	return changed, exists, cmp.Or(s.health.err(), err)
+}
+
+// Fetch has a key's newest version and its value cached, unless they are being changed. It may wait for the disk.
+func (s *Store) Fetch(key string) {
+	_ = s.health.do(func() error { // an error stops the store
+		k := s.hashed(key)
+		if err := s.backlog.drainKey(k); err != nil {
+			return err
+		}
+		asOf, r := s.now(), s.present()
+		c, err := r.openPoints()
+		if err != nil {
+			return err
+		}
+		_, exists, found, err := r.look(&c, k, latest, false)
+		if exists && err == nil {
+			if found.tooLong = c.valueLength() > MaxCachedBytes; !found.tooLong {
+				found.hasValue = true
+				found.value, err = c.ValueAndErr()
+			}
+		}
+		if err == nil {
+			s.keep(found, asOf)
+		}
+		return c.close(err)
+	})
 }

@@ -109,7 +109,8 @@ func (r reader) look(
 			record.Value, err = c.value()
 		}
 	}
-	return record, exists, finding{k, newest, record.Value, exists && withValue && v == newest}, err
+	found = finding{key: k, newest: newest, value: record.Value, hasValue: exists && withValue && v == newest}
+	return record, exists, found, err
 }
 
 // Scan implements kv.Reader.

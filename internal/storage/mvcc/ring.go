@@ -10,12 +10,15 @@ import (
 // appended, so whatever points into it needs no cleaning: an old position shows its age.
 type circle struct {
 	buf []byte // no entry wraps round the end
-	// The entries at positions p with oldest <= p are intact, and next-oldest <= len(buf). Zero is no position.
+	// The entries at positions p with oldest <= p are intact, and next-oldest <= len(buf).
 	oldest, next uint64
 }
 
+// firstPosition leaves the lower numbers to stand for no entry.
+const firstPosition = 2
+
 func newCircle(bytes int64) circle {
-	return circle{buf: make([]byte, max(bytes, 1)), oldest: 1, next: 1}
+	return circle{buf: make([]byte, max(bytes, 1)), oldest: firstPosition, next: firstPosition}
 }
 
 func (c *circle) intact(position uint64) bool { return position >= c.oldest }
