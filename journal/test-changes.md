@@ -457,6 +457,13 @@ No test was removed or replaced. Each seed now also draws 1 to 4 threads, with d
 
 ## With reads off the loop
 
+No test or checker was removed or replaced.
+
+- In the simulation, a client's plain get now tries a permit first, as in the server. So every seed plays differently. The verb `request` still goes straight to the loop.
+- `skew.go` is unchanged, but `Host.Reading`, by which it excuses operations under wild clocks, now includes the readings that gets have taken.
+- Five planted bugs follow their code: `lease-never-lapses`, `read-while-removed`, `commit-wait-without-epsilon`, `member-lease-never-ends` and `member-lease-by-one-clock`. Each now breaks both paths.
+- `TestAgainstModel` in `mvcc` makes the puts at even revisions with `Update`, and gives two thirds of all a lease.
+
 ## With the HTTP/2 server
 
 Nothing in `test/limits` has changed. Three unit tests of `server/memory` reached into its work-arounds for grpc-go, which are gone.
