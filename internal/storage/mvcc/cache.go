@@ -183,7 +183,7 @@ type finding struct {
 	newest   version
 	value    []byte
 	hasValue bool
-	tooLong bool // its value was not read, since it would not be cached
+	tooLong  bool // its value was not read, since it would not be cached
 }
 
 // keep caches a finding, which must be of the newest version still.
