@@ -76,6 +76,7 @@ type queue struct {
 	bytes    int            // of the large ones among them
 	riders   []wire.Message // that wait for a packet to this peer
 	sentAt   clock.Instant  // of the last packet
+	listed   bool           // it is in Outbox.used
 	limiter
 }
 
@@ -159,9 +160,17 @@ func (o *Outbox) peek(to plan.NodeID, lane wire.Lane) *queue {
 	return &unused
 }
 
+// use lists a queue for Flush, once. A large packet leaves early, so an empty queue may be listed already, and
+// Flush would give it to two threads.
+func (o *Outbox) use(q *queue) {
+	if !q.listed {
+		q.listed, o.used = true, append(o.used, q)
+	}
+}
+
 func (o *Outbox) enqueue(q *queue, m wire.Message, size int) {
 	if len(q.messages) == 0 {
-		o.used = append(o.used, q)
+		o.use(q)
 		// AckLane diverts acknowledgements to Control. Noting the queue here keeps them there for a while, in order.
 		if q.lane == wire.Control && o.requestsQueue(q.to) {
 			o.queue(q.to, wire.Client).slowAt = o.now()
@@ -221,6 +230,9 @@ func (o *Outbox) Flush() {
 		for _, q := range o.used {
 			o.transmit(q, &packet)
 		}
+	}
+	for _, q := range o.used {
+		q.listed = false
 	}
 	o.used = o.used[:0]
 }

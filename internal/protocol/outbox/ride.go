@@ -43,7 +43,7 @@ func (o *Outbox) boardRiders() {
 			if lately {
 				return false
 			}
-			o.used = append(o.used, carrier)
+			o.use(carrier)
 		}
 		carrier.messages = slices.Insert(carrier.messages, 0, q.riders...)
 		clear(q.riders)
