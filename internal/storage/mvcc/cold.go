@@ -109,6 +109,7 @@ func (l *Lookup) get(key string, at kv.Revision, withValue bool) (r kv.Record, e
 func (l *Lookup) Finish() {
 	for _, f := range l.found {
 		l.store.keep(f, l.asOf)
+		l.store.missed(f)
 	}
 }
 
@@ -155,13 +156,11 @@ func (s *Store) Fetch(key string) {
 		}
 		_, exists, found, err := r.look(&c, k, latest, false)
 		if exists && err == nil {
-			if found.tooLong = c.valueLength() > MaxCachedBytes; !found.tooLong {
-				found.hasValue = true
-				found.value, err = c.ValueAndErr()
-			}
+			err = found.takeValue(&c)
 		}
 		if err == nil {
 			s.keep(found, asOf)
+			s.missed(found)
 		}
 		return c.close(err)
 	})

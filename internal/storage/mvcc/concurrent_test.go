@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
@@ -24,7 +25,7 @@ func TestReadsAmongSeveralWritersAreNeverStaleOrTorn(t *testing.T) {
 	var written [writers * keysEach]atomic.Int64
 	record := func(key int, n int64) kv.Record {
 		value := bytes.Repeat([]byte{byte(n)}, 1+int(n/3%40))
-		return kv.Record{Key: fmt.Sprint(key), Value: value, Created: 1, Modified: kv.Revision(n), Version: n, Lease: n % 3 * -7}
+		return kv.Record{Key: keys.User(fmt.Sprint(key)), Value: value, Created: 1, Modified: kv.Revision(n), Version: n, Lease: n % 3 * -7}
 	}
 	var writing, reading sync.WaitGroup
 	var done atomic.Bool
@@ -47,7 +48,7 @@ func TestReadsAmongSeveralWritersAreNeverStaleOrTorn(t *testing.T) {
 			for !done.Load() {
 				key := rand.IntN(len(written))
 				least := written[key].Load()
-				got, found, err := store.Get(fmt.Sprint(key), latest)
+				got, found, err := store.Get(keys.User(fmt.Sprint(key)), latest)
 				torn := found && fmt.Sprint(got) != fmt.Sprint(record(key, got.Version))
 				if !errors.Is(err, ErrCold) && (err != nil || got.Version < least || torn) {
 					t.Errorf("key %d read as %v after %d puts: %v", key, got, least, err)
@@ -56,6 +57,14 @@ func TestReadsAmongSeveralWritersAreNeverStaleOrTorn(t *testing.T) {
 			}
 		})
 	}
+	reading.Go(func() {
+		for !done.Load() {
+			if _, err := s.readAhead(miss{keys.Users.Start, true}, 1<<20); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
 	writing.Wait()
 	done.Store(true)
 	reading.Wait()

@@ -124,6 +124,7 @@ func (p *Prefetch) Run() {
 				return c.close(err)
 			}
 			p.newest = append(p.newest, v)
+			s.missed(finding{key: k, newest: v})
 		}
 		return c.close(nil)
 	})

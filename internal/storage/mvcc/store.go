@@ -66,6 +66,7 @@ type Store struct {
 
 	backlog  backlog
 	cache    cache
+	misses   chan miss // nil in a small store, which has no goroutine
 	expected expectations
 
 	views     sync.Map      // the set of open *View
@@ -125,6 +126,8 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	if !o.Small {
 		s.backlog.wake = make(chan struct{}, 1)
 		go s.drainBacklog()
+		s.misses = make(chan miss, 1)
+		go s.followMisses()
 	}
 	deleted, err := loadDeletions(s.db)
 	s.overlay.Store(&overlay{deletions: deleted})
