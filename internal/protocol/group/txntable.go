@@ -163,7 +163,10 @@ func (s *sender) raise(boot plan.Session, lowWater uint64) bool {
 	case boot > s.boot:
 		s.writes = nil
 	case boot == s.boot && lowWater > s.lowWater:
-		i, _ := s.findWrite(lowWater)
+		i := 0
+		for i < len(s.writes) && s.writes[i].seq < lowWater { // few are passed, and a search would fetch more
+			i++
+		}
 		s.writes = fifo.Drop(s.writes, i)
 	default:
 		return false

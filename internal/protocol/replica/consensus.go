@@ -144,6 +144,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			c.step(from, m)
 		}
 	case raftpb.MsgApp:
+		warmAppend(m.Entries)
 		if m = c.affordable(m); m != nil && c.mayLog(m) && c.hasRoomFor(m) {
 			c.step(from, pastCommit(m, c.log.Header().Commit))
 		} else {

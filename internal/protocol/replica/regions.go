@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/prefetch"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
@@ -34,9 +36,20 @@ func (r *Replica) WarmStable() int {
 	}
 	for _, e := range entries {
 		prefetch.Load(e.Places[:]...)
+		if request, ok := e.Command.(group.Request); ok {
+			r.state.Warm(request.ID())
+		}
 		if txn := group.TxnOf(e.Command); txn != nil && len(txn.Then) > 0 {
 			prefetch.Load(prefetch.String(txn.Then[0].Span.End), prefetch.Slice(txn.Then[0].Value))
 		}
 	}
 	return len(entries)
+}
+
+// warmAppend starts loading the parts of some entries that decoding reads. Another processor has received them.
+func warmAppend(entries []*raftpb.Entry) {
+	const head, tail = 128, 64
+	for _, e := range entries[:min(len(entries), 32)] {
+		prefetch.Load(prefetch.Slice(e.Data[:min(len(e.Data), head)]), prefetch.Slice(e.Data[max(len(e.Data)-tail, 0):]))
+	}
 }
