@@ -96,6 +96,9 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [transport](transport.md) | Our own framing over TCP, with a connection for each class of traffic, and bulk traffic yielding. |
 | [packet-loss](packet-loss.md) | A lossy path that is not congested gets UDP with parity, since any retransmission is too late. |
 | [cpu](cpu.md) | Where the CPU goes, and which savings were real. |
+| [cheap-write](cheap-write.md) | The Raft library stays, and is told only what it must decide on; an entry is one allocation. |
+| [cache-misses](cache-misses.md) | A replica and its entries are prefetched, since a miss that waits for another costs eight that overlap. |
+| [slack](slack.md) | Syncs and packets that no write is waiting for share later ones. |
 | [dashboard](dashboard.md) | Any node gathers the cluster's picture, and only while somebody watches. |
 
 ## How we know

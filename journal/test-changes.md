@@ -451,6 +451,9 @@ A second model read these against 376ec710, and found them as strict.
 
 ## With the cheaper write
 
+No test was removed, and no limit changed. `host.BenchmarkRequest` now measures five hosts with many requests at once, and not three with one.
+The planted bug `ack-before-sync` follows its line, and does the same as before.
+
 ## With forked steps
 
 No test was removed or replaced. Each seed now also draws 1 to 4 threads, with dice of its own, so its scenario, faults and limits are as they were.
