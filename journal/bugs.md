@@ -90,6 +90,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A leader that was paused for 0.3 s stalled its keys for 3 s](bug-waking-leader.md)
 - [Writes were acknowledged on one disk, in a new cluster and after `recover`](bug-writes-on-one-disk.md)
 - [`init` founded a second cluster beside a silent majority](bug-init-founds-a-second-cluster.md)
+- [A new group had two voters for 2 s](bug-late-put.md)
 
 ### Fixed in part
 
@@ -121,7 +122,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [The dashboard's test once could not start its browser](bug-browser-start.md)
 - [The tests of thin links pass on an eased workload, and on chosen seeds](bug-eased-tests.md)
 - [A barred site keeps the names of some keys](bug-names-in-ties.md)
-- [A put takes 2.15 s on one seed](bug-late-put.md)
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
 - [A snapshot over a link of unknown capacity holds up other groups' entries](bug-snapshot-ahead-of-entries.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)

@@ -517,3 +517,7 @@ No checker changed, and no limit, timing, workload or seed. Every restart in an 
 - `etcdapi.TestMissingServicesSaySo` no longer expects `Grant` and `KeepAliveOnce` to be refused.
 - `layers.TestTheBinaryLinksNothingMeantForTests` lets the binary link `v3lock` and `v3election`. They are in the module of etcd's server, but import only its client. The rest of that module is still barred.
 - `etcd.TestSameAsEtcdInMemory` gives its server a lessor, since a put that names a lease is now refused by the store. Its requests are the same.
+
+## With the fix for a new group's two voters
+
+- `sim.TestAPutKeepsTheBoundOnSeed27025284` is removed: its seed no longer reached the bug. Seed 89 of `TestLagging` did, and `monitor/testdata/conditions` scripts the cause.

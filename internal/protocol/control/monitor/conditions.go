@@ -29,7 +29,7 @@ const (
 // conditions is the recent history of the peers' health.
 type conditions struct {
 	outages map[plan.NodeID]*outage
-	met     map[plan.NodeID]bool // the nodes that have been seen alive
+	met     map[plan.NodeID]bool // the nodes that have been seen well
 }
 
 type outage struct {
@@ -47,7 +47,8 @@ func (m *Monitor) UpdateConditions(linked plan.Nodes) {
 	now, c := m.Clock.Now(), &m.conditions
 	for _, node := range linked {
 		before := c.of(node)
-		if !c.met[node] && m.Alive(node) { // it was only slow to join, and has nothing to recover from
+		// A node that joins is heard before it has a membership lease. It has nothing to recover from.
+		if !c.met[node] && m.Alive(node) && m.peers.Health(node).Well() {
 			delete(c.outages, node)
 			c.met[node] = true
 		}

@@ -36,6 +36,7 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 	case "start":
 		s.Cluster, s.group, s.last = ct.NewCluster(c), ct.NewReplica(modeltest.Line{}), make(map[string]string)
 		s.monitor = monitor.New(monitor.Config{Self: ct.Self, Membership: s.Members, Clock: &s.Clock, Peers: s.Cluster})
+		s.Describe(input)
 		s.play(time.Second)
 	case "group":
 		s.group = ct.NewReplica(c)
