@@ -1,6 +1,12 @@
 package permit
 
-import "github.com/shapeshift-kv/shapeshift/internal/base/keys"
+import (
+	"math"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+)
 
 // A node's pending keys are counted by their hashes, in so many slots. With 500 pending, one get in 130 is declined for
 // another key's sake.
@@ -24,12 +30,12 @@ type mark[ID comparable] struct {
 
 // follow marks the keys of the items that are new in a list, and leaves the marks of those that have gone for unmark.
 // It hashes only new keys, if the list keeps its order and grows at its end.
-func follow[T any, ID comparable](t *Table, m *marks[ID], list []T, id func(T) ID, writes func(T) keys.Set) {
+func follow[T comparable](t *Table, m *marks[T], list []T, writes func(T) keys.Set) {
 	kept := m.held[:0]
 	for _, old := range m.held {
 		switch {
 		case len(kept) > 0 && kept[len(kept)-1].id == old.id:
-		case len(list) > 0 && id(list[0]) == old.id:
+		case len(list) > 0 && list[0] == old.id:
 			list = list[1:]
 		default:
 			m.release(t, old.slot)
@@ -40,7 +46,30 @@ func follow[T any, ID comparable](t *Table, m *marks[ID], list []T, id func(T) I
 	clear(m.held[len(kept):])
 	m.held = kept
 	for _, item := range list {
-		m.add(t, id(item), writes(item))
+		m.add(t, item, writes(item))
+	}
+}
+
+// followLog is follow for the tail of a log, in time that depends only on what has changed. If two logs agree at one
+// position, they agree before it.
+func followLog(t *Table, m *marks[group.Position], tail []*replica.Entry) {
+	first := uint64(math.MaxUint64)
+	if len(tail) > 0 {
+		first = tail[0].Index
+	}
+	for ; len(m.held) > 0 && m.held[0].id.Index < first; m.held = m.held[1:] {
+		m.release(t, m.held[0].slot)
+	}
+	for ; len(m.held) > 0; m.held = m.held[:len(m.held)-1] {
+		last := m.held[len(m.held)-1]
+		if i := last.id.Index - first; i < uint64(len(tail)) && tail[i].Position == last.id {
+			tail = tail[i+1:]
+			break
+		}
+		m.release(t, last.slot)
+	}
+	for _, e := range tail {
+		m.add(t, e.Position, e.Footprint.Writes)
 	}
 }
 

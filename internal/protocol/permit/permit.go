@@ -26,7 +26,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
-// maxPending bounds the entries and locks of a replica that has a permit, since each Publish passes over them.
+// maxPending bounds the entries and locks of a replica that has a permit, so that it cannot crowd the slots of the others.
 const maxPending = 4096
 
 // Terms says which reads of the present a replica may answer, but for the keys that are pending.
@@ -70,10 +70,8 @@ func (p *Permit) Publish(terms Terms, entries []*replica.Entry, locks []*group.P
 		p.Withdraw()
 		return
 	}
-	follow(t, &p.entries, entries,
-		func(e *replica.Entry) group.Position { return e.Position },
-		func(e *replica.Entry) keys.Set { return e.Footprint.Writes })
-	follow(t, &p.locks, locks, func(l *group.PrepareRecord) *group.PrepareRecord { return l }, (*group.PrepareRecord).Writes)
+	followLog(t, &p.entries, entries)
+	follow(t, &p.locks, locks, (*group.PrepareRecord).Writes)
 
 	switch next, last := (grant{terms, t.base(terms.Closer), t.leases.Endings()}), p.grant.Load(); {
 	case p.entries.ranges+p.locks.ranges > 0:

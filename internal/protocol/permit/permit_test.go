@@ -171,31 +171,39 @@ func TestGetsKeepAClockThatIsAheadRunningSlow(t *testing.T) {
 	}
 }
 
-func TestMarksFollowAnyList(t *testing.T) {
+func TestMarksFollowALogAndAnyList(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
-	for i := range 300 {
-		for j := range random.IntN(4) {
-			e := writing(4*i + j)
+	var list []*replica.Entry
+	var listed marks[*replica.Entry]
+	applied := 0
+	for term := range uint64(300) {
+		for range random.IntN(6) {
+			e := writing(applied + len(f.entries) + 1)
 			for range random.IntN(4) {
 				e.Footprint.Writes = append(e.Footprint.Writes, keys.Point(fmt.Sprint(random.IntN(20))))
 			}
-			f.entries = slices.Insert(f.entries, max(random.IntN(len(f.entries)+1), i%2*len(f.entries)), e)
+			e.Term, f.entries = term, append(f.entries, e)
+			list = slices.Insert(list, max(random.IntN(len(list)+1), int(term%2)*len(list)), e)
 		}
-		f.entries = slices.DeleteFunc(f.entries, func(*replica.Entry) bool { return random.IntN(5) == 0 })
 		if random.IntN(20) == 0 {
 			f.permit.Withdraw()
 		}
+		follow(f.table, &listed, list, func(e *replica.Entry) keys.Set { return e.Footprint.Writes })
 		f.permit.Publish(f.terms, f.entries, nil)
 		want := make([]int32, slots)
-		for _, e := range f.entries {
+		for _, e := range slices.Concat(f.entries, list) {
 			for _, span := range e.Footprint.Writes {
 				want[slotOf(f.table.store.Hash(span.Start))]++
 			}
 		}
 		for slot := range want {
 			if got := f.table.pending[slot].Load(); got != want[slot] {
-				t.Fatalf("round %d: slot %d has %d marks, and not %d", i, slot, got, want[slot])
+				t.Fatalf("term %d: slot %d has %d marks, and not %d", term, slot, got, want[slot])
 			}
 		}
+		list = slices.DeleteFunc(list, func(*replica.Entry) bool { return random.IntN(5) == 0 })
+		f.entries = f.entries[:max(len(f.entries)-random.IntN(3), 0)]
+		popped := min(random.IntN(4), len(f.entries))
+		f.entries, applied = f.entries[popped:], applied+popped
 	}
 }

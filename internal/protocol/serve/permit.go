@@ -17,7 +17,9 @@ func (h *Handler) Terms() permit.Terms {
 	if h.table.inDispute() || len(state.Doubt.Keys) > 0 {
 		return permit.Terms{}
 	}
-	terms := permit.Terms{Span: state.Span, Gate: gate, Floor: presentFloor(state), Closed: r.Closed(math.MaxInt64)}
-	terms.Closer, terms.Ahead, terms.Ceiling = r.Running()
+	terms := permit.Terms{Span: state.Span, Gate: gate, Floor: presentFloor(state)}
+	if terms.Closer, terms.Ahead, terms.Ceiling = r.Running(); terms.Closer == 0 { // or the terms would change with every entry
+		terms.Closed = r.Closed(math.MaxInt64)
+	}
 	return terms
 }

@@ -106,9 +106,9 @@ var bugs = []bug{
 		"range m.Changed[:0] {",
 	},
 	{
-		"permit-ignores-entries", "protocol/permit/permit.go",
-		"return e.Footprint.Writes",
-		"return nil",
+		"permit-ignores-entries", "protocol/permit/marks.go",
+		"e.Footprint.Writes",
+		"nil",
 	},
 	{
 		"permit-ignores-locks", "protocol/permit/permit.go",
