@@ -23,6 +23,7 @@ mtype = {
 	withdraw_to_clear,      /* and so does a snapshot. */
 	clock_after_arrival,    /* A get reads the clock after it has arrived, */
 	within_lease,           /* and needs a lease that lasts until then. */
+	base_before_mark,       /* It reads the leader's clock, by which closings move on, before it looks for a mark. */
 	mark_before_cache,      /* It looks for a mark before it reads the cache, */
 	terms_unchanged,        /* and then that the terms are the same. */
 	raise_to_version,       /* A later version raises its revision, */
@@ -54,6 +55,7 @@ bool mark, terms_runs, terms_void, changed = true;
 #define wants_mark (keeps(mark_entries) && logged || keeps(mark_locks) && lock != 0)
 #define has_all    (entry == 0 || logged || lock != 0)
 #define may_fail   (lapsed + resigned + cleared < FAULTS)
+#define fixed      (runs -> 0 : max(heard, cache))
 #define is_idle    (step == 0)
 
 inline log() { logged = true; changed = true; printf("the replica logs %d\n", entry) }
@@ -118,13 +120,15 @@ end:
 	}
 	:: d_step {
 		step == 1;
-		serial = serial + (terms == 0 || terms_closed != max(heard, cache) || terms_runs != runs); /* the same terms are left in place */
-		terms = (resigned -> 0 : serial); terms_closed = max(heard, cache); terms_runs = runs; step = 2;
+		serial = serial + (terms == 0 || terms_closed != fixed || terms_runs != runs); /* the same terms are left in place */
+		terms = (resigned -> 0 : serial); terms_closed = fixed; terms_runs = runs; step = 2;
 		printf("the loop publishes terms %d, closed to %d\n", terms, terms_closed)
 	}
 	:: d_step { step == 2; mark = wants_mark; changed = false; step = 0 }
 	od
 }
+
+inline read_base(now) { limit = (running && now -> max(limit, terms_reading) : limit) }
 
 active proctype Get() {
 	byte owed, at, held, limit, version;
@@ -143,8 +147,10 @@ end_terms:
 		held = terms; limit = terms_closed; running = terms_runs; version = (keeps(mark_before_cache) -> 0 : cache);
 		printf("a get at %d, which is owed %d, takes terms %d\n", at, owed, held)
 	}
+	d_step { read_base(keeps(base_before_mark)) }
 end_mark:
-	d_step { !mark; limit = (running -> max(limit, terms_reading) : limit); running = false }
+	!mark;
+	d_step { read_base(!keeps(base_before_mark)); running = false }
 	d_step { version = (keeps(mark_before_cache) -> cache : version); at = (keeps(raise_to_version) -> max(at, version) : at) }
 end_answer:
 	d_step {

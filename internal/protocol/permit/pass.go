@@ -104,11 +104,12 @@ func (p *Pass) Enter(permit *Permit, key string) (Ticket, Outcome) {
 	if g == nil || g.endings != t.leases.Endings() || !g.Gate.Open(p.node.Clock.Latest()) || !g.Span.Contains(key) {
 		return Ticket{}, NoPermit
 	}
-	hash := t.store.Hash(key)
+	// The base comes before the mark: it may rise past an entry as soon as that has been marked.
+	closed, hash := max(g.Closed, min(kv.Revision(g.base.Load())+g.Ahead, g.Ceiling)), t.store.Hash(key)
 	if t.pending[slotOf(hash)].Load() != 0 {
 		return Ticket{}, Pending
 	}
-	return Ticket{permit, g, key, hash, max(g.Closed, min(kv.Revision(g.base.Load())+g.Ahead, g.Ceiling))}, OK
+	return Ticket{permit, g, key, hash, closed}, OK
 }
 
 // An Answer is a key as of a revision.

@@ -77,8 +77,11 @@ func NewTable(store *mvcc.Store, leases *lease.Table) *Table {
 
 // SetBase moves on the closings of all the permits whose Closer is a node, so that an idle group's need not be published
 // again. This node's base is the reading of its loop's clock, and another's is that of its closings. Every permit must
-// be up to date before a base rises, and a base must fall before any permit that needs the lower one is published.
+// be up to date before a base rises.
 func (t *Table) SetBase(closer plan.NodeID, base kv.Revision) { t.base(closer).Store(int64(base)) }
+
+// StopBase leaves the permits that have been published with a node's base as it is. Later ones get a new base.
+func (t *Table) StopBase(closer plan.NodeID) { delete(t.bases, closer) }
 
 func (t *Table) base(closer plan.NodeID) *atomic.Int64 {
 	if t.bases[closer] == nil {

@@ -92,7 +92,7 @@ func (sh *Shard) HeardClosings(from plan.NodeID, m *wire.Closings) {
 		p.closers = append(p.closers, from)
 	}
 	if afresh := m.Seq != 0 && m.Since == 0; afresh { // which stops all that it does not list, and may be of a new boot
-		p.table.SetBase(from, 0)
+		p.table.StopBase(from)
 		p.review(func(one *permitted) bool { return one.closer == from })
 	}
 	for i := range m.Changed {
