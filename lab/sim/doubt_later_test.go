@@ -15,9 +15,11 @@ import (
 )
 
 // place gives the group of a key some voters, of which the first leads, and no other replica.
-func (s *script) place(key int, nodes ...plan.NodeID) {
+func (s *script) place(key int, nodes ...plan.NodeID) { s.placeGroup(keyName(key), nodes...) }
+
+func (s *script) placeGroup(key string, nodes ...plan.NodeID) {
 	voters := plan.NewNodes(slices.Clone(nodes)...)
-	s.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: nodes[0], Replicas: voters, Voters: voters})
+	s.aim(key, plan.Layout{Protocol: plan.Quorum, Leader: nodes[0], Replicas: voters, Voters: voters})
 	s.sleep(5 * time.Second)
 }
 

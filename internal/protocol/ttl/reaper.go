@@ -2,7 +2,9 @@ package ttl
 
 import (
 	"container/heap"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -16,7 +18,7 @@ const (
 	pollEvery = 100 * time.Millisecond
 	// turn is how long each of a lease's reapers has before the next tries too, and the pause after a failure.
 	turn = time.Second
-	// maxWorkers bounds the leases that a node is ending at once, in each of the two steps.
+	// maxWorkers bounds the leases that a reaper is ending at once, from each of its queues.
 	maxWorkers = 64
 )
 
@@ -41,15 +43,32 @@ func lifetime(ttl time.Duration) time.Duration {
 	return ttl + 100*time.Millisecond + min(ttl/20, time.Second)
 }
 
-// A reaper ends the leases of its node's duty.
+// A reaper ends the leases of its node's duty whose rows are in one group. A feed stands still while any of its groups is down,
+// and fails if any of its keys is in doubt, so each group has its own. A group may begin among one lease's rows. The
+// reaper of the header alone then keeps trying to finish that lease, which does nothing until it is sealed.
 type reaper struct {
 	Node
+	duty  duty
+	span  keys.Span
+	ended atomic.Bool
 
 	mu     sync.Mutex
-	duty   duty
 	leases map[int64]*watched
-	// A lease whose keys are in a group that is down holds a worker for long, so it must not delay the sealing of others.
-	toSeal, toFinish queue
+	// A lease whose keys are in a group that is down holds a worker for long, again and again, so it must not delay the others.
+	toSeal, toFinish, toRetry queue
+}
+
+// A crew is a node's reapers.
+type crew struct {
+	Node
+	mu      sync.Mutex
+	reapers []*reaper // replaced, and never modified
+}
+
+func (c *crew) all() []*reaper {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.reapers
 }
 
 // watched is a lease's rows, as a reaper last saw them.
@@ -93,48 +112,72 @@ func (q *queue) Pop() any {
 
 // Reap starts the tasks that end leases and look after their rows. They run until the node stops.
 func Reap(n Node) {
-	r := &reaper{Node: n}
-	n.Go(r.watch)
-	n.Go(r.dispatch)
-	n.Go(r.saveMarks)
+	c := &crew{Node: n}
+	n.Go(c.divide)
+	n.Go(c.dispatch)
+	n.Go(c.saveMarks)
 	n.Go(func() { tidy(n) })
 	n.Go(func() { repair(n) })
 }
 
-// watch keeps the reaper's leases up to date.
-func (r *reaper) watch() {
-	for ok := true; ok; ok = r.Sleep(turn) {
-		view := r.Membership()
-		d := dutyOf(view, r.Self())
-		if d.members == 0 {
-			continue
+// divide keeps one reaper for each group that is believed to hold some of the node's duty.
+func (c *crew) divide() {
+	for ok := true; ok; ok = c.Sleep(turn) {
+		var rest keys.Span
+		d := dutyOf(c.Membership(), c.Self())
+		if d.members > 0 {
+			rest = d.of(leaseTable)
 		}
-		rev, err := r.load(d)
-		if err != nil {
-			continue
-		}
-		r.Follow(d.of(leaseTable), rev, func(events []kv.Event) bool {
-			r.mu.Lock()
-			now := r.Now()
-			for i := range events {
-				r.note(&events[i].Record, now, now)
+		var next []*reaper
+		old := c.all()
+		for !rest.Empty() {
+			span := rest
+			if group := c.Group(rest.Start); group.Contains(rest.Start) { // or else the node learns it as the reaper reads
+				span = rest.Intersect(group)
 			}
-			r.mu.Unlock()
-			r.staff(&r.toFinish)
-			old := view
-			view = r.Membership()
-			return view == old || dutyOf(view, r.Self()) == d
-		})
+			if i := slices.IndexFunc(old, func(r *reaper) bool { return r.span == span && r.duty == d && !r.ended.Load() }); i >= 0 {
+				next = append(next, old[i])
+			} else {
+				r := &reaper{Node: c.Node, duty: d, span: span, leases: make(map[int64]*watched)}
+				next = append(next, r)
+				c.Go(r.watch)
+			}
+			rest.Start = span.End
+		}
+		for _, r := range old {
+			if !slices.Contains(next, r) {
+				r.ended.Store(true)
+			}
+		}
+		c.mu.Lock()
+		c.reapers = next
+		c.mu.Unlock()
 	}
 }
 
-// load reads the leases of a duty afresh, and returns a revision after which it may have missed changes.
-func (r *reaper) load(d duty) (kv.Revision, error) {
+// watch keeps the reaper's leases up to date, and ends it when it cannot.
+func (r *reaper) watch() {
+	defer r.ended.Store(true)
+	rev, err := r.load()
+	if err != nil || r.ended.Load() {
+		return
+	}
+	r.Follow(r.span, rev, func(events []kv.Event) bool {
+		r.mu.Lock()
+		now := r.Now()
+		for i := range events {
+			r.note(&events[i].Record, now, now)
+		}
+		r.mu.Unlock()
+		r.staff(&r.toFinish)
+		return !r.ended.Load()
+	})
+}
+
+// load reads the reaper's leases, and returns a revision after which it may have missed changes.
+func (r *reaper) load() (kv.Revision, error) {
 	known, _ := loadMarks(r) // without them, leases only last longer
-	r.mu.Lock()
-	r.duty, r.leases, r.toSeal.leases, r.toFinish.leases = d, make(map[int64]*watched), nil, nil
-	r.mu.Unlock()
-	return scan{span: d.of(leaseTable)}.each(r, func(rows []kv.Record) error {
+	return scan{span: r.span}.each(r, func(rows []kv.Record) error {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		now := r.Now()
@@ -183,10 +226,13 @@ func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
 }
 
 // dispatch starts workers for the leases that are due.
-func (r *reaper) dispatch() {
-	for r.Sleep(pollEvery) {
-		r.staff(&r.toSeal)
-		r.staff(&r.toFinish)
+func (c *crew) dispatch() {
+	for c.Sleep(pollEvery) {
+		for _, r := range c.all() {
+			r.staff(&r.toSeal)
+			r.staff(&r.toFinish)
+			r.staff(&r.toRetry)
+		}
 	}
 }
 
@@ -214,7 +260,7 @@ func (r *reaper) staff(q *queue) {
 func (r *reaper) take(q *queue) (*watched, kv.Revision) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if q.workers == maxWorkers || q.Len() == 0 || q.leases[0].due > r.Now() {
+	if r.ended.Load() || q.workers == maxWorkers || q.Len() == 0 || q.leases[0].due > r.Now() {
 		return nil, 0
 	}
 	q.workers++
@@ -229,18 +275,21 @@ func (r *reaper) release(q *queue, w *watched, timer kv.Revision) {
 	if q.workers--; r.leases[w.id] == w && w.queue == nil && w.timer == timer {
 		w.attempts = min(w.attempts+1, 8)
 		w.due = r.Now().Add(time.Duration(w.attempts) * turn)
-		heap.Push(q, w)
+		heap.Push(&r.toRetry, w)
 	}
 }
 
-func (r *reaper) saveMarks() {
+func (r *reaper) hasLeases() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.leases) > 0
+}
+
+func (c *crew) saveMarks() {
 	var known marks
-	for began := r.Now(); r.Sleep(saveEvery(r.Now().Sub(began), len(r.Membership().Members))); {
-		r.mu.Lock()
-		idle := len(r.leases) == 0
-		r.mu.Unlock()
-		if !idle {
-			known = known.save(r)
+	for began := c.Now(); c.Sleep(saveEvery(c.Now().Sub(began), len(c.Membership().Members))); {
+		if slices.ContainsFunc(c.all(), (*reaper).hasLeases) {
+			known = known.save(c)
 		}
 	}
 }
