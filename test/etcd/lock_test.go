@@ -145,3 +145,56 @@ func TestACandidateWhoseLeaseHasEndedIsNotElected(t *testing.T) {
 		t.Errorf("its campaign ended with %v", err)
 	}
 }
+
+// A client that asks again, after another of its calls has given up their key, is at the back of the queue.
+func TestAWaiterThatHasLostItsPlaceDoesNotPassOthers(t *testing.T) {
+	t.Parallel()
+	c := newContest(t.Context(), t, connection(t, startStore(t, 1, "genoa").Nodes()[0].Client))
+	for name, ask := range map[string]func(lease int64) (outcome func() string){
+		"m": func(lease int64) func() string {
+			outcome := c.lock(c.ctx, "m", lease)
+			return func() string { return <-outcome }
+		},
+		"e": func(lease int64) func() string {
+			outcome := c.campaign(lease)
+			return func() string { return fmt.Sprint(<-outcome) }
+		},
+	} {
+		var outcomes []func() string
+		for lease := range int64(3) {
+			outcomes = append(outcomes, ask(lease+1))
+			c.awaitKeys(name, lease+1)
+		}
+		sure(c.Unlock(c.ctx, &lockpb.UnlockRequest{Key: []byte(name + "/2")}))(t)
+		ask(2)
+		c.awaitKeys(name, 3)
+		sure(c.Unlock(c.ctx, &lockpb.UnlockRequest{Key: []byte(name + "/1")}))(t)
+		if second, third := outcomes[1](), outcomes[2](); !strings.Contains(second, "session is expired") || !strings.Contains(third, "<nil>") {
+			t.Errorf("for %s, the second got %s, and the third %s", name, second, third)
+		}
+	}
+}
+
+func TestANodeTakesOnlySoManyWaiters(t *testing.T) {
+	t.Parallel()
+	address := startStore(t, 1, "genoa").Nodes()[0].Client
+	c := newContest(t.Context(), t, connection(t, address))
+	sure(0, <-c.campaign(1))(t)
+	observing, leave := context.WithCancel(c.ctx)
+	defer leave()
+	for range 16 {
+		client := electionpb.NewElectionClient(connection(t, address))
+		var streams []electionpb.Election_ObserveClient
+		for range 4096 / 16 {
+			streams = append(streams, sure(client.Observe(observing, &electionpb.LeaderRequest{Name: []byte("e")}))(t))
+		}
+		for _, stream := range streams {
+			sure(stream.Recv())(t)
+		}
+	}
+	if outcome := <-c.lock(c.ctx, "m", 2); !strings.Contains(outcome, "too many requests") {
+		t.Errorf("one more got %s", outcome)
+	}
+	leave()
+	labtest.Eventually(t, timeout, "there is room again", func() bool { return <-c.lock(c.ctx, "m", 3) == "m/3 <nil>" })
+}

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -109,14 +110,30 @@ func (r *recipes) Lock(ctx context.Context, request *lockpb.LockRequest) (*lockp
 	if err := r.enter(); err != nil {
 		return nil, err
 	}
-	return recipe(ctx, r, v3lock.NewLockServer, lockpb.LockServer.Lock, request)
+	held, err := recipe(ctx, r, v3lock.NewLockServer, lockpb.LockServer.Lock, request)
+	if err != nil {
+		return nil, err
+	}
+	return held, r.checkFirst(ctx, request.Name, held.Key)
+}
+
+// checkFirst returns nil if a key is the oldest in its queue. etcd's recipes wait only for the keys that were ahead at the
+// start, so they also admit a waiter whose key has since been deleted and put again, or in an election, just deleted.
+func (r *recipes) checkFirst(ctx context.Context, name, key []byte) error {
+	oldest, err := clientv3.NewKVFromKVClient(pb.NewKVClient(r.conn), nil).Get(ctx, string(name)+"/", append(clientv3.WithFirstCreate(), clientv3.WithKeysOnly())...)
+	switch {
+	case err != nil:
+		return rpctypes.ErrGRPCTimeout // the key has been written
+	case len(oldest.Kvs) == 0 || !bytes.Equal(oldest.Kvs[0].Key, key):
+		return concurrency.ErrSessionExpired
+	}
+	return nil
 }
 
 func (r *recipes) Unlock(ctx context.Context, request *lockpb.UnlockRequest) (*lockpb.UnlockResponse, error) {
 	return recipe(ctx, r, v3lock.NewLockServer, lockpb.LockServer.Unlock, request)
 }
 
-// Campaign checks that the winner's key is still there. etcd's does not, and so elects a candidate whose lease ended as it waited.
 func (r *recipes) Campaign(ctx context.Context, request *electionpb.CampaignRequest) (*electionpb.CampaignResponse, error) {
 	defer r.leave()
 	if err := r.enter(); err != nil {
@@ -126,13 +143,7 @@ func (r *recipes) Campaign(ctx context.Context, request *electionpb.CampaignRequ
 	if err != nil {
 		return nil, err
 	}
-	switch own, err := pb.NewKVClient(r.conn).Range(ctx, &pb.RangeRequest{Key: won.Leader.Key, CountOnly: true}); {
-	case err != nil:
-		return nil, rpctypes.ErrGRPCTimeout // its key has been written
-	case own.Count == 0:
-		return nil, concurrency.ErrSessionExpired
-	}
-	return won, nil
+	return won, r.checkFirst(ctx, request.Name, won.Leader.Key)
 }
 
 func (r *recipes) Proclaim(ctx context.Context, request *electionpb.ProclaimRequest) (*electionpb.ProclaimResponse, error) {
