@@ -16,8 +16,9 @@ import (
 
 const (
 	// keepAliveWindow bounds the renewals that a stream has begun and not answered. Its client waits to send more.
-	// While all streams together have maxUnanswered, as they may if clients do not read, each has only leastWindow.
-	keepAliveWindow, leastWindow, maxUnanswered = 1 << 14, 64, 1 << 18
+	// While all streams together have maxUnanswered, as they may if clients do not read, each has only leastWindow. That leaves
+	// room in the lessor, so that floods by gRPC and by JSON do not have other clients refused.
+	keepAliveWindow, leastWindow, maxUnanswered = 1 << 14, 64, lessor.MaxWaiting / 3
 	// Renewals are answered in order, but pass one that has taken overtakeAfter, whose group may be down.
 	overtakeAfter = time.Second
 )

@@ -15,8 +15,8 @@ import (
 const (
 	// maxBatch bounds the renewals of one transaction.
 	maxBatch = 2048
-	// Beyond maxWaiting renewals at a node, more are refused.
-	maxWaiting = 1 << 17
+	// Beyond MaxWaiting renewals at a node, more are refused.
+	MaxWaiting = 1 << 17
 	// Beyond maxGuesses, a node forgets the TTLs of the leases that it has renewed.
 	maxGuesses = 1 << 18
 )
@@ -54,7 +54,7 @@ type lane struct {
 func (l *Lessor) Renew(id int64, done func(Renewed)) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting == maxWaiting {
+	if l.waiting == MaxWaiting {
 		return kv.ErrOverloaded
 	}
 	key, start := ttl.TimerKey(id), ""

@@ -1,0 +1,65 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
+	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
+)
+
+// A stuckNode answers nothing until the test has ended.
+type stuckNode struct {
+	lessor.Node
+	test context.Context
+}
+
+func (stuckNode) Groups(context.Context, keys.Span) []keys.Span { return nil }
+
+func (n stuckNode) Txn(context.Context, *kv.Txn) (kv.Result, error) {
+	<-n.test.Done()
+	return kv.Result{}, kv.ErrUnavailable
+}
+
+type endlessRenewals struct {
+	pb.Lease_LeaseKeepAliveServer
+	test context.Context
+}
+
+func (s endlessRenewals) Context() context.Context { return s.test }
+
+func (s endlessRenewals) Recv() (*pb.LeaseKeepAliveRequest, error) {
+	return &pb.LeaseKeepAliveRequest{ID: 1}, s.test.Err()
+}
+
+func TestFloodsOfRenewalsAreMadeToWaitLongBeforeAnyIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &leaseService{service: service{opts: Options{Leases: lessor.New(stuckNode{test: t.Context()}), Watches: new(watch.Hub)}}}
+		var refused atomic.Int64
+		flood := func(streams int) int64 {
+			for range streams {
+				go func() {
+					if errors.Is(s.LeaseKeepAlive(endlessRenewals{test: t.Context()}), rpctypes.ErrGRPCRequestTooManyRequests) {
+						refused.Add(1)
+					}
+				}()
+			}
+			synctest.Wait()
+			return refused.Load()
+		}
+		if n := flood(100); n > 0 {
+			t.Errorf("%d of 100 streams were refused", n)
+		}
+		if flood(2000) == 0 {
+			t.Error("there is no bound")
+		}
+	})
+}
