@@ -123,7 +123,8 @@ func runNode(command *cobra.Command, c node.Config, logLevel, logFormat string) 
 	defer log.Flush()
 	c.Logger, c.Log = log.Logger, log
 	slog.SetDefault(log.Logger)
-	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(log.Handler(), slog.LevelError).Writer()))
+	// Only the gateway logs this way, once for each request that a client has got wrong.
+	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(log.Handler(), slog.LevelDebug).Writer()))
 	node.TuneCollector(c)
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2) // with one thread, the loop stands still for much of each sync

@@ -3,13 +3,17 @@ package etcd
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
 
@@ -161,4 +165,32 @@ func TestTheGatewayIsBounded(t *testing.T) {
 
 	c.header.Set("Origin", "http://elsewhere.invalid")
 	expect(put(3), "403")
+}
+
+func TestOnlyConnectionsThatAskNothingAreClosed(t *testing.T) {
+	t.Parallel()
+	address := startStore(t, 1, "genoa").Nodes()[0].Client
+	dial := func(first string) net.Conn {
+		conn := sure(net.Dial("tcp", address))(t)
+		t.Cleanup(func() { conn.Close() })
+		sure(0, conn.SetDeadline(time.Now().Add(timeout)))(t)
+		sure(io.WriteString(conn, first))(t)
+		return conn
+	}
+	silent, prober := []net.Conn{dial(""), dial("P")}, dial("")
+	answers := bufio.NewReader(prober)
+	for i := range 100 {
+		fmt.Fprintf(prober, "GET /health HTTP/1.1\r\nHost: node\r\nUser-Agent: %0500d\r\n\r\n", 0)
+		response, err := http.ReadResponse(answers, nil)
+		if err != nil {
+			t.Errorf("probe %d: %v", i, err)
+			break
+		}
+		response.Body.Close()
+	}
+	for bytes, conn := range silent {
+		if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("a connection that has sent %d bytes is still open", bytes)
+		}
+	}
 }

@@ -5,15 +5,21 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 )
 
+// greetingTimeout bounds the wait for a connection's first bytes.
+const greetingTimeout = 5 * time.Second
+
 // Divert waits for a connection's first bytes. If they begin a request of HTTP/1, the gateway takes the connection, and
 // Divert returns nil. Otherwise it returns the connection for gRPC, with those bytes unread.
 func (g *Gateway) Divert(c net.Conn) net.Conn {
-	defer context.AfterFunc(g.diverted.open, func() { _ = c.Close() })()
+	waiting, cancel := context.WithTimeout(g.diverted.open, greetingTimeout)
+	defer cancel()
+	defer context.AfterFunc(waiting, func() { _ = c.Close() })()
 	first := make([]byte, 2)
 	if _, err := io.ReadFull(c, first); err != nil {
 		_ = c.Close()

@@ -25,6 +25,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 // A Gateway serves etcd's JSON API over HTTP/1.1, to the connections that Divert gives it. The handlers are etcd's generated
@@ -32,17 +34,20 @@ import (
 type Gateway struct {
 	service
 	http.Server
-	api      *runtime.ServeMux
-	diverted divertedListener
-	bodies   *semaphore.Weighted // the memory for requests
+	throttled *throttledBackend
+	api       *runtime.ServeMux
+	diverted  divertedListener
+	bodies    *semaphore.Weighted // the memory for requests
 }
 
 // NewGateway returns a gateway that serves until it is closed or shut down. opts.Memory must not be nil.
 func NewGateway(backend Backend, opts Options, logger *slog.Logger) *Gateway {
+	throttled := newThrottledBackend(backend)
 	g := &Gateway{
-		service:  service{backend: &throttledBackend{Backend: backend}, opts: opts},
-		diverted: newDivertedListener(),
-		bodies:   semaphore.NewWeighted(int64(max(opts.Memory.Largest()/2, 4*opts.largestBody()))),
+		throttled: throttled,
+		service:   service{backend: throttled, opts: opts},
+		diverted:  newDivertedListener(),
+		bodies:    semaphore.NewWeighted(int64(max(opts.Memory.Largest()/2, 4*opts.largestBody()))),
 		api: runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, boundedJSON{&runtime.JSONPb{
 			MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 			UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
@@ -70,7 +75,13 @@ func NewGateway(backend Backend, opts Options, logger *slog.Logger) *Gateway {
 	paths.HandleFunc("GET /livez", g.serveProbe)
 	paths.HandleFunc("GET /readyz", g.serveProbe)
 	g.Server = http.Server{
-		Handler: paths, MaxHeaderBytes: 16 << 10, ReadHeaderTimeout: bodyTimeout,
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if opts.Requested != nil {
+				opts.Requested(r.Context())
+			}
+			paths.ServeHTTP(w, r)
+		}),
+		MaxHeaderBytes: 16 << 10, ReadHeaderTimeout: bodyTimeout,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return peer.NewContext(ctx, c.(divertedConn).peer)
@@ -86,9 +97,6 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "shapeshift: requests from web pages are refused", http.StatusForbidden)
 		return
 	}
-	if g.opts.Requested != nil {
-		g.opts.Requested(r.Context())
-	}
 	r.URL.Path = strings.Replace(r.URL.Path, "/v3beta/", "/v3/", 1)
 	if slices.Contains([]string{"/v3/watch", "/v3/lease/keepalive"}, r.URL.Path) { // a stream of requests
 		_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/1.1 always allows it
@@ -100,7 +108,11 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	}
 	body := &requestBody{gateway: g}
 	defer body.release()
-	if err := body.fill(w, r); err != nil {
+	err := g.admit(r)
+	if err == nil {
+		err = body.fill(w, r)
+	}
+	if err != nil {
 		_, marshaler := runtime.MarshalerForRequest(g.api, r)
 		runtime.HTTPError(r.Context(), g.api, marshaler, w, r, err)
 		return
@@ -108,6 +120,22 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	r = r.WithContext(r.Context())
 	r.Body = body
 	g.api.ServeHTTP(w, r)
+}
+
+// throttledPaths gives the methods that have a throttle.
+var throttledPaths = map[string]string{
+	"/v3/kv/range": pb.KV_Range_FullMethodName, "/v3/kv/put": pb.KV_Put_FullMethodName,
+	"/v3/kv/txn": pb.KV_Txn_FullMethodName, "/v3/kv/deleterange": pb.KV_DeleteRange_FullMethodName,
+}
+
+// admit refuses an excess request before its body is decoded, as a session does.
+func (g *Gateway) admit(r *http.Request) error {
+	if t := g.throttled.throttle(throttledPaths[r.URL.Path]); t != nil {
+		if admitted, _ := t.admits(memory.ConnectionOf(r.Context())); !admitted {
+			return g.opts.refuse(admission.Throttled)
+		}
+	}
+	return nil
 }
 
 // A gatewayConn shows the services what gRPC would have: the call's name, and the metadata that its headers stand for.

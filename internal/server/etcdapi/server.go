@@ -121,7 +121,7 @@ func NewServer(backend Backend, opts Options) *rpc.Server {
 		opts.Memory = memory.NewBudget(DefaultAnswerBytes)
 	}
 	noRoom := func() error { return opts.refuse(admission.RequestMemory) }
-	throttled := &throttledBackend{Backend: backend, others: lockedThrottle{index: 1}}
+	throttled := newThrottledBackend(backend)
 	s := service{backend: throttled, opts: opts}
 	f := &front{
 		kvService: &kvService{service: s}, throttled: throttled, answerers: newAnswerers(),

@@ -23,6 +23,10 @@ type throttledBackend struct {
 	ranges, others lockedThrottle
 }
 
+func newThrottledBackend(backend Backend) *throttledBackend {
+	return &throttledBackend{Backend: backend, others: lockedThrottle{index: 1}}
+}
+
 type lockedThrottle struct {
 	mu       sync.Mutex
 	throttle admission.Throttle

@@ -3,7 +3,11 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -103,5 +107,27 @@ func TestTheStoreIsToldEachRequestsConnection(t *testing.T) {
 	one, other := connect(), connect()
 	if a, b, c := connectionOf(one), connectionOf(other), connectionOf(one); a == b || a != c {
 		t.Errorf("the first connection is %d and %d, and the second %d", a, c, b)
+	}
+}
+
+func TestAFloodOfJSONIsThrottled(t *testing.T) {
+	backend, reached, sent := newBackend(), 0, 0
+	backend.do = func(context.Context, *kv.Txn) (kv.Result, error) {
+		reached++
+		return kv.Result{}, kv.ErrOverloaded
+	}
+	gateway := NewGateway(backend, Options{Memory: memory.NewBudget(DefaultAnswerBytes)}, slog.Default())
+	defer gateway.Close()
+	server := httptest.NewServer(gateway.Handler)
+	defer server.Close()
+	for began := time.Now(); sent < 500 || time.Since(began) < 500*time.Millisecond; sent++ {
+		answer, err := http.Post(server.URL+"/v3/kv/put", "application/json", strings.NewReader(`{"key":"YQ=="}`))
+		if err != nil || answer.StatusCode != http.StatusTooManyRequests {
+			t.Fatal(answer, err)
+		}
+		answer.Body.Close()
+	}
+	if reached == sent {
+		t.Errorf("all %d requests were let in", sent)
 	}
 }
