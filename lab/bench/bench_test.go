@@ -338,7 +338,6 @@ func TestAGeneratorThatFallsBehindStillSendsEverything(t *testing.T) {
 	p.pace(b.cfg.Workload.NewArrivals(b.share, 1), nil)
 	run := p.describe()
 	for site := range p.crews {
-		p.getters[site].finish()
 		p.crews[site].finish()
 		p.recorders[site].addTo(run)
 	}

@@ -54,16 +54,13 @@ func (e *exchange) noteFloors() {
 }
 
 // readRange reads the rows, which must be consecutive, in one Range.
-func (e *exchange) readRange() error { return e.rereadRange(client.Attempt{}) }
-
-// rereadRange is readRange, carrying on from an attempt if that has failed.
-func (e *exchange) rereadRange(first client.Attempt) error {
+func (e *exchange) readRange() error {
 	request := &pb.RangeRequest{Key: e.rows[0].key}
 	if len(e.rows) > 1 {
 		request.RangeEnd = append(e.rows[len(e.rows)-1].key, 0)
 	}
 	var reply *pb.RangeResponse
-	err := e.site.Reread(first, e.deadline, func(kv client.KV) (err error) {
+	err := e.site.Read(e.deadline, func(kv client.KV) (err error) {
 		e.noteFloors()
 		reply, err = kv.Range(request)
 		return err

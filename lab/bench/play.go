@@ -38,7 +38,6 @@ type play struct {
 	ctx       context.Context
 	start     time.Time
 	crews     []*crew     // by site; nil outside the share
-	getters   []*getter   // likewise
 	recorders []*recorder // likewise
 	verdict   *verdict
 	watcher   *watch.Watcher
@@ -71,7 +70,6 @@ func (b *Bench) Play(ctx context.Context) (*report.Run, error) {
 	stopProgress := b.showProgress(p.progress())
 	p.pace(arrivals, alarm)
 	for _, site := range b.share.Sites {
-		p.getters[site].finish()
 		p.crews[site].finish()
 		p.recorders[site].addTo(run)
 	}
@@ -96,7 +94,7 @@ func (b *Bench) newPlay(ctx context.Context) (*play, error) {
 	w := b.cfg.Workload
 	p := &play{
 		Bench: b, ctx: ctx, start: time.Now(), verdict: newVerdict(!b.alone),
-		crews: make([]*crew, len(w.Sites)), getters: make([]*getter, len(w.Sites)), recorders: make([]*recorder, len(w.Sites)),
+		crews: make([]*crew, len(w.Sites)), recorders: make([]*recorder, len(w.Sites)),
 	}
 	if !b.cfg.StartAt.IsZero() {
 		wait := b.cfg.StartAt.Sub(p.start)
@@ -108,8 +106,7 @@ func (b *Bench) newPlay(ctx context.Context) (*play, error) {
 	var targets []watch.Target
 	for _, site := range b.share.Sites {
 		p.recorders[site] = newRecorder(w.Sites[site], w.Phases)
-		p.crews[site] = &crew{newWorker: func() func(workload.Arrival) { return p.newWorker(site).work }}
-		p.getters[site] = newGetter(p, site)
+		p.crews[site] = &crew{newWorker: func() func(workload.Arrival) { return p.newWorker(site) }}
 		for _, n := range b.cfg.Nodes {
 			if n.Site == w.Sites[site] && n.Admin != "" && b.share.Shard == 0 {
 				targets = append(targets, watch.Target{Name: n.Name, Site: n.Site, Admin: n.Admin})
@@ -142,8 +139,8 @@ func (p *play) pace(arrivals *workload.Arrivals, alarm *alarm) {
 				woke = p.wake(alarm, a.Due, woke)
 				p.phase.Store(int32(a.Phase))
 			}
-			if a.Flow.Stream.Op != workload.Get || !p.getters[a.Flow.Site].submit(a) {
-				p.submit(a)
+			if !p.crews[a.Flow.Site].submit(a) {
+				p.finish(outcome{Arrival: a, sent: woke}, errNoRoom)
 			}
 		}
 		woke = p.wake(alarm, horizon, woke)
@@ -160,47 +157,23 @@ func (p *play) wake(alarm *alarm, due, lastWoke time.Duration) time.Duration {
 	return now
 }
 
-// A worker performs one operation at a time.
-type worker struct {
-	play *play
-	exchange
-	outcome outcome
-	source  rand.PCG
-	rng     *rand.Rand
-	drawn   []workload.Row
-}
-
-func (p *play) newWorker(site int) *worker {
-	w := &worker{play: p, exchange: exchange{oracle: p.oracle, site: p.clients[site]}}
-	w.rng = rand.New(&w.source)
-	return w
-}
-
-// take chooses an operation's rows. It fails the operation, and reports false, if its time is up already.
-func (w *worker) take(a workload.Arrival) bool {
-	w.outcome = outcome{Arrival: a, sent: w.play.now()}
-	if w.outcome.sent-a.Due >= report.FailedLatency {
-		w.play.finish(w.outcome, errNoRoom)
-		return false
-	}
-	w.source.Seed(a.Seed, uint64(a.Due))
-	w.drawn = a.Flow.Keys.Draw(w.drawn, w.rng)
-	w.begin(a.Flow.Stream.Table, w.drawn, w.play.start.Add(a.Due+report.FailedLatency))
-	return true
-}
-
-func (w *worker) work(a workload.Arrival) {
-	if w.take(a) {
+func (p *play) newWorker(site int) func(workload.Arrival) {
+	e := &exchange{oracle: p.oracle, site: p.clients[site]}
+	source := rand.NewPCG(0, 0)
+	rng := rand.New(source)
+	var rows []workload.Row
+	return func(a workload.Arrival) {
+		o := outcome{Arrival: a, sent: p.now()}
+		if o.sent-a.Due >= report.FailedLatency {
+			p.finish(o, errNoRoom)
+			return
+		}
+		source.Seed(a.Seed, uint64(a.Due))
+		rows = a.Flow.Keys.Draw(rows, rng)
+		e.begin(a.Flow.Stream.Table, rows, p.start.Add(a.Due+report.FailedLatency))
 		var err error
-		w.outcome.conflicts, err = w.perform(a.Flow.Stream.Op, 1+w.rng.Int32N(maxPayment))
-		w.play.finish(w.outcome, err)
-	}
-}
-
-// submit gives an operation to a goroutine of its site's crew.
-func (p *play) submit(a workload.Arrival) {
-	if !p.crews[a.Flow.Site].submit(a) {
-		p.finish(outcome{Arrival: a, sent: p.now()}, errNoRoom)
+		o.conflicts, err = e.perform(a.Flow.Stream.Op, 1+rng.Int32N(maxPayment))
+		p.finish(o, err)
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -79,54 +78,30 @@ func (s *Site) Retries() int64 { return s.retries.Load() }
 type Call func(KV) error
 
 // Read makes a call that changes nothing.
-func (s *Site) Read(deadline time.Time, call Call) error {
-	return s.send(deadline, call, false, Attempt{})
-}
-
-// An Attempt is the first try of a read that StartRange began.
-type Attempt struct {
-	conn *unary.Conn
-	Err  error
-}
-
-// StartRange makes the first attempt at a Range, unless it would have to wait to send that. If it does, it calls done,
-// which may block only if the attempt has failed.
-func (s *Site) StartRange(deadline time.Time, request *pb.RangeRequest, reply *pb.RangeResponse, done func(Attempt)) (started bool) {
-	conn := s.pick(nil)
-	return conn != nil && s.ctx.Err() == nil && conn.Start(pb.KV_Range_FullMethodName, request, reply,
-		unary.Options{Deadline: deadline, ReadOnly: true}, func(err error) { done(Attempt{conn, err}) })
-}
-
-// Reread is Read, carrying on from an attempt if that has failed.
-func (s *Site) Reread(first Attempt, deadline time.Time, call Call) error {
-	return s.send(deadline, call, false, first)
-}
+func (s *Site) Read(deadline time.Time, call Call) error { return s.send(deadline, call, false) }
 
 // Write makes a call that must take effect at most once.
 // An error that is not ErrUnknownOutcome means that the write was not applied.
-func (s *Site) Write(deadline time.Time, call Call) error {
-	return s.send(deadline, call, true, Attempt{})
-}
+func (s *Site) Write(deadline time.Time, call Call) error { return s.send(deadline, call, true) }
 
-func (s *Site) send(deadline time.Time, call Call, write bool, first Attempt) error {
-	last := first.conn
+func (s *Site) send(deadline time.Time, call Call, write bool) error {
+	var last *unary.Conn
 	for backoff := time.Duration(0); ; {
 		if err := s.ctx.Err(); err != nil {
 			return err
 		}
 		err := errNoNode
-		if first.Err != nil {
-			err, first.Err = first.Err, nil
-		} else if last = s.pick(last); last != nil {
+		last = s.pick(last)
+		if last != nil {
 			if err = call(KV{last, unary.Options{Deadline: deadline, ReadOnly: !write}}); err == nil {
 				return nil
 			}
 			if write && !notApplied(err) {
 				return fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
 			}
-		}
-		if hopeless(err) {
-			return err
+			if hopeless(err) {
+				return err
+			}
 		}
 		if status.Code(err) != codes.ResourceExhausted {
 			backoff = min(max(2*backoff, firstBackoff), maxBackoff)

@@ -1,7 +1,6 @@
 package unary
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"sync"
@@ -33,77 +32,34 @@ type call struct {
 	ended    bool
 	request  []byte
 	reply    []byte
-	result   chan error // receives exactly once, unless done is set
-	done     func(error)
-	message  proto.Message // what reply is decoded into
+	result   chan error // receives exactly once
 }
 
 var spareCalls = sync.Pool{New: func() any { return &call{result: make(chan error, 1)} }}
 
 // Invoke calls a method, such as "/etcdserverpb.KV/Range". Its error is ErrNotSent or a gRPC status.
-func (c *Conn) Invoke(method string, request, reply proto.Message, opts Options) error {
-	k, err := newCall(request, reply, opts)
+func (c *Conn) Invoke(method string, request, reply proto.Message, opts Options) (err error) {
+	k := spareCalls.Get().(*call)
 	defer spareCalls.Put(k)
-	if err == nil {
-		err = c.send(method, k)
-	}
-	if err == nil {
-		err = k.decode(<-k.result)
-	}
-	return err
-}
-
-// Start is Invoke that does not wait. It reports false, and does nothing, if the request cannot be queued at once.
-// Otherwise it calls done: with nil on the goroutine that reads the connection, or with an error on one of its own.
-func (c *Conn) Start(method string, request, reply proto.Message, opts Options, done func(error)) bool {
-	k, err := newCall(request, reply, opts)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if err != nil || c.retiring || len(c.calls) >= c.maxInFlight || c.unsent.Len() > maxUnsentBytes || c.blocked > 0 ||
-		len(k.request) > min(c.maxFrame, c.window, c.streamWindow) {
-		return false
-	}
-	k.done = done
-	c.open(method, k)
-	c.window -= len(k.request)
-	c.wrote(c.framer.WriteData(k.id, true, k.request))
-	return true
-}
-
-func newCall(request, reply proto.Message, opts Options) (k *call, err error) {
-	k = spareCalls.Get().(*call)
 	*k = call{
-		deadline: opts.Deadline, readOnly: opts.ReadOnly, message: reply,
+		deadline: opts.Deadline, readOnly: opts.ReadOnly,
 		request: append(k.request[:0], make([]byte, prefixBytes)...), reply: k.reply[:0], result: k.result,
 	}
 	if k.request, err = (proto.MarshalOptions{}).MarshalAppend(k.request, request); err != nil {
-		return k, status.Error(codes.InvalidArgument, err.Error())
+		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	binary.BigEndian.PutUint32(k.request[1:], uint32(len(k.request)-prefixBytes))
-	return k, nil
-}
-
-// conclude ends a call that Start began.
-func (k *call) conclude(err error) {
-	done := k.done
-	err = k.decode(err)
-	if spareCalls.Put(k); err != nil {
-		go done(err)
-	} else {
-		done(nil)
+	if err := c.send(method, k); err != nil {
+		return err
 	}
-}
-
-// decode reads the answer of a call, unless that has failed.
-func (k *call) decode(failure error) error {
-	if failure != nil {
-		return failure
+	if err := <-k.result; err != nil {
+		return err
 	}
 	size := len(k.reply) - prefixBytes
 	if size < 0 || k.reply[0] != 0 || binary.BigEndian.Uint32(k.reply[1:]) != uint32(size) {
 		return status.Error(codes.Internal, "the answer is not one uncompressed message")
 	}
-	if err := proto.Unmarshal(k.reply[prefixBytes:], k.message); err != nil {
+	if err := proto.Unmarshal(k.reply[prefixBytes:], reply); err != nil {
 		return status.Error(codes.Internal, err.Error())
 	}
 	return nil
@@ -151,29 +107,18 @@ func (c *Conn) open(method string, k *call) {
 	if c.nextID >= math.MaxInt32 {
 		c.retire()
 	}
-	c.wrote(c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: k.id, BlockFragment: c.headersOf(method), EndHeaders: true}))
-}
-
-func (c *Conn) headersOf(method string) []byte {
-	if block := c.indexed[method]; block != nil {
-		return block
-	}
 	c.headers.Reset()
-	fields := [...]hpack.HeaderField{
+	for _, field := range [...]hpack.HeaderField{
 		{Name: ":method", Value: "POST"},
 		{Name: ":scheme", Value: "http"},
 		{Name: ":path", Value: method},
 		{Name: ":authority", Value: c.address},
 		{Name: "content-type", Value: "application/grpc"},
 		{Name: "te", Value: "trailers"},
-	}
-	for _, field := range fields {
+	} {
 		_ = c.encoder.WriteField(field) // to memory
 	}
-	if c.headers.Len() == len(fields) {
-		c.indexed[method] = bytes.Clone(c.headers.Bytes())
-	} else {
-		clear(c.indexed)
-	}
-	return c.headers.Bytes()
+	c.wrote(c.framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: k.id, BlockFragment: c.headers.Bytes(), EndHeaders: true,
+	}))
 }

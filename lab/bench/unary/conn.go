@@ -64,8 +64,7 @@ type Conn struct {
 	unsent      bytes.Buffer
 	framer      *http2.Framer // writes to unsent
 	headers     bytes.Buffer
-	encoder     *hpack.Encoder    // writes to headers
-	indexed     map[string][]byte // by method, headers that are all in HPACK's table, until that changes
+	encoder     *hpack.Encoder // writes to headers
 	calls       map[uint32]*call
 	nextID      uint32
 	nextSweep   time.Time // no call's deadline is earlier
@@ -88,7 +87,7 @@ func DialTLS(ctx context.Context, address string, config *tls.Config) (*Conn, er
 		return nil, err
 	}
 	c := &Conn{
-		socket: socket.Quiet(tcp), address: address, calls: map[uint32]*call{}, nextID: 1, indexed: map[string][]byte{},
+		socket: socket.Quiet(tcp), address: address, calls: map[uint32]*call{}, nextID: 1,
 		flush: make(chan struct{}, 1), greeted: make(chan struct{}),
 		retired: make(chan struct{}), closed: make(chan struct{}),
 		window: initialWindow, streamWindow: initialWindow, maxFrame: initialFrameSize, maxInFlight: math.MaxInt32,
@@ -183,20 +182,13 @@ func (c *Conn) retire() {
 }
 
 func (c *Conn) finish(call *call, err error) {
-	if c.forget(call); call.done != nil {
-		go call.conclude(err)
-	} else {
-		call.result <- err // last, since the caller may then reuse the call
-	}
-}
-
-func (c *Conn) forget(call *call) {
 	delete(c.calls, call.id)
 	call.ended = true
 	c.streamFreed.Signal()
 	if call.sending {
 		c.windowGrew.Broadcast()
 	}
+	call.result <- err // last, since the caller may then reuse the call
 }
 
 // wrote takes the result of writing a frame to memory, which fails only if the frame is malformed.

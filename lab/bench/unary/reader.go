@@ -18,7 +18,6 @@ type reader struct {
 	decoder  *hpack.Decoder
 	consumed uint32 // of the connection's window, and not yet given back
 	settled  bool
-	answered *call // by the last frame, if Start began it
 
 	// Of the block of headers being read.
 	endsStream    bool
@@ -44,10 +43,6 @@ func (r *reader) loop() error {
 		frame, err := r.frames.ReadFrame()
 		if err == nil {
 			err = r.apply(frame)
-		}
-		if r.answered != nil {
-			r.answered.conclude(nil)
-			r.answered = nil
 		}
 		if err != nil {
 			return err
@@ -113,12 +108,7 @@ func (r *reader) readHeaders(k *call, fragment []byte, last bool) error {
 			r.wrote(r.framer.WriteRSTStream(k.id, http2.ErrCodeCancel))
 		}
 		r.answers++
-		if err := r.status(); err != nil || k.done == nil {
-			r.finish(k, err)
-		} else {
-			r.forget(k)
-			r.answered = k
-		}
+		r.finish(k, r.status())
 	}
 	return r.decoder.Close()
 }
@@ -152,7 +142,6 @@ func (r *reader) readSettings(f *http2.SettingsFrame) error {
 			r.maxInFlight = int(s.Val)
 		case http2.SettingHeaderTableSize:
 			r.encoder.SetMaxDynamicTableSizeLimit(s.Val)
-			clear(r.indexed)
 		}
 		return s.Valid()
 	})
