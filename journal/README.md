@@ -94,6 +94,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [value-once](value-once.md) | A heap that writes a large value once halves the disk's bytes, but was not finished and is left out. |
 | [ocean-relay](ocean-relay.md) | Followers relay entries only for a leader with little outgoing bandwidth: elsewhere that saves no latency, and longer batches add some. |
 | [transport](transport.md) | Our own framing over TCP, with a connection for each class of traffic, and bulk traffic yielding. |
+| [flusher](flusher.md) | One goroutine makes the small writes to all peers; what the packets are. |
 | [packet-loss](packet-loss.md) | A lossy path that is not congested gets UDP with parity, since any retransmission is too late. |
 | [cpu](cpu.md) | Where the CPU goes, and which savings were real. |
 | [cheap-write](cheap-write.md) | The Raft library stays, and is told only what it must decide on; an entry is one allocation. |

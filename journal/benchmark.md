@@ -98,3 +98,19 @@ in flight for each site. After the server was paused for 2 s at 75,000 a second,
 
 The simulated network lives in the process that starts a lab. Inside the generator, its delays would stretch with
 the generator's garbage collections, and its CPU would be reported as the generator's. So `bench` runs `lab up` as a child.
+
+## Gets with no goroutine were not worth it
+
+By day the generator takes 3.6 of the main job's 32 cores, and the lab's network 1.2, nearly all of the latter in the kernel. The generator's profile is flat:
+0.8 in system calls, about 0.9 in switching goroutines, and 0.4 in protobuf. We expected to save a third by sending each site's gets from one goroutine, judging
+each where it is read, and encoding headers once. One site, on three busy cores, two runs each:
+
+| | generator, µs an operation | nodes | median wait, ms |
+| --- | --- | --- | --- |
+| 18,000 a second to three nodes: before | 38, 40 | 92, 91 | 0.79, 0.72 |
+| after | 34, 37 | 88, 94 | 0.69, 0.76 |
+| 55,000 a second to one: before | 23, 25 | 20, 20 | 1.6, 2.8 |
+| after | 20, 20 | 22, 22 | 1.3, 1.7 |
+
+That is about 3 µs an operation in all, or 1% of the machine. It would also have lowered the store's figures for a reason that is not the store's, so it is left out.
+It is the commit "bench: send gets with no goroutine for each".

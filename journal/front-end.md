@@ -86,3 +86,22 @@ Coding the answer by hand, as the prototype did, could save only part of that la
 - A bystander's get of 400 KiB once waited out a whole flood of slow readers, under grpc-go. It did not happen again in 22 tries, but reading found two causes.
   An answer that was admitted at 400 KiB was then counted for its buffer of 1 MiB, which overran the room that is kept. And an answer that found no room
   waited for 8 MiB, although its size was known. Each now has a test.
+
+## One node beside etcd 3.7
+
+`lab/peak` on a quiet machine of 32 cores, with 100,000 keys of 1 kB, uneven traffic, fsync on and every answer checked. Thousands a second on
+2 and 8 cores, with 1,024 callers on 16 connections. Each is **one run** of 3 s, from before the coordinator ran beside the replicas.
+
+| client | gets | etcd's | puts | etcd's |
+| --- | --- | --- | --- | --- |
+| lean | 383, 815 | 26, 69 | 52, 97 | 19, 39 |
+| lean, TLS | 275, 720 | 22, 64 | 70, 102 | 20, 38 |
+| etcd's | 268, 263 | 26, 52 | 49, 80 | 19, 37 |
+| etcd's, TLS | 214, 307 | 21, 53 | 54, 92 | 18, 38 |
+| lean, 4,096 callers on 64 connections | -, 996 | -, 58 | -, 111 | -, 43 |
+
+The aims were 10 times etcd's gets and 2.5 times its puts, each rising threefold from 2 cores to 8. The lean client meets the first two. **Neither rose
+threefold**: gets rose 2.1 to 2.6 times, and puts 1.4 to 1.9. On 8 cores the node's gets used only 6 or 7, and with etcd's client 3 or 4, so there the client was a limit.
+The driver now has more callers, and collects garbage less often.
+
+TLS does not make puts faster. Those runs had 5 s of puts beforehand and the others 25, and a put's cost rose as the store grew. etcd had 2 s, which favours it.
