@@ -77,7 +77,7 @@ Coding the answer by hand, as the prototype did, could save only part of that la
   both in which of two faults is named. A bad timeout now comes before an unknown method. A surplus message that is also too large still gets another code.
   57,000 more cases found nothing. A second fuzzer sent 207,000 sequences of frames, after each of which nothing may stay counted.
 - The floods of `test/limits` pass unchanged. The closest is five connections of puts, with a wait of 495 ms and 1,245 of 1,600 MiB.
-- Go's, Node's and Python's clients work. The last was grpcio 1.80, by hand, with gzip, streams, 12,000 calls at once, and sizes around each window.
+- Go's, Node's and Python's clients work. The last was grpcio 1.80, by hand, with TLS, gzip, streams, 12,000 calls at once, and sizes around each window.
 
 ## Wrong guesses
 
