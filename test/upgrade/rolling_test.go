@@ -33,12 +33,12 @@ func buildNext(t *testing.T) string {
 			{`import \(`, `$0 "github.com/shapeshift-kv/shapeshift/internal/base/version"`},
 			{`entry := encode\(.*`, fmt.Sprintf(`$0
 				if _, writes := command.(group.Request); writes && l.node.Peers.Membership().Active(version.Latest) {
-					entry.Data = append(entry.Data, %q...)
+					entry.data = append(entry.data, %q...)
 				}`, trailer)},
 		},
 		"internal/protocol/replica/entry.go": {
 			{`import \(`, `$0 trim "bytes"`},
-			{`func decodeContent\(data .*`, fmt.Sprintf(`$0 data = trim.TrimSuffix(data, []byte(%q))`, trailer)},
+			{`func \(p proposal\) decodeContent\(.*`, fmt.Sprintf(`$0 p.data = trim.TrimSuffix(p.data, []byte(%q))`, trailer)},
 		},
 	}
 	dir, replace := t.TempDir(), make(map[string]string)
