@@ -35,7 +35,8 @@ func TestMain(m *testing.M) {
 		m.Run()
 		return
 	}
-	// Seeds let the heap grow ninefold between collections. Beside tests that hold gigabytes, that has come to 77 GB.
+	// The heap may grow ninefold between collections. Some tests hold gigabytes, so that needs a limit.
+	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(max(12<<30, int64(runtime.GOMAXPROCS(0))*(768<<20)))
 	labtest.Yield()
 	labtest.Main(m)
@@ -96,14 +97,11 @@ func playSeeds(t *testing.T, play player, usual uint64) {
 	summarize(t, runMany(play, first, count))
 }
 
-// allCores is held by whoever is running seeds.
-var allCores sync.Mutex
+// cores has a token for each seed that is running. Families share it, so that none waits for another's last, long seed.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 // runMany runs seeds side by side, and returns their reports in order.
 func runMany(play player, first, count uint64) []Report {
-	allCores.Lock()
-	defer allCores.Unlock()
-	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	reports := make([]Report, count)
 	var taken atomic.Uint64
 	var failed atomic.Int64
@@ -118,7 +116,9 @@ func runMany(play player, first, count uint64) []Report {
 				if *timedFlag && !newScenario(newWorld(first+i, nil)).timed {
 					continue
 				}
+				cores <- struct{}{}
 				reports[i] = play(first+i, nil)
+				<-cores
 				if reports[i].Failure != nil {
 					failed.Add(1)
 				}
