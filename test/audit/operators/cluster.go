@@ -43,6 +43,8 @@ type Cluster struct {
 	thin      []string     // sites that share a link of thinRate each way; set before any node starts
 	thinFree  [2]time.Time // when that link is next free, inwards and outwards
 	skewed    bool         // several wall clocks are wrong, so P25 is not promised
+	procs     int          // each node's GOMAXPROCS, if not 3
+	secure    *http.Client // for the admin ports, if they have TLS
 	history   *History
 	closed    atomic.Bool
 	refounded atomic.Bool            // `recover` has been given --they-are-off, so there may be a new store
@@ -221,7 +223,7 @@ func (n *Node) start() *Node {
 	if n.openFiles > 0 {
 		cmd = exec.Command("sh", append([]string{"-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, n.openFiles), "sh"}, cmd.Args...)...)
 	}
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=3", "SHAPESHIFT_RUN_DIR="+n.runDir())
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cmp.Or(c.procs, 3)), "SHAPESHIFT_RUN_DIR="+n.runDir())
 	if n.logTo != nil {
 		cmd.Stderr = n.logTo
 	}
@@ -300,7 +302,11 @@ func killAll(nodes ...*Node) {
 var web = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 func (n *Node) fetch(path string) (int, string) {
-	r, err := web.Get("http://" + n.admin() + path)
+	client, scheme := web, "http://"
+	if n.c.secure != nil {
+		client, scheme = n.c.secure, "https://"
+	}
+	r, err := client.Get(scheme + n.admin() + path)
 	if err != nil {
 		return 0, ""
 	}

@@ -132,10 +132,12 @@ func barredNames(t *T) {
 	}
 }
 
-func (n *Node) counter(name string) (sum float64) {
+func (n *Node) counter(name string) float64 { return n.metric(name + "_total") }
+
+func (n *Node) metric(name string) (sum float64) {
 	_, metrics := n.fetch("/metrics")
 	for line := range strings.Lines(metrics) {
-		if fields := strings.Fields(line); strings.HasPrefix(line, "shapeshift_"+name+"_total") {
+		if fields := strings.Fields(line); strings.HasPrefix(line, "shapeshift_"+name) {
 			var v float64
 			fmt.Sscan(fields[len(fields)-1], &v)
 			sum += v
