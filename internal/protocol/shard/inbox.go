@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
@@ -80,6 +81,7 @@ func (sh *Shard) runInboxes(beside Task) {
 // reset empties an inbox, and keeps its memory unless a burst has made that large.
 func (b *inbox) reset() {
 	const mostKept = 256
+	invariant.Check(b.taken == len(b.inputs), "no input is given to a replica during its step")
 	kept := b.inputs[:0]
 	if clear(b.inputs); cap(kept) > mostKept {
 		kept = nil
