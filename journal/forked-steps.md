@@ -3,7 +3,7 @@
 **The problem.** At the night's full rate every node's one loop was 85 to 98% busy while a fifth of the machine was idle. With one node in each
 site, 28% of the night's requests failed. [node-and-shard](node-and-shard.md) lists what tied the replicas to that thread.
 
-**The decision.** A busy node forks the two long steps of an iteration, and joins before it does anything else (`shard/step.go`). No thread owns a group.
+**The decision.** A busy node forks the long steps of an iteration, and joins before it does anything else (`shard/step.go`). No thread owns a group.
 
 ## Options
 
@@ -31,8 +31,8 @@ The wire format is as it was.
 | A replica stops once its promise changes in more than its last entry | none | Nothing: 300 seeds passed without it. The harm needs a leader to close further ahead, serve a read up there and be deposed, all in one step. |
 | The loop waits for every task | none | a test of package `loop` checks it |
 
-Three budgets were charged only when an output was drained, so every replica in a step would have taken the same room: a lane's queue, the disk's room for
-copies with the bulk rate, and the pacer's turns. They are now charged at once, and can be overdrawn by one request for each thread.
+Some budgets were charged only when an output was drained, so every replica in a step would have taken the same room: a lane's queue, the disk's room for
+copies and the rates of bulk writes and retries, and the pacer's turns. They are now charged at once, and can be overdrawn by one request for each thread.
 
 **Finding shared memory.** The simulation runs a step's tasks one after another, in a seeded order. Under the race detector each has a goroutine, and they
 take turns by a counter that the detector cannot see. So it treats them as concurrent, and the seed still replays. On the store as it was, with a cache for
@@ -40,7 +40,26 @@ one thread, ten seeds gave races in twelve functions. A lock or atomic that both
 
 ## Measurements
 
-MEASUREMENTS
+**The first two steps, by themselves.** The night alone for 45 s from cold plans, on 32 cores. There was one run of each, with a profile taken for 5 s of it.
+
+| | mean, ms | failed | µs an operation |
+| --- | --- | --- | --- |
+| 5 nodes, 0.6 of the rate | 112 → 99 | 0 → 0 | 425 → 489 |
+| 5 nodes, full rate | 3,044 → 123 | 691,197 → 0 | 284 → 367; the first counts what it refused |
+| 15 nodes, full rate, on a host that took much of the CPU | 5,956 → 2,560 | 543,480 → 124,525 | 472 → 437 |
+
+So helpers cost 15% more CPU where one loop would just have done. They began at 50% busy then, and now begin at 70%.
+
+**What is not forked.** In profiles of a lone node's puts on four cores, that was 13% of the process's CPU, and the steps 34%. With seven threads that
+bounds the node at about five cores. Starting and continuing transactions was nearly half of the 13%, so the coordinator became a task beside the replicas.
+On 15 nodes at night 40% of the loops' work was not forked, so packets' encoding and handlers' ticks were forked too. Neither change was timed by itself.
+What remains is the outbox's calls, finding each request's replica, publishing permits, and encoding the log.
+
+LATER
+
+**Faults.** Two runs of `chaos`, of 5 and 10 nodes and 27 faults, kept every promise and showed no race. The nodes were built with the race detector,
+and made to fork every step on four threads. So were those of one `bench`. The simulation's short scripts were run once with four threads forced: of 442, one failed that
+fails on one thread too, one is a marked seed whose timing has changed, and one had a mean failover just over its limit of 820 ms.
 
 ## Wrong guesses
 
@@ -50,6 +69,9 @@ MEASUREMENTS
   Counting requests for the controller was a tenth of what remained on a lone node, all in cache misses. Both are now in the steps.
 - **That there would be groups enough.** A lone node with 100 MB has one, since groups were split for load only to even out a site's nodes.
   A pressed node now splits until none has more than half of a thread's share.
+
+- **That the outbox lists each queue once.** One that filled a packet and was then used again was listed twice, which was harmless on one thread. Forked,
+  two threads sent and cleared it, and nodes crashed while loading rows. No seed or run of `chaos` had filled a packet under the race detector. `bench` does.
 
 ## What it costs
 
