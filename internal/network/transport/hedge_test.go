@@ -15,7 +15,10 @@ func TestAPeersLanesShareOneHedgeUntilOneConnects(t *testing.T) {
 	if most := 1 + int((now()-began)/hedgeEvery); hedges < 1 || hedges > most {
 		t.Errorf("%d attempts were allowed, want 1 to %d", hedges, most)
 	}
-	if p.connectedAt.Store(int64(now())); !p.mayHedge() || !p.mayHedge() {
-		t.Error("a lane was held back after another had connected")
+	p.connectedAt.Store(int64(now()))
+	for range 2 {
+		if !p.mayHedge() {
+			t.Error("a lane was held back after another had connected")
+		}
 	}
 }
