@@ -123,6 +123,13 @@ func (l *Log) Trim(index uint64) {
 	l.base, l.run, l.entries = base, max(l.run, index), fifo.Drop(l.entries, int(n))
 }
 
+// Sheddable returns how far to trim a log that has been applied up to an index, when memory is short.
+// The newest few stay, for the healthy replicas that the next leader will find a moment behind.
+func (l *Log) Sheddable(applied uint64) uint64 {
+	held := applied - l.base.Index
+	return applied - min(max(held/8, 4), held)
+}
+
 // Saved notes that the store has been given the group's state as of index.
 func (l *Log) Saved(index uint64) { l.saved = index }
 

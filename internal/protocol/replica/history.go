@@ -146,11 +146,7 @@ func (h *history) matchCommit(committed group.Position) {
 }
 
 // ShedLog lets go of the applied entries that are kept for replicas which lag. They will need snapshots.
-// The newest few stay, for the healthy replicas that the next leader will find a moment behind.
-func (h *history) ShedLog() {
-	applied, base := h.state.Applied.Index, h.log.Base().Index
-	h.log.Trim(applied - min(max((applied-base)/8, 4), applied-base))
-}
+func (h *history) ShedLog() { h.log.Trim(h.log.Sheddable(h.state.Applied.Index)) }
 
 // send queues a small message that must not wait behind entries or requests.
 func (h *history) send(to plan.NodeID, m wire.Message) { h.out.Send(to, wire.Control, m) }

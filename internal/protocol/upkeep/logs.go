@@ -164,8 +164,9 @@ func (k *LogKeeper) catchingUp(leader Replica, d snapshot.Delivery) bool {
 		return false
 	}
 	if leader.Holds(d.To, max(d.Index, log.Base().Index)) {
+		// The writes that were slowed for it now come in a burst, so it may be near in time and far behind in bytes.
 		_, caughtUp := leader.Lag(d.To)
-		return !caughtUp
+		return !caughtUp || !leader.Holds(d.To, log.Sheddable(leader.State().Applied.Index))
 	}
 	return log.Base().Index <= d.Index && k.Snapshots.Sending(d.Group)
 }
