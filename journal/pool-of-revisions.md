@@ -29,7 +29,7 @@ The pool always has eight parts at least, so a small cluster never waits.
 
 A fixed share is its slot's old share in every other block of 4,096 revisions. After an upgrade, a node's stamps are above the ceiling on its disk, as after any restart.
 
-`TestLoansNeverOverlapWhileMembersJoin` checks the rule, and catches a planted bug that halves the wait. It has no Spin model. The simulation runs no registry, so its nodes all have the smallest part, for good.
+`TestLoansNeverOverlapWhileMembersJoin` checks the rule, and catches a planted bug that halves the wait. `spec/pool.pml` checks it too. The simulation runs no registry, so its nodes all have the smallest part, for good.
 
 ## What it costs
 
