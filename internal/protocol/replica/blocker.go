@@ -10,7 +10,8 @@ import (
 // while all is well, since it is asked of every replica several times a second.
 func (r *Replica) Blocker() plan.Blocker {
 	p, l, status := r.state.Plan, r.lead, r.Status()
-	votes := r.committedPlan() // a group that is down may never apply its last change of voters
+	// A group that is down may never apply its last change of voters, and a replica that has restarted may have missed it.
+	votes := r.check.Latest(r.known())
 	switch {
 	case status == Sealed:
 		return plan.Blocker{Kind: plan.Recovery}

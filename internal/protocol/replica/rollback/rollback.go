@@ -147,8 +147,8 @@ type Known struct {
 	Voters, Outgoing, Gone plan.Nodes // which has these
 }
 
-// latest returns what is known, with the voters of a later plan if one has been reported.
-func (c *Check) latest(k Known) Known {
+// Latest returns what is known, with the voters of a later plan if one has been reported.
+func (c *Check) Latest(k Known) Known {
 	for _, r := range c.reports {
 		if r.Epoch > k.Epoch {
 			k.Epoch, k.Voters, k.Outgoing, k.Gone = r.Epoch, r.Voters, r.Outgoing, r.Gone
@@ -159,7 +159,7 @@ func (c *Check) latest(k Known) Known {
 
 // Voters returns the incoming and outgoing voters of the latest committed plan that the replica has heard of.
 func (c *Check) Voters(k Known) plan.Nodes {
-	k = c.latest(k)
+	k = c.Latest(k)
 	return plan.NewNodes(slices.Concat(k.Voters, k.Outgoing)...)
 }
 
@@ -169,8 +169,8 @@ func (c *Check) Weigh(node *env.Node, k Known) (term uint64, rejoined bool) {
 	if c.Trusted() {
 		return 0, false
 	}
-	best, term, enough := c.summarize(node, c.latest(k))
-	if !enough && !c.spareSilent(node, c.latest(k), term) {
+	best, term, enough := c.summarize(node, c.Latest(k))
+	if !enough && !c.spareSilent(node, c.Latest(k), term) {
 		return 0, false
 	}
 	c.best = best
@@ -251,7 +251,7 @@ func (c *Check) Unheard(node *env.Node, k Known) plan.Nodes {
 
 // excused returns the voters whose word the check does without.
 func (c *Check) excused(node *env.Node, k Known) plan.Nodes {
-	k = c.latest(k)
+	k = c.Latest(k)
 	witnessed := func(voters plan.Nodes) bool { // every majority of them has one that can report
 		doubtful := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
 			return k.Gone.Has(id) || id != node.Self && !diskless(node, id)
