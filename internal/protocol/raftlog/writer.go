@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
@@ -105,6 +106,18 @@ func (w *Writer) log(id plan.GroupID) *Log {
 		w.logs[id] = &Log{id: id}
 	}
 	return w.logs[id]
+}
+
+// CheckStore fails if a state that the store holds at boot is older than the file, which has let go of the committed
+// entries after it. The two then come from different copies of the disk.
+func (w *Writer) CheckStore(id plan.GroupID, applied group.Position) error {
+	l := w.log(id)
+	// A snapshot or a recovery is stored before the log starts again from it.
+	overtaken := group.Era(applied.Term) > group.Era(l.header.Term)
+	if dropped := l.base.Index > applied.Index || l.header.Commit > max(l.Last().Index, applied.Index); dropped && !overtaken {
+		return fmt.Errorf("the store %w: it is older than the log, and ends at entry %d of group %d", durable.ErrBehind, applied.Index, id)
+	}
+	return nil
 }
 
 // Open returns a group's log, made to agree with a state that the store holds as of applied. The

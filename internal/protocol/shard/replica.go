@@ -109,6 +109,9 @@ func (sh *Shard) Reopen(recall func(kv.Revision)) error {
 		if err := codec.Unmarshal(states[id], state); err != nil {
 			return fmt.Errorf("the saved state of group %d: %w", id, err)
 		}
+		if err := sh.logs.CheckStore(id, state.Applied); err != nil {
+			return err
+		}
 		rep, err := sh.open(state, 0, sh.boot.NewCheck())
 		if err != nil {
 			return err

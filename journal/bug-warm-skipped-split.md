@@ -1,0 +1,15 @@
+# A warm restart does not cover a split that a snapshot skips
+
+**Open.** It costs availability only, and no more than every restart did before [warm restarts](warm-restarts.md).
+
+One of three voters is dead. Another was down while the group split, restarts warm, and catches up by a snapshot of the left half. That half serves. The right half stays down until the dead voter returns, or `recover --lost` gives it up.
+Seed 77100139 of `TestWarmRestartsBesideDeadVoters` showed it, one of 400. `sim.TestAWarmRestartBesideADeadVoterServesBothHalvesOfASkippedSplit` scripts it.
+
+A replica resumes by its log's record of the voters among which it last counted. A split that is applied hands that record to the right half (`Check.ForSplit`). One that is skipped cannot. So the right half's
+snapshot gets the full check, and so does the node's vote without a replica (`election.Absent`). Nor is the node a witness for another that has restarted.
+
+| option | why it was not built |
+| --- | --- |
+| Resume by a majority of the snapshot's voters. | A copy of the disk may have been checked by earlier voters. That is the rule `voters_of_the_record`, without which `spec/warm.pml` fails. |
+| Hand the left half's record to whichever group comes with the keys that it lost. | Those may have merged into another group since, whose generations are unrelated. |
+| The same, if the state names the group and generation that it split from. | It looks sound. It needs a new field, a durable record for keys that have no replica, a warm check in `Absent`, and a model. |
