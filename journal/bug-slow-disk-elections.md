@@ -45,4 +45,4 @@ That costs a little where syncs vary widely. With each taking up to 3 s, the mea
 3.0 s at 300 ms, 3.7 s at 500 and 6.0 s at 700. With no crash it takes 0.4 to 1.5 s. `sim.TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow` is expected to fail. No fix has been tried:
 the candidate's term, the votes and the new leader's first entry must be on disk in turn. The audit's 28 s for four writes at 700 ms has not been reproduced.
 
-**Limits.** Syncs of over 5 s were not tried. The votes of an older version still expire. Rounds go by the applied plan, so a voter that only a later one names gets no more than the backoff.
+**Limits.** Syncs of over 5 s were not tried. The expiry has [since been deleted](warm-restarts.md#size). Rounds go by the applied plan, so a voter that only a later one names gets no more than the backoff.

@@ -92,6 +92,8 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [Writes were acknowledged on one disk, in a new cluster and after `recover`](bug-writes-on-one-disk.md)
 - [`init` founded a second cluster beside a silent majority](bug-init-founds-a-second-cluster.md)
 - [A new group had two voters for 2 s](bug-late-put.md)
+- [A store that was older than its log went unnoticed](bug-store-behind-log.md)
+- [A voter that had missed a change of voters never said whom it awaited](bug-stale-majority.md)
 
 ### Fixed in part
 
@@ -126,6 +128,8 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
 - [A snapshot over a link of unknown capacity holds up other groups' entries](bug-snapshot-ahead-of-entries.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
+- [A disk that was left behind can serve, once `recover` has waived its copy's check](bug-waived-copy.md)
+- [A warm restart does not cover a split that a snapshot skips](bug-warm-skipped-split.md)
 - [A leader that woke from a pause proposed voters in too few sites](bug-woken-leader-voters.md)
 
 ## Found by the simulation

@@ -511,6 +511,9 @@ No checker changed, and no limit, timing, workload or seed. Every restart in an 
 | `sim.TestALeaderSaysWhoseWordOnCeilingsItAwaits` | It also drops answers to the pre-votes of all but node 1. Its checks are the same. | Its story has node 1 elected, which with five voters was luck. Node 4 came to win, and rightly named the awaited voter. |
 | `clock.TestSlotsDivideAllRevisions`, `TestAStampIsTheLeastThatIsFree`, `TestNoStampIsHandedOutAgain` | Restated for fixed shares and a pool. The second's clock runs 2.5 times as fast, and it allows 20 words for two bitmaps. | A fixed share is half as large. |
 
+A second model read the rows on votes. The expiry was needless: guarded votes never expired, and `spec/restart.pml` has none. The two frozen candidates keep their faults, timing and checks, and a pause is the same to a rule
+that reads no clock. The planted bug `vote-on-an-old-request` shows that the first of them fails without that rule.
+
 ## With Lease and the gateway
 
 - `etcdapi.TestAMissingStreamIsRefusedOnlyOnceItsRequestHasBeenSent` is removed, with the code that it tested: `LeaseKeepAlive` was the last stream of requests that was not served.

@@ -67,9 +67,9 @@ In the simulation, with 40 ms between sites, a put succeeds within 2 s of a warm
 ## What remains
 
 - **A reboot beside a dead voter** still waits, and so does a power cut that costs one of three voters its disk (P10, P17, P35). The survivors cannot tell that from an old disk.
-- So does a warm restart in a group that changed its voters while the node was down, and has lost another since.
+- So does a warm restart in a group that changed its voters while the node was down, and has lost another since. Or that split off, [if a snapshot skips the split](bug-warm-skipped-split.md).
 - **A cluster's only member** waits at each restart (P18). Nobody is left who could know of a copy.
-- If copies of a *majority* have run, the first machines vouch for each other. So does one first machine with a voter that `recover` gave up while the copy ran. Each looks exactly like a kill of all beside a dead node.
+- If copies of a *majority* have run, the first machines vouch for each other. So does one first machine with a voter of the system group [whose word `recover` waived](bug-waived-copy.md) for the copy. Each looks exactly like a kill of all beside a dead node.
   Before, both waited. [The promises](../docs/promises.md#warm-restarts) exclude them.
 - Like [the doubt about ceilings](bug-forgotten-ceiling.md) itself, the new rule takes a copy's peers to include the voters of each group in which it grants.
 

@@ -192,6 +192,9 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 		fmt.Fprintln(w, "But a survivor that has restarted will no longer be checked against those disks. If its own is an old copy,\n"+
 			"acknowledged writes may be lost. If such a disk is only unmounted, restart its node with it instead.")
 	}
+	if !r.NewStore && len(r.Lost) > 0 && !r.Applied {
+		fmt.Fprintln(w, "If a survivor runs on a copy of its disk, never start the original: with those nodes it could serve as a second cluster.")
+	}
 	return errors.Join(
 		printSpans(w, rebuilt, now), printSpans(w, "These groups were rebuilt earlier:", earlier),
 		printDropped(w, r), printCaught(w, r.Transactions), printInDoubt(w, r),

@@ -24,6 +24,7 @@ var scripts = map[string]string{
 	"fence-not-committed":    "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
 	"fence-not-adopted":      "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
 
+	"vote-on-an-old-request": "TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote",
 	"loan-begins-early":      "TestLoansNeverOverlapWhileMembersJoin",
 	"ceiling-from-a-copy":    "TestAMovedDiskLetsNoWriteInBelowARead",
 	"resume-unknown-lineage": "TestMovedDisks",
@@ -828,6 +829,11 @@ var bugs = []bug{
 		"feed-by-the-clock", "protocol/feed/resolved.go",
 		"closed := r.Closed(wanted)",
 		"closed := max(r.Closed(wanted), wanted)",
+	},
+	{
+		"vote-on-an-old-request", "protocol/liveness/peers.go",
+		" || request.Echo < p.queriedBoot)",
+		")",
 	},
 	{
 		"loan-begins-early", "base/clock/stamper.go",
