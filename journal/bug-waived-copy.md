@@ -1,6 +1,6 @@
-# A disk that was left behind can serve, once `recover` has waived its copy's check
+# A disk that was left behind could serve, once `recover` had waived its copy's check
 
-**Open, and [excluded from the promises](../docs/promises.md#warm-restarts).** It is the one known way in which a move of a minority's disks defeats a [warm restart](warm-restarts.md). It splits the store in two.
+**Fixed in part:** it now takes a false `--they-are-off`. It was the one known way in which a move of a minority's disks defeated a [warm restart](warm-restarts.md), and it split the store in two.
 
 The system group's voters are A, X and B.
 
@@ -8,8 +8,8 @@ The system group's voters are A, X and B.
 2. `recover --lost B` waives that check. A and the copy commit B's fence, and carry on in place. So B has never forgotten X's lineage.
 3. X starts on its first machine, where it reaches B and not A. Neither of their machines has rebooted. They resume, grant each other membership leases, and commit.
 
-`sim.TestADiskThatWasLeftBehindDoesNotServeOnceItsCopysCheckIsWaived` shows it. `TestADiskThatWasLeftBehindDoesNotServeWithAGivenUpVoter` shows that nothing is served if the first machine has rebooted,
-or if only a data group's check was waived. Before warm restarts X waited for A.
+A script showed that. `sim.TestARecoveryDoesNotWaiveTheSystemGroupsCheckUnasked` now has step 2 refused. `TestADiskThatWasLeftBehindDoesNotServeWithAGivenUpVoter` shows that nothing is served if B has been off,
+or if only a data group's check was waived.
 
 No rule for X and B can prevent it: all that they see is that A is dead and X has restarted, which is the case that warm restarts are for. Nor can A tell a copy from a reboot. That leaves the waiver.
 
@@ -17,5 +17,6 @@ No rule for X and B can prevent it: all that they see is that A is dead and X ha
 | --- | --- |
 | No warm restarts. | Any restart beside a dead voter needs an operator, who then waives the check each time. |
 | A new store whenever the system group needs the waiver. | New client ports after each power cut that loses a voter. X and B would still serve the old store's clients. |
-| The waiver needs `--they-are-off`, since a B that has been off cannot vouch. | One more flag after such a power cut, and it is still only the operator's word. |
-| **`recover` says what the waiver assumes.** | It already assumed that no survivor's disk is an old copy. Now none may have left its original on a machine that is still up. |
+| **The waiver needs `--they-are-off`,** since a B that has been off cannot vouch. | One more flag after such a power cut, and it is still only the operator's word. |
+| The same, but not if B answers with an empty disk. | Unsound: its volume may only be unmounted, and its token is still there. |
+| `recover` only says what the waiver assumes. | `--yes` would skip it. |

@@ -97,6 +97,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 ### Fixed in part
 
+- [A disk that was left behind could serve, once `recover` had waived its copy's check](bug-waived-copy.md)
 - [After a flood behind a thin link, one failure stopped writes until a voter had caught up](bug-background-voter.md)
 - [With certificates, a wrong wall clock kept a node from starting](bug-certificate-clock.md)
 - [The failover of many groups fed on itself when processors were short](bug-election-storm.md)
@@ -128,7 +129,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
 - [A snapshot over a link of unknown capacity holds up other groups' entries](bug-snapshot-ahead-of-entries.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
-- [A disk that was left behind can serve, once `recover` has waived its copy's check](bug-waived-copy.md)
 - [A warm restart does not cover a split that a snapshot skips](bug-warm-skipped-split.md)
 - [A leader that woke from a pause proposed voters in too few sites](bug-woken-leader-voters.md)
 

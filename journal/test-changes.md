@@ -514,6 +514,8 @@ No checker changed, and no limit, timing, workload or seed. Every restart in an 
 A second model read the rows on votes. The expiry was needless: guarded votes never expired, and `spec/restart.pml` has none. The two frozen candidates keep their faults, timing and checks, and a pause is the same to a rule
 that reads no clock. The planted bug `vote-on-an-old-request` shows that the first of them fails without that rule.
 
+Tests, `chaos` and the operators' audit now give `--they-are-off` where `recover` [waives the system group's check](bug-waived-copy.md), and expect it in the advice. Their faults and other checks are the same.
+
 ## With Lease and the gateway
 
 - `etcdapi.TestAMissingStreamIsRefusedOnlyOnceItsRequestHasBeenSent` is removed, with the code that it tested: `LeaseKeepAlive` was the last stream of requests that was not served.

@@ -23,7 +23,8 @@ func recoverCommand() *cobra.Command {
 			"It first shows what it would do and what may be lost. The lost nodes are removed for good.\n\n" +
 			"If the system group has lost its majority too, the survivors found a NEW STORE. That has a new cluster\n" +
 			"ID, needs new client ports (see `shapeshift listen`), and stops any old node that it reaches. The old\n" +
-			"store serves again if its majority wakes, so this goes ahead only with --lost and --they-are-off.\n\n" +
+			"store serves again if its majority wakes, so this goes ahead only with --lost and --they-are-off.\n" +
+			"So does a recovery in place, if the system group needs a voter that has rebooted and waits for the lost nodes.\n\n" +
 			"If it is interrupted, run it again. It exits with 3 if it has finished, and keys are in doubt: see `shapeshift doubt`.",
 		Example: "  shapeshift recover --admin genoa-1:2381\n" +
 			"  shapeshift recover --admin genoa-1:2381 --lost newark,rotterdam,singapore --they-are-off --yes",
@@ -31,10 +32,11 @@ func recoverCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&request.Lost, "lost", nil, "the nodes or sites that are gone (default: all that do not answer)")
-	// This lets a recovery found a new store. It is off because the lost nodes may only be cut off, and would
+	// This lets a recovery found a new store, or waive the system group's check (journal/bug-waived-copy.md).
+	// It is off because the lost nodes may only be cut off, and would
 	// then serve on as a second cluster: 93 stale reads and 93 doomed writes in journal/sixth-audit.md. Turn it on once
 	// they are known to be off. See journal/new-store.md.
-	flags.BoolVar(&request.TheyAreOff, "they-are-off", false, "found a new store if need be: the nodes of --lost are off, and stay off")
+	flags.BoolVar(&request.TheyAreOff, "they-are-off", false, "the nodes of --lost are off and stay off, or have lost their disks for good")
 	// This ends the outage of keys that no survivor has; there is no gain to measure beyond that. It is off because
 	// their data is then given up. Turn it on when no disk with them will return. See
 	// journal/bug-given-up-nodes-serve.md.
@@ -79,10 +81,10 @@ func confirmRecovery(ctx context.Context, command *cobra.Command, asked admin.Re
 	if len(plan.Lost) > 0 {
 		flags = append(flags, "--lost", strings.Join(plan.Lost, ","))
 	}
-	if plan.NewStore {
+	if plan.MustBeOff {
 		flags = append(flags, "--they-are-off")
 	}
-	if named := len(asked.Lost) > 0 || len(plan.Lost) == 0; plan.NewStore && !(named && asked.TheyAreOff) {
+	if named := len(asked.Lost) > 0 || len(plan.Lost) == 0; plan.MustBeOff && !(named && asked.TheyAreOff) {
 		fmt.Fprintln(out, "\nNothing has been changed. Once you know that they are off, run it again with", strings.Join(flags, " "))
 		return false
 	}

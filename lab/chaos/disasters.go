@@ -133,8 +133,8 @@ func (in *injector) giveUpDisk(ctx context.Context, node cluster.Node) error {
 			return err
 		}
 		why := Admin(node.Admin).Get(ctx, "nodes", new(any))
-		if why != nil && strings.Contains(why.Error(), "`shapeshift recover --lost "+node.Name+"`") {
-			order := newOrder("recover", map[string]any{"lost": []string{node.Name}, "apply": true})
+		if why != nil && strings.Contains(why.Error(), "`shapeshift recover --lost "+node.Name+" --they-are-off`") {
+			order := newOrder("recover", map[string]any{"lost": []string{node.Name}, "they_are_off": true, "apply": true})
 			return retry(ctx, func() error {
 				change := in.load.carryOut(ctx, in.adminOutside([]string{node.Site}), order)
 				// It also asks while the others are slow to start. If it has been let in since, the recovery is refused.

@@ -39,10 +39,10 @@ func TestANodeThatWaitsIsNotCalledDown(t *testing.T) {
 	}
 	var status struct{ Problem string }
 	must(t, admin(s.node("ohio-1")).Get(t.Context(), "status", &status))
-	if !strings.Contains(status.Problem, "`shapeshift recover --lost sydney-1`") {
+	if !strings.Contains(status.Problem, "`shapeshift recover --lost sydney-1 --they-are-off`") {
 		t.Errorf("its problem is %q", status.Problem)
 	}
-	if done, err := s.recover(s.node("ohio-1"), "--yes", "--lost", "sydney-1"); err != nil || len(done.Spans) > 0 {
+	if done, err := s.recover(s.node("ohio-1"), "--yes", "--lost", "sydney-1", "--they-are-off"); err != nil || len(done.Spans) > 0 {
 		t.Fatalf("recover gave %+v, %v", done, err)
 	}
 	s.expectValue("key", "value")

@@ -98,7 +98,7 @@ func TestARestartWhileAnotherVoterIsDownLosesNothing(t *testing.T) {
 	defer cancel()
 	_, err := dial(t, s.node("virginia-1")).Get(ctx, "key")
 	t.Logf("with two of three voters up: %v", err)
-	done, err := s.recover(s.node("virginia-1"), "--yes", "--lost", "sydney")
+	done, err := s.recover(s.node("virginia-1"), "--yes", "--lost", "sydney", "--they-are-off")
 	t.Logf("recover: %+v, %v", done, err)
 	s.expectValue("key", "saved")
 }

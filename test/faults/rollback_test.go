@@ -83,7 +83,7 @@ func TestAPowerCutThatCostsOneDiskNeedsOneCommand(t *testing.T) {
 	must(t, s.lab.Wipe(site))
 	must(t, on(s.lab.Start, s.lab.Sites()...)())
 
-	command := "`shapeshift recover --lost " + wiped.Name + "`"
+	command := "`shapeshift recover --lost " + wiped.Name + " --they-are-off`"
 	for _, n := range []cluster.Node{wiped, s.nodeIn(owner)} {
 		must(t, s.await(n.Name+" names the command", timeout, logs(n, command)))
 	}
@@ -98,7 +98,7 @@ func TestAPowerCutThatCostsOneDiskNeedsOneCommand(t *testing.T) {
 		t.Error("two of three voters serve, though nobody has checked their disks")
 	}
 
-	if done, err := s.recover(s.nodeIn(owner), "--yes", "--lost", wiped.Name); err != nil || len(done.Spans) > 0 {
+	if done, err := s.recover(s.nodeIn(owner), "--yes", "--lost", wiped.Name, "--they-are-off"); err != nil || len(done.Spans) > 0 {
 		t.Fatalf("recover: %+v, %v", done, err)
 	}
 	for _, site := range s.lab.Sites() {

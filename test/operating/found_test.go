@@ -69,12 +69,12 @@ func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 
 	// The others cannot tell its lost disk from one that is not mounted, so they wait to be told.
 	f.start("c")
-	a.logs("`shapeshift recover --lost a`")
+	a.logs("`shapeshift recover --lost a --they-are-off`")
 	refusedCLI(t, "a cluster already", "init", "--sites", "a,b,c", "--admin", a.admin, "--force")
 	if strings.Contains(b.log(), "msg=serving") {
 		t.Error("b says that it serves, while every group is down")
 	}
-	mustCLI(t, "recover", "--admin", regexp.MustCompile(`msg=started .* admin=(\S+)`).FindStringSubmatch(b.log())[1], "--lost", "a", "--yes")
+	mustCLI(t, "recover", "--admin", regexp.MustCompile(`msg=started .* admin=(\S+)`).FindStringSubmatch(b.log())[1], "--lost", "a", "--they-are-off", "--yes")
 	b.serving()
 	dial(t, a.serving().client, nil).expect("key", "saved")
 }

@@ -40,7 +40,7 @@ func (r *View) Explain(b plan.Blocker) string {
 	}
 	text := b.Kind.Text() + "; waiting for " + strings.Join(awaited, ", ")
 	if b.Kind == plan.DiskCheck {
-		text += "; if a disk is lost for good, run `" + r.recovery(b.Nodes, most) + "`"
+		text += "; if a disk is lost for good, run `" + r.recovery(b.Nodes, most) + " --they-are-off`"
 	}
 	return text
 }

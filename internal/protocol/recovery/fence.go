@@ -51,9 +51,30 @@ func (r *run) fence(s *survey, systemWorks bool) error {
 	return cmp.Or(err, errProgress)
 }
 
+// planWaiver asks for the operator's word if the system group has a majority only with survivors whose checks wait for
+// the nodes to be fenced. One of those may run on a copy of its disk, whose original makes a majority with them.
+func (r *run) planWaiver(s *survey) error {
+	checked := func(id plan.NodeID) bool {
+		return slices.ContainsFunc(s.reports, func(report *Report) bool { return report.Node == id && !report.Unchecked })
+	}
+	awaited := func(id plan.NodeID) bool { return !s.survivors.Has(id) && !r.Membership.Fenced.Has(id) }
+	unproven := func(voters plan.Nodes) bool {
+		return slices.ContainsFunc(voters, awaited) && !plan.MajorityOf(voters).Met(checked)
+	}
+	best := s.groups[plan.SystemGroup].replicas[0]
+	if !slices.ContainsFunc(best.Plans[best.InForce:], func(p plan.Plan) bool { return unproven(p.Voters) || unproven(p.Outgoing) }) {
+		return nil
+	}
+	return r.needOff("the system group needs a voter that has restarted, and only the lost nodes could check that its disk is not " +
+		"a copy. With the original they could serve as a second cluster, if they still have their disks")
+}
+
 // commit has the system group record a fence. Its voters may have restarted, and be waiting for the lost ones to check
 // their disks, so that is waived first.
 func (r *run) commit(s *survey, fenced plan.Nodes) error {
+	if err := r.planWaiver(s); err != nil {
+		return err
+	}
 	if err := r.tellAll(Request{Waive: fenced}); err != nil {
 		return err
 	}

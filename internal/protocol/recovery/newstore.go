@@ -74,6 +74,13 @@ func (r *run) planNewStore(s *survey) error {
 	if !r.Apply {
 		r.Origin.OldPorts = r.successor(s).OldPorts
 	}
+	return r.needOff("the system group cannot carry on among the survivors, so they can only found a new store, with new " +
+		"client ports. The old one serves on if the other nodes are only cut off, or wake")
+}
+
+// needOff says in the result that the lost nodes must be off, and refuses to go ahead without the operator's word for it.
+func (r *run) needOff(why string) error {
+	r.MustBeOff = true
 	var names []string
 	for _, id := range r.Lost {
 		if !r.Membership.Removed(id) {
@@ -87,9 +94,7 @@ func (r *run) planNewStore(s *survey) error {
 	if len(names) > 0 {
 		flags = fmt.Sprintf("--lost %s %s", strings.Join(union(names), ","), flags)
 	}
-	return Refusal("the system group cannot carry on among the survivors, so they can only found a new store, with new " +
-		"client ports. The old one serves on if the other nodes are only cut off, or wake; make sure that they are off " +
-		"and stay off, and then give " + flags)
+	return Refusal(why + "; make sure that they are off and stay off, and then give " + flags)
 }
 
 // leaveStore returns nil once the survivors are in a store in which this run may go on. It comes first in every step.

@@ -95,7 +95,8 @@ type Options struct {
 type Result struct {
 	Membership      *membership.View
 	Lost, Survivors plan.Nodes
-	NewStore        bool              // the survivors leave their store, which takes the operator's word that the lost nodes are off
+	NewStore        bool              // the survivors leave their store
+	MustBeOff       bool              // it takes the operator's word that the lost nodes are off
 	Origin          membership.Origin // of the store that they are in; in a plan, OldPorts is as it would be
 	NeedPorts       plan.Nodes        // the survivors whose client ports are among those
 	Spans           []Span            // in order

@@ -21,6 +21,8 @@ func (sh *Shard) Has(id plan.GroupID) bool { return sh.replicas.Has(id) }
 
 // Survey adds as many replicas to a report as fit, starting at a key.
 func (sh *Shard) Survey(report *recovery.Report, from string) (*recovery.Report, error) {
+	system := sh.replicas.Get(plan.SystemGroup)
+	report.Unchecked = system == nil || system.replica.RollbackCheck().Asking()
 	if from == "" {
 		report.Arriving = append(sh.installer.receiver.Spans(), sh.replicas.Installing()...)
 	}

@@ -19,7 +19,7 @@ import (
 // A RecoverRequest brings back the groups whose majority is gone for good, or only shows how it would.
 type RecoverRequest struct {
 	Lost       []string `json:"lost,omitempty"`         // nodes or sites; by default every member that does not answer
-	TheyAreOff bool     `json:"they_are_off,omitempty"` // needed, with Lost, to found a new store
+	TheyAreOff bool     `json:"they_are_off,omitempty"` // needed, with Lost, if the plan says MustBeOff
 	AllowEmpty bool     `json:"allow_empty,omitempty"`
 	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
 	ApplyUnconfirmed bool `json:"apply_unconfirmed,omitempty"`
@@ -111,7 +111,7 @@ func (s *server) recover(ctx context.Context, request RecoverRequest) (Recovery,
 	}
 	r := Recovery{
 		Cluster: fmt.Sprintf("%016x", result.Origin.Cluster), NewStore: result.NewStore, OldPorts: result.Origin.OldPorts,
-		Applied: request.Apply, Lost: names(result.Lost), MustBeOff: result.NewStore, Survivors: names(result.Survivors),
+		Applied: request.Apply, Lost: names(result.Lost), MustBeOff: result.MustBeOff, Survivors: names(result.Survivors),
 		Spans: []RecoveredSpan{}, Transactions: []CaughtTransaction{}, InDoubt: keyRanges(result.InDoubt),
 	}
 	for _, id := range result.NeedPorts {
@@ -192,8 +192,9 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 		fmt.Fprintln(w, "But a survivor that has restarted will no longer be checked against those disks. If its own is an old copy,\n"+
 			"acknowledged writes may be lost. If such a disk is only unmounted, restart its node with it instead.")
 	}
-	if !r.NewStore && len(r.Lost) > 0 && !r.Applied {
-		fmt.Fprintln(w, "If a survivor runs on a copy of its disk, never start the original: with those nodes it could serve as a second cluster.")
+	if r.MustBeOff && !r.NewStore && !r.Applied {
+		fmt.Fprintln(w, "\nThose nodes must be off, or have lost their disks for good. If a survivor runs on a copy of its disk,\n"+
+			"they could serve as a second cluster with the original.")
 	}
 	return errors.Join(
 		printSpans(w, rebuilt, now), printSpans(w, "These groups were rebuilt earlier:", earlier),

@@ -32,6 +32,6 @@ func TestAnEmptyNodeAsksForARecoveryOnlyIfTheWaitForItLasts(t *testing.T) {
 	expect(time.Second, checking, 1) // one of five voters is excused once it has been called
 	expect(2*time.Second, checking)
 	expect(time.Second, checking, 1, 2)
-	expect(3*time.Second, "`shapeshift recover --lost genoa-1,newark-1`", 1, 2)
-	expect(time.Second, "`shapeshift recover --lost genoa-1`", 1)
+	expect(3*time.Second, "`shapeshift recover --lost genoa-1,newark-1 --they-are-off`", 1, 2)
+	expect(time.Second, "`shapeshift recover --lost genoa-1 --they-are-off`", 1)
 }

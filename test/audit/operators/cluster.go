@@ -366,6 +366,9 @@ func launchOf(binary, stdin string, args ...string) (*exec.Cmd, func() Output) {
 
 func command(args ...string) Output { _, wait := launch("", args...); return wait() }
 
+// offInPlace is --they-are-off for a recovery that must found no new store. launch does not take this spelling to allow one.
+const offInPlace = "--they-are-off=true"
+
 func (n *Node) launch(args ...string) (*exec.Cmd, func() Output) {
 	if slices.Contains(args, "--they-are-off") {
 		n.c.refounded.Store(true)

@@ -429,7 +429,7 @@ func initTwice(t *T) {
 			if !eventually(90*time.Second, func() bool { return c.nodes[0].get("/readyz") == 200 }) {
 				t.broke("P10", "after a power cut that cost a disk, it does not rejoin without an operator: %s", c.nodes[0].lastLine())
 				t.expect(strings.Contains(c.nodes[1].log(), "recover --lost a-1"), "P64", "no log names the command that ends the wait")
-				c.nodes[1].do("recover", "--lost", "a-1", "--yes")
+				c.nodes[1].do("recover", "--lost", "a-1", offInPlace, "--yes")
 			}
 			c.ready(c.nodes...)
 		}

@@ -50,7 +50,7 @@ func waiting(t *T) {
 	}
 	if t.expect(a.show("remove", gone.name).rc != 0, "P61", "`remove` went ahead while every group was down") {
 		// "If its machine is gone for good, use recover."
-		t.expect(a.show("recover", "--yes").rc == 0, "P56", "recover failed")
+		t.expect(a.show("recover", "--lost", gone.name, offInPlace, "--yes").rc == 0, "P56", "recover failed")
 	}
 	a.mustServe("P56", "recovered", 30*time.Second)
 	c.ready(b)

@@ -119,7 +119,7 @@ func init() {
 	add("recovered", "P18 P35 P56", "one of three sites is given up by `recover`; the others are then paused for 42 s", "a,b,c", 1, func(o *Outage) {
 		o.n("a-1").kill()
 		sleep(3)
-		o.n("b-1").do("recover", "--lost", "a-1", "--yes")
+		o.n("b-1").do("recover", "--lost", "a-1", offInPlace, "--yes")
 		o.pause(long, o.inUse()...)
 		o.returns("P18", o.inUse()...)
 	})
@@ -264,7 +264,7 @@ func (o *Outage) without(away *Node, forGood bool) {
 	groups := rest[0].show("groups", "--system")
 	t.expect(groups.rc == 0 && strings.Contains(groups.out, away.name), "P64", "`groups` does not say for whom it waits")
 	if forGood {
-		t.expect(rest[0].show("recover", "--lost", away.name, "--yes").rc == 0, "P56", "the command that the log gives fails")
+		t.expect(rest[0].show("recover", "--lost", away.name, offInPlace, "--yes").rc == 0, "P56", "the command that the log gives fails")
 		o.returns("P56", rest...)
 		return
 	}

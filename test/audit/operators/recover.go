@@ -360,7 +360,7 @@ func recoverPowerCut(t *T) {
 	c.n("c-1").start()
 	sleep(5)
 	b.show("groups", "--system")
-	t.expect(b.show("recover", "--yes").rc == 0, "P56", "recover failed")
+	t.expect(b.show("recover", "--lost", "a-1", offInPlace, "--yes").rc == 0, "P56", "recover failed")
 	c.ready(c.nodes[1:]...)
 	b.mustServe("P56", "recovered", time.Minute)
 	sleep(3)

@@ -196,7 +196,7 @@ func (c *Cluster) advised() {
 	for _, n := range c.nodes {
 		if i := strings.LastIndex(n.log(), "recover --lost "); i >= 0 {
 			lost := strings.FieldsFunc(n.log()[i+len("recover --lost "):], func(r rune) bool { return strings.ContainsRune(" `\"\\\n", r) })[0]
-			if n.name != lost && n.show("recover", "--lost", lost, "--yes").rc != 1 {
+			if n.name != lost && n.show("recover", "--lost", lost, offInPlace, "--yes").rc != 1 {
 				return
 			}
 		}
