@@ -94,6 +94,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A new group had two voters for 2 s](bug-late-put.md)
 - [A store that was older than its log went unnoticed](bug-store-behind-log.md)
 - [A voter that had missed a change of voters never said whom it awaited](bug-stale-majority.md)
+- [A voter needed one snapshot after another](bug-log-shed-after-snapshot.md)
 
 ### Fixed in part
 

@@ -68,6 +68,7 @@ A *lone* put has no other in its append. The counts leave out the client's conne
 One run of that benchmark before and one after, on a busy machine, took 59 and 52 µs for a put, 273 and 229 for a lone one, and 622 and 415 for four keys.
 Such runs vary by a third, so the steps' own times are not known. On five real nodes, with 11 groups, the loops' samples were 17.5 s before,
 16.4 after the second step, and 15.1 and 15.6 after the fourth. Ticks fell from 1.5 s to 0.8. Other changes landed between those runs.
+No step was timed by itself on fifteen nodes at the full rate.
 
 ## What did not work
 

@@ -49,7 +49,7 @@ Five nodes under `rowaa`, with 400 writes a second, which gives each pair of nod
 | syncs wait | 2.05 | 1,035 | 11,273 | 156.8 |
 | and messages ride | 1.84, 1.94 | 1,035, 1,034 | 9,653, 9,592 | 156.4, 156.5 |
 
-With the day's reads too, on five cores that were full, syncs fell from 2,772 to 1,268 a second and the CPU did not move.
+It has not been timed by itself on fifteen nodes at the full rate. With the day's reads too, on five cores that were full, syncs fell from 2,772 to 1,268 a second and the CPU did not move.
 
 **The night gains nothing** in the same test at 2,200 operations a second: 1,622 syncs against 1,574. Its writes come from every site, so nearly every sync has one waiting.
 We also let a leader's reply to a forwarded write ride, since direct acks usually come first. With that the night made 13,882 calls of `write` against 13,818, so it was left out.
