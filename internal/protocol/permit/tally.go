@@ -40,7 +40,7 @@ func (p *Permit) count(r kv.Record, found bool, seed uint64) {
 		p.table.using.Unlock()
 	}
 	slot := n - 1
-	if n > observe.SamplesPerKind {
+	if slot >= observe.SamplesPerKind {
 		if slot, _ = bits.Mul64(rand.NewPCG(seed, n).Uint64(), n); slot >= observe.SamplesPerKind {
 			return
 		}
