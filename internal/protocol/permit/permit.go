@@ -52,6 +52,8 @@ type Permit struct {
 	table *Table
 	group plan.GroupID
 	grant atomic.Pointer[grant] // nil while no get may be answered
+	// lastWrite is that of the state. It is not in the terms, which would then change with every entry.
+	lastWrite atomic.Int64
 
 	listed  keys.Span // where the table has it
 	entries marks[group.Position]
@@ -63,13 +65,14 @@ type Permit struct {
 // NewPermit returns a permit that allows nothing yet.
 func (t *Table) NewPermit(id plan.GroupID) *Permit { return &Permit{table: t, group: id} }
 
-// Publish replaces what the permit allows. entries are the replica's unapplied ones, and locks those of its applied state.
-func (p *Permit) Publish(terms Terms, entries []*replica.Entry, locks []*group.PrepareRecord) {
-	t := p.table
+// Publish replaces what the permit allows. entries are those that the replica has yet to apply to its state.
+func (p *Permit) Publish(terms Terms, entries []*replica.Entry, state *group.State) {
+	t, locks := p.table, state.Locks()
 	if terms.Gate == (lease.Gate{}) || len(entries)+len(locks) > maxPending {
 		p.Withdraw()
 		return
 	}
+	p.lastWrite.Store(int64(state.LastWrite))
 	followLog(t, &p.entries, entries)
 	follow(t, &p.locks, locks, (*group.PrepareRecord).Writes)
 

@@ -31,6 +31,7 @@ type fixture struct {
 	permit  *Permit
 	node    Node
 	terms   Terms
+	state   group.State
 	entries []*replica.Entry
 
 	passed, byWall time.Duration // when the get reads the clocks
@@ -76,7 +77,7 @@ func (f *fixture) deleteAll(rev kv.Revision) {
 }
 
 func (f *fixture) get() (a Answer, outcome Outcome) {
-	f.permit.Publish(f.terms, f.entries, nil)
+	f.permit.Publish(f.terms, f.entries, &f.state)
 	f.table.SetNode(f.node)
 	f.published()
 	var pass Pass
@@ -147,6 +148,10 @@ func TestTheLoopLearnsWhatAGetHasShown(t *testing.T) {
 	if a, outcome := f.get(); outcome != OK || a.Found || a.Revision != ms(-20) || f.table.Revealed() != ms(-20) {
 		t.Errorf("a get from before a deletion is %v: %+v", outcome, a)
 	}
+	f.state.LastWrite = ms(-10)
+	if a, outcome := f.get(); outcome != OK || a.Revision != ms(-10) {
+		t.Errorf("a get from before a write that may have left no version is %v: %+v", outcome, a)
+	}
 }
 
 func TestAFetchHelpsOnlyASmallValue(t *testing.T) {
@@ -189,7 +194,7 @@ func TestMarksFollowALogAndAnyList(t *testing.T) {
 			f.permit.Withdraw()
 		}
 		follow(f.table, &listed, list, func(e *replica.Entry) keys.Set { return e.Footprint.Writes })
-		f.permit.Publish(f.terms, f.entries, nil)
+		f.permit.Publish(f.terms, f.entries, &f.state)
 		want := make([]int32, slots)
 		for _, e := range slices.Concat(f.entries, list) {
 			for _, span := range e.Footprint.Writes {

@@ -123,7 +123,7 @@ func (sh *Shard) PublishPermits(endings uint64) {
 			continue
 		}
 		terms := rep.handler.Terms()
-		rep.permit.Publish(terms, rep.replica.Tail().Entries(), rep.state().Locks())
+		rep.permit.Publish(terms, rep.replica.Tail().Entries(), rep.state())
 		lasts := min(terms.Gate.Until.Sub(c.Latest()), -c.Age(terms.Ceiling))
 		p.all[rep.permitIndex] = permitted{rep, terms.Closer, c.Now().Add(lasts - renewWithin)}
 	}
