@@ -42,6 +42,17 @@ Both steps only delete, so they work on a full disk.
 - A comparison with an unknown target was run as one of the lease, which had always been zero. The comparison with etcd found it.
 - etcd 3.7 leaves the lease out of a `keys_only` read, and under Auth leaves the key of a cancelled `Lock`. Neither is copied.
 
+A second model then found these, and each has a test that failed:
+
+- **Two holders of one lock.** etcd's recipes wait for the keys that were ahead at the start. A waiter whose key was deleted and put again, as by a client's retries, was answered together with the one behind it.
+  `Lock` and `Campaign` now end by reading the oldest key.
+- **One group of rows that was down stopped all expiry,** since a node had one feed. It now has a reaper for each group. Halving a group's span around keys in doubt was not built: ties mostly cover the whole table.
+- Eight full streams of renewals had every other stream refused, since windows shrank only at twice the lessor's bound.
+- JSON passed no throttle. A silent connection was never closed, and one that only asked for `/health` was reset after 24 KiB.
+
+It found no way from a client's request to the rows, in a store that 376ec710 was killed in amid open-ended deletes. After a recovery that put the rows in doubt, `doubt accept --prefix ""` freed them,
+and a key was attached again in 2 s. Those two ran once, and take too long to keep.
+
 The five planted bugs are caught by seeds 2, 2, 3, 6 and 10. One run of `chaos --each-fault`, on ten nodes at 20 tasks a second, had 41 faults, 406 leases and 330 holders, and kept every promise.
 By hand: the name of a confined key with a lease was on no barred site's disk, and after `recover --allow-empty` lost every lease row, the lease was made again within 11 s of `doubt accept`, and then expired.
 

@@ -84,6 +84,10 @@ A record with the whole list means what it did, so those that 376ec710 stored re
 
 On three processes 40 ms apart, etcd's client settled 500 guarded accounts in 500 groups in about 100 ms (`TestASettlementOf500AccountsIn500GroupsIsOneTransaction`).
 
+A second model found nothing wrong. With a home for every transaction, it ran 100 new seeds each of `TestSeeds`, `TestWatches` and `TestTenants`. It scripted 90 timings of a home that splits and merges
+while prepares or resolves are lost, and two disasters in a row, with a group left down between them. A prepare that is withheld for over 2 s fails its transaction, as not applied.
+A lock taken after a recovery's survey would be missing from the list that it makes. No script could take one: the recovery lasted 38 s, and the coordinator had long given up.
+
 ## Wrong guesses
 
 - The tree in every part looked like the larger cost. Dropping it halved the bytes allocated, and saved no CPU. The list did.

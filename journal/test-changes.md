@@ -498,6 +498,8 @@ No test was removed.
 - `serve`'s scripts say in a replay whether its transaction wrote, and `group`'s give `Concede` a record. Their outputs are the same.
 - `TestTheDeepestTransactionThatIsAcceptedDecodes` runs with the highest `--max-txn-ops`.
 
+A second model read the changes to the witness, `MaxListings` and `kvtest`. They are as strict: the witness cannot count the home as prepared without learning the whole list.
+
 ## With clean restarts
 
 No checker changed, and no limit, timing, workload or seed. Every restart in an existing test is still a reboot, in the simulation and through `labtest`, but for the first two rows.
@@ -522,6 +524,8 @@ Tests, `chaos` and the operators' audit now give `--they-are-off` where `recover
 - `etcdapi.TestMissingServicesSaySo` no longer expects `Grant` and `KeepAliveOnce` to be refused.
 - `layers.TestTheBinaryLinksNothingMeantForTests` lets the binary link `v3lock` and `v3election`. They are in the module of etcd's server, but import only its client. The rest of that module is still barred.
 - `etcd.TestSameAsEtcdInMemory` gives its server a lessor, since a put that names a lease is now refused by the store. Its requests are the same.
+
+A second model read the changes in `etcdapi` and `test/etcd`. Only the refusals of what is now served have gone.
 
 ## With the fix for a new group's two voters
 

@@ -130,6 +130,57 @@ func TestTheReadsThatMeetAWideTransactionsLocksDoNotWaitForThem(t *testing.T) {
 	}
 }
 
+func (s *script) locksHeld(want int) func() error {
+	return func() error {
+		found := 0
+		for _, r := range s.leaders() {
+			found += len(r.State().Locks())
+		}
+		if found != want {
+			return fmt.Errorf("there are %d locks, and not %d", found, want)
+		}
+		return nil
+	}
+}
+
+func TestACommitIsReadWholeWhileItsHomeSplitsAndMerges(t *testing.T) {
+	t.Parallel()
+	const accounts = 16
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.widen(accounts)
+	var home string
+	mend := s.drop(requestsFor(func(body any) bool {
+		if proposes[*group.Prepare](body) {
+			if named := body.(*wire.Propose).Request.(*group.Prepare).Home; named != nil {
+				home = named.Key
+			}
+		}
+		return proposes[*group.Resolve](body)
+	}))
+	s.settleAccounts(2, accounts, bound)
+	s.crash(s.byID[2])
+	s.after(2*time.Second, mend)
+	var lastRead func() error
+	for i := range 40 {
+		if p := s.byID[1].process; i%8 == 0 {
+			p.split(home, func(error) {})
+		} else if i%8 == 4 {
+			p.merge(home, func(error) {})
+			p.merge(account(i%accounts).Start, func(error) {})
+		}
+		all := keys.Span{Start: account(0).Start, End: account(accounts).Start}
+		lastRead = s.startTxn(3, &kv.Txn{Then: []kv.Op{{Span: all}}}, func(result kv.Result) {
+			if result.Ops[0].Count != accounts {
+				t.Errorf("read %d has %d accounts", i, result.Ops[0].Count)
+			}
+		})
+		s.sleep(90 * time.Millisecond)
+	}
+	s.expect(bound, s.locksHeld(0))
+	s.expect(bound, lastRead)
+}
+
 // Nobody has the list, so each leader must find out for itself.
 func TestTheLocksOfADeadCoordinatorGoInTimeThoughItsHomeNeverPrepared(t *testing.T) {
 	t.Parallel()
@@ -139,22 +190,10 @@ func TestTheLocksOfADeadCoordinatorGoInTimeThoughItsHomeNeverPrepared(t *testing
 	mend := s.drop(requestsFor(func(body any) bool {
 		return proposes[*group.Prepare](body) && body.(*wire.Propose).Request.(*group.Prepare).Home == nil
 	}))
-	locks := func(want int) func() error {
-		return func() error {
-			found := 0
-			for _, r := range s.leaders() {
-				found += len(r.State().Locks())
-			}
-			if found != want {
-				return fmt.Errorf("there are %d locks, and not %d", found, want)
-			}
-			return nil
-		}
-	}
 	s.startTxn(2, settlementOf(settled), func(kv.Result) { t.Error("it has committed") })
-	s.expect(time.Second, locks(settled-1))
+	s.expect(time.Second, s.locksHeld(settled-1))
 	s.crash(s.byID[2])
-	s.expect(bound, locks(0))
+	s.expect(bound, s.locksHeld(0))
 	mend()
 	s.settleAccounts(3, settled, bound)
 }

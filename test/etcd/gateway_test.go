@@ -127,6 +127,46 @@ func TestTheGatewayIsTheSameAsEtcds(t *testing.T) {
 	}
 }
 
+func TestNoPathOfTheGatewayServesAKeyToAStranger(t *testing.T) {
+	t.Parallel()
+	c := &jsonClient{t, new(http.Client), "http://" + startStore(t, 1, "genoa").Nodes()[0].Client, make(http.Header)}
+	expect := func(want, requests string) {
+		for request := range strings.Lines(strings.TrimSpace(requests)) {
+			if got := c.call("POST /v3/" + strings.TrimSpace(request)); !regexp.MustCompile(want).MatchString(got) {
+				t.Errorf("%s gave %s", request, got)
+			}
+		}
+	}
+	// The election is z, and its leader's key z/5: eg== and ei81.
+	expect("^200", `
+		lease/grant {"ID":5,"TTL":1000}
+		election/campaign {"name":"eg==","lease":5}
+		auth/user/add {"name":"root","password":"p"}
+		auth/user/add {"name":"ann","password":"p"}
+		auth/user/grant {"user":"root","role":"root"}
+		auth/enable`)
+	for _, refusal := range []string{"usernameisempty", "permissiondenied"} {
+		expect(refusal, `
+			kv/put {"key":"ei81"}
+			kv/deleterange {"key":"ei81"}
+			kv/txn {"compare":[{"key":"ei81"}]}
+			lease/revoke {"ID":5}
+			lease/keepalive {"ID":5}
+			lease/timetolive {"ID":5,"keys":true}
+			lease/leases
+			lock/lock {"name":"eg==","lease":5}
+			lock/unlock {"key":"ei81"}
+			election/campaign {"name":"eg==","lease":5}
+			election/leader {"name":"eg=="}
+			election/proclaim {"leader":{"name":"eg==","key":"ei81","lease":5}}
+			election/resign {"leader":{"name":"eg==","key":"ei81","lease":5}}
+			auth/user/list
+			auth/disable`)
+		expect("^200 $", `election/observe {"name":"eg=="}`) // etcd's recipe ends the stream, and drops the error
+		expect("token", `auth/authenticate {"name":"ann","password":"p"}`)
+	}
+}
+
 func TestTheGatewayIsBounded(t *testing.T) {
 	t.Parallel()
 	node := startStore(t, 1, "genoa").Nodes()[0]
