@@ -55,7 +55,18 @@ bounds the node at about five cores. Starting and continuing transactions was ne
 On 15 nodes at night 40% of the loops' work was not forked, so packets' encoding and handlers' ticks were forked too. Neither change was timed by itself.
 What remains is the outbox's calls, finding each request's replica, publishing permits, and encoding the log.
 
-LATER
+**With all of that,** and with permits, the new client port and cheaper writes. Harbourline at a fifth of its length, on 32 cores, one run of each.
+
+| | mean, ms | night, ms | failed | µs an operation |
+| --- | --- | --- | --- | --- |
+| 15 nodes, built never to fork; its host took ten times as much CPU from it as from the next | 275 | 1,285 | 109,849 | 204 |
+| 15 nodes | 30.1 | 99 | 0 | 201 |
+| 5 nodes at 1.5 times the rate, with the default 2 GB each, which they filled | 621 | 1,698 | 456,668 | 96 |
+| the same, with the memory and cache of three nodes each | 46.1 | 183 | 0 | 88 |
+
+**A lone node's puts do not rise threefold.** From 2 cores to 8 they go from 73,000 a second to 101,000. The node does use six cores, but a put's CPU rises from 25 µs
+to 60, and the cause has not been found. Before the coordinator was forked, another run gave 111,000, so that change has shown no gain. Locks that every
+thread takes (the store's backlog, the stamper), replicas moving between cores' caches, compactions and the collector are the things to measure next.
 
 **Faults.** Two runs of `chaos`, of 5 and 10 nodes and 27 faults, kept every promise and showed no race. The nodes were built with the race detector,
 and made to fork every step on four threads. So were those of one `bench`. The simulation's short scripts were run once with four threads forced: of 442, one failed that

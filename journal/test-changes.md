@@ -457,6 +457,7 @@ The planted bug `ack-before-sync` follows its line, and does the same as before.
 ## With forked steps
 
 No test was removed or replaced. Each seed now also draws 1 to 4 threads, with dice of its own, so its scenario, faults and limits are as they were.
+The simulation's clients submit through `Host.SubmitSoon`, as the real loop does.
 
 ## With reads off the loop
 
