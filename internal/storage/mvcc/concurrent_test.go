@@ -69,3 +69,53 @@ func TestReadsAmongSeveralWritersAreNeverStaleOrTorn(t *testing.T) {
 	done.Store(true)
 	reading.Wait()
 }
+
+// The keys are put at each odd revision. At each even one they go, in a way that writes nothing to the cache.
+func TestAFetchBringsBackNoKeyThatWasDeletedOrCleared(t *testing.T) {
+	t.Parallel()
+	s, err := Open("store", Options{FS: vfs.NewMem(), CacheBytes: 64 << 10})
+	must(t, err)
+	defer s.Close()
+	count, key := s.tuning.fewKeys+1, func(i int) string { return keys.User(fmt.Sprint(i)) }
+	var reached atomic.Int64
+	check := func(key string) {
+		var got kv.Record
+		least := kv.Revision(reached.Load())
+		_, exists, err := s.Newest(key, s.Hash(key), &got)
+		if err == nil && exists && (got.Modified < least || string(got.Value) != fmt.Sprint(key, got.Modified)) {
+			t.Errorf("%q read as %v after revision %d", key, got, least)
+		}
+	}
+	var reading sync.WaitGroup
+	var done atomic.Bool
+	defer reading.Wait()
+	defer done.Store(true)
+	for range 3 {
+		reading.Go(func() {
+			for !done.Load() {
+				key := key(rand.IntN(count))
+				s.Fetch(key)
+				check(key)
+			}
+		})
+	}
+	for rev := kv.Revision(1); rev <= 200 && !t.Failed(); rev++ {
+		switch rev % 4 {
+		case 0:
+			must(t, s.Save(Change{Clear: []keys.Span{keys.Users}}))
+		case 2:
+			must(t, s.Delete(keys.Users, rev))
+			reached.Store(int64(rev))
+			_, err := s.Collect(keys.Users, rev)
+			must(t, err)
+		default:
+			for i := range count {
+				must(t, s.Put(kv.Record{Key: key(i), Value: fmt.Append(nil, key(i), rev), Created: rev, Modified: rev, Version: 1}))
+			}
+		}
+		reached.Store(int64(rev))
+		for i := range count {
+			check(key(i))
+		}
+	}
+}
