@@ -468,6 +468,8 @@ No test or checker was removed or replaced.
 - Five planted bugs follow their code: `lease-never-lapses`, `read-while-removed`, `commit-wait-without-epsilon`, `member-lease-never-ends` and `member-lease-by-one-clock`. Each now breaks both paths.
 - `TestAgainstModel` in `mvcc` makes the puts at even revisions with `Update`, and gives two thirds of all a lease.
 
+A second model compared the tests of `mvcc` with their earlier forms, and found them as strict.
+
 ## With the HTTP/2 server
 
 Nothing in `test/limits` has changed. Three unit tests of `server/memory` reached into its work-arounds for grpc-go, which are gone.
@@ -479,6 +481,9 @@ Nothing in `test/limits` has changed. Three unit tests of `server/memory` reache
 | `TestARequestThatExpiresWhileItsReaderGivesWayIsNotCounted` | removed with the count of announced requests; `TestADeadlineEndsACallInAnyState` and both fuzzers check that nothing stays counted |
 
 `TestThousandsOfRequestsOfManyOperationsWaitForEachOtherAlone` now calls `awaitTurn` itself, with the same numbers. The tests of `etcdapi` that start a server give it a `Queue`, as a node does.
+
+A second model read these. The two that moved are as strict, and the one that was removed has nothing left to test. The test of thousands of requests
+no longer showed that a request reaches `awaitTurn`, and such requests now take `TryAdmit`, so `TestLightRequestsWaitOnceTheirConnectionHasItsWeight` was added.
 
 ## With many groups
 

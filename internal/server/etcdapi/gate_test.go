@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -100,6 +101,28 @@ func TestARequestForWhichThereIsNoRoomIsRefusedAndChangesNothing(t *testing.T) {
 		if taken == 0 || taken*int64(size) > room {
 			t.Errorf("%d puts of %d bytes were open at once", taken, size)
 		}
+	}
+}
+
+// Each of these is light, but together they weigh twice what a connection may run. None ends, so the later ones must wait
+// until the first have stopped counting.
+func TestLightRequestsWaitOnceTheirConnectionHasItsWeight(t *testing.T) {
+	t.Parallel()
+	const n, countFor = 1000, 500 * time.Millisecond
+	var arrived atomic.Int64
+	backend := newBackend()
+	backend.do = func(context.Context, *kv.Txn) (kv.Result, error) {
+		arrived.Add(1)
+		<-t.Context().Done()
+		return kv.Result{}, kv.ErrUnknown
+	}
+	client, txn := connectTo(t, backend)(), txnWith(slices.Repeat([]proto.Message{&pb.RangeRequest{Key: []byte("a")}}, 60)...)
+	began := time.Now()
+	for range n {
+		go client.Txn(t.Context(), txn)
+	}
+	if !await(func() bool { return arrived.Load() == n }) || time.Since(began) < countFor {
+		t.Errorf("%d were let in within %v", arrived.Load(), time.Since(began))
 	}
 }
 
