@@ -91,6 +91,9 @@ as the simulation has them in one event too. We found it by reading, and the mod
 **Seed 12 of `TestShapes` found another.** A transaction put a new key and deleted it, which leaves no version. A node whose clock was 5 s behind then found the key absent, rightly,
 but under a header below that acknowledged write. The ordinary path goes by entries' keys, and the permit had gone by the store alone. A get that finds nothing is now raised to its group's last write.
 
+**A full packet leaves before permits are published,** as a second model noticed: the outbox sends it at once. That is harmless, since every acknowledgement
+that another node counts, a leader's direct one included, follows a sync. If readers ever acknowledge from memory, such packets must wait.
+
 A run of `shapeshift chaos` on six nodes built with `-race`, with 6 faults and 45 changes in 50 s, kept every promise and found no race.
 
 ## The store beneath it

@@ -6,8 +6,9 @@
 // through packages txn and serve. So nothing here waits, and declining is always safe (pass.go).
 //
 // Invariants, which spec/permit.pml checks:
-//   - A permit is its replica as of some moment, and no other node has heard of anything that the replica has done since.
-//     The loop publishes every replica that has changed before it sends or syncs anything, and before a base moves on.
+//   - A permit is its replica as of some moment, and nobody has counted on the replica for an entry that it has logged since.
+//     The loop publishes every replica that has changed before it syncs, before a base moves on, and in each iteration.
+//     A full packet may leave sooner, so a replica must acknowledge an entry to others only after a sync.
 //   - While some terms are published, every key that was pending at their moment is marked.
 //   - Whatever cannot wait for that voids the permit at once: the early end of a lease, and the removal of the replica.
 //

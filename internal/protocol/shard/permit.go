@@ -27,7 +27,7 @@ type permits struct {
 	table   *permit.Table
 	all     []permitted
 	byGroup map[plan.GroupID]*localReplica
-	stale   []*localReplica // those to be published before anything is sent
+	stale   []*localReplica // those to be published next
 	closers plan.Nodes      // the nodes whose closings have come since the last were
 	endings uint64          // of the node's leases, by then
 }
@@ -52,7 +52,7 @@ func (rep *localReplica) earnPermit(reads int) {
 	rep.credit = min(rep.credit+reads*readCredit, mostCredit)
 }
 
-// reviewPermit must follow each change to the replica, before any message that comes of it is sent.
+// reviewPermit must follow each change to the replica, before its log is next synced.
 func (rep *localReplica) reviewPermit() {
 	if rep.credit == 0 || rep.permitStale || rep.gone {
 		return
@@ -111,7 +111,7 @@ func (p *permits) review(due func(*permitted) bool) {
 	}
 }
 
-// PublishPermits must precede all that the node sends or syncs. endings is that of its leases.
+// PublishPermits must precede each sync, and each flush of the outbox. endings is that of its leases.
 func (sh *Shard) PublishPermits(endings uint64) {
 	p, c := &sh.permits, sh.view.Clock
 	if endings != p.endings {
