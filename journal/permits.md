@@ -89,7 +89,7 @@ A get that was paused between them could see a base that had risen past an entry
 as the simulation has them in one event too. We found it by reading, and the model found it once the steps were apart.
 
 **Seed 12 of `TestShapes` found another.** A transaction put a new key and deleted it, which leaves no version. A node whose clock was 5 s behind then found the key absent, rightly,
-but under a header below that acknowledged write. The ordinary path goes by entries' keys, and the permit had gone by the store alone. A get that finds nothing is now raised to its group's last write.
+but under a header below that acknowledged write. The ordinary path goes by entries' keys, and the permit had gone by the store alone. The first fix raised a get that finds nothing to its group's last write. That also took the lag out of the reads by which `chaos` tests readers, and it said so. Such a get is now declined if it is below that write.
 
 **A full packet leaves before permits are published,** as a second model noticed: the outbox sends it at once. That is harmless, since every acknowledgement
 that another node counts, a leader's direct one included, follows a sync. If readers ever acknowledge from memory, such packets must wait.

@@ -128,9 +128,6 @@ func (t *Ticket) Read(at kv.Revision, a *Answer) Outcome {
 		a.Reveals = t.grant.Floor
 	}
 	a.Revision = max(at, changed, t.grant.Floor)
-	if !found { // a transaction that puts a new key and deletes it leaves no version to go by
-		a.Revision = max(a.Revision, kv.Revision(t.permit.lastWrite.Load()))
-	}
 	switch {
 	case t.permit.grant.Load() != t.grant: // the marks, the base or the cache may have been of other terms
 		return NoPermit
@@ -138,6 +135,8 @@ func (t *Ticket) Read(at kv.Revision, a *Answer) Outcome {
 		return Large
 	case err != nil:
 		return Uncached
+	case !found && a.Revision < kv.Revision(t.permit.lastWrite.Load()):
+		return Pending // that write may have put the key and deleted it, which leaves no version to go by
 	case a.Revision > t.closed:
 		return Unclosed
 	}

@@ -149,7 +149,7 @@ func TestTheLoopLearnsWhatAGetHasShown(t *testing.T) {
 		t.Errorf("a get from before a deletion is %v: %+v", outcome, a)
 	}
 	f.state.LastWrite = ms(-10)
-	if a, outcome := f.get(); outcome != OK || a.Revision != ms(-10) {
+	if a, outcome := f.get(); outcome != Pending {
 		t.Errorf("a get from before a write that may have left no version is %v: %+v", outcome, a)
 	}
 }
