@@ -39,7 +39,7 @@ func TestMain(m *testing.M) {
 	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(max(12<<30, int64(runtime.GOMAXPROCS(0))*(768<<20)))
 	labtest.Yield()
-	labtest.Main(m)
+	labtest.Main(m, "Test.*") // even at the lowest priority, seeds on every core halve the speed of real clusters
 }
 
 // share returns how many seeds an ordinary run of the tests has time for.
