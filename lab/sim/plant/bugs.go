@@ -10,6 +10,16 @@ var scripts = map[string]string{
 	"permit-above-ceiling":       "TestWhatDeclinesAGet",
 	"permit-checked-once":        "TestWhatDeclinesAGet",
 
+	"raft-not-informed":      "TestTheLibraryIsToldOfCommitsBeforeItDecides",
+	"raft-takes-unsynced":    "TestAFollowerAppliesOnlyWhatIsCommittedAndSynced",
+	"raft-commits-whole-log": "TestAFollowerAppliesOnlyWhatIsCommittedAndSynced",
+	"raft-ack-overstated":    "TestALeaderCountsEachVoterOnlyAsFarAsItHasSynced",
+	"step-skips-a-promise":   "TestAForkedStepStopsAtEachNewPromise",
+	"class-ignores-session":  "TestEachGroupIsClosedUpToItsOwnCeilingAndNoFurther",
+	"class-ignores-voters":   "TestEachGroupIsClosedUpToItsOwnCeilingAndNoFurther",
+	"class-ignores-boots":    "TestEachGroupIsClosedUpToItsOwnCeilingAndNoFurther",
+	"class-ignores-ahead":    "TestEachGroupIsClosedUpToItsOwnCeilingAndNoFurther",
+
 	"version-before-floors":  "TestAVersionIsActiveOnlyOnceEveryMemberHasItsFloor",
 	"version-sent-to-old":    "TestARaisedFloorCutsOffAnOlderBuild",
 	"version-taken-unmarked": "TestAListenerTakesTheDiallersFloorBeforeItsPackets",
@@ -49,11 +59,21 @@ var scripts = map[string]string{
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
 }
 
-// packages names where the script is, for the bugs in code that the simulation does not run.
+// packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
 	"permit-closes-by-own-clock": "./internal/protocol/permit",
 	"permit-above-ceiling":       "./internal/protocol/permit",
 	"permit-checked-once":        "./internal/protocol/permit",
+
+	"raft-not-informed":      "./internal/protocol/replica",
+	"raft-takes-unsynced":    "./internal/protocol/replica",
+	"raft-commits-whole-log": "./internal/protocol/replica",
+	"raft-ack-overstated":    "./internal/protocol/replica",
+	"step-skips-a-promise":   "./internal/protocol/shard",
+	"class-ignores-session":  "./internal/protocol/closing",
+	"class-ignores-voters":   "./internal/protocol/closing",
+	"class-ignores-boots":    "./internal/protocol/closing",
+	"class-ignores-ahead":    "./internal/protocol/closing",
 
 	"step-trusts-old-boot":   "./internal/protocol/host",
 	"loan-begins-early":      "./internal/base/clock",
@@ -78,6 +98,7 @@ var families = map[string]string{
 	"permit-no-raise":           "TestPermits",
 	"permit-no-commit-wait":     "TestPermits",
 	"permit-reads-doubted-keys": "TestDisasters",
+	"permit-miss-not-raised":    "TestShapes",
 
 	"ttl-seals-any-timer":    "TestTenants",
 	"ttl-ends-early":         "TestTenants",
@@ -150,6 +171,11 @@ var bugs = []bug{
 		"permit-above-ceiling", "protocol/permit/pass.go",
 		"g.Ahead, g.Ceiling)",
 		"g.Ahead, 2*g.Ceiling)",
+	},
+	{
+		"permit-miss-not-raised", "protocol/permit/pass.go",
+		"if !found {",
+		"if false {",
 	},
 	{
 		"permit-no-raise", "protocol/permit/pass.go",
@@ -425,6 +451,26 @@ var bugs = []bug{
 		"\treturn ceiling + 1<<40\n",
 	},
 	{
+		"class-ignores-session", "protocol/closing/publisher.go",
+		"uint64(session)",
+		"0",
+	},
+	{
+		"class-ignores-voters", "protocol/closing/publisher.go",
+		", voters), counted)",
+		", voters[:0]), counted)",
+	},
+	{
+		"class-ignores-boots", "protocol/closing/publisher.go",
+		", voters), counted)",
+		", voters), counted[:0])",
+	},
+	{
+		"class-ignores-ahead", "protocol/closing/publisher.go",
+		"promise.Ahead > known.Ahead",
+		"promise.Ahead < known.Ahead",
+	},
+	{
 		"ceiling-of-old-voters", "protocol/replica/closer.go",
 		"add(change.Plan)",
 		"_ = change",
@@ -626,6 +672,26 @@ var bugs = []bug{
 		"campaign-before-sync", "protocol/replica/election/campaign.go",
 		"return AfterSync",
 		"e.Synced(e.node.Self, m); return Now",
+	},
+	{
+		"raft-ack-overstated", "protocol/replica/consensus.go",
+		"m.Index = f.Match()",
+		"m.Index = c.log.Last().Index",
+	},
+	{
+		"raft-commits-whole-log", "protocol/replica/consensus.go",
+		"header.Commit = index",
+		"header.Commit = c.log.Last().Index",
+	},
+	{
+		"raft-not-informed", "protocol/replica/consensus.go",
+		"if !extends || m.Term",
+		"if !extends && false || m.Term",
+	},
+	{
+		"raft-takes-unsynced", "protocol/replica/consensus.go",
+		"min(c.log.Header().Commit, c.durable)",
+		"c.log.Header().Commit",
 	},
 	{
 		"ack-before-sync", "protocol/replica/consensus.go",
@@ -899,6 +965,11 @@ var bugs = []bug{
 		"step-reshapes", "protocol/shard/step.go",
 		" || group.Reshapes(e.Command)",
 		"",
+	},
+	{
+		"step-skips-a-promise", "protocol/shard/step.go",
+		"out.Promised && !out.Promise.Extends(rep.promise)",
+		"false",
 	},
 	{
 		"step-trusts-old-boot", "protocol/shard/inbox.go",
