@@ -454,10 +454,14 @@ A second model read these against 376ec710, and found them as strict.
 No test was removed, and no limit changed. `host.BenchmarkRequest` now measures five hosts with many requests at once, and not three with one.
 The planted bug `ack-before-sync` follows its line, and does the same as before.
 
+A second model compared them. The tests of `replica`, `outbox` and `host` are as strict: only their calls and stand-ins follow the code.
+
 ## With forked steps
 
 No test was removed or replaced. Each seed now also draws 1 to 4 threads, with dice of its own, so its scenario, faults and limits are as they were.
 The simulation's clients submit through `Host.SubmitSoon`, as the real loop does.
+
+A second model compared them, and found them as strict. A quarter of the seeds never fork, so the path of a quiet node is still played whole.
 
 ## With reads off the loop
 
@@ -494,6 +498,9 @@ Trends have gone, since [runs](runs.md) pool the evidence that they stood in for
   It is weaker in one way: the three read groups at each edge may go along, where none might before.
 - The two `trend` cases of `control/decide/testdata/evidence` went with their verb.
 
+A second model found it weaker in a second way: it looked at the read groups once, after 6 s, where the old test watched them for 25. It now looks every second for 25, and by then the edges must be back too.
+The old test also showed that groups are slower alone. The new one has no such control, but it fails with runs turned off: none of the 400 switches in time.
+
 ## With one key list for a transaction
 
 No test was removed.
@@ -522,6 +529,8 @@ No checker changed, and no limit, timing, workload or seed. Every restart in an 
 A second model read the rows on votes. The expiry was needless: guarded votes never expired, and `spec/restart.pml` has none. The two frozen candidates keep their faults, timing and checks, and a pause is the same to a rule
 that reads no clock. The planted bug `vote-on-an-old-request` shows that the first of them fails without that rule.
 
+`sim.TestWritesDoNotWaitWithoutBoundOnASmallSlot` still asked for the old share, 1,900 writes a second, though the slot now has 2,861. A second model raised that to 2,850.
+
 Tests, `chaos` and the operators' audit now give `--they-are-off` where `recover` [waives the system group's check](bug-waived-copy.md), and expect it in the advice. Their faults and other checks are the same.
 
 ## With Lease and the gateway
@@ -535,4 +544,7 @@ A second model read the changes in `etcdapi` and `test/etcd`. Only the refusals 
 
 ## With the fix for a new group's two voters
 
-- `sim.TestAPutKeepsTheBoundOnSeed27025284` is removed: its seed no longer reached the bug. Seed 89 of `TestLagging` did, and `monitor/testdata/conditions` scripts the cause.
+- `sim.TestAPutKeepsTheBoundOnSeed27025284` was removed: its seed no longer reached the bug. Seed 89 of `TestLagging` did, and `monitor/testdata/conditions` scripts the cause.
+
+A second model saw that script fail without the fix. It put the seed's test back, unmarked, since a test that starts to pass is kept.
+It also checked that this file names every test function that has been removed since 8b6d3583.

@@ -93,7 +93,7 @@ func TestWritesDoNotWaitWithoutBoundOnASmallSlot(t *testing.T) {
 	if longest > bound {
 		t.Errorf("a write waited %v", longest)
 	}
-	if t.Logf("%d were written, in %v at most", written, longest); written < 1900*6 {
+	if t.Logf("%d were written, in %v at most", written, longest); written < 2850*6 {
 		t.Errorf("only %d were written, which is less than the slot's share", written)
 	}
 }

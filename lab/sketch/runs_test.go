@@ -44,18 +44,28 @@ func (s *sketch) under(from, to int, prefix string) (count int) {
 func TestThinGroupsSwitchTogetherAndUnlikeOnesStay(t *testing.T) {
 	s := thinlySplit(t)
 	s.trickle(10*time.Second, 1.5, func(int) (int, float64) { return s.random.IntN(5), 0.03 })
-	s.trickle(6*time.Second, 1.5, func(group int) (int, float64) {
+	night := func(group int) (int, float64) {
 		if group >= 200 && group < 300 {
 			return s.random.IntN(5), 0.03
 		}
 		return s.random.IntN(5), 0.83
-	})
+	}
+	// No group that is mostly read may go along, even for a second. The edges are placed when each has had an operation or two.
+	play := func(seconds int) {
+		for range seconds {
+			s.trickle(time.Second, 1.5, night)
+			if stayed := s.under(203, 297, "rowaa"); stayed < 94 {
+				t.Fatalf("%d groups that are mostly read went along", 94-stayed)
+			}
+		}
+	}
+	play(6)
 	if left := s.under(0, 200, "rowaa") + s.under(300, 500, "rowaa"); left > 10 {
 		t.Errorf("%d of the 400 groups that are mostly written are still under rowaa", left)
 	}
-	// The edges are placed when each group has had an operation or two.
-	if stayed := s.under(203, 297, "rowaa"); stayed < 94 {
-		t.Errorf("%d groups that are mostly read went along", 94-stayed)
+	play(19)
+	if back := s.under(200, 300, "rowaa"); back < 100 {
+		t.Errorf("%d groups at the edges have not come back", 100-back)
 	}
 }
 
