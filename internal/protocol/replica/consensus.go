@@ -358,7 +358,6 @@ func (c *consensus) respond(responses []*raftpb.Message) {
 	}
 }
 
-// takeCommitted takes in committed entries, and makes the changes of voters among them.
 // wakeIfStable asks for a flush after an acknowledgement, unless this is a follower with nothing that it could now
 // apply, and no change of voters that it could make.
 func (c *consensus) wakeIfStable() {

@@ -122,7 +122,7 @@ func (o *Output) Reset() {
 	o.Appended, o.Reshapes, o.Promised = o.Appended[:0], nil, false
 }
 
-// A Replica is used from one goroutine.
+// A Replica is used from one goroutine at a time.
 type Replica struct {
 	consensus
 	follower  follower

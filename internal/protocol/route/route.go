@@ -58,7 +58,7 @@ type history struct {
 	avoid plan.Nodes // have said that they do not hold it, or have not answered
 }
 
-// A Router is used from one goroutine.
+// A Router is used from one goroutine at a time.
 type Router struct {
 	Directory directory.Directory
 

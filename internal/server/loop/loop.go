@@ -4,7 +4,7 @@
 // then reads the clocks, then feeds the host exactly those inputs, so every input arrived before the
 // instant by which leases are judged. Each kind of input has its own bounded inbox, and an iteration
 // takes only a limited number of clients' requests, so no flood of them can delay a heartbeat or a log
-// sync by more than one iteration.
+// sync by more than one iteration. A busy loop shares its long steps with other goroutines (helpers.go).
 package loop
 
 import (
