@@ -98,7 +98,7 @@ var families = map[string]string{
 	"permit-no-raise":           "TestPermits",
 	"permit-no-commit-wait":     "TestPermits",
 	"permit-reads-doubted-keys": "TestDisasters",
-	"permit-miss-not-raised":    "TestShapes",
+	"permit-miss-below-write":   "TestShapes",
 
 	"ttl-seals-any-timer":    "TestTenants",
 	"ttl-ends-early":         "TestTenants",
@@ -173,9 +173,9 @@ var bugs = []bug{
 		"g.Ahead, 2*g.Ceiling)",
 	},
 	{
-		"permit-miss-not-raised", "protocol/permit/pass.go",
-		"if !found {",
-		"if false {",
+		"permit-miss-below-write", "protocol/permit/pass.go",
+		"case !found &&",
+		"case false &&",
 	},
 	{
 		"permit-no-raise", "protocol/permit/pass.go",
