@@ -548,3 +548,7 @@ A second model read the changes in `etcdapi` and `test/etcd`. Only the refusals 
 
 A second model saw that script fail without the fix. It put the seed's test back, unmarked, since a test that starts to pass is kept.
 It also checked that this file names every test function that has been removed since 8b6d3583.
+
+## With the race detector beside the linters
+
+- `etcd.TestTheGatewayIsBounded` outlasted its stream's deadline on a full machine. Race-built, it now makes three rounds and not five, which still passes a request's allowance of 64 KiB. The ordinary run is unchanged.

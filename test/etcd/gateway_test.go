@@ -52,7 +52,11 @@ var particular = regexp.MustCompile(`"(\w*revision|rev|cluster_id|member_id|raft
 
 // general takes out of an answer the values that are of one store alone, and the spaces that protojson adds at random.
 func general(answer []byte) string {
-	return particular.ReplaceAllString(strings.Join(strings.Fields(string(answer)), ""), "$1")
+	text := strings.Join(strings.Fields(string(answer)), "")
+	if len(text) > 1<<20 { // none so long is compared, and under the race detector the search takes seconds
+		return text
+	}
+	return particular.ReplaceAllString(text, "$1")
 }
 
 func (c *jsonClient) stream(path string, body io.Reader) (next func() string) {
@@ -191,7 +195,11 @@ func TestTheGatewayIsBounded(t *testing.T) {
 	go fmt.Fprint(sender, `{"create_request":{"key":"YQ=="}}`)
 	watch := c.stream("/v3/watch", requests)
 	watch()
-	for range 5 {
+	rounds := 5
+	if labtest.Race() { // each then takes seconds, and the stream has a deadline
+		rounds = 3
+	}
+	for range rounds {
 		expect(put(1<<20), "200")
 		expect(`POST /v3/kv/range {"key":"YQ=="}`, "AAAA")
 		if event := watch(); len(event) < 1<<20 {
