@@ -105,3 +105,8 @@ threefold**: gets rose 2.1 to 2.6 times, and puts 1.4 to 1.9. On 8 cores the nod
 The driver now has more callers, and collects garbage less often.
 
 TLS does not make puts faster. Those runs had 5 s of puts beforehand and the others 25, and a put's cost rose as the store grew. etcd had 2 s, which favours it.
+
+## Cancellations were slow on a busy node
+
+A connection's reader gives way after it has woken 32 goroutines, and counted every reset stream as one. With scans on every processor each turn took some 25 ms, so a thousand cancellations took up to half a second,
+and `TestScansEndWhenTheirClientLeaves` failed about one run in ten. Calls that have no goroutine are no longer counted.

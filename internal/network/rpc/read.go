@@ -147,8 +147,9 @@ func (r *reader) apply(frame http2.Frame) (err error) {
 	case *http2.RSTStreamFrame:
 		var s *Stream
 		if s, err = r.find(f.StreamID); s != nil {
-			s.close()
-			r.woken++
+			if s.close(); s.cancel != nil { // a call with no context has no goroutine to wake
+				r.woken++
+			}
 		}
 	case *http2.SettingsFrame:
 		err = r.readSettings(f)
