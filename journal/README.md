@@ -134,6 +134,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [delaying-network](delaying-network.md) | WAN delays on one machine come from a proxy for each site, which needs no privileges. |
 | [benchmark](benchmark.md) | How the load is paced, and every answer checked in 8 bytes a row. |
 | [cost-of-redesigns](cost-of-redesigns.md) | What whole voters, the membership lease and the other changes since 376ec710 cost the benchmark, together. |
+| [full-rate](full-rate.md) | The main workload at its full rate on one machine, beside 376ec710: every run. |
 | [results](results.md) | Each workload's latency, beside the fixed protocols and etcd. |
 | [thin-links](thin-links.md) | Every run behind capped links, with packet loss, and at twice the night's rate. |
 | [scale](scale.md) | What many nodes, many groups and large data cost, and what broke. |

@@ -46,7 +46,7 @@ Each phase's mean follows, with its p99 in brackets. Singapore is the thin site.
 
     shapeshift bench workloads/harbourline.yaml --rate-scale 0.5 --time-scale 0.5
 
-Each run is 7,298,710 operations. These runs are **half the length** of those in the README, to save time, so their means should not be set beside its 26.6 ms.
+Each run is 7,298,710 operations. These runs are **half the length** of those in [results.md](results.md), to save time, so their means should not be set beside its 26.6 ms.
 The new build is 19 commits later than the one above.
 
 | run | build | mean | p99 | failed | wrong | CPU, s | withheld, s | node CPU, µs an operation | a node's peak, MiB |

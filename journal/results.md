@@ -4,7 +4,7 @@
 changing traffic in five regions, compared with each fixed protocol and with etcd. In the latest runs here, at half its
 rate, switching protocols gave a mean latency of 26.6 ms, against 33.3 for the best fixed protocol and 286 for etcd. On
 calmer hosts earlier builds gave 23.4 to 24.6. Several aims were missed, among them 25% below the best
-fixed protocol, and the full rate with no failures on one 32-core machine. Earlier rounds and other workloads follow.
+fixed protocol, and the full rate with no failures on one 32-core machine, which [was reached later](full-rate.md). Earlier rounds and other workloads follow.
 
 ## With snapshot reads
 

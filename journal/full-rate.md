@@ -1,0 +1,59 @@
+# The main workload at its full rate
+
+**Summary.** Fifteen nodes on one 32-core machine now hold Harbourline's full rate, 150,000 operations a second at the peak. Three runs had means of 25.3 to 25.8 ms, and nothing failed.
+376ec710 failed operations in all three of its runs, with means of 48 to 216 ms. It had the busier host in two pairs, so the fair comparison is the third: **48.2 against 25.3 ms**.
+The nodes' CPU fell by only a tenth. No answer was wrong.
+
+The runs compare **all the changes since 376ec710 together**. What each gains by itself is in [forked-steps](forked-steps.md), [permits](permits.md),
+[front-end](front-end.md), [cheap-write](cheap-write.md), [cache-misses](cache-misses.md), [flusher](flusher.md) and [one-key-list](one-key-list.md).
+
+## Method
+
+    shapeshift bench workloads/harbourline.yaml --seed 271
+
+Fifteen nodes, the delaying proxies and the generator shared a fresh virtual machine of 32 cores that ran nothing else. The builds ran alternately, with no warm-up and no fault.
+Each build ran its own generator, whose lateness is part of every latency. Latencies are in ms. "CPU" is the whole machine's, with the loading of the rows.
+"Withheld" is the time that its processors waited for the host.
+
+## Every run
+
+Each is 29,199,458 operations. One that fails counts as 10 s.
+
+| run | build | mean | p50 | p99 | p99.9 | max | failed | CPU, s | withheld, s | node CPU, µs an operation | a node's peak, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 376ec710 | 108.7 | 8.77 | 1,122 | 10,000 | 10,000 | **110,219** | 8,657 | 61 | 223 | 1,911 |
+| 2 | 74ace925d | 25.6 | 1.19 | 202 | 363 | 1,062 | 0 | 8,513 | 4 | 200 | 1,892 |
+| 3 | 376ec710 | 215.5 | 11.2 | 10,000 | 10,000 | 10,000 | **304,805** | 8,253 | 359 | 213 | 2,017 |
+| 4 | 74ace925d | 25.8 | 1.58 | 204 | 358 | 891 | 0 | 8,244 | 270 | 194 | 2,006 |
+| 5 | 376ec710 | 48.2 | 4.90 | 424 | 1,012 | 10,000 | **3,419** | 8,563 | 3 | 222 | 1,937 |
+| 6 | 74ace925d | 25.3 | 1.18 | 202 | 358 | 1,082 | 0 | 8,498 | 4 | 198 | 1,925 |
+
+Each phase's mean follows, with its p99 in brackets.
+
+| run | build | day | port closure | night | morning | a get by day, p50 | switches | the generator's mean lateness |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 376ec710 | 14.2 (173) | 21.0 (222) | 459 (10,000) | 25.9 (272) | 4.96 | 207 | 3.37 |
+| 2 | 74ace925d | 7.27 (157) | 9.55 (198) | 87.7 (264) | 16.1 (185) | 0.93 | 117 | 0.49 |
+| 3 | 376ec710 | 9.99 (163) | 25.3 (232) | 878 (10,000) | 191 (10,000) | 2.64 | 169 | 7.00 |
+| 4 | 74ace925d | 8.22 (161) | 9.82 (198) | 87.1 (281) | 15.8 (181) | 1.40 | 119 | 0.56 |
+| 5 | 376ec710 | 9.97 (163) | 14.6 (210) | 173 (758) | 35.5 (408) | 2.67 | 201 | 0.94 |
+| 6 | 74ace925d | 7.08 (155) | 9.31 (198) | 87.1 (268) | 15.9 (183) | 0.90 | 121 | 0.46 |
+
+- **The night is three quarters of the gain** in the calm pair. The generator's lateness is 0.5 ms of it.
+- **The full rate now takes what [half of it](results.md#with-snapshot-reads) took,** 26.6 ms. The queues went; the round trips between sites remain.
+- **The machine is no less busy:** about 25 of its 32 cores, with either build.
+- Only one seed was played, and neither `rowaa` nor etcd at this rate. A later fix to gets that find nothing (3d47a462c) is not in the build.
+
+## Earlier, shorter runs
+
+One run each of 2912bb021, part of the way, with `--time-scale 0.25`. No answer was wrong. Adapting is a larger share of a short run, so these means should not be set beside those above.
+
+| nodes | rate | mean | p99 | night | a get by day, p50 | failed | node CPU, µs an operation | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 15 | full | 47.5 | 461 | 177 | 1.98 | 0 | 217 | 6.8 |
+| 15, with `--max-procs 4` | full | 32.9 | 253 | 113 | 1.54 | 0 | 211 | 11.4 |
+| 5 | 1.5 times | 805 | not kept | collapsed | 0.72 | **794,398** | 96 | 47.1 |
+| 15, with 3,000 groups | 0.3 | 27.7 | 218 | 95 | 0.72 | 0 | 594 | 8.0 |
+
+The second looked like a gain, but the lab gives fifteen nodes four threads each anyway: the first two are the same settings, and show the spread.
+The five nodes collapsed while each used only 2.85 cores.
