@@ -552,3 +552,19 @@ It also checked that this file names every test function that has been removed s
 ## With the race detector beside the linters
 
 - `etcd.TestTheGatewayIsBounded` outlasted its stream's deadline on a full machine. Race-built, it now makes three rounds and not five, which still passes a request's allowance of 64 KiB. The ordinary run is unchanged.
+
+## With pledges
+
+## With reaches and the quicker controller
+
+## With one admission scheme
+
+## With the link scheduler
+
+## With bulk loads and faster moves
+
+## With parallel backups
+
+## With writes that share an entry
+
+## With fewer wake-ups

@@ -23,12 +23,14 @@ const (
 	Unversioned Version = 9
 	// Rolling is the first version from which a cluster can be upgraded one node at a time.
 	Rolling Version = 10
+	// Pledges lets a reader's pledge stand in for its acknowledgement. CHANGELOG.md lists all that waits for it.
+	Pledges Version = 11
 )
 
 // This build runs in a cluster whose active version is from Oldest to Latest.
 const (
 	Oldest = Rolling
-	Latest = Rolling
+	Latest = Pledges
 )
 
 // diskOffset is how far the numbers of disk formats are behind those of wire formats.
