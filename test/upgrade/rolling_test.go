@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -20,6 +21,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
+
+var previousFlag = flag.String("previous", "", "the last release's binary, to upgrade from; without it this build is upgraded to a stand-in for the next")
 
 // trailer ends each write's log entry in the next release's format. This build cannot decode such an entry, whether it
 // comes from a peer or from its disk.
@@ -73,8 +76,12 @@ func TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad(t *testing.T) {
 		t.Skip("it builds a second binary, and restarts nodes twenty times")
 	}
 	t.Parallel()
-	const was, next = version.Latest, version.Latest + 1
-	oldBinary, newBinary := labtest.Binary(t), buildNext(t)
+	was, oldBinary, newBinary := version.Latest-1, *previousFlag, labtest.Binary(t)
+	standIn := oldBinary == ""
+	if standIn {
+		was, oldBinary, newBinary = version.Latest, newBinary, buildNext(t)
+	}
+	next := was + 1
 	s := start(t, cluster.Options{Binary: oldBinary, NodesPerSite: 2})
 	s.run("pin", "--prefix", "pair/right/", "--protocol", "quorum", "--leader", "newark")
 	nodes := s.Nodes()
@@ -106,7 +113,7 @@ func TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad(t *testing.T) {
 	s.run("finalize")
 	s.expectVersions(version.Range{Floor: next, Latest: next}, next)
 	load.awaitProgress()
-	s.expectNewFormat(true)
+	s.expectNewFormat(standIn)
 	s.expectRefusal(last.Name, oldBinary, fmt.Sprint("has format ", next.DiskFormat()))
 	s.restart(last.Name, newBinary)
 	load.awaitProgress()
