@@ -9,7 +9,7 @@ import (
 )
 
 // upgraded is the range of a node that runs the next release, before its upgrade is finalized.
-var upgraded = version.Range{Floor: version.Latest, Latest: version.Latest + 1}
+var upgraded = version.Range{Floor: version.Oldest, Latest: version.Latest + 1}
 
 func TestARaisedFloorCutsOffAnOlderBuild(t *testing.T) {
 	newer, older := startPair(t)
