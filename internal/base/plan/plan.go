@@ -89,12 +89,13 @@ type Layout struct {
 	Replicas Nodes
 	Voters   Nodes // among Replicas; the other replicas are learners
 	Readers  Nodes // among Replicas; none under Quorum, and otherwise including Leader
+	Timing   Timing
 }
 
 // Valid reports whether the layout keeps the invariants beside its fields.
 func (l Layout) Valid() bool {
 	notReplica := func(id NodeID) bool { return !l.Replicas.Has(id) }
-	if slices.ContainsFunc(l.Voters, notReplica) || slices.ContainsFunc(l.Readers, notReplica) {
+	if slices.ContainsFunc(l.Voters, notReplica) || slices.ContainsFunc(l.Readers, notReplica) || !l.Timing.Valid() {
 		return false
 	}
 	if l.Protocol == Quorum {
@@ -106,7 +107,7 @@ func (l Layout) Valid() bool {
 // Equal reports whether the layouts are the same.
 func (l Layout) Equal(other Layout) bool {
 	return l.Protocol == other.Protocol && l.Leader == other.Leader && slices.Equal(l.Replicas, other.Replicas) &&
-		slices.Equal(l.Voters, other.Voters) && slices.Equal(l.Readers, other.Readers)
+		slices.Equal(l.Voters, other.Voters) && slices.Equal(l.Readers, other.Readers) && l.Timing.Equal(other.Timing)
 }
 
 // Code implements codec.Value.
@@ -116,6 +117,7 @@ func (l *Layout) Code(c *codec.Coder) {
 	codec.Struct(c, 3, &l.Replicas)
 	codec.Struct(c, 4, &l.Voters)
 	codec.Struct(c, 5, &l.Readers)
+	codec.Struct(c, 215, &l.Timing)
 }
 
 // A Reader is a replica that may answer reads by itself, and that writes therefore wait for.
