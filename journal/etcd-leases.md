@@ -79,6 +79,8 @@ Five regions of one node, on three cores of a busy machine; `lab/leasebench`, me
   lookups, Pebble, the feed and wake-ups. The median renewal took 184 ms, and p99 1.4 s. Each then began with a read, about 7% of the profile, which a remembered TTL has since replaced.
   When all were abandoned within 20 s, the last key went 116 s late, again saturated. Other leases wait in that queue, as they do in etcd's of 1,000 a second.
   What they add to the main job's mean at its full rate was not measured. They take about 4.5% of 32 cores, in proportion to 1/TTL, so the goal of 5% is in doubt.
+- **Beside Harbourline** at 0.3 of its rate and a quarter of its length, on 15 nodes and 32 cores, 100,000 leases were granted in 30 s. The mean was 24.6 ms with them and without, the p99 212 against 210,
+  and nothing failed. The nodes' CPU rose from 512 to 585 µs an operation. That is one run of each, and the one without had the busier host.
 - **A lease of 20,000 keys** was revoked at one revision in 1.4 s, in one group and in 300. Another client's slowest put meanwhile took 206 and 459 ms.
 - kube-apiserver 1.34.3, with its keys under three more leaders, made 300 objects, paged them by 17, watched all 304 changes, and expired 100 events. `make-mirror` ran both ways with etcd.
   Python's `etcd3` and `etcd3gw` and npm's `etcd3` ran their leases, watches and locks.

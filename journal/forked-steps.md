@@ -64,9 +64,12 @@ What remains is the outbox's calls, finding each request's replica, publishing p
 | 5 nodes at 1.5 times the rate, with the default 2 GB each, which they filled | 621 | 1,698 | 456,668 | 96 |
 | the same, with the memory and cache of three nodes each | 46.1 | 183 | 0 | 88 |
 
+We took the last row to show that memory was the limit. But [a second run](full-rate.md#later-shorter-runs) collapsed with either amount.
+
 **A lone node's puts do not rise threefold.** From 2 cores to 8 they go from 73,000 a second to 101,000. The node does use six cores, but a put's CPU rises from 25 µs
 to 60, and the cause has not been found. Before the coordinator was forked, another run gave 111,000, so that change has shown no gain. Locks that every
 thread takes (the store's backlog, the stamper), replicas moving between cores' caches, compactions and the collector are the things to measure next.
+[A later run](front-end.md#one-node-beside-etcd-37) gave 69,000 and 107,000.
 
 **Faults.** Two runs of `chaos`, of 5 and 10 nodes and 27 faults, kept every promise and showed no race. The nodes were built with the race detector,
 and made to fork every step on four threads. So were those of one `bench`. The simulation's short scripts were run once with four threads forced: of 442, one failed that

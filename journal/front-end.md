@@ -106,6 +106,15 @@ The driver now has more callers, and collects garbage less often.
 
 TLS does not make puts faster. Those runs had 5 s of puts beforehand and the others 25, and a put's cost rose as the store grew. etcd had 2 s, which favours it.
 
+One more run, of 9bb7da7e7 with the lean client, refused nothing:
+
+| | 2 cores | 8 cores | rise | times etcd's |
+| --- | --- | --- | --- | --- |
+| gets, and etcd's | 397, 28 | 1,262, 61 | 3.2 | 14, 21 |
+| puts, and etcd's | 69, 17 | 107, 42 | 1.6 | 4.0, 2.6 |
+
+So gets now rise threefold, and puts still do not.
+
 ## Cancellations were slow on a busy node
 
 A connection's reader gives way after it has woken 32 goroutines, and counted every reset stream as one. With scans on every processor each turn took some 25 ms, so a thousand cancellations took up to half a second,

@@ -57,3 +57,19 @@ One run each of 2912bb021, part of the way, with `--time-scale 0.25`. No answer 
 
 The second looked like a gain, but the lab gives fifteen nodes four threads each anyway: the first two are the same settings, and show the spread.
 The five nodes collapsed while each used only 2.85 cores.
+
+## Later, shorter runs
+
+One run each of 9bb7da7e7, with `--time-scale 0.25 --seed 1`. No answer was wrong. The first two had a starved host.
+
+| nodes | rate | | mean | failed | node CPU, µs an operation | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15 | full | Rotterdam killed at 55 s, and started at 66 | 525 | 163,630, all Rotterdam's | not kept | 190 |
+| 15 | 0.3 | | 24.6 | 0 | 512 | 159 |
+| 5 | 1.5 times | 2 GB each, the default | 1,020 | **968,670** | 93 | 11 for both |
+| 5 | 1.5 times | 6 GB each, of which they used 4.3 | 792 | **764,115** | 83 | |
+
+- **With Rotterdam killed the other sites failed nothing, but waited too long.** Their maxima were 3.1 to 4.3 s, where the aim is 2. No site went more than 323 ms without an answer.
+  The generator itself was late by a mean of 301 ms and at most 7.2 s, and the day took 66 ms before any fault, so the run says little of the store.
+- **Most of the CPU is fixed cost.** At 0.3 of the rate the nodes use three quarters of the cores that they do at the full rate.
+- **Memory is not the whole cause of the five nodes' collapse.** They used 2.7 cores each.

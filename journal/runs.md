@@ -83,6 +83,10 @@ Harbourline at 0.3 of its rate, on 15 nodes and 32 cores. One run each, and each
 | in runs, with fewer ticks; every closing still republished every permit | 42.7 | about 185 |
 | with that mended, and replicas prefetched; a quarter of the length, and not 0.4 | 27.7 | 95 |
 | 39 groups, with the second build | 23.6 | 84 |
+| 3,000 groups with 9bb7da7e7, a quarter of the length, on a starved host | 33.4 | 118.5 |
+| a few dozen groups, likewise | 24.6 | 80.9 |
+
+In the last pair nothing failed, the p99 was 305 ms against 210, and an operation cost 552 µs against 512. The 3,000 groups made 11,893 switches.
 
 In the second, a leader's loop was 84% busy, and groups went on switching all night. A later set of runs, with 20,000 groups too, gave nothing: its host was starved, and none reached a first phase.
 In the last of them two nodes then refused connections, and why is not known.
