@@ -14,5 +14,4 @@ advertise-peer: genoa-1.example.com:2380
 # the cluster.
 join: [genoa-1.example.com:2380, rotterdam-1.example.com:2380, newark-1.example.com:2380]
 
-cache-mib: 4096
 log-format: json

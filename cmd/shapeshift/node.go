@@ -38,6 +38,9 @@ func nodeCommand() *cobra.Command {
 			if err := completeSettings(command.Flags()); err != nil {
 				return err
 			}
+			if !command.Flags().Changed("cache-mib") {
+				c.FitCache()
+			}
 			return runNode(command, c, logLevel, logForm)
 		},
 	}
@@ -90,9 +93,10 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 		"more DNS names by which the admin API is called without TLS")
 	f.StringVar(&c.Protocols, "protocols", "", "when founding: those allowed, from rowaa,quorum,owner,subset")
 	f.StringVar(&c.Survive, "survive", "", "when founding: the loss to survive: node, site or two-sites")
-	f.IntVar(&c.CacheMiB, "cache-mib", node.DefaultCacheMiB, "memory for caching the store")
+	f.IntVar(&c.CacheMiB, "cache-mib", 0, "memory for caching the store (default: half of --memory-mib, less 512)")
 	f.IntVar(&c.MemoryMiB, "memory-mib", 0,
-		fmt.Sprintf("the most memory to use, the cache included (default: %d more than the cache)", node.DefaultWorkingMiB))
+		fmt.Sprintf("the most memory to use, the cache included (default: half of the machine's or container's, "+
+			"or %d more than --cache-mib if that is given)", node.DefaultWorkingMiB))
 	f.IntVar(&c.MaxDiskMiB, "max-disk-mib", 0, "the disk space that the node may use (default: the whole disk)")
 	f.DurationVar(&c.Retention, "retention", node.DefaultRetention, "how long old versions stay readable")
 	f.DurationVar(&c.CheckInterval, "check-interval", node.DefaultCheckInterval,

@@ -11,7 +11,7 @@ import (
 func TestSettingsMeanWhatWasMeantOrAreRefused(t *testing.T) {
 	for _, c := range []struct{ file, env, args, want, refusal string }{
 		{file: "name: ~\nsite: null\ncerts:\njoin: null", want: "name= site= certs= join=[]"},
-		{file: "cache-mib: null\nlisten-admin:\ninsecure: NULL", want: "cache-mib=512 listen-admin=127.0.0.1:2381 insecure=false"},
+		{file: "cache-mib: null\nlisten-admin:\ninsecure: NULL", want: "cache-mib=0 listen-admin=127.0.0.1:2381 insecure=false"},
 		{file: `{"site": "genoa", "name": null, "join": ["a:1", null]}`, want: "site=genoa name= join=[a:1]"},
 		{file: "site: &s genoa\nname: *s", want: "site=genoa name=genoa"},
 		{file: "<<: {site: genoa, name: a}\nname: b", want: "site=genoa name=b"},

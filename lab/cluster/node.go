@@ -87,6 +87,7 @@ func (l *Lab) start(n *node) error {
 	env := []string{fmt.Sprintf("GOMAXPROCS=%d", l.opts.maxProcs(len(l.nodes)))}
 	env = append(env, "SHAPESHIFT_STATE_DIR="+n.data+stateSuffix) // a release without that setting would refuse the flag
 	env = append(env, "SHAPESHIFT_RUN_DIR="+n.runDir())
+	env = append(env, l.opts.memoryEnv(len(l.nodes))...)
 	if l.coldRestarts {
 		if err := n.loseMemory(); err != nil {
 			return err

@@ -8,8 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/server/machine"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
 
@@ -30,6 +33,7 @@ type Options struct {
 	NodeFlags []string // added to every node's command line
 	NodeEnv   []string // NAME=value, added to every node's environment
 	MaxProcs  int      // each node's GOMAXPROCS; by default, its share of the cores
+	MemoryMiB int      // each node's limit, unless NodeFlags size it; by default, its share of the machine's
 
 	// DiskFaults allows SlowDisk and FailDisk. It is off because it makes each sync a little slower, by how much was not
 	// measured. Turn it on for tests of those faults, as chaos does. See journal/ailing.md for what they test.
@@ -80,4 +84,12 @@ func (o Options) maxProcs(nodes int) int {
 	}
 	cores := runtime.GOMAXPROCS(0)
 	return max(2, min(cores, 2*cores/nodes))
+}
+
+// memoryEnv gives each node its share of the memory. A flag overrides that, and so must the size of a cache.
+func (o Options) memoryEnv(nodes int) []string {
+	if slices.ContainsFunc(o.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, "--cache-mib") }) {
+		return nil
+	}
+	return []string{fmt.Sprintf("SHAPESHIFT_MEMORY_MIB=%d", cmp.Or(o.MemoryMiB, machine.MemoryMiB(nodes)))}
 }

@@ -179,6 +179,7 @@ func Start(t testing.TB, opts cluster.Options) *cluster.Lab {
 		opts.OnCrash = func(crash cluster.Crash) { t.Error(crash) }
 	}
 	opts.NodesPerSite = cmp.Or(opts.NodesPerSite, 1)
+	opts.MemoryMiB = cmp.Or(opts.MemoryMiB, 2048) // tests share the machine, and must not depend on its size
 	opts.NodeEnv = append([]string{"GORACE=halt_on_error=1 atexit_sleep_ms=0"}, opts.NodeEnv...)
 
 	lab, err := cluster.Start(t.Context(), opts)

@@ -50,7 +50,7 @@ var folders = []struct {
 	}},
 	{"network", [][]string{{"certs", "fec", "socket"}, {"rpc", "transport"}}},
 	{"server", [][]string{
-		{"auth", "fastget", "hugepages", "lessor", "logging", "memory", "watch"},
+		{"auth", "fastget", "hugepages", "lessor", "logging", "machine", "memory", "watch"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},
 		{"overview", "registry"},

@@ -18,7 +18,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// defaultMemoryMiB is the limit of a node that is given none.
+// defaultMemoryMiB is the limit of a test's node that is given none.
 const defaultMemoryMiB = 2048
 
 func expectRefusal(t *testing.T, err error, code codes.Code, text string) {

@@ -20,13 +20,12 @@ import (
 
 // The defaults that depend on nothing else.
 const (
-	DefaultData     = "shapeshift-data"
-	DefaultClient   = "127.0.0.1:2379"
-	DefaultPeer     = "127.0.0.1:2380" // used only with Join
-	DefaultAdmin    = "127.0.0.1:2381"
-	DefaultSite     = "local"
-	DefaultCacheMiB = 512
-	// DefaultWorkingMiB is the memory that a node may use besides its cache, unless it is given a limit.
+	DefaultData   = "shapeshift-data"
+	DefaultClient = "127.0.0.1:2379"
+	DefaultPeer   = "127.0.0.1:2380" // used only with Join
+	DefaultAdmin  = "127.0.0.1:2381"
+	DefaultSite   = "local"
+	// DefaultWorkingMiB is the memory that a node may use besides its cache, if it is given only the size of that.
 	DefaultWorkingMiB = 1536
 	DefaultRetention  = 5 * time.Minute
 

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"os"
 	"runtime/debug"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/hugepages"
+	"github.com/shapeshift-kv/shapeshift/internal/server/machine"
 )
 
 // A node's memory is its cache and its working memory. A third of the latter is for answers to clients, a fifth
@@ -14,7 +16,15 @@ const (
 	leastWorkingMiB = 1024
 	programMiB      = 64
 	memtablesMiB    = 320
+	mostHugeMiB     = 4096 // of the heap, to be backed by huge pages
 )
+
+// FitCache is for a node that was given no size of cache. It takes half of the memory that the node could do without.
+// The memory limit, if none was given either, follows from the machine.
+func (c *Config) FitCache() {
+	c.MemoryMiB = cmp.Or(c.MemoryMiB, machine.MemoryMiB(1))
+	c.CacheMiB = max((c.MemoryMiB-leastWorkingMiB)/2, 1)
+}
 
 func (c *Config) workingMiB() int {
 	if c.MemoryMiB == 0 {
@@ -48,7 +58,7 @@ func TuneCollector(c Config) {
 		debug.SetGCPercent(150)
 	}
 	heap := c.memoryBytes() - c.outsideHeapMiB()<<20
-	hugepages.Use(min(heap-256<<20, (768+c.CacheMiB)<<20))
+	hugepages.Use(min(heap-256<<20, (768+2*c.CacheMiB)<<20, mostHugeMiB<<20))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(heap))
 	}

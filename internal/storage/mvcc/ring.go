@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
@@ -9,46 +10,67 @@ import (
 // A circle is a buffer to which entries are appended, over the oldest. A position counts all the bytes ever
 // appended, so whatever points into it needs no cleaning: an old position shows its age.
 type circle struct {
-	buf []byte // no entry wraps round the end
-	// The entries at positions p with oldest <= p are intact, and next-oldest <= len(buf).
+	pieces [][]byte // each is allocated when it is first reached, and no entry lies across two
+	size   uint64
+	// The entries at positions p with oldest <= p are intact, and next-oldest <= size.
 	oldest, next uint64
 }
+
+// pieceBytes is the step by which a large cache takes its memory. The collector lets garbage grow in proportion to
+// what is allocated, used or not.
+const pieceBytes = 4 << 20
 
 // firstPosition leaves the lower numbers to stand for no entry.
 const firstPosition = 2
 
 func newCircle(bytes int64) circle {
-	return circle{buf: make([]byte, max(bytes, 1)), oldest: firstPosition, next: firstPosition}
+	c := circle{size: uint64(max(bytes, 1)), oldest: firstPosition, next: firstPosition}
+	c.reach(0)
+	return c
+}
+
+// reach is at for a position that may be the first of a new piece.
+func (c *circle) reach(position uint64) []byte {
+	if allocated := uint64(len(c.pieces)) * pieceBytes; allocated <= position && allocated < c.size {
+		c.pieces = append(c.pieces, make([]byte, min(pieceBytes, c.size-allocated)))
+	}
+	return c.at(position)
 }
 
 func (c *circle) intact(position uint64) bool { return position >= c.oldest }
 
 // aging reports whether an entry will soon be overwritten. One that is used then is appended again, so those that are
 // lost are roughly the least recently used.
-func (c *circle) aging(position uint64) bool { return c.next-position >= uint64(len(c.buf))*3/4 }
+func (c *circle) aging(position uint64) bool { return c.next-position >= c.size*3/4 }
 
 // fits reports whether an entry is small enough to keep.
-func (c *circle) fits(length int) bool { return length <= len(c.buf)/8 }
+func (c *circle) fits(length int) bool { return length <= len(c.pieces[0])/8 }
 
-func (c *circle) at(position uint64) []byte { return c.buf[position%uint64(len(c.buf)):] }
+func (c *circle) at(position uint64) []byte {
+	offset := position % c.size
+	return c.pieces[offset/pieceBytes][offset%pieceBytes:]
+}
 
 // take returns the room for a new entry.
 func (c *circle) take(length int) (position uint64, room []byte) {
-	if left := len(c.at(c.next)); left < length {
+	for left := len(c.reach(c.next)); left < length; left = len(c.reach(c.next)) {
 		c.next += uint64(left)
 	}
 	position = c.next
 	c.next += uint64(length)
-	c.oldest = max(c.oldest, c.next-min(c.next, uint64(len(c.buf))))
+	c.oldest = max(c.oldest, c.next-min(c.next, c.size))
 	return position, c.at(position)[:length:length]
 }
 
 // A ring is a map from keys to bytes that forgets. It allocates nothing and holds no pointers, so a
 // million entries cost the garbage collector nothing.
 type ring struct {
-	circle // entries: the lengths of key (4) and data (4), key, data
-	index  []bucket
+	circle         // entries: the lengths of key (4) and data (4), key, data
 	purges []purge // in order of position
+
+	// The index grows with the entries, so that a few keys are not scattered over a large one.
+	index                 []bucket
+	appended, mostBuckets int
 }
 
 // A purge voids the entries for the keys of a span that were appended before a position.
@@ -65,13 +87,34 @@ type bucket [4]slot
 
 type slot struct{ hash, position uint64 }
 
-const entryHeaderBytes = 8
+const (
+	entryHeaderBytes = 8
+	bucketBytes      = 64
+	entriesPerBucket = 2 // at its largest the index is half full, so that a bucket seldom overflows
+	firstBuckets     = 8 << 10
+)
 
 // newRing returns a ring of about the given size in all, for entries of at least a typical size.
 func newRing(bytes, typicalBytes int64) ring {
-	const bucketBytes, entriesPerBucket = 64, 2 // half full, so that a bucket seldom overflows
 	buckets := max(bytes/(bucketBytes+entriesPerBucket*typicalBytes), 1)
-	return ring{circle: newCircle(bytes - buckets*bucketBytes), index: make([]bucket, buckets)}
+	return ring{circle: newCircle(bytes - buckets*bucketBytes), index: make([]bucket, min(buckets, firstBuckets)), mostBuckets: int(buckets)}
+}
+
+// grow doubles the index, up to its limit.
+func (r *ring) grow() {
+	old := r.index
+	r.index = make([]bucket, min(2*len(old), r.mostBuckets))
+	for i := range old {
+		for _, s := range old[i] {
+			if !r.intact(s.position) {
+				continue
+			}
+			b := r.bucket(hashedKey{hash: s.hash})
+			if free := slices.Index(b[:], slot{}); free >= 0 {
+				b[free] = s
+			}
+		}
+	}
 }
 
 func (r *ring) reset() { r.oldest, r.purges = r.next, nil }
@@ -157,5 +200,8 @@ func (r *ring) append(s *slot, k hashedKey, length int, data []byte) []byte {
 	binary.LittleEndian.PutUint32(entry, uint32(len(key)))
 	binary.LittleEndian.PutUint32(entry[4:], uint32(length))
 	copy(entry[entryHeaderBytes:], key)
+	if r.appended++; r.appended > len(r.index) && len(r.index) < r.mostBuckets {
+		r.grow()
+	}
 	return entry[keyEnd:]
 }

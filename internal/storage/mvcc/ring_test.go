@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -27,5 +28,35 @@ func TestRingIsNeverStale(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestALargeRingTakesMemoryAsItFills(t *testing.T) {
+	const size, valueBytes = 40 << 20, 200
+	r, hash := newRing(size, valueBytes), secretHasher()
+	key := func(i int) hashedKey { return hashedKey{fmt.Sprint(i), hash(fmt.Sprint(i))} }
+	allocated := func() int { return len(slices.Concat(r.pieces...)) + bucketBytes*len(r.index) }
+	if allocated() > size/8 {
+		t.Errorf("it begins with %d bytes", allocated())
+	}
+	const round = size / 3 / valueBytes
+	for first := 0; first < 4*round; first += round {
+		for i := first; i < first+round; i++ {
+			copy(r.reserve(key(i), valueBytes), key(i).key+";")
+		}
+		lost := 0
+		for i := first; i < first+round; i++ {
+			if got := r.get(key(i)); got == nil {
+				lost++
+			} else if !bytes.HasPrefix(got, []byte(key(i).key+";")) {
+				t.Fatalf("key %d has %q", i, got)
+			}
+		}
+		if lost > round/20 {
+			t.Errorf("%d of the last %d keys are lost", lost, round)
+		}
+	}
+	if allocated() != size {
+		t.Errorf("it ends with %d bytes", allocated())
 	}
 }
