@@ -306,26 +306,6 @@ var Commands = codec.NewUnion(map[codec.Number]Command{
 	70: &Accept{},
 })
 
-// Make implements codec.Maker.
-func (*Write) Make() codec.Value {
-	box := new(struct {
-		write Write
-		kv.Single
-	})
-	box.write.Txn = box.Txn()
-	return &box.write
-}
-
-// Make implements codec.Maker.
-func (*Prepare) Make() codec.Value {
-	box := new(struct {
-		prepare Prepare
-		kv.Single
-	})
-	box.prepare.Txn = box.Txn()
-	return &box.prepare
-}
-
 // Code implements codec.Value.
 func (w *Write) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &w.Ticket)

@@ -95,31 +95,25 @@ func (p proposal) decodeContent() (*Entry, error) {
 func newEntry(kind group.Command) *Entry {
 	switch kind.(type) {
 	case *group.Write:
-		box := new(struct {
-			entry Entry
-			write group.Write
-			kv.Single
-		})
-		box.entry.Command, box.write.Txn = &box.write, box.Txn()
-		return &box.entry
+		return entryWith[group.WriteBox]()
 	case *group.Prepare:
-		box := new(struct {
-			entry   Entry
-			prepare group.Prepare
-			kv.Single
-		})
-		box.entry.Command, box.prepare.Txn = &box.prepare, box.Txn()
-		return &box.entry
+		return entryWith[group.PrepareBox]()
 	case *group.Resolve:
-		box := new(struct {
-			entry   Entry
-			resolve group.Resolve
-			key     [1]keys.Span
-		})
-		box.entry.Command, box.resolve.Keys = &box.resolve, box.key[:0]
-		return &box.entry
+		return entryWith[group.ResolveBox]()
 	}
 	return new(Entry)
+}
+
+func entryWith[B any, P interface {
+	*B
+	group.Box
+}]() *Entry {
+	both := new(struct {
+		entry Entry
+		box   B
+	})
+	both.entry.Command = P(&both.box).Command()
+	return &both.entry
 }
 
 func decodeConfChange(data []byte) (*raftpb.ConfChangeV2, error) {
