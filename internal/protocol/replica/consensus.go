@@ -145,10 +145,10 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 		}
 	case raftpb.MsgApp:
 		warmAppend(m.Entries)
-		if m = c.affordable(m); m != nil && c.mayLog(m) && c.hasRoomFor(m) {
-			c.step(from, pastCommit(m, c.log.Header().Commit))
-		} else {
+		if m = c.affordable(m); m == nil || !c.mayLog(m) || !c.hasRoomFor(m) {
 			c.send(from, &wire.Missing{Group: c.state.ID})
+		} else if !c.extendLog(from, m) {
+			c.step(from, pastCommit(m, c.log.Header().Commit))
 		}
 	case raftpb.MsgVoteResp:
 		c.election.NoteAnswer(from, m)
@@ -254,28 +254,42 @@ func (c *consensus) logAppend(m *raftpb.Message) {
 		c.log.SetHeader(header)
 		c.raft.commit = m.GetCommit()
 	}
-	c.append(m.Entries)
-	c.RecordCounted()
-	if len(m.Entries) > 0 {
-		first := m.Entries[0].GetIndex()
-		c.durable = min(c.durable, first-1)
-		kept := slices.DeleteFunc(c.confChanges, func(e *raftpb.Entry) bool { return e.GetIndex() >= first })
-		c.confChanges = appendConfChanges(kept, m.Entries)
-	}
+	c.logEntries(m.Entries)
 	if len(m.Responses) > 0 && !repeats {
-		c.afterSync(unsynced{responses: m.Responses, hasTime: c.hasTimeToSync(m)})
+		c.respondAfterSync(unsynced{responses: m.Responses}, m.Entries)
 	}
+}
+
+// logEntries puts entries in the log and its tail, in place of any that those have from the first one on.
+func (c *consensus) logEntries(entries []*raftpb.Entry) {
+	c.append(entries)
+	c.RecordCounted()
+	if len(entries) > 0 {
+		first := entries[0].GetIndex()
+		c.durable = min(c.durable, first-1)
+		for i := len(c.unsynced) - 1; i >= 0 && c.unsynced[i].upTo >= first; i-- {
+			c.unsynced[i].upTo = first - 1
+		}
+		kept := slices.DeleteFunc(c.confChanges, func(e *raftpb.Entry) bool { return e.GetIndex() >= first })
+		c.confChanges = appendConfChanges(kept, entries)
+	}
+}
+
+// respondAfterSync is afterSync for the responses to some entries that have just been logged.
+func (c *consensus) respondAfterSync(u unsynced, entries []*raftpb.Entry) {
+	u.hasTime = c.hasTimeToSync(entries)
+	c.afterSync(u)
 }
 
 // hasTimeToSync reports whether no client would wait longer if the entries that have just been logged were synced and
 // acknowledged a little later. It affects only speed.
-func (c *consensus) hasTimeToSync(m *raftpb.Message) bool {
+func (c *consensus) hasTimeToSync(entries []*raftpb.Entry) bool {
 	leader, quorumReads := c.election.Leader(), len(c.state.Plan.Readers) == 0
-	if len(m.Entries) == 0 || quorumReads || len(c.tail.reshapes) > 0 || c.state.Applied.Term != c.Term() || leader == 0 {
+	if len(entries) == 0 || quorumReads || len(c.tail.reshapes) > 0 || c.state.Applied.Term != c.Term() || leader == 0 {
 		return false
 	}
 	waiting := c.direct.standing(leader).awaitedBy
-	return !waiting.Has(leader) && !slices.ContainsFunc(c.tail.between(m.Entries[0].GetIndex()-1, c.log.Last().Index), func(e *Entry) bool {
+	return !waiting.Has(leader) && !slices.ContainsFunc(c.tail.between(entries[0].GetIndex()-1, c.log.Last().Index), func(e *Entry) bool {
 		_, request := e.Command.(group.Request)
 		return !request || waiting.Has(e.Direct)
 	})
@@ -294,7 +308,9 @@ func appendConfChanges(changes, entries []*raftpb.Entry) []*raftpb.Entry {
 // and inherited is set.
 type unsynced struct {
 	ticket    env.Ticket
+	upTo      uint64             // the entries up to here were logged before the ticket, and have not been replaced since
 	hasTime   bool               // neither the sync nor the responses are urgent
+	extends   bool               // the responses are those of extendLog
 	responses []*raftpb.Message  // Raft's acknowledgements and votes, to others and to itself
 	request   *wire.Raft         // a request for a vote,
 	to        plan.NodeID        // and its voter
@@ -308,6 +324,7 @@ func (c *consensus) afterSync(u unsynced) {
 	} else {
 		u.ticket = c.out.AwaitSync()
 	}
+	u.upTo = c.log.Last().Index
 	c.unsynced = append(c.unsynced, u)
 }
 
@@ -315,7 +332,9 @@ func (c *consensus) afterSync(u unsynced) {
 func (c *consensus) Synced(ticket env.Ticket) {
 	done := 0
 	for ; done < len(c.unsynced) && c.unsynced[done].ticket <= ticket; done++ {
+		c.durable = max(c.durable, c.unsynced[done].upTo)
 		switch u := c.unsynced[done]; {
+		case u.extends && c.passOn(done, ticket):
 		case u.responses != nil:
 			before := len(c.out.Messages)
 			if c.respond(u.responses); u.hasTime {
@@ -370,14 +389,12 @@ func (c *consensus) wakeIfStable() {
 }
 
 func (c *consensus) respondToSelf(m *raftpb.Message) {
-	// In a later term the entry may have been replaced and then put back, by writes that are not durable yet.
-	if m.GetType() == raftpb.MsgStorageAppendResp && m.GetTerm() == c.Term() && c.log.At(m.GetIndex()).Term == m.GetLogTerm() {
-		c.durable = max(c.durable, m.GetIndex())
-	}
 	if c.lead != nil {
 		c.lead.acknowledged = true
 	}
-	_ = c.raft.input().Step(m)
+	if c.raft.node != nil {
+		_ = c.raft.input().Step(m)
+	}
 }
 
 // takeCommitted takes in the entries that are both committed and durable, and makes the changes of voters among them.
@@ -389,7 +406,7 @@ func (c *consensus) takeCommitted() {
 	for ; len(c.confChanges) > 0 && c.confChanges[0].GetIndex() <= upTo; c.confChanges = fifo.Drop(c.confChanges, 1) {
 		if c.out.Err == nil {
 			change, _ := decodeConfChange(c.confChanges[0].Data) // the tail has decoded it already
-			c.informRaft().ApplyConfChange(change)
+			c.raft.storage.conf = c.informRaft().ApplyConfChange(change)
 		}
 	}
 	c.taken, c.committed = upTo, max(c.committed, upTo)

@@ -10,8 +10,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -21,22 +19,29 @@ import (
 // Each Ready costs some twenty allocations, so the library is told only what it needs to decide those things, and only
 // when it needs it. What it is told late are its commit index at a follower, and its applied index. Both are lower
 // bounds, so the delay is as safe as that of a message.
+//
+// A follower sets the library aside while its leader's appends only extend the log (see extendLog). The next input makes
+// another from the log, as a restart would.
 type rawNode struct {
-	node     *raft.RawNode
+	node     *raft.RawNode // nil while it is set aside
+	storage  storage
 	self     plan.NodeID
-	stepped  bool       // it has had an input since it last had nothing ready
-	commit   uint64     // its commit index, at least
-	applied  uint64     // its applied index
-	proposed []proposal // the entries of the next Ready, at a leader
+	leader   plan.NodeID // that it followed when it was set aside
+	stepped  bool        // it has had an input since it last had nothing ready
+	commit   uint64      // its commit index, at least
+	applied  uint64      // its applied index
+	proposed []proposal  // the entries of the next Ready, at a leader
 }
 
 var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-func raftConfig(node *env.Node, l *raftlog.Log, state *group.State) *raft.Config {
-	return &raft.Config{
-		ID:                        uint64(node.Self),
-		Storage:                   storage{l, confState(state.Plan)},
-		Applied:                   state.Applied.Index,
+// open makes the library from the log, as a follower with no leader.
+func (r *rawNode) open() (err error) {
+	r.commit = r.storage.Header().Commit
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.self),
+		Storage:                   r.storage,
+		Applied:                   r.applied,
 		AsyncStorageWrites:        true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
@@ -45,14 +50,27 @@ func raftConfig(node *env.Node, l *raftlog.Log, state *group.State) *raft.Config
 		MaxCommittedSizePerReady:  1, // and no more until setApplied: the replica reads them from its own tail
 		MaxInflightMsgs:           1, // its appends are discarded, so it should make as few as it can
 		Logger:                    quietLogger,
+	})
+	return err
+}
+
+// setAside lets go of the library, which must be following a leader and have nothing ready.
+func (r *rawNode) setAside(leader plan.NodeID) { r.node, r.leader = nil, leader }
+
+// resume undoes setAside.
+func (r *rawNode) resume() {
+	if err := r.open(); err != nil {
+		invariant.Failf("Raft has refused the settings that it took before: %v", err)
 	}
+	r.step(r.leader, raftMessage(raftpb.MsgHeartbeat, r.storage.Header().Term))
+	r.ready() // its only news is who leads
 }
 
 // storage shows the library the log. The library's applied index may be behind the log's base, so it is not told that
 // entries have been trimmed. It reads those only to send or to apply them, and both results are discarded.
 type storage struct {
 	*raftlog.Log
-	conf *raftpb.ConfState
+	conf *raftpb.ConfState // as of the last change of voters that has been made
 }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -77,10 +95,16 @@ type message struct {
 	from, to uint64
 }
 
+func (m *message) address(kind raftpb.MessageType, from, to uint64) *raftpb.Message {
+	m.kind, m.from, m.to = kind, from, to
+	m.Type, m.From, m.To = &m.kind, &m.from, &m.to
+	return &m.Message
+}
+
 // step gives the library a message. One that it rejects is as good as lost.
 func (r *rawNode) step(from plan.NodeID, m *wire.Raft) {
-	box := &message{kind: raftpb.MessageType(m.Type), from: uint64(from), to: uint64(r.self)}
-	box.Type, box.From, box.To = &box.kind, &box.from, &box.to
+	box := new(message)
+	box.address(raftpb.MessageType(m.Type), uint64(from), uint64(r.self))
 	box.Term, box.Commit = &m.Term, &m.Commit
 	box.LogTerm, box.Index = &m.LogTerm, &m.Index
 	box.Reject, box.RejectHint = &m.Reject, &m.RejectHint
@@ -90,6 +114,9 @@ func (r *rawNode) step(from plan.NodeID, m *wire.Raft) {
 
 // input returns the library, for a call that may change it.
 func (r *rawNode) input() *raft.RawNode {
+	if r.node == nil {
+		r.resume()
+	}
 	r.stepped = true
 	return r.node
 }

@@ -42,7 +42,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
@@ -153,13 +152,13 @@ func Open(c Config) (*Replica, error) {
 	if err := h.tail.append(l.After(applied), now); err != nil {
 		return nil, h.undecodable(err)
 	}
-	library, err := raft.NewRawNode(raftConfig(node, l, state))
-	if err != nil {
+	library := rawNode{storage: storage{l, confState(state.Plan)}, self: node.Self, applied: applied}
+	if err := library.open(); err != nil {
 		return nil, fmt.Errorf("group %d: %w", state.ID, err)
 	}
 	r := &Replica{store: c.Store, consensus: consensus{
 		history: h, around: c.Around, stamper: c.Stamper, election: election.New(node, l, state, c.Rand), check: c.Check,
-		raft:    rawNode{node: library, self: node.Self, commit: l.Header().Commit, applied: applied},
+		raft:    library,
 		durable: l.Last().Index, taken: applied, confChanges: appendConfChanges(nil, l.After(applied)),
 		direct: directAcks{history: h}, steering: Steering{history: h, around: c.Around, rand: c.Rand},
 	}}

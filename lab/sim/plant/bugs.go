@@ -695,8 +695,18 @@ var bugs = []bug{
 	},
 	{
 		"ack-before-sync", "protocol/replica/consensus.go",
-		"c.afterSync(unsynced{responses: m.Responses, hasTime: c.hasTimeToSync(m)})",
-		"c.out.AwaitSync(); c.respond(m.Responses)",
+		"c.afterSync(u)",
+		"c.out.AwaitSync(); c.respond(u.responses)",
+	},
+	{
+		"extend-another-log", "protocol/replica/extend.go",
+		"c.log.Last() == group.Position{Term: m.LogTerm, Index: m.Index}",
+		"c.log.Last().Index == m.Index",
+	},
+	{
+		"raft-resumes-old-voters", "protocol/replica/consensus.go",
+		"c.raft.storage.conf = c.informRaft()",
+		"c.informRaft()",
 	},
 	{
 		"retire-log-before-flush", "protocol/upkeep/logs.go",
