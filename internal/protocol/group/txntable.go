@@ -40,6 +40,8 @@ func (p *PrepareRecord) locked() bool { return p.Status == Prepared }
 
 func (p *PrepareRecord) refusal() bool { return p.Status == Refused || p.Status == Refuted }
 
+func (p *PrepareRecord) guardsMore() bool { return !slices.Equal(p.guards, p.writes) }
+
 // Held returns what the record has locked: the keys that nobody else may write, and among them those that it may.
 func (p *PrepareRecord) Held() kv.Footprint { return kv.Footprint{All: p.guards, Writes: p.writes} }
 
@@ -71,8 +73,8 @@ type txnTable struct {
 	nodes   []plan.NodeID    // of the senders, so that a search follows no pointers
 	locks   []*PrepareRecord // the senders' records that are Prepared
 	copies  int              // the sum of theirs
-	// The locks, by the keys that they guard and by those that they may change.
-	using, writing keys.Index[*PrepareRecord]
+	// The locks by the keys that they may change, and those that guard other keys too by all that they guard.
+	writing, using keys.Index[*PrepareRecord]
 	ties           Ties // what is left of the records that it has forgotten
 }
 
@@ -285,7 +287,9 @@ func (table *txnTable) index(record *PrepareRecord) {
 		table.locks = append(table.locks, record)
 		table.copies += record.copies
 		record.guards = record.txn.Guards(kv.Footprint{All: record.Keys, Writes: record.writes})
-		table.using.Add(record.guards, record)
+		if record.guardsMore() {
+			table.using.Add(record.guards, record)
+		}
 		table.writing.Add(record.writes, record)
 	}
 }
@@ -295,7 +299,9 @@ func (table *txnTable) unlock(record *PrepareRecord, outcome Outcome) {
 	invariant.Check(i >= 0 && outcome.Status != Prepared, "only a lock changes its status, and it does so once")
 	table.locks = slices.Delete(table.locks, i, i+1)
 	table.copies, record.copies = table.copies-record.copies, 0
-	table.using.Remove(record.guards, record)
+	if record.guardsMore() {
+		table.using.Remove(record.guards, record)
+	}
 	table.writing.Remove(record.writes, record)
 	record.Outcome, record.txn, record.writes, record.guards = outcome, nil, nil, nil
 }

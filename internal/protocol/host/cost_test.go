@@ -28,6 +28,23 @@ var traffics = []traffic{
 	{"put", 1, 200, onePut, 34},
 	{"lone put", 200, 10, onePut, 275}, // with no other in its append
 	{"four puts", 8, 50, func(key func() string) *kv.Txn { return putOf(100, key(), key(), key(), key()) }, 380},
+	{"night", 20, 200, night(), 120},
+}
+
+// night returns the requests of the main workload's night, in about their proportions, but with small values.
+func night() func(key func() string) *kv.Txn {
+	turn := 0
+	return func(key func() string) *kv.Txn {
+		switch turn = (turn + 1) % 24; {
+		case turn%4 == 0:
+			return oneGet(key)
+		case turn == 5:
+			return putOf(100, key(), key())
+		case turn%12 == 1:
+			return putOf(100, key(), key(), key(), key())
+		}
+		return onePut(key)
+	}
 }
 
 func onePut(key func() string) *kv.Txn { return putOf(100, key()) }
