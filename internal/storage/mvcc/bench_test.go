@@ -221,6 +221,23 @@ func BenchmarkMixed(b *testing.B) {
 	})
 }
 
+// BenchmarkNight is one node's share of the main workload's night: each second, 17,000 puts and 1,000 reads of 1 KB
+// records, with no version old enough to be collected. Run it with -benchtime 1800000x, which takes 100 seconds.
+func BenchmarkNight(b *testing.B) {
+	medium := table{"m", 170_000, 1000}
+	if b.N == 1 {
+		return
+	}
+	d := newDriver(b, 0, table{"s", 170_000, 64}, medium)
+	d.run(18_000, func(i int) {
+		if i%18 == 0 {
+			d.read(medium, d.skewed(medium))
+		} else {
+			d.write(medium, d.skewed(medium))
+		}
+	})
+}
+
 // BenchmarkMovedReplica overwrites 1 KB records that came in a snapshot, 20,000 a second. Run it with
 // -benchtime 600000x, which takes 30 seconds.
 func BenchmarkMovedReplica(b *testing.B) {
