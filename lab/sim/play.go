@@ -23,6 +23,8 @@ type PlayOptions struct {
 	// CPU multiplies what work costs: with 1 a node is as busy as a real one would be at the workload's
 	// full rate, whatever its scale. With 0 work takes no time.
 	CPU float64
+	// ClockError is the nodes' flag of that name.
+	ClockError time.Duration
 	// Slow lists times at which some nodes' work costs more still.
 	Slow []Slowdown
 	// Groups is about how many the tables are split into, before the rows load.
@@ -125,6 +127,7 @@ func Play(o PlayOptions) (result Playback) {
 func (o PlayOptions) scenario() *scenario {
 	w := o.Workload
 	s := &scenario{names: w.Sites, sturdy: true, controlled: true, fullSize: true, cpuCost: o.CPU / w.Scale.Rate}
+	s.clockError = o.ClockError
 	for _, from := range w.Sites {
 		var row []time.Duration
 		for _, to := range w.Sites {

@@ -31,6 +31,7 @@ func init() {
 	flag.IntVar(&playFlags.NodesPerSite, "nodes", 3, "in each site")
 	flag.IntVar(&playFlags.Groups, "groups", 0, "before loading, split the tables into about this many groups")
 	flag.Float64Var(&playFlags.CPU, "cpu-cost", 0, "what work costs: 1 is a real node at the full rate, 0 is nothing")
+	flag.DurationVar(&playFlags.ClockError, "clock-error", 0, "the nodes' flag of that name")
 	// This shortens the load, by how much was not measured. It is off because it hides what an import does to a thin
 	// link. Turn it on to study the phases alone. It has no journal entry.
 	flag.BoolVar(&playFlags.FreeLoad, "free-load", false, "lift the caps while the rows load")

@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -126,7 +127,7 @@ func (p *process) open(founds bool) (err error) {
 		AnyLayout:     !p.scenario.sturdy && !p.scenario.controlled,
 		Proposed:      p.checkChange,
 		CheckInterval: p.checks.interval, Evidence: p.machine.keepEvidence,
-		Witness: p.applied,
+		Witness: p.applied, Pledges: pledge.Config{ClockError: p.scenario.clockError},
 	}, now, wall)
 	return err
 }

@@ -21,6 +21,18 @@ func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
 // Sub returns how much later t is than earlier.
 func (t Instant) Sub(earlier Instant) time.Duration { return time.Duration(t - earlier) }
 
+// Sooner returns the earlier of two instants, either of which may be never.
+func Sooner(a, b Instant) Instant {
+	if a == 0 || b != 0 && b < a {
+		return b
+	}
+	return a
+}
+
+// Jitter is how much less than the wall clock Latest may advance, over any interval. The two clocks are not read at quite
+// the same moment, and that must not add up.
+const Jitter = time.Millisecond
+
 // Slowing says how much slower than the monotonic clock a reading runs while it is ahead of its target: by one part in
 // 16. That is more than the 5% by which a monotonic clock may run fast, so the target always gains on it.
 const Slowing = 16
@@ -52,10 +64,8 @@ func (c *Clock) Advance(now Instant, wall time.Time) {
 	now = max(c.now, now)
 	c.now, c.wall, c.slack = now, FromTime(wall), now.Sub(c.now)/Slowing
 
-	// The two clocks are not read at quite the same moment, and that must not add up.
-	const jitter = time.Millisecond
 	switch gain := Duration(c.wall) - time.Duration(now) - c.mark; {
-	case first || gain < -jitter:
+	case first || gain < -Jitter:
 		c.mark += gain
 	case gain > 0:
 		c.mark, c.missed = c.mark+gain, c.missed+min(gain, time.Hour) // no lease is as long, and the sum must not overflow

@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -29,6 +30,7 @@ type Node struct {
 	Peers    liveness.View
 	Leases   lease.View
 	Closings closing.View
+	Pledges  pledge.View
 	Lanes    Lanes
 	Links    Links
 	Load     admission.Load

@@ -70,6 +70,8 @@ const (
 	DiskNoLongerFull
 	ClockOutvoted
 	ClockAgrees
+	PledgesOn
+	PledgesOff
 	Recovered
 
 	numKinds
@@ -125,7 +127,10 @@ var kinds = [numKinds]struct {
 	ClockOutvoted: {"clock_outvotes", slog.LevelWarn,
 		"the wall clock disagrees with the other nodes', so this node no longer follows it; check its time service"},
 	ClockAgrees: {"", slog.LevelInfo, "the wall clock agrees with the other nodes' again"},
-	Recovered:   {"", slog.LevelWarn, "rebuilt a group with this node as its only voter"},
+	PledgesOn:   {"", slog.LevelInfo, "this node relies on --clock-error, and makes pledges"},
+	PledgesOff: {"", slog.LevelWarn,
+		"this node cannot rely on --clock-error, so writes wait for its acknowledgements; check its time service"},
+	Recovered: {"", slog.LevelWarn, "rebuilt a group with this node as its only voter"},
 }
 
 // Kinds yields every kind.

@@ -35,6 +35,7 @@ func (h *Heartbeater) Session() plan.Session { return h.session }
 // Advance must be called at the start of each iteration, before anything reads the cluster time.
 func (h *Heartbeater) Advance() {
 	h.Time.Advance(h.Peers.Membership())
+	h.Pledges.Advance()
 	now := h.config.Clock.Now()
 	gap := now.Sub(h.iterationAt)
 	h.iterationAt = now

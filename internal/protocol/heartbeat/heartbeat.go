@@ -27,6 +27,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -68,7 +69,8 @@ type Config struct {
 	// Stamper is the node's, which must not repeat the stamps of an earlier boot.
 	Stamper *clock.Stamper
 	// Warm says that the log matches its restart token.
-	Warm bool
+	Warm    bool
+	Pledges pledge.Config
 }
 
 // A Heartbeater belongs to one boot of a node.
@@ -77,6 +79,7 @@ type Heartbeater struct {
 	Leases   *lease.Table
 	Closings Closings
 	Time     *clustertime.Keeper
+	Pledges  *pledge.Table
 	// Out is the node's outbox, whose packets leave by way of the heartbeater.
 	Out *outbox.Outbox
 	// Expired is kept in the memo for the host: see upkeep.Collector.Expired. At first it is as the last boot left it.
@@ -118,6 +121,7 @@ func New(config Config) (*Heartbeater, error) {
 		Time:   clustertime.New(config.Self, config.Clock, remembered.Reading),
 		config: config, iterationAt: config.Clock.Now(),
 	}
+	h.Pledges = pledge.New(config.Pledges, config.Clock, h.Time)
 	h.Expired = remembered.Expired
 	h.Leases.Inherit(remembered.Ceiling)
 	h.Leases.Doubt(boot.Nonce)
@@ -134,7 +138,9 @@ func New(config Config) (*Heartbeater, error) {
 
 func (h *Heartbeater) header() wire.Packet {
 	c := h.config.Clock
-	return wire.Packet{Boot: h.Peers.Boot(), SyncCount: h.config.Log.SyncCount(), Reading: c.Earliest()}
+	packet := wire.Packet{Boot: h.Peers.Boot(), SyncCount: h.config.Log.SyncCount(), Reading: c.Earliest()}
+	h.Pledges.Sign(&packet)
+	return packet
 }
 
 // Via returns the node through which packets for another go, or zero if they go directly.
@@ -193,6 +199,7 @@ func (h *Heartbeater) Admit(last plan.NodeID, packet *wire.Packet) (plan.NodeID,
 		h.Time.Rebooted(from)
 	}
 	h.config.Clock.Hear(packet.Reading)
+	h.Pledges.Hear(from, packet)
 	return from, nil
 }
 
@@ -203,6 +210,7 @@ func (h *Heartbeater) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wir
 	h.noteReroutes()
 	answers := h.Peers.Hear(from, heartbeat, way != nil)
 	h.Time.Hear(from, heartbeat, answers)
+	h.Pledges.HearHeartbeat(from, heartbeat)
 	h.Leases.HearHighest(from, h.Peers.Nonce(from), &heartbeat.Lease, answers)
 	if members := h.Peers.Membership(); heartbeat.Membership < members.Revision && h.pushes < maxMembershipPushes {
 		h.pushes++
@@ -278,6 +286,7 @@ func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat := h.Peers.Heartbeat(to)
 	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.HeartbeatFor(to)
 	heartbeat.Clock = h.Time.Sample(to)
+	heartbeat.Clock.Kernel = h.Pledges.Kernel()
 	heartbeat.Lease.WantsCeiling = h.wantedCeiling(h.Peers.RTT(to))
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())
 	h.Out.Send(to, wire.Control, heartbeat)

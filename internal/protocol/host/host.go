@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/node"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/permit"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -54,6 +55,8 @@ type Config struct {
 	NewID bool
 	// Warm says that the log matches its restart token: see wal.Token.
 	Warm bool
+	// Pledges says how far the wall clock may be relied on. With the zero value no answer rests on it.
+	Pledges pledge.Config
 	// Retention is how long a version stays readable after it has been replaced.
 	Retention time.Duration
 	// CheckInterval is how often the replicas of each group are compared. Zero means only on request.
@@ -126,7 +129,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		Self: config.Self, Membership: config.Membership, Store: config.Store, Logs: config.Recovery, Env: config.Env,
 		Rand: config.Rand, Logger: config.Logger, Knobs: cmp.Or(config.Knobs, new(knobs.Default())),
 		Control: config.Control, AnyLayout: config.AnyLayout, TickInterval: TickInterval,
-		Warm: config.Warm,
+		Warm: config.Warm, Pledges: config.Pledges,
 	}, now, wall)
 	if err != nil {
 		return nil, err
@@ -166,3 +169,6 @@ func (h *Host) Borrow(loan clock.Loan) { h.node.Stamper.Borrow(loan) }
 
 // SetMembership gives the host a membership, which it uses and passes on if it is newer than its own.
 func (h *Host) SetMembership(r *membership.View) { h.node.SetMembership(r) }
+
+// SetSynchronised tells the host whether its kernel says that the wall clock is kept right.
+func (h *Host) SetSynchronised(is bool) { h.node.Heartbeater.Pledges.SetSynchronised(is) }

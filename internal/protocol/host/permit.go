@@ -38,6 +38,7 @@ func (h *Host) publish() {
 	h.permits.SetNode(permit.Node{
 		Serving: !n.Failed() && n.Heartbeater.Active() && n.Peers.Connected() && !n.Clock.Adrift(),
 		Clock:   *n.Clock, Lease: n.Peers.Lease.Term(), Members: n.Peers.Membership(), ReadLag: n.Knobs.ReadLag,
+		Line: n.Heartbeater.Pledges.Promised(),
 	})
 }
 

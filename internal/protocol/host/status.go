@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/node"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/shard"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -37,6 +38,7 @@ type Status struct {
 	Link       model.Link // of its site
 	Events     event.Counts
 	Time       clustertime.Status
+	Pledges    pledge.Status
 	Waits      Waits
 	Census
 	Counts
@@ -68,7 +70,7 @@ func (h *Host) Serving() bool {
 func (h *Host) Status() Status {
 	n := h.node
 	s := Status{
-		CutOff:  !n.Peers.Connected(),
+		CutOff: !n.Peers.Connected(), Pledges: n.Heartbeater.Pledges.Status(),
 		Serving: h.Serving(), Reading: n.Clock.Reading(), Membership: n.Peers.Membership(), Census: h.shard.Census(),
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: Counts{Heartbeats: h.node.Heartbeater.Sent()}, SlowDisk: n.Peers.Disk(n.Self).Slow,
 		Partners: h.partners, FullDisk: n.Peers.Disk(n.Self).Full, Space: n.Peers.OwnDisk.Space(), Link: h.node.Controller.View().Link(),

@@ -220,7 +220,7 @@ func (t *Table) HeldUntil(session plan.Session, replicas plan.Nodes) clock.Insta
 
 // Holds reports whether this node has a lease for a session from these replicas, at this iteration's instant.
 func (t *Table) Holds(session plan.Session, replicas plan.Nodes) bool {
-	return Gate{t.HeldUntil(session, replicas)}.Open(t.clock.Latest())
+	return Gate{Until: t.HeldUntil(session, replicas)}.Open(t.clock.Latest())
 }
 
 // Ended implements View.

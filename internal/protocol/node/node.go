@@ -22,6 +22,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
@@ -63,6 +64,7 @@ type Config struct {
 	Control      control.Settings
 	AnyLayout    bool
 	Warm         bool
+	Pledges      pledge.Config
 	TickInterval time.Duration
 }
 
@@ -113,6 +115,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Node, error) {
 	n.Heartbeater, err = heartbeat.New(heartbeat.Config{
 		Self: n.Self, Clock: n.Clock, Rand: config.Rand, Log: n.Logs, Network: &n.network, Links: links{n},
 		Gate: n.Admission.Gate(), TickInterval: config.TickInterval, Stamper: &n.Stamper, Threads: &n.Threads, Warm: config.Warm,
+		Pledges: config.Pledges,
 	})
 	if err != nil {
 		return nil, err
@@ -122,7 +125,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Node, error) {
 	n.takeSlot()
 	n.View = env.Node{
 		Self: n.Self, Knobs: n.Knobs, Clock: n.Clock, Peers: n.Peers, Leases: n.Leases, Lanes: n.Out, Links: links{n},
-		Closings: n.Heartbeater.Closings, Load: n.Admission, Need: n.needs(config.AnyLayout),
+		Closings: n.Heartbeater.Closings, Load: n.Admission, Need: n.needs(config.AnyLayout), Pledges: n.Heartbeater.Pledges,
 	}
 	n.Controller = control.New(control.Config{
 		Self: n.Self, Membership: config.Membership, Clock: n.Clock, Rand: config.Rand,

@@ -109,6 +109,9 @@ func (p *Pass) Enter(permit *Permit, key string) (Ticket, Outcome) {
 	if t.pending[slotOf(hash)].Load() != 0 {
 		return Ticket{}, Pending
 	}
+	if g.Gate.Pledged && closed < g.Gate.Needs(p.node.Line.At(p.node.Clock.Latest())) {
+		return Ticket{}, Unclosed
+	}
 	return Ticket{permit, g, key, hash, closed}, OK
 }
 

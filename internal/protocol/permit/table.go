@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
@@ -44,6 +45,7 @@ type Node struct {
 	Serving bool
 	Clock   clock.Clock
 	Lease   liveness.MemberTerm
+	Line    pledge.Line // with every pledge that has left the node
 	Members *membership.View
 	ReadLag time.Duration // see knobs.Knobs
 }

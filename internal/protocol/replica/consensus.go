@@ -381,7 +381,8 @@ func (c *consensus) respond(responses []*raftpb.Message) {
 // apply, and no change of voters that it could make.
 func (c *consensus) wakeIfStable() {
 	if c.lead == nil && c.Status() == Active && len(c.confChanges) == 0 {
-		if c.direct.count(); c.stable() <= c.state.Applied.Index {
+		waited := c.pledgeDue != 0
+		if c.direct.count(c.election.Leader()); c.stable() <= c.state.Applied.Index && (waited || c.pledgeDue == 0) {
 			return
 		}
 	}

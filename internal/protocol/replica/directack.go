@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
@@ -24,9 +26,10 @@ import (
 // reads never wait.
 type directAcks struct {
 	*history
-	term  uint64 // to which the rest belongs
-	tally stability.Tally
-	news  bool // the tally has changed since it was last counted
+	term   uint64      // to which the rest belongs
+	leader plan.NodeID // of that term, as of the last count
+	tally  stability.Tally
+	news   bool // the tally has changed since it was last counted
 
 	cached standing
 }
@@ -34,8 +37,8 @@ type directAcks struct {
 // A standing is how a replica's acknowledgements compare with the others' on their ways to each replica, the leader
 // and itself included.
 type standing struct {
-	// redundantTo hear from a majority well before they would from it. Should one of those voters fail, they hear from
-	// the leader instead.
+	// redundantTo hear from a majority well before they would from it, and can do with its pledge if it reads. Should one of
+	// those fail, they hear from the leader instead.
 	redundantTo plan.Nodes
 	// awaitedBy would find an entry stable later, if this replica's sync and acknowledgement were not urgent.
 	awaitedBy plan.Nodes
@@ -89,12 +92,14 @@ func (d *directAcks) standing(leader plan.NodeID) *standing {
 		return s
 	}
 	*s = standing{redundantTo: s.redundantTo[:0], awaitedBy: s.awaitedBy[:0], plan: p, at: n.Clock.Now()}
-	_, reads := p.Reader(n.Self)
+	_, named := p.Reader(n.Self)
 	for _, listener := range p.Replicas {
 		way := func(by plan.NodeID) (time.Duration, bool) {
 			return n.Links.Distance(leader, by) + n.Links.Distance(by, listener), n.Peers.Health(by).Well()
 		}
 		own, _ := way(n.Self)
+		slowest := plan.Soonest(p.VoteQuorum(), way) // of those that are needed
+		reads := named && d.pledgeWay(leader, n.Self, listener) >= max(own-margin, slowest)
 		redundant := !reads && p.VoteQuorum().Met(func(id plan.NodeID) bool {
 			other, well := way(id)
 			return well && other+margin < own
@@ -102,10 +107,9 @@ func (d *directAcks) standing(leader plan.NodeID) *standing {
 		if redundant {
 			s.redundantTo = append(s.redundantTo, listener)
 		}
-		slowest := plan.Soonest(p.VoteQuorum(), way) // of those that are needed
 		for _, reader := range p.Readers {
 			if other, well := way(reader.Node); well {
-				slowest = max(slowest, other)
+				slowest = max(slowest, min(other, d.pledgeWay(leader, reader.Node, listener)))
 			}
 		}
 		if needed := reads || listener == n.Self || p.Votes(n.Self) && !redundant; needed && own+slack > slowest {
@@ -113,6 +117,20 @@ func (d *directAcks) standing(leader plan.NodeID) *standing {
 		}
 	}
 	return s
+}
+
+// pledgeWay estimates twice the time from the stamping of an entry until a reader's pledge covers it at a listener.
+func (d *directAcks) pledgeWay(leader, reader, listener plan.NodeID) time.Duration {
+	p, peer := d.state.Plan, listener // its trail here stands for those that only it can measure
+	if listener == d.node.Self {
+		peer = reader
+	}
+	if p.Pledged() && reader != leader && reader != listener {
+		if trail, counts := d.node.Pledges.Trail(peer); counts {
+			return 2 * (p.Goal.Timing.Ahead + trail - p.Reach(reader))
+		}
+	}
+	return math.MaxInt64
 }
 
 func (d *directAcks) receive(from plan.NodeID, m *wire.DirectAck) {
@@ -124,14 +142,18 @@ func (d *directAcks) receive(from plan.NodeID, m *wire.DirectAck) {
 
 // count learns of the newest direct entry that the tally proves stable. It must be of this term, and come before any
 // change of plan or span. In any other case the leader's notice comes a little later.
-func (d *directAcks) count() {
+func (d *directAcks) count(leader plan.NodeID) {
 	if !d.news || d.term != d.Term() || d.tail.direct <= d.stable() {
 		return
 	}
-	d.news = false
-	upTo := d.tally.Held(d.state.Plan)
+	d.news, d.leader = false, leader
+	p, governed := d.state.Plan, d.tail.last()
 	if len(d.tail.reshapes) > 0 {
-		upTo = min(upTo, d.tail.reshapes[0].Index-1)
+		governed = d.tail.reshapes[0].Index - 1
+	}
+	upTo := min(d.tally.Held(p), governed)
+	if p.Pledged() && p.Replicas.Has(leader) {
+		upTo = d.stableByPledges(max(upTo, d.stable()), min(d.tally.Committed(p), governed), d, d.node.Self)
 	}
 	for _, e := range slices.Backward(d.tail.between(d.stable(), upTo)) {
 		if e.Direct != 0 && e.Term == d.term {
@@ -139,4 +161,19 @@ func (d *directAcks) count() {
 			return
 		}
 	}
+}
+
+// Acknowledged implements stability.Pledgers.
+func (d *directAcks) Acknowledged(id plan.NodeID) uint64 { return d.tally.Of(id) }
+
+// Excused implements stability.Pledgers. Only a leader excuses anybody.
+func (d *directAcks) Excused(plan.Reader, *plan.Plan) bool { return false }
+
+// Covers implements stability.Pledgers. The leader's pledges do not count, since its reads pass no gate, and an entry can
+// leave it before its permit has the marks.
+func (d *directAcks) Covers(reader plan.Reader) kv.Revision {
+	if reader.Node == d.leader {
+		return 0
+	}
+	return d.node.Pledges.Covers(reader)
 }

@@ -38,6 +38,7 @@ type history struct {
 
 	progressAt   clock.Instant // when the tail last began, shrank or was asked about
 	applyLatency time.Duration // about how long entries stay in the tail
+	pledgeDue    clock.Instant // see PledgeDue
 }
 
 // checkIndexes asserts how the log, the tail and the state fit together. Apply asserts the rest.

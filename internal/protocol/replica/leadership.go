@@ -211,6 +211,7 @@ func (l *Leadership) advanceStable() {
 		return
 	}
 	stable := stability.Advance(header.Stable, header.Commit, l.state.Plan, l.tail.plans, &l.readers)
+	stable = l.stableByPledges(stable, header.Commit, &l.readers, 0)
 	invariant.Check(stable <= header.Commit, "only what is committed is stable")
 	l.setStable(l.rebuildable(stable))
 }

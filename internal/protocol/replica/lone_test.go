@@ -20,6 +20,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -49,7 +50,8 @@ func newLone(t *testing.T) *lone {
 	header := func() wire.Packet { return wire.Packet{} }
 	l.Out = outbox.New(outbox.Config{Self: 1, Clock: c, Network: l, Links: l, Header: header})
 	l.View = env.Node{
-		Self: 1, Knobs: k, Clock: c, Peers: l.Peers, Leases: lease.New(1, c, nil), Lanes: l.Out, Links: l,
+		Pledges: new(pledge.Table),
+		Self:    1, Knobs: k, Clock: c, Peers: l.Peers, Leases: lease.New(1, c, nil), Lanes: l.Out, Links: l,
 		Load: admission.New(c, k), Need: func(keys.Span) plan.Need { return plan.Need{} },
 	}
 	return l

@@ -19,21 +19,30 @@ func (r *Replica) Reads() bool { return r.Gate().Open(r.node.Clock.Latest()) }
 //
 // A reader starts late and stops early: it must be named by the applied plan, and by every plan in
 // the tail. It needs a lease under each of them, because the first entry that it lacks may come
-// after any one, and only that plan's replicas need have ended its session.
+// after any one, and only that plan's replicas need have ended its session. For the same reason it keeps
+// its pledges with the longest reach of them all. An established leader need not: it has every entry of its own term, and no
+// pledge covers one of a later term until it has acknowledged that term's first.
 func (r *Replica) Gate() lease.Gate {
 	me, ok := r.state.Plan.Reader(r.node.Self)
 	leases := r.node.Leases
 	if !ok || r.Status() != Active || leases.Released(r.state.ID, me.Since) {
 		return lease.Gate{}
 	}
-	until := leases.HeldUntil(me.Session, r.state.Plan.Replicas)
+	gate := lease.Gate{Until: math.MaxInt64}
+	under := func(p *plan.Plan) {
+		gate.Until = min(gate.Until, leases.HeldUntil(me.Session, p.Replicas))
+		if p.Pledged() && !r.lead.established() {
+			gate.Pledged, gate.Reach = true, max(gate.Reach, p.Reach(me.Node))
+		}
+	}
+	under(r.state.Plan)
 	for _, change := range r.tail.plans {
 		if still, _ := change.Plan.Reader(me.Node); still != me {
 			return lease.Gate{}
 		}
-		until = min(until, leases.HeldUntil(me.Session, change.Plan.Replicas))
+		under(change.Plan)
 	}
-	return lease.Gate{Until: until}
+	return gate
 }
 
 // ReadTargets returns the readers that a read could be passed to. behind says that this one is too far
@@ -52,7 +61,7 @@ func (r *Replica) ReadTargets() (readers plan.Nodes, behind bool) {
 }
 
 // Barrier returns the entry that a reader must apply before its state is current for set, or nil
-// if it is current now. It means nothing unless Reads is true.
+// if it is current now. It means nothing unless the read has passed the Gate.
 func (r *Replica) Barrier(set keys.Set) *Entry { return r.tail.newestWrite(set, r.revealedUpTo()) }
 
 // revealedUpTo returns the last entry that anybody may know to be stable, unless this replica has been deposed.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -71,6 +72,9 @@ func (rs *readers) Excused(reader plan.Reader, p *plan.Plan) bool {
 	}
 	return rs.on(reader.Node).released >= reader.Since || leases.Ended(reader.Node, reader.Session, p.Replicas)
 }
+
+// Covers implements stability.Pledgers.
+func (rs *readers) Covers(reader plan.Reader) kv.Revision { return rs.node.Pledges.Covers(reader) }
 
 // noteReleased takes in a follower's promise that its readers up to an epoch have stopped.
 func (rs *readers) noteReleased(from plan.NodeID, since plan.Epoch) {

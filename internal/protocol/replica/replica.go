@@ -312,7 +312,7 @@ func (r *Replica) SendEarly() int {
 	r.handleReady()
 	due := r.committed
 	if r.lead == nil {
-		r.direct.count()
+		r.direct.count(r.election.Leader())
 		due = r.stable()
 	}
 	return int(max(due, r.state.Applied.Index) - r.state.Applied.Index)
@@ -321,6 +321,7 @@ func (r *Replica) SendEarly() int {
 // Stabilize runs Raft on the inputs so far, and finds out what is stable. A leader applies the stability rule, and a
 // follower goes by what it has been told.
 func (r *Replica) Stabilize() {
+	r.direct.news, r.pledgeDue = r.direct.news || r.pledgeDue != 0, 0 // time has passed
 	r.handleReady()
 	switch {
 	case r.Status() == Sealed:
@@ -329,7 +330,7 @@ func (r *Replica) Stabilize() {
 		r.lead.tendClosings()
 	default:
 		r.advanceCheck()
-		r.direct.count()
+		r.direct.count(r.election.Leader())
 		r.follower.adoptCommit()
 		if r.election.AcceptsTransfer() {
 			r.Stand()

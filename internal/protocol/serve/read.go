@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -48,8 +49,8 @@ func (r *readPath) founding() bool {
 // readLatest finds the way to a state that includes every write acknowledged before now: this replica's lease, the
 // nearest reader's, or a quorum read.
 func (r *readPath) readLatest(req *Request) {
-	if r.replica.Reads() {
-		r.readLeased(req)
+	if gate := r.replica.Gate(); gate.Open(r.node.Clock.Latest()) {
+		r.keepPledges(req, gate.Needs(r.node.Pledges.Line()))
 		return
 	}
 	readers, behind := r.replica.ReadTargets()
@@ -68,7 +69,16 @@ func (r *readPath) readLatest(req *Request) {
 	}
 }
 
-// readLeased reads at a reader. The lease was checked at an instant after the request arrived, so all that was stable
+// keepPledges holds a read at a reader until a revision is closed. Entries up to there may be stable without being in its log.
+func (r *readPath) keepPledges(req *Request, pledged kv.Revision) {
+	if r.replica.Closed(pledged) >= pledged {
+		r.readLeased(req)
+	} else {
+		r.awaitClosing(closingWait{at: pledged, request: req, round: req.round, pledged: true})
+	}
+}
+
+// readLeased reads at a reader. The read has passed the gate, at an instant after it arrived, so all that was stable
 // then is in the log now. It is enough to apply the log up to the last entry on the keys, however long that takes.
 func (r *readPath) readLeased(req *Request) {
 	barrier := r.replica.Barrier(req.Footprint.All)
@@ -83,7 +93,8 @@ func (r *readPath) readLeased(req *Request) {
 	leader := r.replica.Leader()
 	_, leaderReads := r.replica.State().Plan.Reader(leader)
 	quicker := !r.replica.Tail().LeaderWaitsFor(barrier) && r.node.Peers.RTT(leader) < r.replica.Remaining(barrier)
-	if (quicker || req.retries > 0) && req.Message.Hops == 0 && leaderReads && r.mayForward(req, leader) {
+	first := req.Message.Hops == 0 && req.forwarded == nil
+	if (quicker || req.retries > 0) && first && leaderReads && r.mayForward(req, leader) {
 		r.forward(req, leader)
 	}
 }

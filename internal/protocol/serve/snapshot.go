@@ -108,9 +108,15 @@ type closingWait struct {
 	at      kv.Revision
 	request *Request
 	round   int
+	pledged bool // at is not its own revision, but what its node had pledged: see keepPledges
 }
 
-func (w closingWait) void() bool { return w.round != w.request.round }
+func (w closingWait) void() bool {
+	if w.pledged { // a later attempt would wait for more
+		return w.round < w.request.validFrom || !w.request.mayMissWrites()
+	}
+	return w.round != w.request.round
+}
 
 // closed reports whether a read's revision is closed, and otherwise has it wait for that.
 func (r *readPath) closed(req *Request) bool {
@@ -120,11 +126,18 @@ func (r *readPath) closed(req *Request) bool {
 		r.endClosingWait(req)
 		return true
 	}
+	r.awaitClosing(closingWait{at: req.at, request: req, round: req.round})
+	return false
+}
+
+// awaitClosing queues a read until a revision is closed, and turns to the leader if that would be quicker.
+func (r *readPath) awaitClosing(w closingWait) {
+	req := w.request
 	if _, read := req.Message.Body.(*wire.Read); read && req.unclosedSince == 0 {
 		req.unclosedSince = r.node.Clock.Now()
 	}
-	i := sort.Search(len(r.unclosed), func(i int) bool { return r.unclosed[i].at > req.at })
-	r.unclosed = slices.Insert(r.unclosed, i, closingWait{req.at, req, req.round})
+	i := sort.Search(len(r.unclosed), func(i int) bool { return r.unclosed[i].at > w.at })
+	r.unclosed = slices.Insert(r.unclosed, i, w)
 
 	leader := r.replica.Leader()
 	switch late := req.retries > 0; {
@@ -133,17 +146,16 @@ func (r *readPath) closed(req *Request) bool {
 		// A reader is sent closings and entries at once, so whatever delays those would delay the leader's answer too,
 		// and be made worse by it. But a leader with no ceiling closes only what it is asked to.
 		if late {
-			query := &wire.StatusQuery{Keys: req.Footprint.All[:1], At: req.at}
+			query := &wire.StatusQuery{Keys: req.Footprint.All[:1], At: w.at}
 			r.ask(req, leader, toClose, wire.Request{Origin: req.Message.Origin, Body: query})
 		}
-	case late || clock.Duration(req.at-closed) > r.node.Peers.RTT(leader):
+	case late || clock.Duration(w.at-r.replica.Closed(w.at)) > r.node.Peers.RTT(leader):
 		// Closings keep up with the clock, so that is about how long the read would wait. They are late when nodes are
 		// overloaded, and passing on every read of the present would then make that worse.
 		if req.freshTo == 0 || r.gate.MayRetry(0) {
 			r.forward(req, leader)
 		}
 	}
-	return false
 }
 
 // endClosingWait counts a read's wait for a closing, if it was waiting.
@@ -164,7 +176,12 @@ func (r *readPath) closingsAdvanced() {
 			}
 			return
 		}
-		if r.unclosed = r.unclosed[1:]; !w.void() {
+		switch r.unclosed = r.unclosed[1:]; {
+		case w.void():
+		case w.pledged:
+			r.endClosingWait(w.request)
+			r.readLeased(w.request)
+		default:
 			r.advance(w.request)
 		}
 	}

@@ -29,6 +29,7 @@ func (sh *Shard) Resume() {
 		}
 	}
 	sh.replicas.scheduleGathered()
+	sh.replicas.schedulePledged()
 }
 
 // WatchPeers keeps heartbeats going with the nodes that the shard shares groups with, and returns them.

@@ -21,6 +21,7 @@ type replicaSet struct {
 	deferred  []*localReplica // in the next, having used up this one's budget
 	gathering []*localReplica // leaders that hold proposals back
 	unclosed  []*localReplica // those with reads that wait for closings
+	pledged   []pledgeWait    // those with entries that wait for pledges to cover them
 
 	pacer  pacer
 	alarms alarms
@@ -36,6 +37,7 @@ type scheduling struct {
 	unclosed  bool
 	alarm     int // see alarms.times; zero while asleep
 	gone      bool
+	pledgeDue clock.Instant // of its earliest pledgeWait; zero if it has none
 
 	due        int   // about how many entries its next flush will apply
 	backlogged bool  // its last flush left stable entries to apply
@@ -158,6 +160,7 @@ func (sh *Shard) flushScheduled(beside Task) (bool, error) {
 			continue
 		}
 		rep.noteStatus()
+		s.awaitPledges(rep)
 		if !rep.gathering && rep.replica.Gathering() {
 			rep.gathering = true
 			s.gathering = append(s.gathering, rep)

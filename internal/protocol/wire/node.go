@@ -51,6 +51,7 @@ type (
 		Outvoted bool        // it does not follow its wall clock
 		// LeadEnds is the time at which the cluster time will no longer be ahead of the wall clocks, if it is far ahead.
 		LeadEnds kv.Revision
+		Kernel   uint64 // see pledge.Config
 	}
 	// Lease is the part of a heartbeat that concerns leases.
 	Lease struct {
@@ -157,6 +158,7 @@ func (s *ClockSample) Code(c *codec.Coder) {
 	codec.Bool(c, 5, &s.Timed)
 	codec.Bool(c, 6, &s.Outvoted)
 	codec.Int(c, 7, &s.LeadEnds)
+	codec.Uint(c, 205, &s.Kernel)
 }
 
 // Code implements codec.Value.

@@ -33,9 +33,17 @@ type Packet struct {
 	Boot      Boot
 	SyncCount uint64      // how many times the sender has synced its log, in all its boots
 	Reading   kv.Revision // of the sender's clock
+	Pledge    Pledge      // zero if it makes none
 	Detour    *Detour     // nil if it goes directly
 	Hop       Hop
 	Messages  []Message
+}
+
+// A Pledge is the sender's promise that its reads wait for a revision to be closed: see package pledge.
+type Pledge struct {
+	// Revision, and the sender's wall clock when it pledged that, are counted from the packet's Reading. Both are mostly zero.
+	Revision, Wall kv.Revision
+	Error          kv.Revision // the most by which that clock may differ from another's; above zero
 }
 
 // A Hop is a packet's way from the last node to the next, by which the capacity of links is learned.
@@ -83,6 +91,9 @@ func (p *Packet) Code(c *codec.Coder) {
 	codec.Uint(c, 9, &p.Hop.Excused)
 	c.Require(p.Hop.Lane < Lanes)
 	messages.List(c, 10, &p.Messages)
+	codec.Int(c, 11, &p.Pledge.Revision)
+	codec.Int(c, 12, &p.Pledge.Wall)
+	codec.Int(c, 13, &p.Pledge.Error)
 	if c.Decoding() {
 		p.Messages = slices.DeleteFunc(p.Messages, isUnknownRequest)
 	}

@@ -559,8 +559,8 @@ var bugs = []bug{
 	},
 	{
 		"deposed-leader-answers", "protocol/serve/read.go",
-		"\tif r.replica.Reads() {",
-		"\tif r.replica.Reads() || r.replica.Leads() {",
+		"gate.Open(r.node.Clock.Latest()) {",
+		"gate.Open(r.node.Clock.Latest()) || r.replica.Leads() {",
 	},
 	{
 		"leader-reads-low", "protocol/serve/read.go",

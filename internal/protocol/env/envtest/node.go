@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -58,6 +59,7 @@ type lane struct {
 func NewNode() *Node {
 	n := new(Node)
 	n.Node = env.Node{Self: 1, Knobs: new(knobs.Default()), Clock: &n.clock, Peers: n, Lanes: n, Links: n, Load: n}
+	n.Pledges = new(pledge.Table)
 	n.Advance(time.Hour)
 	for id := 1; id < len(n.peers); id++ {
 		p := &n.peers[id]

@@ -8,9 +8,16 @@
 // look at its own unapplied entries to know whether its state is current. The leader applies the rule in full
 // (Advance). Any other replica can apply its plain case, from acknowledgements that it is sent directly (Tally).
 // The models in spec/ check both.
+//
+// Under a pledged plan, a reader also counts as having an entry once it has promised that its reads will wait for it
+// (Shortfall, and package pledge).
 package stability
 
-import "github.com/shapeshift-kv/shapeshift/internal/base/plan"
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
 
 // A Change is an entry that puts a plan in force for the entries after it.
 type Change struct {
@@ -53,4 +60,27 @@ func heldUpTo(index uint64, p *plan.Plan, readers Readers) uint64 {
 		}
 	}
 	return index
+}
+
+// Pledgers is Readers, with their pledges.
+type Pledgers interface {
+	Readers
+	// Covers returns the highest stamp that a reader's pledges cover by now, without its reach, or zero if it has made none.
+	Covers(plan.Reader) kv.Revision
+}
+
+// Shortfall returns how far the pledges of the readers that lack an entry are from covering its stamp. It reports false if one
+// of them has made none. p is the plan in force before the entry, and must be pledged.
+func Shortfall(index uint64, stamp kv.Revision, p *plan.Plan, readers Pledgers) (short kv.Revision, pledged bool) {
+	for _, reader := range p.Readers {
+		if readers.Acknowledged(reader.Node) >= index || readers.Excused(reader, p) {
+			continue
+		}
+		covered := readers.Covers(reader)
+		if covered == 0 {
+			return 0, false
+		}
+		short = max(short, stamp-covered-clock.Revisions(p.Reach(reader.Node)))
+	}
+	return short, true
 }

@@ -40,12 +40,17 @@ func (t *Tally) Of(id plan.NodeID) uint64 {
 //
 // That is only the plain case of the rule. Nobody is excused, and nothing is concluded while the voters are changing.
 func (t *Tally) Held(p *plan.Plan) uint64 {
-	if len(p.Outgoing) > 0 {
-		return 0
-	}
-	held := plan.Reached(p.VoteQuorum(), func(id plan.NodeID) (uint64, bool) { return t.Of(id), true })
+	held := t.Committed(p)
 	for _, reader := range p.Readers {
 		held = min(held, t.Of(reader.Node))
 	}
 	return held
+}
+
+// Committed is Held for the voters alone.
+func (t *Tally) Committed(p *plan.Plan) uint64 {
+	if len(p.Outgoing) > 0 {
+		return 0
+	}
+	return plan.Reached(p.VoteQuorum(), func(id plan.NodeID) (uint64, bool) { return t.Of(id), true })
 }

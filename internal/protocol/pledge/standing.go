@@ -1,0 +1,127 @@
+package pledge
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file decides whether a node believes its operator's bound on clocks. One that does not falls back: it makes no
+// pledges and counts none, so that writes wait for acknowledgements. It still keeps those that it has made.
+
+const (
+	// reviewEvery is how often heartbeats bring news of the peers' clocks.
+	reviewEvery = 100 * time.Millisecond
+	// doubtFor is how long a node falls back for after its clock has disagreed, so that one on the edge does not flap.
+	doubtFor = 5 * time.Second
+	// An offset is measured as if both ways took equally long. One part in lopsided of the round trip is put down to the
+	// route, which allows for ways of 40% and 60%.
+	lopsided = 10
+)
+
+// A Standing says that a node makes and counts pledges, or why it does not.
+type Standing uint8
+
+// The standings.
+const (
+	Off            Standing = iota // it has been given no bound
+	On                             // it makes and counts them
+	Unfinalized                    // the cluster's version is too old
+	Unchecked                      // its clock has yet to be compared with its peers'
+	Unsynchronised                 // its kernel says that nothing keeps its clock right
+	Disagrees                      // its clock is further than the bound from most of its peers'
+	Standings
+)
+
+func (s Standing) String() string {
+	return [Standings]string{"off", "on", "not-finalized", "clock-unchecked", "clock-unsynchronised", "clock-disagrees"}[s]
+}
+
+// A Timekeeper compares this node's wall clock with others'. It is a clustertime.Keeper.
+type Timekeeper interface {
+	// Offset returns how far the wall clock is ahead of the time that the node follows.
+	Offset() time.Duration
+	// Compare estimates how far a peer's wall clock is ahead of this node's, if that has been measured lately.
+	Compare(plan.NodeID) (offset, leastRoundTrip time.Duration, measured bool)
+}
+
+// SetSynchronised takes in what the kernel says of the wall clock.
+func (t *Table) SetSynchronised(synchronised bool) { t.unsynchronised = !synchronised }
+
+// Kernel is as in Config, for the node's heartbeats.
+func (t *Table) Kernel() uint64 { return t.config.Kernel }
+
+// HearHeartbeat must follow each heartbeat. Only the pledges of peers that send them can count.
+func (t *Table) HearHeartbeat(from plan.NodeID, heartbeat *wire.Heartbeat) {
+	if t.standing == Off {
+		return
+	}
+	if t.peers[from] == nil {
+		t.peers[from] = new(peer)
+	}
+	t.peers[from].kernel = heartbeat.Clock.Kernel
+}
+
+func (t *Table) outvoted() bool { return t.time.Offset().Abs() > t.config.ClockError }
+
+// Tick compares the clocks, and returns an event if the node has fallen back for them or has begun to pledge.
+func (t *Table) Tick(members *membership.View) []event.Event {
+	if t.standing == Off || t.clock.Since(t.reviewedAt) < reviewEvery {
+		return nil
+	}
+	before := t.standing
+	t.reviewedAt, t.standing = t.clock.Now(), t.review(members)
+	switch t.standing {
+	case before:
+	case On:
+		return []event.Event{{Kind: event.PledgesOn}}
+	case Unsynchronised, Disagrees:
+		return []event.Event{{Kind: event.PledgesOff, Reason: t.standing.String()}}
+	}
+	return nil
+}
+
+func (t *Table) review(members *membership.View) Standing {
+	compared, shared := 0, t.config.Kernel != 0
+	t.disagreeing = 0
+	for id, p := range t.peers {
+		offset, roundTrip, measured := t.time.Compare(id)
+		if !measured {
+			delete(t.peers, id)
+			continue
+		}
+		p.agrees, p.oneWay = offset.Abs() <= t.config.ClockError+max(roundTrip/lopsided, time.Millisecond), roundTrip/2
+		if compared++; !p.agrees {
+			t.disagreeing++
+		}
+		shared = shared && p.kernel == t.config.Kernel
+	}
+	if !t.clock.Adrift() && (t.outvoted() || 2*t.disagreeing > compared) {
+		t.doubtedAt = t.clock.Now()
+	}
+	switch {
+	case !members.Active(version.Pledges):
+		return Unfinalized
+	case t.unsynchronised && !shared: // one clock cannot differ from itself
+		return Unsynchronised
+	case t.doubtedAt != 0 && t.clock.Since(t.doubtedAt) < doubtFor:
+		return Disagrees
+	case t.clock.Adrift():
+		return Unchecked
+	}
+	return On
+}
+
+// Status is what an operator should know of a node's pledges.
+type Status struct {
+	Standing Standing
+	// Disagreeing is the number of peers whose pledges do not count here, since their clocks seem too far from this one's.
+	Disagreeing int
+}
+
+// Status returns that as of the last Tick.
+func (t *Table) Status() Status { return Status{t.standing, t.disagreeing} }

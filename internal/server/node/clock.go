@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"hash/fnv"
+	"net/netip"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// The bounds on --clock-error. No time service does better than the first, and with the second no pledge is of use.
+const leastClockError, mostClockError = 10 * time.Microsecond, pledge.Horizon
+
+// pledges returns the node's terms for pledges.
+//
+// Processes under one kernel read one wall clock, which needs no time service to agree with itself. Machines that were
+// cloned while running have the same boot ID too, so it names the clock only for a node whose peers reach it by loopback.
+func (c *Config) pledges() pledge.Config {
+	config := pledge.Config{ClockError: c.ClockError}
+	address, _ := netip.ParseAddrPort(c.ListenPeer)
+	if id := bootID(); len(id) > 0 && address.Addr().IsLoopback() {
+		hash := fnv.New64a()
+		hash.Write(id)
+		config.Kernel = hash.Sum64()
+	}
+	config.Unsynchronised = c.ClockError > 0 && !clockSynchronised()
+	return config
+}
+
+// watchClock keeps the host told of what the kernel says of the wall clock.
+func (l *incarnation) watchClock(running *loop.Loop) {
+	if l.ClockError == 0 {
+		return
+	}
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-running.Stopped():
+			return
+		}
+		synchronised := clockSynchronised()
+		// The only error is that the loop has stopped.
+		_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
+			h.SetSynchronised(synchronised)
+			done(nil)
+		})
+	}
+}
