@@ -146,6 +146,9 @@ func losePackets(n *nemesis, victims []*machine, lasts time.Duration) {
 }
 
 func delayPackets(n *nemesis, victims []*machine, lasts time.Duration) {
+	if n.pledging.evenRoutes {
+		return
+	}
 	jitter := pick(n.world, 20*time.Millisecond, 300*time.Millisecond, 3*time.Second)
 	n.note("reordering", "by up to %v for %v", jitter, 2*lasts)
 	n.degrade(&linkFault{lanes: allLanes, jitter: jitter}, victims, 2*lasts)
@@ -230,7 +233,7 @@ func overload(n *nemesis, victims []*machine, lasts time.Duration) {
 
 func stepClock(n *nemesis, victims []*machine, _ time.Duration) {
 	step := pick(n.world, 300*time.Millisecond, 5*time.Second, 24*time.Hour) * pick[time.Duration](n.world, 1, -1)
-	if n.chance(0.3) {
+	if n.chance(0.3) || n.pledging.trueWalls {
 		victims = n.machines
 	}
 	n.note("clock step", "%v by %v", ids(victims), step)

@@ -16,7 +16,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -127,7 +126,7 @@ func (p *process) open(founds bool) (err error) {
 		AnyLayout:     !p.scenario.sturdy && !p.scenario.controlled,
 		Proposed:      p.checkChange,
 		CheckInterval: p.checks.interval, Evidence: p.machine.keepEvidence,
-		Witness: p.applied, Pledges: pledge.Config{ClockError: p.scenario.clockError},
+		Witness: p.applied, Pledges: p.pledgeConfig(p.machine),
 	}, now, wall)
 	return err
 }

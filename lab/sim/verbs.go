@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -19,6 +20,9 @@ func (p *process) status() host.Status        { return p.host.Status() }
 func (p *process) serving() bool              { return p.host.Serving() }
 func (p *process) reading() kv.Revision       { return p.host.Reading() }
 func (p *process) hosted() []*replica.Replica { return p.host.Replicas() }
+
+// line returns the most that the node has pledged for a read that arrives now, and that read's clock.Latest.
+func (p *process) line() (kv.Revision, clock.Instant) { return p.host.Pledged(p.clocks()) }
 
 // These take effect in the node's next iteration.
 
@@ -43,6 +47,8 @@ func (p *process) compareReplicas(key string, order wire.CheckOrder) {
 func (p *process) learn(r *membership.View) { p.input(func() { p.host.SetMembership(r) }) }
 
 func (p *process) setSpace(space host.Space) { p.input(func() { p.host.SetSpace(space) }) }
+
+func (p *process) setSynchronised(is bool) { p.input(func() { p.host.SetSynchronised(is) }) }
 
 // onReplica changes a replica directly, if the node still has it, and has its owner act on the result.
 func (p *process) onReplica(r *replica.Replica, change func()) {

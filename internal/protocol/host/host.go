@@ -169,6 +169,3 @@ func (h *Host) Borrow(loan clock.Loan) { h.node.Stamper.Borrow(loan) }
 
 // SetMembership gives the host a membership, which it uses and passes on if it is newer than its own.
 func (h *Host) SetMembership(r *membership.View) { h.node.SetMembership(r) }
-
-// SetSynchronised tells the host whether its kernel says that the wall clock is kept right.
-func (h *Host) SetSynchronised(is bool) { h.node.Heartbeater.Pledges.SetSynchronised(is) }

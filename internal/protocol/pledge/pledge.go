@@ -78,11 +78,11 @@ type Table struct {
 }
 
 type peer struct {
-	kernel uint64
-	// agrees says that its wall clock has been measured lately, and was close enough. oneWay is half the least round trip.
-	agrees bool
-	oneWay time.Duration
-	held   held
+	since   clock.Instant // it has been measured without a break since then
+	kernel  uint64
+	trusted bool          // that is long enough, and its wall clock is close enough to this node's
+	oneWay  time.Duration // half the least round trip
+	held    held
 }
 
 // held is a pledge that has been heard.
@@ -169,7 +169,7 @@ func (t *Table) covers(p *peer, h *held) kv.Revision {
 
 // counted returns a peer whose pledges count, or nil.
 func (t *Table) counted(id plan.NodeID) *peer {
-	if p := t.peers[id]; p != nil && p.agrees && t.Active() {
+	if p := t.peers[id]; p != nil && p.trusted && t.Active() {
 		return p
 	}
 	return nil

@@ -18,6 +18,8 @@ const (
 	reviewEvery = 100 * time.Millisecond
 	// doubtFor is how long a node falls back for after its clock has disagreed, so that one on the edge does not flap.
 	doubtFor = 5 * time.Second
+	// A peer's pledges count once it has been measured for settleFor. The first round trips may all have queued.
+	settleFor = time.Second
 	// An offset is measured as if both ways took equally long. One part in lopsided of the round trip is put down to the
 	// route, which allows for ways of 40% and 60%.
 	lopsided = 10
@@ -61,7 +63,7 @@ func (t *Table) HearHeartbeat(from plan.NodeID, heartbeat *wire.Heartbeat) {
 		return
 	}
 	if t.peers[from] == nil {
-		t.peers[from] = new(peer)
+		t.peers[from] = &peer{since: t.clock.Now()}
 	}
 	t.peers[from].kernel = heartbeat.Clock.Kernel
 }
@@ -94,8 +96,9 @@ func (t *Table) review(members *membership.View) Standing {
 			delete(t.peers, id)
 			continue
 		}
-		p.agrees, p.oneWay = offset.Abs() <= t.config.ClockError+max(roundTrip/lopsided, time.Millisecond), roundTrip/2
-		if compared++; !p.agrees {
+		agrees := offset.Abs() <= t.config.ClockError+max(roundTrip/lopsided, time.Millisecond)
+		p.trusted, p.oneWay = agrees && t.clock.Since(p.since) >= settleFor, roundTrip/2
+		if compared++; !agrees {
 			t.disagreeing++
 		}
 		shared = shared && p.kernel == t.config.Kernel

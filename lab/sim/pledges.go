@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file runs seeds with --clock-error. Pledges are safe if the wall clocks keep to that bound, or else if the routes
+// take as long each way. So each seed breaks one of the two, and keeps to the other with nothing to spare.
+
+// pledged is the bit that gives a seed's nodes the flag. That changes every later draw, so other seeds' nodes lack it.
+const pledged = 1 << 43
+
+// RunPledged plays a seed of one of the other kinds, with pledges.
+func RunPledged(seed uint64, trace io.Writer) Report {
+	kinds := []func(uint64, io.Writer) Report{
+		RunLagging, RunLagging, Run, RunLagging, RunShapes, RunLagging, RunWarm, RunLagging, RunWatched, RunLagging,
+		RunOscillators, RunLagging, RunLeased, RunLagging, RunDisaster, RunLagging, RunCutLinks, RunLagging, RunPermits,
+	}
+	report := kinds[seed%uint64(len(kinds))](seed|pledged, trace)
+	report.Seed = seed
+	return report
+}
+
+// pledging is what such a seed has drawn. In any other it is zero.
+type pledging struct {
+	dice *world
+	// One of these is set: the walls keep to the bound and routes are lopsided, or routes are even and the walls do not.
+	trueWalls, evenRoutes bool
+	errors                []time.Duration // each machine's flag
+}
+
+func (c *cluster) drawPledging(seed uint64) {
+	if seed&pledged == 0 {
+		return
+	}
+	const ms = time.Millisecond
+	dice := &world{Rand: rand.New(rand.NewPCG(seed, pledged))}
+	// A full link is a lopsided route, and some special rounds make clocks drift.
+	trueWalls := c.scenario.caps != nil || c.scenario.round == nil && dice.chance(0.5)
+	c.pledging = pledging{dice: dice, trueWalls: trueWalls, evenRoutes: !trueWalls}
+	bound := pick(dice, ms/10, ms/10, ms, 5*ms, 40*ms)
+	for range c.machines {
+		c.pledging.errors = append(c.pledging.errors, pick(dice, bound, bound, bound, bound, bound, bound, bound, bound, 2*bound, 0))
+	}
+	switch {
+	case trueWalls:
+		c.spreadWalls(bound)
+		c.tiltRoutes()
+	case !c.scenario.timed && dice.chance(0.7):
+		c.spreadWalls(bound + dice.between(0, 12*ms)) // too little for most pairs to notice
+	}
+}
+
+// spreadWalls puts each site's wall clocks at one end or the other of an interval.
+func (c *cluster) spreadWalls(width time.Duration) {
+	ahead := c.pledging.dice.Uint64()
+	for _, m := range c.machines {
+		m.wallError = time.Duration(ahead>>m.site&1)*width - width/2
+	}
+	c.noteWalls()
+}
+
+// tiltRoutes divides each round trip unevenly between its two ways.
+func (c *cluster) tiltRoutes() {
+	for a := range c.scenario.sites {
+		for b := range a {
+			c.tiltRoute(a, b, pick(c.pledging.dice, 0.02, 0.3, 0.42, 0.42, 0.46, 0.54, 0.58, 0.58, 0.7, 0.98))
+		}
+	}
+}
+
+// tiltRoute gives the way from one site to another a share of their round trip.
+func (c *cluster) tiltRoute(a, b int, share float64) {
+	trip := c.scenario.rtt[a][b]
+	there := time.Duration(share * float64(trip))
+	for _, from := range c.machines {
+		for _, to := range c.machines {
+			if from.site == a && to.site == b {
+				c.network.links[from.index][to.index].delay, c.network.links[to.index][from.index].delay = there, trip-there
+			}
+		}
+	}
+}
+
+// pledgeConfig returns a machine's flag.
+func (c *cluster) pledgeConfig(m *machine) pledge.Config {
+	if c.pledging.dice != nil {
+		return pledge.Config{ClockError: c.pledging.errors[m.index]}
+	}
+	return pledge.Config{ClockError: c.scenario.clockError}
+}
+
+// timing returns random terms for the pledges of some readers.
+func (p *pledging) timing(readers plan.Nodes) (t plan.Timing) {
+	if p.dice == nil || len(readers) == 0 || p.dice.chance(0.15) {
+		return t
+	}
+	some := func() time.Duration {
+		return p.dice.between(0, pick(p.dice, 0, 20*time.Millisecond, 120*time.Millisecond))
+	}
+	t = plan.Timing{Pledged: true, Ahead: some()}
+	for _, id := range readers {
+		t.Reaches = append(t.Reaches, plan.Reach{Node: id, By: some()})
+	}
+	return t
+}
+
+// faults returns those that a seed with pledges has besides the usual.
+func (p *pledging) faults() []fault {
+	switch {
+	case p.trueWalls:
+		return []fault{starveOfEntries, starveOfEntries, loseTimeService, stepClock}
+	case p.evenRoutes:
+		return []fault{starveOfEntries, starveOfEntries, loseTimeService, skewSite}
+	}
+	return nil
+}
+
+// starveOfEntries loses some of the appends to the victims, while their pledges and the closings for them get through.
+func starveOfEntries(n *nemesis, victims []*machine, lasts time.Duration) {
+	n.note("loss of entries", "to %v for %v", ids(victims), lasts)
+	n.until(lasts, n.network.censor(func(to *machine, m wire.Message) bool {
+		raft, ok := m.(*wire.Raft)
+		return ok && len(raft.Entries) > 0 && slices.Contains(victims, to) && n.chance(0.5)
+	}))
+}
+
+// loseTimeService has the victims' kernels say that their clocks are not synchronised.
+func loseTimeService(n *nemesis, victims []*machine, lasts time.Duration) {
+	n.note("loss of the time service", "%v for %v", ids(victims), lasts)
+	for _, m := range victims {
+		if p := m.process; p != nil {
+			p.setSynchronised(false)
+			n.until(lasts, func() { p.setSynchronised(true) })
+		}
+	}
+}
+
+// skewSite steps the wall clocks of one site, by anything from a millisecond to a year.
+func skewSite(n *nemesis, victims []*machine, _ time.Duration) {
+	step := time.Duration(float64(time.Millisecond) * math.Pow(pick(n.world, 300, 3e10), n.Float64()) * pick(n.world, 1.0, -1))
+	n.note("skew of a site", "%v by %v", ids(n.siteOf(victims[0])), step)
+	for _, m := range n.siteOf(victims[0]) {
+		m.wallError += step
+	}
+	if n.noteWalls(); victims[0].wallError.Abs() < 300*time.Millisecond {
+		n.goWild() // no majority can prove so small an error, so the order between unrelated keys is not promised
+	}
+}
+
+// chase follows the answer to a write with a get of one of its keys at another node, before the entry may have got there.
+func (c *clients) chase(write *operation) {
+	dice := c.pledging.dice
+	if dice == nil || c.stopped || c.scenario.rich || write.err != nil {
+		return
+	}
+	for _, s := range write.branch(write.result.Succeeded) {
+		m := pick(dice, c.machines...)
+		c.after(0, func() {
+			if p := m.process; s.kind != kv.OpRange && p != nil && !p.leaving && !c.stopped {
+				o := c.workload.blank()
+				o.then = []step{c.workload.get(s.from)}
+				c.send(p, o, func() {})
+			}
+		})
+	}
+}
+
+// checkPledges is shown each entry when it is first applied. A read that reached any other reader now must wait for it.
+func (p *process) checkPledges(state *group.State, e *replica.Entry) {
+	if p.pledgeConfig(p.machine).ClockError == 0 || p.loss != nil {
+		return
+	}
+	for _, m := range p.machines {
+		other := m.process
+		if other == nil || other == p || m.disk.old {
+			continue
+		}
+		hosted := other.hosted()
+		i := slices.IndexFunc(hosted, func(r *replica.Replica) bool { return r.State().ID == state.ID })
+		if i < 0 || hosted[i].State().Applied.Index >= e.Index {
+			continue
+		}
+		r, gate := hosted[i], hosted[i].Gate()
+		switch line, latest := other.line(); {
+		case !gate.Open(latest) || len(e.Footprint.Writes) == 0:
+		case r.Holds(e.Position):
+			if barrier := r.Barrier(e.Footprint.Writes); barrier == nil || barrier.Index < e.Index {
+				p.fail(Unawaited, "node %d has %v of group %d, and takes it to be unseen", other.id, e.Position, state.ID)
+			}
+		case gate.Needs(line) < e.Stamp:
+			p.fail(Unawaited, "node %d lacks %v of group %d; its line is %v short of the stamp, and its gate is %+v",
+				other.id, e.Position, state.ID, clock.Duration(e.Stamp-line), gate)
+		default:
+			p.counts["write shown before a reader had it"]++
+		}
+	}
+}

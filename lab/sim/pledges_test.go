@@ -1,0 +1,5 @@
+package sim
+
+import "testing"
+
+func TestPledges(t *testing.T) { playSeeds(t, RunPledged, share()/16) }
