@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	clusterversion "github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
@@ -87,6 +88,7 @@ func (d disk) clone() disk {
 func newCluster(w *world, s *scenario) *cluster {
 	c := &cluster{world: w, scenario: s, byID: make(map[plan.NodeID]*machine), members: new(membership.View)}
 	c.rejoinOld, c.origin.Cluster = c.rejoin, 1
+	c.members.Version = clusterversion.At(clusterversion.Latest)
 	c.tuning.restore()
 	for site, nodes := range s.sites {
 		for range nodes {
