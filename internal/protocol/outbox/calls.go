@@ -41,6 +41,8 @@ type call struct {
 
 // A path is what is known of the queues to one peer and back. There is one for each node that a call has been made to.
 type path struct {
+	lastLarge uint64 // the last call that took the Large lane
+
 	answeredAt clock.Instant             // when a reply or a marker last came from the peer
 	markedAt   [wire.Lanes]clock.Instant // when the last marker was sent
 	cleared    [wire.Lanes]clock.Instant // when the newest marker that has come back was sent
@@ -68,7 +70,9 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, owner any) uint64 {
 	if txn := request.Reads(); txn != nil {
 		c.scans = txn.FirstRange().Start
 	}
-	o.pathTo(to)
+	if p := o.pathTo(to); c.lane == wire.Large {
+		p.lastLarge = c.id
+	}
 	if o.hasWindow(to, c.lane) && request.OpensWork() {
 		o.hold(&c, &request)
 	} else {
@@ -87,6 +91,9 @@ func (o *Outbox) LaneFor(to plan.NodeID, size int) wire.Lane {
 	}
 	queued := o.Queued(to, wire.Client)
 	if p := o.paths[to]; p != nil {
+		if last := o.calls.find(p.lastLarge); last != nil && 2*size > last.size {
+			return wire.Large // behind its like, or a flood of them would keep smaller ones off Client
+		}
 		queued += p.windows[wire.Client].heldBytes
 	}
 	if queued > largeRequest {
