@@ -21,7 +21,7 @@ const (
 	kiBCost     = time.Microsecond     // for a KiB sent, received or logged
 )
 
-// These are the values of package loop. It takes more requests if they are only queued for their width, which is not modelled.
+// These are the values of package loop. It takes more requests if they only join the fair queue, which is not modelled.
 const (
 	requestsPerIteration = 256
 )

@@ -79,8 +79,8 @@ func (t *tuning) shrink(seed uint64) {
 	count(share, &k.CheckSteps, 0, 20)
 	count(share, &k.ShortReadSteps, 0, 20)
 
-	count(share/3, &k.WideFrom, 2, 3)
-	count(2*share, &k.MaxWideParts, 1, 8)
+	count(share/3, &k.Headroom, 2, 3)
+	count(2*share, &k.Headroom, 1, 8)
 
 	if w.chance(2 * share) {
 		k.AssumeThin = w.Uint64()

@@ -8,7 +8,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
-// The gRPC server throttles all of a node's transactions when some end with an ErrOverloaded that is no ErrContended.
 // Nodes here have no limit on their CPU or links, so eight crowded keys are all that there is to refuse a write for.
 func TestALongQueueForLocksIsNoSignOfOverload(t *testing.T) {
 	t.Parallel()
@@ -51,44 +50,27 @@ func TestALongQueueForLocksIsNoSignOfOverload(t *testing.T) {
 	}
 }
 
-// One group's log is full, on nodes that have all the time in the world for the others.
-func TestOneGroupsBacklogIsNoSignOfANodesOverload(t *testing.T) {
-	t.Parallel()
-	s := newScript(t, 1, 1, 1)
-	s.quorum(1, 2, 3)
-	s.cutAt(2)
-	s.expect(5*time.Second, s.settled)
-	s.tuning.knobs.MaxTailEntries = 20
-	for range 200 {
-		s.startPuts(1, 0)
-	}
-	s.expect(20*time.Second, s.clients.idle)
-	for _, o := range s.clients.history {
-		if o.err == kv.ErrOverloaded {
-			t.Fatalf("%v, which would throttle the node's requests to the other group", o)
-		}
-	}
-}
-
-// The same refusals are how a hot group's overload of its leader is first seen. The throttle must hear of those.
-func TestABacklogOnABusyNodeIsASignOfOverload(t *testing.T) {
+// One group's log is full. Its excess is refused, and the same client's requests for another group are not.
+func TestOneGroupsBacklogRefusesNothingInAnother(t *testing.T) {
 	t.Parallel()
 	for _, busy := range []bool{false, true} {
 		s := newScript(t, 1, 1, 1)
 		s.quorum(1, 2, 3)
-		want := kv.ErrBacklogged
+		s.cutAt(2)
+		s.expect(5*time.Second, s.settled)
 		if busy {
-			s.byID[1].busyTill, want = s.now+time.Minute, kv.ErrOverloaded
+			s.byID[1].busyTill = s.now + time.Minute
 		}
 		s.sleep(2 * time.Second)
 		s.tuning.knobs.MaxTailEntries = 20
 		for range 200 {
 			s.startPuts(2, 0)
 		}
+		other := s.startPuts(2, 3)
 		s.expect(20*time.Second, s.clients.idle)
 		refused := 0
 		for _, o := range s.clients.history {
-			if o.err == want {
+			if o.err == kv.ErrOverloaded && o != other {
 				refused++
 			} else if o.err != nil {
 				t.Fatalf("busy %v: %v", busy, o)
@@ -97,5 +79,6 @@ func TestABacklogOnABusyNodeIsASignOfOverload(t *testing.T) {
 		if refused == 0 {
 			t.Errorf("busy %v: nothing was refused", busy)
 		}
+		s.put(2, 3, time.Second)
 	}
 }

@@ -217,7 +217,7 @@ func TestWideRequestsTakeTurnsAndNarrowOnesDoNot(t *testing.T) {
 				}
 			})
 			s.sleep(100 * time.Millisecond) // less than a round trip
-			if most := knobs.Default().MaxWideParts; asked < groups || asked > most {
+			if most := knobs.Default().Headroom; asked < groups || asked > most {
 				t.Errorf("%d requests were sent at once, and the bound is %d", asked, most)
 			}
 			s.put(4, 0, time.Second)

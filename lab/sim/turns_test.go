@@ -23,7 +23,7 @@ func TestATrickleOfWideReadsDoesNotKeepOutAWiderOne(t *testing.T) {
 	s := newScript(t, 1, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.widen(groups)
-	s.tuning.knobs.WideFrom, s.tuning.knobs.MaxWideParts = groups/32, groups
+	s.tuning.knobs.Headroom = groups
 	s.do(4, kv.Op{Kind: kv.OpRange, Span: keys.Users}) // node 4 has no replica, and learns the groups
 	p, ended := s.byID[4].process, false
 	read := func(c clientConnection, n int, then func()) {

@@ -4,41 +4,13 @@
 // for the log and the metrics once a second. A refused request has had no effect, so it may safely be sent again.
 // Requests for the cluster's own records are exempt from most rules, or an operator could not mend an overload.
 //
-// These are the rules, in the order in which a request meets them:
+// A request is admitted once, at the node that its client has called, before it has sent anything. It has a cost
+// ([Demand]), and waits in a [FairQueue] until that fits in the node's window, which follows the rate at which requests
+// finish (window.go). So the excess of an overload waits, and is refused, where it has cost next to nothing.
 //
-//	where        rule                  refuses or holds a request when                          reason
-//	gRPC server  Throttle              many are being refused further in, its sender's too      Throttled
-//	             (bounded semaphore)   MaxReceivedWeight of large requests is in memory         RequestMemory
-//	             (bounded account)     open requests fill their memory, and its sender has many RequestMemory
-//	             (bounded queue)       no memory for a large answer comes free in time          AnswerMemory
-//	event loop   (bounded channel)     MaxLoopQueue requests wait for the loop                  LoopQueue
-//	             Controller.Start      the node is overloaded, and it has waited too long       Late
-//	coordinator  Gate.OpenTxns         too many transactions, or bytes of them, are open        OpenTxns
-//	             Gate.Wide             it spans many groups, and so do others that are running  WideTxns
-//	             Gate.Wide             likewise, for five parts or more, in a second queue      WideTxns
-//	outbox       Gate.Window           a thin link has all the requests that it can carry       ThinLink
-//	replica's    Queue.Push            too many requests wait to be started                     NodeQueue
-//	node         Queue.Pop             the node is overloaded, and it has waited too long       Late
-//	handler      Gate.ReplicaQueue     too many requests wait at the replica                    ReplicaQueue
-//	             Gate.Forward          the lane to the next replica is full                     LaneFull
-//	a read       Gate.ScanQueue        too many scans wait for a worker                         ScanQueue
-//	             Gate.ColdQueue        too many reads wait for the disk                         ColdQueue
-//	a write, at  Gate.DiskFull         it adds data, and a replica's disk is nearly full        DiskFull
-//	the leader   Gate.LogBacklog       too much is proposed and not yet applied                 LogBacklog
-//	             Gate.StampBacklog     the node has outrun its share of the revisions           StampBacklog
-//	             Gate.LinkBacklog      entries are queueing for the leader's link               LinkBacklog
-//	             Gate.Import           it adds many keys, and a replica's link cannot follow    Import
-//	             Gate.Bulk             it is large, and a replica lags                          Bulk
-//	             Gate.LockQueue        the queue for its locks is long and slow                 LockQueue
-//	             Gate.CostlyQueue      its comparisons scan, and many such writes are waiting   Costly
-//	             Gate.CostlyInFlight   its comparisons scan, and one such write is in the log   Costly
-//	             Gate.RoomForCopies    it keeps values, and a disk has no room for the copies   DiskFull
-//	             Gate.Copies           it keeps large values, and many are being copied         Copies
-//	coordinator  Gate.Contended        it has lost its locks to others for too long             Contention
-//	anywhere     Gate.MayRetry         it is late, and too many others have been sent again     (only held)
-//
-// The four bounds in parentheses are enforced by blocking primitives, which a pure package cannot hold. Their reasons
-// and fixed limits are here, and the server reports their refusals through [Controller.Add].
+// At a replica's node, new work waits in a [Queue] behind heartbeats, entries, switches and resolves. The other rules
+// there are backstops for what one node's window cannot see: a single hot node or group, a full link or disk, and long
+// queues for locks (replica.go). The server bounds memory, and reports its refusals through [Controller.Add].
 //
 // A node has one [Controller], which measures its load and keeps its budgets and counts. Each handler asks through a
 // [Gate] of its own, and the gates of different handlers may be used at the same time.
@@ -59,7 +31,10 @@ const (
 	// A node is overloaded when its loop is saturated and a quarter of its new work starts more than tooLate late.
 	// Either alone is harmless: a busy loop only makes larger batches, and lateness may be the network's fault.
 	saturated = 0.9
-	tooLate   = 300 * time.Millisecond
+	tooLate   = 800 * time.Millisecond
+	// Well before that it is strained: saturated, or half busy with a quarter of its new work over strainedFrom late,
+	// as when it waits for a processor. Its heartbeats say so, and windows heed that for strainLasts.
+	strainedFrom, strainLasts = 100 * time.Millisecond, 500 * time.Millisecond
 	// An overload must last for graceReports load reports before anything is refused, which is long enough to clear
 	// the burst that follows an election. Refusals then go on until none has been needed for calmReports.
 	graceReports, calmReports = 10, 10
@@ -84,10 +59,15 @@ type Controller struct {
 	clock *clock.Clock
 	knobs *knobs.Knobs
 
-	busy                 float64 // the share of time for which the loop works, smoothed
-	started, startedLate int     // new requests since the last load report
-	badReports           int     // consecutive load reports that showed overload
-	refusingFor          int     // load reports until it stops refusing
+	busy                       float64 // the share of time for which the loop works, smoothed
+	started                    int     // new requests since the last load report
+	startedBehind, startedLate int     // those that were over strainedFrom, and over tooLate
+	badReports                 int     // consecutive load reports that showed overload
+	refusingFor                int     // load reports until it stops refusing
+
+	strained      bool          // this node, at the last load report
+	strainedUntil clock.Instant // this node or a peer
+	farthest      time.Duration // the longest round trip to a peer
 
 	threads int // that share the next iteration
 
@@ -116,12 +96,29 @@ func (c *Controller) ReportLoad(share float64) {
 	} else {
 		c.badReports = 0
 	}
-	c.started, c.startedLate = 0, 0
+	c.strained = share >= saturated || share >= 0.5 && 4*c.startedBehind > c.started
+	c.gate.HearStrain(c.strained)
+	c.started, c.startedBehind, c.startedLate = 0, 0, 0
 	c.refusingFor = max(c.refusingFor-1, 0)
 	if c.badReports > graceReports {
 		c.refusingFor = calmReports
 	}
 }
+
+// Strained reports whether the node is short of processor time.
+func (g *Gate) Strained() bool { return g.node.strained }
+
+// HearStrain takes in whether some node is strained.
+func (g *Gate) HearStrain(strained bool) {
+	if strained {
+		g.node.strainedUntil = g.node.clock.Now().Add(strainLasts)
+	}
+}
+
+func (c *Controller) anyStrained() bool { return c.clock.Now() < c.strainedUntil }
+
+// SetFarthest takes in the longest round trip to a peer.
+func (c *Controller) SetFarthest(rtt time.Duration) { c.farthest = rtt }
 
 // SetThreads says how many threads share the work of an iteration, which may start so many times more.
 func (c *Controller) SetThreads(threads int) { c.threads = threads }
@@ -159,11 +156,14 @@ func (c *Controller) refuseLate() Verdict {
 	if c.busy > saturated/2 {
 		c.refusingFor = calmReports
 	}
-	return c.gate.refuse(Late)
+	return c.gate.refuse(Overload)
 }
 
 func (c *Controller) noteStart(late time.Duration) {
 	c.started++
+	if late > strainedFrom {
+		c.startedBehind++
+	}
 	if late > tooLate {
 		c.startedLate++
 	}

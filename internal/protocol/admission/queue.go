@@ -22,19 +22,19 @@ type Queue[T any] struct {
 type waiter[T any] struct {
 	request T
 	due     clock.Instant
-	prepare bool
+	part    bool
 }
 
 // Len returns how many requests are waiting.
 func (q *Queue[T]) Len() int { return len(q.waiting) - q.head }
 
-// Push holds or refuses a request that has arrived so much later than its distance explains. prepare says that it is
-// one group's part of a transaction across several.
-func (q *Queue[T]) Push(c *Controller, request T, late time.Duration, prepare bool) Verdict {
+// Push holds or refuses a request that has arrived so much later than its distance explains. part says that it is
+// one group's part of a transaction across several, which is never refused for being late: that would waste the others.
+func (q *Queue[T]) Push(c *Controller, request T, late time.Duration, part bool) Verdict {
 	if q.Len() >= c.knobs.MaxAdmissionQueue {
-		return c.gate.refuse(NodeQueue)
+		return c.gate.refuse(Overload)
 	}
-	q.waiting = append(q.waiting, waiter[T]{request, c.clock.Now().Add(-late), prepare})
+	q.waiting = append(q.waiting, waiter[T]{request, c.clock.Now().Add(-late), part})
 	return Hold
 }
 
@@ -46,12 +46,8 @@ func (q *Queue[T]) Pop(c *Controller) (request T, verdict Verdict) {
 	}
 	next := &q.waiting[q.head]
 	late := c.clock.Since(next.due)
-	judged := late
-	if next.prepare {
-		judged /= 2 // refusing it would waste the other groups' work too
-	}
 	switch {
-	case c.isStale(judged):
+	case !next.part && c.isStale(late):
 		return q.removeHead(), c.refuseLate()
 	case q.started >= startsPerIteration*c.threads:
 		return request, Hold

@@ -12,45 +12,24 @@ const (
 
 func (v Verdict) String() string { return [...]string{"admit", "hold", "refuse"}[v] }
 
-// A Reason is why a request was refused. The package comment explains each.
+// A Reason is what was short when a request was refused. Each has its own remedy.
 type Reason uint8
 
-// The reasons, in the order in which a request meets them.
+// The reasons.
 const (
-	Throttled Reason = iota
-	RequestMemory
-	AnswerMemory
-	LoopQueue
-	Late
-	OpenTxns
-	WideTxns
-	ThinLink
-	NodeQueue
-	ReplicaQueue
-	LaneFull
-	ScanQueue
-	ColdQueue
+	Overload   Reason = iota // the nodes' time
+	Memory                   // for clients' requests and answers
+	Link                     // bandwidth between sites
+	Backlog                  // one group's log, or one node's disk or share of the revisions
+	Contention               // the locks on some keys
 	DiskFull
-	LogBacklog
-	StampBacklog
-	LinkBacklog
-	Import
-	Bulk
-	LockQueue
-	Costly
-	Copies
-	Contention
 
 	// Reasons is how many there are.
 	Reasons
 )
 
 var reasonNames = [Reasons]string{
-	Throttled: "throttled", RequestMemory: "request_memory", AnswerMemory: "answer_memory", LoopQueue: "loop_queue",
-	Late: "late", OpenTxns: "open_txns", WideTxns: "wide_txns", ThinLink: "thin_link", NodeQueue: "node_queue",
-	ReplicaQueue: "replica_queue", LaneFull: "lane_full", ScanQueue: "scan_queue", ColdQueue: "cold_queue",
-	DiskFull: "disk_full", LogBacklog: "log_backlog", LinkBacklog: "link_backlog", Import: "import", Bulk: "bulk",
-	LockQueue: "lock_queue", Costly: "costly", Copies: "copies", Contention: "contention", StampBacklog: "stamp_backlog",
+	Overload: "overload", Memory: "memory", Link: "link", Backlog: "backlog", Contention: "contention", DiskFull: "disk_full",
 }
 
 // String returns the reason as it appears in logs and metrics.

@@ -11,12 +11,8 @@ import (
 
 // ReplicaQueue decides on a new request, given how many are waiting at the replica.
 func (g *Gate) ReplicaQueue(waiting int) Verdict {
-	return g.refuseIf(waiting >= g.node.knobs.MaxRequests, ReplicaQueue)
+	return g.refuseIf(waiting >= g.node.knobs.MaxRequests, Backlog)
 }
-
-// HasTimeForOthers reports whether a refusal by ReplicaQueue or LogBacklog is one group's trouble alone. On a busy node
-// it is the first sign of an overload, and must start the throttle before the loop is saturated.
-func (g *Gate) HasTimeForOthers() bool { return g.node.busy < 0.75*saturated }
 
 // Forward decides on passing a request of some size to another replica, given the bytes that are queued on its lane.
 //
@@ -28,14 +24,14 @@ func (g *Gate) Forward(size, queued int, w Wait) Verdict {
 	if queued <= max(maxQueued-size, 0) {
 		return Admit
 	}
-	return g.hold(w, g.node.knobs.Timeout/2, LaneFull)
+	return g.hold(w, g.node.knobs.Timeout/2, Link)
 }
 
 // ScanQueue decides on a read that needs a worker, given how many wait in the same queue.
-func (g *Gate) ScanQueue(waiting int) Verdict { return g.refuseIf(waiting >= 4096, ScanQueue) }
+func (g *Gate) ScanQueue(waiting int) Verdict { return g.refuseIf(waiting >= 4096, Backlog) }
 
 // ColdQueue decides on a small read that has missed the store's cache, given how many others wait for the disk.
-func (g *Gate) ColdQueue(waiting int) Verdict { return g.refuseIf(waiting >= 1024, ColdQueue) }
+func (g *Gate) ColdQueue(waiting int) Verdict { return g.refuseIf(waiting >= 1024, Backlog) }
 
 // DiskFull decides on a new write that adds data, given how many of the group's replicas have nearly full disks.
 func (g *Gate) DiskFull(fullReplicas int) Verdict { return g.refuseIf(fullReplicas > 0, DiskFull) }
@@ -44,20 +40,20 @@ func (g *Gate) DiskFull(fullReplicas int) Verdict { return g.refuseIf(fullReplic
 // limits it has more in flight than it can hope to finish in time.
 func (g *Gate) LogBacklog(entries, bytes int) Verdict {
 	const maxBytes = 64 << 20
-	return g.refuseIf(entries > g.node.knobs.MaxTailEntries || bytes > maxBytes, LogBacklog)
+	return g.refuseIf(entries > g.node.knobs.MaxTailEntries || bytes > maxBytes, Backlog)
 }
 
 // StampBacklog decides on a new write, given how much of the node's share of the revisions has been taken in advance.
 // Commit wait turns that into latency. Leaders that keep within the share take no more than clock.MaxLead.
 func (g *Gate) StampBacklog(taken time.Duration) Verdict {
-	return g.refuseIf(taken > clock.MaxLead+100*time.Millisecond, StampBacklog)
+	return g.refuseIf(taken > clock.MaxLead+100*time.Millisecond, Backlog)
 }
 
 // LinkBacklog decides on a new write while entries are queueing for the leader's link. It never admits.
 //
 // Once logged, a write must cross that link however late it is. Until then it costs the link nothing, can follow the
 // leadership to another site, and can be refused. The limit gives the controller time to relieve the link first.
-func (g *Gate) LinkBacklog(w Wait) Verdict { return g.hold(w, 3*time.Second, LinkBacklog) }
+func (g *Gate) LinkBacklog(w Wait) Verdict { return g.hold(w, 3*time.Second, Link) }
 
 // IsImport reports whether a write of so many bytes and spans is large enough to be subject to Import.
 func IsImport(bytes, spans int) bool { return bytes >= 16<<10 && spans > 1 }
@@ -75,7 +71,7 @@ func (g *Gate) Import(firstKey string, w Wait) Verdict {
 	if (clock.Duration(g.node.clock.Reading())+offset)%period < limit {
 		return Admit
 	}
-	return g.hold(w, limit, Import)
+	return g.hold(w, limit, Link)
 }
 
 // IsBulk reports whether a write of so many bytes and spans is subject to Bulk. One large value is not a bulk load.
@@ -89,7 +85,7 @@ func IsBulk(bytes, spans int) bool { return bytes >= 64<<10 && spans != 1 }
 func (g *Gate) Bulk(bytes int, w Wait) Verdict {
 	const bytesPerSecond, burst = 8 << 20, 250 * time.Millisecond
 	if g.node.bulk.debt(g.node.clock.Now())+time.Duration(g.node.spentBulk.Load()) > burst {
-		return g.hold(w, time.Second, Bulk)
+		return g.hold(w, time.Second, Link)
 	}
 	g.used = true
 	g.node.spentBulk.Add(int64(bytes) * int64(time.Second) / bytesPerSecond)
@@ -101,16 +97,16 @@ func (g *Gate) Bulk(bytes int, w Wait) Verdict {
 // a leader that was cut off, and not too much work.
 func (g *Gate) LockQueue(ahead int, longest, sinceApplied time.Duration) Verdict {
 	k := g.node.knobs
-	return g.refuseIf(ahead >= k.ShedBehind && longest > k.ShedAfter && sinceApplied < k.ShedAfter, LockQueue)
+	return g.refuseIf(ahead >= k.ShedBehind && longest > k.ShedAfter && sinceApplied < k.ShedAfter, Contention)
 }
 
 // CostlyQueue decides on a new write whose comparisons must scan, given how many such writes are being held. The
 // limit is about as many as can be applied, one after another, in a second.
-func (g *Gate) CostlyQueue(waiting int) Verdict { return g.refuseIf(waiting >= 8, Costly) }
+func (g *Gate) CostlyQueue(waiting int) Verdict { return g.refuseIf(waiting >= 8, Backlog) }
 
 // CostlyInFlight decides on such a write while another is in the log and not yet applied. It never admits: entries
 // are applied in order, so every write to the group waits for the scans ahead of it.
-func (g *Gate) CostlyInFlight(w Wait) Verdict { return g.hold(w, time.Second, Costly) }
+func (g *Gate) CostlyInFlight(w Wait) Verdict { return g.hold(w, time.Second, Backlog) }
 
 // SmallCopy is as many bytes as take about as long to copy as any entry does to apply. Such copies are not paced.
 const SmallCopy = 4 << 10
@@ -132,7 +128,7 @@ func (g *Gate) Copies(bytes, unapplied int, w Wait) Verdict {
 	if bytes <= SmallCopy || unapplied < maxUnapplied && debt <= burst {
 		return Admit
 	}
-	return g.hold(w, 3*time.Second, Copies)
+	return g.hold(w, 3*time.Second, Backlog)
 }
 
 // ChargeCopies charges the node's budget for a write that both of those have admitted. It takes at least a second to

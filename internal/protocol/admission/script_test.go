@@ -17,7 +17,7 @@ import (
 //	advance DURATION
 //	load COUNT busy=PERCENT [late=DURATION]    so many load reports, each after one request that was so late
 //	start late=DURATION [exempt]               a client's request reaches the loop
-//	push [count=N] [late=DURATION] [prepare] | pop
+//	push [count=N] [late=DURATION] [part] | pop
 //	sweep LENGTH                               how long until a queue of that length is searched again
 //	collect | report | server REFUSALS
 //	RULE FACT=VALUE... [count=N] [other-gate]  ask a gate so many times; see decide
@@ -68,7 +68,7 @@ func (s *script) run(c envtest.Command) {
 		s.node.Collect(&s.gate)
 		s.node.Collect(&s.other)
 	case "server":
-		s.node.Add(&admission.Counts{admission.Throttled: c.Arg(0).Int()})
+		s.node.Add(&admission.Counts{admission.Overload: c.Arg(0).Int()})
 	case "report":
 		for _, e := range s.node.Report() {
 			c.Printf("refused %d for %s", e.Count, e.Reason)
@@ -91,11 +91,7 @@ func (s *script) decide(c envtest.Command) any {
 	}
 	rule := map[string]func() any{
 		"start":            func() any { return s.node.Start(d("late"), func() bool { return c.Has("exempt") }) },
-		"push":             func() any { return s.queue.Push(s.node, struct{}{}, d("late"), c.Has("prepare")) },
-		"open-txns":        func() any { return g.OpenTxns(n("open"), n("bytes")) },
-		"is-wide":          func() any { return g.IsWide(n("groups")) },
-		"wide":             func() any { return g.Wide(n("groups"), n("running"), n("waiting")) },
-		"wide-waiter":      func() any { return g.WideWaiter(n("groups"), n("running"), d("left")) },
+		"push":             func() any { return s.queue.Push(s.node, struct{}{}, d("late"), c.Has("part")) },
 		"window":           func() any { return g.Window(c.Has("full"), d("waited")) },
 		"contended":        func() any { return g.Contended(d("left")) },
 		"replica-queue":    func() any { return g.ReplicaQueue(n("waiting")) },

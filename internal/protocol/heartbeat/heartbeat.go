@@ -146,6 +146,9 @@ func (h *Heartbeater) header() wire.Packet {
 // Via returns the node through which packets for another go, or zero if they go directly.
 func (h *Heartbeater) Via(to plan.NodeID) plan.NodeID { return h.detours.Via(to) }
 
+// Farthest returns the longest round trip to a peer that is well.
+func (h *Heartbeater) Farthest() time.Duration { return h.farthest }
+
 // Sent returns how many heartbeats this boot has sent.
 func (h *Heartbeater) Sent() int { return h.sent }
 
@@ -211,6 +214,7 @@ func (h *Heartbeater) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wir
 	answers := h.Peers.Hear(from, heartbeat, way != nil)
 	h.Time.Hear(from, heartbeat, answers)
 	h.Pledges.HearHeartbeat(from, heartbeat)
+	h.config.Gate.HearStrain(heartbeat.Strained)
 	h.Leases.HearHighest(from, h.Peers.Nonce(from), &heartbeat.Lease, answers)
 	if members := h.Peers.Membership(); heartbeat.Membership < members.Revision && h.pushes < maxMembershipPushes {
 		h.pushes++
@@ -287,6 +291,7 @@ func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.HeartbeatFor(to)
 	heartbeat.Clock = h.Time.Sample(to)
 	heartbeat.Clock.Kernel = h.Pledges.Kernel()
+	heartbeat.Strained = h.config.Gate.Strained()
 	heartbeat.Lease.WantsCeiling = h.wantedCeiling(h.Peers.RTT(to))
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())
 	h.Out.Send(to, wire.Control, heartbeat)

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/heartbeat"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -167,7 +168,7 @@ func (n *node) boot() {
 	var err error
 	n.Heartbeater, err = heartbeat.New(heartbeat.Config{
 		Self: n.id, Clock: &n.clock, Rand: cl.random, Log: n, Network: n, Links: n, TickInterval: tick,
-		Stamper: new(clock.Stamper),
+		Stamper: new(clock.Stamper), Gate: admission.New(&n.clock, nil).Gate(),
 	})
 	if err != nil {
 		panic(err)

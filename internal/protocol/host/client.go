@@ -26,7 +26,7 @@ func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, 
 	h.Submit(caller, t, done)
 }
 
-// NotStarted returns how many transactions have ever been queued or refused for their width.
+// NotStarted returns how many transactions have ever had to wait for admission.
 func (h *Host) NotStarted() int { return h.coordinator.NotStarted }
 
 // Compact gives up the history below a revision, and passes done the present one.

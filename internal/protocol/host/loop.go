@@ -65,6 +65,7 @@ func (h *Host) Flush() bool {
 	}
 	h.shard.AdmitWaiting()
 	h.coordinator.Release()
+	h.coordinator.AdmitWaiting()
 	more := true
 	for round := 0; more && round < maxRounds && !h.node.Failed(); round++ {
 		more = h.work()

@@ -25,9 +25,8 @@ type Knobs struct {
 	// make the wait as long, but on keys that can carry their load it does not make the queue so.
 	ShedBehind int
 	ShedAfter  time.Duration
-	// A request over WideFrom groups or more is wide. Those that one node runs at once span at most
-	// MaxWideParts groups between them, unless there is only one. So do the narrower ones of over four parts.
-	WideFrom, MaxWideParts int
+	// Headroom is the cost that a node may have running beyond what its recent goodput has earned, in requests to one group.
+	Headroom int
 
 	// Threads.
 
@@ -141,8 +140,7 @@ func Default() Knobs {
 		MaxTailEntries:    20_000,
 		ShedBehind:        32,
 		ShedAfter:         2500 * time.Millisecond,
-		WideFrom:          64,
-		MaxWideParts:      2048,
+		Headroom:          2048,
 
 		WorkPerThread: 48,
 

@@ -81,6 +81,7 @@ func (n *Node) Persisted() {
 // Worked tells the node for what share of the last tenth of a second its loop was working.
 func (n *Node) Worked(share float64) {
 	n.Admission.ReportLoad(share)
+	n.Admission.SetFarthest(n.Heartbeater.Farthest())
 	n.Controller.Meter().Worked(share)
 	n.Controller.Meter().Refusing(n.Admission.Overloaded())
 }

@@ -109,7 +109,7 @@ func (h *Handler) Take(req *Request) {
 	waiting := t.count
 	t.add(req)
 	// A request that was sent on by another handler, before a split or a merge, can no longer be refused.
-	if req.sent > 0 || !req.OpensWork() || t.admitToGroup(req, t.gate.ReplicaQueue(waiting)) {
+	if req.sent > 0 || !req.OpensWork() || t.admit(req, t.gate.ReplicaQueue(waiting)) {
 		h.start(req)
 	}
 }

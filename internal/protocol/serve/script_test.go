@@ -344,7 +344,7 @@ func (t *trace) describe(reply *wire.Reply) string {
 	if reply.Failure != 0 {
 		failures := map[kv.Failure]string{
 			kv.Locked: "locked", kv.Compacted: "compacted", kv.NoSpace: "no space", kv.TooLarge: "too large",
-			kv.Contended: "contended", kv.Backlogged: "backlogged",
+			kv.Contended: "contended",
 		}
 		parts = append(parts, failures[reply.Failure])
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -200,16 +199,6 @@ func (t *table) admit(req *Request, verdict admission.Verdict) bool {
 		t.reject(req, wire.Reply{})
 	}
 	return verdict == admission.Admit
-}
-
-// admitToGroup is admit for a bound on what one group holds. Unless the node is busy too, a refusal says so, and is then
-// no reason for the client's node to let in fewer requests for other groups.
-func (t *table) admitToGroup(req *Request, verdict admission.Verdict) bool {
-	if verdict == admission.Refuse && t.gate.HasTimeForOthers() {
-		t.reject(req, wire.Reply{Failure: kv.Backlogged})
-		return false
-	}
-	return t.admit(req, verdict)
 }
 
 // reject answers Busy, which promises that the request has had no effect.

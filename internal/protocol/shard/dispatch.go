@@ -6,7 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/redirect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
@@ -17,9 +17,10 @@ import (
 // keys. Requests that start new work first pass admission control.
 type dispatcher struct {
 	shard *Shard
-	// Reads and writes wait apart for the node to have time, so that a flood of either leaves the other its share.
-	reads, writes admission.Queue[*serve.Request]
-	redirects     *redirect.Table
+	// Reads, writes, and the parts of transactions across groups wait apart for the node to have time, so that a flood of
+	// one kind leaves the others their share.
+	reads, writes, parts admission.Queue[*serve.Request]
+	redirects            *redirect.Table
 
 	// Handlers are never called from inside one another, so these wait for the next round of work.
 	handedBack []*serve.Request // by handlers, to be dispatched again
@@ -55,12 +56,13 @@ func (d *dispatcher) admit(req *serve.Request, late time.Duration) {
 		d.dispatchNew(req)
 		return
 	}
-	queue, prepare := &d.reads, false
-	if write, ok := req.Message.Body.(*wire.Propose); ok {
+	queue := &d.reads
+	if req.Mode == locktable.Prepare || req.Message.Width > 1 {
+		queue = &d.parts
+	} else if req.Writes() {
 		queue = &d.writes
-		_, prepare = write.Request.(*group.Prepare)
 	}
-	if queue.Push(d.shard.admission, req, late, prepare) == admission.Refuse {
+	if queue.Push(d.shard.admission, req, late, queue == &d.parts) == admission.Refuse {
 		d.reply(req, wire.Reply{Disposition: wire.Busy})
 	} else {
 		d.advance(queue)
@@ -147,11 +149,13 @@ func (d *dispatcher) feedHandlers() bool {
 func (d *dispatcher) beginIteration() {
 	d.advance(&d.reads)
 	d.advance(&d.writes)
+	d.advance(&d.parts)
 }
 
 // endIteration reports whether any request is still waiting.
 func (d *dispatcher) endIteration() bool {
 	d.reads.EndIteration()
 	d.writes.EndIteration()
-	return d.reads.Len()+d.writes.Len()+len(d.handedBack) > 0
+	d.parts.EndIteration()
+	return d.reads.Len()+d.writes.Len()+d.parts.Len()+len(d.handedBack) > 0
 }

@@ -105,10 +105,10 @@ func (a *attempt) withdraw(why error) {
 // tried again if that is nil. The client does not wait for the locks to be released.
 func (a *attempt) decided(outcome group.Outcome, ifRefused error) {
 	c, op := a.c, a.op
-	all, permit := a.all, op.permit
-	permit.hold()
+	all := a.all
+	c.queue.Hold(op.claim)
 	c.resolve(a.id, all, outcome, func(err error) {
-		permit.release()
+		c.queue.Release(op.claim, err == nil && outcome.Status != group.Refused)
 		if err == nil {
 			c.tickets.close(a.id)
 		} else {

@@ -36,10 +36,6 @@ func (c *Coordinator) page(op *operation, width int) {
 		c.start(op)
 		return
 	}
-	// Every attempt that counts visits all the groups. They share a permit, or the second would queue again.
-	if !q.Uncounted && !c.admitWidth(op, c.readWidth(op), func(op *operation) { c.page(op, width) }) {
-		return
-	}
 	rest := keys.Span{Start: first[len(first)-1].Span.End, End: read.Span.End}
 	read.Span.End = rest.Start
 	attempt := c.fork(op)
@@ -55,6 +51,9 @@ func (c *Coordinator) page(op *operation, width int) {
 			c.end(op, result, err)
 		case !q.Uncounted && result.Ops[1].Count/4 <= q.Limit:
 			c.start(op) // there is too little left for it to matter who is asked
+		case q.Uncounted: // it was admitted for only the groups that it has asked
+			c.queue.Release(op.claim, false)
+			c.enqueue(op, min(4*width, c.groupsOf(op.footprint.All)), func(c *Coordinator, op *operation) { c.page(op, 4*width) })
 		default:
 			c.page(op, 4*width)
 		}

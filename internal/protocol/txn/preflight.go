@@ -27,9 +27,6 @@ const (
 func (c *Coordinator) writeAcross(op *operation) {
 	all := op.footprint.All
 	groups := c.Router.Width(all, c.Knobs.MaxWidth+1)
-	if !c.admitWidth(op, groups, c.writeAcross) {
-		return
-	}
 	// Padding by old bounds may reach a group that has split off, of whose replicas the directory knows nothing.
 	listed, isPadded := c.padded(all)
 	if groups > 0 && c.fits(op, groups) && !c.anyInDoubt(all, groups) && !(isPadded && c.Peers.AnySuspected()) {
@@ -56,7 +53,7 @@ func (c *Coordinator) writeAcross(op *operation) {
 				c.fail(op, harmless(err))
 			case !c.fits(op, width):
 				c.fail(op, kv.ErrTooWide)
-			case c.admitWidth(op, width, c.writeAcross):
+			default:
 				c.prepare(op, width)
 			}
 		},

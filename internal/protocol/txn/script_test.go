@@ -39,7 +39,7 @@ type rig struct {
 //	inquire keys=(K...)              asks for another node's prepare records, as a read that meets a lock does
 //	confine prefix=P                 a policy keeps those keys to some sites
 //	epsilon                          the cluster has several sites, so answers wait 5 ms
-//	knobs [wide-from=N] [max-wide-parts=N] [max-width=N] [max-open=N] [max-listings=N]
+//	knobs [headroom=N] [max-width=N] [max-open=N] [max-listings=N]
 //
 // A reply may have status=done|prepared|refused|refuted, rev=REV, reveals=REV, list=(K...), and compacted.
 func TestScripts(t *testing.T) {
@@ -54,6 +54,7 @@ func TestScripts(t *testing.T) {
 		r.Describe, r.Serve, r.Tick = describe, r.serve, r.coordinator.Tick
 		r.Settle = func() {
 			r.coordinator.Release()
+			r.coordinator.AdmitWaiting()
 			for _, answer := range r.coordinator.TakeAnswers(nil) {
 				answer.Done(answer.Result, answer.Err)
 			}
@@ -101,8 +102,7 @@ func (r *rig) command(t *testing.T, d *datadriven.TestData) (handled bool) {
 		r.Router.Clock.SetSize(3, 5)
 	case "knobs":
 		k := r.Router.Knobs
-		d.MaybeScanArgs(t, "wide-from", &k.WideFrom)
-		d.MaybeScanArgs(t, "max-wide-parts", &k.MaxWideParts)
+		d.MaybeScanArgs(t, "headroom", &k.Headroom)
 		d.MaybeScanArgs(t, "max-width", &k.MaxWidth)
 		d.MaybeScanArgs(t, "max-open", &k.MaxOpen)
 		d.MaybeScanArgs(t, "max-listings", &k.MaxListings)

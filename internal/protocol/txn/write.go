@@ -120,17 +120,13 @@ func (c *Coordinator) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 			c.fail(op, err)
 			return
 		}
-		c.compact(op, rev)
+		c.enqueue(op, c.groupsOf(keys.Set{keys.Users}), func(c *Coordinator, op *operation) { c.compact(op, rev) })
 	})
 }
 
-// compact logs a compaction in every group, so it takes its turn among the wide requests however few those are.
+// compact logs a compaction in every group.
 func (c *Coordinator) compact(op *operation, rev kv.Revision) {
 	all := keys.Set{keys.Users}
-	width := max(c.Router.Width(all, c.Knobs.MaxWideParts), c.Knobs.WideFrom)
-	if !c.admitWidth(op, width, func(op *operation) { c.compact(op, rev) }) {
-		return
-	}
 	id := c.tickets.issue()
 	result := kv.ErrCompacted
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline}

@@ -37,6 +37,7 @@ type (
 		DiskShortBy int64 // see liveness.DiskReport.ShortBy
 
 		Unleased bool // the sender has no membership lease, so it takes part only in the system group
+		Strained bool // it is short of processor time; see package admission
 
 		Lineage     Lineage
 		Unconfirmed bool // the sender has restarted warm, and some of its replicas have yet to rejoin
@@ -147,6 +148,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, 64, &m.Unleased)
 	codec.Uint(c, 160, &m.Lineage)
 	codec.Bool(c, 161, &m.Unconfirmed)
+	codec.Bool(c, 225, &m.Strained)
 }
 
 // Code implements codec.Value.

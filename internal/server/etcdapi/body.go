@@ -51,7 +51,7 @@ func (b *requestBody) fill(w http.ResponseWriter, r *http.Request) error {
 		case b.objects > 2*b.gateway.opts.maxTree()+1: // an operation has two
 			return rpctypes.ErrGRPCTooManyOps
 		case !b.gateway.bodies.TryAcquire(int64(owed)):
-			return b.gateway.opts.refuse(admission.RequestMemory)
+			return b.gateway.opts.refuse(admission.Memory)
 		}
 		if b.charged += owed; errors.Is(err, io.EOF) {
 			return deadlines.SetReadDeadline(time.Time{})

@@ -45,7 +45,7 @@ func registerLeases(server grpc.ServiceRegistrar, s service) {
 // enter counts a call that may wait, which must leave even if it is refused.
 func (r *recipes) enter() error {
 	if r.waiters.Add(1) > maxWaiters {
-		return r.conn.opts.refuse(admission.RequestMemory)
+		return r.conn.opts.refuse(admission.Memory)
 	}
 	return nil
 }

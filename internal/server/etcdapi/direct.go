@@ -99,11 +99,6 @@ func (d *directCall) finish(result kv.Result, err error) {
 
 // answer never waits. The caller must then flush the session.
 func (d *directCall) answer() {
-	if t := d.throttled.throttle(d.stream.Method()); d.err == nil {
-		d.served[t.index].Add(1)
-	} else if showsOverload(d.txn, d.err) {
-		t.ended(d.socket, 1, true)
-	}
 	switch size := d.result.Size(); {
 	case d.err != nil && !errors.Is(d.err, kv.ErrTooLarge):
 		d.turn.End(d.stream)

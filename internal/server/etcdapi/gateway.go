@@ -25,8 +25,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
-	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 // A Gateway serves etcd's JSON API over HTTP/1.1, to the connections that Divert gives it. The handlers are etcd's generated
@@ -34,20 +32,17 @@ import (
 type Gateway struct {
 	service
 	http.Server
-	throttled *throttledBackend
-	api       *runtime.ServeMux
-	diverted  divertedListener
-	bodies    *semaphore.Weighted // the memory for requests
+	api      *runtime.ServeMux
+	diverted divertedListener
+	bodies   *semaphore.Weighted // the memory for requests
 }
 
 // NewGateway returns a gateway that serves until it is closed or shut down. opts.Memory must not be nil.
 func NewGateway(backend Backend, opts Options, logger *slog.Logger) *Gateway {
-	throttled := newThrottledBackend(backend)
 	g := &Gateway{
-		throttled: throttled,
-		service:   service{backend: throttled, opts: opts},
-		diverted:  newDivertedListener(),
-		bodies:    semaphore.NewWeighted(int64(max(opts.Memory.Largest()/2, 4*opts.largestBody()))),
+		service:  service{backend: namingBackend{backend}, opts: opts},
+		diverted: newDivertedListener(),
+		bodies:   semaphore.NewWeighted(int64(max(opts.Memory.Largest()/2, 4*opts.largestBody()))),
 		api: runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, boundedJSON{&runtime.JSONPb{
 			MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 			UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
@@ -108,11 +103,7 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	}
 	body := &requestBody{gateway: g}
 	defer body.release()
-	err := g.admit(r)
-	if err == nil {
-		err = body.fill(w, r)
-	}
-	if err != nil {
+	if err := body.fill(w, r); err != nil {
 		_, marshaler := runtime.MarshalerForRequest(g.api, r)
 		runtime.HTTPError(r.Context(), g.api, marshaler, w, r, err)
 		return
@@ -120,22 +111,6 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	r = r.WithContext(r.Context())
 	r.Body = body
 	g.api.ServeHTTP(w, r)
-}
-
-// throttledPaths gives the methods that have a throttle.
-var throttledPaths = map[string]string{
-	"/v3/kv/range": pb.KV_Range_FullMethodName, "/v3/kv/put": pb.KV_Put_FullMethodName,
-	"/v3/kv/txn": pb.KV_Txn_FullMethodName, "/v3/kv/deleterange": pb.KV_DeleteRange_FullMethodName,
-}
-
-// admit refuses an excess request before its body is decoded, as a session does.
-func (g *Gateway) admit(r *http.Request) error {
-	if t := g.throttled.throttle(throttledPaths[r.URL.Path]); t != nil {
-		if admitted, _ := t.admits(memory.ConnectionOf(r.Context())); !admitted {
-			return g.opts.refuse(admission.Throttled)
-		}
-	}
-	return nil
 }
 
 // A gatewayConn shows the services what gRPC would have: the call's name, and the metadata that its headers stand for.

@@ -98,6 +98,5 @@ func (s *session) answerGet(get pendingGet, key []byte, answer *fastget.Answer) 
 		r.response.Kvs, r.response.Count = r.list[:], 1
 	}
 	reply(get.stream, &r.response)
-	s.served[s.throttled.ranges.index].Add(1)
 	return true
 }

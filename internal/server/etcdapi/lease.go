@@ -153,7 +153,7 @@ func (a *growingAnswer) add(bytes int) error {
 	a.charged = min(2*a.size, a.opts.Memory.Largest())
 	var err error
 	if a.allocation, err = a.opts.Memory.Reserve(a.ctx, a.charged); err != nil {
-		a.opts.count(admission.AnswerMemory)
+		a.opts.count(admission.Memory)
 		return kv.ErrOverloaded
 	}
 	return nil

@@ -47,7 +47,7 @@ func (s *service) run(ctx context.Context, q query) (result kv.Result, allocatio
 func (s *service) reserveAndAttempt(ctx context.Context, q query, room int) (kv.Result, *memory.Allocation, error) {
 	reserved, err := s.opts.Memory.Reserve(ctx, room)
 	if errors.Is(err, memory.ErrFull) {
-		s.opts.count(admission.AnswerMemory)
+		s.opts.count(admission.Memory)
 		err = kv.ErrOverloaded
 	}
 	if err != nil {

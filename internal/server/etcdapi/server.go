@@ -42,6 +42,24 @@ type Backend interface {
 	Status(ctx context.Context) (Status, error)
 }
 
+// A namingBackend tells the store each request's connection, so that connections take turns in its queue.
+type namingBackend struct{ Backend }
+
+func (b namingBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+	if conn := memory.ConnectionOf(ctx); conn != nil {
+		ctx = caller{ctx, conn.ID}
+	}
+	return b.Backend.Do(ctx, txn)
+}
+
+// A caller is a request's context as a txn.Client.
+type caller struct {
+	context.Context
+	connection uint64
+}
+
+func (c caller) Connection() uint64 { return c.connection }
+
 // A Queue is Backend.Do in steps, none of which waits.
 type Queue interface {
 	// Submit starts t, once Wake has been called. Unless it fails or the node stops, it calls done once, on an event loop.
@@ -120,11 +138,10 @@ func NewServer(backend Backend, opts Options) *rpc.Server {
 	if opts.Memory == nil {
 		opts.Memory = memory.NewBudget(DefaultAnswerBytes)
 	}
-	noRoom := func() error { return opts.refuse(admission.RequestMemory) }
-	throttled := newThrottledBackend(backend)
-	s := service{backend: throttled, opts: opts}
+	noRoom := func() error { return opts.refuse(admission.Memory) }
+	s := service{backend: namingBackend{backend}, opts: opts}
 	f := &front{
-		kvService: &kvService{service: s}, throttled: throttled, answerers: newAnswerers(),
+		kvService: &kvService{service: s}, answerers: newAnswerers(),
 		gate: memory.NewGate(memory.Rules{Screen: opts.screen, Weigh: weigh, Refuse: noRoom}),
 	}
 	server := rpc.NewServer(rpc.Config{Prepare: opts.Prepare, MaxMessage: opts.largestMessage(), NewSession: f.newSession, NoRoom: noRoom})

@@ -15,7 +15,6 @@ import (
 // A front is what the sessions of one server share.
 type front struct {
 	*kvService
-	throttled *throttledBackend
 	gate      *memory.Gate
 	answerers []answerer
 	sessions  atomic.Uint64 // ever
@@ -32,13 +31,11 @@ type session struct {
 	answerer *answerer
 	gets     gets
 
-	served    [2]atomic.Int64 // by the index of a throttle, the requests that it has yet to be told of
-	submitted atomic.Bool     // Queue.Wake is due
-	unflushed bool            // belongs to the answerer
+	submitted atomic.Bool // Queue.Wake is due
+	unflushed bool        // belongs to the answerer
 
 	// These belong to the goroutine that reads the connection.
 	requested bool
-	open      [2]bool   // by its index, whether a throttle has been found open since the last read
 	readAt    time.Time // about when that was; zero until it is needed
 }
 
@@ -57,14 +54,8 @@ func (s *session) Admit(method string, held int) error {
 		s.requested = true
 		s.opts.Requested(s.conn.Context())
 	}
-	if t := s.throttled.throttle(method); t != nil && !s.open[t.index] {
-		var admitted bool
-		if admitted, s.open[t.index] = t.admits(s.socket); !admitted {
-			return s.opts.refuse(admission.Throttled)
-		}
-	}
 	if !s.Admits(held) {
-		return s.opts.refuse(admission.RequestMemory)
+		return s.opts.refuse(admission.Memory)
 	}
 	return nil
 }
@@ -101,7 +92,7 @@ func (s *session) Offer(stream *rpc.Stream, encoded []byte) rpc.Verdict {
 }
 
 func (s *session) Idle() {
-	s.open, s.readAt = [2]bool{}, time.Time{}
+	s.readAt = time.Time{}
 	s.gets.getter.Flush()
 	s.Flush()
 	s.Trim()
@@ -111,11 +102,6 @@ func (s *session) Idle() {
 func (s *session) Flush() {
 	if s.submitted.Load() && s.submitted.Swap(false) {
 		s.opts.Queue.Wake()
-	}
-	for _, t := range [...]*lockedThrottle{&s.throttled.ranges, &s.throttled.others} {
-		if s.served[t.index].Load() > 0 {
-			t.ended(s.socket, int(s.served[t.index].Swap(0)), false)
-		}
 	}
 	s.conn.Flush()
 }

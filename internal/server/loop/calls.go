@@ -45,7 +45,7 @@ func (l *Loop) Submit(caller route.Caller, t *kv.Txn, finish func(kv.Result, err
 	case l.requests <- request{caller, t, now(), finish}:
 		return nil
 	default:
-		l.CountRefusal(admission.LoopQueue)
+		l.CountRefusal(admission.Overload)
 		return kv.ErrOverloaded
 	}
 }

@@ -210,7 +210,7 @@ func (l *Loop) iterate() bool {
 func (l *Loop) submit(waiting int, began clock.Instant) {
 	before, most := l.host.NotStarted(), requestsPerIteration
 	for taken := range min(waiting, queuedPerIteration) {
-		// One that is queued or refused for its width is little work, and thousands of those may be ahead of a narrow one.
+		// One that only joins the fair queue is little work, and thousands of those may be ahead of another client's.
 		if taken-(l.host.NotStarted()-before) >= most {
 			if most >= requestsPerIteration*l.helpers.threads || now().Sub(began) > longIteration {
 				return

@@ -8,8 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/peer"
-
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 )
 
 const (
@@ -25,8 +23,6 @@ type Connection struct {
 	net.Conn
 	// ID is not zero, and no other of the budget's connections has had it.
 	ID uint64
-	// Senders has its record with each of the server's throttles, which guard them.
-	Senders [2]admission.Sender
 
 	budget *Budget
 

@@ -4,13 +4,11 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 )
 
 // A client can open thousands of requests at once, each as large as is allowed. Were they all taken in, they
@@ -23,10 +21,9 @@ const (
 	ownSlots, sharedSlots = 4, 64
 	// A request's weight is about the bytes that a node could take in for the same work. The heavy requests
 	// of one connection come to at most a tenth of a second of its loop.
-	lightWeight      = 32 << 10
-	slightWeight     = 8 << 10 // above this a light request waits too, but only for others of its connection
+	lightWeight      = 32 << 10 // above this a request gets a goroutine of its own
+	slightWeight     = 8 << 10  // above this it is heavy
 	connectionWeight = 16 << 20
-	runningWeight    = 48 << 20 // of all connections
 	// A request that takes longer than this is waiting for something else, such as a group that is down, and
 	// stops counting. Otherwise it would hold up the requests for healthy groups.
 	weighsFor = 500 * time.Millisecond
@@ -44,17 +41,13 @@ type Rules struct {
 
 // A Gate admits the requests of all connections.
 type Gate struct {
-	rules             Rules
-	slots             chan struct{}
-	running, received *semaphore.Weighted
+	rules Rules
+	slots chan struct{}
 }
 
 // NewGate returns a gate through which nothing has passed.
 func NewGate(rules Rules) *Gate {
-	return &Gate{
-		rules: rules, slots: make(chan struct{}, sharedSlots),
-		running: semaphore.NewWeighted(runningWeight), received: semaphore.NewWeighted(admission.MaxReceivedWeight),
-	}
+	return &Gate{rules: rules, slots: make(chan struct{}, sharedSlots)}
 }
 
 // Admitting returns a service, for an rpc.Server, whose requests wait to be admitted. Its streams may be ended at any time.
@@ -96,46 +89,29 @@ func (g *Gate) TryAdmit(s *rpc.Stream, conn *Connection, encoded []byte, request
 	case s.Charge(weight) || !conn.heavy.TryAcquire(int64(weight)):
 		return nil, false
 	default:
-		return g.newTurn(conn, int64(weight)), true
+		return newTurn(conn, int64(weight)), true
 	}
 }
 
 // A Turn is a heavy request's part of the weight that may run at once. It must be ended. Nil holds nothing.
 type Turn struct {
-	gate   *Gate
 	conn   *Connection
 	weight int64
 	expiry *time.Timer // releases the weight
 }
 
-func (g *Gate) newTurn(conn *Connection, weight int64) *Turn {
-	t := &Turn{gate: g, conn: conn, weight: weight}
+func newTurn(conn *Connection, weight int64) *Turn {
+	t := &Turn{conn: conn, weight: weight}
 	t.expiry = time.AfterFunc(weighsFor, t.release)
 	return t
 }
 
 // awaitTurn returns when a request of more than slightWeight may run.
 func (g *Gate) awaitTurn(ctx context.Context, conn *Connection, weight int64) (*Turn, error) {
-	if weight <= lightWeight {
-		if err := conn.heavy.Acquire(ctx, weight); err != nil {
-			return nil, status.FromContextError(err).Err()
-		}
-		return g.newTurn(conn, weight), nil
-	}
-	if !g.received.TryAcquire(weight) {
-		return nil, g.rules.Refuse()
-	}
-	err := conn.heavy.Acquire(ctx, weight)
-	if err == nil {
-		if err = g.running.Acquire(ctx, weight); err != nil {
-			conn.heavy.Release(weight)
-		}
-	}
-	if err != nil {
-		g.received.Release(weight)
+	if err := conn.heavy.Acquire(ctx, weight); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	return g.newTurn(conn, weight), nil
+	return newTurn(conn, weight), nil
 }
 
 // End comes just before the request is answered. A write goes on although its client has left, so it then counts
@@ -146,13 +122,7 @@ func (t *Turn) End(s *rpc.Stream) {
 	}
 }
 
-func (t *Turn) release() {
-	t.conn.heavy.Release(t.weight)
-	if t.weight > lightWeight {
-		t.gate.running.Release(t.weight)
-		t.gate.received.Release(t.weight)
-	}
-}
+func (t *Turn) release() { t.conn.heavy.Release(t.weight) }
 
 // A passage is one request's way through the gate. It is the stream that the handler sees.
 type passage struct {

@@ -2,18 +2,10 @@ package etcdapi
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"net"
-	"net/http"
-	"net/http/httptest"
-	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -21,27 +13,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
-
-func TestOnlyOverloadShutsOutOtherKeys(t *testing.T) {
-	for cause, throttles := range map[error]bool{kv.ErrOverloaded: true, kv.ErrContended: false, kv.ErrTooManyWide: false} {
-		backend := newBackend()
-		reached := 0
-		backend.do = func(context.Context, *kv.Txn) (kv.Result, error) {
-			reached++
-			return kv.Result{}, cause
-		}
-		client, sent := serve(t, backend), 0
-		// This is several of the throttle's periods, and far more than the least that it lets through in them.
-		for began := time.Now(); sent < 500 || time.Since(began) < 500*time.Millisecond; sent++ {
-			if _, err := client.Put(t.Context(), "key", ""); !errors.Is(err, rpctypes.ErrTooManyRequests) {
-				t.Fatalf("%v reached the client as %v", cause, err)
-			}
-		}
-		if throttled := reached < sent; throttled != throttles {
-			t.Errorf("after %q, %d of %d requests were let in", cause, reached, sent)
-		}
-	}
-}
 
 // connectTo serves a backend as a node does, and returns the means to open connections to it.
 func connectTo(t *testing.T, backend Backend) func() pb.KVClient {
@@ -65,19 +36,15 @@ func connectTo(t *testing.T, backend Backend) func() pb.KVClient {
 
 func TestAFloodOfPutsHasNoOtherClientsRefused(t *testing.T) {
 	backend := newBackend()
-	var reached atomic.Int64
 	backend.do = func(_ context.Context, txn *kv.Txn) (kv.Result, error) {
 		if len(txn.Then[0].Value) == 0 {
 			return kv.Result{Ops: make([]kv.OpResult, 1)}, nil
 		}
-		reached.Add(1)
 		return kv.Result{}, kv.ErrOverloaded
 	}
 	connect := connectTo(t, backend)
 	flooder, bystander := connect(), connect()
-	// It goes on until 500 have been throttled. A machine that sends under 160 a second never gets there.
-	var sent int64
-	for began := time.Now(); sent-reached.Load() < 500 && time.Since(began) < 20*time.Second; sent++ {
+	for sent := range 1000 {
 		_, _ = flooder.Put(t.Context(), &pb.PutRequest{Key: []byte("a"), Value: []byte("v")})
 		if sent%10 != 0 {
 			continue
@@ -85,9 +52,6 @@ func TestAFloodOfPutsHasNoOtherClientsRefused(t *testing.T) {
 		if _, err := bystander.Put(t.Context(), &pb.PutRequest{Key: []byte("z")}); err != nil {
 			t.Fatalf("after %d of the flood's, the bystander got %v", sent, err)
 		}
-	}
-	if sent-reached.Load() < 500 && sent > 20_000 {
-		t.Errorf("%d of the flood's %d were let in", reached.Load(), sent)
 	}
 }
 
@@ -107,27 +71,5 @@ func TestTheStoreIsToldEachRequestsConnection(t *testing.T) {
 	one, other := connect(), connect()
 	if a, b, c := connectionOf(one), connectionOf(other), connectionOf(one); a == b || a != c {
 		t.Errorf("the first connection is %d and %d, and the second %d", a, c, b)
-	}
-}
-
-func TestAFloodOfJSONIsThrottled(t *testing.T) {
-	backend, reached, sent := newBackend(), 0, 0
-	backend.do = func(context.Context, *kv.Txn) (kv.Result, error) {
-		reached++
-		return kv.Result{}, kv.ErrOverloaded
-	}
-	gateway := NewGateway(backend, Options{Memory: memory.NewBudget(DefaultAnswerBytes)}, slog.Default())
-	defer gateway.Close()
-	server := httptest.NewServer(gateway.Handler)
-	defer server.Close()
-	for began := time.Now(); sent < 500 || time.Since(began) < 500*time.Millisecond; sent++ {
-		answer, err := http.Post(server.URL+"/v3/kv/put", "application/json", strings.NewReader(`{"key":"YQ=="}`))
-		if err != nil || answer.StatusCode != http.StatusTooManyRequests {
-			t.Fatal(answer, err)
-		}
-		answer.Body.Close()
-	}
-	if reached == sent {
-		t.Errorf("all %d requests were let in", sent)
 	}
 }

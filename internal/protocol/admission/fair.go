@@ -1,0 +1,252 @@
+package admission
+
+import (
+	"container/heap"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+)
+
+// A Demand is what a client's request asks of the cluster.
+type Demand struct {
+	Connection           uint64
+	Writes               bool
+	Groups, Spans, Bytes int
+}
+
+// Cost returns the request's work, in units of one small request to one group.
+func (d Demand) Cost() int {
+	const spansPerUnit, bytesPerUnit = 8, 8 << 10
+	return max(d.Groups, 1) + d.Spans/spansPerUnit + d.Bytes/bytesPerUnit
+}
+
+// magnitude is zero for the least cost, and one more for each factor of four.
+func magnitude(cost int) int { return bits.Len(uint(cost)) / 2 }
+
+// line returns the key of the request's line. A program often has one connection for all its work, so its reads do not
+// share a line with its writes, nor its small requests with those that cost four times as much.
+func (d Demand) line() uint64 {
+	key := d.Connection<<6 | uint64(magnitude(d.Cost()))<<1
+	if d.Writes {
+		key++
+	}
+	return key
+}
+
+// A FairQueue admits the requests of one node's clients, so that the cost of those running stays within a window.
+//
+// The rest wait in lines, which are served equal amounts of cost, by self-clocked fair queueing. A line that has less
+// than a small share of the window running does not wait at all.
+type FairQueue[T any] struct {
+	node   *Controller
+	window window
+
+	running []running[T]
+	charged int // the sum of their charges
+
+	lines   map[uint64]*line[T] // those in use since the last review
+	waiting turns[T]            // those with a request waiting
+	turn    uint64              // of the last request that was admitted from a line
+}
+
+// A Claim is one request's place in a FairQueue, first in a line and then in the window. Its owner provides the memory.
+type Claim[T any] struct {
+	request T
+	line    *line[T]
+	since   clock.Instant // it has waited
+	cost    int
+	charge  int // what it takes of the window; zero while it waits, and once it has expired
+	slot    int // in FairQueue.running, while it has a charge
+	holders int
+}
+
+// stretch returns how long a running request counts, given how long the cheapest does. A costly one takes longer, and
+// one that is charged less than its cost makes up for that in time.
+func (c *Claim[T]) stretch(lifetime time.Duration) time.Duration {
+	return lifetime * time.Duration(max(1+magnitude(c.cost), c.cost/c.charge))
+}
+
+type running[T any] struct {
+	*Claim[T]
+	startedAt clock.Instant
+}
+
+type line[T any] struct {
+	claims          []*Claim[T]   // that wait, in order of arrival
+	queued, charged int           // their cost, and the charges of the line's running requests
+	turn            uint64        // of the first, on the scale of FairQueue.turn
+	since           clock.Instant // it has not been empty
+	index           int           // in FairQueue.waiting
+}
+
+// NewFairQueue returns an empty queue.
+func NewFairQueue[T any](c *Controller) *FairQueue[T] {
+	return &FairQueue[T]{node: c, window: window{node: c, open: 1}, lines: make(map[uint64]*line[T])}
+}
+
+// Enter reports whether a request may start at once. If not, it is later returned by one of Next, Tick and Evict.
+// A request that starts holds its claim once.
+func (q *FairQueue[T]) Enter(claim *Claim[T], request T, d Demand) bool {
+	invariant.Check(claim.holders == 0, "a claim is entered only while nobody holds it")
+	l := q.lines[d.line()]
+	if l == nil {
+		l = new(line[T])
+		q.lines[d.line()] = l
+	}
+	*claim = Claim[T]{request: request, line: l, since: q.node.clock.Now(), cost: d.Cost()}
+	charge, size := q.chargeFor(claim), q.window.size()
+	if len(q.waiting) == 0 && q.fits(claim) || len(l.claims) == 0 && l.charged+charge <= size/(4*len(q.lines)) {
+		q.start(claim)
+		return true
+	}
+	if l.claims, l.queued = append(l.claims, claim), l.queued+claim.cost; len(l.claims) == 1 {
+		l.turn, l.since = q.turn+uint64(charge), claim.since
+		heap.Push(&q.waiting, l)
+	}
+	return false
+}
+
+// chargeFor lets no request take much over half of the window. So the largest run one at a time, beside small ones.
+func (q *FairQueue[T]) chargeFor(c *Claim[T]) int { return min(c.cost, q.window.size()/2+1) }
+
+func (q *FairQueue[T]) fits(c *Claim[T]) bool { return q.charged+q.chargeFor(c) <= q.window.size() }
+
+func (q *FairQueue[T]) start(c *Claim[T]) {
+	c.charge, c.slot, c.holders = q.chargeFor(c), len(q.running), 1
+	q.running = append(q.running, running[T]{c, q.node.clock.Now()})
+	q.charged += c.charge
+	c.line.charged += c.charge
+}
+
+func (q *FairQueue[T]) discharge(c *Claim[T]) {
+	last := len(q.running) - 1
+	q.running[c.slot] = q.running[last]
+	q.running[c.slot].slot = c.slot
+	q.running[last], q.running = running[T]{}, q.running[:last]
+	q.charged -= c.charge
+	c.line.charged -= c.charge
+	c.charge = 0
+}
+
+// Hold keeps a running request's claim for one more round of work, such as resolving its locks. Like Release, it does
+// nothing to a claim that has not been admitted.
+func (q *FairQueue[T]) Hold(c *Claim[T]) {
+	if c.holders > 0 {
+		c.holders++
+	}
+}
+
+// Release ends one round of a request's work, and says whether that succeeded.
+func (q *FairQueue[T]) Release(c *Claim[T], succeeded bool) {
+	if c.holders == 0 {
+		return
+	}
+	if succeeded {
+		q.window.finished += c.cost
+	}
+	if c.holders--; c.holders == 0 && c.charge > 0 {
+		q.discharge(c)
+	}
+}
+
+// Next admits the request whose turn it is, if there is room for it.
+func (q *FairQueue[T]) Next() (request T, ok bool) {
+	if len(q.waiting) == 0 || !q.fits(q.waiting[0].claims[0]) {
+		return request, false
+	}
+	l := q.waiting[0]
+	if q.turn = l.turn; len(l.claims) > 1 {
+		l.turn += uint64(q.chargeFor(l.claims[1]))
+		heap.Fix(&q.waiting, 0)
+	}
+	c := q.pop(l)
+	q.start(c)
+	return c.request, true
+}
+
+// pop removes a line's first request, and leaves the next one its turn.
+func (q *FairQueue[T]) pop(l *line[T]) *Claim[T] {
+	c := l.claims[0]
+	l.claims[0], l.claims, l.queued = nil, l.claims[1:], l.queued-c.cost
+	if len(l.claims) == 0 {
+		heap.Remove(&q.waiting, l.index)
+	}
+	return c
+}
+
+// Full reports whether a coordinator with so many open transactions, of that total size, has no room for another.
+// The limits let a busy node ride out a two-second stall without refusing anything.
+func (q *FairQueue[T]) Full(open, bytes int) bool {
+	const maxBytes = 256 << 20
+	return open >= q.node.knobs.MaxOpen || bytes >= maxBytes
+}
+
+// Evict refuses one request to make room: the first of the line with the most cost waiting, which it returns. If none
+// waits, it is the newcomer that is refused.
+func (q *FairQueue[T]) Evict() (request T, ok bool) {
+	if q.node.gate.refuse(Overload); len(q.waiting) == 0 {
+		return request, false
+	}
+	return q.pop(slices.MaxFunc(q.waiting, func(a, b *line[T]) int { return a.queued - b.queued })).request, true
+}
+
+// Tick adjusts the window, and returns the requests that are refused for having waited too long.
+func (q *FairQueue[T]) Tick() (refused []T) {
+	if !q.window.review(q.charged) {
+		return nil
+	}
+	now, lifetime := q.node.clock.Now(), q.window.lifetime()
+	for i := len(q.running) - 1; i >= 0; i-- {
+		r := q.running[i]
+		if age := now.Sub(r.startedAt); age > lifetime && age > r.stretch(lifetime) {
+			q.discharge(r.Claim)
+		}
+	}
+	for _, l := range slices.Clone(q.waiting) {
+		for len(l.claims) > 0 && now.Sub(l.claims[0].since) > q.patience(l) {
+			q.node.refuseLate()
+			refused = append(refused, q.pop(l).request)
+		}
+	}
+	for key, l := range q.lines {
+		if l.charged == 0 && len(l.claims) == 0 {
+			delete(q.lines, key)
+		}
+	}
+	return refused
+}
+
+// patience returns how long a request may wait in a line. A burst gets half of the timeout, which leaves time to finish.
+// A line that has stood for as long behind a strained node is no burst, and waiting in it only adds latency.
+func (q *FairQueue[T]) patience(l *line[T]) time.Duration {
+	burst := q.node.knobs.Timeout / 2
+	if q.node.clock.Since(l.since) > burst && q.node.anyStrained() {
+		return burst / 4
+	}
+	return burst
+}
+
+// turns is a heap of lines, by their turns.
+type turns[T any] []*line[T]
+
+func (t turns[T]) Len() int           { return len(t) }
+func (t turns[T]) Less(i, j int) bool { return t[i].turn < t[j].turn }
+
+func (t turns[T]) Swap(i, j int) {
+	t[i], t[j] = t[j], t[i]
+	t[i].index, t[j].index = i, j
+}
+
+func (t *turns[T]) Push(l any) {
+	l.(*line[T]).index = len(*t)
+	*t = append(*t, l.(*line[T]))
+}
+
+func (t *turns[T]) Pop() any {
+	l := (*t)[len(*t)-1]
+	*t = slices.Delete(*t, l.index, l.index+1)
+	return l
+}

@@ -1,0 +1,68 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+)
+
+const (
+	// targetDelay is how long a round of work may spend in queues, on average, beyond the longest round trip.
+	// Queues lengthen the measured round trips too, so those count only up to longestTrip.
+	targetDelay, longestTrip = 250 * time.Millisecond, 200 * time.Millisecond
+
+	reviewInterval = 50 * time.Millisecond
+	goodputMemory  = time.Second // the time constant of its average
+
+	// The headroom halves in halfLife, down to leastOpen of itself, and grows back in reopenTime.
+	halfLife, reopenTime = 250 * time.Millisecond, 4 * time.Second
+	leastOpen            = 1.0 / 64
+)
+
+// A window is how much cost one node may have running.
+//
+// By Little's law, work takes the target time when as much is running as finishes in that time. So that is the window's
+// size: it grows while requests are quicker than the target, and shrinks while they are slower, whatever the cluster's
+// capacity and however many nodes share it. On top comes Knobs.Headroom, for bursts and stalls. The headroom closes
+// only while requests are slower than the target and some node is strained.
+type window struct {
+	node *Controller
+
+	finished   int     // the cost of the rounds that have succeeded since the last review
+	goodput    float64 // that, each second, on average
+	open       float64 // the share of the headroom that may be used
+	reviewedAt clock.Instant
+}
+
+func (w *window) target() time.Duration { return targetDelay + min(w.node.farthest, longestTrip) }
+
+func (w *window) earned() float64 { return w.goodput * float64(w.target()) / float64(time.Second) }
+
+func (w *window) size() int { return max(int(w.earned()+w.open*float64(w.node.knobs.Headroom)), 1) }
+
+// lifetime returns how long the cheapest running request counts. A slower one may be waiting for a lock, a link or a group that is
+// down, and must not keep out the requests for other keys. With twice the target, a window whose requests all
+// expire lets in half as much as finishes, so a backlog still drains.
+func (w *window) lifetime() time.Duration {
+	if w.node.anyStrained() {
+		return 2 * w.target()
+	}
+	return w.target()
+}
+
+// review adjusts the window, given the cost that is running, if it is time to. It reports whether it was.
+func (w *window) review(running int) bool {
+	elapsed := w.node.clock.Since(w.reviewedAt)
+	if elapsed < reviewInterval {
+		return false
+	}
+	w.goodput += (float64(w.finished)/elapsed.Seconds() - w.goodput) * min(float64(elapsed)/float64(goodputMemory), 1)
+	if w.node.anyStrained() && float64(running) > w.earned() {
+		w.open = max(w.open*math.Exp2(-float64(elapsed)/float64(halfLife)), leastOpen)
+	} else {
+		w.open = min(w.open+float64(elapsed)/float64(reopenTime), 1)
+	}
+	w.finished, w.reviewedAt = 0, w.node.clock.Now()
+	return true
+}

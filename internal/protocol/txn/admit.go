@@ -1,0 +1,79 @@
+package txn
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+)
+
+// This file takes each operation through the node's admission.FairQueue, before it has sent anything.
+
+// unknownWidth is how many groups a range is taken to span if the directory does not know.
+const unknownWidth = 16
+
+// A Client is a route.Caller that tells which connection it has come by. All other callers count as one.
+type Client interface{ Connection() uint64 }
+
+// enqueue runs an operation's first step once it is admitted to ask so many groups, or else fails it. The cluster's own
+// records are not kept waiting, or an operator could not mend what is wrong.
+func (c *Coordinator) enqueue(op *operation, groups int, first func(*Coordinator, *operation)) {
+	demand := admission.Demand{Writes: len(op.footprint.Writes) > 0, Groups: groups, Spans: len(op.footprint.All), Bytes: op.size}
+	if client, ok := op.caller.(Client); ok {
+		demand.Connection = client.Connection()
+	}
+	if op.footprint.All.Touches(keys.System) || c.queue.Enter(op.claim, op, demand) {
+		first(c, op)
+		return
+	}
+	op.first = first
+	c.NotStarted++
+}
+
+// AdmitWaiting starts the operations for which there is now room. It must be called in each iteration.
+func (c *Coordinator) AdmitWaiting() {
+	for op, ok := c.queue.Next(); ok; op, ok = c.queue.Next() {
+		if op.caller != nil && op.caller.Err() != nil {
+			c.fail(op, kv.ErrUnavailable)
+			continue
+		}
+		op.age, op.began = c.nextAge(), c.Clock.Now() // or it might be overdue before it had begun
+		op.first(c, op)
+	}
+}
+
+// makeRoom refuses waiting operations until another may be opened, and reports whether that was enough.
+func (c *Coordinator) makeRoom() bool {
+	for c.queue.Full(c.open, c.openBytes) {
+		op, ok := c.queue.Evict()
+		if !ok {
+			return false
+		}
+		c.fail(op, kv.ErrOverloaded)
+	}
+	return true
+}
+
+// width returns about how many requests to groups an operation begins with. Each read at an earlier revision is one
+// of its own, even in the same group.
+func (c *Coordinator) width(op *operation) (groups int) {
+	if isPage(op.txn) && op.txn.Then[0].Query.Uncounted {
+		return 1
+	}
+	for _, read := range op.txn.Historic() {
+		if groups < c.Knobs.Headroom {
+			groups += c.groupsOf(keys.Set{read.Span})
+		}
+	}
+	return max(groups, c.groupsOf(op.footprint.All))
+}
+
+// groupsOf returns how many groups hold some keys, as far as that matters to admission.
+func (c *Coordinator) groupsOf(set keys.Set) int {
+	if len(set) == 0 || len(set) == 1 && (set[0].IsPoint() || set[0].Empty()) {
+		return len(set)
+	}
+	if groups := c.Router.Width(set, c.Knobs.Headroom); groups > 0 {
+		return groups
+	}
+	return max(len(set), unknownWidth)
+}
