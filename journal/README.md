@@ -61,6 +61,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [contention](contention.md) | Reads across groups take no locks, and writers queue by age (wound-wait). |
 | [failover](failover.md) | How a failover was cut to under 0.7 s, without suspecting anybody sooner. |
 | [bounds](bounds.md) | How the tail latency on contended keys was cut, in three passes, and what is left. |
+| [one-admission](one-admission.md) | Each request is admitted once, at its origin, by its cost, into a window that follows goodput. |
 | [overload](overload.md) | Admission control: a busy node finishes work before it starts more, and refuses the requests that have queued too long. |
 | [limits](limits.md) | An entry's work and an answer's memory each have one budget, so no client stalls the rest. |
 | [paging](paging.md) | Nodes and replicas remember how much of a range is left, so paging is linear and its counts stay exact. |

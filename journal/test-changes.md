@@ -559,6 +559,16 @@ It also checked that this file names every test function that has been removed s
 
 ## With one admission scheme
 
+See [one-admission.md](one-admission.md). The tests of floods and bystanders in `test/limits` and `lab/sim` keep their loads and limits.
+
+- **The throttle is gone,** and with it `admission`'s `TestThrottleFollowsWhatIsServed`, `TestThrottleSparesASenderWhoseRequestsAreServed`, `TestThrottleHoldsBackManySmallSenders`, `TestThrottleOpensAgainForRequestsThatComeInBursts`, `TestThrottleHoldsBackSendersThatNeverStayToBeBlamed`, and `etcdapi`'s `TestOnlyOverloadShutsOutOtherKeys` and `TestAFloodOfJSONIsThrottled`.
+  `etcdapi.TestAFloodOfPutsHasNoOtherClientsRefused` still checks the bystander, and no longer that the flood is refused unread. `admission.TestTheWindowHoldsLatencyAtAnyCapacity` and the two tests in `sim/overload_test.go` check what it was for.
+- `sim.TestOneGroupsBacklogIsNoSignOfANodesOverload` and `TestABacklogOnABusyNodeIsASignOfOverload` checked which error the throttle was shown. `TestOneGroupsBacklogRefusesNothingInAnother` has the same load, idle and busy, and checks the other group itself.
+- **The queues for wide and broad requests are gone,** and with them the scripts `broad`, `broad-history`, `broad-passing`, `turns`, `turns-full`, `turns-held`, `turns-large` and `turns-overdue` of `txn`, and the first four cases of `admission`'s `origin`.
+  The tests in `admission/fair_test.go` and the end of `txn`'s script `wide` cover turns, a full queue, large requests and reads of the past.
+- `sim.TestATrickleOfWideReadsDoesNotKeepOutAWiderOne` and `TestWideRequestsTakeTurnsAndNarrowOnesDoNot` name the knob `Headroom`, with the value that `MaxWideParts` had. Seeds draw it in place of the two old knobs.
+- `admission`'s scripts `overload` and `queue` have the new lateness of 800 ms, and a part that is never refused for it. They and `serve`'s `overload` print the new reasons.
+
 ## With the link scheduler
 
 ## With bulk loads and faster moves

@@ -65,7 +65,7 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 	})
 }
 
-// Requests of five parts or more share a queue, in which connections take turns. Only a few reads may pass it.
+// The bystander's requests have several parts too.
 func TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne(t *testing.T) {
 	if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
 		return
