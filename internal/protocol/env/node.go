@@ -55,6 +55,7 @@ type Lanes interface {
 	Room(plan.NodeID, wire.Lane) int
 	Share(plan.NodeID, wire.Lane) int
 	Slow(plan.NodeID, wire.Lane) bool
+	Stuck(plan.NodeID, wire.Lane) bool
 	AckLane(plan.NodeID) wire.Lane
 }
 

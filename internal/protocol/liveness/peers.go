@@ -40,8 +40,6 @@ type peer struct {
 	health         Health
 	wasAlive       bool
 	aliveChangedAt clock.Instant
-	returnedAt     clock.Instant // see LastAbsence
-	wasAwayFor     time.Duration
 	wasFading      bool
 	changed        bool // since then, in some way that its health may not show
 }

@@ -84,9 +84,6 @@ func (p *Peers) detectFailures(now moment) {
 		if alive == peer.wasAlive {
 			continue
 		}
-		if alive && peer.aliveChangedAt != 0 {
-			peer.returnedAt, peer.wasAwayFor = now.Instant, now.Sub(max(peer.aliveChangedAt, peer.linkedAt))
-		}
 		peer.wasAlive, peer.aliveChangedAt = alive, now.Instant
 		if !alive && watched && !peer.leaving {
 			p.noteFailure()

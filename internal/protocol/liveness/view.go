@@ -56,8 +56,6 @@ type View interface {
 	Health(plan.NodeID) Health
 	// DownFor returns how long a node has been Down, or zero if it is not.
 	DownFor(plan.NodeID) time.Duration
-	// LastAbsence returns when a node last came back from being Down, and for how long it had been. Both are zero if it never has.
-	LastAbsence(plan.NodeID) (ended clock.Instant, lasted time.Duration)
 	// Lost reports whether there is no use in waiting for an answer to what was sent to a node at an instant.
 	Lost(id plan.NodeID, sentAt clock.Instant) bool
 	// RecentFailure reports whether some peer or link has only just failed. The requests that this has held up have
@@ -143,14 +141,6 @@ func (p *Peers) DownFor(id plan.NodeID) time.Duration {
 		return time.Nanosecond // the next Tick will notice
 	}
 	return p.clock.Since(max(peer.aliveChangedAt, peer.linkedAt))
-}
-
-// LastAbsence implements View.
-func (p *Peers) LastAbsence(id plan.NodeID) (ended clock.Instant, lasted time.Duration) {
-	if peer := p.byID[id]; peer != nil {
-		return peer.returnedAt, peer.wasAwayFor
-	}
-	return 0, 0
 }
 
 // Lost implements View. A detour is often found before the node is Down, and nothing else would then tell of the loss.

@@ -23,6 +23,8 @@ const (
 	firstLimit, firstThinLimit = 1 << 20, 128 << 10
 	// slowFor is how long a lane counts as slow after its queue last stood for QueueTime.
 	slowFor = 2 * time.Second
+	// A lane whose queue has not moved for stuckAfter is not thin but broken.
+	stuckAfter = time.Second
 )
 
 // A limiter is one lane's limit, and the senders that wait for it. They are served round robin, one message each.
@@ -40,7 +42,8 @@ type limiter struct {
 	since         clock.Instant
 	before, added int // the bytes that were queued then, and that have been since
 
-	slowAt clock.Instant // when a standing queue was last found
+	slowAt  clock.Instant // when a standing queue was last found
+	movedAt clock.Instant // when the queue was last found to be new, or to have drained at all
 }
 
 func (l *limiter) standing(now clock.Instant) bool {
@@ -67,6 +70,12 @@ func (o *Outbox) limit(to plan.NodeID, l *limiter) int {
 // Slow reports whether a lane is known to be thin, or has lately had a queue that stood for QueueTime.
 func (o *Outbox) Slow(to plan.NodeID, lane wire.Lane) bool {
 	return o.peek(to, lane).standing(o.now()) || o.config.Links.Full(to)
+}
+
+// Stuck reports whether entries wait for a lane that has stopped carrying anything.
+func (o *Outbox) Stuck(to plan.NodeID, lane wire.Lane) bool {
+	q := o.peek(to, lane)
+	return q.paced && q.since != 0 && o.now().Sub(q.movedAt) > stuckAfter
 }
 
 // Share returns about how many bytes of one sender's entries a lane carries in QueueTime.
@@ -147,6 +156,9 @@ func (o *Outbox) Resume(yield func(Grant) bool) {
 // measure adjusts the limit to what the lane drains in QueueTime.
 func (l *limiter) measure(now clock.Instant, queued int) {
 	drained, elapsed := l.before+l.added-queued, now.Sub(l.since)
+	if drained > 0 || l.since == 0 {
+		l.movedAt = now
+	}
 	switch {
 	case queued == 0 && len(l.waiters) > 0:
 		l.limit *= 2 // the link has been left idle while there was more to send

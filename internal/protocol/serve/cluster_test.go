@@ -361,13 +361,12 @@ func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.N
 	return n.clock.Reading(), len(voters) > 0 && n.nodes[h.Node].flags["down"]
 }
 
-func (n *node) Above(floor kv.Revision) kv.Revision                    { return floor + 1 }
-func (n *node) Backlog() time.Duration                                 { return 0 }
-func (n *node) Closer() plan.Session                                   { return 1 }
-func (n *node) Membership() *membership.View                           { return &n.members }
-func (n *node) Lost(id plan.NodeID, _ clock.Instant) bool              { return n.nodes[id].flags["down"] }
-func (n *node) Rebooted(id plan.NodeID, _ time.Duration) bool          { return n.nodes[id].flags["rebooted"] }
-func (n *node) LastAbsence(plan.NodeID) (clock.Instant, time.Duration) { return 0, 0 }
+func (n *node) Above(floor kv.Revision) kv.Revision           { return floor + 1 }
+func (n *node) Backlog() time.Duration                        { return 0 }
+func (n *node) Closer() plan.Session                          { return 1 }
+func (n *node) Membership() *membership.View                  { return &n.members }
+func (n *node) Lost(id plan.NodeID, _ clock.Instant) bool     { return n.nodes[id].flags["down"] }
+func (n *node) Rebooted(id plan.NodeID, _ time.Duration) bool { return n.nodes[id].flags["rebooted"] }
 
 func (n *node) DownFor(plan.NodeID) time.Duration                { return 0 }
 func (n *node) Fading(plan.NodeID, time.Duration) bool           { return false }
@@ -382,6 +381,7 @@ func (n *node) Session(plan.NodeID) plan.Session                 { return 1 }
 func (n *node) Ended(plan.NodeID, plan.Session, plan.Nodes) bool { return false }
 func (n *node) Released(plan.GroupID, plan.Epoch) bool           { return false }
 func (n *node) Room(plan.NodeID, wire.Lane) int                  { return 1 << 30 }
+func (n *node) Stuck(plan.NodeID, wire.Lane) bool                { return false }
 func (n *node) Share(plan.NodeID, wire.Lane) int                 { return 1 << 20 }
 func (n *node) Slow(plan.NodeID, wire.Lane) bool                 { return false }
 func (n *node) AckLane(plan.NodeID) wire.Lane                    { return wire.Client }

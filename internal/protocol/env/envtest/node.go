@@ -38,8 +38,6 @@ type peer struct {
 	disk               liveness.DiskReport
 	rtt, detour        time.Duration // from this node; what it adds to the way from any other
 	downAt, reroutedAt clock.Instant
-	returnedAt         clock.Instant
-	wasAwayFor         time.Duration
 	boot               uint32
 	unleased           bool
 	diskLost           bool
@@ -52,7 +50,7 @@ type peer struct {
 
 type lane struct {
 	room, share int
-	slow        bool
+	slow, stuck bool
 }
 
 // NewNode returns a node whose clock reads one hour.
@@ -89,7 +87,7 @@ func (n *Node) Advance(d time.Duration) { n.clock.Advance(n.clock.Now().Add(d), 
 //
 //	advance DURATION
 //	node [recent-failure] [lateness=DURATION]
-//	lane NODE LANE [room=BYTES] [share=BYTES] [slow]
+//	lane NODE LANE [room=BYTES] [share=BYTES] [slow] [stuck]
 //	peer NODES OPTION...
 func (n *Node) Run(c Command) {
 	switch c.Name {
@@ -98,7 +96,7 @@ func (n *Node) Run(c Command) {
 	case "node":
 		n.recentFailure, n.lateness = c.Has("recent-failure"), c.Option("lateness", "").Duration()
 	case "lane":
-		l := lane{c.Option("room", "1024M").Int(), c.Option("share", "1M").Int(), c.Has("slow")}
+		l := lane{c.Option("room", "1024M").Int(), c.Option("share", "1M").Int(), c.Has("slow"), c.Has("stuck")}
 		n.peers[c.Arg(0).Node()].lanes[c.Arg(1).Among(LaneNames...)] = l
 	case "peer":
 		for _, id := range c.Arg(0).Nodes() {
@@ -117,9 +115,6 @@ func (n *Node) Run(c Command) {
 func (n *Node) set(id plan.NodeID, key string, v Value) (known bool) {
 	switch p, now := &n.peers[id], n.clock.Now(); key {
 	case "healthy":
-		if p.health == liveness.Down {
-			p.returnedAt, p.wasAwayFor = now, now.Sub(p.downAt)
-		}
 		p.health, p.contact, p.disk = liveness.Healthy, liveness.Fresh, liveness.DiskReport{}
 	case "silent": // and will be down after so long
 		p.contact, p.downAt = liveness.Silent, now.Add(v.Duration())
@@ -193,6 +188,7 @@ func (n *Node) Paused(time.Duration) bool                { return false }
 func (n *Node) Room(id plan.NodeID, l wire.Lane) int     { return n.peers[id].lanes[l].room }
 func (n *Node) Share(id plan.NodeID, l wire.Lane) int    { return n.peers[id].lanes[l].share }
 func (n *Node) Slow(id plan.NodeID, l wire.Lane) bool    { return n.peers[id].lanes[l].slow }
+func (n *Node) Stuck(id plan.NodeID, l wire.Lane) bool   { return n.peers[id].lanes[l].stuck }
 func (n *Node) AckLane(plan.NodeID) wire.Lane            { return wire.Client }
 func (n *Node) Full(id plan.NodeID) bool                 { return n.peers[id].full }
 func (n *Node) ThinUplink(id plan.NodeID) bool           { return n.peers[id].thinUplink }
@@ -207,10 +203,6 @@ func (n *Node) DownFor(id plan.NodeID) time.Duration {
 		return 0
 	}
 	return max(n.clock.Since(n.peers[id].downAt), 1)
-}
-
-func (n *Node) LastAbsence(id plan.NodeID) (clock.Instant, time.Duration) {
-	return n.peers[id].returnedAt, n.peers[id].wasAwayFor
 }
 
 func (n *Node) Lost(id plan.NodeID, sentAt clock.Instant) bool {

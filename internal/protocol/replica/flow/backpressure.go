@@ -61,10 +61,8 @@ func (l *Leader) OutrunsLink() bool {
 		if capacity == 0 || !l.State.Plan.Replicas.Has(f.ID) || l.Peers.DownFor(f.ID) > stragglerAfter {
 			return false
 		}
-		owed, fromLog := f.Owed()
-		owed += f.bytes + l.Group.BytesAfter(l.Log.Last().Index)
 		// One that has yet to acknowledge anything may be owed far more: all of a log that this group was split from.
-		return !fromLog || f.match == 0 || float64(owed) > capacity*(f.roundTrip()+maxLinkBacklog).Seconds()
+		return f.needsSnapshot() || f.match == 0 || float64(f.unsent()+f.bytes) > capacity*(f.roundTrip()+maxLinkBacklog).Seconds()
 	})
 }
 

@@ -51,7 +51,7 @@ func (f *Follower) Acknowledged(m *wire.Raft) {
 			hint--
 		}
 		if f.noteRejected(m.Index, hint) {
-			f.progressAt = l.Clock.Now()
+			f.progressAt, f.throttle = l.Clock.Now(), throttle{} // its backlog is not what it seemed
 		}
 		return
 	}
@@ -61,7 +61,10 @@ func (f *Follower) Acknowledged(m *wire.Raft) {
 		}
 		f.declined, f.matchedAt, f.progressAt, f.nudgeAfter = false, l.Clock.Now(), l.Clock.Now(), 0
 	}
-	f.noteAcknowledged(m.Index)
+	inflight := f.bytes
+	if f.noteAcknowledged(m.Index); f.slowsWrites() {
+		f.throttle.earn(earnedShare*float64(inflight-f.bytes), float64(f.unsent()+inflight)/2)
+	}
 	if f.match >= l.Group.Proposed() {
 		f.earned, f.proven = 0, true
 	}
@@ -188,13 +191,8 @@ func (f *Follower) tick() bool {
 			f.rewind()
 		}
 		if l.Peers.Health(f.ID) == liveness.Down {
-			f.unpacedUntil = max(f.unpacedUntil, now.Add(catchUpTime(l.Peers.DownFor(f.ID))))
 			return false
 		}
-	}
-	f.excuseAbsence()
-	if f.unpacedUntil != 0 && f.proven && !f.missing && f.lagNow() <= f.roundTrip()+caughtUpWithin {
-		f.unpacedUntil = 0
 	}
 	f.tell, f.tickedAt, f.due = f.tell || !f.waiting(), now, l.Group.Proposed()
 	if f.tendGap(); f.match >= f.due && !f.missing && !f.gap.unwanted {

@@ -38,15 +38,9 @@ type Follower struct {
 	directUntil clock.Instant // it has no relay before this
 
 	hurriedUntil            clock.Instant // it is in the foreground until then, as a voter in reserve
-	unpacedUntil            clock.Instant // it has been away, and may catch up at its own rate until then
-	pacedAt                 clock.Instant // when a write was last slowed for its sake
 	awaitedSince, awaitedAt clock.Instant // the first and the last of the present run of calls to Await
 
-	// The end of the log as the term began, and when it should have that. See excuseAbsence.
-	inheritance struct {
-		index uint64
-		dueAt clock.Instant
-	}
+	throttle throttle
 
 	missing  bool // its node says that it has no replica
 	declined bool // its node has said so since it last took an entry

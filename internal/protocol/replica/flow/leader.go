@@ -24,7 +24,6 @@ type Leader struct {
 	term      uint64
 	followers []*Follower
 	commitLag lag
-	allowance allowance
 
 	background plan.Nodes // the replicas that get only the bandwidth that other traffic leaves
 	directed   bool       // the controller has chosen those, in this term
@@ -45,9 +44,6 @@ func (l *Leader) Add(replicas plan.Nodes) {
 		}
 		l.out.Watch(id)
 		f := &Follower{ID: id, leader: l, route: direct, tickedAt: now, progressAt: now}
-		if l.State.Plan.Replicas.Has(id) { // a new one has missed nothing
-			f.inheritance.index, f.inheritance.dueAt = l.Log.Last().Index, now.Add(inheritanceWithin)
-		}
 		if l.Group.BytesAfter(applied) < probeBytes && !l.Links.Full(id) {
 			f.restart(applied)
 		} else {
