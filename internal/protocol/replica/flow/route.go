@@ -113,12 +113,16 @@ func (f *Follower) takeRoute() bool {
 // mayBeRelayed reports whether no write waits for the follower.
 func (f *Follower) mayBeRelayed() bool { return !f.hasRole() || f.inBackground() && !f.needed() }
 
-// chooseRelay returns the follower that should pass entries on to this one if no write waits for it, or zero. That is
-// the one with the shortest way, of those which are sent every entry anyway and have bandwidth to spare.
+// chooseRelay returns the follower that should pass entries on to this one if no write waits for it, or zero. Behind a
+// thin link that is another in its site, so that each entry crosses once. From a thin uplink it is the one with the
+// shortest way, of those which are sent every entry anyway and have bandwidth to spare.
 func (f *Follower) chooseRelay() (best plan.NodeID) {
 	l := f.leader
-	if !l.Links.ThinUplink(l.Self) || l.Clock.Now() < f.directUntil {
+	if l.Clock.Now() < f.directUntil {
 		return 0
+	}
+	if by := f.neighbour(); by != 0 || !l.Links.ThinUplink(l.Self) {
+		return by
 	}
 	members := l.Peers.Membership()
 	remote := func(id plan.NodeID) bool { return members.SiteOf(id) != members.SiteOf(l.Self) }
@@ -134,6 +138,20 @@ func (f *Follower) chooseRelay() (best plan.NodeID) {
 		}
 	}
 	return best
+}
+
+// neighbour returns a voter or reader in the site of a mere learner, if their entries share a thin link, or else zero.
+func (f *Follower) neighbour() plan.NodeID {
+	l, members := f.leader, f.leader.Peers.Membership()
+	if f.hasRole() || f.relay == 0 && !l.Lanes.Slow(f.ID, wire.Log) { // a relay that works hides the queue
+		return 0
+	}
+	for _, by := range l.followers {
+		if members.SiteOf(by.ID) == members.SiteOf(f.ID) && by.hasRole() && by.Direct() && by.usable() {
+			return by.ID
+		}
+	}
+	return 0
 }
 
 // roundTrip returns how long it takes to send the follower an entry and hear that it has it.
