@@ -11,6 +11,9 @@ const (
 	// Traffic between two sites is queueing if it is this many milliseconds late, beyond twice the lateness
 	// inside those sites. That is the nodes' own, since it crosses no link. So is the time for which their loops stalled.
 	queueing = 25
+	// A sender keeps this many milliseconds queued for a link that is full (outbox.QueueTime). So a delay that stays
+	// below that may confirm a limit, but does not reveal one.
+	firstQueue = 100
 	// Twice the lateness between other sites is allowed for too, since it has a cause that all share. But no more than
 	// this many milliseconds of it count, as one of those sites may have a full link of its own.
 	maxAmbient = 25
@@ -52,6 +55,7 @@ func (l *Learner) blame(sites []plan.Site) (fullIn, fullOut model.Sites) {
 			}
 			allowed := queueing + 2*(flows[from][from].Queue+flows[to][to].Queue) + stalls[from] + stalls[to]
 			queued := flow.Queue > allowed && flow.Queue > allowed+2*ambient(flows, from, to)
+			queued = queued && (flow.Queue >= firstQueue || link.Out.Known() || l.Link(sites[to]).In.Known())
 			if queued {
 				queues = append(queues, [2]int{from, to})
 			}

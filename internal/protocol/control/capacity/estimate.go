@@ -9,7 +9,7 @@ import (
 
 const (
 	// No link is believed to carry fewer bytes a second than this. A queue at such a rate has another cause.
-	leastCapacity = 128 << 10
+	leastCapacity = 32 << 10
 	// Nor is one believed to be full while it carries less than this share of what it lately did. That peak
 	// fades, and much faster while there is a queue, since a link can shrink.
 	peakShare              = 0.75
