@@ -24,7 +24,7 @@ func TestASiteThatIsFarBehindServesInOneRoundTrip(t *testing.T) {
 	s.own(0, 1, 3, 5, 7)
 	s.put(7, 0, bound)
 	entries := &linkFault{holds: true}
-	entries.lanes[wire.Log], entries.lanes[wire.Bulk] = true, true
+	entries.lanes[wire.Log], entries.lanes[wire.Bulk], entries.lanes[wire.Large] = true, true, true
 	mend := s.network.disturb(entries, func(from, to int) bool { return from < 6 && to >= 6 })
 	s.cutAt(1)
 	s.cutAt(2)

@@ -118,6 +118,7 @@ func blockLane(n *nemesis, victims []*machine, lasts time.Duration) {
 	n.note("blocked lane", "%d to %v for %v", lane, ids(victims), lasts)
 	blocked := &linkFault{loss: 1, holds: n.chance(0.5)}
 	blocked.lanes[lane], blocked.clogs = true, blocked.holds
+	blocked.lanes[wire.Large] = lane == wire.Log // snapshots stop along with entries
 	n.until(lasts, n.network.disturb(blocked, func(_, to int) bool { return among(victims, to) }))
 }
 

@@ -114,7 +114,7 @@ func TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry(t *testing.T) {
 	s.own(0, 1, 2, 3, 4)
 	s.tuning.knobs.AssumeThin = 1 << 4
 	entries := &linkFault{holds: true}
-	entries.lanes[wire.Log], entries.lanes[wire.Bulk] = true, true
+	entries.lanes[wire.Log], entries.lanes[wire.Bulk], entries.lanes[wire.Large] = true, true, true
 	s.network.disturb(entries, func(_, to int) bool { return to == 3 })
 	s.write(1, 0, size)
 	s.sleep(2 * time.Second)

@@ -116,7 +116,7 @@ func TestASnapshotOutlastsAStallAndALoss(t *testing.T) {
 	o := newOutpost(t, 1)
 	o.sleep(3 * time.Second)
 	stall := &linkFault{holds: true}
-	stall.lanes[wire.Log], stall.lanes[wire.Bulk] = true, true
+	stall.lanes[wire.Log], stall.lanes[wire.Bulk], stall.lanes[wire.Large] = true, true, true
 	mend := o.network.disturb(stall, func(_, to int) bool { return to == 3 })
 	o.sleep(time.Minute)
 	lost := false
@@ -159,7 +159,7 @@ func TestASupplierThatCannotDeliverIsReplaced(t *testing.T) {
 			o.tuning.knobs.AssumeThin |= 1 << 1
 			o.sleep(after)
 			hole := &linkFault{loss: 1}
-			hole.lanes[wire.Log], hole.lanes[wire.Bulk] = true, true
+			hole.lanes[wire.Log], hole.lanes[wire.Bulk], hole.lanes[wire.Large] = true, true, true
 			o.network.disturb(hole, func(from, to int) bool { return from != 0 && to == 3 })
 			o.expectCost(40*time.Second, 2)
 		})

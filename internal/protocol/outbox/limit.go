@@ -19,7 +19,8 @@ const (
 	QueueTime = 100 * time.Millisecond
 
 	minLimit, maxLimit = 16 << 10, 8 << 20
-	// A lane starts at firstLimit, or at firstThinLimit if its link is known to be thin.
+	// A lane starts at firstLimit, or at firstThinLimit if its link is known to be thin. Large always does, since
+	// the transport drops what has waited there for long.
 	firstLimit, firstThinLimit = 1 << 20, 128 << 10
 	// slowFor is how long a lane counts as slow after its queue last stood for QueueTime.
 	slowFor = 2 * time.Second
@@ -42,6 +43,8 @@ type limiter struct {
 	since         clock.Instant
 	before, added int // the bytes that were queued then, and that have been since
 
+	yieldsUntil clock.Instant // no waiter is resumed before; see yieldToSnapshots
+
 	slowAt  clock.Instant // when a standing queue was last found
 	movedAt clock.Instant // when the queue was last found to be new, or to have drained at all
 }
@@ -51,10 +54,10 @@ func (l *limiter) standing(now clock.Instant) bool {
 }
 
 // limit returns a lane's measured limit, corrected by what is known of its link.
-func (o *Outbox) limit(to plan.NodeID, l *limiter) int {
+func (o *Outbox) limit(to plan.NodeID, lane wire.Lane, l *limiter) int {
 	limit := l.limit
 	if limit < firstLimit && !l.standing(o.now()) {
-		if !o.config.Links.Full(to) {
+		if !o.config.Links.Full(to) && lane != wire.Large {
 			limit = firstLimit // one stall on a fast link must not slow its next burst
 		} else if limit == 0 {
 			limit = firstThinLimit
@@ -81,7 +84,7 @@ func (o *Outbox) Stuck(to plan.NodeID, lane wire.Lane) bool {
 // Share returns about how many bytes of one sender's entries a lane carries in QueueTime.
 func (o *Outbox) Share(to plan.NodeID, lane wire.Lane) int {
 	q := o.peek(to, lane)
-	return o.limit(to, &q.limiter) / max(len(q.waiters), 1)
+	return o.limit(to, lane, &q.limiter) / max(len(q.waiters), 1)
 }
 
 // Room returns how many more bytes may be given to SendLimited now. Any room at all is enough for one message. If
@@ -90,7 +93,7 @@ func (o *Outbox) Room(to plan.NodeID, lane wire.Lane) int {
 	q, room := o.peek(to, lane), 0
 	if len(q.waiters) == 0 {
 		taken := min(q.counted, o.config.Network.Queued(to, lane)+q.bytes) + int(o.reserved.of(to, lane).Load())
-		room = max(o.limit(to, &q.limiter)-taken, 0)
+		room = max(o.limit(to, lane, &q.limiter)-taken, 0)
 	}
 	if q.granted {
 		return max(room, 1)
@@ -101,8 +104,21 @@ func (o *Outbox) Room(to plan.NodeID, lane wire.Lane) int {
 // SendLimited queues a message of about size bytes, which count against the lane's limit.
 func (o *Outbox) SendLimited(to plan.NodeID, lane wire.Lane, m wire.Message, size int) {
 	q := o.pace(to, lane)
+	granted := q.granted
 	q.granted, q.counted = false, min(q.counted, o.queued(q))+size
 	o.enqueue(q, m, size)
+	if granted && lane == wire.Log {
+		o.yieldToSnapshots(q, size)
+	}
+}
+
+// yieldToSnapshots keeps a backlog of entries to half the rate of the snapshots that queue for the same peer, since
+// their groups may be stopped. An even share is what the two connections would get.
+func (o *Outbox) yieldToSnapshots(q *queue, sent int) {
+	if large := o.peek(q.to, wire.Large); large.paced && large.standing(o.now()) && !o.Stuck(q.to, wire.Large) {
+		pause := 2 * QueueTime * time.Duration(sent) / time.Duration(large.limit)
+		q.yieldsUntil = max(q.yieldsUntil, o.now().Add(-QueueTime)).Add(min(pause, QueueTime))
+	}
 }
 
 // Await has Resume give out waiter once, when the lane has room for one message from it.
@@ -115,7 +131,7 @@ func (o *Outbox) Await(to plan.NodeID, lane wire.Lane, waiter any) {
 func (o *Outbox) pace(to plan.NodeID, lane wire.Lane) *queue {
 	invariant.Check(to != o.config.Self, "a node sends itself no log entries")
 	q := o.queue(to, lane)
-	q.limit = o.limit(to, &q.limiter)
+	q.limit = o.limit(to, lane, &q.limiter)
 	if !q.paced {
 		q.paced, q.since = true, 0
 		o.paced = append(o.paced, q)
@@ -136,7 +152,7 @@ func (o *Outbox) Resume(yield func(Grant) bool) {
 	for _, q := range o.paced {
 		q.measure(o.now(), o.queued(q))
 		for {
-			if q.counted = min(q.counted, o.queued(q)); len(q.waiters) == 0 || q.counted >= q.limit {
+			if q.counted = min(q.counted, o.queued(q)); len(q.waiters) == 0 || q.counted >= q.limit || o.now() < q.yieldsUntil {
 				break
 			}
 			grant := Grant{q.to, q.lane, q.waiters[0]}
@@ -160,7 +176,7 @@ func (l *limiter) measure(now clock.Instant, queued int) {
 		l.movedAt = now
 	}
 	switch {
-	case queued == 0 && len(l.waiters) > 0:
+	case queued == 0 && len(l.waiters) > 0 && now.Sub(l.yieldsUntil) > QueueTime:
 		l.limit *= 2 // the link has been left idle while there was more to send
 	case l.since == 0:
 	case elapsed < QueueTime:

@@ -221,9 +221,8 @@ func (s *Supplier) ReceiveOrder(
 func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.DelegateSnapshot, leader plan.NodeID) {
 	state, usage := *r.State(), size.Usage()
 	need := snapshot.Need{
-		Group: order.Group, To: order.To, Lane: wire.Log, Keep: order.Keep, Rate: size.WriteRate(),
-		Live: usage.LiveBytes, Urgent: !order.Background && state.Plan.Votes(order.To),
-		Pinned: s.Pinned(&state), Routine: s.routine(&state, order.To),
+		Group: order.Group, To: order.To, Lane: wire.Large, Keep: order.Keep, Rate: size.WriteRate(),
+		Live: usage.LiveBytes, Pinned: s.Pinned(&state), Routine: s.routine(&state, order.To),
 	}
 	// The receiver acknowledges after the sync that is under way and one more, and orders are on their way until that arrives.
 	need.Repeats = 2*s.node.Peers.Disk(order.To).Sync + max(s.node.Peers.RTT(leader), s.node.Peers.RTT(order.To)) + remindEvery

@@ -28,12 +28,8 @@ import (
 
 const (
 	window = 32 // chunks; about 50 MB/s across a WAN
-	// A chunk is sent only when the lane has room, so snapshots take what other traffic leaves.
-	laneLimit = 512 << 10
-	// Over a thin link chunks take turns with entries, and are as small as this so as not to hold those up.
+	// Over a thin link chunks are as small as this, so as not to hold up what shares their lane.
 	minChunkBytes = 16 << 10
-	// An urgent snapshot gets this many times another group's share of a thin lane, since its own group is stopped.
-	urgentShare = 8
 	// All of a node's snapshots together are sent no faster than this, to spare its live traffic.
 	bytesPerSecond = 64 << 20
 	burst          = 40 * time.Millisecond
@@ -92,17 +88,15 @@ type Sender struct {
 
 // A Need is a replica's need of a snapshot, as it stands now.
 type Need struct {
-	Group plan.GroupID
-	To    plan.NodeID
-	Lane  wire.Lane
-	Keep  uint64  // the leader's log begins after this entry, so an older snapshot is of no use
-	Rate  float64 // the bytes a second that are being written to the group
-	Lean  bool    // a snapshot that began now would leave out history
-	Full  bool    // it must not
-	Live  int64   // about how many bytes the group has without any
-	// Urgent is set for a voter in the foreground. Behind a thin link, that is one for which writes are waiting.
-	Urgent bool
-	Pinned bool // see Config.Pinned
+	Group  plan.GroupID
+	To     plan.NodeID
+	Lane   wire.Lane
+	Keep   uint64  // the leader's log begins after this entry, so an older snapshot is of no use
+	Rate   float64 // the bytes a second that are being written to the group
+	Lean   bool    // a snapshot that began now would leave out history
+	Full   bool    // it must not
+	Live   int64   // about how many bytes the group has without any
+	Pinned bool    // see Config.Pinned
 	// Repeats is for how long after the snapshot is installed the leader may still ask for one, not having heard of it.
 	Repeats time.Duration
 	// Routine is set when a replica moves within its site, in a group that lacks no voter.
@@ -350,17 +344,12 @@ func (s *Sender) pump(t *outgoing) {
 	})
 }
 
-// chunkBytes returns the size of a transfer's next chunk. Over a thin link each chunk takes one turn with the other
-// groups' appends, so its size decides the transfer's share of the lane.
+// chunkBytes returns the size of a transfer's next chunk.
 func (s *Sender) chunkBytes(t *outgoing) int {
 	if !s.thin(t) {
 		return s.Knobs.ChunkBytes
 	}
-	size := max(s.Out.Share(t.To, t.Lane)/2, minChunkBytes)
-	if t.Urgent {
-		size *= urgentShare
-	}
-	return min(size, s.Knobs.ChunkBytes)
+	return min(max(s.Out.Share(t.To, t.Lane)/2, minChunkBytes), s.Knobs.ChunkBytes)
 }
 
 func (s *Sender) thin(t *outgoing) bool { return t.Lane == wire.Bulk || s.Links.Full(t.To) }
@@ -370,11 +359,6 @@ func (s *Sender) transmit(t *outgoing, chunk *wire.Chunk) bool {
 	switch size := len(chunk.Data); {
 	case s.paidUntil.Sub(s.Clock.Now()) > burst || t.waiting:
 		return false
-	case !s.thin(t):
-		if s.Out.Queued(t.To, t.Lane) > laneLimit {
-			return false
-		}
-		s.Out.SendLarge(t.To, t.Lane, chunk, size)
 	case s.Out.Room(t.To, t.Lane) > 0:
 		s.Out.SendLimited(t.To, t.Lane, chunk, size)
 	default:

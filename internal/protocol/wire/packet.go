@@ -20,8 +20,8 @@ const (
 	Control Lane = iota // heartbeats and elections
 	Client              // requests, replies and acknowledgements
 	Log                 // entries, which clients wait for
-	Bulk                // entries for replicas in the background, and snapshots; yields to the others
-	Large               // large replies, and the large requests that would hold up all else on Client
+	Bulk                // entries and snapshots for replicas in the background; yields to the others
+	Large               // other snapshots, large replies, and the large requests that would hold up all else on Client
 	Lanes   = 5
 )
 
