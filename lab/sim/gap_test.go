@@ -17,7 +17,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // withLeanLearner returns a cluster in which nodes 1 and 2 vote. Node 3 lacks the first revision of key 2, which is pinned.
@@ -147,9 +146,6 @@ func TestGapsAreClosedOverThinLinksWithoutHoldingUpWrites(t *testing.T) {
 // The writes are to another group, which needs node 2 or 3 for each of them.
 func TestGapsAreClosedOverThinLinksWithoutHoldingUpOtherGroups(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-snapshot-ahead-of-entries.md", `there is no answer to op .*\[put b\]`) {
-		return
-	}
 	closeGapsOverThinLinks(t, func(s *script) {
 		s.quorum(1, 2, 3)
 		s.cutAt(1)

@@ -42,9 +42,6 @@ func TestAPinnedLeaderBehindAFullLinkFailsNoWrite(t *testing.T) {
 // 150 KB a second in time, but one of 120 is never believed to be full.
 func TestALeaderLeavesAnUplinkOfUnderOneMegabit(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-pin-behind-full-link.md", `writes failed behind an uplink of 120000 bytes`) {
-		return
-	}
 	for _, link := range []float64{150e3, 120e3} {
 		s := newScript(t, 1, 1, 1)
 		s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot

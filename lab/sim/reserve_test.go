@@ -77,9 +77,6 @@ func TestAFailureDoesNotWaitForAVoterThatHasJustReturned(t *testing.T) {
 // This is TestWritesThatFitALinkAreNotPacedByANewLeader, but the new leader's node was down while the voter was away.
 func TestWritesThatFitALinkAreNotPacedByALeaderThatMissedTheAbsence(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-background-voter.md", `held back by a leader that had been down`) {
-		return
-	}
 	const away = 15 * time.Second
 	for _, was := range []string{"up", "down"} {
 		s := newScript(t, 1, 2, 1)

@@ -107,9 +107,6 @@ func TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong(t *testing.T) {
 // though the loop itself does not stall. Its link must not be taken for a thin one once that is over.
 func TestALinkIsNotHeldToBeFullOnceItsNodeHasCoresAgain(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-stuck-switch.md", `is still held to be full`) {
-		return
-	}
 	s := newScript(t, 1, 1, 1)
 	s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
 	s.control()
@@ -175,9 +172,6 @@ func TestAnImportLeavesNoQueueOnABloatedLink(t *testing.T) {
 // This is TestWritesAreNotPacedForAVoterThatGetsNothing, but node 3's link has been full before, and has room for the writes.
 func TestWritesAreNotPacedForAStuckConnectionOverAThinLink(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-background-voter.md", `for a voter that gets nothing`) {
-		return
-	}
 	s, _, _ := thinThirdSite(t, 1e6, 0)
 	s.steadyWrites(1, 15000, 1.5e6, s.now+4*time.Second) // so that the limit is known
 	s.sleep(8 * time.Second)
@@ -233,9 +227,6 @@ func TestAnAbsenceThatHasBeenMadeUpForExcusesNoFlood(t *testing.T) {
 // Writes exceed node 3's downlink, so they are paced to it. That keeps its replica near, but never lets it catch up.
 func TestALeaderIsPinnedToASiteWhoseLinkSetsTheRateOfWrites(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-pin-behind-full-link.md", `while its link set the rate`) {
-		return
-	}
 	const link = 200e3
 	s := newScript(t, 1, 1, 1)
 	s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot

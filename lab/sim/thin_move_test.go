@@ -10,7 +10,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // thinThirdSite returns a cluster that is led by node 1, and which of nodes 3 and 4 has the third site's replica.
@@ -62,9 +61,6 @@ func TestAVoterThatIsBeingReplacedIsNotLeftFarBehind(t *testing.T) {
 // would carry in 16 s.
 func TestADrainBehindAThinLinkEndsWhileInsertsTakeMostOfIt(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-background-voter.md", `the drain has not ended`) {
-		return
-	}
 	const link, limit = 250e3, time.Minute
 	s, old, fresh := thinThirdSite(t, link, 0)
 	failed, _ := s.steadyWrites(1, 4000, 0.8*link, s.now+2*limit)

@@ -10,16 +10,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Nodes 4 and 5 have missed a flood in one group, and are behind links whose limit nobody knows. Node 1 is drained, so
 // that another group has no majority without one of them. Only then do their snapshots begin.
 func TestASnapshotOverALinkOfUnknownCapacityHoldsUpNoOtherGroup(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-snapshot-ahead-of-entries.md", `a write to the other group took`) {
-		return
-	}
 	const link = 250e3
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.cutAt(2)
