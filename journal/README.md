@@ -65,6 +65,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [overload](overload.md) | Admission control: a busy node finishes work before it starts more, and refuses the requests that have queued too long. |
 | [limits](limits.md) | An entry's work and an answer's memory each have one budget, so no client stalls the rest. |
 | [paging](paging.md) | Nodes and replicas remember how much of a range is left, so paging is linear and its counts stay exact. |
+| [link-scheduler](link-scheduler.md) | One delay-based window for thin links was tried and not kept; writes are throttled by what a voter acknowledges, and snapshots have their own lane. |
 | [feeding-followers](feeding-followers.md) | Flow control: a leader makes each append when there is room to send it, admits only what its link carries, and can move off a full one. |
 | [retries](retries.md) | A request that is only queued is not sent again; over a slow link it waits at its origin; a lagging site goes straight to the leader. |
 | [catching-up](catching-up.md) | Over a slow link, snapshots go one at a time, resume after losses, and leave out history that others keep. |

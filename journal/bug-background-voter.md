@@ -1,6 +1,7 @@
 # After a flood behind a thin link, one failure stopped writes until a voter had caught up
 
-**Fixed in part.** A voter that one more failure would make needed is kept within about half a second of its link, also while it is being replaced, and a wait for it is logged. A stuck connection over a thin link still slows writes.
+**Fixed in part.** A voter that one more failure would make needed is kept within about half a second of its link, also while it is being replaced, and a wait for it is logged.
+The allowances and times of grace below have since been replaced: see [link-scheduler](link-scheduler.md). Of what was left, the voter that has just returned and the flood of large values are still open.
 
 **How it showed.** Three sites, one at 15 Mbit/s. After 15 s of writes at 40 Mbit/s and 4 s of quiet, one of the wide sites was killed. Writes to that range failed or
 were late for 18 to 20 s, in both of two runs on real processes, and no node logged that it was waiting. No answer was wrong. It needed no thin link, only

@@ -1,6 +1,6 @@
 # A pin of the leader waits for as long as writes fill its site's downlink
 
-**Open.** The pin is not in force until the writes slow down.
+**Fixed in part:** see [link-scheduler](link-scheduler.md). The pin is now carried out, and limits are learned down to 0.25 Mbit/s. A pinned leader still stays behind a full link. The rest of this entry is from before.
 
 **How it showed.** In the simulation, with three sites, a group led from A took 240 KB of writes a second, and C's downlink carried 200. A pin to rowaa, led from C, was not in force
 after 25 s. It was 4.3 s after the writes ended. Pins to quorum waited too, as did links of 50 KB a second, and writes at twice the link's rate. It is the same without

@@ -1,6 +1,7 @@
 # A snapshot over a link of unknown capacity holds up other groups' entries
 
-**Open.** During a drain behind a thin link, requests can take several seconds. It costs only time: none failed, and no answer was wrong.
+**Fixed** by a lane of their own for such snapshots: see [link-scheduler](link-scheduler.md). Its two tests pass, the audit's `outrun-*` was not run again, and the rest of this entry is from before.
+During a drain behind a thin link, requests could take several seconds. It costs only time: none failed, and no answer was wrong.
 
 **How it showed.** In [two audits](sixth-audit.md), about one drain in ten of the `outrun-*` scenarios had a request of 2.4 to 3.1 s. Two of five sites are behind one link of 2 MiB a second, and have just missed a flood.
 With twelve copies of `outrun-drained` side by side on an overloaded machine, 3 runs of 36 had requests of over 2 s, and the slowest took 5.9 s. Those were built to log every request that waited, and all three had this course.

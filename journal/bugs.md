@@ -95,6 +95,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A store that was older than its log went unnoticed](bug-store-behind-log.md)
 - [A voter that had missed a change of voters never said whom it awaited](bug-stale-majority.md)
 - [A voter needed one snapshot after another](bug-log-shed-after-snapshot.md)
+- [A snapshot over a link of unknown capacity holds up other groups' entries](bug-snapshot-ahead-of-entries.md)
 
 ### Fixed in part
 
@@ -128,7 +129,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [The tests of thin links pass on an eased workload, and on chosen seeds](bug-eased-tests.md)
 - [A barred site keeps the names of some keys](bug-names-in-ties.md)
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
-- [A snapshot over a link of unknown capacity holds up other groups' entries](bug-snapshot-ahead-of-entries.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
 - [A warm restart does not cover a split that a snapshot skips](bug-warm-skipped-split.md)
 - [A leader that woke from a pause proposed voters in too few sites](bug-woken-leader-voters.md)

@@ -571,6 +571,13 @@ See [one-admission.md](one-admission.md). The tests of floods and bystanders in 
 
 ## With the link scheduler
 
+- Eight tests in `sim` lost their marks, and are otherwise unchanged: `TestASnapshotOverALinkOfUnknownCapacityHoldsUpNoOtherGroup`, `TestGapsAreClosedOverThinLinksWithoutHoldingUpOtherGroups`,
+  `TestWritesAreNotPacedForAStuckConnectionOverAThinLink`, `TestWritesThatFitALinkAreNotPacedByALeaderThatMissedTheAbsence`, `TestALeaderIsPinnedToASiteWhoseLinkSetsTheRateOfWrites`,
+  `TestADrainBehindAThinLinkEndsWhileInsertsTakeMostOfIt`, `TestALinkIsNotHeldToBeFullOnceItsNodeHasCoresAgain` and `TestALeaderLeavesAnUplinkOfUnderOneMegabit`.
+- Snapshots moved from the Log lane to Large. So the faults that stopped Log and Bulk in `snapshots_test.go`, `behind_test.go` and `retries_test.go` stop Large too, as does the seeds' `blockLane` when it stops Log.
+  They would otherwise miss the snapshots.
+- The cases of `flow/testdata/reserve` that gave the shares of the old allowance went with it. `flow/testdata/throttle` has the same faults: a slow disk, a node that is down, a snapshot and a stuck connection.
+
 ## With bulk loads and faster moves
 
 ## With parallel backups
