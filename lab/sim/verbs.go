@@ -34,6 +34,12 @@ func (p *process) request(t *kv.Txn, done func(kv.Result, error)) {
 func (p *process) split(key string, done func(error)) { p.input(func() { p.host.Split(key, done) }) }
 func (p *process) merge(key string, done func(error)) { p.input(func() { p.host.Merge(key, done) }) }
 
+func (p *process) scatter(key string, turn uint32, done func(error)) {
+	p.input(func() { p.host.Scatter(key, turn, done) })
+}
+
+func (p *process) setStoreBehind(behind bool) { p.input(func() { p.host.SetStoreBehind(behind) }) }
+
 func (p *process) compact(rev kv.Revision) {
 	p.input(func() { p.host.Compact(rev, func(kv.Revision, error) {}) })
 }

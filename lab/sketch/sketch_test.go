@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -425,7 +426,10 @@ func (c sketchReplica) Applied() uint64 { return c.g.applied + 1 }
 func (c sketchReplica) Usage() wire.Usage {
 	return wire.Usage{LiveBytes: c.g.bytes, TotalBytes: c.g.bytes}
 }
-func (c sketchReplica) Middle() string  { return c.g.span.Start + "m" }
+func (c sketchReplica) Middle() string { return c.g.span.Start + "m" }
+
+func (c sketchReplica) Growth() cut.Growth { return cut.Growth{} }
+
 func (c sketchReplica) Steerable() bool { return c.g.leader == c.n.id }
 func (c sketchReplica) Switching() bool { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
 

@@ -71,10 +71,10 @@ type Controller struct {
 
 	threads int // that share the next iteration
 
-	retries, bulk, copies budget
+	retries, copies budget
 	// What the gates have spent and Collect has yet to take. They may run at the same time.
-	spentRetries, spentBulk, spentCopies atomic.Int64 // of the budgets
-	copiedBytes                          atomic.Int64 // which the room that they are told of does not include yet
+	spentRetries, spentCopies atomic.Int64 // of the budgets
+	copiedBytes               atomic.Int64 // which the room that they are told of does not include yet
 
 	gate       Gate // for callers that belong to the node, and not to a replica
 	unreported Counts
@@ -180,7 +180,6 @@ func (c *Controller) Collect(g *Gate) {
 	invariant.Check(g.node == c, "a gate is collected by its own controller")
 	c.Add(&g.refused)
 	c.retries.spend(c.clock.Now(), time.Duration(c.spentRetries.Swap(0)))
-	c.bulk.spend(c.clock.Now(), time.Duration(c.spentBulk.Swap(0)))
 	c.copies.spend(c.clock.Now(), time.Duration(c.spentCopies.Swap(0)))
 	c.copiedBytes.Store(0)
 	*g = NewGate(c)

@@ -74,24 +74,6 @@ func (g *Gate) Import(firstKey string, w Wait) Verdict {
 	return g.hold(w, limit, Link)
 }
 
-// IsBulk reports whether a write of so many bytes and spans is subject to Bulk. One large value is not a bulk load.
-func IsBulk(bytes, spans int) bool { return bytes >= 64<<10 && spans != 1 }
-
-// Bulk decides on a bulk write of some size while a replica lags, and charges it to the node's budget if it is
-// admitted. The budget is the node's because it is the node's link that such writes fill.
-//
-// A bulk load goes as fast as it is answered, which a majority alone would make faster than the remote sites can
-// follow. Their replicas could then neither serve reads nor move, so the load would never spread.
-func (g *Gate) Bulk(bytes int, w Wait) Verdict {
-	const bytesPerSecond, burst = 8 << 20, 250 * time.Millisecond
-	if g.node.bulk.debt(g.node.clock.Now())+time.Duration(g.node.spentBulk.Load()) > burst {
-		return g.hold(w, time.Second, Link)
-	}
-	g.used = true
-	g.node.spentBulk.Add(int64(bytes) * int64(time.Second) / bytesPerSecond)
-	return Admit
-}
-
 // LockQueue decides on a new prepare that would queue for locks, given how many are ahead of it, the longest that one
 // of them has waited, and the time since the replica last applied an entry. A queue that has not moved at all shows
 // a leader that was cut off, and not too much work.

@@ -103,8 +103,6 @@ func (s *script) decide(c envtest.Command) any {
 		"link-backlog":     func() any { return g.LinkBacklog(wait) },
 		"is-import":        func() any { return admission.IsImport(n("bytes"), n("spans")) },
 		"import":           func() any { defer s.advance(d("every")); return g.Import(c.Option("key", "").Text, wait) },
-		"is-bulk":          func() any { return admission.IsBulk(n("bytes"), n("spans")) },
-		"bulk":             func() any { return g.Bulk(n("bytes"), wait) },
 		"lock-queue":       func() any { return g.LockQueue(n("ahead"), d("longest"), d("since-applied")) },
 		"costly-queue":     func() any { return g.CostlyQueue(n("waiting")) },
 		"costly-in-flight": func() any { return g.CostlyInFlight(wait) },

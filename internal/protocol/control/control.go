@@ -33,6 +33,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
@@ -71,6 +72,7 @@ type Replica interface {
 	Unwritten() time.Duration // the time since its last write, by the cluster's clock; zero if it has had none
 	Usage() wire.Usage
 	Middle() string // a key that halves its live bytes, or "" if none is known
+	Growth() cut.Growth
 
 	// Steerable reports whether this replica leads and can take commands. The rest is only for one that can.
 	Steerable() bool
@@ -359,6 +361,7 @@ func (c *Controller) visit(m *member) {
 		return
 	}
 	p := c.lead(m)
+	p.resizer.splitAhead()
 	if c.shared.runs.enrol(p); p.due() && m.Steerable() {
 		spared := p.links.spared
 		if wrote := p.evaluate(); wrote {

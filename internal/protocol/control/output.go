@@ -39,6 +39,7 @@ type Command struct {
 	Goal  plan.Layout
 	Key   string
 	Nodes plan.Nodes
+	Turn  uint32
 }
 
 // A CommandKind says what a Command does.
@@ -51,6 +52,7 @@ const (
 	Split                            // start a new group at Key
 	Merge                            // merge the group, which starts at Key, into its left neighbour
 	SetBackground                    // feed Nodes, and no others, with only the bandwidth that other traffic leaves
+	Scatter                          // start a group at Key, which may be beyond this one, and send it to the nodes whose Turn it is
 )
 
 // A Query asks another group's leader for its status, on behalf of a group that this node leads. If an answer comes,

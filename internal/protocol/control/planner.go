@@ -274,6 +274,8 @@ func (p *planner) relieve(from plan.NodeID, request *advice.Shed) {
 		return
 	}
 	switch relief := p.placer.Relieve(&s.group, s.model.Demand.Rates, from, request); {
+	case relief.Split && request.ForBytes:
+		p.busy = p.resizer.halveBytes(s, "uneven") || p.busy
 	case relief.Split:
 		p.busy = p.resizer.halve(s) || p.busy
 	case relief.Leader != 0:

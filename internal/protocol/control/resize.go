@@ -58,6 +58,8 @@ type resizer struct {
 	contention model.Contention // estimated from the samples at each search
 	lowestKey  string           // of the last splits that were ordered
 	progressed clock.Instant    // when they were ordered, or when one of them was last made
+	front      string           // the newest key of a load, when splitAhead last looked
+	farthest   string           // of the splits that it has ordered
 
 	since   clock.Instant // when this node began to lead
 	active  clock.Instant // when the group last had traffic, or else since
@@ -104,12 +106,17 @@ func (r *resizer) policyBounds(span keys.Span) []string {
 }
 
 func (r *resizer) splitForSize(s *situation) bool {
+	return weight(r.replica.Usage()) > maxGroupBytes && r.halveBytes(s, "size")
+}
+
+// halveBytes splits a group in the middle of its data, and reports whether it did.
+func (r *resizer) halveBytes(s *situation, reason string) bool {
 	middle := r.replica.Middle()
 	key := middle[:min(len(middle), maxSplitKey)]
 	if key <= s.span.Start {
 		key, _, _ = strings.Cut(middle, keys.Fill)
 	}
-	return weight(r.replica.Usage()) > maxGroupBytes && r.split(s, "size", key)
+	return s.group.ID != plan.SystemGroup && r.split(s, reason, key)
 }
 
 // weight returns a group's size for splitting and merging. A voter's snapshot carries the history too, so that counts

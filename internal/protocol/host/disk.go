@@ -21,6 +21,9 @@ func (h *Host) SetSpace(s Space) {
 	h.node.SetSpace(s)
 }
 
+// SetStoreBehind tells the host whether its store has fallen behind with flushes or compactions.
+func (h *Host) SetStoreBehind(behind bool) { h.node.Peers.OwnDisk.StoreBehind = behind }
+
 // SaveStates gives the store every replica's state. Doing so and flushing the store before a shutdown
 // makes the next start quicker.
 func (h *Host) SaveStates() { h.shard.SaveStates() }

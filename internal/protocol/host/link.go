@@ -50,6 +50,10 @@ func (l link) Recover(record *group.PrepareRecord, resolved func()) {
 func (l link) Opened(r control.Replica) *control.Counter { return l.node.Controller.Add(r) }
 func (l link) Removed(id plan.GroupID)                   { l.node.Controller.Remove(id) }
 
+func (l link) Scatter(group plan.GroupID, turn uint32) bool {
+	return l.node.Controller.Scatter(group, turn)
+}
+
 func (l link) Consult(status *wire.GroupStatus, order wire.Inspect) {
 	controller, id := l.node.Controller, status.Descriptor.Group
 	if order.Stay {

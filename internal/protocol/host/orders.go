@@ -37,12 +37,20 @@ func (h *Host) inspect(body *wire.Inspect, done func(wire.GroupStatus, error)) {
 }
 
 // Split calls done once a group starts at key.
-func (h *Host) Split(key string, done func(error)) {
+func (h *Host) Split(key string, done func(error)) { h.split(&wire.Split{Key: key}, done) }
+
+// Scatter is Split, but a group that is still small is then moved. Consecutive turns go round the nodes of each site.
+func (h *Host) Scatter(key string, turn uint32, done func(error)) {
+	h.split(&wire.Split{Key: key, Scatter: true, Turn: turn}, done)
+}
+
+func (h *Host) split(order *wire.Split, done func(error)) {
+	key := order.Key
 	if !keys.MayStartGroup(key) {
 		done(ErrBadBound)
 		return
 	}
-	h.order(&wire.Split{Key: key}, shard.OrderTimeout, func(_ *wire.Reply, err error) { h.explain(key, err, done) })
+	h.order(order, shard.OrderTimeout, func(_ *wire.Reply, err error) { h.explain(key, err, done) })
 }
 
 // Merge calls done once the group that holds key has been merged into its left neighbour.

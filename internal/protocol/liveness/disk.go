@@ -31,11 +31,12 @@ const (
 
 // A DiskReport is what a node says of its disk.
 type DiskReport struct {
-	Slow      bool // it has been much slower than most, so the node is Degraded
-	StillSlow bool // it is Slow, and not merely serving its quarantine: its last syncs were long
-	Full      bool // it is down to its reserve, so the leaders of its groups refuse writes that add data
-	LowSpace  bool // it has no room for more replicas
-	Exhausted bool // it has used half of its reserve too; only the node itself knows this
+	Slow        bool // it has been much slower than most, so the node is Degraded
+	StillSlow   bool // it is Slow, and not merely serving its quarantine: its last syncs were long
+	Full        bool // it is down to its reserve, so the leaders of its groups refuse writes that add data
+	LowSpace    bool // it has no room for more replicas
+	StoreBehind bool // its store has fallen behind with flushes or compactions, so bulk loads are slowed
+	Exhausted   bool // it has used half of its reserve too; only the node itself knows this
 
 	Sync time.Duration // the longest that its syncs have taken of late
 
@@ -66,6 +67,8 @@ func (s Space) Reserve() int64 { return min(s.Total/4, maxReserve) }
 
 // A Disk judges whether this node's own disk is slow, and whether it is full.
 type Disk struct {
+	StoreBehind bool // see DiskReport
+
 	clock *clock.Clock
 
 	syncing    bool
@@ -87,7 +90,7 @@ type Disk struct {
 
 func (d *Disk) report() DiskReport {
 	r := DiskReport{
-		Slow: d.slow, StillSlow: stillSlow(d.slow, d.recent), Sync: d.recent,
+		Slow: d.slow, StillSlow: stillSlow(d.slow, d.recent), Sync: d.recent, StoreBehind: d.StoreBehind,
 		Full: d.full, LowSpace: d.full || d.clock.Now() < d.lowSpaceUntil,
 		Exhausted: d.full && d.space.Free < d.space.Reserve()/2,
 	}

@@ -205,7 +205,7 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 		Sent: now, Echo: peer.sent, EchoNonce: p.Nonce(to), Held: now.Sub(peer.heardAt),
 		Wanted: p.Watched(to), Leaving: p.leaving, Unleased: !p.Leased(), Membership: p.members.Revision,
 		Sync: p.OwnDisk.recent.Truncate(time.Millisecond), Slow: disk.Slow, Full: disk.Full, LowSpace: disk.LowSpace,
-		InMinority: p.reach.inMinority, Suspicion: p.recentSuspicion(), DiskShortBy: disk.ShortBy,
+		InMinority: p.reach.inMinority, Suspicion: p.recentSuspicion(), DiskShortBy: disk.ShortBy, StoreBehind: disk.StoreBehind,
 		Lineage: p.Rollback.lineage, Unconfirmed: !p.Rollback.lineageConfirmed,
 	}
 }
@@ -226,7 +226,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 		peer.heardAt, peer.sent, peer.ready = now, h.Sent, h.Ready
 		peer.leaving, peer.inMinority, peer.syncTime = h.Leaving, h.InMinority, h.Sync
 		peer.disk = DiskReport{Slow: h.Slow, StillSlow: stillSlow(h.Slow, h.Sync), Full: h.Full, LowSpace: h.LowSpace, Sync: h.Sync}
-		peer.disk.ShortBy, peer.unleased = h.DiskShortBy, h.Unleased
+		peer.disk.ShortBy, peer.disk.StoreBehind, peer.unleased = h.DiskShortBy, h.StoreBehind, h.Unleased
 	}
 	p.Rollback.hearLineage(from, h)
 	if h.EchoNonce != p.Rollback.boot.Nonce || h.Echo == 0 {

@@ -175,10 +175,28 @@ func (p *Placer) Gather(g *place.Group) {
 	if len(p.moves) > 0 || p.replica.Usage().TotalBytes > smallGroup {
 		return
 	}
-	if moves := p.view.Places.Gather(g); slices.ContainsFunc(moves, func(m place.Move) bool { return g.Crowded.Has(m.To) }) {
+	p.startUncrowded(g, p.view.Places.Gather(g), "stray")
+}
+
+// Deal starts the moves that take a small group to the nodes whose turn it is, given the layout that it would otherwise
+// have. It reports whether none is left to make.
+func (p *Placer) Deal(g *place.Group, layout plan.Layout, turn uint32) (done bool) {
+	if p.replica.Usage().TotalBytes > smallGroup {
+		return true
+	}
+	if len(p.moves) > 0 || !slices.Equal(layout.Replicas, g.Plan.Goal.Replicas) || !slices.Equal(layout.Replicas, g.Plan.Replicas) {
+		return false
+	}
+	moves := p.view.Places.Deal(g, turn)
+	p.startUncrowded(g, moves, "scattered")
+	return len(moves) == 0
+}
+
+func (p *Placer) startUncrowded(g *place.Group, moves place.Moves, why string) {
+	if slices.ContainsFunc(moves, func(m place.Move) bool { return g.Crowded.Has(m.To) }) {
 		p.waiting = true
 	} else {
-		p.start(moves, "stray")
+		p.start(moves, why)
 		g.Moves = p.moves
 	}
 }

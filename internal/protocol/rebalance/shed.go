@@ -141,6 +141,11 @@ func (s *shedder) shed(n *neighbourhood) {
 		s.uneven = 0
 	case s.uneven == 0:
 		s.uneven = now
+	case offloads[0].To == 0:
+		if group := offloads[0].Group; now.Sub(s.uneven) >= shedDelay {
+			s.out.Send(s.load.byGroup[group].Leader(), &advice.Shed{Group: group, ForBytes: true})
+			s.uneven = 0
+		}
 	case now.Sub(s.uneven) >= s.delay(n, offloads):
 		for _, o := range offloads {
 			s.moves = append(s.moves, move{Offload: o, asked: now})
@@ -163,6 +168,9 @@ func (s *shedder) choose(n *neighbourhood, except []plan.GroupID) []place.Offloa
 		},
 	}, n.neighbours)
 	if unsettled && !s.inAnchorSite() && !n.urgent { // the anchor site's moves may even this one out too
+		return nil
+	}
+	if len(offloads) > 0 && offloads[0].To == 0 && (unsettled || !s.inAnchorSite()) { // or every site would split one
 		return nil
 	}
 	if s.premature() {

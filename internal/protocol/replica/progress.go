@@ -91,8 +91,15 @@ func (l *Leadership) SetSnapshotToLog(ratio float64) {
 	}
 }
 
-// Outruns reports whether the leader is getting far ahead of a replica that is in working order.
-func (l *Leadership) Outruns() bool { return l.flow.Outruns() }
+// SetLoading sets flow.Leader.Loading.
+func (l *Leadership) SetLoading(loading bool) {
+	if l != nil {
+		l.flow.Loading = loading
+	}
+}
+
+// AdmitLoad is flow.Leader.AdmitLoad.
+func (l *Leadership) AdmitLoad(bytes int) bool { return l.flow.AdmitLoad(bytes) }
 
 // OutrunsLink reports whether the leader has more to send some replica than that one's link can soon carry.
 func (l *Leadership) OutrunsLink() bool { return l.flow.OutrunsLink() }

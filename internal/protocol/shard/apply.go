@@ -137,6 +137,7 @@ func (rep *localReplica) account(e *replica.Entry) (save bool) {
 	if sh.witness != nil {
 		sh.witness(rep.state(), e)
 	}
+	rep.replica.Leadership().SetLoading(rep.size.Growth.Loading())
 	copied := rep.accountCopies()
 	return rep.size.Applied(e) || copied
 }

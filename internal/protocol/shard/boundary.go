@@ -99,6 +99,8 @@ type Host interface {
 	Removed(plan.GroupID)
 	// Consult has the controller carry out its part of an order, and add to the status that is about to be the answer.
 	Consult(*wire.GroupStatus, wire.Inspect)
+	// Scatter is control.Controller.Scatter, whose result is the answer to an order.
+	Scatter(group plan.GroupID, turn uint32) (done bool)
 }
 
 // A learner is the directory as the shard's parts use it: they read the view, and write through the host.

@@ -6,9 +6,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -36,6 +38,8 @@ func (sh *Shard) Command(c control.Command) {
 		rep.replica.Steering().Split(c.Key)
 	case control.SetBackground:
 		rep.replica.Steering().SetBackground(c.Nodes)
+	case control.Scatter:
+		sh.host.Order(&wire.Split{Key: c.Key, Scatter: true, Turn: c.Turn}, OrderTimeout, func(*wire.Reply, error) {})
 	case control.Merge:
 		sh.host.Order(&wire.Merge{Key: c.Key}, OrderTimeout, func(*wire.Reply, error) {})
 	}
@@ -89,6 +93,13 @@ func (c controlReplica) Plan() *plan.Plan {
 }
 
 func (c controlReplica) Middle() string { return c.size.Middle() }
+
+func (c controlReplica) Growth() cut.Growth {
+	if g := &c.size.Growth; g.Loading() {
+		return cut.Growth{Rate: g.Rate(), Trail: g.Trail(), Spacing: upkeep.TrailSpacing}
+	}
+	return cut.Growth{}
+}
 
 func (c controlReplica) Steerable() bool {
 	merging := c.merger.Wanted(c.shard.view.Clock.Now(), mergeGrace)

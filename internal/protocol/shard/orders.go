@@ -35,11 +35,12 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		}
 		return wire.Reply{Status: status}
 	case *wire.Split:
-		if state.Span.Start == order.Key && !state.Frozen() {
+		if state.Span.Start != order.Key || state.Frozen() {
+			rep.replica.Steering().Split(order.Key)
+			rep.drain()
+		} else if !order.Scatter || rep.size.Measured() && rep.shard.host.Scatter(state.ID, order.Turn) {
 			return done
 		}
-		rep.replica.Steering().Split(order.Key)
-		rep.drain()
 	case *wire.Merge:
 		if state.Span.Start != order.Key {
 			return done

@@ -74,7 +74,7 @@ func (sh *Shard) open(state *group.State, firstLeader plan.NodeID, check rollbac
 	}
 	rep.rand = rand.New(rand.NewPCG(sh.rand.Uint64(), 0))
 	rep.replica, err = replica.Open(replica.Config{
-		Node: &sh.view.Node, Around: rep, Store: sh.feed.Tap(), Stamper: sh.stamper,
+		Node: &sh.view.Node, Around: rep, Store: rep.size.Watch(sh.feed.Tap()), Stamper: sh.stamper,
 		Rand:  rep.rand,
 		State: state, Log: log, FirstLeader: firstLeader, Check: check,
 	})

@@ -29,6 +29,7 @@ type Receiver struct {
 	transfers       []*Incoming
 	arrived, stored []*Incoming
 	next            candidate
+	pacer           pacer
 }
 
 // An Incoming is a snapshot on its way in.
@@ -230,7 +231,8 @@ func (r *Receiver) pump(t *Incoming) {
 		if !slices.Contains(r.arrived, t) {
 			r.arrived = append(r.arrived, t)
 		}
-	case chunk != nil:
+	case chunk != nil && r.pacer.ready(r.Node):
+		r.pacer.charge(r.Node, len(chunk.Data))
 		r.store(t, chunk)
 	}
 }

@@ -30,9 +30,6 @@ const (
 	window = 32 // chunks; about 50 MB/s across a WAN
 	// Over a thin link chunks are as small as this, so as not to hold up what shares their lane.
 	minChunkBytes = 16 << 10
-	// All of a node's snapshots together are sent no faster than this, to spare its live traffic.
-	bytesPerSecond = 64 << 20
-	burst          = 40 * time.Millisecond
 
 	// The sender asks how a transfer stands this often, and either end gives up after stallTimeout of silence.
 	askEvery     = time.Second
@@ -82,8 +79,8 @@ type Sender struct {
 	waitlist  waitlist
 	setbacks  setbacks
 	last      uint64
-	paidUntil clock.Instant // when what has been sent would be finished at bytesPerSecond
-	transfers []*outgoing   // those under way, or waiting to be retried
+	pacer     pacer
+	transfers []*outgoing // those under way, or waiting to be retried
 }
 
 // A Need is a replica's need of a snapshot, as it stands now.
@@ -357,7 +354,7 @@ func (s *Sender) thin(t *outgoing) bool { return t.Lane == wire.Bulk || s.Links.
 // transmit sends a chunk if there is room, and reports whether there was.
 func (s *Sender) transmit(t *outgoing, chunk *wire.Chunk) bool {
 	switch size := len(chunk.Data); {
-	case s.paidUntil.Sub(s.Clock.Now()) > burst || t.waiting:
+	case !s.pacer.ready(s.Node) || t.waiting:
 		return false
 	case s.Out.Room(t.To, t.Lane) > 0:
 		s.Out.SendLimited(t.To, t.Lane, chunk, size)
@@ -366,7 +363,7 @@ func (s *Sender) transmit(t *outgoing, chunk *wire.Chunk) bool {
 		s.Out.Await(t.To, t.Lane, Waiter{t})
 		return false
 	}
-	s.paidUntil = max(s.paidUntil, s.Clock.Now()).Add(time.Duration(len(chunk.Data)) * time.Second / bytesPerSecond)
+	s.pacer.charge(s.Node, len(chunk.Data))
 	return true
 }
 

@@ -39,6 +39,7 @@ type Size struct {
 
 	scans  int // the entries with ranges that it has applied
 	inflow inflow
+	Growth Growth
 }
 
 // inflow measures how fast a group is being written to.
@@ -83,8 +84,10 @@ func (s *Size) Split() (right Size) {
 	right.usage = mvcc.Usage{LiveBytes: u.LiveBytes / 2, LiveKeys: u.LiveKeys / 2, TotalBytes: u.TotalBytes / 2}
 	right.written, right.garbage, right.deleted, right.collectedAt = s.written/2, s.garbage/2, s.deleted, s.collectedAt
 	right.bounded, right.bound = s.bounded, s.bound
+	growth := s.Growth
+	right.Growth.rate = growth.Rate() // a load may go on in either half
 	*s = right
-	s.inflow = inflow
+	s.inflow, s.Growth = inflow, growth
 	return right
 }
 
@@ -128,5 +131,6 @@ func (s *Size) WriteRate() float64 { return s.inflow.rate }
 func (s *Size) Tick(now clock.Instant) {
 	if elapsed := now.Sub(s.inflow.since); elapsed >= time.Second {
 		s.inflow = inflow{rate: float64(s.inflow.bytes) / elapsed.Seconds(), since: now}
+		s.Growth.tick(elapsed)
 	}
 }

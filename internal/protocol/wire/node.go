@@ -35,6 +35,7 @@ type (
 		Clock      ClockSample
 
 		DiskShortBy int64 // see liveness.DiskReport.ShortBy
+		StoreBehind bool  // see liveness.DiskReport.StoreBehind
 
 		Unleased bool // the sender has no membership lease, so it takes part only in the system group
 		Strained bool // it is short of processor time; see package admission
@@ -149,6 +150,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Uint(c, 160, &m.Lineage)
 	codec.Bool(c, 161, &m.Unconfirmed)
 	codec.Bool(c, 225, &m.Strained)
+	codec.Bool(c, 240, &m.StoreBehind)
 }
 
 // Code implements codec.Value.

@@ -94,8 +94,12 @@ type (
 		Withheld int
 		End      string
 	}
-	// Split asks that a group start at Key.
-	Split struct{ Key string }
+	// Split asks that a group start at Key. With Scatter, it is then to go to the nodes whose Turn it is, if it is small.
+	Split struct {
+		Key     string
+		Scatter bool
+		Turn    uint32
+	}
 	// Merge asks that no group start at Key.
 	Merge struct{ Key string }
 	// Absorb tells the left neighbour of a frozen group, which holds Key, to merge or decline it.

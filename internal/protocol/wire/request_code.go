@@ -125,7 +125,11 @@ func (b *Inspect) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (b *Split) Code(c *codec.Coder) { codec.String(c, 1, &b.Key) }
+func (b *Split) Code(c *codec.Coder) {
+	codec.String(c, 1, &b.Key)
+	codec.Bool(c, 240, &b.Scatter)
+	codec.Uint(c, 241, &b.Turn)
+}
 
 // Code implements codec.Value.
 func (b *Merge) Code(c *codec.Coder) { codec.String(c, 1, &b.Key) }

@@ -70,13 +70,14 @@ func (l *incarnation) gaugeDisk(running *loop.Loop) {
 }
 
 func (l *incarnation) reportSpace(running *loop.Loop) {
-	if space := l.space(); space.Total > 0 {
-		// The only error is that the loop has stopped.
-		_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
+	space, behind := l.space(), l.store.Behind()
+	// The only error is that the loop has stopped.
+	_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
+		if h.SetStoreBehind(behind); space.Total > 0 {
 			h.SetSpace(space)
-			done(nil)
-		})
-	}
+		}
+		done(nil)
+	})
 }
 
 func (p *process) limits(running *loop.Loop) admin.Limits {

@@ -58,6 +58,13 @@ func (h *health) do(operation func() error) error {
 	return h.fail(operation())
 }
 
+// Behind reports whether flushes or compactions have fallen so far behind that writes will soon stall, or reads are
+// slow. It takes Pebble's lock, so it is not for the loop.
+func (s *Store) Behind() bool {
+	const mostTablesToRead = 24
+	return s.UnflushedBytes() > (maxMemtables-2)*memtableBytes || s.Metrics().ReadAmplification > mostTablesToRead
+}
+
 // A damageError is one that no restart will mend, though Pebble has not marked it so.
 type damageError struct{ error }
 

@@ -49,10 +49,11 @@ type (
 	// Shed asks a group's leader to relieve the sender: by moving its replica to another node, by
 	// passing the leadership if that node has a replica already, or, if To is zero, by splitting.
 	Shed struct {
-		Group  plan.GroupID
-		To     plan.NodeID
-		Alone  bool // the other sites have no reason to move their replicas too
-		Urgent bool // the sender's loop is saturated, and To's is not
+		Group    plan.GroupID
+		To       plan.NodeID
+		Alone    bool // the other sites have no reason to move their replicas too
+		Urgent   bool // the sender's loop is saturated, and To's is not
+		ForBytes bool // a split is to halve its bytes, and not its traffic
 	}
 
 	// Reserve asks the node that holds some groups' replicas for room, or says that they have taken it.
@@ -99,6 +100,7 @@ func (m *Shed) Code(c *codec.Coder) {
 	codec.Uint(c, 2, &m.To)
 	codec.Bool(c, 3, &m.Alone)
 	codec.Bool(c, 4, &m.Urgent)
+	codec.Bool(c, 240, &m.ForBytes)
 }
 
 // Code implements codec.Value.

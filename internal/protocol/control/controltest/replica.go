@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model/modeltest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -88,6 +89,9 @@ func (r *Replica) Usage() wire.Usage {
 
 // Middle implements control.Replica.
 func (r *Replica) Middle() string { return keys.User(r.Line.Text("middle")) }
+
+// Growth implements control.Replica.
+func (r *Replica) Growth() cut.Growth { return cut.Growth{} }
 
 // Steerable implements control.Replica.
 func (r *Replica) Steerable() bool { return r.LedBy == Self }

@@ -70,7 +70,7 @@ type Neighbour struct {
 // neighbour has a replica too.
 type Offload struct {
 	Group   plan.GroupID
-	To      plan.NodeID
+	To      plan.NodeID // or zero, if the group must first be halved by its bytes
 	Load    Load
 	Bytes   int64 // at least minMoveBytes
 	ForWork bool  // it evens out work, which differs from site to site, and not the number of replicas
@@ -118,6 +118,7 @@ func (m *Map) Shed(donor Donor, neighbours []Neighbour) []Offload {
 	}
 	s.evenReplicas()
 	s.evenBytes()
+	s.levelBytes()
 	return s.offloads
 }
 
@@ -146,7 +147,9 @@ func (s *shedding) evenReplicas() {
 	if s.Busy {
 		least = (overrun - 1) * s.mean.Replicas
 	}
-	light := func(o Offload, to Load) bool { return s.light(o, to) && to.Bytes+o.Load.Bytes <= s.Load.Bytes+fewBytes }
+	light := func(o Offload, to Load) bool {
+		return s.light(o, to) && to.Bytes+o.Load.Bytes <= s.Load.Bytes+fewBytes && s.keepsBytesEven(o, to)
+	}
 	// Of the replicas that would do, the first to go are those that leave the leaders even too.
 	spare := func(to Load) bool { return s.Load.Leaders > s.mean.Leaders+0.5 && s.Load.Leaders > to.Leaders+1 }
 	s.even(replicas, least, +1, func(o Offload, to Load) bool { return light(o, to) && o.Load.Leaders > 0 && spare(to) })

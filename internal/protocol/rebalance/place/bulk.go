@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
 // This file is what the size of replicas means for moving them. Work comes and goes, and a loop that is short of
@@ -16,6 +17,8 @@ const (
 	ceiling, floor, heavy = 1.2, 0.75, 1.35
 	// Differences of so few are never in the way.
 	fewBytes, fewReplicas = 256 << 20, 3
+	// No gap in bytes is worth a move unless it is this wide, and no smaller replica is split to close one.
+	minByteGap = 64 << 20
 	// A replica that does this share of its node's work may go however little that node has left.
 	hot = 1.0 / 8
 
@@ -77,11 +80,7 @@ func (s *shedding) evenBytes() {
 	if !excess() {
 		return
 	}
-	if s.left == nil {
-		s.left = s.Candidates()
-	}
-	slices.SortStableFunc(s.left, func(a, b Candidate) int { return cmp.Compare(b.Load.Bytes, a.Load.Bytes) })
-	for _, c := range s.left {
+	for _, c := range s.largestFirst() {
 		// A node that is full holds up the writes of every group that it keeps, however small.
 		if !excess() || c.Load.Bytes < minMoveBytes && !s.Disk.full() {
 			return
@@ -96,4 +95,55 @@ func (s *shedding) evenBytes() {
 			}
 		}
 	}
+}
+
+// byteTolerance returns by how many bytes two nodes may differ, and be even.
+func (s *shedding) byteTolerance() float64 { return max(even*s.mean.Bytes, minByteGap) }
+
+// keepsBytesEven reports whether an offload gives its receiver no reason to move an idle replica back.
+func (s *shedding) keepsBytesEven(o Offload, to Load) bool {
+	return o.Load.Work >= idleWork || o.Load.Bytes < minMoveBytes || to.Bytes-s.Load.Bytes+2*o.Load.Bytes <= s.byteTolerance()
+}
+
+// levelBytes closes the smaller gaps in bytes, such as a bulk load leaves. It moves only idle replicas, which upsets
+// nothing else. An idle node whose replicas are all too large for the gap has one of them halved.
+func (s *shedding) levelBytes() {
+	poorest := func() (to *Neighbour, gap float64) {
+		slices.SortStableFunc(s.neighbours, func(a, b Neighbour) int { return cmp.Compare(a.Load.Bytes, b.Load.Bytes) })
+		return &s.neighbours[0], s.Load.Bytes - s.neighbours[0].Load.Bytes
+	}
+	if _, gap := poorest(); s.Busy || gap <= s.byteTolerance() || s.Load.Bytes <= s.mean.Bytes {
+		return
+	}
+	var coarse plan.GroupID
+	for _, c := range s.largestFirst() {
+		to, gap := poorest()
+		if gap <= s.byteTolerance() || c.Load.Bytes < minMoveBytes {
+			break
+		}
+		switch offload, ok := s.offload(s.Node, c, to.Node); {
+		case !ok || offload.Load.Bytes == 0 || c.Load.Work >= idleWork || s.gives(c.Group) || !s.fits(offload, *to):
+		case c.Load.Bytes > min(0.7*gap, 2*(s.Load.Bytes-s.mean.Bytes)):
+			if c.Load.Bytes > minByteGap {
+				coarse = c.Group
+			}
+		default:
+			s.give(offload, to)
+		}
+	}
+	if coarse != 0 && len(s.offloads) == 0 && !s.Shedding && s.Load.Idle() {
+		s.offloads = []Offload{{Group: coarse}}
+	}
+}
+
+func (s *shedding) gives(group plan.GroupID) bool {
+	return slices.ContainsFunc(s.offloads, func(o Offload) bool { return o.Group == group })
+}
+
+func (s *shedding) largestFirst() []Candidate {
+	if s.left == nil {
+		s.left = s.Candidates()
+	}
+	slices.SortStableFunc(s.left, func(a, b Candidate) int { return cmp.Compare(b.Load.Bytes, a.Load.Bytes) })
+	return s.left
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 )
 
@@ -13,8 +12,6 @@ import (
 const (
 	// maxBacklog is how long entries may wait for room on the way to a majority, before new writes are held back.
 	maxBacklog = 300 * time.Millisecond
-	// A log of more than longLogBytes is being kept for some follower that does not keep up.
-	longLogBytes = 8 << 20
 	// A bulk import waits while some link has more than maxLinkBacklog of entries to carry, beyond its round trip.
 	maxLinkBacklog = 250 * time.Millisecond
 )
@@ -37,18 +34,6 @@ func (l *Leader) Congested() bool {
 		return f.via == 0 && f.usable()
 	}
 	return !l.majority(l.State.Plan.Voters, keepsUp) && backlogged
-}
-
-// Outruns reports whether the leader is getting far ahead of a follower that is in working order.
-func (l *Leader) Outruns() bool {
-	long := l.Log.Bytes()+l.Group.BytesAfter(l.State.Applied.Index) > longLogBytes
-	return slices.ContainsFunc(l.followers, func(f *Follower) bool {
-		late := f.lagNow() - f.roundTrip()
-		lost := f.match < l.Log.Base().Index && late > caughtUpWithin // it needs a snapshot
-		behind := lost || long && late > caughtUpWithin/2
-		health := l.Peers.Health(f.ID)
-		return behind && l.State.Plan.Replicas.Has(f.ID) && health.Alive() && health != liveness.Degraded
-	})
 }
 
 // OutrunsLink reports whether the leader has more to send some follower than that one's link can soon carry.

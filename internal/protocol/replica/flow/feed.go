@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxInflightBytes allows one group about 50 MB/s over a WAN.
-	maxInflightBytes = 8 << 20
+	// maxInflightBytes allows one group about 200 MB/s over a WAN.
+	maxInflightBytes = 32 << 20
 	// The window of a learner, or of a follower that is behind, starts at firstInflightBytes and grows by what it
 	// acknowledges, as in TCP's slow start. Its backlog would otherwise go in one burst, which a deep buffer swallows
 	// before anybody knows that the link is thin.
@@ -65,6 +65,7 @@ func (f *Follower) Acknowledged(m *wire.Raft) {
 	if f.noteAcknowledged(m.Index); f.slowsWrites() {
 		f.throttle.earn(earnedShare*float64(inflight-f.bytes), float64(f.unsent()+inflight)/2)
 	}
+	f.earnCredit(inflight - f.bytes)
 	if f.match >= l.Group.Proposed() {
 		f.earned, f.proven = 0, true
 	}

@@ -187,11 +187,17 @@ func (s *script) ask(c envtest.Command) bool {
 		bytes, fromLog := l.Follower(c.Arg(0).Node()).Owed()
 		c.Printf("%dK%s", bytes>>10, flag(!fromLog, "and a snapshot"))
 	case "pressure":
-		found := flag(l.Congested(), "congested") + flag(l.Outruns(), "outruns") + flag(l.OutrunsLink(), "outruns-link")
+		found := flag(l.Congested(), "congested") + flag(l.OutrunsLink(), "outruns-link")
 		c.Printf("pressure:%s", cmp.Or(found, " none"))
 	case "admit": // as many writes as may go now, of so many
 		admitted := 0
 		for admitted < c.Arg(0).Int() && l.Admit(c.Option("size", "").Int()) {
+			admitted++
+		}
+		c.Printf("admitted %d", admitted)
+	case "load": // likewise, for a bulk load unless they are overwrites
+		admitted := 0
+		for l.Loading = !c.Has("overwrites"); admitted < c.Arg(0).Int() && l.AdmitLoad(c.Option("size", "").Int()); {
 			admitted++
 		}
 		c.Printf("admitted %d", admitted)

@@ -20,10 +20,13 @@ type Leader struct {
 	// SnapshotToLog is how many times larger a voter's snapshot is than the log that can be kept behind it. Writes that
 	// are slowed for such a snapshot are slowed by that much more, or they would outrun each one.
 	SnapshotToLog float64
+	// Loading is whether the group is the target of a bulk load.
+	Loading bool
 
 	term      uint64
 	followers []*Follower
 	commitLag lag
+	credit    loadCredit // of its own store
 
 	background plan.Nodes // the replicas that get only the bandwidth that other traffic leaves
 	directed   bool       // the controller has chosen those, in this term

@@ -1,0 +1,35 @@
+package place
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// Deal returns the next moves that take a group to the nodes whose turn it is, at most one in each site. Consecutive
+// turns go round the longest row, and keep level with it in the others. A node that cannot take a replica is passed over.
+func (m *Map) Deal(g *Group, turn uint32) (moves Moves) {
+	replicas := g.Plan.Goal.Replicas
+	sites := m.SitesOf(replicas) & m.Permitted(g.Policy)
+	if sites == 0 {
+		return nil
+	}
+	longest := len(m.rows[m.AnchorSite(sites)])
+	for site := range sites.All() {
+		row := m.rows[site]
+		held := slices.DeleteFunc(slices.Clone(replicas), func(node plan.NodeID) bool { return m.Site(node) != site })
+		// A place in the longest row may face two nodes of this one. The laps divide it between them.
+		lap, rank := int(turn)/longest, int(turn)%longest
+		first := (rank*len(row) + lap%len(row)) / longest
+		var wanted plan.Nodes
+		for i := range held {
+			wanted = wanted.With(row[(first+i)%len(row)])
+		}
+		for _, from := range slices.DeleteFunc(held, wanted.Has) {
+			for _, to := range wanted {
+				m.add(&moves, g, Move{From: from, To: to})
+			}
+		}
+	}
+	return moves
+}

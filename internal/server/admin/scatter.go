@@ -1,0 +1,76 @@
+package admin
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// MaxScatterKeys is as many as one call can place in its time.
+const MaxScatterKeys = 64
+
+// A ScatterRequest has a group start at each of some keys, which are in rising order. Those groups that are still small
+// are dealt round the nodes of each site.
+type ScatterRequest struct {
+	Keys []Key  `json:"keys"`
+	Turn uint32 `json:"turn,omitempty"` // how many keys came before these, in other calls
+}
+
+// Scatter makes the calls for any number of keys. It may be repeated.
+func (c Client) Scatter(ctx context.Context, at []Key) error {
+	for turn := 0; turn < len(at); turn += MaxScatterKeys {
+		request := ScatterRequest{Keys: at[turn:min(turn+MaxScatterKeys, len(at))], Turn: uint32(turn)}
+		if err := c.Post(ctx, "/api/scatter", request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func scatter(ctx context.Context, l *loop.Loop, request ScatterRequest) error {
+	if len(request.Keys) > MaxScatterKeys {
+		return bad("keys: give at most %d at a time", MaxScatterKeys)
+	}
+	var at []string
+	for i, quoted := range request.Keys {
+		key, err := KeyRequest{quoted}.key()
+		switch {
+		case err != nil:
+			return err
+		case !keys.MayStartGroup(key):
+			return host.ErrBadBound
+		case i > 0 && key <= at[i-1]:
+			return bad("keys: give them in rising order")
+		}
+		at = append(at, key)
+	}
+	if err := splitAll(ctx, l, at); err != nil {
+		return err
+	}
+	var moves errgroup.Group
+	for i, key := range at {
+		moves.Go(func() error {
+			return l.Do(ctx, func(h *host.Host, done func(error)) { h.Scatter(key, request.Turn+uint32(i), done) })
+		})
+	}
+	return moves.Wait()
+}
+
+// splitAll bisects, since a group makes one split at a time.
+func splitAll(ctx context.Context, l *loop.Loop, at []string) error {
+	if len(at) == 0 {
+		return nil
+	}
+	middle := len(at) / 2
+	if err := l.Do(ctx, func(h *host.Host, done func(error)) { h.Split(at[middle], done) }); err != nil {
+		return err
+	}
+	var halves errgroup.Group
+	halves.Go(func() error { return splitAll(ctx, l, at[:middle]) })
+	halves.Go(func() error { return splitAll(ctx, l, at[middle+1:]) })
+	return halves.Wait()
+}
