@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// window bounds what one stream holds, in flight or undelivered. It allows 100 MB/s over
-	// a round trip of 150 ms.
-	window      = 8 << 20
+	// window bounds what one stream holds, in flight or undelivered. It is the send buffer that docs/sizing.md asks
+	// for, and allows 400 MB/s over a round trip of 150 ms.
+	window      = 32 << 20
 	largestRead = 256 << 10
 	// bookAhead is how long before its turn ends a stream may book the next, so that a link with
 	// a single user does not idle while the relay wakes.
