@@ -58,19 +58,20 @@ type Conn struct {
 	closed  chan struct{}
 	running sync.WaitGroup
 
-	mu          sync.Mutex
-	windowGrew  sync.Cond
-	streamFreed sync.Cond
-	unsent      bytes.Buffer
-	framer      *http2.Framer // writes to unsent
-	headers     bytes.Buffer
-	encoder     *hpack.Encoder // writes to headers
-	calls       map[uint32]*call
-	nextID      uint32
-	nextSweep   time.Time // no call's deadline is earlier
-	blocked     int       // calls waiting for windowGrew
-	retiring    bool
-	answers     uint64
+	mu         sync.Mutex
+	windowGrew sync.Cond
+	waiting    []*call // for a stream, oldest first
+	promised   int     // streams kept for calls that have been woken
+	unsent     bytes.Buffer
+	framer     *http2.Framer // writes to unsent
+	headers    bytes.Buffer
+	encoder    *hpack.Encoder // writes to headers
+	calls      map[uint32]*call
+	nextID     uint32
+	nextSweep  time.Time // no call's deadline is earlier
+	blocked    int       // calls waiting for windowGrew
+	retiring   bool
+	answers    uint64
 
 	// What the server allows.
 	window, streamWindow  int
@@ -95,7 +96,7 @@ func DialTLS(ctx context.Context, address string, config *tls.Config) (*Conn, er
 	if config != nil {
 		c.socket = tls.Client(c.socket, config)
 	}
-	c.windowGrew.L, c.streamFreed.L = &c.mu, &c.mu
+	c.windowGrew.L = &c.mu
 	c.framer, c.encoder = http2.NewFramer(&c.unsent, nil), hpack.NewEncoder(&c.headers)
 	c.unsent.WriteString(http2.ClientPreface)
 	c.wrote(c.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow}))
@@ -177,14 +178,14 @@ func (c *Conn) retire() {
 	if !c.retiring {
 		c.retiring = true
 		close(c.retired)
-		c.streamFreed.Broadcast()
+		c.dropWaiting(func(*call) bool { return true })
 	}
 }
 
 func (c *Conn) finish(call *call, err error) {
 	delete(c.calls, call.id)
 	call.ended = true
-	c.streamFreed.Signal()
+	c.sendWaiting()
 	if call.sending {
 		c.windowGrew.Broadcast()
 	}
@@ -248,6 +249,7 @@ func (c *Conn) sweep(now time.Time) (drained bool) {
 			}
 		}
 	}
-	c.streamFreed.Broadcast() // those waiting for a stream check their own deadlines
+	c.dropWaiting(func(k *call) bool { return now.After(k.deadline) })
+	c.sendWaiting() // the server may have allowed more, or a promised stream gone unused
 	return c.retiring && len(c.calls) == 0
 }
