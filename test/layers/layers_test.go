@@ -48,7 +48,7 @@ var folders = []struct {
 		{"node", "shard"},
 		{"host"},
 	}},
-	{"network", [][]string{{"certs", "fec", "socket"}, {"rpc", "transport"}}},
+	{"network", [][]string{{"certs", "errand", "fec", "socket"}, {"rpc", "transport"}}},
 	{"server", [][]string{
 		{"auth", "fastget", "hugepages", "lessor", "logging", "machine", "memory", "watch"},
 		{"dashboard", "etcdapi", "loop"},

@@ -1,35 +1,44 @@
 package transport
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/network/errand"
 )
 
-// A flusher makes the small writes of all of a node's links. An iteration of the event loop sends to many peers at once,
-// and to wake a goroutine for each would wake as many threads, which costs more than the writes.
+// A flusher makes the small writes of all of a node's links, as one errand. An iteration of the event loop sends to many
+// peers at once, and to wake a goroutine for each would wake as many threads, which costs more than the writes.
 //
 // It never waits for a peer. Whatever it cannot write at once, it leaves to the link's own goroutine.
 type flusher struct {
-	wake  chan struct{}
-	timer *time.Timer
+	errands *errand.List
+	errand  func() // run, which would be allocated each time that it was named
+	timer   *time.Timer
+	due     []*link // belongs to run
 
 	mu      sync.Mutex
 	waiting []*link       // those whose queues have ceased to be empty
 	wakeAt  time.Duration // what timer is set for; zero if it is not
+	running bool          // run is yet to look at waiting
 }
 
-func newFlusher() *flusher {
-	return &flusher{wake: make(chan struct{}, 1), timer: time.NewTimer(0)}
+func newFlusher(errands *errand.List) *flusher {
+	f := &flusher{errands: errands}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.errand, f.timer = f.run, time.AfterFunc(0, f.expire)
+	return f
 }
 
 // add has a link's queue written as soon as the link has lingered.
 func (f *flusher) add(l *link, now time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.waiting = append(f.waiting, l); !f.postpones(l, now) {
-		signal(f.wake)
+	if f.waiting = append(f.waiting, l); !f.running && !f.postpones(l, now) {
+		f.running = true
+		f.errands.Go(f.errand)
 	}
 }
 
@@ -43,32 +52,50 @@ func (f *flusher) postpones(l *link, now time.Duration) bool {
 	return due > now
 }
 
-func (f *flusher) run(ctx context.Context) {
-	defer f.timer.Stop()
-	var due []*link
-	for {
-		select {
-		case <-f.wake:
-		case <-f.timer.C:
-		case <-ctx.Done():
-			return
-		}
-		f.mu.Lock()
-		at := now()
-		due, f.wakeAt = due[:0], 0
-		f.timer.Stop()
-		f.waiting = slices.DeleteFunc(f.waiting, func(l *link) bool {
-			postponed := f.postpones(l, at)
-			if !postponed {
-				due = append(due, l)
+func (f *flusher) expire() {
+	f.mu.Lock()
+	idle := !f.running
+	f.running, f.wakeAt = true, 0
+	if f.mu.Unlock(); idle {
+		f.run()
+	}
+}
+
+// run writes what is due. It leaves to another goroutine whatever comes meanwhile, which may never end.
+func (f *flusher) run() {
+	if f.takeDue() && f.write() {
+		go func() {
+			for f.write() {
 			}
-			return !postponed
-		})
-		f.mu.Unlock()
-		for _, l := range due {
-			if tx := l.transmitter.Load(); tx == nil || !tx.tryFlush() {
-				l.rouse()
-			}
+		}()
+	}
+}
+
+func (f *flusher) write() (more bool) {
+	for _, l := range f.due {
+		if tx := l.transmitter.Load(); tx == nil || !tx.tryFlush() {
+			l.rouse()
 		}
 	}
+	return f.takeDue()
+}
+
+func (f *flusher) takeDue() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	at := now()
+	f.due = f.due[:0]
+	f.waiting = slices.DeleteFunc(f.waiting, func(l *link) bool {
+		postponed := f.postpones(l, at)
+		if !postponed {
+			f.due = append(f.due, l)
+		}
+		return !postponed
+	})
+	if len(f.waiting) == 0 && f.wakeAt != 0 {
+		f.wakeAt = 0
+		f.timer.Stop()
+	}
+	f.running = len(f.due) > 0
+	return f.running
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
+	"github.com/shapeshift-kv/shapeshift/internal/network/errand"
 	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -61,7 +62,8 @@ type Config struct {
 	// may use that version, so it must first make the floor durable. This node's disk may be an old copy.
 	RaiseFloor func(version.Version) error
 
-	Logger *slog.Logger // may be nil
+	Errands *errand.List // runs the small writes; may be nil
+	Logger  *slog.Logger // may be nil
 }
 
 // A Transport is one node's end of all its connections. It is safe for concurrent use.
@@ -101,7 +103,7 @@ func Start(config Config) *Transport {
 		config:    config,
 		idleAfter: idleAfter,
 		tcpStats:  readTCPStats,
-		flusher:   newFlusher(),
+		flusher:   newFlusher(config.Errands),
 		members:   &membership.View{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -112,7 +114,6 @@ func Start(config Config) *Transport {
 		t.spawn(t.endpoint.Serve)
 	}
 	t.spawn(t.listen)
-	t.spawn(func() { t.flusher.run(t.ctx) })
 	return t
 }
 

@@ -198,26 +198,35 @@ func (a *answerer) add(d *directCall) {
 	a.finished, a.running = append(a.finished, d), true
 	a.mu.Unlock()
 	if idle {
-		go a.run()
+		d.opts.Errands.Go(a.run)
 	}
 }
 
+// run is an errand. It leaves to another goroutine whatever comes meanwhile, which may never end.
 func (a *answerer) run() {
-	for a.takeBatch() {
-		now := time.Now()
-		for _, d := range a.batch {
-			d.err = d.opts.Queue.Conclude(d.txn, d.err, now.Sub(d.began))
-			d.answer()
-			d.unflushed = true
-		}
-		for _, d := range a.batch {
-			if d.unflushed {
-				d.unflushed = false
-				d.Flush()
+	if a.takeBatch() && a.answerBatch() {
+		go func() {
+			for a.answerBatch() {
 			}
-		}
-		clear(a.batch)
+		}()
 	}
+}
+
+func (a *answerer) answerBatch() (more bool) {
+	now := time.Now()
+	for _, d := range a.batch {
+		d.err = d.opts.Queue.Conclude(d.txn, d.err, now.Sub(d.began))
+		d.answer()
+		d.unflushed = true
+	}
+	for _, d := range a.batch {
+		if d.unflushed {
+			d.unflushed = false
+			d.Flush()
+		}
+	}
+	clear(a.batch)
+	return a.takeBatch()
 }
 
 func (a *answerer) takeBatch() bool {

@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/network/errand"
 	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
@@ -106,6 +107,8 @@ type Options struct {
 	Requested func(context.Context)
 	// Queue, if not nil, lets small requests of the KV service run with no goroutine each.
 	Queue Queue
+	// Errands runs the answering of those. It may be nil.
+	Errands *errand.List
 	// Gets, if not nil, is asked first for each get of one key. It needs Queue.
 	Gets *fastget.Service
 	// Watches, if not nil, serves the Watch service. That needs Serving, which is Status.Serving without any wait.

@@ -24,7 +24,7 @@ type helpers struct {
 	wake    chan struct{}
 	current atomic.Pointer[step]
 
-	// Owned by the loop's goroutine.
+	// Owned by whoever has the turn.
 	threads   int           // that a step may have, the loop's own included
 	busy      float64       // the share of time for which the loop works, smoothed
 	avoidable time.Duration // of its work since the last review, had every step had all the threads

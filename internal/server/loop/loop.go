@@ -1,6 +1,6 @@
 // Package loop runs a host: it is the goroutines, clocks and queues around that pure state machine.
 //
-// One goroutine owns the host and runs the event loop. An iteration counts the inputs that are waiting,
+// One goroutine at a time has the turn, and owns the host (turn.go). An iteration counts the inputs that are waiting,
 // then reads the clocks, then feeds the host exactly those inputs, so every input arrived before the
 // instant by which leases are judged. Each kind of input has its own bounded inbox, and an iteration
 // takes only a limited number of clients' requests, so no flood of them can delay a heartbeat or a log
@@ -8,6 +8,7 @@
 package loop
 
 import (
+	"cmp"
 	"errors"
 	"runtime"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/network/errand"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -53,6 +55,7 @@ type Config struct {
 	Log     Log
 	Adopt   func(*membership.View) // is told of each newer view, in order; must not block
 	Metrics *Metrics
+	Errands *errand.List // where the network and the clients' connections leave their writes; may be nil
 }
 
 type delivery struct {
@@ -64,7 +67,7 @@ type delivery struct {
 type Loop struct {
 	config Config
 
-	// The inboxes. Whoever adds to one then calls nudge.
+	// The inboxes. Whoever adds to one then calls nudge or lend.
 	packets  [wire.Lanes]chan delivery
 	requests chan request
 	tasks    chan func(*host.Host)
@@ -76,13 +79,20 @@ type Loop struct {
 
 	publishedAt atomic.Int64 // the clock.Instant of status
 
-	// Owned by the loop's goroutine.
-	host     *host.Host
-	writer   *writer
-	workers  *workers
-	helpers  *helpers
-	statusAt clock.Instant
-	worked   time.Duration // in iterations since then
+	wanted atomic.Bool // an iteration must yet begin
+	short  atomic.Bool // iterations have lately been
+
+	// Owned by whoever has the turn.
+	turn       sync.Mutex
+	timer      *time.Timer
+	timerAt    clock.Instant // what that was last set for
+	host       *host.Host
+	writer     *writer
+	workers    *workers
+	helpers    *helpers
+	statusAt   clock.Instant
+	worked     time.Duration // in iterations since then
+	iterations int           // since then
 
 	reason  atomic.Pointer[error] // once set, nothing more leaves the host
 	halted  chan struct{}         // closed once it is set
@@ -92,6 +102,7 @@ type Loop struct {
 
 // Start makes a host and starts its loop.
 func Start(config Config) (*Loop, error) {
+	config.Errands = cmp.Or(config.Errands, new(errand.List))
 	l := &Loop{
 		config:   config,
 		requests: make(chan request, admission.MaxLoopQueue),
@@ -99,6 +110,7 @@ func Start(config Config) (*Loop, error) {
 		wake:     make(chan struct{}, 1),
 		halted:   make(chan struct{}),
 		stopped:  make(chan struct{}),
+		timer:    time.NewTimer(host.TickInterval),
 		writer:   newWriter(config.Log, config.Metrics),
 		workers:  newWorkers(),
 		helpers:  newHelpers(runtime.GOMAXPROCS(0)),
@@ -125,31 +137,6 @@ func Start(config Config) (*Loop, error) {
 	}
 	l.running.Go(l.run)
 	return l, nil
-}
-
-func (l *Loop) run() {
-	defer close(l.stopped)
-	defer l.host.StopReads()
-	ticker := time.NewTicker(host.TickInterval)
-	defer ticker.Stop()
-	timer := time.NewTimer(host.TickInterval)
-	defer timer.Stop()
-	var set clock.Instant // what the timer is set for
-	for l.Err() == nil {
-		if more := l.iterate(); more {
-			continue
-		}
-		if due := l.host.Due(); due != 0 && (set == 0 || due < set) {
-			set = due
-			timer.Reset(due.Sub(now()))
-		}
-		select {
-		case <-l.wake:
-		case <-ticker.C:
-		case <-timer.C:
-			set = 0
-		}
-	}
 }
 
 // clocks reads the monotonic clock and the wall clock at one moment. If the thread were descheduled between the two, the
@@ -200,8 +187,14 @@ func (l *Loop) iterate() bool {
 	if began.Sub(l.statusAt) >= statusInterval {
 		l.publish(began)
 	}
-	took := now().Sub(began)
+	ended := now()
+	if due := l.host.Due(); due != 0 && (l.timerAt <= ended || due < l.timerAt) {
+		l.timerAt = due
+		l.timer.Reset(due.Sub(ended))
+	}
+	took := ended.Sub(began)
 	l.worked += took
+	l.iterations++
 	l.config.Metrics.noteIteration(took)
 	return more || len(l.requests) > 0
 }
@@ -235,15 +228,9 @@ func (l *Loop) publish(at clock.Instant) {
 	l.host.Worked(share)
 	l.host.SetThreads(l.helpers.threads)
 	l.config.Metrics.noteLoad(share, l.helpers.threads)
-	l.statusAt, l.worked = at, 0
+	l.short.Store(l.helpers.threads == 1 && l.worked < time.Duration(l.iterations)*shortIteration)
+	l.statusAt, l.worked, l.iterations = at, 0, 0
 	l.config.Metrics.noteQueues(l)
-}
-
-func (l *Loop) nudge() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
 }
 
 // Halt ends the loop, without waiting. The first reason given is the one that Err returns.
@@ -274,13 +261,21 @@ func (l *Loop) Err() error {
 	return nil
 }
 
-// Deliver hands the host a packet. It waits while the lane's inbox is full.
-func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, p *wire.Packet) {
-	select {
-	case l.packets[lane] <- delivery{from, p}:
-		l.nudge()
-	case <-l.stopped:
+// Deliver hands the host some packets. It waits while the lane's inbox is full, and may run an iteration.
+func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, packets ...*wire.Packet) {
+	for _, p := range packets {
+		select {
+		case l.packets[lane] <- delivery{from, p}:
+			continue
+		default:
+			l.nudge()
+		}
+		select {
+		case l.packets[lane] <- delivery{from, p}:
+		case <-l.stopped:
+		}
 	}
+	l.lend()
 }
 
 func (l *Loop) adopt(r *membership.View) {

@@ -12,7 +12,7 @@ type workers struct {
 	started  chan job
 	finished chan job
 
-	// Owned by the loop's goroutine.
+	// Owned by whoever has the turn.
 	busy    int   // at most workerCount
 	backlog []job // bounded by the host; empty unless every worker is busy
 }
@@ -47,7 +47,7 @@ func (w *workers) run(l *Loop) {
 		case j := <-w.started:
 			j.work()
 			w.finished <- j
-			l.nudge()
+			l.lend()
 		case <-l.stopped:
 			return
 		}

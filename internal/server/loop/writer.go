@@ -24,7 +24,7 @@ type writer struct {
 	batches chan pacedBatch
 	synced  atomic.Bool // a batch is durable, and the host has not been told
 
-	// Owned by the loop's goroutine.
+	// Owned by whoever has the turn.
 	begun  bool // in this iteration
 	streak int
 }
@@ -71,8 +71,8 @@ func (w *writer) run(l *Loop) {
 			l.Halt(fmt.Errorf("%w; check its disk and free space, then restart the node", err))
 			return
 		}
-		w.synced.Store(true)
-		l.nudge()
 		w.metrics.noteSync(time.Since(began), len(batch.Data))
+		w.synced.Store(true)
+		l.lend()
 	}
 }

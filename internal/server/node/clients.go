@@ -49,7 +49,7 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) cl
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
 		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard, MaxTxnOps: l.MaxTxnOps, Leases: l.leases,
 		Watches: l.watches.Load(), Gets: l.gets, Serving: func() bool { return l.ready() == nil },
-		Queue: backend{l, running},
+		Queue: backend{l, running}, Errands: &l.errands,
 	}
 	limit, secure := socket.Limit, func(raw net.Conn) net.Conn { return raw }
 	if l.credentials != nil {
