@@ -25,10 +25,31 @@ const pledged = 1 << 43
 // RunPledged plays a seed of one of the other kinds, with pledges.
 func RunPledged(seed uint64, trace io.Writer) Report {
 	kinds := []func(uint64, io.Writer) Report{
-		RunLagging, RunLagging, Run, RunLagging, RunShapes, RunLagging, RunWarm, RunLagging, RunWatched, RunLagging,
-		RunOscillators, RunLagging, RunLeased, RunLagging, RunDisaster, RunLagging, RunCutLinks, RunLagging, RunPermits,
+		Run, RunLagging, RunShapes, RunWarm, Run, RunWatched, RunOscillators, RunLeased, Run, RunDisaster, RunCutLinks, RunPermits,
+		RunCongested,
 	}
 	report := kinds[seed%uint64(len(kinds))](seed|pledged, trace)
+	report.Seed = seed
+	return report
+}
+
+// RunPledgedReads plays a seed in which pledges often stand in, and reads get no other help from the clocks. Groups have
+// few voters and many readers, their timings keep changing, and sites are either near each other or far.
+func RunPledgedReads(seed uint64, trace io.Writer) Report {
+	const ms = time.Millisecond
+	w := newWorld(seed, trace)
+	s := newScenario(w)
+	s.sites = pick(w, []int{1, 1, 1}, []int{1, 1, 2}, []int{1, 1, 1, 1})
+	s.drawDistances(w)
+	for i := range s.sites {
+		for j := range i {
+			s.rtt[i][j] = pick(w, w.between(4*ms, 30*ms), w.between(100*ms, 240*ms))
+			s.rtt[j][i] = s.rtt[i][j]
+		}
+	}
+	s.timed, s.controlled, s.sturdy, s.largeValues, s.allRead = false, false, false, false, true
+	s.rounds, s.keys, s.cutting, s.clientsPerNode, s.pause, s.readLag = 2, 6, 0.2, 2, 100*ms, readLag
+	report := run(seed|pledged, w, s)
 	report.Seed = seed
 	return report
 }

@@ -2,4 +2,6 @@ package sim
 
 import "testing"
 
-func TestPledges(t *testing.T) { playSeeds(t, RunPledged, share()/16) }
+func TestPledges(t *testing.T) { playSeeds(t, RunPledged, share()/38) }
+
+func TestPledgedReads(t *testing.T) { playSeeds(t, RunPledgedReads, share()/25) }

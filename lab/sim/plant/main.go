@@ -69,6 +69,9 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "auth-") {
 		player = "TestRevocations"
 	}
+	if strings.HasPrefix(b.name, "pledge-") {
+		player = "TestPledgedReads"
+	}
 	if strings.HasPrefix(b.name, "feed-") {
 		player = "TestWatches"
 	}
