@@ -34,7 +34,7 @@ func RunPledged(seed uint64, trace io.Writer) Report {
 }
 
 // RunPledgedReads plays a seed in which pledges often stand in, and reads get no other help from the clocks. Groups have
-// few voters and many readers, their timings keep changing, and sites are either near each other or far.
+// many readers, their timings keep changing, and one site is far beyond a majority.
 func RunPledgedReads(seed uint64, trace io.Writer) Report {
 	const ms = time.Millisecond
 	w := newWorld(seed, trace)
@@ -43,7 +43,9 @@ func RunPledgedReads(seed uint64, trace io.Writer) Report {
 	s.drawDistances(w)
 	for i := range s.sites {
 		for j := range i {
-			s.rtt[i][j] = pick(w, w.between(4*ms, 30*ms), w.between(100*ms, 240*ms))
+			if s.rtt[i][j] = w.between(4*ms, 30*ms); i == len(s.sites)-1 || w.chance(0.2) {
+				s.rtt[i][j] = w.between(100*ms, 240*ms)
+			}
 			s.rtt[j][i] = s.rtt[i][j]
 		}
 	}
@@ -72,9 +74,8 @@ func (c *cluster) drawPledging(seed uint64) {
 	trueWalls := c.scenario.caps != nil || c.scenario.round == nil && dice.chance(0.5)
 	c.pledging = pledging{dice: dice, trueWalls: trueWalls, evenRoutes: !trueWalls}
 	bound := pick(dice, ms/10, ms/10, ms, 5*ms, 40*ms)
-	for range c.machines {
-		c.pledging.errors = append(c.pledging.errors, pick(dice, bound, bound, bound, bound, bound, bound, bound, bound, 2*bound, 0))
-	}
+	c.pledging.errors = slices.Repeat([]time.Duration{bound}, len(c.machines))
+	c.pledging.errors[dice.IntN(len(c.machines))] = pick(dice, bound, bound, bound, bound, 2*bound, bound/2, 0)
 	switch {
 	case trueWalls:
 		c.spreadWalls(bound)
@@ -95,9 +96,13 @@ func (c *cluster) spreadWalls(width time.Duration) {
 
 // tiltRoutes divides each round trip unevenly between its two ways.
 func (c *cluster) tiltRoutes() {
+	shares := []float64{0.42, 0.58} // too little to be noticed
+	if c.pledging.dice.chance(0.25) {
+		shares = append(shares, 0.02, 0.3, 0.7, 0.98)
+	}
 	for a := range c.scenario.sites {
 		for b := range a {
-			c.tiltRoute(a, b, pick(c.pledging.dice, 0.02, 0.3, 0.42, 0.42, 0.46, 0.54, 0.58, 0.58, 0.7, 0.98))
+			c.tiltRoute(a, b, pick(c.pledging.dice, shares...))
 		}
 	}
 }
@@ -128,12 +133,12 @@ func (p *pledging) timing(readers plan.Nodes) (t plan.Timing) {
 	if p.dice == nil || len(readers) == 0 || p.dice.chance(0.15) {
 		return t
 	}
-	some := func() time.Duration {
-		return p.dice.between(0, pick(p.dice, 0, 20*time.Millisecond, 120*time.Millisecond))
+	upTo := func(millis ...time.Duration) time.Duration {
+		return p.dice.between(0, pick(p.dice, millis...)*time.Millisecond)
 	}
-	t = plan.Timing{Pledged: true, Ahead: some()}
+	t = plan.Timing{Pledged: true, Ahead: upTo(0, 10, 10, 120)}
 	for _, id := range readers {
-		t.Reaches = append(t.Reaches, plan.Reach{Node: id, By: some()})
+		t.Reaches = append(t.Reaches, plan.Reach{Node: id, By: upTo(0, 40, 120)})
 	}
 	return t
 }
@@ -142,14 +147,22 @@ func (p *pledging) timing(readers plan.Nodes) (t plan.Timing) {
 func (p *pledging) faults() []fault {
 	switch {
 	case p.trueWalls:
-		return []fault{starveOfEntries, starveOfEntries, loseTimeService, stepClock}
+		return []fault{delayEntries, delayEntries, starveOfEntries, loseTimeService, stepClock}
 	case p.evenRoutes:
-		return []fault{starveOfEntries, starveOfEntries, loseTimeService, skewSite}
+		return []fault{delayEntries, delayEntries, starveOfEntries, loseTimeService, skewSite}
 	}
 	return nil
 }
 
-// starveOfEntries loses some of the appends to the victims, while their pledges and the closings for them get through.
+// delayEntries delays appends, while pledges and closings get through.
+func delayEntries(n *nemesis, victims []*machine, lasts time.Duration) {
+	n.note("delay of entries", "for %v", 2*lasts)
+	late := &linkFault{jitter: 200 * time.Millisecond}
+	late.lanes[wire.Log] = true
+	n.degrade(late, victims, 2*lasts)
+}
+
+// starveOfEntries loses some of those to the victims.
 func starveOfEntries(n *nemesis, victims []*machine, lasts time.Duration) {
 	n.note("loss of entries", "to %v for %v", ids(victims), lasts)
 	n.until(lasts, n.network.censor(func(to *machine, m wire.Message) bool {
