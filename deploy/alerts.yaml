@@ -78,6 +78,20 @@ groups:
         annotations:
           summary: "The cluster time of {{ $labels.instance }} may be too far from its peers', so unrelated writes may take revisions out of order."
 
+      - alert: PledgesOff
+        expr: shapeshift_pledges{state=~"clock-.*"} == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not rely on --clock-error ({{ $labels.state }}), so writes are slower. Check its time service."
+
+      - alert: PledgesIgnored
+        expr: shapeshift_pledges_disagreeing_peers > 0 unless on () shapeshift_pledges{state=~"clock-.*"} == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some peers' clocks seem further from that of {{ $labels.instance }} than --clock-error, so writes are slower. Check their time services and the routes."
+
       - alert: RequestsFailing
         expr: >
           sum(rate(shapeshift_requests_total{outcome=~"overloaded|unavailable|unknown"}[5m]))

@@ -67,6 +67,7 @@ func chaosCommand() *cobra.Command {
 	flags.StringVar(&f.topologyPath, "topology", "topologies/five-regions.yaml", "the lab's sites and delays")
 	flags.IntVar(&f.lab.NodesPerSite, "nodes-per-site", cluster.DefaultNodesPerSite, "nodes in each site")
 	flags.StringVar(&f.lab.Dir, "dir", "", "a new directory for the lab (default one that is kept on failure)")
+	flags.StringArrayVar(&f.lab.NodeFlags, "node-flag", nil, "a flag for every node, as in --node-flag=--clock-error=5ms")
 	flags.StringVar(&f.lab.Binary, "binary", "", "the shapeshift that the nodes run (default this one)")
 	command.AddCommand(chaosCheckCommand())
 	return command
@@ -139,7 +140,7 @@ func breakLab(cmd *cobra.Command, f chaosFlags) (err error) {
 
 func checkReaders(cmd *cobra.Command, f chaosFlags) error {
 	f.run.Logger.Info("starting a lab whose reads get no help from the clocks")
-	h, err := chaos.RunReaders(cmd.Context(), filepath.Join(f.lab.Dir, "readers"), f.lab.Binary)
+	h, err := chaos.RunReaders(cmd.Context(), filepath.Join(f.lab.Dir, "readers"), f.lab.Binary, f.lab.NodeFlags...)
 	if err != nil {
 		return fmt.Errorf("the readers were not tested: %w", err)
 	}

@@ -36,9 +36,9 @@ var farReader = topology.Topology{
 var ReaderPromises = []history.Promise{history.Linearizability, history.NoGoingBack}
 
 // RunReaders starts that lab in a new directory, and returns what its clients saw. An empty binary is the running one.
-func RunReaders(ctx context.Context, dir, binary string) (*history.History, error) {
+func RunReaders(ctx context.Context, dir, binary string, nodeFlags ...string) (*history.History, error) {
 	lab, err := cluster.Start(ctx, cluster.Options{
-		Dir: dir, Binary: binary, Topology: new(farReader), NodesPerSite: 1,
+		Dir: dir, Binary: binary, Topology: new(farReader), NodesPerSite: 1, NodeFlags: nodeFlags,
 		NodeEnv: []string{"SHAPESHIFT_READ_LAG=" + readLag.String()},
 	})
 	if err != nil {

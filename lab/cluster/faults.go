@@ -249,6 +249,17 @@ func (l *Lab) Heal() {
 	l.network.Heal()
 }
 
+// Tilt gives the ways from a site to the others a share of their round trips, from 0 to 1. Heal does not undo it.
+func (l *Lab) Tilt(site string, share float64) error {
+	if err := l.checkSites([]string{site}); err != nil {
+		return err
+	}
+	for _, other := range l.otherSites([]string{site}) {
+		l.network.Tilt(site, other, share)
+	}
+	return nil
+}
+
 func (l *Lab) otherSites(sites []string) []string {
 	return slices.DeleteFunc(l.Sites(), func(site string) bool { return slices.Contains(sites, site) })
 }

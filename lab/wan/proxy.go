@@ -104,7 +104,7 @@ func (n *Network) cross(ctx context.Context, p *path) bool {
 		select {
 		case <-ctx.Done():
 			return false
-		case <-time.After(p.delay):
+		case <-time.After(p.delay()):
 		}
 		n.mu.Lock()
 		cut, healed := p.cut.Load(), n.healed

@@ -75,7 +75,7 @@ func (s *stream) end(now instant) {
 }
 
 func (s *stream) arrival(leaves instant) instant {
-	due := leaves + s.path.delay
+	due := leaves + s.path.delay()
 	if len(s.parcels) > 0 {
 		due = max(due, s.parcels[len(s.parcels)-1].due)
 	}
@@ -112,7 +112,7 @@ func (s *stream) abandon() {
 // setCut starts or ends a cut. What was in flight counts as lost, and sent again at the heal.
 func (s *stream) setCut(now instant, cut bool) {
 	if s.cut && !cut {
-		again := now + s.path.delay
+		again := now + s.path.delay()
 		for i := range s.parcels {
 			s.parcels[i].due = max(s.parcels[i].due, again)
 		}

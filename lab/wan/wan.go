@@ -5,7 +5,7 @@
 // both sockets to a relay, an event loop that carries the bytes.
 //
 // Invariants:
-//   - What arrives is a prefix of what was sent. Nothing arrives sooner than half the round trip,
+//   - What arrives is a prefix of what was sent. Nothing arrives sooner than half the round trip, unless Tilt says so,
 //     and that includes the news that a connection has ended.
 //   - Once Cut returns, nothing crosses the cut, not even a close or a refusal, until Heal.
 //   - Every buffer is bounded. At the bound the relay stops reading, and the sender's writes block.
@@ -43,11 +43,14 @@ type target struct {
 
 // path is one direction between two sites.
 type path struct {
-	delay time.Duration
-	links []*link // the caps on the way: none, one, or one at each end
+	half  time.Duration // of the round trip
+	tilt  atomic.Int64  // the time.Duration by which this way is longer than that
+	links []*link       // the caps on the way: none, one, or one at each end
 	cut   atomic.Bool
 	bytes atomic.Int64 // delivered
 }
+
+func (p *path) delay() time.Duration { return p.half + time.Duration(p.tilt.Load()) }
 
 // quantum returns the most that a stream may put on the path in one turn.
 func (p *path) quantum() int {
@@ -98,7 +101,7 @@ func makePaths(t *topology.Topology) map[[2]string]*path {
 	paths := map[[2]string]*path{}
 	for _, from := range t.Sites {
 		for _, to := range t.Sites {
-			p := &path{delay: t.RTT(from, to) / 2}
+			p := &path{half: t.RTT(from, to) / 2}
 			for _, l := range []*link{out[from], in[to]} {
 				if l != nil && from != to {
 					p.links = append(p.links, l)
@@ -124,6 +127,14 @@ func (n *Network) Attach(site, addr string, aliases ...string) {
 	for _, alias := range aliases {
 		n.targets[alias] = target{site, addr}
 	}
+}
+
+// Tilt gives the way from one site to another a share of their round trip, and the way back the rest.
+func (n *Network) Tilt(from, to string, share float64) {
+	there, back := n.paths[[2]string{from, to}], n.paths[[2]string{to, from}]
+	by := int64((2*share - 1) * float64(there.half))
+	there.tilt.Store(by)
+	back.tilt.Store(-by)
 }
 
 // Cut holds back everything that the sites in from send to those in to. Connections stay open and

@@ -303,7 +303,7 @@ func askSocket(t *testing.T, conn net.Conn, ask func(fd int) (int, error)) (answ
 
 func TestBusyStreamsShareALinkEqually(t *testing.T) {
 	const rate = 10e6
-	shared := &path{delay: rtt / 2, links: []*link{newLink(rate * 8 / 1e6)}}
+	shared := &path{half: rtt / 2, links: []*link{newLink(rate * 8 / 1e6)}}
 	streams := []*stream{{path: shared}, {path: shared}, {path: shared}, {path: shared}}
 	got := make([]float64, len(streams))
 	for at := instant(0); at < shared.delay+time.Second; at += 100 * time.Microsecond {

@@ -213,7 +213,7 @@ func (h *Heartbeater) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wir
 	h.noteReroutes()
 	answers := h.Peers.Hear(from, heartbeat, way != nil)
 	h.Time.Hear(from, heartbeat, answers)
-	h.Pledges.HearHeartbeat(from, heartbeat)
+	h.Pledges.HearSample(from, &heartbeat.Clock)
 	h.config.Gate.HearStrain(heartbeat.Strained)
 	h.Leases.HearHighest(from, h.Peers.Nonce(from), &heartbeat.Lease, answers)
 	if members := h.Peers.Membership(); heartbeat.Membership < members.Revision && h.pushes < maxMembershipPushes {
@@ -290,7 +290,7 @@ func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat := h.Peers.Heartbeat(to)
 	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.HeartbeatFor(to)
 	heartbeat.Clock = h.Time.Sample(to)
-	heartbeat.Clock.Kernel = h.Pledges.Kernel()
+	h.Pledges.Describe(&heartbeat.Clock)
 	heartbeat.Strained = h.config.Gate.Strained()
 	heartbeat.Lease.WantsCeiling = h.wantedCeiling(h.Peers.RTT(to))
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())

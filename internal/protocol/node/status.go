@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 )
 
 // PeerStatus is what a node knows of one that it exchanges heartbeats with.
@@ -17,6 +18,8 @@ type PeerStatus struct {
 	Full   bool // its disk is nearly full
 	RTT    time.Duration
 	Via    plan.NodeID // the node through which it is reached, while the link to it is cut
+
+	Pledges pledge.Standing
 }
 
 // Running reports whether the peer is heard and well, even if it has yet to take part in its groups.
@@ -28,7 +31,7 @@ func (n *Node) PeerStatuses() (peers []PeerStatus) {
 		health, reason := n.Peers.Diagnose(id)
 		peers = append(peers, PeerStatus{
 			ID: id, Health: health, Reason: reason, RTT: n.Peers.RTT(id),
-			Via: n.Heartbeater.Via(id), Full: n.Peers.Disk(id).Full,
+			Via: n.Heartbeater.Via(id), Full: n.Peers.Disk(id).Full, Pledges: n.Heartbeater.Pledges.StandingOf(id),
 		})
 	}
 	return peers

@@ -78,11 +78,12 @@ type Table struct {
 }
 
 type peer struct {
-	since   clock.Instant // it has been measured without a break since then
-	kernel  uint64
-	trusted bool          // that is long enough, and its wall clock is close enough to this node's
-	oneWay  time.Duration // half the least round trip
-	held    held
+	kernel   uint64
+	standing Standing
+	since    clock.Instant // it has been measured without a break since then
+	trusted  bool          // that is long enough, and its wall clock is close enough to this node's
+	oneWay   time.Duration // half the least round trip
+	held     held
 }
 
 // held is a pledge that has been heard.
@@ -96,9 +97,9 @@ type held struct {
 
 // New returns the table of a node that has just booted.
 func New(config Config, c *clock.Clock, time Timekeeper) *Table {
-	t := &Table{config: config, clock: c, time: time, unsynchronised: config.Unsynchronised}
+	t := &Table{config: config, clock: c, time: time, unsynchronised: config.Unsynchronised, peers: make(map[plan.NodeID]*peer)}
 	if config.ClockError > 0 {
-		t.peers, t.standing = make(map[plan.NodeID]*peer), Unchecked
+		t.standing = Unchecked
 	}
 	return t
 }
@@ -138,7 +139,7 @@ func (t *Table) Line() kv.Revision {
 // Hear takes in the pledge of a packet that has been admitted. A packet with none withdraws those before it.
 func (t *Table) Hear(from plan.NodeID, packet *wire.Packet) {
 	p, pledge := t.peers[from], &packet.Pledge
-	if p == nil {
+	if p == nil || t.standing == Off {
 		return
 	}
 	if pledge.Error == 0 {

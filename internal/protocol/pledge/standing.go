@@ -54,18 +54,31 @@ type Timekeeper interface {
 // SetSynchronised takes in what the kernel says of the wall clock.
 func (t *Table) SetSynchronised(synchronised bool) { t.unsynchronised = !synchronised }
 
-// Kernel is as in Config, for the node's heartbeats.
-func (t *Table) Kernel() uint64 { return t.config.Kernel }
+// Describe completes the clocks' part of a heartbeat.
+func (t *Table) Describe(s *wire.ClockSample) {
+	s.Kernel, s.Standing = t.config.Kernel, uint8(t.standing)
+}
 
-// HearHeartbeat must follow each heartbeat. Only the pledges of peers that send them can count.
-func (t *Table) HearHeartbeat(from plan.NodeID, heartbeat *wire.Heartbeat) {
-	if t.standing == Off {
+// HearSample takes in that of a peer. A peer that has been given no bound is ignored, so its clock may be anything.
+func (t *Table) HearSample(from plan.NodeID, s *wire.ClockSample) {
+	p, standing := t.peers[from], Standing(s.Standing)
+	if standing == Off || standing >= Standings {
+		delete(t.peers, from)
 		return
 	}
-	if t.peers[from] == nil {
-		t.peers[from] = &peer{since: t.clock.Now()}
+	if p == nil {
+		p = &peer{since: t.clock.Now()}
+		t.peers[from] = p
 	}
-	t.peers[from].kernel = heartbeat.Clock.Kernel
+	p.kernel, p.standing = s.Kernel, standing
+}
+
+// StandingOf returns what a peer has lately said of itself.
+func (t *Table) StandingOf(id plan.NodeID) Standing {
+	if p := t.peers[id]; p != nil {
+		return p.standing
+	}
+	return Off
 }
 
 func (t *Table) outvoted() bool { return t.time.Offset().Abs() > t.config.ClockError }

@@ -54,6 +54,7 @@ type (
 		// LeadEnds is the time at which the cluster time will no longer be ahead of the wall clocks, if it is far ahead.
 		LeadEnds kv.Revision
 		Kernel   uint64 // see pledge.Config
+		Standing uint8  // a pledge.Standing
 	}
 	// Lease is the part of a heartbeat that concerns leases.
 	Lease struct {
@@ -163,6 +164,7 @@ func (s *ClockSample) Code(c *codec.Coder) {
 	codec.Bool(c, 6, &s.Outvoted)
 	codec.Int(c, 7, &s.LeadEnds)
 	codec.Uint(c, 205, &s.Kernel)
+	codec.Uint(c, 206, &s.Standing)
 }
 
 // Code implements codec.Value.

@@ -176,6 +176,8 @@ type Node struct {
 	Standing string      `json:"standing"` // active, draining or removed
 	Health   string      `json:"health"`   // up, disk-full, slow-disk, flapping, waiting, down, or unknown to the node asked
 	RTT      float64     `json:"rtt_ms"`   // from the node asked
+	// Pledges is on, or why the node does not rely on its --clock-error. It is left out if the node has none.
+	Pledges string `json:"pledges,omitempty"`
 	// These count the system group too, and are left out if the groups cannot be listed.
 	Replicas *int `json:"replicas,omitempty"`
 	Leaders  *int `json:"leaders,omitempty"`

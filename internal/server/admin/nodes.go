@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
@@ -59,7 +60,7 @@ func members(l *loop.Loop, r *membership.View) []Node {
 			if l.Status().Waiting.Kind != 0 {
 				self.Health, self.Reason = liveness.Degraded, liveness.NoLease
 			}
-			nodes[i].Health = health(self)
+			nodes[i].Health, nodes[i].Pledges = health(self), pledges(l.Status().Pledges.Standing)
 		}
 		byID[m.ID] = &nodes[i]
 	}
@@ -70,10 +71,17 @@ func members(l *loop.Loop, r *membership.View) []Node {
 		}
 		n.Health = health(peer)
 		if peer.Health.Alive() {
-			n.RTT = float64(peer.RTT.Microseconds()) / 1000
+			n.RTT, n.Pledges = float64(peer.RTT.Microseconds())/1000, pledges(peer.Pledges)
 		}
 	}
 	return nodes
+}
+
+func pledges(s pledge.Standing) string {
+	if s == pledge.Off {
+		return ""
+	}
+	return s.String()
 }
 
 func health(peer host.PeerStatus) string {

@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 )
 
 // table prints aligned columns, with a dash for what is empty.
@@ -176,6 +177,9 @@ func PrintNodes(w io.Writer, nodes []Node) error {
 		if len(n.DiffersIn) > 0 {
 			fmt.Fprintf(w, "\nDIFFERS: when last compared, %s did not agree with the other replicas of %s.\n",
 				n.Name, nameGroups(n.DiffersIn))
+		}
+		if n.Pledges != "" && n.Pledges != pledge.On.String() {
+			fmt.Fprintf(w, "\nNO PLEDGES: %s does not rely on --clock-error (%s), so writes are slower.\n", n.Name, n.Pledges)
 		}
 	}
 	return nil

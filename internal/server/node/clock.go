@@ -19,14 +19,16 @@ const leastClockError, mostClockError = 10 * time.Microsecond, pledge.Horizon
 // Processes under one kernel read one wall clock, which needs no time service to agree with itself. Machines that were
 // cloned while running have the same boot ID too, so it names the clock only for a node whose peers reach it by loopback.
 func (c *Config) pledges() pledge.Config {
-	config := pledge.Config{ClockError: c.ClockError}
+	if c.ClockError == 0 {
+		return pledge.Config{}
+	}
+	config := pledge.Config{ClockError: c.ClockError, Unsynchronised: !clockSynchronised()}
 	address, _ := netip.ParseAddrPort(c.ListenPeer)
 	if id := bootID(); len(id) > 0 && address.Addr().IsLoopback() {
 		hash := fnv.New64a()
 		hash.Write(id)
 		config.Kernel = hash.Sum64()
 	}
-	config.Unsynchronised = c.ClockError > 0 && !clockSynchronised()
 	return config
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
@@ -51,6 +52,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.link("in", running.Status().Link.In)
 	s.link("out", running.Status().Link.Out)
 	s.clocks(running.Status().Time)
+	s.pledges(running.Status().Pledges)
 	s.waits(running.Status().Waits)
 	s.events(running.Status().Events)
 	s.traffic(l.peers.Stats(), running.Membership())
@@ -146,6 +148,17 @@ func (s scrape) clocks(t clustertime.Status) {
 	s.add("clock_lead_seconds", "How far its cluster time is ahead of the wall clocks.", t.Lead.Seconds(), nil)
 	s.add("clock_skew_seconds", "The largest estimated difference between its cluster time and a peer's.", t.Skew.Seconds(), nil)
 	s.add("clock_epsilon_seconds", "The skew up to which revisions follow real time between unrelated keys.", t.Epsilon.Seconds(), nil)
+}
+
+func (s scrape) pledges(p pledge.Status) {
+	for standing := range pledge.Standings {
+		is := 0.0
+		if standing == p.Standing {
+			is = 1
+		}
+		s.add("pledges", "Whether this node relies on --clock-error, or why it does not.", is, prometheus.Labels{"state": standing.String()})
+	}
+	s.add("pledges_disagreeing_peers", "Peers whose pledges it ignores, as their clocks seem too far from its own.", float64(p.Disagreeing), nil)
 }
 
 func (s scrape) waits(w host.Waits) {
