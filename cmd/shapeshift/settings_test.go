@@ -47,6 +47,7 @@ func TestSettingsMeanWhatWasMeantOrAreRefused(t *testing.T) {
 		{file: "listenClient: a:1", refusal: "did you mean listen-client?"},
 		{file: "cache-mib: 4GiB", refusal: "no unit"},
 		{file: "cache-mib: 4.000", refusal: "separator"},
+		{file: "clock-error: 5", refusal: "the unit"},
 		{file: "retention: 300", refusal: "the unit s, m or h"},
 		{env: "SHAPESHIFT_DATA=null", refusal: "placeholder"},
 		{env: `SHAPESHIFT_DATA="/srv"`, refusal: "quotation marks"},

@@ -1,6 +1,11 @@
 package main
 
-func init() { bugs = append(bugs, pledgeBugs...) }
+func init() {
+	bugs = append(bugs, pledgeBugs...)
+	// In no seed is a node a reader again within a horizon of its last boot's pledges.
+	scripts["pledge-of-any-session"] = "TestAPledgeIsForTheSessionsOfItsBoot"
+	packages["pledge-of-any-session"] = "./internal/protocol/pledge"
+}
 
 // pledgeBugs weaken the rules of spec/pledge.pml and spec/flight.pml. TestPledgedReads hunts them.
 var pledgeBugs = []bug{
