@@ -94,7 +94,7 @@ func canonical(kind, text string) (string, error) {
 		return strconv.FormatInt(int64(n), 10), nil
 	case "duration":
 		if _, err := time.ParseDuration(text); err != nil {
-			return "", errors.New("give a number and the unit s, m or h, as in 90s or 24h")
+			return "", errors.New("give a number and the unit s, m or h, as in 90s or 24h, or ms, as in 5ms")
 		}
 	case "string":
 		if strings.HasPrefix(text, "~/") {
