@@ -84,6 +84,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [node-and-shard](node-and-shard.md) | The replicas are in a package apart from the node; what still ties them to its thread. |
 | [forked-steps](forked-steps.md) | A busy node runs its replicas on several threads, by fork and join, and not in loops of their own. |
 | [permits](permits.md) | A get of one key passes through no loop, here or at a neighbour; the striped cache beneath it. |
+| [pledges](pledges.md) | With `--clock-error`, a reader's promise to wait stands in for its acknowledgement. Either true clocks or even routes keep that safe. |
 | [turn-order](turn-order.md) | An iteration of the event loop syncs and sends before it applies; ten other changes were measured, and lost. |
 | [log-storage](log-storage.md) | All of a node's logs share one flat file, and not Pebble. |
 | [versions](versions.md) | How multi-version data is laid out in Pebble, cached and garbage-collected. |

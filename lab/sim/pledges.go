@@ -147,9 +147,9 @@ func (p *pledging) timing(readers plan.Nodes) (t plan.Timing) {
 func (p *pledging) faults() []fault {
 	switch {
 	case p.trueWalls:
-		return []fault{delayEntries, delayEntries, starveOfEntries, loseTimeService, stepClock}
+		return []fault{delayEntries, delayEntries, starveOfEntries, loseTimeService, pauseProcess, stepClock}
 	case p.evenRoutes:
-		return []fault{delayEntries, delayEntries, starveOfEntries, loseTimeService, skewSite}
+		return []fault{delayEntries, delayEntries, starveOfEntries, loseTimeService, pauseProcess, skewSite}
 	}
 	return nil
 }
@@ -212,6 +212,8 @@ func (c *clients) chase(write *operation) {
 	}
 }
 
+const shownEarly = "write shown before a reader had it"
+
 // checkPledges is shown each entry when it is first applied. A read that reached any other reader now must wait for it.
 func (p *process) checkPledges(state *group.State, e *replica.Entry) {
 	if p.pledgeConfig(p.machine).ClockError == 0 || p.loss != nil {
@@ -238,7 +240,7 @@ func (p *process) checkPledges(state *group.State, e *replica.Entry) {
 			p.fail(Unawaited, "node %d lacks %v of group %d; its line is %v short of the stamp, and its gate is %+v",
 				other.id, e.Position, state.ID, clock.Duration(e.Stamp-line), gate)
 		default:
-			p.counts["write shown before a reader had it"]++
+			p.counts[shownEarly]++
 		}
 	}
 }

@@ -5,6 +5,8 @@ func init() {
 	// In no seed is a node a reader again within a horizon of its last boot's pledges.
 	scripts["pledge-of-any-session"] = "TestAPledgeIsForTheSessionsOfItsBoot"
 	packages["pledge-of-any-session"] = "./internal/protocol/pledge"
+	scripts["pledge-of-the-leader"] = "TestALeadersPledgeStandsInForNothing" // no simulated packet leaves in mid-iteration
+	scripts["pledge-ungated-status"] = "TestAStatusQueryKeepsItsNodesPledges"
 }
 
 // pledgeBugs weaken the rules of spec/pledge.pml and spec/flight.pml. TestPledgedReads hunts them.
@@ -94,6 +96,11 @@ var pledgeBugs = []bug{
 		"pledge-covers-plans", "protocol/replica/pledged.go",
 		"case *group.Write, ",
 		"case *group.Replan, *group.Write, ",
+	},
+	{
+		"pledge-of-the-leader", "protocol/replica/directack.go",
+		"if reader.Node == d.leader {",
+		"if false {",
 	},
 	{
 		"pledge-under-any-plan", "protocol/replica/pledged.go",

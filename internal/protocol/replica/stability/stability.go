@@ -73,14 +73,17 @@ type Pledgers interface {
 // of them has made none. p is the plan in force before the entry, and must be pledged.
 func Shortfall(index uint64, stamp kv.Revision, p *plan.Plan, readers Pledgers) (short kv.Revision, pledged bool) {
 	for _, reader := range p.Readers {
-		if readers.Acknowledged(reader.Node) >= index || readers.Excused(reader, p) {
+		if readers.Acknowledged(reader.Node) >= index {
 			continue
 		}
 		covered := readers.Covers(reader)
-		if covered == 0 {
+		switch lacks := stamp - covered - clock.Revisions(p.Reach(reader.Node)); {
+		case covered != 0 && lacks <= short, readers.Excused(reader, p):
+		case covered == 0:
 			return 0, false
+		default:
+			short = lacks
 		}
-		short = max(short, stamp-covered-clock.Revisions(p.Reach(reader.Node)))
 	}
 	return short, true
 }

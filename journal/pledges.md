@@ -1,0 +1,80 @@
+# Pledges: a write waits for one trip to its readers
+
+## The problem
+
+By distance alone, the message paths allowed a mean of 19.3 ms on `harbourline.yaml`, so tuning would end there. A write to keys that every site reads waited for
+a round trip to the farthest, about 155 ms, so that reads could be local.
+
+That is not a flaw of these protocols. Call *flight* the time that a packet is known to have spent on its way. No node can tell an even link from one that takes only
+the flight one way, and the rest of the round trip the other. So a read and a write together take at least the round trip less the flight. With no known flight, no
+protocol's mean is below 16.8 ms. With the speed of light between the sites' coordinates it is 13.7, and with wall clocks that are within 5 ms it is 11.4.
+
+## The options
+
+These are means in ms, computed from distances, by what is known of flight. Only pledges were built.
+
+| from 19.3 | nothing | light | vouched clocks |
+| --- | --- | --- | --- |
+| timed reads: a write is answered at its commit, once the clocks have passed its stamp | | | 15.0 |
+| pledges | 19.3 | 18.2 | 17.2 |
+| **pledges with reaches** | 19.2 | 17.1 | **15.5** |
+| ABD or Gryff, with any quorum sizes | 19.3 | | 18.7 |
+| CURP, or the writer's site as the second copy | 19.2 | | |
+| a log for each site | 18.3 | 15.0 | 12.7 |
+| that, with reaches | 18.3 | 14.7 | 12.4 |
+
+- **Timed reads** gain 0.5 more, but every answer would rest on the wall clocks alone, and an applied entry could no longer be shown at once.
+- **Light** gains about half as much, and makes coordinates a second safety setting. Fibre's speed will not do: Long Beach to Singapore is quicker in the topology than that allows.
+- **ABD** makes every read ask four sites, and a comparison still needs a leader. **CURP** still makes the round trip to the leader.
+- **A log for each site** needs pledges first. An answered put could land between a transaction's comparison and its revision, so the commit would have to be redesigned.
+  A put's `version` is unknown until the logs are merged, and the loss of nine of the ten pairs of sites would stop the keys, against three.
+
+A prototype, in the simulation at a twentieth of the rate, went from 21.4 ms to 20.0 with pledges by light, 19.3 with reaches, and 17.3 with vouched clocks. On 15 real
+nodes at half rate its one undisturbed pair of runs gained only 1.0 ms: writes at home fell from 155 to about 108, but reads waited for late closings, and the night's puts rose by 15.
+Its first version panicked, by forwarding a read a second time after the gate.
+
+## What was built, and where it differs from the prototype
+
+[The architecture](../docs/architecture.md#pledges) has the rule. The gains in this list are arithmetic, for a way of 100 ms. They were not measured one by one.
+
+- **Two bounds, and the lesser.** The prototype took 95% of (flight + time since), with the flight from the wall clocks. That paid both margins, and needed the monotonic clock in any
+  case. Now the wall clocks give one bound, with no 95%, and the route and the monotonic clocks give another, with no error. Either is enough for safety, and a pledge trails
+  by 6 ms where it trailed by 9.75.
+- **Every packet pledges,** in about 4 bytes, and not only heartbeats. One that is 100 ms old loses up to 5 ms more. The header already bounds the boot's sessions.
+- **The line is two ramps and a floor,** and not a list of pledges. It is a value of five words, which the loop publishes for gets with permits.
+- **Pledges extend the stable index,** and not each reader's last acknowledgement. So the writer's replica need never hear from a reader whose pledge is sooner, and that reader
+  neither sends it an acknowledgement nor hurries its sync.
+- **Only a pledged plan has a gate,** so other groups pay nothing.
+- **No timer runs for each write.** Each iteration looks at a short list of the replicas whose entries lack only time. An idle node wakes for them on a grid of 1 ms.
+
+## Each path that could have broken it
+
+| path | why it holds |
+| --- | --- |
+| a get with a permit, also from a neighbour | It passes the same gate, on the reader's node. A full packet can leave in the middle of an iteration, so the pledge is fixed and published at its start. |
+| the leader as a reader | It passes no gate, and its append can leave before its permit has the marks. **The design would have counted its pledge at the writer's replica, and given a stale get.** Now that takes its acknowledgement, which is never the slowest. |
+| a deposed leader | It takes its own unstable entries to be unseen. So no pledge covers an entry of an earlier term, or a term's first. |
+| a restart, warm or cold | A new boot has new sessions, and reads only after a plan has named one. It inherits no pledge, and needs none. |
+| forked steps | Pledges are heard and made only on the loop. Replicas only read them. |
+| status queries, and transactions' homes | A query for the present takes the same path as a read. |
+| watches, and reads at a revision | They go by closings and applied entries, and never assumed that a reader has what is stable. |
+| etcd's leases, Auth, `serializable` | They are ordinary reads of the present. |
+| the membership lease, `recover` | They ask voters, whose acknowledgements nothing replaces. |
+
+## Falling back
+
+Heartbeats can prove only an error of more than a trip. So a node goes by the middle of their bounds, and allows a tenth of the round trip for the route. With no allowance, an
+ordinary lopsided route would turn pledges off. Safety does not rest on this check. It narrows the case in which both bounds fail.
+
+The kernel's `maxerror` is not used: it grows by 0.5 ms a second between a time service's polls, so it says little about 5 ms. The machine that this was built on has no time
+service, and its kernel says so. A switch to skip the check would be copied into real deployments. Instead, nodes compare their kernels' boot IDs: processes that read one clock
+cannot disagree. Clones of a running virtual machine share that ID, so it counts only for nodes that listen on loopback.
+
+## What it costs
+
+- A freeze of both of a reader's clocks was harmless unless its lease was ended meanwhile. Now a few milliseconds can give a stale read.
+- A slow link delays its site's reads before it delays writes. Late readers are still released.
+- An acknowledged write may be on fewer disks: a majority of the voters, where it used to be on every reader too. That matters only once a majority is lost.
+- After an entry that no pledge covers, such as a compaction or a comparison of checksums, the writes behind it wait for a round trip.
+
+## What was checked
