@@ -306,7 +306,7 @@ func TestBusyStreamsShareALinkEqually(t *testing.T) {
 	shared := &path{half: rtt / 2, links: []*link{newLink(rate * 8 / 1e6)}}
 	streams := []*stream{{path: shared}, {path: shared}, {path: shared}, {path: shared}}
 	got := make([]float64, len(streams))
-	for at := instant(0); at < shared.delay+time.Second; at += 100 * time.Microsecond {
+	for at := instant(0); at < shared.delay()+time.Second; at += 100 * time.Microsecond {
 		for i, s := range streams {
 			if room := s.room(at); room > 0 {
 				s.send(at, make([]byte, room))
