@@ -58,6 +58,7 @@ func TestAWriteWaitsForOneTripUntilItsReaderFallsBack(t *testing.T) {
 	t.Parallel()
 	s := newPledgedScript(t, func(*script) {})
 	s.pledge(0, 1, plan.Timing{Ahead: farTrip / 2})
+	s.put(1, 0, bound) // a group at rest stamps further ahead
 	for _, synchronised := range []bool{true, false, true} {
 		s.byID[3].process.setSynchronised(synchronised)
 		s.sleep(time.Second)
