@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -133,5 +134,18 @@ func TestAStatusQueryKeepsItsNodesPledges(t *testing.T) {
 	s.expect(bound, s.clients.idle)
 	if write.err != nil || read.err != nil || len(read.result.Ops[0].Records) == 0 || s.counts[shownEarly] == 0 {
 		t.Errorf("%v\n%v\nentries shown before the reader had them: %d", write, read, s.counts[shownEarly])
+	}
+}
+
+func TestPledgesCountAgainSoonAfterARouteIsMended(t *testing.T) {
+	t.Parallel()
+	s := newPledgedScript(t, func(*script) {})
+	for _, share := range []float64{0.02, 0.5} {
+		s.tiltRoute(2, 0, share)
+		s.tiltRoute(2, 1, share)
+		s.sleep(10 * time.Second)
+		if status := s.byID[3].process.status().Pledges; (status.Standing == pledge.On) != (share == 0.5) {
+			t.Errorf("with %v of the round trip on its way, the far node has %+v", share, status)
+		}
 	}
 }
