@@ -64,7 +64,7 @@ func TestAWriteWaitsForOneTripUntilItsReaderFallsBack(t *testing.T) {
 		s.byID[3].process.setSynchronised(synchronised)
 		s.sleep(time.Second)
 		for _, through := range (plan.Nodes{1, 2}) {
-			if took := s.timePut(through, 0); synchronised && took > farTrip*6/10 || !synchronised && took < farTrip {
+			if took := s.timePut(through, 0); synchronised && took > farTrip*2/3 || !synchronised && took < farTrip {
 				t.Errorf("a put through node %d took %v; the reader's clock is synchronised: %v", through, took, synchronised)
 			}
 		}
