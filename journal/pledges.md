@@ -78,3 +78,27 @@ cannot disagree. Clones of a running virtual machine share that ID, so it counts
 - After an entry that no pledge covers, such as a compaction or a comparison of checksums, the writes behind it wait for a round trip.
 
 ## What was checked
+
+`spec/pledge.pml` and `spec/flight.pml` hold, and each of their 22 rules gives a counterexample when taken out. The simulation checks each entry, as it is first applied, against
+the gate of every reader that lacks it. Its first 100 seeds with the flag showed only 291 writes before a reader had them, since a leader that stamps far ahead hides the case.
+So `TestPledgedReads` has long reaches and late entries: 450 seeds showed 15,822 such writes, and none failed. 300 seeds of `TestPledges` found no fault in the store.
+Nor did 75 s of `chaos`, with four faults.
+
+| planted weakening | caught by |
+| --- | --- |
+| no gate; none for permits; the barrier first | seeds 2, 1 and 5, as wrong answers |
+| the cluster time as the line | seed 14 |
+| no 95%; a way that is 5 ms too long; no bound by the route; no error | seeds 161, 79, 6 and 8 |
+| the wrong plan's reach, at either end; pledges under any plan | seed 1 |
+| pledges that cover a plan, a new term, or an old term's entries | seeds 69, 200 and 183 |
+| ungated status queries | **none of 250 seeds**, since commit wait nearly always hides it; a script |
+| no horizon | **none of 500**; a script |
+| any session's pledge | **none of 250**, since a pledge lapses before a new boot can read; a unit test |
+| the leader's pledge | a script; no simulated packet leaves in mid-iteration |
+
+The seeds' faults have changed since, so these numbers show only how hard each is to find. `TestOnlyAWrongClockOnALopsidedRouteBreaksAPledge` shows the limit: with an error of
+1 ms, a clock that is 16 ms behind is harmless, and so is a way of 42% of 200 ms. Together they break a pledge, and nobody falls back.
+
+Real processes found one fault. The check of peers' clocks used the cluster time's bounds, which remember a quick way for a thousand times its length. After a route had
+been lopsided for a second, its node made no pledges for 54 s. The check now goes by the last two seconds. The least round trip keeps the long memory, which errs on the safe side:
+after a route gets longer, pledges make up for that by only 0.5 ms in 10 s.

@@ -80,7 +80,8 @@ func (c *cluster) drawPledging(seed uint64) {
 	case trueWalls:
 		c.spreadWalls(bound)
 		c.tiltRoutes()
-	case !c.scenario.timed && dice.chance(0.7):
+	case c.scenario.timed || c.scenario.round != nil: // their checks count on the wall clocks that they have drawn
+	case dice.chance(0.7):
 		c.spreadWalls(bound + dice.between(0, 12*ms)) // too little for most pairs to notice
 	}
 }

@@ -83,9 +83,7 @@ func TestOnlyAWrongClockOnALopsidedRouteBreaksAPledge(t *testing.T) {
 			})
 			s.pledge(0, 1, plan.Timing{Ahead: 20 * time.Millisecond})
 			s.after(farTrip, s.drop(func(m wire.Message) bool { return is[*wire.Raft](m) }, 3))
-			o := s.clients.workload.blank()
-			o.then = []step{s.clients.workload.put(o, 0)}
-			s.clients.send(s.byID[1].process, o, func() {})
+			s.startPuts(1, 0)
 			s.sleep(time.Second)
 			broken := s.failure != nil && s.failure.Check == Unawaited
 			kept := s.failure == nil && s.counts[shownEarly] == 1
@@ -100,6 +98,7 @@ func TestOnlyAWrongClockOnALopsidedRouteBreaksAPledge(t *testing.T) {
 func TestALeadersPledgeStandsInForNothing(t *testing.T) {
 	t.Parallel()
 	s := newPledgedScript(t, func(*script) {})
+	s.byID[2].process.setSynchronised(false) // so that it sends its acknowledgements
 	s.pledge(0, 3, plan.Timing{})
 	if took := s.timePut(1, 0); took > farTrip*3/2 {
 		t.Errorf("a put took %v", took)
@@ -147,5 +146,19 @@ func TestPledgesCountAgainSoonAfterARouteIsMended(t *testing.T) {
 		if status := s.byID[3].process.status().Pledges; (status.Standing == pledge.On) != (share == 0.5) {
 			t.Errorf("with %v of the round trip on its way, the far node has %+v", share, status)
 		}
+	}
+}
+
+func TestAPausedReadersPledgesRunOut(t *testing.T) {
+	t.Parallel()
+	s := newPledgedScript(t, func(*script) {})
+	s.pledge(0, 1, plan.Timing{})
+	s.after(2*farTrip, func() { s.byID[3].process.pause.until = s.now + time.Second })
+	for range 100 {
+		s.startPuts(1, 0)
+		s.sleep(10 * time.Millisecond)
+	}
+	if s.expect(bound, s.clients.idle); s.failure != nil || s.counts[shownEarly] < 50 {
+		t.Errorf("%v, after %d writes that the reader lacked", s.failure, s.counts[shownEarly])
 	}
 }

@@ -6,6 +6,7 @@ func init() {
 	scripts["pledge-of-any-session"] = "TestAPledgeIsForTheSessionsOfItsBoot"
 	packages["pledge-of-any-session"] = "./internal/protocol/pledge"
 	scripts["pledge-of-the-leader"] = "TestALeadersPledgeStandsInForNothing" // no simulated packet leaves in mid-iteration
+	scripts["pledge-no-horizon"] = "TestAPausedReadersPledgesRunOut"
 	scripts["pledge-ungated-status"] = "TestAStatusQueryKeepsItsNodesPledges"
 }
 
