@@ -153,12 +153,12 @@ func TestAPausedReadersPledgesRunOut(t *testing.T) {
 	t.Parallel()
 	s := newPledgedScript(t, func(*script) {})
 	s.pledge(0, 1, plan.Timing{})
-	s.after(2*farTrip, func() { s.byID[3].process.pause.until = s.now + time.Second })
+	s.after(2*farTrip, func() { s.byID[3].process.pause.until, s.counts[shownEarly] = s.now+time.Second, 0 })
 	for range 100 {
 		s.startPuts(1, 0)
 		s.sleep(10 * time.Millisecond)
 	}
-	if s.expect(bound, s.clients.idle); s.failure != nil || s.counts[shownEarly] < 50 {
+	if s.expect(bound, s.clients.idle); s.failure != nil || s.counts[shownEarly] < 20 { // a horizon has room for 25
 		t.Errorf("%v, after %d writes that the reader lacked", s.failure, s.counts[shownEarly])
 	}
 }
