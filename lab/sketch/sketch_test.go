@@ -64,6 +64,7 @@ type sketchNode struct {
 	expects clock.Instant // when it was last told of CPU load that is on its way to it
 	id      plan.NodeID
 	site    int
+	trips   []time.Duration // to each site
 	lagging bool
 	died    clock.Instant
 	watched map[plan.NodeID]clock.Instant
@@ -127,6 +128,9 @@ func (s *sketch) addNode(site int) plan.NodeID {
 		r.Members = append(r.Members, membership.Member{ID: id, Name: fmt.Sprint(name, "-", id), Site: plan.Site(name)})
 	})
 	n := &sketchNode{sketch: s, id: id, site: site, watched: make(map[plan.NodeID]clock.Instant)}
+	for _, other := range s.topology.Sites {
+		n.trips = append(n.trips, s.topology.RTT(name, other))
+	}
 	n.held = make(map[plan.GroupID]sketchReplica)
 	n.boot(control.Settings{})
 	s.nodes = append(s.nodes, n)
@@ -301,7 +305,7 @@ func (s *sketch) split(g *sketchGroup, key string) {
 }
 
 func (s *sketch) rtt(a, b plan.NodeID) time.Duration {
-	return s.topology.RTT(s.topology.Sites[s.node(a).site], s.topology.Sites[s.node(b).site])
+	return s.node(a).trips[s.node(b).site]
 }
 
 // The controller's Peers, Lanes and Output.

@@ -21,7 +21,7 @@ import (
 func (s *sketch) latency(g *sketchGroup, from plan.NodeID, write bool) time.Duration {
 	// majority returns when from has heard a majority of the voters answer what sender sent them.
 	majority := func(sender plan.NodeID) time.Duration {
-		var trips []time.Duration
+		trips := make([]time.Duration, 0, 8)
 		for _, voter := range g.plan.Voters {
 			trips = append(trips, (s.rtt(sender, voter)+s.rtt(voter, from))/2)
 		}

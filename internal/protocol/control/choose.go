@@ -42,6 +42,8 @@ func conform(s *situation) decision {
 			choice.Readers |= model.Only(choice.Leader)
 		}
 		return decision{choice, "failure", "the leader failed"}
+	case choice.Pledged && !m.CanPledge(choice):
+		return decision{bestAllowed(m, choice), "clocks", "pledges from some of its readers no longer count"}
 	case s.group.Policy.PinLeader != "" && m.Bounds.Leaders.Len() == 1 && !m.Bounds.Leaders.Has(choice.Leader):
 		reason = "the policy pins the leader"
 	case choice.Protocol == plan.Subset && choice.Readers.Len() == 1 && m.Bounds.Available.Len() > 1:

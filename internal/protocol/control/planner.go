@@ -48,6 +48,7 @@ type planner struct {
 	links      linkGuard
 	partners   partnership
 	chooser    chooser
+	tuner      decide.Tuner
 	enrolment  enrolment
 	lastSwitch switchTracker
 	placer     *rebalance.Placer
@@ -140,7 +141,7 @@ func (p *planner) evaluate() (wrote bool) {
 	}
 	p.resizer.resize(s)
 	d := p.choose(s, w)
-	p.place(s, d)
+	p.place(s, d, p.retime(s, d.Choice, w))
 	p.busy = p.busy || s.switching || p.placer.Waiting() || p.placer.Filling()
 	return w.arrived.Writes+w.arrived.Shared > 0
 }
@@ -228,11 +229,11 @@ func (p *planner) price(s *situation, counts model.Flows, elapsed time.Duration)
 }
 
 // place finds nodes for a decision, and makes them the group's goal.
-func (p *planner) place(s *situation, d decision) {
+func (p *planner) place(s *situation, d decision, timing model.Timing) {
 	if !s.switching {
 		p.placer.Gather(&s.group)
 	}
-	goal := p.placer.Arrange(&s.group, d.Choice, s.spared)
+	goal := timed(s.view, p.placer.Arrange(&s.group, d.Choice, s.spared), d.Choice, timing)
 	if goal.Equal(s.group.Plan.Goal) {
 		return
 	}
@@ -282,6 +283,6 @@ func (p *planner) relieve(from plan.NodeID, request *advice.Shed) {
 		shifted := *s.group.Plan
 		shifted.Goal.Leader, s.group.Plan = relief.Leader, &shifted
 		p.reportMove(relief.Leader, "leader", relief.Reason)
-		p.setGoal(s, SetGoal, p.placer.Arrange(&s.group, s.choice, s.spared))
+		p.setGoal(s, SetGoal, timed(s.view, p.placer.Arrange(&s.group, s.choice, s.spared), s.choice, s.timing))
 	}
 }

@@ -31,6 +31,7 @@ type situation struct {
 	recent []observe.Counts // each site's traffic, a second
 
 	choice model.Choice // the goal's
+	timing model.Timing // likewise
 	model  *model.Model // to choose by: with the lasting queues, and the traffic that is expected
 
 	spared   model.Sites  // see linkGuard; the model's bounds leave them out
@@ -51,7 +52,8 @@ func (p *planner) situation() *situation {
 	s := &situation{
 		view: view, group: p.placer.Group(view.Membership.Policies.For(p.span.Start)), span: p.span,
 		ledFor: view.Clock.Since(p.since), recent: p.traffic.Recent(view.World),
-		choice: view.Places.Choice(goal), switching: p.replica.Switching(), fled: p.lastSwitch.fled(),
+		choice: view.Places.Choice(goal), timing: timingOf(view, goal),
+		switching: p.replica.Switching(), fled: p.lastSwitch.fled(),
 	}
 	for _, node := range s.group.Plan.Replicas {
 		if p.replica.BetterLean(node) {
@@ -91,7 +93,11 @@ func (s *situation) ledFromHome() bool { return s.choice.Leader == s.view.Home }
 func (s *situation) predict(c model.Choice) model.Flows {
 	bounds, latencies := s.model.Bounds, make(model.Flows, len(s.view.World.Names))
 	bounds.Live = bounds.Available
-	model.New(s.view.World, bounds, s.model.Demand).Predict(c, latencies)
+	if m := model.New(s.view.World, bounds, s.model.Demand); c == s.choice {
+		m.PredictTimed(c, s.timing, latencies)
+	} else {
+		m.Predict(c, latencies)
+	}
 	return latencies
 }
 

@@ -75,7 +75,7 @@ func (p *Placer) Spill(m *model.Model, from model.Choice) (model.Choice, bool) {
 		return from, false
 	}
 	for _, site := range m.World.Nearest(nil, from.Leader, m.Bounds.Leaders)[1:] {
-		to := model.Choice{Protocol: from.Protocol, Leader: site}
+		to := model.Choice{Protocol: from.Protocol, Leader: site, Pledged: from.Pledged}
 		if to.Protocol == plan.Subset {
 			to.Readers = from.Readers | model.Only(site)
 		}

@@ -40,6 +40,7 @@ func (choice *codedChoice) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &choice.Protocol)
 	codec.Int(c, 2, &choice.Leader)
 	codec.Uint(c, 3, &choice.Readers)
+	codec.Bool(c, 215, &choice.Pledged)
 	c.Require(choice.Leader >= 0)
 }
 

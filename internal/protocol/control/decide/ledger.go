@@ -209,7 +209,8 @@ func (l *Ledger) ifAsGood(choice model.Choice, best *account, m *model.Model) *a
 // staying returns the account with best's subset of readers under the present leader, if that is about as
 // good, and otherwise best. Moving a leader holds writes, which shows in the tail if not in the mean.
 func (l *Ledger) staying(best *account, m *model.Model) *account {
-	stay := model.Choice{Protocol: best.choice.Protocol, Leader: l.current.Leader, Readers: best.choice.Readers}
+	stay := best.choice
+	stay.Leader = l.current.Leader
 	if !stay.Readers.Has(stay.Leader) {
 		return best
 	}
@@ -250,16 +251,22 @@ func (a *account) add(step Step, from, to model.Flows) {
 	}
 }
 
+// chance returns the most credit that an account could owe to chance.
+func (a *account) chance() float64 { return deviations * math.Sqrt(a.variance) }
+
+// bar returns the share of the latency that an account of its age must have saved, if the traffic has not changed.
+func (a *account) bar() float64 { return firstBar * math.Exp2(-a.age/halving) }
+
 func (l *Ledger) judge(a *account, step Step, alike float64) Candidate {
 	candidate := Candidate{Choice: a.choice, Saving: a.credit / a.latency}
 	candidate.Count, candidate.Before = a.count, a.latency/a.count
 	candidate.After = (a.latency*(1-margin)-a.credit)/a.count - minSaving
 	candidate.Age = time.Duration(a.age * float64(time.Second))
-	bar := firstBar * math.Exp2(-a.age/halving) * max(alike, lowestBar)
+	bar := a.bar() * max(alike, lowestBar)
 	switch {
 	case a.credit < a.highest:
 		candidate.Obstacle = "its advantage is shrinking"
-	case a.credit < deviations*math.Sqrt(a.variance):
+	case a.credit < a.chance():
 		candidate.Obstacle = "too few operations have been seen to rule out chance"
 	case a.age < max(minAge, minAgeIfAlike*alike*alike) || candidate.Saving < bar:
 		candidate.Obstacle = "so small a gain must last longer"

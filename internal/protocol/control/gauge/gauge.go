@@ -49,6 +49,9 @@ type Path struct {
 	RTT     float64 // the shortest round trip of late
 	Excess  float64 // how much longer one takes now
 	Backlog float64 // how much longer than that its entries take; negative if it sends none
+
+	Pledging bool      // the node counts that site's pledges
+	Lag      model.Lag // of that site's news, if so
 }
 
 // Code implements codec.Value.
@@ -65,6 +68,10 @@ func (p *Path) Code(c *codec.Coder) {
 	codec.Float(c, 2, &p.RTT)
 	codec.Float(c, 3, &p.Excess)
 	codec.Float(c, 4, &p.Backlog)
+	codec.Bool(c, 215, &p.Pledging)
+	codec.Float(c, 216, &p.Lag.Closing)
+	codec.Float(c, 217, &p.Lag.Jitter)
+	codec.Float(c, 218, &p.Lag.Pledge)
 }
 
 type heard struct {
@@ -127,6 +134,7 @@ func (g *Gauge) Hear(now clock.Instant, node plan.NodeID, site plan.Site, r Read
 func (g *Gauge) Update(now clock.Instant, queues bool) {
 	g.heard = slices.DeleteFunc(g.heard, func(h heard) bool { return now.Sub(h.at) > staleAfter })
 	g.updateDistances()
+	g.updateLags()
 	backlogged := g.Backlogged
 	var links, backlogs, disks []float64
 	for site := range g.World.Names {

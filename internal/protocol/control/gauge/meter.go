@@ -31,6 +31,7 @@ type meteredPath struct {
 	trip     float64 // the shortest since the last reading, or zero
 	backlogs []float64
 	before   [2]float64 // the median backlogs of the last readings
+	lags     lagMeter
 }
 
 func (m *Meter) path(site plan.Site) *meteredPath {
@@ -89,6 +90,7 @@ func (m *Meter) Read() Reading {
 			p.Backlog = min(now, p.before[0], p.before[1])
 		}
 		p.before = [2]float64{now, p.before[0]}
+		p.lags.read(&p.Path)
 		if p.trip > 0 {
 			if p.RTT == 0 || p.trip < p.RTT {
 				p.RTT = p.trip

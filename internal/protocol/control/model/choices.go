@@ -25,13 +25,32 @@ func (m *Model) Choices() []Choice {
 			}
 		}
 	}
-	return slices.DeleteFunc(choices, func(c Choice) bool { return !m.Fits(c) })
+	return slices.DeleteFunc(m.pledged(choices), func(c Choice) bool { return !m.Fits(c) })
+}
+
+// pledged appends the pledged choices. A reader with enough reach holds up no write, so every site that can pledge reads.
+func (m *Model) pledged(choices []Choice) []Choice {
+	readers := m.Bounds.Available & m.World.Pledging
+	for _, c := range []Choice{{Protocol: plan.Rowaa, Pledged: true}, {Protocol: plan.Subset, Readers: readers, Pledged: true}} {
+		for c.Leader = range (m.Bounds.Leaders & readers).All() {
+			if slices.Contains(m.Bounds.Protocols, c.Protocol) && m.CanPledge(c) {
+				choices = append(choices, c)
+			}
+		}
+	}
+	return choices
+}
+
+// CanPledge reports whether a choice has readers in several sites, all of which pledge.
+func (m *Model) CanPledge(c Choice) bool {
+	readers := m.Readers(c)
+	return readers.Len() > 1 && readers&^m.World.Pledging == 0
 }
 
 // Allows reports whether the sites that a choice names could take on their roles now, and it fits the links.
 func (m *Model) Allows(c Choice) bool {
 	return (m.Bounds.Leaders & m.Bounds.Available).Has(c.Leader) && c.Readers&^m.Bounds.Available == 0 &&
-		slices.Contains(m.Bounds.Protocols, c.Protocol) && m.Fits(c)
+		slices.Contains(m.Bounds.Protocols, c.Protocol) && m.Fits(c) && (!c.Pledged || m.CanPledge(c))
 }
 
 // fewSites is the most sites among which every subset of readers is tried.
@@ -86,12 +105,15 @@ func (m *Model) Best(choices []Choice) (Choice, float64, bool) {
 	return best, least, len(choices) > 0
 }
 
-// Describe spells a choice as "owner@genoa" or "subset@rotterdam+genoa".
+// Describe spells a choice as "owner@genoa", "subset@rotterdam+genoa" or "rowaa@genoa/pledged".
 func (w *World) Describe(c Choice) string {
 	var text strings.Builder
 	text.WriteString(c.Protocol.String() + "@" + string(w.Names[c.Leader]))
 	for reader := range (c.Readers &^ Only(c.Leader)).All() {
 		text.WriteString("+" + string(w.Names[reader]))
+	}
+	if c.Pledged {
+		text.WriteString("/pledged")
 	}
 	return text.String()
 }

@@ -12,6 +12,7 @@ type Choice struct {
 	Protocol plan.Protocol
 	Leader   int
 	Readers  Sites // under subset, including Leader; otherwise none, since the protocol says who reads
+	Pledged  bool  // under rowaa and subset: readers' pledges stand in for their acknowledgements
 }
 
 // Bounds is what a group has to choose from.

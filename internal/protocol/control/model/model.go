@@ -28,13 +28,25 @@ func New(world *World, bounds Bounds, demand Demand) *Model {
 	return m
 }
 
-// Predict fills in the latency of each kind of operation from each site.
+// Predict fills in the latency of each kind of operation from each site. A pledged choice has its best timing.
 func (m *Model) Predict(c Choice, latencies Flows) {
+	var t Timing
+	if c.Pledged {
+		t = m.Timing(c)
+	}
+	m.PredictTimed(c, t, latencies)
+}
+
+// PredictTimed is Predict for a given timing, which matters only if the choice is pledged.
+func (m *Model) PredictTimed(c Choice, t Timing, latencies Flows) {
 	readers := m.Readers(c)
-	window := m.stable(c.Leader, c.Leader, c.Protocol, readers)
+	window := m.stable(c.Leader, c, t)
 	for site := range latencies {
-		write := m.write(site, c.Leader, c.Protocol, readers)
+		write := m.write(site, c, t)
 		latency := Mix{Reads: m.read(site, c.Leader, readers, window), Writes: write, Shared: write}
+		if c.Pledged {
+			latency.Reads += m.gate(site, c, t)
+		}
 		local := processing(m.World.Queues[site].Busy)
 		latency = latency.Plus(1, m.Demand.Extra).Plus(local, Mix{1, 1, 1})
 		latencies[site] = Mix{max(latency.Reads, 0), max(latency.Writes, 0), max(latency.Shared, 0)}
@@ -66,12 +78,13 @@ func (m *Model) Readers(c Choice) Sites {
 
 // write is the latency of a write: to the leader, on to the replicas that matter, and from each of those
 // straight back to the writer's site.
-func (m *Model) write(site, leader int, protocol plan.Protocol, readers Sites) float64 {
+func (m *Model) write(site int, c Choice, t Timing) float64 {
+	leader := c.Leader
 	busy := m.World.Queues[leader].Busy
 	if leader != m.Demand.Home {
 		busy += m.Demand.Load // the leader's node as it would be after the switch
 	}
-	latency := m.World.Trip(site, leader)/2 + m.stable(site, leader, protocol, readers) + 2*processing(busy)
+	latency := m.World.Trip(site, leader)/2 + m.stable(site, c, t) + 2*processing(busy)
 	if site != leader {
 		latency += m.World.Queues[site].Backlog // its value crosses the same full link as the entries do
 	}
@@ -84,13 +97,13 @@ const closingWait = 15
 
 // stable is the time from a leader's proposing an entry until a site may reveal it: a majority of the voters, and
 // every reader, have synced it, and its commit wait is over.
-func (m *Model) stable(site, leader int, protocol plan.Protocol, readers Sites) float64 {
-	p := m.pathsFrom(leader)
-	slowest := p.nearMajority[site]
-	if protocol == plan.Rowaa || protocol == plan.Quorum {
-		slowest = p.fullMajority[site]
+func (m *Model) stable(site int, c Choice, t Timing) float64 {
+	if c.Pledged {
+		return m.pledgedStable(site, c, t)
 	}
-	for reader := range (readers | Only(leader)).All() {
+	p, leader := m.pathsFrom(c.Leader), c.Leader
+	slowest := p.voted(site, c.Protocol)
+	for reader := range (m.Readers(c) | Only(leader)).All() {
 		slowest = max(slowest, p.ack(reader, site))
 		if reader != leader {
 			slowest = max(slowest, m.World.Trip(leader, reader)/2+closingWait)

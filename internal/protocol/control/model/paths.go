@@ -1,6 +1,10 @@
 package model
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
 
 // A pathSet is the times that one leader's entries take, from when it proposes them. All the plans
 // with that leader share it.
@@ -9,10 +13,20 @@ type pathSet struct {
 	acks  []float64 // see ack
 	// For each site, until it has heard from a majority: of the leader and its nearest backups, or of all.
 	nearMajority, fullMajority []float64
+
+	timings []knownTiming // of the pledged choices that have been priced
 }
 
 // ack returns the time until a site hears that the replica in another has synced an entry.
 func (p *pathSet) ack(from, to int) float64 { return p.acks[from*p.sites+to] }
+
+// voted returns the time until a site hears that a majority of a protocol's voters have synced an entry.
+func (p *pathSet) voted(site int, protocol plan.Protocol) float64 {
+	if protocol == plan.Rowaa || protocol == plan.Quorum {
+		return p.fullMajority[site]
+	}
+	return p.nearMajority[site]
+}
 
 func (m *Model) pathsFrom(leader int) *pathSet {
 	if p := m.paths[leader]; p != nil {

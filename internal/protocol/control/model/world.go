@@ -47,6 +47,9 @@ type World struct {
 	RTT    [][]float64 // over empty links; the diagonal is the trip between two nodes of one site
 	Queues []Queues    // for each site; all zero to predict from distance alone
 	Links  []Link      // for each site
+
+	Pledging Sites   // those whose nodes make and count pledges
+	Lags     [][]Lag // from one of those to another
 }
 
 // Queues is the latency that load adds in one site.
@@ -60,9 +63,9 @@ type Queues struct {
 // NewWorld returns a world with no delays.
 func NewWorld(names []plan.Site) *World {
 	w := &World{Names: names, RTT: make([][]float64, len(names)), Queues: make([]Queues, len(names))}
-	w.Links = make([]Link, len(names))
+	w.Links, w.Lags = make([]Link, len(names)), make([][]Lag, len(names))
 	for i := range w.RTT {
-		w.RTT[i] = make([]float64, len(names))
+		w.RTT[i], w.Lags[i] = make([]float64, len(names)), make([]Lag, len(names))
 	}
 	return w
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
@@ -132,9 +133,12 @@ func (m *Monitor) UpdateWorld() {
 		}
 		m.World.Links[site] = link
 	}
-	backlogged := m.gauge.Backlogged
+	backlogged, pledging := m.gauge.Backlogged, m.World.Pledging
 	m.gauge.Update(m.Clock.Now(), !m.DistancesOnly)
-	if m.gauge.Backlogged != backlogged {
+	if !m.Membership.Active(version.Pledges) {
+		m.World.Pledging = 0
+	}
+	if m.gauge.Backlogged != backlogged || m.World.Pledging != pledging {
 		m.Version++
 	}
 }

@@ -92,7 +92,7 @@ func (m *Map) shortestRow(sites model.Sites) int {
 
 // Choice returns a layout in terms of sites. If its leader has no site, the Leader is -1.
 func (m *Map) Choice(l plan.Layout) model.Choice {
-	c := model.Choice{Protocol: l.Protocol, Leader: m.Site(l.Leader)}
+	c := model.Choice{Protocol: l.Protocol, Leader: m.Site(l.Leader), Pledged: l.Timing.Pledged}
 	if l.Protocol == plan.Subset {
 		c.Readers = m.SitesOf(l.Readers)
 	}
