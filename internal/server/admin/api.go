@@ -120,6 +120,13 @@ type Group struct {
 	Held    []Range  `json:"held,omitempty"`
 	Waiting *Waiting `json:"waiting,omitempty"`
 	Checked *Checked `json:"checked,omitempty"` // left out until its replicas have been compared
+	Pledges *Pledges `json:"pledges,omitempty"` // left out unless its readers' pledges stand in for their acknowledgements
+}
+
+// Pledges is the terms on which a group counts its readers' pledges, in milliseconds.
+type Pledges struct {
+	Ahead   int64               `json:"ahead_ms"`             // how far past its clock the leader stamps
+	Reaches map[plan.Site]int64 `json:"reaches_ms,omitempty"` // of the readers that have one
 }
 
 // Waiting says what a group is waiting for, because it would not be safe to go on without it.

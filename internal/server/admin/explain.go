@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"net/http"
 	"strings"
 	"time"
@@ -144,6 +146,13 @@ func PrintExplanation(w io.Writer, e Explanation) error {
 	g := e.Group
 	fmt.Fprintf(w, "Group %d holds [\"%s\", \"%s\") under %s, with voters in %s.\n",
 		g.ID, g.Start, g.End, e.Plan, commas(g.Voters))
+	if p := g.Pledges; p != nil {
+		fmt.Fprintf(w, "Writes wait for its readers' pledges, and are stamped %d ms ahead.", p.Ahead)
+		for _, site := range slices.Sorted(maps.Keys(p.Reaches)) {
+			fmt.Fprintf(w, " The reach of %s is %d ms.", site, p.Reaches[site])
+		}
+		fmt.Fprintln(w)
+	}
 	if e.Decision != "" {
 		fmt.Fprintf(w, "%s%s.\n", strings.ToUpper(e.Decision[:1]), e.Decision[1:])
 	}

@@ -95,7 +95,19 @@ func describe(g wire.GroupStatus, r *membership.View) Group {
 	group.Outgoing, group.OutgoingNodes = members(votes.Outgoing)
 	group.Readers, _ = members(g.Plan.ReaderNodes())
 	group.Replicas, group.Nodes = members(g.Plan.Replicas)
+	group.Pledges = describePledges(g.Plan.Goal.Timing, r)
 	return group
+}
+
+func describePledges(t plan.Timing, r *membership.View) *Pledges {
+	if !t.Pledged {
+		return nil
+	}
+	p := &Pledges{Ahead: t.Ahead.Milliseconds(), Reaches: make(map[plan.Site]int64)}
+	for _, reach := range t.Reaches {
+		p.Reaches[memberOf(r, reach.Node).Site] = reach.By.Milliseconds()
+	}
+	return p
 }
 
 func describeBlocker(b plan.Blocker, r *membership.View) *Waiting {

@@ -69,6 +69,9 @@ func PrintGroups(w io.Writer, groups []Group) error {
 		if g.System {
 			start = "(system)"
 		}
+		if g.Pledges != nil {
+			protocol += " (pledged)"
+		}
 		if g.Switching {
 			protocol += " (switching)"
 		}

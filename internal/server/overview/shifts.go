@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 )
 
 // ShiftLength is the time that one Shift covers.
@@ -111,7 +112,7 @@ func sumUp(switches []advice.Switch) Shift {
 
 // parsePlan reads a plan's description, such as subset@genoa+newark.
 func parsePlan(text string) (protocol string, leader plan.Site) {
-	protocol, sites, _ := strings.Cut(text, "@")
+	protocol, sites, _ := strings.Cut(strings.TrimSuffix(text, model.PledgedSuffix), "@")
 	first, _, _ := strings.Cut(sites, "+")
 	return protocol, plan.Site(first)
 }

@@ -105,7 +105,10 @@ func (m *Model) Best(choices []Choice) (Choice, float64, bool) {
 	return best, least, len(choices) > 0
 }
 
-// Describe spells a choice as "owner@genoa", "subset@rotterdam+genoa" or "rowaa@genoa/pledged".
+// PledgedSuffix ends the description of a pledged choice.
+const PledgedSuffix = " (pledged)"
+
+// Describe spells a choice as "owner@genoa", "subset@rotterdam+genoa" or "rowaa@genoa (pledged)".
 func (w *World) Describe(c Choice) string {
 	var text strings.Builder
 	text.WriteString(c.Protocol.String() + "@" + string(w.Names[c.Leader]))
@@ -113,7 +116,7 @@ func (w *World) Describe(c Choice) string {
 		text.WriteString("+" + string(w.Names[reader]))
 	}
 	if c.Pledged {
-		text.WriteString("/pledged")
+		text.WriteString(PledgedSuffix)
 	}
 	return text.String()
 }

@@ -53,6 +53,11 @@ function lastSwitch(s) {
   return html("p", {}, text, result);
 }
 
+function pledges({ ahead_ms: ahead, reaches_ms: reaches = {} }) {
+  const each = Object.entries(reaches).map(([site, ms]) => `${site} ${count(ms)} ms`);
+  return html("p", {}, faint("pledged, stamping "), `${count(ahead)} ms ahead`, faint(" · reaches "), each.join(", ") || "none");
+}
+
 function describe(explanation) {
   const { group, decision, last_switch: last } = explanation;
   const some = (sites) => (sites.length === group.replicas.length ? "all" : sites.join(", ") || "none");
@@ -61,7 +66,8 @@ function describe(explanation) {
       html("h3", {}, swatch(protocolColour(group.protocol)),
         group.down ? `${group.protocol}, down` : `${group.protocol}, led from ${group.leader}`, faint(`group ${group.id}`)),
       html("code", {}, describeSpan(group.start, group.end)),
-      html("p", {}, faint("voters "), some(group.voters), faint(" · readers "), some(group.readers))),
+      html("p", {}, faint("voters "), some(group.voters), faint(" · readers "), some(group.readers)),
+      Boolean(group.pledges) && pledges(group.pledges)),
     decision !== "" && html("p", {}, sentence(decision)),
     explanation.options.length > 0 && [options(explanation), traffic(explanation)],
     last?.took_ms > 0 && lastSwitch(last),

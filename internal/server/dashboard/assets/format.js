@@ -16,7 +16,7 @@ export function latency(ms) {
 
 // parsePlan reads a plan's description, such as subset@genoa+newark.
 export function parsePlan(text) {
-  const [protocol, sites = ""] = text.split("@");
+  const [protocol, sites = ""] = text.replace(/ \(pledged\)$/, "").split("@");
   const [leader, ...readers] = sites.split("+");
   return { protocol, leader, readers };
 }

@@ -114,9 +114,10 @@ func (l Line) Link() model.Link {
 
 // Choice is the inverse of World.Describe.
 func Choice(w *model.World, text string) model.Choice {
+	text, pledged := strings.CutSuffix(text, model.PledgedSuffix)
 	protocol, sites, _ := strings.Cut(text, "@")
 	names := strings.Split(sites, "+")
-	c := model.Choice{Protocol: must(plan.ParseProtocol(protocol)), Leader: w.Index(plan.Site(names[0]))}
+	c := model.Choice{Protocol: must(plan.ParseProtocol(protocol)), Leader: w.Index(plan.Site(names[0])), Pledged: pledged}
 	if c.Protocol == plan.Subset {
 		for _, name := range names {
 			c.Readers |= model.Only(w.Index(plan.Site(name)))
