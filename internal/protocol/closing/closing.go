@@ -23,6 +23,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
+// EagerInterval is the longest time between two closings to a node in Terms.Eager.
+const EagerInterval = 5 * time.Millisecond
+
 // A Closing says that no entry after Last will ever be committed with a stamp at or below Revision.
 type Closing struct {
 	Last     group.Position
@@ -55,13 +58,16 @@ type Terms struct {
 	// Audience is the nodes that are told, with each heartbeat. Those in Often are told at every Interval too.
 	Audience, Often plan.Nodes
 	Interval        time.Duration
+	// Eager is those whose reads may be waiting for the next closing. They are told with the packets that go to them in
+	// any case, and at least once in EagerInterval.
+	Eager plan.Nodes
 }
 
 // Equal reports whether two terms are the same.
 func (t *Terms) Equal(other *Terms) bool {
 	return t.Session == other.Session && t.Interval == other.Interval &&
 		slices.EqualFunc(t.Quorums, other.Quorums, slices.Equal) && slices.Equal(t.Counted, other.Counted) &&
-		slices.Equal(t.Audience, other.Audience) && slices.Equal(t.Often, other.Often)
+		slices.Equal(t.Audience, other.Audience) && slices.Equal(t.Often, other.Often) && slices.Equal(t.Eager, other.Eager)
 }
 
 // Ceilings is the part of a lease.View that bounds closings.

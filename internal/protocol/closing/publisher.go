@@ -41,6 +41,7 @@ type Publisher struct {
 	seq     uint64    // of the last change
 	dropped uint64    // of the last change of any item that has been dropped
 	peers   map[plan.NodeID]*audience
+	eager   int // the sum of theirs
 
 	// validTo is the highest Base that keeps every running item within its ceiling, as far as is known.
 	validTo  kv.Revision
@@ -68,6 +69,7 @@ type audience struct {
 	acked, sent uint64
 	items       int                   // how many it has been told of
 	intervals   map[time.Duration]int // how many want it told that often
+	eager       int                   // and how many as in Terms.Eager
 	sentAt      clock.Instant
 	repeatedAt  clock.Instant // when it was last sent all that it had not acknowledged
 }
@@ -126,6 +128,7 @@ func (p *Publisher) retarget(it *item, old *Terms) {
 				delete(intervals, old.Interval)
 			}
 		}
+		p.countEager(old.Eager, -1)
 	}
 	terms := it.promise.Terms
 	if terms == nil {
@@ -134,11 +137,19 @@ func (p *Publisher) retarget(it *item, old *Terms) {
 	for _, id := range terms.Often {
 		p.peer(id).intervals[terms.Interval]++
 	}
+	p.countEager(terms.Eager, 1)
 	for _, id := range terms.Audience {
 		if !it.everTo.Has(id) {
 			it.everTo = it.everTo.With(id)
 			p.peer(id).items++
 		}
+	}
+}
+
+func (p *Publisher) countEager(nodes plan.Nodes, change int) {
+	for _, id := range nodes {
+		p.peer(id).eager += change
+		p.eager += change
 	}
 }
 
@@ -240,6 +251,9 @@ func (p *Publisher) drop(it *item) {
 // on a grid, so that one iteration serves all the peers.
 func (p *Publisher) Due(id plan.NodeID) (due clock.Instant) {
 	if peer := p.peers[id]; peer != nil {
+		if peer.eager > 0 {
+			due = peer.sentAt.Add(EagerInterval - time.Duration(peer.sentAt)%time.Millisecond)
+		}
 		for interval := range peer.intervals {
 			if next := peer.sentAt.Add(interval - time.Duration(peer.sentAt)%interval); due == 0 || next < due {
 				due = next
@@ -247,6 +261,20 @@ func (p *Publisher) Due(id plan.NodeID) (due clock.Instant) {
 		}
 	}
 	return due
+}
+
+// AnyEager reports whether Rides can be true of any peer.
+func (p *Publisher) AnyEager() bool { return p.eager > 0 }
+
+// Rides reports whether a message should join a packet that is leaving for a peer. It does so sooner with log entries,
+// since the last message may have counted on those, and then closes nothing until they arrive.
+func (p *Publisher) Rides(id plan.NodeID, withEntries bool) bool {
+	spacing := EagerInterval / 2
+	if withEntries {
+		spacing = EagerInterval / 5
+	}
+	peer := p.peers[id]
+	return peer != nil && peer.eager > 0 && p.clock.Since(peer.sentAt) >= spacing
 }
 
 // Retimed reports whether Due may have changed since the last Advance.

@@ -3,6 +3,7 @@ package closing
 import (
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -16,6 +17,8 @@ const (
 	// maxFixed bounds the earlier closings that are kept for a group. They serve while the entries that a later one
 	// counts on are still on their way.
 	maxFixed = 8
+	// maxEarly bounds the messages of one sender that wait for those that they have overtaken on another lane.
+	maxEarly = 8
 	// A sender that is silent for this long is forgotten, and so is a closing that is this old.
 	forgetAfter = 10 * time.Second
 )
@@ -50,6 +53,7 @@ type sender struct {
 	seq     uint64 // this node has had all of its changes up to here
 	base    kv.Revision
 	heardAt clock.Instant
+	early   []wire.Closings // that count on changes after seq, in the order in which they were sent
 }
 
 // heard is one group's closings.
@@ -114,13 +118,37 @@ func (t *Table) Base(from plan.NodeID) kv.Revision {
 	return 0
 }
 
-// Receive takes in a message, unless it has been overtaken, or counts on changes that this node has not had.
+// TakeEarly returns a message that Receive has kept and could now take in, or nil. The caller must treat it as if it had
+// just arrived.
+func (t *Table) TakeEarly(from plan.NodeID) *wire.Closings {
+	s := t.senders[from]
+	if s == nil || len(s.early) == 0 || s.early[0].Since > s.seq {
+		return nil
+	}
+	m := s.early[0]
+	s.early = slices.Delete(s.early, 0, 1)
+	return &m
+}
+
+func (s *sender) keepEarly(m wire.Closings) {
+	if len(s.early) < maxEarly {
+		m.Changed = slices.Clone(m.Changed)
+		i := sort.Search(len(s.early), func(i int) bool { return s.early[i].Base > m.Base })
+		s.early = slices.Insert(s.early, i, m)
+	}
+}
+
+// Receive takes in a message, unless it has been overtaken. One that counts on changes which this node has not had is
+// kept for TakeEarly, if there is room.
 func (t *Table) Receive(from plan.NodeID, m *wire.Closings) {
 	s := t.senders[from]
 	switch {
 	case m.Seq == 0: // only an acknowledgement
 		return
 	case s != nil && s.nonce == m.Nonce:
+		if m.Since > s.seq {
+			s.keepEarly(*m)
+		}
 		if m.Since > s.seq || m.Seq < s.seq || m.Base < s.base {
 			return
 		}
@@ -132,6 +160,8 @@ func (t *Table) Receive(from plan.NodeID, m *wire.Closings) {
 	case s == nil:
 		s = new(sender)
 		t.senders[from] = s
+	default:
+		s.early = nil // of its last boot
 	}
 	if m.Since == 0 && s.seq > 0 {
 		t.stopAll(s)
@@ -140,7 +170,7 @@ func (t *Table) Receive(from plan.NodeID, m *wire.Closings) {
 	for i := range m.Changed {
 		t.change(s, &m.Changed[i])
 	}
-	*s = sender{id: from, nonce: m.Nonce, seq: m.Seq, base: m.Base, heardAt: t.clock.Now()}
+	*s = sender{id: from, nonce: m.Nonce, seq: m.Seq, base: m.Base, heardAt: t.clock.Now(), early: s.early}
 }
 
 func (t *Table) change(from *sender, c *wire.Closing) {

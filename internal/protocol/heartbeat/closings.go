@@ -53,7 +53,8 @@ func (h *Heartbeater) sendClosings(toAll bool) {
 		h.closeAt = 0
 		return
 	}
-	if !toAll && (h.closeAt == 0 || now < h.closeAt) && !h.Closings.Retimed() {
+	retimed := h.Closings.Retimed()
+	if added := h.addClosings(); !toAll && (h.closeAt == 0 || now < h.closeAt) && !retimed && !added {
 		return
 	}
 	h.closeAt = 0
@@ -63,14 +64,33 @@ func (h *Heartbeater) sendClosings(toAll bool) {
 			continue
 		}
 		if due := h.Closings.Due(id); toAll || due != 0 && due <= now {
-			m := h.Closings.For(id)
-			if h.Closings.Acknowledge(id, &m); m.Seq != 0 || m.AckNonce != 0 {
-				h.Out.Send(id, wire.Control, &m)
-			}
+			h.sendClosing(id, wire.Control)
 		}
 		if due := h.Closings.Due(id); due != 0 && (h.closeAt == 0 || due < h.closeAt) {
 			h.closeAt = due
 		}
+	}
+}
+
+// addClosings adds closings to the packets that are leaving for peers whose reads may be waiting for them.
+func (h *Heartbeater) addClosings() (added bool) {
+	if !h.Closings.AnyEager() {
+		return false
+	}
+	for id, lane := range h.Out.Leaving {
+		if h.Closings.Rides(id, lane == wire.Log) && h.Out.Clear(id, lane) {
+			h.Closings.Advance(liveness.Interval)
+			h.sendClosing(id, lane)
+			added = true
+		}
+	}
+	return added
+}
+
+func (h *Heartbeater) sendClosing(to plan.NodeID, lane wire.Lane) {
+	m := h.Closings.For(to)
+	if h.Closings.Acknowledge(to, &m); m.Seq != 0 || m.AckNonce != 0 {
+		h.Out.Send(to, lane, &m)
 	}
 }
 

@@ -55,8 +55,10 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 			h.shard.WakeAll()
 		}
 	case *wire.Closings:
-		h.node.Heartbeater.HearClosings(from, m)
-		h.shard.HeardClosings(from, m)
+		for ; m != nil; m = h.node.Heartbeater.Closings.TakeEarly(from) {
+			h.node.Heartbeater.HearClosings(from, m)
+			h.shard.HeardClosings(from, m)
+		}
 	case *wire.FeedUpdates:
 		h.subscriber.Receive(from, m)
 	case *wire.Locate:

@@ -104,7 +104,7 @@ func (c *closer) review(background plan.Nodes) {
 	}
 	terms := &closing.Terms{
 		Session: c.session, Quorums: c.quorums(), Audience: audience, Often: c.pace.often, Interval: c.pace.interval,
-		Counted: c.counted,
+		Eager: c.pace.eager, Counted: c.counted,
 	}
 	switch {
 	case c.terms == nil || !c.terms.Equal(terms):

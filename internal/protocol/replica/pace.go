@@ -27,6 +27,7 @@ const (
 type pace struct {
 	ahead, interval time.Duration
 	often           plan.Nodes // those that are sent closings at that interval, and not only with the heartbeats
+	eager           plan.Nodes // see closing.Terms
 
 	writtenAt, reviewedAt clock.Instant
 	busy, idle            bool
@@ -36,13 +37,17 @@ type pace struct {
 func (p *pace) review(node *env.Node, applied, newest *plan.Plan, audience plan.Nodes) {
 	rested := node.Clock.Since(p.writtenAt)
 	p.reviewedAt, p.busy, p.idle, p.often = node.Clock.Now(), rested < busyFor, rested > idleAfter, nil
+	if p.eager = nil; newest.Pledged() && !p.idle {
+		p.follow(node, newest, audience)
+		return
+	}
 	free, way := hidden(node, applied)-node.Clock.Epsilon(), time.Duration(math.MinInt64/2)
 	for _, id := range audience {
 		_, reads := newest.Reader(id)
 		switch oneWay := node.Peers.RTT(id) / 2; {
 		case !node.Peers.Health(id).Well():
 		case reads:
-			way, p.often = max(way, oneWay), append(p.often, id)
+			way, p.often = max(way, oneWay+newest.Reach(id)), append(p.often, id)
 		case len(newest.Readers) == 0: // its reads wait for a majority meanwhile
 			way, p.often = max(way, oneWay-majorityRTT(node, newest, id)), append(p.often, id)
 		}
@@ -58,6 +63,22 @@ func (p *pace) review(node *env.Node, applied, newest *plan.Plan, audience plan.
 	}
 	// Round trips jitter, and each change of this has to be published.
 	p.ahead = min(max(free, need(), 0), clock.MaxLead).Truncate(time.Millisecond)
+}
+
+// follow sets the pace that a pledged plan has logged. Replication hides none of it, so it leaves the farthest readers
+// little slack, or none.
+func (p *pace) follow(node *env.Node, pledged *plan.Plan, audience plan.Nodes) {
+	p.ahead, p.interval = pledged.Goal.Timing.Ahead, node.Knobs.ClosingInterval
+	for _, id := range audience {
+		_, reads := pledged.Reader(id)
+		switch slack := p.ahead - pledged.Reach(id) - node.Peers.RTT(id)/2; {
+		case !reads || !node.Peers.Health(id).Well():
+		case slack >= p.interval+closingMargin:
+			p.often = append(p.often, id)
+		default:
+			p.eager = append(p.eager, id)
+		}
+	}
 }
 
 // hidden returns the least time from the stamping of a write until any site can know that it is stable.
