@@ -158,6 +158,12 @@ func (v *view) describePlan(r *replica.Replica) string {
 	p := r.State().Plan
 	text := fmt.Sprintf("%v@%.3s v=%s r=%s",
 		p.Goal.Protocol, v.members.SiteOf(r.Leader()), initials(p.Voters), initials(p.ReaderNodes()))
+	if t := p.Goal.Timing; t.Pledged {
+		text += fmt.Sprintf(" ahead=%d", t.Ahead.Milliseconds())
+		for _, reach := range t.Reaches {
+			text += fmt.Sprintf(",%s+%d", initials(plan.Nodes{reach.Node}), reach.By.Milliseconds())
+		}
+	}
 	if r.Steering().Switching() {
 		text += fmt.Sprintf(" (to @%.3s v=%s r=%s)",
 			v.members.SiteOf(p.Goal.Leader), initials(p.Goal.Voters), initials(p.Goal.Readers))

@@ -29,6 +29,7 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 			if h.node.Heartbeater.Hear(from, m, packet.Detour) {
 				h.shard.WakeSharedWith(from)
 			}
+			h.node.MeasureLag(from, packet)
 		case *wire.Membership:
 			h.node.Adopt(&m.View)
 		case *wire.MemberQuery, *wire.MemberReport:

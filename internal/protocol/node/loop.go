@@ -46,6 +46,13 @@ func (n *Node) Lateness(from plan.NodeID, packet *wire.Packet) time.Duration {
 	return max(took-n.Peers.RTT(from)/2, 0)
 }
 
+// MeasureLag gives the controller a sample by which to price a peer's pledges, if they count.
+func (n *Node) MeasureLag(from plan.NodeID, packet *wire.Packet) {
+	if trail, counts := n.Heartbeater.Pledges.Trail(from); counts {
+		n.Controller.Meter().Lagged(n.Controller.View().SiteOf(from), n.Clock.Age(packet.Reading), trail)
+	}
+}
+
 // Tick records what the node's parts have to report, and returns the changes in its peers' health.
 func (n *Node) Tick() liveness.Changes {
 	n.events.Tick(n.Clock.Now())
