@@ -7,7 +7,8 @@ import (
 )
 
 // A Tuner says when a pledged group should change its timing. It keeps the operations since the present timing was last
-// as good as any, and judges the best timing for those much as a Ledger judges a plan. The zero value has seen none.
+// as good as any. The best timing for those wins once its credit is more than chance, and pays for the change. It need not
+// last as a plan must, since it moves nothing. The zero value has seen no operations.
 type Tuner struct {
 	seen    model.Flows
 	elapsed time.Duration
@@ -33,7 +34,7 @@ func (t *Tuner) Record(m *model.Model, c model.Choice, present model.Timing, cou
 
 	var a account
 	a.add(Step{Counts: t.seen, Elapsed: t.elapsed}, before, after)
-	won := a.age >= minAge && a.credit > max(a.chance(), a.bar()*a.latency/2, m.RetimingCost(c, present))
+	won := a.age >= minAge && a.credit > max(a.chance(), m.RetimingCost(c, present))
 	if won || a.credit <= 0 {
 		*t = Tuner{}
 	}
