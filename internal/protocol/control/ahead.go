@@ -67,6 +67,6 @@ func (c *Controller) Scatter(group plan.GroupID, turn uint32) (done bool) {
 		return false
 	}
 	done = p.placer.Deal(&s.group, p.placer.Arrange(&s.group, s.choice, s.spared), turn)
-	p.place(s, decision{Choice: s.choice})
+	p.place(s, decision{Choice: s.choice}, s.timing)
 	return done
 }
