@@ -85,6 +85,11 @@ func (p *planner) evidence(s *situation, w window) (model.Flows, time.Duration) 
 		seconds := min(inheritedFor.Seconds(), float64(len(p.traffic.Samples))/max(rates.Total().Sum(), 1))
 		return rates.Times(seconds), inheritedFor
 	}
+	return p.latest(w)
+}
+
+// latest is evidence from a window's own traffic, as it is expected to become.
+func (p *planner) latest(w window) (model.Flows, time.Duration) {
 	if w.arrived.Sum() == 0 {
 		return nil, 0
 	}
@@ -145,6 +150,7 @@ func (n *shared) step(s *situation, priced *model.Model, counts model.Flows, ela
 		Counts:  counts,
 		Grains:  observe.Grains(s.recent),
 		Elapsed: elapsed,
+		Crowd:   s.pooled,
 		Cost:    func(to model.Choice) float64 { return n.switches.cost(s.model, s.choice, to) },
 	}
 }
@@ -152,6 +158,8 @@ func (n *shared) step(s *situation, priced *model.Model, counts model.Flows, ela
 // obstacle says why a switch that has been earned must wait, if it must.
 func (c *chooser) obstacle(s *situation, winner *decide.Candidate) string {
 	switch to := winner.Choice; {
+	case to.Leader != s.choice.Leader && s.splitting:
+		return "it is being split"
 	case to.Leader != s.choice.Leader && s.view.World.Links[to.Leader].Out.Known() && winner.Age < demandLag:
 		return "its traffic may still be rising past what that site's link can carry"
 	case to.Leader != s.choice.Leader && s.view.Places.Sites[to.Leader] == s.fled:

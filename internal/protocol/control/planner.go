@@ -199,7 +199,13 @@ func (p *planner) choose(s *situation, w window) decision {
 	if w.arrived.Sum() > 0 && !s.switching && !p.lastSwitch.unsettled() {
 		p.correction = corrected(p.correction, s.predict(s.choice), w)
 	}
-	if s.splitting || !s.ledFromHome() { // its halves will want different plans, or the next leader is to decide
+	if !s.ledFromHome() { // the next leader is to decide
+		return d
+	}
+	if s.splitting { // its parts will want different leaders, but need not wait for the readers that suit them all
+		if counts, elapsed := p.latest(w); counts != nil {
+			d = p.price(s, counts, elapsed)
+		}
 		return d
 	}
 	if v := p.pending(); v != nil {

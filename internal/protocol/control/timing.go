@@ -20,8 +20,8 @@ func (p *planner) retime(s *situation, c model.Choice, w window) model.Timing {
 		p.tuner = decide.Tuner{}
 		return s.model.Timing(c)
 	case w.arrived.Sum() > 0 && s.ledFromHome():
-		counts := p.traffic.Ahead(lookahead, observe.Arrivals(w.sites), w.elapsed.Seconds())
-		if better, won := p.tuner.Record(s.model, c, s.timing, counts, w.elapsed); won {
+		counts, elapsed := p.latest(w)
+		if better, won := p.tuner.Record(s.model, c, s.timing, counts, elapsed); won {
 			return better
 		}
 	}

@@ -7,7 +7,8 @@
 //   - real: it is more than a few chance operations could have earned;
 //   - lasting: the share of the latency saved clears a bar that falls as the account grows older, so that
 //     a great gain is taken in half a second, and a slight one after fifteen. The bar is lower
-//     the less the traffic resembles that for which the present plan was chosen;
+//     the less the traffic resembles that for which the present plan was chosen, and is gone once the
+//     operations that the two plans treat differently are plainly not those of that time (novelty.go);
 //   - new: it is larger or longer than the recent swings, which are changes of traffic that soon reversed.
 package decide
 
@@ -28,9 +29,10 @@ const (
 
 	firstBar  = 0.55 // the share of the latency that a new account must show as saved
 	halving   = 2.7  // seconds in which that bar halves
-	lowestBar = 0.2  // of the bar, for traffic that is nothing like that at the last switch
+	lowestBar = 0.2  // of the bar, for a mix that is nothing like that at the last switch
 	// An account younger than this many seconds may be one burst, or one late report.
 	minAge, minAgeIfAlike = 0.35, 1.5
+	leastPayment          = 0.25 // of the cost of a switch, that its account must have earned
 
 	// A change is a swing if it reverses before following it could have saved so many seconds of
 	// the group's total latency, and before longestSwing seconds have passed.
@@ -90,6 +92,8 @@ type Step struct {
 	Grains  model.Flows // how much each operation counts for; nil if each is a whole one
 	Elapsed time.Duration
 	Cost    func(to model.Choice) float64 // the latency that a switch would cause
+	// Crowd says that many groups are like this one. Their leaders are not hurried, so that their load has time to show.
+	Crowd bool
 	// Barred reports whether a plan is out of the question for now. It earns no credit meanwhile, so
 	// the next best can win. It may be nil.
 	Barred func(model.Choice) bool
@@ -150,7 +154,13 @@ func (l *Ledger) Record(step Step) (Candidate, bool) {
 	}
 	alike := max(1-1.5*step.Model.Demand.Rates.Distance(l.chosenFor), 0)
 	best := l.nearWriters(l.best(step.Model, alike), step.Model)
-	return l.judge(l.staying(best, step.Model), step, alike), true
+	best = l.staying(best, step.Model)
+	step.Model.Predict(best.choice, other)
+	n := novelty{familiar: 1}
+	if !step.Crowd || best.choice.Leader == step.Current.Leader {
+		n = noveltyOf(l.chosenFor, step.Model.Demand.Rates, present, other)
+	}
+	return l.judge(best, step, alike, n), true
 }
 
 // best returns the account to judge. alike is 1 if the traffic is as it was at the last switch,
@@ -257,20 +267,28 @@ func (a *account) chance() float64 { return deviations * math.Sqrt(a.variance) }
 // bar returns the share of the latency that an account of its age must have saved, if the traffic has not changed.
 func (a *account) bar() float64 { return firstBar * math.Exp2(-a.age/halving) }
 
-func (l *Ledger) judge(a *account, step Step, alike float64) Candidate {
+func (l *Ledger) judge(a *account, step Step, alike float64, n novelty) Candidate {
 	candidate := Candidate{Choice: a.choice, Saving: a.credit / a.latency}
 	candidate.Count, candidate.Before = a.count, a.latency/a.count
 	candidate.After = (a.latency*(1-margin)-a.credit)/a.count - minSaving
 	candidate.Age = time.Duration(a.age * float64(time.Second))
-	bar := a.bar() * max(alike, lowestBar)
+	bar := a.bar() * min(max(alike, lowestBar), n.familiar)
+	age := max(minAge, minAgeIfAlike*alike*alike)
+	if n.surge && a.choice.Leader == step.Current.Leader {
+		age = 0
+	} else if n.surge {
+		age = minAge
+	}
+	// It pays for the way back too if the traffic may return. If that has plainly moved on, waiting only adds to the price.
+	payments := min(max(1, 2*alike), max(leastPayment, 2*n.familiar))
 	switch {
 	case a.credit < a.highest:
 		candidate.Obstacle = "its advantage is shrinking"
 	case a.credit < a.chance():
 		candidate.Obstacle = "too few operations have been seen to rule out chance"
-	case a.age < max(minAge, minAgeIfAlike*alike*alike) || candidate.Saving < bar:
+	case a.age < age || candidate.Saving < bar:
 		candidate.Obstacle = "so small a gain must last longer"
-	case a.credit < max(1, 2*alike)*step.Cost(a.choice): // and back, if the traffic may return
+	case a.credit < payments*step.Cost(a.choice):
 		candidate.Obstacle = "it has not yet paid for moving the leader"
 	case l.Hysteresis.covers(a, step.Model.Demand.Rates):
 		candidate.Obstacle = "recent swings as large as this one did not last"
