@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/lab/bench"
 	"github.com/shapeshift-kv/shapeshift/lab/bench/oracle"
 	"github.com/shapeshift-kv/shapeshift/lab/report"
@@ -27,6 +29,8 @@ type PlayOptions struct {
 	ClockError time.Duration
 	// Slow lists times at which some nodes' work costs more still.
 	Slow []Slowdown
+	// Protocols is those that the groups may use, or nil for all.
+	Protocols []plan.Protocol
 	// Groups is about how many the tables are split into, before the rows load.
 	Groups int
 	// FreeLoad lifts the caps while the rows load.
@@ -42,6 +46,8 @@ type PlayOptions struct {
 	Trace io.Writer     // for every packet, from TraceFrom on
 	// TraceFrom and Until are counted from the start of the first phase. With Until, the run ends early.
 	TraceFrom, Until time.Duration
+
+	script func(*playing) // if not nil, it is called as the first phase starts
 }
 
 // A Slowdown makes the work of a site's nodes, or of all if Site is empty, cost Factor times as much.
@@ -140,6 +146,9 @@ func (o PlayOptions) scenario() *scenario {
 
 // found starts the cluster, and waits until it has spread to every site.
 func (p *playing) found() bool {
+	if p.Protocols != nil {
+		p.members.Policies = p.members.Policies.With(policy.Policy{Protocols: p.Protocols})
+	}
 	for _, m := range p.machines {
 		p.boot(m, m.index == 0)
 	}
@@ -237,6 +246,9 @@ func (p *playing) playPhases() {
 		}
 	}
 	p.after(p.TraceFrom, func() { p.trace = p.Trace })
+	if p.script != nil {
+		p.script(p)
+	}
 	p.play(p.Seed, p.record)
 
 	// A line is printed once the last of its operations must have ended.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	spec "github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
@@ -43,6 +44,11 @@ func init() {
 	flag.DurationVar(&playFlags.Every, "every", 5*time.Second, "print a line for each stretch of so many seconds")
 	flag.DurationVar(&playFlags.Until, "until", 0, "stop this long after the start of the first phase")
 	flag.DurationVar(&playFlags.TraceFrom, "trace-from", 0, "with -trace, start this long after it")
+	flag.Func("protocol", "allow only this protocol; repeatable", func(name string) error {
+		protocol, err := plan.ParseProtocol(name)
+		playFlags.Protocols = append(playFlags.Protocols, protocol)
+		return err
+	})
 	flag.Func("slow", "SITE,FACTOR[,FROM,TO]: multiply -cpu-cost at a site, or at all if it is empty; "+
 		"while the rows load, or between two seconds of the run", func(text string) error {
 		site, numbers, _ := strings.Cut(text, ",")

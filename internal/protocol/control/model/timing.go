@@ -51,7 +51,7 @@ func (m *Model) Timing(c Choice) Timing {
 		t.Ahead = min(max(ahead, 0), maxReach)
 		m.fitReaches(c, t)
 		for site := range latencies {
-			stable := m.pledgedStable(site, c, t)
+			stable := p.committed(site, c.Protocol, t)
 			latencies[site] = Mix{Reads: m.gate(site, c, t), Writes: stable, Shared: stable}
 		}
 		if cost := m.Demand.Rates.Dot(latencies); cost < least || cost == least && t.Ahead > best {
@@ -93,9 +93,9 @@ func (m *Model) fitReaches(c Choice, t Timing) {
 		}
 		due := p.committed(writer, c.Protocol, t)
 		for reader := range (m.Readers(c) &^ Only(c.Leader) &^ Only(writer)).All() {
-			if p.ack(reader, writer) > due {
-				reach := math.Round(t.Ahead + m.World.Lags[reader][writer].Pledge - due)
-				t.Reaches[reader] = min(max(t.Reaches[reader], reach), maxReach)
+			reach := t.Ahead + m.World.Lags[reader][writer].Pledge - due
+			if reach > t.Reaches[reader] && p.ack(reader, writer) > due {
+				t.Reaches[reader] = min(math.Round(reach), maxReach)
 			}
 		}
 	}
@@ -137,6 +137,9 @@ func (m *Model) gate(site int, c Choice, t Timing) float64 {
 		return jitter * jitter * math.Exp(-slack/jitter)
 	}
 	slack := t.Ahead - t.Reaches[reader] - lag.Closing
+	if slack > closingInterval+20*jitter {
+		return 0
+	}
 	return (beyond(slack-closingInterval) - beyond(slack)) / closingInterval
 }
 

@@ -52,3 +52,18 @@ func From(site int, mix model.Mix) model.Flows {
 	flows[site] = mix
 	return flows
 }
+
+// Pledged is the choice under which Rotterdam leads, and all five sites read and pledge.
+var Pledged = model.Choice{Protocol: plan.Subset, Leader: Rotterdam, Readers: model.First(5), Pledged: true}
+
+// Pledging returns FiveRegions with pledges that trail by so many milliseconds, and closings with so much jitter.
+func Pledging(trail, jitter float64) *model.World {
+	w := FiveRegions()
+	w.Pledging = model.First(5)
+	for from, trips := range w.RTT {
+		for to, rtt := range trips {
+			w.Lags[from][to] = model.Lag{Closing: rtt / 2, Jitter: jitter, Pledge: min(trail, rtt/2)}
+		}
+	}
+	return w
+}
