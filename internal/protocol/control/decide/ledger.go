@@ -92,7 +92,8 @@ type Step struct {
 	Grains  model.Flows // how much each operation counts for; nil if each is a whole one
 	Elapsed time.Duration
 	Cost    func(to model.Choice) float64 // the latency that a switch would cause
-	// Crowd says that many groups are like this one. Their leaders are not hurried, so that their load has time to show.
+	// Crowd says that many groups are like this one. They are not hurried, so that those which differ have time to
+	// stand out, and the load of their leaders has time to show.
 	Crowd bool
 	// Barred reports whether a plan is out of the question for now. It earns no credit meanwhile, so
 	// the next best can win. It may be nil.
@@ -157,7 +158,7 @@ func (l *Ledger) Record(step Step) (Candidate, bool) {
 	best = l.staying(best, step.Model)
 	step.Model.Predict(best.choice, other)
 	n := novelty{familiar: 1}
-	if !step.Crowd || best.choice.Leader == step.Current.Leader {
+	if !step.Crowd {
 		n = noveltyOf(l.chosenFor, step.Model.Demand.Rates, present, other)
 	}
 	return l.judge(best, step, alike, n), true
