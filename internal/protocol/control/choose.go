@@ -158,7 +158,7 @@ func (n *shared) step(s *situation, priced *model.Model, counts model.Flows, ela
 // obstacle says why a switch that has been earned must wait, if it must.
 func (c *chooser) obstacle(s *situation, winner *decide.Candidate) string {
 	switch to := winner.Choice; {
-	case to.Leader != s.choice.Leader && s.splitting:
+	case s.splitting && (to.Leader != s.choice.Leader || s.model.Readers(s.choice)&^s.model.Readers(to) != 0):
 		return "it is being split"
 	case to.Leader != s.choice.Leader && s.view.World.Links[to.Leader].Out.Known() && winner.Age < demandLag:
 		return "its traffic may still be rising past what that site's link can carry"

@@ -202,7 +202,7 @@ func (p *planner) choose(s *situation, w window) decision {
 	if !s.ledFromHome() { // the next leader is to decide
 		return d
 	}
-	if s.splitting { // its parts will want different leaders, but need not wait for the readers that suit them all
+	if s.splitting { // its parts will want different plans, so it may only gain readers meanwhile
 		if counts, elapsed := p.latest(w); counts != nil {
 			d = p.price(s, counts, elapsed)
 		}
