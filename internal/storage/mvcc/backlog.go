@@ -1,6 +1,9 @@
 package mvcc
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -8,15 +11,22 @@ import (
 )
 
 const (
-	// The backlog is handed to Pebble in the background at this size, and by a writer itself at the next.
-	backlogBytes    = 64 << 10
-	maxBacklogBytes = 4 << 20
+	// The backlog is handed to Pebble in the background at so many rows or bytes, and by a writer itself at the most.
+	// A reader may have to do it too, so it is kept to a few milliseconds of work.
+	backlogRows, backlogBytes, maxBacklogBytes = 1024, 1 << 20, 4 << 20
+	// smallBacklogBytes stands for all three in a small store.
+	smallBacklogBytes = 64 << 10
+	// Fewer rows than this lie too far apart in a memtable to be worth sorting.
+	sortFrom = 128
 )
 
 // A backlog is the versions that have been written but not yet given to Pebble. Finding a row's
 // place in a large memtable is a dozen misses of the processor's cache, and the dearest part of
 // applying an entry, so it is done off the loop. The store's own cache answers most reads meanwhile;
 // whoever goes to Pebble calls drain first, which keeps all writes in order.
+//
+// Rows go to Pebble in large batches, in key order, so that each search starts from the last one's place.
+// See journal/sorted-backlog.md.
 type backlog struct {
 	written atomic.Int64 // the bytes that it has ever given to Pebble
 
@@ -24,16 +34,28 @@ type backlog struct {
 	pacer *pacer
 	wake  chan struct{} // nil in a small store, which has no goroutine
 
-	filling sync.Mutex // guards batch, number and row
+	filling sync.Mutex // guards batch, spare, number and row
 	batch   *pebble.Batch
-	number  uint64 // of that batch
-	row     []byte // scratch space
+	spare   *pebble.Batch // an empty one, if any
+	number  uint64        // of that batch
+	row     []byte        // scratch space
 
 	draining sync.Mutex    // held while a batch is committed
+	sorted   *pebble.Batch // scratch space, under draining
+	rows     []backlogRow  // likewise
 	drained  atomic.Uint64 // the number of the last one that was
 
 	// lastIn is, by hash of key, the last batch that may hold a version of it. It is set under filling.
 	lastIn [4096]atomic.Uint64
+}
+
+type backlogRow struct {
+	key, value []byte
+	place      int
+}
+
+func (b *backlog) newBatch() *pebble.Batch {
+	return b.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxBacklogBytes))
 }
 
 func (b *backlog) slot(k hashedKey) *atomic.Uint64 { return &b.lastIn[k.hash%uint64(len(b.lastIn))] }
@@ -46,19 +68,21 @@ func (b *backlog) add(k hashedKey, v version, value []byte) (size int, err error
 	b.filling.Lock()
 	defer b.filling.Unlock()
 	if b.batch == nil {
-		b.batch = b.db.NewBatch()
+		if b.batch, b.spare = b.spare, nil; b.batch == nil {
+			b.batch = b.newBatch()
+		}
 		b.number++
 	}
 	b.slot(k).Store(b.number)
 	b.row = appendRow(b.row[:0], k.key, v)
 	err = b.batch.Set(b.row, value, nil)
-	return b.batch.Len(), err
+	return max(b.batch.Len(), int(b.batch.Count())*(backlogBytes/backlogRows)), err
 }
 
 // relieve has a backlog of some size drained, if it is large enough.
 func (b *backlog) relieve(size int) error {
 	switch {
-	case size < backlogBytes:
+	case size < smallBacklogBytes || size < backlogBytes && b.wake != nil:
 		return nil
 	case size > maxBacklogBytes || b.wake == nil:
 		return b.drain()
@@ -84,7 +108,39 @@ func (b *backlog) drain() error {
 	defer b.drained.Store(number)
 	b.pacer.note(batch)
 	b.written.Add(int64(batch.Len()))
-	return commit(batch, nil)
+	err := b.commitInOrder(batch)
+	batch.Reset()
+	b.filling.Lock()
+	defer b.filling.Unlock()
+	b.spare = batch
+	return err
+}
+
+// commitInOrder commits a batch's rows in key order. They are committed together, so no reader or crash can tell.
+func (b *backlog) commitInOrder(batch *pebble.Batch) error {
+	if batch.Count() < sortFrom {
+		return batch.Commit(pebble.NoSync)
+	}
+	for reader := batch.Reader(); len(reader) > 0; {
+		_, key, value, _, err := reader.Next()
+		if err != nil {
+			return err
+		}
+		b.rows = append(b.rows, backlogRow{key, value, len(b.rows)})
+	}
+	slices.SortFunc(b.rows, func(x, y backlogRow) int { return cmp.Or(bytes.Compare(x.key, y.key), x.place-y.place) })
+	if b.sorted == nil {
+		b.sorted = b.newBatch()
+	}
+	defer b.sorted.Reset()
+	for _, row := range b.rows {
+		if err := b.sorted.Set(row.key, row.value, nil); err != nil {
+			return err
+		}
+	}
+	clear(b.rows)
+	b.rows = b.rows[:0]
+	return b.sorted.Commit(pebble.NoSync)
 }
 
 // drainKey is drain for a reader of one key, and seldom has anything to do.
