@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/prefetch"
 )
 
 // Status is how a request stands in a group.
@@ -83,14 +82,6 @@ func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
 		return Outcome{Status: Done}, decided && !locked
 	}
 	return outcome, decided
-}
-
-// Warm starts loading what Outcome will search for a request.
-func (s *State) Warm(id RequestID) {
-	if i, found := s.txns.find(id.Node); found {
-		sender := s.txns.senders[i]
-		prefetch.Load(prefetch.Slice(sender.writes[max(len(sender.writes)-4, 0):]), prefetch.Slice(sender.numbers), prefetch.Slice(sender.records))
-	}
 }
 
 // applyRequest carries out a request, unless an earlier entry has decided it.

@@ -26,11 +26,14 @@ func (r *Replica) Regions(regions []prefetch.Region) []prefetch.Region {
 	return regions
 }
 
-// WarmStable starts loading the first few entries that can be applied, and returns how many that is.
-func (r *Replica) WarmStable() int {
-	const few, commandBytes = 8, 320 // see newEntry
+// WarmAtOnce is how many entries or requests are loaded together.
+const WarmAtOnce = 8
+
+// WarmStable starts loading the first few entries that can be applied, and returns them.
+func (r *Replica) WarmStable() []*Entry {
+	const commandBytes = 320 // see newEntry
 	applied := r.state.Applied.Index
-	entries := r.tail.between(applied, min(r.stable(), r.committed, applied+few))
+	entries := r.tail.between(applied, min(r.stable(), r.committed, applied+WarmAtOnce))
 	for _, e := range entries {
 		prefetch.Load(prefetch.Of(e).WithSuffix(commandBytes))
 	}
@@ -39,11 +42,21 @@ func (r *Replica) WarmStable() int {
 		if request, ok := e.Command.(group.Request); ok {
 			r.state.Warm(request.ID())
 		}
+		if len(e.Footprint.All) > 0 {
+			prefetch.Load(prefetch.String(e.Footprint.All[0].End))
+		}
 		if txn := group.TxnOf(e.Command); txn != nil && len(txn.Then) > 0 {
-			prefetch.Load(prefetch.String(txn.Then[0].Span.End), prefetch.Slice(txn.Then[0].Value))
+			prefetch.Load(prefetch.Slice(txn.Then[0].Value))
 		}
 	}
-	return len(entries)
+	locks := make([]*group.PrepareRecord, 0, WarmAtOnce)
+	for _, e := range entries {
+		if resolve, ok := e.Command.(*group.Resolve); ok {
+			locks = r.state.AppendRecords(locks, resolve.Request)
+		}
+	}
+	group.WarmLocks(locks)
+	return entries
 }
 
 // warmAppend starts loading the parts of some entries that decoding reads. Another processor has received them.

@@ -96,7 +96,7 @@ func (r *readPath) evaluated(e *Evaluation, reply wire.Reply) {
 	case r.has(req):
 		r.answer(req, reply)
 	default: // it was right when it was read, so it still is
-		r.out.Replies = append(r.out.Replies, Reply{Request: req, Reply: reply})
+		r.out.reply(req, false, reply)
 	}
 }
 

@@ -44,9 +44,15 @@ type Output struct {
 // A Reply is the answer to a request.
 type Reply struct {
 	Request *Request
+	To      plan.NodeID // its sender. With this and the ID, the loop need not fetch the request from another processor
 	// Served says that the request has been seen through by this replica, and so counts towards its traffic.
 	Served bool
 	wire.Reply
+}
+
+func (o *Output) reply(req *Request, served bool, reply wire.Reply) {
+	reply.ID = req.Message.ID
+	o.Replies = append(o.Replies, Reply{req, req.From, served, reply})
 }
 
 // Empty reports whether there is nothing to do.

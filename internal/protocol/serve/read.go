@@ -58,7 +58,9 @@ func (r *readPath) readLatest(req *Request) {
 		return r.mayForward(req, id) && r.node.Peers.Health(id).Well()
 	})
 	if reader != 0 && req.retries == 0 && (req.Message.Hops < 2 || behind) {
-		r.forward(req, reader)
+		if r.forward(req, reader); req.forwarded != nil {
+			r.rest(req)
+		}
 		return
 	}
 	if leader := r.replica.Leader(); req.retries > 0 && req.Message.Hops == 0 && r.mayForward(req, leader) {

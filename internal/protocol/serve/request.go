@@ -16,9 +16,10 @@ type Request struct {
 	// Waiter has the request's footprint, its time of arrival, and the transaction that it is about.
 	locktable.Waiter[*Request]
 
-	table *table      // that holds it; nil once it has been answered, dropped or handed back
-	slot  int         // its place there
-	alone [1]*Request // itself, as a list for the table's index
+	table   *table      // that holds it; nil once it has been answered, dropped or handed back
+	slot    int         // its place there
+	alone   [1]*Request // itself, as a list for the table's index
+	regions regions
 
 	attempt
 	forwarding
@@ -54,6 +55,7 @@ type attempt struct {
 func NewRequest(from plan.NodeID, message *wire.Request, now clock.Instant) *Request {
 	req := &Request{From: from, Message: message}
 	req.Owner, req.alone[0], req.Footprint, req.Arrived = req, req, message.Body.Footprint(), now
+	req.regions.list(message)
 	switch body := message.Body.(type) {
 	case *wire.Propose:
 		req.Txn = body.Request.ID()

@@ -146,7 +146,7 @@ func (w *writePath) refuseIfLost(await *Request) {
 	for range w.replica.Tail().InFlight(await.Txn) {
 		return
 	}
-	arrived := slices.ContainsFunc(w.byTxn[await.Txn], func(other *Request) bool { return other.command() != nil })
+	arrived := slices.ContainsFunc(w.about(await.Txn), func(other *Request) bool { return other.command() != nil })
 	switch {
 	case arrived || w.replica.Steering().Stopped():
 		await.missedAt = 0

@@ -28,7 +28,7 @@ type table struct {
 
 	requests []slot // in order of arrival, with gaps for some that have left
 	count    int    // those that have not
-	byTxn    map[group.RequestID][]*Request
+	byTxn    map[group.RequestID]sameTxn
 	locks    *locktable.Table[*Request]
 }
 
@@ -40,7 +40,7 @@ type slot struct {
 	nextHop   plan.NodeID // it rests only while this node, if any, has not been lost
 }
 
-// rest has ticks pass over a command that has just been forwarded or proposed, until its reply is to be chased or its
+// rest has ticks pass over a request that has just been forwarded or proposed, until its reply is to be chased or its
 // sender told to wait.
 func (t *table) rest(req *Request) {
 	until := min(req.retryAt, req.Arrived.Add(min(outbox.PendingEvery, t.node.Knobs.RequestLifetime)))
@@ -100,26 +100,36 @@ func (t *table) compact() {
 	invariant.Check(len(t.byTxn) <= t.count && t.locks.Len() <= t.count, "a request that has left is in no index or queue")
 }
 
+// sameTxn is the requests about one transaction. There is nearly always one.
+type sameTxn struct {
+	all   []*Request
+	first *Request // all[0], which can be had without fetching that
+}
+
+// about returns the requests that have been indexed under a transaction. The slice is never modified.
+func (t *table) about(id group.RequestID) []*Request { return t.byTxn[id].all }
+
 // index has a request found by its transaction, until it leaves.
 func (t *table) index(req *Request) {
 	if t.byTxn == nil {
-		t.byTxn = make(map[group.RequestID][]*Request)
+		t.byTxn = make(map[group.RequestID]sameTxn)
 	}
-	if others := t.byTxn[req.Txn]; others == nil {
-		t.byTxn[req.Txn] = req.alone[:]
+	if others := t.about(req.Txn); others == nil {
+		t.byTxn[req.Txn] = sameTxn{req.alone[:], req}
 	} else if !slices.Contains(others, req) {
-		t.byTxn[req.Txn] = append(others, req)
+		t.byTxn[req.Txn] = sameTxn{append(others, req), others[0]}
 	}
 }
 
 func (t *table) unindex(req *Request) {
-	requests := t.byTxn[req.Txn]
+	requests := t.about(req.Txn)
 	switch i := slices.Index(requests, req); {
 	case i < 0:
 	case len(requests) == 1:
 		delete(t.byTxn, req.Txn)
 	default:
-		t.byTxn[req.Txn] = slices.Concat(requests[:i], requests[i+1:]) // a caller may be ranging over the old slice
+		rest := slices.Concat(requests[:i], requests[i+1:]) // a caller may be ranging over the old slice
+		t.byTxn[req.Txn] = sameTxn{rest, rest[0]}
 	}
 }
 
@@ -186,7 +196,7 @@ func (t *table) drop(req *Request) {
 func (t *table) answer(req *Request, reply wire.Reply) {
 	if t.has(req) {
 		t.drop(req)
-		t.out.Replies = append(t.out.Replies, Reply{req, reply.Disposition == wire.Served, reply})
+		t.out.reply(req, reply.Disposition == wire.Served, reply)
 	}
 }
 

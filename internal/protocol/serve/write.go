@@ -124,7 +124,7 @@ func (w *writePath) acquire(req *Request) bool {
 	case locktable.Stuck, locktable.Overdue:
 		w.refuse(req)
 	case locktable.Doomed: // that is a lasting fact, so it needs no entry
-		for _, other := range w.byTxn[req.Txn] {
+		for _, other := range w.about(req.Txn) {
 			if other == req || other.command() == nil { // other groups' leaders may be awaiting it
 				now := max(w.replica.State().Closed, w.node.Clock.Reading())
 				w.answer(other, wire.Reply{Outcome: group.Outcome{Status: group.Refuted, Revision: now}})
@@ -192,7 +192,7 @@ func (w *writePath) applied(e *replica.Entry) {
 	if !ok {
 		return
 	}
-	for _, req := range w.byTxn[command.ID()] {
+	for _, req := range w.about(command.ID()) {
 		switch {
 		case !w.has(req):
 		case req.command() == nil: // an Await
@@ -225,7 +225,7 @@ func (w *writePath) absorbRepeat(req *Request) bool {
 	if !req.Writes() || req.Message.Hops > 0 || req.sent > 0 {
 		return false
 	}
-	for _, first := range w.byTxn[req.Txn] {
+	for _, first := range w.about(req.Txn) {
 		same := first.Mode == req.Mode && slices.Equal(first.Footprint.All, req.Footprint.All)
 		if same && first.From == req.From && first.Message.Hops == 0 && first.Message.ID < req.Message.ID {
 			first.Message, first.renewedAt = req.Message, req.Arrived

@@ -18,7 +18,9 @@ func (rep *localReplica) applyStable() (more bool, err error) {
 	warm := 0
 	for i := range rep.shard.view.Knobs.ApplyBudget {
 		if i == warm {
-			warm += rep.replica.WarmStable()
+			entries := rep.replica.WarmStable()
+			rep.handler.Warm(entries)
+			warm += len(entries)
 		}
 		if rep.copies.flushed >= copiesPerFlush {
 			break

@@ -73,7 +73,7 @@ func (rep *localReplica) send(out *serve.Output) {
 	rep.countServed(out.Replies)
 	for i := range out.Replies {
 		reply := &out.Replies[i]
-		outbox.Reply(reply.Request.From, reply.Request.Message.ID, reply.Reply)
+		outbox.Reply(reply.To, reply.ID, reply.Reply)
 	}
 	for _, req := range out.Pending {
 		outbox.Send(req.From, wire.Client, &wire.Pending{ID: req.Message.ID})

@@ -3,7 +3,9 @@ package shard
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/prefetch"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -89,9 +91,25 @@ func (b *inbox) reset() {
 	*b = inbox{inputs: kept}
 }
 
+// warm starts loading the next few requests.
+func (b *inbox) warm() {
+	next := b.inputs[b.taken:min(b.taken+replica.WarmAtOnce, len(b.inputs))]
+	for i := range next {
+		prefetch.Load(prefetch.Of(next[i].request))
+	}
+	for i := range next {
+		if req := next[i].request; req != nil {
+			req.Warm()
+		}
+	}
+}
+
 func (rep *localReplica) runInbox() {
 	rep.warm()
 	for b := &rep.inbox; b.taken < len(b.inputs); {
+		if b.taken%replica.WarmAtOnce == 0 {
+			b.warm()
+		}
 		in := &b.inputs[b.taken]
 		b.taken++
 		switch {
