@@ -29,6 +29,8 @@ type Job struct {
 	OnLoop   bool   // Done may use more than the router and the job's owner, so it goes to Config.Later
 	Window   int    // bounds its parts in flight; zero for the usual
 	Caller   Caller // if it is not nil and has left, the job fails with ErrTimeout
+	// Leaders has the nodes to try first for some spans, in place of the nearest replicas. They are in no order.
+	Leaders []Leader
 
 	// Body returns the request for the keys within a span. It must have no effect.
 	Body func(keys.Span) wire.Body
@@ -42,6 +44,12 @@ type Job struct {
 	unrefused int         // the requests that have been sent, less those that were answered Busy or Elsewhere
 	over      bool        // nothing more is sent for it
 	cancelled bool
+}
+
+// A Leader is the node that has lately led the group of a span.
+type Leader struct {
+	Span keys.Span
+	Node plan.NodeID
 }
 
 // MayTakeEffect reports whether any request has left that was not itself refused. No error says that a job

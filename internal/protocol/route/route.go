@@ -234,6 +234,10 @@ func (r *Router) dispatch(job *Job, span keys.Span, h history) {
 }
 
 func (r *Router) send(p *part, group plan.Descriptor) {
+	if to := r.leaderOf(p); group.Replicas.Has(to) {
+		r.sendTo(p, group, to)
+		return
+	}
 	to := r.choose(group, p.history.avoid)
 	if to == 0 {
 		p.history.avoid, p.retryAt = nil, r.Clock.Now().Add(pause)
@@ -241,6 +245,16 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 		return
 	}
 	r.sendTo(p, group, to)
+}
+
+// leaderOf returns the node that a part's job names for its first sending, or zero.
+func (r *Router) leaderOf(p *part) plan.NodeID {
+	for _, leader := range p.job.Leaders {
+		if p.history.tries == 0 && leader.Span.Contains(p.span.Start) && r.Peers.Health(leader.Node).Well() {
+			return leader.Node
+		}
+	}
+	return 0
 }
 
 func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {

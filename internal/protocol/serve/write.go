@@ -74,6 +74,10 @@ func (w *writePath) answerIfDecided(req *Request) bool {
 	}
 	reply := wire.Reply{Outcome: outcome, Everywhere: listFor(state, command)}
 	switch {
+	case outcome.Status == group.Prepared && req.Writes():
+		if leader := w.replica.Leader(); leader != 0 && leader != w.node.Self && !w.node.Links.Full(leader) {
+			reply.Leader = leader
+		}
 	case outcome.Status != group.Refused:
 	case req.Writes() && state.UsesDoubted(req.Footprint):
 		reply.Failure = kv.InDoubt

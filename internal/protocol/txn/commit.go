@@ -67,7 +67,7 @@ func (c *Coordinator) prepare(op *operation, groups int) {
 		case err != nil:
 			a.undecided(doubtful(job, err))
 		default:
-			a.decided(found.Outcome, a.whyNotRetry(found))
+			a.decided(found, a.whyNotRetry(found))
 		}
 	})
 }
@@ -96,14 +96,14 @@ func (a *attempt) withdraw(why error) {
 		if err != nil {
 			a.undecided(kv.ErrUnknown)
 		} else {
-			a.decided(found.Outcome, why)
+			a.decided(found, why)
 		}
 	})
 }
 
 // decided ends an attempt whose outcome is known. If that is a refusal, the operation fails with ifRefused, or is
 // tried again if that is nil. The client does not wait for the locks to be released.
-func (a *attempt) decided(outcome group.Outcome, ifRefused error) {
+func (a *attempt) decided(outcome tally, ifRefused error) {
 	c, op := a.c, a.op
 	all := a.all
 	c.queue.Hold(op.claim)
@@ -117,7 +117,7 @@ func (a *attempt) decided(outcome group.Outcome, ifRefused error) {
 	})
 	switch {
 	case outcome.Status == group.Done:
-		c.answer(op, a.id, outcome)
+		c.answer(op, a.id, outcome.Outcome)
 	case outcome.Status == group.Refuted:
 		c.refuted(op, outcome.Revision)
 	case outcome.Status == group.InDoubt:

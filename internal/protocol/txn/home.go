@@ -50,7 +50,7 @@ func (r *resolver) askHome(rec *recovery, record *group.PrepareRecord) {
 			r.endRecovery(rec, true)
 		default: // the home has refused it, and nobody knows of its other locks. Their leaders will ask too
 			invariant.Check(outcome.Status != group.Prepared, "a home that has prepared has the list")
-			r.resolve(rec.id, met, outcome, func(error) { r.endRecovery(rec, false) })
+			r.resolve(rec.id, met, tally{Outcome: outcome}, func(error) { r.endRecovery(rec, false) })
 		}
 	}
 	r.Router.Start(job)

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -14,6 +15,9 @@ import (
 
 // A node that is cut off for longer than this leaves its transactions to others.
 const recoverOwnWithin = time.Minute
+
+// maxLeaders bounds the leaders that are remembered for one transaction, since the router searches them for each part.
+const maxLeaders = 32
 
 // A resolver finds the outcomes of transactions across groups from their prepare records, and tells the groups.
 // It works the same way for this node's own transactions and for those that another has abandoned.
@@ -30,7 +34,8 @@ func newResolver(n *node) resolver {
 // A tally is what a transaction's prepare records show.
 type tally struct {
 	group.Outcome
-	reason kv.Failure // of a refusal, if another attempt would fare no better
+	reason  kv.Failure     // of a refusal, if another attempt would fare no better
+	leaders []route.Leader // of the first few groups to answer, if they have said
 }
 
 // poll sends a job's requests, whose replies are prepare records, and calls done with the outcome. That is Done if the
@@ -43,16 +48,20 @@ func (r *resolver) poll(job *route.Job, done func(tally, error)) {
 
 // collect adds prepare records to a sum, until they are all in or one shows the outcome by itself.
 func (r *resolver) collect(job *route.Job, sum group.Outcome, done func(tally, error)) {
-	job.Each = func(_ keys.Span, reply *wire.Reply) {
+	var leaders []route.Leader
+	job.Each = func(span keys.Span, reply *wire.Reply) {
 		record := reply.Outcome
 		if record.Status != group.Prepared {
 			job.Cancel()
-			done(tally{record, reply.Failure}, nil)
+			done(tally{Outcome: record, reason: reply.Failure}, nil)
 			return
 		}
 		sum = sum.With(record)
+		if reply.Leader != 0 && len(leaders) < maxLeaders {
+			leaders = append(slices.Grow(leaders, max(min(len(job.Keys), maxLeaders)-len(leaders), 0)), route.Leader{Span: span, Node: reply.Leader})
+		}
 	}
-	job.Done = func(err error) { done(tally{Outcome: sum}, err) }
+	job.Done = func(err error) { done(tally{Outcome: sum, leaders: leaders}, err) }
 	r.Router.Start(job)
 }
 
@@ -71,11 +80,12 @@ func (r *resolver) refusals(id group.RequestID, all keys.Set, own *group.Ticket)
 	})
 }
 
-// resolve tells every group the outcome, which releases the locks.
-func (r *resolver) resolve(id group.RequestID, all keys.Set, outcome group.Outcome, done func(error)) {
+// resolve tells every group the outcome, which releases the locks. No client waits for that, so it goes straight to the
+// leaders that are known, and costs this site's replicas nothing until they apply it.
+func (r *resolver) resolve(id group.RequestID, all keys.Set, outcome tally, done func(error)) {
 	invariant.Check(outcome.Status != group.Prepared, "a transaction is resolved only once its outcome is known")
 	job := r.job(all, func(part keys.Set) wire.Body { return &wire.Propose{Request: outcome.Resolve(id, part)} })
-	job.Window, job.Done = r.Knobs.PrepareWindow, done
+	job.Window, job.Leaders, job.Done = r.Knobs.PrepareWindow, outcome.leaders, done
 	r.Router.Start(job)
 }
 
@@ -145,7 +155,7 @@ func (r *resolver) recoverListed(rec *recovery, all keys.Set, known group.Outcom
 			r.endRecovery(rec, false)
 			return
 		}
-		r.resolve(rec.id, all, found.Outcome, func(err error) { r.endRecovery(rec, err == nil) })
+		r.resolve(rec.id, all, found, func(err error) { r.endRecovery(rec, err == nil) })
 	}
 	if final(known) {
 		finish(tally{Outcome: known}, nil)

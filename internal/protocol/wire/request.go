@@ -166,7 +166,7 @@ type Reply struct {
 	// Reveals is at least the revision of every version that a Read has seen, tombstones included, unless they
 	// are all too old for a commit wait.
 	Reveals kv.Revision
-	Leader  plan.NodeID // Elsewhere
+	Leader  plan.NodeID // Elsewhere. After a prepare it may say where to send the resolve
 	Answers kv.Answers
 	Applied group.Position    // Probe: the voter's, which the asker need then not wait to hear is stable
 	Newest  group.Position    // Probe
