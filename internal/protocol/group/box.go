@@ -54,3 +54,13 @@ func (*Prepare) Make() codec.Value { return new(PrepareBox).Command() }
 
 // Make implements codec.Maker.
 func (*Resolve) Make() codec.Value { return new(ResolveBox).Command() }
+
+// newRecord returns a prepare record with a copy of some keys, since it outlasts the values that those lie beside.
+func newRecord(id RequestID, set keys.Set) *PrepareRecord {
+	box := new(struct {
+		record PrepareRecord
+		key    [1]keys.Span
+	})
+	box.record.Request, box.record.Keys = id, append(box.key[:0], set...)
+	return &box.record
+}

@@ -324,6 +324,9 @@ func (p *Prepare) Code(c *codec.Coder) {
 		p.Attempt = uint8(attempt)
 	}
 	codec.Required(c, 4, &p.Txn)
+	if c.Decoding() {
+		p.Everywhere = make(keys.Set, 0, 4) // it has at least two spans, if any
+	}
 	codec.Struct(c, 5, &p.Everywhere)
 	codec.Optional(c, 6, &p.Others)
 	codec.Struct(c, 7, &p.Padded)

@@ -156,7 +156,7 @@ func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) er
 	if err != nil {
 		return err
 	}
-	record := &PrepareRecord{Request: p.ID(), Keys: slices.Clone(f.All)} // it outlasts the transaction's values
+	record := newRecord(p.ID(), f.All)
 	if verdicts.Refutes(p.Txn) && p.Txn.ElseOnlyReads() {
 		// Taking no lock for a transaction that has already lost keeps hot keys moving.
 		record.Outcome = Outcome{Status: Refuted, Revision: max(e.Stamp, s.Closed+1)}

@@ -26,9 +26,9 @@ type traffic struct {
 var traffics = []traffic{
 	{"get", 1, 200, oneGet, 38},
 	{"put", 1, 200, onePut, 34},
-	{"lone put", 200, 10, onePut, 275}, // with no other in its append
-	{"four puts", 8, 50, func(key func() string) *kv.Txn { return putOf(100, key(), key(), key(), key()) }, 380},
-	{"night", 20, 200, night(), 120},
+	{"lone put", 200, 10, onePut, 185}, // with no other in its append
+	{"four puts", 8, 50, func(key func() string) *kv.Txn { return putOf(100, key(), key(), key(), key()) }, 310},
+	{"night", 20, 200, night(), 84},
 }
 
 // night returns the requests of the main workload's night, in about their proportions, but with small values.
