@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route/routetest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -15,8 +16,8 @@ import (
 
 // TestScripts adds these commands to those of package routetest:
 //
-//	start keys=(a,m-z) [whole] [yields] [window=N] [cancel-at-first]    starts a job that has 5 s
-//	leave                                                               its caller leaves
+//	start keys=(a,m-z) [whole] [yields] [window=N] [leader=N] [cancel-at-first]    starts a job that has 5 s
+//	leave                                                                          its caller leaves
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		rig, leave := routetest.New(), func() {}
@@ -50,6 +51,10 @@ func start(t *testing.T, d *datadriven.TestData, rig *routetest.Rig, caller rout
 		Whole: d.HasArg("whole"), Yields: d.HasArg("yields"),
 	}
 	d.MaybeScanArgs(t, "window", &job.Window)
+	var leader int
+	if d.MaybeScanArgs(t, "leader", &leader) { // of the first key
+		job.Leaders = []route.Leader{{Span: job.Keys[0], Node: plan.NodeID(leader)}}
+	}
 	cancels := d.HasArg("cancel-at-first")
 	job.Body = func(span keys.Span) wire.Body { return &wire.Ping{Keys: job.Keys.Within(span)} }
 	job.Each = func(span keys.Span, _ *wire.Reply) {
