@@ -84,3 +84,16 @@ func TestASyncOfEntriesThatHaveBeenReplacedCountsForNothing(t *testing.T) {
 		t.Errorf("after the new entry's sync it may apply up to %d", r.committed)
 	}
 }
+
+func TestAnAppendThatFollowsAnotherEntryIsRejected(t *testing.T) {
+	l, r := extended(t)
+	last, term := r.Log().Last(), r.Term()+1
+	r.follow(3, term, 0)
+	l.flush(r)
+	l.said()
+	r.Receive(3, appendAfter(group.Position{Term: term, Index: last.Index}, term))
+	l.flush(r)
+	if got := acknowledged(l.said()); len(got) > 0 || r.Log().Last() != last {
+		t.Errorf("its log ends at %v, and it acknowledged %v", r.Log().Last(), got)
+	}
+}

@@ -12,6 +12,7 @@ var scripts = map[string]string{
 
 	"raft-not-informed":      "TestTheLibraryIsToldOfCommitsBeforeItDecides",
 	"raft-takes-unsynced":    "TestAFollowerAppliesOnlyWhatIsCommittedAndSynced",
+	"extend-another-log":     "TestAnAppendThatFollowsAnotherEntryIsRejected",
 	"raft-commits-whole-log": "TestAFollowerAppliesOnlyWhatIsCommittedAndSynced",
 	"raft-ack-overstated":    "TestALeaderCountsEachVoterOnlyAsFarAsItHasSynced",
 	"step-skips-a-promise":   "TestAForkedStepStopsAtEachNewPromise",
@@ -67,6 +68,7 @@ var packages = map[string]string{
 
 	"raft-not-informed":      "./internal/protocol/replica",
 	"raft-takes-unsynced":    "./internal/protocol/replica",
+	"extend-another-log":     "./internal/protocol/replica",
 	"raft-commits-whole-log": "./internal/protocol/replica",
 	"raft-ack-overstated":    "./internal/protocol/replica",
 	"step-skips-a-promise":   "./internal/protocol/shard",
@@ -700,8 +702,8 @@ var bugs = []bug{
 	},
 	{
 		"extend-another-log", "protocol/replica/extend.go",
-		"c.log.Last() == group.Position{Term: m.LogTerm, Index: m.Index}",
-		"c.log.Last().Index == m.Index",
+		"Term: m.LogTerm, Index: m.Index",
+		"Term: c.log.Last().Term, Index: m.Index",
 	},
 	{
 		"raft-resumes-old-voters", "protocol/replica/consensus.go",
