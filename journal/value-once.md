@@ -82,3 +82,5 @@ It puts a collector of our own under acknowledged data, where a block freed too 
 
 Half the disk's bytes and a twelfth of the CPU would pay for that work in a store of documents. Harbourline's waiting is distance, and
 the gain there was not shown.
+
+With Harbourline's 1 KB values it could save at most [4% of the night's CPU](sorted-backlog.md#not-built), so it stays out.
