@@ -575,7 +575,9 @@ See [one-admission.md](one-admission.md). The tests of floods and bystanders in 
 - **The queues for wide and broad requests are gone,** and with them the scripts `broad`, `broad-history`, `broad-passing`, `turns`, `turns-full`, `turns-held`, `turns-large` and `turns-overdue` of `txn`, and the first four cases of `admission`'s `origin`.
   The tests in `admission/fair_test.go` and the end of `txn`'s script `wide` cover turns, a full queue, large requests and reads of the past.
 - `sim.TestATrickleOfWideReadsDoesNotKeepOutAWiderOne` and `TestWideRequestsTakeTurnsAndNarrowOnesDoNot` name the knob `Headroom`, with the value that `MaxWideParts` had. Seeds draw it in place of the two old knobs.
-- `admission`'s scripts `overload` and `queue` have the new lateness of 800 ms, and a part that is never refused for it. They and `serve`'s `overload` print the new reasons.
+- `admission`'s scripts `overload` and `queue` have the new lateness of 800 ms, and a part that is never refused for it. They and `serve`'s `overload` print the new reasons. `replica` loses the bound of eight costly writes, which is gone.
+- Requests that weigh 8 to 32 KiB now wait in the fair queue, and not at the door. So `memory.TestThousandsOfRequestsOfManyOperationsWaitForEachOtherAlone` is gone, and `etcdapi.TestLightRequestsWaitOnceTheirConnectionHasItsWeight` is
+  `TestHeavyRequestsWaitOnceTheirConnectionHasItsWeight`, with 64 operations and not 60. The floods of 60 gets in `test/limits`, which that rule was for, are unchanged.
 
 ## With the link scheduler
 

@@ -82,12 +82,8 @@ func (g *Gate) LockQueue(ahead int, longest, sinceApplied time.Duration) Verdict
 	return g.refuseIf(ahead >= k.ShedBehind && longest > k.ShedAfter && sinceApplied < k.ShedAfter, Contention)
 }
 
-// CostlyQueue decides on a new write whose comparisons must scan, given how many such writes are being held. The
-// limit is about as many as can be applied, one after another, in a second.
-func (g *Gate) CostlyQueue(waiting int) Verdict { return g.refuseIf(waiting >= 8, Backlog) }
-
-// CostlyInFlight decides on such a write while another is in the log and not yet applied. It never admits: entries
-// are applied in order, so every write to the group waits for the scans ahead of it.
+// CostlyInFlight decides on a write whose comparisons must scan, while another is in the log and not yet applied.
+// It never admits: entries are applied in order, so every write to the group waits for the scans ahead of it.
 func (g *Gate) CostlyInFlight(w Wait) Verdict { return g.hold(w, time.Second, Backlog) }
 
 // SmallCopy is as many bytes as take about as long to copy as any entry does to apply. Such copies are not paced.

@@ -104,7 +104,6 @@ func (s *script) decide(c envtest.Command) any {
 		"is-import":        func() any { return admission.IsImport(n("bytes"), n("spans")) },
 		"import":           func() any { defer s.advance(d("every")); return g.Import(c.Option("key", "").Text, wait) },
 		"lock-queue":       func() any { return g.LockQueue(n("ahead"), d("longest"), d("since-applied")) },
-		"costly-queue":     func() any { return g.CostlyQueue(n("waiting")) },
 		"costly-in-flight": func() any { return g.CostlyInFlight(wait) },
 		"room-for-copies":  func() any { return g.RoomForCopies(n("bytes"), int64(n("room")), wait) },
 		"copies": func() any {

@@ -14,7 +14,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
-	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 // mostDirectAnswer bounds the answers that an answerer encodes, since other connections' wait meanwhile.
@@ -27,7 +26,6 @@ type directCall struct {
 	*session
 	stream  *rpc.Stream
 	request any
-	turn    *memory.Turn
 	began   time.Time
 	txn     *kv.Txn
 	attempted
@@ -44,8 +42,8 @@ func (d *directCall) Connection() uint64 {
 }
 
 // begin takes a call over. The caller must then flush the session.
-func (s *session) begin(stream *rpc.Stream, request any, turn *memory.Turn, now time.Time) {
-	d := &directCall{session: s, stream: stream, request: request, turn: turn, began: now, txn: s.plainTxn(request)}
+func (s *session) begin(stream *rpc.Stream, request any, now time.Time) {
+	d := &directCall{session: s, stream: stream, request: request, began: now, txn: s.plainTxn(request)}
 	d.rules = s.opts.Auth.Version()
 	if d.txn == nil || d.rules.Restricts() && !d.rules.Permits(s.callerOf(stream), auth.ToRun(d.txn)) || !s.opts.Auth.Holds(d.rules) {
 		d.handOver(nil)
@@ -101,16 +99,13 @@ func (d *directCall) finish(result kv.Result, err error) {
 func (d *directCall) answer() {
 	switch size := d.result.Size(); {
 	case d.err != nil && !errors.Is(d.err, kv.ErrTooLarge):
-		d.turn.End(d.stream)
 		d.stream.End(writeError(d.err))
 	case d.err != nil || size > mostDirectAnswer || !d.opts.Auth.Holds(d.rules):
 		d.handOver(new(d.attempted))
 	case size <= triflingBytes:
-		d.turn.End(d.stream)
 		reply(d.stream, d.response())
 	default:
 		if allocation, fits := d.opts.Memory.Charge(d.conn.Context(), size); fits {
-			d.turn.End(d.stream)
 			d.stream.End(d.opts.Memory.Send(d.stream, attached(allocation, d.response())))
 		} else {
 			d.handOver(new(d.attempted))
@@ -149,7 +144,6 @@ func reply(stream *rpc.Stream, response proto.Message) {
 // handOver runs the call's ordinary handler. If an attempt has been made, the handler takes that for its first.
 func (d *directCall) handOver(first *attempted) {
 	d.stream.Go(func() error {
-		defer d.turn.End(d.stream)
 		response, err := d.handle(context.WithValue(d.stream.Context(), firstAttemptKey{}, &first))
 		if err != nil {
 			return err

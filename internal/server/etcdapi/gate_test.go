@@ -104,9 +104,9 @@ func TestARequestForWhichThereIsNoRoomIsRefusedAndChangesNothing(t *testing.T) {
 	}
 }
 
-// Each of these is light, but together they weigh twice what a connection may run. None ends, so the later ones must wait
+// Each of these is only just heavy, but together they weigh twice what a connection may run. None ends, so the later ones must wait
 // until the first have stopped counting.
-func TestLightRequestsWaitOnceTheirConnectionHasItsWeight(t *testing.T) {
+func TestHeavyRequestsWaitOnceTheirConnectionHasItsWeight(t *testing.T) {
 	t.Parallel()
 	const n, countFor = 1000, 500 * time.Millisecond
 	var arrived atomic.Int64
@@ -116,7 +116,7 @@ func TestLightRequestsWaitOnceTheirConnectionHasItsWeight(t *testing.T) {
 		<-t.Context().Done()
 		return kv.Result{}, kv.ErrUnknown
 	}
-	client, txn := connectTo(t, backend)(), txnWith(slices.Repeat([]proto.Message{&pb.RangeRequest{Key: []byte("a")}}, 60)...)
+	client, txn := connectTo(t, backend)(), txnWith(slices.Repeat([]proto.Message{&pb.RangeRequest{Key: []byte("a")}}, 64)...)
 	began := time.Now()
 	for range n {
 		go client.Txn(t.Context(), txn)

@@ -80,14 +80,13 @@ func (s *session) Offer(stream *rpc.Stream, encoded []byte) rpc.Verdict {
 	default:
 		return rpc.Declined
 	}
-	turn, admitted := s.gate.TryAdmit(stream, s.socket, encoded, request)
-	if !admitted {
+	if !s.gate.TryAdmit(stream, encoded, request) {
 		return rpc.Declined
 	}
 	if s.readAt.IsZero() {
 		s.readAt = time.Now()
 	}
-	s.begin(stream, request, turn, s.readAt)
+	s.begin(stream, request, s.readAt)
 	return rpc.Kept
 }
 

@@ -1,7 +1,6 @@
 package memory
 
 import (
-	"context"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,8 +20,7 @@ const (
 	ownSlots, sharedSlots = 4, 64
 	// A request's weight is about the bytes that a node could take in for the same work. The heavy requests
 	// of one connection come to at most a tenth of a second of its loop.
-	lightWeight      = 32 << 10 // above this a request gets a goroutine of its own
-	slightWeight     = 8 << 10  // above this it is heavy
+	lightWeight      = 32 << 10 // above this a request is heavy
 	connectionWeight = 16 << 20
 	// A request that takes longer than this is waiting for something else, such as a group that is down, and
 	// stops counting. Otherwise it would hold up the requests for healthy groups.
@@ -60,7 +58,7 @@ func (g *Gate) Admitting(service grpc.ServiceDesc) *grpc.ServiceDesc {
 				return method.Handler(server, stream)
 			}
 			p := &passage{Stream: stream.(*rpc.Stream), gate: g, conn: conn, method: &method}
-			defer func() { p.turn.End(p.Stream) }()
+			defer p.endTurn()
 			return method.Handler(server, p)
 		}
 	}
@@ -79,50 +77,11 @@ func (g *Gate) decode(encoded []byte, request any) (weight int, err error) {
 }
 
 // TryAdmit decodes a request that has arrived whole, and reports whether it may run without waiting. If it may not, it
-// must be left to its handler, which waits or says why. conn may be nil.
-func (g *Gate) TryAdmit(s *rpc.Stream, conn *Connection, encoded []byte, request any) (*Turn, bool) {
-	switch weight, err := g.decode(encoded, request); {
-	case err != nil || weight > lightWeight:
-		return nil, false
-	case weight <= slightWeight || conn == nil:
-		return nil, true
-	case s.Charge(weight) || !conn.heavy.TryAcquire(int64(weight)):
-		return nil, false
-	default:
-		return newTurn(conn, int64(weight)), true
-	}
+// must be left to its handler, which waits or says why.
+func (g *Gate) TryAdmit(s *rpc.Stream, encoded []byte, request any) bool {
+	weight, err := g.decode(encoded, request)
+	return err == nil && weight <= lightWeight && (weight <= rpc.StreamBytes || !s.Charge(weight))
 }
-
-// A Turn is a heavy request's part of the weight that may run at once. It must be ended. Nil holds nothing.
-type Turn struct {
-	conn   *Connection
-	weight int64
-	expiry *time.Timer // releases the weight
-}
-
-func newTurn(conn *Connection, weight int64) *Turn {
-	t := &Turn{conn: conn, weight: weight}
-	t.expiry = time.AfterFunc(weighsFor, t.release)
-	return t
-}
-
-// awaitTurn returns when a request of more than slightWeight may run.
-func (g *Gate) awaitTurn(ctx context.Context, conn *Connection, weight int64) (*Turn, error) {
-	if err := conn.heavy.Acquire(ctx, weight); err != nil {
-		return nil, status.FromContextError(err).Err()
-	}
-	return newTurn(conn, weight), nil
-}
-
-// End comes just before the request is answered. A write goes on although its client has left, so it then counts
-// until it expires.
-func (t *Turn) End(s *rpc.Stream) {
-	if t != nil && s.Err() == nil && t.expiry.Stop() {
-		t.release()
-	}
-}
-
-func (t *Turn) release() { t.conn.heavy.Release(t.weight) }
 
 // A passage is one request's way through the gate. It is the stream that the handler sees.
 type passage struct {
@@ -130,7 +89,8 @@ type passage struct {
 	gate   *Gate
 	conn   *Connection
 	method *grpc.StreamDesc
-	turn   *Turn
+	weight int64       // that it has of its connection's, if it is heavy
+	expiry *time.Timer // releases that
 }
 
 // RecvMsg receives the request, and returns when it may run.
@@ -143,13 +103,29 @@ func (p *passage) RecvMsg(request any) error {
 		defer func() { <-slot }()
 	}
 	weight, err := p.receive(request)
-	if err == nil && weight > slightWeight && !p.method.ClientStreams {
-		p.turn, err = p.gate.awaitTurn(p.Context(), p.conn, min(int64(weight), connectionWeight))
+	if err == nil && weight > lightWeight && !p.method.ClientStreams {
+		err = p.awaitTurn(min(int64(weight), connectionWeight))
 	}
 	if err == nil && !p.method.ServerStreams {
 		err = p.Commit()
 	}
 	return err
+}
+
+// awaitTurn returns when a heavy request may run.
+func (p *passage) awaitTurn(weight int64) error {
+	if err := p.conn.heavy.Acquire(p.Context(), weight); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	p.weight, p.expiry = weight, time.AfterFunc(weighsFor, func() { p.conn.heavy.Release(weight) })
+	return nil
+}
+
+// endTurn follows the request's answer. A write goes on although its client has left, so it then counts until it expires.
+func (p *passage) endTurn() {
+	if p.expiry != nil && p.Err() == nil && p.expiry.Stop() {
+		p.conn.heavy.Release(p.weight)
+	}
 }
 
 // receive decodes the request, if there is room to keep it, and returns its weight.
