@@ -44,7 +44,7 @@ type FairQueue[T any] struct {
 	node   *Controller
 	window window
 
-	running []running[T]
+	running []*Claim[T]
 	charged int // the sum of their charges
 
 	lines   map[uint64]*line[T] // those in use since the last review
@@ -56,7 +56,7 @@ type FairQueue[T any] struct {
 type Claim[T any] struct {
 	request T
 	line    *line[T]
-	since   clock.Instant // it has waited
+	since   clock.Instant // it has waited, or run
 	cost    int
 	charge  int // what it takes of the window; zero while it waits, and once it has expired
 	slot    int // in FairQueue.running, while it has a charge
@@ -67,11 +67,6 @@ type Claim[T any] struct {
 // one that is charged less than its cost makes up for that in time.
 func (c *Claim[T]) stretch(lifetime time.Duration) time.Duration {
 	return lifetime * time.Duration(max(1+magnitude(c.cost), c.cost/c.charge))
-}
-
-type running[T any] struct {
-	*Claim[T]
-	startedAt clock.Instant
 }
 
 type line[T any] struct {
@@ -115,8 +110,8 @@ func (q *FairQueue[T]) chargeFor(c *Claim[T]) int { return min(c.cost, q.window.
 func (q *FairQueue[T]) fits(c *Claim[T]) bool { return q.charged+q.chargeFor(c) <= q.window.size() }
 
 func (q *FairQueue[T]) start(c *Claim[T]) {
-	c.charge, c.slot, c.holders = q.chargeFor(c), len(q.running), 1
-	q.running = append(q.running, running[T]{c, q.node.clock.Now()})
+	c.charge, c.slot, c.holders, c.since = q.chargeFor(c), len(q.running), 1, q.node.clock.Now()
+	q.running = append(q.running, c)
 	q.charged += c.charge
 	c.line.charged += c.charge
 }
@@ -125,7 +120,7 @@ func (q *FairQueue[T]) discharge(c *Claim[T]) {
 	last := len(q.running) - 1
 	q.running[c.slot] = q.running[last]
 	q.running[c.slot].slot = c.slot
-	q.running[last], q.running = running[T]{}, q.running[:last]
+	q.running[last], q.running = nil, q.running[:last]
 	q.charged -= c.charge
 	c.line.charged -= c.charge
 	c.charge = 0
@@ -195,14 +190,19 @@ func (q *FairQueue[T]) Evict() (request T, ok bool) {
 
 // Tick adjusts the window, and returns the requests that are refused for having waited too long.
 func (q *FairQueue[T]) Tick() (refused []T) {
-	if !q.window.review(q.charged) {
+	if !q.window.due() {
 		return nil
 	}
 	now, lifetime := q.node.clock.Now(), q.window.lifetime()
+	var ages time.Duration
+	for _, c := range q.running {
+		ages += now.Sub(c.since) * time.Duration(c.charge)
+	}
+	q.window.review(q.charged, ages/time.Duration(max(q.charged, 1)))
 	for i := len(q.running) - 1; i >= 0; i-- {
-		r := q.running[i]
-		if age := now.Sub(r.startedAt); age > lifetime && age > r.stretch(lifetime) {
-			q.discharge(r.Claim)
+		c := q.running[i]
+		if age := now.Sub(c.since); age > lifetime && age > c.stretch(lifetime) {
+			q.discharge(c)
 		}
 	}
 	for _, l := range slices.Clone(q.waiting) {

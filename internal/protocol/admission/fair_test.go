@@ -141,3 +141,17 @@ func TestTheWindowHoldsLatencyAtAnyCapacity(t *testing.T) {
 		}
 	}
 }
+
+// Some node is strained, but every request takes well under the target.
+func TestARisingLoadThatIsServedInTimeNeverWaits(t *testing.T) {
+	r := newRig()
+	for i := range 300 {
+		r.node.gate.HearStrain(true)
+		if r.send(1+i/4, Demand{}).startedAt == 0 {
+			t.Fatalf("a request had to wait, with %d running", len(r.started))
+		}
+		for r.advance(10 * time.Millisecond); r.clock.Since(r.started[0].startedAt) > targetDelay*2/3; {
+			r.finishOne()
+		}
+	}
+}

@@ -51,18 +51,17 @@ func (w *window) lifetime() time.Duration {
 	return w.target()
 }
 
-// review adjusts the window, given the cost that is running, if it is time to. It reports whether it was.
-func (w *window) review(running int) bool {
+func (w *window) due() bool { return w.node.clock.Since(w.reviewedAt) >= reviewInterval }
+
+// review adjusts the window, given the cost that is running and its mean age, which is about half of its latency. The
+// cost alone would take a rising load for a slow one, since goodput lags behind it.
+func (w *window) review(running int, age time.Duration) {
 	elapsed := w.node.clock.Since(w.reviewedAt)
-	if elapsed < reviewInterval {
-		return false
-	}
 	w.goodput += (float64(w.finished)/elapsed.Seconds() - w.goodput) * min(float64(elapsed)/float64(goodputMemory), 1)
-	if w.node.anyStrained() && float64(running) > w.earned() {
+	if w.node.anyStrained() && float64(running) > w.earned() && 2*age > w.target() {
 		w.open = max(w.open*math.Exp2(-float64(elapsed)/float64(halfLife)), leastOpen)
 	} else {
 		w.open = min(w.open+float64(elapsed)/float64(reopenTime), 1)
 	}
 	w.finished, w.reviewedAt = 0, w.node.clock.Now()
-	return true
 }
