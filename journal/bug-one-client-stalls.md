@@ -1,6 +1,6 @@
 # One client stalls the others for 2 to 25 s
 
-**Fixed in part.** A flood no longer has a bystander refused, or queued behind all of it, but on a crowded machine one can still wait over a second. So does a new connection's large answer, behind slow readers.
+**Fixed in part.** A flood no longer has a bystander refused, or queued behind all of it, and [one admission scheme](one-admission.md) has since replaced the queues and the throttle below. A new connection's large answer still waits behind slow readers.
 
 In each test a bystander, on a connection of its own and with other keys, should wait at most 1 s. All are in `test/limits`. The times after were taken on a crowded machine.
 
@@ -81,7 +81,6 @@ We did not choose to close the largest debtor. A hundred honest readers on thin 
 
 | how | it waits | the cause | a fix, not tried | test |
 | --- | --- | --- | --- | --- |
-| Any request, during one of those floods, on a crowded machine | With a load average of 200 to 600 on 32 cores, 0.2 to 0.8 s in seven runs of these tests. In nine others it was 2 to 8 s, and 0.1 to 0.4 s with no flood. Five runs of `flood-puts` gave 0.35 to 2.2 s, with no refusal; two kept the promise. | Probably, that the node is short of processor time, and the collector has some 17,000 requests' stacks to scan. They have not been run on idle cores since the fixes, so the tests keep their marks. | Give a request no goroutine until it has been received, which gRPC does not allow. | `TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne`, `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody/gets` |
 | The first answer over 8 MiB on a connection, behind 100 slow readers | until one of them ends | It cannot be told from one more of them. With the least memory, the part that is kept is too small for it on any connection. | Reserve by the answer's size, and serve the smaller first. | `TestSlowReadersOfLargeRangesHoldUpNoNewClientsRange` |
 
 Slow readers on a hundred connections or more can also fill the part that is kept. A put with a `prev_kv` of over 256 KB is then applied, and answered `Unavailable`.

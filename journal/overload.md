@@ -1,5 +1,7 @@
 # Why a busy cluster collapsed, and what bounds it now
 
+[One admission scheme](one-admission.md) has since replaced the throttle, and most of the refusals for lateness.
+
 **Summary.** An overloaded cluster collapsed, and stayed down when the load fell. Refusing a random share of requests,
 our first cure, oscillated. Now a node finishes work before it starts more, limits its retries, and once saturated
 refuses the requests that have waited 300 ms, as early as it can. Half of the collapse was the load generator's own

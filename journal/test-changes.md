@@ -578,6 +578,7 @@ See [one-admission.md](one-admission.md). The tests of floods and bystanders in 
 - `admission`'s scripts `overload` and `queue` have the new lateness of 800 ms, and a part that is never refused for it. They and `serve`'s `overload` print the new reasons. `replica` loses the bound of eight costly writes, which is gone.
 - Requests that weigh 8 to 32 KiB now wait in the fair queue, and not at the door. So `memory.TestThousandsOfRequestsOfManyOperationsWaitForEachOtherAlone` is gone, and `etcdapi.TestLightRequestsWaitOnceTheirConnectionHasItsWeight` is
   `TestHeavyRequestsWaitOnceTheirConnectionHasItsWeight`, with 64 operations and not 60. The floods of 60 gets in `test/limits`, which that rule was for, are unchanged.
+- `limits.TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne` and `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody/gets` lose their marks, and must pass.
 
 ## With the link scheduler
 

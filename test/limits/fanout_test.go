@@ -44,9 +44,6 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 		}))
 	})
 	t.Run("gets", func(t *testing.T) {
-		if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
-			return
-		}
 		s, _ := startSmall(t)
 		s.splitInto(parts)
 		request := new(pb.TxnRequest)
@@ -67,9 +64,7 @@ func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
 
 // The bystander's requests have several parts too.
 func TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne(t *testing.T) {
-	if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
-		return
-	}
+	labtest.Alone(t)
 	s, _ := startSmall(t)
 	revision := s.now()
 	gets := func(prefix string, n int, more ...*pb.RequestOp) sender {
