@@ -220,10 +220,12 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 }
 
 // patience returns how long a request may wait in a line. A burst gets half of the timeout, which leaves time to finish.
-// A line that has stood for as long behind a strained node is no burst, and waiting in it only adds latency.
+// A long line that has stood for that time behind a strained node is no burst, and waiting in it only adds latency.
+// A short one is likely to be a few workers that each await their answer, and so send no more than is served.
 func (q *FairQueue[T]) patience(l *line[T]) time.Duration {
+	const long = 128
 	burst := q.node.knobs.Timeout / 2
-	if q.node.clock.Since(l.since) > burst && q.node.anyStrained() {
+	if len(l.claims) > long && q.node.clock.Since(l.since) > burst && q.node.anyStrained() {
 		return burst / 4
 	}
 	return burst

@@ -155,3 +155,17 @@ func TestARisingLoadThatIsServedInTimeNeverWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkersThatAwaitTheirAnswersAreNotRefused(t *testing.T) {
+	r, batch := newRig(), Demand{Groups: 128}
+	r.send(30, batch)
+	for range 200 {
+		r.node.gate.HearStrain(true)
+		r.advance(100 * time.Millisecond)
+		r.finishOne()
+		r.send(1, batch)
+	}
+	if len(r.refused) > 0 {
+		t.Errorf("%d were refused", len(r.refused))
+	}
+}
