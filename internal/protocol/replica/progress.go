@@ -98,9 +98,6 @@ func (l *Leadership) SetLoading(loading bool) {
 	}
 }
 
-// AdmitLoad is flow.Leader.AdmitLoad.
-func (l *Leadership) AdmitLoad(bytes int) bool { return l.flow.AdmitLoad(bytes) }
-
 // OutrunsLink reports whether the leader has more to send some replica than that one's link can soon carry.
 func (l *Leadership) OutrunsLink() bool { return l.flow.OutrunsLink() }
 

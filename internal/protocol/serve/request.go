@@ -29,7 +29,6 @@ type Request struct {
 	missedAt clock.Instant // since when the prepare that an Await asks about has been missing
 	costly   bool          // its comparisons have been tried, and were not cheap
 	addsKeys *bool         // whether it writes a new key; nil until that has been looked up
-	credited bool          // it has been charged to the pace of a bulk load
 	paced    bool          // it has been charged to the allowance of a replica that must not fall far behind
 	copies   int           // the most bytes of stored values that it may copy, when that was last worked out
 

@@ -64,8 +64,9 @@ func (f *Follower) Acknowledged(m *wire.Raft) {
 	inflight := f.bytes
 	if f.noteAcknowledged(m.Index); f.slowsWrites() {
 		f.throttle.earn(earnedShare*float64(inflight-f.bytes), float64(f.unsent()+inflight)/2)
+	} else if l.Loading {
+		f.earnForLoad(inflight - f.bytes)
 	}
-	f.earnCredit(inflight - f.bytes)
 	if f.match >= l.Group.Proposed() {
 		f.earned, f.proven = 0, true
 	}

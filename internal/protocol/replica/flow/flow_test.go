@@ -197,7 +197,7 @@ func (s *script) ask(c envtest.Command) bool {
 		c.Printf("admitted %d", admitted)
 	case "load": // likewise, for a bulk load unless they are overwrites
 		admitted := 0
-		for l.Loading = !c.Has("overwrites"); admitted < c.Arg(0).Int() && l.AdmitLoad(c.Option("size", "").Int()); {
+		for l.Loading = !c.Has("overwrites"); admitted < c.Arg(0).Int() && l.Admit(c.Option("size", "").Int()); {
 			admitted++
 		}
 		c.Printf("admitted %d", admitted)

@@ -32,8 +32,6 @@ type Follower struct {
 	lag lag
 	gap gap
 
-	credit loadCredit
-
 	route                     // that its entries take now
 	leavingAt   clock.Instant // since when it has been waiting for that to empty, so as to take another
 	relay       plan.NodeID   // that it is to have whenever no write waits for it

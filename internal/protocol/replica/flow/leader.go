@@ -26,7 +26,6 @@ type Leader struct {
 	term      uint64
 	followers []*Follower
 	commitLag lag
-	credit    loadCredit // of its own store
 
 	background plan.Nodes // the replicas that get only the bandwidth that other traffic leaves
 	directed   bool       // the controller has chosen those, in this term

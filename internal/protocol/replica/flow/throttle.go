@@ -25,6 +25,7 @@ const (
 type throttle struct {
 	small, all float64       // less what small writes have spent, and less what all have
 	askedAt    clock.Instant // when it last applied to a write; the credits lapse stragglerAfter later
+	loadedAt   clock.Instant // when it last applied to a bulk load instead; see outrun.go
 }
 
 func (t *throttle) earn(bytes, most float64) {
@@ -39,10 +40,15 @@ func (l *Leader) Admit(bytes int) bool {
 	var room [4]*throttle
 	charged := room[:0]
 	for _, f := range l.followers {
-		if !f.setsPace() {
+		var t *throttle
+		switch {
+		case f.setsPace():
+			t = f.refill()
+		case f.pacesLoad():
+			t = f.refillForLoad()
+		default:
 			continue
 		}
-		t := f.refill()
 		if t.all <= 0 && (t.small <= 0 || !IsSmall(bytes)) {
 			return false
 		}
