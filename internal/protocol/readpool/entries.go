@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// prefetchTimeout is the longest that an entry waits for its keys, from when it reached the log.
+	// prefetchTimeout is the longest that an entry waits behind the keys of others, from when it reached the log.
 	prefetchTimeout = 250 * time.Millisecond
 	// checkWorkers leaves most of the processors to others, however many groups have a costly entry.
 	checkWorkers = 4
@@ -23,7 +23,7 @@ const (
 // Ready reports whether a replica's next stable entry can be applied to its state without holding up the loop. If not,
 // the replica will be in the output's Resume when it is time to ask again. Only that replica waits meanwhile.
 func (p *Pool[R]) Ready(r R, e *replica.Entry, state *group.State) bool {
-	return p.hasKeys(r, e) && p.isChecked(r, e, state)
+	return p.hasKeys(r, e, state) && p.hasValues(r, e, state) && p.isChecked(r, e, state)
 }
 
 // prefetches is the replicas whose next entry waits for its keys to be cached.
@@ -31,8 +31,9 @@ func (p *Pool[R]) Ready(r R, e *replica.Entry, state *group.State) bool {
 // A node that has fallen behind gets entries that are stable already. If it applied those at once, its loop would look
 // up every key itself, just when it had the least time.
 type prefetches[R comparable] struct {
-	waiting []R
-	listed  map[R]bool
+	waiting  []R
+	listed   map[R]bool
+	fetching []R // those whose entry has a job of its own
 }
 
 // Expect has the keys of entries that have just reached the log brought into the store's cache.
@@ -63,16 +64,15 @@ func (p *Pool[R]) startPrefetches() {
 	}
 }
 
-func (p *Pool[R]) hasKeys(r R, e *replica.Entry) bool {
-	fetching := func(span keys.Span) bool { return p.Store.Fetching(span.Start) }
-	if p.Clock.Since(e.At) > prefetchTimeout || !slices.ContainsFunc(e.Footprint.All, fetching) {
+func (p *Pool[R]) hasKeys(r R, e *replica.Entry, state *group.State) bool {
+	if !slices.ContainsFunc(e.Footprint.All, func(span keys.Span) bool { return p.Store.Fetching(span.Start) }) {
 		return true
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if f := &p.prefetches; !f.listed[r] {
-		f.listed[r], f.waiting = true, append(f.waiting, r)
+	late := p.Clock.Since(e.At) > prefetchTimeout
+	if late && (e.Fetched || !p.running) {
+		return true
 	}
+	p.await(r, e, state, late)
 	return false
 }
 

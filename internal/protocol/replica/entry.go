@@ -25,6 +25,8 @@ type Entry struct {
 	At        clock.Instant // when this replica got it
 	Size      int
 	Places    [3]prefetch.Region // where the store has its last key, if the host has said
+	// Fetched is set once a job of its own has had its keys cached.
+	Fetched bool
 
 	offset  int    // the bytes that the tail had taken in before it
 	earlier *Entry // the one before it for the same request, which may have left the tail

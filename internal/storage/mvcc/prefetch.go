@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxExpected bounds the keys that wait to be prefetched. The others are looked up when they are used.
-	maxExpected = 16384
+	maxExpected = 128 << 10
 	// When more keys wait than this, they are shared among a few prefetches, for a disk that has to be waited for.
 	keysPerPrefetch, maxPrefetches = 128, 4
 )

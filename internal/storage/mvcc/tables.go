@@ -13,6 +13,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
 
+// An import's tables hold their values, so with the usual blocks their indexes would take 1% of the data, and not fit
+// in the cache.
+const importBlockBytes = 32 << 10
+
 // A tableSet writes a large import as Pebble tables that do not overlap. Each table clears the keys
 // that it covers: Pebble gives all of a table one sequence number, so it clears only what is older.
 type tableSet struct {
@@ -43,6 +47,7 @@ func (t *tableSet) start() error {
 	// Writing back as it goes keeps one huge sync from holding up the log's small ones.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: t.store.options.BytesPerSync})
 	options := t.store.options.MakeWriterOptions(0, t.store.db.TableFormat())
+	options.BlockSize = importBlockBytes
 	t.open, t.openBytes = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), 0
 	return nil
 }

@@ -7,7 +7,8 @@
 //	resolve txn=t keys=a rev=60        (with no rev it aborts)
 //	compact txn=t rev=40
 //
-// A key may be a range, a..z. The comparison a@10 holds if a was last modified at revision 10. Transactions are numbered
+// A key may be a range, a..z. The comparison a@10 holds if a was last modified at revision 10, and a:v if its value is v.
+// Transactions are numbered
 // in the order in which they are first named, and come from boot 1 of node 1 unless boot= or node= is given then.
 // rows=N puts row0000 and so on, bytes=N pads each value, and count=a..z counts keys.
 // low-water= and resolved-from= name the transactions that go in the ticket's fields.
@@ -81,6 +82,10 @@ func Txn(t testing.TB, d *datadriven.TestData) *kv.Txn {
 	}
 	conditions, _ := d.Arg("if")
 	for _, text := range conditions.Vals {
+		if key, value, ok := strings.Cut(text, ":"); ok {
+			txn.If = append(txn.If, kv.Compare{Span: span(key), Target: kv.TargetValue, Value: []byte(value)})
+			continue
+		}
 		key, at, _ := strings.Cut(text, "@")
 		rev, _ := strconv.ParseInt(at, 10, 64)
 		txn.If = append(txn.If, kv.Compare{Span: span(key), Target: kv.TargetModified, Number: rev})
