@@ -23,6 +23,7 @@ const (
 func (r *resizer) splitAhead() {
 	growth := r.replica.Growth()
 	if len(growth.Trail) < cut.MinTrail || r.replica.Group() == plan.SystemGroup {
+		r.farthest = "" // the next load may be of lower keys
 		return
 	}
 	newest := growth.Trail[len(growth.Trail)-1]
