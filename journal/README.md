@@ -51,6 +51,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [switching-rule](switching-rule.md) | A plan earns credit for the latency that it would have saved, so lasting changes are followed and oscillations are not. |
 | [runs](runs.md) | Neighbouring groups with like traffic are priced as one; what else thousands of groups cost. |
 | [splitting](splitting.md) | Groups are split where samples show that the mix of traffic changes. |
+| [bulk-loads](bulk-loads.md) | Ranges ahead of a load are split off and dealt round each site; new keys are paced by the slowest replica. |
 | [reservations](reservations.md) | A leader reserves capacity at a site before it moves there, and a leader transfer survives saturated nodes. |
 | [placement](placement.md) | A node with too much load moves replicas to its neighbours, and there is no master. |
 
@@ -69,6 +70,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [feeding-followers](feeding-followers.md) | Flow control: a leader makes each append when there is room to send it, admits only what its link carries, and can move off a full one. |
 | [retries](retries.md) | A request that is only queued is not sent again; over a slow link it waits at its origin; a lagging site goes straight to the leader. |
 | [catching-up](catching-up.md) | Over a slow link, snapshots go one at a time, resume after losses, and leave out history that others keep. |
+| [snapshot-rate](snapshot-rate.md) | Snapshots are paced only on a node that is short of CPU or disk. |
 | [cut-links](cut-links.md) | Packets go round a cut link through a third node, so the protocol need not know of one. |
 | [ailing](ailing.md) | A node judges its own disk; nodes that are slow, flapping or partly cut off count as degraded, and are routed around. |
 
@@ -93,6 +95,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [retention](retention.md) | Snapshots carry history unless the writes outrun them, and a replica that lacks it asks the others. |
 | [full-disks](full-disks.md) | A node keeps a reserve of space; its groups' leaders refuse puts, and its replicas move to other nodes. |
 | [cold-reads](cold-reads.md) | A read that misses the cache leaves the event loop, so it holds up no other. |
+| [beyond-memory](beyond-memory.md) | What data far larger than memory costs; entries that miss the cache get a job; the size of indexes. |
 | [large-values](large-values.md) | Flushes are paced, so large values do not delay small writes; where the bytes go. |
 | [value-once](value-once.md) | A heap that writes a large value once halves the disk's bytes, but was not finished and is left out. |
 | [ocean-relay](ocean-relay.md) | Followers relay entries only for a leader with little outgoing bandwidth: elsewhere that saves no latency, and longer batches add some. |

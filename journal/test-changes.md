@@ -591,6 +591,10 @@ See [one-admission.md](one-admission.md). The tests of floods and bystanders in 
 
 ## With bulk loads and faster moves
 
+- `Gate.Bulk` and `Leader.Outruns` are gone, and with them two cases of `admission/testdata/replica` and three of `flow/testdata/backpressure`. `flow/testdata/outrun` has the same followers: late, down, degraded, dropped, and in need of a snapshot.
+- In `place/testdata/balance`, the node with far more bytes now gives its whole budget of 320 MiB, where it stopped at 150.
+- In `readpool/testdata/entries`, an entry whose keys are 250 ms late gets a job, where the loop read for it. The later jobs' numbers are one higher.
+
 ## With parallel backups
 
 ## With writes that share an entry
