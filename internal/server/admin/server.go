@@ -92,6 +92,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/sites/add", post(s, addSite))
 	api.Handle("POST /api/check", exchange(s, s.check))
 	api.Handle("POST /api/split", post(s, split))
+	api.Handle("POST /api/scatter", post(s, scatter))
 	api.Handle("POST /api/merge", post(s, merge))
 	api.Handle("POST /api/pin", exchange(s, s.pin))
 	api.Handle("POST /api/unpin", exchange(s, unpin))
