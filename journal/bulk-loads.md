@@ -57,10 +57,16 @@ The shares are the fullest node's, of three, in the worst site.
 | the same at random, about 300 MB | 376ec710 | 9.8 | 18 timeouts, 1 with no leader | 58% | |
 | | now | 12.3 | 430 refusals | 65% | 57% |
 
-So at random one site still had an empty node after 20 s, and why was not found. A second such run got less than half of the CPU, and loaded 4.3 MB/s.
+So at random one site still had an empty node after 20 s, and why was not found. A second such run shared its cores with another lab by mistake, and loaded 4.3 MB/s.
 
-`harbourline.yaml` on 15 nodes and those four cores, at 0.02 of its rate, had 19 groups late in the run, none of them from the new rules. Its nodes kept suspecting each other, a tenth of its operations failed, and about 175 moves were chosen
-for evenness. We blame the cores, but the earlier build was not run so. What this change alone does to that workload's mean on real nodes was not measured.
+`harbourline.yaml` on 15 nodes and those four cores, at 0.02 of its rate and 0.2 of its length. Both runs were starved, and nodes kept suspecting each other:
+
+| | groups | moves for evenness | mean, ms | failed |
+| --- | --- | --- | --- | --- |
+| 4f66d3cf2, stopped after 50 of 60 s | 20 | 174 | 78 | none |
+| now | 19, none from the new rules | about 175 | **2,389** | **11,811 of 116,974** |
+
+**That is not explained.** The later build has the new admission and link scheduler too, and the machine's other work varied. This change alone was not timed on that workload.
 
 In the simulation 780 MB in order was within 8% of even as it ended, and 600 MB at random within 12% after 16 s. Before, neither was within 20% after 40 s.
 

@@ -20,17 +20,6 @@ type ScatterRequest struct {
 	Turn uint32 `json:"turn,omitempty"` // how many keys came before these, in other calls
 }
 
-// Scatter makes the calls for any number of keys. It may be repeated.
-func (c Client) Scatter(ctx context.Context, at []Key) error {
-	for turn := 0; turn < len(at); turn += MaxScatterKeys {
-		request := ScatterRequest{Keys: at[turn:min(turn+MaxScatterKeys, len(at))], Turn: uint32(turn)}
-		if err := c.Post(ctx, "/api/scatter", request); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func scatter(ctx context.Context, l *loop.Loop, request ScatterRequest) error {
 	if len(request.Keys) > MaxScatterKeys {
 		return bad("keys: give at most %d at a time", MaxScatterKeys)
