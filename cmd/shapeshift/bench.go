@@ -27,7 +27,6 @@ type benchFlags struct {
 	shard, startAt              string
 	faults                      []string
 	groups                      int
-	nodeCores                   int
 	loadCores                   float64
 	loadOnly, quiet             bool
 }
@@ -72,9 +71,6 @@ func benchCommand() *cobra.Command {
 	flags.Int("max-procs", 0, "own lab: each node's GOMAXPROCS")
 	flags.Float64Var(&f.loadCores, "load-cores", 1,
 		"own lab: limit its nodes to this share of the cores while the rows load (Linux only)")
-	// This keeps each node's data in a few cores' caches, as a machine of its own would. It is off because a busy node can
-	// then borrow no idle core. Turn it on when nothing else runs on the machine. journal/wake-ups.md has what it gains.
-	flags.IntVar(&f.nodeCores, "node-cores", 0, "own lab: hold each node to this many cores, from the load's end until it restarts (Linux only)")
 	flags.StringArray("node-flag", nil, "own lab: a flag for every node, as in --node-flag=--cache-mib=64")
 	flags.StringVar(&f.dir, "dir", "", "own lab: keep its data and logs here")
 	flags.StringArrayVar(&f.faults, "fault", nil,
@@ -130,9 +126,6 @@ func (f *benchFlags) parse(cmd *cobra.Command, path string) (err error) {
 	if !(min(f.scale.Rate, f.scale.Time, f.scale.Rows) > 0) {
 		return errors.New("--rate-scale, --time-scale and --rows-scale must be above 0")
 	}
-	if f.nodeCores < 0 {
-		return errors.New("--node-cores must be at least 1, or 0 for all")
-	}
 	if !(f.loadCores > 0 && f.loadCores <= 1) {
 		return errors.New("--load-cores must be above 0 and at most 1, such as 0.33")
 	}
@@ -162,7 +155,7 @@ func (f *benchFlags) parse(cmd *cobra.Command, path string) (err error) {
 	}
 	cfg.Nodes, cfg.Label, f.dir = file.Nodes, cmp.Or(cfg.Label, "cluster"), filepath.Dir(f.clusterFile)
 	return refuseFlags(cmd, "is for bench's own lab; leave it or --cluster out",
-		append([]string{"dir", "node-flag", "load-cores", "node-cores"}, ownLabFlags...)...)
+		append([]string{"dir", "node-flag", "load-cores"}, ownLabFlags...)...)
 }
 
 func refuseFlags(cmd *cobra.Command, why string, names ...string) error {
@@ -203,11 +196,6 @@ func (f *benchFlags) measure(cmd *cobra.Command) (*report.Run, error) {
 	}
 	if err := f.load(b); err != nil || f.loadOnly {
 		return nil, err
-	}
-	if f.nodeCores > 0 {
-		if err := bench.SpreadOverCores(f.config.Nodes, f.nodeCores); err != nil {
-			return nil, err
-		}
 	}
 	return b.Play(cmd.Context())
 }

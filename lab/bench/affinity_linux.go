@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"slices"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -17,37 +15,19 @@ import (
 // HoldToCores confines the nodes, which must be on this machine, to a share of the cores that this
 // process may use. A share of 1 gives them all back.
 func HoldToCores(nodes []cluster.Node, share float64) error {
-	return confine(nodes, func(_, cores int) (first, count int) { return 0, int(math.Round(share * float64(cores))) })
-}
-
-// SpreadOverCores confines each node to so many cores, at even steps through those that this process may use. Nodes whose
-// cores overlap are of different sites, since one site's are busy together.
-func SpreadOverCores(nodes []cluster.Node, each int) error {
-	number := func(n cluster.Node) string { return strings.TrimPrefix(n.Name, n.Site) }
-	nodes = slices.SortedStableFunc(slices.Values(nodes), func(a, b cluster.Node) int { return strings.Compare(number(a), number(b)) })
-	return confine(nodes, func(node, cores int) (first, count int) { return node * cores / len(nodes), each })
-}
-
-// confine holds each node to a run of this process's cores, which may wrap round.
-func confine(nodes []cluster.Node, run func(node, cores int) (first, count int)) error {
-	var ours unix.CPUSet
+	var ours, theirs unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &ours); err != nil {
 		return os.NewSyscallError("sched_getaffinity", err)
 	}
-	var cores []int
-	for core := 0; len(cores) < ours.Count(); core++ {
+	want := min(max(int(math.Round(share*float64(ours.Count()))), 1), ours.Count())
+	for core := 0; theirs.Count() < want; core++ {
 		if ours.IsSet(core) {
-			cores = append(cores, core)
+			theirs.Set(core)
 		}
 	}
-	for i, n := range nodes {
-		var theirs unix.CPUSet
-		first, count := run(i, len(cores))
-		for step := range min(max(count, 1), len(cores)) {
-			theirs.Set(cores[(first+step)%len(cores)])
-		}
+	for _, n := range nodes {
 		if err := setAffinity(n.PID, &theirs); err != nil {
-			return fmt.Errorf("holding %s to %d cores: %w", n.Name, theirs.Count(), err)
+			return fmt.Errorf("holding %s to %d cores: %w", n.Name, want, err)
 		}
 	}
 	return nil

@@ -19,9 +19,6 @@ func HoldToCores([]cluster.Node, float64) error {
 	return errors.New("nodes can be held to some cores only on Linux")
 }
 
-// SpreadOverCores is too.
-func SpreadOverCores(nodes []cluster.Node, _ int) error { return HoldToCores(nodes, 1) }
-
 type alarm struct{}
 
 func newAlarm() (*alarm, error)      { return &alarm{}, nil }
