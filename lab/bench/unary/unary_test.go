@@ -120,3 +120,23 @@ func TestACallThatArrivedIsNeverReportedUnsent(t *testing.T) {
 		}
 	}
 }
+
+func TestACallThatWaitsForAStreamIsSentOrReportedUnsent(t *testing.T) {
+	c, _, e := start(t, grpc.MaxConcurrentStreams(1))
+	outcomes := make(chan error)
+	go func() { outcomes <- put(c, "hold", 1, time.Minute) }()
+	<-e.arrived
+	const waiting = 1000
+	for range waiting {
+		go func() { outcomes <- put(c, "k", 100, time.Minute) }()
+	}
+	if err := put(c, "k", 1, time.Millisecond); !errors.Is(err, ErrNotSent) {
+		t.Errorf("a call whose deadline passed in the queue: %v", err)
+	}
+	close(e.release)
+	for range 1 + waiting {
+		if err := <-outcomes; err != nil {
+			t.Error(err)
+		}
+	}
+}
