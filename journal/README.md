@@ -101,6 +101,9 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [ocean-relay](ocean-relay.md) | Followers relay entries only for a leader with little outgoing bandwidth: elsewhere that saves no latency, and longer batches add some. |
 | [transport](transport.md) | Our own framing over TCP, with a connection for each class of traffic, and bulk traffic yielding. |
 | [flusher](flusher.md) | One goroutine makes the small writes to all peers; what the packets are. |
+| [wake-ups](wake-ups.md) | Whoever brings an input runs a short iteration; the day's fixed costs, and what did not cut them. |
+| [memory-size](memory-size.md) | A node takes half of its machine, and its cache grows as it fills. |
+| [five-large-nodes](five-large-nodes.md) | Why five nodes collapsed at 1.5 times the rate: the unforked part of the loop, and then the generator. |
 | [packet-loss](packet-loss.md) | A lossy path that is not congested gets UDP with parity, since any retransmission is too late. |
 | [cpu](cpu.md) | Where the CPU goes, and which savings were real. |
 | [cheap-write](cheap-write.md) | The Raft library stays, and is told only what it must decide on; an entry is one allocation. |

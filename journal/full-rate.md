@@ -72,4 +72,15 @@ One run each of 9bb7da7e7, with `--time-scale 0.25 --seed 1`. No answer was wron
 - **With Rotterdam killed the other sites failed nothing, but waited too long.** Their maxima were 3.1 to 4.3 s, where the aim is 2. No site went more than 323 ms without an answer.
   The generator itself was late by a mean of 301 ms and at most 7.2 s, and the day took 66 ms before any fault, so the run says little of the store.
 - **Most of the CPU is fixed cost.** At 0.3 of the rate the nodes use three quarters of the cores that they do at the full rate.
-- **Memory is not the whole cause of the five nodes' collapse.** They used 2.7 cores each.
+- **Memory is not the whole cause of the five nodes' collapse.** They used 2.7 cores each. [The causes](five-large-nodes.md) were found later.
+
+## Losing the busiest site at night
+
+Rotterdam's three nodes were killed at the full rate, in two more runs, both with [sized memory](memory-size.md) and the new admission control. The other sites failed nothing.
+
+| length | killed at, s | their slowest operation afterwards, s | withheld, s |
+| --- | --- | --- | --- |
+| a quarter | 55 | **2.07**; it had been 2.5 before the fault | 18 |
+| a fifth | 44, and started at 52 | 1.84 | 5 |
+
+Five nodes at 0.08 of the rate gave 1.45 s. So the aim of 2 s is met on a calm host, with little to spare.

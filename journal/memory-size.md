@@ -1,0 +1,35 @@
+# How much memory a node takes
+
+**The problem.** A node had 2 GiB and a cache of 512 MiB on any machine. On the main job 10 to 13% of gets missed that cache, and cold reads took 2.6 of 32 cores by day.
+
+**The decision.** A node takes half of its machine or container, and its cache is half of whatever that has beyond 1 GiB. A lab's nodes share that half equally.
+The cache is allocated as it fills.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Keep the defaults, and document the flags | That is what we had. Our own benchmark did not set them. |
+| Most of the machine | Not built. With 100 GB on a node, most reads come from the kernel's cache of the disk, which needs the rest. |
+| A large cache, allocated at once | Not built. The collector counts it as live, so on 128 GB an empty store would gather 35 GB of garbage. Its few keys would also be scattered over an index of 2 GB. |
+| The cache outside Go's heap | Not built. Garbage would not grow with it, but it would have to be unmapped while gets that pass through no loop may be reading it. |
+| **On the heap, in pieces of 4 MiB, with an index that doubles** | Chosen. |
+
+## Measured
+
+Harbourline's day at its full rate, on 15 nodes and 32 cores that also ran other work. Each node had 4.2 GB. This is one profile of 3 s, taken 32 s into the day; the earlier
+figures were taken sooner after the load, which flatters the change.
+
+| | before | after |
+| --- | --- | --- |
+| cores on cold reads, scans and reading ahead | 2.6 | 0.55 |
+| node CPU over a short run of the whole job, µs an operation | 201 | 196 |
+| a node's peak memory, GB | 2.0 | 3.6 to 4.0 |
+
+So two cores were freed, and [the loops spent them](wake-ups.md).
+
+## What it costs
+
+- Garbage grows in proportion to the cache that is in use, so a busy node still comes near its limit. Only 1 GB of that was live at night, and a collection ran every 15 s.
+- Nodes that share a machine outside a lab, and outside containers, must each be given `--memory-mib`.
+- A stripe's index is doubled under its lock. That is 35 MB at most on a machine of 128 GB. The pause was not measured.
