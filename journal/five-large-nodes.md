@@ -2,7 +2,7 @@
 
 **The problem.** With one node in each site, Harbourline at 1.5 times its rate [failed up to 970,000 operations](full-rate.md#later-shorter-runs) at night, while the nodes seemed to use only 2.7 cores each.
 
-**Summary.** There were two causes. The loops saturate at dusk, since a third of their work is not forked. The load generator then locked itself up, and turned a queue into a collapse.
+**Summary.** There were two causes. The loops saturate at dusk, since a quarter to a third of their work is not forked. The load generator then locked itself up, and turned a queue into a collapse.
 The second is mended. The first is not.
 
 ## How we knew
@@ -44,6 +44,9 @@ The last three could each run beside something else. The ticks and the admission
 | with this, [sized memory](memory-size.md), a wider window in the lab, and the new admission control | a fifth | 1,246 | 171 | 48 |
 
 Each is one run. The second recovers in the morning, but it does not hold the rate.
+
+A third run shared its 32 cores with 7 of other work, and its night began from 20 groups. It answered a steady 43,000 to 48,000 a second, after a dip to 21,000, and had failed 278,000 by 26 s into the night.
+Its loops were always in an iteration, but on a core for only two thirds of the time: they waited for joins, or for the kernel. A quarter of their work was not forked. Groups tripled by splitting meanwhile, while switches all but stopped.
 
 ## Wrong guesses
 

@@ -62,6 +62,10 @@ It was switched off and on in turn, by day, within one run:
 | at 0.1 of the rate: cores | 2.8, 2.8, 2.8 | 2.7, 2.7, 2.7 |
 | there, thousands of switches a second | 31, 29, 26 | 28, 26, 26 |
 | there, the mean in ms | 8.3, 8.6, 8.4 | 7.5, 8.2, 7.9 |
+| 15 nodes at the full rate, on 32 shared cores: cores | 17.6, 15.3, 16.1, 16.1, 14.8, 17.5 | 16.2, 14.5, 15.3, 15.1, 15.8, 17.5 |
+| there, thousands of switches a second | 112, 95, 97, 102, 102, 111 | 105, 85, 91, 90, 92, 103 |
+
+So it saves 8% of the switches, and about 3% of the CPU, which is within the noise of a whole run. The fifteen nodes were working off a backlog for all but the last pair, so their latencies say nothing.
 
 **We expected most of the scheduler's share to go, and it stayed.** Go also wakes a thread whenever one poll finds several sockets ready, and each sync still needs one.
 
