@@ -39,6 +39,9 @@ const (
 	stuckAfter = 15 * time.Second
 	// retryDelay is the wait before the same replica is sent another, by when its answer to the last is in.
 	retryDelay = 200 * time.Millisecond
+	// An offer has the group's whole state, and goes ahead of the background. So one that is turned down there keeps its
+	// place for restFactor times as long as a thin link takes to carry it, up to longestRest.
+	restFactor, longestRest = 200, 3 * time.Second
 	// However small a snapshot is, installing it flushes the receiver's memtable. So one that is routine, or shares its
 	// place, keeps that for leastTime: a node sends another 20 routine ones a second. It must be less than retryDelay.
 	leastTime = 150 * time.Millisecond
@@ -116,6 +119,7 @@ type outgoing struct {
 	id     uint64
 	index  uint64
 	whole  int64 // about how large it is, if it has all the history; or else zero
+	offer  int   // its size
 	weight int   // see Config.weight
 
 	view     *mvcc.View // nil once over
@@ -132,6 +136,8 @@ type outgoing struct {
 	round        uint64        // rises each time that it goes back to the first of unstored
 
 	beganAt, heardAt, askedAt, movedAt, retryAt clock.Instant
+
+	restsUntil clock.Instant // see restFactor
 }
 
 // NewSender returns a sender. firstID must be random, to tell its transfers from an earlier boot's.
@@ -148,7 +154,7 @@ func (s *Sender) Wants(need Need) bool {
 			s.update(t, need)
 			return false
 		}
-		holds := !t.over || (need.Routine || t.weight < sharers) && s.Clock.Since(t.beganAt) < leastTime
+		holds := !t.over || s.Clock.Now() < t.restsUntil || (need.Routine || t.weight < sharers) && s.Clock.Since(t.beganAt) < leastTime
 		if holds && t.Lane == need.Lane && t.Pinned == need.Pinned { // those in the background are slow, and must keep no other waiting
 			active += t.weight
 			if t.To == need.To {
@@ -168,6 +174,7 @@ func (s *Sender) Wants(need Need) bool {
 func (s *Sender) update(t *outgoing, need Need) {
 	if t.Lane == wire.Bulk && need.Lane != wire.Bulk {
 		t.rewind() // it is wanted now, and what is on Bulk may be very long in coming
+		t.restsUntil = 0
 	}
 	t.waiting = t.waiting && t.Lane == need.Lane
 	if t.Need = need; t.index < need.Keep && t.accepted && !t.complete {
@@ -272,8 +279,10 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 	// After a merge, a lock may be below the threshold. Its writes will build on the versions just before it.
 	t.exporter = t.view.Export(state.Span, min(state.GCThreshold, state.Resolved()), state.Closed)
 	s.transfers = append(s.transfers, t)
+	encoded := codec.Marshal(state)
+	t.offer = len(encoded)
 	s.Out.Send(t.To, wire.Client, &wire.Offer{
-		Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state), Bytes: bytes,
+		Transfer: t.id, Leader: leader, Term: term, State: encoded, Bytes: bytes,
 		Thin: s.Links.Full(t.To), Background: t.Lane == wire.Bulk, Unmeasured: need.Unmeasured,
 	})
 }
@@ -305,6 +314,9 @@ func (s *Sender) Receive(from plan.NodeID, receipt *wire.Receipt) {
 	case receipt.Over:
 		if s.end(t); t.complete {
 			t.retryAt = max(t.retryAt, t.heardAt.Add(t.Repeats))
+		} else if capacity := s.Links.Capacity(t.To); capacity > 0 && t.Lane == wire.Bulk {
+			rest := time.Duration(restFactor * float64(t.offer) / capacity * float64(time.Second))
+			t.restsUntil = t.heardAt.Add(min(rest, longestRest))
 		}
 	case receipt.Lost && receipt.Round == t.round:
 		t.rewind()
@@ -395,7 +407,7 @@ func (s *Sender) Tick() {
 		}
 		s.pump(t)
 	}
-	s.transfers = slices.DeleteFunc(s.transfers, func(t *outgoing) bool { return t.view == nil && now > t.retryAt })
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *outgoing) bool { return t.view == nil && now > max(t.retryAt, t.restsUntil) })
 }
 
 // ask keeps both ends from timing out, and finds out about losses. That question follows the chunks down
