@@ -597,6 +597,10 @@ See [one-admission.md](one-admission.md). The tests of floods and bystanders in 
 
 ## With parallel backups
 
+- `backup.TestABatchAndItsGuardArePermittedInTheSameSites` went with the guard for each policy that it tested. A guard now sits beside its page's first key, and transactions hide confined keys by padding.
+  `TestARestoreWritesNoKeyToASiteThatItsPolicyBars` still looks at the barred sites' disks, and now does so for a directory too.
+- The tests of `test/backup` pass their file to `backup.Restore` in `RestoreOptions`, and are otherwise unchanged.
+
 ## With writes that share an entry
 
 ## With fewer wake-ups

@@ -17,20 +17,39 @@ import (
 
 func backupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup FILE",
+		Use:   "backup {FILE | --to DESTINATION}",
 		Short: "Save a snapshot of a live cluster's keys and policies",
 		Long: "Save a snapshot of a live cluster's keys and policies. It holds every write that was\n" +
 			"acknowledged before it began, and all or none of each transaction. FILE appears only\n" +
 			"once it has been written to its end.\n\n" +
 			"While groups are down it saves all the other keys, names those left out, and exits with\n" +
 			"status 3. Such a partial backup never replaces an existing FILE: it goes to FILE.partial,\n" +
-			"or if that exists to FILE.partial.2, and so on.",
-		Args: oneArgument,
+			"or if that exists to FILE.partial.2, and so on.\n\n" +
+			"With --to the nodes write it themselves, in parallel. " + destinationHelp,
+		Args: fileOr("to", "incremental", "keep-history", "s3-endpoint"),
 	}
-	return withClient(command, func(ctx context.Context, client admin.Client, args []string) error {
+	var options backup.SaveOptions
+	to, locate := command.Flags().String("to", "", "the `DESTINATION` that the nodes write to"), withS3(command)
+	// This saves time and room in proportion to the keys that have not changed, and covers every moment since the last
+	// backup. It is off because it is of no use without those before it. See journal/parallel-backups.md.
+	command.Flags().BoolVar(&options.Incremental, "incremental", false, "save only the changes since the destination's last backup")
+	command.Flags().DurationVar(&options.KeepHistory, "keep-history", backup.DefaultKeepHistory,
+		"how long the nodes then keep the history that the next incremental backup needs")
+	return withClient(command, func(ctx context.Context, client admin.Client, args []string) (err error) {
+		if len(args) == 0 {
+			if options.To, err = locate(*to); err != nil {
+				return err
+			}
+			stored, err := backup.SaveTo(ctx, client, options, showProgress(command.ErrOrStderr()))
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "backup %s in %v\n", stored.ID, options.To)
+			return showSummary(command.OutOrStdout(), "saved", stored.ID, stored.Summary)
+		}
 		var summary backup.Summary
 		path := args[0]
-		err := writeWhole(&path, func(out io.Writer) (err error) {
+		err = writeWhole(&path, func(out io.Writer) (err error) {
 			summary, err = backup.Save(ctx, client, out, showProgress(command.ErrOrStderr()))
 			if len(summary.Omissions) > 0 {
 				path = unusedName(path) // an older backup, even a partial one, may be the last that has those keys
@@ -46,39 +65,58 @@ func backupCommand() *cobra.Command {
 
 func restoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Load a backup into a new, empty cluster",
+		Use:   "restore {FILE | --from DESTINATION}",
+		Short: "Load a backup into a new cluster, or one prefix into a live one",
 		Long: "Load a backup into a new, empty cluster. The whole file is checked before anything\n" +
 			"changes. Keep clients away until it is done. Every key gets version 1, and a new\n" +
 			"revision above the old cluster's, whatever the new cluster's clocks say.\n\n" +
-			"If the backup is partial, the keys that it lacks are named, and the exit status is 3.",
-		Args: oneArgument,
+			"If the backup is partial, the keys that it lacks are named, and the exit status is 3.\n\n" +
+			"With --prefix only that must be empty, and the other keys stay in use. If a restore is\n" +
+			"interrupted, the same command resumes it.\n\n" +
+			"With --from the nodes read the backup themselves, in parallel. " + destinationHelp,
+		Args: fileOr("from", "as-of", "s3-endpoint"),
 	}
+	from, locate := command.Flags().String("from", "", "the `DESTINATION` that holds the backups"), withS3(command)
+	var options backup.RestoreOptions
+	command.Flags().Func("as-of", "the `MOMENT` to restore: a time, a revision or a backup's ID (default: the newest)", func(text string) (err error) {
+		options.AsOf, err = backup.ParseMoment(text)
+		return err
+	})
+	command.Flags().Func("prefix", "restore only the keys with this `PREFIX`", func(text string) (err error) {
+		options.Prefix, err = admin.Key(text).Bytes()
+		return err
+	})
 	// This finds a damaged backup before it is needed; its time was not measured. It is off because it restores nothing.
 	// Turn it on after making or copying a backup. See journal/backup.md.
-	check := command.Flags().Bool("check", false, "only check the file, which needs no cluster")
+	check := command.Flags().Bool("check", false, "only check the backup, which needs no cluster")
 	// This lets a backup go into a cluster that cannot meet its policies, and there is no other gain to measure. It is
 	// off because keys may then be put in sites that those barred. Turn it on if the sites differ, and set the new
 	// policies first. See journal/bug-keys-in-barred-sites.md.
-	noPolicies := command.Flags().Bool("no-policies", false, "leave out the policies and pins")
-	return withClient(command, func(ctx context.Context, client admin.Client, args []string) error {
-		file, err := os.Open(args[0])
-		if err != nil {
+	command.Flags().BoolVar(&options.NoPolicies, "no-policies", false, "leave out the policies and pins")
+	return withClient(command, func(ctx context.Context, client admin.Client, args []string) (err error) {
+		name := "the backup"
+		if len(args) > 0 {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			name, options.File = args[0], file
+		} else if options.From, err = locate(*from); err != nil {
 			return err
 		}
-		defer file.Close()
 		var summary backup.Summary
 		verb, progress := "restored", showProgress(command.ErrOrStderr())
 		if *check {
 			verb = "checked"
-			summary, err = backup.Check(ctx, file, progress)
+			summary, err = backup.Check(ctx, options, progress)
 		} else {
-			summary, err = backup.Restore(ctx, client, file, !*noPolicies, progress)
+			summary, err = backup.Restore(ctx, client, options, progress)
 		}
 		if err != nil {
 			return err
 		}
-		return showSummary(command.OutOrStdout(), verb, args[0], summary)
+		return showSummary(command.OutOrStdout(), verb, name, summary)
 	})
 }
 

@@ -57,7 +57,7 @@ func rootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	section("Try it:", demoCommand(), labCommand(), benchCommand(), chaosCommand())
-	section("Run it:", nodeCommand(), initCommand(), certsCommand(), backupCommand(), restoreCommand())
+	section("Run it:", nodeCommand(), initCommand(), certsCommand(), backupCommand(), backupsCommand(), restoreCommand())
 	section("Look at a cluster:", lookingCommands()...)
 	section("Change a cluster:", changingCommands()...)
 	return root

@@ -31,7 +31,7 @@ func TestARestoreFromAClusterThatWasAheadKeepsHeadersInOrder(t *testing.T) {
 
 	lab := labtest.Start(t, cluster.Options{Topology: topology.Uniform(60*time.Millisecond, "a", "b", "c"), MaxProcs: 4})
 	must(t, lab.WaitSettled(t.Context()))
-	_, err = backup.Restore(t.Context(), admin.Client{Addr: lab.Nodes()[0].Admin}, bytes.NewReader(file.Bytes()), true, quiet)
+	_, err = backup.Restore(t.Context(), admin.Client{Addr: lab.Nodes()[0].Admin}, backup.RestoreOptions{File: bytes.NewReader(file.Bytes())}, quiet)
 	must(t, err)
 
 	var clients []*clientv3.Client

@@ -78,7 +78,7 @@ func TestUsersAndRolesSurviveARestore(t *testing.T) {
 		t.Fatalf("a restore that was refused wrote %v", got)
 	}
 	looked := false
-	_, err = backup.Restore(ctx, open.as("root", "old").admin, bytes.NewReader(file), true, func(stage string, _, _ backup.Size) {
+	_, err = backup.Restore(ctx, open.as("root", "old").admin, backup.RestoreOptions{File: bytes.NewReader(file)}, func(stage string, _, _ backup.Size) {
 		if stage == "restoring" {
 			looked = true
 			open.getGives("acct/1", rpctypes.ErrUserEmpty)

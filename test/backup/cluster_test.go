@@ -162,7 +162,7 @@ func TestABackupUnderWritesOutlivesItsNode(t *testing.T) {
 	})
 	must(t, errors.Join(err, killed))
 	stop()
-	_, err = backup.Restore(t.Context(), target.admin, bytes.NewReader(file.Bytes()), true, quiet)
+	_, err = backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: bytes.NewReader(file.Bytes())}, quiet)
 	must(t, err)
 
 	got := target.contents(0)
@@ -243,7 +243,7 @@ func TestRevisionsDoNotGoBackAcrossARestore(t *testing.T) {
 	lost := source.put("key", "lost")
 
 	target.succeeds("split", "m")
-	_, err = backup.Restore(t.Context(), target.admin, bytes.NewReader(file.Bytes()), true, quiet)
+	_, err = backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: bytes.NewReader(file.Bytes())}, quiet)
 	must(t, err)
 	must(t, errors.Join(target.lab.Kill(cluster.All), target.lab.Start(cluster.All)))
 	must(t, target.lab.WaitSettled(t.Context()))

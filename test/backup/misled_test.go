@@ -159,7 +159,7 @@ func TestARestoreWritesNothingToAnotherStore(t *testing.T) {
 	}
 	target, address := startBehindRelay(t)
 	move := sync.OnceFunc(func() { address.leadTo(other) })
-	_, err := backup.Restore(t.Context(), target.admin, source.save(), true, func(stage string, _, _ backup.Size) {
+	_, err := backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: source.save()}, func(stage string, _, _ backup.Size) {
 		if stage == "restoring" {
 			move()
 		}
@@ -183,7 +183,7 @@ func TestARestoreChangesNoPolicyOfAnotherStore(t *testing.T) {
 		}
 	}})
 	defer proxy.Close()
-	_, err := backup.Restore(t.Context(), admin.Client{Addr: proxy.URL}, source.save(), true, quiet)
+	_, err := backup.Restore(t.Context(), admin.Client{Addr: proxy.URL}, backup.RestoreOptions{File: source.save()}, quiet)
 	if got := other.policies(); len(got) > 0 || !errors.As(err, new(admin.OtherCluster)) {
 		t.Errorf("the other store has the policies %+v, and the restore ended with %v", got, err)
 	}
@@ -197,7 +197,7 @@ func TestALateWriteOfARestoreUndoesNothing(t *testing.T) {
 	source.put("b", "saved")
 	source.put("large", "saved"+strings.Repeat("v", 1536<<10-len("largesaved")-6)) // the very most that a put may hold
 	target, network := startBehindRelay(t)
-	_, err := backup.Restore(t.Context(), target.admin, source.save(), true, quiet)
+	_, err := backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: source.save()}, quiet)
 	must(t, err)
 	if !maps.Equal(target.contents(0), source.contents(0)) {
 		t.Fatal("the clusters differ")
@@ -226,7 +226,7 @@ func TestABackupAndARestoreWaitForLockedKeys(t *testing.T) {
 	source.fill("key/", "saved")
 	target, network := startBehindRelay(t)
 	writes := network.failOnce(pb.KV_Txn_FullMethodName, "saved", false, locked)
-	_, err := backup.Restore(t.Context(), target.admin, source.save(), true, quiet)
+	_, err := backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: source.save()}, quiet)
 	must(t, err)
 	reads := network.failOnce(pb.KV_Range_FullMethodName, "", false, locked)
 	summary, err := backup.Save(t.Context(), target.admin, new(bytes.Buffer), quiet)
@@ -244,7 +244,7 @@ func TestAGuardThatIsInDoubtIsNotPutAgain(t *testing.T) {
 	target, network := startBehindRelay(t)
 	for _, applied := range []bool{false, true} {
 		puts := network.failOnce(pb.KV_Put_FullMethodName, "", applied, rpctypes.ErrGRPCTimeout)
-		_, err := backup.Restore(t.Context(), target.admin, source.save(), true, quiet)
+		_, err := backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: source.save()}, quiet)
 		want := map[string]string{}
 		if applied {
 			want = source.contents(0)
@@ -262,7 +262,7 @@ func TestARestoreOutlastsADiskThatIsFullForAMoment(t *testing.T) {
 	source.fill("key/", "saved")
 	target, network := startBehindRelay(t)
 	writes := network.failOnce(pb.KV_Txn_FullMethodName, "saved", false, rpctypes.ErrGRPCNoSpace)
-	_, err := backup.Restore(t.Context(), target.admin, source.save(), true, quiet)
+	_, err := backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: source.save()}, quiet)
 	must(t, err)
 	if got := target.contents(0); !maps.Equal(got, source.contents(0)) || writes.Load() < 2 {
 		t.Errorf("%d keys were restored, in %d writes", len(got), writes.Load())

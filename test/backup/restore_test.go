@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
+	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
@@ -49,6 +50,12 @@ func TestARestoreKeepsWithinTheLargestRequest(t *testing.T) {
 // With --sites, "only these hold replicas".
 func TestARestoreWritesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
 	t.Parallel()
+	t.Run("file", func(t *testing.T) { restoreConfinedKeys(t, false) })
+	t.Run("directory", func(t *testing.T) { restoreConfinedKeys(t, true) })
+}
+
+func restoreConfinedKeys(t *testing.T, fromDirectory bool) {
+	t.Parallel()
 	source := start(t, "a b c")
 	source.succeeds("policy", "set", "--prefix", "customs/", "--sites", "a,b,c")
 	source.fill("customs/whose/", "must-not-leave")
@@ -61,7 +68,12 @@ func TestARestoreWritesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
 	must(t, err)
 	defer file.Close()
 	inA := target.Nodes()[slices.IndexFunc(target.Nodes(), func(n cluster.Node) bool { return n.Site == "a" })]
-	_, err = backup.Restore(t.Context(), admin.Client{Addr: inA.Admin}, file, true, quiet)
+	options := backup.RestoreOptions{File: file}
+	if fromDirectory {
+		options = backup.RestoreOptions{From: bucket.Location{Path: t.TempDir()}}
+		source.saveTo(options.From.Path, false, quiet)
+	}
+	_, err = backup.Restore(t.Context(), admin.Client{Addr: inA.Admin}, options, quiet)
 	must(t, err)
 	time.Sleep(time.Second)
 	for _, n := range target.Nodes() {

@@ -50,12 +50,13 @@ var folders = []struct {
 	}},
 	{"network", [][]string{{"certs", "errand", "fec", "socket"}, {"rpc", "transport"}}},
 	{"server", [][]string{
-		{"auth", "fastget", "hugepages", "lessor", "logging", "machine", "memory", "watch"},
+		{"auth", "bucket", "fastget", "hugepages", "lessor", "logging", "machine", "memory", "watch"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},
 		{"overview", "registry"},
 		{"admin"},
-		{"backup", "node"},
+		{"backup"},
+		{"node"},
 	}},
 }
 

@@ -65,6 +65,10 @@ type GCPin struct {
 	Until    kv.Revision // a reading of the clock, so that the pin of a backup that dies expires
 }
 
+// ForNextBackup is set in the ID of a pin that only keeps history for an incremental backup that has yet to begin. Such a
+// pin gives way to a full disk, and to other pins.
+const ForNextBackup = 1 << 63
+
 // Code implements codec.Value.
 func (h *GCPin) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &h.ID)
@@ -94,6 +98,12 @@ func (r *View) LowerToPins(gcThreshold, reading kv.Revision) kv.Revision {
 		}
 	}
 	return gcThreshold
+}
+
+// LowerToRunningBackups is LowerToPins without those that are ForNextBackup.
+func (r *View) LowerToRunningBackups(gcThreshold, reading kv.Revision) kv.Revision {
+	running := View{GCPins: slices.DeleteFunc(slices.Clone(r.GCPins), func(h GCPin) bool { return h.ID&ForNextBackup != 0 })}
+	return running.LowerToPins(gcThreshold, reading)
 }
 
 // Member returns the member with that ID.

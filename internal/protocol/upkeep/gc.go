@@ -135,6 +135,9 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	full := c.node.Peers.Disk(c.node.Self).Full
 	compacted := min(state.Compacted, c.readingAgo(MinHistory))
 	expired := c.node.Peers.Membership().LowerToPins(c.readingAgo(c.retention), c.node.Clock.Reading())
+	if full {
+		expired = c.node.Peers.Membership().LowerToRunningBackups(c.readingAgo(c.retention), c.node.Clock.Reading())
+	}
 	threshold := thresholdAt(state, max(expired, compacted))
 	collect := threshold > state.GCThreshold && (c.worthwhile(s, full) || s.collectedAt == 0 || compacted > state.GCThreshold)
 	// Every replica needs its size once, to know what moving it would cost. The leader must keep up, to split it.

@@ -112,6 +112,9 @@ func (s *script) collect(c envtest.Command) bool {
 		s.visit(s.replica(0))
 	case "pin":
 		pin := membership.GCPin{Revision: s.revisions[c.Arg(0).Int()], Until: s.Time.Reading() + clock.Revisions(time.Hour)}
+		if c.Has("for-next-backup") {
+			pin.ID = membership.ForNextBackup
+		}
 		s.Peers.Membership().GCPins = []membership.GCPin{pin}
 	case "compact":
 		s.replica(0).State().Compacted = s.revisions[c.Arg(1).Int()]

@@ -236,7 +236,7 @@ type (
 	GCPinRequest struct {
 		ID       uint64      `json:"id"`
 		Revision kv.Revision `json:"revision"`
-		Seconds  uint16      `json:"seconds"`
+		Seconds  uint32      `json:"seconds"`
 	}
 	// AdvanceRequest has a cluster carry on from a revision that another one reached.
 	AdvanceRequest struct {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
+
+func (s *server) backupTask(ctx context.Context, l *loop.Loop, task json.RawMessage) (any, error) {
+	return s.BackupTask(ctx, l, s.Leases(l).Store(ctx), task)
+}
 
 // gcPin keeps a revision readable while a backup is made of it.
 func gcPin(ctx context.Context, l *loop.Loop, request GCPinRequest) error {

@@ -64,6 +64,8 @@ type Config struct {
 	Census func(*loop.Loop) census.Node
 	// Leases returns the means to save and restore leases through the node's loop.
 	Leases func(*loop.Loop) *lessor.Lessor
+	// BackupTask does the node's part of a backup or restore.
+	BackupTask func(context.Context, *loop.Loop, ttl.Store, json.RawMessage) (any, error)
 	// Listen gives a client port to a node of a new store.
 	Listen func(port uint16) (Listening, error)
 	// Recover runs a recovery from this node.
@@ -102,6 +104,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("GET /api/limits", get(s, s.limits))
 	api.Handle("POST /api/policies/remove", exchange(s, removePolicy))
 	api.Handle("POST /api/gc-pin", post(s, gcPin))
+	api.Handle("POST /api/backup-task", exchange(s, s.backupTask))
 	api.Handle("POST /api/advance", post(s, advance))
 	api.Handle("POST /api/leases/list", exchange(s, s.listLeases))
 	api.Handle("POST /api/leases/hold", post(s, s.restoreLeases(ttl.Hold)))

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/bcrypt"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
 
 // Export returns the present rules, which must not be modified.
@@ -32,6 +34,9 @@ func (r *Rules) IsRoot(name, password string) bool {
 	user := r.Users[name]
 	return slices.Contains(user.Roles, Root) && bcrypt.CompareHashAndPassword(user.Hash, []byte(password)) == nil
 }
+
+// Overlaps reports whether a permission names some key of a span.
+func (p Permission) Overlaps(span keys.Span) bool { return p.span().Overlaps(span) }
 
 // A Conflict is why a backup's rules cannot be added to a cluster's.
 type Conflict string

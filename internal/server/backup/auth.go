@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
@@ -51,6 +53,32 @@ func (c *cluster) checkRules(ctx context.Context, saved *auth.Rules) error {
 			"root; or enable Auth on this cluster first, whose user root is then kept")
 	}
 	return own.CheckImport(saved)
+}
+
+// rolesFor returns the rules that a restore of one span adds: the saved roles that name its keys, and that the cluster
+// lacks. It adds no users and does not turn Auth on, since either would change who may use the other keys.
+func (c *cluster) rolesFor(ctx context.Context, span keys.Span, saved *auth.Rules) (*auth.Rules, error) {
+	if saved == nil {
+		return nil, nil
+	}
+	var own auth.Rules
+	if err := c.get(ctx, "/api/auth", &own); err != nil {
+		return nil, err
+	}
+	if saved.Enabled && !own.Enabled {
+		return nil, errors.New("the backup has Auth on, so enable Auth on this cluster first")
+	}
+	added := &auth.Rules{Roles: maps.Clone(saved.Roles)}
+	for role, held := range saved.Roles {
+		_, exists := own.Roles[role]
+		if exists || !slices.ContainsFunc(held, func(p auth.Permission) bool { return p.Overlaps(span) }) {
+			delete(added.Roles, role)
+		}
+	}
+	if added.Empty() {
+		return nil, nil
+	}
+	return added, nil
 }
 
 // invoke makes a call, and logs in first if the node turns out to ask for that.

@@ -29,7 +29,8 @@ const (
 	callTimeout    = 2 * time.Minute  // for all the attempts at one request
 	enterTimeout   = 15 * time.Second // for a first node that serves: enough for a restart, and soon over for a wrong address
 	retryPause     = 100 * time.Millisecond
-	readers        = 8 // groups read at once
+	readers        = 8  // groups read at once
+	probes         = 64 // groups asked at once for something small
 )
 
 // A cluster is a way to reach a cluster that outlasts the loss of any of its nodes. No call goes to another cluster,
@@ -45,6 +46,8 @@ type node struct {
 	conn  *link
 	kv    pb.KVClient
 
+	name   string
+	down   bool // when the command began
 	site   plan.Site
 	limits admin.Limits // zero unless it has been asked, and has answered
 }
@@ -67,7 +70,7 @@ func connect(ctx context.Context, named admin.Client) (*cluster, error) {
 	for _, m := range members {
 		conn := newLink(m.Client, named.Cluster, security)
 		conn.user, conn.password = named.User, named.Password
-		n := node{named, conn, pb.NewKVClient(conn), m.Site, admin.Limits{}}
+		n := node{named, conn, pb.NewKVClient(conn), m.Name, m.Health == "down", m.Site, admin.Limits{}}
 		if m.ID != c.status.ID {
 			n.admin.Addr = m.Admin
 		}
@@ -266,9 +269,9 @@ func spansOf(groups []admin.Group) (spans []keys.Span, size Size, err error) {
 }
 
 // forEach visits a few spans at a time, and stops at the first error.
-func forEach(ctx context.Context, spans []keys.Span, visit func(context.Context, keys.Span) error) error {
+func forEach(ctx context.Context, spans []keys.Span, atOnce int, visit func(context.Context, keys.Span) error) error {
 	visits, ctx := errgroup.WithContext(ctx)
-	visits.SetLimit(readers)
+	visits.SetLimit(atOnce)
 	for _, s := range spans {
 		visits.Go(func() error { return visit(ctx, s) })
 	}

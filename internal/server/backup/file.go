@@ -1,5 +1,8 @@
-// Package backup copies a live cluster's keys to a file, and loads such a file into a new cluster.
-// It is a client of the store: it uses the admin API and etcd's, and touches no node's disk.
+// Package backup copies a live cluster's keys to a file or a destination, and loads them into a cluster.
+//
+// The command that runs a backup or restore is a client of the store: it uses the admin API and etcd's. All of a file
+// passes through it. A destination (catalog.go) is written and read by the nodes, and the command only gives out their
+// tasks (worker.go). Those are made of ordinary reads, feeds and transactions, so they need no group to stay as it is.
 //
 // A backup is the keys and values at one revision, which is at or above that of every write that
 // was acknowledged before it began, together with the policies, users, roles and leases. It keeps no history,
@@ -76,6 +79,8 @@ type Size struct{ Keys, Bytes int64 }
 
 func (s Size) String() string { return fmt.Sprintf("%d keys, %.1f MB", s.Keys, float64(s.Bytes)/1e6) }
 
+func (s Size) plus(more Size) Size { return Size{s.Keys + more.Keys, s.Bytes + more.Bytes} }
+
 func (s *Size) add(p page) {
 	s.Keys += int64(len(p))
 	s.Bytes += int64(p.bytes())
@@ -84,9 +89,42 @@ func (s *Size) add(p page) {
 type record struct {
 	key, value []byte
 	lease      int64
+	change     *change // nil, except in an incremental backup
 }
 
-// A page is some records, in key order.
+type change struct {
+	revision int64
+	deleted  bool
+	replaces prior
+}
+
+// A prior is the version that a key had before a change, or zero if it had none.
+type prior struct {
+	fingerprint uint64
+	lease       int64
+	length      int // of the value
+}
+
+func (p prior) exists() bool { return p.fingerprint != 0 }
+
+func (r record) deletes() bool { return r.change != nil && r.change.deleted }
+
+func (r record) replaces() prior {
+	if r.change == nil {
+		return prior{}
+	}
+	return r.change.replaces
+}
+
+func (ch *change) Code(c *codec.Coder) {
+	codec.Int(c, 1, &ch.revision)
+	codec.Bool(c, 2, &ch.deleted)
+	codec.Uint(c, 3, &ch.replaces.fingerprint)
+	codec.Int(c, 4, &ch.replaces.lease)
+	codec.Int(c, 5, &ch.replaces.length)
+}
+
+// A page is some records in key order, or some changes in order of revision.
 type page []record
 
 func (p *page) Code(c *codec.Coder) {
@@ -94,6 +132,7 @@ func (p *page) Code(c *codec.Coder) {
 		codec.Bytes(c, 1, &r.key)
 		codec.Bytes(c, 2, &r.value)
 		codec.Int(c, 3, &r.lease)
+		codec.Optional(c, 4, &r.change)
 	})
 }
 

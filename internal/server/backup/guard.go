@@ -1,91 +1,96 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 )
 
-// guardWait is how long a guard whose put has an unknown outcome is given to appear.
-const guardWait = 10 * time.Second
+// A write whose outcome was unknown may be applied at any later time, and must not then undo a later round, or what a
+// client has done. No condition on its own keys can ensure that: a key that was deleted is just like one that was never
+// written. So each write is conditional on a guard, and the raising of each guard on the restore's claim.
 
-// A guard is a key that exists only while a restore writes, and on which each of its writes is conditional. An attempt
-// whose outcome was unknown may be applied at any later time, and must not then undo what a client has done. No condition
-// on the batch's own keys can ensure that: a key that a client has deleted is just like one that was never written.
-type guard []byte
+// claimWait is how long a claim whose put has an unknown outcome is given to appear.
+const claimWait = 10 * time.Second
 
-func (g guard) stands() *pb.Compare {
-	return &pb.Compare{Key: g, Target: pb.Compare_VERSION, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_Version{}}
+// A guard is a key that exists only while one page is written. It is next to the page's first key, so that a batch and
+// its guard are nearly always in one group. Each attempt puts it anew, which fences the attempts before.
+type guard struct {
+	Key      []byte
+	Revision int64
 }
 
-// guards has one for each prefix that is confined to some sites, and one for all other keys. Every group in a
-// transaction logs the keys of all the others, so a batch and its guard must be permitted in the same sites.
-type guards struct {
-	sites    policy.Table
-	byPrefix map[string]guard
+// A claim is a key that exists from a restore's first write to its end. Its name says what is being restored, so only the
+// same restore can resume. Its value is the number of rounds that are done, and a nonce.
+type claim struct {
+	name       string
+	key, value []byte // the value is nil while there is no such key
+	rounds     int
 }
 
-func newGuards(sites policy.Table) guards {
-	gs := guards{sites, make(map[string]guard)}
-	name := fmt.Sprintf("shapeshift-restore-%016x", rand.Uint64())
-	for _, p := range append(policy.Table{{}}, sites...) {
-		g := guard(p.Prefix + name)
-		for next := 0; next <= 0xff && gs.prefixOf(g) != p.Prefix; next++ { // a longer prefix has claimed it
-			g = guard(p.Prefix + string([]byte{byte(next)}) + name)
+var errDisplaced = final{errors.New("another run of this restore has taken over, or a client has deleted its keys")}
+
+// findClaim fails if another restore has claimed the prefix.
+func (c *cluster) findClaim(ctx context.Context, prefix []byte, revision int64, source string) (*claim, error) {
+	const mark = "shapeshift-restore-"
+	cl := &claim{name: fmt.Sprintf("%s%d-%016x", mark, revision, xxhash.Sum64String(source))}
+	cl.key = append(slices.Clone(prefix), cl.name...)
+	key, end := bounds(keys.Prefix(keys.User(string(prefix) + mark)))
+	found, err := c.read(ctx, &pb.RangeRequest{Key: key, RangeEnd: end, Limit: firstPage})
+	for _, r := range found.GetKvs() {
+		if !bytes.Equal(r.Key, cl.key) {
+			if other, _, _ := bytes.Cut(r.Key[len(key):], []byte("-")); cl.value == nil {
+				err = fmt.Errorf("it is not empty: a restore as of revision %.20q is unfinished; run that again, or delete its keys", other)
+			}
+			continue
 		}
-		gs.byPrefix[p.Prefix] = g
+		cl.value = r.Value
+		_, err = fmt.Sscan(string(r.Value), &cl.rounds)
 	}
-	return gs
+	return cl, err
 }
 
-// prefixOf returns the prefix whose policy decides where a key may be.
-func (gs guards) prefixOf(key []byte) string { return gs.sites.For(keys.User(string(key))).Prefix }
-
-// cover returns the guard of a batch's first key, and as much of the batch as has that guard.
-func (gs guards) cover(batch page) (guard, page) {
-	prefix, n := gs.prefixOf(batch[0].key), 1
-	for n < len(batch) && gs.prefixOf(batch[n].key) == prefix {
-		n++
-	}
-	return gs.byPrefix[prefix], batch[:n]
+// guardKey returns the key of the guard of the nth page, given the page's first key.
+func (cl *claim) guardKey(first []byte, nth int) []byte {
+	return fmt.Appendf(nil, "%s\x00%s-%d", first[:min(len(first), maxPrefix)], cl.name, nth)
 }
 
-// each visits many guards at a time, and stops at the first error.
-func (gs guards) each(ctx context.Context, visit func(context.Context, guard) error) error {
-	visits, ctx := errgroup.WithContext(ctx)
-	visits.SetLimit(writers)
-	for _, g := range gs.byPrefix {
-		visits.Go(func() error { return visit(ctx, g) })
-	}
-	return visits.Wait()
+func (cl *claim) stands() []*pb.Compare {
+	return []*pb.Compare{{Key: cl.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: cl.value}}}
 }
 
-// raiseGuard never repeats a put that may yet be applied, which could bring the guard back after it was dropped.
-func (c *cluster) raiseGuard(ctx context.Context, g guard) error {
+// stake makes a claim, or takes it from an earlier run. It never repeats a put that may yet be applied, which could bring
+// the claim back after it was dropped.
+func (c *cluster) stake(ctx context.Context, cl *claim) error {
+	if cl.value != nil {
+		return c.renew(ctx, cl, cl.rounds)
+	}
+	cl.value = []byte("0 " + rand.Text())
 	var doubt error
 	var since time.Time
 	return c.call(ctx, func(ctx context.Context, n node) error {
-		found, err := n.kv.Range(ctx, &pb.RangeRequest{Key: g})
+		found, err := n.kv.Range(ctx, &pb.RangeRequest{Key: cl.key})
 		switch {
 		case err != nil || found.Count > 0:
 			return err
-		case doubt != nil && time.Since(since) > guardWait:
+		case doubt != nil && time.Since(since) > claimWait:
 			return status.Errorf(codes.Aborted, "the outcome of the first write is unknown: %v", doubt)
 		case doubt != nil:
 			return doubt
 		}
-		_, err = n.kv.Put(ctx, &pb.PutRequest{Key: g})
+		_, err = n.kv.Put(ctx, &pb.PutRequest{Key: cl.key, Value: cl.value})
 		if !errors.Is(err, rpctypes.ErrGRPCNoLeader) && !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) &&
 			!errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 			doubt, since = err, time.Now()
@@ -94,9 +99,33 @@ func (c *cluster) raiseGuard(ctx context.Context, g guard) error {
 	})
 }
 
-func (c *cluster) dropGuard(ctx context.Context, g guard) error {
+// renew records how many rounds are done. No guard that was asked for until now can be raised afterwards.
+func (c *cluster) renew(ctx context.Context, cl *claim, rounds int) error {
+	value := fmt.Append(nil, rounds, " ", rand.Text())
+	response, err := c.txn(ctx, &pb.TxnRequest{
+		Compare: cl.stands(), Success: []*pb.RequestOp{putOp(record{key: cl.key, value: value})}, Failure: []*pb.RequestOp{getOp(cl.key)},
+	})
+	if err != nil {
+		return err
+	}
+	if found := response.Responses[0].GetResponseRange().GetKvs(); !response.Succeeded && (len(found) == 0 || !bytes.Equal(found[0].Value, value)) {
+		return errDisplaced
+	}
+	cl.value, cl.rounds = value, rounds
+	return nil
+}
+
+func (n node) raise(ctx context.Context, cl *claim, key []byte) (guard, error) {
+	response, err := n.kv.Txn(ctx, &pb.TxnRequest{Compare: cl.stands(), Success: []*pb.RequestOp{putOp(record{key: key})}})
+	if err == nil && !response.Succeeded {
+		err = errDisplaced
+	}
+	return guard{key, response.GetHeader().GetRevision()}, err
+}
+
+func (c *cluster) drop(ctx context.Context, key []byte) error {
 	return c.call(ctx, func(ctx context.Context, n node) error {
-		_, err := n.kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: g})
+		_, err := n.kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: key})
 		return err
 	})
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,15 +36,24 @@ func (r *reach) leases(ctx context.Context, revision int64) (all []ttl.Lease, er
 	}
 }
 
-// withUnlisted adds to a backup's leases those that only its keys name, as they may if it is partial. It takes over named.
-func withUnlisted(listed []ttl.Lease, named map[int64]bool) []ttl.Lease {
+// leasesToRestore returns those that keys have, given how many each has, and if whole is set all the listed ones too.
+// One that no backup lists, as it was brief or a backup is partial, gets ttl.LostTTL.
+func leasesToRestore(listed, later []ttl.Lease, attached map[int64]int64, whole bool) (leases []ttl.Lease) {
+	ttls := make(map[int64]int64)
+	for _, lease := range slices.Concat(later, listed) {
+		ttls[lease.ID] = lease.TTL
+	}
 	for _, lease := range listed {
-		delete(named, lease.ID)
+		if whole && attached[lease.ID] <= 0 {
+			leases = append(leases, lease)
+		}
 	}
-	for id := range named {
-		listed = append(listed, ttl.Lease{ID: id, TTL: ttl.LostTTL})
+	for id, count := range attached {
+		if count > 0 {
+			leases = append(leases, ttl.Lease{ID: id, TTL: cmp.Or(ttls[id], ttl.LostTTL)})
+		}
 	}
-	return listed
+	return leases
 }
 
 func (c *cluster) postLeases(ctx context.Context, path string, leases []ttl.Lease) error {

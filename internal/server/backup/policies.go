@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -106,4 +107,31 @@ func checkSites(groups []admin.Group, table policy.Table) error {
 		}
 	}
 	return nil
+}
+
+// policiesFor returns the saved policies that a restore of one prefix sets: those within it, and the sites that it
+// inherited. What the cluster has set for the same keys is kept.
+func policiesFor(prefix string, saved, own []admin.Policy) (set []admin.Policy, err error) {
+	for _, p := range saved {
+		of, err := p.Prefix.Bytes()
+		if err != nil {
+			return nil, err
+		}
+		if strings.HasPrefix(of, prefix) && !slices.ContainsFunc(own, func(o admin.Policy) bool { return o.Prefix == p.Prefix }) {
+			set = append(set, p)
+		}
+	}
+	all := slices.Concat(own, set)
+	before, beforeErr := sitesOf(saved)
+	after, afterErr := sitesOf(all)
+	if sites := before.For(keys.User(prefix)).Sites; len(sites) > 0 && len(after.For(keys.User(prefix)).Sites) == 0 {
+		confined := admin.Policy{Prefix: admin.Quote(prefix)}
+		same := func(p admin.Policy) bool { return p.Prefix == confined.Prefix }
+		if i := slices.IndexFunc(all, same); i >= 0 {
+			confined = all[i]
+		}
+		confined.Sites = sites
+		set = slices.Insert(slices.DeleteFunc(set, same), 0, confined)
+	}
+	return set, errors.Join(beforeErr, afterErr)
 }

@@ -1,8 +1,8 @@
 package backup
 
 import (
-	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -25,54 +25,112 @@ const (
 	// The store compresses blocks of about storeBlockBytes, and a key's revisions then take about versionBytes.
 	storeBlockBytes = 8 << 10
 	versionBytes    = 8
+	sampleOneIn     = 8  // of the blocks are compressed for the estimate
+	putOverhead     = 32 // more than a put takes besides its key and value
 )
 
-// preflight reads the whole backup and rewinds it. It changes nothing, and fails if the restore could not finish.
-func (c *cluster) preflight(ctx context.Context, in io.ReadSeeker, withPolicies bool, progress Progress) (s Summary, err error) {
-	if s.Manifest, err = (&reader{in: bufio.NewReader(in)}).manifest(); err != nil {
-		return s, err
-	}
-	if err := rewind(in); err != nil {
-		return s, err
-	}
-	var policies []admin.Policy
-	if err := c.get(ctx, "/api/policies", &policies); err != nil {
-		return s, err
-	}
-	if withPolicies {
-		policies = append(policies, s.Policies...)
-	}
-	need := demand{stored: make(map[string]int64), leases: make(map[int64]bool)}
-	if need.sites, err = sitesOf(policies); err != nil {
-		return s, err
-	}
-	if s, err = check(ctx, in, progress, need.add); err != nil {
-		return s, err
-	}
-	s.Leases = withUnlisted(s.Leases, need.leases)
-	if _, err := c.count(ctx, 0); err != nil {
-		return s, err
-	}
-	if withPolicies {
-		if err := checkPolicies(ctx, c.nodes[0].admin, s.Policies); err != nil {
-			return s, fmt.Errorf("nothing was restored; give --no-policies, or mend this: %w", err)
+// contents describes the selected part of a page.
+type contents struct {
+	First      []byte // its least key, or nil if it has none
+	Size       Size   // of what is to be written
+	Added      int64  // how many more keys there are afterwards
+	Grown      int64  // the bytes of those that it creates
+	Stored     int64  // the estimated bytes on disk
+	LargestPut int    // as --max-request-bytes measures it
+	LargestKey []byte
+	Leases     map[int64]int64 // for each that it names, how many more keys have that afterwards
+}
+
+func contentsOf(p page) contents {
+	c := contents{Leases: make(map[int64]int64)}
+	c.Size.add(p)
+	var block, compressed []byte
+	var sampled, sampledTo, passed int64
+	for i, r := range p {
+		if i == 0 {
+			c.First = slices.Clone(r.key)
+		}
+		if old := r.replaces(); old.exists() {
+			c.Added--
+			c.Leases[old.lease]--
+		} else {
+			c.Grown += int64(len(r.key) + len(r.value))
+		}
+		if !r.deletes() {
+			c.Added++
+			c.Leases[r.lease]++
+		}
+		if len(r.key)+len(r.value)+putOverhead > c.LargestPut {
+			if size := proto.Size(&pb.PutRequest{Key: r.key, Value: r.value, Lease: r.lease}); size > c.LargestPut {
+				c.LargestPut, c.LargestKey = size, slices.Clone(r.key)
+			}
+		}
+		if block = append(append(block, r.key...), r.value...); len(block) >= storeBlockBytes || i == len(p)-1 {
+			for part := range slices.Chunk(block, 2*storeBlockBytes) {
+				if passed += int64(len(part)); sampled*sampleOneIn < passed {
+					compressed, _ = minlz.Encode(compressed[:cap(compressed)], part, minlz.LevelFastest) // which fails only on megabytes
+					sampled, sampledTo = sampled+int64(len(part)), sampledTo+int64(len(compressed))
+				}
+			}
+			block = block[:0]
 		}
 	}
-	if err := c.checkRules(ctx, s.Auth); err != nil {
-		return s, fmt.Errorf("nothing was restored: %w", err)
+	delete(c.Leases, 0)
+	c.Stored = c.Grown*sampledTo/max(sampled, 1) + versionBytes*max(c.Added, 0)
+	return c
+}
+
+// preflight reads the whole backup. It changes nothing, and fails if the restore could not finish.
+func (r *restore) preflight(ctx context.Context) (err error) {
+	c := r.cluster
+	if r.claim, err = c.findClaim(ctx, r.prefix, r.Revision, r.Cluster+r.source.name()); err != nil {
+		return err
+	}
+	if r.claim.value == nil {
+		if _, err := c.count(ctx, r.span(), 0); errors.Is(err, ErrNotEmpty) && len(r.prefix) > 0 {
+			return fmt.Errorf("the prefix %q is not empty; delete its keys first, or restore into another cluster", r.prefix)
+		} else if err != nil {
+			return err
+		}
+	}
+	var own []admin.Policy
+	if err := c.get(ctx, "/api/policies", &own); err != nil {
+		return err
+	}
+	if len(r.prefix) > 0 {
+		if r.Policies, err = policiesFor(string(r.prefix), r.Policies, own); err != nil {
+			return err
+		}
+		if r.Auth, err = c.rolesFor(ctx, r.span(), r.Auth); err != nil {
+			return err
+		}
+	}
+	need := demand{stored: make(map[string]int64)}
+	if need.sites, err = sitesOf(append(own, r.Policies...)); err != nil {
+		return err
+	}
+	if err := r.survey(ctx, need.sites); err != nil {
+		return err
+	}
+	for _, page := range r.pages {
+		need.add(page)
+	}
+	if err := checkPolicies(ctx, c.nodes[0].admin, r.Policies); err != nil {
+		return fmt.Errorf("give --no-policies, or mend this: %w", err)
+	}
+	if err := c.checkRules(ctx, r.Auth); err != nil {
+		return err
 	}
 	groups, err := c.groups(ctx)
 	if err != nil {
-		return s, err
+		return err
 	}
-	c.askLimits(ctx)
-	if err = c.checkRoom(&need, groups); err == nil {
-		err = c.keepNodesThatTake(&need)
+	if c.askLimits(ctx); r.claim.value == nil { // or else some of the room has been taken by the backup itself
+		if err := c.checkRoom(&need, groups); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return s, fmt.Errorf("nothing was restored: %w", err)
-	}
-	return s, rewind(in)
+	return c.keepNodesThatTake(&need)
 }
 
 func rewind(in io.Seeker) error {
@@ -88,36 +146,13 @@ type demand struct {
 	stored     map[string]int64 // the estimated bytes on disk, by the prefix whose policy places them
 	largestPut int              // as --max-request-bytes measures it
 	largestKey string
-	leases     map[int64]bool // that its keys name
-
-	block, compressed []byte
 }
 
-func (d *demand) add(p page) {
-	var prefix string
-	for _, r := range p {
-		if r.lease != 0 {
-			d.leases[r.lease] = true
-		}
-		if size := proto.Size(&pb.PutRequest{Key: r.key, Value: r.value, Lease: r.lease}); size > d.largestPut {
-			d.largestPut, d.largestKey = size, string(r.key)
-		}
-		if own := d.sites.For(keys.User(string(r.key))).Prefix; own != prefix || len(d.block) >= storeBlockBytes {
-			d.endBlock(prefix)
-			prefix = own
-		}
-		d.block = append(append(d.block, r.key...), r.value...)
-		d.stored[prefix] += versionBytes
+func (d *demand) add(c contents) {
+	if c.LargestPut > d.largestPut {
+		d.largestPut, d.largestKey = c.LargestPut, string(c.LargestKey)
 	}
-	d.endBlock(prefix)
-}
-
-func (d *demand) endBlock(prefix string) {
-	for part := range slices.Chunk(d.block, minlz.MaxBlockSize) {
-		d.compressed, _ = minlz.Encode(d.compressed[:cap(d.compressed)], part, minlz.LevelFastest) // which fails only on a larger part
-		d.stored[prefix] += int64(len(d.compressed))
-	}
-	d.block = d.block[:0]
+	d.stored[d.sites.For(keys.User(string(c.First))).Prefix] += c.Stored
 }
 
 // at returns the bytes of one copy of all that a site may hold.

@@ -114,6 +114,14 @@ func (r *reach) outages(ctx context.Context) (groups []admin.Group, outages []ou
 	return groups, outages, err
 }
 
+// lacking returns what has been left out, or an error if that is everything.
+func (r *reach) lacking() ([]Omission, error) {
+	if len(r.within(keys.Clients)) == 0 {
+		return r.omissions, fmt.Errorf("no key can be read: %s", r.omissions[0].Why)
+	}
+	return r.omissions, nil
+}
+
 // within returns the parts of a span that have not been left out.
 func (r *reach) within(s keys.Span) keys.Set {
 	r.mu.Lock()
@@ -124,19 +132,18 @@ func (r *reach) within(s keys.Span) keys.Set {
 // readFirst calls read for the first part of a span that has not been left out, and returns that part,
 // which is empty if there is none. If the part turns out to be down, it goes on to what is left.
 func (r *reach) readFirst(
-	ctx context.Context, s keys.Span, read func(ctx context.Context, n node, key, end []byte) error,
+	ctx context.Context, via *cluster, s keys.Span, read func(ctx context.Context, n node, part keys.Span) error,
 ) (keys.Span, error) {
 	for parts := r.within(s); len(parts) > 0; parts = r.within(s) {
 		part, began := parts[0], time.Now()
-		key, end := bounds(part)
-		err := r.cluster.call(ctx, func(ctx context.Context, n node) error {
+		err := via.call(ctx, func(ctx context.Context, n node) error {
 			if time.Since(began) > stalledAfter {
 				r.lookAgain(ctx)
 			}
 			if !slices.Equal(r.within(part), keys.Set{part}) {
 				return errOmitted
 			}
-			return read(ctx, n, key, end)
+			return read(ctx, n, part)
 		})
 		if !errors.Is(err, errOmitted) {
 			return part, err

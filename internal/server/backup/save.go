@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
@@ -40,44 +41,62 @@ func Save(ctx context.Context, named admin.Client, out io.Writer, progress Progr
 		return s, err
 	}
 	defer c.close()
+	err = c.atOneRevision(ctx, &s, func(v view) error {
+		return v.save(ctx, v.spans, out, &s, func() { progress("saving", s.Size, v.total) })
+	})
+	return s, err
+}
+
+// A view is a cluster as a backup found it.
+type view struct {
+	*reach
+	groups     []admin.Group
+	spans      []keys.Span
+	total      Size // an estimate
+	systemDown bool
+}
+
+// atOneRevision fills in a manifest, and calls save while its revision is pinned.
+func (c *cluster) atOneRevision(ctx context.Context, s *Summary, save func(view) error) error {
 	r := &reach{cluster: c}
 	groups, err := r.look(ctx)
 	if err != nil {
-		return s, err
+		return err
 	}
 	spans, total, err := spansOf(groups)
 	if err != nil {
-		return s, err
+		return err
 	}
 	systemDown := hasSystemDown(groups)
 	release, err := c.pinRevision(ctx, systemDown)
 	if err != nil {
-		return s, err
+		return err
 	}
 	defer release()
 
-	s.Cluster, s.Time = c.status.Cluster, time.Now().UTC()
-	if s.Revision, err = r.revision(ctx, spans); err != nil {
-		return s, err
+	v := view{r, groups, spans, total, systemDown}
+	if s.Revision, s.Time, err = v.revision(ctx); err != nil {
+		return err
 	}
+	s.Cluster = c.status.Cluster
 	if err := c.get(ctx, "/api/policies", &s.Policies); err != nil {
-		return s, err
+		return err
 	}
 	if s.Auth, err = c.rules(ctx, systemDown); err != nil {
-		return s, err
+		return err
 	}
 	if s.Leases, err = r.leases(ctx, s.Revision); err != nil {
-		return s, err
+		return err
 	}
-	err = r.save(ctx, spans, out, &s, func() { progress("saving", s.Size, total) })
+	err = save(v)
 	switch {
 	case !errors.Is(err, rpctypes.ErrGRPCCompacted):
-		return s, err
+		return err
 	case systemDown:
-		return s, fmt.Errorf("revision %d was given up during the backup; while the system group is down it cannot "+
+		return fmt.Errorf("revision %d was given up during the backup; while the system group is down it cannot "+
 			"be kept beyond the nodes' --retention, so raise that or bring the group back", s.Revision)
 	}
-	return s, fmt.Errorf("revision %d was compacted during the backup; run it again while no client calls Compact, "+
+	return fmt.Errorf("revision %d was compacted during the backup; run it again while no client calls Compact, "+
 		"and no recovery runs", s.Revision)
 }
 
@@ -95,14 +114,14 @@ func (r *reach) save(ctx context.Context, spans []keys.Span, out io.Writer, s *S
 		wrote()
 		return file.page(p)
 	}
-	err = forEach(ctx, spans, func(ctx context.Context, span keys.Span) error {
+	err = forEach(ctx, spans, readers, func(ctx context.Context, span keys.Span) error {
 		return r.readPages(ctx, span, s.Revision, write)
 	})
 	if err != nil {
 		return err
 	}
-	if s.Omissions = r.omissions; len(r.within(keys.Clients)) == 0 {
-		return fmt.Errorf("no key can be read: %s", s.Omissions[0].Why)
+	if s.Omissions, err = r.lacking(); err != nil {
+		return err
 	}
 	return file.end(s.Omissions...)
 }
@@ -111,9 +130,9 @@ func (r *reach) save(ctx context.Context, spans []keys.Span, out io.Writer, s *S
 // called. If the GC pin lapses the backup may fail, but cannot be wrong. So while the system group, which
 // records the pins, is down, the backup goes ahead without one, and takes it if the group comes back.
 func (c *cluster) pinRevision(ctx context.Context, systemDown bool) (release func(), err error) {
-	id := rand.Uint64()
+	id := rand.Uint64() &^ membership.ForNextBackup
 	set := func(ctx context.Context, d time.Duration) error {
-		request := admin.GCPinRequest{ID: id, Revision: c.status.Revision, Seconds: uint16(d.Seconds())}
+		request := admin.GCPinRequest{ID: id, Revision: c.status.Revision, Seconds: uint32(d.Seconds())}
 		return c.post(ctx, "/api/gc-pin", request)
 	}
 	held := false
@@ -152,10 +171,13 @@ func (c *cluster) pinRevision(ctx context.Context, systemDown bool) (release fun
 
 // revision returns one that is at or above every write acknowledged so far, of the keys in reach. No one
 // node knows that, but the header of a read is at or above every write to the keys that it read.
-func (r *reach) revision(ctx context.Context, spans []keys.Span) (int64, error) {
+// It also returns about when the cluster was at that revision.
+func (v view) revision(ctx context.Context) (int64, time.Time, error) {
 	var mu sync.Mutex
-	newest := int64(r.cluster.status.Revision)
-	read := func(ctx context.Context, n node, key, end []byte) error {
+	newest, at := int64(v.cluster.status.Revision), time.Now()
+	read := func(ctx context.Context, n node, part keys.Span) error {
+		key, end := bounds(part)
+		sent := time.Now()
 		// This fails at the first key, and so reads the span without going through it.
 		never := &pb.Compare{
 			Key: key, RangeEnd: end,
@@ -164,26 +186,34 @@ func (r *reach) revision(ctx context.Context, spans []keys.Span) (int64, error) 
 		response, err := n.kv.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{never}})
 		mu.Lock()
 		defer mu.Unlock()
-		newest = max(newest, response.GetHeader().GetRevision())
+		if revision := response.GetHeader().GetRevision(); revision > newest {
+			newest, at = revision, sent
+		}
 		return err
 	}
-	err := forEach(ctx, spans, func(ctx context.Context, s keys.Span) error {
+	err := v.eachSpan(ctx, read)
+	return newest, at.UTC().Truncate(time.Millisecond), err
+}
+
+// eachSpan makes a small read of each part of each span that has not been left out.
+func (v view) eachSpan(ctx context.Context, read func(context.Context, node, keys.Span) error) error {
+	return forEach(ctx, v.spans, probes, func(ctx context.Context, s keys.Span) error {
 		for {
-			part, err := r.readFirst(ctx, s, read)
+			part, err := v.readFirst(ctx, v.cluster, s, read)
 			if err != nil || part.Empty() {
 				return err
 			}
 			s.Start = part.End
 		}
 	})
-	return newest, err
 }
 
 func (r *reach) readPages(ctx context.Context, s keys.Span, revision int64, each func(page) error) error {
 	limit := int64(firstPage)
 	for !s.Empty() {
 		var response *pb.RangeResponse
-		part, err := r.readFirst(ctx, s, func(ctx context.Context, n node, key, end []byte) (err error) {
+		part, err := r.readFirst(ctx, r.cluster, s, func(ctx context.Context, n node, part keys.Span) (err error) {
+			key, end := bounds(part)
 			response, err = n.kv.Range(ctx, &pb.RangeRequest{Key: key, RangeEnd: end, Revision: revision, Limit: limit})
 			return err
 		})
@@ -200,7 +230,7 @@ func (r *reach) readPages(ctx context.Context, s keys.Span, revision int64, each
 		}
 		p := make(page, len(response.Kvs))
 		for i, found := range response.Kvs {
-			p[i] = record{found.Key, found.Value, found.Lease}
+			p[i] = record{key: found.Key, value: found.Value, lease: found.Lease}
 		}
 		if err := each(p); err != nil {
 			return err

@@ -26,6 +26,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
@@ -232,6 +233,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			},
 			Census:     func(running *loop.Loop) census.Node { return p.incarnation.Load().census(running) },
 			Leases:     p.lessor,
+			BackupTask: backup.NewWorker().Do,
 			Recover:    p.recover,
 			Listen:     func(port uint16) (admin.Listening, error) { return p.incarnation.Load().moveClientPort(port) },
 			StartAlone: func(ctx context.Context) error { return p.incarnation.Load().startAlone(ctx) },

@@ -21,6 +21,7 @@ func (g Registry) SetGCPin(ctx context.Context, pin membership.GCPin, now kv.Rev
 	}
 	_, err := g.updateIf(ctx, current, func(r *membership.View) ([]kv.Op, error) {
 		var writes []kv.Op
+		var spare membership.GCPin // the oldest that may give way
 		others, recorded := 0, false
 		for _, h := range r.GCPins {
 			switch {
@@ -30,11 +31,16 @@ func (g Registry) SetGCPin(ctx context.Context, pin membership.GCPin, now kv.Rev
 				writes = append(writes, kv.Op{Kind: kv.OpDelete, Span: keys.Point(gcPinKey(h.ID))})
 			default:
 				others++
+				if h.ID&membership.ForNextBackup != 0 && (spare.ID == 0 || h.Revision < spare.Revision) {
+					spare = h
+				}
 			}
 		}
 		switch {
 		case recorded || pin.Until <= now:
 			return writes, nil
+		case others >= maxGCPins && spare.ID != 0:
+			writes = append(writes, kv.Op{Kind: kv.OpDelete, Span: keys.Point(gcPinKey(spare.ID))})
 		case others >= maxGCPins:
 			return nil, refuse("%d backups are under way, or have just died; wait for one to end", others)
 		}

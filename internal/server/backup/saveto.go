@@ -1,0 +1,169 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
+)
+
+// By default, hourly incremental backups can miss one turn.
+const DefaultKeepHistory, MaxKeepHistory = 150 * time.Minute, 8 * 24 * time.Hour
+
+// SaveOptions describes a backup to a destination.
+type SaveOptions struct {
+	To          bucket.Location
+	Incremental bool          // save only the changes since the cluster's last whole backup there
+	KeepHistory time.Duration // how long the nodes then keep what the next incremental backup needs
+}
+
+// SaveTo has the nodes write a backup. As with Save, the caller must look at the omissions.
+func SaveTo(ctx context.Context, named admin.Client, o SaveOptions, progress Progress) (s Stored, err error) {
+	if o.KeepHistory < 0 || o.KeepHistory > MaxKeepHistory {
+		return s, fmt.Errorf("--keep-history must be from 0 to %v", MaxKeepHistory)
+	}
+	d, err := open(o.To)
+	if err != nil {
+		return s, err
+	}
+	c, err := connect(ctx, named)
+	if err != nil {
+		return s, err
+	}
+	defer c.close()
+	if c.status.Version.Active < version.Pledges {
+		return s, errNotFinalized
+	}
+	if o.To.S3 == nil {
+		if err := os.MkdirAll(o.To.Path, 0o700); err != nil {
+			return s, err
+		}
+	}
+	var parent Listed
+	if o.Incremental {
+		if parent, err = d.newest(ctx, c.status.Cluster); err != nil {
+			return s, err
+		}
+	}
+	// A backup is listed after its parent, whatever this machine's clock says.
+	stamp := max(time.Now().UTC().Format(idTime), parent.ID[:min(len(parent.ID), len(idTime))])
+	s.ID, s.Parent = stamp+"-"+rand.Text()[:8], parent.ID
+	if err := d.Put(ctx, s.ID+begunSuffix, nil); err != nil {
+		return s, d.unwritable(err)
+	}
+	defer func() {
+		if err == nil || len(s.Pieces) == 0 {
+			_ = d.Remove(ctx, s.ID+begunSuffix) // it would only be listed
+		}
+	}()
+	err = c.atOneRevision(ctx, &s.Summary, func(v view) error {
+		err := v.export(ctx, d, &s, parent.Revision, progress)
+		switch {
+		case o.Incremental && errors.Is(err, rpctypes.ErrGRPCCompacted):
+			return fmt.Errorf("the history since backup %s has gone: its --keep-history has passed, or there was a full disk, a Compact "+
+				"or a recovery; make a full backup, without --incremental", parent.ID)
+		case err != nil:
+			return err
+		}
+		if s.Omissions, err = v.lacking(); err != nil {
+			return err
+		}
+		if o.Incremental && len(s.Omissions) > 0 {
+			return fmt.Errorf("%v cannot be read: %s; try later, or save the rest without --incremental", s.Omissions[0].Range, s.Omissions[0].Why)
+		}
+		if err := d.writeManifest(ctx, &s); err != nil || v.systemDown || len(s.Omissions) > 0 {
+			return d.unwritable(err)
+		}
+		// A destination has one pin, which each backup moves on.
+		id := xxhash.Sum64String(o.To.String()) | membership.ForNextBackup
+		pin := admin.GCPinRequest{ID: id, Revision: kv.Revision(s.Revision), Seconds: uint32(o.KeepHistory.Seconds())}
+		if err := c.post(ctx, "/api/gc-pin", pin); err != nil {
+			return fmt.Errorf("backup %s is whole, but the history for an incremental one is not being kept: %w", s.ID, err)
+		}
+		return nil
+	})
+	return s, err
+}
+
+// newest returns the last backup of a cluster that another can build on.
+func (d destination) newest(ctx context.Context, cluster string) (Listed, error) {
+	all, err := d.list(ctx)
+	if err != nil {
+		return Listed{}, err
+	}
+	for _, l := range slices.Backward(all) {
+		if l.Cluster == cluster && l.Problem == "" && !l.Partial {
+			return l, nil
+		}
+	}
+	return Listed{}, fmt.Errorf("%v has no whole backup of cluster %s; make one first, without --incremental", d.at, cluster)
+}
+
+// export has the replicas write the pieces of a backup: of the changes after a revision, unless that is zero.
+func (v view) export(ctx context.Context, d destination, s *Stored, after int64, progress Progress) error {
+	sites, err := sitesOf(s.Policies)
+	if err != nil {
+		return err
+	}
+	if after != 0 {
+		if v.total = (Size{}); s.Revision <= after {
+			return rpctypes.ErrGRPCCompacted
+		}
+		if err := v.checkHistory(ctx, after); err != nil {
+			return err
+		}
+	}
+	var mu sync.Mutex
+	voters := func(key string) []string { return groupOf(v.groups, key).VoterNodes } // which have all the history
+	return v.cluster.spread(ctx, v.spans, sites, voters, func(ctx context.Context, via *cluster, i int) error {
+		for span, after, round := v.spans[i], kv.Revision(after), 0; !span.Empty(); {
+			var out exported
+			part, err := v.readFirst(ctx, via, span, func(ctx context.Context, n node, part keys.Span) error {
+				o, err := n.run(ctx, task{At: d.at, Backup: s.ID, Export: &export{rangeOf(part), after, kv.Revision(s.Revision)}})
+				out = o.Exported
+				return err
+			})
+			if err != nil || part.Empty() {
+				return err
+			}
+			if out.Piece.Round = round; out.Piece.Name != "" {
+				mu.Lock()
+				s.Pieces, s.Size = append(s.Pieces, out.Piece), s.plus(out.Size)
+				progress("saving", s.Size, v.total)
+				mu.Unlock()
+			}
+			if out.Rest == nil {
+				span.Start = part.End
+			} else if after != 0 {
+				after, round = out.Rest.After, round+1
+			} else if span.Start, err = out.Rest.Start.Stored(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// checkHistory finds out, before anything is written, whether some group has given up a revision.
+func (v view) checkHistory(ctx context.Context, revision int64) error {
+	return v.eachSpan(ctx, func(ctx context.Context, n node, part keys.Span) error {
+		key, _ := bounds(part)
+		_, err := n.kv.Range(ctx, &pb.RangeRequest{Key: key, Revision: revision, CountOnly: true})
+		return err
+	})
+}

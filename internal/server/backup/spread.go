@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+)
+
+// spread visits some spans, a few at a time at each node, and stops at the first error. A span goes to the node with the
+// fewest so far, among those that suit its first key, or else among all. If that node fails, its visits go on through
+// others. None goes through a site that the policies bar from the span, unless they bar every site from some of it.
+func (c *cluster) spread(
+	ctx context.Context, spans []keys.Span, sites policy.Table, suited func(key string) []string,
+	visit func(ctx context.Context, via *cluster, i int) error,
+) error {
+	type stop struct {
+		via *cluster
+		i   int
+	}
+	queues, ways := make(map[string][]stop), make(map[string]*cluster)
+	for i, span := range spans {
+		var barred []plan.Site
+		for _, site := range c.status.Sites {
+			if !sites.Permits(span, site.Name) {
+				barred = append(barred, site.Name)
+			}
+		}
+		isBarred := func(n node) bool { return len(barred) < len(c.status.Sites) && slices.Contains(barred, n.site) }
+		names, best, least := suited(span.Start), -1, 0
+		for j, n := range c.nodes {
+			cost := len(queues[n.name])
+			if n.down {
+				cost += 2 * len(spans)
+			} else if !slices.Contains(names, n.name) {
+				cost += len(spans)
+			}
+			if !isBarred(n) && (best < 0 || cost < least) {
+				best, least = j, cost
+			}
+		}
+		if best < 0 {
+			return fmt.Errorf("no node in a permitted site can take %v", rangeOf(span))
+		}
+		name := c.nodes[best].name
+		way := fmt.Sprint(name, barred)
+		if ways[way] == nil {
+			ways[way] = &cluster{status: c.status, nodes: slices.DeleteFunc(slices.Concat(c.nodes[best:], c.nodes[:best]), isBarred)}
+		}
+		queues[name] = append(queues[name], stop{ways[way], i})
+	}
+	visits, ctx := errgroup.WithContext(ctx)
+	for _, queue := range queues {
+		// Neighbours are often in one group, so those that run together are taken from far apart.
+		next, stride := make(chan stop, len(queue)), (len(queue)+tasksPerNode-1)/tasksPerNode
+		for first := range stride {
+			for i := first; i < len(queue); i += stride {
+				next <- queue[i]
+			}
+		}
+		close(next)
+		for range tasksPerNode {
+			visits.Go(func() error {
+				for s := range next {
+					if err := visit(ctx, s.via, s.i); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+	}
+	return visits.Wait()
+}
+
+// groupOf returns the group of a key, from a list of them all.
+func groupOf(groups []admin.Group, key string) admin.Group {
+	after := sort.Search(len(groups), func(i int) bool {
+		start, _ := groups[i].Start.Stored() // a wrong group would only be slower
+		return !groups[i].System && start > key
+	})
+	return groups[max(after, 1)-1]
+}

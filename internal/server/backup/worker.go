@@ -1,0 +1,131 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// tasksPerNode bounds the pieces that a node has in memory, whoever asks.
+const tasksPerNode = 3
+
+// A task is what one call asks of a node: to write, check or ingest one piece. Each can be repeated, at any node.
+type task struct {
+	At     bucket.Location `json:"at"`
+	Backup string          `json:"backup"`
+	Export *export         `json:"export,omitempty"`
+
+	Piece     piece     `json:"piece"`
+	Selection selection `json:"selection"`
+	Ingest    *ingest   `json:"ingest,omitempty"` // if nil, the piece is only checked
+}
+
+type outcome struct {
+	Exported  exported `json:"exported"`
+	Contents  contents `json:"contents"`
+	Compacted bool     `json:"compacted,omitempty"`
+	Refusal   string   `json:"refusal,omitempty"` // a final error
+}
+
+// A final error is one that no retry would mend.
+type final struct{ error }
+
+func (f final) Unwrap() error              { return f.error }
+func (f final) GRPCStatus() *status.Status { return status.New(codes.Aborted, f.Error()) }
+
+var errNotFinalized = errors.New("directories and S3 stores need every node upgraded, and then `shapeshift finalize`; " +
+	"until then use a backup FILE")
+
+// run has a node do a task.
+func (n node) run(ctx context.Context, t task) (o outcome, err error) {
+	switch err := n.admin.Exchange(ctx, "/api/backup-task", t, &o); {
+	case err != nil:
+		return o, err
+	case o.Compacted:
+		return o, rpctypes.ErrGRPCCompacted
+	case o.Refusal != "":
+		return o, final{fmt.Errorf("%s: %s", n.name, o.Refusal)}
+	}
+	return o, nil
+}
+
+// A Worker does a node's share of backups and restores. It keeps nothing between tasks.
+type Worker struct{ turns *semaphore.Weighted }
+
+// NewWorker returns the worker of one node.
+func NewWorker() Worker { return Worker{semaphore.NewWeighted(tasksPerNode)} }
+
+// Do does a task, which must have come from an operator.
+func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request json.RawMessage) (any, error) {
+	var t task
+	if json.Unmarshal(request, &t) != nil || !validID.MatchString(t.Backup) {
+		return outcome{Refusal: "that is not a task of a backup"}, nil
+	}
+	if !l.Membership().Active(version.Pledges) {
+		return nil, errNotFinalized // it may be about to hear otherwise
+	}
+	if err := w.turns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer w.turns.Release(1)
+	switch o, err := t.do(ctx, local{l, store}); {
+	case errors.Is(err, kv.ErrCompacted):
+		return outcome{Compacted: true}, nil
+	case errors.As(err, new(final)):
+		return outcome{Refusal: err.Error()}, nil
+	default:
+		return o, err
+	}
+}
+
+// do needs no node if the task is only a check.
+func (t task) do(ctx context.Context, n local) (o outcome, err error) {
+	d, err := open(t.At)
+	if err != nil {
+		return o, final{err}
+	}
+	if t.Export != nil {
+		o.Exported, err = t.Export.write(ctx, n, d, t.Backup)
+		return o, err
+	}
+	p, err := d.readPiece(ctx, t.Backup, t.Piece)
+	if err != nil {
+		if _, unseen := d.Get(ctx, t.Backup+manifestSuffix, 0); errors.Is(unseen, fs.ErrNotExist) {
+			err = d.unshared(t.Backup + manifestSuffix)
+		}
+		return o, err
+	}
+	if p = t.Selection.of(p); t.Ingest != nil {
+		return o, t.Ingest.write(ctx, n, p)
+	}
+	return outcome{Contents: contentsOf(p)}, nil
+}
+
+// local is the store as a node's own tasks reach it: through its coordinator, and so under admission control.
+type local struct {
+	loop  *loop.Loop
+	store ttl.Store
+}
+
+// do waits out refusals for overload.
+func (n local) do(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	for ; ; time.Sleep(retryPause) {
+		if result, err := n.store.Do(t); !errors.Is(err, kv.ErrOverloaded) || ctx.Err() != nil {
+			return result, err
+		}
+	}
+}
