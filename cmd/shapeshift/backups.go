@@ -39,7 +39,7 @@ func fileOr(destination string, needing ...string) cobra.PositionalArgs {
 			return fmt.Errorf("give a FILE or --%s, and not both", destination)
 		case given:
 			return nil
-		case len(args) == 1 && (strings.Contains(args[0], "://") || strings.HasSuffix(args[0], "/")):
+		case len(args) == 1 && (strings.Contains(args[0], "://") || strings.HasSuffix(args[0], "/") || isDirectory(args[0])):
 			return fmt.Errorf("that is not a plain file; give a directory or an S3 store with --%s", destination)
 		}
 		for _, name := range needing {
@@ -49,6 +49,11 @@ func fileOr(destination string, needing ...string) cobra.PositionalArgs {
 		}
 		return oneArgument(command, args)
 	}
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }
 
 func backupsCommand() *cobra.Command {

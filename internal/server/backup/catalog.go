@@ -202,6 +202,7 @@ type Moment struct {
 
 // ParseMoment reads a revision, a time with its zone, or a backup's ID.
 func ParseMoment(text string) (Moment, error) {
+	text = strings.TrimSpace(text)
 	if revision, err := strconv.ParseInt(text, 10, 64); err == nil && revision > 0 {
 		return Moment{Revision: revision}, nil
 	}

@@ -1,0 +1,59 @@
+# Backups that the nodes write and ingest
+
+**Summary.** A backup passed through one client, and every batch of a restore through one group, so more nodes made neither faster. Now the
+command only gives out tasks, and each node writes, checks or ingests pieces of 16 MiB. The tasks are made of ordinary reads, feeds and
+transactions. With three nodes on three cores a backup is about twice as fast, and a restore only 1.2 times, since those cores were already full.
+**The aim of a restore half as fast as a backup was missed:** it is a sixth to a quarter. No run had more cores, so the scaling is unmeasured.
+
+## The problem
+
+On 20 cores, 376ec710 backed up at 214 MB/s and restored at 41; on 8 it restored at 27, which is 21 hours for 2 TB. The restore did not split first,
+and each batch compared one guard key, which made it a transaction across groups. It needed an empty cluster, and could not resume.
+
+## Options
+
+| for | option | |
+| --- | --- | --- |
+| export | Copy each replica's tables | Needs its own rules for locks, splits, merges and moves. Not built. |
+| | **Read at the revision, on a node that has a voter** | Any node gives the same answer, so a task that fails goes to another. |
+| ingest | Log a reference to a file, which each replica ingests as a table | Skips the log, the memtable and the cache: probably the only way to the aim. But applying an entry would depend on an outside store, and feeds, checksums and permits would each need a case. Not built. |
+| | **Conditional batches at the leader** | Watchers, history, leases and admission control need nothing new. Each byte costs what a load's does. |
+| increments | Merge a range's files, and write each key once | A hot range's task has no bound on its time. Not built. |
+| | **Replay in rounds** | Every task is one piece. A key is written once for each piece that changes it, and watchers see those steps. |
+| credentials | Each node's own | Any operator could then use them. |
+| | **The caller's, sent with each task** | Nothing is stored. A node writes only beside a file that the caller has made, which also finds a directory that is not shared. |
+
+The S3 library is minio-go. Given static credentials and a region, it looks nothing up.
+
+## What keeps a restore right
+
+- Each page has a guard key beside it, so its batches stay in one group. Each attempt puts the guard anew, which fences a node that was only paused.
+- Guards are raised only while the restore's claim has its present value. The claim records the rounds that are done, and a second run takes it over.
+- Each change carries a fingerprint of the value that it replaced. A key that has neither that nor the new value is a client's, and ends the restore.
+  A count at the end finds keys that clients added. A client's deletion cannot be told from a key not yet written, if its page is tried again.
+
+The rule has no Spin model. `test/backup` tries late writes, interruptions, clients' writes and lost nodes on real processes.
+
+## History for the next backup
+
+Each backup leaves a GC pin for 2.5 hours, so hourly ones can miss a turn. A day would cost a busy cluster a day of versions on every replica. The pin gives way to a full
+disk and to a `Compact`. At first 16 such pins would have refused every further backup; now the oldest gives way. While one stands, voters' snapshots are larger, and learners' gaps do not expire.
+
+## Measured
+
+Three nodes of one site and the command, all on **three cores** of a busy machine, with three copies. One run each. A restore includes its check, placing and count.
+
+| MB/s | backup: 5bc627cc, to a file | to a directory | restore: 5bc627cc, from a file | from a directory | while it writes |
+| --- | --- | --- | --- | --- | --- |
+| 404 MB of 1 kB | 65 | 165 | 23 | 28 | 44 |
+| 784 MB of 49 kB | 113 | 211 | 43 | 52 | 66 |
+
+**Roofline.** A backup reads, hashes and writes a byte once. A restore has each of its copies received, logged, put in a memtable and flushed. So on shared
+cores or disks it cannot pass a third of a backup's rate with three copies, or a fifth with five, unless a copy costs less than an export. While it writes, a core takes a copy at 44 to 66 MB/s,
+and exports at 55 to 70. Between regions the links bound it too: each site must receive 80% of the data, which for 2 TB at 1 Gbit/s is 3.6 hours.
+
+A node's profile with 1 kB rows: the core full, the loop 51%, applying 19%, the log 9%, compaction 6%, reading and hashing the piece 6%, and the lookups of the
+per-key conditions 4%. So little is left in this package, and the next step is the ingestion of tables. One condition on a batch's range would save those lookups,
+but such writes are admitted one at a time in a group.
+
+**Not measured:** more than three cores, real machines, more than 1 GB, the rate of incremental backups, or of S3. A manifest for 2 TB would list 125,000 pieces.
