@@ -345,7 +345,9 @@ func restoreBadly(t *T) {
 		if kind == 4 {
 			cmd.Process.Kill()
 			wait()
-			t.expect(c.nodes[0].show("restore", b.file).rc != 0, "P59", "restored over an interrupted restore")
+			if t.expect(c.nodes[0].show("restore", b.file).rc == 0, "P59", "an interrupted restore did not resume") {
+				t.compare(b, m, old.c, c.nodes[2])
+			}
 		} else {
 			c.fault(c.nodes[kind/3], kind%3, 3)
 			o := wait()
