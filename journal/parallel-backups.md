@@ -3,7 +3,7 @@
 **Summary.** A backup passed through one client, and every batch of a restore through one group, so more nodes made neither faster. Now the
 command only gives out tasks, and each node writes, checks or ingests pieces of 16 MiB. The tasks are made of ordinary reads, feeds and
 transactions. With three nodes on three cores a backup is about twice as fast, and a restore only 1.2 times, since those cores were already full.
-**The aim of a restore half as fast as a backup was missed:** it is a sixth to a quarter. No run had more cores, so the scaling is unmeasured.
+**The aim of a restore half as fast as a backup was missed:** it is a sixth to a third. No run had more cores, so the scaling is unmeasured.
 
 ## The problem
 
@@ -47,6 +47,9 @@ Three nodes of one site and the command, all on **three cores** of a busy machin
 | --- | --- | --- | --- | --- | --- |
 | 404 MB of 1 kB | 65 | 165 | 23 | 28 | 44 |
 | 784 MB of 49 kB | 113 | 211 | 43 | 52 | 66 |
+
+With five regions on those cores, 152 MB took 3.2 s to save, and 9.5 s to restore as a prefix while one site was down. Another client's 50 puts a second took at most
+35 ms before, 55 during the backup and 671 during the restore.
 
 **Roofline.** A backup reads, hashes and writes a byte once. A restore has each of its copies received, logged, put in a memtable and flushed. So on shared
 cores or disks it cannot pass a third of a backup's rate with three copies, or a fifth with five, unless a copy costs less than an export. While it writes, a core takes a copy at 44 to 66 MB/s,
