@@ -32,7 +32,7 @@ Append and sync are at the slowest replica that the write needs. A transaction's
 The disk took 3.7 ms of a sync. Rotterdam's loops were over 90% busy, and the others about 60%. At 0.85 of the rate the machine was full and the run collapsed: each hop then took 22 to 52 ms, and gathering still 1.4.
 Reads were not traced.
 
-Bounds on gathering of 4, 2, 1 and 0 ms took turns every 2 s. It then took 1.7, 0.7, 0.5 and 0.9 ms, and the totals differed by far more than that, in no order. So it is as it was.
+Bounds on gathering of 4, 2, 1 and 0 ms took turns every 2 s. It then took 1.7, 0.7, 0.5 and 0.9 ms, and a write 161, 122, 118 and 147. With three turns each on that machine we took the totals for noise, and left the bound at 4.
 The branch `settings-in-turn` does the same for nine settings, among them the links' lingering and the kernel's time slice. It has no result: five runs were given too little time to load, and the sixth collapsed on a starved host.
 
 ## The CPU
@@ -87,11 +87,13 @@ Each row is one pair. Nothing failed in these, and no answer was wrong.
 | | µs of node CPU an operation | a put's mean, ms |
 | --- | --- | --- |
 | 5 nodes, 30 groups, 0.4 of the night's rate | 513 → 462 | 165 → **191** |
+| the same, with the halves exchanged | 502 → 473 | 145 → 127 |
+| the same, at 0.25 of the rate | 724 → 699 | 107 → 105 |
 | 5 nodes, 1,000 groups, 0.12 of the rate; cut off after 20 s | 1,460 → 1,412 | 131 → 125 |
 | 5 nodes, 0.02 of the rate, both on the same five cores | 1,674 → 1,651 | 137 → 134 |
 | `lab/peak` on 8 cores: 60,800 → 66,600 puts a second | 72.3 → 67.7 | |
 
-At 0.08 of the rate on those five cores both builds collapsed, and failed 23,463 and 15,091 operations. The latencies are mostly this machine's.
+At 0.08 of the rate on those five cores both builds collapsed, and failed 23,463 and 15,091 operations. So a busy night takes 6 to 10% less CPU, and a light one 1 to 3%. The latencies at 0.4 of the rate went both ways.
 **No gain in latency has been shown,** and the main job has not been timed with these changes alone.
 
 ## Why one node's puts do not rise threefold from 2 cores to 8
