@@ -28,6 +28,7 @@ import (
 // The tests named here flood a node and give a bystander one second, so they get the machine to themselves.
 func TestMain(m *testing.M) {
 	labtest.Main(m,
+		"TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne",
 		"TestAFloodOfCompactionsHoldsUpNobody",
 		"TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody",
 		"TestATxnOfTooManyOperationsIsRefusedCheaply",
