@@ -150,7 +150,7 @@ func (n *shared) step(s *situation, priced *model.Model, counts model.Flows, ela
 		Counts:  counts,
 		Grains:  observe.Grains(s.recent),
 		Elapsed: elapsed,
-		Crowd:   s.pooled,
+		Crowd:   s.crowd,
 		Cost:    func(to model.Choice) float64 { return n.switches.cost(s.model, s.choice, to) },
 	}
 }

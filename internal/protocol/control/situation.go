@@ -28,7 +28,7 @@ type situation struct {
 	span   keys.Span
 	ledFor time.Duration    // by this node
 	fled   plan.Site        // see switchTracker.fled
-	pooled bool             // its run chooses for it
+	crowd  bool             // it is in a run that is large enough to be priced as one
 	recent []observe.Counts // each site's traffic, a second
 
 	choice model.Choice // the goal's
@@ -54,7 +54,8 @@ func (p *planner) situation() *situation {
 		view: view, group: p.placer.Group(view.Membership.Policies.For(p.span.Start)), span: p.span,
 		ledFor: view.Clock.Since(p.since), recent: p.traffic.Recent(view.World),
 		choice: view.Places.Choice(goal), timing: timingOf(view, goal),
-		switching: p.replica.Switching(), fled: p.lastSwitch.fled(), pooled: p.enrolment.pooled(),
+		switching: p.replica.Switching(), fled: p.lastSwitch.fled(),
+		crowd: p.enrolment.run != nil && len(p.enrolment.run.members) >= minRun,
 	}
 	for _, node := range s.group.Plan.Replicas {
 		if p.replica.BetterLean(node) {

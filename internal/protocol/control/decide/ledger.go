@@ -285,7 +285,7 @@ func (l *Ledger) judge(a *account, step Step, alike float64, n novelty) Candidat
 	switch {
 	case a.credit < a.highest:
 		candidate.Obstacle = "its advantage is shrinking"
-	case a.credit < a.chance()*(3+n.familiar)/4: // that the traffic has changed is evidence too
+	case a.credit < a.chance():
 		candidate.Obstacle = "too few operations have been seen to rule out chance"
 	case a.age < age || candidate.Saving < bar:
 		candidate.Obstacle = "so small a gain must last longer"

@@ -7,20 +7,18 @@ import (
 )
 
 const (
-	// Odds that have risen by less than the first factor may only be swinging. Past the second the traffic is new.
-	sameOdds, newOdds = 5, 8
-	// Likewise for the share of the latency at stake that has moved to other sites.
-	sameSites, newSites = 0.15, 0.25
+	// Stakes that differ by less than the first share are the same, within a swing or chance. Past the second they are new.
+	sameStakes, newStakes = 0.17, 0.34
 	// A report that is late can hide operations, or double them for a moment, but cannot multiply them by this.
 	surgeFactor = 4
 )
 
-// A novelty compares the traffic with that at the last switch, by the odds of another plan: the latency that it would
-// save some operations, over what it would add to others; and by the sites of those operations. So a change shows even where
-// most of the traffic is local reads, which both plans serve alike.
+// A novelty compares the traffic with that at the last switch, as far as it matters between two plans. Each operation
+// counts by its stake, the difference between its latencies under them. So a change shows even where most of the
+// traffic is local reads, which every plan serves alike.
 type novelty struct {
-	familiar float64 // from 1 if the odds are much as they were, to 0 if the traffic is new
-	surge    bool    // it is new, and the operations that would gain have multiplied
+	familiar float64 // from 1 if the stakes are as they were, to 0 if they are new
+	surge    bool    // they are new, and the operations that would gain have multiplied
 }
 
 // noveltyOf takes the rates then and now, and the latencies under the present plan and the other.
@@ -29,20 +27,17 @@ func noveltyOf(then, now, present, other model.Flows) novelty {
 	if total := now.Total(); len(then) != len(now) || total.Shared > total.Writes {
 		return novelty{familiar: 1}
 	}
-	weigh := func(rates model.Flows) (gains, losses float64, bySite model.Flows) {
-		bySite = make(model.Flows, len(rates))
-		gains, losses = 1e-6, 1e-6 // so that the odds are always a number
+	weigh := func(rates model.Flows) (stakes model.Flows, gains float64) {
+		stakes = make(model.Flows, len(rates))
 		for site := range rates {
 			saved := present[site].Plus(-1, other[site]).Times(rates[site])
-			stakes := math.Abs(saved.Reads) + math.Abs(saved.Writes) + math.Abs(saved.Shared)
-			gains, losses = gains+(stakes+saved.Sum())/2, losses+(stakes-saved.Sum())/2
-			bySite[site].Reads = stakes
+			stakes[site] = model.Mix{Reads: math.Abs(saved.Reads), Writes: math.Abs(saved.Writes), Shared: math.Abs(saved.Shared)}
+			gains += (stakes[site].Sum() + saved.Sum()) / 2
 		}
-		return gains, losses, bySite
+		return stakes, gains
 	}
-	gained, lost, was := weigh(then)
-	gains, losses, is := weigh(now)
-	rise, moved := gains/losses/(gained/lost), is.Distance(was)
-	familiar := max(min((newOdds-rise)/(newOdds-sameOdds), (newSites-moved)/(newSites-sameSites), 1), 0)
-	return novelty{familiar, familiar == 0 && gains > surgeFactor*gained}
+	was, gainedThen := weigh(then)
+	is, gainsNow := weigh(now)
+	familiar := min(max((newStakes-is.Distance(was))/(newStakes-sameStakes), 0), 1)
+	return novelty{familiar, familiar == 0 && gainsNow > surgeFactor*gainedThen}
 }
