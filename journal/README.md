@@ -50,6 +50,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [link-capacity](link-capacity.md) | A site learns its link's capacity from its own queue; plans are priced in bytes, and a group may stop waiting for a site whose link is full. |
 | [shared-transactions](shared-transactions.md) | Groups that share requests are charged for choosing different plans; how far each workload is from its ideal latency, and why. |
 | [switching-rule](switching-rule.md) | A plan earns credit for the latency that it would have saved, so lasting changes are followed and oscillations are not. |
+| [controller-lag](controller-lag.md) | A plan need not last if the operations that it affects are plainly new. |
 | [runs](runs.md) | Neighbouring groups with like traffic are priced as one; what else thousands of groups cost. |
 | [splitting](splitting.md) | Groups are split where samples show that the mix of traffic changes. |
 | [bulk-loads](bulk-loads.md) | Ranges ahead of a load are split off and dealt round each site; new keys are paced by the slowest replica. |
@@ -88,6 +89,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [forked-steps](forked-steps.md) | A busy node runs its replicas on several threads, by fork and join, and not in loops of their own. |
 | [permits](permits.md) | A get of one key passes through no loop, here or at a neighbour; the striped cache beneath it. |
 | [pledges](pledges.md) | With `--clock-error`, a reader's promise to wait stands in for its acknowledgement. Either true clocks or even routes keep that safe. |
+| [reaches](reaches.md) | The model divides one trip between a pledged group's writes and far reads, by lags that the nodes measure. |
 | [turn-order](turn-order.md) | An iteration of the event loop syncs and sends before it applies; ten other changes were measured, and lost. |
 | [log-storage](log-storage.md) | All of a node's logs share one flat file, and not Pebble. |
 | [versions](versions.md) | How multi-version data is laid out in Pebble, cached and garbage-collected. |
