@@ -11,6 +11,8 @@ const (
 	sameStakes, newStakes = 0.17, 0.34
 	// A report that is late can hide operations, or double them for a moment, but cannot multiply them by this.
 	surgeFactor = 4
+	// With fewer operations a second, a group's rates are an average over several seconds, and still show what has gone.
+	leastRate = 100
 )
 
 // A novelty compares the traffic with that at the last switch, as far as it matters between two plans. Each operation
@@ -24,7 +26,7 @@ type novelty struct {
 // noveltyOf takes the rates then and now, and the latencies under the present plan and the other.
 func noveltyOf(then, now, present, other model.Flows) novelty {
 	// Groups whose writes mostly span them must move together, and haste would part them.
-	if total := now.Total(); len(then) != len(now) || total.Shared > total.Writes {
+	if total := now.Total(); len(then) != len(now) || total.Shared > total.Writes || total.Sum() < leastRate {
 		return novelty{familiar: 1}
 	}
 	weigh := func(rates model.Flows) (stakes model.Flows, gains float64) {

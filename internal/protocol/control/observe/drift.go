@@ -49,9 +49,9 @@ func (t *Traffic) Ahead(by time.Duration, present model.Flows, seconds float64) 
 		})
 		// If rates were carried down to nothing, the mix of what was left would be chance.
 		ahead[site] = model.Mix{
-			Reads:  max(next.Reads, mix.Reads/10),
-			Writes: max(next.Writes, mix.Writes/10),
-			Shared: max(next.Shared, mix.Shared/10),
+			Reads:  max(next.Reads, mix.Reads/2),
+			Writes: max(next.Writes, mix.Writes/2),
+			Shared: max(next.Shared, mix.Shared/2),
 		}
 	}
 	return ahead
