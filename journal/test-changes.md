@@ -565,7 +565,7 @@ No earlier test was removed. Simulated clusters now start at the latest version,
 
 ## With reaches and the quicker controller
 
-No test was removed. In `control`'s `TestScripts/switch`, the switch to `owner` now comes at 0.5 s and not 0.7, and three predictions differ by 0.1 ms.
+No test was removed. In `control`'s `TestScripts/switch`, the switch to `owner` now comes at 0.5 s and not 0.7.
 In `decide`'s `TestScripts/swings`, the first swing is followed at 1.0 s and not 1.6, and later ones are refused from 0.6 s and not 1.2. The outcomes are the same.
 
 ## With one admission scheme
