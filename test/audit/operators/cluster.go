@@ -35,6 +35,7 @@ type Cluster struct {
 	join      []string
 	retention time.Duration
 	oneWay    time.Duration
+	far       []string // sites whose trips take farTrip in place of oneWay; set before any node starts
 	mu        sync.Mutex
 	nodes     []*Node
 	proxies   map[string]string
@@ -406,7 +407,7 @@ type Group struct {
 	VoterNodes       []string `json:"voter_nodes"`
 	LeaderNode       string   `json:"leader_node"`
 	Switching, Down  bool
-	Waiting          json.RawMessage
+	Waiting, Pledges json.RawMessage
 }
 
 func (n *Node) groups() (gs []Group) {
@@ -463,6 +464,8 @@ func (c *Cluster) scatter(sites ...string) {
 	defer c.mu.Unlock()
 	c.scattered = true
 }
+
+const farTrip = 60 * time.Millisecond
 
 const thinRate = 2 << 20 // bytes a second
 
@@ -544,6 +547,10 @@ func (c *Cluster) connect(from string, conn net.Conn) {
 	if thin {
 		chunks, chunkSize = 32, 8<<10
 	}
+	trip := c.oneWay
+	if slices.Contains(c.far, from) != slices.Contains(c.far, to) {
+		trip = farTrip
+	}
 	pipe := func(dst io.Writer, src io.Reader, sender string) {
 		type chunk struct {
 			due  time.Time
@@ -555,7 +562,7 @@ func (c *Cluster) connect(from string, conn net.Conn) {
 			buf := make([]byte, chunkSize)
 			for {
 				n, err := src.Read(buf)
-				queue <- chunk{time.Now().Add(c.oneWay), slices.Clone(buf[:n])}
+				queue <- chunk{time.Now().Add(trip), slices.Clone(buf[:n])}
 				if err != nil {
 					return
 				}

@@ -12,6 +12,7 @@ func init() {
 	register("upgrade", "P74 P75", "from the 376ec710 that $OLD names, under load, as the changelog says; first one node alone, and back", func(t *T) { upgrade(t, syscall.SIGTERM) })
 	register("upgrade-killed", "P74 P75", "the same, but the old nodes are killed with transactions in flight", func(t *T) { upgrade(t, syscall.SIGKILL) })
 	register("upgrade-rolling", "P76", "to the build with one more version that $NEXT names, one node at a time, back, forth and finalized", upgradeRolling)
+	register("upgrade-mixed", "P76 P106", "from the release that $PREVIOUS names, one node of six at a time, with faults while both run, and finalized", upgradeMixed)
 }
 
 func (t *T) otherBinary(variable string) string {
@@ -121,4 +122,60 @@ func upgradeRolling(t *T) {
 		o.ready(last.start())
 		o.faults(4)
 	})
+}
+
+func upgradeMixed(t *T) {
+	previous, c := t.otherBinary("PREVIOUS"), t.empty()
+	for _, site := range []string{"a", "b", "c", "c", "b", "a"} {
+		c.define(site).binary = previous
+	}
+	c.found("a,b,c")
+	c.spread()
+	a, parts := c.nodes[0], c.divide(prefixes, 4)
+	first, w, o := a.put(receipt("b/"), nil), c.watchers(), &Outage{Cluster: c}
+	l := c.load().switches(prefixes[:3]).clients(6, 20*time.Millisecond, blindWrite)
+	l.clients(1, 300*time.Millisecond, func(n *Node) { n.kv.Txn(within(10), batch(parts, 2)) }).reshape()
+	for _, n := range c.nodes {
+		l.at(n, 100*time.Millisecond, calm)
+	}
+	for i, n := range c.nodes {
+		n.used.Store(false)
+		o.serve(c.inUse(), func() {
+			n.term()
+			n.binary, n.flags = "", []string{"--clock-error=2ms"}
+			c.ready(n.start())
+			sleep(4)
+		})
+		sleep(1) // so that no fault meets a request that is judged
+		if i == 1 || i == 3 {
+			c.faults(4)
+		}
+		if i == 2 { // each release is refilled by the other
+			for _, n := range []*Node{c.nodes[1], c.nodes[5]} {
+				n.wipe()
+				c.ready(n.start())
+				a.settles("P10", n.name+" is refilled", time.Minute, func(g Group) bool { return len(g.Voters) == 3 })
+			}
+		}
+	}
+	a.comesTo("not-finalized")
+	dir := t.path("upgraded.backup")
+	t.expect(strings.Contains(a.show("backup", "--to", dir).err, "finalize"), "P76", "a backup in the new format does not wait for finalize")
+	o.serve(c.inUse(), func() { t.expect(a.show("finalize").rc == 0, "P76", "finalize fails"); sleep(4) })
+	a.comesTo("on")
+	t.expect(a.show("backup", "--to", dir).rc == 0, "P120", "no backup after finalize")
+	sleep(1)
+	a.term()
+	a.refusesDisk(t, "P76", previous)
+	c.ready(a.start())
+	c.faults(4)
+	c.killAndStartAll(true)
+	a.mustServe("P18", "after a power cut", 30*time.Second)
+	l.stop()
+	w.replayFrom(first)
+	w.stop()
+	for _, f := range o.judge {
+		f()
+	}
+	w.check(c.verify())
 }
