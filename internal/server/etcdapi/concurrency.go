@@ -42,15 +42,14 @@ func registerLeases(server grpc.ServiceRegistrar, s service) {
 	electionpb.RegisterElectionServer(server, r)
 }
 
-// enter counts a call that may wait, which must leave even if it is refused.
-func (r *recipes) enter() error {
+// asWaiter runs a call that may wait for another client, unless too many do.
+func (r *recipes) asWaiter(run func() error) error {
+	defer r.waiters.Add(-1)
 	if r.waiters.Add(1) > maxWaiters {
 		return r.conn.opts.refuse(admission.Memory)
 	}
-	return nil
+	return run()
 }
-
-func (r *recipes) leave() { r.waiters.Add(-1) }
 
 // asCaller runs a recipe with a client of its own, whose every call has the caller's rights and counts towards its bounds.
 func asCaller[T any](ctx context.Context, r *recipes, run func(context.Context, *clientv3.Client) (T, error)) (T, error) {
@@ -105,16 +104,23 @@ func recipe[Server, Request, Response any](
 	})
 }
 
-func (r *recipes) Lock(ctx context.Context, request *lockpb.LockRequest) (*lockpb.LockResponse, error) {
-	defer r.leave()
-	if err := r.enter(); err != nil {
-		return nil, err
-	}
-	held, err := recipe(ctx, r, v3lock.NewLockServer, lockpb.LockServer.Lock, request)
-	if err != nil {
-		return nil, err
-	}
-	return held, r.checkFirst(ctx, request.Name, held.Key)
+// acquire runs a recipe that waits in a named queue and returns its key there, and then checks that the key is first.
+func (r *recipes) acquire(ctx context.Context, name []byte, wait func() (key []byte, err error)) error {
+	return r.asWaiter(func() error {
+		key, err := wait()
+		if err != nil {
+			return err
+		}
+		return r.checkFirst(ctx, name, key)
+	})
+}
+
+func (r *recipes) Lock(ctx context.Context, request *lockpb.LockRequest) (held *lockpb.LockResponse, err error) {
+	err = r.acquire(ctx, request.Name, func() ([]byte, error) {
+		held, err = recipe(ctx, r, v3lock.NewLockServer, lockpb.LockServer.Lock, request)
+		return held.GetKey(), err
+	})
+	return held, err
 }
 
 // checkFirst returns nil if a key is the oldest in its queue. etcd's recipes wait only for the keys that were ahead at the
@@ -134,16 +140,12 @@ func (r *recipes) Unlock(ctx context.Context, request *lockpb.UnlockRequest) (*l
 	return recipe(ctx, r, v3lock.NewLockServer, lockpb.LockServer.Unlock, request)
 }
 
-func (r *recipes) Campaign(ctx context.Context, request *electionpb.CampaignRequest) (*electionpb.CampaignResponse, error) {
-	defer r.leave()
-	if err := r.enter(); err != nil {
-		return nil, err
-	}
-	won, err := recipe(ctx, r, v3election.NewElectionServer, electionpb.ElectionServer.Campaign, request)
-	if err != nil {
-		return nil, err
-	}
-	return won, r.checkFirst(ctx, request.Name, won.Leader.Key)
+func (r *recipes) Campaign(ctx context.Context, request *electionpb.CampaignRequest) (won *electionpb.CampaignResponse, err error) {
+	err = r.acquire(ctx, request.Name, func() ([]byte, error) {
+		won, err = recipe(ctx, r, v3election.NewElectionServer, electionpb.ElectionServer.Campaign, request)
+		return won.GetLeader().GetKey(), err
+	})
+	return won, err
 }
 
 func (r *recipes) Proclaim(ctx context.Context, request *electionpb.ProclaimRequest) (*electionpb.ProclaimResponse, error) {
@@ -159,14 +161,12 @@ func (r *recipes) Resign(ctx context.Context, request *electionpb.ResignRequest)
 }
 
 func (r *recipes) Observe(request *electionpb.LeaderRequest, stream electionpb.Election_ObserveServer) error {
-	defer r.leave()
-	if err := r.enter(); err != nil {
+	return r.asWaiter(func() error {
+		_, err := asCaller(stream.Context(), r, func(ctx context.Context, c *clientv3.Client) (any, error) {
+			return nil, v3election.NewElectionServer(c).Observe(request, observer{stream, ctx})
+		})
 		return err
-	}
-	_, err := asCaller(stream.Context(), r, func(ctx context.Context, c *clientv3.Client) (any, error) {
-		return nil, v3election.NewElectionServer(c).Observe(request, observer{stream, ctx})
 	})
-	return err
 }
 
 // An observer is a stream with another context.
