@@ -39,7 +39,7 @@ func TestAWriteIsMadeOnceWhateverTheSizeOfItsAnswer(t *testing.T) {
 		attempts.Add(1)
 		return backend.Store.Do(ctx, t)
 	}
-	client, key := connectTo(t, backend)(), []byte("a")
+	client, key := pb.NewKVClient(connectTo(t, backend)()), []byte("a")
 	for _, size := range []int{1, 2 * triflingBytes, 2 * mostDirectAnswer} {
 		value := bytes.Repeat([]byte("v"), size)
 		if _, err := client.Put(t.Context(), &pb.PutRequest{Key: key, Value: value}); err != nil {

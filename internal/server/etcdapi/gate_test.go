@@ -116,7 +116,7 @@ func TestHeavyRequestsWaitOnceTheirConnectionHasItsWeight(t *testing.T) {
 		<-t.Context().Done()
 		return kv.Result{}, kv.ErrUnknown
 	}
-	client, txn := connectTo(t, backend)(), txnWith(slices.Repeat([]proto.Message{&pb.RangeRequest{Key: []byte("a")}}, 64)...)
+	client, txn := pb.NewKVClient(connectTo(t, backend)()), txnWith(slices.Repeat([]proto.Message{&pb.RangeRequest{Key: []byte("a")}}, 64)...)
 	began := time.Now()
 	for range n {
 		go client.Txn(t.Context(), txn)

@@ -22,6 +22,9 @@ type leaseService struct {
 	unanswered atomic.Int64 // renewals, on all streams
 }
 
+// leaseStore returns the store for a request's work on leases, which waits in the lines of its own connection.
+func (s *service) leaseStore(ctx context.Context) ttl.Store { return s.opts.Leases.Store(named(ctx)) }
+
 // permitKeys returns nil if the caller is known, and has a right to every key of some leases.
 func (s *service) permitKeys(ctx context.Context, right func(keys.Span) auth.Right, ids ...int64) error {
 	if s.opts.Auth.Open() {
@@ -32,7 +35,7 @@ func (s *service) permitKeys(ctx context.Context, right func(keys.Span) auth.Rig
 	if err := s.permit(ctx, auth.AsNamed); err != nil || !doubtful(keys.Clients) {
 		return err
 	}
-	return ttl.Keys(s.opts.Leases.Store(ctx), ids, doubtful, func(key string) error { return s.permit(ctx, right(keys.Point(key))) })
+	return ttl.Keys(s.leaseStore(ctx), ids, doubtful, func(key string) error { return s.permit(ctx, right(keys.Point(key))) })
 }
 
 // writeAttaching is write for a transaction whose puts may name leases.
@@ -44,7 +47,7 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (result kv.Re
 	if err := s.permitKeys(ctx, auth.ToWrite, ids...); err != nil {
 		return result, err
 	}
-	attaching, err := ttl.Attaching(s.opts.Leases.Store(ctx), txn)
+	attaching, err := ttl.Attaching(s.leaseStore(ctx), txn)
 	if err != nil {
 		return result, err
 	}
@@ -58,7 +61,7 @@ func (s *leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) 
 	if err := s.permit(ctx, auth.AsNamed); err != nil {
 		return nil, readError(err)
 	}
-	lease, rev, err := s.opts.Leases.Grant(ctx, ttl.Lease{ID: r.ID, TTL: r.TTL})
+	lease, rev, err := s.opts.Leases.Grant(named(ctx), ttl.Lease{ID: r.ID, TTL: r.TTL})
 	if err != nil {
 		return nil, writeError(err)
 	}
@@ -69,7 +72,7 @@ func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest
 	if err := s.permitKeys(ctx, auth.ToWrite, someLease(r.ID)...); err != nil {
 		return nil, readError(err)
 	}
-	rev, err := ttl.Revoke(s.opts.Leases.Store(ctx), r.ID)
+	rev, err := ttl.Revoke(s.leaseStore(ctx), r.ID)
 	if err != nil {
 		return nil, writeError(err)
 	}
@@ -86,7 +89,7 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 		return nil, readError(err)
 	}
 	var attached [][]byte
-	store, room := s.opts.Leases.Store(ctx), growingAnswer{service: &s.service, ctx: ctx}
+	store, room := s.leaseStore(ctx), growingAnswer{service: &s.service, ctx: ctx}
 	defer room.release()
 	if r.Keys {
 		err := ttl.Keys(store, someLease(r.ID), ttl.Anywhere, func(key string) error {
@@ -120,7 +123,7 @@ func (s *leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest
 	}
 	response, room := new(pb.LeaseLeasesResponse), growingAnswer{service: &s.service, ctx: ctx}
 	defer room.release()
-	rev, err := ttl.List(s.opts.Leases.Store(ctx), 0, 0, func(lease ttl.Lease) error {
+	rev, err := ttl.List(s.leaseStore(ctx), 0, 0, func(lease ttl.Lease) error {
 		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID})
 		return room.add(0)
 	})

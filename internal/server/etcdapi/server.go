@@ -47,13 +47,17 @@ type Backend interface {
 type namingBackend struct{ Backend }
 
 func (b namingBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
-	if conn := memory.ConnectionOf(ctx); conn != nil {
-		ctx = caller{ctx, conn.ID}
-	}
-	return b.Backend.Do(ctx, txn)
+	return b.Backend.Do(named(ctx), txn)
 }
 
-// A caller is a request's context as a txn.Client.
+// named returns a request's context as a txn.Client, if it has a connection.
+func named(ctx context.Context) context.Context {
+	if conn := memory.ConnectionOf(ctx); conn != nil {
+		return caller{ctx, conn.ID}
+	}
+	return ctx
+}
+
 type caller struct {
 	context.Context
 	connection uint64
