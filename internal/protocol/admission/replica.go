@@ -30,8 +30,9 @@ func (g *Gate) Forward(size, queued int, w Wait) Verdict {
 // ScanQueue decides on a read that needs a worker, given how many wait in the same queue.
 func (g *Gate) ScanQueue(waiting int) Verdict { return g.refuseIf(waiting >= 4096, Backlog) }
 
-// ColdQueue decides on a small read that has missed the store's cache, given how many others wait for the disk.
-func (g *Gate) ColdQueue(waiting int) Verdict { return g.refuseIf(waiting >= 1024, Backlog) }
+// ColdQueue decides on a small read that has missed the store's cache, given how many others wait for the disk, and
+// how many of those are its client's. A client may have as many places as it leaves free.
+func (g *Gate) ColdQueue(waiting, own int) Verdict { return g.refuseIf(own >= 2048-waiting, Backlog) }
 
 // DiskFull decides on a new write that adds data, given how many of the group's replicas have nearly full disks.
 func (g *Gate) DiskFull(fullReplicas int) Verdict { return g.refuseIf(fullReplicas > 0, DiskFull) }

@@ -97,7 +97,7 @@ func (s *script) decide(c envtest.Command) any {
 		"replica-queue":    func() any { return g.ReplicaQueue(n("waiting")) },
 		"forward":          func() any { return g.Forward(n("bytes"), n("queued"), wait) },
 		"scan-queue":       func() any { return g.ScanQueue(n("waiting")) },
-		"cold-queue":       func() any { return g.ColdQueue(n("waiting")) },
+		"cold-queue":       func() any { return g.ColdQueue(n("waiting"), n("waiting")) },
 		"disk-full":        func() any { return g.DiskFull(n("replicas")) },
 		"log-backlog":      func() any { return g.LogBacklog(n("entries"), n("bytes")) },
 		"link-backlog":     func() any { return g.LinkBacklog(wait) },

@@ -1,9 +1,8 @@
 package readpool
 
 import (
-	"slices"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -14,10 +13,32 @@ const (
 	lookupsPerJob = 4  // waking a goroutine costs about as much as a read from the kernel's cache
 )
 
-// lookups is the reads of a few single keys that have missed the store's cache.
+// lookups is the reads of a few single keys that have missed the store's cache. Admission cannot know how large their
+// values are, so clients take turns here again.
 type lookups[R comparable] struct {
-	running int         // jobs
-	waiting []lookup[R] // empty after a Flush, unless every worker is busy
+	running int                    // jobs
+	waiting int                    // zero after a Flush, unless every worker is busy
+	lines   map[client][]lookup[R] // none is empty
+	turns   []client               // those that have lines, from the next to be served
+}
+
+type client struct {
+	origin     plan.NodeID
+	connection uint16
+}
+
+// next removes the lookup whose turn it is.
+func (l *lookups[R]) next() lookup[R] {
+	c := l.turns[0]
+	line := l.lines[c]
+	first := line[0]
+	line[0], l.turns, l.waiting = lookup[R]{}, l.turns[1:], l.waiting-1
+	if len(line) == 1 {
+		delete(l.lines, c)
+	} else {
+		l.lines[c], l.turns = line[1:], append(l.turns, c)
+	}
+	return first
 }
 
 type lookup[R comparable] struct {
@@ -30,21 +51,25 @@ type lookup[R comparable] struct {
 func (p *Pool[R]) addLookup(replica R, e *serve.Evaluation) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l := &p.lookups
-	if p.Gate.ColdQueue(len(l.waiting)) == admission.Refuse {
+	l, c := &p.lookups, client{e.Request.Message.Origin, e.Request.Message.Connection}
+	line := l.lines[c]
+	if p.Gate.ColdQueue(l.waiting, len(line)) == admission.Refuse {
 		return false
 	}
+	if l.waiting++; len(line) == 0 {
+		l.turns = append(l.turns, c)
+	}
 	result := Result[R]{Replica: replica, Evaluation: *e}
-	l.waiting = append(l.waiting, lookup[R]{Result: result, view: p.Store.Lookup(e.Spans)})
+	l.lines[c] = append(line, lookup[R]{Result: result, view: p.Store.Lookup(e.Spans)})
 	return true
 }
 
 func (p *Pool[R]) startLookups() {
-	for l := &p.lookups; l.running < lookupWorkers && len(l.waiting) > 0; l.running++ {
-		n := min(len(l.waiting), lookupsPerJob)
-		batch := slices.Clone(l.waiting[:n])
-		clear(l.waiting[:n])
-		l.waiting = l.waiting[n:]
+	for l := &p.lookups; l.running < lookupWorkers && l.waiting > 0; l.running++ {
+		batch := make([]lookup[R], min(l.waiting, lookupsPerJob))
+		for i := range batch {
+			batch[i] = l.next()
+		}
 		p.start(func() {
 			for i := range batch {
 				b := &batch[i]

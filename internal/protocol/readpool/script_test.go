@@ -156,7 +156,7 @@ func (l *loop) read(t *testing.T, d *datadriven.TestData, name string) {
 	if d.HasArg("large") {
 		txn.Room = kv.MaxGroupAnswer
 	}
-	message := &wire.Request{ID: l.ID(t, d, "txn").Seq, Body: &wire.Read{Txn: txn}}
+	message := &wire.Request{ID: l.ID(t, d, "txn").Seq, Connection: uint16(grouptest.Int(t, d, "connection", 0)), Body: &wire.Read{Txn: txn}}
 	req := serve.NewRequest(plan.NodeID(grouptest.Int(t, d, "from", 1)), message, l.clock.Now())
 	e := &serve.Evaluation{Request: req, Spans: req.Footprint.All, Work: func(store kv.Reader) (wire.Reply, error) {
 		answers, err := kv.EvaluateAll(store, txn, at)

@@ -262,7 +262,7 @@ func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 	p.directed = false
 	p.history.sent++
 	p.job.unrefused++
-	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
+	request := wire.Request{Origin: p.job.Origin, Connection: p.job.Connection, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
 	request.Epoch, request.Partner, p.size = group.Epoch, p.partner, request.Size()
 	p.retryAt = r.Clock.Now().Add(request.Timeout(r.Knobs.ResendAfter) << min(p.history.tries/2, 2))
 	tries := p.history.tries

@@ -22,6 +22,8 @@ type Request struct {
 	Width  uint16      // how many groups the client's transaction is spread over
 	Hops   uint8       // how often a replica has passed it on
 	Epoch  plan.Epoch  // of the descriptor that Origin went by; zero if it went by none
+	// Connection tells the clients of Origin apart, well enough for their reads to take turns. It may be zero.
+	Connection uint16
 	// Partner is a key in one of the transaction's other groups, if it has any. It may be cut short.
 	Partner string
 	Body    Body

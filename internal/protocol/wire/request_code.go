@@ -14,6 +14,7 @@ func (m *Request) Code(c *codec.Coder) {
 	codec.Uint(c, 5, &m.Epoch)
 	codec.String(c, 6, &m.Partner)
 	known := bodies.Code(c, 7, &m.Body)
+	codec.Uint(c, 225, &m.Connection)
 	c.Require(m.Body != nil || !known) // the packet drops a request of a later release
 }
 
