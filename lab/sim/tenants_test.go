@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 )
 
@@ -61,4 +62,48 @@ func TestALeaseEndsWhileAGroupOfOtherLeasesIsDown(t *testing.T) {
 			s.expect(8*time.Second, func() error { return obstacle })
 		})
 	}
+}
+
+// A node renews all its clients' leases in one write, which must not wait for each connection of a flood to have done as much.
+func TestAFloodOnManyConnectionsHoldsUpNoRenewals(t *testing.T) {
+	t.Parallel()
+	const connections, leases = 300, 1000
+	s := newScript(t, 1, 1, 1)
+	s.scenario.fullSize = true // the witness is not told of these writes
+	s.quorum(1, 2, 3)
+	running, stopped := tasks{all: make(map[*task]bool)}, false
+	defer running.stop()
+	n, held := taskNode{&running, s.byID[1].process, &stopped}, make([]ttl.Lease, leases)
+	var batch []*ttl.Lease
+	for i := range held {
+		held[i] = ttl.Lease{ID: int64(i + 1), TTL: 5}
+		batch = append(batch, &ttl.Lease{ID: held[i].ID})
+	}
+	within := func(limit time.Duration, do func() error) {
+		t.Helper()
+		err := errors.New("it has not ended")
+		running.start(func() { err = do() })
+		s.expect(limit, func() error { return err })
+	}
+	within(10*time.Second, func() error { return errors.Join(ttl.Hold(n, held), ttl.Start(n, held)) })
+
+	s.scenario.cpuCost = 25
+	var flood func(clientConnection)
+	flood = func(c clientConnection) {
+		put := &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), s.Uint64()))}}}
+		n.p.input(func() {
+			n.p.spend(requestCost)
+			n.p.host.Submit(c, put, func(kv.Result, error) { s.after(time.Millisecond, func() { flood(c) }) })
+		})
+	}
+	for i := range 20 * connections {
+		s.after(time.Duration(i)*100*time.Microsecond, func() { flood(clientConnection(1 + i%connections)) })
+	}
+	if s.sleep(3 * time.Second); n.p.host.NotStarted() == 0 {
+		t.Fatal("nothing has had to wait")
+	}
+	within(bound, func() error {
+		_, err := ttl.Renew(n, batch)
+		return err
+	})
 }

@@ -3,10 +3,10 @@ package host
 import (
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
 )
 
 // Submit runs a client's transaction, and calls done once, in this iteration or a later one.
@@ -18,7 +18,7 @@ func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error
 // SubmitLate is Submit for a transaction that has waited in the event loop's queue, as every client's request does.
 // Admission control may refuse it for having waited so long.
 func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
-	exempt := func() bool { return t.Footprint().All.Touches(keys.System) }
+	exempt := func() bool { return txn.Exempt(t, t.Footprint()) }
 	if h.node.Admission.Start(waited, exempt) == admission.Refuse {
 		done(kv.Result{}, kv.ErrOverloaded)
 		return

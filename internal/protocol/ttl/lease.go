@@ -62,10 +62,12 @@ func Grant(s Store, l Lease) (Lease, kv.Revision, error) {
 
 // Renew starts the TTLs of some leases afresh, in one write. It sets each TTL, to zero if the lease has ended. One that
 // is not zero beforehand is a guess, which saves a read if it is right.
+//
+// It is not queued for admission. A batch stands for many clients, whose leases would expire on one client's share.
 func Renew(s Store, leases []*Lease) (rev kv.Revision, err error) {
 	unknown := slices.DeleteFunc(slices.Clone(leases), func(l *Lease) bool { return l.TTL != 0 })
 	if len(unknown) > 0 {
-		read := &kv.Txn{Then: make([]kv.Op, len(unknown))}
+		read := &kv.Txn{Then: make([]kv.Op, len(unknown)), Urgent: true}
 		for i, l := range unknown {
 			read.Then[i] = get(rowOf(l.ID, timerRow))
 		}
@@ -85,7 +87,7 @@ func Renew(s Store, leases []*Lease) (rev kv.Revision, err error) {
 		return rev, nil
 	}
 	slices.SortFunc(alive, func(a, b *Lease) int { return cmp.Compare(positionOf(a.ID), positionOf(b.ID)) }) // cheaper to apply
-	write := &kv.Txn{Then: make([]kv.Op, len(alive))}
+	write := &kv.Txn{Then: make([]kv.Op, len(alive)), Urgent: true}
 	for i, l := range alive {
 		timer := l.put(timerRow)
 		write.Then[i] = when(kv.Compare{Span: timer.Span, Target: kv.TargetValue, Value: timer.Value}, timer)

@@ -14,14 +14,23 @@ const unknownWidth = 16
 // A Client is a route.Caller that tells which connection it has come by. All other callers count as one.
 type Client interface{ Connection() uint64 }
 
-// enqueue runs an operation's first step once it is admitted to ask so many groups, or else fails it. The cluster's own
-// records are not kept waiting, or an operator could not mend what is wrong.
-func (c *Coordinator) enqueue(op *operation, groups int, first func(*Coordinator, *operation)) {
-	demand := admission.Demand{Writes: len(op.footprint.Writes) > 0, Groups: groups, Spans: len(op.footprint.All), Bytes: op.size}
+func (op *operation) connection() uint64 {
 	if client, ok := op.caller.(Client); ok {
-		demand.Connection = client.Connection()
+		return client.Connection()
 	}
-	if op.footprint.All.Touches(keys.System) || c.queue.Enter(op.claim, op, demand) {
+	return 0
+}
+
+// Exempt reports whether a transaction is neither kept waiting nor refused for overload. That includes those on the
+// cluster's own records, or an operator could not mend what is wrong. No client's key or range can name these.
+func Exempt(t *kv.Txn, f kv.Footprint) bool { return t.Urgent || f.All.Touches(keys.System) }
+
+// enqueue runs an operation's first step once it is admitted to ask so many groups, or else fails it.
+func (c *Coordinator) enqueue(op *operation, groups int, first func(*Coordinator, *operation)) {
+	demand := admission.Demand{
+		Connection: op.connection(), Writes: len(op.footprint.Writes) > 0, Groups: groups, Spans: len(op.footprint.All), Bytes: op.size,
+	}
+	if Exempt(op.txn, op.footprint) || c.queue.Enter(op.claim, op, demand) {
 		first(c, op)
 		return
 	}
