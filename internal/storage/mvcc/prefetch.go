@@ -32,7 +32,10 @@ type expectations struct {
 // Approach has the processor start loading what Expect will first need for a key.
 func (s *Store) Approach(key string) {
 	k := s.hashed(key)
-	prefetch.Load(prefetch.Of(s.stripe(k).newests.bucket(k)))
+	c := s.lock(k) // the index is replaced as it grows
+	bucket := prefetch.Of(c.newests.bucket(k))
+	c.mu.Unlock()
+	prefetch.Load(bucket)
 }
 
 // Expect notes that a key is likely to be used soon. It returns the memory that a write of it will touch in the cache.

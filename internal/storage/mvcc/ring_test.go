@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A ring may forget anything, but what it does return must be the last thing that it was given.
@@ -59,4 +62,18 @@ func TestALargeRingTakesMemoryAsItFills(t *testing.T) {
 	if allocated() != size {
 		t.Errorf("it ends with %d bytes", allocated())
 	}
+}
+
+// This is for the race detector. A write or a prefetch on another thread may replace the index at any time.
+func TestAKeyIsApproachedWhileTheIndexGrows(t *testing.T) {
+	s := openSmall(t, vfs.NewMem())
+	newests := &s.cache[0].newests
+	newests.index = newests.index[:1]
+	var approaching sync.WaitGroup
+	approaching.Go(func() { s.Approach("k") })
+	c := s.lock(s.hashed("k"))
+	newests.grow()
+	c.mu.Unlock()
+	approaching.Wait()
+	same(t, "buckets", len(newests.index), 2)
 }
