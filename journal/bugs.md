@@ -17,6 +17,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 - [`/api/advance` accepted a revision that broke the cluster time for good](bug-advance-too-far.md)
 - [Two threads flushed one queue](bug-flushed-twice.md)
+- [A new leader and its diverged voter waited for each other](bug-leader-behind-diverged-voter.md)
 - [A wait advised giving up nodes that were healthy](bug-advice-names-healthy-nodes.md)
 - [A backup that ran across a recovery was torn, and replaced the last good one](bug-backup-across-recovery.md)
 - [A backup failed if its node died as it began](bug-backup-loses-its-node.md)

@@ -179,6 +179,49 @@ func TestADivergedReplicaDoesNotVoteAndNeedsNoLeader(t *testing.T) {
 	s.put(3, 0, bound)
 }
 
+// Node 3 votes for node 2, and only then hears that the comparison is stable. Node 2 can commit nothing without it, and
+// its snapshot is too old until it has applied the comparison too.
+func TestAVoterThatDivergesJustAfterItsVoteIsRebuilt(t *testing.T) {
+	t.Parallel()
+	all := plan.Nodes{1, 2, 3}
+	s := newCheckedScript(t, plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: all, Voters: all})
+	s.damage(3)
+	first, second, voter := s.fragileReplica(1), s.fragileReplica(2), s.fragileReplica(3)
+	var late *wire.Notice
+	mend := s.network.censor(func(to *machine, m wire.Message) bool {
+		if !first.State().Comparison.Troubled() {
+			return false
+		}
+		switch m := m.(type) {
+		case *wire.Notice:
+			if m.Group == first.State().ID && m.Stable == first.State().Applied.Index {
+				late = m
+				return true
+			}
+		case *wire.Raft:
+			kind := raftpb.MessageType(m.Type)
+			return m.Group == first.State().ID && (kind == raftpb.MsgApp || kind == raftpb.MsgPreVote && to == s.byID[2])
+		}
+		return false
+	})
+	s.checkPeriodically()
+	for late == nil && s.now < time.Minute {
+		s.sleep(time.Millisecond)
+	}
+	s.endChecks()
+	s.crash(s.byID[1])
+	s.sleep(2 * time.Second)
+	s.byID[3].process.onReplica(voter, func() { voter.Receive(1, late) })
+	s.sleep(100 * time.Millisecond)
+	if second.Leadership() == nil || second.State().Comparison.Troubled() || !voter.State().Diverged {
+		t.Fatalf("node %d leads, node 2 has applied %v, and node 3 %v", second.Leader(), second.State().Applied, voter.State().Applied)
+	}
+	mend()
+	s.sleep(5 * time.Second)
+	s.expectValue(3, "sound")
+	s.put(3, 0, bound)
+}
+
 // Only the leader and the damaged replica have a write, so the rebuilding must not cost the latter its log.
 func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
 	t.Parallel()

@@ -201,9 +201,11 @@ func (s *Supplier) ReceiveOrder(
 				s.delegations[m.Group][i].confirmedAt = s.node.Clock.Now()
 			}
 		}
-	case m.Term == 0 && r.Leader() == 0:
+	case m.Term == 0:
 		// A diverged replica's request is in no leader's name, and is left to the leader if there is one.
-		s.send(r, size, m, 0)
+		if r.Leader() == 0 {
+			s.send(r, size, m, 0)
+		}
 		return true
 	case state.Applied.Term == m.Term && r.Term() == m.Term && !state.Diverged:
 		// The receiver will tell the leader that their logs match at the last entry applied here. That is sure

@@ -101,8 +101,12 @@ func (r *Replica) Learn(stable group.Position) {
 }
 
 // HurryApply has a replica apply all that it knows to be stable, for the sake of a diverged one that wants
-// a snapshot. A candidate would otherwise put that off until an election that may need the other's vote.
+// a snapshot. A candidate would otherwise put that off until an election that may need the other's vote. A new
+// leader would put it off until its first commit, which may need the other's acknowledgement, so it steps down.
 func (r *Replica) HurryApply() {
+	if min(r.stable(), r.matchedCommit) > r.log.Header().Commit {
+		r.StepDown()
+	}
 	r.follower.wantedUpTo = r.stable()
 	r.out.Wake = true
 }
