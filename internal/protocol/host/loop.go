@@ -29,7 +29,9 @@ const worthSendingEarly = 4
 
 // Advance starts an iteration. The clocks must have been read after the iteration's inputs were collected.
 func (h *Host) Advance(now clock.Instant, wall time.Time) {
+	now, wall, highest := h.permits.CatchUp(now, wall)
 	h.node.Advance(now, wall)
+	h.node.Clock.Hear(highest) // any get that takes a higher one is concurrent with all this iteration's requests
 	h.shareReading()
 	h.publish()
 	h.shard.Advance()

@@ -26,10 +26,7 @@ type listing struct {
 func (h *Host) Permits() *permit.Table { return h.permits }
 
 // shareReading must follow whatever moves the cluster time on, before any answer goes by that.
-func (h *Host) shareReading() {
-	c := h.node.Clock
-	c.Hear(h.permits.Exchange(c.Reading()))
-}
+func (h *Host) shareReading() { h.permits.Exchange(h.node.Clock.Reading()) }
 
 // publish brings all that gets go by up to date. Every replica that has changed must have been drained.
 func (h *Host) publish() {

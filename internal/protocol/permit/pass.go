@@ -66,6 +66,9 @@ func (t *Table) Begin(p *Pass, now clock.Instant, wall time.Time) bool {
 	}
 	later.Hear(t.highest)
 	t.highest = later.Reading()
+	if now > t.now {
+		t.now, t.wall = now, wall
+	}
 	*p = Pass{t, t.node}
 	p.node.Clock = later
 	return true

@@ -37,6 +37,9 @@ type Table struct {
 	mu      sync.Mutex
 	node    Node
 	highest kv.Revision // of all the readings that the loop or any pass has taken
+	// The clocks as the latest pass read them.
+	now  clock.Instant
+	wall time.Time
 }
 
 // A Node is what gets need to know of their node, as of one iteration of its loop.
@@ -99,8 +102,22 @@ func (t *Table) SetNode(n Node) {
 	t.node = n
 }
 
-// Exchange takes the loop's reading, and returns the highest that has been taken on the node, which the loop must adopt.
+// CatchUp takes the clocks as the loop has read them, and returns those of its iteration, with a reading that it must adopt.
 // So the headers of a node's answers never fall, whichever paths they take.
+//
+// The clocks are a pass's, if that has read them later. A loop that adopted a reading at an instant before it was taken
+// would count the time between the two twice, and its cluster time would be so far ahead.
+func (t *Table) CatchUp(now clock.Instant, wall time.Time) (clock.Instant, time.Time, kv.Revision) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.now > now {
+		now, wall = t.now, t.wall
+	}
+	return now, wall, t.highest
+}
+
+// Exchange takes the loop's reading, and returns the highest that has been taken on the node. That may be of a later
+// instant than the loop's, which must not adopt it.
 func (t *Table) Exchange(reading kv.Revision) kv.Revision {
 	t.mu.Lock()
 	defer t.mu.Unlock()
