@@ -16,6 +16,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 ### Fixed
 
 - [`/api/advance` accepted a revision that broke the cluster time for good](bug-advance-too-far.md)
+- [A get off the loop could put its node's cluster time ahead](bug-get-puts-clock-ahead.md)
 - [Two threads flushed one queue](bug-flushed-twice.md)
 - [A new leader and its diverged voter waited for each other](bug-leader-behind-diverged-voter.md)
 - [A wait advised giving up nodes that were healthy](bug-advice-names-healthy-nodes.md)

@@ -175,6 +175,17 @@ func RunPermits(seed uint64, trace io.Writer) Report {
 	return run(seed, w, s)
 }
 
+// RunStalls is RunPermits for a seed whose loops are paused soon after they have read the clocks, while gets go on.
+func RunStalls(seed uint64, trace io.Writer) Report {
+	w := newWorld(seed, trace)
+	s := newScenario(w)
+	s.rounds, s.getEvery, s.stalls = 1, 40*time.Millisecond, true
+	if !s.timed {
+		s.getPause = time.Millisecond
+	}
+	return run(seed, w, s)
+}
+
 // poll sends gets without waiting for their answers.
 func (c *clients) poll(m *machine) {
 	c.after(c.between(0, 2*c.scenario.getEvery), func() {
@@ -187,6 +198,9 @@ func (c *clients) poll(m *machine) {
 			c.send(p, o, func() {})
 			if c.scenario.getPause > 0 && c.chance(0.1) {
 				p.pause.midIteration = max(p.pause.midIteration, c.between(1, 60*time.Millisecond))
+				if c.scenario.stalls {
+					p.pause.beforeStep = 1 + c.IntN(2)
+				}
 			}
 		}
 		c.poll(m)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -67,5 +68,35 @@ func TestAReleaseEndsAPermit(t *testing.T) {
 	s.expect(bound, s.clients.idle)
 	if o.err != nil || !bytes.Equal(o.result.Ops[0].Records[0].Value, newest) {
 		t.Errorf("%v missed an acknowledged write", o)
+	}
+}
+
+// A loop is descheduled after it has read the clocks, and a get takes a later reading. Then the loop takes up its
+// iteration, or something moves its cluster time on by a hair. It must not gain the time that has passed.
+func TestAGetDuringAnIterationDoesNotPutTheClockAhead(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]int{"before Advance": 1, "before the inputs": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := watchClocks(t, 1, 1, 1)
+			w.put(1, 0, bound)
+			w.sleep(time.Second)
+			w.scenario.stalls, w.scenario.getPause = true, time.Microsecond // so gets go on while the loop is paused
+			p := w.byID[1].process
+			p.pause = pause{midIteration: 30 * time.Millisecond, beforeStep: before}
+			hair := clock.FromTime(epoch.Add(w.now + time.Millisecond))
+			p.input(func() { p.host.Assume(hair) })
+			w.sleep(25 * time.Millisecond)
+			w.quickGet(1, 0)
+			w.sleep(time.Millisecond)
+			sent := epoch.Add(w.now)
+			after, _ := w.quickGet(1, 0)
+			w.quickGet(3, 0)
+			w.expect(bound, w.clients.idle)
+			if ahead := clock.Time(after.result.Revision).Sub(sent); ahead > w.epsilon {
+				t.Errorf("%v is %v ahead of the time", after, ahead)
+			}
+			w.checkAnswers()
+		})
 	}
 }

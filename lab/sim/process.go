@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
@@ -50,6 +51,8 @@ type process struct {
 	inbox          []func()
 	due            bool          // an iteration is on the agenda
 	midIteration   bool          // it was paused between taking its inputs and Flush
+	unfinished     []func()      // the steps before Flush that it had yet to take then
+	resumedAt      kv.Revision   // while it takes inputs after such a pause, the loop's reading, which gets may have passed
 	timerAt        clock.Instant // on its own clock; zero if no timer is set
 	busyIterations int
 	pause          pause
@@ -65,6 +68,9 @@ type process struct {
 type pause struct {
 	until        time.Duration
 	midIteration time.Duration // the length of one that is to begin in the middle of the next iteration with inputs
+	// beforeStep, unless it is zero, has that begin before Advance (1) or an input (2 and up), and not before Flush.
+	// The clocks have been read by then.
+	beforeStep int
 }
 
 // boot starts a process on a machine that has none.
@@ -242,9 +248,17 @@ func (p *process) iterate() {
 		p.inbox, p.knobs = nil, p.tuning.forIteration(p.world)
 		p.knobs.ReadLag = p.scenario.readLag
 		p.spread()
-		p.host.Advance(p.clocks())
-		for _, feed := range inputs {
-			feed()
+		now, wall := p.clocks()
+		steps := append([]func(){func() { p.host.Advance(now, wall) }}, inputs...)
+		for i, step := range steps {
+			if i+1 == p.pause.beforeStep && len(inputs) > 0 {
+				if p.unfinished = steps[i:]; i > 0 {
+					reading := p.reading()
+					p.unfinished = append([]func(){func() { p.resumedAt = reading }}, p.unfinished...)
+				}
+				break
+			}
+			step()
 		}
 		if p.pause.midIteration > 0 && len(inputs) > 0 {
 			p.pause, p.midIteration = pause{until: p.now + p.pause.midIteration}, true
@@ -256,7 +270,10 @@ func (p *process) iterate() {
 			return
 		}
 	}
-	p.due, p.midIteration = false, false
+	for _, step := range p.unfinished {
+		step()
+	}
+	p.due, p.midIteration, p.unfinished, p.resumedAt = false, false, nil, 0
 	more := p.host.Flush()
 	if !more && !p.dead {
 		p.checkDrained()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
@@ -96,6 +97,9 @@ func (c *checker) checkRealTime(answered []*operation) *Failure {
 					onKey[key].raise(revision, earlier)
 					anywhere.raise(revision, earlier)
 				}
+			}
+			if earlier.binding {
+				anywhere.raise(earlier.result.Revision-clock.Revisions(widestEpsilon), earlier)
 			}
 			if !earlier.result.Succeeded && len(earlier.els) == 0 {
 				anywhere.raise(c.refutedAt(earlier), earlier)

@@ -72,6 +72,8 @@ func TestLagging(t *testing.T) { playSeeds(t, RunLagging, share()/2) }
 
 func TestPermits(t *testing.T) { playSeeds(t, RunPermits, share()/25) }
 
+func TestStalls(t *testing.T) { playSeeds(t, RunStalls, share()/50) }
+
 func TestBackground(t *testing.T) { playSeeds(t, RunBackground, share()/25) }
 
 func TestOscillators(t *testing.T) { playSeeds(t, RunOscillators, share()/15) }

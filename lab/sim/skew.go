@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"sort"
 	"time"
 
@@ -93,6 +94,9 @@ func (c *cluster) goWild() {
 	c.counts["seed with wild clocks"] = 1
 }
 
+// widestEpsilon is that of a cluster with several sites.
+const widestEpsilon = 5 * time.Millisecond
+
 // epsilon returns the bound on skew that docs/promises.md gives for a cluster.
 func epsilon(view *membership.View) time.Duration {
 	var all plan.Nodes
@@ -101,7 +105,7 @@ func epsilon(view *membership.View) time.Duration {
 	}
 	switch size := strengthOf(all, view); {
 	case size.sites > 1:
-		return 5 * time.Millisecond
+		return widestEpsilon
 	case size.voters > 1:
 		return time.Millisecond
 	}
@@ -117,7 +121,7 @@ func (s *skew) begins(p *process, o *operation) {
 	if !s.wild {
 		return
 	}
-	reading := p.reading()
+	reading := cmp.Or(p.resumedAt, p.reading())
 	i := sort.Search(len(s.passed), func(i int) bool { return s.passed[i].revision > reading })
 	if i < len(s.passed) && s.passed[i].moment < o.start {
 		o.slack = o.start - s.passed[i].moment

@@ -99,6 +99,7 @@ var families = map[string]string{
 	"permit-above-closed":       "TestPermits",
 	"permit-no-raise":           "TestPermits",
 	"permit-no-commit-wait":     "TestPermits",
+	"permit-puts-clock-ahead":   "TestStalls",
 	"permit-reads-doubted-keys": "TestDisasters",
 	"permit-miss-below-write":   "TestShapes",
 
@@ -188,6 +189,11 @@ var bugs = []bug{
 		"permit-checked-once", "protocol/permit/pass.go",
 		"t.permit.grant.Load() != t.grant",
 		"false",
+	},
+	{
+		"permit-puts-clock-ahead", "protocol/permit/table.go",
+		"if t.now > now {",
+		"if false {",
 	},
 	{
 		"permit-no-commit-wait", "protocol/permit/pass.go",
