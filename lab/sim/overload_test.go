@@ -173,3 +173,28 @@ func TestFourTimesTheLoadKeepsItsGoodputAndThenPasses(t *testing.T) {
 		t.Errorf("the mean was %v before, and %v over %d requests after", calm.Mean(), after.Mean(), after.Operations)
 	}
 }
+
+// Half of one client's puts are for a group that has lost its majority. Some node is busy, but nothing is overloaded.
+func TestAGroupThatIsDownIsNoSignOfOverload(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.scenario.fullSize = true // the witness is not told of these writes
+	s.systemOn(1, 2, 3)
+	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	s.placeGroup(keyName(2), 4, 5, 3)
+	s.crash(s.byID[4])
+	s.crash(s.byID[5])
+	s.byID[3].busyTill = s.now + time.Minute
+	s.sleep(3 * time.Second)
+	for i := range 5000 {
+		put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(2), i))}
+		s.after(time.Duration(i)*2*time.Millisecond, func() {
+			s.byID[1].process.request(&kv.Txn{Then: []kv.Op{put}}, func(kv.Result, error) {})
+		})
+	}
+	failed, longest := s.steadyWrites(1, 10, 5000, s.now+10*time.Second)
+	if s.sleep(15 * time.Second); *failed > 0 || *longest > bound/2 {
+		t.Errorf("%d puts to the healthy group failed, and the longest took %v", *failed, *longest)
+	}
+}

@@ -15,6 +15,8 @@ type Demand struct {
 	Connection           uint64
 	Writes               bool
 	Groups, Spans, Bytes int
+	// Stranded says that one of its groups may have lost its majority, so that its slowness is no sign of overload.
+	Stranded bool
 }
 
 // Cost returns the request's work, in units of one small request to one group.
@@ -27,11 +29,14 @@ func (d Demand) Cost() int {
 func magnitude(cost int) int { return bits.Len(uint(cost)) / 2 }
 
 // line returns the key of the request's line. A program often has one connection for all its work, so its reads do not
-// share a line with its writes, nor its small requests with those that cost four times as much.
+// share a line with its writes, nor its small requests with those that cost four times as much or are stranded.
 func (d Demand) line() uint64 {
-	key := d.Connection<<6 | uint64(magnitude(d.Cost()))<<1
+	key := d.Connection<<7 | uint64(magnitude(d.Cost()))<<2
 	if d.Writes {
-		key++
+		key |= 1
+	}
+	if d.Stranded {
+		key |= 2
 	}
 	return key
 }
@@ -75,6 +80,7 @@ type line[T any] struct {
 	turn            uint64        // of the first, on the scale of FairQueue.turn
 	since           clock.Instant // it has not been empty
 	index           int           // in FairQueue.waiting
+	stranded        bool
 }
 
 // NewFairQueue returns an empty queue.
@@ -88,7 +94,7 @@ func (q *FairQueue[T]) Enter(claim *Claim[T], request T, d Demand) bool {
 	invariant.Check(claim.holders == 0, "a claim is entered only while nobody holds it")
 	l := q.lines[d.line()]
 	if l == nil {
-		l = new(line[T])
+		l = &line[T]{stranded: d.Stranded}
 		q.lines[d.line()] = l
 	}
 	*claim = Claim[T]{request: request, line: l, since: q.node.clock.Now(), cost: d.Cost()}
@@ -194,11 +200,13 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 		return nil
 	}
 	now, lifetime := q.node.clock.Now(), q.window.lifetime()
-	var ages time.Duration
+	working, ages := 0, time.Duration(0)
 	for _, c := range q.running {
-		ages += now.Sub(c.since) * time.Duration(c.charge)
+		if !c.line.stranded {
+			working, ages = working+c.charge, ages+now.Sub(c.since)*time.Duration(c.charge)
+		}
 	}
-	q.window.review(q.charged, ages/time.Duration(max(q.charged, 1)))
+	q.window.review(working, ages/time.Duration(max(working, 1)))
 	for i := len(q.running) - 1; i >= 0; i-- {
 		c := q.running[i]
 		if age := now.Sub(c.since); age > lifetime && age > c.stretch(lifetime) {

@@ -1,9 +1,13 @@
 package txn
 
 import (
+	"slices"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 )
 
 // This file takes each operation through the node's admission.FairQueue, before it has sent anything.
@@ -29,6 +33,7 @@ func Exempt(t *kv.Txn, f kv.Footprint) bool { return t.Urgent || f.All.Touches(k
 func (c *Coordinator) enqueue(op *operation, groups int, first func(*Coordinator, *operation)) {
 	demand := admission.Demand{
 		Connection: op.connection(), Writes: len(op.footprint.Writes) > 0, Groups: groups, Spans: len(op.footprint.All), Bytes: op.size,
+		Stranded: c.stranded(op.footprint.All, groups),
 	}
 	if Exempt(op.txn, op.footprint) || c.queue.Enter(op.claim, op, demand) {
 		first(c, op)
@@ -36,6 +41,20 @@ func (c *Coordinator) enqueue(op *operation, groups int, first func(*Coordinator
 	}
 	op.first = first
 	c.NotStarted++
+}
+
+// stranded reports whether one of the first groups of some keys may have lost its majority. The directory does not say
+// which replicas vote, so any two that are down are enough.
+func (c *Coordinator) stranded(set keys.Set, groups int) bool {
+	return c.Peers.AnySuspected() && slices.ContainsFunc(c.Router.Groups(set, groups), func(d plan.Descriptor) bool {
+		down := 0
+		for _, id := range d.Replicas {
+			if c.Peers.Health(id) == liveness.Down {
+				down++
+			}
+		}
+		return down >= 2 || 2*down >= len(d.Replicas)
+	})
 }
 
 // AdmitWaiting starts the operations for which there is now room. It must be called in each iteration.
