@@ -33,18 +33,27 @@ func backupCommand() *cobra.Command {
 	// This saves time and room in proportion to the keys that have not changed, and covers every moment since the last
 	// backup. It is off because it is of no use without those before it. See journal/parallel-backups.md.
 	command.Flags().BoolVar(&options.Incremental, "incremental", false, "save only the changes since the destination's last backup")
-	command.Flags().DurationVar(&options.KeepHistory, "keep-history", backup.DefaultKeepHistory,
-		"how long the nodes then keep the history that the next incremental backup needs")
+	// This lets an incremental backup come later than the nodes' retention. It is off because every replica then holds all
+	// that is written meanwhile, and a voter's snapshot carries that too. Turn it on for a series of incremental backups,
+	// if the disks have room. See journal/parallel-backups.md.
+	keep := command.Flags().Duration("keep-history", 0,
+		"how long the nodes then keep history for the next incremental backup (default: none, or with --incremental as the last one did)")
 	return withClient(command, func(ctx context.Context, client admin.Client, args []string) (err error) {
 		if len(args) == 0 {
 			if options.To, err = locate(*to); err != nil {
 				return err
+			}
+			if command.Flags().Changed("keep-history") {
+				options.KeepHistory = keep
 			}
 			stored, err := backup.SaveTo(ctx, client, options, showProgress(command.ErrOrStderr()))
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "backup %s in %v\n", stored.ID, options.To)
+			if stored.KeepHistory == 0 {
+				fmt.Fprintln(command.OutOrStdout(), "without --keep-history, an incremental backup must follow within the nodes' retention")
+			}
 			return showSummary(command.OutOrStdout(), "saved", stored.ID, stored.Summary)
 		}
 		var summary backup.Summary

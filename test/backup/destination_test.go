@@ -23,7 +23,7 @@ import (
 
 func (s store) saveTo(dir string, incremental bool, progress backup.Progress) backup.Stored {
 	s.t.Helper()
-	options := backup.SaveOptions{To: bucket.Location{Path: dir}, Incremental: incremental, KeepHistory: backup.DefaultKeepHistory}
+	options := backup.SaveOptions{To: bucket.Location{Path: dir}, Incremental: incremental, KeepHistory: new(time.Hour)}
 	stored, err := backup.SaveTo(s.t.Context(), s.admin, options, progress)
 	must(s.t, err)
 	return stored
@@ -260,9 +260,11 @@ func TestHistoryThatIsKeptForManyDestinationsBlocksNoBackup(t *testing.T) {
 func TestHistoryIsKeptForTheNextIncrementalBackup(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, "a", "--retention", "1s"), t.TempDir()
+	s.succeeds("backup", "--to", t.TempDir()) // which must keep none
 	earlier := s.put("marker", "1")
 	s.put("marker", "2")
-	s.succeeds("backup", "--to", dir)
+	s.succeeds("backup", "--to", dir, "--keep-history", "1h")
+	s.succeeds("backup", "--to", dir, "--incremental") // which keeps as much
 	collected := func() bool {
 		s.fill("key/", "garbage")
 		time.Sleep(200 * time.Millisecond)

@@ -46,7 +46,8 @@ type Stored struct {
 	ID     string `json:"id"`
 	Parent string `json:"parent,omitempty"`
 	Summary
-	Pieces []piece `json:"pieces"`
+	KeepHistory time.Duration `json:"keep_history,omitempty"`
+	Pieces      []piece       `json:"pieces"`
 }
 
 // A piece is a file with the keys of a range, or with their changes between two revisions. The pieces of one round do
@@ -137,6 +138,8 @@ type Listed struct {
 	Time     time.Time `json:"time,omitzero"`
 	Partial  bool      `json:"partial,omitempty"`
 	Problem  string    `json:"problem,omitempty"` // why it cannot be restored
+
+	keepHistory time.Duration
 }
 
 const unfinished = "it is under way, or was interrupted"
@@ -169,7 +172,7 @@ func (d destination) list(ctx context.Context) ([]Listed, error) {
 				return nil, err
 			} else {
 				all = append(all, Listed{
-					ID: id, Parent: s.Parent, Cluster: s.Cluster, Keys: s.Keys, Bytes: s.Bytes,
+					ID: id, Parent: s.Parent, Cluster: s.Cluster, Keys: s.Keys, Bytes: s.Bytes, keepHistory: s.KeepHistory,
 					From: s.Revision, Revision: s.Revision, FromTime: s.Time, Time: s.Time, Partial: len(s.Omissions) > 0,
 				})
 			}

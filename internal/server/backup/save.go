@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
@@ -41,7 +43,7 @@ func Save(ctx context.Context, named admin.Client, out io.Writer, progress Progr
 		return s, err
 	}
 	defer c.close()
-	err = c.atOneRevision(ctx, &s, func(v view) error {
+	err = c.atOneRevision(ctx, &s, 0, func(v view) error {
 		return v.save(ctx, v.spans, out, &s, func() { progress("saving", s.Size, v.total) })
 	})
 	return s, err
@@ -56,8 +58,9 @@ type view struct {
 	systemDown bool
 }
 
-// atOneRevision fills in a manifest, and calls save while its revision is pinned.
-func (c *cluster) atOneRevision(ctx context.Context, s *Summary, save func(view) error) error {
+// atOneRevision fills in a manifest, and calls save while its revision is pinned, with those since an earlier one
+// unless that is zero.
+func (c *cluster) atOneRevision(ctx context.Context, s *Summary, since kv.Revision, save func(view) error) error {
 	r := &reach{cluster: c}
 	groups, err := r.look(ctx)
 	if err != nil {
@@ -68,7 +71,7 @@ func (c *cluster) atOneRevision(ctx context.Context, s *Summary, save func(view)
 		return err
 	}
 	systemDown := hasSystemDown(groups)
-	release, err := c.pinRevision(ctx, systemDown)
+	release, err := c.pinRevision(ctx, cmp.Or(since, c.status.Revision), systemDown)
 	if err != nil {
 		return err
 	}
@@ -126,13 +129,13 @@ func (r *reach) save(ctx context.Context, spans []keys.Span, out io.Writer, s *S
 	return file.end(s.Omissions...)
 }
 
-// pinRevision keeps the versions from now on readable beyond the nodes' retention, until release is
+// pinRevision keeps the versions from a revision on readable beyond the nodes' retention, until release is
 // called. If the GC pin lapses the backup may fail, but cannot be wrong. So while the system group, which
 // records the pins, is down, the backup goes ahead without one, and takes it if the group comes back.
-func (c *cluster) pinRevision(ctx context.Context, systemDown bool) (release func(), err error) {
+func (c *cluster) pinRevision(ctx context.Context, from kv.Revision, systemDown bool) (release func(), err error) {
 	id := rand.Uint64() &^ membership.ForNextBackup
 	set := func(ctx context.Context, d time.Duration) error {
-		request := admin.GCPinRequest{ID: id, Revision: c.status.Revision, Seconds: uint32(d.Seconds())}
+		request := admin.GCPinRequest{ID: id, Revision: from, Seconds: uint32(d.Seconds())}
 		return c.post(ctx, "/api/gc-pin", request)
 	}
 	held := false

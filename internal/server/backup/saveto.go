@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,20 +23,21 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 )
 
-// By default, hourly incremental backups can miss one turn.
-const DefaultKeepHistory, MaxKeepHistory = 150 * time.Minute, 8 * 24 * time.Hour
+const maxKeepHistory = 8 * 24 * time.Hour
 
 // SaveOptions describes a backup to a destination.
 type SaveOptions struct {
 	To          bucket.Location
-	Incremental bool          // save only the changes since the cluster's last whole backup there
-	KeepHistory time.Duration // how long the nodes then keep what the next incremental backup needs
+	Incremental bool // save only the changes since the cluster's last whole backup there
+	// KeepHistory is how long the nodes then keep what the next incremental backup needs. If it is nil, a full backup
+	// keeps nothing, and an incremental one as much as its parent did.
+	KeepHistory *time.Duration
 }
 
 // SaveTo has the nodes write a backup. As with Save, the caller must look at the omissions.
 func SaveTo(ctx context.Context, named admin.Client, o SaveOptions, progress Progress) (s Stored, err error) {
-	if o.KeepHistory < 0 || o.KeepHistory > MaxKeepHistory {
-		return s, fmt.Errorf("--keep-history must be from 0 to %v", MaxKeepHistory)
+	if keep := o.KeepHistory; keep != nil && (*keep < 0 || *keep > maxKeepHistory) {
+		return s, fmt.Errorf("--keep-history must be from 0 to %v", maxKeepHistory)
 	}
 	d, err := open(o.To)
 	if err != nil {
@@ -60,6 +62,7 @@ func SaveTo(ctx context.Context, named admin.Client, o SaveOptions, progress Pro
 			return s, err
 		}
 	}
+	s.KeepHistory = *cmp.Or(o.KeepHistory, &parent.keepHistory)
 	// A backup is listed after its parent, whatever this machine's clock says.
 	stamp := max(time.Now().UTC().Format(idTime), parent.ID[:min(len(parent.ID), len(idTime))])
 	s.ID, s.Parent = stamp+"-"+rand.Text()[:8], parent.ID
@@ -71,12 +74,12 @@ func SaveTo(ctx context.Context, named admin.Client, o SaveOptions, progress Pro
 			_ = d.Remove(ctx, s.ID+begunSuffix) // it would only be listed
 		}
 	}()
-	err = c.atOneRevision(ctx, &s.Summary, func(v view) error {
+	err = c.atOneRevision(ctx, &s.Summary, kv.Revision(parent.Revision), func(v view) error {
 		err := v.export(ctx, d, &s, parent.Revision, progress)
 		switch {
 		case o.Incremental && errors.Is(err, rpctypes.ErrGRPCCompacted):
-			return fmt.Errorf("the history since backup %s has gone: its --keep-history has passed, or there was a full disk, a Compact "+
-				"or a recovery; make a full backup, without --incremental", parent.ID)
+			return fmt.Errorf("the history since backup %s has gone: its --keep-history of %v has passed, or there was a full disk, "+
+				"a Compact or a recovery; make a full backup, with a --keep-history that lasts until the next", parent.ID, parent.keepHistory)
 		case err != nil:
 			return err
 		}
@@ -91,7 +94,7 @@ func SaveTo(ctx context.Context, named admin.Client, o SaveOptions, progress Pro
 		}
 		// A destination has one pin, which each backup moves on.
 		id := xxhash.Sum64String(o.To.String()) | membership.ForNextBackup
-		pin := admin.GCPinRequest{ID: id, Revision: kv.Revision(s.Revision), Seconds: uint32(o.KeepHistory.Seconds())}
+		pin := admin.GCPinRequest{ID: id, Revision: kv.Revision(s.Revision), Seconds: uint32(s.KeepHistory.Seconds())}
 		if err := c.post(ctx, "/api/gc-pin", pin); err != nil {
 			return fmt.Errorf("backup %s is whole, but the history for an incremental one is not being kept: %w", s.ID, err)
 		}
