@@ -46,6 +46,7 @@ type Batch struct {
 	// Err ends the feed. If it is kv.ErrCompacted, no feed of these keys can start below Compacted.
 	Err       error
 	Compacted kv.Revision
+	TooLarge  bool // nothing has been collected, but revision Compacted-1 has more events than a feed may hold
 }
 
 // Events merges the runs. It may be called on any goroutine.

@@ -248,6 +248,7 @@ func (s *Subscriber) solicit(f *Feed, frontier kv.Revision) {
 	}
 	if nextBytes > s.node.Knobs.FeedRevisionBytes { // a revision is given whole or not at all
 		s.fail(f, kv.ErrCompacted, frontier+2)
+		s.deliveries[len(s.deliveries)-1].batch.TooLarge = true
 		return
 	}
 	for _, l := range f.legs {

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 
@@ -30,6 +32,8 @@ const (
 type export struct {
 	admin.Range
 	After, Revision kv.Revision
+	// Amid is the keys whose changes at revision After+1 have yet to be exported, if that is too large for a feed.
+	Amid *admin.Range
 }
 
 // exported is a piece, which has no name if it would be empty, and what is left to export after it.
@@ -39,12 +43,14 @@ type exported struct {
 	Rest  *export
 }
 
+var errBadRange = final{errors.New("that is not a range to back up")}
+
 func rangeOf(s keys.Span) admin.Range { return admin.Ranges(keys.Set{s})[0] }
 
 func (e export) write(ctx context.Context, n local, d destination, id string) (out exported, err error) {
 	span, err := e.Span()
 	if span = span.Intersect(keys.Clients); err != nil || span.Empty() || e.Revision <= e.After {
-		return out, final{errors.New("that is not a range to back up")}
+		return out, errBadRange
 	}
 	// So whoever asks can write there too, and the directory is not just one of the same name on this machine.
 	if _, err := d.Get(ctx, id+begunSuffix, 0); errors.Is(err, fs.ErrNotExist) {
@@ -53,7 +59,9 @@ func (e export) write(ctx context.Context, n local, d destination, id string) (o
 		return out, d.unwritable(err)
 	}
 	read := e.snapshot
-	if e.After != 0 {
+	if e.Amid != nil {
+		read = e.difference
+	} else if e.After != 0 {
 		read = e.changes
 	}
 	p, rest, err := read(ctx, n, span)
@@ -62,9 +70,6 @@ func (e export) write(ctx context.Context, n local, d destination, id string) (o
 	}
 	out.Size.add(p)
 	data := codec.Append(make([]byte, 0, int(out.Size.Bytes)+16*len(p)), &p)
-	if len(data) > maxBlock {
-		return out, final{errors.New("one transaction has changed too much for an incremental backup; make a full one")}
-	}
 	out.Piece = piece{Range: e.Range, Name: rand.Text(), Length: int64(len(data)), SHA256: checksum(data)}
 	if rest != nil && e.After == 0 {
 		out.Piece.End = rest.Start
@@ -159,12 +164,20 @@ func (e export) changes(ctx context.Context, n local, span keys.Span) (p page, r
 			if event.Modified > until {
 				break
 			}
+			if size >= 2*pieceBytes { // a node with much memory has feeds that give more than a piece may hold
+				return slices.DeleteFunc(p, func(r record) bool { return r.change.revision == int64(event.Modified) }), e.amid(event.Modified), nil
+			}
 			r := recordOf(&event.Record)
 			r.change = &change{revision: int64(event.Modified), deleted: event.Deleted()}
 			if old := event.Previous; old != nil {
 				r.change.replaces = prior{fingerprint(old.Value), old.Lease, len(old.Value)}
 			}
 			p, size = append(p, r), size+recordBytes+len(r.key)+len(r.value)
+		}
+		if large := b.Compacted - 1; b.TooLarge && large > min(b.Present, until) { // the feed may have held back earlier ones
+			return nil, nil, kv.ErrFuture
+		} else if b.TooLarge {
+			return p, e.amid(large), nil
 		}
 		if b.Err != nil || b.Resolved >= until {
 			return p, nil, b.Err
@@ -175,4 +188,51 @@ func (e export) changes(ctx context.Context, n local, span keys.Span) (p page, r
 		}
 	}
 	return nil, nil, err
+}
+
+// amid returns what is left of an export when it has come to a revision that is too large.
+func (e export) amid(large kv.Revision) *export {
+	return &export{Range: e.Range, After: large - 1, Revision: e.Revision, Amid: &e.Range}
+}
+
+// difference finds the changes at revision After+1 by comparing a piece of the keys before it with the same keys after it.
+func (e export) difference(ctx context.Context, n local, span keys.Span) (p page, rest *export, err error) {
+	left, err := e.Amid.Span()
+	if left = left.Intersect(span); err != nil || left.Empty() {
+		return nil, nil, errBadRange
+	}
+	var sides [2]page
+	span = left
+	for i := range sides {
+		if sides[i], rest, err = (export{Revision: e.After + kv.Revision(i)}).snapshot(ctx, n, span); rest != nil {
+			span.End, err = rest.Start.Stored()
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	before := slices.DeleteFunc(sides[0], func(r record) bool { return !span.Contains(keys.User(string(r.key))) })
+	for after := sides[1]; len(before)+len(after) > 0; {
+		var old, r record
+		ch := &change{revision: int64(e.After) + 1, deleted: true}
+		if len(after) == 0 || len(before) > 0 && bytes.Compare(before[0].key, after[0].key) <= 0 {
+			old, before = before[0], before[1:]
+			r.key, ch.replaces = old.key, prior{fingerprint(old.value), old.lease, len(old.value)}
+		}
+		if len(after) > 0 && (old.key == nil || bytes.Equal(after[0].key, old.key)) {
+			r, after, ch.deleted = after[0], after[1:], false
+		}
+		if r.change = ch; ch.deleted || old.key == nil || r.lease != old.lease || !bytes.Equal(r.value, old.value) {
+			p = append(p, r)
+		}
+	}
+	if left.Start = span.End; left.Empty() {
+		e.After, e.Amid = e.After+1, nil
+	} else {
+		e.Amid = new(rangeOf(left))
+	}
+	if e.After == e.Revision {
+		return p, nil, nil
+	}
+	return p, &e, nil
 }

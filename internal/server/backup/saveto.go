@@ -134,10 +134,11 @@ func (v view) export(ctx context.Context, d destination, s *Stored, after int64,
 	var mu sync.Mutex
 	voters := func(key string) []string { return groupOf(v.groups, key).VoterNodes } // which have all the history
 	return v.cluster.spread(ctx, v.spans, sites, voters, func(ctx context.Context, via *cluster, i int) error {
+		var amid *admin.Range
 		for span, after, round := v.spans[i], kv.Revision(after), 0; !span.Empty(); {
 			var out exported
 			part, err := v.readFirst(ctx, via, span, func(ctx context.Context, n node, part keys.Span) error {
-				o, err := n.run(ctx, task{At: d.at, Backup: s.ID, Export: &export{rangeOf(part), after, kv.Revision(s.Revision)}})
+				o, err := n.run(ctx, task{At: d.at, Backup: s.ID, Export: &export{rangeOf(part), after, kv.Revision(s.Revision), amid}})
 				out = o.Exported
 				return err
 			})
@@ -151,9 +152,9 @@ func (v view) export(ctx context.Context, d destination, s *Stored, after int64,
 				mu.Unlock()
 			}
 			if out.Rest == nil {
-				span.Start = part.End
+				span.Start, amid = part.End, nil
 			} else if after != 0 {
-				after, round = out.Rest.After, round+1
+				after, amid, round = out.Rest.After, out.Rest.Amid, round+1
 			} else if span.Start, err = out.Rest.Start.Stored(); err != nil {
 				return err
 			}
