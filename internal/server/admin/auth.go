@@ -92,8 +92,8 @@ func bodyLimit(r *http.Request) int64 {
 	if r.URL.Path == "/api/auth" {
 		return 6 * auth.MaxBytes
 	}
-	if r.URL.Path == "/api/backup-task" { // which may list a lease for each key of a piece
-		return 4 * maxBodyBytes
+	if r.URL.Path == "/api/backup-task" { // which may list two leases for each change of a piece
+		return 12 * maxBodyBytes
 	}
 	return maxBodyBytes
 }

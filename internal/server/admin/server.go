@@ -201,7 +201,7 @@ func exchange[T, A any](s *server, change func(context.Context, *loop.Loop, T) (
 
 // decode fills request from the body, or else answers the caller and reports false.
 func decode(w http.ResponseWriter, r *http.Request, request any) bool {
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, bodyLimit(r)))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(request)
 	if err != nil {
