@@ -266,9 +266,29 @@ func (d destination) chain(ctx context.Context, m Moment) (chain []*Stored, s Su
 	}
 	s = chain[len(chain)-1].Summary
 	if revision < s.Revision { // policies, users and leases are known only as of each backup
-		s.Manifest = chain[len(chain)-2].Manifest
+		s.Manifest = between(chain[len(chain)-2].Manifest, s.Manifest)
 		s.Revision, s.Time = revision, last.Time.Add(-clock.Duration(kv.Revision(last.Revision-revision)))
 	}
 	s.Size = Size{}
 	return chain, s, nil
+}
+
+// between returns the manifest of a moment between two backups: the earlier one's, with the protection that only the later
+// has. That may have come before the moment, and keys have been written that rely on it.
+func between(m, later Manifest) Manifest {
+	if later.Auth != nil && later.Auth.Enabled && (m.Auth == nil || !m.Auth.Enabled) {
+		m.Auth = later.Auth
+	}
+	m.Policies = slices.Clone(m.Policies)
+	for _, p := range later.Policies {
+		switch i := slices.IndexFunc(m.Policies, func(own admin.Policy) bool { return own.Prefix == p.Prefix }); {
+		case len(p.Sites) == 0:
+		case i < 0:
+			m.Policies = append(m.Policies, p)
+		case len(m.Policies[i].Sites) == 0 || len(p.Sites) < len(m.Policies[i].Sites):
+			m.Policies[i] = p
+		}
+	}
+	slices.SortFunc(m.Policies, func(a, b admin.Policy) int { return cmp.Compare(a.Prefix, b.Prefix) })
+	return m
 }
