@@ -33,6 +33,9 @@ const (
 	manifestMagic = "shapeshift manifest 1 "
 	maxManifest   = 1 << 30
 	idTime        = "20060102T150405Z"
+
+	// Revisions tell the time between two backups only if they have kept pace with it to within this, and 0.1%.
+	clocksAgree = 5 * time.Second
 )
 
 var (
@@ -266,6 +269,12 @@ func (d destination) chain(ctx context.Context, m Moment) (chain []*Stored, s Su
 	}
 	s = chain[len(chain)-1].Summary
 	if revision < s.Revision { // policies, users and leases are known only as of each backup
+		took := last.Time.Sub(last.FromTime)
+		if jump := clock.Duration(kv.Revision(last.Revision-last.From)) - took; !m.Time.IsZero() && jump.Abs() > clocksAgree+took/1000 {
+			return nil, s, fmt.Errorf("a clock jumped by %v between the backups around that time, so give a revision: "+
+				"%d if it jumped before then, and %d if after", jump.Round(time.Second), revision,
+				min(last.Revision, last.From+int64(clock.Revisions(m.Time.Sub(last.FromTime)))))
+		}
 		s.Manifest = between(chain[len(chain)-2].Manifest, s.Manifest)
 		s.Revision, s.Time = revision, last.Time.Add(-clock.Duration(kv.Revision(last.Revision-revision)))
 	}
