@@ -231,6 +231,7 @@ func TestANodeWritesOnlyWhereABackupHasBegun(t *testing.T) {
 	s, dir := start(t, "a"), t.TempDir()
 	task := map[string]any{
 		"at": bucket.Location{Path: dir}, "backup": "20270101T000000Z-AAAAAAAA", "export": map[string]any{"Revision": s.put("key", "secret")},
+		"piece": map[string]any{"name": strings.Repeat("A", 26)},
 	}
 	var answer struct{ Refusal string }
 	must(t, s.admin.Exchange(t.Context(), "/api/backup-task", task, &answer))

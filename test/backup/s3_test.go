@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"net"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -28,7 +31,7 @@ func startSeaweedFS(t *testing.T) string {
 	const identities = `{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`
 	must(t, os.WriteFile(filepath.Join(dir, "s3.json"), fmt.Appendf(nil, identities, accessKey, secretKey), 0o600))
 	port := func(address string) string { _, port, _ := net.SplitHostPort(address); return port }
-	args := strings.Fields("server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -s3.ip.bind=127.0.0.1 -master.telemetry=false " +
+	args := strings.Fields("server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -s3.ip.bind=127.0.0.1 -master.telemetry=false -master.peers=none " +
 		"-master.volumeSizeLimitMB=64 -volume.max=30 -volume.minFreeSpace=0 -s3 -s3.config=s3.json -s3.port.iceberg=0 " +
 		"-filer.localSocket=filer.sock -s3.localSocket=s3.sock -s3.port=" + port(address))
 	for _, flag := range strings.Fields("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc") {
@@ -61,6 +64,20 @@ func TestBackupsGoToAnS3Store(t *testing.T) {
 			t.Fatalf("%v printed %q (%v), want %q in it", args, output, err, want)
 		}
 	}
+	var mu sync.Mutex
+	var sent []byte
+	for _, s := range []*store{&source, &target} {
+		node := s.admin.Addr
+		proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host = "http", node
+			request, _ := httputil.DumpRequest(r.Out, true)
+			mu.Lock()
+			defer mu.Unlock()
+			sent = append(sent, request...)
+		}})
+		defer proxy.Close()
+		s.admin.Addr = proxy.URL
+	}
 	source.fill("key/", "first")
 	run(secretKey+"-wrong", "403", "backup", "--to", to, "--admin", source.admin.Addr)
 	run(secretKey, "saved 500 keys", "backup", "--to", to, "--admin", source.admin.Addr)
@@ -76,5 +93,10 @@ func TestBackupsGoToAnS3Store(t *testing.T) {
 	}
 	if bytes.Contains(shown, []byte(secretKey)) || bytes.Contains(shown, []byte(accessKey)) {
 		t.Error("a credential was printed or logged")
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	if bytes.Contains(sent, []byte(secretKey)) || !bytes.Contains(sent, []byte(`"export"`)) {
+		t.Error("a node was sent the secret key, or no task was seen")
 	}
 }

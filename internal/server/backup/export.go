@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -47,9 +46,9 @@ var errBadRange = final{errors.New("that is not a range to back up")}
 
 func rangeOf(s keys.Span) admin.Range { return admin.Ranges(keys.Set{s})[0] }
 
-func (e export) write(ctx context.Context, n local, d destination, id string) (out exported, err error) {
+func (e export) write(ctx context.Context, n local, d destination, id, name string) (out exported, err error) {
 	span, err := e.Span()
-	if span = span.Intersect(keys.Clients); err != nil || span.Empty() || e.Revision <= e.After {
+	if span = span.Intersect(keys.Clients); err != nil || span.Empty() || e.Revision <= e.After || !validName.MatchString(name) {
 		return out, errBadRange
 	}
 	// So whoever asks can write there too, and the directory is not just one of the same name on this machine.
@@ -70,7 +69,7 @@ func (e export) write(ctx context.Context, n local, d destination, id string) (o
 	}
 	out.Size.add(p)
 	data := codec.Append(make([]byte, 0, int(out.Size.Bytes)+16*len(p)), &p)
-	out.Piece = piece{Range: e.Range, Name: rand.Text(), Length: int64(len(data)), SHA256: checksum(data)}
+	out.Piece = piece{Range: e.Range, Name: name, Length: int64(len(data)), SHA256: checksum(data)}
 	if rest != nil && e.After == 0 {
 		out.Piece.End = rest.Start
 	}

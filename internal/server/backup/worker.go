@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ type task struct {
 	Backup string          `json:"backup"`
 	Export *export         `json:"export,omitempty"`
 
-	Piece     piece     `json:"piece"`
+	Piece     piece     `json:"piece"` // of an export, only the name
 	Selection selection `json:"selection"`
 	Ingest    *ingest   `json:"ingest,omitempty"` // if nil, the piece is only checked
 }
@@ -52,6 +53,15 @@ var errNotFinalized = errors.New("directories and S3 stores need every node upgr
 
 // run has a node do a task.
 func (n node) run(ctx context.Context, t task) (o outcome, err error) {
+	if t.Export != nil {
+		t.Piece.Name = rand.Text()
+		t.At, err = t.At.Lend(ctx, t.Backup+"/"+t.Piece.Name, t.Backup+begunSuffix)
+	} else {
+		t.At, err = t.At.Lend(ctx, "", t.Backup+"/"+t.Piece.Name)
+	}
+	if err != nil {
+		return o, final{err}
+	}
 	switch err := n.admin.Exchange(ctx, "/api/backup-task", t, &o); {
 	case err != nil:
 		return o, err
@@ -99,7 +109,7 @@ func (t task) do(ctx context.Context, n local) (o outcome, err error) {
 		return o, final{err}
 	}
 	if t.Export != nil {
-		o.Exported, err = t.Export.write(ctx, n, d, t.Backup)
+		o.Exported, err = t.Export.write(ctx, n, d, t.Backup, t.Piece.Name)
 		return o, err
 	}
 	p, err := d.readPiece(ctx, t.Backup, t.Piece)

@@ -29,10 +29,11 @@ type Bucket interface {
 // ErrTooLong reports a file that exceeds the limit of a Get.
 var ErrTooLong = errors.New("it is longer than it should be")
 
-// A Location says where a bucket is. Its JSON has the credentials, and its String does not.
+// A Location says where a bucket is. Neither its JSON nor its String has the secret key.
 type Location struct {
 	Path string `json:"path"` // absolute, or in S3 the bucket's name and then any path within it
-	S3   *S3    `json:"s3,omitempty"`
+	S3   *S3    `json:"-"`
+	Lent *Lent  `json:"lent,omitempty"` // in place of S3
 }
 
 // Parse reads a directory's path, or s3://BUCKET/PATH. It uses access only for the latter.
@@ -58,7 +59,7 @@ func Parse(text string, access S3) (Location, error) {
 }
 
 func (l Location) String() string {
-	if l.S3 != nil {
+	if l.S3 != nil || l.Lent != nil {
 		return "s3://" + l.Path
 	}
 	return l.Path
@@ -66,6 +67,9 @@ func (l Location) String() string {
 
 // Open checks a location, and does no I/O.
 func (l Location) Open() (Bucket, error) {
+	if l.Lent != nil {
+		return l.Lent, nil
+	}
 	if l.S3 == nil {
 		if !filepath.IsAbs(l.Path) {
 			return nil, fmt.Errorf("%q is not an absolute path", l.Path)

@@ -19,11 +19,11 @@ import (
 
 // S3 is how to reach an S3-compatible store.
 type S3 struct {
-	Endpoint     string `json:"endpoint"`
-	Region       string `json:"region"`
-	AccessKey    string `json:"access_key"`
-	SecretKey    string `json:"secret_key"`
-	SessionToken string `json:"session_token"`
+	Endpoint     string
+	Region       string
+	AccessKey    string
+	SecretKey    string
+	SessionToken string
 }
 
 // transport uses no proxy, whatever the environment says.
