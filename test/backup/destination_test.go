@@ -132,6 +132,10 @@ func TestAPrefixIsRestoredIntoALiveClusterAsOfAnyMoment(t *testing.T) {
 		want := s.contents(revision)
 		want["other"] = "live"
 		s.has(want)
+		first, err := s.kv.Txn(ctx).If(clientv3.Compare(clientv3.Version("ship/").WithPrefix(), "=", 1)).Commit()
+		if must(t, err); !first.Succeeded {
+			t.Errorf("as of %s, some key's version is not 1", moment)
+		}
 	}
 	for _, revision := range moments {
 		restores(fmt.Sprint(revision), revision)

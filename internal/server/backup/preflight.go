@@ -33,7 +33,7 @@ const (
 type contents struct {
 	First      []byte // its least key, or nil if it has none
 	Size       Size   // of what is to be written
-	Added      int64  // how many more keys there are afterwards
+	Added      Size   // how much more there is afterwards
 	Grown      int64  // the bytes of those that it creates
 	Stored     int64  // the estimated bytes on disk
 	LargestPut int    // as --max-request-bytes measures it
@@ -51,13 +51,13 @@ func contentsOf(p page) contents {
 			c.First = slices.Clone(r.key)
 		}
 		if old := r.replaces(); old.exists() {
-			c.Added--
+			c.Added = c.Added.plus(Size{-1, -int64(len(r.key) + old.length)})
 			c.Leases[old.lease]--
 		} else {
 			c.Grown += int64(len(r.key) + len(r.value))
 		}
 		if !r.deletes() {
-			c.Added++
+			c.Added.add(p[i : i+1])
 			c.Leases[r.lease]++
 		}
 		if len(r.key)+len(r.value)+putOverhead > c.LargestPut {
@@ -76,7 +76,7 @@ func contentsOf(p page) contents {
 		}
 	}
 	delete(c.Leases, 0)
-	c.Stored = c.Grown*sampledTo/max(sampled, 1) + versionBytes*max(c.Added, 0)
+	c.Stored = c.Grown*sampledTo/max(sampled, 1) + versionBytes*max(c.Added.Keys, 0)
 	return c
 }
 

@@ -92,7 +92,7 @@ func (r *restore) survey(ctx context.Context, sites policy.Table) error {
 		for id, more := range c.Leases {
 			r.attached[id] += more
 		}
-		r.Size, r.total = r.plus(Size{c.Added, c.Size.Bytes}), r.total.plus(c.Size)
+		r.Size, r.total = r.plus(c.Added), r.total.plus(c.Size)
 		r.progress("checking", r.total, Size{})
 	})
 }

@@ -38,13 +38,16 @@ func (n local) present(ctx context.Context, batch page) ([]held, error) {
 }
 
 func (n local) swap(ctx context.Context, g guard, batch page, modified []int64) (_ bool, err error) {
-	t := &kv.Txn{If: make([]kv.Compare, len(batch)+1), Then: make([]kv.Op, len(batch))}
+	t := &kv.Txn{If: make([]kv.Compare, len(batch)+1), Then: make([]kv.Op, 0, len(batch))}
 	t.If[0] = kv.Compare{Span: pointOf(g.Key), Target: kv.TargetModified, Number: g.Revision}
 	for i, r := range batch {
 		span := pointOf(r.key)
 		t.If[i+1] = kv.Compare{Span: span, Target: kv.TargetModified, Number: modified[i]}
-		if t.Then[i] = (kv.Op{Kind: kv.OpPut, Span: span, Value: r.value, Lease: r.lease}); r.deletes() {
-			t.Then[i] = kv.Op{Kind: kv.OpDelete, Span: span}
+		if modified[i] != 0 { // also before a put, so that every restored key has version 1
+			t.Then = append(t.Then, kv.Op{Kind: kv.OpDelete, Span: span})
+		}
+		if !r.deletes() {
+			t.Then = append(t.Then, kv.Op{Kind: kv.OpPut, Span: span, Value: r.value, Lease: r.lease})
 		}
 	}
 	if len(ttl.Named(t)) > 0 {
