@@ -59,6 +59,9 @@ func restoreConfinedKeys(t *testing.T, fromDirectory bool) {
 	source := start(t, "a b c")
 	source.succeeds("policy", "set", "--prefix", "customs/", "--sites", "a,b,c")
 	source.fill("customs/whose/", "must-not-leave")
+	// Only the target confines these, so they share a page, a batch and a guard with a key that may be anywhere.
+	source.put("new/anywhere", "")
+	source.fill("new/customs/whose/", "must-not-leave")
 	path := filepath.Join(t.TempDir(), "backup")
 	source.succeeds("backup", path)
 
@@ -68,6 +71,7 @@ func restoreConfinedKeys(t *testing.T, fromDirectory bool) {
 	must(t, err)
 	defer file.Close()
 	inA := target.Nodes()[slices.IndexFunc(target.Nodes(), func(n cluster.Node) bool { return n.Site == "a" })]
+	store{t: t, admin: admin.Client{Addr: inA.Admin}}.succeeds("policy", "set", "--prefix", "new/customs/", "--sites", "a,b,c")
 	options := backup.RestoreOptions{File: file}
 	if fromDirectory {
 		options = backup.RestoreOptions{From: bucket.Location{Path: t.TempDir()}}
@@ -86,7 +90,7 @@ func restoreConfinedKeys(t *testing.T, fromDirectory bool) {
 			named += strings.Count(string(content), "customs/whose/")
 		}
 		if barred := n.Site == "d" || n.Site == "e"; barred && held+named > 0 {
-			t.Errorf("%s has %d of the 500 values on its disk, and their keys %d times", n.Name, held, named)
+			t.Errorf("%s has %d of the 1,000 values on its disk, and their keys %d times", n.Name, held, named)
 		} else if !barred && len(segments) == 0 {
 			t.Fatalf("%s has no log", n.Name)
 		}

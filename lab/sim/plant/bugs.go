@@ -5,6 +5,10 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
+	"restore-task-unfenced":  "TestALateTaskOfARestoreUndoesNothing",
+	"restore-batch-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
+	"restore-guard-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
+
 	"permit-outlasts-release":    "TestAReleaseEndsAPermit",
 	"permit-closes-by-own-clock": "TestWhatDeclinesAGet",
 	"permit-above-ceiling":       "TestWhatDeclinesAGet",
@@ -62,6 +66,10 @@ var scripts = map[string]string{
 
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
+	"restore-task-unfenced":  "./test/backup",
+	"restore-batch-unfenced": "./test/backup",
+	"restore-guard-unfenced": "./test/backup",
+
 	"permit-closes-by-own-clock": "./internal/protocol/permit",
 	"permit-above-ceiling":       "./internal/protocol/permit",
 	"permit-checked-once":        "./internal/protocol/permit",
@@ -1013,5 +1021,20 @@ var bugs = []bug{
 		"feed-repeats-part", "protocol/feed/legs.go",
 		"\ts.dropUnresolved(l, set)\n",
 		"",
+	},
+	{
+		"restore-task-unfenced", "server/backup/targets.go",
+		"\tif len(ttl.Named(t)) > 0 {",
+		"\tif t.If = t.If[1:]; len(ttl.Named(t)) > 0 {",
+	},
+	{
+		"restore-batch-unfenced", "server/backup/targets.go",
+		"{modifiedAt(g.Key, g.Revision)}",
+		"{}",
+	},
+	{
+		"restore-guard-unfenced", "server/backup/guard.go",
+		"&pb.TxnRequest{Compare: cl.stands(), ",
+		"&pb.TxnRequest{",
 	},
 }

@@ -80,7 +80,7 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 	if packages[b.name] == "" {
 		test.Args = append(test.Args, "-failures", "1", "-seeds", fmt.Sprint(seeds))
 	}
-	test.Dir = root
+	test.Dir, test.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay) // for the nodes that a test builds
 	output, err := test.CombinedOutput()
 	switch {
 	case script != "" && bytes.Contains(output, []byte("--- FAIL: "+script)):
