@@ -21,7 +21,8 @@ and each batch compared one guard key, which made it a transaction across groups
 | increments | Merge a range's files, and write each key once | A hot range's task has no bound on its time. Not built. |
 | | **Replay in rounds** | Every task is one piece. A key is written once for each piece that changes it, and watchers see those steps. |
 | credentials | Each node's own | Any operator could then use them. |
-| | **The caller's, sent with each task** | Nothing is stored. A node writes only beside a file that the caller has made, which also finds a directory that is not shared. |
+| | The caller's, sent with each task | Built first. Without TLS the secret key crossed the network in clear. |
+| | **URLs that the caller presigns for each task** | A node can use only those files, for 30 minutes. Nothing is stored. A node writes only beside a file that the caller has made, which also finds a directory that is not shared. |
 
 The S3 library is minio-go. Given static credentials and a region, it looks nothing up.
 
@@ -31,13 +32,30 @@ The S3 library is minio-go. Given static credentials and a region, it looks noth
 - Guards are raised only while the restore's claim has its present value. The claim records the rounds that are done, and a second run takes it over.
 - Each change carries a fingerprint of the value that it replaced. A key that has neither that nor the new value is a client's, and ends the restore.
   A count at the end finds keys that clients added. A client's deletion cannot be told from a key not yet written, if its page is tried again.
+  That stays: the result is the backup's keys, as if the deletion had come first. To tell would take one more visible key for each batch.
 
-The rule has no Spin model. `test/backup` tries late writes, interruptions, clients' writes and lost nodes on real processes.
+The rule has no Spin model. `test/backup` tries late writes, interruptions, clients' writes and lost nodes on real processes, and catches three planted bugs, `restore-*-unfenced`.
 
 ## History for the next backup
 
-Each backup leaves a GC pin for 2.5 hours, so hourly ones can miss a turn. A day would cost a busy cluster a day of versions on every replica. The pin gives way to a full
+At first each backup left a GC pin for 2.5 hours, so that hourly ones could miss a turn. By calculation, the main workload's night then keeps 450 GB in each site in place of 15,
+even if no incremental backup follows. A voter's snapshot carries 30 times the history, and writes that need the voter wait for it: for a group that takes 1 MB/s, 9 GB, or 72 s
+at 1 Gbit/s in place of 2.4. A bound on each group's history would fail every incremental backup of a cluster with one hot group. So the pin is left only with `--keep-history`,
+which an incremental backup inherits. Those who give it still pay that price. Comparing with the last backup's files would need no history, but would cover no moment between; it is not built.
+
+The pin gives way to a full
 disk and to a `Compact`. At first 16 such pins would have refused every further backup; now the oldest gives way. While one stands, voters' snapshots are larger, and learners' gaps do not expire.
+
+## What a second reading found
+
+- **No incremental backup after a large deletion.** A feed ends, as if compacted, at a revision with over 38 MiB of events and previous values. The backup asked for a full one, so
+  the writes between the last backup and a mistaken deletion could not be saved. Such a revision is now found by comparing the keys before and after it, 16 MiB at a time.
+- **A piece with over 52,000 ended leases could not be restored.** The admin API's decoder had its own limit of 1 MiB.
+- **A moment between two backups lost its protection.** A key written after its prefix was confined went to a barred site, and Auth that only the later backup had stayed off.
+- **A time before a jump of the clock** would have restored the writes up to the jump. It is refused, with the two revisions that it may mean.
+- **Replayed keys had versions above 1.** Each is now deleted and put in one transaction.
+
+Sound as they were: times 50 ms from a write; an incremental backup after a recovery that lost writes, which is refused; and files between version 10 and 11, both ways, before and after `finalize`.
 
 ## Measured
 

@@ -602,7 +602,9 @@ See [one-admission.md](one-admission.md). The tests of floods and bystanders in 
 
 - `backup.TestABatchAndItsGuardArePermittedInTheSameSites` went with the guard for each policy that it tested. A guard now sits beside its page's first key, and transactions hide confined keys by padding.
   `TestARestoreWritesNoKeyToASiteThatItsPolicyBars` still looks at the barred sites' disks, and now does so for a directory too.
-- The operators' scenario `restore` wanted a second run of an interrupted restore refused. It now wants that to finish, and compares every key. No second reader has checked this.
+  A second model read this, and found it weaker: no batch there had keys of two policies. Now one has.
+- The operators' scenario `restore` wanted a second run of an interrupted restore refused. It now wants that to finish, and compares every key.
+  A second model read this. It is as strict for the same backup, but nothing tested that another is still refused. `TestAnInterruptedRestoreResumesAndOverwritesNoClient` now does.
 - The tests of `test/backup` pass their file to `backup.Restore` in `RestoreOptions`, and are otherwise unchanged.
 
 ## With writes that share an entry

@@ -162,7 +162,7 @@ func TestAnInterruptedRestoreResumesAndOverwritesNoClient(t *testing.T) {
 	s, dir := start(t, "a"), t.TempDir()
 	s.succeeds("split", "key/3")
 	s.fill("key/", "first")
-	s.saveTo(dir, false, quiet)
+	full := s.saveTo(dir, false, quiet)
 	s.fill("key/", "second")
 	s.clear("key/1")
 	s.saveTo(dir, true, quiet)
@@ -183,6 +183,7 @@ func TestAnInterruptedRestoreResumesAndOverwritesNoClient(t *testing.T) {
 	}
 	for _, after := range []int64{0, 500} {
 		interrupt(after)
+		s.refuses("is unfinished", "restore", "--from", dir, "--prefix", "key/", "--as-of", full.ID)
 		s.succeeds("restore", "--from", dir, "--prefix", "key/")
 		s.has(want)
 	}
