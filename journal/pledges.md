@@ -73,6 +73,8 @@ cannot disagree. Clones of a running virtual machine share that ID, so it counts
 ## What it costs
 
 - A freeze of both of a reader's clocks was harmless unless its lease was ended meanwhile. Now a few milliseconds can give a stale read.
+- Linux slews both clocks together, and chrony by up to 8.3% unless it is limited. Towards a wrong time, that one fault breaks both bounds: in a script a pledge was 5.9 ms short
+  before the node fell back. At 4.5% it held. Leases assume the same 5%, so the manual asks for `maxslewrate`. Reading `CLOCK_MONOTONIC_RAW` would end that need, and has not been tried.
 - A slow link delays its site's reads before it delays writes. Late readers are still released.
 - An acknowledged write may be on fewer disks: a majority of the voters, where it used to be on every reader too. That matters only once a majority is lost.
 - After an entry that no pledge covers, such as a compaction or a comparison of checksums, the writes behind it wait for a round trip.

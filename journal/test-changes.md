@@ -555,11 +555,14 @@ It also checked that this file names every test function that has been removed s
 
 ## With pledges
 
-No earlier test was removed. Simulated clusters now start at the latest version, and not the oldest. Three new tests were wrong at first, and were changed after they failed. No second model has read these yet.
+No earlier test was removed. Simulated clusters now start at the latest version, and not the oldest. Three new tests were wrong at first, and were changed after they failed.
 
 - `sim.TestPledges`, seed 1098, set every wall clock 6 ms ahead in a run that checks the cluster time against true time to 1 ms. Runs with oscillators now keep their own clocks.
 - `sim.TestAWriteWaitsForOneTripUntilItsReaderFallsBack` allowed 120 ms of a round trip of 200, and a leader's pace alone could take that. It now wakes the group first, and allows 133.
 - `sim.TestAPausedReadersPledgesRunOut` wanted 50 writes to be shown before the reader had them, which depended on that pace. It now wants 20 within the pause.
+
+A second model read the three. The first is right: of the families that `TestPledges` plays, only the oscillators lose the spread, and they draw wrong clocks of their own.
+The second was weaker than it need be, now that a leader keeps a pledged plan's pace, so its limit is 120 ms again. The third only shows that the script reaches its case, and the planted `pledge-no-horizon` still fails it.
 
 `faults.TestAFarReaderKeepsItsPledges` failed for a fault in the store, and passed unchanged once that was mended. It then gained writers, so that the controller chooses pledges sooner, and a slow drift.
 

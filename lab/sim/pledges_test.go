@@ -64,7 +64,7 @@ func TestAWriteWaitsForOneTripUntilItsReaderFallsBack(t *testing.T) {
 		s.byID[3].process.setSynchronised(synchronised)
 		s.sleep(time.Second)
 		for _, through := range (plan.Nodes{1, 2}) {
-			if took := s.timePut(through, 0); synchronised && took > farTrip*2/3 || !synchronised && took < farTrip {
+			if took := s.timePut(through, 0); synchronised && took > farTrip*6/10 || !synchronised && took < farTrip {
 				t.Errorf("a put through node %d took %v; the reader's clock is synchronised: %v", through, took, synchronised)
 			}
 		}
@@ -90,6 +90,29 @@ func TestOnlyAWrongClockOnALopsidedRouteBreaksAPledge(t *testing.T) {
 			if both := behind != 0 && share != 0.5; broken != both || kept == both {
 				t.Errorf("with the reader %v behind, and %v of the round trip on its way: %v, kept %v", behind, share, s.failure, kept)
 			}
+		}
+	}
+}
+
+// A time service slews both clocks. At chrony's default limit of a twelfth, that one fault breaks both bounds.
+func TestASlewBreaksAPledgeOnlyBeyondTheMonotonicBound(t *testing.T) {
+	t.Parallel()
+	for _, slew := range []float64{0.045, 1.0 / 12} {
+		s := newPledgedScript(t, func(*script) {})
+		s.pledge(0, 1, plan.Timing{Ahead: 20 * time.Millisecond})
+		s.put(1, 0, bound)
+		s.byID[3].oscillator.set(s.now, -slew)
+		s.sleep(150 * time.Millisecond)
+		s.after(farTrip, s.drop(func(m wire.Message) bool { return is[*wire.Raft](m) }, 3))
+		for range 10 {
+			s.startPuts(1, 0)
+			s.sleep(7 * time.Millisecond)
+		}
+		s.sleep(time.Second)
+		broken := s.failure != nil && s.failure.Check == Unawaited
+		kept := s.failure == nil && s.counts[shownEarly] >= 10
+		if beyond := slew > 0.05; broken != beyond || kept == beyond {
+			t.Errorf("with a slew of %.3f: %v, after %d writes that the reader lacked", slew, s.failure, s.counts[shownEarly])
 		}
 	}
 }
@@ -160,5 +183,28 @@ func TestAPausedReadersPledgesRunOut(t *testing.T) {
 	}
 	if s.expect(bound, s.clients.idle); s.failure != nil || s.counts[shownEarly] < 20 { // a horizon has room for 25
 		t.Errorf("%v, after %d writes that the reader lacked", s.failure, s.counts[shownEarly])
+	}
+}
+
+// A plan may be pledged although its leader or its reader lacks the flag. These clocks and routes would break a pledge.
+func TestNothingRestsOnTheClockOfANodeWithoutTheFlag(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ without, through plan.NodeID }{{1, 1}, {3, 1}, {3, 2}} {
+		s := newPledgedScript(t, func(s *script) {
+			s.byID[3].wallError = -16 * time.Millisecond
+			s.tiltRoute(2, 0, 0.42)
+			s.tiltRoute(2, 1, 0.42)
+		})
+		s.scenario.clockError = 0
+		s.crash(s.byID[c.without])
+		s.boot(s.byID[c.without], false)
+		s.scenario.clockError = time.Millisecond
+		s.expect(10*time.Second, s.settled)
+		s.pledge(0, 1, plan.Timing{Ahead: 20 * time.Millisecond})
+		for range 3 {
+			if took := s.timePut(c.through, 0); took < farTrip*95/100 || s.failure != nil {
+				t.Errorf("%+v: a put took %v: %v", c, took, s.failure)
+			}
+		}
 	}
 }
