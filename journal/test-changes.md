@@ -474,6 +474,9 @@ No test or checker was removed or replaced.
 
 A second model compared the tests of `mvcc` with their earlier forms, and found them as strict.
 
+`permit.TestTheLoopLearnsWhatAGetHasShown` later came to expect that a get which finds nothing, below its group's last write, is declined and not raised.
+A second model found that as strict. Its input is the same, it still allows one outcome, and an answer below that write still fails it.
+
 ## With the HTTP/2 server
 
 Nothing in `test/limits` has changed. Three unit tests of `server/memory` reached into its work-arounds for grpc-go, which are gone.
@@ -532,6 +535,8 @@ that reads no clock. The planted bug `vote-on-an-old-request` shows that the fir
 `sim.TestWritesDoNotWaitWithoutBoundOnASmallSlot` still asked for the old share, 1,900 writes a second, though the slot now has 2,861. A second model raised that to 2,850.
 
 Tests, `chaos` and the operators' audit now give `--they-are-off` where `recover` [waives the system group's check](bug-waived-copy.md), and expect it in the advice. Their faults and other checks are the same.
+A second model compared those of `test/faults` and `test/operating` with 8b6d3583, and found them as strict. The flag also permits a new store, but each goes on to read through the old client ports, which a new store closes.
+The refusal without it has a test of its own.
 
 ## With Lease and the gateway
 
@@ -552,6 +557,8 @@ It also checked that this file names every test function that has been removed s
 ## With the race detector beside the linters
 
 - `etcd.TestTheGatewayIsBounded` outlasted its stream's deadline on a full machine. Race-built, it now makes three rounds and not five, which still passes a request's allowance of 64 KiB. The ordinary run is unchanged.
+
+A second model read it. The race-built run is a little lighter, with reason, and loses no check: it pads the stream with 90,000 bytes, and one leaked answer would fail it.
 
 ## With pledges
 
@@ -613,3 +620,10 @@ See [one-admission.md](one-admission.md). The tests of floods and bystanders in 
 ## With writes that share an entry
 
 ## With fewer wake-ups
+
+## With memory sized to the machine
+
+- `labtest.Start` gives each node 2048 MiB, unless the test sizes it. That was the default, which now depends on the machine.
+- `TestSettingsMeanWhatWasMeantOrAreRefused` expects `cache-mib: null` to give 0, and not 512. That is the new default, and stands for a share of the memory.
+
+A second model read both, and found them as strict. The limits of `test/limits` are unchanged.
