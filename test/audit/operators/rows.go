@@ -193,6 +193,7 @@ func overload(t *T) {
 	sleep(8)
 	killed := time.Now()
 	c.fault(victim, 0, 5)
+	t.logf("%s is ready %.0f s after its start", victim.name, time.Since(killed).Seconds()-5)
 	sleep(3)
 	flood.stop()
 	ended := time.Now()

@@ -166,6 +166,7 @@ func upgradeMixed(t *T) {
 	t.expect(a.show("backup", "--to", dir).rc == 0, "P120", "no backup after finalize")
 	sleep(1)
 	a.term()
+	a.flags = nil // or it would refuse for those
 	a.refusesDisk(t, "P76", previous)
 	c.ready(a.start())
 	c.faults(4)
