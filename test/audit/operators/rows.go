@@ -217,10 +217,10 @@ func overload(t *T) {
 }
 
 func bulkLoad(t *T) {
-	const batches = 3000
+	const batches = 6000
 	c := t.cluster("a,b,c", 2)
 	c.spread()
-	r := &Rows{each: 200, size: 1000, fates: map[int]Fate{}, part: func(batch, _ int) int { return batch % 2 }}
+	r := &Rows{each: 100, size: 1000, fates: map[int]Fate{}, part: func(batch, _ int) int { return batch % 2 }}
 	l, began := c.load().bystanders(), time.Now()
 	var next atomic.Int64
 	loading := c.idle()
