@@ -16,10 +16,14 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // A mistaken deletion of a large prefix is the very thing that an operator must get behind. No feed gives so large a revision.
 func TestAnIncrementalBackupHasATransactionOfAnySize(t *testing.T) {
+	if labtest.Race() {
+		t.Skip("it takes 40 s with the race detector, and has no goroutine that other tests lack")
+	}
 	t.Parallel()
 	s, dir := start(t, "a"), t.TempDir()
 	s.fill("ship/", "old")
@@ -55,10 +59,14 @@ func TestALateTaskOfARestoreUndoesNothing(t *testing.T) {
 	s.put("key", "saved")
 	full := s.saveTo(dir, false, quiet)
 	s.clear("key")
+	var ended []int64
+	if !labtest.Race() { // which takes 15 s to read them
+		ended = slices.Repeat([]int64{1 << 62}, 1<<18)
+	}
 	ingest := func(guard int64) error {
 		return s.admin.Post(t.Context(), "/api/backup-task", map[string]any{
 			"at": bucket.Location{Path: dir}, "backup": full.ID, "piece": full.Pieces[0],
-			"ingest": map[string]any{"Guard": map[string]any{"Key": []byte("guard"), "Revision": guard}, "Ended": slices.Repeat([]int64{1 << 62}, 1<<18)},
+			"ingest": map[string]any{"Guard": map[string]any{"Key": []byte("guard"), "Revision": guard}, "Ended": ended},
 		})
 	}
 	earlier, later := s.put("guard", ""), s.put("guard", "")
