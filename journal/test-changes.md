@@ -573,6 +573,12 @@ The second was weaker than it need be, now that a leader keeps a pledged plan's 
 
 `faults.TestAFarReaderKeepsItsPledges` failed for a fault in the store, and passed unchanged once that was mended. It then gained writers, so that the controller chooses pledges sooner, and a slow drift.
 
+## With pauses after a loop has read its clocks
+
+`skew.begins` changed after seed 97 of the new `sim.TestStalls` failed: see [bug-get-puts-clock-ahead.md](bug-get-puts-clock-ahead.md). A second model read that, and `permit.Table.CatchUp`, and found both right.
+A read begins at the loop's reading, so its skew should be judged by that. The change applies only under wild clocks and after the new pause, so no earlier seed is judged less strictly.
+It excuses slightly more than it need, if a packet among the resumed inputs moves the loop's clock on before the read is taken in.
+
 ## With reaches and the quicker controller
 
 No test was removed. In `control`'s `TestScripts/switch`, the switch to `owner` now comes at 0.5 s and not 0.7.
