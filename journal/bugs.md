@@ -133,6 +133,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
 - [A warm restart does not cover a split that a snapshot skips](bug-warm-skipped-split.md)
+- [A warm restart waits if the node was being made a voter](bug-warm-incoming-voter.md)
 - [A leader that woke from a pause proposed voters in too few sites](bug-woken-leader-voters.md)
 
 ## Found by the simulation

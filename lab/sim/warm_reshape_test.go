@@ -132,3 +132,20 @@ func TestAWarmRestartBesideADeadVoterServesBothHalvesOfASkippedSplit(t *testing.
 	s.put(1, 0, bound)
 	s.put(1, 3, bound)
 }
+
+// The leader logs the end of the change before node 4 has its beginning, so nothing in node 4's record names the new voters.
+func TestAWarmRestartOfAnIncomingVoterServesBesideADeadOne(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-warm-incoming-voter.md", `there is no answer to .*put a`) {
+		return
+	}
+	s := changingVoters(t, plan.Nodes{1, 2, 3}, plan.Nodes{1, 2, 4}, plan.Nodes{1})
+	s.sleep(10 * time.Millisecond)
+	s.crash(s.byID[2])
+	s.kill(s.byID[4])
+	s.sleep(400 * time.Millisecond)
+	s.bootAll(4)
+	s.sleep(10 * time.Second)
+	s.put(1, 0, bound)
+	s.checkAnswers()
+}
