@@ -27,6 +27,10 @@ type installer struct {
 // heard, and sends its log if that will do.
 const staleOffersLast = time.Second
 
+// A deposed leader's snapshot is acknowledged only to that leader, so its successor goes on offering one. If that would
+// throw away the history, it is declined for this long, by when the successor has sent an append and had the answer.
+const newHistoryKept = 5 * time.Second
+
 // An installation is what the shard remembers of a snapshot while the store takes it.
 type installation struct {
 	*reconfig.Installation
@@ -59,6 +63,10 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	var replaces int64
 	if rep := sh.replicas.Get(id); rep != nil {
 		if offer.Thin && rep.splitAt != 0 && sh.view.Clock.Since(rep.splitAt) < staleOffersLast {
+			terms.Wanted = false
+		}
+		unheard := s.Term > rep.state().Applied.Term && sh.view.Clock.Now() < rep.keptUntil
+		if unheard && rep.state().Whole() && !s.State.Whole() {
 			terms.Wanted = false
 		}
 		replaces = rep.size.Usage().TotalBytes
@@ -173,6 +181,7 @@ func (in *installer) open(s *snapshot.Incoming) {
 		return
 	}
 	rep.size.Installed(s.Bytes)
+	rep.keptUntil = sh.view.Clock.Now().Add(newHistoryKept)
 	rep.replica.Acknowledge(s.Leader, s.Term, applied)
 	rep.drain()
 	sh.output.Report(event.Event{Kind: event.SnapshotInstalled, Group: id, Peer: s.From, Details: []any{"bytes", s.Bytes}})

@@ -46,6 +46,7 @@ type localReplica struct {
 	merger    reconfig.Merger
 	freezeAt  clock.Instant // when it may next try to freeze, if it is waiting to
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
+	keptUntil clock.Instant // see newHistoryKept
 
 	mergeAskedAt clock.Instant // when it was last asked for a merge
 	stayAskedAt  clock.Instant // when it last asked its left neighbour not to move, for that
