@@ -78,6 +78,14 @@ On 32 cores and 15 nodes, the commit before against the first version, one run e
   The running requests must now be old as well (`TestARisingLoadThatIsServedInTimeNeverWaits`).
 - **A wait of only 1 s in any standing line** refused a client with four batches in flight at each node. It now applies to lines of over 128.
 
+A second model then found four more. The figures before were taken with less processor time than those after.
+
+- **Renewals had one connection's share.** A flood on 500 connections ended all of 2,000 leases on a real node, and now none: they pass no queue (`sim.TestAFloodOnManyConnectionsHoldsUpNoRenewals`).
+- **All clients' other calls for leases shared their lines.** A grant waited 2.9 s behind another client's flood of them, and now 0.3 s.
+- **A get costs 1, however large its value.** 2,000 gets of an uncached 400 KB filled the queue for the disk, where another client's was refused. Connections now take turns there too.
+  `TestSlowReadersHoldUpNoOtherClientsGet` gives 0.19 and 0.27 s, alternating with 0.32 and 0.52 for 5bc627cc4.
+- **A group that was down closed the headroom,** if any node was busy. With half of a client's puts for it, 3,343 of the other 5,001 were refused, and now none (`sim.TestAGroupThatIsDownIsNoSignOfOverload`).
+
 ## What it costs, and what is left
 
 - **Peak throughput, on starved nodes.** A short queue makes small batches of messages: see the first row of real processes.
@@ -85,6 +93,5 @@ On 32 cores and 15 nodes, the commit before against the first version, one run e
 - **Memory still has separate limits** for open requests, small answers and large ones. With one, open requests could leave no room for the answers that would end them. `readpool` keeps short and long scans apart,
   and leaders still pace comparisons and copies, since none of those costs is known at the origin.
 - **Slow readers are no better.** A new connection still cannot be told from one of them. Reserving memory before every write that may return a value would make each compare-and-swap wait behind them, so that was not built.
-- **A get costs 1, however large its value.** 2,000 gets of an uncached 400 KB fill the queue for the disk, which is not fair. `TestSlowReadersHoldUpNoOtherClientsGet` once waited 1.35 s for that reason or for the machine's,
-  on four crowded cores where it asks for eight. Five other runs gave 0.2 to 0.9 s, and three of the old code 0.3 to 0.4.
+- **While two of a group's replicas are down, its requests never close the headroom,** even if it has a majority. So with two sites down, only the headroom's size holds back an overload.
 - **The window is one for each node, and not for each destination.** A client that mostly asks one overloaded node is slowed for other keys too.

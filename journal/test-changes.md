@@ -599,6 +599,9 @@ See [one-admission.md](one-admission.md). The tests of floods and bystanders in 
   `TestHeavyRequestsWaitOnceTheirConnectionHasItsWeight`, with 64 operations and not 60. The floods of 60 gets in `test/limits`, which that rule was for, are unchanged.
 - `limits.TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne` and `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody/gets` lose their marks, and must pass.
 
+A second model read these, and found the floods' loads and limits unchanged. `TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne` still ran beside other packages, and now runs alone as the other floods do.
+On four cores the bystanders of it and `TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody` waited 0.17 to 0.49 s, and 0.20 to 0.56 with 5bc627cc4. At the lowest priority on a crowded machine they waited up to 2.9 s.
+
 ## With the link scheduler
 
 - Eight tests in `sim` lost their marks, and are otherwise unchanged: `TestASnapshotOverALinkOfUnknownCapacityHoldsUpNoOtherGroup`, `TestGapsAreClosedOverThinLinksWithoutHoldingUpOtherGroups`,
@@ -608,11 +611,14 @@ See [one-admission.md](one-admission.md). The tests of floods and bystanders in 
   They would otherwise miss the snapshots.
 - The cases of `flow/testdata/reserve` that gave the shares of the old allowance went with it. `flow/testdata/throttle` has the same faults: a slow disk, a node that is down, a snapshot and a stuck connection.
 
+A second model found these as strict, but for one case: no script says any more that a large write holds back the next for 2 s at most. It now does until it is acknowledged.
+
 ## With bulk loads and faster moves
 
 - `Gate.Bulk` and `Leader.Outruns` are gone, and with them two cases of `admission/testdata/replica` and three of `flow/testdata/backpressure`. `flow/testdata/outrun` has the same followers: late, down, degraded, dropped, and in need of a snapshot.
 - In `place/testdata/balance`, the node with far more bytes now gives its whole budget of 320 MiB, where it stopped at 150.
 - In `readpool/testdata/entries`, an entry whose keys are 250 ms late gets a job, where the loop read for it. The later jobs' numbers are one higher.
+- In `flow/testdata/lanes` six appends are in flight, and not four, since a follower's window is now 32 MiB. A second model, which read the first two changes and found them sound, notes that this case no longer reaches that bound.
 
 ## With parallel backups
 
