@@ -618,7 +618,7 @@ A second model found these as strict, but for one case: no script says any more 
 - `Gate.Bulk` and `Leader.Outruns` are gone, and with them two cases of `admission/testdata/replica` and three of `flow/testdata/backpressure`. `flow/testdata/outrun` has the same followers: late, down, degraded, dropped, and in need of a snapshot.
 - In `place/testdata/balance`, the node with far more bytes now gives its whole budget of 320 MiB, where it stopped at 150.
 - In `readpool/testdata/entries`, an entry whose keys are 250 ms late gets a job, where the loop read for it. The later jobs' numbers are one higher.
-- In `flow/testdata/lanes` six appends are in flight, and not four, since a follower's window is now 32 MiB. A second model, which read the first two changes and found them sound, notes that this case no longer reaches that bound.
+- A follower's window is now 32 MiB, which left a case of `flow/testdata/lanes` short of it. A second model gave that case entries four times as large, and its old output. It found the first two changes sound.
 
 ## With parallel backups
 
