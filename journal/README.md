@@ -111,7 +111,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [cpu](cpu.md) | Where the CPU goes, and which savings were real. |
 | [cheap-write](cheap-write.md) | The Raft library stays, and is told only what it must decide on; an entry is one allocation. |
 | [night-steps](night-steps.md) | A write's excess time is waiting for cores, not for the protocol; followers do without the Raft library, and resolves go straight to leaders. |
-| [sorted-backlog](sorted-backlog.md) | Pebble gets rows in large, sorted batches, and compacts six flushes together. |
+| [sorted-backlog](sorted-backlog.md) | Pebble gets rows in large, sorted batches. |
 | [cache-misses](cache-misses.md) | A replica and its entries are prefetched, since a miss that waits for another costs eight that overlap. |
 | [slack](slack.md) | Syncs and packets that no write is waiting for share later ones. |
 | [dashboard](dashboard.md) | Any node gathers the cluster's picture, and only while somebody watches. |

@@ -66,7 +66,7 @@ So at random one site still had an empty node after 20 s, and why was not found.
 | 4f66d3cf2, stopped after 50 of 60 s | 20 | 174 | 78 | none |
 | now | 19, none from the new rules | about 175 | **2,389** | **11,811 of 116,974** |
 
-**That is not explained.** The later build has the new admission and link scheduler too, and the machine's other work varied. This change alone was not timed on that workload.
+**That is not explained.** The later build has the new admission and link scheduler too, and the machine's other work varied. This change alone was not timed on that workload. In [later runs](full-rate.md#the-night-seems-bound-by-the-disk) on four cores it was an earlier build that collapsed.
 
 In the simulation 780 MB in order was within 8% of even as it ended, and 600 MB at random within 12% after 16 s. Before, neither was within 20% after 40 s.
 

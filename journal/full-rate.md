@@ -84,3 +84,43 @@ Rotterdam's three nodes were killed at the full rate, in two more runs, both wit
 | a fifth | 44, and started at 52 | 1.84 | 5 |
 
 Five nodes at 0.08 of the rate gave 1.45 s. So the aim of 2 s is met on a calm host, with little to spare.
+
+## The night seems bound by the disk
+
+We feared that bulk loads, fair admission and sized memory had slowed the workload since 5bc627cc4. **In the best pair they had not: 33.8 ms against 35.3.**
+But the older build had the busier host there, and **the one run at full length took 42.7 ms, not 25.5.** It had no run of the older build beside it, so a loss at full length is not ruled out.
+
+Each letter is one fresh machine. No answer was wrong.
+
+| machine | length, seed | build | mean | day | night | morning | failed | retried | loading, s | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A | 0.25, 81 | 5bc627cc4 | 56.4 | 29.3 | 161 | 82.3 | 0 | 6,862 | 23.2 | 95 |
+| | | 3ed2de1d | 31.5 | 10.5 | 107 | 20.4 | 0 | 0 | 13.1 | 45 |
+| | | 3ed2de1d | 76.3 | 8.8 | 198 | 223 | **37** | 13,130 | 15.3 | 94 |
+| B | 1, 271 | c4403cd7 | **42.7** | 10.4 | 152 | 40.5 | 0 | 19,665 | 22.6 | 17 |
+| D | 0.45, 271 | 5bc627cc4 | 35.3 | 10.5 | 127 | 20.1 | 0 | 2,267 | 24.9 | 47 |
+| | | 044f9069 | 33.8 | 8.1 | 118 | **30.5** | 0 | 0 | 12.1 | 5 |
+
+044f9069 is 5b2565ca before it was rebased. Machine C played 4 s each of day and closure, and then 60 s of night, with seed 271. **Every run collapsed:**
+
+| build | mean | failed | withheld, s |
+| --- | --- | --- | --- |
+| 5bc627cc4 | 565 | 90,398 | 39 |
+| 044f9069 | 816 | 231,700 | 3 |
+| 044f9069, with `--cache-mib=512` | 325 | 18,173 | 20 |
+
+- **Both builds start the night near 110 ms, and then climb.** On D the machine wrote 550 to 700 MB/s for most of it. Its wait for the disk rose from 4% to 16% as the mean rose to 175 ms, while its CPU stayed level.
+  On B the mean swung between 110 and 260 to 360 ms every 40 s. Fifteen nodes share that disk. That it is the limit is inferred: sync times were not recorded.
+- **The morning was slower with the newer build on D,** and we do not know why.
+- **A wrong guess: that moves after the load run into the day.** The day was as good or better in each pair. On B its first 2 s took 138 ms, and on A the older build's took 188.
+- **Another: that compacting six flushes together made the night climb.** It climbs with two as well.
+- On C each run made 100 to 138 moves for evenness. Whether they fell in the night was not checked.
+
+We also ran 3ed2de1d and 5bc627cc4 alternately on four cores of a busy machine, with fewer rows and about a sixth of the length. The other work varied, so these say little. Failures are in brackets.
+
+| nodes | rate | 3ed2de1d | 5bc627cc4 |
+| --- | --- | --- | --- |
+| 15 | 0.02 | 96.8, 96.2 | 92.1, 425 (12) |
+| 5 | 0.22 | **1,677 (48,163)**, with the generator 241 ms late | 86.8, and 5 ms late |
+| 5 | 0.3 | 7,615 (579,045) | 8,517 (1,020,228) |
+| 5 | 0.38 | 9,295 (1,580,719) | 9505 (1728536) |

@@ -1,7 +1,7 @@
 # Cheaper inserts and compactions
 
 **Summary.** At night Pebble took 16% of the nodes' CPU. Its dearest parts were finding each row's place in the memtable, and rewriting keys in compactions. Neither is about values.
-The store now hands Pebble a thousand rows at a time, in key order, and compacts six flushes together. Writing a value only once would save less than those two together, so it is still not built.
+The store now hands Pebble a thousand rows at a time, in key order. Compacting six flushes together was tried and undone. Writing a value only once would save less than those two together, so it is still not built.
 
 ## Inserts
 
@@ -30,7 +30,8 @@ We had taken `L0CompactionThreshold: 4` for four sublevels. Pebble doubles the c
 | two, with values of 32 bytes | 1.29 | 1.49 | 3.57 | 13.5 |
 
 The totals of the first two differ by less than the noise. We chose six, since an uncached read must try each sublevel's filter and a scan must merge them all. That cost was not measured.
-On a disk under 8 GB it falls towards two, to keep compactions small.
+It is two again. We blamed six for [a slow night](full-rate.md#the-night-seems-bound-by-the-disk), but the night slows with two as well.
+The two settings were never timed on one machine with the whole workload. Six is in b7160a1b.
 
 ## Not built
 
