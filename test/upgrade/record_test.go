@@ -47,6 +47,7 @@ func TestRecord(t *testing.T) {
 	r.round("first")
 	_, err := r.c.Compact(s.context(), r.Snapshots[0].Revision)
 	must(t, err)
+	s.run("backup", "--to", filepath.Join(dir, destinationName))
 	s.restart(cluster.All, *binaryFlag)
 	s.run("split", "data/d")
 	r.round("second")
@@ -54,6 +55,7 @@ func TestRecord(t *testing.T) {
 	s.checkReplicas()
 	r.Policies = s.policies()
 	s.run("backup", filepath.Join(dir, backupName))
+	s.run("backup", "--to", filepath.Join(dir, destinationName), "--incremental")
 	r.killInFlight()
 
 	text, err := json.MarshalIndent(r.manifest, "", "\t")

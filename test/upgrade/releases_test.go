@@ -31,6 +31,7 @@ import (
 
 const (
 	storeName, backupName = "store.zip", "backup"
+	destinationName       = "destination"   // a full backup and an incremental one, from version.Pledges on
 	manifestName          = "manifest.json" // in the archive, beside the nodes' directories
 	dataPrefix            = "data/"
 )
@@ -83,14 +84,7 @@ func TestWhatEachReleaseWroteOpensWhole(t *testing.T) {
 	for _, release := range releases {
 		t.Run(release.Name(), func(t *testing.T) {
 			dir := filepath.Join("testdata", release.Name())
-			archive, err := zip.OpenReader(filepath.Join(dir, storeName))
-			must(t, err)
-			defer archive.Close()
-			var m manifest
-			text, err := fs.ReadFile(archive, manifestName)
-			must(t, err)
-			must(t, json.Unmarshal(text, &m))
-
+			archive, m := openRelease(t, dir)
 			s := start(t, cluster.Options{Binary: labtest.Binary(t), NamedPeers: true, NodeFlags: nodeFlags})
 			s.run("restore", filepath.Join(dir, backupName))
 			s.checkPolicies(m)
@@ -119,6 +113,31 @@ func TestWhatEachReleaseWroteOpensWhole(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEachReleasesIncrementalBackupIsRestoredWhole(t *testing.T) {
+	t.Parallel()
+	destinations, err := filepath.Glob(filepath.Join("testdata", "*", destinationName))
+	if len(destinations) == 0 {
+		t.Fatalf("no release has one: %v", err)
+	}
+	for _, destination := range destinations {
+		_, m := openRelease(t, filepath.Dir(destination))
+		s := start(t, cluster.Options{Binary: labtest.Binary(t), NodeFlags: nodeFlags})
+		s.run("restore", "--from", destination)
+		s.checkPolicies(m)
+		s.checkRestored(m.Snapshots[len(m.Snapshots)-1])
+	}
+}
+
+func openRelease(t *testing.T, dir string) (store fs.FS, m manifest) {
+	archive, err := zip.OpenReader(filepath.Join(dir, storeName))
+	must(t, err)
+	t.Cleanup(func() { archive.Close() })
+	text, err := fs.ReadFile(archive, manifestName)
+	must(t, err)
+	must(t, json.Unmarshal(text, &m))
+	return archive, m
 }
 
 // identities reads the directories of nodes that are down, and also returns the lowest floor.
