@@ -25,6 +25,17 @@ nodes ignore. Nothing was run on real nodes.
 - Counting the time that a request has spent at the old leader against its 4 s in the window. The same seeds failed.
 - Remembering an unsure capacity for as long again as it has held the background. The leader left a second sooner, but 5 seeds of 18 failed, for the causes above. It was not needed once they were mended.
 
+**A quicker controller added a fifth cause.** Seed 2 failed 15 requests. Under a second into the surge the group began a switch from rowaa to a subset, still led from Perth. The link's limit was known
+at 1.9 s, and the leader chose to leave at 2.1 s. But it could log that goal only when both entries of the change of voters had crossed the queue, and it left at 5.7 s. Now a switch for latency that keeps the leader's site
+waits while every other voter has entries yet to be sent (`control/testdata/links`). A group that queues so for another reason keeps its plan for as long, unless a link is relieved or the leader moves. That cost was not measured.
+
+| slowest request in seconds, on seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before, in a build whose timing failed none | 8.4 | 8.4 | 4.2 | 2.1 | 1.9 | 4.3 | 8.2 | 7.9 |
+| after | 4.7 | 4.3 | 4.0 | 2.1 | 1.9 | 5.3 | 3.9 | 3.5 |
+
+The first guess was that admission hid the surge from the controller. It does not, and making a leader leave any crowded uplink that it mostly fills changed nothing on four seeds.
+
 **What is left.** The hold breaks the 2 s bound on a switch. In `sim.TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong`, which is expected to fail, another site's small writes take 1.4 s
 if the leader stays behind its full link, and 3.5 s if it leaves. No fix has been tried: the target must have the whole log, and that crosses the full link.
 

@@ -164,6 +164,10 @@ func (c *chooser) obstacle(s *situation, winner *decide.Candidate) string {
 		return "its traffic may still be rising past what that site's link can carry"
 	case to.Leader != s.choice.Leader && s.view.Places.Sites[to.Leader] == s.fled:
 		return "its leader has only just left that site, whose link was full"
+	case to.Leader == s.choice.Leader && s.queueing:
+		// The leader's uplink may be full, which takes over a second to learn. It could not leave until each step of
+		// this switch had crossed the queue. See journal/bug-far-leader.md.
+		return "its entries are queueing on the way to every voter"
 	case s.view.Overloaded() && addsWork(s.model, s.choice, to):
 		return "the cluster is overloaded, and more readers would be more work"
 	case c.claimant.ReserveSwitch(s.model, s.choice, to) != reserve.Granted:

@@ -41,6 +41,7 @@ type situation struct {
 
 	switching bool // the group has commands to carry out, counting those of this evaluation
 	splitting bool // a split is among them
+	queueing  bool // entries are waiting to be sent to every other voter
 }
 
 // situation returns nil if this node's membership is too old to judge the group by.
@@ -57,6 +58,7 @@ func (p *planner) situation() *situation {
 		switching: p.replica.Switching(), fled: p.lastSwitch.fled(),
 		crowd: p.enrolment.run != nil && len(p.enrolment.run.members) >= minRun,
 	}
+	s.queueing = p.owesAll(s.group.Plan.Voters)
 	for _, node := range s.group.Plan.Replicas {
 		if p.replica.BetterLean(node) {
 			s.group.Lean = append(s.group.Lean, node)
@@ -85,6 +87,13 @@ func (p *planner) situation() *situation {
 	s.model, s.unspared = model.New(view.Lasting(queueAge), bounds, demand), bounds
 	p.links.apply(s)
 	return s
+}
+
+// owesAll reports whether there are other voters, and each has entries that are yet to be sent to it.
+func (p *planner) owesAll(voters plan.Nodes) bool {
+	return len(voters) > 1 && !slices.ContainsFunc(voters, func(node plan.NodeID) bool {
+		return node != p.node.view.Self && p.replica.Owed(node) == 0
+	})
 }
 
 // ledFromHome reports whether the goal's leader is in this node's site.

@@ -107,9 +107,9 @@ func (r *Replica) Lag(node plan.NodeID) (time.Duration, bool) {
 	return 0, r.Current.Replicas.Has(node)
 }
 
-// Owed implements control.Replica.
+// Owed implements control.Replica. A node that is "queued" is owed entries, but still counts as caught up.
 func (r *Replica) Owed(node plan.NodeID) int64 {
-	if IDs(r.Line, "behind").Has(node) {
+	if IDs(r.Line, "behind").Has(node) || IDs(r.Line, "queued").Has(node) {
 		return int64(r.Line.Number("owed")) << 20
 	}
 	return 0
