@@ -137,6 +137,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [eighth-audit](eighth-audit.md) | 63 of them on the last fixes, with disks in memory. Ten are broken; an old disk after a long cut now needs an operator. |
 | [ninth-audit](ninth-audit.md) | 88 of 94, with Watch, Auth, upgrades and new stores. Nine are broken; long outages now end unaided, and restarts beside a dead node do not. |
 | [tenth-audit](tenth-audit.md) | 78 of 103, with warm restarts, leases, the gateway, batches and threads. Four are broken; a crash beside a dead node now ends unaided, and a reboot does not. |
+| [eleventh-audit](eleventh-audit.md) | 69 of 110, with pledges, overload, bulk loads, backups to a directory and a rolling upgrade. Five were broken, and three of those got fixes. |
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
 | [hour-of-chaos](hour-of-chaos.md) | A later hour: one lost write, and late requests and slow pins during refills. |
 | [repair](repair.md) | How tests inject disk faults from outside the server, and how long repairs take. |

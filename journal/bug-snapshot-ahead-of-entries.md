@@ -1,11 +1,11 @@
 # A snapshot over a link of unknown capacity holds up other groups' entries
 
-**Fixed in part** by a lane of their own for such snapshots: see [link-scheduler](link-scheduler.md). Its two tests pass. But in three later drains of `outrun-far` the slowest requests took 0.9, 2.2 and 3.0 s, which was not traced.
-Those drains took 71 to 83 s.
+**Fixed in part** by a lane of their own for such snapshots: see [link-scheduler](link-scheduler.md). Its two tests pass. But in five [later drains](eleventh-audit.md) of `outrun-*` the slowest requests took 0.9 to 3.0 s, which was not traced.
+Those drains took 53 to 83 s.
 
-A fourth had not ended after 2 minutes. The lead moved while a snapshot with 44 MB of history took 41 s to cross. That was acknowledged only to the old leader, so within a second the new one replaced it with a lean one, and the history had to cross again.
+A sixth had not ended after 2 minutes. The lead moved while a snapshot with 44 MB of history took 41 s to cross. That was acknowledged only to the old leader, so within a second the new one replaced it with a lean one, and the history had to cross again.
 `sim.TestHistoryThatHasJustArrivedIsNotReplacedByALeanSnapshot` does the same, with 5bc627cc4 too. A replica now declines such an offer for 5 s, which also delays one that is needed. Declining it only until the replica knew the new term failed two timings of three.
-The drain was not run again. In it the lead also moved five times, mostly as the two uncapped sites were in turn given limits of 13 to 22 Mbit/s. That is item 2 below, and is not fixed.
+In that drain the lead also moved five times, mostly as the two uncapped sites were in turn given limits of 13 to 22 Mbit/s. That is item 2 below, and is not fixed.
 
 The rest of this entry is from before.
 During a drain behind a thin link, requests could take several seconds. It costs only time: none failed, and no answer was wrong.

@@ -18,7 +18,7 @@ import (
 
 func init() {
 	register("overload", "P30 P40 P51", "batches overload one node, and then all while one is killed; every refusal is checked; needs idle cores", overload)
-	register("bulk-load", "P1 P2 P30 P36", "600 MB of rows in order, with no splitting first, while two nodes are killed in turn; every row is checked", bulkLoad)
+	register("bulk-load", "P1 P2 P30 P36", "600 MB of rows in order, with no splitting first, while a leader and then a follower are killed; every row is checked", bulkLoad)
 }
 
 // Rows records batches that are too many for the history. Each has keys of its own under z/, and each key determines its value.
