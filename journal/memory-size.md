@@ -33,3 +33,20 @@ So two cores were freed, and [the loops spent them](wake-ups.md).
 - Garbage grows in proportion to the cache that is in use, so a busy node still comes near its limit. Only 1 GB of that was live at night, and a collection ran every 15 s.
 - Nodes that share a machine outside a lab, and outside containers, must each be given `--memory-mib`.
 - A stripe's index is doubled under its lock. That is 35 MB at most on a machine of 128 GB. The pause was not measured.
+
+## At full length
+
+Three runs of 634469ea in turn on one fresh machine: fifteen nodes, the full rate, seed 314. None failed or was wrong. Means are in ms.
+
+| memory, MiB | `--clock-error` | whole run | p99 | day | closure | night | morning | µs an operation | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| about 4,300 | none | 88.7 | 1,860 | 219 | 9.6 | 113 | 16.7 | 195 | 966 |
+| 2,048 | none | 25.7 | 206 | 7.0 | 9.2 | 89.6 | 15.5 | 195 | 3 |
+| about 4,300 | 5 ms | 22.9 | 222 | 5.0 | 6.5 | 86.5 | 11.4 | 197 | 4 |
+
+The host spoilt the first run. With pledges, a put at home by day took 90 ms against 153, and a local get's median was 0.84 against 0.85.
+
+**The larger cache saved no CPU, and seems to slow the night.** With it and no flag, the nights at full length took 113 and [152](full-rate.md#the-night-seems-bound-by-the-disk) ms, against 87 to 90 without.
+No calm pair isolates that, and the cause was not traced. The nodes may leave the kernel too little for the disk, or a virtual machine may be slow to supply pages that are touched for the first time.
+
+So a lab again gives each node at most 2,048 MiB. That does not explain the loss, and a node that runs alone still takes half of its machine.

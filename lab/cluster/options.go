@@ -86,10 +86,13 @@ func (o Options) maxProcs(nodes int) int {
 	return max(2, min(cores, 2*cores/nodes))
 }
 
+// mostMemoryMiB bounds a node's share. With twice as much, fifteen on one machine were slower at night: see journal/memory-size.md.
+const mostMemoryMiB = 2048
+
 // memoryEnv gives each node its share of the memory. A flag overrides that, and so must the size of a cache.
 func (o Options) memoryEnv(nodes int) []string {
 	if slices.ContainsFunc(o.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, "--cache-mib") }) {
 		return nil
 	}
-	return []string{fmt.Sprintf("SHAPESHIFT_MEMORY_MIB=%d", cmp.Or(o.MemoryMiB, machine.MemoryMiB(nodes)))}
+	return []string{fmt.Sprintf("SHAPESHIFT_MEMORY_MIB=%d", cmp.Or(o.MemoryMiB, min(machine.MemoryMiB(nodes), mostMemoryMiB)))}
 }
