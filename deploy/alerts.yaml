@@ -1,5 +1,5 @@
 # Example Prometheus rules, for a job named shapeshift. The thresholds are a place to start.
-# docs/failures.md says what to do about each.
+# Each links to its entry in docs/failures.md. Point the links at your own copy if you keep one.
 groups:
   - name: shapeshift
     rules:
@@ -9,6 +9,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not answer. The last line of its log says why."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-node-is-down
 
       - alert: NodeNotServing
         expr: shapeshift_serving == 0
@@ -16,6 +17,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot reach a majority of the sites or of the system group, or has not joined."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-node-does-not-serve
 
       - alert: SiteUnreachable
         expr: sum by (site) (shapeshift_peers{state="up"} and on (instance) shapeshift_serving == 1) == 0
@@ -23,6 +25,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No serving node hears from {{ $labels.site }}."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-site-is-down-or-cut-off
 
       - alert: GroupWithoutLeader
         expr: shapeshift_leaderless_replicas > 0 and on (instance) shapeshift_serving == 1
@@ -30,6 +33,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has replicas with no leader. Their keys may be unavailable."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#something-is-waiting
 
       - alert: GroupsWaiting
         expr: sum by (reason) (shapeshift_waiting_replicas{reason!~"voter-change|few-voters|dispute|disk-full|history|backlog|merge"}) > 0
@@ -37,6 +41,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} replicas cannot serve ({{ $labels.reason }}). `shapeshift groups` names the nodes that they wait for."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#something-is-waiting
 
       - alert: NodeAwaited
         expr: count by (awaited) (shapeshift_awaited) > 0
@@ -44,6 +49,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} nodes wait for {{ $labels.awaited }}. Start it, or see `shapeshift groups`."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-restarted-voter-waits
 
       - alert: VoterChangeWaiting
         expr: sum(shapeshift_waiting_replicas{reason=~"voter-change|few-voters"}) > 0
@@ -51,18 +57,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} groups serve, but have too few voters or cannot safely change them. `shapeshift groups` names what they wait for."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#something-is-waiting
 
       - alert: ReplicaDiffered
         expr: increase(shapeshift_divergences_total[1h]) > 0 or on (instance) shapeshift_waiting_replicas{reason="rebuild"} > 0
         labels: {severity: page}
         annotations:
           summary: "A replica on {{ $labels.instance }} differed from the majority, and may have given wrong answers. It is rebuilt, but the cause is not mended."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-replica-differs
 
       - alert: ReplicasDisagree
         expr: sum(shapeshift_waiting_replicas{reason="dispute"}) > 0
         labels: {severity: page}
         annotations:
           summary: "Replicas differ, no majority says which is right, and their keys are not served. `shapeshift groups` names them, and `shapeshift check --trust` settles it."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-replica-differs
 
       - alert: ClockWrong
         expr: shapeshift_clock_outvoted == 1 and abs(shapeshift_clock_offset_seconds) > 0.005
@@ -70,6 +79,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The wall clock of {{ $labels.instance }} disagrees with the others, and is ignored. Check its time service."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-wall-clock-is-wrong
 
       - alert: ClockSkew
         expr: shapeshift_clock_skew_seconds > shapeshift_clock_epsilon_seconds or shapeshift_clock_lead_seconds > 0.1
@@ -77,6 +87,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The cluster time of {{ $labels.instance }} may be too far from its peers', so unrelated writes may take revisions out of order."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-wall-clock-is-wrong
 
       - alert: PledgesOff
         expr: shapeshift_pledges{state=~"clock-.*"} == 1
@@ -84,6 +95,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not rely on --clock-error ({{ $labels.state }}), so writes are slower. Check its time service."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-node-makes-no-pledges
 
       - alert: PledgesIgnored
         expr: shapeshift_pledges_disagreeing_peers > 0 unless on () shapeshift_pledges{state=~"clock-.*"} == 1
@@ -91,6 +103,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Some peers' clocks seem further from that of {{ $labels.instance }} than --clock-error, so writes are slower. Check their time services and the routes."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-node-makes-no-pledges
 
       - alert: RequestsFailing
         expr: >
@@ -100,6 +113,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: More than 1% of requests are refused or time out.
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#too-much-load
 
       - alert: RequestsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(shapeshift_request_seconds_bucket[5m]))) > 1
@@ -107,6 +121,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The 99th percentile latency is over a second. `shapeshift groups` shows where.
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#too-much-load
 
       - alert: DiskSlow
         expr: histogram_quantile(0.99, rate(shapeshift_log_sync_seconds_bucket[5m])) > 0.1
@@ -114,6 +129,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} takes over 100 ms to sync its log. Check its disk."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-disk-is-slow
 
       - alert: DiskFull
         expr: shapeshift_disk_full == 1
@@ -121,6 +137,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, so its groups refuse puts. Add a node to its site, make room, or delete and compact."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-disk-is-nearly-full
 
       - alert: DiskFillingUp
         expr: predict_linear(shapeshift_disk_free_bytes[1h], 24 * 3600) < shapeshift_disk_reserve_bytes
@@ -128,6 +145,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "At this rate the disk of {{ $labels.instance }} will be full within a day."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-disk-is-nearly-full
 
       - alert: StoreStalling
         expr: rate(shapeshift_store_stalled_seconds_total[5m]) > 0.01
@@ -135,12 +153,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} cannot keep up with its writes."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-disk-is-slow
 
       - alert: CertificateExpiring
         expr: shapeshift_certificate_remaining_seconds < 30 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} runs out within 30 days. docs/deploying.md says how to renew it."
+          summary: "The certificate of {{ $labels.instance }} runs out within 30 days."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-certificate-is-expiring
 
       - alert: NodeSaturated
         expr: avg_over_time(shapeshift_loop_load[5m]) > 0.8
@@ -148,6 +168,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The event loop of {{ $labels.instance }} is at over 80% of its capacity. Add a node to its site."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#too-much-load
 
       - alert: AnswersWaitForMemory
         expr: shapeshift_answers_waiting > 0
@@ -155,6 +176,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Large reads wait for memory on {{ $labels.instance }}. Have clients page, or raise --memory-mib."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#too-much-load
 
       - alert: LinkFull
         expr: shapeshift_link_pressure > 0
@@ -162,6 +184,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The link of {{ $labels.instance }}'s site is nearly full ({{ $labels.direction }}), and no plan relieves it."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-link-is-full
 
       - alert: LinkCut
         expr: shapeshift_detours > 0
@@ -169,6 +192,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} reaches {{ $labels.site }} only through other nodes. Check the network between them."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-link-is-cut
 
       - alert: PacketLoss
         expr: shapeshift_peer_loss_ratio > 0.01
@@ -176,3 +200,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} loses over 1% of its packets for {{ $labels.site }}. Check the network between them."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#packet-loss

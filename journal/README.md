@@ -3,6 +3,7 @@
 Each file is one decision: the problem, the options with their numbers, what was chosen, and what went wrong on the
 way. It opens with a summary, and records what was true when it was measured; [docs/](../docs/architecture.md) says what
 is true now. Below the summaries the older entries use some older words, which [old-words](old-words.md) translates.
+"We" are the language models that built the store. A "second model" is one that tested or read code which it had not written.
 If you read three, read [single-log](single-log.md), [switching-rule](switching-rule.md) and [results](results.md).
 
 ## Staying right
@@ -38,6 +39,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [operators-faults](operators-faults.md) | Restarts, logs, settings, certificates, restores and new addresses: what went wrong for an operator, and what was chosen. |
 | [auth](auth.md) | Each node judges from a leased copy of the users and roles, and a revocation waits until every copy has it or has lapsed. |
 | [etcd-leases](etcd-leases.md) | A lease is a few rows, renewals are batched writes, and one node in each site watches for its expiry. |
+| [cost-of-watches](cost-of-watches.md) | 100,000 watches and 100,000 leases take up to about a core, and on six cores raised the mean by 3% to 74%, against a goal of 5%. |
 | [gateway](gateway.md) | etcd's generated JSON handlers call the services in the process, as the HTTP client. |
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which it pins against garbage collection. |
 | [parallel-backups](parallel-backups.md) | Nodes write and ingest pieces of a backup, as repeatable tasks made of ordinary reads, feeds and transactions. |
@@ -52,6 +54,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [switching-rule](switching-rule.md) | A plan earns credit for the latency that it would have saved, so lasting changes are followed and oscillations are not. |
 | [controller-lag](controller-lag.md) | A plan need not last if the operations that it affects are plainly new. |
 | [runs](runs.md) | Neighbouring groups with like traffic are priced as one; what else thousands of groups cost. |
+| [many-groups](many-groups.md) | Thousands of groups on busy nodes: fallbacks for a run that is refused room, spills, and restarts. |
 | [splitting](splitting.md) | Groups are split where samples show that the mix of traffic changes. |
 | [bulk-loads](bulk-loads.md) | Ranges ahead of a load are split off and dealt round each site; new keys are paced by the slowest replica. |
 | [reservations](reservations.md) | A leader reserves capacity at a site before it moves there, and a leader transfer survives saturated nodes. |
@@ -110,11 +113,14 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [packet-loss](packet-loss.md) | A lossy path that is not congested gets UDP with parity, since any retransmission is too late. |
 | [cpu](cpu.md) | Where the CPU goes, and which savings were real. |
 | [cheap-write](cheap-write.md) | The Raft library stays, and is told only what it must decide on; an entry is one allocation. |
+| [night-disk](night-disk.md) | The night's swings are a shared disk's; busy nodes move fewer replicas, and flushes do not wait for the log. |
 | [night-steps](night-steps.md) | A write's excess time is waiting for cores, not for the protocol; followers do without the Raft library, and resolves go straight to leaders. |
 | [sorted-backlog](sorted-backlog.md) | Pebble gets rows in large, sorted batches. |
 | [cache-misses](cache-misses.md) | A replica and its entries are prefetched, since a miss that waits for another costs eight that overlap. |
 | [slack](slack.md) | Syncs and packets that no write is waiting for share later ones. |
 | [dashboard](dashboard.md) | Any node gathers the cluster's picture, and only while somebody watches. |
+| [kubernetes](kubernetes.md) | The binary is its own probe, and a member's note has its own volume; what was and was not tried. |
+| [thresholds](thresholds.md) | The constants and corner cases that the manual leaves out. |
 
 ## How we know
 
@@ -122,6 +128,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | --- | --- |
 | [model-check](model-check.md) | The holes that the Spin models found in the design. |
 | [simulation](simulation.md) | How the production code runs on virtual time, and what that cannot see; links with capacity, and the collapse reproduced. |
+| [test-time](test-time.md) | Why CI took 30 minutes: waiting, long tests that ended last, and a leak. Huge pages and profile-guided builds did not help. |
+| [planted-bugs](planted-bugs.md) | All 186, in one build, with the seed or test that catches each. One no longer compiled, and four got new tests. |
 | [knobs](knobs.md) | Each simulated run draws its own small limits and timeouts; four checks that had been weakened, and what they showed. |
 | [audit](audit.md) | Each promise checked from outside, under faults, with the results. |
 | [chaos-operators](chaos-operators.md) | `shapeshift chaos` judges changes and the keys that keep a majority, fails what it did not test, and has operators act during faults. |
@@ -138,13 +146,14 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [ninth-audit](ninth-audit.md) | 88 of 94, with Watch, Auth, upgrades and new stores. Nine are broken; long outages now end unaided, and restarts beside a dead node do not. |
 | [tenth-audit](tenth-audit.md) | 78 of 103, with warm restarts, leases, the gateway, batches and threads. Four are broken; a crash beside a dead node now ends unaided, and a reboot does not. |
 | [eleventh-audit](eleventh-audit.md) | 69 of 110, with pledges, overload, bulk loads, backups to a directory and a rolling upgrade. Five were broken, and three of those got fixes. |
+| [twelfth-audit](twelfth-audit.md) | 119 of 122, with slewed clocks, the guides and a new user's first steps. Seven were broken, and no answer was wrong. |
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
 | [hour-of-chaos](hour-of-chaos.md) | A later hour: one lost write, and late requests and slow pins during refills. |
 | [repair](repair.md) | How tests inject disk faults from outside the server, and how long repairs take. |
 | [first-use](first-use.md) | What following the guides as a new user found. |
 | [outside-review](outside-review.md) | The 17 defects that an outside review found, where each is described, and what fixing them cost. |
 | [bugs](bugs.md) | Every bug: how it showed, its cause, and the test that now catches it. |
-| [bug-*](bugs.md#one-file-each) | One file for each later bug, fixed or open. |
+| [bug-*](bugs.md#one-file-each) | One file for each later bug, fixed or open. That page lists them all. |
 | [cost-of-fixes](cost-of-fixes.md) | What those fixes cost the benchmark. |
 | [delaying-network](delaying-network.md) | WAN delays on one machine come from a proxy for each site, which needs no privileges. |
 | [benchmark](benchmark.md) | How the load is paced, and every answer checked in 8 bytes a row. |
@@ -153,3 +162,4 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [results](results.md) | Each workload's latency, beside the fixed protocols and etcd. |
 | [thin-links](thin-links.md) | Every run behind capped links, with packet loss, and at twice the night's rate. |
 | [scale](scale.md) | What many nodes, many groups and large data cost, and what broke. |
+| [real-size](real-size.md) | The full rate on 100 machines with 15,000 groups, and three times the rate on 15. |

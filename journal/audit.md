@@ -369,7 +369,7 @@ large values or data; a failure while a link is cut, the third node's included; 
     once the compiler is done" check **the same things to the same limits, but on a calmer machine**, and the first and last each followed a failure.
     So they mend nothing in the store: those misses stand, in [bugs.md](bugs.md), as what a starved machine does. The second also lets two
     packages run at once on 8 to 15 cores, and lets one go ahead after seven minutes, which is harsher.
-- "Count a relayed write's delay from when it was sent, and run more relays", reviewed by someone who did not write it: **the lab delivers nothing
+- "Count a relayed write's delay from when it was sent, and run more relays", reviewed by a model that did not write it: **the lab delivers nothing
   earlier than the topology says, and no check became weaker.**
   - A read has one stamp, that of its last bytes, and the clock is read after the wait has been worked out. Both err towards late. Bytes behind a cap
     get no credit, nor any from before a heal.
@@ -378,9 +378,9 @@ large values or data; a failure while a link is cut, the third node's included; 
   - The one exception: the stamps are of the wall clock, so a step forward can make one read on each connection up to 10 ms early. The lab steps no clock.
   - Fault tests keep their limits, loads and seeds, and cuts are as they were. They did get a little easier: a slow request makes a few dozen crossings
     at most, so it gains 1 or 2% of the 2 s. That time was the instrument's, and the change followed no failure of theirs.
-- "Leave the sender's own buffer out of the test of back-pressure" was reviewed by someone else. The old check was wrong, but the new one was **weaker** in one case:
-  its limit of 40 KB passed a doubled receive buffer, which hides 31,856 bytes. The reviewer's six planted bugs are all caught at 28 KB. The limit is now 30, which is
-  still below that one, since sound code took just over 28 KB once in 4,689 runs. The reviewer has confirmed that. Neither form catches a stream that books its link without waiting its turn.
+- "Leave the sender's own buffer out of the test of back-pressure" was read by a second model. The old check was wrong, but the new one was **weaker** in one case:
+  its limit of 40 KB passed a doubled receive buffer, which hides 31,856 bytes. The second model's six planted bugs are all caught at 28 KB. The limit is now 30, which is
+  still below that one, since sound code took just over 28 KB once in 4,689 runs. The second model has confirmed that. Neither form catches a stream that books its link without waiting its turn.
 - From 88122b9 to 8234305, **no other limit, timing, load or seed of a fault test was loosened.** `lab/history`'s checks and `test/switching` are as they were.
   - The old back-pressure check failed 4 times in 800 on sound code. It also missed two of the six planted bugs, which the new one catches.
   - `lab/sim` gained seeds with cut links, which draw from chance only after the usual scenario has. `TestSeeds` runs as many seeds of the same kinds as before.
@@ -390,5 +390,5 @@ large values or data; a failure while a link is cut, the third node's included; 
   - The simulation's count of votes is a new check, which was narrowed twice after it failed. Both steps are **sound**, by reading: it now lets pass only a change
     that leaves as many voters with sound disks as there were. Its first two forms missed a fall from two voters to one, and this one does not.
   - "Give each assignment that hid in an if or a switch a line of its own" has the same tokens before and after, in all 120 places in tests and the lab.
-  - The second checker used to demand refusals of a node deaf to three sites. It now demands that it serves, with no error and within the bound. Someone else reviewed that,
+  - The second checker used to demand refusals of a node deaf to three sites. It now demands that it serves, with no error and within the bound. A second model reviewed that,
     and found the plan **weaker** in two ways, both mended before any run: no long cut-off was left, and no one-way minority that still heard another site.

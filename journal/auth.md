@@ -15,7 +15,7 @@ Only the chosen design was built. The others were ruled out by reasoning.
 | Gossip them with the membership | local | no wait, and no guarantee | no change |
 | One lease of 30 s | local | 32 s, where `etcdctl` gives up after 5 | served for 30 s |
 | One lease of 3 s | local | 3.2 s | served for 3 s, with Auth off too |
-| **3 s with Auth on, 36 s with it off** | local | 3.2 s; 38 s for `auth enable` | 3 s with Auth on; no change with it off |
+| **3 s with Auth on, 36 s with it off** | local | 3.2 s; 38 s for `auth enable` ([since lengthened](bug-slewed-clock.md)) | 3 s with Auth on; no change with it off |
 | Heartbeats from a majority of sites carry the version | local | 2 s | no change |
 
 The last fails in a cluster of one site, and where the silent nodes span most sites, so it needs a lease behind it as well. Gossip would

@@ -22,11 +22,11 @@ There was a third way: with the sound replica down, a check of the damaged one a
   That could at first stop the group for good. An outvoted leader applies the result only once a replica that can rebuild it has that entry, and it took such a party for one.
   Both then diverged, and the trusted replica, which lacked the entry, could neither be sent it nor rebuild them (`TestADisputeIsSettledThoughTheTrustedReplicaIsTheLastToHear`).
   An older way to the same end was that the leader went on to apply entries after the result, which that replica lacked. It now stops at the result (the script `divergence` of package `replica`).
-  A replica that no check had named as a party was at first spared, though it might be a copy of the losing side. A tester had one cut off during `check --trust`, on real processes, and it then served the rejected value.
+  A replica that no check had named as a party was at first spared, though it might be a copy of the losing side. A second model had one cut off during `check --trust`, on real processes, and it then served the rejected value.
   Now every absent replica is rebuilt (`group.TestWhatChecksumsShow`), and that case gives the sound value.
-  The same tester lost the trusted node just after it had sent its checksum. The leader waited for it for ever, and `recover` found nothing to rebuild. It now waits for no node that has been removed.
+  The same model lost the trusted node just after it had sent its checksum. The leader waited for it for ever, and `recover` found nothing to rebuild. It now waits for no node that has been removed.
   The other replicas then diverge, and `recover` carries on from one of them, and says that it may be wrong. That can take two runs, and the preview does not foresee it (`TestAGroupCanBeRecoveredIfTheTrustedReplicaIsLostAsItsDisputeIsSettled`).
-  A second tester found that it then waited for that node's replacement, which gets no replica until a later entry is applied. It now waits only for the replicas of the plan in force.
+  Another model found that it then waited for that node's replacement, which gets no replica until a later entry is applied. It now waits only for the replicas of the plan in force.
 - A group in dispute is merged with neither neighbour, whose keys would then wait too (`TestADisputeDoesNotSpreadByAMerge`).
 - A backup leaves such a group out, and is partial. At first it waited for the group, and failed after two minutes with no key saved (`TestABackupDuringADisputeSavesTheOtherKeys`).
 
@@ -43,4 +43,4 @@ other replica before a check, nothing is left to differ from. A party to a dispu
 `shapeshift recover` ends a dispute in a group that it recovers, for the replica that it carries on from. It says beforehand that anything in that group may be wrong
 (`TestARecoveryFromOneSideOfADisputeSaysSo`), but cannot be told which survivor to take. Replicas that came by snapshot before this change count as first-hand.
 
-**Who found the later cases.** A reviewer who read the whole change found the two ways of stopping the group for good, and the backup that waited. Testers found the rest, as said above.
+**Who found the later cases.** A second model that read the whole change found the two ways of stopping the group for good, and the backup that waited. Tests on real processes found the rest, as said above.

@@ -13,3 +13,6 @@ With the fixes to [the far leader](bug-far-leader.md) and [the import](bug-stran
 and the import 1 of 48. The fair hub misses a mean on seed 16 (24.1 ms against 22.2), which has not been traced. The bloated hub passes all 16, where seed 13 had 22.8 ms against 21.4.
 
 What a seed does changes with every change to the protocol, so these tests only log their outcome. One that passes does not show that the bug is gone.
+
+With [the link scheduler](link-scheduler.md), none of those three tests showed its bug, so other seeds were tried. The far leader failed over 300 requests on 2 of 23, and its test now begins with one of them.
+The import passed all of 24, and the bloated hub all of 6. That is too few to show that a bug of one seed in 48, or in 16, is gone.

@@ -1,6 +1,6 @@
 # A reader that was frozen with its clocks kept its lease
 
-**Fixed in part.** A lease now lapses when either of its holder's clocks says so, and elections need no clock for safety; a machine that resumes with both clocks stopped can still answer a stale read. No store with local reads can prevent that, so it is [outside the fault model](../docs/promises.md#what-no-store-can-do).
+**Fixed in part.** A lease now lapses when either of its holder's clocks says so, and elections need no clock for safety; a machine that resumes with both clocks stopped can still answer a stale read. No store with local reads can prevent that, so it is [outside the fault model](../docs/promises.md#the-fault-model).
 
 **How it showed.** In the simulation, a reader is paused and its monotonic clock stops, as a virtual machine's may. The others wait out its lease and
 acknowledge a write. The first thing to reach it afterwards is a read, which it answers alone, with the old value.

@@ -68,7 +68,7 @@ the cluster, the voters and what becomes of each lost node, and `TestAnAnswerFro
   So does a peer that is back with an empty disk or an old one, which must then be moved aside: `TestAnOldDiskNeedsAnOperatorOnlyAfterALapse`.
   At first that held for every old disk, and seed 24 of `TestLagging` never recovered from one beside a late mount. A machine that is found with its old disk every 3 s, from before the lapse, has run no recovery,
   so that now counts as an answer (`TestAnOldDiskThatWasFoundBeforeALapseNeedsNoOperator`). A node therefore calls its silent peers about their disks once it has under 15 s of its lease left.
-  That helps only the nodes that could call it. A tester showed on real processes that one which was cut off or paused meanwhile still waits for `recover`; the simulation's calls ignore cuts, so its seeds miss that.
+  That helps only the nodes that could call it. A second model showed on real processes that one which was cut off or paused meanwhile still waits for `recover`; the simulation's calls ignore cuts, so its seeds miss that.
   The audit's `old-disk-removed` now needs `recover` for that reason: one node was cut off for 74 s, and the others then all restarted, one from an old disk. It used to serve in 3 s. The fix was kept, since the old bug gave stale reads.
 - **In a large cluster one dead machine then stops all the others,** where only its peers waited: `TestNodesThatHaveLapsedWaitForAMemberThatTheyDidNotWatch`. And for some 10 s after such an outage
   every node exchanges heartbeats with every other. With 200 simulated nodes that is 199 peers in place of 10, and all served after 0.6 s in place of 0.3 s. It has not been tried with more.
@@ -95,8 +95,8 @@ Their disks and all that they hear are the same in both cases, so any rule that 
 Such a node goes by the plans that it knew, so a replica that a survivor was given during its absence does not stop it. Likewise a node that has lapsed asks only the members
 that it knows of, so it is not stopped if every survivor joined during its absence. These two have no tests of their own.
 
-**After a long outage, the advice can name a healthy voter.** A tester found that on real processes, in two runs of two. In one site of 16 with a dead spare node, two voters of each group were down for 35 s.
+**After a long outage, the advice can name a healthy voter.** A second model found that on real processes, in two runs of two. In one site of 16 with a dead spare node, two voters of each group were down for 35 s.
 The third had lapsed, and rightly named the dead node. But the restarted voters, and `groups`, named that third voter, with the advice to run `recover --lost` for it if its disk was lost. The advice was not followed.
 No fix has been tried. `sim.TestRestartedVotersNameTheDeadNodeThatALapsedVoterWaitsFor` is expected to fail.
 
-**Who found the later cases.** A reviewer who read the whole change found the frozen loop. The old disk and the unwatched survivor were found by reading too, and then shown in the simulation.
+**Who found the later cases.** A second model that read the whole change found the frozen loop. The old disk and the unwatched survivor were found by reading too, and then shown in the simulation.

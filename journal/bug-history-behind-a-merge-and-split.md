@@ -4,7 +4,7 @@
 
 **Fixed.** The new group inherits that history.
 
-**How it showed.** A tester suspected it from the code, and the simulation then showed it. The node had the [only copy](bug-history-on-one-replica.md) of some history of a group, and crashed or fell behind as that was merged to the left.
+**How it showed.** A second model suspected it from the code, and the simulation then showed it. The node had the [only copy](bug-history-on-one-replica.md) of some history of a group, and crashed or fell behind as that was merged to the left.
 The merged group split at the same key. Once the node was back, a retained revision was "compacted", with no disk lost.
 
 **Cause.** The left half's snapshot covers just the node's old left replica, so nothing held it back. The new right half has a new ID, and a snapshot inherited history only from a replica of its own group. So it cleared the old right replica.

@@ -4,7 +4,7 @@
 
 **Fixed in part.** The last copy is now kept, and a split waits for a second copy that lags. Among fewer than five voters, a second copy that crashes just as its group splits can still be given up, and one destroyed disk then loses the revision. A voter gives up even the last copy [if no other replica of the right half answers](bug-silent-right-half.md).
 
-**How it showed.** A reviewer of the earlier fix found it in the simulation, while [some history was on too few replicas](bug-history-on-one-replica.md). One of those missed a split, because it lagged or had crashed a moment before, and later
+**How it showed.** A second model, reading the earlier fix, found it in the simulation, while [some history was on too few replicas](bug-history-on-one-replica.md). One of those missed a split, because it lagged or had crashed a moment before, and later
 needed a snapshot. A read of the right half within the retention got "compacted": at once if that was the last copy, and otherwise once a disk was destroyed.
 
 **Cause.** A snapshot of the left half clears all the keys of the replica that it replaces. So does that replica's removal from the left half. No wait at the leader can prevent it, since a crash is noticed too late.

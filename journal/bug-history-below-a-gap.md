@@ -4,7 +4,7 @@
 
 **Fixed.** The policy was not met for a whole retention. New writes went on reaching that site, and the history stayed on its one disk.
 
-**How it showed.** A tester found it on real processes, in two runs of two, with no fault. A node behind a thin link had the only copy of some history, and `policy set --sites` left out its site.
+**How it showed.** A second model found it on real processes, in two runs of two, with no fault. A node behind a thin link had the only copy of some history, and `policy set --sites` left out its site.
 Writes outran its link, so it was sent a snapshot without history, and [kept its own](bug-kept-history.md) below a gap. Nothing more was fetched, even once the link was fast, and `groups` said `history`.
 
 **Cause.** A replica gave only the history above its GC threshold, so it had to fill its own gap first. But one in a barred site is given no history.
@@ -13,7 +13,7 @@ Writes outran its link, so it was sent a snapshot without history, and [kept its
 Letting the barred replica fill its gap was not tried: that would put more keys in its site, and send them over its thin link.
 
 **Tests.** `sim.TestHistoryBelowAGapIsFetchedFromABarredSite` fails without the fix, and checks that the barred node is sent no history. `snapshot.TestHistoryIsGivenFromBelowAGapButNotAcrossOne` covers the bounds.
-`mvcc.TestABackfillFromBelowAGapRestoresHistory` compares such fetches with a store that missed nothing. In the tester's case the group now leaves the site 4 to 5 s after the link is made fast.
+`mvcc.TestABackfillFromBelowAGapRestoresHistory` compares such fetches with a store that missed nothing. In the second model's case the group now leaves the site 4 to 5 s after the link is made fast.
 It also leaves when the gap comes from the snapshot of a merge that the node missed. Until it has left, the barred replica is still sent new writes and snapshots, as before.
 
 **Cost.** None, and no format changed. History that ends before that of every other replica begins can still be read but not fetched. Its replica stays, in a barred site too, until that has expired or been compacted.

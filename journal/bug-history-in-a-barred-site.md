@@ -4,7 +4,7 @@
 
 **Fixed.** Such a node now stays until that history has been fetched or has expired.
 
-**How it showed.** A tester found it on real processes, twice in two runs. The node with the only copy of some history [missed a split](bug-history-behind-a-split.md) and came back. `policy set --sites` then left out its site.
+**How it showed.** A second model found it on real processes, twice in two runs. The node with the only copy of some history [missed a split](bug-history-behind-a-split.md) and came back. `policy set --sites` then left out its site.
 Within 5 s a retained revision was "compacted", with no disk lost.
 
 **Cause.** Such a node tells the right half that it has no replica. The leader kept it for its history all the same, unless its site was barred, since it would then have been sent a snapshot.
@@ -18,5 +18,5 @@ for as long, with no keys on its disk. Splits of the group wait for it, and bulk
 **Tests.** In `lab/sim`: `TestTheLastCopyBehindASplitStaysInABarredSite`, and `TestAnEmptyNodeInABarredSiteIsSentNoSnapshotWhileItStaysForHistory`, which fails if the node is kept and the snapshot is not withheld.
 `TestAReplicaThatMissedASplitKeepsItsHistoryInASiteThatIsBarred` was written apart from those.
 
-The tester also lost the revision by draining that node and then restarting it. [The census of copies](bug-history-behind-a-split.md) has fixed that:
+The second model also lost the revision by draining that node and then restarting it. [The census of copies](bug-history-behind-a-split.md) has fixed that:
 `sim.TestAReplicaThatMissedASplitAndWasRemovedKeepsItsHistoryThroughAnAbsence`.

@@ -36,10 +36,10 @@ entries. They allow the loss of a version that a survivor had logged only if it 
 took the survivor's commit index, which is saved with each round of heartbeats. All are above `kept_up_to`. Scripts must expect status 3, which a recovery under load nearly always gives, as do later runs for a week.
 Each run scans the survivors' recent versions. The recovery's messages have new fields, and a survivor of an older release still applies its whole log.
 
-**What that left: a confined transaction could be listed with nothing that identifies it.** A tester found this on real processes, with two prefixes that `--sites` confined to different sites:
+**What that left: a confined transaction could be listed with nothing that identifies it.** A second model found this on real processes, with two prefixes that `--sites` confined to different sites:
 11 to 41 in each run in which the coordinator was killed first and a survivor was 1 s behind. Such a transaction is `in-doubt`, and the command exits with 3. But its keys are
 [padded](bug-keys-in-barred-sites.md) to its groups' bounds, and the revision shown is its lock's, which can be below its commit's. Its surviving half is no `suspect` if it committed at or below
-the other group's `kept_up_to`. `sim.TestARecoveryIdentifiesAConfinedTransactionThatItLeavesInPart` showed that. The tester's idea for a fix, to start the suspects' window at the
+the other group's `kept_up_to`. `sim.TestARecoveryIdentifiesAConfinedTransactionThatItLeavesInPart` showed that. The second model's idea for a fix, to start the suspects' window at the
 lowest revision that is in doubt, was not tried.
 
 **What cannot be fixed.** When every disk that had one part of a transaction is gone, no survivor has those values, so it cannot be completed. To undo the other part would destroy an acknowledged write

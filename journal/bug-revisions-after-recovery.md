@@ -1,6 +1,6 @@
 # Revisions can go back after `recover`
 
-**Fixed in part.** A lost node's share of the revisions is never given to another, so no revision of its is given again; but new revisions can still be below lost ones. That takes the loss of most sites, so they are those of [a new store](new-store.md), and it is [outside the fault model](../docs/promises.md#what-no-store-can-do).
+**Fixed in part.** A lost node's share of the revisions is never given to another, so no revision of its is given again; but new revisions can still be below lost ones. That takes the loss of most sites, so they are those of [a new store](new-store.md), and it is [outside the fault model](../docs/promises.md#the-fault-model).
 
 **How it showed.** In the simulation, the clocks of two sites of three leap an hour while the third is cut off. They acknowledge a write, and are lost.
 The survivor's next write has a lower revision, and an hour later a node that had been given a lost one's slot could give out that very revision.

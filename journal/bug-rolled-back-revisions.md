@@ -2,7 +2,7 @@
 
 **Fixed.** Such a read now gets "compacted", as it does [in a rebuilt group](bug-backup-across-recovery.md). The notices outside the log that are described here have since been replaced by [keys in doubt](keys-in-doubt.md).
 
-**How it showed.** A tester found it on real processes. A transaction across two groups was acknowledged and read, and one group then lost its majority and its prepare record. After `recover`, a read of the
+**How it showed.** A second model found it on real processes. A transaction across two groups was acknowledged and read, and one group then lost its majority and its prepare record. After `recover`, a read of the
 other group at the transaction's revision found no such write, and gave no error: 3 keys of 971.
 
 **The cause.** Reads show a committed transaction from its prepare records, before it is resolved. Once one record is lost, the ordinary rule aborts the others. Only rebuilt groups recorded a loss.

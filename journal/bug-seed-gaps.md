@@ -15,8 +15,7 @@ The want of many groups hid [the election storm](bug-election-storm.md), and tha
 
 **What they found.** [A wrong clock that moved the others](bug-held-heartbeat.md), and [a reader that stayed released](bug-unheard-release.md). Also that a node with an empty disk cannot rejoin unaided if the others
 meanwhile have no majority for 25 s. They then [wait for it](bug-given-up-nodes-serve.md), or for `recover`. That was 2 of 200 seeds, so no fault of `TestUnaided` now lasts so long.
-That bug is open, and `sim.TestANodeWithAnEmptyDiskRejoinsUnaidedAfterALongOutage` is expected to fail. No fix has been tried: the empty machine could be a survivor
-of a recovery, with its volume not yet mounted.
+[The membership lease](membership-lease.md) has since ended that wait, and `sim.TestANodeWithAnEmptyDiskRejoinsUnaidedAfterALongOutage` passes.
 
 **What failed.** `TestUnaided` first drew small bounds, like the other seeds. With appends of one entry a far replica never caught up, and shrinking a window again after it had been restored broke an invariant.
 So that family and `TestCrowded` run with production's bounds.

@@ -2,7 +2,7 @@
 
 **Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
 
-**Fixed, at a price:** a rare loss of old revisions is open again. All three bugs came with the census that [a replica takes when it has missed a split](bug-history-behind-a-split.md). A tester found them, on real processes.
+**Fixed, at a price:** a rare loss of old revisions is open again. All three bugs came with the census that [a replica takes when it has missed a split](bug-history-behind-a-split.md). A second model found them, on real processes.
 
 **How they showed.**
 1. While site c was cut off, a policy confined a prefix to site a. Site a failed as c returned. All the other keys had a majority in b and c, and no history was lacking, but they took no writes for a whole retention.

@@ -1,7 +1,8 @@
 # A snapshot over a link of unknown capacity holds up other groups' entries
 
 **Fixed in part** by a lane of their own for such snapshots: see [link-scheduler](link-scheduler.md). Its two tests pass. But in five [later drains](eleventh-audit.md) of `outrun-*` the slowest requests took 0.9 to 3.0 s, which was not traced.
-Those drains took 53 to 83 s.
+Those drains took 53 to 83 s. A lane is no help where a link has one deep queue. Behind one, writes take 6 s or fail, and `sim.TestADrainAfterAFloodHoldsUpNoWriteBehindABloatedLink` is marked.
+The lab's links are shared fairly, so that is not what delayed those drains. With fair links of 1 MB/s and a flood of 40 MiB, the script's slowest write took 67 ms.
 
 A sixth had not ended after 2 minutes. The lead moved while a snapshot with 44 MB of history took 41 s to cross. That was acknowledged only to the old leader, so within a second the new one replaced it with a lean one, and the history had to cross again.
 `sim.TestHistoryThatHasJustArrivedIsNotReplacedByALeanSnapshot` does the same, with 5bc627cc4 too. A replica now declines such an offer for 5 s, which also delays one that is needed. Declining it only until the replica knew the new term failed two timings of three.

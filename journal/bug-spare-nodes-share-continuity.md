@@ -1,6 +1,6 @@
 # In one large site, nodes with no replica brought given-up voters back
 
-**Fixed.** A tester found it, on real processes.
+**Fixed.** A second model found it, on real processes.
 
 Continuity has since been replaced by [the membership lease](membership-lease.md), and [its tests restated](test-changes.md#with-the-membership-lease).
 
@@ -38,7 +38,7 @@ Nothing with several sites, or while every member is a peer, as in a site of up 
 
 ## Still open: a short outage leaves spare nodes out while a member is dead
 
-A tester found it, on real processes, in two runs of two. In one site of 16, one node with no replica was dead. The six with replicas were killed, and started 19 or 22 s later. Every group served at once,
+A second model found it, on real processes, in two runs of two. In one site of 16, one node with no replica was dead. The six with replicas were killed, and started 19 or 22 s later. Every group served at once,
 but four or five of the others stayed out of service. They said that they had not heard from a majority of the sites, and named nobody. `remove` of the dead node ended that in 0.2 s.
 Outages of 8 and 15 s did no harm, nor did one of 22 s with no dead member. Before this fix 22 s did none either, and 35 s did.
 

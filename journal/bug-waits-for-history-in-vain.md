@@ -2,7 +2,7 @@
 
 **Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
 
-**Fixed.** Both cost only time. A tester found them, on real processes.
+**Fixed.** Both cost only time. A second model found them, on real processes.
 
 ## A merge waited a retention for history that every replica had collected
 

@@ -15,6 +15,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 ### Fixed
 
+- [A node that had restarted seemed empty](bug-restart-seems-empty.md)
 - [`/api/advance` accepted a revision that broke the cluster time for good](bug-advance-too-far.md)
 - [A get off the loop could put its node's cluster time ahead](bug-get-puts-clock-ahead.md)
 - [Two threads flushed one queue](bug-flushed-twice.md)
@@ -62,6 +63,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A node's name was taken over too easily](bug-names-taken-over.md)
 - [An empty node asked for a recovery that it did not need](bug-needless-recovery-advice.md)
 - [One wrong wall clock moved the cluster's time, and a restore left it apart](bug-one-wrong-clock.md)
+- [A time service could slew the clock that times leases](bug-slewed-clock.md)
 - [`groups` left out some of the voters of a group that was down](bug-outgoing-voters-unlisted.md)
 - [A pin of the leader waited for a site that had long caught up](bug-pin-to-backlogged-site.md)
 - [Two gaps in policies: a group that waited replaced no voter, and the system group ignored `two-sites`](bug-policy-waits.md)
@@ -106,8 +108,10 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [With certificates, a wrong wall clock kept a node from starting](bug-certificate-clock.md)
 - [The failover of many groups fed on itself when processors were short](bug-election-storm.md)
 - [A leader behind a full link left it too slowly, and its site's writes timed out](bug-far-leader.md)
+- [A load into 15,000 groups starved two batches, learned false limits, and ended uneven](bug-fleet-load.md)
 - [A reader that was frozen with its clocks kept its lease](bug-frozen-reader.md)
 - [Nodes that `recover` gave up could serve behind a cut](bug-given-up-nodes-serve.md)
+- [A cut that healed made requests late everywhere](bug-heal-storm.md)
 - [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md)
 - [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md)
 - [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)
@@ -124,16 +128,19 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md)
 - [A switch stuck for minutes, while a replica starved in the background](bug-stuck-switch.md)
 - [After an import, a thin site's reads waited for seconds behind its own catching up](bug-unknown-downlink.md)
+- [A warm restart waited if the node was being made a voter](bug-warm-incoming-voter.md)
 
 ### Not fixed
 
+- [Nodes that are short of CPU can fail to reconnect](bug-redial-storm.md)
 - [The dashboard's test once could not start its browser](bug-browser-start.md)
 - [The tests of thin links pass on an eased workload, and on chosen seeds](bug-eased-tests.md)
 - [A barred site keeps the names of some keys](bug-names-in-ties.md)
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
 - [A warm restart does not cover a split that a snapshot skips](bug-warm-skipped-split.md)
-- [A warm restart waits if the node was being made a voter](bug-warm-incoming-voter.md)
+- [One group that a node has not rejoined can stop others at its next restart](bug-warm-unrejoined.md)
+- [Watches that are catching up delay those that are current](bug-watches-catching-up.md)
 - [A leader that woke from a pause proposed voters in too few sites](bug-woken-leader-voters.md)
 
 ## Found by the simulation
@@ -236,7 +243,7 @@ Timed seeds alone catch numbers 15 to 19.
 
 ## Open
 
-The README's [known issues](../README.md#known-issues) list the open bugs that have [a file](#one-file-each). These older observations have none, and no test.
+The [known issues](../docs/known-issues.md) list the open bugs that have [a file](#one-file-each). These older observations have none, and no test.
 
 - **A large cluster that is starved of CPU can collapse.** 255 processes with a third of a core each lost their leaders at night.
   See [scale.md](scale.md#100-255-and-1000-processes).
@@ -255,7 +262,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs that h
   one; and a change made minutes before, to let a transfer finish although its sender no longer led, kept
   the stuck node's empty transfer and refused the new leader's. Shedding now keeps the newest entries, and
   only a transfer that has really got on is kept. No test but the seeds.
-- **A split's right half could still be left on one disk.** Found by a review of number 6 by someone who
+- **A split's right half could still be left on one disk.** Found by a review of number 6 by a model that
   had not written it, who then reproduced it three ways. One voter skips the split by snapshot. Another has
   acknowledged it, but is removed from the left half, or sent a snapshot from after a second split, before it
   hears that the first is stable. Losing the leader's disk then loses acknowledged keys. A copy with a split in

@@ -33,9 +33,11 @@ Against that, the tail, reads, recovery and the feed all rely on an entry having
 there is nothing to put together.
 
 **A Raft core of our own: drafted, and dropped.** The store uses little of the library: no timers, appends, snapshots or read
-indexes. Terms, votes, log matching and commitment took 440 lines, with no allocations. The draft was never run. The library has been
+indexes. Terms, votes, log matching and commitment took 440 lines, with no allocations. The draft, on the branch `own-raft-core`, was never run. The library has been
 trusted with data for ten years, and at best the core would have saved the 3 to 9% above. It is still the largest source of allocations
 for a write that is alone in its append.
+
+**Followers that look up no keys: prototyped, and dropped.** On five nodes at 5,500 operations a second, the night took 841 µs an operation against 853. The prototype's replicas also diverged.
 
 **Telling the library less: chosen** (`replica/rawnode.go`). It still decides every vote, which appends a log takes and what a leader commits.
 

@@ -58,3 +58,29 @@ We guessed that 1% of the traffic would leave two cores mostly idle. It took 1.0
 rates little is batched. Two cores now get 0.75%, to leave room for the browser, and no machine gets over 3%.
 
 A cut-off node sees only itself, so the demo keeps nodes in two sites recording, and serves one that is not cut off.
+
+## The demo's baseline
+
+The demo showed switches, but not what they were worth.
+
+| option | verdict |
+| --- | --- |
+| Run a second cluster under one protocol | It would be a measurement, but of one protocol only, and needs twice the cores. Not built. |
+| Add each protocol's prediction to the nodes' reports | Every dashboard would have it. But it changes what nodes send, and prices every plan of thousands of groups each interval. Not built. |
+| Have the demo call `explain` for each busy group, every second | Chosen. That already gives the model's best plan under each protocol, and the demo has under twenty groups. |
+
+The predictions and the measured means are weighted by the same rates, and summed over the day. The baseline is the one protocol with the least sum, and not the best at each
+moment, which would itself be switching. `subset` is left out for the same reason.
+
+These runs were at 0.75% of the traffic, one after another, on two cores of a machine whose other cores and disk were busy. Latencies are means in ms.
+
+| run | a request, measured | predicted for `rowaa` | saving printed | the clients' operations |
+| --- | --- | --- | --- | --- |
+| demo, as in the manual's picture | 25.3 | 31.2 | 19% | 30.7 |
+| `bench --protocols rowaa`, same seed | | | | 35.1 |
+| demo | 25.2 | 31.4 | 20% | 29.3 |
+| demo | 29.3 | 33.5 | 12% | 36.8 |
+
+Against that one real `rowaa` run, the clients saved 13% and 17%, and lost 5%. We had expected ideal leaders to make the printed saving an underestimate, and these runs do not bear that out.
+The printed figure leaves out time in the client and counts requests, not operations. The third run was slow from the port closure until well into the night, probably
+because of the machine; the cause was not traced. So the output calls the baseline a prediction, and [results](results.md) has the measured comparison.

@@ -9,7 +9,7 @@ saved no CPU, so the default is 150.
 The host is one state machine, so one goroutine takes its turns, and everything else is queues.
 
 **Count, then read the clock.** A lease is judged at the turn's instant, which must be later than the arrival of every
-read that it covers. A turn notes each inbox's length, reads `CLOCK_BOOTTIME`, and takes exactly that many items. Go's
+read that it covers. A turn notes each inbox's length, reads [the monotonic clock](bug-slewed-clock.md), and takes exactly that many items. Go's
 own monotonic clock stops while a machine is suspended, which would stretch a lease.
 
 **Who waits at a bound.** A full inbox of packets stops its lane's connections being read, and each lane has its own, so

@@ -110,7 +110,7 @@ Each letter is one fresh machine. No answer was wrong.
 | 044f9069, with `--cache-mib=512` | 325 | 18,173 | 20 |
 
 - **Both builds start the night near 110 ms, and then climb.** On D the machine wrote 550 to 700 MB/s for most of it. Its wait for the disk rose from 4% to 16% as the mean rose to 175 ms, while its CPU stayed level.
-  On B the mean swung between 110 and 260 to 360 ms every 40 s. Fifteen nodes share that disk. That it is the limit is inferred: sync times were not recorded.
+  On B the mean swung between 110 and 260 to 360 ms every 40 s. Fifteen nodes share that disk. Sync times were not recorded, but [later runs](night-disk.md) bear this out.
 - **The morning was slower with the newer build on D,** and we do not know why.
 - **A wrong guess: that moves after the load run into the day.** The day was as good or better in each pair. On B its first 2 s took 138 ms, and on A the older build's took 188.
 - **Another: that compacting six flushes together made the night climb.** It climbs with two as well.

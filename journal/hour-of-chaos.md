@@ -2,7 +2,7 @@
 
 **Summary.** An hour of `shapeshift chaos` on 614ea296 lost one write, after a `recover`, and broke the 2 s bound 1,359 times. 1,314 of those
 came while the machine was out of memory. The other 45 were for contended keys, were all answered, and were at most 2.84 s late; 38 of them fell in a refill.
-So did six pins that took up to 14.9 s. **Those delays are not fixed.** [long-runs](long-runs.md) has the earlier hours.
+So did six pins that took up to 14.9 s. **Those delays are not fixed.** [long-runs](long-runs.md) has the earlier hours, and three later runs are [at the end](#the-hour-after-the-last-fixes).
 
     shapeshift chaos --duration 1h --seed 1
 
@@ -91,3 +91,71 @@ The recorder never stalled. Recoveries announced the loss of up to 14,103 writes
 All 24 late requests were for contended keys, beside pins that were under way. They were not traced further. An earlier run, on 189291ec, was interrupted within half an hour and left no result.
 
 On that commit 16,000 new seeds of ten families lost no write and gave no wrong answer. [One](bug-woken-leader-voters.md) failed another check. `TestSeeds`, `TestCongested` and `TestGivenUp` did not finish their shares.
+
+## The run that ended after 29 minutes
+
+The same command ran on 74f1ac49, with eight cores of its own. **Other work shared the disk,** and kept the machine's other cores busy. The CPU and the disk were sampled each second.
+**It lost no write and gave no wrong answer, but ended early, and exited with 1.** There were 99 faults and 833,041 requests: 720,173 answered, 38,211 not applied, and 74,657 unknown.
+Recoveries announced the loss of up to 2,481 writes. The recorder stalled twice, for 66 ms at most.
+
+It ended when `rollback` put back a disk from before a `recover-cluster`. The node refused to start on it, as it should, and `chaos` took that for a crash. [That mistake is fixed](test-changes.md#with-a-rollback-to-a-store-that-was-replaced).
+
+| row | checked | broken | the worst |
+| --- | --- | --- | --- |
+| 5 a switch delays at most 2 s | 164,210 | 201 | 3.68 s, on unshared keys |
+| 5 served within 2 s of a fault | 367,020 | 318 | 3.90 s; 2.95 s on unshared keys |
+| a change is carried out | 937 | 2 | 16.7 s |
+
+Every other row was kept. The two changes were pins to `rowaa` during that last rollback, after which the node stayed down with no fault to excuse it. No other change took over 8.9 s.
+These are all 519 late requests. Eight of them ended in an error.
+
+| sent at | around | late | worst | cause |
+| --- | --- | --- | --- | --- |
+| 19:33:08 | `cut-one` | 29 | 2.81 s | the shared disk |
+| 19:35:24 | the end of `cut-in` | 1 | 2.03 s | a heal |
+| 19:36:15 | the end of `cut-minority` | 193 | 3.68 s | a heal |
+| 19:41:36 | a site's return in `replace-node` | 1 | 2.59 s | a heal |
+| 19:42:48 | the end of `cut-minority` | 125 | 3.90 s | a heal, by its timing alone |
+| 19:44:45 | the refill after `wipe-site` | 1 | 2.19 s | perhaps removed nodes |
+| 19:47:44 | the refill after `rollback` | 2 | 2.37 s | perhaps removed nodes |
+| 19:50:15 | `pause-site` | 5 | 2.29 s | the shared disk |
+| 19:50:38 | the refill after `retire-node` | 162 | 3.74 s | no idle CPU |
+
+**Heals, 320.** Nodes opened seven connections for each that they needed, and took peers to be back too early. That is [fixed in part](bug-heal-storm.md).
+
+**The shared disk, 34.** Other work wrote 1.1 to 1.6 GB/s for four or five seconds, each time as a site failed. The mean write took 15 to 143 ms, and not 0.3. In the first, elections ended 2.5 s after the cut, [as on any slow disks](bug-slow-disk-elections.md).
+
+**No idle CPU, 162.** A new node was sent some 300 snapshots in five seconds, and three pins began. The cores were 2 to 6% idle, where they were usually about 20%, and gets took a second at every node. **This is not fixed, and what used the CPU is not known.**
+A smaller refill was profiled, of 300 empty groups on four cores. Pebble's flushes and compactions took a fifth of a core, ticks as much more, and reopening Raft at each change of voters 0.15. No one item stood out.
+
+**Removed nodes, 3.** These were for contended keys, while a new node was waiting on nodes that had been removed. An old descriptor named those, and each took a second to be found Down. Its own first gets took up to 4 s, which `chaos` does not judge.
+The router now passes over removed nodes (`route/testdata/removed`). That this made the three late is a guess. Nor does it explain the node of 19:50:38, which logged no such wait and held every request for 5 s.
+
+### After those fixes
+
+`chaos --seed 8` ran on the same cores with only cuts, pauses, refills and recoveries, and its data in memory. It had the store's fixes but not that of `chaos`, so it ended at such a rollback too, after ten minutes and 43 faults.
+It kept every row. The longest delay was 1.53 s, and the longest change 4.6 s. Its cluster was younger and its disk quicker, so it does not show that an hour would pass.
+
+### A wrong guess: the lab's relay
+
+On eight cores one goroutine carries every link, and about 100 of its sockets had unread bytes whenever they were sampled. So it seemed to be saturated throughout. Measured in that later run, it was 1 to 8 ms late by the minute, and 44 ms in its worst second.
+In two runs of 80 s, one relay was 2.0 ms late on average and three were 0.2. Both kept every row, with longest delays of 1.09 and 0.99 s. So the lab is unchanged.
+
+## The run that a crash ended after 45 minutes
+
+The same command ran on 0c3342fa, with eight cores of its own. An audit shared the disk, and the machine's other cores were busy.
+**It lost no write and gave no wrong answer, but a node crashed, and it exited with 1.** There were 161 faults and 1,292,516 requests: 1,105,056 answered, 53,557 not applied, and 133,903 unknown.
+Recoveries announced the loss of up to 7,555 writes. The recorder never stalled.
+
+| row | checked | broken | of those, failed | the rest |
+| --- | --- | --- | --- | --- |
+| 5 a switch delays at most 2 s | 232,820 | 661 | 661 | none; the longest delay was 1.18 s |
+| 5 served within 2 s of a fault | 558,206 | 490 | 71 | 413 on contended keys, by up to 4.04 s, and 6 on unshared ones, by up to 2.46 s |
+| a change is carried out | 1,472 | 5 | 1 | four took 12 to 24 s, while that node was down |
+
+Each failure that the checker printed was a connection that the crashed node refused.
+
+**The crash** was the index out of range in `control.enrolment.leave` that [100 nodes also showed](real-size.md#what-broke). This build was made just before that fix. **No hour has been run since it.**
+
+**The worst delays** fell in the refill after `retire-node`, as in the run before. In 15 s the nodes logged 371 snapshots and 224 elections, and found a peer's health worse 108 times.
+The other late requests were not traced one by one. The cost of a refill is the thing to profile next.

@@ -83,7 +83,7 @@ it goes ahead regardless.
 
 **A handover that never came.** A leader behind a full link waits up to 0.8 s for its heir to stop being late, and used to give up
 if it had not. But lag is known only a round trip afterwards. With Perth 250 ms away the queue had emptied, the heir still seemed late,
-and the flood was let in again, every 2 s for the whole surge: up to 4,517 operations failed at a tenth of the scale. A reviewer found it by
+and the flood was let in again, every 2 s for the whole surge: up to 4,517 operations failed at a tenth of the scale. A second model found it by
 playing a smaller scale than we had. The leader now invites its heir when the time is up, and four seeds fail nothing.
 
 **A spared voter can become needed.** With three sites, one failure is enough. Its snapshot then carried the whole flood as history, with one group's share of the lane,

@@ -1,7 +1,7 @@
 # One scheduler for each link
 
 **Summary.** Nine known issues were about thin links, and we hoped to replace the windows, allowances and relays behind them with one scheduler.
-We built its core, an end-to-end window, and did not keep it. Most of the issues had causes that no scheduler removes. Six smaller changes
+We built its core, an end-to-end window, and did not keep it. Most of the nine had causes that no scheduler removes. Six smaller changes
 make eight marked tests pass. They add about 70 lines in all, so the aim of less code was missed too.
 
 ## Why requests failed

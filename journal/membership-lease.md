@@ -59,6 +59,7 @@ In availability:
 - **Every group stops 25 to 30 s after the system group,** and a node that restarts meanwhile serves nothing. Before, groups with a majority served on.
 - **After a power cut, one voter of the system group that stays away stops everything,** or [two](#one-silent-voter-of-fifteen), since the others cannot check their disks. Before, it stopped only its own groups. `recover --lost` waives that check in memory,
   commits the fence and rebuilds nothing. A false waiver, beside an old disk, can let given-up nodes serve.
+  `sim.TestOtherGroupsServeOnWhileAVoterOfTheSystemGroupStaysAwayAfterAPowerCut` is marked.
 - **A rebuild in place starts 32 s after the fence,** and not 9 s. A recovery that rebuilds nothing does not wait.
 
 ## One silent voter of fifteen

@@ -46,7 +46,27 @@ Three runs of 634469ea in turn on one fresh machine: fifteen nodes, the full rat
 
 The host spoilt the first run. With pledges, a put at home by day took 90 ms against 153, and a local get's median was 0.84 against 0.85.
 
-**The larger cache saved no CPU, and seems to slow the night.** With it and no flag, the nights at full length took 113 and [152](full-rate.md#the-night-seems-bound-by-the-disk) ms, against 87 to 90 without.
-No calm pair isolates that, and the cause was not traced. The nodes may leave the kernel too little for the disk, or a virtual machine may be slow to supply pages that are touched for the first time.
+Three more ran in turn on one fresh machine, with seed 315 and 2,048 MiB a node. None failed.
 
-So a lab again gives each node at most 2,048 MiB. That does not explain the loss, and a node that runs alone still takes half of its machine.
+| build | `--clock-error` | whole run | p99 | night | µs an operation | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5bc627cc4 | none | 30.3 | 251 | 109 | 204 | 24 |
+| 74f1ac492 | none | 25.8 | 204 | 88 | 196 | 5 |
+| 74f1ac492 | 5 ms | 23.4 | 226 | 89 | 194 | 69 |
+
+## A wrong guess: that a larger cache slows the night
+
+With 4,300 MiB and no flag, nights took 113 and [152](full-rate.md#the-night-seems-bound-by-the-disk) ms, against 87 to 90 with 2,048. But **each was the first run on its virtual machine,** and so was the 109 above.
+Its host supplies each page when it is first touched. These runs had 15 s each of day and closure, and seed 401. None failed.
+
+| machine | memory, MiB | night, s | its mean, ms | µs an operation | withheld, s |
+| --- | --- | --- | --- | --- | --- |
+| fresh | 4,300 | 60 | **192** | 258 | 100 |
+| the same, second | 2,048 | 60 | 87.3 | 247 | 17 |
+| the same, third | 4,300 | 60 | 87.3 | 248 | 8 |
+| another, first, after 84 GiB had been touched and freed | 4,300 | 50 | 88.9 | 233 | 39 |
+
+On fifteen machines of 32 GB, at full length, the default of 16 GB gave a night of 94.2 ms, and 2,048 MiB gave 91.3. The day differed by 1.7 ms too, and the hosts took 3.6 and 2.8% of the CPU. Neither night climbed. That is one run each.
+
+So the default stays. The larger cache saves no CPU on these rows, which nearly fit in the smaller. A lab still gives each node at most 2,048 MiB, because fifteen heaps that grow at once
+make a fresh virtual machine slow. The night's later swings are [the disk's](night-disk.md).

@@ -77,4 +77,8 @@ A node's profile with 1 kB rows: the core full, the loop 51%, applying 19%, the 
 per-key conditions 4%. So little is left in this package, and the next step is the ingestion of tables. One condition on a batch's range would save those lookups,
 but such writes are admitted one at a time in a group.
 
+On four cores, with files in memory and [cheaper batches](bulk-loads.md#a-second-attempt), 404 MB of 1 kB rows took 8.3 and 9.4 s to restore, and 1.0 and 1.1 s to back up: **an eighth.** 74f1ac49 took 8.9 and 9.1 s,
+so nothing was gained. Every row was read back. The cores were idle for 1.3 s, while the restore waited out the old cluster's clock and placed groups. Filling the cache of values was 2.5% of the CPU,
+and the rest is spent on each row and not on each batch. So larger batches were not tried.
+
 **Not measured:** more than three cores, real machines, more than 1 GB, the rate of incremental backups, or of S3. A manifest for 2 TB would list 125,000 pieces.

@@ -20,6 +20,10 @@ These are means in ms, computed from distances, by what is known of flight. Only
 | **pledges with reaches** | 19.2 | 17.1 | **15.5** |
 | ABD or Gryff, with any quorum sizes | 19.3 | | 18.7 |
 | CURP, or the writer's site as the second copy | 19.2 | | |
+| any three voters | 19.3 | | |
+| the writer warns the readers itself | 19.1 | | |
+| readers of their own for the hottest 1% of keys | 19.2 | | |
+| reaches, and puts answered by their origin and a witness | 19.2 | 16.0 | 13.3 |
 | a log for each site | 18.3 | 15.0 | 12.7 |
 | that, with reaches | 18.3 | 14.7 | 12.4 |
 
@@ -28,10 +32,12 @@ These are means in ms, computed from distances, by what is known of flight. Only
 - **ABD** makes every read ask four sites, and a comparison still needs a leader. **CURP** still makes the round trip to the leader.
 - **A log for each site** needs pledges first. An answered put could land between a transaction's comparison and its revision, so the commit would have to be redesigned.
   A put's `version` is unknown until the logs are merged, and the loss of nine of the ten pairs of sites would stop the keys, against three.
+- **A witness** needs that redesign too, stalls when any site fails, and weakens the promise of durability.
 
 A prototype, in the simulation at a twentieth of the rate, went from 21.4 ms to 20.0 with pledges by light, 19.3 with reaches, and 17.3 with vouched clocks. On 15 real
 nodes at half rate its one undisturbed pair of runs gained only 1.0 ms: writes at home fell from 155 to about 108, but reads waited for late closings, and the night's puts rose by 15.
 Its first version panicked, by forwarding a read a second time after the gate.
+A separate random model of the rule had no stale read in 4.4 million, and caught 13 of 14 planted weakenings. The other, letting pledges cover a split, seemed safe.
 
 ## What was built, and where it differs from the prototype
 
@@ -74,7 +80,7 @@ cannot disagree. Clones of a running virtual machine share that ID, so it counts
 
 - A freeze of both of a reader's clocks was harmless unless its lease was ended meanwhile. Now a few milliseconds can give a stale read.
 - Linux slews both clocks together, and chrony by up to 8.3% unless it is limited. Towards a wrong time, that one fault breaks both bounds: in a script a pledge was 5.9 ms short
-  before the node fell back. At 4.5% it held. Leases assume the same 5%, so the manual asks for `maxslewrate`. Reading `CLOCK_MONOTONIC_RAW` would end that need, and has not been tried.
+  before the node fell back. At 4.5% it held. Leases assume the same 5%. Nodes now [read a clock that is not slewed](bug-slewed-clock.md).
 - A slow link delays its site's reads before it delays writes. Late readers are still released.
 - An acknowledged write may be on fewer disks: a majority of the voters, where it used to be on every reader too. That matters only once a majority is lost.
 - After an entry that no pledge covers, such as a compaction or a comparison of checksums, the writes behind it wait for a round trip.

@@ -88,6 +88,6 @@ The two third runs came one after the other, and the machine's host seems to hav
 
 ## A newcomer's trial
 
-An engineer who had not seen the code followed a Put, a Txn and a switch without the glossary: the Txn easily, and the other two with effort.
+A model that had not seen the code followed a Put, a Txn and a switch without the glossary: the Txn easily, and the other two with effort.
 Four claims in the documents were wrong, three jumps between packages could not be followed, and two names misled. Those are mended, but the trial
 was not repeated. Still overloaded are "closed", "snapshot", "refuse" and `Request`, and the controller's vocabulary is dense.

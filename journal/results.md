@@ -1,10 +1,87 @@
 # What the day costs
 
 **Summary.** This records the benchmark's results, and decides nothing. The main workload, Harbourline, is a day of
-changing traffic in five regions, compared with each fixed protocol and with etcd. In the latest runs here, at half its
-rate, switching protocols gave a mean latency of 26.6 ms, against 33.3 for the best fixed protocol and 286 for etcd. On
-calmer hosts earlier builds gave 23.4 to 24.6. Several aims were missed, among them 25% below the best
-fixed protocol, and the full rate with no failures on one 32-core machine, which [was reached later](full-rate.md). Earlier rounds and other workloads follow.
+changing traffic in five regions, compared with each fixed protocol and with etcd. At its full rate, switching protocols gives a mean latency of 26.2 ms,
+or 22.1 with `--clock-error=5ms`, against 34.2 for the best fixed protocol and 72.5 for the release before, which also failed requests. These are medians of three runs.
+In short runs at 0.3 of the rate, etcd took 7.5 times as long. The aim of 25% below the best fixed protocol is missed, at 23%. Earlier rounds and other workloads follow.
+
+## At the full rate
+
+`shapeshift bench workloads/harbourline.yaml --seed N`: 300 s and 29.2 million operations, with fsync on. Fifteen nodes of 2 GB and the generator shared a virtual machine of 32 cores that ran nothing else.
+Most of its memory was touched once beforehand, for all builds alike, since the first run on a fresh machine is otherwise slow. Each build ran with its own lab and generator.
+376ec710 is the release before. "`rowaa`" is `--protocols rowaa`, and "5 ms" is `--node-flag=--clock-error=5ms`.
+
+These are all the runs, in their order: six on one machine, and six on another. No answer was wrong. Latencies are means in ms, with the p99 in brackets, and a failure counts as 10 s.
+CPU is the nodes', for each operation. "Withheld" is the CPU time that the machine's host took away.
+
+| build | seed | day | closure | night | morning | **whole run** | slowest | failed | median get by day | CPU, µs | switches | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 376ec710 | 521 | 21.7 (192) | 25.2 (228) | 251 (987) | 44.8 (502) | **72.5** (635) | - | 8,229 | 7.01 | 216 | 184 | 218 |
+| dca79a35, `rowaa` | 521 | 7.8 (159) | 9.9 (198) | 127 (301) | 17.8 (218) | **34.2** (249) | 960 | 0 | 1.08 | 200 | 52 | 20 |
+| dca79a35, 5 ms | 521 | 5.1 (96) | 7.0 (159) | 84.1 (245) | 12.2 (179) | **22.8** (204) | 807 | 0 | 0.98 | 200 | 88 | 15 |
+| dca79a35 | 521 | 7.3 (157) | 9.7 (198) | 117 (473) | 18.2 (222) | **32.0** (313) | 1,930 | 0 | 1.05 | 200 | 176 | 10 |
+| 376ec710 | 522 | 11.8 (169) | 18.7 (220) | 254 (1,188) | 26.6 (264) | **65.6** (528) | - | 28,785 | 3.76 | 222 | 192 | 5 |
+| dca79a35, `rowaa` | 522 | 8.2 (159) | 10.1 (198) | 148 (602) | 20.0 (322) | **38.9** (362) | 1,687 | 0 | 1.08 | 197 | 51 | 46 |
+| 97d7ee2f, 5 ms | 522 | 4.9 (86) | 7.3 (159) | 76.7 (222) | 11.8 (175) | **21.3** (189) | 900 | 0 | 0.96 | 196 | 91 | 69 |
+| 97d7ee2f | 522 | 7.3 (157) | 9.4 (198) | 91.1 (293) | 15.7 (181) | **26.2** (208) | 935 | 0 | 0.94 | 197 | 162 | 8 |
+| 376ec710 | 523 | 10.0 (163) | 15.2 (212) | 335 (1,974) | 43.1 (528) | **82.3** (905) | - | 36,062 | 2.74 | 223 | 208 | 4 |
+| 97d7ee2f, `rowaa` | 523 | 6.9 (155) | 9.2 (198) | 123 (268) | 16.7 (212) | **32.6** (234) | 814 | 0 | 0.88 | 196 | 48 | 4 |
+| 97d7ee2f, 5 ms | 523 | 4.7 (86) | 7.1 (159) | 81.3 (251) | 11.5 (173) | **22.1** (204) | 1,026 | 0 | 0.89 | 196 | 88 | 23 |
+| 97d7ee2f | 523 | 7.7 (157) | 9.3 (198) | 87.0 (285) | 16.1 (185) | **25.5** (200) | 1,009 | 0 | 0.92 | 196 | 132 | 11 |
+
+- **Only 376ec710 failed requests.** All but two were refusals.
+- **The night is still uneven.** With no flag it took 117 ms on the first machine, where `rowaa`'s once took 148, and 87 to 91 on the second. [The shared disk](night-disk.md) is suspected, but was not watched.
+  The builds differ too, so these runs cannot tell the build from the machine.
+- **The gain over `rowaa`** is 23% between the medians. It is 7% and 22% in the two pairs that shared a machine and a seed. In those the night's p99 was 57% and 6% above `rowaa`'s.
+  `rowaa` was not run with `--clock-error`.
+- **A calm run is no faster than [the best before](memory-size.md#at-full-length),** of 25.7 ms.
+
+## Against etcd and the first version
+
+These ran in turn on one such machine, at `--rate-scale 0.3 --time-scale 0.1 --rows-scale 0.2`: 30 s and 876,000 operations each. Nothing failed, and no answer was wrong.
+The first version, e0a18e8, ran with its own lab and generator. etcd 3.7.4 is five members behind the same delays, with its leader in the best site.
+Each of its runs followed one of 8197c5ee, and the CPU withheld was counted for the two together.
+
+| store | seed | day | closure | night | morning | **whole run** | median get by day | CPU, µs | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| e0a18e8 | 501 | 13.9 (159) | 21.3 (330) | 113 (502) | 27.4 (196) | **38.7** (350) | 1.48 | 589 | 80 |
+| 8197c5ee | 501 | 39.3 (264) | 18.6 (264) | 95.4 (367) | 30.9 (189) | **41.4** (293) | 9.15 | 376 | 454 |
+| etcd | 501 | 270 (528) | 282 (561) | 224 (561) | 263 (528) | **264** (545) | 259 | | |
+| e0a18e8 | 502 | 72.3 (379) | 30.1 (354) | 162 (676) | 44.0 (264) | **70.1** (502) | 9.15 | 512 | 719 * |
+| 8197c5ee | 502 | 31.7 (379) | 14.8 (222) | 85.4 (346) | 24.3 (163) | **35.0** (317) | 1.35 | 427 | 165 |
+| etcd | 502 | 264 (518) | 279 (561) | 225 (569) | 267 (537) | **262** (545) | 253 | | |
+| e0a18e8 | 503 | 39.3 (309) | 14.3 (305) | 119 (502) | 27.5 (204) | **44.1** (350) | 1.91 | 617 | 76 * |
+| 8197c5ee | 503 | 13.9 (155) | 12.6 (239) | 82.3 (334) | 25.2 (161) | **28.7** (247) | 0.69 | 411 | 27 * |
+| etcd | 503 | 261 (506) | 271 (537) | 215 (528) | 258 (518) | **255** (528) | 251 | | |
+
+\* Counted together with a run of the next section.
+
+The medians are 35.0 ms, against 44.1 for the first version and 262 for etcd. **With seed 501 the first version was the faster,** on a host that withheld far less from it.
+The day phase lasts 8 s here, so the time spent switching weighs ten times what it does at full length. etcd has no such cost.
+
+## With thousands of groups
+
+At 8197c5ee, on the same machine, one run each. Nothing failed, and no answer was wrong. This is Harbourline at `--rate-scale 0.3 --time-scale 0.25 --seed 510`:
+
+| groups | day | closure | night | morning | **whole run** | median get by day | CPU, µs | switches | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| as the store splits them | 9.21 (163) | 13.9 (218) | 79.7 (313) | 17.6 (167) | **26.4** (216) | 1.19 | 452 | 114 | 719 * |
+| `--groups 3000 --node-flag=--no-merging` | 8.35 (155) | 8.59 (196) | 87.6 (334) | 20.8 (169) | **26.1** (212) | 0.79 | 523 | 10,668 | 76 * |
+
+**The pair does not show that 3,000 groups are free,** because the host was far noisier around the first. The second is 6% above the 24.6 ms of an [earlier run](runs.md) with a few dozen.
+
+Then 15 nodes held 20,000 groups of two small rows, with `--no-merging` and seed 511. The host withheld at most 27 s. Every site used every key. For 40 s there were 5,700 gets and 150 puts a second,
+then for 32 s a night of 750 and 3,750, and then 20 s of the first mix. Last, under 750 puts a second, the node that led the most groups was killed and started again, and only the other sites' clients ran.
+
+| | measured |
+| --- | --- |
+| starting, splitting and loading | 77 s |
+| groups under `owner` 2 s before nightfall, and 10, 20 and 29 s after | 5, 19,952, 19,983 and 19,983 of 20,001 |
+| the day and the night: mean, p99 and slowest | 47.0, 224 and 544 ms, with 42,415 switches |
+| the 20 s after the night | 44.7, 202 and 516 ms, with 20,545 switches |
+| `shapeshift groups`, three times under load | 1.21, 1.33 and 1.19 s |
+| the slowest request when the leader of 3,236 groups was killed | 1.34 s |
+| its restart, until it served | 4.6 s |
 
 ## With snapshot reads
 

@@ -1,6 +1,6 @@
 # A review of the limits on requests
 
-**Summary.** Somebody who had written none of it read the code for range deletions, request limits, commits, checksums
+**Summary.** A model that had written none of it read the code for range deletions, request limits, commits, checksums
 and recovery, and wrote a test for each suspicion. None found a lost write, but nine found defects. Most had one cause:
 the limits count what a request carries and what it returns, and these requests were small at both ends while the node
 multiplied them in between. One took a node to 18 GB of memory. Each was fixed where it arose. This is a review, so

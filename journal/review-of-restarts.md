@@ -1,6 +1,6 @@
 # A review of restarts, policies and founding
 
-**Summary.** Somebody who had written none of it read [the check for restored disks](old-disks.md), the rule for
+**Summary.** A model that had written none of it read [the check for restored disks](old-disks.md), the rule for
 changing voters and [the founding of a cluster](founding.md), and wrote a test for each suspicion. Five were real. Two
 lost an acknowledged write after one disk was restored from an old copy, and three left a cluster waiting for ever with
 every machine up. All are fixed; there was no deciding number. The simulation had found none of them. Both lost writes

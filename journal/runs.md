@@ -3,7 +3,7 @@
 **Summary.** At 2 TB a node has 1,000 replicas, most with a few requests a second. Each group judged its own traffic, which took it half a minute, and the
 judging took a quarter of a loop. A node now prices **runs** of neighbouring groups with like traffic as one. With free CPU, 1,000 groups then cost 2% more
 latency than a few dozen. On real nodes the mean with 3,000 groups fell from 66 ms to 27.7, together with other work on CPU. **That is about 17% above a few
-dozen groups, and the aim was 10%.** Nothing here was measured with 20,000 groups on 15 nodes.
+dozen groups, and the aim was 10%.** A later build was measured [with 20,000 groups on 15 nodes](results.md#with-thousands-of-groups).
 
 ## The problem
 

@@ -267,6 +267,21 @@ Now an entry waits up to 250 ms for its keys, and a key is dropped only if it wa
 The second ("Let a follower's entry wait for the prefetch of its keys, and keep prefetches short") was a wrong guess. A prefetch ends only in a later turn, so it could fetch 512 keys a turn, and a
 loop that is behind takes few turns. The waits prove less than the profiles: the first two runs had 4 million rows and began before all were loaded, so reported some as missing, and the last had 3 million.
 
+## A stress test of 376ec710
+
+Nodes and clients shared 8 cores of a busy machine, unless a row says otherwise. Most figures are of one run. No write was lost, and no answer was wrong.
+
+| limit | what followed |
+| --- | --- |
+| Batches of 128 keys fell from 18 a second to 2 or fewer, with 120 in flight. | [one-admission](one-admission.md) |
+| One dead node and a cut of 40 s stopped the cluster. | [membership-lease](membership-lease.md) |
+| A value of 100 bytes took 224 in the log alone, and 3,500 in a batch of 128. | [one-key-list](one-key-list.md) |
+| A restore ran at 27 MB/s. | [parallel-backups](parallel-backups.md) |
+| A load left 87 to 100% of a site's data on one node. | [bulk-loads](bulk-loads.md) |
+| With 3,000 groups, on 32 cores at 0.3 of the rate, the mean was 46 and 186 ms, against 23.6 with a few dozen. | [runs](runs.md) |
+| A drain ran at 31 to 54 MB/s, under a fixed cap. | [snapshot-rate](snapshot-rate.md) |
+| By the code, the 81st member could stamp only 7,629 writes a second. | [pool-of-revisions](pool-of-revisions.md) |
+
 ## What broke on the way
 
 - **Retries of large writes fed on themselves.** Behind a 4 MB TCP window, a leader received 115 MB/s of duplicates and finished

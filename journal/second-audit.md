@@ -86,7 +86,7 @@ whether the controller chooses well, and Harbourline's size and rate.
 
 ## The audit's own mistakes
 
-Four scripts were corrected after they failed. No limit, load or seed was changed, and somebody else read the corrected scripts.
+Four scripts were corrected after they failed. No limit, load or seed was changed, and a second model read the corrected scripts.
 
 - One misread a partial backup's list of missing keys.
 - One removed a drained node a second time, after the first removal had succeeded.

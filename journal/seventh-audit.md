@@ -1,6 +1,6 @@
 # The seventh audit
 
-**Summary.** Commit `614ea296` was checked from outside against [the frozen promises](../docs/promise-list.md), by somebody who read the documents and none of the store's code.
+**Summary.** Commit `614ea296` was checked from outside against [the frozen promises](../docs/promise-list.md), by a model that read the documents and none of the store's code.
 Apart from what `recover` did and announced, and one recovery that was told a lie, no acknowledged write was lost and no wrong value was read.
 All 66 promises were tested, and 12 were broken. Three of those, P7, P34 and P61, were broken only on a starved machine, and were kept when it had room.
 
@@ -64,7 +64,7 @@ Four scenarios were repeated, to tell the store's part from the machine's. The f
 | P61 | **BROKEN** | Once, in `outrun-wiped`, as above. |
 | P62 to P66 | kept | |
 
-"Kept" means that these runs did not break it. The README's [known issues](../README.md#known-issues) have breaches that neither kit provokes, such as a frozen reader, and a second cluster that `init` founds beside silent nodes.
+"Kept" means that these runs did not break it. The [known issues](../docs/known-issues.md) have breaches that neither kit provokes, such as a frozen reader, and a second cluster that `init` founds beside silent nodes.
 
 ## A shorter check of a later commit
 

@@ -24,7 +24,9 @@ Profiles of a saturated machine hide this, since there everything is batched by 
 The cost hardly depends on the size or the method, so only the number of syncs matters.
 
 **A grid: tried before, and dropped.** All traffic between nodes left every 2 ms, written by the loop. On five quiet nodes that saved 29% by day. On fifteen
-at the full rate the night collapsed, and a get within a site took 4.4 ms where it had taken 1.5.
+at the full rate the night collapsed, and a get within a site took 4.4 ms where it had taken 1.5. With prototypes of the front end and of permits, the whole job's mean was 513 and 555 ms,
+against 63 to 92 with none of the three, although an operation took 167 µs and not 220. The likely cause is that the grid gave more work to loops that were already full.
+A grid of 4 ms saved 41% by day on the five nodes, and added 8 ms to the night.
 
 **Only learners and spare voters have time: not enough.** That was our first rule, and it saved 13% of the syncs. We had assumed that the day's groups
 have one reader. The busy ones are `rowaa`, where every replica is needed.

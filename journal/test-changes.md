@@ -1,6 +1,6 @@
 # A review of the changes to tests
 
-**Summary.** When a fault test fails, the system is what must change. So reviewers who had made none of the changes read
+**Summary.** When a fault test fails, the system is what must change. So models that had made none of the changes read
 each change to a test or checker, and judged whether it made the test weaker. None hides a wrong answer or a lost write.
 A few limits were looser than their reasons, and were narrowed. Two scripts changed because the store now waits where it
 used to serve, and one workload is still easier than it was written. Each simulated run does less of each older fault,
@@ -76,7 +76,7 @@ Seeds 1,401 to 1,720 were run once, and passed. The planted bugs of 15a2309 are 
 
 ## A second review
 
-Somebody else again checked the first reviewer's own changes, and one that came later.
+Another model checked the first one's own changes, and one that came later.
 
 | change | verdict |
 | --- | --- |
@@ -92,7 +92,7 @@ The lab's wait has since gone: it [did hide a bug](bug-writes-on-one-disk.md), a
 
 ## The changes that came with thin links
 
-Somebody who had made none of them read every change to a test, checker or fault model from 654249d to d1b28c8, and every later change to a new one.
+A model that had made none of them read every change to a test, checker or fault model from 654249d to d1b28c8, and every later change to a new one.
 None hides a wrong answer or a lost write. Four were looser than they needed to be, and are narrowed. Two workloads were made easier, and one still is.
 Nothing changed in `lab/chaos`, `lab/history`, `.ci` or bench's checking of answers. The runs below are simulated, at c46af44 unless another commit is named.
 
@@ -142,7 +142,7 @@ with a longest delay of 1.501 s, but nothing was aimed at it. Other changes move
 
 ## The changes that came with snapshot reads
 
-Somebody who had made none of them read the changes to existing tests and checkers from d1b28c8 to "election: decline an offer of leadership from before a pause".
+A model that had made none of them read the changes to existing tests and checkers from d1b28c8 to "election: decline an offer of leadership from before a pause".
 None hides a wrong answer or a lost write. One excuse was wider than its reason, one fault had been thinned, two scripts had been eased, and six cases
 had been lost in moves. All are put right, and no failure came of that. The commits that only rename were compared by their numbers and operators,
 and the packages' rewritten scripts mostly by the rules that they state, not line by line.
@@ -205,7 +205,7 @@ An excused operation must still be the snapshot at its header, write in the orde
 
 ## The changes that came with the fixes in `bug-*.md`
 
-Each was read by somebody who had not made it. The bug's own file has those that are as strict. These are looser:
+Each was read by a model that had not made it. The bug's own file has those that are as strict. These are looser:
 
 | change | why |
 | --- | --- |
@@ -232,7 +232,7 @@ it was no part of the request. Now the request may allocate 256 MiB in all, garb
 
 ## A second reading of all the changes since eb287c6
 
-Somebody who had made none of them read every line that was removed from, or changed in, a test, script, checker or fault that existed at eb287c6.
+A model that had made none of them read every line that was removed from, or changed in, a test, script, checker or fault that existed at eb287c6.
 No seed, load or limit had been eased but those in this file, and no test is skipped that used to run. One set-up had been eased for no reason: a case of `flow/testdata/background`
 had its voter leaving. It is restored, and passes. These were told only in the bug's own file, or nowhere, and do accept something that used to fail:
 
@@ -250,7 +250,7 @@ had its voter leaving. It is restored, and passes. These were told only in the b
 
 ## Later changes that are looser
 
-Each was read by somebody who had not made it.
+Each was read by a model that had not made it.
 
 | change | why |
 | --- | --- |
@@ -639,3 +639,66 @@ A second model found these as strict, but for one case: no script says any more 
 - `TestSettingsMeanWhatWasMeantOrAreRefused` expects `cache-mib: null` to give 0, and not 512. That is the new default, and stands for a share of the memory.
 
 A second model read both, and found them as strict. The limits of `test/limits` are unchanged.
+
+## With a clock that is not slewed
+
+- `TestASlewBreaksAPledgeOnlyBeyondTheMonotonicBound` is now `TestASlowOscillatorBreaksAPledgeOnlyBeyondTheMonotonicBound`, with the same faults and checks, since a slew no longer has that effect.
+  `TestNoSlewOfTheWallClockBreaksAPledge` runs the same script with what a slew does now.
+
+A second model read these, and found them as strict. `TestWallClocksThatAreSlewedHardStopNoRequest` first allowed 5 ms, failed, and was given 25 before it was committed. The promises allow a wrong clock to cost that,
+but the stricter limit is kept in a marked test, `TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack`.
+
+## With a shorter CI
+
+`TestAFarLeaderLeavesOnEverySeed` and `TestABloatedHubKeepsItsMeansOnAnotherSeed` run only with `-repeats`, and are otherwise unchanged. Both are marked with `MayFail`, so they could only log.
+Each repeats on other seeds a test that still runs: `TestAFarLeaderLeavesBeforeAnythingFails` and `TestAThinHubDoesNotCollapse`. Each bug keeps another marked test. See [test-time](test-time.md).
+`TestAFarLeaderLeavesOnEverySeed` has two more seeds, since its sixteen no longer showed its bug.
+
+A second model read these, and found that CI fails on all that it did before. It no longer logs whether those two bugs show on more seeds.
+The simulation's three scans run after the same iterations, on the same replicas, and its agenda keeps the same order. `.ci/run` still runs every package, and fails if the simulation does.
+
+## With a marked test for each known issue
+
+- `TestTheKnownIssuesNameRealTests` is now `TestTheKnownIssuesNameExactlyTheMarkedTests`, which checks both directions.
+- `TestALinkIsNotHeldToBeFullOnceItsNodeHasCoresAgain` and `TestASnapshotOverALinkOfUnknownCapacityHoldsUpNoOtherGroup` each share their script with a marked test. Their faults and limits are unchanged.
+
+A second model read these. The first is stricter, and the other two keep their delay, writer and limits.
+
+`TestAFarLeaderLeavesOnEverySeed` has two more seeds, since its sixteen no longer showed its bug.
+
+## With a rollback to a store that was replaced
+
+`chaos`'s `rollback` may put back a disk that was saved for an earlier fault. If `recover-cluster` has founded a new store since, the node refuses to start on it, as `test/operating` requires.
+`chaos` took that for a node that had exited by itself, and [ended an hour's run](hour-of-chaos.md) after 29 minutes.
+
+It still puts that disk back, after the same random draws. The node must now exit and give that reason, and is then wiped and must join again. No limit or checker changed, and the other nodes' requests are judged as in any rollback.
+`TestARunGoesOnAfterARollbackToAStoreThatWasReplaced` is new.
+
+A second model read and ran this, and found it as strict. Only a disk that was saved before a `recover-cluster` may be refused, and a node that runs on with one now fails the run.
+
+## With loads that are dealt early, and small changes
+
+A second model read each of these, and found none weaker.
+
+- `TestALoadInOrderIsSpreadAsItGoes` and `TestALoadAtRandomEndsEven` must be within a fifth of even as the load ends, where they had 40 s more. That implies the first one's looser check, which is gone. Their loads and seeds are unchanged.
+- `TestAWarmRestartOfAnIncomingVoterServesBesideADeadOne` has lost its mark, and nothing else.
+- `TestOnlyNodesConnectOverTLS` passes `dial` one more argument, and `TestEnablingAuthWaitsOutAPausedNode` gives another duration when `-short` skips it.
+- On Linux, `test/limits` and `test/operating` now fail where they skipped, if a node reports no memory.
+
+## With a queue for watches that are catching up
+
+`TestAFeedThatIsCurrentDoesNotQueueBehindThoseThatAreCatchingUp` has lost its mark, and nothing else.
+
+## With the twelfth audit
+
+[Two scenarios](twelfth-audit.md#failures-of-the-kit) of `test/audit/operators` were corrected, with their limits and checks unchanged. `invariant` plants two of its faults in the successors of functions that are no longer called. `mirror` waits for its copy to begin before it writes.
+
+A second model read both, and found them as strict. `mirror` still compares every key and value, in both directions.
+
+## With a race in etcd's notices
+
+`TestWatchCorners/notice/etcd` is gone. It ran the case on etcd itself, which once failed it: a notice of revision 78 came between a watch's confirmation and its events from revision 2.
+etcd queues confirmations apart from notices, so one can overtake a notice that was made before its watch existed. `TestWatchCorners/notice/ours` is unchanged.
+
+A second model read this against etcd 3.7.4, and agrees. `sendLoop` selects between the two queues, and never holds back a notice for all watches. `progressIfSync` makes none while a watch is behind, so the notice was older than the watch. The race was not reproduced.
+The case, its checker and its limits are as strict on this store. That cannot have the race: one goroutine adds watches, and sends each notice as it makes it, from the lowest cursor of all that the stream then has.

@@ -58,6 +58,7 @@ which does not show that it is fixed.
 **Contended transactions across groups** took up to 3.12 s around such a fault, on `0cad626`, and once 2.05 s with switches and no fault. A few
 in ten thousand contended writes were late. One was a compare-and-swap of a single key. The documents exempt writes to overloaded keys, but the
 requirements do not, and the store refused almost none of these writes as overload.
+The stale transfer has since been fixed. Much later, ten seeds of `TestHotKeysHoldNobodyUp`'s load, with 50 pauses of 0.35 to 0.7 s amid switches, had no request over 1.34 s in 69,000. That does not prove the cause.
 
 **Thin links.** With three sites and a 15 Mbit/s link, a node's own clients waited up to 2.4 s just after it woke from a 20 s pause. With the link cut
 down to 6 Mbit/s, which the load overfilled, requests in all three sites took up to 8 s or failed. The documents exempt overload.

@@ -94,7 +94,7 @@ On a path that loses packets, TCP's stalls look like a queue: see [packet loss](
 
 TCP retransmits into a cut ever more rarely, and then delivers what has long been stale. A connection that has bytes
 outstanding and hears nothing for a second plus two round trips is reset instead. A receiver held up by its own
-node keeps saying so, and is waited for. While one dial hangs, another starts every 200 ms. In `BenchmarkHeal`, with
+node keeps saying so, and is waited for. While one dial hangs, [another starts](bug-heal-storm.md) every 200 ms. In `BenchmarkHeal`, with
 75 ms each way, a fresh packet arrived 87 ms after a cut of 0.5 s healed, and 327 and 384 ms after cuts of 2 and
 4 s. Most of that is the new connection's round trips. Sending packets behind the hello, without waiting for the
 verdict, would save one; it was not built, as they would be lost with every dial that loses its race.

@@ -24,6 +24,14 @@ Only the last was built. The first four failed in models or in the simulation, d
 | A cold boot commits its lineage in the system group, whose own replicas resume by a majority. | A move waits 32 s. So would every reboot, unless hardware had an ID that no disk has. It needs two mechanisms. |
 | **Every group resumes by a majority.** | It is one more way for the existing check to have heard enough. It needs no new message, no commit and no timer. |
 
+Three more designs would also have covered some reboots beside a dead voter. None was built.
+
+| option | result |
+| --- | --- |
+| A voter that is silent for 20 s becomes a learner, down to two voters. | Imitated in the simulation. Later power cuts were served. But if a second voter died just as the first returned, the group stopped, where it now serves. |
+| Each log batch also goes to a *twin* in the same site, which reports for its voter if that dies. | In a model it served whatever plain Raft does, after three drafts had failed. It doubles the log's writes, needs several nodes in a site, and was put at 900 lines. Replacing a twin was not modelled. |
+| Learners, or flexible quorums, as evidence. | A node is evidence only if writes wait for it. A third site adds 15 to 75 ms to each write under `owner`. |
+
 `replica/rollback/warm.go` has the rule, and `spec/warm.pml` checks it: 100,351 states for three voters, 1.3 million for a change of voters, and 3.3 million for two moved disks among five.
 The last two take copies only at the start, and the last fixes the order of the reports. With fewer restrictions they passed 13 to 44 million states without finishing, so two moves *amid* a change of voters rest on reasoning and on seeds.
 
@@ -66,8 +74,8 @@ In the simulation, with 40 ms between sites, a put succeeds within 2 s of a warm
 
 ## What remains
 
-- **A reboot beside a dead voter** still waits, and so does a power cut that costs one of three voters its disk (P10, P17, P35). The survivors cannot tell that from an old disk.
-- So does a warm restart in a group that changed its voters while the node was down, and has lost another since. Or that split off, [if a snapshot skips the split](bug-warm-skipped-split.md).
+- **A reboot beside a dead voter** still waits, and so does a power cut that costs one of three voters its disk (P10, P17, P35). The survivors cannot tell that from an old disk. `sim.TestAGroupServesUnaidedWhenAVoterRebootsBesideADeadOne` is marked.
+- So does a warm restart in a group that [changed its voters twice](bug-warm-incoming-voter.md) while the node was down, and has lost another since. Or that split off, [if a snapshot skips the split](bug-warm-skipped-split.md).
 - **A cluster's only member** waits at each restart (P18). Nobody is left who could know of a copy.
 - If copies of a *majority* have run, the first machines vouch for each other. So does one first machine with a voter of the system group [whose word `recover` waived](bug-waived-copy.md) for the copy. Each looks exactly like a kill of all beside a dead node.
   Before, both waited. [The promises](../docs/promises.md#warm-restarts) exclude them.

@@ -4,6 +4,7 @@
 they are written, and finds them again in the store if it has dropped the notes. It releases a revision once every replica has resolved it.
 An event of one key comes 0.1 ms after its put's acknowledgement. 100,000 watches raised the mean by 3%, which is less than the runs varied.
 One watch kept up with 50,000 events a second. A watch of the whole store runs 76 ms behind (p99 400 ms), where etcd's does not lag.
+[Later runs](cost-of-watches.md), with prefixes and leases and on fuller cores, cost much more.
 
 ## The problem
 

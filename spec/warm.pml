@@ -20,9 +20,10 @@ mtype = {
 	forget_before_reporting, /* A voter durably forgets any other lineage of a node before it reports to it. */
 	learn_from_settled,      /* It learns a lineage only from the boot that started it, or from one that counts. */
 	witnesses_are_majority,  /* A warm boot resumes once a majority has reported, itself included, */
-	voters_of_the_record,    /* of the voters that it had when it last counted. */
+	voters_of_the_record,    /* of the voters that it had when it last counted, */
+	next_voters_too,         /* and of the next generation's, if its record or any report names them. */
 	witness_knows_asker,     /* Each of those knows its lineage, */
-	no_later_voters,         /* has no plan that does without those voters, */
+	no_later_voters,         /* has no plan beyond the next generation, */
 	witnesses_know_witness   /* and either counts, or is warm in a lineage that all the rest know. */
 }
 
@@ -65,6 +66,7 @@ typedef Check {
 	bool asking, warm;
 	byte reported, trusted, latest; /* for the full check */
 	byte witnesses, unproven;
+	bool overtaken; /* a report has a plan of the generation after the record's */
 	byte told;   /* the lineages in which they know the other node that moves. That node knows its own */
 	byte learned /* the nodes whose lineages this warm boot has learned for itself */
 }
@@ -86,7 +88,8 @@ inline assign(a, b) {
 }
 
 inline clear_reports() {
-	mine.reported = 0; mine.trusted = 0; mine.latest = 0; mine.witnesses = 0; mine.unproven = 0; mine.told = 0
+	mine.reported = 0; mine.trusted = 0; mine.latest = 0; mine.witnesses = 0; mine.unproven = 0; mine.told = 0;
+	mine.overtaken = false
 }
 
 inline boot() {
@@ -118,7 +121,8 @@ inline pass() { clear_reports(); mine.asking = false; mine.warm = false; mine.le
 
 #define from_plan (keeps(voters_of_the_record) -> me.from : me.committed)
 #define to_plan   (keeps(voters_of_the_record) -> me.to : me.newest)
-#define in_reach(o) implies(keeps(no_later_voters), disk[o].newest / 2 <= (to_plan + 1) / 2)
+#define incoming  (mine.overtaken && keeps(next_voters_too) -> voters(from_plan / 2 + 1) : newer(to_plan))
+#define in_reach(o) implies(keeps(no_later_voters), disk[o].newest / 2 <= from_plan / 2 + 1)
 #define resumable(o) (disk[o].recorded && disk[o].from / 2 >= from_plan / 2)
 
 #define in_turn(o) (mine.warm -> o == NODES - 1 || has(mine.reported, o + 1) : o == MOVED || has(mine.reported << 1, o))
@@ -136,6 +140,7 @@ inline ask(o) {
 		mine.reported = mine.reported | only(o);
 		mine.trusted = mine.trusted | (check[o].asking -> 0 : only(o));
 		mine.latest = max(mine.latest, disk[o].committed);
+		mine.overtaken = mine.overtaken || me.recorded && (!check[o].asking || disk[o].recorded) && disk[o].newest / 2 == from_plan / 2 + 1;
 		if
 		:: me.recorded && in_reach(o) && implies(keeps(witness_knows_asker), disk[o].knows[_pid] == me.lineage) &&
 		   (!check[o].asking || resumable(o)) ->
@@ -185,7 +190,7 @@ active [NODES] proctype Node() {
 	}
 	:: d_step {
 		_pid >= MOVED && mine.asking && me.recorded ||
-		has(sound, _pid) && implies(keeps(witnesses_are_majority), most(sound, older(from_plan)) && most(sound, newer(to_plan)));
+		has(sound, _pid) && implies(keeps(witnesses_are_majority), most(sound, older(from_plan)) && most(sound, incoming));
 		printf("%d resumes\n", _pid);
 		assert(!me.behind);
 		pass()

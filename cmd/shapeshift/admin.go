@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -23,6 +25,7 @@ func lookingCommands() []*cobra.Command {
 		groupsCommand(),
 		explainCommand(),
 		checkCommand(),
+		probeCommand(),
 	}
 }
 
@@ -80,7 +83,8 @@ func withOutput[T any](command *cobra.Command, table func(io.Writer, T) error) f
 	asJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
 	return func(answer T) error {
 		if !*asJSON {
-			return table(command.OutOrStdout(), answer)
+			out := bufio.NewWriter(command.OutOrStdout()) // or each cell would be a system call
+			return errors.Join(table(out, answer), out.Flush())
 		}
 		encoder := json.NewEncoder(command.OutOrStdout())
 		encoder.SetIndent("", "  ")

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"regexp"
@@ -13,6 +12,8 @@ import (
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/yamlfile"
 )
 
 const variablePrefix = "SHAPESHIFT_"
@@ -94,19 +95,11 @@ func parseSettings(text []byte) (settings map[string]yaml.Node, err error) {
 	if len(bytes.TrimSpace(text)) == 0 { // as a template that has failed leaves it
 		return nil, errors.New("it is empty")
 	}
-	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
-		var document map[string]yaml.Node
-		switch err := decoder.Decode(&document); {
-		case err == io.EOF:
-			return settings, nil
-		case err != nil:
-			return nil, err
-		case len(document) > 0 && len(settings) > 0:
-			return nil, errors.New("it has several documents; remove the --- between them")
-		case len(document) > 0:
-			settings = document
-		}
+	document, err := yamlfile.Parse(text)
+	if err == nil {
+		err = document.Decode(&settings)
 	}
+	return settings, err
 }
 
 func setFromYAML(flags *pflag.FlagSet, name string, setting *yaml.Node) error {

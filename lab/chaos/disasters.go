@@ -102,9 +102,8 @@ func (in *injector) rollBackUnseen(ctx context.Context, f history.Fault, g owned
 			early = append(early, site)
 		}
 	}
-	in.saved = append(in.saved, forgetful.Name)
 	return in.cutPower(ctx, f, inTurn(
-		func() error { return in.writeBehindACut(g, func() error { return in.lab.SaveDisk(forgetful.Name) }) },
+		func() error { return in.writeBehindACut(g, func() error { return in.saveDisk(forgetful.Name) }) },
 		onEach([]string{cluster.All}, in.lab.Reboot),
 		onEach([]string{forgetful.Name}, in.lab.Rollback),
 		in.heal,

@@ -32,7 +32,8 @@ type injector struct {
 	saved  []string       // the nodes that have a saved disk
 	kills  map[string]int // how often each kind of fault has killed
 
-	reported map[string]bool // the losses that recoveries have listed so far
+	ofOldStore map[string]bool // the nodes whose saved disks are of a store that a recovery has since replaced
+	reported   map[string]bool // the losses that recoveries have listed so far
 }
 
 type faultKind struct {
@@ -250,16 +251,35 @@ func (in *injector) awaitReplicas(ctx context.Context) error {
 func (in *injector) rollBack(ctx context.Context, f history.Fault) error {
 	if len(in.saved) > 0 && in.IntN(3) == 0 {
 		f.Nodes = []string{in.saved[in.IntN(len(in.saved))]}
+		if in.ofOldStore[f.Nodes[0]] {
+			return in.rollBackToOldStore(ctx, f)
+		}
 		return in.destroy(ctx, f, in.lab.Rollback)
 	}
 	f = in.aNode(f)
-	in.saved = append(in.saved, f.Nodes[0])
 	saving := history.Fault{Name: "save-disk", Nodes: f.Nodes}
-	if err := in.strike(ctx, saving, 0, in.lab.SaveDisk, func(string) error { return nil }); err != nil {
+	if err := in.strike(ctx, saving, 0, in.saveDisk, func(string) error { return nil }); err != nil {
 		return err
 	}
 	sleep(ctx, calm)
 	return in.destroy(ctx, f, in.lab.Rollback)
+}
+
+func (in *injector) saveDisk(node string) error {
+	in.saved = append(in.saved, node)
+	delete(in.ofOldStore, node)
+	return in.lab.SaveDisk(node)
+}
+
+// rollBackToOldStore puts back a disk that its node must refuse to start on. The node is then emptied, and joins again.
+func (in *injector) rollBackToOldStore(ctx context.Context, f history.Fault) error {
+	start := func(node string) error { return in.lab.StartRefusing(node, "has left by a recovery") }
+	o := newOutage(f, in.anyHold(), in.lab.Rollback, start)
+	o.undo = inTurn(o.undo, onEach(f.Nodes, in.lab.Wipe), onEach(f.Nodes, in.lab.Start))
+	if err := in.inflict(ctx, o); err != nil {
+		return err
+	}
+	return in.awaitReplicas(ctx)
 }
 
 // restartInTurn stops a few nodes with SIGTERM, each as soon as the one before serves again.

@@ -125,6 +125,10 @@ func (in *injector) recoverCluster(ctx context.Context, f history.Fault) error {
 				f.Sites = append(f.Sites, site)
 			}
 		}
+		in.ofOldStore = make(map[string]bool)
+		for _, node := range in.saved {
+			in.ofOldStore[node] = true
+		}
 		return in.recoverFrom(ctx, f, g)
 	})
 }

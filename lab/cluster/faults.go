@@ -36,7 +36,14 @@ func (l *Lab) Start(target string) error { return l.act("start", target, l.start
 
 // StartFenced starts a target that its cluster has given up for lost, and returns once it has exited
 // by itself. It is an error if it runs on, or ends by anything but a refusal to go on.
-func (l *Lab) StartFenced(target string) error { return l.act("start", target, l.startFenced) }
+func (l *Lab) StartFenced(target string) error {
+	return l.StartRefusing(target, "removed from its cluster")
+}
+
+// StartRefusing is StartFenced for a target whose last line must give another reason.
+func (l *Lab) StartRefusing(target, reason string) error {
+	return l.act("start", target, func(n *node) error { return l.startRefusing(n, reason) })
+}
 
 // Pause freezes the target with SIGSTOP. Its connections stay open.
 func (l *Lab) Pause(target string) error {
@@ -97,7 +104,7 @@ func (l *Lab) find(target string) ([]*node, error) {
 	return found, nil
 }
 
-func (l *Lab) startFenced(n *node) error {
+func (l *Lab) startRefusing(n *node, reason string) error {
 	if err := l.start(n); err != nil {
 		return err
 	}
@@ -108,13 +115,13 @@ func (l *Lab) startFenced(n *node) error {
 	select {
 	case <-p.Exited():
 	case <-time.After(stopsWithin):
-		return errors.Join(fmt.Errorf("%s runs on although it was fenced", n.Name), l.kill(n))
+		return errors.Join(fmt.Errorf("%s runs on, and has not said %q", n.Name, reason), l.kill(n))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n.process = nil
-	if last := process.Tail(n.data+logSuffix, 1); !strings.Contains(last, "removed from its cluster") {
-		return fmt.Errorf("%s ended (%v) without saying that it was removed: %s", n.Name, p.Status(), last)
+	if last := process.Tail(n.data+logSuffix, 1); !strings.Contains(last, reason) {
+		return fmt.Errorf("%s ended (%v) without saying %q: %s", n.Name, p.Status(), reason, last)
 	}
 	return l.publishLocked()
 }

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -46,7 +48,12 @@ func LoadFile(path string) (File, error) {
 		return File{}, fmt.Errorf("cluster file: %w", err)
 	}
 	var file File
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
 	if err := json.Unmarshal(text, &file); err != nil {
+		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+			line := 1 + bytes.Count(text[:syntax.Offset], []byte("\n"))
+			err = fmt.Errorf("line %d: %w; give plain JSON, with no comments or trailing commas", line, err)
+		}
 		return File{}, fmt.Errorf("cluster file %s: %w", path, err)
 	}
 	if len(file.Nodes) == 0 {

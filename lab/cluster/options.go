@@ -86,7 +86,8 @@ func (o Options) maxProcs(nodes int) int {
 	return max(2, min(cores, 2*cores/nodes))
 }
 
-// mostMemoryMiB bounds a node's share. With twice as much, fifteen on one machine were slower at night: see journal/memory-size.md.
+// mostMemoryMiB bounds a node's share. A lab's nodes all grow at once, and a fresh virtual machine is slow to supply
+// so many pages. The benchmark's rows gain nothing from more. See journal/memory-size.md.
 const mostMemoryMiB = 2048
 
 // memoryEnv gives each node its share of the memory. A flag overrides that, and so must the size of a cache.

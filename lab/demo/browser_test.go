@@ -120,6 +120,7 @@ func TestDashboard(t *testing.T) {
 	p.await(`document.querySelectorAll("#map .trip").length === 10`)
 	p.await(`document.querySelector("#latency .mean") && document.querySelector("#model .bubble")`)
 	p.await(`document.getElementById("demo").hidden`)
+	p.await(`!document.querySelector("#latency .baseline")`)
 	p.awaitText("legend", "quorum 1")
 
 	t.Log("a click explains a group, and keys are shown as text")
@@ -141,6 +142,8 @@ func TestDashboard(t *testing.T) {
 	p.do(chromedp.Navigate("http://"+s.address+"/"), chromedp.Click(chromedp.CSS("#port")))
 	s.await("A port closes")
 	p.awaitText("port", "Reopen")
+	p.await(`document.querySelector("#latency polyline.baseline").points.length > 1`)
+	p.awaitText("baseline", "predicted for ")
 	p.awaitText("source", "rotterdam-1")
 	p.do(chromedp.SetValue(chromedp.CSS("#victim"), "rotterdam"), chromedp.Click(chromedp.CSS("#cut")))
 	p.awaitText("sites", "rotterdamunreachable")

@@ -139,12 +139,12 @@ func play(ctx context.Context, opts Options, day *workload.Workload, lab *bench.
 		return cmp.Or(ctx.Err(), err)
 	}
 	for played := 0; ctx.Err() == nil && (opts.Days == 0 || played < opts.Days); played++ {
-		story.beginDay()
+		stage.beginDay()
 		var run *report.Run
 		if run, err = clients.Play(ctx); err != nil {
 			return err
 		}
-		story.endDay(run)
+		stage.endDay(run)
 		if run.Checks.WrongAnswers() > 0 {
 			return run.Err()
 		}

@@ -118,6 +118,7 @@ func TestADayEndsWithTheLatenciesByPhase(t *testing.T) {
 	s.await(`etcdctl --endpoints 127\.0\.0\.1:\d+ put`)
 	s.checkEnd()
 	s.await(`(?s)day +\d+ .*port-closure +\d+ .*night +\d+ .*morning +\d+ .*0 were wrong`)
+	s.await(`(?s)switching +[1-9][\d.]* ms +measured.*always owner +[1-9][\d.]* ms +predicted.* \d+% \w+ the prediction for \w+`)
 }
 
 func TestInterruptWhileStarting(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
 	"github.com/shapeshift-kv/shapeshift/lab/bench"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
+	"github.com/shapeshift-kv/shapeshift/lab/report"
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
@@ -29,6 +30,8 @@ type State struct {
 	Phase string  `json:"phase"` // empty while the rows are loading
 	Day   float64 `json:"day_s"`
 	Marks []Mark  `json:"marks"`
+
+	Baseline *Baseline `json:"baseline,omitempty"` // once the day has had traffic
 }
 
 // Controls is what a visitor has done to the day. POST /api/demo sets the fields that it gives.
@@ -48,21 +51,23 @@ type Mark struct {
 type stage struct {
 	sites  []string
 	labDir string
+	lab    cluster.File
 	story  *story
 	force  func(phase string) error
 	// Nodes in two sites record the overview, so that one of them is never cut off.
 	recorders [2]cluster.Node
 
-	mu    sync.Mutex
-	state State
-	shown int // the recorder whose dashboard is served
+	mu         sync.Mutex
+	state      State
+	comparison comparison
+	shown      int // the recorder whose dashboard is served
 }
 
 func newStage(day *workload.Workload, lab *bench.Lab, story *story) *stage {
-	s := &stage{sites: day.Sites, labDir: lab.Dir(), story: story}
+	s := &stage{sites: day.Sites, labDir: lab.Dir(), lab: cluster.File{Nodes: lab.Nodes}, story: story}
 	s.state = State{Day: day.Duration().Seconds(), Marks: []Mark{}}
 	for i := range s.recorders {
-		s.recorders[i] = cluster.File{Nodes: lab.Nodes}.InSite(day.Sites[i])[0]
+		s.recorders[i] = s.lab.InSite(day.Sites[i])[0]
 	}
 	return s
 }
@@ -80,13 +85,33 @@ func (s *stage) advance(ctx context.Context, p bench.Progress) {
 		return
 	}
 	s.mu.Lock()
+	view := views[s.shown]
+	s.mu.Unlock()
+	second := survey(ctx, s.lab, view.Bands)
+
+	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.comparison.add(time.Now(), second)
 	if p.Phase != s.state.Phase {
 		s.state.Phase = p.Phase
 		s.markLocked()
 		s.story.phase(p.Phase)
 	}
-	s.story.progress(p, views[s.shown])
+	s.story.progress(p, view)
+}
+
+func (s *stage) beginDay() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.comparison.beginDay()
+	s.story.beginDay()
+}
+
+func (s *stage) endDay(run *report.Run) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.story.endDay(run)
+	s.story.compare(s.comparison.today)
 }
 
 func (s *stage) markLocked() {
@@ -138,6 +163,7 @@ func (s *stage) shownAddress() string {
 func (s *stage) serveState(w http.ResponseWriter, _ *http.Request) {
 	s.mu.Lock()
 	state := s.state
+	state.Baseline = s.comparison.baseline()
 	s.mu.Unlock()
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(state) // it fails only if the caller has gone

@@ -230,3 +230,27 @@ func (s *story) endDay(run *report.Run) {
 		fmt.Fprintf(s.out, "An operation that failed, as in a site that is cut off, counts as %v.\n", report.FailedLatency)
 	}
 }
+
+// compare prints the day's measured latency beside the predictions for the fixed protocols.
+func (s *story) compare(day cost) {
+	if day.requests == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fmt.Fprint(s.out, "\nThe mean latency of a request at the nodes (an operation can make several):\n\n")
+	row := func(name string, total float64, source string) {
+		fmt.Fprintf(s.out, "   %-13s %7.1f ms   %s\n", name, total/day.requests, source)
+	}
+	row("switching", day.measured, "measured")
+	for i, protocol := range fixedProtocols {
+		row("always "+protocol, day.predicted[i], "predicted by the controller's model")
+	}
+	best, side := day.best(), "below"
+	saving := 1 - day.measured/day.predicted[best]
+	if saving < 0 {
+		side = "above"
+	}
+	fmt.Fprintf(s.out, "\nWith switching, latency was %.0f%% %s the prediction for %s, the best fixed protocol.\n",
+		100*math.Abs(saving), side, fixedProtocols[best])
+}

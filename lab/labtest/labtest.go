@@ -1,6 +1,6 @@
 // Package labtest starts labs of real processes for tests.
 //
-// A package that uses it, or that keeps every core busy, should take turns with the others:
+// A package that uses it should take turns with the others:
 //
 //	func TestMain(m *testing.M) { labtest.Main(m) }
 package labtest

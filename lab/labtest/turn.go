@@ -34,13 +34,10 @@ func inTurn(alone bool, run func() int) (int, error) {
 	if knownbug.Unmarked() { // the marked test that started this process has the turn
 		return run(), nil
 	}
-	root, err := findRoot()
+	prefix, err := lockPrefix()
 	if err != nil {
 		return 0, err
 	}
-	checkout := fnv.New64a()
-	fmt.Fprint(checkout, os.Getuid(), root)
-	prefix := filepath.Join(os.TempDir(), fmt.Sprintf("shapeshift-test-%x-", checkout.Sum64()))
 	mode := syscall.LOCK_SH
 	if alone {
 		mode = syscall.LOCK_EX
@@ -56,6 +53,14 @@ func inTurn(alone bool, run func() int) (int, error) {
 	}
 	defer turn.Close() // which a nil file allows
 	return run(), nil
+}
+
+// lockPrefix returns how the paths of this checkout's lock files begin.
+func lockPrefix() (string, error) {
+	root, err := findRoot()
+	checkout := fnv.New64a()
+	fmt.Fprint(checkout, os.Getuid(), root)
+	return filepath.Join(os.TempDir(), fmt.Sprintf("shapeshift-test-%x-", checkout.Sum64())), err
 }
 
 // awaitTurn waits until the machine has room for one more heavy package, as `go test ./...` would

@@ -36,3 +36,26 @@ func TestADiskCheckNamesNoNodeThatIsUp(t *testing.T) {
 		}
 	}
 }
+
+// Node 2 gets no membership lease, since the system group waits too, so its data replicas never ask to be checked.
+// Node 1 keeps its own lease for half a minute, and must not take node 2 for a voter that is only behind.
+func TestDataGroupsNameTheVoterThatTheSystemGroupAwaits(t *testing.T) {
+	t.Parallel()
+	for _, voters := range []plan.Nodes{{1, 2, 3}, {2, 1, 3}} {
+		s := newScript(t, 1, 1, 1)
+		s.move(0, voters...)
+		s.crash(s.byID[3])
+		s.sleep(3 * time.Second)
+		s.crash(s.byID[2])
+		s.bootAll(2)
+		for range 12 {
+			s.sleep(3 * time.Second)
+			blocked := s.byID[1].process.host.Status().Blocked
+			if len(blocked) != 1 || blocked[0].Groups != 2 || !blocked[0].Equal(plan.Blocker{Kind: plan.DiskCheck, Nodes: plan.Nodes{3}}) {
+				t.Fatalf("node %d led, and node 1's groups wait for %v", voters[0], blocked)
+			}
+		}
+		s.bootAll(3)
+		s.putOnceServing(1, 0, 2*bound)
+	}
+}

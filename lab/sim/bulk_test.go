@@ -87,27 +87,18 @@ func (l *loader) rowsOn(nodes ...plan.NodeID) (rows []int) {
 	return rows
 }
 
-// expectEven waits until some nodes are within a fifth of even.
+// expectEven checks that some nodes are within a fifth of even already.
 func (l *loader) expectEven(nodes ...plan.NodeID) {
 	l.t.Helper()
-	for began := l.now; ; l.sleep(time.Second) {
-		rows, mean := l.rowsOn(nodes...), l.loaded/len(nodes)
-		if slices.Min(rows) >= mean*8/10 && slices.Max(rows) <= mean*12/10 {
-			l.t.Logf("after %v the nodes have %v rows, in %d groups", l.now-began, rows, len(l.leaders()))
-			return
-		}
-		if l.failure != nil || l.now-began > 40*time.Second {
-			l.t.Fatalf("the nodes have %v rows: %v", rows, l.failure)
-		}
+	rows, mean := l.rowsOn(nodes...), l.loaded/len(nodes)
+	if l.t.Logf("the nodes have %v rows, in %d groups", rows, len(l.leaders())); slices.Min(rows) < mean*8/10 || slices.Max(rows) > mean*12/10 {
+		l.t.Fail()
 	}
 }
 
 func TestALoadInOrderIsSpreadAsItGoes(t *testing.T) {
 	l := newLoader(t, inOrder, 3, 1, 1)
 	l.load(780, 64, func() {})
-	if rows := l.rowsOn(1, 2, 3); slices.Min(rows) < l.loaded/8 || slices.Max(rows) > l.loaded*7/10 {
-		t.Errorf("as the load ends, the nodes have %v rows", rows)
-	}
 	l.expectEven(1, 2, 3)
 }
 

@@ -8,7 +8,7 @@ import (
 	spec "github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
-// The store used to collapse on this workload: see journal/simulation.md. It is played at a tenth of its
+// This workload invites a collapse behind the hub's link: see journal/simulation.md. It is played at a tenth of its
 // rate and a quarter of its length. Its rows shrink by both, so that catching up takes the same share of the run.
 func TestAThinHubDoesNotCollapse(t *testing.T) {
 	t.Parallel()

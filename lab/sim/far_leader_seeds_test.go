@@ -8,16 +8,17 @@ import (
 	spec "github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
-// This is TestAFarLeaderLeavesBeforeAnythingFails on sixteen seeds, where that has one. Which of them fail changes with the protocol.
+// This is TestAFarLeaderLeavesBeforeAnythingFails on eighteen seeds, where that has one. Which of them fail changes with the protocol.
 func TestAFarLeaderLeavesOnEverySeed(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("it takes up to a minute")
-	}
+	skipRepeat(t)
 	if knownbug.MayFail(t, "bug-thin-site.md", `[1-9]\d* operations failed`) {
 		return
 	}
-	for first := uint64(1); first <= 16 && !t.Failed(); first += 2 { // each takes 2 GB
+	for _, first := range []uint64{29, 1, 3, 5, 7, 9, 11, 13, 15} { // each takes 2 GB
+		if t.Failed() {
+			return
+		}
 		t.Run(fmt.Sprint("from ", first), func(t *testing.T) {
 			for seed := first; seed < first+2; seed++ {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {

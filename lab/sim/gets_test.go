@@ -46,6 +46,31 @@ func TestAnIdleGroupsGetsNeedNoLoopAndAreCounted(t *testing.T) {
 	})
 }
 
+// Node 3 lacks a write, and still hears the closings that count on it. Its gets must stay below that write's revision.
+func TestAPermitStopsAtAClosingWhoseEntryItLacks(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.put(1, 0, bound)
+	for range 5 { // since a permit that is renewed meanwhile would stop anyway
+		for range 30 {
+			s.quickGet(3, 0)
+		}
+		if _, quick := s.quickGet(3, 0); !quick {
+			t.Fatal("the reader has no permit")
+		}
+		hear := s.drop(allBut(heartbeats, ofType[*wire.Closings]), 3)
+		s.startPuts(1, 0)
+		for range 30 {
+			s.quickGet(3, 0)
+		}
+		hear()
+		s.expect(bound, s.clients.idle)
+		s.sleep(time.Second)
+	}
+	s.checkAnswers()
+}
+
 // Node 3 is asked to stop reading, and then hears nothing of the group. Its reads get no help from the clocks.
 func TestAReleaseEndsAPermit(t *testing.T) {
 	t.Parallel()

@@ -99,6 +99,7 @@ func TestGivenUp(t *testing.T) {
 					failed.Add(1)
 					t.Logf("seed %d: %v", seed, w.failure)
 				}
+				w = nil // as in closeAfter
 			})
 			sites := pick(w, []int{3}, []int{5}, []int{1, 1}, []int{1, 1, 1}, []int{2, 2, 2}, []int{1, 1, 1, 1, 1})
 			rtt := w.between(2*time.Millisecond, 150*time.Millisecond)

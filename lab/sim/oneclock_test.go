@@ -84,6 +84,30 @@ func TestASmallStepDuringAShortPauseMovesNothing(t *testing.T) {
 	}
 }
 
+// chrony slews a wall clock by up to a twelfth, towards a wrong time too. The monotonic clock does not follow.
+func TestWallClocksThatAreSlewedHardStopNoRequest(t *testing.T) {
+	t.Parallel()
+	for _, slewed := range []int{1, 3} {
+		for _, gain := range []time.Duration{time.Millisecond / 12, -time.Millisecond / 12} {
+			w := watchClocks(t, 1, 1, 1)
+			for at := time.Millisecond; at < 10*time.Second; at += time.Millisecond {
+				w.after(at, func() {
+					for _, m := range w.machines[3-slewed:] {
+						m.wallError += gain
+					}
+				})
+			}
+			for end := w.now + 12*time.Second; w.now < end; w.sleep(100 * time.Millisecond) {
+				w.put(3, 0, bound)
+			}
+			// The slewed node stays out by a little more than a trip, and takes the others along by the excess.
+			if off := w.errors[w.machines[0].process]; slewed == 1 && off.Abs() >= 25*time.Millisecond {
+				t.Errorf("node 1, whose wall clock is right, has been moved by %v", off)
+			}
+		}
+	}
+}
+
 // Both of a machine's clocks come from one oscillator, so neither shows that the other drifts.
 func TestAnOscillatorThatDriftsWhileItsSiteIsCutOffMovesNothing(t *testing.T) {
 	t.Parallel()

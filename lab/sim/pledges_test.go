@@ -94,21 +94,42 @@ func TestOnlyAWrongClockOnALopsidedRouteBreaksAPledge(t *testing.T) {
 	}
 }
 
-// A time service slews both clocks. At chrony's default limit of a twelfth, that one fault breaks both bounds.
-func TestASlewBreaksAPledgeOnlyBeyondTheMonotonicBound(t *testing.T) {
+// writeBehindASlowClock slows a reader's clock, and then has it miss writes that count on its pledges.
+func writeBehindASlowClock(t *testing.T, slow func(s *script, reader *machine)) *script {
+	s := newPledgedScript(t, func(*script) {})
+	s.pledge(0, 1, plan.Timing{Ahead: 20 * time.Millisecond})
+	s.put(1, 0, bound)
+	slow(s, s.byID[3])
+	s.sleep(150 * time.Millisecond)
+	s.after(farTrip, s.drop(func(m wire.Message) bool { return is[*wire.Raft](m) }, 3))
+	for range 10 {
+		s.startPuts(1, 0)
+		s.sleep(7 * time.Millisecond)
+	}
+	s.sleep(time.Second)
+	return s
+}
+
+// A time service slews only the wall clock: chrony by up to a twelfth, and any by up to a tenth.
+func TestNoSlewOfTheWallClockBreaksAPledge(t *testing.T) {
+	t.Parallel()
+	for _, part := range []time.Duration{12, 10} {
+		s := writeBehindASlowClock(t, func(s *script, reader *machine) {
+			for at := time.Millisecond; at < time.Second; at += time.Millisecond {
+				s.after(at, func() { reader.wallError -= time.Millisecond / part })
+			}
+		})
+		if s.failure != nil || s.counts[shownEarly] < 10 {
+			t.Errorf("with a slew of one part in %d: %v, after %d writes that the reader lacked", part, s.failure, s.counts[shownEarly])
+		}
+	}
+}
+
+// An oscillator drives both clocks. If it is slow by more than the fault model's 5%, that one fault breaks both bounds.
+func TestASlowOscillatorBreaksAPledgeOnlyBeyondTheMonotonicBound(t *testing.T) {
 	t.Parallel()
 	for _, slew := range []float64{0.045, 1.0 / 12} {
-		s := newPledgedScript(t, func(*script) {})
-		s.pledge(0, 1, plan.Timing{Ahead: 20 * time.Millisecond})
-		s.put(1, 0, bound)
-		s.byID[3].oscillator.set(s.now, -slew)
-		s.sleep(150 * time.Millisecond)
-		s.after(farTrip, s.drop(func(m wire.Message) bool { return is[*wire.Raft](m) }, 3))
-		for range 10 {
-			s.startPuts(1, 0)
-			s.sleep(7 * time.Millisecond)
-		}
-		s.sleep(time.Second)
+		s := writeBehindASlowClock(t, func(s *script, reader *machine) { reader.oscillator.set(s.now, -slew) })
 		broken := s.failure != nil && s.failure.Check == Unawaited
 		kept := s.failure == nil && s.counts[shownEarly] >= 10
 		if beyond := slew > 0.05; broken != beyond || kept == beyond {

@@ -15,7 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// These are the ways in which a request that was short of time used to lose more: see journal/bounds.md.
+// These are the ways in which a request that is short of time could lose more: see journal/bounds.md.
 
 // start sends an operation, and does not wait for it.
 func (s *script) start(through plan.NodeID, steps func(*operation) []step) *operation {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -249,7 +250,7 @@ func (p *process) iterate() {
 		p.knobs.ReadLag = p.scenario.readLag
 		p.spread()
 		now, wall := p.clocks()
-		steps := append([]func(){func() { p.host.Advance(now, wall) }}, inputs...)
+		steps := slices.Concat([]func(){func() { p.host.Advance(now, wall) }}, inputs)
 		for i, step := range steps {
 			if i+1 == p.pause.beforeStep && len(inputs) > 0 {
 				if p.unfinished = steps[i:]; i > 0 {
@@ -275,12 +276,15 @@ func (p *process) iterate() {
 	}
 	p.due, p.midIteration, p.unfinished, p.resumedAt = false, false, nil, 0
 	more := p.host.Flush()
-	if !more && !p.dead {
-		p.checkDrained()
-	}
-	if d := p.machine.disk; !p.dead && p.scenario.scans() && !d.old && !d.lost {
-		p.witness.ledger.poll(p)
-		p.checkWhole()
+	if !p.dead && p.scenario.scans() {
+		replicas := p.hosted()
+		if !more {
+			p.checkDrained(replicas)
+		}
+		if d := &p.machine.disk; !d.old && !d.lost {
+			p.witness.ledger.poll(p, replicas)
+			p.checkWhole(replicas)
+		}
 	}
 	p.busyIterations++
 	if p.pay() && p.scenario.fullSize || !more { // a node that is saturated always has more to do
@@ -314,11 +318,8 @@ func (p *process) setTimer() {
 
 // checkDrained fails if the host has gone idle without acting on some replica's output, which would then wait for
 // the next thing that happens to that replica.
-func (p *process) checkDrained() {
-	if !p.scenario.scans() {
-		return
-	}
-	for _, r := range p.host.Replicas() {
+func (p *process) checkDrained(replicas []*replica.Replica) {
+	for _, r := range replicas {
 		if !r.Output().Empty() || !r.Log().Staged() {
 			p.fail(Stuck, "node %d has not drained group %d: %+v", p.id, r.State().ID, *r.Output())
 		}

@@ -19,7 +19,7 @@ func founding(t *testing.T, sites int) *script {
 		scene.rtt[from][from] = time.Millisecond
 	}
 	c := newCluster(newWorld(1, nil), scene)
-	t.Cleanup(c.close)
+	closeAfter(t, c)
 	for _, m := range c.machines[0].disk.members.Members {
 		scene.expected = append(scene.expected, m.Site)
 	}

@@ -53,7 +53,7 @@ func startScript(t testing.TB, w *world, sites []int, rtt func(from, to int) tim
 		}
 	}
 	c := newCluster(w, scene)
-	t.Cleanup(c.close)
+	closeAfter(t, c)
 	s := &script{&operator{c}, t, newClients(c)}
 	for _, m := range c.machines {
 		c.boot(m, m.index == 0)
@@ -61,6 +61,15 @@ func startScript(t testing.TB, w *world, sites []int, rtt func(from, to int) tim
 	s.expect(5*time.Second, s.settled)
 	s.systemOn(s.usualSystemVoters()...)
 	return s
+}
+
+// closeAfter closes a cluster when its test ends, and lets go of it. Package testing keeps a parallel test's cleanups
+// until its parent ends, which would keep every script's cluster in the heap.
+func closeAfter(t testing.TB, c *cluster) {
+	t.Cleanup(func() {
+		c.close()
+		c = nil
+	})
 }
 
 // usualSystemVoters returns as many nodes of each site as the controller would give the system group.

@@ -5,16 +5,19 @@ import (
 	"cmp"
 	"flag"
 	"io"
+	"log"
 	"maps"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
@@ -28,6 +31,9 @@ var (
 	timedFlag    = flag.Bool("timed", false, "skip the seeds to which the two-second bound does not apply")
 	traceFlag    = flag.Bool("trace", false, "with -seed, print all that happens")
 	failuresFlag = flag.Int64("failures", 20, "stop after this many seeds have failed")
+	// -repeats is off because those tests cannot fail, and take up to 20 CPU-minutes; turn it on to see whether a change
+	// to thin links has mended their bugs. See journal/test-time.md.
+	repeatsFlag = flag.Bool("repeats", false, "also run the marked tests that repeat another test on more seeds")
 )
 
 func TestMain(m *testing.M) {
@@ -38,8 +44,10 @@ func TestMain(m *testing.M) {
 	// The heap may grow ninefold between collections. Some tests hold gigabytes, so that needs a limit.
 	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(max(12<<30, int64(runtime.GOMAXPROCS(0))*(768<<20)))
-	labtest.Yield()
-	labtest.Main(m, "Test.*") // even at the lowest priority, seeds on every core halve the speed of real clusters
+	if err := labtest.GiveWay(); err != nil {
+		log.Fatal(err)
+	}
+	m.Run()
 }
 
 // share returns how many seeds an ordinary run of the tests has time for.
@@ -53,6 +61,13 @@ func share() uint64 {
 		return usual / 10
 	}
 	return usual
+}
+
+// skipRepeat is for a test that is marked with MayFail, and repeats an unmarked one on other seeds.
+func skipRepeat(t *testing.T) {
+	if !*repeatsFlag && !knownbug.Unmarked() {
+		t.Skip("it takes minutes and cannot fail, so only with -repeats")
+	}
 }
 
 // ordinary grows with the kinds of fault, so that a new one crowds out no other.
@@ -99,8 +114,24 @@ func playSeeds(t *testing.T, play player, usual uint64) {
 	summarize(t, runMany(play, first, count))
 }
 
-// cores has a token for each seed that is running. Families share it, so that none waits for another's last, long seed.
-var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+// cores is how many the process may use when it has the machine to itself.
+var cores = runtime.GOMAXPROCS(0)
+
+// nextSeed is held by the seed that is to start next, of any family.
+var nextSeed = make(chan struct{}, 1)
+
+// awaitCore waits until the caller keeps no other goroutine from running. So the scripts, which take up to minutes on one
+// thread, go at full speed and end early, and the seeds fill the cores to the last.
+func awaitCore() {
+	nextSeed <- struct{}{}
+	defer func() { <-nextSeed }()
+	busy := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		if metrics.Read(busy); busy[0].Value.Uint64()+busy[1].Value.Uint64() <= uint64(runtime.GOMAXPROCS(0)) {
+			return
+		}
+	}
+}
 
 // runMany runs seeds side by side, and returns their reports in order.
 func runMany(play player, first, count uint64) []Report {
@@ -108,7 +139,7 @@ func runMany(play player, first, count uint64) []Report {
 	var taken atomic.Uint64
 	var failed atomic.Int64
 	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
+	for range cores {
 		workers.Go(func() {
 			for failed.Load() < *failuresFlag {
 				i := taken.Add(1) - 1
@@ -118,9 +149,8 @@ func runMany(play player, first, count uint64) []Report {
 				if *timedFlag && !newScenario(newWorld(first+i, nil)).timed {
 					continue
 				}
-				cores <- struct{}{}
+				awaitCore()
 				reports[i] = play(first+i, nil)
-				<-cores
 				if reports[i].Failure != nil {
 					failed.Add(1)
 				}

@@ -24,9 +24,9 @@ type ledger struct {
 type stampedLog struct {
 	entries []stamped // in order
 	// beliefs are those that the next entry could still refute, since their replicas may hold all the entries so far.
-	beliefs []*belief
+	beliefs []belief
 	// A frozen group's next entry may be the merge in its neighbour's log. These are by the position of the freeze.
-	frozen map[group.Position]*belief // the highest
+	frozen map[group.Position]belief // the highest
 	merges map[group.Position]stamped
 }
 
@@ -50,7 +50,7 @@ func newLedger(w *world) *ledger {
 
 func (l *ledger) log(id plan.GroupID) *stampedLog {
 	if l.logs[id] == nil {
-		l.logs[id] = &stampedLog{frozen: make(map[group.Position]*belief), merges: make(map[group.Position]stamped)}
+		l.logs[id] = &stampedLog{frozen: make(map[group.Position]belief), merges: make(map[group.Position]stamped)}
 	}
 	return l.logs[id]
 }
@@ -96,7 +96,7 @@ func (l *ledger) committed(state *group.State, e *replica.Entry) {
 	case *group.Split:
 		l.log(c.Right).entries = []stamped{{group.Birth, e.Stamp}}
 	case *group.Merge:
-		if b := l.log(c.Right).frozen[c.FrozenAt]; b != nil {
+		if b, believed := l.log(c.Right).frozen[c.FrozenAt]; believed {
 			l.judge(b, state.ID, entry)
 		}
 		l.log(c.Right).merges[c.FrozenAt] = entry
@@ -104,20 +104,20 @@ func (l *ledger) committed(state *group.State, e *replica.Entry) {
 }
 
 // judge holds a belief against the first committed entry that its replica lacked. Later ones have higher stamps.
-func (l *ledger) judge(b *belief, id plan.GroupID, entry stamped) {
+func (l *ledger) judge(b belief, id plan.GroupID, entry stamped) {
 	if entry.stamp <= b.closed {
-		l.fail(BadClosing, "group %d has committed %+v, which was not in the log of a replica that believed %+v", id, entry, *b)
+		l.fail(BadClosing, "group %d has committed %+v, which was not in the log of a replica that believed %+v", id, entry, b)
 	}
 }
 
 // poll asks each of a node's replicas how far it takes its group to be closed.
-func (l *ledger) poll(p *process) {
-	for _, r := range p.hosted() {
+func (l *ledger) poll(p *process, replicas []*replica.Replica) {
+	for _, r := range replicas {
 		if r.Status() == replica.Sealed {
 			continue // it serves no reads, and a recovery is giving up the entries that it lacks
 		}
 		state := r.State()
-		b := &belief{node: p.id, at: l.now, closed: r.Closed(math.MaxInt64), applied: state.Applied.Index}
+		b := belief{node: p.id, at: l.now, closed: r.Closed(math.MaxInt64), applied: state.Applied.Index}
 		for _, e := range r.Tail().Entries() {
 			if n := len(b.ends); n > 0 && b.ends[n-1].Term == e.Term {
 				b.ends = b.ends[:n-1]
@@ -128,9 +128,9 @@ func (l *ledger) poll(p *process) {
 	}
 }
 
-func (l *ledger) believe(state *group.State, b *belief) {
+func (l *ledger) believe(state *group.State, b belief) {
 	log := l.log(state.ID)
-	if old := log.frozen[state.FrozenAt]; state.Frozen() && (old == nil || old.closed < b.closed) {
+	if state.Frozen() && log.frozen[state.FrozenAt].closed < b.closed {
 		log.frozen[state.FrozenAt] = b
 		if merge, merged := log.merges[state.FrozenAt]; merged {
 			l.judge(b, state.ID, merge)
@@ -146,10 +146,10 @@ func (l *ledger) believe(state *group.State, b *belief) {
 			return
 		}
 	}
-	for i, old := range log.beliefs {
-		if old.node == b.node && old.last() == b.last() {
+	for i := range log.beliefs {
+		if old := &log.beliefs[i]; old.node == b.node && old.last() == b.last() {
 			if b.closed > old.closed {
-				log.beliefs[i] = b
+				*old = b
 			}
 			return
 		}

@@ -107,13 +107,25 @@ func TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong(t *testing.T) {
 // though the loop itself does not stall. Its link must not be taken for a thin one once that is over.
 func TestALinkIsNotHeldToBeFullOnceItsNodeHasCoresAgain(t *testing.T) {
 	t.Parallel()
+	delayPacketsAtNode3(t, 80*time.Millisecond)
+}
+
+func TestALinkIsNotHeldToBeFullAfterPacketsHaveWaitedLongerForCores(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-stuck-switch.md", `is still held to be full`) {
+		return
+	}
+	delayPacketsAtNode3(t, 150*time.Millisecond)
+}
+
+func delayPacketsAtNode3(t *testing.T, by time.Duration) {
 	s := newScript(t, 1, 1, 1)
 	s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
 	s.control()
 	s.expect(10*time.Second, s.pinTo(plan.Quorum, "A"))
 	s.scenario.fullSize = true // the witness is not told of these writes
 	s.steadyWrites(1, 4000, 400e3, s.now+time.Minute)
-	for _, late := range []time.Duration{0, 80 * time.Millisecond, -80 * time.Millisecond} {
+	for _, late := range []time.Duration{0, by, -by} {
 		for from := range 2 {
 			s.network.links[from][2].delay += late
 		}

@@ -62,9 +62,7 @@ func TestTheOutpostSurveyAsFirstWrittenRecovers(t *testing.T) {
 // This is TestAThinHubDoesNotCollapse on a seed that it does not pass.
 func TestABloatedHubKeepsItsMeansOnAnotherSeed(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("it takes half a minute")
-	}
+	skipRepeat(t)
 	if knownbug.MayFail(t, "bug-eased-tests.md", `over twice the best|the quiet level is`) {
 		return
 	}

@@ -10,14 +10,29 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Nodes 4 and 5 have missed a flood in one group, and are behind links whose limit nobody knows. Node 1 is drained, so
 // that another group has no majority without one of them. Only then do their snapshots begin.
 func TestASnapshotOverALinkOfUnknownCapacityHoldsUpNoOtherGroup(t *testing.T) {
 	t.Parallel()
-	const link = 250e3
+	drainAfterAFlood(t, newScript(t, 1, 1, 1, 1, 1), 2)
+}
+
+// Each link has one deep queue, so a lane of their own does not keep the snapshots out of the way.
+func TestADrainAfterAFloodHoldsUpNoWriteBehindABloatedLink(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-snapshot-ahead-of-entries.md", `a write to the other group took`) {
+		return
+	}
 	s := newScript(t, 1, 1, 1, 1, 1)
+	s.network.capacity.discipline = Bloated
+	drainAfterAFlood(t, s, 4)
+}
+
+func drainAfterAFlood(t *testing.T, s *script, writer plan.NodeID) {
+	const link = 250e3
 	s.cutAt(2)
 	s.control()
 	s.expect(10*time.Second, s.pinTo(plan.Quorum, "B"))
@@ -42,7 +57,7 @@ func TestASnapshotOverALinkOfUnknownCapacityHoldsUpNoOtherGroup(t *testing.T) {
 	s.expectVoters(0, 2, 3, 4, 5)
 	mend()
 
-	failed, longest := s.steadyWrites(2, 100, 2000, s.now+6*time.Second)
+	failed, longest := s.steadyWrites(writer, 100, 2000, s.now+6*time.Second)
 	s.sleep(12 * time.Second)
 	t.Logf("the longest write took %v", *longest)
 	if *failed > 0 || *longest > bound {

@@ -136,9 +136,6 @@ func TestAWarmRestartBesideADeadVoterServesBothHalvesOfASkippedSplit(t *testing.
 // The leader logs the end of the change before node 4 has its beginning, so nothing in node 4's record names the new voters.
 func TestAWarmRestartOfAnIncomingVoterServesBesideADeadOne(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-warm-incoming-voter.md", `there is no answer to .*put a`) {
-		return
-	}
 	s := changingVoters(t, plan.Nodes{1, 2, 3}, plan.Nodes{1, 2, 4}, plan.Nodes{1})
 	s.sleep(10 * time.Millisecond)
 	s.crash(s.byID[2])
@@ -147,5 +144,23 @@ func TestAWarmRestartOfAnIncomingVoterServesBesideADeadOne(t *testing.T) {
 	s.bootAll(4)
 	s.sleep(10 * time.Second)
 	s.put(1, 0, bound)
+	s.checkAnswers()
+}
+
+// Nothing that node 2 is told names the voters between the two changes.
+func TestAWarmRestartAfterTwoChangesOfVotersServesBesideADeadOne(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-warm-incoming-voter.md", `there is no answer to .*put b`) {
+		return
+	}
+	s := changingVoters(t, plan.Nodes{1, 2, 3}, plan.Nodes{1, 2, 4}, plan.Nodes{1})
+	s.kill(s.byID[2])
+	s.sleep(time.Second)
+	s.aim(keyName(0), ledByOne(plan.Nodes{1, 2, 5}, plan.Nodes{1}))
+	s.sleep(time.Second)
+	s.crash(s.byID[5])
+	s.bootAll(2)
+	s.sleep(10 * time.Second)
+	s.put(1, 1, bound)
 	s.checkAnswers()
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestWatches(t *testing.T) { playSeeds(t, RunWatched, share()/6) }
@@ -178,9 +177,6 @@ func TestAFeedOfManyIdleGroupsIsPromptAndCheap(t *testing.T) {
 // The event of a delete is read from the store, as are all those of a feed that is catching up.
 func TestAFeedThatIsCurrentDoesNotQueueBehindThoseThatAreCatchingUp(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-watches-catching-up.md", "after a delete at") {
-		return
-	}
 	s, key, old := newScript(t, 1), keys.Point(keys.User("watched")), keys.Point(keys.User("old"))
 	s.tuning.knobs.FeedPageBytes = 1
 	first, _ := s.commit(1, kv.Op{Kind: kv.OpPut, Span: key})
@@ -198,6 +194,65 @@ func TestAFeedThatIsCurrentDoesNotQueueBehindThoseThatAreCatchingUp(t *testing.T
 	_, at := s.commit(1, kv.Op{Kind: kv.OpDelete, Span: key})
 	if len(current.events) != 1 || current.lastAt-at > 100*time.Millisecond {
 		t.Errorf("after a delete at %v, the feed had %d events, by %v", at, len(current.events), current.lastAt)
+	}
+}
+
+// Each look at a long history takes much of a poll, whether or not there is a worker to read it.
+func TestAFeedThatIsCurrentIsPolledBeforeThoseWithLongHistories(t *testing.T) {
+	t.Parallel()
+	s, key, old := newScript(t, 1), keys.Point(keys.User("watched")), keys.Prefix(keys.User("old"))
+	s.tuning.knobs.FeedPageBytes = 1
+	first, _ := s.commit(1, kv.Op{Kind: kv.OpPut, Span: key})
+	history := new(kv.Txn)
+	for i := range 800 {
+		history.Then = append(history.Then, kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(old.Start, i))})
+	}
+	s.commit(1, kv.Op{Kind: kv.OpTxn, Txn: history})
+	p, current := s.byID[1].process, s.follow(1, key, -1)
+	p.input(func() {
+		for range 300 {
+			p.host.Feeds().Open(feed.Request{Span: old, After: first}, func(feed.Batch) {})
+		}
+	})
+	s.sleep(2 * time.Second)
+	for puts := 1; puts <= 5; puts++ {
+		_, at := s.commit(1, kv.Op{Kind: kv.OpPut, Span: key})
+		if len(current.events) != puts || current.lastAt-at > 50*time.Millisecond {
+			t.Errorf("after put %d at %v, the feed had %d events, by %v", puts, at, len(current.events), current.lastAt)
+		}
+	}
+}
+
+// The current feeds keep their session full.
+func TestAFeedThatIsBehindAdvancesBesideBusyCurrentOnes(t *testing.T) {
+	t.Parallel()
+	s, key, old := newScript(t, 1), keys.Point(keys.User("watched")), keys.Point(keys.User("old"))
+	s.tuning.knobs.FeedPageBytes = 100
+	put := kv.Op{Kind: kv.OpPut, Span: key, Value: make([]byte, 10)}
+	first, _ := s.commit(1, put)
+	for range 11 {
+		s.follow(1, key, -1)
+	}
+	for range 2 {
+		s.commit(1, kv.Op{Kind: kv.OpPut, Span: old})
+	}
+	p, events := s.byID[1].process, 0
+	write := func(puts int) {
+		for range puts {
+			p.submit(&kv.Txn{Then: []kv.Op{put}}, 0, func() {}, func(kv.Result, error) {})
+			s.sleep(2 * time.Millisecond)
+		}
+	}
+	write(50)
+	p.input(func() {
+		var behind *feed.Feed
+		behind = p.host.Feeds().Open(feed.Request{Span: old, After: first}, func(batch feed.Batch) {
+			events += len(batch.Events())
+			p.input(func() { p.host.Feeds().Ask(behind) })
+		})
+	})
+	if write(1000); events != 2 {
+		t.Errorf("after 2 s, the feed that is behind has had %d of its 2 events", events)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
 // This file checks that every voter has all retained history. Clients seldom read the very revisions that a replica
@@ -22,14 +23,14 @@ type holding struct {
 }
 
 // checkWhole judges the replicas whose holdings have changed.
-func (p *process) checkWhole() {
+func (p *process) checkWhole(replicas []*replica.Replica) {
 	if p.promisedBelow == nil {
 		return
 	}
 	if p.holdings == nil {
 		p.holdings = make(map[plan.GroupID]holding)
 	}
-	for _, r := range p.host.Replicas() {
+	for _, r := range replicas {
 		state := r.State()
 		before, now := p.holdings[state.ID], holding{state.GCThreshold, state.Plan.Votes(p.id) || r.Newest().Votes(p.id)}
 		if now == before || !r.Status().InService() {

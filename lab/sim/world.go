@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"container/heap"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -29,33 +28,50 @@ type event struct {
 	run   func()
 }
 
-// An agenda is a heap of events.
-type agenda []*event
-
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(e any)   { *a = append(*a, e.(*event)) }
-
-func (a agenda) Less(i, j int) bool {
-	return a[i].at < a[j].at || (a[i].at == a[j].at && a[i].order < a[j].order)
+func (e *event) before(other *event) bool {
+	return e.at < other.at || e.at == other.at && e.order < other.order
 }
 
-func (a *agenda) Pop() any {
-	last := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
-	return last
+// An agenda is a binary heap of events. It holds them by value, which container/heap cannot do without allocating.
+type agenda []event
+
+func (a *agenda) push(e event) {
+	*a = append(*a, e)
+	a.raise(len(*a)-1, e)
+}
+
+// raise puts an event in an empty place, or as far above it as it belongs.
+func (a agenda) raise(i int, e event) {
+	for ; i > 0 && e.before(&a[(i-1)/2]); i = (i - 1) / 2 {
+		a[i] = a[(i-1)/2]
+	}
+	a[i] = e
+}
+
+func (a *agenda) pop() event {
+	all, last := *a, len(*a)-1
+	first, empty := all[0], 0
+	for child := 1; child < last; child = 2*empty + 1 {
+		if child+1 < last && all[child+1].before(&all[child]) {
+			child++
+		}
+		all[empty], empty = all[child], child
+	}
+	all.raise(empty, all[last])
+	all[last], *a = event{}, all[:last]
+	return first
 }
 
 func (w *world) after(d time.Duration, run func()) {
 	w.issued++
-	heap.Push(&w.agenda, &event{w.now + d, w.issued, run})
+	w.agenda.push(event{w.now + d, w.issued, run})
 }
 
 // sleep lets time pass. It is for the script of a run, and not for use inside an event.
 func (w *world) sleep(d time.Duration) {
 	end := w.now + d
 	for w.failure == nil && len(w.agenda) > 0 && w.agenda[0].at <= end {
-		next := heap.Pop(&w.agenda).(*event)
+		next := w.agenda.pop()
 		w.now = next.at
 		next.run()
 	}

@@ -101,3 +101,56 @@ func TestThinGroupsSitOutSwings(t *testing.T) {
 		t.Errorf("%d switches during the swings", s.switched)
 	}
 }
+
+// busyNight has each site lead a fifth of the groups under rowaa, as by day. It then returns a function that plays the
+// night, with the loops as busy as load says.
+func busyNight(s *sketch, load func(*sketchNode) float64) (play func(time.Duration)) {
+	s.trickle(20*time.Second, 6, func(group int) (int, float64) {
+		if s.random.IntN(3) == 0 {
+			return s.random.IntN(5), 0
+		}
+		return group * 5 / thinGroups, 0.1
+	})
+	return func(d time.Duration) {
+		for range d / (100 * time.Millisecond) { // a loop reports ten times a second
+			s.trickle(100*time.Millisecond, 3, func(int) (int, float64) { return s.random.IntN(5), 0.83 })
+			for _, n := range s.nodes {
+				n.Meter().Worked(load(n))
+			}
+		}
+	}
+}
+
+func TestThinGroupsDropTheirReadersWhenNoNodeHasRoomForTheirLeaders(t *testing.T) {
+	s := thinlySplit(t)
+	play := busyNight(s, func(*sketchNode) float64 { return 1 })
+	if day := s.under(0, thinGroups, "rowaa"); day < thinGroups*3/4 {
+		t.Fatalf("only %d groups were under rowaa by day", day)
+	}
+	play(5 * time.Second)
+	if left := s.under(0, thinGroups, "rowaa"); left > thinGroups/20 {
+		t.Errorf("%d groups are still under rowaa", left)
+	}
+}
+
+func TestThinGroupsDoNotSpillAmongNodesThatAreAllBusy(t *testing.T) {
+	s := thinlySplit(t)
+	play := busyNight(s, func(n *sketchNode) float64 {
+		if int(s.clock.Since(1)/(4*time.Second))%5 == n.site {
+			return 0.85
+		}
+		return 1
+	})
+	play(20 * time.Second)
+	spilled := 0
+	for _, n := range s.nodes {
+		for _, done := range n.Switches() {
+			if strings.Contains(done.Reason, "saturated") {
+				spilled++
+			}
+		}
+	}
+	if spilled > thinGroups/20 {
+		t.Errorf("%d groups have spilled", spilled)
+	}
+}

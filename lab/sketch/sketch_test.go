@@ -434,6 +434,9 @@ func (c sketchReplica) Middle() string { return c.g.span.Start + "m" }
 
 func (c sketchReplica) Growth() cut.Growth { return cut.Growth{} }
 
+func (c sketchReplica) LoadRate() float64 { return 0 }
+func (sketchReplica) Measured() bool      { return true }
+
 func (c sketchReplica) Steerable() bool { return c.g.leader == c.n.id }
 func (c sketchReplica) Switching() bool { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
 

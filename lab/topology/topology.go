@@ -13,8 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
-
+	"github.com/shapeshift-kv/shapeshift/internal/base/yamlfile"
 	"github.com/shapeshift-kv/shapeshift/lab/internal/field"
 )
 
@@ -48,8 +47,8 @@ func Load(path string) (*Topology, error) {
 
 // Parse reads and validates a topology in YAML. Its errors are one line, and name the field.
 func Parse(text []byte) (*Topology, error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal(text, &document); err != nil {
+	document, err := yamlfile.Parse(text)
+	if err != nil {
 		return nil, err
 	}
 	t := &Topology{}

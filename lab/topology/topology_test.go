@@ -54,6 +54,9 @@ func TestErrorsNameTheField(t *testing.T) {
 		good + "mbit: {a: 0}": "mbit.a:",
 		good + "mbit: [1]":    "mbit:",
 		good + "mbps: {a: 1}": "mbps:",
+
+		good + "---\nmbit: {a: 1}": "it has several documents",
+		good + "mbit:\n\ta: 1":     "yaml: line 4: found character that cannot start any token; common causes are a tab",
 	} {
 		_, err := Parse([]byte(text))
 		if err == nil || !strings.HasPrefix(err.Error(), want) || strings.Contains(err.Error(), "\n") {

@@ -14,6 +14,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/yamlfile"
 	"github.com/shapeshift-kv/shapeshift/lab/internal/field"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
@@ -59,16 +60,16 @@ func ParseWith(text []byte, scale Scale, open func(string) (*topology.Topology, 
 		return nil, errors.New("the scales of rate, time and rows must be above 0")
 	}
 	var (
-		root         yaml.Node
 		topologyPath string
 		tables       map[string]yaml.Node
 		phases       []yaml.Node
 	)
-	if err := yaml.Unmarshal(text, &root); err != nil {
+	root, err := yamlfile.Parse(text)
+	if err != nil {
 		return nil, err
 	}
 	targets := field.Targets{"name": &w.Name, "topology": &topologyPath, "tables": &tables, "phases": &phases}
-	err := field.Decode(&root, targets, "name", "topology", "tables", "phases")
+	err = field.Decode(&root, targets, "name", "topology", "tables", "phases")
 	if err != nil {
 		return nil, err
 	}

@@ -295,6 +295,9 @@ func TestWatchCorners(t *testing.T) {
 		s.split(corner.prefix + "b")
 		s.pin(corner.prefix+"b", "owner", "rotterdam")
 		for name, nodes := range map[string][2]string{"etcd": {etcd, etcd}, "ours": {s.Nodes()[0].Client, s.Nodes()[1].Client}} {
+			if corner.prefix+name == "notice/etcd" {
+				continue // etcd can confirm a watch ahead of an earlier notice, which then seems to cover it
+			}
 			t.Run(corner.prefix+name, func(t *testing.T) {
 				corner.try(t, writer{t, dial(t, nodes[0])}, func() *watchStream { return openWatchStream(t, nodes[1]) })
 			})

@@ -130,7 +130,7 @@ func TestARevocationHoldsOnANodeThatWasAway(t *testing.T) {
 func TestEnablingAuthWaitsOutAPausedNode(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
-		t.Skip("takes 40 s")
+		t.Skip("takes 50 s")
 	}
 	g := startGuardedLab(t, 1)
 	g.shutsOut("", rpctypes.ErrGRPCUserEmpty, func() { must(t, g.Pause("c")) }, func() {

@@ -22,7 +22,7 @@ var folders = []struct {
 	name   string
 	layers [][]string
 }{
-	{"base", [][]string{{"fifo", "invariant", "prefetch"}, {"codec"}, {"keys", "version"}, {"kv", "plan"}, {"clock", "policy"}, {"membership"}}},
+	{"base", [][]string{{"fifo", "invariant", "prefetch", "yamlfile"}, {"codec"}, {"keys", "version"}, {"kv", "plan"}, {"clock", "policy"}, {"membership"}}},
 	{"storage", [][]string{{"durable"}, {"datadir", "mvcc", "wal"}}},
 	{"protocol", [][]string{
 		{"event"},
@@ -50,6 +50,7 @@ var folders = []struct {
 	}},
 	{"network", [][]string{{"certs", "errand", "fec", "socket"}, {"rpc", "transport"}}},
 	{"server", [][]string{
+		{"monotonic"},
 		{"auth", "bucket", "fastget", "hugepages", "lessor", "logging", "machine", "memory", "watch"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},

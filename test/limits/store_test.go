@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"runtime"
 	"strconv"
 	"testing"
 	"time"
@@ -186,8 +187,10 @@ func (s *store) ignore(ctx context.Context, node int, request *pb.RangeRequest, 
 func (s *store) number(text []byte, pattern string) float64 {
 	s.tb.Helper()
 	found := regexp.MustCompile(pattern).FindSubmatch(text)
-	if found == nil {
+	if found == nil && runtime.GOOS != "linux" {
 		s.tb.Skipf("this system does not report %s", pattern)
+	} else if found == nil {
+		s.tb.Fatalf("a node has died, or no longer reports %s", pattern)
 	}
 	number, err := strconv.ParseFloat(string(found[1]), 64)
 	s.must(err)

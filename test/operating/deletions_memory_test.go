@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -20,9 +21,10 @@ import (
 
 func peakMiB(t *testing.T, p *process) int {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.command.Process.Pid))
-	if err != nil {
+	if err != nil && runtime.GOOS != "linux" {
 		t.Skip("this system does not report a process's memory:", err)
 	}
+	must(t, err)
 	kib, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s+(\d+)`).FindSubmatch(status)[1]))
 	must(t, err)
 	return kib >> 10

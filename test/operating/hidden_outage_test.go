@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,8 @@ func TestAnOutageIsNotHiddenByALeaderThatKeepsItsPlace(t *testing.T) {
 	a := lab.Nodes()[0].Admin
 	if groups, _ := cli(t, "groups", "--admin", a); !regexp.MustCompile(`DOWN.*c-1`).MatchString(groups) {
 		t.Errorf("no write is served, and groups shows nothing down:\n%s", groups)
+	} else if strings.Contains(groups, "far behind") {
+		t.Errorf("groups blames a backlog:\n%s", groups)
 	}
 	if _, err := cli(t, "remove", "c-1", "--admin", a); err == nil {
 		t.Error("remove went ahead while every group was down")

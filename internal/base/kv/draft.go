@@ -18,7 +18,7 @@ func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
 	if !Decide(t, v).Writes {
 		return nil
 	}
-	d := draft{snapshot: w, at: rev - 1, rev: rev}
+	d := draft{snapshot: w, at: rev - 1, rev: rev, puts: make([]put, 0, len(t.Then))}
 	follow(t, v, d.add)
 	for _, span := range d.deleted {
 		if err := w.Delete(span, rev); err != nil {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
@@ -23,11 +25,12 @@ const (
 
 	// A dial into a cut hangs, and TCP would not retry it for a second or more after the cut heals.
 	// So while one patient attempt waits, for the sake of very slow paths, brief ones are started
-	// beside it: at most briefDial/hedgeEvery at once.
+	// beside it. Each that is open when the cut heals may cost both ends a handshake. So a brief one
+	// ends once its answer is hedgeEvery overdue, and none starts just after another has been answered.
 	patientDial = 10 * time.Second
 	briefDial   = 1500 * time.Millisecond
 	hedgeEvery  = 200 * time.Millisecond
-	firstHedge  = time.Second // when there has been no sign of trouble
+	firstHedge  = time.Second // when there has been no sign of trouble, or an answer
 )
 
 // A conn is a connection, and the socket under it if it uses TLS.
@@ -76,9 +79,20 @@ func (l *link) race(ctx context.Context, troubled, longCut bool) (*conn, error) 
 
 	won := make(chan *conn)
 	lost := make(chan error, 1)
-	attempt := func(timeout time.Duration) {
-		c, err := l.dial(ctx, timeout, false)
+	var greetingUntil atomic.Int64 // an attempt has been answered, and has until then for its handshake
+	attempt := func(timeout, answerWithin time.Duration) {
+		dialling, giveUp := context.WithCancelCause(ctx)
+		defer giveUp(nil)
+		unanswered := time.AfterFunc(answerWithin, func() { giveUp(context.DeadlineExceeded) })
+		defer unanswered.Stop()
+		var until int64
+		c, err := l.dial(dialling, timeout, false, func() {
+			unanswered.Stop()
+			until = int64(now() + firstHedge)
+			greetingUntil.Store(until)
+		})
 		if err != nil {
+			greetingUntil.CompareAndSwap(until, 0)
 			if timeout == patientDial {
 				lost <- err
 			}
@@ -90,7 +104,7 @@ func (l *link) race(ctx context.Context, troubled, longCut bool) (*conn, error) 
 			c.abort()
 		}
 	}
-	attempts.Go(func() { attempt(patientDial) })
+	attempts.Go(func() { attempt(patientDial, patientDial) })
 
 	hedge := time.NewTimer(firstHedge)
 	defer hedge.Stop()
@@ -106,8 +120,9 @@ func (l *link) race(ctx context.Context, troubled, longCut bool) (*conn, error) 
 			return nil, err
 		case <-hedge.C:
 			l.queue.expire(now() - staleUnconnected)
-			if wanted := l.queue.bytes.Load() > 0 || l.standsBy(); wanted && (!longCut || l.peer.mayHedge()) {
-				attempts.Go(func() { attempt(briefDial) })
+			wanted := int64(now()) >= greetingUntil.Load() && (l.queue.bytes.Load() > 0 || l.standsBy())
+			if wanted && (!longCut || l.peer.mayHedge()) {
+				attempts.Go(func() { attempt(briefDial, l.peer.roundTrip()+hedgeEvery) })
 			}
 			hedge.Reset(hedgeEvery)
 		}
@@ -121,8 +136,15 @@ func (p *peer) mayHedge() bool {
 	return at-p.connectedAt.Load() < int64(patientDial) || at-last >= int64(hedgeEvery) && p.hedgedAt.CompareAndSwap(last, at)
 }
 
-// dial makes one attempt at a connection and its handshake.
-func (l *link) dial(ctx context.Context, timeout time.Duration, duplex bool) (*conn, error) {
+// roundTrip returns the least that has lately been measured, or briefDial if none has.
+func (p *peer) roundTrip() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return cmp.Or(p.base.min(), briefDial)
+}
+
+// dial makes one attempt at a connection and its handshake. Between the two it calls answered, which may be nil.
+func (l *link) dial(ctx context.Context, timeout time.Duration, duplex bool, answered func()) (*conn, error) {
 	t, target := l.transport, *l.peer.member.Load()
 	id := t.identity.Load()
 	if id == nil {
@@ -133,7 +155,7 @@ func (l *link) dial(ctx context.Context, timeout time.Duration, duplex bool) (*c
 
 	remote := target.Site != id.self.Site
 	h := &hello{Cluster: id.cluster, From: id.self, Expected: target.ID, Lane: l.lane, Duplex: duplex, Versions: t.Versions()}
-	c, err := t.open(ctx, target.Peer, remote, func(c *conn) error {
+	c, err := t.open(ctx, target.Peer, remote, answered, func(c *conn) error {
 		if remote && t.config.Proxy == "" && !duplex {
 			c.path, h.Protected = t.pathTo(target.Site), true
 		}
@@ -151,7 +173,7 @@ func (l *link) dial(ctx context.Context, timeout time.Duration, duplex bool) (*c
 	case errors.As(err, &refusal):
 		refusal.Peer, refusal.Expected = target, target.ID
 		t.report(refusal, target.Peer)
-	case err != nil && !errors.Is(ctx.Err(), context.Canceled):
+	case err != nil && !errors.Is(context.Cause(ctx), context.Canceled):
 		t.warn("cannot reach a peer", "peer", target.Name, "address", target.Peer, "error", err)
 	}
 	return c, err
@@ -179,7 +201,7 @@ func greet(c *conn, h *hello) error {
 
 // open connects to an address and runs an exchange there, all within ctx. The connection outlives ctx.
 func (t *Transport) open(
-	ctx context.Context, address string, remote bool, exchange func(*conn) error,
+	ctx context.Context, address string, remote bool, answered func(), exchange func(*conn) error,
 ) (*conn, error) {
 	proxied := remote && t.config.Proxy != ""
 	first := address
@@ -196,6 +218,9 @@ func (t *Transport) open(
 	if proxied {
 		err = tunnel(tcp, address)
 	}
+	if err == nil && answered != nil {
+		answered()
+	}
 	if err == nil && t.config.ClientTLS != nil {
 		secured := tls.Client(c.Conn, t.config.ClientTLS)
 		c.Conn, err = secured, secured.Handshake()
@@ -204,7 +229,7 @@ func (t *Transport) open(
 		err = exchange(c)
 	}
 	if !stop() {
-		err = ctx.Err()
+		err = context.Cause(ctx)
 	}
 	if err != nil {
 		c.abort()

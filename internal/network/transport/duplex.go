@@ -17,7 +17,7 @@ func (t *Transport) Duplex(to plan.NodeID, use func(net.Conn)) error {
 	if p == nil {
 		return fmt.Errorf("node %d is not a member", to)
 	}
-	c, err := p.links[wire.Client].dial(p.ctx, briefDial, true)
+	c, err := p.links[wire.Client].dial(p.ctx, briefDial, true, nil)
 	if err != nil {
 		return err
 	}

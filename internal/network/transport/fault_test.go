@@ -111,7 +111,7 @@ func TestOnlyNodesConnectOverTLS(t *testing.T) {
 		intruder := startBlank(t, 3, "", option)
 		intruder.SetIdentity(testCluster, intruder.member)
 		intruder.SetMembership(&membership.View{Members: []membership.Member{b.member}})
-		if _, err := intruder.peer(2).links[wire.Control].dial(t.Context(), timeout, false); err == nil {
+		if _, err := intruder.peer(2).links[wire.Control].dial(t.Context(), timeout, false, nil); err == nil {
 			t.Error("an intruder was accepted")
 		}
 	}

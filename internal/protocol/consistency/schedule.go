@@ -18,8 +18,9 @@ const (
 	// also about what the average node hashes. It stretches the interval on a large cluster.
 	checkRate = 4 << 20
 	// checkGap is the least time between a node's periodic checks, however small its groups. Each check
-	// wakes a group that would otherwise send nothing.
-	checkGap = 250 * time.Millisecond
+	// wakes a group that would otherwise send nothing. It also has each replica's loop commit the writes that its store
+	// has gathered, so a node whose loop is never idle waits for busyCheckGap more. See journal/many-groups.md.
+	checkGap, busyCheckGap = 250 * time.Millisecond, 5 * time.Second
 	// A node leads up to maxRounds checks at once, if an operator is waiting and the groups have at most smallGroup bytes.
 	// Those take two round trips and next to no hashing.
 	maxRounds, smallGroup = 16, hashStep / 4
@@ -233,7 +234,8 @@ func (c *Checker) conclude(round *round) group.Command {
 	if round.leader != nil {
 		c.notesOn(round.leader).triedAt = now
 	}
-	pause := max(checkGap, time.Duration(float64(round.bytes)/checkRate*float64(time.Second)))
+	gap := checkGap + time.Duration(c.node.Busy()*float64(busyCheckGap))
+	pause := max(gap, time.Duration(float64(round.bytes)/checkRate*float64(time.Second)))
 	i := slices.Index(s.rounds, round)
 	s.rounds, s.pausedUntil = slices.Delete(s.rounds, i, i+1), now.Add(pause)
 	s.wasSmall = round.bytes <= smallGroup*int64(len(round.compare.Sums))

@@ -1,56 +1,86 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
 )
 
 // Keys that are written in order all go to one group, and so to one node of each site. So the group at the front of such
 // a load has the ranges beyond it split off and scattered while they are empty. Each of those does the same when the
 // load reaches it. A wrong guess leaves a few empty groups, which merge away.
+//
+// Keys at random fill all parts of a group at once, and moving those later takes far longer. So such a group is cut
+// early, into one part for each node of a site, and those are scattered.
 const (
-	// aheadAfter is the size at which a group begins that. A smaller load needs no more groups.
+	// aheadAfter is the size at which a load in order begins that. A smaller one needs no more groups.
 	aheadAfter = maxGroupBytes * 2 / 3
 	// The ranges ahead are to last for aheadTime, which is a few times what a move takes.
 	aheadTime          = 10 * time.Second
 	minAhead, maxAhead = 2, 16
+	// A load is judged once its trail stands for sampledBytes, and then once in lookInterval.
+	sampledBytes, lookInterval = 28 << 20, 500 * time.Millisecond
 )
 
-// splitAhead orders the splits ahead of a load, each of them once.
-func (r *resizer) splitAhead() {
-	growth := r.replica.Growth()
-	if len(growth.Trail) < cut.MinTrail || r.replica.Group() == plan.SystemGroup {
-		r.farthest = "" // the next load may be of lower keys
+// spreadLoad orders the splits and moves that a bulk load of the group needs.
+func (r *resizer) spreadLoad(balancer *rebalance.Balancer) {
+	growth, now := r.replica.Growth(), r.node.view.Clock.Now()
+	sampled, grown := len(growth.Trail)*growth.Spacing, r.loaded != 0 && growth.Total > r.loaded
+	r.loaded = growth.Total
+	if sampled < sampledBytes || !grown || now < r.nextLook || r.replica.Group() == plan.SystemGroup {
 		return
 	}
-	newest := growth.Trail[len(growth.Trail)-1]
-	if newest == r.front {
-		return
+	r.nextLook = now.Add(lookInterval)
+	var cells []cut.Cell
+	reason := "ahead"
+	turn, round := r.node.view.Places.Turn(r.replica.Plan().Goal.Replicas)
+	if !growth.Random {
+		cells = r.cellsAhead(growth, turn, max(round, 1), sampled >= aheadAfter/2 && balancer.Outweighs(sampled))
+	} else if unsplit := int64(sampled) > growth.Total*7/8; unsplit && balancer.Outweighs(sampled) {
+		reason = "random"
+		for i, key := range slices.Concat([]string{r.replica.Span().Start}, cut.Shares(growth, int(round))) {
+			cells = append(cells, cut.Cell{Start: key, Number: turn + uint32(i)})
+		}
 	}
-	r.front = newest
-	n := min(minAhead+int(growth.Rate*aheadTime.Seconds()/aheadAfter), maxAhead)
-	cells, onGrid := cut.Ahead(r.replica.Span(), growth, n)
-	if len(cells) == 0 {
-		return
-	}
-	// A group that ends within the next cell has been given its bounds by somebody who knew better.
-	if !onGrid && (r.replica.Usage().TotalBytes < aheadAfter || !r.replica.Span().Contains(cells[min(1, len(cells)-1)].Start)) {
-		return
-	}
-	for _, cell := range cells {
-		if cell.Start > r.farthest {
-			r.farthest = cell.Start
-			r.node.out.command(Command{Kind: Scatter, Group: r.replica.Group(), Key: cell.Start, Turn: cell.Number})
-			r.node.out.report(event.Event{Kind: event.SplitChosen, Group: r.replica.Group(), Reason: "ahead"})
+	for _, cell := range slices.Backward(cells) {
+		r.nextLook = now.Add(aheadTime / 2) // an order that is repeated has the cell stay where it is
+		r.node.out.command(Command{Kind: Scatter, Group: r.replica.Group(), Key: cell.Start, Turn: cell.Number})
+		if span := r.replica.Span(); cell.Start > span.Start && cell.Start < span.End {
+			r.node.out.report(event.Event{Kind: event.SplitChosen, Group: r.replica.Group(), Reason: reason})
 		}
 	}
 }
 
-// Scatter moves a group that this node leads to the nodes whose turn it is, unless it has grown too large to move
-// cheaply. It is repeated until it reports that no more is to be done.
+// cellsAhead returns the ranges ahead of a load in order, numbered so that the first goes to the node after the group's.
+// If the load is most of a site's data it begins sooner, and the group takes its own turn in every site.
+func (r *resizer) cellsAhead(growth cut.Growth, turn, round uint32, mostData bool) []cut.Cell {
+	n := min(minAhead+int(growth.Rate*aheadTime.Seconds()/aheadAfter), maxAhead)
+	cells, onGrid := cut.Ahead(r.replica.Span(), growth, n)
+	if len(cells) == 0 {
+		return nil
+	}
+	// A group that ends within the next cell, but not on the grid, has been given its bounds by somebody who knew better.
+	small := max(r.replica.Usage().TotalBytes, growth.Total) < aheadAfter && !mostData
+	onGrid = onGrid || r.replica.Span().End == cells[0].Start
+	if !onGrid && (small || !r.replica.Span().Contains(cells[min(1, len(cells)-1)].Start)) {
+		return nil
+	}
+	shift := (turn + 1 + round - cells[0].Number%round) % round
+	for i := range cells {
+		cells[i].Number += shift
+	}
+	if mostData && !onGrid {
+		return slices.Insert(cells, 0, cut.Cell{Start: r.replica.Span().Start, Number: turn})
+	}
+	return cells
+}
+
+// Scatter moves a group that this node leads to the nodes whose turn it is, unless it is too large to move
+// cheaply and no load is making it larger. It is repeated until it reports that no more is to be done.
 func (c *Controller) Scatter(group plan.GroupID, turn uint32) (done bool) {
 	m := c.members[group]
 	if c.shared.settings.Manual {
@@ -67,7 +97,7 @@ func (c *Controller) Scatter(group plan.GroupID, turn uint32) (done bool) {
 	if s == nil {
 		return false
 	}
-	done = p.placer.Deal(&s.group, p.placer.Arrange(&s.group, s.choice, s.spared), turn)
+	done = p.placer.Deal(&s.group, p.placer.Arrange(&s.group, s.choice, s.spared), turn, m.Growth().Total > 0)
 	p.place(s, decision{Choice: s.choice}, s.timing)
 	return done
 }

@@ -71,8 +71,10 @@ type Replica interface {
 	Applied() uint64          // how many entries it has applied, a large one counting as several
 	Unwritten() time.Duration // the time since its last write, by the cluster's clock; zero if it has had none
 	Usage() wire.Usage
+	Measured() bool // see rebalance.Replica
 	Middle() string // a key that halves its live bytes, or "" if none is known
 	Growth() cut.Growth
+	LoadRate() float64 // see rebalance.Replica
 
 	// Steerable reports whether this replica leads and can take commands. The rest is only for one that can.
 	Steerable() bool
@@ -361,7 +363,7 @@ func (c *Controller) visit(m *member) {
 		return
 	}
 	p := c.lead(m)
-	p.resizer.splitAhead()
+	p.resizer.spreadLoad(c.balancer)
 	if c.shared.runs.enrol(p); p.due() && m.Steerable() {
 		spared := p.links.spared
 		if wrote := p.evaluate(); wrote {

@@ -212,14 +212,26 @@ func (p *planner) choose(s *situation, w window) decision {
 		return p.obey(s, v)
 	}
 	if counts, elapsed := p.evidence(s, w); counts != nil {
-		if to, ok := p.placer.Spill(s.model, s.choice); ok {
-			return decision{to, "saturated", "its leader's node was saturated"}
+		if d = p.spill(s); d.made() {
+			return d
 		}
 		if d = p.price(s, counts, elapsed); d.made() {
 			return d
 		}
 	}
 	return p.scatter(s)
+}
+
+// spill decides on another leader if this node is saturated. A group whose run is about to switch waits for that, since
+// it would leave the run's evidence behind, and keep a plan that no longer suits it.
+func (p *planner) spill(s *situation) decision {
+	if p.enrolment.pooled() && p.enrolment.run.deciding() {
+		return decision{Choice: s.choice}
+	}
+	if to, ok := p.placer.Spill(s.model, s.choice, p.node.planners > fewGroups); ok {
+		return decision{to, "saturated", "its leader's node was saturated"}
+	}
+	return decision{Choice: s.choice}
 }
 
 // price enters some operations in the group's own ledger. In a run, that is only to find what the others do not share.

@@ -58,8 +58,8 @@ type resizer struct {
 	contention model.Contention // estimated from the samples at each search
 	lowestKey  string           // of the last splits that were ordered
 	progressed clock.Instant    // when they were ordered, or when one of them was last made
-	front      string           // the newest key of a load, when splitAhead last looked
-	farthest   string           // of the splits that it has ordered
+	loaded     int64            // the bytes of a bulk load, at the last call of spreadLoad
+	nextLook   clock.Instant    // when that may look at its keys again
 
 	since   clock.Instant // when this node began to lead
 	active  clock.Instant // when the group last had traffic, or else since
@@ -137,7 +137,12 @@ func (r *resizer) search(s *situation) []string {
 	if limits.replicas >= maxReplicas {
 		return nil
 	}
-	return cut.Boundaries(samples, cut.Judge(s.model))
+	// Each batch of a load in order comes from one site, which says nothing of who will use its keys.
+	bounds, growth := cut.Boundaries(samples, cut.Judge(s.model)), r.replica.Growth()
+	if len(bounds) == 0 || growth.Rate > 0 && cut.IsCell(s.span) {
+		return nil
+	}
+	return slices.DeleteFunc(bounds, cut.Swept(growth).Contains)
 }
 
 // halve splits a group that is too busy for one node, and reports whether it did.

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -19,6 +21,8 @@ const (
 	verdictLasts = 10 * time.Second
 	// barredFor is how long a run passes over a plan for which one of its groups has been refused room.
 	barredFor = 2 * time.Second
+	// fallbackShare is the least share of a verdict's gain for which a group takes another plan in its place.
+	fallbackShare = 0.25
 )
 
 // A run is groups that this node leads, which follow one choice under one policy, are neighbours among such groups,
@@ -52,10 +56,11 @@ type pricing struct {
 // A verdict is a switch that has won in a run's ledger. Each group makes it when it has a slot and has been granted room.
 type verdict struct {
 	decide.Candidate
-	groups  int           // that were priced
-	portion int           // how many it is for
-	rates   model.Flows   // of them all
-	ledger  decide.Ledger // as it is after the switch
+	choices []model.Choice // the candidate's, and then those for a group that is refused room for it, the best first
+	groups  int            // that were priced
+	portion int            // how many it is for
+	rates   model.Flows    // of them all
+	ledger  decide.Ledger  // as it is after the switch
 	at      clock.Instant
 	void    bool // the traffic no longer favours it
 }
@@ -107,15 +112,32 @@ func (r *run) pronounce(s *situation, step decide.Step) {
 		}
 	}
 	v.ledger.Switch(step, v.Choice)
+	if v.choices = []model.Choice{v.Choice}; v.Saving >= rebalance.GreatSaving {
+		v.choices = append(v.choices, fallbacks(s.model, s.choice, v.Choice)...)
+	}
 	if r.verdict = v; v.portion == len(r.members) {
 		r.ledger = r.ledger.Memory() // the groups that are left behind must earn their next verdict afresh
 	}
 	total := max(operations(r.members), 1)
 	for _, p := range r.members[:v.portion] {
 		if e := &p.enrolment; !e.apart && v.at.Sub(e.joined) >= warmUp {
-			e.verdict, e.share = v, e.profile.Total().Sum()/total
+			e.verdict, e.refusals, e.share = v, 0, e.profile.Total().Sum()/total
 		}
 	}
+}
+
+// fallbacks returns the best choice under each other leader than a winner's, if that has enough of its gain, the best first.
+// When every node is busy, a group can then at least drop the readers that are keeping them so.
+func fallbacks(m *model.Model, from, winner model.Choice) (choices []model.Choice) {
+	all, limit := m.Choices(), m.Mean(from)-fallbackShare*max(m.Mean(from)-m.Mean(winner), 0)
+	for leader := range (m.Bounds.Leaders &^ model.Only(winner.Leader)).All() {
+		led := slices.DeleteFunc(slices.Clone(all), func(c model.Choice) bool { return c.Leader != leader })
+		if best, mean, ok := m.Best(led); ok && mean < limit {
+			choices = append(choices, best)
+		}
+	}
+	slices.SortStableFunc(choices, func(a, b model.Choice) int { return cmp.Compare(m.Mean(a), m.Mean(b)) })
+	return choices
 }
 
 // deciding reports whether a plan is so far ahead that a verdict is near. A group that went by its own ledger now
@@ -165,15 +187,20 @@ func (p *planner) pending() *verdict {
 
 // obey decides on a verdict's choice, unless something that concerns this group alone is in the way.
 func (p *planner) obey(s *situation, v *verdict) decision {
-	c, r := &p.chooser, p.enrolment.run
-	if c.claimant.Refused(s.model, s.choice, v.Choice) {
+	c, e, r := &p.chooser, &p.enrolment, p.enrolment.run
+	for c.claimant.Refused(s.model, s.choice, v.choices[e.refusals]) {
 		if r.barred == nil {
 			r.barred = make(map[model.Choice]clock.Instant)
 		}
-		r.barred[v.Choice], p.enrolment.verdict = s.view.Clock.Now().Add(barredFor), nil
-		return decision{Choice: s.choice}
+		r.barred[v.choices[e.refusals]] = s.view.Clock.Now().Add(barredFor)
+		if e.refusals++; e.refusals == len(v.choices) {
+			e.verdict = nil
+			return decision{Choice: s.choice}
+		}
 	}
-	if c.candidate = v.Candidate; !s.model.Allows(v.Choice) {
+	to := v.choices[e.refusals]
+	c.candidate = v.Candidate
+	if c.candidate.Choice = to; !s.model.Allows(to) {
 		c.candidate.Obstacle = "a replica that it needs is behind, or a link has no room"
 		return decision{Choice: s.choice}
 	}
@@ -181,8 +208,12 @@ func (p *planner) obey(s *situation, v *verdict) decision {
 	if c.candidate.Obstacle = c.obstacle(s, &c.candidate); c.candidate.Obstacle != "" {
 		return decision{Choice: s.choice}
 	}
-	c.ledger, p.partners.Partners, p.enrolment.verdict = v.ledger, r.partners.Partners, nil
-	c.claimant.Take(c.claimant.ForSwitch(s.model, s.choice, v.Choice))
-	return decision{v.Choice, "latency", fmt.Sprintf("it would have saved %.0f%% of the latency of %d like groups in the last %.1f s",
-		100*v.Saving, v.groups, v.Age.Seconds())}
+	c.ledger, p.partners.Partners, e.verdict = v.ledger, r.partners.Partners, nil
+	c.claimant.Take(c.claimant.ForSwitch(s.model, s.choice, to))
+	subject := "it"
+	if to != v.Choice {
+		subject, c.candidate = "there is no room for "+s.view.World.Describe(v.Choice)+", which", decide.Candidate{}
+	}
+	return decision{to, "latency", fmt.Sprintf("%s would have saved %.0f%% of the latency of %d like groups in the last %.1f s",
+		subject, 100*v.Saving, v.groups, v.Age.Seconds())}
 }

@@ -55,8 +55,9 @@ type enrolment struct {
 	profile model.Flows // see package cut; it outlasts the run
 	apart   bool        // its profile is unlike the others', so it is priced by itself
 
-	verdict *verdict // that it has yet to follow
-	share   float64  // of the traffic that the verdict was for
+	verdict  *verdict // that it has yet to follow
+	refusals int      // how many of its choices the group has been refused room for
+	share    float64  // of the traffic that the verdict was for
 }
 
 // pooled reports whether the group's run chooses for it.
@@ -98,12 +99,17 @@ func (s *runSet) enrol(p *planner) {
 	if len(s.byKey[key]) == 0 {
 		s.insert(&run{node: p.node, key: key}, 0)
 	}
-	runs := s.byKey[key]
-	after := sort.Search(len(runs), func(i int) bool { return runs[i].start > p.span.Start })
 	if e.profile == nil {
 		e.profile = make(model.Flows, len(view.World.Names))
 	}
-	runs[max(after-1, 0)].admit(p)
+	s.runFor(key, p.span.Start).admit(p)
+}
+
+// runFor returns the run, of those with a key, that has the groups which start at start.
+func (s *runSet) runFor(key runKey, start string) *run {
+	runs := s.byKey[key]
+	after := sort.Search(len(runs), func(i int) bool { return runs[i].start > start })
+	return runs[max(after-1, 0)]
 }
 
 func (r *run) admit(p *planner) {
@@ -193,7 +199,8 @@ func (s *runSet) join(r *run) {
 		return
 	}
 	r.tried = now
-	left := runs[slices.Index(runs, r)-1]
+	i := slices.Index(runs, r)
+	left := runs[i-1]
 	all := slices.Concat(left.members, r.members)
 	if _, deviations := cut.Step(profilesOf(all)); deviations < joinAt {
 		if len(r.members) > len(left.members) {
@@ -201,6 +208,7 @@ func (s *runSet) join(r *run) {
 		}
 		left.adopt(all)
 		r.members = nil
+		s.byKey[r.key] = slices.Delete(runs, i, i+1) // at once, or it would admit groups among those that left now has
 	}
 }
 

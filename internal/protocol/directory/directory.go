@@ -79,6 +79,18 @@ func (d *Directory) Learn(news plan.Descriptor) {
 	d.overwrite(news, keys.Span{Start: news.Span.Start, End: end})
 }
 
+// LearnMany is Learn for each of very many descriptors. If they are in order, it moves each entry once, and not once for each.
+func (d *Directory) LearnMany(all []plan.Descriptor) {
+	later := d.entries
+	d.entries = make([]plan.Descriptor, 0, len(later)+len(all))
+	for _, news := range all {
+		reached := sort.Search(len(later), func(i int) bool { return later[i].Span.Start >= news.Span.End })
+		d.entries, later = append(d.entries, later[:reached]...), later[reached:]
+		d.Learn(news)
+	}
+	d.entries = append(d.entries, later...)
+}
+
 // overwrite makes news the entry for some of its keys, if there are any.
 func (d *Directory) overwrite(news plan.Descriptor, span keys.Span) {
 	if span.Empty() {

@@ -2,6 +2,8 @@ package directory
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -39,4 +41,52 @@ func TestNewerEpochsWinKeyByKey(t *testing.T) {
 	if _, known := d.Lookup("z"); known {
 		t.Error("found a key past the last span")
 	}
+}
+
+func numbered(from, to int, epoch plan.Epoch) plan.Descriptor {
+	return plan.Descriptor{Span: keys.Span{Start: fmt.Sprintf("%06d", from), End: fmt.Sprintf("%06d", to)}, Epoch: epoch}
+}
+
+func TestLearningManyIsLearningEachInTurn(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var together, singly Directory
+		for range 4 {
+			var all []plan.Descriptor
+			for range 10 {
+				from := random.IntN(100)
+				all = append(all, numbered(from, from+1+random.IntN(12), plan.Epoch(random.IntN(4))))
+				singly.Learn(all[len(all)-1])
+			}
+			if together.LearnMany(all); !reflect.DeepEqual(together.All(), singly.All()) {
+				t.Fatalf("after %v: %v, want %v", all, together.All(), singly.All())
+			}
+		}
+	}
+}
+
+// Each of a site's three nodes introduces its third of 20,000 groups.
+func BenchmarkIntroductions(b *testing.B) {
+	var nodes [3][]plan.Descriptor
+	for i := range 20_000 {
+		nodes[i%3] = append(nodes[i%3], numbered(i, i+1, 1))
+	}
+	b.Run("singly", func(b *testing.B) {
+		for b.Loop() {
+			var d Directory
+			for _, all := range nodes {
+				for _, news := range all {
+					d.Learn(news)
+				}
+			}
+		}
+	})
+	b.Run("together", func(b *testing.B) {
+		for b.Loop() {
+			var d Directory
+			for _, all := range nodes {
+				d.LearnMany(all)
+			}
+		}
+	})
 }

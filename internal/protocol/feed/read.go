@@ -70,7 +70,7 @@ func (s *Source) startRead(sub *subscription, resolved kv.Revision) bool {
 		_ = r.fetch(nil, s.Node.Knobs.FeedPageBytes) // only the store can fail
 		s.conclude(r)
 		return true
-	case unknown >= largePage:
+	case unknown >= largePage, unknown > 0 && sub.behind:
 		kind = largeFetch
 	case len(r.changes) == 0:
 		r.parts, r.whole = sub.backlog.due(resolved)
@@ -197,6 +197,7 @@ func (s *Source) conclude(r *read) {
 	} else {
 		s.edit(sub, func(b *backlog) { b.sent(r.changes[r.fetched-1]) })
 	}
+	s.classify(sub)
 	if s.report(sub, r.events, r.resolved); sub.waiting() {
 		s.wake(sub)
 	}

@@ -23,14 +23,23 @@ import (
 const (
 	// Looking at a replica takes about 1.5 µs, nearly all in cache misses. After a poll a source rests for pausePerReplica
 	// for each, which keeps polls to a tenth of the loop, and for at least minPause, which gathers events. A poll takes no
-	// further subscription after maxEffort replicas.
+	// further subscription after maxEffort replicas, and then catchUpEffort for those that are behind, whose pause the others share.
 	minPause, pausePerReplica = 2 * time.Millisecond, 16 * time.Microsecond
-	maxEffort                 = 2048
+	maxEffort, catchUpEffort  = 2048, 256
 	// sweepEvery is how often a source looks for replicas whose subscriptions are in trouble, though they may be idle.
 	// With thousands of replicas it is less often.
 	sweepEvery, sweepPerReplica = 250 * time.Millisecond, 100 * time.Microsecond
 	// A leader with no ceiling closes only what it is asked to, so it is asked once its closings are this old.
 	askToCloseAfter = 500 * time.Millisecond
+	// History is old after oldAfter, which is longer than a write takes to be resolved in another site.
+	oldAfter = time.Second
+	// A subscription starts no read while its session has more than sessionPages queued, or catchUpPages if it is behind.
+	// The difference exceeds what large fetches under way can add, so the current ones still find room.
+	catchUpPages = 2
+	sessionPages = catchUpPages + jobsPerKind + 1
+	// Busy current ones could keep the session too full for the others for ever. So once in catchUpEvery, one read that
+	// is behind may start with more queued than those leave, if one of them has had a read since its last.
+	catchUpEvery, overduePages = 100 * time.Millisecond, 2 * sessionPages
 )
 
 // SourceConfig is what a source needs of its node.
@@ -60,7 +69,8 @@ type Source struct {
 	nodes    *btree.FreeListG[note]
 	bytes    int // of all backlogs
 
-	pending []*subscription // those that the next poll examines
+	current []*subscription // those that are pending, for polls to examine
+	behind  []*subscription // the same, of those that are behind
 	rota    []*subscription // all, and some that have ended, in order of progressAt
 	running [readKinds]int
 	filling [readKinds]*job
@@ -73,7 +83,9 @@ type Source struct {
 
 type sourceSession struct {
 	session[wire.FeedUpdate]
-	subs map[uint64]*subscription
+	caughtUpAt   clock.Instant // when a subscription that was behind last started a read
+	currentSince bool          // a current one has started a read since then
+	subs         map[uint64]*subscription
 }
 
 // A subscription is the source's end of a leg.
@@ -95,6 +107,7 @@ type subscription struct {
 	progressDue bool
 	progressAt  clock.Instant
 	pending     bool
+	behind      bool // see classify
 }
 
 func (sub *subscription) ended() bool { return len(sub.keys) == 0 }
@@ -189,8 +202,12 @@ func (s *Source) shed() {
 }
 
 func (s *Source) wake(sub *subscription) {
-	if !sub.pending {
-		sub.pending, s.pending = true, append(s.pending, sub)
+	switch {
+	case sub.pending:
+	case sub.behind:
+		sub.pending, s.behind = true, append(s.behind, sub)
+	default:
+		sub.pending, s.current = true, append(s.current, sub)
 	}
 }
 
@@ -319,7 +336,7 @@ func (s *Source) endSessions(over func(*sourceSession) bool) {
 
 // Flush must end each iteration, since closings, entries and the clock can all raise a resolved revision.
 func (s *Source) Flush() {
-	if s.deferred = len(s.pending) > 0; s.deferred && s.Node.Clock.Now() >= s.pollAt {
+	if s.deferred = len(s.current)+len(s.behind) > 0; s.deferred && s.Node.Clock.Now() >= s.pollAt {
 		s.poll()
 	}
 	if s.bytes > s.Node.Knobs.FeedBacklogBytes {
@@ -344,24 +361,44 @@ func (s *Source) Due() clock.Instant {
 	return 0
 }
 
-// poll examines the subscriptions that are pending, in turn.
+// poll examines the subscriptions that are pending: the current ones, and then a few of those that are behind.
 func (s *Source) poll() {
-	left := len(s.pending)
-	for most := s.effort + maxEffort; left > 0 && s.effort < most; left-- {
-		sub := s.pending[0]
-		s.pending[0], s.pending, sub.pending = nil, s.pending[1:], false
-		if !sub.ended() && sub.read == nil && s.examine(sub) {
-			s.wake(sub)
-		}
-	}
+	left := s.examineSome(&s.current, maxEffort)
+	left += s.examineSome(&s.behind, catchUpEffort)
 	s.startJobs()
 	s.deferred = left > 0
 	s.pollAt, s.effort = s.Node.Clock.Now().Add(max(minPause, time.Duration(s.effort)*pausePerReplica)), 0
 }
 
+// examineSome examines a queue in turn, until it has made some effort. It returns how many it has not reached.
+func (s *Source) examineSome(queue *[]*subscription, effort int) (left int) {
+	left = len(*queue)
+	for most := s.effort + effort; left > 0 && s.effort < most; left-- {
+		sub := (*queue)[0]
+		(*queue)[0], *queue, sub.pending = nil, (*queue)[1:], false
+		if !sub.ended() && sub.read == nil && s.examine(sub) {
+			s.wake(sub)
+		}
+	}
+	return left
+}
+
+// classify notes whether a subscription is behind: working through old history that scans find. Age alone does not tell. One
+// whose changes are all noted may only have been delayed, and must not then lose its place to those that delayed it.
+func (s *Source) classify(sub *subscription) {
+	b := &sub.backlog
+	sub.behind = len(b.listed)+len(b.regions) > 0 && s.Node.Clock.Age(b.first().Revision) > oldAfter
+}
+
 // examine starts a subscription's next read, or tells of its progress. It reports whether it should stay pending.
 func (s *Source) examine(sub *subscription) bool {
-	if sub.session.bytes > 2*s.Node.Knobs.FeedPageBytes {
+	pages := sessionPages
+	if s.classify(sub); sub.behind {
+		if pages = catchUpPages; sub.session.currentSince && s.Node.Clock.Since(sub.session.caughtUpAt) >= catchUpEvery {
+			pages = overduePages
+		}
+	}
+	if sub.session.bytes > pages*s.Node.Knobs.FeedPageBytes {
 		s.effort++
 		return true
 	}
@@ -370,7 +407,14 @@ func (s *Source) examine(sub *subscription) bool {
 		return false
 	}
 	if sub.credit && sub.backlog.first().Revision <= resolved {
-		return !s.startRead(sub, resolved)
+		behind := sub.behind // a read can end at once, and classify it again
+		started := s.startRead(sub, resolved)
+		if started {
+			if sub.session.currentSince = !behind; behind {
+				sub.session.caughtUpAt = s.Node.Clock.Now()
+			}
+		}
+		return !started
 	}
 	s.report(sub, nil, resolved)
 	return sub.waiting() && sub.backlog.first().Revision > resolved

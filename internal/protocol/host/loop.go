@@ -50,6 +50,10 @@ func (h *Host) Persisted() {
 	h.shard.WakeAll() // those that lead must name their own readers afresh
 }
 
+// PutOffTick leaves any tick that is due to a later iteration. It is for one that has left packets waiting, which may be
+// the very answers that timers would ask for again. Heartbeats are still sent.
+func (h *Host) PutOffTick() { h.tickAt = max(h.tickAt, h.node.Clock.Now()+1) }
+
 // Flush ends an iteration. Inputs have only queued work so far. Flush does that work, which may queue more, and then
 // starts one sync and sends one packet for each peer and lane, for all groups together.
 // It reports whether work is left, so that another should follow at once.

@@ -12,6 +12,9 @@ import (
 
 // This file takes each message to the node, the shard, or whatever else it is for.
 
+// manyDescriptors is what the answer to a search has at most. A node that introduces all its replicas may send more.
+const manyDescriptors = 256
+
 // Receive takes in a packet. last is the node that it has just come from, which may have relayed it for a third.
 func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 	before := h.node.Clock.Reading()
@@ -65,6 +68,9 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	case *wire.Locate:
 		h.announcer.Answer(from, m, h.node.Knobs.MaxDescriptors)
 	case *wire.Located:
+		if len(m.Groups) > manyDescriptors {
+			h.router.Directory.LearnMany(m.Groups)
+		}
 		h.shard.Learn(m.Groups)
 	case *wire.LogQuery:
 		h.node.Peers.NoteLogQuery(from, m.Lineage)

@@ -21,6 +21,9 @@ const (
 	stuckGrace = 325 * time.Millisecond
 	// A peer that has only just been linked gets this long to be dialled and to answer.
 	firstAnswerWithin = time.Second
+	// An answer with this long a round trip does not revive a peer that has failed. A cut has held it back, and the
+	// connection that it came by has since been given up, so more silence follows.
+	staleAnswer = 2 * time.Second
 )
 
 // Contact is how a peer's heartbeats have been going in the last moment. Elections use it to start work before the
@@ -51,9 +54,16 @@ type detector struct {
 	heardAt    clock.Instant // its last heartbeat
 	answeredAt clock.Instant // about when it last heard this node, as its echoes tell
 	syncedAt   clock.Instant // the last rise of its sync counter
+	staleAt    clock.Instant // the first stale answer since the last that counted, or zero
 }
 
 func (d *detector) linked() bool { return d.linkedAt != 0 }
+
+// revivedBy reports whether an answer counts for a peer that has failed. A slow one does if its heartbeat was sent after
+// another slow one came: the route then works, and is merely long.
+func (d *detector) revivedBy(echo clock.Instant, rtt time.Duration) bool {
+	return rtt < staleAnswer || d.answeredAt == 0 || d.staleAt != 0 && echo > d.staleAt
+}
 
 // outOfTouchFor returns how long the peer has not been heard, or has not heard this node.
 func (d *detector) outOfTouchFor(now moment) time.Duration {

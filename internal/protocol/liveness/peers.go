@@ -234,8 +234,13 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 	}
 	p.Rollback.peer(from).confirmed = true
 	if h.Echo > peer.echo {
-		peer.echo, peer.answeredAt = h.Echo, max(peer.answeredAt, now.Add(-h.Held))
-		p.timing.measure(from, peer.site, now.Sub(h.Echo)-h.Held)
+		peer.echo = h.Echo
+		if rtt := now.Sub(h.Echo) - h.Held; peer.wasAlive || peer.revivedBy(h.Echo, rtt) {
+			peer.answeredAt, peer.staleAt = max(peer.answeredAt, now.Add(-h.Held)), 0
+			p.timing.measure(from, peer.site, rtt)
+		} else {
+			peer.staleAt = cmp.Or(peer.staleAt, now)
+		}
 	}
 	return true
 }

@@ -92,6 +92,9 @@ type View interface {
 	Inherits() bool
 	// Rebooted reports whether a node has been heard to boot within a time.
 	Rebooted(id plan.NodeID, within time.Duration) bool
+	// AwaitsLease reports whether a peer has lately restarted, not warm, and has no membership lease. Until it has, its
+	// replicas of data groups do not begin their rollback checks.
+	AwaitsLease(plan.NodeID) bool
 	// Echo returns the Sent of a node's newest heartbeat, and the boot that it came from. The first is never zero.
 	Echo(plan.NodeID) (clock.Instant, uint32)
 	// Predates reports whether a candidacy may have begun before this node's boot, or that of a node whose queries it has
@@ -218,6 +221,12 @@ func (p *Peers) Rebooted(id plan.NodeID, within time.Duration) bool {
 	}
 	metAt := p.Rollback.known(id).metAt
 	return metAt != 0 && p.clock.Since(metAt) < within
+}
+
+// AwaitsLease implements View.
+func (p *Peers) AwaitsLease(id plan.NodeID) bool {
+	peer := p.byID[id]
+	return peer != nil && peer.unleased && p.Lineage(id) == wire.Lineage(p.Nonce(id)) && p.Rebooted(id, MemberLeaseTerm)
 }
 
 // Confirmed reports whether a node has found nothing wrong with the disk that this one booted from.

@@ -29,6 +29,9 @@ const (
 	// Work counts for more on a loop that is busier than comfortable, and double for each further doubling.
 	// Machines differ, and so do requests: only the loop itself shows that its node has too much.
 	comfortable, doubling = 0.6, 0.22
+
+	// A node knows its bytes once no more than fewUnsized of its replicas, or one in unsizedShare, have yet to be measured.
+	fewUnsized, unsizedShare = 8, 16
 )
 
 // nodeLoad is what a node's replicas ask of it. As of the last measurement, total is the sum of their loads.
@@ -40,6 +43,7 @@ type nodeLoad struct {
 	measured    clock.Instant
 	total       place.Load
 	leadingWork float64 // the part of total.Work that is due to leading
+	unsized     int     // how many of the replicas are unsized
 	disk        place.Disk
 	busy        float64       // the share of the time that the loop is working, averaged as the work is
 	steadyWork  float64       // the total work when it last changed
@@ -49,12 +53,14 @@ type nodeLoad struct {
 // replicaLoad is what one replica asks of its node.
 type replicaLoad struct {
 	Replica
-	added  clock.Instant
-	moved  bool // it came here to take the place of another replica in this site
-	placed bool // it has an open Placer
+	added   clock.Instant
+	moved   bool // it came here to take the place of another replica in this site
+	placed  bool // it has an open Placer
+	unsized bool // the node started with it, and has yet to measure it
 
 	reads, applied      uint64  // its counts at the last measurement
 	readRate, entryRate float64 // a second
+	loadRate            float64 // the part of entryRate that is due to a bulk load
 	load                place.Load
 	leading             place.Load    // the part of load that is due to leading
 	tooBusyFor          time.Duration // how long it has had too much work for one node
@@ -62,7 +68,7 @@ type replicaLoad struct {
 
 func (n *nodeLoad) add(r Replica) {
 	invariant.Check(n.byGroup[r.Group()] == nil, "a node counts one replica of each group")
-	l := &replicaLoad{Replica: r, added: n.view.Clock.Now()}
+	l := &replicaLoad{Replica: r, added: n.view.Clock.Now(), unsized: n.measured == 0}
 	l.moved = inTransit(n.view, r.Plan()) && !r.Plan().Voters.Has(n.view.Self)
 	n.byGroup[r.Group()] = l
 	n.replicas = append(n.replicas, l)
@@ -82,10 +88,13 @@ func (n *nodeLoad) measure(moving bool) {
 	now := n.view.Clock.Now()
 	seconds := max(now.Sub(n.measured), time.Millisecond).Seconds()
 	keep := math.Exp(-seconds / loadWindow.Seconds())
-	n.measured, n.total, n.leadingWork = now, place.Load{}, 0
+	n.measured, n.total, n.leadingWork, n.unsized = now, place.Load{}, 0, 0
 	n.busy = keep*n.busy + (1-keep)*n.view.Busy()
 	weight := n.weight()
 	for _, r := range n.replicas {
+		if r.unsized = r.unsized && !r.Measured(); r.unsized {
+			n.unsized++
+		}
 		bytes := float64(r.Usage().TotalBytes)
 		r.load.Bytes = bytes
 		if r.Dormant() {
@@ -106,15 +115,27 @@ func (n *nodeLoad) measure(moving bool) {
 	}
 }
 
+// sizing reports whether the node has yet to learn how much it holds. That takes minutes after a restart, since it measures
+// one replica at a time. Meanwhile it seems nearly empty, and its replicas seem to cost nothing to move.
+func (n *nodeLoad) sizing() bool { return n.unsized > max(fewUnsized, len(n.replicas)/unsizedShare) }
+
 func (r *replicaLoad) updateRates(keep, seconds float64) {
 	reads, applied := r.Reads(), r.Applied()
 	if r.applied == 0 || applied < r.applied { // a snapshot's entries were not applied here
 		r.applied = applied
 	}
+	if r.growing() && r.LoadRate() == 0 { // the average would keep its bytes from being evened out for 10 s
+		r.entryRate, r.loadRate = 0, 0
+	}
 	r.readRate = keep*r.readRate + (1-keep)*float64(reads-r.reads)/seconds
 	r.entryRate = keep*r.entryRate + (1-keep)*float64(applied-r.applied)/seconds
+	r.loadRate = max(keep*r.loadRate, r.LoadRate())
 	r.reads, r.applied = reads, applied
 }
+
+// growing reports whether much of the replica's work is a bulk load. That goes as fast as it is let, and then moves on or
+// ends. So splits and moves for that work would only slow it, and leave the bytes uneven.
+func (r *replicaLoad) growing() bool { return 4*r.loadRate > r.readRate+r.entryRate+1 }
 
 // halve is for a group that is being split, long before the averages would show that.
 func (r *replicaLoad) halve() {

@@ -179,9 +179,9 @@ func (p *Placer) Gather(g *place.Group) {
 }
 
 // Deal starts the moves that take a small group to the nodes whose turn it is, given the layout that it would otherwise
-// have. It reports whether none is left to make.
-func (p *Placer) Deal(g *place.Group, layout plan.Layout, turn uint32) (done bool) {
-	if p.replica.Usage().TotalBytes > smallGroup {
+// have. With anySize it moves a large one too. It reports whether none is left to make.
+func (p *Placer) Deal(g *place.Group, layout plan.Layout, turn uint32, anySize bool) (done bool) {
+	if p.replica.Usage().TotalBytes > smallGroup && !anySize {
 		return true
 	}
 	if len(p.moves) > 0 || !slices.Equal(layout.Replicas, g.Plan.Goal.Replicas) || !slices.Equal(layout.Replicas, g.Plan.Replicas) {

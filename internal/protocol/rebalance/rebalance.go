@@ -42,8 +42,10 @@ type Replica interface {
 	Applied() uint64     // how many entries it has applied, a large one counting as several
 	Reads() uint64       // how many reads it has handled
 	Usage() wire.Usage
-	Dormant() bool // nothing has happened to it for a long time
+	Measured() bool // Usage rests on a measurement; after a restart it starts from zero
+	Dormant() bool  // nothing has happened to it for a long time
 	Switching() bool
+	LoadRate() float64 // what a bulk load of new keys adds to Applied in a second
 }
 
 // Output is what a Balancer and its Placers ask of the node.
@@ -120,6 +122,9 @@ func (b *Balancer) Grant(from plan.NodeID, m *advice.Reserve) { b.reservations.g
 func (b *Balancer) Report(r *advice.LoadReport, peers int) {
 	b.load.measure(b.shedder.moving())
 	r.Load, r.Disk, r.Price, r.Offer = b.load.total, b.load.disk, b.load.price(), b.reservations.offer(peers)
+	if b.load.sizing() { // it offers no room, or its neighbours would fill it
+		r.Disk = place.Disk{Known: true}
+	}
 }
 
 // Balance gives away what the node has too much of.
@@ -130,6 +135,19 @@ func (b *Balancer) Balance() {
 	around := b.shedder.neighbourhood(nodes)
 	b.quota.renew(&b.load, around.neighbours)
 	b.shedder.shed(around)
+}
+
+// Outweighs reports whether so many bytes are known to be far more than the mean of this node and its neighbours.
+func (b *Balancer) Outweighs(bytes int) bool {
+	sum, nodes := b.load.total.Bytes, 1.0
+	for _, node := range b.view.Places.Neighbours(b.view.Self) {
+		peer, ok := b.peers[node]
+		if !ok {
+			return false
+		}
+		sum, nodes = sum+peer.Bytes, nodes+1
+	}
+	return nodes > 1 && float64(bytes) > 1.5*sum/nodes
 }
 
 // Flush sends the requests for room that have gathered, in one message to each node.

@@ -25,6 +25,8 @@ import (
 //	nodes                describes nodes (see controltest.Cluster.Describe); one that is "full" grants no room
 //	run for=D [busy=B]   lets time pass, and prints what g1 asks of leaders; with "obeyed" they move its replicas at once
 //	lead for=D [busy=B]  likewise, but prints how many of its groups g1 passes to other sites
+//	measure n=N          measures the first N groups, of those that were started as "unmeasured"
+//	report free=MIB      prints the bytes and the free disk that g1 reports, if it has so much free
 //	grant cpu=C in=I     has another node's leader ask g1 for room; I is in MB a second
 //	claim plan=P         asks for the room that the first group would need under P
 //	relieve from=A to=B  has a node ask for the first group to be moved, or with no B to be split
@@ -60,6 +62,15 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 		s.Describe(input)
 	case "run", "lead":
 		s.play(c.Duration("for"))
+	case "measure":
+		for _, g := range s.groups[:int(c.Number("n"))] {
+			g.Unmeasured = false
+		}
+	case "report":
+		var r advice.LoadReport
+		s.balancer.SetFreeDisk(int64(c.Number("free")) << 20)
+		s.balancer.Report(&r, len(s.Linked()))
+		s.log.Printf("holds %v MiB, and has room for %v", r.Load.Bytes/(1<<20), r.Disk.Free/(1<<20))
 	case "grant":
 		s.asked++
 		claim := reserve.Claim{CPU: c.Number("cpu"), In: c.Number("in") * 1e6}
@@ -89,6 +100,7 @@ func (s *script) start(c modeltest.Line, groups []modeltest.Line) {
 		for i := range plan.GroupID(l.NumberOr("n", 1)) {
 			g := &group{Replica: ct.NewReplica(l)}
 			g.ID += i
+			g.Unmeasured = l.Has("unmeasured")
 			if s.balancer.Add(g); g.LedBy == ct.Self {
 				g.placer = s.balancer.Lead(g.ID)
 			}
@@ -140,7 +152,7 @@ func (s *script) lead() {
 			continue
 		}
 		m, from := s.model(g)
-		to, spills := g.placer.Spill(m, from)
+		to, spills := g.placer.Spill(m, from, false)
 		verb := "spill"
 		if !spills {
 			to, _ = g.placer.Scatter(m, from)

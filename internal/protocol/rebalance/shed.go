@@ -157,6 +157,9 @@ func (s *shedder) shed(n *neighbourhood) {
 
 // choose returns what the node should give away, apart from some groups.
 func (s *shedder) choose(n *neighbourhood, except []plan.GroupID) []place.Offload {
+	if s.load.sizing() && !n.urgent && s.load.disk.Free >= 0 {
+		return nil
+	}
 	unsettled := false
 	offloads := s.view.Places.Shed(place.Donor{
 		Node: s.view.Self, Load: n.own, Disk: s.load.disk.After(n.own.Bytes - s.load.total.Bytes),
@@ -229,7 +232,7 @@ func (s *shedder) threadLimit() float64 {
 // splitBusiest asks for the groups that have more work than a limit to be split, and returns them.
 func (s *shedder) splitBusiest(limit float64) (split []plan.GroupID) {
 	for _, r := range s.load.replicas {
-		if r.load.Work < max(significantWork, limit) {
+		if r.load.Work < max(significantWork, limit) || r.growing() {
 			r.tooBusyFor = 0
 			continue
 		}
@@ -261,7 +264,7 @@ func (s *shedder) candidates(except []plan.GroupID) (candidates []place.Candidat
 		case inTransit(s.view, p):
 			unsettled = true
 		default:
-			c := place.Candidate{Group: r.Group(), Replicas: p.Replicas, Load: r.load, Leading: r.leading}
+			c := place.Candidate{Group: r.Group(), Replicas: p.Replicas, Load: r.load, Leading: r.leading, Growing: r.growing()}
 			c.Load.Work, c.Leading.Work = leverage*c.Load.Work, leverage*c.Leading.Work
 			c.Recent = r.moved && s.view.Clock.Since(r.added) < minResidence
 			candidates = append(candidates, c)

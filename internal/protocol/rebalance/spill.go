@@ -64,7 +64,10 @@ func (p *Placer) chosenToSpill() bool {
 
 // Spill returns the group's choice under a leader in another site, if it should relieve this node and has been
 // granted room there.
-func (p *Placer) Spill(m *model.Model, from model.Choice) (model.Choice, bool) {
+//
+// crowded says that the node leads many groups. Hundreds would follow each dip in a busy peer's load, and the switches and
+// the added readers would cost more than they moved. So those go only to a node that is not pressed, and add no reader.
+func (p *Placer) Spill(m *model.Model, from model.Choice, crowded bool) (model.Choice, bool) {
 	b := p.balancer
 	chosen := p.chosenToSpill()
 	slight := 2*p.replica.leading.Work*float64(b.placers) < b.load.leadingWork // beside the node's other groups
@@ -79,7 +82,7 @@ func (p *Placer) Spill(m *model.Model, from model.Choice) (model.Choice, bool) {
 		if to.Protocol == plan.Subset {
 			to.Readers = from.Readers | model.Only(site)
 		}
-		if !p.maySpill(m, from, to) {
+		if crowded && (p.Pressed(site) || to.Readers != from.Readers) || !p.maySpill(m, from, to) {
 			continue
 		}
 		added := p.ForSwitch(m, from, to)

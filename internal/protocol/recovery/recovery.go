@@ -57,7 +57,7 @@ const (
 type Cluster interface {
 	// Call makes all the calls at once, and fills in how each has ended.
 	Call(calls []*Call)
-	// Sleep returns an error if Run should stop.
+	// Sleep goes by the clock that times leases. It returns an error if Run should stop.
 	Sleep(time.Duration) error
 	// Announce is told what is about to be forced, since Run may never return.
 	Announce(*Result)

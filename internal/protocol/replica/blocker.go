@@ -61,14 +61,15 @@ func (r *Replica) unchecked() plan.Blocker {
 // lacksCheckedMajority reports whether the voters that are up are a majority only with some that have restarted, and
 // that acknowledge nothing until they have heard from one that is down. A leader keeps its place through that.
 func (r *Replica) lacksCheckedMajority(voters plan.Nodes) bool {
-	if len(r.askers) == 0 {
+	if !slices.ContainsFunc(voters, r.down) {
 		return false
 	}
 	counts := func(id plan.NodeID) bool {
 		at, asked := r.askers[id]
-		return !r.down(id) && (!asked || r.node.Clock.Since(at) >= askingLasts)
+		willAsk := r.state.ID != plan.SystemGroup && r.node.Peers.AwaitsLease(id)
+		return !r.down(id) && !willAsk && (!asked || r.node.Clock.Since(at) >= askingLasts)
 	}
-	return len(voters) > 0 && !plan.MajorityOf(voters).Met(counts) && len(r.silentWitnesses(voters)) > 0
+	return !plan.MajorityOf(voters).Met(counts) && len(r.silentWitnesses(voters)) > 0
 }
 
 // silentWitnesses returns the voters that are down, and that no rollback check does without.

@@ -405,7 +405,11 @@ func (c *consensus) takeCommitted() {
 		return
 	}
 	for ; len(c.confChanges) > 0 && c.confChanges[0].GetIndex() <= upTo; c.confChanges = fifo.Drop(c.confChanges, 1) {
-		if c.out.Err == nil {
+		switch {
+		case c.out.Err != nil:
+		case c.raft.node == nil: // it will be made with the plan's voters, as after a restart
+			c.raft.storage.conf = confState(c.planAfter(c.confChanges[0].GetIndex()))
+		default:
 			change, _ := decodeConfChange(c.confChanges[0].Data) // the tail has decoded it already
 			c.raft.storage.conf = c.informRaft().ApplyConfChange(change)
 		}

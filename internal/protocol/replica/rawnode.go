@@ -33,7 +33,12 @@ type rawNode struct {
 	proposed []proposal  // the entries of the next Ready, at a leader
 }
 
-var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+// A quiet logger only panics. The library's own would format each line before discarding it.
+type quiet struct{ raft.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
+var quietLogger raft.Logger = quiet{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
 
 // open makes the library from the log, as a follower with no leader.
 func (r *rawNode) open() (err error) {

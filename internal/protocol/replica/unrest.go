@@ -19,6 +19,12 @@ const (
 	Settled
 )
 
+// FollowsLiveLeader reports whether the replica is in working order, and is led by a node whose heartbeats are on time.
+func (r *Replica) FollowsLiveLeader() bool {
+	leader := r.election.Leader()
+	return r.lead == nil && leader != 0 && r.Status() == Active && r.node.Peers.Contact(leader) == liveness.Fresh
+}
+
 // Unrest returns the group's unrest. It changes nothing that Tick would not.
 func (r *Replica) Unrest() Unrest {
 	down := func(reader plan.Reader) bool { return r.down(reader.Node) }

@@ -280,7 +280,7 @@ func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 // choose returns the replica to send to: a reader in this site, or else the nearest replica of any kind.
 // One on a degraded node is the last resort.
 func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
-	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Health(id).Well() }
+	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.health(id).Well() }
 	members := r.Peers.Membership()
 	home := members.SiteOf(r.Self)
 	local := func(id plan.NodeID) bool { return members.SiteOf(id) == home && usable(id) }
@@ -295,8 +295,17 @@ func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
 	if nearest := liveness.Nearest(r.Peers, group.Replicas, usable); nearest != 0 {
 		return nearest
 	}
-	lastResort := func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Health(id).Usable() }
+	lastResort := func(id plan.NodeID) bool { return !avoid.Has(id) && r.health(id).Usable() }
 	return liveness.Nearest(r.Peers, group.Replicas, lastResort)
+}
+
+// health is a node's, except that a removed one is Down. It would otherwise take a second of silence to find that out.
+func (r *Router) health(id plan.NodeID) liveness.Health {
+	health := r.Peers.Health(id)
+	if health == liveness.Unknown && r.Peers.Membership().Removed(id) {
+		return liveness.Down
+	}
+	return health
 }
 
 // receive takes in the reply to a part.

@@ -366,6 +366,7 @@ func (n *node) Backlog() time.Duration                        { return 0 }
 func (n *node) Closer() plan.Session                          { return 1 }
 func (n *node) Membership() *membership.View                  { return &n.members }
 func (n *node) Lost(id plan.NodeID, _ clock.Instant) bool     { return n.nodes[id].flags["down"] }
+func (n *node) AwaitsLease(plan.NodeID) bool                  { return false }
 func (n *node) Rebooted(id plan.NodeID, _ time.Duration) bool { return n.nodes[id].flags["rebooted"] }
 
 func (n *node) DownFor(plan.NodeID) time.Duration                { return 0 }

@@ -10,7 +10,10 @@ import (
 
 // A replica that is in use asks for every tick, however little traffic it has. While more than easyTicks are due at
 // once, each is made to wait longer, up to maxSlack. That delays retries and the feeding of learners, but no message.
-const easyTicks, maxSlack = 96, 3 * replica.Soon
+const easyTicks, maxSlack = 48, 3 * replica.Soon
+
+// A follower with no requests is ticked only to ask for news that is overdue, so it waits for so many more slacks.
+const followerSlacks = 3
 
 // alarms says when each replica that is awake is to be ticked.
 type alarms struct {
@@ -20,6 +23,8 @@ type alarms struct {
 	times []clock.Instant
 	free  []int
 	slack time.Duration
+	// electing is whether replicas are waiting for turns to campaign. Elections run on ticks, so only followers have slack then.
+	electing bool
 }
 
 type alarm struct {
@@ -42,6 +47,19 @@ func (a *alarms) set(rep *localReplica, at clock.Instant) {
 	a.times[rep.alarm], a.awake = at, append(a.awake, alarm{rep, rep.alarm})
 }
 
+// prefer puts some replicas ahead of the others that are awake.
+func (a *alarms) prefer(first func(*localReplica) bool) {
+	var rest []alarm
+	a.awake = slices.DeleteFunc(a.awake, func(next alarm) bool {
+		later := !first(next.rep)
+		if later {
+			rest = append(rest, next)
+		}
+		return later
+	})
+	a.awake = append(a.awake, rest...)
+}
+
 // due takes up to maxTicks replicas whose time has come, those that have been awake longest first. Each must be cleared.
 func (a *alarms) due(now clock.Instant) (due []*localReplica) {
 	a.awake = slices.DeleteFunc(a.awake, func(next alarm) bool {
@@ -57,7 +75,7 @@ func (a *alarms) due(now clock.Instant) (due []*localReplica) {
 // clear puts a replica that was due to sleep.
 func (a *alarms) clear(rep *localReplica) { a.free, rep.alarm = append(a.free, rep.alarm), 0 }
 
-// adjust sets the slack, given the replicas that are due. Elections run on ticks, so there is none while they wait.
+// adjust sets the slack, given the replicas that are due.
 func (a *alarms) adjust(due []*localReplica, electing bool) {
 	const step = replica.Soon / 8
 	inUse := 0
@@ -66,12 +84,9 @@ func (a *alarms) adjust(due []*localReplica, electing bool) {
 			inUse++
 		}
 	}
-	switch {
-	case electing:
-		a.slack = 0
-	case inUse > easyTicks:
+	if a.electing = electing; inUse > easyTicks {
 		a.slack = min(a.slack+step, maxSlack)
-	default:
+	} else {
 		a.slack = max(a.slack-step, 0)
 	}
 }

@@ -104,7 +104,7 @@ func (rep *localReplica) openRight(born *replica.Born) error {
 		right.replica.Stand() // its keys have waited out one election already
 		right.drain()
 	}
-	right.size = rep.size.Split()
+	right.size = rep.size.Split(born.State.Span.Start)
 	sh.save(mvcc.Change{}, rep, right)
 	return nil
 }

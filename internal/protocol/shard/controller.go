@@ -10,7 +10,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -56,6 +55,7 @@ func (c controlReplica) Epoch() plan.Epoch   { return c.announced.Descriptor.Epo
 func (c controlReplica) Leader() plan.NodeID { return c.leader }
 func (c controlReplica) Applied() uint64     { return c.effort }
 func (c controlReplica) Usage() wire.Usage   { return c.size.Usage() }
+func (c controlReplica) Measured() bool      { return c.size.Measured() }
 func (c controlReplica) Switching() bool     { return c.replica.Steering().Switching() }
 
 func (c controlReplica) Lag(id plan.NodeID) (time.Duration, bool) {
@@ -94,9 +94,16 @@ func (c controlReplica) Plan() *plan.Plan {
 
 func (c controlReplica) Middle() string { return c.size.Middle() }
 
+func (c controlReplica) LoadRate() float64 {
+	if g := &c.size.Growth; g.Loading() {
+		return g.Rate() / bytesPerEffort
+	}
+	return 0
+}
+
 func (c controlReplica) Growth() cut.Growth {
 	if g := &c.size.Growth; g.Loading() {
-		return cut.Growth{Rate: g.Rate(), Trail: g.Trail(), Spacing: upkeep.TrailSpacing}
+		return cut.Growth{Rate: g.Rate(), Total: g.Total(), Random: g.Random(), Trail: g.Trail(), Spacing: g.Spacing()}
 	}
 	return cut.Growth{}
 }
@@ -129,7 +136,9 @@ func clientOp(req *serve.Request) (observe.Op, bool) {
 func (rep *localReplica) arrived(req *serve.Request) {
 	if _, reads := req.Message.Body.(*wire.Read); reads {
 		rep.counter.Read()
-		rep.earnPermit(1)
+		if members := rep.shard.view.Peers.Membership(); members.SiteOf(req.Message.Origin) == members.SiteOf(rep.shard.view.Self) {
+			rep.earnPermit(1) // a permit serves no other site's clients
+		}
 	}
 	if op, ok := clientOp(req); ok {
 		rep.counter.Arrive(req.Message.Origin, op)

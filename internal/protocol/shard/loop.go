@@ -50,7 +50,7 @@ func (sh *Shard) WatchPeers() plan.Nodes {
 func (sh *Shard) WakeAll() { sh.replicas.wakeAll() }
 
 // WakeSharedWith is WakeAll for the groups that a node has, or is to have, a replica of.
-func (sh *Shard) WakeSharedWith(id plan.NodeID) { sh.replicas.wakeSharedWith(id) }
+func (sh *Shard) WakeSharedWith(id plan.NodeID) { sh.replicas.wakeSharedWith(id, sh.view.Self) }
 
 // WakeLedBy is WakeAll for the groups that a node leads.
 func (sh *Shard) WakeLedBy(id plan.NodeID) { sh.replicas.wakeLedBy(id) }

@@ -38,7 +38,7 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		if state.Span.Start != order.Key || state.Frozen() {
 			rep.replica.Steering().Split(order.Key)
 			rep.drain()
-		} else if !order.Scatter || rep.size.Measured() && rep.shard.host.Scatter(state.ID, order.Turn) {
+		} else if !order.Scatter || rep.scatter(order.Turn) {
 			return done
 		}
 	case *wire.Merge:
@@ -58,6 +58,15 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		}
 	}
 	return wire.Reply{Disposition: wire.Later}
+}
+
+// scatter is Host.Scatter, once it is known whether the group is small. One that is being loaded will never be smaller.
+func (rep *localReplica) scatter(turn uint32) (done bool) {
+	if !rep.size.Measured() && rep.size.Growth.Total() == 0 {
+		rep.size.Await()
+		return false
+	}
+	return rep.shard.host.Scatter(rep.state().ID, turn)
 }
 
 // askNeighbourToStay is repeated for as long as a merge is wanted. The group's arrival gives its left neighbour's nodes

@@ -32,6 +32,10 @@ type pacer struct {
 
 	peerTurns float64       // in a tick, that the peers have time for
 	slowedAt  clock.Instant // when that was last cut
+
+	// Most ticks of an election find it waiting for answers. While there are too many of those, each is followed by a rest.
+	electionTicks int // since the last tick began
+	rest          time.Duration
 }
 
 // A line is replicas that wait for their turns, in order. Each has a few turns of its own, so none starves.
@@ -62,7 +66,14 @@ func (p *pacer) begin(now clock.Instant) {
 		kept = 16
 		// What the peers are thought to have time for doubles in about a second.
 		peersGrowth = 1 + 1.0/64
+		// This is about a round of an election.
+		longestRest = 6 * replica.Soon
 	)
+	if p.electionTicks > 2*easyTicks {
+		p.rest = min(p.rest+replica.Soon, longestRest)
+	} else {
+		p.rest = max(p.rest-replica.Soon/4, 0)
+	}
 	gap := now.Sub(p.tickedAt)
 	if p.used <= firstTurns/4 {
 		p.usual += (min(gap, longestUsual) - p.usual) / 32
@@ -78,7 +89,7 @@ func (p *pacer) begin(now clock.Instant) {
 	if p.peerTurns = min(p.peerTurns*peersGrowth, mostTurns); p.slowedAt == 0 {
 		p.peerTurns = mostTurns
 	}
-	p.tickedAt, p.used, p.spare = now, 0, min(p.turns, int(p.peerTurns))
+	p.tickedAt, p.used, p.electionTicks, p.spare = now, 0, 0, min(p.turns, int(p.peerTurns))
 	for i := range p.lines {
 		p.lines[i].own = min(p.lines[i].own+ownTurns[i], kept)
 	}
@@ -159,6 +170,10 @@ func (p *pacer) turn(kind replica.Unrest, rep *localReplica) time.Duration {
 	attempts := r.Attempts()
 	rep.roused = false
 	next := r.Tick()
+	if kind == replica.Electing && next > 0 {
+		p.electionTicks++
+		next += p.rest
+	}
 	if len(r.Output().Messages) == 0 && r.Attempts() <= attempts && r.Leadership() == nil {
 		return next
 	}

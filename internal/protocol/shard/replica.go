@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -105,6 +106,7 @@ func (sh *Shard) Reopen(recall func(kv.Revision)) error {
 	if err != nil {
 		return err
 	}
+	saved := make([]*group.State, 0, len(states))
 	for _, id := range slices.Sorted(maps.Keys(states)) {
 		state := new(group.State)
 		if err := codec.Unmarshal(states[id], state); err != nil {
@@ -113,6 +115,11 @@ func (sh *Shard) Reopen(recall func(kv.Revision)) error {
 		if err := sh.logs.CheckStore(id, state.Applied); err != nil {
 			return err
 		}
+		saved = append(saved, state)
+	}
+	// In key order, each is appended to the set and the directory, and moves no others.
+	slices.SortStableFunc(saved, func(a, b *group.State) int { return strings.Compare(a.Span.Start, b.Span.Start) })
+	for _, state := range saved {
 		rep, err := sh.open(state, 0, sh.boot.NewCheck())
 		if err != nil {
 			return err

@@ -61,7 +61,15 @@ func (rep *localReplica) serves(set keys.Set) bool { return rep.state().Holds(se
 func (s *replicaSet) schedule(rep *localReplica) {
 	rep.roused = false
 	s.queue(rep)
-	s.wake(rep, replica.Soon/2)
+	s.wake(rep, replica.Soon/2+s.leisure(rep))
+}
+
+// leisure returns how much longer than others a replica may wait for a routine tick.
+func (s *replicaSet) leisure(rep *localReplica) time.Duration {
+	if s.alarms.slack == 0 || !rep.replica.FollowsLiveLeader() {
+		return 0
+	}
+	return followerSlacks * s.alarms.slack
 }
 
 func (s *replicaSet) queue(rep *localReplica) {
@@ -73,7 +81,7 @@ func (s *replicaSet) queue(rep *localReplica) {
 
 // wake has a replica ticked after d at the latest, or a little later if very many are in use.
 func (s *replicaSet) wake(rep *localReplica, d time.Duration) {
-	if d > 0 {
+	if d > 0 && !s.alarms.electing {
 		d += s.alarms.slack
 	}
 	s.alarms.set(rep, s.clock.Now().Add(d))
@@ -93,12 +101,20 @@ func (s *replicaSet) wakeAll() {
 	}
 }
 
-// wakeSharedWith wakes the replicas of the groups that a node has, or is to have, a replica of.
-func (s *replicaSet) wakeSharedWith(id plan.NodeID) {
+// wakeSharedWith wakes the replicas of the groups that a node has, or is to have, a replica of. A follower that
+// is asleep depends on no other node than its leader, and is left so. If there are more than a tick takes, those that
+// the node leads go first.
+func (s *replicaSet) wakeSharedWith(id, self plan.NodeID) {
 	for _, rep := range s.All() {
+		if unconcerned := rep.leader != 0 && rep.leader != id && rep.leader != self; unconcerned && rep.alarm == 0 && id != self {
+			continue
+		}
 		if p := rep.state().Plan; p.Replicas.Has(id) || p.Goal.Replicas.Has(id) || rep.replica.Leader() == id {
 			s.rouse(rep)
 		}
+	}
+	if len(s.alarms.awake) > maxTicks {
+		s.alarms.prefer(func(rep *localReplica) bool { return rep.leader == id })
 	}
 }
 
@@ -127,7 +143,7 @@ func (s *replicaSet) tick() {
 		rep.warm()
 		busy := rep.handler.Busy()
 		if next := rep.tick(); next > 0 {
-			s.wake(rep, next-replica.Soon/2) // behind those that were left over
+			s.wake(rep, next-replica.Soon/2+s.leisure(rep)) // behind those that were left over
 		}
 		if busy || !rep.putOff {
 			s.queue(rep)

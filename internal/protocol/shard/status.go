@@ -43,7 +43,11 @@ type Census struct {
 func (sh *Shard) Census() Census {
 	s := sh.replicas
 	const many, restPerReplica = 256, 500 * time.Microsecond
-	if n := len(s.All()); n > many && s.clock.Since(s.countedAt) < time.Duration(n)*restPerReplica {
+	rest := time.Duration(len(s.All())) * restPerReplica
+	if s.counted.Stranded { // as after every start; a node that seems to stay so asks every member for all its replicas
+		rest = min(rest, time.Second/2)
+	}
+	if len(s.All()) > many && s.clock.Since(s.countedAt) < rest {
 		return s.counted
 	}
 	count := Census{Replicas: len(s.All()), ByProtocol: make(map[plan.Protocol]int)}

@@ -129,7 +129,7 @@ func (c *Collector) Sweeping(set keys.Set) bool { return set.Touches(c.sweeping)
 // a crash the log is replayed from the saved state over whatever the sweep has left.
 func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	c.NoteExpired(state)
-	if !c.sweeping.Empty() || c.node.Clock.Now() < c.pausedUntil {
+	if !c.sweeping.Empty() || c.node.Clock.Now() < c.pausedUntil && !s.awaited {
 		return false
 	}
 	full := c.node.Peers.Disk(c.node.Self).Full
@@ -166,6 +166,7 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	if s.deleted {
 		s.garbage = max(s.garbage, s.usage.TotalBytes+s.written) // until the sweep has measured it
 	}
+	s.usage.TotalBytes += s.written // or it would seem to shrink while the sweep lasts
 	s.written, s.deleted, s.reclaimed = 0, false, full
 	span := state.Span
 	c.sweep(state, s, func() (mvcc.Usage, error) { return sweep(span, threshold) })
@@ -193,9 +194,9 @@ func (c *Collector) sweep(state *group.State, s *Size, sweep func() (mvcc.Usage,
 		return err
 	}, func() {
 		pause := float64(c.node.Clock.Since(began)) * (1 + busiestPause*c.busy())
-		c.sweeping, c.pausedUntil = keys.Span{}, c.node.Clock.Now().Add(time.Duration(pause))
+		c.sweeping, c.pausedUntil = keys.Span{}, max(c.pausedUntil, c.node.Clock.Now().Add(time.Duration(pause)))
 		if state.Span == span { // or else it has split or merged meanwhile
-			s.usage, s.measured = usage, true
+			s.usage, s.measured, s.awaited = usage, true, false
 			s.bounded, s.bound = true, usage.TotalBytes+s.written
 			s.garbage = min(s.garbage, usage.TotalBytes-usage.LiveBytes)
 		}

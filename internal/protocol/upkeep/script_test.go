@@ -153,7 +153,7 @@ func (s *script) estimate(c envtest.Command) bool {
 		s.replica(0).size.Tick(s.Time.Now())
 		c.Printf("%.0fK a second", s.replica(0).size.WriteRate()/1024)
 	case "split":
-		s.replica(1).size = s.replica(0).size.Split()
+		s.replica(1).size = s.replica(0).size.Split("")
 	case "merge":
 		s.replica(0).size.Merge(&s.replica(1).size)
 	case "scans":

@@ -27,7 +27,8 @@ import (
 type Size struct {
 	usage    mvcc.Usage // as last measured
 	measured bool
-	written  int64 // since then
+	awaited  bool  // its next measurement does not wait out the collector's pause
+	written  int64 // since it was measured
 	// If bounded, it holds about bound bytes at most. Unlike the estimate, that stays true of either half of a split.
 	bounded bool
 	bound   int64
@@ -79,13 +80,13 @@ func (s *Size) Installed(bytes int64) { s.grow(bytes) }
 func (s *Size) grow(bytes int64) { s.written, s.bound = s.written+bytes, s.bound+bytes }
 
 // Split halves the estimate, and returns that of the new right half. Both are then due to be measured.
-func (s *Size) Split() (right Size) {
+func (s *Size) Split(at string) (right Size) {
 	u, inflow := s.usage, s.inflow
 	right.usage = mvcc.Usage{LiveBytes: u.LiveBytes / 2, LiveKeys: u.LiveKeys / 2, TotalBytes: u.TotalBytes / 2}
 	right.written, right.garbage, right.deleted, right.collectedAt = s.written/2, s.garbage/2, s.deleted, s.collectedAt
 	right.bounded, right.bound = s.bounded, s.bound
-	growth := s.Growth
-	right.Growth.rate = growth.Rate() // a load may go on in either half
+	growth := s.Growth.part(func(key string) bool { return key >= at })
+	right.Growth = s.Growth.part(func(key string) bool { return key < at })
 	*s = right
 	s.inflow, s.Growth = inflow, growth
 	return right
@@ -109,6 +110,9 @@ func (s *Size) Usage() wire.Usage {
 
 // Measured reports whether the estimate rests on a measurement. After a restart it starts from zero.
 func (s *Size) Measured() bool { return s.measured }
+
+// Await has a replica that is unmeasured measured as soon as no other sweep is under way.
+func (s *Size) Await() { s.awaited = true }
 
 // Below reports whether it is known to hold less than so many bytes, though it may not have been measured since a split.
 func (s *Size) Below(bytes int) bool { return s.bounded && s.bound < int64(bytes) }

@@ -40,7 +40,7 @@ type Unavailable string
 
 func (u Unavailable) Error() string { return string(u) }
 
-// Get fills answer from a read, such as "/api/groups".
+// Get fills answer from a read, such as "/api/groups". With a nil answer it only checks the status.
 func (c Client) Get(ctx context.Context, path string, answer any) error {
 	return c.call(ctx, http.MethodGet, path, nil, answer)
 }
@@ -145,6 +145,9 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, answ
 			return Unavailable(line)
 		}
 		return errors.New(line)
+	}
+	if answer == nil {
+		return nil
 	}
 	return json.NewDecoder(response.Body).Decode(answer)
 }

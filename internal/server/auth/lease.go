@@ -27,8 +27,10 @@ const (
 	cutOffCheck = 200 * time.Millisecond
 )
 
-// outlast returns how long a term can last by another node's clock, which may run 5% faster.
-func outlast(term time.Duration) time.Duration { return term + term/16 }
+// outlast returns how long a term can last by another node's clock. Every request checks the lease, so that goes by Go's
+// monotonic clock, which is cheap to read. But a time service may slew it by 10% either way, on top of the 5% by which two
+// oscillators may differ.
+func outlast(term time.Duration) time.Duration { return term + term*3/10 }
 
 func (x *index) term() time.Duration {
 	if x.Enabled {

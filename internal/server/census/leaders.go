@@ -104,10 +104,17 @@ func cover(ctx context.Context, inspect inspector, span keys.Span, hints []strin
 	return found, nil
 }
 
+// latest is plan.Latest. It sorts pointers, since a status is large.
 func latest(groups []wire.GroupStatus) []wire.GroupStatus {
-	return plan.Latest(groups, func(g wire.GroupStatus) (keys.Span, plan.Epoch) {
-		return g.Descriptor.Span, g.Descriptor.Epoch
-	})
+	order := make([]*wire.GroupStatus, len(groups))
+	for i := range groups {
+		order[i] = &groups[i]
+	}
+	kept := make([]wire.GroupStatus, 0, len(groups))
+	for _, g := range plan.Latest(order, func(g *wire.GroupStatus) (keys.Span, plan.Epoch) { return g.Descriptor.Span, g.Descriptor.Epoch }) {
+		kept = append(kept, *g)
+	}
+	return kept
 }
 
 func spansOf(groups []wire.GroupStatus) keys.Set {

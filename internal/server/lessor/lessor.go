@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/monotonic"
 )
 
 // A Node is the running node. Its methods are called concurrently, and return when ctx ends.
@@ -89,7 +90,7 @@ func (l *Lessor) Use(ctx context.Context) error {
 
 // Run ends the leases that expire, until ctx ends. It sends nothing in a store that has never had a lease.
 func (l *Lessor) Run(ctx context.Context) {
-	r := &runner{store: store{l.node, ctx}, began: time.Now()}
+	r := &runner{store: store{l.node, ctx}}
 	for !r.Membership().Leases {
 		if !r.Sleep(200 * time.Millisecond) {
 			return
@@ -103,10 +104,9 @@ func (l *Lessor) Run(ctx context.Context) {
 type runner struct {
 	store
 	sync.WaitGroup
-	began time.Time
 }
 
-func (r *runner) Now() clock.Instant { return clock.Instant(time.Since(r.began)) }
+func (r *runner) Now() clock.Instant { return monotonic.Now() }
 
 func (r *runner) Sleep(d time.Duration) bool {
 	select {

@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/server/monotonic"
 )
 
 type outcome[T any] struct {
@@ -42,7 +43,7 @@ func (l *Loop) Submit(caller route.Caller, t *kv.Txn, finish func(kv.Result, err
 		return kv.ErrUnavailable
 	}
 	select {
-	case l.requests <- request{caller, t, now(), finish}:
+	case l.requests <- request{caller, t, monotonic.Now(), finish}:
 		return nil
 	default:
 		l.CountRefusal(admission.Overload)

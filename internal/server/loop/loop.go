@@ -22,6 +22,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/monotonic"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
@@ -87,6 +88,7 @@ type Loop struct {
 	timer      *time.Timer
 	timerAt    clock.Instant // what that was last set for
 	host       *host.Host
+	intake     intake
 	writer     *writer
 	workers    *workers
 	helpers    *helpers
@@ -127,7 +129,7 @@ func Start(config Config) (*Loop, error) {
 	if l.host, err = host.New(config.Host, began, wall); err != nil {
 		return nil, err
 	}
-	l.publishedAt.Store(int64(now()))
+	l.publishedAt.Store(int64(monotonic.Now()))
 	l.running.Go(func() { l.writer.run(l) })
 	for range workerCount {
 		l.running.Go(func() { l.workers.run(l) })
@@ -145,7 +147,7 @@ func clocks() (clock.Instant, time.Time) {
 	const together, tries = 200 * time.Microsecond, 5
 	for try := 1; ; try++ {
 		before := time.Now()
-		instant, wall := now(), time.Now()
+		instant, wall := monotonic.Now(), time.Now()
 		if wall.UnixNano()-before.UnixNano() < int64(together) || try == tries {
 			return instant, wall
 		}
@@ -154,10 +156,7 @@ func clocks() (clock.Instant, time.Time) {
 
 // iterate runs one iteration, and reports whether another is wanted at once.
 func (l *Loop) iterate() bool {
-	var packets [wire.Lanes]int
-	for lane, inbox := range l.packets {
-		packets[lane] = len(inbox)
-	}
+	l.intake.collect(&l.packets)
 	synced, finished := l.writer.synced.Swap(false), len(l.workers.finished)
 	tasks, requests := len(l.tasks), len(l.requests)
 
@@ -166,19 +165,16 @@ func (l *Loop) iterate() bool {
 	if synced {
 		l.host.Persisted()
 	}
-	for lane, inbox := range l.packets {
-		for range packets[lane] {
-			d := <-inbox
-			l.host.Receive(d.from, d.packet)
-		}
-	}
+	l.intake.take(&l.packets, l.host.Receive)
 	for range finished {
 		l.workers.finishOne()
 	}
 	for range tasks {
 		(<-l.tasks)(l.host)
 	}
-	if requests > 0 {
+	if !l.intake.done() {
+		l.host.PutOffTick()
+	} else if requests > 0 {
 		l.host.SubmitSoon(requests, func() { l.submit(requests, began) })
 	}
 	more := l.host.Flush()
@@ -187,7 +183,7 @@ func (l *Loop) iterate() bool {
 	if began.Sub(l.statusAt) >= statusInterval {
 		l.publish(began)
 	}
-	ended := now()
+	ended := monotonic.Now()
 	if due := l.host.Due(); due != 0 && (l.timerAt <= ended || due < l.timerAt) {
 		l.timerAt = due
 		l.timer.Reset(due.Sub(ended))
@@ -196,7 +192,7 @@ func (l *Loop) iterate() bool {
 	l.worked += took
 	l.iterations++
 	l.config.Metrics.noteIteration(took)
-	return more || len(l.requests) > 0
+	return more || len(l.requests) > 0 || !l.intake.done()
 }
 
 // submit gives the host as many of some waiting requests as one iteration should take.
@@ -205,7 +201,7 @@ func (l *Loop) submit(waiting int, began clock.Instant) {
 	for taken := range min(waiting, queuedPerIteration) {
 		// One that only joins the fair queue is little work, and thousands of those may be ahead of another client's.
 		if taken-(l.host.NotStarted()-before) >= most {
-			if most >= requestsPerIteration*l.helpers.threads || now().Sub(began) > longIteration {
+			if most >= requestsPerIteration*l.helpers.threads || monotonic.Now().Sub(began) > longIteration {
 				return
 			}
 			most += requestsPerIteration

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -79,17 +80,28 @@ func (l *incarnation) saveMemberships(running *loop.Loop) {
 	}
 }
 
+// ticks yields the time at each interval, until stop is closed.
+func ticks(interval time.Duration, stop <-chan struct{}) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case now := <-ticker.C:
+				if !yield(now) {
+					return
+				}
+			case <-stop:
+				return
+			}
+		}
+	}
+}
+
 // passPartners tells the transport whose links to keep ready. It is separate from tend, which may block.
 func (l *incarnation) passPartners(running *loop.Loop) {
-	ticker := time.NewTicker(taskInterval)
-	defer ticker.Stop()
 	var passed plan.Nodes
-	for {
-		select {
-		case <-ticker.C:
-		case <-running.Stopped():
-			return
-		}
+	for range ticks(taskInterval, running.Stopped()) {
 		if partners := running.Status().Partners; !slices.Equal(partners, passed) {
 			l.peers.SetPartners(partners)
 			passed = partners
@@ -99,16 +111,10 @@ func (l *incarnation) passPartners(running *loop.Loop) {
 
 // tend watches for failures in the store's background work, and keeps the records up to date.
 func (l *incarnation) tend(running *loop.Loop) {
-	ticker := time.NewTicker(taskInterval)
-	defer ticker.Stop()
 	var refreshed time.Time
 	var reason string // the last that was logged for not serving
-	for serving := false; ; {
-		select {
-		case <-ticker.C:
-		case <-running.Stopped():
-			return
-		}
+	serving := false
+	for range ticks(taskInterval, running.Stopped()) {
 		if err := l.store.Err(); err != nil {
 			running.Halt(err)
 		}

@@ -23,15 +23,8 @@ const (
 
 // reloadCertificates polls the files until ctx ends. Their contents are compared, which works however they are replaced.
 func (p *process) reloadCertificates(ctx context.Context) {
-	ticker := time.NewTicker(reloadInterval)
-	defer ticker.Stop()
 	var logged string // the gist of the failure, while it lasts
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for range ticks(reloadInterval, ctx.Done()) {
 		changed, err := p.credentials.Reload()
 		if changed {
 			p.Logger.Info("reloaded the certificates", "expires", p.credentials.Expiry())

@@ -37,14 +37,7 @@ func (l *incarnation) watchClock(running *loop.Loop) {
 	if l.ClockError == 0 {
 		return
 	}
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-running.Stopped():
-			return
-		}
+	for range ticks(time.Second, running.Stopped()) {
 		synchronised := clockSynchronised()
 		// The only error is that the loop has stopped.
 		_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {

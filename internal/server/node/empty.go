@@ -133,16 +133,9 @@ func (l *incarnation) hasOldDisk(cluster uint64, id plan.NodeID) bool {
 
 // excuseEmpty tells the host which of the members that it is waiting for have come back without their disks.
 func (l *incarnation) excuseEmpty(running *loop.Loop) {
-	ticker := time.NewTicker(emptyCheckInterval)
-	defer ticker.Stop()
 	var diskless diskCalls
 	ctx := untilHalted(running) // a stop must wait for no call, and a tick is always due after a slow one
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for range ticks(emptyCheckInterval, ctx.Done()) {
 		var calls sync.WaitGroup
 		awaited := running.Status().Awaited
 		found := make([]bool, len(awaited))

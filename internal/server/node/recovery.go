@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/monotonic"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
@@ -177,13 +178,7 @@ func (s survivors) call(call *recovery.Call) (*recovery.Report, error) {
 }
 
 // Sleep implements recovery.Cluster.
-func (s survivors) Sleep(d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-s.ctx.Done():
-	}
-	return s.ctx.Err()
-}
+func (s survivors) Sleep(d time.Duration) error { return monotonic.Sleep(s.ctx, d) }
 
 // Announce implements recovery.Cluster. The log keeps what was lost, should the operator's call be cut off.
 func (s survivors) Announce(result *recovery.Result) {

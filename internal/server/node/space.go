@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
@@ -57,15 +56,8 @@ func (l *incarnation) spaceWith(used int64) host.Space {
 
 // gaugeDisk keeps the host told of how much room it has.
 func (l *incarnation) gaugeDisk(running *loop.Loop) {
-	ticker := time.NewTicker(taskInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			l.reportSpace(running)
-		case <-running.Stopped():
-			return
-		}
+	for range ticks(taskInterval, running.Stopped()) {
+		l.reportSpace(running)
 	}
 }
 

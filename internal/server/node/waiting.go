@@ -32,16 +32,9 @@ type wait struct {
 
 // logWaits runs until the loop stops.
 func (l *incarnation) logWaits(running *loop.Loop) {
-	ticker := time.NewTicker(taskInterval)
-	defer ticker.Stop()
 	log := waitLog{logger: l.Logger, waits: map[plan.BlockerKind]*wait{}}
-	for {
-		select {
-		case now := <-ticker.C:
-			log.update(now, running.Status().Blocked, running.Membership())
-		case <-running.Stopped():
-			return
-		}
+	for now := range ticks(taskInterval, running.Stopped()) {
+		log.update(now, running.Status().Blocked, running.Membership())
 	}
 }
 

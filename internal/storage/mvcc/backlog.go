@@ -18,6 +18,8 @@ const (
 	smallBacklogBytes = 64 << 10
 	// Fewer rows than this lie too far apart in a memtable to be worth sorting.
 	sortFrom = 128
+	// Nor are rows that come in rising runs of this many on average, as those of a bulk load do.
+	longRun = 32
 )
 
 // A backlog is the versions that have been written but not yet given to Pebble. Finding a row's
@@ -121,12 +123,20 @@ func (b *backlog) commitInOrder(batch *pebble.Batch) error {
 	if batch.Count() < sortFrom {
 		return batch.Commit(pebble.NoSync)
 	}
+	defer func() { b.rows = slices.Delete(b.rows, 0, len(b.rows)) }()
+	runs, last := 1, []byte(nil)
 	for reader := batch.Reader(); len(reader) > 0; {
 		_, key, value, _, err := reader.Next()
 		if err != nil {
 			return err
 		}
-		b.rows = append(b.rows, backlogRow{key, value, len(b.rows)})
+		if bytes.Compare(key, last) < 0 {
+			runs++
+		}
+		b.rows, last = append(b.rows, backlogRow{key, value, len(b.rows)}), key
+	}
+	if runs*longRun <= len(b.rows) {
+		return batch.Commit(pebble.NoSync)
 	}
 	slices.SortFunc(b.rows, func(x, y backlogRow) int { return cmp.Or(bytes.Compare(x.key, y.key), x.place-y.place) })
 	if b.sorted == nil {
@@ -138,8 +148,6 @@ func (b *backlog) commitInOrder(batch *pebble.Batch) error {
 			return err
 		}
 	}
-	clear(b.rows)
-	b.rows = b.rows[:0]
 	return b.sorted.Commit(pebble.NoSync)
 }
 

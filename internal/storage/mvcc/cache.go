@@ -28,8 +28,9 @@ type stripe struct {
 	values  circle // apart, so that a few large ones cannot push out the versions of many keys
 	// overlay is the one that newests agrees with. It was the store's when mu was last taken.
 	overlay *overlay
-	// expected has the keys that wait for a prefetch or are in one: false once a key has been written.
-	expected     map[string]bool
+	// expected has the hashes of the keys that wait for a prefetch or are in one: false once a key has been written.
+	// Of keys with the same hash only one is prefetched at a time, and a write of any of them cancels that.
+	expected     map[uint64]bool
 	hits, misses int64
 	_            [64]byte // keeps the next stripe's lock off this one's cache lines
 }
@@ -39,7 +40,7 @@ func newCache(t tuning, first *overlay) cache {
 	c := make(cache, n)
 	for i := range c {
 		c[i].newests, c[i].values = newRing(t.newestBytes/n, 80), newCircle(t.valueBytes/n)
-		c[i].overlay, c[i].expected = first, make(map[string]bool)
+		c[i].overlay, c[i].expected = first, make(map[uint64]bool)
 	}
 	return c
 }
@@ -219,9 +220,9 @@ func (s *Store) keep(f finding, asOf moment) {
 
 // wrote notes a new version of a key, given the key's entry if it has one. It adds no key: Pebble may hold a later
 // version, since the log is replayed over whatever had been flushed.
-func (c *stripe) wrote(key string, e cached, v version, value []byte) {
-	if c.expected[key] {
-		c.expected[key] = false
+func (c *stripe) wrote(k hashedKey, e cached, v version, value []byte) {
+	if c.expected[k.hash] {
+		c.expected[k.hash] = false
 	}
 	if e == nil {
 		return

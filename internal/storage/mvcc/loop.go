@@ -174,7 +174,7 @@ func (s *Store) write(key string, v version, value []byte) error {
 
 // writeAndUnlock gives a version to the cache and the backlog under the lock of its stripe, so that keep sees both or neither.
 func (s *Store) writeAndUnlock(c *stripe, k hashedKey, e cached, v version, value []byte) error {
-	c.wrote(k.key, e, v, value)
+	c.wrote(k, e, v, value)
 	size, err := s.backlog.add(k, v, value)
 	if c.mu.Unlock(); err != nil {
 		return err

@@ -30,8 +30,9 @@ type expectations struct {
 }
 
 // Approach has the processor start loading what Expect will first need for a key.
-func (s *Store) Approach(key string) {
-	k := s.hashed(key)
+func (s *Store) Approach(key string) { s.approach(s.hashed(key)) }
+
+func (s *Store) approach(k hashedKey) {
 	c := s.lock(k) // the index is replaced as it grows
 	bucket := prefetch.Of(c.newests.bucket(k))
 	c.mu.Unlock()
@@ -42,7 +43,7 @@ func (s *Store) Approach(key string) {
 func (s *Store) Expect(key string) (places [3]prefetch.Region) {
 	e, k := &s.expected, s.hashed(key)
 	c := s.lock(k)
-	_, already := c.expected[key]
+	_, already := c.expected[k.hash]
 	entry := cached(c.newests.get(k))
 	if places[0] = prefetch.Of(c.newests.bucket(k)); entry != nil {
 		position, length := entry.place()
@@ -50,7 +51,7 @@ func (s *Store) Expect(key string) (places [3]prefetch.Region) {
 	}
 	wanted := !already && entry == nil && e.count.Load() < maxExpected
 	if wanted {
-		c.expected[key] = true
+		c.expected[k.hash] = true
 		e.count.Add(1)
 	}
 	if c.mu.Unlock(); wanted {
@@ -66,9 +67,11 @@ func (s *Store) Fetching(key string) bool {
 	if s.expected.count.Load() == 0 {
 		return false
 	}
-	c := s.lock(s.hashed(key))
+	k := s.hashed(key)
+	c := s.lock(k)
 	defer c.mu.Unlock()
-	return c.expected[key]
+	prefetch.Load(prefetch.Of(c.newests.bucket(k))) // if not, it is about to be used
+	return c.expected[k.hash]
 }
 
 // A Prefetch brings the expected keys' newest versions into the cache. It affects only speed.
@@ -96,10 +99,10 @@ func (s *Store) Prefetch() *Prefetch {
 	p := &Prefetch{store: s, keys: e.waiting[:0:n]}
 	for _, k := range e.waiting[:n] {
 		c := s.lock(k)
-		if c.expected[k.key] {
+		if c.expected[k.hash] {
 			p.keys, p.needs = append(p.keys, k), max(p.needs, s.backlog.lastWith(k))
 		} else {
-			delete(c.expected, k.key) // the loop could not wait for it
+			delete(c.expected, k.hash) // the loop could not wait for it
 			e.count.Add(-1)
 		}
 		c.mu.Unlock()
@@ -136,12 +139,16 @@ func (p *Prefetch) Run() {
 // Finish caches those of the versions that are sure to be the newest still.
 func (p *Prefetch) Finish() {
 	s, e := p.store, &p.store.expected
+	const ahead = 8
 	for i, k := range p.keys {
+		if i+ahead < len(p.keys) {
+			s.approach(p.keys[i+ahead])
+		}
 		c := s.lock(k)
-		if i < len(p.newest) && c.expected[k.key] && c.overlay.generation == p.generation {
+		if i < len(p.newest) && c.expected[k.hash] && c.overlay.generation == p.generation {
 			c.keep(finding{key: k, newest: p.newest[i]})
 		}
-		delete(c.expected, k.key)
+		delete(c.expected, k.hash)
 		c.mu.Unlock()
 	}
 	e.count.Add(-int64(len(p.keys)))

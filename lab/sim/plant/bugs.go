@@ -45,6 +45,8 @@ var scripts = map[string]string{
 	"resume-unknown-lineage": "TestMovedDisks",
 	"lineage-not-forgotten":  "TestMovedDisks",
 	"lineage-learned-early":  "TestMovedDisks",
+	"resume-by-old-voters":   "TestADiskMovesAfterItMissedAChangeOfVoters",
+	"resume-two-changes-on":  "TestADiskMovesAfterItMissedAChangeOfVoters",
 	"resume-any-record":      "TestAWarmRestartDoesNotEndTheCheckOfAColdBoot",
 
 	"deposed-leader-answers": "TestADeposedLeadersAnswerIsNotPassedOn",
@@ -62,6 +64,21 @@ var scripts = map[string]string{
 	"recover-unties-halves":  "TestASplitLeavesNoTransactionWithinAGroupInPart",
 	"recover-in-old-store":   "TestASurvivorWithoutTheSystemGroupServesOnlyAsAnotherStore",
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
+
+	"abort-on-busy":             "TestRefusedTransactionsLeaveNothingInAFullGroup",
+	"feed-at-threshold":         "TestAFeedFromTheGCThresholdDoesNotMissADeleteThere",
+	"gap-is-compacted":          "TestARetainedRevisionWaitsForTheReplicaThatHasIt",
+	"outstay-short-grant":       "TestAPausedReadersPledgesRunOut",
+	"permit-outruns-closing":    "TestAPermitStopsAtAClosingWhoseEntryItLacks",
+	"read-ignores-later-locks":  "TestAStatusQueryKeepsItsNodesPledges",
+	"two-voters-on-three-nodes": "TestThreeNodesInTwoSitesSurviveANode",
+	"closing-past-truncation":   "TestScripts/closing",
+	"merge-ignores-closed":      "TestScripts/closing",
+	"read-while-removed":        "TestScripts/reads",
+	"split-inherits-closer":     "TestScripts/closing",
+	"forget-before-the-home":    "TestScripts/home-forget",
+	"forgotten-means-aborted":   "TestScripts/recovery",
+	"pledge-no-drift-margin":    "TestHowFarAPledgeTrailsTheClock",
 }
 
 // packages names where the script is, for the bugs that a unit test catches.
@@ -90,6 +107,14 @@ var packages = map[string]string{
 	"version-before-floors":  "./internal/server/registry",
 	"version-sent-to-old":    "./internal/network/transport",
 	"version-taken-unmarked": "./internal/network/transport",
+
+	"pledge-no-drift-margin":  "./internal/protocol/pledge",
+	"closing-past-truncation": "./internal/protocol/replica",
+	"merge-ignores-closed":    "./internal/protocol/replica",
+	"read-while-removed":      "./internal/protocol/replica",
+	"split-inherits-closer":   "./internal/protocol/group",
+	"forget-before-the-home":  "./internal/protocol/txn",
+	"forgotten-means-aborted": "./internal/protocol/serve",
 }
 
 // families names the seeds that catch each of the bugs which need a kind of run of their own.
@@ -447,7 +472,7 @@ var bugs = []bug{
 	{
 		"abort-on-busy", "protocol/txn/commit.go",
 		"a.withdraw(harmless(err))",
-		"a.decided(group.Outcome{Status: group.Refused}, kv.ErrOverloaded)",
+		"a.decided(tally{Outcome: group.Outcome{Status: group.Refused}}, kv.ErrOverloaded)",
 	},
 	{
 		"collect-early", "protocol/upkeep/gc.go",
@@ -946,6 +971,16 @@ var bugs = []bug{
 		"resume-unknown-lineage", "protocol/replica/rollback/warm.go",
 		"if r.Trusted || !slices",
 		"if r.Trusted || r.from == self || !slices",
+	},
+	{
+		"resume-by-old-voters", "protocol/replica/rollback/warm.go",
+		" || !most(incoming) {",
+		" {",
+	},
+	{
+		"resume-two-changes-on", "protocol/replica/rollback/warm.go",
+		"w.Generation <= counted.Generation+1 &&",
+		"w.Generation <= counted.Generation+2 &&",
 	},
 	{
 		"lineage-not-forgotten", "protocol/liveness/lineage.go",

@@ -1,5 +1,5 @@
-// Command plant shows that the simulation catches bugs. It builds the simulation once for each bug
-// in bugs.go, with that bug laid over the source, and runs seeds until one fails, or else the
+// Command plant shows that the simulation catches bugs. It builds the simulation with the bugs
+// of bugs.go laid over the source, and for each in turn runs seeds until one fails, or else the
 // bug's script. The files on disk are never changed, and the server holds no switch for any of this.
 //
 //	go run ./lab/sim/plant [-seeds N] [NAME...]
@@ -8,13 +8,11 @@ package main
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -26,9 +24,15 @@ var failure = regexp.MustCompile(`seed (\d+): (.*?) at \d`)
 func main() {
 	seeds := flag.Int("seeds", 3000, "give up on a bug after this many seeds")
 	flag.Parse()
-	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	listed, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "plant: run this inside the repository:", err)
+		os.Exit(2)
+	}
+	root := strings.TrimSpace(string(listed))
+	overlays, err := prepare(root)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "plant:", err)
 		os.Exit(2)
 	}
 	missed := 0
@@ -36,7 +40,7 @@ func main() {
 		if flag.NArg() > 0 && !slices.Contains(flag.Args(), b.name) || i > 0 && bugs[i-1].name == b.name {
 			continue
 		}
-		verdict, err := b.hunt(strings.TrimSpace(string(root)), *seeds)
+		verdict, err := b.hunt(root, overlays[b.name], *seeds)
 		if err != nil {
 			verdict = "MISSED: " + err.Error()
 			missed++
@@ -48,14 +52,37 @@ func main() {
 	}
 }
 
+// prepare returns the overlay under which to hunt each bug. Most have the same.
+func prepare(root string) (map[string]overlay, error) {
+	overlays, build, shared := make(map[string]overlay), make(sharedBuild), make(overlay)
+	for _, b := range bugs {
+		if overlays[b.name] != nil {
+			continue
+		}
+		files, err := planted(root, b.name)
+		added := false
+		if err == nil {
+			added, err = build.add(b.name, files)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", b.name, err)
+		}
+		if overlays[b.name] = files; added {
+			overlays[b.name] = shared
+		}
+	}
+	maps.Copy(shared, build.overlay())
+	return overlays, nil
+}
+
 // hunt returns how the simulation caught the bug.
-func (b bug) hunt(root string, seeds int) (string, error) {
+func (b bug) hunt(root string, files overlay, seeds int) (string, error) {
 	dir, err := os.MkdirTemp("", "plant")
 	if err != nil {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
-	overlay, err := b.overlay(root, dir)
+	overlay, err := files.write(dir)
 	if err != nil {
 		return "", err
 	}
@@ -81,6 +108,7 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 		test.Args = append(test.Args, "-failures", "1", "-seeds", fmt.Sprint(seeds))
 	}
 	test.Dir, test.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay) // for the nodes that a test builds
+	test.Env = append(test.Env, chosen+"="+b.name)
 	output, err := test.CombinedOutput()
 	switch {
 	case script != "" && bytes.Contains(output, []byte("--- FAIL: "+script)):
@@ -93,30 +121,4 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 		return "", fmt.Errorf("the simulation did not run:\n%s", output)
 	}
 	return fmt.Sprintf("caught by seed %-5s %s", match[1], match[2]), nil
-}
-
-// overlay writes the files that a bug changes into dir, and returns the path of an overlay for the go command.
-func (b bug) overlay(root, dir string) (string, error) {
-	replace := make(map[string]string)
-	for i, piece := range bugs {
-		if piece.name != b.name {
-			continue
-		}
-		original := filepath.Join(root, "internal", piece.file)
-		source, err := os.ReadFile(cmp.Or(replace[original], original))
-		if err != nil {
-			return "", err
-		}
-		if strings.Count(string(source), piece.right) != 1 {
-			return "", fmt.Errorf("internal/%s has changed; bring this bug up to date in bugs.go", piece.file)
-		}
-		replace[original] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-		changed := strings.Replace(string(source), piece.right, piece.wrong, 1)
-		if err := os.WriteFile(replace[original], []byte(changed), 0o600); err != nil {
-			return "", err
-		}
-	}
-	path := filepath.Join(dir, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	return path, errors.Join(err, os.WriteFile(path, overlay, 0o600))
 }

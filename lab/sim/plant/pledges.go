@@ -8,6 +8,9 @@ func init() {
 	scripts["pledge-of-the-leader"] = "TestALeadersPledgeStandsInForNothing" // no simulated packet leaves in mid-iteration
 	scripts["pledge-no-horizon"] = "TestAPausedReadersPledgesRunOut"
 	scripts["pledge-ungated-status"] = "TestAStatusQueryKeepsItsNodesPledges"
+	for _, name := range []string{"pledge-covers-new-term", "pledge-covers-old-term"} {
+		scripts[name], packages[name] = "TestNoPledgeReachesAcrossTheStartOfATerm", "./internal/protocol/replica"
+	}
 }
 
 // pledgeBugs weaken the rules of spec/pledge.pml and spec/flight.pml. TestPledgedReads hunts them.

@@ -403,6 +403,8 @@ type Group struct {
 	Start, End       string
 	Protocol, Leader string
 	Voters, Replicas []string
+	Readers          []string
+	Switches         int
 	Nodes            []string
 	VoterNodes       []string `json:"voter_nodes"`
 	LeaderNode       string   `json:"leader_node"`

@@ -128,7 +128,8 @@ func gateway(t *T) {
 	c.verify()
 }
 
-func gatewayTLS(t *T) {
+// secured deploys three sites under TLS, whose load goes by JSON. The function gives a named certificate's settings.
+func (t *T) secured() (*Cluster, func(name string) *tls.Config) {
 	dir := t.path("certs")
 	c := t.empty("--certs", dir)
 	command("certs", "--dir", dir, "--admin", "admin", "--client", "app", "--monitor", "monitor")
@@ -159,6 +160,11 @@ func gatewayTLS(t *T) {
 	c.secure = &http.Client{Timeout: web.Timeout, Transport: &http.Transport{TLSClientConfig: config("admin"), DisableKeepAlives: true}}
 	c.found("a,b,c")
 	c.spread()
+	return c, config
+}
+
+func gatewayTLS(t *T) {
+	c, config := t.secured()
 	c.addUser("app", authpb.Permission_READWRITE)
 	c.addUser("other", authpb.Permission_READWRITE)
 	c.enableAuth(newRights(), func() {})

@@ -13,9 +13,9 @@ import (
 )
 
 func init() {
-	register("leases", "P96 P97 P98", "leases, a lock and an election through faults, switches, a kill of every node and a power cut", func(t *T) { leases(t, "a,b,c", false) })
-	register("leases-five", "P96 P97 P98", "the same in five sites", func(t *T) { leases(t, "a,b,c,d,e", false) })
-	register("leases-clocks", "P96 P97 P98 P42", "the same while wall clocks jump; needs amd64", func(t *T) { leases(t, "a,b,c", true) })
+	register("leases", "P96 P97 P98", "leases, a lock and an election through faults, switches, a kill of every node and a power cut", func(t *T) { leases(t, "a,b,c", nil) })
+	register("leases-five", "P96 P97 P98", "the same in five sites", func(t *T) { leases(t, "a,b,c,d,e", nil) })
+	register("leases-clocks", "P96 P97 P98 P42", "the same while wall clocks jump; needs amd64", func(t *T) { leases(t, "a,b,c", jumps) })
 }
 
 // leased are the prefixes of keys that have leases. The usual load does not reach them, and they are empty before its last read.
@@ -156,9 +156,21 @@ func oneHolder(t *T, holds []Hold) {
 	}
 }
 
-func leases(t *T, sites string, skewed bool) {
+func jumps(c *Cluster) {
+	for i := range 8 {
+		sleep(3)
+		by := pick([]time.Duration{3 * time.Second, -3 * time.Second, time.Minute})
+		for _, j := range rand.Perm(3)[:1+i%3] {
+			if c.nodes[j].setClock(by); (c.nodes[j].clock() - by).Abs() > 2*time.Second {
+				c.t.stop("%s's clock did not jump", c.nodes[j].name)
+			}
+		}
+	}
+}
+
+func leases(t *T, sites string, skew func(*Cluster)) {
 	c := t.cluster(sites, 1)
-	c.skewed = skewed
+	c.skewed = skew != nil
 	c.spread()
 	gateways := map[*Node]Gateway{}
 	for _, n := range c.nodes {
@@ -190,14 +202,8 @@ func leases(t *T, sites string, skewed bool) {
 			}
 		})
 	}
-	for i := 0; skewed && i < 8; i++ {
-		sleep(3)
-		by := pick([]time.Duration{3 * time.Second, -3 * time.Second, time.Minute})
-		for _, j := range rand.Perm(3)[:1+i%3] {
-			if c.nodes[j].setClock(by); (c.nodes[j].clock() - by).Abs() > 2*time.Second {
-				t.stop("%s's clock did not jump", c.nodes[j].name)
-			}
-		}
+	if c.skewed {
+		skew(c)
 	}
 	c.quickFaults(8)
 	c.killAndStartAll(false)

@@ -270,7 +270,7 @@ func brokenInvariant(t *T) {
 	c.spread()
 	l := c.load()
 	fail := t.symbol("invariant.fail") // which spills two words, so each function below must take as many
-	for i, name := range []string{"datadir.file.SyncData", "pebble/v2.(*DB).applyInternal", "grpc.(*Server).handleStream", "net/http.(*ServeMux).ServeHTTP", "etcdserverpb._KV_Txn_Handler"} {
+	for i, name := range []string{"datadir.file.SyncData", "pebble/v2.(*DB).applyInternal", "rpc.(*reader).apply", "net/http.(*ServeMux).ServeHTTP", "etcdapi.(*kvService).Txn"} {
 		sleep(3)
 		n, at := c.nodes[i%3], t.symbol(name)
 		n.mayExit.Store(true)

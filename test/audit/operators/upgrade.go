@@ -9,6 +9,7 @@ import (
 )
 
 func init() {
+	register("upgrade-patch", "P76 P95", "from the build of the same version that $EARLIER names, one node at a time, back and forth, with faults while both run", upgradePatch)
 	register("upgrade", "P74 P75", "from the 376ec710 that $OLD names, under load, as the changelog says; first one node alone, and back", func(t *T) { upgrade(t, syscall.SIGTERM) })
 	register("upgrade-killed", "P74 P75", "the same, but the old nodes are killed with transactions in flight", func(t *T) { upgrade(t, syscall.SIGKILL) })
 	register("upgrade-rolling", "P76", "to the build with one more version that $NEXT names, one node at a time, back, forth and finalized", upgradeRolling)
@@ -179,4 +180,28 @@ func upgradeMixed(t *T) {
 		f()
 	}
 	w.check(c.verify())
+}
+
+func upgradePatch(t *T) {
+	earlier := t.otherBinary("EARLIER")
+	outage(t, "a,b,c", 1, func(o *Outage) {
+		for _, to := range []string{earlier, ""} {
+			for i, n := range o.nodes {
+				n.used.Store(false)
+				o.serve(o.inUse(), func() { n.term(); n.binary = to; o.ready(n.start()); sleep(4) })
+				if sleep(1); i < 2 { // after that pause, no fault meets a request that is judged
+					o.faults(2 + i)
+				}
+			}
+		}
+		// The restart token that one build left must do for the other.
+		a, b := o.nodes[0], o.nodes[1]
+		o.nodes[2].kill()
+		for _, b.binary = range []string{earlier, ""} {
+			b.kill()
+			b.start()
+			a.mustServe("P95", "after a restart as the other build, beside a dead voter", 20*time.Second)
+		}
+		o.ready(b, o.nodes[2].start())
+	})
 }

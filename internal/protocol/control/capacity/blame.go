@@ -19,6 +19,9 @@ const (
 	maxAmbient = 25
 	// A link is full if this share of its bytes are in a queue that is attributed to it.
 	blamedShare = 1.0 / 3
+	// Where traffic reaches manyNodes of a site, its queue counts only as far as one in witnessShare of them have seen it.
+	// That overlooks a link which one connection fills, so it is not for smaller sites. See journal/bug-fleet-load.md.
+	manyNodes, witnessShare = 7, 3
 	// Two ends whose shares of queued bytes differ by less than this are told apart by their number of queues.
 	sameShare = 0.1
 )
@@ -119,6 +122,7 @@ func (l *Learner) flows(sites []plan.Site) [][]Arrival {
 	for _, h := range l.heard {
 		reports[h.site]++
 	}
+	queues := make([][]float64, len(sites)*len(sites)) // of each flow, as each node that it reaches has reported
 	for _, h := range l.heard {
 		for _, a := range h.Arrivals {
 			from, to := slices.Index(sites, a.From), slices.Index(sites, h.site)
@@ -127,7 +131,15 @@ func (l *Learner) flows(sites []plan.Site) [][]Arrival {
 			}
 			if from >= 0 && to >= 0 {
 				flows[from][to].add(a.Bytes/reports[h.site], a.Queue)
+				queues[from*len(sites)+to] = append(queues[from*len(sites)+to], a.Queue)
 			}
+		}
+	}
+	// A site's link delays many of its nodes. In a large site, a few always have queues of their own.
+	for i, seen := range queues {
+		if from, to := i/len(sites), i%len(sites); from != to && len(seen) >= manyNodes {
+			slices.Sort(seen)
+			flows[from][to].Queue = min(flows[from][to].Queue, seen[len(seen)-1-(len(seen)-1)/witnessShare])
 		}
 	}
 	return flows

@@ -24,6 +24,9 @@ type Replica struct {
 	LedBy     plan.NodeID
 	Entries   uint64
 	ReadCount uint64
+
+	Unmeasured bool // it reports no size
+
 	// Line has the rest: the size (mib), the replicas that are behind and the MiB that each is owed, and so on.
 	Line modeltest.Line
 }
@@ -83,15 +86,24 @@ func (r *Replica) Unwritten() time.Duration { return r.Line.Duration("unwritten"
 
 // Usage implements control.Replica.
 func (r *Replica) Usage() wire.Usage {
+	if r.Unmeasured {
+		return wire.Usage{}
+	}
 	bytes := int64(Load(r.Line).Bytes)
 	return wire.Usage{LiveBytes: bytes, TotalBytes: bytes}
 }
+
+// Measured implements control.Replica.
+func (r *Replica) Measured() bool { return !r.Unmeasured }
 
 // Middle implements control.Replica.
 func (r *Replica) Middle() string { return keys.User(r.Line.Text("middle")) }
 
 // Growth implements control.Replica.
 func (r *Replica) Growth() cut.Growth { return cut.Growth{} }
+
+// LoadRate implements rebalance.Replica.
+func (r *Replica) LoadRate() float64 { return 0 }
 
 // Steerable implements control.Replica.
 func (r *Replica) Steerable() bool { return r.LedBy == Self }

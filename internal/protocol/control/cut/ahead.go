@@ -36,8 +36,10 @@ var alphabets = func() []string {
 // Growth is what a replica knows of the new keys that a bulk load is giving it. It is zero at other times.
 type Growth struct {
 	Rate    float64  // bytes a second
+	Total   int64    // bytes since it began, also in the groups that this one was split from
+	Random  bool     // they keep falling among the earlier ones
 	Trail   []string // some of the latest, oldest first
-	Spacing int      // the bytes that were written between each of those and the next
+	Spacing int      // the bytes that were written between each of those and the next, on average
 }
 
 // A Cell is a range of the grid.
@@ -50,6 +52,9 @@ type Cell struct {
 // reports whether the span itself starts a cell.
 func Ahead(span keys.Span, g Growth, n int) (cells []Cell, onGrid bool) {
 	f, stride := findCounter(g.Trail)
+	if stride == 0 { // the load may have jumped
+		f, stride = findCounter(g.Trail[len(g.Trail)*3/4:])
+	}
 	if stride == 0 {
 		return nil, false
 	}
@@ -58,11 +63,8 @@ func Ahead(span keys.Span, g Growth, n int) (cells []Cell, onGrid bool) {
 	if start, ok := f.exactly(span.Start); ok && start.Sign() > 0 {
 		onGrid = start.TrailingZeroBits() >= shift-1
 		// Keep to the present grid if it nearly fits, or noise would have two grids alternate.
-		if end, ok := f.exactly(span.End); ok && onGrid {
-			width := end.Sub(end, start)
-			if own := width.TrailingZeroBits(); width.BitLen() == int(own)+1 && (own+1 == shift || own == shift+1) {
-				shift = own
-			}
+		if own, ok := f.cell(span); ok && (own+1 == shift || own == shift+1) {
+			shift = own
 		}
 	}
 	cell := f.value(median(g.Trail[len(g.Trail)-MinTrail/8:]))
@@ -74,6 +76,40 @@ func Ahead(span keys.Span, g Growth, n int) (cells []Cell, onGrid bool) {
 		cells = append(cells, Cell{key, uint32(new(big.Int).And(cell, big.NewInt(math.MaxUint32)).Uint64())})
 	}
 	return cells, onGrid
+}
+
+// IsCell reports whether a span is a cell of some grid.
+func IsCell(span keys.Span) bool {
+	const leastShift = 6 // neighbouring names would pass for a narrower one
+	return slices.ContainsFunc(alphabets, func(alphabet string) bool {
+		from := len(span.Start)
+		for from > max(len(keys.Users.Start), len(span.Start)-2*maxDigits) && strings.IndexByte(alphabet, span.Start[from-1]) >= 0 {
+			from--
+		}
+		c := counter{span.Start[:from], alphabet, len(span.Start) - from}
+		shift, ok := c.cell(span)
+		return ok && shift >= leastShift
+	})
+}
+
+// Shares returns the keys that cut a load at random into n equal parts.
+func Shares(g Growth, n int) (cuts []string) {
+	sorted := slices.Sorted(slices.Values(g.Trail))
+	for i := 1; i < n; i++ {
+		cuts = append(cuts, sorted[i*len(sorted)/n])
+	}
+	return slices.Compact(cuts)
+}
+
+// Swept returns the keys that a load in order has lately passed through, and those that its next batches will.
+func Swept(g Growth) keys.Span {
+	c, stride := findCounter(g.Trail)
+	if stride == 0 {
+		return keys.Span{}
+	}
+	rise, _ := big.NewFloat(stride * float64(len(g.Trail))).Int(nil)
+	end, _ := c.key(rise.Add(rise, c.value(median(g.Trail))))
+	return keys.Span{Start: median(g.Trail[:MinTrail/8]), End: end}
 }
 
 // A counter is the part of some keys that counts.
@@ -172,6 +208,15 @@ func (c counter) exactly(key string) (*big.Int, bool) {
 	value := c.value(key)
 	again, ok := c.key(value)
 	return value, ok && again == key
+}
+
+// cell returns the logarithm of a span's width, if that is a power of two of which its start is a multiple.
+func (c counter) cell(span keys.Span) (shift uint, ok bool) {
+	start, starts := c.exactly(span.Start)
+	end, ends := c.exactly(span.End)
+	width := end.Sub(end, start)
+	shift = width.TrailingZeroBits()
+	return shift, starts && ends && width.BitLen() == int(shift)+1 && start.TrailingZeroBits() >= shift
 }
 
 func median(some []string) string { return slices.Sorted(slices.Values(some))[len(some)/2] }

@@ -48,7 +48,7 @@ func TestCellsAheadOfALoadAreOfTheRightSize(t *testing.T) {
 				// Each group that the load reaches must go on with the same grid.
 				span := keys.Span{Start: cell.Start, End: cells[i+1].Start}
 				next, onGrid := cut.Ahead(span, loadOf(random, key, row(cell), rowBytes, cut.MinTrail), 2)
-				if !onGrid || len(next) != 2 || next[0] != cells[i+1] || next[1] != cells[i+2] {
+				if !onGrid || !cut.IsCell(span) || len(next) != 2 || next[0] != cells[i+1] || next[1] != cells[i+2] {
 					t.Errorf("%s, %d: after %v come %v, and onGrid is %v", name, rowBytes, cell, next, onGrid)
 				}
 			}
@@ -71,6 +71,14 @@ func TestNothingIsAheadOfKeysThatDoNotRiseSteadily(t *testing.T) {
 			if cells, _ := cut.Ahead(keys.Users, loadOf(random, key, 0, 1000, cut.MinTrail), 4); cells != nil {
 				t.Fatalf("%s: the cells are %v", name, cells)
 			}
+		}
+	}
+}
+
+func TestNamedRangesAreNoCells(t *testing.T) {
+	for start, end := range map[string]string{"ship/l": "ship/n", "k/1/": "k/2/", "k/1000": "k/2024", "": "doc/"} {
+		if cut.IsCell(keys.Span{Start: keys.User(start), End: keys.User(end)}) {
+			t.Errorf("%q to %q is taken for one", start, end)
 		}
 	}
 }

@@ -179,6 +179,7 @@ func (n *Node) Inherited(plan.NodeID) bool               { return false }
 func (n *Node) Inherits() bool                           { return false }
 func (n *Node) Predates(*wire.Raft) bool                 { return false }
 func (n *Node) Leased() bool                             { return !n.peers[n.Self].unleased }
+func (n *Node) AwaitsLease(plan.NodeID) bool             { return false }
 func (n *Node) DiskLost(id plan.NodeID) bool             { return n.peers[id].diskLost }
 func (n *Node) DiskMissing(id plan.NodeID) bool          { return n.peers[id].diskMissing }
 func (n *Node) Boot() wire.Boot                          { return wire.Boot{Nonce: n.Nonce(n.Self)} }

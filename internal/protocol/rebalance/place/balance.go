@@ -45,6 +45,7 @@ type Candidate struct {
 	Load     Load
 	Leading  Load // the part of Load that passes with the leadership; zero unless this replica leads
 	Recent   bool // it has only just been moved here
+	Growing  bool // a bulk load is filling it, so it goes only to a node with far fewer bytes
 }
 
 // A Donor is a node that may have too much.
@@ -137,7 +138,7 @@ func (s *shedding) evenWork() {
 	typical := s.Load.Work / max(s.Load.Replicas, 1)
 	s.even(work, minGap, -1, func(o Offload, to Load) bool {
 		gap := s.Load.Work - to.Work
-		return o.Load.Work > max(typical/2, gap/maxMoves) && s.pays(o) && s.spares(o)
+		return o.Load.Work > max(typical/2, gap/maxMoves) && s.pays(o, to) && s.spares(o)
 	})
 }
 
@@ -199,6 +200,7 @@ func (s *shedding) even(measure func(Load) float64, least float64, order int, he
 				break
 			}
 			offload, ok := s.offload(s.Node, c, n.Node)
+			ok = ok && (!c.Growing || offload.Load.Bytes <= 0.7*max(s.Load.Bytes-n.Load.Bytes-fewBytes, 0))
 			weight := measure(offload.Load)
 			if ok && weight <= 0.7*gap && weight <= 2*(own-keep) && s.fits(offload, n) && helps(offload, n.Load) {
 				s.give(offload, &s.neighbours[i])

@@ -25,6 +25,9 @@ const (
 	// Moving this many bytes is worth a node's whole work, and moving fewer a share of it. Work that has
 	// lasted is likely to last, and is worth the second for each second that it has.
 	minWorth, worthPerSecond = 1 << 30, 8 << 20
+	// Between two busy nodes a move gains little, and both their disks are in use. A gap there is often gone in seconds,
+	// once leaders have settled, so it must last before much is moved for it. See journal/night-disk.md.
+	minWorthIfBusy = 128 << 20
 )
 
 // A Disk is the room that a node has left. The zero value is for one that has not said, and has plenty.
@@ -63,8 +66,12 @@ func (s *shedding) fits(o Offload, to Neighbour) bool {
 }
 
 // pays reports whether the work that an offload takes away is worth its snapshots.
-func (s *shedding) pays(o Offload) bool {
-	worth := max(minWorth, worthPerSecond*s.Steady.Seconds())
+func (s *shedding) pays(o Offload, to Load) bool {
+	least := float64(minWorth)
+	if s.Busy && to.Work > s.Load.Work/3 {
+		least = minWorthIfBusy
+	}
+	worth := max(least, worthPerSecond*s.Steady.Seconds())
 	return o.Load.Bytes*s.Load.Work <= worth*o.Load.Work
 }
 
@@ -113,6 +120,10 @@ func (s *shedding) levelBytes() {
 		return &s.neighbours[0], s.Load.Bytes - s.neighbours[0].Load.Bytes
 	}
 	if _, gap := poorest(); s.Busy || gap <= s.byteTolerance() || s.Load.Bytes <= s.mean.Bytes {
+		return
+	}
+	// A load in order fills the nodes in turn, so a gap of a group or two may be about to close.
+	if _, gap := poorest(); gap <= fewBytes && !s.mean.Idle() {
 		return
 	}
 	var coarse plan.GroupID

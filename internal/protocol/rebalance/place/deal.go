@@ -33,3 +33,14 @@ func (m *Map) Deal(g *Group, turn uint32) (moves Moves) {
 	}
 	return moves
 }
+
+// Turn returns a turn at which Deal would leave a group where it is in the longest row, and how many turns go round
+// that. It returns zeros if the group has no active replica.
+func (m *Map) Turn(replicas plan.Nodes) (turn, round uint32) {
+	anchor := m.anchor(replicas)
+	if anchor == 0 {
+		return 0, 0
+	}
+	at := m.positions[anchor]
+	return uint32(at.rank), uint32(len(m.rows[at.site]))
+}

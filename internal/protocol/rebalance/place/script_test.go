@@ -118,6 +118,7 @@ func (s *script) shed(c modeltest.Line, input []modeltest.Line) string {
 		}
 		for range int(l.NumberOr("n", 1)) {
 			r := place.Candidate{Group: plan.GroupID(len(candidates)), Replicas: ct.IDs(l, "on").With(ct.Self), Recent: l.Has("recent")}
+			r.Growing = l.Has("growing")
 			if l.Has("leads") {
 				r.Leading = place.Load{Replicas: 0.5, Leaders: 1}
 			}

@@ -63,7 +63,13 @@ func (b *Boot) Account(self plan.NodeID, held keys.Set, groups directory.View) (
 		if !known || d.Replicas.Has(self) {
 			return key, true
 		}
-		b.doubted = b.doubted.Without(keys.Set{d.Span})
+		// The span has the first key, so it takes only from the front. Without would copy the rest for each group.
+		for len(b.doubted) > 0 && b.doubted[0].End <= d.Span.End {
+			b.doubted = b.doubted[1:]
+		}
+		if len(b.doubted) > 0 {
+			b.doubted[0].Start = max(b.doubted[0].Start, d.Span.End)
+		}
 	}
 	b.trusted = true
 	return "", false

@@ -14,13 +14,14 @@ import (
 // Such a replica has forgotten nothing, unless a copy of its disk has counted on another machine since. That copy booted
 // cold, so it began a new lineage and made the full check. The voters that reported to it meet every majority, and each
 // forgot the old lineage first (package liveness). So the replica resumes once it has reports from a majority of the
-// voters that it had when it last counted, itself included, each of which
+// voters that it had when it last counted, itself included. If its record or any report names the voters of the next
+// generation, it needs a majority of those too. Each of the voters in these majorities
 //
 //   - still knows its lineage;
-//   - has no plan that does without those voters, for the copy may have been checked by later ones; and
+//   - has no plan beyond that next generation, for the copy may have been checked by later voters; and
 //   - is trusted, or else could itself resume, from no earlier voters, in a lineage that all the rest know.
 //
-// The full check runs beside this one, on the same reports, and serves if the voters have changed.
+// The full check runs beside this one, on the same reports, and serves if the voters have changed more than once.
 
 // Recall gives a check that is asking the record that its replica has counted in this node's present lineage.
 func (c *Check) Recall(counted raftlog.Counted) {
@@ -55,8 +56,9 @@ func (c *Check) Resume(self plan.NodeID, own *wire.LogReport) (term uint64, resu
 		return 0, false
 	}
 	reports := append([]report{{self, own}}, c.reports...)
+	incoming := c.incoming(reports)
 	reports = slices.DeleteFunc(reports, func(r report) bool {
-		votes := c.counted.Voters.Has(r.from) || c.counted.Incoming.Has(r.from)
+		votes := c.counted.Voters.Has(r.from) || incoming.Has(r.from)
 		return !votes && r.from != self || !c.vouches(r.LogReport, own)
 	})
 	var sound plan.Nodes
@@ -71,7 +73,7 @@ func (c *Check) Resume(self plan.NodeID, own *wire.LogReport) (term uint64, resu
 		}
 	}
 	most := func(voters plan.Nodes) bool { return len(voters) == 0 || plan.MajorityOf(voters).Met(sound.Has) }
-	if !most(c.counted.Voters) || !most(c.counted.Incoming) {
+	if !most(c.counted.Voters) || !most(incoming) {
 		return 0, false
 	}
 	// An earlier boot's check may have barred votes up to the replica's own term.
@@ -79,11 +81,21 @@ func (c *Check) Resume(self plan.NodeID, own *wire.LogReport) (term uint64, resu
 	return term, true
 }
 
+// incoming returns the voters of the generation after the record's, or nil if none are known. Reports agree on them,
+// since a generation is logged only after the joint configuration that leads to it has been committed.
+func (c *Check) incoming(reports []report) plan.Nodes {
+	for _, r := range reports {
+		if r.Witness != nil && r.Witness.Generation == c.counted.Generation+1 {
+			return r.Witness.Voters
+		}
+	}
+	return c.counted.Incoming
+}
+
 func (c *Check) vouches(r, own *wire.LogReport) bool {
 	w, counted := r.Witness, c.counted
 	if w == nil || !slices.Contains(w.Knows, own.Witness.Lineage) {
 		return false
 	}
-	next := w.Generation == counted.Generation+1 && slices.Equal(w.Voters, counted.Incoming)
-	return (w.Generation <= counted.Generation || next) && (r.Trusted || w.CountedIn >= counted.Generation)
+	return w.Generation <= counted.Generation+1 && (r.Trusted || w.CountedIn >= counted.Generation)
 }

@@ -8,6 +8,7 @@
 //	advance 100ms         time passes, in ticks
 //	health 2=down         a node's state changes
 //	reboot 2              a node comes back with another nonce
+//	remove 2              a node is removed from the membership
 //	connected false       this node is cut off from a majority of the sites, or no longer is
 package routetest
 
@@ -111,6 +112,8 @@ func (r *Rig) command(t *testing.T, d *datadriven.TestData) {
 				r.health[node(t, first.Key)] = health
 			}
 		}
+	case "remove":
+		r.members.Members[node(t, first.Key)-1].Standing = membership.Removed
 	case "reboot":
 		r.nonces[node(t, first.Key)]++
 	case "connected":

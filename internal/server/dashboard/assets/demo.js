@@ -1,7 +1,8 @@
-// The controls of `shapeshift demo`, which serves them itself. A real node has no such calls.
+// The controls and the baseline of `shapeshift demo`, which serves them itself. A real node has no such calls.
 
 import { call } from "./api.js";
 import { byId, fill, html, svg } from "./dom.js";
+import { latency } from "./format.js";
 import { timeScale } from "./scales.js";
 
 const [port, victim, cut, strip] = ["port", "victim", "cut", "phases"].map(byId);
@@ -25,8 +26,19 @@ function periods(field, end) {
   return changes.map((mark, i) => ({ name: mark[field], from: mark.time, to: changes[i + 1]?.time ?? end }));
 }
 
+// baseline returns the model's prediction for the best fixed protocol, if the demo has one.
+export const baseline = () => state?.baseline;
+
+// saving returns the name, value and note of the figure that compares the day so far with a baseline.
+export function saving({ protocol, predicted_ms, measured_ms }) {
+  const percent = Math.round(100 * (measured_ms / predicted_ms - 1));
+  return [`Today, against fixed ${protocol}`, `${percent < 0 ? "−" : "+"}${Math.abs(percent)}%`,
+    `${latency(measured_ms)} ms, not a predicted ${latency(predicted_ms)}`];
+}
+
 export function drawDemo(view) {
   if (!state) return;
+  fill(byId("baseline"), `- - - predicted for ${baseline()?.protocol}, the best fixed protocol`).hidden = !baseline();
   if (victim.length !== view.sites.length) {
     fill(victim, view.sites.map((site) => html("option", {}, site.name)).reverse());
   }

@@ -1,4 +1,5 @@
 // The mean and p99 latency over time, with the switches and any failures marked beneath them.
+// In the demo, a dashed line is the mean that the model predicts for the best fixed protocol.
 
 import { byId, faint, fill, html, showTips, svg } from "./dom.js";
 import { clock, count, latency, plural, rate } from "./format.js";
@@ -31,6 +32,11 @@ function lines(frames, y) {
   });
 }
 
+function baselineLine(series, y) {
+  const points = series.map((p) => `${time.x(p.time).toFixed(1)},${y(p.mean_ms).toFixed(1)}`);
+  return points.length > 0 && svg("polyline", { class: "series baseline", points: points.join(" ") });
+}
+
 function marks(frames, floor) {
   const most = Math.max(4, ...frames.map((frame) => frame.switches));
   return frames.map((frame, i) => {
@@ -53,11 +59,13 @@ function endLabels(frame, y) {
   ];
 }
 
-export function drawLatency(view) {
+export function drawLatency(view, baseline) {
   const { frames } = view;
   const floor = chart.clientHeight - 20;
   time = timeScale(view, chart.clientWidth);
-  const latencies = latencyScale(frames.flatMap((f) => [f.mean_ms, f.p99_ms]), floor - markHeight - 4, 0);
+  const predicted = baseline?.series.filter((p) => p.time >= time.start && p.time <= time.end) ?? [];
+  const shown = [...frames.flatMap((f) => [f.mean_ms, f.p99_ms]), ...predicted.map((p) => p.mean_ms)];
+  const latencies = latencyScale(shown, floor - markHeight - 4, 0);
   const across = (y) => svg("line", { class: "grid", x1: time.left, x2: time.right, y1: y, y2: y });
   const aside = (y, text) => svg("text", { x: time.left - 9, y: y + 4, "text-anchor": "end" }, text);
   fill(chart,
@@ -67,6 +75,7 @@ export function drawLatency(view) {
     time.ticks.map((t) => svg("text", { x: time.x(t), y: floor + 17, "text-anchor": "middle" }, clock(t))),
     marks(frames, floor),
     lines(frames, latencies.at),
+    baselineLine(predicted, latencies.at),
     endLabels(frames.at(-1), latencies.at));
 }
 

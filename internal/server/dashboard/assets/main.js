@@ -1,7 +1,7 @@
 // Keeps a copy of the node's overview up to date, and draws it.
 
 import { call, sleep } from "./api.js";
-import { drawDemo, refreshDemo, wireDemo } from "./demo.js";
+import { baseline, drawDemo, refreshDemo, saving, wireDemo } from "./demo.js";
 import { byId, fill, html } from "./dom.js";
 import { explain } from "./explain.js";
 import { clock, count, latency, plural, rate, sum } from "./format.js";
@@ -49,7 +49,7 @@ function drawFigures() {
       : figure("Requests", count(now.rate), "a second"),
     figure("Mean latency", latency(now.mean_ms), "ms"),
     figure("99th percentile", latency(now.p99_ms), "ms"),
-    figure("Groups", count(sum(Object.values(view.protocols))), ""),
+    baseline() ? figure(...saving(baseline())) : figure("Groups", count(sum(Object.values(view.protocols))), ""),
     figure("Switches", count(switches), "in the last minute"));
 }
 
@@ -73,7 +73,7 @@ function draw() {
   drawFigures();
   drawDemo(view);
   drawKeySpace(view, key);
-  drawLatency(view);
+  drawLatency(view, baseline());
   drawShifts(view);
   drawModel(view, key, choose);
   drawSites(view);

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package loop
+package monotonic
 
 import (
 	"time"
@@ -10,6 +10,6 @@ import (
 
 var origin = time.Now().Add(-time.Hour)
 
-// now reads Go's monotonic clock, which on some systems stands still while the machine is suspended.
+// Now reads Go's monotonic clock, which on some systems stands still while the machine is suspended.
 // Such a machine must not be suspended while it is one node of several.
-func now() clock.Instant { return clock.Instant(time.Since(origin)) }
+func Now() clock.Instant { return clock.Instant(time.Since(origin)) }

@@ -1,0 +1,44 @@
+package loop
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// messagesPerIteration is how many an iteration takes from a lane, and then the rest of that packet. A packet can have
+// a message for each of thousands of groups. To take a few dozen such at once would hold up the node's heartbeats, and
+// its peers would then suspect it and send them all again. See journal/many-groups.md.
+const messagesPerIteration = 512
+
+// An intake takes packets in rounds. A round is those that are waiting when it begins, and is nearly always one iteration.
+// Clients' requests are taken, and timers run, only as a round ends. So they get no larger share of a loop that is behind
+// with its packets, and the time between ticks still tells the shard's pacer how far behind that is.
+type intake struct {
+	left [wire.Lanes]int // the packets of this round that have yet to be taken
+}
+
+// collect chooses the packets that an iteration may take. Those of the Control lane wait for no round.
+func (in *intake) collect(inboxes *[wire.Lanes]chan delivery) {
+	begins := in.done()
+	for lane, inbox := range inboxes {
+		if begins || wire.Lane(lane) == wire.Control {
+			in.left[lane] = len(inbox)
+		}
+	}
+}
+
+// take passes on an iteration's share of those.
+func (in *intake) take(inboxes *[wire.Lanes]chan delivery, receive func(plan.NodeID, *wire.Packet)) {
+	for lane, inbox := range inboxes {
+		for messages := 0; in.left[lane] > 0 && messages < messagesPerIteration; in.left[lane]-- {
+			d := <-inbox
+			if wire.Lane(lane) != wire.Control {
+				messages += len(d.packet.Messages)
+			}
+			receive(d.from, d.packet)
+		}
+	}
+}
+
+// done reports whether the round is over.
+func (in *intake) done() bool { return in.left == [wire.Lanes]int{} }

@@ -1,0 +1,33 @@
+# Nodes that are short of CPU can fail to reconnect
+
+**Open.** It was found by following [the lab's page](../docs/lab.md) on two cores, with fifteen nodes and no load. It may be what remains of [the storm after a cut](bug-heal-storm.md).
+
+A new lab served within 10 s, and its proxies held about 1,000 files. One site was then cut off for 5 s, and afterwards the lab was stopped and resumed.
+
+| build | the site, in the 8 s after the cut healed | resuming the lab | the proxies' most files |
+| --- | --- | --- | --- |
+| `376ec710` | ready in one check of eight | 15 s | 4,783 |
+| `74f1ac49` | never ready | not serving after 68 s | 20,000, their limit |
+| `1ff891d9` | ready throughout | not serving after 59 s | 4,508 |
+| `1ff891d9`, beside another busy process | ready for 1.5 s, and then not for the 4 s that remained | not serving after 23 s | 20,000 |
+
+Each row is one run. The logs show peers that are heard and lost again, and handshakes that time out.
+
+**The likely cause** comes from reading `transport/dial.go`, and the runs below confirm it in part. While a connection is down, each lane starts a new attempt every 200 ms, and abandons it if the answer is late.
+A peer's lanes share those attempts only after 10 s with no connection. On starved cores the attempts make each other late, so the load sustains itself.
+
+## What was tried
+
+On two quiet cores, resuming a lab took 3 s. On one core the nodes can fall into a storm of dials, which took a fifth of it in one profile.
+Each build below founded four such labs and resumed each, on one core. A lab at rest has about 1,150 files open.
+
+| brief attempts | starts that served within 45 s | most files open |
+| --- | --- | --- |
+| as they are | 4 of 8 | 11,027 |
+| shared among a peer's lanes until it has first connected | 5 of 8 | 3,452 |
+| always shared, and each lane makes one when that is answered (branch `shared-dials`) | 5 of 8 | 20,000 |
+| none at all, which would slow every heal on a real network | 7 of 8 | 2,960 |
+
+So they feed the storm, but sharing them does not end it, and none of these was adopted. By reading, two other things feed it. A lane dials a peer that is not yet listening ten times a second, and gives up a connection that is silent for a second.
+
+Spacing the attempts out as they fail was not tried. It would lighten the load, but slow the return after a cut.

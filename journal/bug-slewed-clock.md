@@ -1,0 +1,46 @@
+# A time service could slew the clock that times leases
+
+Leases and pledges assume that monotonic clocks run within 5% of each other. Nodes read `CLOCK_BOOTTIME`, which Linux slews together with the wall clock.
+chrony's default allows 8.3%, and the kernel 10%. So a default setting could give a stale read. A script showed it for a pledge, which was 5.9 ms short.
+By the same arithmetic, one of etcd's leases could end early, and a revoked user could be served for a moment after the revocation had returned.
+
+| option | verdict |
+| --- | --- |
+| Ask operators for `maxslewrate 1000` | The manual did, for one release. A default that is unsafe is not fixed by a note. |
+| Widen every margin to 28% | Failovers would wait that much longer for leases, and pledges would gain less. |
+| `CLOCK_MONOTONIC_RAW` alone | It stops while the machine is suspended, which stretches a lease. |
+| **That, plus the time spent suspended** | Chosen. `CLOCK_BOOTTIME` and `CLOCK_MONOTONIC` are slewed alike, so their difference is exactly that time. |
+
+The two are not read at one moment. Reading `CLOCK_BOOTTIME` first makes each measurement a lower bound, so the greatest so far is kept, and the clock never goes back.
+Package `monotonic` does that, for the loop, for gets that skip it, and for etcd's leases.
+
+A second reading found that `recover` still outlasted the membership lease by Go's timers. At 8.3% its 31.9 s are 29.4, and the lease is 30. It now uses `monotonic.Sleep`.
+No script got a wrong answer from the short wait, in 43 timings, presumably because the steps around it take up the difference.
+
+**Auth widens its margin instead,** from 6% to 30%. Each request checks that lease, and Go's own clock needs no system call. While a node cannot be reached,
+a revocation now waits 3.9 s where it waited 3.2, and `auth enable` 47 s where it waited 38.
+
+## What it costs
+
+A reading takes two system calls where it took one: 1.0 µs for both, on a busy virtual machine. There is one for each pass of gets, and one for each request that goes through the loop.
+
+## What remains
+
+**Cluster times part during a slew.** Heartbeats bound a peer's offset by an interval, and a node follows the middle of that. But it narrows each interval by the earlier ones, as if wall clocks
+drifted by at most 0.1%. In a faster slew the interval collapses to one end, so a node that is outvoted is still out by a trip. It then takes the true width for a queue, which is no reason to move.
+
+These are with one clock of three slewed at 8.3%, and trips of 30 to 60 ms. A step of 1 s left them within 0.1 ms.
+
+| the slew | greatest skew | afterwards |
+| --- | --- | --- |
+| towards a wrong time, for 10, 60 or 180 s | 33 to 78 ms, whatever its length | 33 to 58 ms, 40 s later |
+| back from an error of 1 s | 33 to 72 ms | within 5 ms after 1 to 13 s |
+
+Only the order of unrelated keys' revisions rests on that. `TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack` is marked. No fix has been tried, and pledges take their least round trip from the same intervals.
+
+A node that is ahead by more than a trip takes the others along. In `TestWallClocksThatAreSlewedHardStopNoRequest` that moved them by 14 ms. With the monotonic clock slewed too, as before, it moved them by 209 ms.
+We first expected less than 5 ms, and then that they followed only what the clock gained before it was outvoted. Both were wrong.
+
+**Service goes on.** In 64 scripts, one to three of three clocks were slewed by 0.05% or 10% either way, with and without pledges and stalls. No request failed, or took over 0.6 s.
+
+The unit tests model the kernel's clocks, since a test may not slew or suspend its machine.

@@ -1,0 +1,15 @@
+# One group that a node has not rejoined can stop others at its next restart
+
+**Open.** It costs availability only.
+
+A node restarts warm, and rejoins all its groups but one. It then restarts again, beside a dead voter. A group that it had rejoined, and in which it had counted for ten seconds, stays down until that voter returns or `recover --lost` gives it up.
+It was found in a search for the cause of [an audit's failure](twelfth-audit.md#a-wipe-and-a-warm-restart-stopped-two-groups), which it may or may not explain.
+
+Two steps of a [warm restart](warm-restarts.md) wait until *every* replica of the node has rejoined (`Shard.Rejoined`). Each gives a way to the outage.
+
+- **Its lineage is confirmed.** Until then, a peer that has booted cold does not learn the lineage (`hearLineage`), and so cannot vouch for it.
+- **A replica that made the full check records that it counts** (`RecordCounted`). Until then its record may be too old to resume by. In the script it named generation 1, and the group was in 3.
+
+`sim.TestASecondWarmRestartServesThoughAnotherGroupWasNotRejoined` scripts both, by dropping the system group's reports to the node. If they are not dropped, the replica resumes in both.
+
+No fix was tried. Both waits guard against a disk that was left behind by a move, so doing either for each group by itself needs `spec/warm.pml` first.

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+// These waits are the price of noticing old disks. No disk is old here, and a majority of every group is running.
+
+func TestAGroupServesUnaidedWhenAVoterRebootsBesideADeadOne(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "warm-restarts.md", `the keys waited for the dead voter`) {
+		return
+	}
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.systemOn(3, 4, 5)
+	s.quorum(3, 1, 2)
+	s.crash(s.byID[1])
+	s.sleep(3 * time.Second)
+	s.crash(s.byID[2])
+	s.bootAll(2)
+	s.expectServiceWithoutNode1()
+}
+
+// The power is cut to the system group's voters alone.
+func TestOtherGroupsServeOnWhileAVoterOfTheSystemGroupStaysAwayAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "membership-lease.md", `the keys waited for the dead voter`) {
+		return
+	}
+	s := newScript(t, 6)
+	s.systemOn(1, 2, 6)
+	s.quorum(3, 4, 5)
+	s.crash(s.byID[1])
+	s.crash(s.byID[2])
+	s.crash(s.byID[6])
+	s.bootAll(2, 6)
+	s.expectServiceWithoutNode1()
+}
+
+// expectServiceWithoutNode1 first checks that its return ends any wait, so that no other outage passes for this one.
+func (s *script) expectServiceWithoutNode1() {
+	s.t.Helper()
+	s.sleep(liveness.MemberLeaseTerm + bound)
+	put := s.startPuts(3, 0)
+	s.expect(10*time.Second, s.clients.idle)
+	s.bootAll(1)
+	s.sleep(2 * bound)
+	if s.put(3, 0, bound); put.err != nil {
+		s.t.Errorf("the keys waited for the dead voter: %v", put)
+	}
+}
