@@ -41,8 +41,9 @@ const (
 	greetingTimeout = 5 * time.Second
 	// A client that has been silent for a whole silenceAllowed is pinged, and has pingTimeout to say something.
 	silenceAllowed, pingTimeout = 2 * time.Hour, 20 * time.Second
-	// drainTimeout bounds the wait for a client to acknowledge that the server is stopping.
-	drainTimeout = 5 * time.Second
+	// DrainTimeout bounds the wait for a client to acknowledge that the server is stopping. A graceful stop needs longer
+	// than this, or a client that is slow to do so is never told which of its calls were taken.
+	DrainTimeout = 2 * time.Second
 	// closeDelay is how long a client has to hang up first. Closing a socket that has unread input resets the
 	// connection, which can destroy answers that the client has yet to read.
 	closeDelay = time.Second
@@ -157,7 +158,7 @@ func (c *Conn) drain() {
 		c.phase = warned
 		_ = c.control.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, []byte("graceful_stop"))
 		_ = c.control.WritePing(false, drainPing)
-		time.AfterFunc(drainTimeout, c.takeNoMore)
+		time.AfterFunc(DrainTimeout, c.takeNoMore)
 	}
 }
 

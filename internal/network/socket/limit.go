@@ -61,8 +61,8 @@ func Limit(l net.Listener, places int, logger *slog.Logger) net.Listener {
 }
 
 // LimitIdle is Limit for clients without TLS, thousands of which may connect long before their first requests. They
-// would connect again as fast as they were closed. They outlive the listener by a grace, since a first request may
-// already be on its way.
+// would connect again as fast as they were closed. They outlive the listener by a grace. One that has been greeted
+// is left for its server to close, since a first request may already be on its way.
 func LimitIdle(l net.Listener, places int, logger *slog.Logger) net.Listener {
 	limited := limit(l, places, maxIdle, logger).(*limited)
 	limited.plaintext, limited.tlsWarnings.Interval = true, time.Minute
@@ -297,11 +297,14 @@ func (l *limited) closeStrangers() {
 	var strangers []*limitedConn
 	l.mu.Lock()
 	for r := range ranks {
-		for l.strangers[r].Len() > 0 {
-			c := l.strangers[r].Front().Value.(*limitedConn)
-			l.forget(c, false)
-			strangers = append(strangers, c)
+		for e := l.strangers[r].Front(); e != nil; e = e.Next() {
+			if c := e.Value.(*limitedConn); !l.plaintext || !c.greeted.Load() {
+				strangers = append(strangers, c)
+			}
 		}
+	}
+	for _, c := range strangers {
+		l.forget(c, false)
 	}
 	l.mu.Unlock()
 	for _, c := range strangers {
@@ -315,6 +318,7 @@ type limitedConn struct {
 	source   netip.Addr
 
 	trusted, crowded, hasTurn atomic.Bool
+	greeted                   atomic.Bool  // it has been written to as a stranger
 	allowance                 atomic.Int64 // the bytes that may yet be read from it as a stranger
 	closing                   sync.Once
 	closed                    chan struct{}
@@ -418,7 +422,9 @@ func (c *limitedConn) endTurn() {
 
 // Write implements net.Conn.
 func (c *limitedConn) Write(p []byte) (int, error) {
-	c.endTurn()
+	if c.endTurn(); !c.trusted.Load() {
+		c.greeted.Store(true)
+	}
 	return c.Conn.Write(p)
 }
 

@@ -19,9 +19,11 @@ const greetingTimeout = 5 * time.Second
 func (g *Gateway) Divert(c net.Conn) net.Conn {
 	waiting, cancel := context.WithTimeout(g.diverted.open, greetingTimeout)
 	defer cancel()
-	defer context.AfterFunc(waiting, func() { _ = c.Close() })()
+	spare := context.AfterFunc(waiting, func() { _ = c.Close() })
 	first := make([]byte, 2)
-	if _, err := io.ReadFull(c, first); err != nil {
+	_, err := io.ReadFull(c, first)
+	// One that is being closed must not be greeted, or its client would send a request that nobody answers.
+	if !spare() || err != nil {
 		_ = c.Close()
 		return nil
 	}
