@@ -107,7 +107,7 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 	}
 	var start kv.Revision // the feed would have had to start here or later
 	// An event needs the snapshot just below it: a tombstone at the threshold itself may have been collected.
-	if first <= min(state.GCThreshold, state.LastWrite) {
+	if first <= min(state.GCThreshold, state.LastWrite) && !s.unchanged(part, first, state.GCThreshold) {
 		if !state.Whole() || !state.Plan.Votes(s.Node.Self) { // a lean snapshot may have left out what the voters have
 			return false
 		}
@@ -127,6 +127,16 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 		v.failure, v.compacted = cmp.Or(v.failure, kv.Compacted), max(v.compacted, start, state.Compacted)
 	}
 	return true
+}
+
+// unchanged reports whether a span is one key, which had no change from one revision to another. Its record shows that
+// if it exists, so no history is needed. Those who wait for a lock watch such a key, for any length of time.
+func (s *Source) unchanged(span keys.Span, from, to kv.Revision) bool {
+	if !span.IsPoint() {
+		return false
+	}
+	record, found, err := s.Store.Head(span.Start, to)
+	return err == nil && found && record.Modified < from
 }
 
 // verify acts on a survey of a subscription. It returns the resolved revision, or false if the subscription has
