@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -71,6 +72,7 @@ func NewGateway(backend Backend, opts Options, logger *slog.Logger) *Gateway {
 	paths.HandleFunc("GET /readyz", g.serveProbe)
 	g.Server = http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			defer logPanic(logger)
 			if opts.Requested != nil {
 				opts.Requested(r.Context())
 			}
@@ -86,17 +88,29 @@ func NewGateway(backend Backend, opts Options, logger *slog.Logger) *Gateway {
 	return g
 }
 
+// logPanic, when deferred, keeps a handler's panic from being lost among net/http's complaints about clients.
+func logPanic(logger *slog.Logger) {
+	if cause := recover(); cause != nil {
+		if cause != http.ErrAbortHandler {
+			logger.Error("a JSON request has met a bug; please report it", "panic", cause, "stack", string(debug.Stack()))
+		}
+		panic(http.ErrAbortHandler)
+	}
+}
+
 func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	// Otherwise any web page could use the store, through the browser of somebody who can reach it.
 	if r.Header.Get("Origin") != "" {
 		http.Error(w, "shapeshift: requests from web pages are refused", http.StatusForbidden)
 		return
 	}
+	ctx, written := whileWriting(r.Context())
+	defer written()
+	r = r.WithContext(ctx)
 	r.URL.Path = strings.Replace(r.URL.Path, "/v3beta/", "/v3/", 1)
 	if slices.Contains([]string{"/v3/watch", "/v3/lease/keepalive"}, r.URL.Path) { // a stream of requests
 		_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/1.1 always allows it
 		w.Header().Set("Connection", "close")                // its reader may outlive this call
-		r = r.WithContext(r.Context())
 		r.Body = &requestStream{ReadCloser: r.Body}
 		g.api.ServeHTTP(w, r)
 		return
@@ -108,7 +122,6 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 		runtime.HTTPError(r.Context(), g.api, marshaler, w, r, err)
 		return
 	}
-	r = r.WithContext(r.Context())
 	r.Body = body
 	g.api.ServeHTTP(w, r)
 }

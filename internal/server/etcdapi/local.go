@@ -15,8 +15,8 @@ import (
 // and so the peer and the metadata of the request that the caller is serving.
 type localConn struct {
 	opts Options
-	// relays says that answers are written on to that peer. Each then keeps its memory until the caller's context ends, or
-	// it asks for the next.
+	// relays says that answers are written on to that peer. Each then keeps its memory until the caller asks for the
+	// next, or has finished writing: see whileWriting.
 	relays  bool
 	unary   map[string]func(ctx context.Context, decode func(any) error) (any, error)
 	streams map[string]func(grpc.ServerStream) error
@@ -62,11 +62,20 @@ func (c *localConn) hold(ctx context.Context, response any) (release func()) {
 		return func() {}
 	}
 	allocation.Ready(jsonCopies * proto.Size(response.(proto.Message)))
-	stop := context.AfterFunc(ctx, allocation.Release)
+	stop := context.AfterFunc(ctx.Value(writingKey{}).(context.Context), allocation.Release)
 	return func() {
 		stop()
 		allocation.Release()
 	}
+}
+
+type writingKey struct{}
+
+// whileWriting returns a context for calls whose answers are relayed, and a function that must follow their writing. The
+// end of the context would not do: a deadline or a half-closed connection ends that while a write is still blocked.
+func whileWriting(ctx context.Context) (_ context.Context, written func()) {
+	writing, written := context.WithCancel(context.Background())
+	return context.WithValue(ctx, writingKey{}, writing), written
 }
 
 // jsonCopies is how many times its size an answer takes while it is written as JSON.
