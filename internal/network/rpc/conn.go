@@ -238,7 +238,7 @@ func (c *Conn) Shed(onlyUnreceived bool, wanted func(held int) bool) {
 				if c.settle(); !wanted(c.reported) {
 					break
 				}
-				s.end(c.server.config.NoRoom())
+				s.end(c.server.config.NoRoom(s.Method()))
 				ended++
 			}
 			s = older

@@ -80,7 +80,7 @@ func (s *Stream) next() ([]byte, error) {
 	// One byte more, since some clients need an open window to send the empty frame that ends a request.
 	if lacking := end + 1 - len(s.input) - s.allowed; lacking > 0 && !s.inputEnded {
 		if s.count(&s.inputBytes, end); c.settle() {
-			return nil, c.server.config.NoRoom()
+			return nil, c.server.config.NoRoom(s.Method())
 		}
 		s.input = append(make([]byte, 0, end), s.input...)
 		s.allow(lacking)

@@ -31,7 +31,7 @@ type Config struct {
 	// NewSession is called once for each connection.
 	NewSession func(*Conn) Session
 	// NoRoom returns the error for a call that is ended because its connection holds too much.
-	NoRoom func() error
+	NoRoom func(method string) error
 }
 
 // A Session is the application's side of one connection. All but Holds are called by the goroutine that reads it.

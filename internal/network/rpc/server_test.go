@@ -163,7 +163,7 @@ func start(t testing.TB, adjust ...func(*echo)) *echo {
 		address: listener.Addr().String(), room: 1 << 30,
 		hanging: make(chan context.Context, maxStreams), kept: make(chan *Stream, maxStreams), conns: make(chan *Conn, 1),
 	}
-	e.Server = NewServer(Config{MaxMessage: maxMessage, NoRoom: func() error { return errNoRoom }, NewSession: func(c *Conn) Session {
+	e.Server = NewServer(Config{MaxMessage: maxMessage, NoRoom: func(string) error { return errNoRoom }, NewSession: func(c *Conn) Session {
 		select {
 		case e.conns <- c:
 		default:

@@ -3,13 +3,19 @@ package etcdapi
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"maps"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
@@ -39,6 +45,18 @@ func (s *authService) rules(ctx context.Context, right auth.Right) (*auth.Rules,
 	return rules, nil
 }
 
+// charged counts a part of the rules against the memory for answers, or refuses the call if there is no room.
+func charged[R proto.Message](ctx context.Context, opts Options, response R) (none R, _ error) {
+	if size := proto.Size(response); size > triflingBytes {
+		allocation, fits := opts.Memory.Charge(ctx, size)
+		if !fits {
+			return none, opts.refuse(admission.Memory)
+		}
+		allocation.Attach(response)
+	}
+	return response, nil
+}
+
 // failing is the edit of a bad request. As in etcd, only a caller who could have made it is told what was wrong.
 func failing(err error) auth.Edit {
 	return func(*auth.Rules) (bool, error) { return false, err }
@@ -47,9 +65,18 @@ func failing(err error) auth.Edit {
 func (s *authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	token, err := s.opts.Auth.Login(ctx, callerOf(ctx), r.Name, r.Password)
 	if err != nil {
-		return nil, readError(err)
+		return nil, loginError(ctx, err)
 	}
 	return &pb.AuthenticateResponse{Header: s.presentHeader(ctx), Token: token}, nil
+}
+
+// loginError keeps an outage or an overload from ending watches. etcd's client logs in before it resumes those, and gives
+// them up after any error that it knows by its text.
+func loginError(ctx context.Context, err error) error {
+	if errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrUnavailable) && !requiresLeader(ctx) {
+		return status.Error(codes.Unavailable, "shapeshift: cannot log in now; try again: "+rpctypes.ErrorDesc(readError(err)))
+	}
+	return readError(err)
 }
 
 func (s *authService) AuthEnable(ctx context.Context, _ *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {
@@ -132,7 +159,7 @@ func (s *authService) UserGet(ctx context.Context, r *pb.AuthUserGetRequest) (*p
 	if !found {
 		return nil, rpctypes.ErrGRPCUserNotFound
 	}
-	return &pb.AuthUserGetResponse{Header: s.presentHeader(ctx), Roles: user.Roles}, nil
+	return charged(ctx, s.opts, &pb.AuthUserGetResponse{Header: s.presentHeader(ctx), Roles: user.Roles})
 }
 
 func (s *authService) UserList(ctx context.Context, _ *pb.AuthUserListRequest) (*pb.AuthUserListResponse, error) {
@@ -140,7 +167,7 @@ func (s *authService) UserList(ctx context.Context, _ *pb.AuthUserListRequest) (
 	if err != nil {
 		return nil, err
 	}
-	return &pb.AuthUserListResponse{Header: s.presentHeader(ctx), Users: slices.Sorted(maps.Keys(rules.Users))}, nil
+	return charged(ctx, s.opts, &pb.AuthUserListResponse{Header: s.presentHeader(ctx), Users: slices.Sorted(maps.Keys(rules.Users))})
 }
 
 func (s *authService) RoleAdd(ctx context.Context, r *pb.AuthRoleAddRequest) (*pb.AuthRoleAddResponse, error) {
@@ -190,7 +217,7 @@ func (s *authService) RoleGet(ctx context.Context, r *pb.AuthRoleGetRequest) (*p
 		response.Perm = append(response.Perm,
 			&authpb.Permission{PermType: authpb.Permission_Type(p.Access), Key: p.Key, RangeEnd: p.End})
 	}
-	return response, nil
+	return charged(ctx, s.opts, response)
 }
 
 func (s *authService) RoleList(ctx context.Context, _ *pb.AuthRoleListRequest) (*pb.AuthRoleListResponse, error) {
@@ -198,5 +225,5 @@ func (s *authService) RoleList(ctx context.Context, _ *pb.AuthRoleListRequest) (
 	if err != nil {
 		return nil, err
 	}
-	return &pb.AuthRoleListResponse{Header: s.presentHeader(ctx), Roles: slices.Sorted(maps.Keys(rules.Roles))}, nil
+	return charged(ctx, s.opts, &pb.AuthRoleListResponse{Header: s.presentHeader(ctx), Roles: slices.Sorted(maps.Keys(rules.Roles))})
 }

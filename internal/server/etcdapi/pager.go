@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
@@ -100,6 +101,9 @@ func (s *kvService) readPage(ctx context.Context, r *pb.RangeRequest) (kv.Result
 
 // recallCount sets the count of a page from a bookmark, and reports whether it could.
 func (s *kvService) recallCount(ctx context.Context, page *bookmark, limit int64) bool {
+	if !s.opts.Auth.Open() && !s.opts.Auth.Allows(callerOf(ctx), auth.ToRead(page.rest)) { // the read itself refuses
+		return false
+	}
 	saved, found := s.bookmarks.take(*page)
 	if !found {
 		return false

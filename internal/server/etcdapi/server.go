@@ -134,6 +134,15 @@ func (o Options) refuse(reason admission.Reason) error {
 	return rpctypes.ErrGRPCRequestTooManyRequests
 }
 
+// noRoom refuses or ends a call for want of memory.
+func (o Options) noRoom(method string) error {
+	err := o.refuse(admission.Memory)
+	if method == pb.Watch_Watch_FullMethodName {
+		return errWatchMemory
+	}
+	return err
+}
+
 func (o Options) maxRequestBytes() int { return cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes) }
 
 // largestMessage lets a write that is a little too large be read, so that it gets etcd's error and not gRPC's.
@@ -145,13 +154,12 @@ func NewServer(backend Backend, opts Options) *rpc.Server {
 	if opts.Memory == nil {
 		opts.Memory = memory.NewBudget(DefaultAnswerBytes)
 	}
-	noRoom := func() error { return opts.refuse(admission.Memory) }
 	s := service{backend: namingBackend{backend}, opts: opts}
 	f := &front{
 		kvService: &kvService{service: s}, answerers: newAnswerers(),
-		gate: memory.NewGate(memory.Rules{Screen: opts.screen, Weigh: weigh, Refuse: noRoom}),
+		gate: memory.NewGate(memory.Rules{Screen: opts.screen, Weigh: weigh, Refuse: opts.noRoom}),
 	}
-	server := rpc.NewServer(rpc.Config{Prepare: opts.Prepare, MaxMessage: opts.largestMessage(), NewSession: f.newSession, NoRoom: noRoom})
+	server := rpc.NewServer(rpc.Config{Prepare: opts.Prepare, MaxMessage: opts.largestMessage(), NewSession: f.newSession, NoRoom: opts.noRoom})
 	pb.RegisterKVServer(gated{server, f.gate}, f.kvService)
 	register(gated{server, f.gate}, s)
 	return server

@@ -7,7 +7,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
@@ -55,7 +54,7 @@ func (s *session) Admit(method string, held int) error {
 		s.opts.Requested(s.conn.Context())
 	}
 	if !s.Admits(held) {
-		return s.opts.refuse(admission.Memory)
+		return s.opts.noRoom(method)
 	}
 	return nil
 }

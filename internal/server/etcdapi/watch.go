@@ -2,6 +2,8 @@ package etcdapi
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -11,7 +13,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -30,6 +31,8 @@ const (
 	leaderCheckEvery, leaderChecks = time.Second, 3
 	// On such a stream a new watch waits startTimeout for its groups. On another it waits through any outage.
 	startTimeout = knobs.DefaultTimeout
+	// judgeAgainAfter is the pause between attempts to read the rules.
+	judgeAgainAfter = 100 * time.Millisecond
 )
 
 // etcd's reasons for not creating a watch.
@@ -38,13 +41,17 @@ var (
 	errDuplicateWatch = errors.New("mvcc: duplicate watch ID provided on the WatchStream")
 )
 
-// Clients resume their watches after this, as after any error that is Unavailable.
-var errWatchMemory = status.Error(codes.Unavailable, "shapeshift: too many answers are waiting for their clients to read them")
+// etcd's client resumes a stream's watches only after an error that is Unavailable, and is not "no leader". After any
+// other it closes them all for good. So a stream ends with "no leader" only if it required one, and otherwise with
+// "server stopped" or one of the next two.
+
+// errWatchMemory takes the place of "too many requests".
+var errWatchMemory = status.Error(codes.Unavailable, "shapeshift: the node is short of memory for its clients; resume the stream's watches")
 
 // errWatchAccess ends a stream that may no longer be sent some events. Clients log in again and resume its watches,
 // each of which is then judged afresh. If only that watch were cancelled, etcd's client would drop the reason.
 var errWatchAccess = status.Error(codes.Unavailable,
-	"shapeshift: the right to one of the stream's watches has ended, or cannot be checked; log in again, and resume them")
+	"shapeshift: the right to one of the stream's watches has ended; log in again, and resume them")
 
 type watchService struct {
 	service
@@ -56,6 +63,7 @@ type watchCall struct {
 	*service
 	grpc    pb.Watch_WatchServer
 	watches *watch.Stream
+	open    context.Context // ends with the stream, or the hub
 
 	needsLeader bool
 
@@ -69,18 +77,25 @@ type watchCall struct {
 func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	ctx := stream.Context()
 	var checkLeader <-chan time.Time
-	if slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader) {
+	if requiresLeader(ctx) {
 		if checkLeader = time.Tick(leaderCheckEvery); !s.opts.Serving() {
 			return rpctypes.ErrGRPCNoLeader
 		}
 	}
-	c := &watchCall{service: &s.service, grpc: stream, watches: s.opts.Watches.NewStream(), needsLeader: checkLeader != nil, starting: watch.All}
+	open, end := s.opts.Watches.Bound(ctx)
+	defer end()
+	c := &watchCall{
+		service: &s.service, grpc: stream, watches: s.opts.Watches.NewStream(), open: open, needsLeader: checkLeader != nil, starting: watch.All,
+	}
 	defer c.watches.Close()
 	requests, broken := make(chan *pb.WatchRequest), make(chan error, 1)
 	go c.receive(requests, broken)
 
 	var err error
 	for notify, leaderless := time.Tick(notifyEvery), 0; err == nil; {
+		if open.Err() != nil {
+			return c.ended()
+		}
 		incoming := requests
 		if queued := c.queued; queued != nil && c.starting == watch.All {
 			c.queued, err = nil, c.create(queued)
@@ -105,13 +120,38 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 				err = rpctypes.ErrGRPCNoLeader
 			}
 		case err = <-broken:
-		case <-s.opts.Watches.Done():
-			err = rpctypes.ErrGRPCStopped
-		case <-ctx.Done():
-			err = readError(ctx.Err())
+		case <-open.Done():
 		}
 	}
 	return err
+}
+
+// ended returns the error for a stream that is no longer open.
+func (c *watchCall) ended() error {
+	if err := c.grpc.Context().Err(); err != nil {
+		return readError(err)
+	}
+	return rpctypes.ErrGRPCStopped
+}
+
+// judge returns why the caller may not read some keys, if it may not. While the rules cannot be read it waits, as the
+// stream would for the keys themselves. Its second result ends the stream.
+func (c *watchCall) judge(span keys.Span) (refusal, err error) {
+	for {
+		switch verdict := c.permit(c.open, auth.ToRead(span)); {
+		case verdict == nil:
+			return nil, nil
+		case auth.IsRefusal(verdict):
+			return readError(verdict), nil
+		case c.needsLeader && errors.Is(verdict, kv.ErrUnavailable):
+			return nil, rpctypes.ErrGRPCNoLeader
+		}
+		select {
+		case <-time.After(judgeAgainAfter):
+		case <-c.open.Done():
+			return nil, c.ended()
+		}
+	}
 }
 
 func (c *watchCall) receive(requests chan<- *pb.WatchRequest, broken chan<- error) {
@@ -163,13 +203,11 @@ func (c *watchCall) cancel(id int64) error {
 func (c *watchCall) create(r *pb.WatchCreateRequest) error {
 	ctx := c.grpc.Context()
 	request, reason := watchOf(r)
-	switch verdict := c.permit(ctx, auth.ToRead(request.Span)); {
-	case auth.IsRefusal(verdict):
-		reason = readError(verdict)
-	case verdict != nil:
-		return rpctypes.ErrGRPCNoLeader
+	refusal, err := c.judge(request.Span)
+	if err != nil {
+		return err
 	}
-	if reason == nil {
+	if reason = cmp.Or(refusal, reason); reason == nil {
 		switch id, err := c.watches.Create(ctx, request); {
 		case errors.Is(err, watch.ErrDuplicateID):
 			reason = errDuplicateWatch
@@ -262,9 +300,9 @@ func (c *watchCall) sendNext() error {
 
 // sendEvents sends a response's events, in fragments if they are large and the watch allows that. It takes over their allocation.
 func (c *watchCall) sendEvents(r *watch.Response, allocation *memory.Allocation) error {
-	if c.permit(c.grpc.Context(), auth.ToRead(r.Span)) != nil {
+	if refusal, err := c.judge(r.Span); refusal != nil || err != nil {
 		allocation.Release()
-		return errWatchAccess
+		return cmp.Or(err, errWatchAccess)
 	}
 	allocation.Ready(r.Bytes)
 	for rest := r.Events; ; {

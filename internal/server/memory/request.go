@@ -34,7 +34,7 @@ type Rules struct {
 	// Weigh returns the weight of a request that has been decoded.
 	Weigh func(request any) int
 	// Refuse returns the error for a request for which there is no room.
-	Refuse func() error
+	Refuse func(method string) error
 }
 
 // A Gate admits the requests of all connections.
@@ -135,7 +135,7 @@ func (p *passage) receive(request any) (weight int, err error) {
 		weight, err = p.gate.decode(encoded, request)
 	}
 	if p.Charge(weight) && weight > rpc.StreamBytes { // a smaller one was allowed for when its headers were admitted
-		return 0, p.gate.rules.Refuse()
+		return 0, p.gate.rules.Refuse(p.Method())
 	}
 	return weight, err
 }

@@ -158,6 +158,19 @@ func (h *Hub) takeCommands() []func(Feeds) {
 // Done is closed once Run has returned. Every stream should then be ended.
 func (h *Hub) Done() <-chan struct{} { return h.done }
 
+// Bound returns a context that also ends once Run has returned.
+func (h *Hub) Bound(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		defer cancel()
+		select {
+		case <-h.done:
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
+
 // Stats returns the hub's counts.
 func (h *Hub) Stats() Stats {
 	h.mu.Lock()

@@ -1,0 +1,61 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
+)
+
+// guardWith returns a running guard, whose rules have had some edits.
+func guardWith(t *testing.T, edits ...auth.Edit) *auth.Guard {
+	guard := auth.NewGuard(new(rulesNode), nil, slog.New(slog.DiscardHandler))
+	go guard.Run(t.Context())
+	for _, edit := range edits {
+		if err := guard.Change(t.Context(), auth.Caller{Operator: true}, edit); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return guard
+}
+
+func TestAStrangersPageReadsNothingAndTakesNoBookmark(t *testing.T) {
+	t.Parallel()
+	hash, _ := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)
+	backend := newBackend()
+	backend.do = func(context.Context, *kv.Txn) (kv.Result, error) {
+		t.Error("keys were counted for a stranger")
+		return kv.Result{Ops: make([]kv.OpResult, 1)}, nil
+	}
+	s := serviceOf(backend)
+	s.opts.Auth = guardWith(t, auth.AddUser(auth.Root, hash), auth.GrantRole(auth.Root, auth.Root), auth.Enable)
+	s.bookmarks.put(bookmark{rest: spanOf([]byte("a"), []byte("z")), revision: 7, count: 2 * cheapCount})
+	_, err := s.Range(t.Context(), &pb.RangeRequest{Key: []byte("m"), RangeEnd: []byte("z"), Revision: 7, Limit: 10})
+	if !errors.Is(err, rpctypes.ErrGRPCUserEmpty) || len(s.bookmarks.all) != 1 {
+		t.Errorf("the page got %v, and left %d bookmarks", err, len(s.bookmarks.all))
+	}
+}
+
+func TestAListOfTheRulesCountsAsAnAnswer(t *testing.T) {
+	t.Parallel()
+	var edits []auth.Edit
+	for i := range 64 {
+		edits = append(edits, auth.AddRole(fmt.Sprint(i, strings.Repeat("r", 128))))
+	}
+	budget := memory.NewBudget(DefaultAnswerBytes)
+	s := &authService{service: service{backend: newBackend(), opts: Options{Auth: guardWith(t, edits...), Memory: budget}}}
+	_, err := s.RoleList(newClient(t, budget), new(pb.AuthRoleListRequest))
+	if counted, _ := budget.Usage(); err != nil || counted < 64*128 {
+		t.Errorf("the list counts for %d bytes (%v)", counted, err)
+	}
+}
