@@ -18,15 +18,12 @@ import (
 const aboutAuth byte = 100
 
 // guarded is the node as package auth sees it.
-type guarded struct {
-	*loop.Loop
-	incarnation *incarnation
-}
+type guarded struct{ clientLoop }
 
 // Txn goes round the queue of clients' requests, which sheds what finds it full. The host exempts the cluster's own
 // records from its other limits, so an overload does not end the node's lease on the rules.
 func (g guarded) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
-	return loop.Ask(ctx, g.Loop, func(h *host.Host, done func(kv.Result, error)) { h.Submit(ctx, t, done) })
+	return askAsClient(ctx, g.clientLoop, func(h *host.Host, done func(kv.Result, error)) { h.Submit(ctx, t, done) })
 }
 
 func (g guarded) CutOff() bool { return g.Status().CutOff }

@@ -45,11 +45,12 @@ func (s clientServers) Stop() {
 }
 
 func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) clientServers {
+	store := backend{l, clientLoop{running, l}}
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
 		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard, MaxTxnOps: l.MaxTxnOps, Leases: l.leases,
 		Watches: l.watches.Load(), Gets: l.gets, Serving: func() bool { return l.ready() == nil },
-		Queue: backend{l, running}, Errands: &l.errands,
+		Queue: store, Errands: &l.errands,
 	}
 	limit, secure := socket.Limit, func(raw net.Conn) net.Conn { return raw }
 	if l.credentials != nil {
@@ -64,14 +65,14 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) cl
 		}
 	}
 	listener = limit(socket.Listener(listener), min(connectionPlaces().client, l.mostClients()), l.Logger)
-	gateway := etcdapi.NewGateway(backend{l, running}, options, l.Logger)
+	gateway := etcdapi.NewGateway(store, options, l.Logger)
 	options.Prepare = func(c net.Conn) net.Conn {
 		if c = secure(c); c == nil {
 			return nil
 		}
 		return gateway.Divert(c)
 	}
-	server := etcdapi.NewServer(backend{l, running}, options)
+	server := etcdapi.NewServer(store, options)
 	go func() {
 		l.awaitService(running)
 		if err := server.Serve(l.answers.Listener(listener)); err != nil && !l.leaving.Load() {
@@ -108,13 +109,10 @@ func (l *incarnation) shakeHands(raw net.Conn, config *tls.Config) net.Conn {
 // backend is the store as etcd's API sees it.
 type backend struct {
 	incarnation *incarnation
-	loop        *loop.Loop
+	loop        clientLoop
 }
 
 func (b backend) Do(ctx context.Context, t *kv.Txn) (kv.Result, error) {
-	if b.incarnation.rivals.err() != nil {
-		return kv.Result{}, kv.ErrUnavailable
-	}
 	op, began := operationOf(t), time.Now()
 	result, err := b.loop.Txn(ctx, t)
 	b.incarnation.metrics.noteRequest(op, err, time.Since(began))
@@ -122,9 +120,6 @@ func (b backend) Do(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 }
 
 func (b backend) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error)) error {
-	if b.incarnation.rivals.err() != nil {
-		return kv.ErrUnavailable
-	}
 	err := b.loop.Submit(caller, t, done)
 	if err != nil {
 		b.incarnation.metrics.noteRequest(operationOf(t), err, 0)
@@ -143,21 +138,19 @@ func (b backend) Conclude(t *kv.Txn, err error, took time.Duration) error {
 }
 
 func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error) {
-	if b.incarnation.rivals.err() != nil {
-		return 0, kv.ErrUnavailable
-	}
 	began := time.Now()
-	now, err := loop.Ask(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.Compact(rev, done) })
+	now, err := askAsClient(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.Compact(rev, done) })
 	b.incarnation.metrics.noteRequest(opCompact, err, time.Since(began))
 	return now, err
 }
 
-// Status runs on the loop, so that its revision is at least that of any answer that the node has given.
+// Status runs on the loop, so that its revision is at least that of any answer that the node has given. It is
+// answered even when nothing else is, to say so.
 func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
 	if b.loop.Stalled() != nil {
 		return etcdapi.Status{}, kv.ErrUnavailable
 	}
-	status, err := loop.Read(ctx, b.loop, (*host.Host).Status)
+	status, err := loop.Read(ctx, b.loop.Loop, (*host.Host).Status)
 	return etcdapi.Status{
 		Membership: b.loop.Membership(),
 		Origin:     b.incarnation.origin(),

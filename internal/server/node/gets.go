@@ -14,7 +14,7 @@ import (
 func (l *incarnation) newGets(running *loop.Loop) *fastget.Service {
 	return fastget.New(fastget.Config{
 		Permits: running.Permits(), Clocks: loop.Clocks, Duplex: l.peers.Duplex, Answered: l.metrics.noteGets,
-		Serving: func() bool { return running.Err() == nil && l.rivals.err() == nil },
+		Serving: clientLoop{running, l}.mayAnswer,
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
@@ -13,21 +12,11 @@ import (
 )
 
 func (p *process) lessor(running *loop.Loop) *lessor.Lessor {
-	return lessor.New(leasing{running, p.incarnation.Load()})
+	return lessor.New(leasing{clientLoop{running, p.incarnation.Load()}})
 }
 
 // leasing is the node as package lessor sees it.
-type leasing struct {
-	*loop.Loop
-	incarnation *incarnation
-}
-
-func (n leasing) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
-	if n.incarnation.rivals.err() != nil {
-		return kv.Result{}, kv.ErrUnavailable
-	}
-	return n.Loop.Txn(ctx, t)
-}
+type leasing struct{ clientLoop }
 
 func (n leasing) Groups(ctx context.Context, span keys.Span) []keys.Span {
 	spans, _ := loop.Read(ctx, n.Loop, func(h *host.Host) (spans []keys.Span) {
@@ -47,5 +36,5 @@ func (n leasing) UseFeeds(ctx context.Context, use func(*feed.Subscriber)) error
 }
 
 func (n leasing) UseLeases(ctx context.Context) error {
-	return registry.Registry{Node: n.Loop}.UseLeases(ctx)
+	return registry.Registry{Node: n.clientLoop}.UseLeases(ctx)
 }

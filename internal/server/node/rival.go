@@ -88,6 +88,7 @@ func (l *incarnation) calledByRival(call transport.Refusal, ours *membership.Vie
 			"If init was run by mistake, stop this node, put back its own disk or an empty one, and start it. If not, "+
 			"stop that cluster or run `shapeshift remove %[2]s --admin %s`, and restart this node", clusterName(call.Cluster), l.Name, call.Peer.Admin)
 		if l.rivals.found.CompareAndSwap(nil, &err) {
+			l.endStreams()
 			l.Logger.Error("refusing all clients", "because", err)
 		}
 	}()

@@ -4,12 +4,11 @@ import (
 	"context"
 
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
-	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
 )
 
 // startWatches returns the hub of the node's watches. Once ctx ends so do their streams, and clients resume elsewhere.
-func startWatches(ctx context.Context, running *loop.Loop, bytes int) *watch.Hub {
+func startWatches(ctx context.Context, running clientLoop, bytes int) *watch.Hub {
 	hub := watch.NewHub(bytes, func(ctx context.Context, use func(watch.Feeds)) error {
 		return running.Do(ctx, func(h *host.Host, done func(error)) {
 			use(h.Feeds())
