@@ -243,7 +243,7 @@ Timed seeds alone catch numbers 15 to 19.
 
 ## Open
 
-The [known issues](../docs/known-issues.md) list the open bugs that have [a file](#one-file-each). These older observations have none, and no test.
+The [known issues](../README.md#known-issues) list the open bugs that have [a file](#one-file-each). These older observations have none, and no test.
 
 - **A large cluster that is starved of CPU can collapse.** 255 processes with a third of a core each lost their leaders at night.
   See [scale.md](scale.md#100-255-and-1000-processes).

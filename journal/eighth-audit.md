@@ -68,4 +68,4 @@ The first run of each scenario counts.
 | P57 | **BROKEN** | As before: `recover-fence`, 148 stale reads and 148 acknowledged writes after a false `--they-are-off`. |
 | P58 to P66 | kept | |
 
-"Kept" means that these runs did not break it. The [known issues](../docs/known-issues.md) have breaches that neither kit provokes.
+"Kept" means that these runs did not break it. The [known issues](../README.md#known-issues) have breaches that neither kit provokes.

@@ -89,7 +89,7 @@ and the header fell among the revisions that had been declared lost. A fix came 
 | P92, P93 | not tested | |
 | P94 | kept | After its fix. |
 
-"Kept" means that these runs did not break it. The [known issues](../docs/known-issues.md) have breaches that neither kit provokes.
+"Kept" means that these runs did not break it. The [known issues](../README.md#known-issues) have breaches that neither kit provokes.
 
 ## After the last fixes
 

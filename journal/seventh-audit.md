@@ -64,7 +64,7 @@ Four scenarios were repeated, to tell the store's part from the machine's. The f
 | P61 | **BROKEN** | Once, in `outrun-wiped`, as above. |
 | P62 to P66 | kept | |
 
-"Kept" means that these runs did not break it. The [known issues](../docs/known-issues.md) have breaches that neither kit provokes, such as a frozen reader, and a second cluster that `init` founds beside silent nodes.
+"Kept" means that these runs did not break it. The [known issues](../README.md#known-issues) have breaches that neither kit provokes, such as a frozen reader, and a second cluster that `init` founds beside silent nodes.
 
 ## A shorter check of a later commit
 

@@ -93,7 +93,8 @@ func TestTheKnownIssuesNameExactlyTheMarkedTests(t *testing.T) {
 			}
 		}
 	}
-	for _, issue := range strings.Split(read(t, "docs/known-issues.md"), "\n- ")[1:] {
+	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	for _, issue := range strings.Split(issues, "\n- ")[1:] {
 		names := testName.FindAllString(issue, -1)
 		if named = append(named, names...); len(names) == 0 && !strings.Contains(issue, "; no test.") {
 			t.Errorf("this issue names no test, and does not end with \"; no test.\": %.80s", issue)
