@@ -74,9 +74,13 @@ func (s *authService) Authenticate(ctx context.Context, r *pb.AuthenticateReques
 // them up after any error that it knows by its text.
 func loginError(ctx context.Context, err error) error {
 	if errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrUnavailable) && !requiresLeader(ctx) {
-		return status.Error(codes.Unavailable, "shapeshift: cannot log in now; try again: "+rpctypes.ErrorDesc(readError(err)))
+		return loginLater(readError(err))
 	}
 	return readError(err)
+}
+
+func loginLater(why error) error {
+	return status.Error(codes.Unavailable, "shapeshift: cannot log in now; try again: "+rpctypes.ErrorDesc(why))
 }
 
 func (s *authService) AuthEnable(ctx context.Context, _ *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {

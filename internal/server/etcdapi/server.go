@@ -115,7 +115,7 @@ type Options struct {
 	Errands *errand.List
 	// Gets, if not nil, is asked first for each get of one key. It needs Queue.
 	Gets *fastget.Service
-	// Watches, if not nil, serves the Watch service. That needs Serving, which is Status.Serving without any wait.
+	// Watches, if not nil, serves the Watch service. That needs Serving, which says without any wait if a stream has its leader.
 	Watches *watch.Hub
 	Serving func() bool
 	// Leases is needed for puts that name a lease. With Watches, it serves the Lease, Lock and Election services.
@@ -137,8 +137,11 @@ func (o Options) refuse(reason admission.Reason) error {
 // noRoom refuses or ends a call for want of memory.
 func (o Options) noRoom(method string) error {
 	err := o.refuse(admission.Memory)
-	if method == pb.Watch_Watch_FullMethodName {
+	switch method {
+	case pb.Watch_Watch_FullMethodName:
 		return errWatchMemory
+	case pb.Auth_Authenticate_FullMethodName:
+		return loginLater(err)
 	}
 	return err
 }
@@ -149,7 +152,7 @@ func (o Options) maxRequestBytes() int { return cmp.Or(o.MaxRequestBytes, Defaul
 func (o Options) largestMessage() int { return o.maxRequestBytes() + 512<<10 }
 
 // NewServer returns a server of etcd's services, and of gRPC's own health and reflection services.
-// A client may watch the node's health for ever, so a graceful stop needs a time limit.
+// A client may leave an answer unread for ever, so a graceful stop needs a time limit.
 func NewServer(backend Backend, opts Options) *rpc.Server {
 	if opts.Memory == nil {
 		opts.Memory = memory.NewBudget(DefaultAnswerBytes)

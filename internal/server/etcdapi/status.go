@@ -186,6 +186,10 @@ func (s *healthService) Watch(r *healthpb.HealthCheckRequest, stream healthpb.He
 	ctx := stream.Context()
 	ticker := time.NewTicker(healthInterval)
 	defer ticker.Stop()
+	var stopping <-chan struct{}
+	if s.opts.Watches != nil {
+		stopping = s.opts.Watches.Done()
+	}
 	sent := healthpb.HealthCheckResponse_UNKNOWN
 	for {
 		if now := s.recentHealth(ctx, r.Service); now.Status != sent {
@@ -196,6 +200,8 @@ func (s *healthService) Watch(r *healthpb.HealthCheckRequest, stream healthpb.He
 		}
 		select {
 		case <-ticker.C:
+		case <-stopping:
+			return rpctypes.ErrGRPCStopped
 		case <-ctx.Done():
 			return readError(ctx.Err())
 		}

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"testing"
 
@@ -29,8 +30,8 @@ func TestAWatchStreamForWhichThereIsNoRoomIsResumed(t *testing.T) {
 		t.Fatal(err)
 	}
 	const room = 8 * rpc.StreamBytes
-	budget := memory.NewBudget(room)
-	server := NewServer(newBackend(), Options{Memory: budget, Watches: watch.NewHub(room, nil)})
+	budget, guard := memory.NewBudget(room), auth.NewGuard(new(rulesNode), nil, slog.New(slog.DiscardHandler))
+	server := NewServer(newBackend(), Options{Memory: budget, Watches: watch.NewHub(room, nil), Auth: guard})
 	go server.Serve(budget.Listener(listener))
 	defer server.Stop()
 	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -46,6 +47,9 @@ func TestAWatchStreamForWhichThereIsNoRoomIsResumed(t *testing.T) {
 	}
 	if _, err := last.Recv(); !resumes(err) {
 		t.Errorf("the stream ended with %v", err)
+	}
+	if _, err := pb.NewAuthClient(conn).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: "user"}); !resumes(err) {
+		t.Errorf("the login before the next stream gave %v", err)
 	}
 }
 
