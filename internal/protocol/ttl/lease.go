@@ -136,25 +136,6 @@ func List(s Store, at kv.Revision, after int64, visit func(Lease) error) (kv.Rev
 	})
 }
 
-// Hold makes those of some leases that do not exist, without timers. They take keys, but do not expire until Start.
-func Hold(s Store, leases []Lease) error {
-	var ops []kv.Op
-	for _, l := range leases {
-		ops = append(ops, when(absent(rowOf(l.ID, headerRow)), l.put(headerRow), l.put(gateRow)))
-	}
-	return doAll(s, ops)
-}
-
-// Start gives a timer to each of some leases that is held.
-func Start(s Store, leases []Lease) error {
-	var ops []kv.Op
-	for _, l := range leases {
-		open := kv.Compare{Span: rowOf(l.ID, gateRow), Target: kv.TargetValue, Value: encodeTTL(l.TTL)}
-		ops = append(ops, when(open, when(absent(rowOf(l.ID, timerRow)), l.put(timerRow))))
-	}
-	return doAll(s, ops)
-}
-
 // doAll runs operations that do not depend on each other.
 func doAll(s Store, ops []kv.Op) error {
 	for some := range slices.Chunk(ops, pageRows) {
