@@ -49,7 +49,7 @@ func NewGateway(backend Backend, opts Options, logger *slog.Logger) *Gateway {
 			UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 		}})),
 	}
-	ctx, conn := context.Background(), gatewayConn{newLocalConn(opts, true)}
+	ctx, conn := context.Background(), gatewayConn{newLocalConn(opts)}
 	pb.RegisterKVServer(conn, &kvService{service: g.service})
 	registerEtcd(conn, g.service)
 	invariant.Check(errors.Join(

@@ -11,19 +11,17 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// A localConn lets etcd's own client code call the services within this process. A handler gets the caller's context,
-// and so the peer and the metadata of the request that the caller is serving.
+// A localConn lets etcd's JSON handlers call the services within this process. A handler gets the caller's context,
+// and so the peer and the metadata of the request that the caller is serving. Each answer keeps its memory until the
+// caller asks for the next, or has finished writing: see whileWriting.
 type localConn struct {
-	opts Options
-	// relays says that answers are written on to that peer. Each then keeps its memory until the caller asks for the
-	// next, or has finished writing: see whileWriting.
-	relays  bool
+	opts    Options
 	unary   map[string]func(ctx context.Context, decode func(any) error) (any, error)
 	streams map[string]func(grpc.ServerStream) error
 }
 
-func newLocalConn(opts Options, relays bool) *localConn {
-	return &localConn{opts, relays, make(map[string]func(context.Context, func(any) error) (any, error)), make(map[string]func(grpc.ServerStream) error)}
+func newLocalConn(opts Options) *localConn {
+	return &localConn{opts, make(map[string]func(context.Context, func(any) error) (any, error)), make(map[string]func(grpc.ServerStream) error)}
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
@@ -57,8 +55,7 @@ func (c *localConn) receive(to, request any) error {
 // hold takes over a response's memory, and returns a function that releases it early.
 func (c *localConn) hold(ctx context.Context, response any) (release func()) {
 	allocation := c.opts.Memory.Detach(response)
-	if allocation == nil || !c.relays {
-		allocation.Release()
+	if allocation == nil {
 		return func() {}
 	}
 	allocation.Ready(jsonCopies * proto.Size(response.(proto.Message)))

@@ -1,0 +1,180 @@
+package etcdapi
+
+// A lock or an election is the queue of the keys under NAME/, in order of creation. The first holds it.
+//
+// All calls with one lease share the key NAME/LEASE. They may run at different nodes, and any step of one that its client
+// has given up may come late. These rules, which spec/lock.pml checks, keep such a call from deleting a holder's key:
+//
+//   - Every call writes the key. That keeps the key's place, if it has one.
+//   - A call is granted only if the key that it wrote is first, and has not been deleted since.
+//   - A call that fails deletes the key only if nobody has written it since,
+//   - and only if it created the key itself, or the key is not first. Otherwise an earlier call may have been granted.
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// leaveWithin is how long the answer to a failed call waits for its place to be given up.
+const leaveWithin = 2 * time.Second
+
+// A bid is a call of Lock or Campaign.
+type bid struct {
+	name, value []byte
+	lease       int64
+	keepsValue  bool // of a key that is there already
+}
+
+func (b bid) key() []byte     { return fmt.Appendf(nil, "%s/%x", b.name, b.lease) }
+func (b bid) span() keys.Span { return spanOf(b.key(), nil) }
+
+// queueKeys returns the bounds of a queue, as a client would give them.
+func queueKeys(name []byte) (start, end []byte) {
+	return fmt.Appendf(nil, "%s/", name), fmt.Appendf(nil, "%s0", name)
+}
+
+func firstOf(name []byte, keysOnly bool) kv.Op {
+	return kv.Op{Span: spanOf(queueKeys(name)), Query: &kv.Query{SortBy: kv.TargetCreated, Limit: 1, KeysOnly: keysOnly}}
+}
+
+// A place is a bid whose key has been written.
+type place struct {
+	bid
+	created, written kv.Revision // of the key, and of this call's write to it
+	ahead            string      // a key that must go first, or none
+	seen             kv.Revision // when that was so
+}
+
+// acquire returns once a bid is first in its queue. After an error that says "not applied", the bid has no place there.
+func (s *queueService) acquire(ctx context.Context, b bid) (p *place, err error) {
+	if err := s.addWaiter(); err != nil {
+		return nil, err
+	}
+	defer s.waiters.Add(-1)
+	if b.lease, err = s.leaseOr(ctx, b.lease); err != nil {
+		return nil, err
+	}
+	if p, err = s.join(ctx, b); err != nil {
+		return nil, err
+	}
+	if err = s.awaitTurn(ctx, p); err == nil || err == concurrency.ErrSessionExpired {
+		return p, err
+	}
+	left := make(chan bool, 1)
+	s.waiters.Add(1)
+	go func() {
+		defer s.waiters.Add(-1)
+		left <- s.leave(context.WithoutCancel(ctx), p)
+	}()
+	select {
+	case gone := <-left:
+		if gone {
+			return nil, err
+		}
+	case <-time.After(leaveWithin):
+	}
+	return nil, rpctypes.ErrGRPCTimeout
+}
+
+// join writes a bid's key. It waits for the outcome even if the call is cancelled, since leave needs the revision.
+func (s *queueService) join(ctx context.Context, b bid) (*place, error) {
+	request := &pb.PutRequest{Key: b.key(), Value: b.value}
+	if err := checkPut(request); err != nil {
+		return nil, err
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, readError(err)
+	}
+	result, allocation, err := s.write(context.WithoutCancel(ctx), request, func() *kv.Txn {
+		put := kv.Op{Kind: kv.OpPut, Span: b.span(), Value: b.value, Lease: b.lease}
+		again, own, first := put, kv.Op{Span: b.span(), Query: &kv.Query{KeysOnly: true}}, firstOf(b.name, true)
+		again.IgnoreValue = b.keepsValue
+		absent := kv.Compare{Span: b.span(), Target: kv.TargetCreated}
+		return &kv.Txn{If: []kv.Compare{absent}, Then: []kv.Op{put, own, first}, Else: []kv.Op{again, own, first}}
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer allocation.Release()
+	own, first := result.Ops[1].Records[0], result.Ops[2].Records[0]
+	p := &place{bid: b, created: own.Created, written: own.Modified, seen: result.Revision}
+	if first.Key != own.Key {
+		p.ahead = first.Key
+	}
+	return p, nil
+}
+
+// awaitTurn returns nil once a place is first, if its caller is still there.
+func (s *queueService) awaitTurn(ctx context.Context, p *place) error {
+	for p.ahead != "" {
+		if err := s.lookAhead(ctx, p); err != nil {
+			return err
+		}
+		if p.ahead == "" {
+			break
+		}
+		deletion := &pb.WatchCreateRequest{
+			Key: []byte(keys.Bare(p.ahead)), StartRevision: int64(p.seen) + 1, Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT},
+		}
+		if err := s.follow(ctx, deletion, func(*pb.WatchResponse) error { return errSeenEnough }); err != nil {
+			return err
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return readError(err)
+	}
+	return nil
+}
+
+// lookAhead finds the key just before a place, so that a deletion wakes only one waiter.
+func (s *queueService) lookAhead(ctx context.Context, p *place) error {
+	result, allocation, err := s.readPatiently(ctx, func() *kv.Txn {
+		same := kv.Compare{Span: p.span(), Target: kv.TargetCreated, Number: int64(p.created)}
+		previous := firstOf(p.name, true)
+		previous.Query.Descending, previous.Query.MaxCreated = true, p.created-1
+		return &kv.Txn{If: []kv.Compare{same}, Then: []kv.Op{previous, firstOf(p.name, true)}}
+	})
+	if err != nil {
+		return err
+	}
+	defer allocation.Release()
+	if !result.Succeeded {
+		return concurrency.ErrSessionExpired
+	}
+	p.ahead, p.seen = "", result.Revision
+	if previous := result.Ops[0].Records; len(previous) > 0 {
+		p.ahead = previous[0].Key
+	} else if first := result.Ops[1].Records[0].Key; first != p.span().Start { // one transaction created both
+		p.ahead = first
+	}
+	return nil
+}
+
+// leave gives up a place, through any outage, and reports whether its key is gone. It only undoes the call's own write, so
+// it needs no permission, which the caller may have lost.
+func (s *queueService) leave(ctx context.Context, p *place) (gone bool) {
+	for {
+		remove := kv.Op{Kind: kv.OpDelete, Span: p.span()}
+		if p.created != p.written {
+			first := kv.Compare{Span: spanOf(queueKeys(p.name)), Target: kv.TargetCreated, Relation: kv.Greater, Number: int64(p.created) - 1}
+			remove = kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: []kv.Compare{first}, Else: []kv.Op{remove}}}
+		}
+		untouched := kv.Compare{Span: p.span(), Target: kv.TargetModified, Number: int64(p.written)}
+		count := kv.Op{Span: p.span(), Query: &kv.Query{CountOnly: true}}
+		result, err := s.backend.Do(ctx, &kv.Txn{If: []kv.Compare{untouched}, Then: []kv.Op{remove, count}, Else: []kv.Op{count}})
+		if err == nil {
+			return result.Ops[len(result.Ops)-1].Count == 0
+		}
+		if !passing(err) || s.pause(ctx) != nil {
+			return false
+		}
+	}
+}

@@ -1,0 +1,244 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	electionpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	lockpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
+	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
+	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
+)
+
+// A groupedNode knows of some groups.
+type groupedNode struct {
+	leasingNode
+	groups []keys.Span
+}
+
+func (n groupedNode) Groups(context.Context, keys.Span) []keys.Span { return n.groups }
+
+type silentFeeds struct{ watch.Feeds }
+
+func (silentFeeds) Open(feed.Request, func(feed.Batch)) *feed.Feed { return nil }
+func (silentFeeds) Close(*feed.Feed)                               {}
+func (silentFeeds) Present() kv.Revision                           { return 1 << 40 }
+
+// A queueTest is a node with the leases 1 to 3, whose watches never get an event.
+type queueTest struct {
+	*queueService
+	t     *testing.T
+	store *fakeBackend
+	stop  func() // as a clean stop begins
+}
+
+// A callRoute takes each of one call's transactions to the store.
+type callRoute func(ctx context.Context, t *kv.Txn) (kv.Result, error)
+
+type routeKey struct{}
+
+func newQueueTest(t *testing.T, groups ...keys.Span) queueTest {
+	store := newBackend()
+	store.do = func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+		if route, _ := ctx.Value(routeKey{}).(callRoute); route != nil {
+			return route(ctx, txn)
+		}
+		return store.Store.Do(ctx, txn)
+	}
+	s := serviceOf(store)
+	s.opts.Leases, s.opts.Serving = lessor.New(groupedNode{leasingNode{backend: store}, groups}), func() bool { return !store.cutOff.Load() }
+	s.opts.Watches = watch.NewHub(1<<20, func(_ context.Context, use func(watch.Feeds)) error {
+		use(silentFeeds{})
+		return nil
+	})
+	running, stop := context.WithCancel(t.Context())
+	go s.opts.Watches.Run(running)
+	q := queueTest{&queueService{kvService: s, leases: &leaseService{service: s.service}}, t, store, stop}
+	for id := range int64(3) {
+		if _, err := q.leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id + 1, TTL: 600}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return q
+}
+
+// A queueCall is a call of Lock or Campaign.
+type queueCall struct {
+	cancel  func()
+	outcome chan error
+}
+
+// An asker begins a call for the queue "q", and lets it get as far as it can.
+type asker func(lease int64, route callRoute) queueCall
+
+func forLockAndCampaign(t *testing.T, test func(t *testing.T, q queueTest, ask asker)) {
+	for _, method := range []string{"Lock", "Campaign"} {
+		t.Run(method, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				q := newQueueTest(t)
+				test(t, q, func(lease int64, route callRoute) queueCall {
+					ctx, cancel := context.WithCancel(context.WithValue(requiringLeader(t.Context()), routeKey{}, route))
+					call := queueCall{func() { cancel(); synctest.Wait() }, make(chan error, 1)}
+					go func() {
+						var err error
+						if method == "Lock" {
+							_, err = q.Lock(ctx, &lockpb.LockRequest{Name: []byte("q"), Lease: lease})
+						} else {
+							_, err = q.Campaign(ctx, &electionpb.CampaignRequest{Name: []byte("q"), Lease: lease})
+						}
+						call.outcome <- err
+					}()
+					synctest.Wait()
+					return call
+				})
+			})
+		})
+	}
+}
+
+func requiringLeader(ctx context.Context) context.Context {
+	return metadata.NewIncomingContext(ctx, metadata.Pairs(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader))
+}
+
+func (q queueTest) expectOutcome(call queueCall, want error) {
+	q.t.Helper()
+	if err := <-call.outcome; !errors.Is(err, want) {
+		q.t.Fatalf("the call ended with %v, want %v", err, want)
+	}
+}
+
+func (q queueTest) expectKey(key string, want bool) {
+	q.t.Helper()
+	result, err := q.store.Store.Do(q.t.Context(), single(kv.Op{Span: keys.Point(keys.User(key))}))
+	if err != nil || (result.Ops[0].Count == 1) != want {
+		q.t.Fatalf("that %s is there should be %v (%v)", key, want, err)
+	}
+}
+
+func (q queueTest) unlock(key string) {
+	q.t.Helper()
+	if _, err := q.Unlock(q.t.Context(), &lockpb.UnlockRequest{Key: []byte(key)}); err != nil {
+		q.t.Fatal(err)
+	}
+}
+
+// delaying returns a route on which a call's nth write takes a second to arrive, whether or not the call waits for it.
+func (q queueTest) delaying(nth int) callRoute {
+	return func(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+		if len(t.Footprint().Writes) > 0 {
+			if nth--; nth == 0 {
+				time.Sleep(time.Second)
+			}
+		}
+		result, err := q.store.Store.Do(ctx, t)
+		if ctx.Err() != nil {
+			return kv.Result{}, ctx.Err()
+		}
+		return result, err
+	}
+}
+
+func TestALateCleanUpLeavesTheKeyOfARetry(t *testing.T) {
+	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+		q.expectOutcome(ask(1, nil), nil)
+		first := ask(2, q.delaying(2))
+		first.cancel()
+		q.unlock("q/1")
+		q.expectOutcome(ask(2, nil), nil)
+		<-first.outcome
+		q.expectKey("q/2", true)
+	})
+}
+
+func TestACallThatItsRetryOvertakesLeavesTheKey(t *testing.T) {
+	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+		first := ask(1, q.delaying(1))
+		first.cancel()
+		q.expectOutcome(ask(1, nil), nil)
+		<-first.outcome
+		q.expectKey("q/1", true)
+	})
+}
+
+func TestACallThatIsCancelledAsItWritesGivesUpItsPlace(t *testing.T) {
+	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+		try := func() {
+			call := ask(2, q.delaying(1))
+			call.cancel()
+			<-call.outcome
+			q.expectKey("q/2", false)
+		}
+		try() // with nobody ahead
+		q.expectOutcome(ask(1, nil), nil)
+		try()
+		ask(2, nil)
+		try() // a place that an earlier call made
+	})
+}
+
+func TestACallThatCannotGiveUpItsPlaceSaysSoAndKeepsTrying(t *testing.T) {
+	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+		q.expectOutcome(ask(1, nil), nil)
+		call := ask(2, func(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+			if q.store.cutOff.Load() {
+				return kv.Result{}, kv.ErrUnavailable
+			}
+			return q.store.Store.Do(ctx, t)
+		})
+		q.store.cutOff.Store(true)
+		q.expectOutcome(call, rpctypes.ErrGRPCTimeout)
+		time.Sleep(time.Minute)
+		q.store.cutOff.Store(false)
+		time.Sleep(time.Second)
+		if q.expectKey("q/2", false); q.waiters.Load() != 0 {
+			t.Errorf("%d waiters are still counted", q.waiters.Load())
+		}
+	})
+}
+
+func TestAStopEndsOnlyTheCallsThatWaitForOthers(t *testing.T) {
+	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+		underWay := ask(1, q.delaying(1))
+		q.stop()
+		q.expectOutcome(underWay, nil)
+		q.expectOutcome(ask(2, nil), rpctypes.ErrGRPCStopped)
+		q.expectKey("q/2", false)
+		q.unlock("q/1")
+	})
+}
+
+// An unreadObserver takes one response, and leaves it unsent.
+type unreadObserver struct {
+	electionpb.Election_ObserveServer
+	ctx context.Context
+}
+
+func (o unreadObserver) Context() context.Context            { return o.ctx }
+func (unreadObserver) Send(*electionpb.LeaderResponse) error { return errUnread }
+
+func TestALeadersValueCountsAsAnAnswer(t *testing.T) {
+	const size = 1 << 20
+	q, name := newQueueTest(t), &electionpb.LeaderRequest{Name: []byte("q")}
+	ctx := newClient(t, q.opts.Memory)
+	if _, err := q.Put(ctx, &pb.PutRequest{Key: []byte("q/1"), Value: make([]byte, size)}); err != nil {
+		t.Fatal(err)
+	}
+	_, err := q.Leader(ctx, name)
+	if counted, _ := q.opts.Memory.Usage(); counted < size {
+		t.Errorf("after Leader, %d bytes are counted (%v)", counted, err)
+	}
+	err = q.Observe(name, unreadObserver{ctx: ctx})
+	if counted, _ := q.opts.Memory.Usage(); counted < 2*size {
+		t.Errorf("after Observe, %d bytes are counted (%v)", counted, err)
+	}
+}
