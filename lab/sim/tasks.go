@@ -91,6 +91,14 @@ func (n taskNode) Self() plan.NodeID            { return n.p.id }
 func (n taskNode) Membership() *membership.View { return n.p.host.Membership() }
 func (n taskNode) Go(run func())                { n.p.input(func() { n.start(run) }) }
 
+func (n taskNode) Failing(id plan.NodeID) (failing bool) {
+	n.onLoop(func(done func()) {
+		failing = n.p.host.Failing(id)
+		done()
+	})
+	return failing
+}
+
 func (n taskNode) Sleep(d time.Duration) bool {
 	return n.onLoop(func(done func()) { n.p.after(d, done) })
 }

@@ -9,16 +9,18 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// A duty is the leases that one node watches. The nodes form teams, and each team divides all the positions among its
-// members. So every lease has a reaper in each team, and none needs to know whether the others are up. Duties that
-// overlap, as they may while the membership changes, only repeat work.
+// A duty is one node's share of the leases. The nodes form teams, and each team divides all the positions among its
+// members. So every lease has a reaper in each team. Duties that overlap, as they may while the membership changes or
+// a node is wrongly suspected, only repeat work.
 type duty struct {
 	team, teams     int
-	member, members int // of that team; no members means no duty
+	member, members int // of that team
 }
 
-// dutyOf makes a team of each site. With too few sites to survive the loss of one, it deals the nodes into five.
-func dutyOf(view *membership.View, self plan.NodeID) duty {
+// dutiesOf returns a node's own duty, and those of the members after it in its team, up to the next that is working.
+//
+// Each site is a team. With too few sites to survive the loss of one, the nodes are dealt into five.
+func dutiesOf(view *membership.View, self plan.NodeID, failing func(plan.NodeID) bool) (duties []duty) {
 	sites := view.Sites()
 	var teams [][]plan.NodeID
 	present := slices.DeleteFunc(slices.Clone(view.Members), func(m membership.Member) bool { return m.Standing == membership.Removed })
@@ -33,11 +35,14 @@ func dutyOf(view *membership.View, self plan.NodeID) duty {
 		teams[team] = append(teams[team], m.ID)
 	}
 	for i, team := range teams {
-		if member := slices.Index(team, self); member >= 0 {
-			return duty{i, len(teams), member, len(team)}
+		for member := slices.Index(team, self); member >= 0; {
+			duties = append(duties, duty{i, len(teams), member, len(team)})
+			if member = (member + 1) % len(team); team[member] == self || !failing(team[member]) {
+				break
+			}
 		}
 	}
-	return duty{}
+	return duties
 }
 
 // of returns the duty's part of a table.

@@ -2,6 +2,7 @@ package ttl
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ const (
 type Node interface {
 	Store
 	Self() plan.NodeID
+	// Failing reports whether another node seems unable to do its duty. It is asked again every second.
+	Failing(plan.NodeID) bool
 	// Now reads a monotonic clock.
 	Now() clock.Instant
 	// Sleep reports false if the node is stopping.
@@ -37,10 +40,17 @@ type Node interface {
 	Follow(span keys.Span, after kv.Revision, each func([]kv.Event) bool)
 }
 
-// lifetime returns how long after a renewal a lease may be sealed. The margin is for the answer's way to the client, and
-// for a clock that is 5% fast, up to a second.
-func lifetime(ttl time.Duration) time.Duration {
-	return ttl + 100*time.Millisecond + min(ttl/20, time.Second)
+// expiry returns when a lease may be sealed. The margin is for the answer's way to the client, and for a clock that is 5% fast.
+func expiry(renewed clock.Instant, ttl time.Duration) clock.Instant {
+	return later(later(renewed, ttl), 100*time.Millisecond+ttl/20)
+}
+
+// later is Add that stops at the last instant. The greatest TTL alone nearly fills the clock's range.
+func later(t clock.Instant, d time.Duration) clock.Instant {
+	if sum := t.Add(d); sum >= t {
+		return sum
+	}
+	return math.MaxInt64
 }
 
 // A reaper ends the leases of its node's duty whose rows are in one group. A feed stands still while any of its groups is down,
@@ -120,29 +130,13 @@ func Reap(n Node) {
 	n.Go(func() { repair(n) })
 }
 
-// divide keeps one reaper for each group that is believed to hold some of the node's duty.
+// divide keeps one reaper for each group that is believed to hold some of the node's duties.
 func (c *crew) divide() {
 	for ok := true; ok; ok = c.Sleep(turn) {
-		var rest keys.Span
-		d := dutyOf(c.Membership(), c.Self())
-		if d.members > 0 {
-			rest = d.of(leaseTable)
-		}
 		var next []*reaper
 		old := c.all()
-		for !rest.Empty() {
-			span := rest
-			if group := c.Group(rest.Start); group.Contains(rest.Start) { // or else the node learns it as the reaper reads
-				span = rest.Intersect(group)
-			}
-			if i := slices.IndexFunc(old, func(r *reaper) bool { return r.span == span && r.duty == d && !r.ended.Load() }); i >= 0 {
-				next = append(next, old[i])
-			} else {
-				r := &reaper{Node: c.Node, duty: d, span: span, leases: make(map[int64]*watched)}
-				next = append(next, r)
-				c.Go(r.watch)
-			}
-			rest.Start = span.End
+		for _, d := range dutiesOf(c.Membership(), c.Self(), c.Failing) {
+			next = append(next, c.reapersFor(d, old)...)
 		}
 		for _, r := range old {
 			if !slices.Contains(next, r) {
@@ -153,6 +147,25 @@ func (c *crew) divide() {
 		c.reapers = next
 		c.mu.Unlock()
 	}
+}
+
+// reapersFor returns a duty's reapers, and starts those that are not among the old ones.
+func (c *crew) reapersFor(d duty, old []*reaper) (reapers []*reaper) {
+	for rest := d.of(leaseTable); !rest.Empty(); {
+		span := rest
+		if group := c.Group(rest.Start); group.Contains(rest.Start) { // or else the node learns it as the reaper reads
+			span = rest.Intersect(group)
+		}
+		if i := slices.IndexFunc(old, func(r *reaper) bool { return r.span == span && r.duty == d && !r.ended.Load() }); i >= 0 {
+			reapers = append(reapers, old[i])
+		} else {
+			r := &reaper{Node: c.Node, duty: d, span: span, leases: make(map[int64]*watched)}
+			reapers = append(reapers, r)
+			c.Go(r.watch)
+		}
+		rest.Start = span.End
+	}
+	return reapers
 }
 
 // watch keeps the reaper's leases up to date, and ends it when it cannot.
@@ -202,7 +215,7 @@ func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
 	case kind == gateRow:
 		w.gate = present
 	case present:
-		w.timer, w.expires = row.Modified, written.Add(lifetime(duration(decodeTTL(row.Value))))
+		w.timer, w.expires = row.Modified, expiry(written, duration(decodeTTL(row.Value)))
 	default:
 		w.timer = 0
 	}
@@ -211,7 +224,7 @@ func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
 	}
 	switch wait := time.Duration(r.duty.rank(id)) * turn; {
 	case w.timer != 0:
-		w.due = w.expires.Add(wait)
+		w.due = later(w.expires, wait)
 		heap.Push(&r.toSeal, w)
 	case w.gate: // a restore holds it
 	case w.header:

@@ -84,7 +84,9 @@ func decodeTTL(value []byte) (seconds int64) {
 	return seconds
 }
 
-func duration(seconds int64) time.Duration { return time.Duration(seconds) * time.Second }
+func duration(seconds int64) time.Duration {
+	return time.Duration(min(max(seconds, 0), MaxTTL)) * time.Second
+}
 
 func get(span keys.Span) kv.Op    { return kv.Op{Kind: kv.OpRange, Span: span} }
 func remove(span keys.Span) kv.Op { return kv.Op{Kind: kv.OpDelete, Span: span} }

@@ -26,11 +26,14 @@ type testStore struct {
 	data   *kvtest.Store
 	view   *membership.View
 	refuse func(*kv.Txn) error
+
+	// A reaper's clock starts at origin, and gains so many percent.
+	origin, gain time.Duration
 }
 
 func newStore(t *testing.T) *testStore {
 	view := &membership.View{Revision: 1, Members: []membership.Member{{ID: 1, Site: "a"}}}
-	return &testStore{t, kvtest.NewStore(1, "eu/", "k"), view, func(*kv.Txn) error { return nil }}
+	return &testStore{t: t, data: kvtest.NewStore(1, "eu/", "k"), view: view, refuse: func(*kv.Txn) error { return nil }}
 }
 
 func (s *testStore) Membership() *membership.View { return s.view }
@@ -92,8 +95,14 @@ type testNode struct {
 	lasts time.Duration
 }
 
-func (n *testNode) Self() plan.NodeID  { return 1 }
-func (n *testNode) Now() clock.Instant { return clock.Instant(time.Since(n.began)) }
+func (n *testNode) Self() plan.NodeID { return 1 }
+
+// Failing says that every other node is down.
+func (n *testNode) Failing(plan.NodeID) bool { return true }
+
+func (n *testNode) Now() clock.Instant {
+	return clock.Instant(n.origin + time.Since(n.began)*(100+n.gain)/100)
+}
 
 func (n *testNode) Sleep(d time.Duration) bool {
 	time.Sleep(d)
@@ -244,10 +253,11 @@ func TestEveryLeaseHasAReaperOfEachRank(t *testing.T) {
 		for i, site := range sites {
 			view.Members = append(view.Members, membership.Member{ID: plan.NodeID(i + 1), Site: plan.Site(site)})
 		}
+		dutyOf := func(id plan.NodeID) duty { return dutiesOf(view, id, func(plan.NodeID) bool { return false })[0] }
 		for id := int64(-100); id < 100; id++ {
-			ranks := make([]int, dutyOf(view, 1).teams)
+			ranks := make([]int, dutyOf(1).teams)
 			for _, m := range view.Members {
-				if d := dutyOf(view, m.ID); d.of(leaseTable).Contains(TimerKey(id)) {
+				if d := dutyOf(m.ID); d.of(leaseTable).Contains(TimerKey(id)) {
 					ranks[d.rank(id)]++
 				}
 			}
@@ -255,5 +265,55 @@ func TestEveryLeaseHasAReaperOfEachRank(t *testing.T) {
 				t.Fatalf("in %s, lease %d has %v reapers by rank", sites, id, ranks)
 			}
 		}
+	}
+}
+
+func TestOneNodeDoesTheDutiesOfAllThatAreDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.view.Members = nil
+		for i, site := range "aaabbbccc" {
+			s.view.Members = append(s.view.Members, membership.Member{ID: plan.NodeID((i+8)%9 + 1), Site: plan.Site(site)})
+		}
+		for id := range int64(20) {
+			s.grant(Lease{id + 1, 2}, fmt.Sprint("short", id))
+			s.grant(Lease{id + 101, 1000}, fmt.Sprint("eu/secret", id))
+		}
+		s.must(doAll(s, []kv.Op{remove(rowOf(1, timerRow))}))
+		s.view.Fenced, s.view.Policies = plan.Nodes{10}, policy.Table{{Prefix: "eu/", Sites: []plan.Site{"a"}}}
+		s.reap(10 * time.Second)
+		s.expect(keys.Clients, 20)
+		for _, row := range s.read(keys.Leases) {
+			if bytes.Contains(row.Value, []byte("secret")) {
+				t.Fatalf("the row of %q has not been tidied", row.Value)
+			}
+		}
+	})
+}
+
+func TestALongLeaseLastsItsTTLByAFastClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.gain = 5
+		s.grant(Lease{1, 300}, "a")
+		s.reap(299 * time.Second)
+		s.expect(keys.Clients, 1)
+		s.reap(15 * time.Second)
+		s.expect(keys.Clients, 0)
+	})
+}
+
+func TestTheLongestLeaseLastsWhateverTheClockReads(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, origin := range []time.Duration{-year, 0, 8 * year, 200 * year} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStore(t)
+			s.origin, s.view.Members = origin, append(s.view.Members, membership.Member{ID: 2, Site: "a"})
+			for id := range int64(8) { // of both ranks
+				s.grant(Lease{id + 1, MaxTTL}, fmt.Sprint(id))
+			}
+			s.reap(5 * time.Second)
+			s.expect(keys.Clients, 8)
+		})
 	}
 }

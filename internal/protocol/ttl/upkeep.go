@@ -3,6 +3,7 @@ package ttl
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -27,7 +28,7 @@ func tidy(n Node) {
 		if view.Revision == tidied && n.Now().Sub(last) < tidyEvery {
 			continue
 		}
-		if d := dutyOf(view, n.Self()); d.members > 0 {
+		for _, d := range dutiesOf(view, n.Self(), n.Failing) {
 			_, _ = scan{span: d.of(indexTable)}.each(n, func(rows []kv.Record) error {
 				_ = tidyRows(n, d, rows) // whatever fails waits for the next time
 				return nil
@@ -82,8 +83,9 @@ func repair(n Node) {
 		if len(view.Fenced) == 0 {
 			continue
 		}
-		fenced, d := codec.Marshal(&view.Fenced), dutyOf(view, n.Self())
-		if bytes.Equal(fenced, repaired) || d.member != 0 || !n.Sleep(time.Duration(d.team)*tidyEvery) {
+		fenced, duties := codec.Marshal(&view.Fenced), dutiesOf(view, n.Self(), n.Failing)
+		hasJob := slices.ContainsFunc(duties, func(d duty) bool { return d.member == 0 })
+		if bytes.Equal(fenced, repaired) || !hasJob || !n.Sleep(time.Duration(duties[0].team)*tidyEvery) {
 			continue
 		}
 		result, err := n.Do(&kv.Txn{If: []kv.Compare{{Span: repairedRow, Target: kv.TargetValue, Value: fenced}}})

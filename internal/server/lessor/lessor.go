@@ -27,6 +27,8 @@ type Node interface {
 	Txn(ctx context.Context, t *kv.Txn) (kv.Result, error)
 	// Groups returns, in order, the keys of the groups in a span that the node knows of.
 	Groups(ctx context.Context, span keys.Span) []keys.Span
+	// Failing is that of ttl.Node.
+	Failing(ctx context.Context, id plan.NodeID) bool
 	// UseFeeds calls use on the goroutine that owns the feeds.
 	UseFeeds(ctx context.Context, use func(*feed.Subscriber)) error
 	// UseLeases sets membership.View.Leases.
@@ -107,6 +109,8 @@ type runner struct {
 }
 
 func (r *runner) Now() clock.Instant { return monotonic.Now() }
+
+func (r *runner) Failing(id plan.NodeID) bool { return r.Node.Failing(r.ctx, id) }
 
 func (r *runner) Sleep(d time.Duration) bool {
 	select {

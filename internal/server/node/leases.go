@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
@@ -26,6 +27,11 @@ func (n leasing) Groups(ctx context.Context, span keys.Span) []keys.Span {
 		return spans
 	})
 	return spans
+}
+
+func (n leasing) Failing(ctx context.Context, id plan.NodeID) bool {
+	failing, _ := loop.Read(ctx, n.Loop, func(h *host.Host) bool { return h.Failing(id) })
+	return failing
 }
 
 func (n leasing) UseFeeds(ctx context.Context, use func(*feed.Subscriber)) error {
