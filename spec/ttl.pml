@@ -4,6 +4,7 @@
  * It checks that a lease does not expire within its TTL of the sending of a grant or renewal that succeeds, that its
  * keys go together, and that none outlives it. The lease may be revoked and granted again under the same ID. A reaper
  * may be paused between any two steps, so its transactions arrive late, and may restart. Each d_step is a transaction.
+ * A revocation deletes no key that its user may not write, and no key is left when a client hears of the end.
  * Every time is kept as the ticks since it.
  */
 
@@ -15,16 +16,18 @@ mtype = {
 	count_from_seeing,  /* A reaper counts a timer's age from when it saw that version, */
 	mark_covers_timer,  /* or from a stored mark whose revision is not below the timer's. */
 	seal_names_timer,   /* It seals the lease only if the timer is still that version. */
+	seal_names_index,   /* A user who may not write key 1 seals it only if that key's index row is as it was at the check. */
 	seal_before_index,  /* The index is read only once the lease is sealed, */
 	finish_names_grant, /* and is deleted only if the lease is still the same one, */
-	delete_if_attached  /* with just those of its keys that are still attached. */
+	delete_if_attached, /* with just those of its keys that are still attached. */
+	finish_before_tell  /* A client is told that the lease has ended only once it is finished. */
 }
 
 /* Bounds: TTL, in ticks; WRITES of the timer. There are two keys. */
 
 /* The store. A header or timer is its revision, or 0. The index and the attached keys are sets. */
 byte revision, header, timer, index, attached;
-bool gate;
+bool gate, rewritten; /* the latter of key 1's index row, since the revoker's check */
 byte mark, mark_age;
 
 /* The client: the ticks for which it may rely on its lease. */
@@ -39,7 +42,7 @@ active proctype Time() {
 	od
 }
 
-inline attach(key) { d_step { (keeps(attach_needs_gate) -> gate : header); attached = attached | only(key); index = index | only(key) } }
+inline attach(key) { d_step { (keeps(attach_needs_gate) -> gate : header); attached = attached | only(key); index = index | only(key); rewritten = rewritten || key } }
 
 active proctype Client() {
 end:
@@ -50,6 +53,20 @@ end:
 	:: attach(1)
 	:: d_step { attached = attached & only(1) }           /* a put with no lease */
 	:: d_step { header; promised = 0; gate = false; timer = 0 } /* a revocation, which anybody may finish */
+	:: d_step { (keeps(finish_before_tell) -> !header : !gate); assert(!attached) } /* "lease not found" */
+	od
+}
+
+active proctype Revoker() {
+end:
+	do
+	:: d_step { !has(attached, 1); rewritten = false };
+	   d_step {
+		if
+		:: header && implies(keeps(seal_names_index), !rewritten) -> assert(!has(attached, 1)); promised = 0; gate = false; timer = 0
+		:: else
+		fi
+	   }
 	od
 }
 

@@ -166,7 +166,7 @@ func (ts *tenants) attach(n taskNode, l *tenancy, key string) {
 
 func (ts *tenants) renew(n taskNode, l *tenancy) {
 	sent, guess := ts.now, &ttl.Lease{ID: l.ID, TTL: pick[int64](ts.dice, 0, 2, 3)}
-	if _, err := ttl.Renew(n, []*ttl.Lease{guess}); err == nil && guess.TTL == 0 {
+	if _, _, err := ttl.Renew(n, []*ttl.Lease{guess}); err == nil && guess.TTL == 0 {
 		ts.ended(l)
 	} else if err == nil {
 		ts.counts["lease renewed"]++

@@ -103,7 +103,7 @@ func TestAFloodOnManyConnectionsHoldsUpNoRenewals(t *testing.T) {
 		t.Fatal("nothing has had to wait")
 	}
 	within(bound, func() error {
-		_, err := ttl.Renew(n, batch)
+		_, _, err := ttl.Renew(n, batch)
 		return err
 	})
 }

@@ -2,6 +2,8 @@ package ttl
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -14,37 +16,103 @@ const atomicKeys, atomicBytes = 20_000, 2 << 20
 // errOvertaken means that somebody else has finished the lease.
 var errOvertaken = errors.New("the lease has been finished already")
 
+// ErrUncleared means that a lease was not revoked, because its Clearance no longer holds.
+var ErrUncleared = fmt.Errorf("keys keep being attached to the lease: %w", kv.ErrContended)
+
 // Revoke ends a lease, and returns the revision at which its keys were deleted, or a later one.
-func Revoke(s Store, id int64) (kv.Revision, error) {
-	sealed, err := seal(s, id, exists(rowOf(id, headerRow)))
-	if err != nil {
+func Revoke(s Store, id int64) (kv.Revision, error) { return Clearance{}.Revoke(s, id) }
+
+// Revoke is the function of that name, if the clearance holds.
+func (c Clearance) Revoke(s Store, id int64) (kv.Revision, error) {
+	result, err := s.Do(&kv.Txn{If: slices.Concat(c.hashed, c.named), Then: []kv.Op{seal(id, exists(rowOf(id, headerRow)))}})
+	switch {
+	case err != nil:
 		return 0, err
-	}
-	if !sealed {
+	case !result.Succeeded:
+		return 0, ErrUncleared
+	case !result.Ops[0].Txn.Succeeded:
 		return 0, kv.ErrNoSuchLease
 	}
-	rev, err := finish(s, id)
+	rev, err := Finish(s, id)
 	if err != nil {
 		return 0, kv.ErrUnknown // a reaper will finish it, so no error may say that nothing was done
 	}
 	return rev, nil
 }
 
-func seal(s Store, id int64, condition kv.Compare) (sealed bool, err error) {
-	result, err := s.Do(when(condition, remove(rowOf(id, gateRow)), remove(rowOf(id, timerRow))).Txn)
-	return result.Succeeded, err
+func seal(id int64, condition kv.Compare) kv.Op {
+	return when(condition, remove(rowOf(id, gateRow)), remove(rowOf(id, timerRow)))
 }
 
-// finish deletes a lease and its keys, if it is sealed.
-func finish(s Store, id int64) (kv.Revision, error) {
+// Closed returns those of some leases that take no keys, because they are sealed or gone.
+func Closed(s Store, ids []int64) (closed []int64, err error) {
+	t := new(kv.Txn)
+	for _, id := range ids {
+		t.Then = append(t.Then, get(rowOf(id, gateRow)))
+	}
+	result, err := s.Do(t)
+	for i := 0; i < len(ids) && err == nil; i++ {
+		if len(result.Ops[i].Records) == 0 {
+			closed = append(closed, ids[i])
+		}
+	}
+	return closed, err
+}
+
+// stillSealed holds until the lease of a header is finished. The revision tells it from a later one with the same ID.
+func stillSealed(header kv.Record) []kv.Compare {
+	return []kv.Compare{absent(rowOf(idOf(header.Key), gateRow)), modifiedAt(keys.Point(header.Key), header.Modified)}
+}
+
+func removeAttached(key string, id int64) kv.Op {
+	return when(attachedTo(key, id), remove(keys.Point(key)))
+}
+
+// finishSmall finishes, in one write, those of some sealed leases that have few keys. It returns the ones that have more, or
+// that have confined keys.
+func finishSmall(s Store, ids []int64) (large []int64, err error) {
+	read, write := new(kv.Txn), &kv.Txn{AnyWidth: true}
+	for _, id := range ids {
+		read.Then = append(read.Then, when(absent(rowOf(id, gateRow)), get(rowOf(id, headerRow)), firstRows(indexOf(id))))
+	}
+	result, err := s.Do(read)
+	if err != nil {
+		return nil, err
+	}
+	bytes := 0
+	for i, id := range ids {
+		found := result.Ops[i].Txn
+		if !found.Succeeded || len(found.Ops[0].Records) == 0 {
+			continue
+		}
+		end, small := &kv.Txn{If: stillSealed(found.Ops[0].Records[0])}, !found.Ops[1].More
+		for _, row := range found.Ops[1].Records {
+			e, err := entryOf(row)
+			bytes += len(e.span.Start)
+			small = small && err == nil && e.span.IsPoint() && bytes <= atomicBytes/8
+			end.Then = append(end.Then, removeAttached(e.span.Start, id), remove(keys.Point(row.Key)))
+		}
+		if end.Then = append(end.Then, remove(rowOf(id, headerRow))); small {
+			write.Then = append(write.Then, kv.Op{Kind: kv.OpTxn, Txn: end})
+		} else {
+			large = append(large, id)
+		}
+	}
+	if len(write.Then) > 0 {
+		_, err = s.Do(write)
+	}
+	return large, err
+}
+
+// Finish deletes a lease and its keys, if it is sealed. No client may be told that a lease has ended before that.
+func Finish(s Store, id int64) (kv.Revision, error) {
 	for {
 		header, sealed := rowOf(id, headerRow), absent(rowOf(id, gateRow))
 		result, err := s.Do(when(sealed, get(header)).Txn)
 		if err != nil || !result.Succeeded || len(result.Ops[0].Records) == 0 {
 			return result.Revision, err
 		}
-		// The header's revision tells this lease from a later one with the same ID.
-		f := finisher{Store: s, id: id, same: []kv.Compare{sealed, modifiedAt(header, result.Ops[0].Records[0].Modified)}}
+		f := finisher{Store: s, id: id, same: stillSealed(result.Ops[0].Records[0]), keys: make(map[string]bool)}
 		if err = (&finder{Store: s, with: f.same, wanted: Anywhere, visit: f.add}).search(indexOf(id)); err == nil {
 			err = f.flush(remove(indexOf(id)), remove(header))
 		}
@@ -59,25 +127,28 @@ type finisher struct {
 	Store
 	id       int64
 	same     []kv.Compare
-	keys     []string
+	keys     map[string]bool
 	bytes    int
 	revision kv.Revision // of its last transaction
 }
 
 func (f *finisher) add(key string) error {
+	if f.keys[key] {
+		return nil
+	}
 	if len(f.keys) == atomicKeys || f.bytes+len(key) > atomicBytes {
 		if err := f.flush(); err != nil {
 			return err
 		}
 	}
-	f.keys, f.bytes = append(f.keys, key), f.bytes+len(key)
+	f.keys[key], f.bytes = true, f.bytes+len(key)
 	return nil
 }
 
 func (f *finisher) flush(last ...kv.Op) error {
-	gathered := f.keys
-	f.keys, f.bytes = nil, 0
-	slices.Sort(gathered)
+	gathered := slices.Sorted(maps.Keys(f.keys))
+	clear(f.keys)
+	f.bytes = 0
 	return f.delete(gathered, last)
 }
 
@@ -86,7 +157,7 @@ func (f *finisher) flush(last ...kv.Op) error {
 func (f *finisher) delete(attached []string, last []kv.Op) error {
 	ops := make([]kv.Op, 0, len(attached)+len(last))
 	for _, key := range attached {
-		ops = append(ops, when(attachedTo(key, f.id), remove(keys.Point(key))))
+		ops = append(ops, removeAttached(key, f.id))
 	}
 	result, err := f.Do(&kv.Txn{If: f.same, Then: append(ops, last...), AnyWidth: true})
 	switch half := len(attached) / 2; {

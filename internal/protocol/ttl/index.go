@@ -1,6 +1,7 @@
 package ttl
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -15,6 +16,15 @@ import (
 //
 // The span is the key itself, unless a policy confines that to some sites. The index may be in any site, so it then has only
 // the bounds of the key's group, which every node knows anyway, and the key is found by a scan.
+//
+// The row of a single key is named by that key, after namedMark, so that the rows of a range of keys are together. A key of
+// over maxNameBytes ends in a hash there. Other rows are named by a hash alone, and so are all that earlier releases wrote.
+const (
+	namedMark    = "\xff\xff\xff\xff\xff\xff\xff\xff"
+	maxNameBytes = 256
+)
+
+var noSuchLease = kv.Op{Kind: kv.OpGiven, Failure: kv.NoSuchLease}
 
 // mustHide reports whether a key is confined by some other list of sites than the index is.
 func mustHide(policies policy.Table, key string) bool {
@@ -36,18 +46,22 @@ func mustHide(policies policy.Table, key string) bool {
 
 // indexPut returns the put of the index row for a key.
 func indexPut(s Store, id int64, key string) (kv.Op, error) {
-	span := keys.Point(key)
-	if policies := s.Membership().Policies; mustHide(policies, key) {
-		zone, _ := policies.Zone(key)
-		group, err := groupOf(s, key)
-		if err != nil {
-			return kv.Op{}, err
+	span, hash, policies := keys.Point(key), sha256.Sum256([]byte(key)), s.Membership().Policies
+	if !mustHide(policies, key) {
+		if len(key) > maxNameBytes {
+			key = key[:maxNameBytes] + string(hash[:16])
 		}
-		span = zone.Intersect(group).Intersect(keys.Clients)
+		return put(keys.Point(indexOf(id).Start+namedMark+key), codec.Marshal(&span)), nil
 	}
+	zone, _ := policies.Zone(key)
+	group, err := groupOf(s, key)
+	if err != nil {
+		return kv.Op{}, err
+	}
+	span = zone.Intersect(group).Intersect(keys.Clients)
 	value := codec.Marshal(&span)
-	name, stripe := sha256.Sum256(value), sha256.Sum256([]byte(key))
-	name[0] ^= stripe[0] % 16 // so that the puts of one group's confined keys do not all queue for one row
+	name := sha256.Sum256(value)
+	name[0] ^= hash[0] % 16 // so that the puts of one group's confined keys do not all queue for one row
 	return put(keys.Point(indexOf(id).Start+string(name[:16])), value), nil
 }
 
@@ -86,7 +100,7 @@ func Attaching(s Store, t *kv.Txn) (_ *kv.Txn, err error) {
 func attaching(s Store, put kv.Op) (kv.Op, error) {
 	index, err := indexPut(s, put.Lease, put.Span.Start)
 	check := when(exists(rowOf(put.Lease, gateRow)), index)
-	check.Txn.Else = []kv.Op{{Kind: kv.OpGiven, Failure: kv.NoSuchLease}}
+	check.Txn.Else = []kv.Op{noSuchLease}
 	return kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{Then: []kv.Op{check, put}}}, err
 }
 
@@ -96,6 +110,7 @@ func Unwrap(t *kv.Txn, result *kv.Result) {
 	if result.Succeeded {
 		branch = t.Then
 	}
+	result.Ops = result.Ops[:len(branch)] // without any guard
 	for i := range branch {
 		if op := &branch[i]; op.Kind == kv.OpTxn {
 			Unwrap(op.Txn, result.Ops[i].Txn)
@@ -108,37 +123,13 @@ func Unwrap(t *kv.Txn, result *kv.Result) {
 // Every stands for all leases, in Keys.
 const Every = 0
 
-// Keys visits the keys of some leases, in no order, until visit fails. It looks only in the spans that wanted accepts.
-func Keys(s Store, ids []int64, wanted func(keys.Span) bool, visit func(key string) error) error {
-	f := finder{Store: s, wanted: wanted, visit: visit}
-	// Most leases have few keys, so one read has the indexes of many.
-	const leases, rows = 256, 4
-	for some := range slices.Chunk(ids, leases) {
-		t := new(kv.Txn)
-		for _, id := range some {
-			op := kv.Op{Span: indexOf(id), Query: &kv.Query{Limit: rows, Uncounted: true}}
-			if id == Every {
-				op.Span = keys.Prefix(indexTable)
-			}
-			t.Then = append(t.Then, op)
-		}
-		result, err := s.Do(t)
-		if err != nil {
-			return err
-		}
-		var found []kv.Record
-		for i, index := range result.Ops {
-			if !index.More {
-				found = append(found, index.Records...)
-			} else if err := f.search(t.Then[i].Span); err != nil {
-				return err
-			}
-		}
-		if err := f.follow(found); err != nil {
-			return err
-		}
+// Keys visits the keys of a lease, in no order, until visit fails. It looks only in the spans that wanted accepts.
+func Keys(s Store, id int64, wanted func(keys.Span) bool, visit func(key string) error) error {
+	index := indexOf(id)
+	if id == Every {
+		index = keys.Prefix(indexTable)
 	}
-	return nil
+	return (&finder{Store: s, wanted: wanted, visit: visit}).search(index)
 }
 
 // Anywhere accepts every span, for Keys.
@@ -169,8 +160,51 @@ func (f *finder) search(index keys.Span) error {
 	return err
 }
 
-// follow may visit a key twice, if it has been attached both before and after a policy confined it.
+// searchShort searches, with one read, those of some parts of the index that have few rows. It reports which have more.
+func (f *finder) searchShort(parts []keys.Span) (rev kv.Revision, long []bool, err error) {
+	t := new(kv.Txn)
+	for _, part := range parts {
+		t.Then = append(t.Then, firstRows(part))
+	}
+	result, err := f.Do(t)
+	if err != nil {
+		return 0, nil, err
+	}
+	var found []kv.Record
+	for _, part := range result.Ops {
+		if long = append(long, part.More); !part.More {
+			found = append(found, part.Records...)
+		}
+	}
+	return result.Revision, long, f.follow(found)
+}
+
+func firstRows(index keys.Span) kv.Op {
+	return kv.Op{Span: index, Query: &kv.Query{Limit: fewRows, Uncounted: true}}
+}
+
+func (f *finder) searchAll(parts []keys.Span) error {
+	for some := range slices.Chunk(parts, pageRows/fewRows) {
+		_, long, err := f.searchShort(some)
+		for i := 0; i < len(some) && err == nil; i++ {
+			if long[i] {
+				err = f.search(some[i])
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// follow may visit a key twice, if it has both a named row and a hashed one.
 func (f *finder) follow(rows []kv.Record) error {
+	with := f.with
+	if with == nil && len(rows) > 0 { // this always holds, and keeps the reads from being below any of the rows
+		newest := slices.MaxFunc(rows, func(a, b kv.Record) int { return cmp.Compare(a.Modified, b.Modified) })
+		with = []kv.Compare{{Span: keys.Point(newest.Key), Target: kv.TargetVersion, Relation: kv.Greater, Number: -1}}
+	}
 	var points []entry
 	for _, row := range rows {
 		e, err := entryOf(row)
@@ -179,13 +213,13 @@ func (f *finder) follow(rows []kv.Record) error {
 		case e.span.IsPoint():
 			points = append(points, e)
 		default:
-			err = f.scan(e)
+			err = f.scan(e, with)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	current, err := areCurrent(f, f.with, points)
+	current, err := areCurrent(f, with, points)
 	for i := 0; i < len(points) && err == nil; i++ {
 		if current[i] {
 			err = f.visit(points[i].span.Start)
@@ -194,14 +228,14 @@ func (f *finder) follow(rows []kv.Record) error {
 	return err
 }
 
-func (f *finder) scan(e entry) error {
+func (f *finder) scan(e entry, with []kv.Compare) error {
 	if f.covered == nil {
 		f.covered = make(map[int64]keys.Set)
 	}
 	fresh := keys.Set{e.span}.Without(f.covered[e.id])
 	f.covered[e.id] = keys.NewSet(append(slices.Clone(f.covered[e.id]), e.span)...)
 	for _, span := range fresh {
-		_, err := scan{span, kv.Query{Leased: true, KeysOnly: true}, f.with}.each(f, func(page []kv.Record) (err error) {
+		_, err := scan{span, kv.Query{Leased: true, KeysOnly: true}, with}.each(f, func(page []kv.Record) (err error) {
 			for _, r := range page {
 				if err == nil && r.Lease == e.id {
 					err = f.visit(r.Key)

@@ -60,50 +60,66 @@ func Grant(s Store, l Lease) (Lease, kv.Revision, error) {
 	return l, result.Revision, err
 }
 
-// Renew starts the TTLs of some leases afresh, in one write. It sets each TTL, to zero if the lease has ended. One that
-// is not zero beforehand is a guess, which saves a read if it is right.
+// Renew starts the TTLs of some leases afresh, in one write. It sets each TTL, to zero if it is too late. One that
+// is not zero beforehand is a guess, which saves a read if it is right. It returns the leases that still need Finish.
 //
 // It is not queued for admission. A batch stands for many clients, whose leases would expire on one client's share.
-func Renew(s Store, leases []*Lease) (rev kv.Revision, err error) {
-	unknown := slices.DeleteFunc(slices.Clone(leases), func(l *Lease) bool { return l.TTL != 0 })
-	if len(unknown) > 0 {
-		read := &kv.Txn{Then: make([]kv.Op, len(unknown)), Urgent: true}
-		for i, l := range unknown {
-			read.Then[i] = get(rowOf(l.ID, timerRow))
-		}
-		result, err := s.Do(read)
-		if err != nil {
-			return 0, err
-		}
-		for i, l := range unknown {
-			for _, timer := range result.Ops[i].Records {
-				l.TTL = decodeTTL(timer.Value)
+func Renew(s Store, leases []*Lease) (rev kv.Revision, sealed []int64, err error) {
+	for len(leases) > 0 {
+		var unknown, running []*Lease
+		read := &kv.Txn{Urgent: true}
+		for _, l := range leases {
+			if l.TTL != 0 {
+				running = append(running, l)
+			} else {
+				unknown, read.Then = append(unknown, l), append(read.Then, get(keys.Prefix(positionOf(l.ID).in(leaseTable))))
 			}
 		}
-		rev = result.Revision
+		if len(unknown) > 0 {
+			result, err := s.Do(read)
+			if err != nil {
+				return 0, nil, err
+			}
+			for i, l := range unknown {
+				rows := result.Ops[i].Records
+				if l.TTL = ttlIn(rows, timerRow); l.TTL != 0 {
+					running = append(running, l)
+				} else if ttlIn(rows, headerRow) != 0 {
+					if l.TTL = ttlIn(rows, gateRow); l.TTL == 0 { // or else it is held, and its whole TTL is yet to start
+						sealed = append(sealed, l.ID)
+					}
+				}
+			}
+			rev = max(rev, result.Revision)
+		}
+		if len(running) == 0 {
+			break
+		}
+		if rev, leases, err = rewriteTimers(s, running); err != nil {
+			return 0, nil, err
+		}
 	}
-	alive := slices.DeleteFunc(slices.Clone(leases), func(l *Lease) bool { return l.TTL == 0 })
-	if len(alive) == 0 {
-		return rev, nil
-	}
-	slices.SortFunc(alive, func(a, b *Lease) int { return cmp.Compare(positionOf(a.ID), positionOf(b.ID)) }) // cheaper to apply
-	write := &kv.Txn{Then: make([]kv.Op, len(alive)), Urgent: true}
-	for i, l := range alive {
+	return rev, sealed, nil
+}
+
+// rewriteTimers returns the leases that have no timer of their TTL, which it sets to zero.
+func rewriteTimers(s Store, leases []*Lease) (rev kv.Revision, missed []*Lease, err error) {
+	slices.SortFunc(leases, func(a, b *Lease) int { return cmp.Compare(positionOf(a.ID), positionOf(b.ID)) }) // cheaper to apply
+	write := &kv.Txn{Then: make([]kv.Op, len(leases)), Urgent: true}
+	for i, l := range leases {
 		timer := l.put(timerRow)
 		write.Then[i] = when(kv.Compare{Span: timer.Span, Target: kv.TargetValue, Value: timer.Value}, timer)
 	}
 	result, err := s.Do(write)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	var missed []*Lease
-	for i, l := range alive {
+	for i, l := range leases {
 		if !result.Ops[i].Txn.Succeeded {
 			l.TTL, missed = 0, append(missed, l)
 		}
 	}
-	_, err = Renew(s, missed)
-	return result.Revision, err
+	return result.Revision, missed, nil
 }
 
 // TimeToLive returns a lease's TTL, or zero if it is not there, and the whole seconds that it has left. Those are

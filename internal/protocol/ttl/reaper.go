@@ -19,8 +19,9 @@ const (
 	pollEvery = 100 * time.Millisecond
 	// turn is how long each of a lease's reapers has before the next tries too, and the pause after a failure.
 	turn = time.Second
-	// maxWorkers bounds the leases that a reaper is ending at once, from each of its queues.
-	maxWorkers = 64
+	// A reaper has at most maxWorkers for each of its queues. Each takes one lease, so that one whose keys are in a group that
+	// is down fails no other. Only the last, which starts when there is a backlog, takes up to maxBatch.
+	maxWorkers, maxBatch = 64, 64
 )
 
 // A Node is what a reaper runs on. Its methods are called concurrently, and all return once it is stopping.
@@ -249,46 +250,80 @@ func (c *crew) dispatch() {
 	}
 }
 
+// A job is a lease that is due, with the timer that has run out, or none if it is sealed.
+type job struct {
+	lease *watched
+	timer kv.Revision
+}
+
 func (r *reaper) staff(q *queue) {
 	for {
-		w, timer := r.take(q)
-		if w == nil {
+		jobs := r.take(q)
+		if len(jobs) == 0 {
 			return
 		}
 		r.Go(func() {
-			var err error
-			if timer != 0 {
-				_, err = seal(r, w.id, modifiedAt(rowOf(w.id, timerRow), timer))
-			} else {
-				_, err = finish(r, w.id)
-			}
-			if r.release(q, w, timer); err == nil {
+			err := r.work(jobs)
+			if r.release(q, jobs); err == nil {
 				r.staff(q)
 			}
 		})
 	}
 }
 
-// take returns a lease that is due, if there is a worker for it, and the timer that has run out.
-func (r *reaper) take(q *queue) (*watched, kv.Revision) {
+// work takes each of some leases one step towards its end.
+func (r *reaper) work(jobs []job) error {
+	var seals []kv.Op
+	var sealed []int64
+	for _, j := range jobs {
+		if w, timer := j.lease, j.timer; timer != 0 {
+			seals = append(seals, seal(w.id, modifiedAt(rowOf(w.id, timerRow), timer)))
+		} else {
+			sealed = append(sealed, w.id)
+		}
+	}
+	err := doAll(r, seals)
+	if len(sealed) > 1 && err == nil {
+		sealed, err = finishSmall(r, sealed)
+	}
+	for i := 0; i < len(sealed) && err == nil; i++ {
+		_, err = Finish(r, sealed[i])
+	}
+	return err
+}
+
+// take returns the jobs for another worker, if there may be one.
+func (r *reaper) take(q *queue) (jobs []job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.ended.Load() || q.workers == maxWorkers || q.Len() == 0 || q.leases[0].due > r.Now() {
-		return nil, 0
+	if r.ended.Load() || q.workers == maxWorkers {
+		return nil
 	}
-	q.workers++
-	w := heap.Pop(q).(*watched)
-	return w, w.timer
+	most := 1
+	if q.workers == maxWorkers-1 && q != &r.toRetry {
+		most = maxBatch
+	}
+	for len(jobs) < most && q.Len() > 0 && q.leases[0].due <= r.Now() {
+		w := heap.Pop(q).(*watched)
+		jobs = append(jobs, job{w, w.timer})
+	}
+	if len(jobs) > 0 {
+		q.workers++
+	}
+	return jobs
 }
 
 // release ends a worker's attempt. Whatever came of it, it is repeated until the feed shows that the lease has changed.
-func (r *reaper) release(q *queue, w *watched, timer kv.Revision) {
+func (r *reaper) release(q *queue, jobs []job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if q.workers--; r.leases[w.id] == w && w.queue == nil && w.timer == timer {
-		w.attempts = min(w.attempts+1, 8)
-		w.due = r.Now().Add(time.Duration(w.attempts) * turn)
-		heap.Push(&r.toRetry, w)
+	q.workers--
+	for _, j := range jobs {
+		if w := j.lease; r.leases[w.id] == w && w.queue == nil && w.timer == j.timer {
+			w.attempts = min(w.attempts+1, 8)
+			w.due = r.Now().Add(time.Duration(w.attempts) * turn)
+			heap.Push(&r.toRetry, w)
+		}
 	}
 }
 

@@ -77,11 +77,24 @@ func indexOf(id int64) keys.Span { return keys.Prefix(positionOf(id).in(indexTab
 // TimerKey returns the key that a lease's renewals write.
 func TimerKey(id int64) string { return rowOf(id, timerRow).Start }
 
+// IndexKey returns the key at which a lease's index begins.
+func IndexKey(id int64) string { return indexOf(id).Start }
+
 func encodeTTL(seconds int64) []byte { return binary.AppendVarint(nil, seconds) }
 
 func decodeTTL(value []byte) (seconds int64) {
 	seconds, _ = binary.Varint(value)
 	return seconds
+}
+
+// ttlIn returns the value of one of a lease's rows, or zero if that is not among them.
+func ttlIn(rows []kv.Record, kind byte) int64 {
+	for _, row := range rows {
+		if kindOf(row.Key) == kind {
+			return decodeTTL(row.Value)
+		}
+	}
+	return 0
 }
 
 func duration(seconds int64) time.Duration {

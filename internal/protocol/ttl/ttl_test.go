@@ -55,8 +55,12 @@ func (s *testStore) must(err error) {
 func (s *testStore) grant(l Lease, names ...string) {
 	_, _, err := Grant(s, l)
 	s.must(err)
+	s.attach(l.ID, names...)
+}
+
+func (s *testStore) attach(id int64, names ...string) {
 	for _, name := range names {
-		t, err := Attaching(s, &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User(name)), Lease: l.ID}}})
+		t, err := Attaching(s, &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User(name)), Lease: id}}})
 		s.must(err)
 		s.must(doAll(s, t.Then))
 	}
@@ -316,4 +320,40 @@ func TestTheLongestLeaseLastsWhateverTheClockReads(t *testing.T) {
 			s.expect(keys.Clients, 8)
 		})
 	}
+}
+
+func TestLeasesThatLapseTogetherShareWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leases = 8 * maxWorkers
+		s := newStore(t)
+		for id := range int64(leases) {
+			s.grant(Lease{id + 1, 2}, fmt.Sprint(id), "moved")
+			if id%100 == 0 {
+				s.attach(id+1, numbered(fmt.Sprint(id, "/"), 2*fewRows)...)
+			}
+		}
+		s.attachHashed("0")
+		s.grant(Lease{-1, 1000}, "moved")
+		s.refuse = func(t *kv.Txn) error {
+			if len(t.Footprint().Writes) > 0 {
+				time.Sleep(time.Second)
+			}
+			return nil
+		}
+		s.reap(8 * time.Second) // with a write for each, sealing alone would take that long
+		s.expect(keys.Clients, 1)
+		s.expect(keys.Prefix(indexTable), 1)
+	})
+}
+
+func TestARenewalFindsAHeldLeaseAlive(t *testing.T) {
+	s, held := newStore(t), Lease{1, 10}
+	s.must(doAll(s, []kv.Op{held.put(headerRow), held.put(gateRow)}))
+	for _, guess := range []int64{0, 10} {
+		l := Lease{1, guess}
+		if _, sealed, err := Renew(s, []*Lease{&l}); err != nil || l != held || len(sealed) > 0 {
+			t.Errorf("the renewal gave %v, %v, %v", l, sealed, err)
+		}
+	}
+	s.expect(rowOf(1, timerRow), 0)
 }

@@ -149,23 +149,41 @@ func (c Caller) claimedName() string {
 	return string(name)
 }
 
+// accountOf returns the account of a caller's token, or else of its certificate, or nil.
+func (x *index) accountOf(caller Caller) *account {
+	if caller.Token == "" {
+		return x.byName[caller.Certificate]
+	}
+	prefix, secret, _ := strings.Cut(caller.Token, ".")
+	if a := x.byToken[prefix]; a != nil && subtle.ConstantTimeCompare([]byte(secret), []byte(a.secret)) == 1 {
+		return a
+	}
+	return nil
+}
+
+// Writable returns the ranges that a caller's roles let it write, by the node's copy of the rules. They may overlap.
+func (g *Guard) Writable(caller Caller) []keys.Span {
+	if a := g.lease.Load().accountOf(caller); a != nil {
+		return slices.Concat(a.may[Write]...)
+	}
+	return nil
+}
+
 // judge returns nil, or an error that wraps a Refusal.
 func (x *index) judge(caller Caller, right Right) error {
 	if !x.Enabled {
 		return nil
 	}
-	var a *account
-	switch prefix, secret, _ := strings.Cut(caller.Token, "."); {
+	a := x.accountOf(caller)
+	switch {
 	case caller.Token != "":
-		if a = x.byToken[prefix]; a == nil || subtle.ConstantTimeCompare([]byte(secret), []byte(a.secret)) == 0 {
+		if a == nil {
 			return ErrBadToken
 		}
 	case caller.Operator, right.kind == beAnybody:
 		return nil
 	case caller.Certificate == "" && right != AsUser(""): // etcd takes that for a question about oneself
 		return ErrAnonymous
-	default:
-		a = x.byName[caller.Certificate]
 	}
 	switch {
 	case right.kind == beAnybody, right.kind == beNamed:

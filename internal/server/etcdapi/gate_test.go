@@ -82,7 +82,7 @@ func putWhileStalled(t *testing.T, budget *memory.Budget, n, size int) int64 {
 	if arrived := backend.arrived.Load(); arrived+refused.Load() != int64(n) {
 		t.Errorf("of %d puts, %d reached the store and %d were refused", n, arrived, refused.Load())
 	}
-	if await(func() bool { return budget.RequestBytes() == 0 }); budget.RequestBytes() != 0 {
+	if !await(func() bool { return budget.RequestBytes() == 0 }) {
 		t.Errorf("no request is open, and %d bytes are still counted", budget.RequestBytes())
 	}
 	return refused.Load()

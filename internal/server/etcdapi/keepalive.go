@@ -10,6 +10,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 )
@@ -21,35 +24,45 @@ const (
 	keepAliveWindow, leastWindow, maxUnanswered = 1 << 14, 64, lessor.MaxWaiting / 3
 	// Renewals are answered in order, but pass one that has taken overtakeAfter, whose group may be down.
 	overtakeAfter = time.Second
+	// The keys of so many batches of renewals may be checked at once without waiting for admission.
+	maxUrgentVettings = 32
 )
 
 // A keepAliveCall is one stream of renewals. Only its handler's goroutine sends.
 type keepAliveCall struct {
-	*service
-	grpc pb.Lease_LeaseKeepAliveServer
-	wake chan struct{}
+	*leaseService
+	grpc   pb.Lease_LeaseKeepAliveServer
+	wake   chan struct{}
+	broken chan error
 
-	pending []*pendingRenewal // in order
-	mu      sync.Mutex        // guards their outcomes
+	pending  []*pendingRenewal // in order
+	failure  error             // of the first renewal that failed
+	failedAt time.Time
+
+	mu       sync.Mutex                   // guards the outcomes, and what follows
+	unvetted map[string][]*pendingRenewal // by the group of their index; each entry has a goroutine
 }
 
 type pendingRenewal struct {
+	id      int64
 	began   time.Time
 	done    bool
 	outcome lessor.Renewed
 }
 
 // LeaseKeepAlive serves a stream until its client has closed its half, and has every answer. As in etcd, a renewal that
-// fails ends the stream.
+// fails ends the stream. Here others may still succeed, so they first have overtakeAfter to be answered.
 func (s *leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err error) {
-	c := &keepAliveCall{service: &s.service, grpc: stream, wake: make(chan struct{}, 1)}
-	requests, broken := make(chan int64, leastWindow), make(chan error, 1)
-	go c.receive(requests, broken)
+	c := &keepAliveCall{
+		leaseService: s, unvetted: make(map[string][]*pendingRenewal), grpc: stream, wake: make(chan struct{}, 1), broken: make(chan error, 1),
+	}
+	requests := make(chan int64, leastWindow)
+	go c.receive(requests)
 	counted := 0
 	defer func() { s.unanswered.Add(int64(-counted)) }()
 	for err == nil && (requests != nil || len(c.pending) > 0) {
 		var late <-chan time.Time
-		if len(c.pending) > 1 {
+		if len(c.pending) > 1 || c.failure != nil {
 			late = time.After(overtakeAfter / 4)
 		}
 		incoming, all := requests, s.unanswered.Add(int64(len(c.pending)-counted))
@@ -66,12 +79,12 @@ func (s *leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err
 			for range len(requests) {
 				ids = append(ids, <-requests)
 			}
-			err = c.renew(ids)
+			c.renew(ids)
 		case <-c.wake:
 			err = c.answer()
 		case <-late:
 			err = c.answer()
-		case err = <-broken:
+		case err = <-c.broken:
 		case <-s.opts.Watches.Done():
 			err = rpctypes.ErrGRPCStopped
 		case <-stream.Context().Done():
@@ -81,14 +94,14 @@ func (s *leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err
 	return err
 }
 
-func (c *keepAliveCall) receive(requests chan<- int64, broken chan<- error) {
+func (c *keepAliveCall) receive(requests chan<- int64) {
 	for {
 		request, err := c.grpc.Recv()
 		if errors.Is(err, io.EOF) {
 			close(requests)
 			return
 		} else if err != nil {
-			broken <- err
+			c.end(err)
 			return
 		}
 		select {
@@ -99,32 +112,99 @@ func (c *keepAliveCall) receive(requests chan<- int64, broken chan<- error) {
 	}
 }
 
-func (c *keepAliveCall) renew(ids []int64) error {
-	if err := c.permitKeys(c.grpc.Context(), auth.ToWrite, someLease(ids...)...); err != nil {
-		return readError(err)
-	}
-	now := time.Now()
+// renew begins some renewals. Under Auth their keys are checked first, apart for each group, since one may be down.
+//
+// A key may be attached between the check and the write. The renewal then counts as having come before it.
+func (c *keepAliveCall) renew(ids []int64) {
+	now, trusted := time.Now(), c.opts.Auth.Open() || c.opts.Auth.Allows(callerOf(c.grpc.Context()), auth.ToWrite(keys.Clients))
 	for _, id := range ids {
-		p := &pendingRenewal{began: now}
-		c.pending = append(c.pending, p)
-		err := c.opts.Leases.Renew(id, func(outcome lessor.Renewed) {
-			c.mu.Lock()
-			p.done, p.outcome = true, outcome
-			c.mu.Unlock()
-			select {
-			case c.wake <- struct{}{}:
-			default:
-			}
-		})
-		if err != nil {
-			return writeError(err)
+		p := &pendingRenewal{id: id, began: now}
+		if c.pending = append(c.pending, p); trusted {
+			c.write(p)
+			continue
 		}
+		group := c.opts.Leases.IndexGroup(id)
+		c.mu.Lock()
+		waiting, running := c.unvetted[group]
+		if c.unvetted[group] = append(waiting, p); !running {
+			go c.vetAll(group)
+		}
+		c.mu.Unlock()
 	}
-	return nil
 }
 
-// answer sends the answers that are ready, and then returns any failure among them.
-func (c *keepAliveCall) answer() (failure error) {
+func (c *keepAliveCall) vetAll(group string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for batch := c.unvetted[group]; len(batch) > 0; batch = c.unvetted[group] {
+		c.unvetted[group] = nil
+		c.mu.Unlock()
+		c.vetAndWrite(batch)
+		c.mu.Lock()
+	}
+	delete(c.unvetted, group)
+}
+
+func (c *keepAliveCall) vetAndWrite(batch []*pendingRenewal) {
+	ctx, ids := c.grpc.Context(), make([]int64, len(batch))
+	for i, p := range batch {
+		ids[i] = p.id
+	}
+	store := c.leaseStore(ctx)
+	if c.vetting.Add(1) <= maxUrgentVettings {
+		store = urgentStore{store}
+	}
+	_, err := c.vet(ctx, store, nil, ids...)
+	c.vetting.Add(-1)
+	ofOneKey := errors.Is(err, auth.ErrDenied) || errors.Is(err, kv.ErrInDoubt) || errors.Is(err, kv.ErrLocked)
+	if half := len(batch) / 2; half > 0 && ofOneKey {
+		c.vetAndWrite(batch[:half])
+		c.vetAndWrite(batch[half:])
+		return
+	}
+	for _, p := range batch {
+		if err == nil {
+			c.write(p)
+		} else {
+			c.conclude(p, lessor.Renewed{Err: err})
+		}
+	}
+}
+
+// An urgentStore's transactions are not queued for admission.
+type urgentStore struct{ ttl.Store }
+
+func (s urgentStore) Do(t *kv.Txn) (kv.Result, error) {
+	t.Urgent = true
+	return s.Store.Do(t)
+}
+
+func (c *keepAliveCall) write(p *pendingRenewal) {
+	if err := c.opts.Leases.Renew(p.id, func(outcome lessor.Renewed) { c.conclude(p, outcome) }); err != nil {
+		c.end(writeError(err))
+	}
+}
+
+// end ends the stream at once.
+func (c *keepAliveCall) end(err error) {
+	select {
+	case c.broken <- err:
+	default:
+	}
+}
+
+func (c *keepAliveCall) conclude(p *pendingRenewal, outcome lessor.Renewed) {
+	c.mu.Lock()
+	p.done, p.outcome = true, outcome
+	c.mu.Unlock()
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// answer sends the answers that are ready. Its error ends the stream.
+func (c *keepAliveCall) answer() error {
 	var ready []lessor.Renewed
 	c.mu.Lock()
 	now, held := time.Now(), false
@@ -138,10 +218,23 @@ func (c *keepAliveCall) answer() (failure error) {
 	c.mu.Unlock()
 	for _, r := range ready {
 		if r.Err != nil {
-			failure = writeError(r.Err)
+			c.fail(r.Err)
 		} else if err := c.grpc.Send(&pb.LeaseKeepAliveResponse{Header: c.header(r.Revision), ID: r.ID, TTL: r.TTL}); err != nil {
 			return err
 		}
 	}
-	return failure
+	if len(c.pending) > 0 && now.Sub(c.failedAt) < overtakeAfter {
+		return nil
+	}
+	return c.failure
+}
+
+// fail says "no leader" only of the whole node. On that error, etcd's client gives up every lease that requires a leader.
+func (c *keepAliveCall) fail(err error) {
+	if errors.Is(err, kv.ErrUnavailable) && requiresLeader(c.grpc.Context()) && c.opts.Serving() {
+		err = kv.ErrUnknown
+	}
+	if c.failure == nil {
+		c.failure, c.failedAt = writeError(err), time.Now()
+	}
 }

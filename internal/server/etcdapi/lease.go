@@ -2,7 +2,9 @@ package etcdapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -20,37 +22,74 @@ type leaseService struct {
 	service
 	pb.UnimplementedLeaseServer
 	unanswered atomic.Int64 // renewals, on all streams
+	vetting    atomic.Int64 // batches of those, whose keys are being checked
 }
 
 // leaseStore returns the store for a request's work on leases, which waits in the lines of its own connection.
 func (s *service) leaseStore(ctx context.Context) ttl.Store { return s.opts.Leases.Store(named(ctx)) }
 
-// permitKeys returns nil if the caller is known, and has a right to every key of some leases.
-func (s *service) permitKeys(ctx context.Context, right func(keys.Span) auth.Right, ids ...int64) error {
+// mostVettings bounds the attempts at a write whose leases keep gaining keys that must be checked.
+const mostVettings = 8
+
+// doubts returns a test for the spans to which the caller may lack a right, or nil if it has that right to every key. It fails
+// if the caller is not known.
+func (s *service) doubts(ctx context.Context, right func(keys.Span) auth.Right) (func(keys.Span) bool, error) {
 	if s.opts.Auth.Open() {
-		return nil
+		return nil, nil
 	}
 	caller := callerOf(ctx)
 	doubtful := func(span keys.Span) bool { return !s.opts.Auth.Allows(caller, right(span)) }
 	if err := s.permit(ctx, auth.AsNamed); err != nil || !doubtful(keys.Clients) {
-		return err
+		return nil, err
 	}
-	return ttl.Keys(s.leaseStore(ctx), ids, doubtful, func(key string) error { return s.permit(ctx, right(keys.Point(key))) })
+	return doubtful, nil
+}
+
+// vet fails unless the caller may write every key of some leases. If it is about to attach more, txn does that.
+func (s *service) vet(ctx context.Context, store ttl.Store, txn *kv.Txn, ids ...int64) (ttl.Clearance, error) {
+	doubtful, err := s.doubts(ctx, auth.ToWrite)
+	if doubtful == nil {
+		return ttl.Clearance{}, err
+	}
+	const mostRanges = 64 // each adds a comparison to the write; leaving one out costs only reads and attempts
+	allowed := keys.NewSet(s.opts.Auth.Writable(callerOf(ctx))...)
+	some := slices.Clone(allowed[:min(len(allowed), mostRanges)])
+	if txn != nil && len(allowed) > mostRanges {
+		written := txn.Footprint().Writes
+		some = append(some, slices.DeleteFunc(allowed[mostRanges:], func(span keys.Span) bool { return !written.Touches(span) })...)
+	}
+	return ttl.Vet(store, ids, some, doubtful, func(key string) error { return s.permit(ctx, auth.ToWrite(keys.Point(key))) })
 }
 
 // writeAttaching is write for a transaction whose puts may name leases.
-func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (result kv.Result, err error) {
+func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
 	ids := ttl.Named(txn)
 	if len(ids) == 0 {
 		return s.write(ctx, txn)
 	}
-	if err := s.permitKeys(ctx, auth.ToWrite, ids...); err != nil {
+	for range mostVettings {
+		result, err := s.attach(ctx, txn, ids)
+		if !errors.Is(err, kv.ErrNoSuchLease) {
+			return result, err
+		}
+		if ended, err := s.opts.Leases.Ended(named(ctx), ids); ended || err != nil {
+			return result, cmp.Or(err, kv.ErrNoSuchLease)
+		}
+	}
+	return kv.Result{}, ttl.ErrUncleared
+}
+
+// attach fails with kv.ErrNoSuchLease if a lease takes no more keys, or has gained one that must be checked.
+func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64) (result kv.Result, err error) {
+	cleared, err := s.vet(ctx, s.leaseStore(ctx), txn, ids...)
+	if err != nil {
 		return result, err
 	}
 	attaching, err := ttl.Attaching(s.leaseStore(ctx), txn)
 	if err != nil {
 		return result, err
 	}
+	cleared.Guard(attaching)
 	if result, err = s.write(ctx, attaching); err == nil {
 		ttl.Unwrap(txn, &result)
 	}
@@ -69,19 +108,18 @@ func (s *leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) 
 }
 
 func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	if err := s.permitKeys(ctx, auth.ToWrite, someLease(r.ID)...); err != nil {
-		return nil, readError(err)
+	for range mostVettings {
+		cleared, err := s.vet(ctx, s.leaseStore(ctx), nil, r.ID)
+		if err != nil {
+			return nil, readError(err)
+		}
+		if rev, err := cleared.Revoke(s.leaseStore(ctx), r.ID); err == nil {
+			return &pb.LeaseRevokeResponse{Header: s.header(rev)}, nil
+		} else if !errors.Is(err, ttl.ErrUncleared) {
+			return nil, writeError(err)
+		}
 	}
-	rev, err := ttl.Revoke(s.leaseStore(ctx), r.ID)
-	if err != nil {
-		return nil, writeError(err)
-	}
-	return &pb.LeaseRevokeResponse{Header: s.header(rev)}, nil
-}
-
-// someLease leaves out the ID zero, which no lease has, and which is ttl.Every.
-func someLease(ids ...int64) []int64 {
-	return slices.DeleteFunc(slices.Clone(ids), func(id int64) bool { return id == ttl.Every })
+	return nil, writeError(ttl.ErrUncleared)
 }
 
 func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
@@ -91,8 +129,8 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 	var attached [][]byte
 	store, room := s.leaseStore(ctx), growingAnswer{service: &s.service, ctx: ctx}
 	defer room.release()
-	if r.Keys {
-		err := ttl.Keys(store, someLease(r.ID), ttl.Anywhere, func(key string) error {
+	if r.Keys && r.ID != ttl.Every {
+		err := ttl.Keys(store, r.ID, ttl.Anywhere, func(key string) error {
 			if err := s.permit(ctx, auth.ToRead(keys.Point(key))); err != nil {
 				return err
 			}
@@ -118,7 +156,11 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 }
 
 func (s *leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
-	if err := s.permitKeys(ctx, auth.ToRead, ttl.Every); err != nil {
+	doubtful, err := s.doubts(ctx, auth.ToRead)
+	if doubtful != nil {
+		err = ttl.Keys(s.leaseStore(ctx), ttl.Every, doubtful, func(key string) error { return s.permit(ctx, auth.ToRead(keys.Point(key))) })
+	}
+	if err != nil {
 		return nil, readError(err)
 	}
 	response, room := new(pb.LeaseLeasesResponse), growingAnswer{service: &s.service, ctx: ctx}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -40,6 +41,9 @@ type Lessor struct {
 	node     Node
 	firstUse singleflight.Group
 	renewer
+
+	finishes  singleflight.Group // by ID
+	finishing atomic.Int64       // the renewals that wait for those
 }
 
 // New returns a lessor. No lease expires by its doing until it is run.

@@ -3,6 +3,7 @@ package lessor
 import (
 	"context"
 	"errors"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -57,10 +58,7 @@ func (l *Lessor) Renew(id int64, done func(Renewed)) error {
 	if l.waiting == MaxWaiting {
 		return kv.ErrOverloaded
 	}
-	key, start := ttl.TimerKey(id), ""
-	if i := sort.Search(len(l.groups), func(i int) bool { return l.groups[i].Start > key }); i > 0 {
-		start = l.groups[i-1].Start
-	}
+	start := l.groupOf(ttl.TimerKey(id))
 	in := l.lanes[start]
 	if in == nil {
 		in = new(lane)
@@ -72,6 +70,22 @@ func (l *Lessor) Renew(id int64, done func(Renewed)) error {
 		in.running, in.waiting = in.running+1, nil
 	}
 	return nil
+}
+
+// groupOf returns the first key of the group that lately held a row. It needs the lock.
+func (l *Lessor) groupOf(row string) string {
+	if i := sort.Search(len(l.groups), func(i int) bool { return l.groups[i].Start > row }); i > 0 {
+		return l.groups[i-1].Start
+	}
+	return ""
+}
+
+// IndexGroup returns the first key of the group that lately held a lease's index.
+func (l *Lessor) IndexGroup(id int64) string {
+	l.lookAtGroups()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.groupOf(ttl.IndexKey(id))
 }
 
 func (l *Lessor) drain(start string, in *lane, batch []renewal) {
@@ -102,14 +116,18 @@ func (l *Lessor) renew(batch []renewal) {
 	for i := range batch {
 		leases[i] = &batch[i].Lease
 	}
-	rev, err := ttl.Renew(l.Store(context.Background()), leases)
+	rev, sealed, err := ttl.Renew(l.Store(context.Background()), leases)
 	if half := len(batch) / 2; half > 0 && (errors.Is(err, kv.ErrInDoubt) || errors.Is(err, kv.ErrLocked)) {
 		l.renew(batch[:half]) // those are of single keys, which must not fail the rest
 		l.renew(batch[half:])
 		return
 	}
 	for _, r := range batch {
-		r.done(Renewed{r.Lease, rev, err})
+		if r.TTL == 0 && slices.Contains(sealed, r.ID) {
+			l.answerSealed(r)
+		} else {
+			r.done(Renewed{r.Lease, rev, err})
+		}
 	}
 }
 

@@ -1,0 +1,161 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+)
+
+// asBob returns the same node with Auth on, and the context of a user who may write only under "bob/" and requires a leader.
+func (q queueTest) asBob(route callRoute) (*kvService, *leaseService, context.Context) {
+	hash, _ := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)
+	s := q.service
+	s.opts.Auth = guardWith(q.t, auth.AddUser(auth.Root, hash), auth.GrantRole(auth.Root, auth.Root), auth.AddUser("bob", hash), auth.AddRole("bob"),
+		auth.Grant("bob", auth.Permission{Access: auth.Write, Key: []byte("bob/"), End: []byte("bob0")}), auth.GrantRole("bob", "bob"), auth.Enable)
+	token, err := s.opts.Auth.Login(q.t.Context(), auth.Caller{}, "bob", "secret")
+	if err != nil {
+		q.t.Fatal(err)
+	}
+	sent := metadata.Pairs(rpctypes.TokenFieldNameGRPC, token, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
+	return &kvService{service: s}, &leaseService{service: s}, context.WithValue(metadata.NewIncomingContext(q.t.Context(), sent), routeKey{}, route)
+}
+
+func (q queueTest) attach(key string) error {
+	_, err := q.Put(q.t.Context(), &pb.PutRequest{Key: []byte(key), Lease: 1})
+	return err
+}
+
+func TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo(t *testing.T) {
+	for prefix, want := range map[string]error{"alice/": rpctypes.ErrGRPCPermissionDenied, "bob/": nil} {
+		for _, revokes := range []bool{false, true} {
+			q, n := newQueueTest(t), 0
+			values, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+				if n++; len(txn.Footprint().Writes) > 0 {
+					_ = q.attach(fmt.Sprint(prefix, n)) // it fails once the lease is sealed
+				}
+				return q.store.Store.Do(ctx, txn)
+			})
+			var err error
+			if revokes {
+				_, err = leases.LeaseRevoke(bob, &pb.LeaseRevokeRequest{ID: 1})
+			} else {
+				_, err = values.Put(bob, &pb.PutRequest{Key: []byte("bob/a"), Lease: 1})
+			}
+			if !errors.Is(err, want) {
+				t.Errorf("beside puts under %s, Bob's call (a revocation: %v) gave %v", prefix, revokes, err)
+			}
+		}
+	}
+}
+
+// someRenewals is a stream that sends some IDs, and stays open.
+type someRenewals struct {
+	pb.Lease_LeaseKeepAliveServer
+	ctx     context.Context
+	ids     []int64
+	answers map[int64]int64
+}
+
+func (s *someRenewals) Context() context.Context { return s.ctx }
+
+func (s *someRenewals) Recv() (*pb.LeaseKeepAliveRequest, error) {
+	for _, id := range s.ids {
+		s.ids = s.ids[1:]
+		return &pb.LeaseKeepAliveRequest{ID: id}, nil
+	}
+	<-s.ctx.Done()
+	return nil, s.ctx.Err()
+}
+
+func (s *someRenewals) Send(r *pb.LeaseKeepAliveResponse) error {
+	s.answers[r.ID] = r.TTL
+	return nil
+}
+
+// renewFor returns the TTLs that a stream is sent in some time.
+func renewFor(ctx context.Context, d time.Duration, s *leaseService, ids ...int64) (map[int64]int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	stream := &someRenewals{ctx: ctx, ids: ids, answers: make(map[int64]int64)}
+	return stream.answers, s.LeaseKeepAlive(stream)
+}
+
+func TestALeaseIsGoneOnceAClientHearsOfItsEnd(t *testing.T) {
+	for name, hears := range map[string]func(queueTest) bool{
+		"a put": func(q queueTest) bool { return errors.Is(q.attach("b"), rpctypes.ErrGRPCLeaseNotFound) },
+		"a renewal": func(q queueTest) bool {
+			answers, _ := renewFor(q.t.Context(), time.Second, q.leases, 1)
+			return len(answers) == 1 && answers[1] == 0
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			q := newQueueTest(t)
+			if err := q.attach("a"); err != nil {
+				t.Fatal(err)
+			}
+			q.store.cutOff.Store(true)
+			q.store.do = func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+				if q.store.cutOff.Load() && txn.Footprint().Writes.Contains(keys.User("a")) {
+					return kv.Result{}, kv.ErrUnknown
+				}
+				return q.store.Store.Do(ctx, txn)
+			}
+			if _, err := q.leases.LeaseRevoke(t.Context(), &pb.LeaseRevokeRequest{ID: 1}); err == nil || hears(q) {
+				t.Errorf("%s heard of the end while a key could not be deleted (%v)", name, err)
+			}
+			if q.store.cutOff.Store(false); !hears(q) {
+				t.Errorf("%s did not hear of the end", name)
+			}
+			q.expectKey("a", false)
+			if _, err := q.leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1}); err != nil {
+				t.Errorf("after %s, a grant gave %v", name, err)
+			}
+		})
+	}
+}
+
+func TestOneFailingGroupStopsNoOtherRenewalsOfAStream(t *testing.T) {
+	for name, test := range map[string]struct {
+		row   func(id int64) string
+		after time.Duration
+		err   error
+	}{
+		"the index is down": {ttl.IndexKey, 8 * time.Second, kv.ErrUnavailable},
+		"the timer is down": {ttl.TimerKey, time.Second, kv.ErrUnavailable},
+		"a disk is full":    {ttl.TimerKey, time.Millisecond, kv.ErrNoSpace},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			bad := test.row(1) // which comes after the rows of lease 2
+			q := newQueueTest(t, keys.Span{Start: keys.Users.Start, End: bad}, keys.Span{Start: bad, End: keys.Users.End})
+			q.store.do = func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+				switch {
+				case !txn.Urgent:
+					return kv.Result{}, kv.ErrOverloaded
+				case txn.Footprint().All.Contains(bad):
+					time.Sleep(test.after)
+					return kv.Result{}, test.err
+				}
+				time.Sleep(100 * time.Millisecond)
+				return q.store.Store.Do(ctx, txn)
+			}
+			_, leases, bob := q.asBob(nil)
+			if answers, err := renewFor(bob, 3*time.Second, leases, 1, 2); answers[2] == 0 || errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+				t.Errorf("when %s, the stream got %v and ended with %v", name, answers, err)
+			}
+			time.Sleep(test.after)
+		})
+	}
+}

@@ -1,0 +1,53 @@
+package lessor
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+)
+
+// maxFinishing bounds the renewals that wait for their leases' keys to be deleted. Each has a goroutine.
+const maxFinishing = 4096
+
+// Ended reports whether any of some leases has ended. It returns only once the keys of those are gone, and their IDs free.
+// None of its errors means that the caller's own write may have been applied.
+func (l *Lessor) Ended(ctx context.Context, ids []int64) (bool, error) {
+	closed, err := ttl.Closed(l.Store(ctx), ids)
+	for i := 0; i < len(closed) && err == nil; i++ {
+		_, err = l.finish(ctx, closed[i])
+	}
+	if errors.Is(err, kv.ErrUnknown) {
+		err = kv.ErrUnavailable
+	}
+	return len(closed) > 0, err
+}
+
+// finish is ttl.Finish, whose work is shared by all who ask at once.
+func (l *Lessor) finish(ctx context.Context, id int64) (kv.Revision, error) {
+	mine := false
+	rev, err, _ := l.finishes.Do(strconv.FormatInt(id, 16), func() (any, error) {
+		mine = true
+		return ttl.Finish(l.Store(ctx), id)
+	})
+	if mine || err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
+		return rev.(kv.Revision), err
+	}
+	return ttl.Finish(l.Store(ctx), id) // the other's may have been of an earlier lease with this ID
+}
+
+// answerSealed answers a renewal that came too late, once its lease is finished. That must not hold up its lane.
+func (l *Lessor) answerSealed(r renewal) {
+	if l.finishing.Add(1) > maxFinishing {
+		l.finishing.Add(-1)
+		r.done(Renewed{r.Lease, 0, kv.ErrOverloaded})
+		return
+	}
+	go func() {
+		defer l.finishing.Add(-1)
+		rev, err := l.finish(context.Background(), r.ID)
+		r.done(Renewed{r.Lease, rev, err})
+	}()
+}
