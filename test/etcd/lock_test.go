@@ -9,10 +9,12 @@ import (
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	electionpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	lockpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
@@ -172,6 +174,29 @@ func TestAWaiterThatHasLostItsPlaceDoesNotPassOthers(t *testing.T) {
 		if second, third := outcomes[1](), outcomes[2](); !strings.Contains(second, "session is expired") || !strings.Contains(third, "<nil>") {
 			t.Errorf("for %s, the second got %s, and the third %s", name, second, third)
 		}
+	}
+}
+
+// The client's own recipe waits only for the keys that were ahead at the start.
+func TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-client-recipes.md", "was granted while another held") {
+		return
+	}
+	s := startStore(t, 1, "genoa")
+	c, client := newContest(t.Context(), t, connection(t, s.Nodes()[0].Client)), s.client(0)
+	session := sure(concurrency.NewSession(client, concurrency.WithLease(2)))(t)
+	<-c.lock(c.ctx, "m", 1)
+	second := make(chan error, 1)
+	go func() { second <- concurrency.NewMutex(session, "m").Lock(c.ctx) }()
+	c.awaitKeys("m", 2)
+	third := c.lock(c.ctx, "m", 3)
+	c.awaitKeys("m", 3)
+	sure(client.Delete(c.ctx, "m/2"))(t)
+	sure(c.Put(c.ctx, &pb.PutRequest{Key: []byte("m/2"), Lease: 2}))(t)
+	sure(client.Delete(c.ctx, "m/1"))(t)
+	if <-third == "m/3 <nil>" && <-second == nil {
+		t.Error("the mutex was granted while another held it")
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
@@ -24,6 +25,8 @@ const (
 	keepAliveWindow, leastWindow, maxUnanswered = 1 << 14, 64, lessor.MaxWaiting / 3
 	// Renewals are answered in order, but pass one that has taken overtakeAfter, whose group may be down.
 	overtakeAfter = time.Second
+	// A stream that sends nothing for firstRequestWithin is idle, and no clean stop waits for it.
+	firstRequestWithin = rpc.DrainTimeout
 	// The keys of so many batches of renewals may be checked at once without waiting for admission.
 	maxUrgentVettings = 32
 )
@@ -52,21 +55,30 @@ type pendingRenewal struct {
 
 // LeaseKeepAlive serves a stream until its client has closed its half, and has every answer. As in etcd, a renewal that
 // fails ends the stream. Here others may still succeed, so they first have overtakeAfter to be answered.
+//
+// When the node stops, a stream answers what it has taken. One that has just been opened still takes its first request.
 func (s *leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err error) {
 	c := &keepAliveCall{
 		leaseService: s, unvetted: make(map[string][]*pendingRenewal), grpc: stream, wake: make(chan struct{}, 1), broken: make(chan error, 1),
 	}
 	requests := make(chan int64, leastWindow)
 	go c.receive(requests)
-	counted := 0
+	counted, stopping, opening := 0, s.opts.Watches.Done(), time.After(firstRequestWithin)
 	defer func() { s.unanswered.Add(int64(-counted)) }()
-	for err == nil && (requests != nil || len(c.pending) > 0) {
+	for stopped := false; err == nil && (requests != nil || len(c.pending) > 0); {
+		draining := stopped && opening == nil
+		if draining && len(c.pending) == 0 {
+			return rpctypes.ErrGRPCStopped
+		}
 		var late <-chan time.Time
 		if len(c.pending) > 1 || c.failure != nil {
 			late = time.After(overtakeAfter / 4)
 		}
 		incoming, all := requests, s.unanswered.Add(int64(len(c.pending)-counted))
 		if counted = len(c.pending); counted >= keepAliveWindow || counted >= leastWindow && all >= maxUnanswered {
+			incoming = nil
+		}
+		if draining {
 			incoming = nil
 		}
 		select {
@@ -80,13 +92,16 @@ func (s *leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err
 				ids = append(ids, <-requests)
 			}
 			c.renew(ids)
+			opening = nil
 		case <-c.wake:
 			err = c.answer()
 		case <-late:
 			err = c.answer()
 		case err = <-c.broken:
-		case <-s.opts.Watches.Done():
-			err = rpctypes.ErrGRPCStopped
+		case <-opening:
+			opening = nil
+		case <-stopping:
+			stopped, stopping = true, nil
 		case <-stream.Context().Done():
 			err = readError(stream.Context().Err())
 		}

@@ -159,3 +159,16 @@ func TestOneFailingGroupStopsNoOtherRenewalsOfAStream(t *testing.T) {
 		})
 	}
 }
+
+func TestAStopAnswersTheRenewalOfANewStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueueTest(t)
+		q.store.do = q.delaying(1)
+		q.stop()
+		for _, ids := range [][]int64{{1}, nil} {
+			if answers, err := renewFor(t.Context(), time.Minute, q.leases, ids...); len(answers) != len(ids) || !errors.Is(err, rpctypes.ErrGRPCStopped) {
+				t.Errorf("a stream that sent %v got %v, and ended with %v", ids, answers, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,29 @@
+# A call that had been given up deleted a holder's key
+
+**Fixed.** `Lock` and `Campaign` are served by `etcdapi/queue.go`, under four rules that `spec/lock.pml` checks.
+
+**Who found it.** Three models, testing the front end, leases and etcd's clients.
+
+**How it showed.** A waiting call timed out, and its client asked again with the same lease. The second call was granted, and then so was the next waiter: 16 of 1,758 grants with no fault, and every time after a short pause. etcd has the same bug.
+
+**The cause.** The server ran etcd's recipes. All calls with one lease share a key. A later call adopted it without a write, and a failed call deleted it with no condition.
+
+**The fix.** Every call writes the key. A failed call deletes it only if its own write was the last, and only if it created the key or the key is not first. The same script then had 0 of 3,535.
+
+**What else was tried.** The testers suggested only the write and the first condition. That is not enough: the abandoned call's write may land after its retry was granted, and is then the last.
+The model and a test both fail without the second condition. A key for each call would need no conditions, but clients rely on `NAME/LEASE`, and on a holder's second call being granted.
+
+**The same design caused four more bugs,** which went with it:
+
+- A call that was cancelled during its first write kept its place: 20 of 40. That write now runs to its end, and is then undone.
+- A call that failed with `no leader` could hold the lock. Such an error is now given only once the key is gone. Otherwise the answer is `request timed out`, and the node keeps trying to delete the key.
+- A clean stop failed every call under way: 24 over 19 restarts, and now 0 of 15,592 over 23. Only a call that waits for another client is ended.
+- The answers of `Observe` and `Leader` were not counted. Unread ones took a node with `--memory-mib=1600` to 2,371 MiB, and now to 839. `Observe` also ended with no error when its read failed.
+
+A waiter also keeps its place through an outage or a cancelled watch, unless it requires a leader.
+
+**Cost.** A repeated call writes, so watchers of the key see one more put. A call that times out may still keep its place: if its write's outcome is unknown, if its node dies, or if it shares a key whose turn has come.
+An `Unlock` of unknown outcome may likewise land after a later `Lock` with that lease, since its request has only the key.
+
+**Tests.** `etcdapi/queue_test.go`. Three of its tests failed on the old code. `TestALateCleanUpLeavesTheKeyOfARetry`, `TestACallThatItsRetryOvertakesLeavesTheKey` and
+`TestACallThatCannotGiveUpItsPlaceSaysSoAndKeepsTrying` each failed with its rule taken out.
