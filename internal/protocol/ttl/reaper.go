@@ -2,6 +2,7 @@ package ttl
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,14 +19,17 @@ const (
 	pollEvery = 100 * time.Millisecond
 	// turn is how long each of a lease's reapers has before the next tries too, and the pause after a failure.
 	turn = time.Second
-	// maxWorkers bounds the leases that a reaper is ending at once, from each of its queues.
-	maxWorkers = 64
+	// A reaper has at most maxWorkers for each of its queues. Each takes one lease, so that one whose keys are in a group that
+	// is down fails no other. Only the last, which starts when there is a backlog, takes up to maxBatch.
+	maxWorkers, maxBatch = 64, 64
 )
 
 // A Node is what a reaper runs on. Its methods are called concurrently, and all return once it is stopping.
 type Node interface {
 	Store
 	Self() plan.NodeID
+	// Failing reports whether another node seems unable to do its duty. It is asked again every second.
+	Failing(plan.NodeID) bool
 	// Now reads a monotonic clock.
 	Now() clock.Instant
 	// Sleep reports false if the node is stopping.
@@ -37,10 +41,17 @@ type Node interface {
 	Follow(span keys.Span, after kv.Revision, each func([]kv.Event) bool)
 }
 
-// lifetime returns how long after a renewal a lease may be sealed. The margin is for the answer's way to the client, and
-// for a clock that is 5% fast, up to a second.
-func lifetime(ttl time.Duration) time.Duration {
-	return ttl + 100*time.Millisecond + min(ttl/20, time.Second)
+// expiry returns when a lease may be sealed. The margin is for the answer's way to the client, and for a clock that is 5% fast.
+func expiry(renewed clock.Instant, ttl time.Duration) clock.Instant {
+	return later(later(renewed, ttl), 100*time.Millisecond+ttl/20)
+}
+
+// later is Add that stops at the last instant. The greatest TTL alone nearly fills the clock's range.
+func later(t clock.Instant, d time.Duration) clock.Instant {
+	if sum := t.Add(d); sum >= t {
+		return sum
+	}
+	return math.MaxInt64
 }
 
 // A reaper ends the leases of its node's duty whose rows are in one group. A feed stands still while any of its groups is down,
@@ -120,29 +131,13 @@ func Reap(n Node) {
 	n.Go(func() { repair(n) })
 }
 
-// divide keeps one reaper for each group that is believed to hold some of the node's duty.
+// divide keeps one reaper for each group that is believed to hold some of the node's duties.
 func (c *crew) divide() {
 	for ok := true; ok; ok = c.Sleep(turn) {
-		var rest keys.Span
-		d := dutyOf(c.Membership(), c.Self())
-		if d.members > 0 {
-			rest = d.of(leaseTable)
-		}
 		var next []*reaper
 		old := c.all()
-		for !rest.Empty() {
-			span := rest
-			if group := c.Group(rest.Start); group.Contains(rest.Start) { // or else the node learns it as the reaper reads
-				span = rest.Intersect(group)
-			}
-			if i := slices.IndexFunc(old, func(r *reaper) bool { return r.span == span && r.duty == d && !r.ended.Load() }); i >= 0 {
-				next = append(next, old[i])
-			} else {
-				r := &reaper{Node: c.Node, duty: d, span: span, leases: make(map[int64]*watched)}
-				next = append(next, r)
-				c.Go(r.watch)
-			}
-			rest.Start = span.End
+		for _, d := range dutiesOf(c.Membership(), c.Self(), c.Failing) {
+			next = append(next, c.reapersFor(d, old)...)
 		}
 		for _, r := range old {
 			if !slices.Contains(next, r) {
@@ -153,6 +148,25 @@ func (c *crew) divide() {
 		c.reapers = next
 		c.mu.Unlock()
 	}
+}
+
+// reapersFor returns a duty's reapers, and starts those that are not among the old ones.
+func (c *crew) reapersFor(d duty, old []*reaper) (reapers []*reaper) {
+	for rest := d.of(leaseTable); !rest.Empty(); {
+		span := rest
+		if group := c.Group(rest.Start); group.Contains(rest.Start) { // or else the node learns it as the reaper reads
+			span = rest.Intersect(group)
+		}
+		if i := slices.IndexFunc(old, func(r *reaper) bool { return r.span == span && r.duty == d && !r.ended.Load() }); i >= 0 {
+			reapers = append(reapers, old[i])
+		} else {
+			r := &reaper{Node: c.Node, duty: d, span: span, leases: make(map[int64]*watched)}
+			reapers = append(reapers, r)
+			c.Go(r.watch)
+		}
+		rest.Start = span.End
+	}
+	return reapers
 }
 
 // watch keeps the reaper's leases up to date, and ends it when it cannot.
@@ -202,7 +216,7 @@ func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
 	case kind == gateRow:
 		w.gate = present
 	case present:
-		w.timer, w.expires = row.Modified, written.Add(lifetime(duration(decodeTTL(row.Value))))
+		w.timer, w.expires = row.Modified, expiry(written, duration(decodeTTL(row.Value)))
 	default:
 		w.timer = 0
 	}
@@ -211,7 +225,7 @@ func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
 	}
 	switch wait := time.Duration(r.duty.rank(id)) * turn; {
 	case w.timer != 0:
-		w.due = w.expires.Add(wait)
+		w.due = later(w.expires, wait)
 		heap.Push(&r.toSeal, w)
 	case w.gate: // a restore holds it
 	case w.header:
@@ -236,46 +250,80 @@ func (c *crew) dispatch() {
 	}
 }
 
+// A job is a lease that is due, with the timer that has run out, or none if it is sealed.
+type job struct {
+	lease *watched
+	timer kv.Revision
+}
+
 func (r *reaper) staff(q *queue) {
 	for {
-		w, timer := r.take(q)
-		if w == nil {
+		jobs := r.take(q)
+		if len(jobs) == 0 {
 			return
 		}
 		r.Go(func() {
-			var err error
-			if timer != 0 {
-				_, err = seal(r, w.id, modifiedAt(rowOf(w.id, timerRow), timer))
-			} else {
-				_, err = finish(r, w.id)
-			}
-			if r.release(q, w, timer); err == nil {
+			err := r.work(jobs)
+			if r.release(q, jobs); err == nil {
 				r.staff(q)
 			}
 		})
 	}
 }
 
-// take returns a lease that is due, if there is a worker for it, and the timer that has run out.
-func (r *reaper) take(q *queue) (*watched, kv.Revision) {
+// work takes each of some leases one step towards its end.
+func (r *reaper) work(jobs []job) error {
+	var seals []kv.Op
+	var sealed []int64
+	for _, j := range jobs {
+		if w, timer := j.lease, j.timer; timer != 0 {
+			seals = append(seals, seal(w.id, modifiedAt(rowOf(w.id, timerRow), timer)))
+		} else {
+			sealed = append(sealed, w.id)
+		}
+	}
+	err := doAll(r, seals)
+	if len(sealed) > 1 && err == nil {
+		sealed, err = finishSmall(r, sealed)
+	}
+	for i := 0; i < len(sealed) && err == nil; i++ {
+		_, err = Finish(r, sealed[i])
+	}
+	return err
+}
+
+// take returns the jobs for another worker, if there may be one.
+func (r *reaper) take(q *queue) (jobs []job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.ended.Load() || q.workers == maxWorkers || q.Len() == 0 || q.leases[0].due > r.Now() {
-		return nil, 0
+	if r.ended.Load() || q.workers == maxWorkers {
+		return nil
 	}
-	q.workers++
-	w := heap.Pop(q).(*watched)
-	return w, w.timer
+	most := 1
+	if q.workers == maxWorkers-1 && q != &r.toRetry {
+		most = maxBatch
+	}
+	for len(jobs) < most && q.Len() > 0 && q.leases[0].due <= r.Now() {
+		w := heap.Pop(q).(*watched)
+		jobs = append(jobs, job{w, w.timer})
+	}
+	if len(jobs) > 0 {
+		q.workers++
+	}
+	return jobs
 }
 
 // release ends a worker's attempt. Whatever came of it, it is repeated until the feed shows that the lease has changed.
-func (r *reaper) release(q *queue, w *watched, timer kv.Revision) {
+func (r *reaper) release(q *queue, jobs []job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if q.workers--; r.leases[w.id] == w && w.queue == nil && w.timer == timer {
-		w.attempts = min(w.attempts+1, 8)
-		w.due = r.Now().Add(time.Duration(w.attempts) * turn)
-		heap.Push(&r.toRetry, w)
+	q.workers--
+	for _, j := range jobs {
+		if w := j.lease; r.leases[w.id] == w && w.queue == nil && w.timer == j.timer {
+			w.attempts = min(w.attempts+1, 8)
+			w.due = r.Now().Add(time.Duration(w.attempts) * turn)
+			heap.Push(&r.toRetry, w)
+		}
 	}
 }
 

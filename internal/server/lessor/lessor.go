@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -27,6 +28,8 @@ type Node interface {
 	Txn(ctx context.Context, t *kv.Txn) (kv.Result, error)
 	// Groups returns, in order, the keys of the groups in a span that the node knows of.
 	Groups(ctx context.Context, span keys.Span) []keys.Span
+	// Failing is that of ttl.Node.
+	Failing(ctx context.Context, id plan.NodeID) bool
 	// UseFeeds calls use on the goroutine that owns the feeds.
 	UseFeeds(ctx context.Context, use func(*feed.Subscriber)) error
 	// UseLeases sets membership.View.Leases.
@@ -38,6 +41,9 @@ type Lessor struct {
 	node     Node
 	firstUse singleflight.Group
 	renewer
+
+	finishes  singleflight.Group // by ID
+	finishing atomic.Int64       // the renewals that wait for those
 }
 
 // New returns a lessor. No lease expires by its doing until it is run.
@@ -107,6 +113,8 @@ type runner struct {
 }
 
 func (r *runner) Now() clock.Instant { return monotonic.Now() }
+
+func (r *runner) Failing(id plan.NodeID) bool { return r.Node.Failing(r.ctx, id) }
 
 func (r *runner) Sleep(d time.Duration) bool {
 	select {
