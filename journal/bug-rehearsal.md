@@ -1,6 +1,6 @@
 # The size of a transaction's answer was judged on something other than the transaction
 
-**Fixed in part.** Only the branches that are taken count, but for a write's reads of the past, and a write is rehearsed with its own writes in place.
+**Fixed.** Only the branches that are taken count, and a write is rehearsed with its own writes in place.
 
 **How it showed.**
 
@@ -21,7 +21,7 @@ answer, since a second run might take a branch that has not been rehearsed. A re
 
 **Another client's write can come between a rehearsal and the write.** The fix let that send a transaction from one writing branch to another, with an answer that was too large, and the audit saw 17 applied and timed out.
 The write is now `Confined`: if it comes to reads that were not rehearsed, and may return over 30 records, it fails with nothing changed, and is rehearsed afresh. After eight tries it is refused as contended.
-`limits.TestAWriteThatIsSentDownAnotherBranchIsAnsweredOrRefused` failed before. Log entries can have one more kind of failure. Records that grow by 8 MiB meanwhile still give an unknown outcome, as documented.
+`limits.TestAWriteThatIsSentDownAnotherBranchIsAnsweredOrRefused` failed before. Log entries can have one more kind of failure.
 
 At first only reads were confined. But a nested transaction that deletes a range, or puts small keys ahead of a limit, changes what a later read returns, and such a write was still applied and timed out.
 Now the nested transactions that write are held to their rehearsed branches too, if any of them writes beneath a read. `kv.TestAWriteIsConfinedToTheWritesThatItsReadsWereRehearsedWith` failed before.
@@ -36,11 +36,8 @@ At first it started over instead. If only some groups had compacted, it could ru
 And the answers that it dropped stayed in the caller's transaction, so it could hold twice its room. The two tests `txn.TestANarrowRead...` failed before, and `txn.TestAReadOfThePastGivesTheBranchesTakenOrAReason` draws nested reads at random.
 It showed that the `Else` of a transaction with no comparison still counted, as did every branch of one that has no key but in the past.
 
-**Still open.** A transaction with a write in any branch is still refused in that way, with nothing changed, if those reads and its answer pass the largest answer between them. It gets its verdicts only by committing,
-when it is too late to find that a revision has been compacted. It would have to be rehearsed, and `Confined` to the reads of the past that the rehearsal came to, which has not been tried.
-`sim.TestAReadOfThePastThatIsNotTakenLeavesRoomForAWritesAnswer` is expected to fail.
-
-And a write whose answer grows past the limit after its rehearsal is applied, and its client is told that the outcome is unknown. `sim.TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused` is expected to fail.
+**Left open at the time.** A transaction with a write in any branch was still refused in that way. And a write whose answer grew past the limit after its rehearsal was applied, and its client told that
+the outcome was unknown. Both have [since been fixed](bug-answer-of-a-write.md).
 
 **A bug that the fix caused.** At first any rehearsal that changed nothing was the answer. So a delete with `prev_kv` that found no key had a read's header, which it could share with other writes, where
 it is promised a revision of its own. The audit found that. `limits.TestADeleteThatFindsNothingHasARevisionOfItsOwn` failed before.

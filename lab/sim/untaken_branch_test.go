@@ -7,7 +7,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // The limit is on the size of an answer, and a branch that is not taken is no part of that.
@@ -46,10 +45,44 @@ func TestAReadOfThePastThatIsNotTakenLeavesRoomForTheAnswer(t *testing.T) {
 
 func TestAReadOfThePastThatIsNotTakenLeavesRoomForAWritesAnswer(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-rehearsal.md", `whose answer fits: the answer is too large`) {
-		return
+	untakenPast(t, kv.Op{Kind: kv.OpPut, Span: keys.Point(keys.User("own")), Value: []byte("v")})
+}
+
+// Each transaction has a read of the past in both branches, and room for one. Its put is in another group, or in the same.
+func TestAWriteAnswersTheReadOfThePastThatItComesTo(t *testing.T) {
+	t.Parallel()
+	for _, split := range []bool{false, true} {
+		s := newScript(t, 1)
+		if split {
+			s.expect(bound, s.startSplit(1, 3))
+		}
+		key, own := keys.Point(keys.User("a/large")), keys.Point(keys.User("own"))
+		var past [2]kv.Op
+		for i := range past {
+			s.do(1, kv.Op{Kind: kv.OpPut, Span: key, Value: make([]byte, 600+i)})
+			past[i] = kv.Op{Span: key, Query: &kv.Query{Revision: s.do(1, kv.Op{Span: key}).Records[0].Modified}}
+		}
+		var puts int64
+		for i := range 16 {
+			taken, writing, draft, current := i&1, i>>1&1, i&4 != 0, i&8 != 0
+			branches := [2][]kv.Op{{past[0]}, {past[1]}}
+			if current { // so that the answer takes another round
+				branches[taken] = append(branches[taken], kv.Op{Span: own})
+			}
+			branches[writing] = append(branches[writing], kv.Op{Kind: kv.OpPut, Span: own})
+			exists := kv.Compare{Span: key, Target: kv.TargetVersion, Relation: [...]kv.Relation{kv.Greater, kv.Equal}[taken]}
+			result, err := s.submit(&kv.Txn{If: []kv.Compare{exists}, Then: branches[0], Else: branches[1], Room: 1000, DraftOnly: draft})
+			if err != nil || result.Succeeded != (taken == 0) || len(result.Ops[0].Records[0].Value) != 600+taken {
+				t.Fatalf("case %d, in two groups %t: %+v, %v", i, split, result, err)
+			}
+			if taken == writing && !draft {
+				puts++
+			}
+		}
+		if version := s.do(1, kv.Op{Span: own}).Records[0].Version; version != puts {
+			t.Errorf("%d puts have made %d versions", puts, version)
+		}
 	}
-	untakenPast(t, kv.Op{Kind: kv.OpPut, Span: keys.Point(keyName(1)), Value: []byte("v")})
 }
 
 // untakenPast runs transactions whose branch taken has a read, and then some more operations.

@@ -134,7 +134,7 @@ func (p *path) assemble(t *Txn, parts collated, rev Revision) Result {
 }
 
 func (q *Query) merge(parts collated) Answer {
-	dropValues := q.KeysOnly && q.needsValues()
+	dropValues := q.hidesSortedValues()
 	if len(parts) == 1 && !dropValues {
 		return Answer{Records: parts[0].Records, Count: parts[0].Count, More: parts[0].More}
 	}

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"slices"
 	"unsafe"
 
@@ -150,13 +151,13 @@ func (t *Txn) Historic() []*Op {
 // Copy returns a copy of t whose operations may be replaced.
 func (t *Txn) Copy() *Txn { return t.copyTree() }
 
-// Narrowed returns a copy of t with only those Historic reads that some verdicts come to. The others are given no answer.
+// Narrowed returns a copy of t with only those Historic reads that some verdicts come to. The others fail with TooLarge.
 // It also returns t's own operations for the reads that are kept, in the same order.
 func (t *Txn) Narrowed(v Verdicts) (narrowed *Txn, kept []*Op) {
 	narrowed = t.copyTree()
 	own, reads := t.Historic(), make(map[*Op]*Op)
 	for i, op := range narrowed.Historic() {
-		reads[op], *op = own[i], Op{Kind: OpGiven} // as it was when the verdicts were reached
+		reads[op], *op = own[i], Op{Kind: OpGiven, Failure: TooLarge}
 	}
 	var taken []*Op
 	follow(narrowed, v, func(s step) { taken = append(taken, s.Op) })
@@ -166,6 +167,24 @@ func (t *Txn) Narrowed(v Verdicts) (narrowed *Txn, kept []*Op) {
 		}
 	}
 	return narrowed, kept
+}
+
+// WithoutUntaken returns a copy of t that has no answers to the Historic reads which some verdicts do not come to, and
+// the size of the rest. With other verdicts it may fail with TooLarge.
+func (t *Txn) WithoutUntaken(v Verdicts) (rest *Txn, given int) {
+	rest = t.copyTree()
+	taken := make(map[*Op]bool)
+	follow(rest, v, func(s step) { taken[s.Op] = true })
+	rest.visit(nil, func(op *Op) {
+		switch {
+		case op.Given == nil:
+		case taken[op]:
+			given += sizeOf(op.Given.Records)
+		default:
+			op.Given, op.Failure = nil, cmp.Or(op.Failure, TooLarge)
+		}
+	})
+	return rest, given
 }
 
 // Clip returns the part of t that concerns the keys of to: the same tree, with smaller spans.

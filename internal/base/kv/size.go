@@ -18,7 +18,10 @@ const (
 	// MaxAnswer bounds what all groups answer together.
 	MaxAnswer = 256 << 20
 
-	// rehearsalSlack is how much an answer may grow between a Rehearsal and the write itself.
+	// MaxGrowth is how far a write's answer may outgrow its Room, between its Rehearsal and the write itself.
+	MaxGrowth = MaxAnswer
+
+	// rehearsalSlack is how much of that a group can send at once. Any more takes a Pager.
 	rehearsalSlack = 8 << 20
 	// fewRecords fit in MaxGroupAnswer even if each has the largest value that is accepted by default.
 	fewRecords = 30

@@ -162,5 +162,11 @@ func (c *Coordinator) refuted(op *operation, at kv.Revision) {
 			c.end(op, result, err)
 		}
 	}
-	c.run(reading)
+	if op.unread == nil {
+		c.run(reading)
+		return
+	}
+	// Its reads at earlier revisions may have found no room beside those of Then.
+	reading.txn.Else, reading.unread, reading.narrow = op.unread.Copy().Else, nil, false
+	c.start(reading)
 }

@@ -130,7 +130,7 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 			c.fail(op, kv.ErrUnavailable)
 		case errors.Is(err, kv.ErrCompacted): // every replica that had that revision has just been rebuilt without it
 			c.retry(op, c.read)
-		case errors.Is(err, kv.ErrTooLarge) && op.conditions == nil && op.txn.Branches():
+		case errors.Is(err, kv.ErrTooLarge) && op.conditions == nil && (op.txn.Branches() || pagesMayFit(op.txn, err)):
 			op.conditions = op.txn.Conditions()
 			c.read(op)
 		case err != nil:
@@ -172,10 +172,27 @@ func (c *Coordinator) readTaken(op *operation, verdicts kv.Verdicts, at kv.Revis
 			c.retry(op, c.read)
 		case errors.Is(err, kv.ErrTooLarge) && op.unread != nil && op.given > 0 && !op.narrow:
 			c.readNarrowly(op, verdicts, at)
+		case pagesMayFit(op.txn, err):
+			c.readTakenInPages(op, outcome, at)
 		case err != nil:
 			c.fail(op, err)
 		default:
 			c.conclude(op, verdicts, got.answers(), at)
+		}
+	})
+}
+
+// readTakenInPages ends an operation that has changed nothing, with a header of some revision.
+func (c *Coordinator) readTakenInPages(op *operation, outcome group.Outcome, header kv.Revision) {
+	pager := kv.NewPager(op.txn, outcome.Verdicts, op.txn.Room-op.given)
+	c.readPages(op, pager, outcome.Revision, func(err error) {
+		switch {
+		case errors.Is(err, kv.ErrCompacted):
+			c.retry(op, c.run)
+		case err != nil:
+			c.fail(op, err)
+		default:
+			c.conclude(op, outcome.Verdicts, []kv.Answers{pager.Answers()}, header)
 		}
 	})
 }
@@ -205,10 +222,6 @@ func (c *Coordinator) readNarrowly(op *operation, verdicts kv.Verdicts, at kv.Re
 	op.txn, op.narrow, op.given = narrowed, true, 0
 	c.setHeld(op, 0)
 	historic := op.txn.Historic()
-	if len(historic) == 0 {
-		c.readTaken(op, verdicts, at)
-		return
-	}
 	c.readHistory(op, historic, func() {
 		if settleUnreadable(kept, historic) { // perhaps compacted just now, when the verdicts no longer hold
 			op.txn = op.conditions // which has no answers
@@ -223,6 +236,10 @@ func (c *Coordinator) readNarrowly(op *operation, verdicts kv.Verdicts, at kv.Re
 // readHistory makes an operation's reads at earlier revisions, and then goes on. What they
 // return cannot change, so it does not matter when they are made.
 func (c *Coordinator) readHistory(op *operation, historic []*kv.Op, then func()) {
+	if len(historic) == 0 {
+		then()
+		return
+	}
 	// They share one window, or thousands of them would each ask hundreds of groups in one iteration.
 	waiting, window := len(historic), max(c.Knobs.Window/len(historic), 2)
 	var failed error
@@ -267,6 +284,10 @@ func (c *Coordinator) recount(op *operation, read kv.Op, window int, done func(k
 			return
 		}
 		job := c.gathering(op, txn, set, body, func(got parts, err error) {
+			if pagesMayFit(txn, err) {
+				c.recountInPages(op, txn, at, done)
+				return
+			}
 			if err != nil || nothing {
 				done(kv.Answer{}, err)
 				return
@@ -277,5 +298,22 @@ func (c *Coordinator) recount(op *operation, read kv.Op, window int, done func(k
 		})
 		job.Window = min(cmp.Or(job.Window, window), window)
 		c.Router.Start(job)
+	})
+}
+
+// recountInPages follows a read at an earlier revision that a group has found too large, and so not compacted.
+func (c *Coordinator) recountInPages(op *operation, txn *kv.Txn, at kv.Revision, done func(kv.Answer, error)) {
+	pager := kv.NewPager(txn, nil, txn.Room-op.held)
+	c.readPages(op, pager, at+1, func(err error) {
+		if size := pager.Answers().Size(); err == nil && !c.hold(op, size) {
+			c.setHeld(op, op.held-size)
+			err = kv.ErrTooLarge
+		}
+		if err != nil {
+			done(kv.Answer{}, err)
+			return
+		}
+		op.reveals = max(op.reveals, at)
+		done(pager.Answers()[0], nil)
 	})
 }

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -94,19 +95,50 @@ func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Ou
 		return &wire.Replay{Txn: part, Request: id, Outcome: outcome, Changed: decision.Writes}
 	}
 	op.committed, op.changed = true, decision.Writes
-	op.deadline = max(op.deadline, c.Clock.Now().Add(c.Knobs.Timeout/4))
+	if c.allowForAnswer(op); op.unread != nil {
+		op.txn, op.given = op.txn.WithoutUntaken(outcome.Verdicts)
+		op.narrow = false
+		c.setHeld(op, op.given)
+	}
 	c.gather(op, op.txn, body, func(parts parts, err error) {
 		switch {
 		case err == nil:
 			c.conclude(op, outcome.Verdicts, parts.answers(), outcome.Revision)
+		case decision.Writes && errors.Is(err, kv.ErrTooLarge):
+			c.answerOutgrown(op, outcome)
 		case decision.Writes:
 			c.fail(op, kv.ErrUnknown) // it took effect, and no other error may say so
 		case errors.Is(err, kv.ErrCompacted):
 			c.retry(op, c.run)
+		case pagesMayFit(op.txn, err):
+			c.readTakenInPages(op, outcome, outcome.Revision)
 		default:
 			c.fail(op, err)
 		}
 	})
+}
+
+// allowForAnswer gives an operation that has committed the time for one more round.
+func (c *Coordinator) allowForAnswer(op *operation) {
+	op.deadline = max(op.deadline, c.Clock.Now().Add(c.Knobs.Timeout/4))
+}
+
+// writeNarrowly follows a write that has failed, with nothing changed, because one of its reads at earlier revisions found no
+// room. It reports whether it has begun again with only those that its verdicts come to. If other verdicts come to
+// another, it fails in the same way.
+func (c *Coordinator) writeNarrowly(op *operation, verdicts kv.Verdicts) bool {
+	narrowed, kept := op.unread.Narrowed(verdicts)
+	if op.narrow && slices.Equal(kept, op.kept) {
+		return false
+	}
+	op.txn, op.narrow, op.kept, op.given = narrowed, true, kept, 0
+	c.retry(op, func(op *operation) {
+		c.readHistory(op, op.txn.Historic(), func() {
+			op.given = op.held
+			c.run(op)
+		})
+	})
+	return true
 }
 
 // Compact gives up the history of all groups below a revision.

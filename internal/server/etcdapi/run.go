@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
@@ -16,8 +17,11 @@ const triflingBytes = 4 << 10
 // attempt stops as soon as it runs out of room, so those that fail cost a fraction of the last.
 var rooms = [...]int{kv.SmallAnswer, 8 << 20, kv.MaxGroupAnswer, kv.MaxAnswer}
 
-// errAnswerDropped means that a transaction may have written, but there was no memory to keep its answer.
-var errAnswerDropped = errors.New("the answer was dropped")
+// errAnswerDropped means that a transaction has written, but there was no memory to keep its answer.
+var errAnswerDropped = kv.ErrAnswerLost
+
+// A write's answer is read again up to mostRereadings times, if the node is too busy for it. rereadPause spaces those.
+const mostRereadings, rereadPause = 20, 100 * time.Millisecond
 
 // A query is a transaction that may have to be run more than once, until its answer has room.
 type query struct {
@@ -67,17 +71,43 @@ func (s *service) attempt(
 	case err != nil || size <= triflingBytes:
 		reserved.Release()
 		return result, nil, err
-	case reserved != nil:
+	case reserved != nil && size <= room:
 		return result, reserved, nil
 	}
-	allocation, fits := s.opts.Memory.Charge(ctx, size)
-	switch {
-	case fits:
+	reserved.Release() // a write has outgrown it
+	if allocation, fits := s.opts.Memory.Charge(ctx, size); fits {
 		return result, allocation, nil
-	case q.writes:
-		return kv.Result{}, nil, errAnswerDropped
 	}
-	return s.reserveAndAttempt(ctx, q, size) // the answer is dropped meanwhile
+	// The answer is dropped while the query waits for memory.
+	if txn := q.txn(); q.writes {
+		if again := txn.Rereading(&result); again != nil {
+			return s.reread(ctx, txn, result, again, size)
+		}
+	}
+	return s.reserveAndAttempt(ctx, q, size)
+}
+
+// reread completes the result of a write, whose records of some size have been dropped. It is too late to refuse
+// the write, so it waits for memory for as long as its client does.
+func (s *service) reread(ctx context.Context, txn *kv.Txn, result kv.Result, again *kv.Txn, size int) (kv.Result, *memory.Allocation, error) {
+	again.Room = 2 * size // groups send records that a limit then cuts off
+	again.Urgent = true   // the reservations bound how many run at once
+	for attempts := 0; attempts < mostRereadings && ctx.Err() == nil; {
+		if reserved, err := s.opts.Memory.Reserve(ctx, min(size, s.opts.Memory.Largest())); err == nil {
+			records, err := s.backend.Do(ctx, again.Copy())
+			if err == nil {
+				txn.Refill(&result, records)
+				return result, reserved, nil
+			}
+			reserved.Release()
+			attempts++
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(rereadPause):
+		}
+	}
+	return kv.Result{}, nil, errAnswerDropped
 }
 
 // write first finds out whether a write's answer will have room, while it can still be refused. A rehearsal whose

@@ -8,8 +8,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/peer"
-
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // pipes is a listener that always has another connection.
@@ -22,9 +20,6 @@ func (pipes) Accept() (net.Conn, error) {
 
 // Each slow reader has a connection of its own, and two answers of 1 MiB that it has yet to read.
 func TestAPutWithALargePrevKvIsAnsweredOrRefusedBesideSlowReaders(t *testing.T) {
-	if knownbug.Fails(t, "bug-one-client-stalls.md", `may have been applied; it was applied: true`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		for _, readers := range []int{10, 1000} {
 			s := serviceOf(newBackend())
@@ -43,7 +38,10 @@ func TestAPutWithALargePrevKvIsAnsweredOrRefusedBesideSlowReaders(t *testing.T) 
 					}
 				}
 			}
-			_, err := s.Put(connect(), &pb.PutRequest{Key: key, PrevKv: true})
+			put, err := s.Put(connect(), &pb.PutRequest{Key: key, PrevKv: true})
+			if previous := put.GetPrevKv(); err == nil && (len(previous.GetValue()) != 1<<20 || previous.GetVersion() != 1) {
+				t.Errorf("beside %d slow readers a put replaced %d bytes of version %d", readers, len(previous.GetValue()), previous.GetVersion())
+			}
 			got, unreadable := s.Range(connect(), &pb.RangeRequest{Key: key, KeysOnly: true})
 			if unreadable != nil {
 				t.Fatal(unreadable)

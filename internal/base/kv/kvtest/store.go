@@ -1,6 +1,7 @@
 package kvtest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -132,7 +133,7 @@ func (s *Store) Do(_ context.Context, t *kv.Txn) (kv.Result, error) {
 			return kv.Result{}, err
 		}
 	}
-	rev := s.newest + 1 + kv.Revision(s.rng.IntN(1000))
+	rev := cmp.Or(t.Committed, s.newest+1+kv.Revision(s.rng.IntN(1000)))
 	result, d, err := Run(&s.memory, t, Cut(s.rng, s.bounds), rev)
 	if d.Writes && !t.DraftOnly {
 		s.newest = rev
