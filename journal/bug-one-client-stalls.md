@@ -84,4 +84,4 @@ We did not choose to close the largest debtor. A hundred honest readers on thin 
 | The first answer over 8 MiB on a connection, behind 100 slow readers | until one of them ends | It cannot be told from one more of them. With the least memory, the part that is kept is too small for it on any connection. | Reserve by the answer's size, and serve the smaller first. | `TestSlowReadersOfLargeRangesHoldUpNoNewClientsRange` |
 
 Slow readers on a hundred connections or more can also fill the part that is kept. A put with a `prev_kv` of over 256 KB is then applied, and answered `Unavailable`.
-`etcdapi.TestAPutWithALargePrevKvIsAnsweredOrRefusedBesideSlowReaders` is expected to fail.
+That has [since been fixed](bug-answer-of-a-write.md).

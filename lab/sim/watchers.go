@@ -155,7 +155,8 @@ func (ws *watchers) take(w *watcher, batch *feed.Batch) bool {
 		// Each monotonic clock may be fast, and a leader stamps ahead of its own.
 		expired := clock.Duration(batch.Present-w.resolved) > upkeep.MinHistory*9/10-time.Second
 		asked := w.Named && batch.Compacted <= ws.compacted
-		if fair := errors.Is(batch.Err, kv.ErrCompacted) && (expired || asked) && batch.Compacted > w.resolved+1; !fair && !ws.recovered() {
+		fair := errors.Is(batch.Err, kv.ErrCompacted) && (expired || asked) && batch.Compacted > w.resolved+1
+		if !fair && !ws.recovered() || errors.Is(batch.Err, feed.ErrOutOfOrder) {
 			ws.fail(WrongFeed, "%v ended at %d: %v below %d", w, batch.Present, batch.Err, batch.Compacted)
 		}
 		return false

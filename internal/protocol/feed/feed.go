@@ -16,6 +16,7 @@
 package feed
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -26,6 +27,9 @@ import (
 // progressEvery is how often a leg is told its resolved revision when nobody waits for that. It is well within
 // upkeep.MinHistory, so that an idle leg can be opened again elsewhere.
 const progressEvery = 5 * time.Second
+
+// ErrOutOfOrder ends a feed whose source has gone back on a revision that it had resolved. Only a bug there can cause it.
+var ErrOutOfOrder = errors.New("a replica has sent changes out of order, so some may have been missed")
 
 // A Request describes a feed.
 type Request struct {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route/routetest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // The whole protocol is tested by the simulation: see TestWatches in lab/sim.
@@ -118,6 +122,26 @@ func TestABacklogGivesEachChangeOnceAndInOrder(t *testing.T) {
 }
 
 // BenchmarkWriteBesideSubscriptions is what the loop adds to a write, to find whether any of 100,000 subscriptions has its key.
+func TestASourceThatGoesBackEndsOnlyItsFeed(t *testing.T) {
+	for name, update := range map[string]wire.FeedUpdate{
+		"a lower resolved revision": {Resolved: 9},
+		"an event that is resolved": {Resolved: 11, Events: []kv.Event{{Record: kv.Record{Key: key(1), Modified: 10}}}},
+	} {
+		router := routetest.New().Router
+		s := NewSubscriber(&envtest.NewNode().Node, nil, router, nil)
+		var ended error
+		f := s.Open(Request{Span: keys.Users, After: 10}, func(b Batch) { ended = b.Err })
+		other := s.Open(Request{Span: keys.Users, After: 10}, func(b Batch) { t.Errorf("another feed got %+v", b) })
+		s.update(f.legs[0], &update)
+		for _, d := range s.deliveries {
+			d.Make()
+		}
+		if !errors.Is(ended, ErrOutOfOrder) || len(f.legs) > 0 || len(other.legs) == 0 {
+			t.Errorf("after %s the feed ended with %v", name, ended)
+		}
+	}
+}
+
 func BenchmarkWriteBesideSubscriptions(b *testing.B) {
 	const n = 100_000
 	var written []string

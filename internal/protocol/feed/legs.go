@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -190,9 +189,9 @@ func (s *Subscriber) update(l *leg, u *wire.FeedUpdate) {
 			s.router.Directory.Learn(group)
 		}
 		s.move(l, u.Declined, l.avoid.With(l.session.peer))
+	case u.Resolved < l.resolved || len(u.Events) > 0 && u.Events[0].Modified <= l.resolved:
+		s.fail(l.feed, ErrOutOfOrder, 0) // it may already have passed over a change, so it cannot go on elsewhere
 	default:
-		invariant.Check(u.Resolved >= l.resolved && (len(u.Events) == 0 || u.Events[0].Modified > l.resolved),
-			"a leg has no event at or below a revision that it has resolved")
 		l.events, l.resolved, l.credit = append(l.events, u.Events...), u.Resolved, l.credit && len(u.Events) == 0
 		s.hold(l, kv.EventsSize(u.Events))
 		s.stir(l.feed)

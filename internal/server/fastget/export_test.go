@@ -11,3 +11,9 @@ func (g *Getter) Forward(to plan.NodeID, key []byte, tag uint64) bool {
 	g.key = []byte(keys.User(string(key)))
 	return g.forward(to, tag)
 }
+
+// AfterFirstReply returns some replies but for the first.
+func AfterFirstReply(replies []byte) []byte {
+	_, rest := cut(replies, replyHeader)
+	return rest
+}

@@ -213,6 +213,42 @@ func TestEveryForwardedGetEndsOnce(t *testing.T) {
 	}
 }
 
+// The first reply that arrives is to the second request.
+func TestAReplyToAnotherRequestAnswersNoGet(t *testing.T) {
+	t.Parallel()
+	config := frozen(t)
+	reader := fastget.New(config)
+	config.Duplex = func(_ plan.NodeID, use func(net.Conn)) error {
+		near, far := net.Pipe()
+		go reader.Serve(2, &firstReplyLost{Conn: far})
+		use(near)
+		return nil
+	}
+	c := &client{t: t}
+	g := fastget.New(config).NewGetter(c)
+	for !g.Forward(1, keyOf(0), 0) {
+		time.Sleep(time.Millisecond)
+	}
+	g.Forward(1, keyOf(1), 1)
+	c.open.Add(2)
+	g.Flush()
+	if c.open.Wait(); c.answered.Load() > 0 {
+		t.Errorf("%d gets were answered", c.answered.Load())
+	}
+}
+
+type firstReplyLost struct {
+	net.Conn
+	lost bool
+}
+
+func (c *firstReplyLost) Write(replies []byte) (int, error) {
+	if !c.lost {
+		replies, c.lost = fastget.AfterFirstReply(replies), true
+	}
+	return c.Conn.Write(replies)
+}
+
 func BenchmarkGet(b *testing.B) {
 	s := fastget.New(frozen(b))
 	for _, batch := range []int{1, 32} {

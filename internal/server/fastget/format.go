@@ -9,7 +9,7 @@ import (
 )
 
 // On a connection between neighbours, each request has one reply, in order. If that says fetching, another follows
-// later, out of order. It is marked late, and has the number of the request on that connection. Numbers are little-endian.
+// later, out of order, and is marked late. Each has the number of its request on that connection, from 1. Numbers are little-endian.
 //
 //	request  the key's length (2), tag (8), revision (8), key
 //	reply    the value's length (2), outcome (1), flags (1),

@@ -135,8 +135,9 @@ func (n *neighbour) use(conn net.Conn) {
 
 func (n *neighbour) read(conn net.Conn, r *replies) {
 	var (
-		pass   permit.Pass
-		answer Answer
+		pass    permit.Pass
+		answer  Answer
+		replied uint64 // the number of the last request that has had its first reply
 	)
 	for in := bufio.NewReaderSize(conn, bufferBytes); ; {
 		data, err := receive(in, replyHeader)
@@ -157,9 +158,10 @@ func (n *neighbour) read(conn net.Conn, r *replies) {
 				if get, waits := r.slow.LoadAndDelete(h.number); waits {
 					get.(*slowGet).finish(h.outcome, &answer)
 				}
-			case n.awaited(r):
+			case n.awaited(r) && h.number == replied+1:
+				replied++
 				r.give(h, &answer)
-			default:
+			default: // it may be the value of another key
 				return
 			}
 		}
