@@ -121,7 +121,6 @@ func TestABacklogGivesEachChangeOnceAndInOrder(t *testing.T) {
 	}
 }
 
-// BenchmarkWriteBesideSubscriptions is what the loop adds to a write, to find whether any of 100,000 subscriptions has its key.
 func TestASourceThatGoesBackEndsOnlyItsFeed(t *testing.T) {
 	for name, update := range map[string]wire.FeedUpdate{
 		"a lower resolved revision": {Resolved: 9},
@@ -142,6 +141,7 @@ func TestASourceThatGoesBackEndsOnlyItsFeed(t *testing.T) {
 	}
 }
 
+// BenchmarkWriteBesideSubscriptions is what the loop adds to a write, to find whether any of 100,000 subscriptions has its key.
 func BenchmarkWriteBesideSubscriptions(b *testing.B) {
 	const n = 100_000
 	var written []string

@@ -127,11 +127,11 @@ func (rep *localReplica) mayApply(e *replica.Entry) bool {
 		return true
 	}
 	switch e.Command.(type) {
-	case *group.Check, *group.Compare:
-		rep.stopped = true
+	case nil, *group.Write, *group.Prepare, *group.Refuse, *group.Resolve, *group.Compact, *group.Forget,
+		*group.Advance, *group.Dismiss, *group.Lead, *group.Accept: // these change only the replica and its keys
+		rep.stopped = rep.stopped || rep.copies.pending+rep.replica.PendingCopies() > 0
 	default:
-		copies := rep.copies.pending+rep.replica.PendingCopies() > 0
-		rep.stopped = rep.stopped || group.Reshapes(e.Command) || copies
+		rep.stopped = true
 	}
 	return !rep.stopped
 }

@@ -83,3 +83,17 @@ func TestAForkedStepStopsAtEachNewPromise(t *testing.T) {
 		t.Errorf("the node's bound is %d, but a leader has closed %d", bound, closed)
 	}
 }
+
+// A newCommand is one that somebody has added, with no thought of forked steps.
+type newCommand struct{ group.Command }
+
+func TestOnlyListedCommandsAreAppliedInAForkedStep(t *testing.T) {
+	view := envtest.NewNode().Node
+	sh := &Shard{view: View{Node: view}, logs: new(raftlog.Writer), forked: true}
+	if !idleReplica(t, sh, 7).mayApply(&replica.Entry{Entry: group.Entry{Command: new(group.Write)}}) {
+		t.Error("a write is left to the loop")
+	}
+	if idleReplica(t, sh, 8).mayApply(&replica.Entry{Entry: group.Entry{Command: newCommand{}}}) {
+		t.Error("a command that is on no list is applied beside other replicas")
+	}
+}

@@ -37,8 +37,8 @@ var (
 
 	errTooLarge   = status.Error(codes.ResourceExhausted, "shapeshift: "+kv.ErrTooLarge.Error())
 	errKeyTooLong = status.Errorf(codes.InvalidArgument, "shapeshift: a key may have at most %d bytes", keys.MaxBytes)
-	errUnread     = status.Error(codes.Unavailable,
-		"shapeshift: too many answers are waiting for their clients to read them; the writes may have been applied")
+	// errUnread is not Unavailable, after which some clients send a write again.
+	errUnread = status.Error(codes.Unknown, "shapeshift: the write was applied, but there was no memory for its answer; do not send it again")
 )
 
 // writeError takes any error that it does not know to mean that the outcome is unknown.
