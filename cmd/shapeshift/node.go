@@ -71,7 +71,7 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 		"the node's site (default: the data directory's, or else "+node.DefaultSite+")")
 	f.StringVar(&c.Data, "data", node.DefaultData, "the data directory")
 	f.StringVar(&c.StateDir, "state-dir", "",
-		"where a member notes its cluster, off the data volume (default: shapeshift in $XDG_STATE_HOME or ~/.local/state)")
+		"where the node notes its cluster, off the data volume (default: shapeshift in $XDG_STATE_HOME or ~/.local/state)")
 	f.StringVar(&c.RunDir, "run-dir", node.DefaultRunDir,
 		"where a member keeps its restart token: on a tmpfs that outlives the process, but not a reboot")
 	f.StringVar(&c.ListenClient, "listen-client", node.DefaultClient, "the address for etcd's gRPC API")

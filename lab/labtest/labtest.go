@@ -90,6 +90,14 @@ var build = sync.OnceValues(func() (string, error) {
 func Main(m *testing.M, alone ...string) {
 	flag.Parse()
 	run, skip := flag.Lookup("test.run").Value, flag.Lookup("test.skip").Value
+	notes, err := os.MkdirTemp("", "shapeshift-state") // for the nodes that are given no --state-dir
+	if err == nil {
+		err = os.Setenv("XDG_STATE_HOME", notes)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "make a state directory:", err)
+		os.Exit(1)
+	}
 	status := 0
 	phase := func(alone bool, only, except string) {
 		code, err := 0, errors.Join(run.Set(only), skip.Set(except))
@@ -112,6 +120,7 @@ func Main(m *testing.M, alone ...string) {
 	if buildDir != "" {
 		os.RemoveAll(buildDir)
 	}
+	os.RemoveAll(notes)
 	os.Exit(status)
 }
 

@@ -3,6 +3,7 @@ package operating_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -65,4 +66,51 @@ func TestADamagedNoteStopsOnlyAnEmptyNode(t *testing.T) {
 	must(t, os.Truncate(notes[0], 5))
 	must(t, os.RemoveAll(data))
 	startNode(t, dir, "a", "--join", "127.0.0.1:0").fails(notes[0] + " is damaged")
+}
+
+func TestALoneNodeServesOnlyTheStoreThatItHasNoted(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	data, other, volume := filepath.Join(dir, "data"), filepath.Join(dir, "other"), filepath.Join(dir, "volume")
+	run := func(data string) *process { return start(t, data, "--state-dir", filepath.Join(dir, "state")) }
+	for _, path := range []string{data, other} { // two stores share the state directory
+		p := run(path).serving()
+		dial(t, p.client, nil).put("key", path)
+		p.end(syscall.SIGKILL)
+	}
+
+	must(t, os.Rename(data, volume))
+	run(data).fails("is empty, but has held the store")
+	run(data).fails("is empty, but has held the store")
+	must(t, os.RemoveAll(data))
+	must(t, os.Rename(other, data))
+	run(data).fails("but last held")
+	must(t, os.RemoveAll(data))
+	must(t, os.Rename(volume, data))
+	dial(t, run(data).serving().client, nil).expect("key", data)
+
+	refused := run(other)
+	refused.fails("To start a new, empty store there, delete ")
+	_, note, _ := strings.Cut(refused.log(), "delete ")
+	must(t, os.Remove(strings.TrimSpace(note)))
+	dial(t, run(other).serving().client, nil).put("key", "afresh")
+}
+
+func TestAMemberThatIsStartedAloneWithoutItsVolumeFoundsNoStore(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startFounder(t, dir, "a").end(syscall.SIGKILL)
+	must(t, os.RemoveAll(filepath.Join(dir, "a")))
+	start(t, filepath.Join(dir, "a")).fails("is empty, but has held the store")
+}
+
+func TestALoneNodeThatCanKeepNoNoteServesItsStoreButFoundsNone(t *testing.T) {
+	t.Parallel()
+	data := filepath.Join(t.TempDir(), "data")
+	unusable := []string{"--state-dir", filepath.Join(data, "state")}
+	start(t, data, unusable...).fails("give --state-dir")
+	p := start(t, data).serving()
+	dial(t, p.client, nil).put("key", "value")
+	p.end(syscall.SIGKILL)
+	dial(t, start(t, data, unusable...).serving().client, nil).expect("key", "value")
 }

@@ -46,12 +46,12 @@ func TestANodeThatHasFailedEndsThoughItsWorkDoesNot(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	data, ended := t.TempDir(), make(chan error, 1)
+	data, state, ended := t.TempDir(), t.TempDir(), make(chan error, 1)
 	start := func(ctx context.Context) *clientv3.Client {
 		handler := holdingHandler{slog.DiscardHandler, make(chan string, 1), ctx.Done()}
 		go func() {
 			ended <- node.Run(ctx, node.Config{
-				Data: data, ListenClient: "127.0.0.1:0", CacheMiB: 8, Retention: node.DefaultRetention,
+				Data: data, StateDir: state, ListenClient: "127.0.0.1:0", CacheMiB: 8, Retention: node.DefaultRetention,
 				MaxRequestBytes: 1 << 20, Logger: slog.New(handler),
 			})
 		}()

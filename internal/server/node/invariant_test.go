@@ -74,7 +74,7 @@ func TestABrokenInvariantStopsTheNodeOnTheSpot(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			command := exec.CommandContext(ctx, os.Args[0], t.TempDir())
-			command.Env = append(os.Environ(), breakVariable+"="+name)
+			command.Env = append(os.Environ(), breakVariable+"="+name, "XDG_STATE_HOME="+t.TempDir())
 			output, err := command.CombinedOutput()
 			log := string(output)
 			if command.ProcessState.ExitCode() != node.ExitBrokenInvariant {

@@ -3,13 +3,15 @@ package node
 import (
 	"fmt"
 	"os"
+	"os/user"
 	"path/filepath"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 )
 
-// A member keeps a note of its cluster in --state-dir. If its data directory is then found empty, the node may join a
-// cluster as usual, but init founds none with it. A store of one node, which needs no init, keeps no note.
+// A node keeps a note of its cluster in --state-dir. If its data directory is then found empty, it may join a cluster as
+// usual, but founds none: neither by init, nor as a store of one node.
 
 // stateDir returns --state-dir, or its default.
 func (c *Config) stateDir() (string, error) {
@@ -20,26 +22,50 @@ func (c *Config) stateDir() (string, error) {
 		return filepath.Join(base, "shapeshift"), nil
 	}
 	home, err := os.UserHomeDir()
+	if err != nil { // as under a service manager
+		if self, unknown := user.Current(); unknown == nil && self.HomeDir != "" {
+			home, err = self.HomeDir, nil
+		}
+	}
 	return filepath.Join(home, ".local", "state", "shapeshift"), err
 }
 
 // readNote loads the note. One that cannot be read matters only if the data directory cannot replace it.
 func (l *incarnation) readNote(identity datadir.Identity) error {
-	if l.self.Peer == "" {
-		return nil
-	}
 	dir, err := l.stateDir()
 	if err == nil {
 		l.noteFile, err = datadir.OpenNote(dir, l.Data)
 	}
+	if err == nil && identity.Cluster == 0 {
+		err = l.noteFile.CheckWritable()
+	}
 	if err != nil {
-		return noteError(err)
+		l.noteFile = nil
+		return l.withoutNote(err, identity.Cluster)
 	}
 	if l.note, err = l.noteFile.Read(); err != nil && identity.Cluster == 0 {
 		return fmt.Errorf("%s is empty, and the note of its cluster cannot be read: %w; mount its volume, "+
 			"or if that is gone, delete the note", l.Data, err)
 	}
-	return l.checkNotLeft(identity.Origin())
+	if err := l.checkNotLeft(identity.Origin()); err != nil || l.self.Peer != "" {
+		return err
+	}
+	return l.checkNotedStore(identity)
+}
+
+// checkNotedStore refuses a lone node any directory but that of the store in its note. It has no peer to tell it that
+// its volume is missing, and that what it has found is whatever lies under the mount point.
+func (l *incarnation) checkNotedStore(identity datadir.Identity) error {
+	noted, origin := l.note.Cluster, identity.Origin()
+	switch {
+	case noted == 0 || noted == origin.Cluster || slices.Contains(slices.Concat(origin.Left, origin.Leaving), noted):
+		return nil
+	case origin.Cluster == 0:
+		return fmt.Errorf("%s is empty, but has held the store %s; mount its volume, or put its files back. "+
+			"To start a new, empty store there, delete %s", l.Data, clusterName(noted), l.noteFile.Path())
+	}
+	return fmt.Errorf("%s holds the store %s, but last held %s; mount that one's volume, or put its files back. "+
+		"To serve this one instead, delete %s", l.Data, clusterName(origin.Cluster), clusterName(noted), l.noteFile.Path())
 }
 
 // writeNote brings the note up to date. The node must take no part in its cluster before then.
@@ -50,12 +76,19 @@ func (l *incarnation) writeNote() error {
 	}
 	l.note = datadir.Note{Cluster: origin.Cluster, Left: origin.Left}
 	if err := l.noteFile.Write(l.note); err != nil {
-		return noteError(err)
+		return l.withoutNote(err, origin.Cluster)
 	}
 	return nil
 }
 
-func noteError(err error) error {
-	return fmt.Errorf("cannot keep a note of this node's cluster: %w; give --state-dir a directory that the node can "+
-		"write to, off the data volume", err)
+// withoutNote returns why a node that cannot keep a note must stop. A lone node that has its store may serve that,
+// since it will found no other while the note cannot be kept.
+func (l *incarnation) withoutNote(cause error, cluster uint64) error {
+	err := fmt.Errorf("cannot keep a note of this node's cluster: %w; give --state-dir a directory that the node can "+
+		"write to, off the data volume", cause)
+	if l.self.Peer != "" || cluster == 0 || l.founded.Load() {
+		return err
+	}
+	l.Logger.Warn(err.Error())
+	return nil
 }

@@ -71,3 +71,13 @@ func (f *NoteFile) Write(note Note) error {
 	defer state.files.close()
 	return state.writeFile(f.path, append(text, '\n'))
 }
+
+// CheckWritable returns an error if no note could be written.
+func (f *NoteFile) CheckWritable() error {
+	probe, err := os.CreateTemp(filepath.Dir(f.path), "probe")
+	if err != nil {
+		return err
+	}
+	_, err = probe.WriteString("\n")
+	return errors.Join(err, probe.Close(), os.Remove(probe.Name()))
+}
