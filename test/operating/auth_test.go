@@ -1,6 +1,8 @@
 package operating_test
 
 import (
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -48,4 +50,24 @@ func TestANodeThatHasOnlyJustJoinedAsksForThePassword(t *testing.T) {
 	startB()
 	refusedCLI(t, "give --user", "nodes", "--admin", admin)
 	refusedCLI(t, "give --user", "recover", "--lost", "a", "--they-are-off", "--allow-empty", "--yes", "--admin", admin)
+}
+
+func TestDamagedRulesOpenNoAdminPort(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startGuardedFounder(t, dir).end(syscall.SIGKILL)
+	admin, current := labtest.Address(t), filepath.Join(dir, "a", "current")
+	restartAfter := func(refusal string, damaged ...string) {
+		for _, name := range damaged {
+			must(t, os.Truncate(filepath.Join(current, name), 9))
+		}
+		a := startNode(t, dir, "a", "--join", labtest.Address(t), "--listen-admin", admin)
+		a.logs("waiting to hear whether this disk is old")
+		a.logs("damaged or missing")
+		refusedCLI(t, refusal, "recover", "--yes", "--admin", admin)
+		a.end(syscall.SIGKILL)
+	}
+	restartAfter("give --user", "auth")
+	restartAfter("give --user", "auth.spare")
+	restartAfter("saved users and roles are damaged", "auth", "auth.spare")
 }

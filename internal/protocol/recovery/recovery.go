@@ -17,7 +17,7 @@
 // The package does no I/O: Run reaches the world through a Cluster, so the simulation runs it too.
 // survey.go and layout.go choose the replicas, settle.go the transactions' fates, and steps.go the next step.
 // unconfirmed.go decides which entries count, and account.go keeps what was lost for later runs to repeat.
-// survivor.go is the other end: what a node reports, and how it carries out a Force.
+// rules.go keeps the users and roles. survivor.go is the other end: what a node reports, and how it carries out a Force.
 package recovery
 
 import (
@@ -224,6 +224,11 @@ func (r *run) step(s *survey) error {
 	if p := d.unsettled(); p != nil && r.waited < longestWait {
 		r.waited++
 		return fmt.Errorf("group %d has not settled", p.id)
+	}
+	if !systemWorks {
+		if err := r.shareRules(s); err != nil {
+			return err
+		}
 	}
 	return cmp.Or(r.force(d), errProgress)
 }

@@ -58,11 +58,13 @@ type Guard struct {
 	logins   *logins
 	refusals refusalLog
 
-	saving sync.Mutex
-	saved  *index
+	saving  sync.Mutex
+	saved   *index
+	adopted atomic.Pointer[index] // stored under saving
 }
 
-// NewGuard returns a guard that holds no lease. saved is what the node last saved, or nil.
+// NewGuard returns a guard that holds no lease. saved is what the node last saved, and is empty if there have never
+// been any rules. If it does not decode, the guard permits nothing until it has read them again.
 func NewGuard(node Node, saved []byte, logger *slog.Logger) *Guard {
 	g := &Guard{node: node, logger: logger, wanted: make(chan struct{}, 1)}
 	g.logins = newLogins(runtime.GOMAXPROCS(0), bcrypt.CompareHashAndPassword)
@@ -168,9 +170,12 @@ func (g *Guard) passing(ctx context.Context, test func(*index) error) (*index, e
 }
 
 func (g *Guard) passingLastKnown(ctx context.Context, test func(*index) error) (*index, error) {
-	if test(g.lease.Load().index) != nil {
+	if x := g.newest(); x == lostRules || test(x) != nil {
 		_, _ = g.refresh(ctx) // if it fails, the refusal stands
 	}
-	x := g.lease.Load().index
+	x := g.newest()
+	if x == lostRules {
+		return nil, ErrLostCopy
+	}
 	return x, test(x)
 }

@@ -114,14 +114,19 @@ func (g *Guard) endRounds() {
 func (g *Guard) renew(ctx context.Context) (*index, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	for old := g.lease.Load(); ; {
+	old := g.lease.Load()
+	known := old.index
+	if known == lostRules {
+		known = noRules
+	}
+	for {
 		asked := time.Now()
-		x, err := g.fetch(ctx, old.index)
+		x, err := g.fetch(ctx, known)
 		if err != nil {
 			return nil, err
 		}
-		if x.Changes < old.Changes {
-			if err := g.writeBack(ctx, old.index, x); err != nil {
+		if kept := g.newest(); x.Changes < kept.Changes {
+			if err := g.writeBack(ctx, kept, x); err != nil {
 				return nil, err
 			}
 			continue

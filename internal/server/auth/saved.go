@@ -3,6 +3,7 @@ package auth
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -10,7 +11,7 @@ import (
 
 // A recovery may lose the system group's last changes, or all its records, which would open a protected store. So each
 // node keeps its copy on disk too, and one that finds the records behind its copy writes that back before it serves.
-// A copy from the disk carries no lease.
+// The recovery first has every survivor adopt the newest copy. A copy from the disk, or from a survivor, carries no lease.
 
 // Code implements codec.Value.
 func (s *records) Code(c *codec.Coder) {
@@ -26,31 +27,81 @@ func (s *records) Code(c *codec.Coder) {
 	}
 }
 
-func (g *Guard) load(saved []byte) (x *index) {
+// ErrLostCopy refuses the calls that go by a node's last rules, while it does not know what those were.
+var ErrLostCopy = errors.New("this node's saved users and roles are damaged or missing, and it cannot reach the system " +
+	"group; ask another node, or restart this one with another's current/auth. If none is left, creating the file " +
+	"current/auth-off in its data directory before a restart has it go on with Auth off")
+
+// lostRules stands in for a saved copy that cannot be read. It is never leased, saved or judged by.
+var lostRules, _ = newIndex(records{})
+
+func decodeCopy(data []byte) (*index, error) {
 	var s records
-	err := codec.Unmarshal(saved, &s)
-	if err == nil {
-		x, err = newIndex(s)
+	if err := codec.Unmarshal(data, &s); err != nil {
+		return nil, err
 	}
+	return newIndex(s)
+}
+
+func (g *Guard) load(saved []byte) *index {
+	x, err := decodeCopy(saved)
 	if err != nil {
-		g.logger.Warn("the saved copy of the users and roles is damaged, and will be fetched again", "err", err)
-		return noRules
+		g.logger.Warn("the saved copy of the users and roles is damaged or missing, and will be fetched again")
+		return lostRules
 	}
 	return x
 }
 
-// Copy returns the node's copy of the rules, as NewGuard takes it, or nil if there have never been any.
-func (g *Guard) Copy() []byte {
-	if x := g.lease.Load().index; x.revision != 0 {
-		return codec.Marshal(&x.records)
+// newest returns the latest rules that the node knows of, or lostRules.
+func (g *Guard) newest() *index {
+	x, adopted := g.lease.Load().index, g.adopted.Load()
+	if adopted != nil && (x == lostRules || adopted.Changes > x.Changes) {
+		return adopted
 	}
-	return nil
+	return x
+}
+
+// Changes returns how many changes the node's copy of the rules has had, or false if it has lost that copy.
+func (g *Guard) Changes() (uint64, bool) {
+	x := g.newest()
+	return x.Changes, x != lostRules
+}
+
+// Copy returns the node's copy of the rules, as NewGuard and Adopt take it.
+func (g *Guard) Copy() ([]byte, error) {
+	x := g.newest()
+	if x == lostRules {
+		return nil, ErrLostCopy
+	}
+	return codec.Marshal(&x.records), nil
+}
+
+// PresentCopy is Copy, of rules that were current during the call.
+func (g *Guard) PresentCopy(ctx context.Context) ([]byte, error) {
+	if _, err := g.refresh(ctx); err != nil {
+		return nil, err
+	}
+	return g.Copy()
+}
+
+// Adopt saves another node's copy, if it is newer than this one's. The node then takes no lease on older records.
+func (g *Guard) Adopt(data []byte) error {
+	x, err := decodeCopy(data)
+	if err != nil {
+		return err
+	}
+	g.saving.Lock()
+	if own := g.newest(); own == lostRules || own.Changes < x.Changes {
+		g.adopted.Store(x)
+	}
+	g.saving.Unlock()
+	return g.save()
 }
 
 func (g *Guard) save() error {
 	g.saving.Lock()
 	defer g.saving.Unlock()
-	x := g.lease.Load().index
+	x := g.newest()
 	if x == g.saved {
 		return nil
 	}

@@ -55,7 +55,7 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 		}
 		if running, err := l.running(); err == nil {
 			reception.Node, reception.Call = running, l.caller(aboutMembership)
-			reception.Census, reception.Auth = l.census(running).Groups, l.guard.Copy
+			reception.Census, reception.Auth = l.census(running).Groups, l.guard.PresentCopy
 		}
 		return reception.Answer(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutAuth:

@@ -231,7 +231,7 @@ func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store)
 	if former := l.identity.Load(); former != nil {
 		identity.ClientPort = former.ClientPort
 	}
-	err := l.dir.Begin(identity, admission.Membership, func(paths datadir.Paths) error {
+	err := l.dir.Begin(identity, admission.Membership, admission.Auth, func(paths datadir.Paths) error {
 		log, err := wal.Open(l.dir.FS(), paths.Log, func([]byte) error { return nil })
 		if err != nil {
 			return err
@@ -244,9 +244,6 @@ func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store)
 		defer store.Close()
 		return fill(store)
 	})
-	if err == nil && len(admission.Auth) > 0 { // an outage may keep the node from ever reading the rules itself
-		err = l.dir.SaveAuth(admission.Auth)
-	}
 	l.loadRules()
 	if err != nil {
 		return diskError(l.Data, err)

@@ -103,6 +103,11 @@ func (p *process) run(ctx context.Context) (err error) {
 	if err := p.identify(); err != nil {
 		return err
 	}
+	if damaged, err := p.dir.MendAuth(); err != nil {
+		p.Logger.Warn("cannot save the users and roles; check the disk", "err", err)
+	} else if damaged {
+		p.Logger.Warn("a saved copy of the users and roles was damaged or missing, and has been written again")
+	}
 	if p.credentials != nil {
 		go p.reloadCertificates(ctx)
 	}

@@ -83,12 +83,18 @@ func (l *incarnation) assist(ctx context.Context, request *recovery.Request) (*r
 		return nil, err
 	case request.Leave != nil:
 		return nil, l.follow(*request.Leave)
+	case len(request.Rules) > 0:
+		return nil, l.guard.Adopt(request.Rules)
 	}
 	report, err := loop.Ask(ctx, running, func(h *host.Host, done func(*recovery.Report, error)) {
 		h.Assist(request, done)
 	})
 	if report != nil {
 		report.Origin, report.Ports = origin, l.port.Load().numbers()
+		changes, kept := l.guard.Changes()
+		if report.RuleChanges, report.RulesLost = changes, !kept; request.WantRules {
+			report.Rules, err = l.guard.Copy()
+		}
 	}
 	for err == nil && request.Fence != nil {
 		if saved := l.saved.Load(); saved != nil && saved.Fences(request.Fence.Fenced) {

@@ -95,7 +95,7 @@ type Reception struct {
 	Node    Node   // nil while it is not running
 	Call    Caller
 	Census  Census
-	Auth    func() []byte // gives Admission.Auth; may be nil
+	Auth    func(context.Context) ([]byte, error) // gives Admission.Auth; may be nil
 	// Applicant is the node's name while it asks for an ID.
 	Applicant string
 	Refounded *membership.Origin // if a recovery founded the cluster
@@ -134,7 +134,7 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 			a.Membership, err = Registry{r.Node}.Refresh(ctx)
 		}
 		if err == nil && r.Auth != nil {
-			a.Auth = r.Auth()
+			a.Auth, err = r.Auth(ctx) // every later change waits for the new member
 		}
 	}
 	if errors.As(err, new(Refusal)) {

@@ -1,7 +1,7 @@
 // Package datadir looks after a node's directory: who the node is, and where its files are.
 //
 //	LOCK        held by the one process that uses the directory
-//	current/    identity.json, roster (the membership), log/ and store/ of the node's present ID
+//	current/    identity.json, roster (the membership), auth, auth.spare, log/ and store/ of the node's present ID
 //	next/       a new current/ being made
 //	previous/   the current/ of the ID before, kept for an operator
 //	evidence/   the contents of replicas whose checksums differed, likewise
@@ -154,9 +154,9 @@ func (d *Dir) recover() error {
 	return d.files.RemoveAll(d.at(nextName))
 }
 
-// Begin gives the directory a new identity, with the log and store that create makes durable. The
-// files of the present identity, if there is one, become the previous ones. It is all or nothing.
-func (d *Dir) Begin(id Identity, r *membership.View, create func(Paths) error) error {
+// Begin gives the directory a new identity, with a copy of the users and roles, and the log and store that create makes
+// durable. The files of the present identity, if there is one, become the previous ones. It is all or nothing.
+func (d *Dir) Begin(id Identity, r *membership.View, auth []byte, create func(Paths) error) error {
 	next := d.at(nextName)
 	if err := d.files.RemoveAll(next); err != nil {
 		return err
@@ -168,6 +168,9 @@ func (d *Dir) Begin(id Identity, r *membership.View, create func(Paths) error) e
 		return err
 	}
 	if err := d.writeMembership(filepath.Join(next, membershipName), r); err != nil {
+		return err
+	}
+	if err := d.writeAuth(next, auth); err != nil {
 		return err
 	}
 	// The identity comes last: it tells recover that the rest is whole.

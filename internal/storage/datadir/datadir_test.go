@@ -36,7 +36,7 @@ func identity(id plan.NodeID) Identity {
 func begin(t *testing.T, d *Dir, id plan.NodeID) {
 	t.Helper()
 	r := &membership.View{Revision: 7, Members: []membership.Member{{ID: id, Name: "a"}}}
-	must(t, d.Begin(identity(id), r, func(p Paths) error {
+	must(t, d.Begin(identity(id), r, nil, func(p Paths) error {
 		for _, dir := range []string{p.Log, p.Store} {
 			must(t, os.Mkdir(dir, 0o700))
 			must(t, os.WriteFile(filepath.Join(dir, "owner"), []byte{byte(id)}, 0o600))
@@ -118,7 +118,7 @@ func TestFailedBeginChangesNothing(t *testing.T) {
 	d := open(t, t.TempDir())
 	begin(t, d, 1)
 	full := errors.New("full")
-	if err := d.Begin(identity(2), new(membership.View), func(Paths) error { return full }); !errors.Is(err, full) {
+	if err := d.Begin(identity(2), new(membership.View), nil, func(Paths) error { return full }); !errors.Is(err, full) {
 		t.Fatal(err)
 	}
 	expect(t, d, 1)

@@ -50,7 +50,7 @@ func TestWhatTakesTheDirectorysPlaceIsNotTouched(t *testing.T) {
 		if got, err := d.Identity("", ""); err != nil || got != identity(2) {
 			t.Errorf("%q: the identity is now %+v, %v", part, got, err)
 		}
-		if d.Begin(identity(3), new(membership.View), func(Paths) error { return nil }) == nil || d.Check() == nil {
+		if d.Begin(identity(3), new(membership.View), nil, func(Paths) error { return nil }) == nil || d.Check() == nil {
 			t.Errorf("%q: the change went unnoticed", part)
 		}
 		if after := contents(t, d.at(part)); !maps.Equal(before, after) {

@@ -50,6 +50,8 @@ type identityFile struct {
 	Format int `json:"format"` // the floor, as a disk format; it only rises
 	Identity
 	Checksum uint32 `json:"checksum"` // a damaged ID could be another node's
+	// KeepsAuth is unset by the builds that save no copy of the users and roles until there are some.
+	KeepsAuth bool `json:"keeps_auth,omitempty"`
 }
 
 func (id Identity) checksum() uint32 {
@@ -142,7 +144,7 @@ func PeekOrigin(path string) membership.Origin {
 }
 
 func (d *Dir) writeIdentity(path string, id Identity, floor version.Version) error {
-	text, err := json.MarshalIndent(identityFile{floor.DiskFormat(), id, id.checksum()}, "", "  ")
+	text, err := json.MarshalIndent(identityFile{floor.DiskFormat(), id, id.checksum(), true}, "", "  ")
 	if err != nil {
 		return err
 	}
