@@ -256,6 +256,18 @@ func (l *loss) flagged(key int, revision kv.Revision) bool {
 	return flagged
 }
 
+// saidKept reports whether a key's group was said to lose only writes above some revision, and never one as low as this.
+func (l *loss) saidKept(key int, revision kv.Revision) (kept bool) {
+	for _, span := range l.spans {
+		if span.Keys.Contains(keyName(key)) && !span.Complete {
+			if kept = revision <= span.Revision; !kept {
+				break
+			}
+		}
+	}
+	return kept
+}
+
 // shown reports whether the last run to finish, whatever it did itself, has said that a version may be lost.
 func (l *loss) shown(key int, v version) bool {
 	return l.final == nil || slices.ContainsFunc(l.final.Spans, func(s recovery.Span) bool {
@@ -384,7 +396,7 @@ func (l *loss) checkExcused(o *operation) *Failure {
 	}
 	fate := l.named[o.id]
 	for _, key := range missing {
-		if o.answered() && fate == "" && !l.flagged(key, o.result.Revision) {
+		if o.answered() && (fate == "" && !l.flagged(key, o.result.Revision) || l.saidKept(key, o.result.Revision)) {
 			return failure(Unannounced, "%v is missing from key %c, and the recovery said %+v", o, 'a'+key, l.spans)
 		}
 		if len(present) > 0 && !l.keys[key].held {

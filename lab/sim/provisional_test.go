@@ -137,3 +137,41 @@ func TestARecoveredGroupDoesNotWaitForAGoalThatItMayNotReach(t *testing.T) {
 	s.put(from, 0, 10*time.Second)
 	s.put(from, 3, 10*time.Second)
 }
+
+func TestARecoveredGroupAcknowledgesNoWriteThatItsSitesCannotKeep(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string]plan.Nodes{"no site is left": {5, 6, 7}, "one site is left": {6, 7}} {
+		t.Run(name, func(t *testing.T) {
+			s := governed(t, policy.Policy{}, 1, 1, 1, 1, 1, 1, 1)
+			sites := func(ids ...plan.NodeID) (named []plan.Site) {
+				for _, id := range ids {
+					named = append(named, s.members.SiteOf(id))
+				}
+				return named
+			}
+			s.govern(policy.Policy{Sites: sites(5, 6, 7)})
+			s.expectVoters(0, 5, 6, 7)
+			s.expect(time.Minute, s.settled)
+			s.put(1, 0, bound)
+			s.loss = newLoss(s.clients)
+			for _, id := range lost {
+				s.crash(s.byID[id])
+				s.byID[id].disk.lost = true
+			}
+			options := s.givingUp()
+			options.AllowEmpty = true
+			newNemesis(s.operator, s.clients).recoverAsOperators(options, 1)
+			s.sleep(10 * time.Second)
+			if s.acknowledged(1) {
+				t.Fatalf("a write was acknowledged under the plan %+v", s.plan())
+			}
+			if spans := s.loss.final.Spans; !spans[len(spans)-1].Confined {
+				t.Errorf("the report does not say so: %+v", spans)
+			}
+			s.members = s.members.Fence(lost)
+			s.govern(policy.Policy{Sites: sites(1, 2, 3)})
+			s.put(1, 0, 10*time.Second)
+			s.expectVoters(0, 1, 2, 3)
+		})
+	}
+}

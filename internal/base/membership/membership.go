@@ -159,6 +159,7 @@ func (r *View) Census() map[plan.Site]int {
 
 // Attainable returns as much of what the policies ask of a span's voters as the active members allow, and the sites
 // that those voters may be in. It also counts on nodes in the expected sites, one for each mention, that have yet to join.
+// A list of sites does not lower the need: where it leaves too few, the operator can add nodes or relax it.
 func (r *View) Attainable(span keys.Span, expected []plan.Site) (plan.Need, []plan.Site) {
 	nodes, joined := r.Census(), make(map[plan.Site]int)
 	for _, m := range r.Members {
@@ -169,16 +170,34 @@ func (r *View) Attainable(span keys.Span, expected []plan.Site) (plan.Need, []pl
 			nodes[site]++
 		}
 	}
-	need, policy := r.Policies.Need(span, nodes), r.Policies.For(span.Start)
-	sites := slices.DeleteFunc(slices.Sorted(maps.Keys(nodes)), func(site plan.Site) bool { return !policy.Permits(site) })
-	voters := 0
-	for _, site := range sites {
-		voters += nodes[site]
+	need, voters := r.Policies.Need(span, nodes), 0
+	for _, n := range nodes {
+		voters += n
 	}
-	if need.Sites >= 3 && len(sites) > 1 { // no site is given a second voter, unless it is the only one
-		voters = len(sites)
+	if need.Sites >= 3 && len(nodes) > 1 { // no site is given a second voter, unless it is the only one
+		voters = len(nodes)
 	}
-	return plan.Need{Voters: min(need.Voters, voters), Sites: min(need.Sites, len(sites))}, sites
+	sites := slices.DeleteFunc(slices.Sorted(maps.Keys(nodes)), func(site plan.Site) bool { return !r.Policies.Permits(span, site) })
+	return plan.Need{Voters: min(need.Voters, voters), Sites: min(need.Sites, len(nodes))}, sites
+}
+
+// ShortOfSites reports whether a list of sites leaves some key of a span too few active members to make a write as
+// durable as Attainable asks.
+func (r *View) ShortOfSites(span keys.Span) bool {
+	nodes := r.Census()
+	for rest := span.Intersect(keys.Users); !rest.Empty(); {
+		zone, confined := r.Policies.Zone(rest.Start)
+		need, sites := r.Attainable(zone.Intersect(rest), nil)
+		voters := 0
+		for _, site := range sites {
+			voters += nodes[site]
+		}
+		if confined && (voters < min(need.Voters, 2) || len(sites)/2 < need.Sites/2) {
+			return true
+		}
+		rest.Start = zone.End
+	}
+	return false
 }
 
 // Gathered reports whether a majority of the expected sites have had a member. It is true if none is expected.

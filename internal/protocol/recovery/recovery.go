@@ -118,6 +118,7 @@ type Span struct {
 	Resumed  kv.Revision    // every write since it was rebuilt is above this, and none of those is lost
 	Left     bool           // it has no replica, and is left down
 	Earlier  bool           // another run has rebuilt it
+	Confined bool           // a policy's sites have too few survivors, so it takes no write until an operator acts
 	Dropped  []group.Change // unconfirmed writes that the replica had, and that are left out
 	Omitted  int            // how many of those, or of an earlier run's transactions, there was no room to list
 	// CompactedBelow is set if that replica lacked retained history: the revisions below it can no longer be read.
@@ -283,7 +284,7 @@ func (r *run) force(d *decision) error {
 	r.record(d, d.forced, s)
 	r.Announce(&r.Result)
 	orders := make(map[plan.NodeID][]Force)
-	for _, f := range d.forcings(s, func(p *piece) []group.Loss { return losses(r.describe(d, p), s.caught) }) {
+	for _, f := range d.forcings(s, func(p *piece) []group.Loss { return losses(r.describe(d, p, s), s.caught) }) {
 		if !f.trims() {
 			orders[f.node] = append(orders[f.node], f.Force)
 		} else if err := r.callAll([]*Call{r.call(f.node, Request{Force: []Force{f.Force}})}); err != nil {
@@ -299,7 +300,7 @@ func (r *run) record(d *decision, pieces []*piece, s *settlement) {
 	var covered keys.Set
 	for _, p := range pieces {
 		if !p.working {
-			spans, covered = append(spans, r.describe(d, p)), append(covered, p.span)
+			spans, covered = append(spans, r.describe(d, p, s)), append(covered, p.span)
 		}
 	}
 	covered = keys.NewSet(covered...)
@@ -325,8 +326,11 @@ func (r *run) list(caught []Transaction) {
 	r.Transactions = slices.SortedFunc(maps.Values(byID), func(a, b Transaction) int { return a.ID.Compare(b.ID) })
 }
 
-func (r *run) describe(d *decision, p *piece) Span {
-	span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision(), Resumed: d.resumed(), Left: p.left}
+func (r *run) describe(d *decision, p *piece, s *settlement) Span {
+	span := Span{
+		Keys: p.span, Group: p.id, Complete: p.complete, Revision: s.keptUpTo(p), Resumed: d.resumed(), Left: p.left,
+		Confined: d.members.ShortOfSites(p.span),
+	}
 	if from := p.source; from != nil {
 		span.From, span.Voter, span.Damaged = from.Node, from.Plans[from.InForce].Votes(from.Node), from.Diverged || from.Disputed
 		span.CompactedBelow = from.GapBelow

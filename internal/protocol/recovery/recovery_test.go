@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
@@ -284,6 +285,23 @@ func TestARemovedVoterIsToldFromTheHolderOfItsName(t *testing.T) {
 	for _, named := range [][]string{nil, {"n2#3"}, {FullName(*removed)}} {
 		if result, err := Run(c, known, Options{Named: named}); err != nil || !slices.Equal(result.Lost, plan.Nodes{3}) {
 			t.Errorf("--lost %v gave %+v, %v", named, result, err)
+		}
+	}
+}
+
+func TestNoBarredSiteIsGivenKeysThatAnotherCouldHave(t *testing.T) {
+	moved := under(plan.Plan{Replicas: plan.Nodes{2, 3, 4}, Voters: plan.Nodes{2, 3, 4}})
+	for name, replicas := range map[string][]Replica{
+		"no survivor has them":             nil,
+		"it has yet to drop an older copy": {surviving(1, 2, "-", 1), surviving(2, 2, "-", 2, moved, applied(at(2, 20)))},
+	} {
+		s := newSurvey(reportsOf(replicas...))
+		s.members = &membership.View{
+			Members: []membership.Member{{ID: 1, Site: "barred"}, {ID: 2, Site: "home"}}, Policies: policy.Table{{Sites: []plan.Site{"home"}}},
+		}
+		users := decide(s, true).forcings(new(settlement), func(*piece) []group.Loss { return nil })[1]
+		if users.node != 2 || len(users.Parts[0].Learners) > 0 {
+			t.Errorf("%s: they go to node %d, and %v", name, users.node, users.Parts[0].Learners)
 		}
 	}
 }

@@ -229,6 +229,18 @@ func (s *settlement) doubt(t *tally, forced []*piece, lost keys.Set) {
 	s.locked = append(s.locked, t.locked...)
 }
 
+// keptUpTo returns the revision up to which a piece keeps every write. Its closed revision passes its open locks, and
+// those that are left in doubt are not applied.
+func (s *settlement) keptUpTo(p *piece) kv.Revision {
+	kept := p.revision()
+	for _, t := range s.caught {
+		if t.Fate == InDoubt && t.Without.Touches(p.span) {
+			kept = min(kept, max(t.Revision-1, 0))
+		}
+	}
+	return kept
+}
+
 // inDoubt returns the keys that are in doubt, or may be once the settlement has been carried out.
 func (s *settlement) inDoubt(pieces []*piece) keys.Set {
 	all := slices.Clone(s.locked)

@@ -84,3 +84,16 @@ func TestAPrepareInTheBestLogOfAWorkingGroupCounts(t *testing.T) {
 		t.Errorf("%v is in doubt, beside %+v", inDoubt, *pieces[1])
 	}
 }
+
+// The group has closed revision 100, past a lock whose transaction the other group has applied and forgotten.
+func TestNoWithheldWriteIsSaidToBeKept(t *testing.T) {
+	a, n := keys.Point(keys.User("a")), keys.Point(keys.User("n"))
+	lock := PrepareRecord{Keys: keys.Set{n}, Outcome: group.Outcome{Status: group.Prepared, Revision: 90}, Everywhere: keys.Set{a, n}}
+	c, known := newStillCluster()
+	c.reports[0].Replicas = []Replica{surviving(1, 2, "-m", 2), surviving(1, 7, "m-", 2, voting(lock))}
+	c.reports[0].Replicas[0].Ties.Others = []group.Tie{{Span: n, Revision: 90}}
+	result, err := Run(c, known, Options{})
+	if err != nil || result.Transactions[0].Fate != InDoubt || result.Spans[1].Revision != 100 || result.Spans[2].Revision != 89 {
+		t.Errorf("got %+v, %v", result, err)
+	}
+}

@@ -47,10 +47,21 @@ func (d *decision) agrees(other *decision) bool {
 
 // host returns the survivor on which a piece is rebuilt.
 func (d *decision) host(p *piece) plan.NodeID {
-	if p.source == nil {
-		return d.survivors[0]
+	if p.source != nil {
+		return p.source.Node
 	}
-	return p.source.Node
+	permitted := slices.IndexFunc(d.survivors, func(id plan.NodeID) bool { return !d.bars(p, id) })
+	return d.survivors[max(permitted, 0)] // a group in a barred site takes no write
+}
+
+func (d *decision) bars(p *piece, id plan.NodeID) bool { return d.members.Bars(p.span, plan.Nodes{id}) }
+
+// learners returns the survivors that are to be sent a piece. They are the others that have any version of it, but for
+// those in barred sites that its group had already dropped.
+func (d *decision) learners(p *piece) plan.Nodes {
+	return slices.DeleteFunc(slices.Clone(p.holders), func(id plan.NodeID) bool {
+		return id == d.host(p) || d.bars(p, id) && !p.source.Plans[p.source.InForce].Replicas.Has(id)
+	})
 }
 
 // seals returns those that some survivor lacks. Survivors with no replica need them too: two that
@@ -160,7 +171,7 @@ func (d *decision) forcings(s *settlement, losses func(*piece) []group.Loss) (al
 			all, bySource[p.source] = append(all, f), f
 		}
 		f.Parts = append(f.Parts, Part{
-			Group: p.id, Right: p.right, Span: p.span, Learners: p.holders.Without(f.node), Outcomes: s.owed[p],
+			Group: p.id, Right: p.right, Span: p.span, Learners: d.learners(p), Outcomes: s.owed[p],
 			InDoubt: keys.NewSet(s.lacks[p]...), Losses: losses(p),
 		})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
@@ -19,7 +20,8 @@ type survey struct {
 	survivors plan.Nodes
 	groups    map[plan.GroupID]*remains
 
-	applyUnconfirmed bool // as the operator has asked
+	applyUnconfirmed bool             // as the operator has asked
+	members          *membership.View // as it is once the lost nodes are fenced
 
 	// The highest of each that any survivor knows of.
 	term, index uint64
@@ -40,7 +42,7 @@ type remains struct {
 }
 
 func newSurvey(reports []*Report) *survey {
-	s := &survey{reports: reports, groups: make(map[plan.GroupID]*remains)}
+	s := &survey{reports: reports, groups: make(map[plan.GroupID]*remains), members: new(membership.View)}
 	for _, report := range reports {
 		s.survivors = s.survivors.With(report.Node)
 		s.epoch, s.reading = max(s.epoch, report.Epoch), max(s.reading, report.Reading)

@@ -14,14 +14,15 @@ import (
 // foundingPatience is how long a new cluster that could serve waits for the rest of its sites to vote.
 const foundingPatience = 15 * time.Second
 
-// mayConfirm reports whether the applied plan, which is provisional, has voters enough to stop being so.
+// mayConfirm reports whether the applied plan, which is provisional, has voters enough to stop being so, and no replica
+// in a site that may not be sent its writes.
 func (s *Steering) mayConfirm() bool {
 	if s.need() == (plan.Need{}) {
 		return true
 	}
 	p, known := s.state.Plan, s.node.Peers.Membership()
 	need, sites := known.Attainable(s.state.Span, p.Expected)
-	if !need.Durable(p, s.lead.memberCondition) || !known.Gathered(p.Expected) {
+	if !need.Durable(p, s.lead.memberCondition) || !known.Gathered(p.Expected) || known.Bars(s.state.Span, p.Replicas) {
 		return false
 	}
 	if len(p.Expected) == 0 {
@@ -46,9 +47,12 @@ func (h *history) voteless(sites []plan.Site) []plan.Site {
 
 // unconfirmed names the sites that could give a provisional plan a voter, or else the goal's voters that it lacks.
 func (h *history) unconfirmed() plan.Blocker {
-	p := h.state.Plan
-	_, sites := h.node.Peers.Membership().Attainable(h.state.Span, p.Expected)
+	p, known := h.state.Plan, h.node.Peers.Membership()
+	_, sites := known.Attainable(h.state.Span, p.Expected)
 	b := plan.Blocker{Kind: plan.Provisional, Sites: h.voteless(sites)}
+	if known.ShortOfSites(h.state.Span) {
+		b.Sites = slices.Sorted(slices.Values(known.Policies.For(h.state.Span.Start).Sites))
+	}
 	if len(b.Sites) == 0 {
 		b.Nodes = slices.DeleteFunc(slices.Clone(p.Goal.Voters), p.Voters.Has)
 	}

@@ -65,6 +65,8 @@ type RecoveredSpan struct {
 	Earlier   bool          `json:"earlier,omitempty"`   // another run has rebuilt it, within the last week
 	Dropped   []ListedWrite `json:"dropped,omitempty"`   // they were in its log, but not known to be committed
 	Omitted   int           `json:"omitted,omitempty"`   // how many of those, or of an earlier run's transactions, are not listed
+	// Confined is set if its policy's sites have too few survivors. It takes no write until it has more, or other sites.
+	Confined bool `json:"confined,omitempty"`
 	// CompactedBelow is set if the replica lacked retained history, which can no longer be read.
 	CompactedBelow kv.Revision `json:"compacted_below,omitempty"`
 }
@@ -135,6 +137,7 @@ func recoveredSpan(span recovery.Span, from string) RecoveredSpan {
 		Group: span.Group, System: span.Keys == keys.System, Start: Bound(span.Keys.Start), End: Bound(span.Keys.End),
 		MayLose: !span.Complete, KeptUpTo: span.Revision, LeftDown: span.Left, Damaged: span.Damaged,
 		ResumedAt: span.Resumed, Earlier: span.Earlier, Omitted: span.Omitted, CompactedBelow: span.CompactedBelow,
+		Confined: span.Confined,
 	}
 	for _, w := range span.Dropped {
 		described.Dropped = append(described.Dropped, ListedWrite{w.Revision, keyRanges(w.Keys)})
@@ -227,7 +230,18 @@ func printSpans(w io.Writer, title string, spans []RecoveredSpan) error {
 		}
 		t.row(span.Group, start, span.End, from, loss)
 	}
-	return t.Flush()
+	err := t.Flush()
+	var confined []KeyRange
+	for _, span := range spans {
+		if span.Confined {
+			confined = append(confined, KeyRange{span.Start, &span.End})
+		}
+	}
+	if len(confined) > 0 {
+		fmt.Fprintf(w, "\nToo few nodes survive in the sites to which a policy confines keys of %s.\n"+
+			"Those take NO WRITES until you add nodes there, or relax it with `shapeshift policy set`.\n", someKeys(confined))
+	}
+	return err
 }
 
 func (s RecoveredSpan) loss() string {
