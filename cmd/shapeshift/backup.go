@@ -194,6 +194,9 @@ func showSummary(out io.Writer, verb, path string, s backup.Summary) error {
 		fmt.Fprintf(out, "with %d users and %d roles; Auth was %s\n",
 			len(s.Auth.Users), len(s.Auth.Roles), map[bool]string{true: "on", false: "off"}[s.Auth.Enabled])
 	}
+	for _, doubt := range s.Doubts {
+		fmt.Fprintln(out, "CHECK:", doubt)
+	}
 	if len(s.Omissions) == 0 {
 		return nil
 	}

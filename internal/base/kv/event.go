@@ -31,7 +31,9 @@ func (c Change) Size() int { return recordOverhead/2 + len(c.Key) }
 // An Event is the net effect of one transaction on one key. That of a deletion has only Key and Modified in its Record.
 type Event struct {
 	Record
-	Previous *Record // the version that it replaced, if that was asked for; nil if it created the key
+	// Previous is the version that it replaced, if that was asked for. As in etcd, a creation has none, even if its
+	// transaction deleted the key first. So nil does not show that the key was absent.
+	Previous *Record
 }
 
 // Deleted reports whether the event is a deletion.

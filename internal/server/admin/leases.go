@@ -21,9 +21,6 @@ type ListLeasesRequest struct {
 var errPageFull = errors.New("the page is full")
 
 func (s *server) listLeases(ctx context.Context, l *loop.Loop, r ListLeasesRequest) (page []ttl.Lease, err error) {
-	if !l.Membership().Leases {
-		return nil, nil
-	}
 	_, err = ttl.List(s.Leases(l).Store(ctx), r.Revision, r.After, func(lease ttl.Lease) error {
 		if page = append(page, lease); len(page) == LeasePage {
 			return errPageFull

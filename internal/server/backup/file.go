@@ -72,6 +72,7 @@ type Summary struct {
 	Manifest
 	Size
 	Omissions []Omission // none, unless it is partial
+	Doubts    []string   `json:"-"` // what has had to be guessed, for the operator to read
 }
 
 // Size is an amount of data.
