@@ -1,7 +1,7 @@
 // Package bucket keeps whole files in a directory, or under a path of an S3-compatible store.
 //
 // A file appears only once it is whole and durable. No name leads outside the bucket. No host is contacted but the
-// endpoint that is named, and no credentials are used but those that are given.
+// endpoint that is named, or for Amazon's global one that of the region. No credentials are used but those that are given.
 package bucket
 
 import (
@@ -28,6 +28,9 @@ type Bucket interface {
 
 // ErrTooLong reports a file that exceeds the limit of a Get.
 var ErrTooLong = errors.New("it is longer than it should be")
+
+// ErrRefused reports an answer of an S3 store that asking again would not change.
+var ErrRefused = errors.New("check the credentials, the region and the bucket's settings")
 
 // A Location says where a bucket is. Neither its JSON nor its String has the secret key.
 type Location struct {
@@ -65,6 +68,22 @@ func (l Location) String() string {
 	return l.Path
 }
 
+// Identity tells a bucket from others, even from one with the same path in another store.
+func (l Location) Identity() string {
+	if l.S3 != nil {
+		return strings.ToLower(strings.TrimSuffix(l.S3.Endpoint, "/")) + "/" + l.Path
+	}
+	return l.Path
+}
+
+// Create makes a directory that does not exist. It does nothing for an S3 store.
+func (l Location) Create() error {
+	if l.S3 != nil {
+		return nil
+	}
+	return makeDirectory(l.Path)
+}
+
 // Open checks a location, and does no I/O.
 func (l Location) Open() (Bucket, error) {
 	if l.Lent != nil {
@@ -86,9 +105,17 @@ func (l Location) Open() (Bucket, error) {
 	return openS3(endpoint, l.Path, l.S3)
 }
 
+// readAll reads a file whose size is negative if it is unknown, as that of an answer in chunks is.
 func readAll(in io.Reader, size, limit int64) ([]byte, error) {
-	if size < 0 || size > limit {
+	if size > limit {
 		return nil, ErrTooLong
+	}
+	if size < 0 {
+		data, err := io.ReadAll(io.LimitReader(in, limit+1))
+		if int64(len(data)) > limit {
+			return nil, ErrTooLong
+		}
+		return data, err
 	}
 	data := make([]byte, size)
 	_, err := io.ReadFull(in, data)

@@ -3,8 +3,6 @@ package bucket
 import (
 	"bytes"
 	"context"
-	"crypto/md5"
-	"encoding/base64"
 	"encoding/xml"
 	"io"
 	"io/fs"
@@ -49,16 +47,13 @@ func (l Location) Lend(ctx context.Context, put string, get ...string) (Location
 	return Location{Path: l.Path, Lent: lent}, nil
 }
 
-// do follows no redirect, and its errors have no URL.
+// do follows no redirect, and its errors have no URL. It sends no Content-MD5: Amazon refuses one that is not signed, and
+// the URL is signed before the data is known.
 func (l *Lent) do(ctx context.Context, method, name string, data []byte, limit int64) ([]byte, error) {
 	query, lent := l.Queries[method+" "+name]
 	request, err := http.NewRequestWithContext(ctx, method, l.Base+name+"?"+query, bytes.NewReader(data))
 	if err != nil || !lent || !strings.HasSuffix(request.URL.Path, "/"+name) {
 		return nil, fs.ErrPermission
-	}
-	if method == http.MethodPut {
-		sum := md5.Sum(data)
-		request.Header.Set("Content-MD5", base64.StdEncoding.EncodeToString(sum[:]))
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {

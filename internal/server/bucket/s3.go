@@ -46,15 +46,24 @@ func openS3(endpoint *url.URL, path string, access *S3) (Bucket, error) {
 	if err := s3utils.CheckValidBucketName(name); err != nil {
 		return nil, err
 	}
+	// For Amazon's endpoints the library takes the host from the region.
+	named := s3utils.GetRegionFromURL(*endpoint)
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(access.AccessKey, access.SecretKey, access.SessionToken),
-		Region: cmp.Or(access.Region, s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
+		Region: cmp.Or(named, access.Region, "us-east-1"),
 		Secure: endpoint.Scheme == "https", Transport: transport, BucketLookup: minio.BucketLookupPath, MaxRetries: 4,
 	})
 	if err != nil {
 		return nil, err
 	}
 	client.SetS3EnableDualstack(false) // which would use another of Amazon's hosts
+	if named != "" {
+		// This only signs. The library puts another region's host in place of one that it does not know.
+		signed, err := client.Presign(context.Background(), http.MethodGet, name, "probe", lentFor, nil)
+		if err != nil || s3utils.GetRegionFromURL(*signed) != named {
+			return nil, fmt.Errorf("this release cannot reach Amazon's region %.40q; use a bucket in another", named)
+		}
+	}
 	return s3Bucket{*client, name, prefix}, nil
 }
 
@@ -64,10 +73,23 @@ func brief(err error) error {
 	switch refusal := minio.ToErrorResponse(err); {
 	case refusal.Code == minio.NoSuchKey:
 		return fs.ErrNotExist
+	case lasts(refusal):
+		return fmt.Errorf("the store answered %d, %.40q; %w", refusal.StatusCode, refusal.Code, ErrRefused)
 	case refusal.StatusCode != 0:
 		return fmt.Errorf("the store answered %d, %.40q", refusal.StatusCode, refusal.Code)
 	}
 	return err
+}
+
+// lasts reports whether a refusal is of the request itself, and not for load, a conflict or a broken transfer.
+func lasts(refusal minio.ErrorResponse) bool {
+	switch refusal.StatusCode {
+	case http.StatusMovedPermanently, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed:
+		return true
+	case http.StatusBadRequest:
+		return refusal.Code != "RequestTimeout" && refusal.Code != "IncompleteBody" && refusal.Code != "BadDigest"
+	}
+	return false
 }
 
 func (b s3Bucket) object(name string, use func(key string) error) error {
