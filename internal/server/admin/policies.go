@@ -38,16 +38,21 @@ func policies(ctx context.Context, l *loop.Loop) ([]Policy, error) {
 func describePolicies(r *membership.View) []Policy {
 	all := []Policy{}
 	for _, p := range r.Policies {
-		listed := Policy{
-			Prefix: Quote(p.Prefix), Survive: p.Survive.String(), Sites: p.Sites,
-			Pin: p.Pin.String(), PinLeader: p.PinLeader,
-		}
-		for _, protocol := range p.Protocols {
-			listed.Protocols = append(listed.Protocols, protocol.String())
-		}
-		all = append(all, listed)
+		all = append(all, DescribePolicy(p))
 	}
 	return all
+}
+
+// DescribePolicy spells a policy as the API does.
+func DescribePolicy(p policy.Policy) Policy {
+	listed := Policy{
+		Prefix: Quote(p.Prefix), Survive: p.Survive.String(), Sites: p.Sites,
+		Pin: p.Pin.String(), PinLeader: p.PinLeader,
+	}
+	for _, protocol := range p.Protocols {
+		listed.Protocols = append(listed.Protocols, protocol.String())
+	}
+	return listed
 }
 
 // editPolicy returns all the policies as they then are.

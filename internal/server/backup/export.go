@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 )
 
 // A piece ends once it has pieceBytes, or has taken pieceTime to read. Each record counts recordBytes more than it holds.
@@ -28,6 +29,8 @@ type export struct {
 	After, Revision kv.Revision
 	// Amid is the keys whose changes at revision After+1 have yet to be exported, if that is too large for a feed.
 	Amid *admin.Range
+	// Table, if not empty, asks for a piece of that table's history instead. The range is then of the leases' rows.
+	Table table `json:",omitempty"`
 }
 
 // exported is a piece, which has no name if it would be empty, and what is left to export after it.
@@ -43,7 +46,10 @@ func rangeOf(s keys.Span) admin.Range { return admin.Ranges(keys.Set{s})[0] }
 
 func (e export) write(ctx context.Context, n local, d destination, id, name string) (out exported, err error) {
 	span, err := e.Span()
-	if span = span.Intersect(keys.Clients); err != nil || span.Empty() || e.Revision <= e.After || !validName.MatchString(name) {
+	if e.Table == "" {
+		span = span.Intersect(keys.Clients)
+	}
+	if err != nil || span.Empty() || e.Revision <= e.After || !validName.MatchString(name) {
 		return out, errBadRange
 	}
 	// So whoever asks can write there too, and the directory is not just one of the same name on this machine.
@@ -52,6 +58,24 @@ func (e export) write(ctx context.Context, n local, d destination, id, name stri
 	} else if err != nil {
 		return out, d.unwritable(err)
 	}
+	var data []byte
+	if e.Table != "" {
+		data, out.Rest, err = e.edits(ctx, n, span)
+	} else {
+		data, out.Size, out.Rest, err = e.page(ctx, n, span)
+	}
+	if err != nil || data == nil {
+		return out, err
+	}
+	out.Piece = piece{Range: e.Range, Name: name, Length: int64(len(data)), SHA256: checksum(data)}
+	if out.Rest != nil && e.After == 0 {
+		out.Piece.End = out.Rest.Start
+	}
+	return out, d.unwritable(d.Put(ctx, id+"/"+out.Piece.Name, data))
+}
+
+// page returns the first piece of the keys or their changes, which is nil if it would be empty.
+func (e export) page(ctx context.Context, n local, span keys.Span) (data []byte, size Size, rest *export, err error) {
 	read := e.snapshot
 	if e.Amid != nil {
 		read = e.difference
@@ -59,16 +83,10 @@ func (e export) write(ctx context.Context, n local, d destination, id, name stri
 		read = e.changes
 	}
 	p, rest, err := read(ctx, n, span)
-	if out.Rest = rest; err != nil || len(p) == 0 {
-		return out, err
+	if size.add(p); err == nil && len(p) > 0 {
+		data = codec.Append(make([]byte, 0, int(size.Bytes)+16*len(p)), &p)
 	}
-	out.Size.add(p)
-	data := codec.Append(make([]byte, 0, int(out.Size.Bytes)+16*len(p)), &p)
-	out.Piece = piece{Range: e.Range, Name: name, Length: int64(len(data)), SHA256: checksum(data)}
-	if rest != nil && e.After == 0 {
-		out.Piece.End = rest.Start
-	}
-	return out, d.unwritable(d.Put(ctx, id+"/"+out.Piece.Name, data))
+	return data, size, rest, err
 }
 
 func (d destination) unshared(name string) error {
@@ -80,7 +98,7 @@ func (d destination) unwritable(err error) error {
 		return nil
 	}
 	err = fmt.Errorf("writing to %v: %w", d.at, err)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EROFS) {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, bucket.ErrRefused) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EROFS) {
 		return final{err}
 	}
 	return err

@@ -53,7 +53,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A Manifest says what a backup is of.
 type Manifest struct {
 	Cluster  string         `json:"cluster"`
-	Time     time.Time      `json:"time"`
+	Time     time.Time      `json:"time"`           // of the revision, by the clock of the machine that made the backup
+	Skew     *time.Duration `json:"skew,omitempty"` // how far the nodes' clocks were ahead of that, or nil if they were not read
 	Revision int64          `json:"revision"`
 	Policies []admin.Policy `json:"policies"`
 	Auth     *auth.Rules    `json:"auth,omitempty"` // nil if there are no users and no roles
@@ -73,6 +74,8 @@ type Summary struct {
 	Size
 	Omissions []Omission // none, unless it is partial
 	Doubts    []string   `json:"-"` // what has had to be guessed, for the operator to read
+
+	ttls knownTTLs
 }
 
 // Size is an amount of data.

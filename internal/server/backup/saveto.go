@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -51,10 +50,8 @@ func SaveTo(ctx context.Context, named admin.Client, o SaveOptions, progress Pro
 	if c.status.Version.Active < version.Pledges {
 		return s, errNotFinalized
 	}
-	if o.To.S3 == nil {
-		if err := os.MkdirAll(o.To.Path, 0o700); err != nil {
-			return s, err
-		}
+	if err := o.To.Create(); err != nil {
+		return s, err
 	}
 	var parent Listed
 	if o.Incremental {
@@ -63,19 +60,28 @@ func SaveTo(ctx context.Context, named admin.Client, o SaveOptions, progress Pro
 		}
 	}
 	s.KeepHistory = *cmp.Or(o.KeepHistory, &parent.keepHistory)
-	// A backup is listed after its parent, whatever this machine's clock says.
-	stamp := max(time.Now().UTC().Format(idTime), parent.ID[:min(len(parent.ID), len(idTime))])
+	clocks, err := c.readClocks(ctx)
+	if err != nil {
+		return s, err
+	}
+	// The ID places a backup whose manifest cannot be read, so it goes by the nodes' clocks and not this machine's.
+	stamp := max(time.Now().Add(clocks.skew).UTC().Format(idTime), parent.stamp())
 	s.ID, s.Parent = stamp+"-"+rand.Text()[:8], parent.ID
 	if err := d.Put(ctx, s.ID+begunSuffix, nil); err != nil {
 		return s, d.unwritable(err)
 	}
+	unfinished := false // whether the nodes may have written pieces that no manifest lists
 	defer func() {
-		if err == nil || len(s.Pieces) == 0 {
+		if !unfinished {
 			_ = d.Remove(ctx, s.ID+begunSuffix) // it would only be listed
 		}
 	}()
 	err = c.atOneRevision(ctx, &s.Summary, kv.Revision(parent.Revision), func(v view) error {
-		err := v.export(ctx, d, &s, parent.Revision, progress)
+		err := v.checkHistory(ctx, parent.Revision, s.Revision)
+		if err == nil {
+			unfinished = true
+			err = v.export(ctx, d, &s, parent.Revision, progress)
+		}
 		switch {
 		case o.Incremental && errors.Is(err, rpctypes.ErrGRPCCompacted):
 			return fmt.Errorf("the history since backup %s has gone: its --keep-history of %v has passed, or there was a full disk, "+
@@ -89,13 +95,23 @@ func SaveTo(ctx context.Context, named admin.Client, o SaveOptions, progress Pro
 		if o.Incremental && len(s.Omissions) > 0 {
 			return fmt.Errorf("%v cannot be read: %s; try later, or save the rest without --incremental", s.Omissions[0].Range, s.Omissions[0].Why)
 		}
-		if err := d.writeManifest(ctx, &s); err != nil || v.systemDown || len(s.Omissions) > 0 {
+		if len(s.Pieces) == 0 {
+			_ = d.Put(ctx, s.ID+emptySuffix, nil) // only a clue, in case the manifest is lost
+		}
+		if err := d.writeManifest(ctx, &s); err != nil {
 			return d.unwritable(err)
 		}
+		if unfinished = false; len(s.Omissions) > 0 {
+			return nil
+		}
+		if v.systemDown {
+			s.KeepHistory = 0 // no pin can be recorded
+			return nil
+		}
 		// A destination has one pin, which each backup moves on.
-		id := xxhash.Sum64String(o.To.String()) | membership.ForNextBackup
+		id := xxhash.Sum64String(o.To.Identity()) | membership.ForNextBackup
 		pin := admin.GCPinRequest{ID: id, Revision: kv.Revision(s.Revision), Seconds: uint32(s.KeepHistory.Seconds())}
-		if err := c.post(ctx, "/api/gc-pin", pin); err != nil {
+		if err := c.setGCPin(ctx, pin); err != nil {
 			return fmt.Errorf("backup %s is whole, but the history for an incremental one is not being kept: %w", s.ID, err)
 		}
 		return nil
@@ -124,21 +140,19 @@ func (v view) export(ctx context.Context, d destination, s *Stored, after int64,
 		return err
 	}
 	if after != 0 {
-		if v.total = (Size{}); s.Revision <= after {
-			return rpctypes.ErrGRPCCompacted
-		}
-		if err := v.checkHistory(ctx, after); err != nil {
+		v.total = Size{}
+		if err := v.exportHistory(ctx, d, s, sites, kv.Revision(after)); err != nil {
 			return err
 		}
 	}
 	var mu sync.Mutex
-	voters := func(key string) []string { return groupOf(v.groups, key).VoterNodes } // which have all the history
-	return v.cluster.spread(ctx, v.spans, sites, voters, func(ctx context.Context, via *cluster, i int) error {
+	return v.cluster.spread(ctx, v.spans, sites, v.voters, func(ctx context.Context, via *cluster, i int) error {
 		var amid *admin.Range
 		for span, after, round := v.spans[i], kv.Revision(after), 0; !span.Empty(); {
 			var out exported
 			part, err := v.readFirst(ctx, via, span, func(ctx context.Context, n node, part keys.Span) error {
-				o, err := n.run(ctx, task{At: d.at, Backup: s.ID, Export: &export{rangeOf(part), after, kv.Revision(s.Revision), amid}})
+				e := export{Range: rangeOf(part), After: after, Revision: kv.Revision(s.Revision), Amid: amid}
+				o, err := n.run(ctx, task{At: d.at, Backup: s.ID, Export: &e})
 				out = o.Exported
 				return err
 			})
@@ -163,8 +177,16 @@ func (v view) export(ctx context.Context, d destination, s *Stored, after int64,
 	})
 }
 
-// checkHistory finds out, before anything is written, whether some group has given up a revision.
-func (v view) checkHistory(ctx context.Context, revision int64) error {
+// voters returns the nodes that have all the history of a key.
+func (v view) voters(key string) []string { return groupOf(v.groups, key).VoterNodes }
+
+// checkHistory finds out, before anything is written, whether some group has given up a revision, unless that is zero.
+func (v view) checkHistory(ctx context.Context, revision, present int64) error {
+	if revision == 0 {
+		return nil
+	} else if present <= revision {
+		return rpctypes.ErrGRPCCompacted
+	}
 	return v.eachSpan(ctx, func(ctx context.Context, n node, part keys.Span) error {
 		key, _ := bounds(part)
 		_, err := n.kv.Range(ctx, &pb.RangeRequest{Key: key, Revision: revision, CountOnly: true})

@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
@@ -29,6 +30,9 @@ type task struct {
 	At     bucket.Location `json:"at"`
 	Backup string          `json:"backup"`
 	Export *export         `json:"export,omitempty"`
+	// These two are inquiries, which need nothing else.
+	Clock bool         `json:"clock,omitempty"` // for the node's clock
+	Probe *admin.Range `json:"probe,omitempty"` // for a revision at or above every acknowledged write to some leases' rows
 
 	Piece     piece     `json:"piece"` // of an export, only the name
 	Selection selection `json:"selection"`
@@ -36,6 +40,9 @@ type task struct {
 }
 
 type outcome struct {
+	Clock  *clockReading `json:"clock,omitempty"`
+	Probed kv.Revision   `json:"probed,omitempty"`
+
 	Exported  exported `json:"exported"`
 	Contents  contents `json:"contents"`
 	Compacted bool     `json:"compacted,omitempty"`
@@ -73,6 +80,14 @@ func (n node) run(ctx context.Context, t task) (o outcome, err error) {
 	return o, nil
 }
 
+// inquire has a node answer an inquiry. One of an earlier release gives an outcome without the answer.
+func (c *cluster) inquire(ctx context.Context, n node, t task) (o outcome, err error) {
+	if c.status.Version.Active >= version.Pledges { // or else it may lack the call
+		err = n.admin.Exchange(ctx, "/api/backup-task", t, &o)
+	}
+	return o, err
+}
+
 // A Worker does a node's share of backups and restores. It keeps nothing between tasks.
 type Worker struct{ turns *semaphore.Weighted }
 
@@ -82,7 +97,15 @@ func NewWorker() Worker { return Worker{semaphore.NewWeighted(tasksPerNode)} }
 // Do does a task, which must have come from an operator.
 func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request json.RawMessage) (any, error) {
 	var t task
-	if json.Unmarshal(request, &t) != nil || !validID.MatchString(t.Backup) {
+	var o outcome
+	switch err := json.Unmarshal(request, &t); {
+	case err == nil && t.Clock:
+		o.Clock, err = local{l, store}.readClock(ctx)
+		return o, err
+	case err == nil && t.Probe != nil:
+		o.Probed, err = local{l, store}.probe(ctx, *t.Probe)
+		return o, err
+	case err != nil || !validID.MatchString(t.Backup):
 		return outcome{Refusal: "that is not a task of a backup"}, nil
 	}
 	if !l.Membership().Active(version.Pledges) {

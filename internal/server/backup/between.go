@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+)
+
+// between describes a revision that lies between an incremental backup and its parent. nearest is the last backup of any
+// kind at or before it.
+//
+// Users and roles are known only as of each backup. They are the nearest one's, unless only the later has Auth on: that may
+// have come before the moment, and keys have been written that rely on it.
+func (d destination) between(ctx context.Context, parent, nearest, later *Stored, revision int64) (s Summary, err error) {
+	s.Cluster, s.Revision, s.Auth = later.Cluster, revision, nearest.Auth
+	if later.Auth != nil && later.Auth.Enabled && (s.Auth == nil || !s.Auth.Enabled) {
+		s.Auth = later.Auth
+	}
+	if s.Leases, err = d.leasesAt(ctx, later, parent.Leases, revision); err != nil {
+		return s, err
+	}
+	if _, exact := later.History[leaseTable]; !exact {
+		s.ttls = knownTTLs{between: true, later: slices.Concat(nearest.Leases, later.Leases)}
+	}
+	_, exact := later.History[policyTable]
+	if s.Policies = nearest.Policies; exact {
+		if s.Policies, err = d.policiesAt(ctx, later, parent.Policies, revision); err != nil {
+			return s, err
+		}
+	}
+	return s, s.confine(later.Policies, exact)
+}
+
+// confine gives each prefix the policy that it has in a later backup, if that permits only some of its sites, own or
+// inherited. It never permits a site that was barred.
+//
+// Unless s has exactly the policies of its moment, either may have been in force then. So where each permits a site that
+// the other bars, only the sites of both are left, if those are enough to survive the loss of one.
+func (s *Summary) confine(later []admin.Policy, exact bool) error {
+	before, beforeErr := sitesOf(s.Policies)
+	after, afterErr := sitesOf(later)
+	if err := cmp.Or(beforeErr, afterErr); err != nil {
+		return err
+	}
+	var prefixes []string
+	for _, p := range slices.Concat(s.Policies, later) {
+		prefix, _ := p.Prefix.Bytes() // sitesOf has read it
+		prefixes = append(prefixes, prefix)
+	}
+	slices.Sort(prefixes) // so each comes after those that it inherits from
+	confined := before
+	for _, prefix := range slices.Compact(prefixes) {
+		key, quoted := keys.User(prefix), admin.Quote(prefix)
+		sites, next := before.For(key).Sites, after.For(key).Sites
+		both := slices.DeleteFunc(slices.Clone(next), func(site plan.Site) bool { return !before.For(key).Permits(site) })
+		p := policyOf(s.Policies, quoted)
+		switch {
+		case len(next) == 0, len(sites) > 0 && len(both) == len(sites):
+		case len(both) == len(next):
+			if sites = next; len(after.Get(prefix).Sites) > 0 {
+				p = policyOf(later, quoted)
+			}
+		case !exact && len(both) >= (policy.Policy{Survive: policy.SurviveSite}).Need(nil).Sites:
+			s.Doubts = append(s.Doubts, fmt.Sprintf(`the prefix "%s" had the sites %v or %v then, so it has only %v; `+
+				"set its policy again", quoted, sites, next, both))
+			sites = both
+		case !exact:
+			s.Doubts = append(s.Doubts, fmt.Sprintf(`the prefix "%s" had the sites %v or %v then, and has the former`, quoted, sites, next))
+		}
+		if len(p.Sites) > 0 || !slices.Equal(confined.For(key).Sites, sites) {
+			p.Sites, confined = sites, confined.With(policy.Policy{Prefix: prefix, Sites: sites})
+		}
+		if !confined.For(key).Permits(p.PinLeader) {
+			p.PinLeader = ""
+		}
+		if !reflect.DeepEqual(p, policyOf(s.Policies, quoted)) {
+			s.Policies = withPolicy(s.Policies, p)
+		}
+	}
+	return nil
+}
+
+// policyOf returns what has been set on exactly one prefix.
+func policyOf(all []admin.Policy, prefix admin.Key) admin.Policy {
+	if i := slices.IndexFunc(all, func(p admin.Policy) bool { return p.Prefix == prefix }); i >= 0 {
+		return all[i]
+	}
+	return admin.Policy{Prefix: prefix}
+}
+
+// withPolicy returns a new list, in order of prefix, in which p replaces the policy of its prefix. One that sets nothing is
+// left out.
+func withPolicy(all []admin.Policy, p admin.Policy) []admin.Policy {
+	all = slices.DeleteFunc(slices.Clone(all), func(other admin.Policy) bool { return other.Prefix == p.Prefix })
+	if p.Survive == "" && p.Pin == "" && p.PinLeader == "" && len(p.Protocols)+len(p.Sites) == 0 {
+		return all
+	}
+	i, _ := slices.BinarySearchFunc(all, p, func(a, b admin.Policy) int {
+		left, _ := a.Prefix.Bytes() // sitesOf refuses one that cannot be read
+		right, _ := b.Prefix.Bytes()
+		return cmp.Compare(left, right)
+	})
+	return slices.Insert(all, i, p)
+}
