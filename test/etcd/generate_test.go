@@ -219,6 +219,21 @@ func (g *generator) wideTxn() *pb.TxnRequest {
 	return &pb.TxnRequest{Success: append(reads(outer), nested)}
 }
 
+// recreation deletes from some key to the end, puts that key and some others, and reads them all.
+func (g *generator) recreation() *pb.TxnRequest {
+	first := pick(g, g.keys...)
+	deletion := &pb.DeleteRangeRequest{Key: []byte(first), RangeEnd: []byte{0}, PrevKv: g.oneIn(2)}
+	ops := []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}}
+	for _, key := range g.keys {
+		if key == first || g.oneIn(2) {
+			put := &pb.PutRequest{Key: []byte(key), Value: g.value(), PrevKv: g.oneIn(2)}
+			ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+		}
+	}
+	read := &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}
+	return &pb.TxnRequest{Success: append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: read}})}
+}
+
 // spareEtcd changes what would crash etcd 3.7. Its checks let a transaction put a key that it has
 // deleted, if the delete runs to the end of the keys. It then dies if the put keeps the key's value
 // or lease, or if the key is read after a compaction at exactly that transaction's revision.

@@ -232,6 +232,36 @@ func TestWatchesAreTheSameAsEtcds(t *testing.T) {
 	}
 }
 
+// Random requests seldom delete a key and put it again, since etcd allows that only after a delete to the end of the keys.
+func TestKeysThatAreDeletedAndPutAtOnceAreTheSameAsEtcds(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 2, "genoa")
+	p := newPair(t, s.Nodes()[0].Client)
+	g, ours, etcds := &p.generator, openWatchStream(t, s.Nodes()[0].Client), openWatchStream(t, p.etcdAddress)
+	all := &pb.WatchCreateRequest{RangeEnd: []byte{0}, PrevKv: true}
+	p.expectSameMessage("watching the present", ours.create(all), etcds.create(all))
+	g.chooseKeys()
+	s.splitFurther(g)
+	for range 100 {
+		p.expectSame(&pb.PutRequest{Key: []byte(pick(g, g.keys...)), Value: g.value()}, false)
+		p.expectSame(g.recreation(), false)
+	}
+	for stream, first := range map[*watchStream]int64{ours: p.revisions.ours[1], etcds: 2} {
+		stream.create(&pb.WatchCreateRequest{RangeEnd: []byte{0}, PrevKv: true, StartRevision: first})
+	}
+	ours.catchUp(p.revisions.highest)
+	etcds.catchUp(p.revisions.newest())
+	for id := range int64(2) {
+		got, want := ours.events[id], netEffects(etcds.events[id])
+		if len(got) != len(want) || len(want) < 200 {
+			t.Fatalf("watch %d had %d events, and etcd's had %d", id, len(got), len(want))
+		}
+		for i := range want {
+			p.expectSameMessage(fmt.Sprint("event ", i, " of watch ", id), got[i], want[i])
+		}
+	}
+}
+
 // netEffects turns etcd's events, one for each operation, into one for each key that a transaction has changed, in order of key.
 func netEffects(events []*mvccpb.Event) []*mvccpb.Event {
 	events = slices.Clone(events)

@@ -19,7 +19,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
@@ -81,10 +80,7 @@ func (c *cluster) atOneRevision(ctx context.Context, s *Summary, since kv.Revisi
 	defer release()
 
 	v := view{r, groups, spans, total, systemDown}
-	if s.Revision, s.Time, err = v.revision(ctx); err != nil {
-		return err
-	}
-	if err := v.raiseToLeases(ctx, &s.Manifest); err != nil {
+	if err := v.takeRevision(ctx, &s.Manifest); err != nil {
 		return err
 	}
 	clocks, err := c.readClocks(ctx)
@@ -93,9 +89,6 @@ func (c *cluster) atOneRevision(ctx context.Context, s *Summary, since kv.Revisi
 	}
 	clocks.date(&s.Manifest)
 	s.Cluster = c.status.Cluster
-	if err := c.get(ctx, "/api/policies", &s.Policies); err != nil {
-		return err
-	}
 	if s.Auth, err = c.rules(ctx, systemDown); err != nil {
 		return err
 	}
@@ -192,53 +185,6 @@ func (c *cluster) setGCPin(ctx context.Context, pin admin.GCPinRequest) error {
 		}
 		return err
 	})
-}
-
-// revision returns one that is at or above every write acknowledged so far, of the keys in reach. No one
-// node knows that, but the header of a read is at or above every write to the keys that it read.
-// It also returns a time by which the cluster had reached that revision.
-func (v view) revision(ctx context.Context) (int64, time.Time, error) {
-	var mu sync.Mutex
-	newest, at := int64(v.cluster.status.Revision), time.Now()
-	read := func(ctx context.Context, n node, part keys.Span) error {
-		key, end := bounds(part)
-		// This fails at the first key, and so reads the span without going through it.
-		never := &pb.Compare{
-			Key: key, RangeEnd: end,
-			Target: pb.Compare_VERSION, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_Version{},
-		}
-		response, err := n.kv.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{never}})
-		mu.Lock()
-		defer mu.Unlock()
-		if revision := response.GetHeader().GetRevision(); revision > newest {
-			newest, at = revision, time.Now()
-		}
-		return err
-	}
-	err := v.eachSpan(ctx, read)
-	return newest, at.UTC(), err
-}
-
-// raiseToLeases does the same for the grants and ends of leases, whose rows etcd's API cannot name.
-func (v view) raiseToLeases(ctx context.Context, m *Manifest) error {
-	v.spans = []keys.Span{ttl.Rows()}
-	return v.eachSpan(ctx, func(ctx context.Context, n node, part keys.Span) error {
-		o, err := v.cluster.inquire(ctx, n, task{Probe: new(rangeOf(part))})
-		if int64(o.Probed) > m.Revision {
-			m.Revision, m.Time = int64(o.Probed), time.Now().UTC()
-		}
-		return err
-	})
-}
-
-// probe is a node's part in that.
-func (n local) probe(ctx context.Context, rows admin.Range) (kv.Revision, error) {
-	span, err := rows.Span()
-	if span = span.Intersect(ttl.Rows()); err != nil || span.Empty() {
-		return 0, errBadRange
-	}
-	result, err := n.do(ctx, &kv.Txn{If: []kv.Compare{{Span: span, Target: kv.TargetVersion, Relation: kv.Less}}})
-	return result.Revision, err
 }
 
 // eachSpan makes a small read of each part of each span that has not been left out.

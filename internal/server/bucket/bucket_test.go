@@ -44,3 +44,10 @@ func TestNoNameLeavesADirectoryOrReplacesAFile(t *testing.T) {
 		t.Errorf("a second put gave %v, and left %q", err, data)
 	}
 }
+
+func TestOnePathInTwoStoresIsTwoBuckets(t *testing.T) {
+	at := func(endpoint string) string { return Location{Path: "name", S3: &S3{Endpoint: endpoint}}.Identity() }
+	if one := at("http://127.0.0.1:1"); one == at("http://127.0.0.1:2") || one != at("HTTP://127.0.0.1:1/") {
+		t.Errorf("%s is not told from other stores, or is from itself", one)
+	}
+}
