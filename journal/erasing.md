@@ -17,7 +17,7 @@ With three quarters of 286 MiB deleted key by key, 100 MiB were left 8 s later. 
 A sweep that compacted by itself, as the first after a restart does, used to leave no note. So a node that was killed just after a delete kept its log: 269 MB in [the ninth audit](ninth-audit.md).
 It now notes the bytes, with no span to compact again. It does not on a full disk, where the log needs the files that it reuses.
 
-The notes are in memory. A clean stop in the 10 s after a sweep loses them, and that room waits for writes, or for a full disk.
+The notes were at first only in memory, and [a restart lost them](bug-room-after-a-restart.md).
 
 ## Erasure
 

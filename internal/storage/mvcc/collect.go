@@ -61,6 +61,9 @@ func (s *Store) collect(span keys.Span, gcThreshold kv.Revision, again bool) (Us
 		} else {
 			s.garbage.add(piece, c.dropped, c.usage.TotalBytes-kept)
 		}
+		if err == nil {
+			err = s.saveGarbage(span)
+		}
 		if err != nil {
 			return Usage{}, err
 		}
@@ -91,6 +94,10 @@ func (c *collector) collectPiece(span keys.Span) (keys.Span, error) {
 // compact pushes all the rows of span down to the last level that has any.
 func (s *Store) compact(ctx context.Context, span keys.Span) error {
 	lower, upper := bounds(tableVersions, span)
+	return s.compactRows(ctx, lower, upper)
+}
+
+func (s *Store) compactRows(ctx context.Context, lower, upper []byte) error {
 	// Pebble picks that level before it starts, and its own compactions may meanwhile go deeper.
 	for range 2 {
 		if err := s.db.Compact(ctx, lower, upper, false); err != nil {

@@ -2,9 +2,11 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,6 +39,13 @@ func (s *Store) Erase(ctx context.Context, set keys.Set) error {
 			return err
 		}
 	}
+	// The rows that come before the versions name keys too: deleted spans, and the earlier states of groups.
+	others := func(ctx context.Context) error {
+		return s.compactRows(ctx, appendPrefix(nil, 1, ""), appendPrefix(nil, tableVersions, ""))
+	}
+	if err := s.interruptible(ctx, others); err != nil {
+		return err
+	}
 	var old map[sharedFile]bool
 	usesOld := func(table pebble.SSTableInfo) bool {
 		for file := range sharedFiles(table) {
@@ -47,8 +56,7 @@ func (s *Store) Erase(ctx context.Context, set keys.Set) error {
 		return false
 	}
 	for {
-		for s.frugal.Load() && pause(ctx, time.Second) == nil { // a copy takes room until the original has gone
-		}
+		s.awaitRoom(ctx) // a copy takes room until the original has gone
 		began, found := time.Now(), false
 		err := s.interruptible(ctx, func(ctx context.Context) error {
 			levels, err := s.db.SSTables()
@@ -63,12 +71,53 @@ func (s *Store) Erase(ctx context.Context, set keys.Set) error {
 			}
 			return err
 		})
-		if err == nil && found {
+		if err == nil && !found {
+			return s.replaceManifests(ctx)
+		} else if err == nil {
 			err = pause(ctx, time.Since(began))
 		}
-		if err != nil || !found {
+		if err != nil {
 			return err
 		}
+	}
+}
+
+// replaceManifests returns once the present manifests have been deleted. They name the first and last key of every table
+// that they ever listed. Pebble deletes files in order, so the tables that it has finished with have then gone too.
+//
+// Pebble cannot be asked for a new manifest, and keeps the last but one. So this fills two, by flushing tables that have
+// only the tombstone of a long key that no row has.
+func (s *Store) replaceManifests(ctx context.Context) error {
+	filler := appendPrefix(nil, tableErased, strings.Repeat("-", keys.MaxBytes))
+	s.separation.window.Store(&window{before: filler, after: filler})
+	defer s.separation.window.Store(nil)
+	var last uint64
+	for gone := false; !gone; {
+		s.awaitRoom(ctx)
+		began := time.Now()
+		err := s.interruptible(ctx, func(context.Context) error {
+			numbers, err := manifestNumbers(s.options.FS, s.health.dir)
+			if err != nil {
+				return err
+			}
+			last = cmp.Or(last, numbers[len(numbers)-1])
+			if gone = numbers[0] > last; gone {
+				return nil
+			}
+			return errors.Join(s.db.Delete(filler, pebble.NoSync), s.flush())
+		})
+		if err == nil {
+			err = pause(ctx, time.Since(began))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) awaitRoom(ctx context.Context) {
+	for s.frugal.Load() && pause(ctx, time.Second) == nil {
 	}
 }
 
@@ -187,17 +236,20 @@ func (s *separation) cutAtWindow(start []byte) (_ pebble.SpanPolicy, end []byte,
 
 // Erased returns what SetErased was last given.
 func (s *Store) Erased() (set keys.Set, err error) {
-	err = s.health.do(func() error {
-		value, closer, err := s.db.Get(appendPrefix(nil, tableErased, ""))
-		if errors.Is(err, pebble.ErrNotFound) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		defer closer.Close()
-		return codec.Unmarshal(clone(value), &set)
-	})
+	err = s.health.do(func() error { return s.readSoleRow(tableErased, &set) })
 	return set, err
+}
+
+// readSoleRow decodes the one row of a table, if it has been written.
+func (s *Store) readSoleRow(table byte, into codec.Value) error {
+	value, closer, err := s.db.Get(appendPrefix(nil, table, ""))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	return codec.Unmarshal(clone(value), into)
 }
 
 // SetErased records the keys of which the node's disk is known to have nothing. It becomes durable as any other write does.

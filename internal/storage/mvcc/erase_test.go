@@ -102,6 +102,35 @@ func TestErasedKeysAreInNoFileAndTheirNeighboursAreWhole(t *testing.T) {
 	}
 }
 
+// Pebble's manifest has the first and last key of every table that it has ever listed.
+func TestErasedKeysNamesAreInNoFile(t *testing.T) {
+	t.Parallel()
+	for _, neighbours := range [][]string{nil, {"a/"}, {"a/", "z/"}} {
+		fs, span := vfs.NewMem(), keys.Prefix("m/")
+		s := openSmall(t, fs)
+		var names [][]byte
+		for round := range kv.Revision(6) {
+			name := "m/" + rand.Text()
+			names = append(names, []byte(name))
+			for _, prefix := range append([]string{name}, neighbours...)[:1+int(round)%(len(neighbours)+1)] {
+				putRandom(t, s, prefix, round+1, 20, 2*separateBytes)
+			}
+			if must(t, s.Flush()); round == 2 {
+				must(t, s.Close())
+				s = openSmall(t, fs)
+			}
+		}
+		// A group's state and a deleted span name keys too, and may be in tables that have no version.
+		state := Change{States: map[plan.GroupID][]byte{7: names[0]}}
+		must(t, errors.Join(s.Save(state), s.Delete(keys.Prefix(string(names[1])), 9), s.Flush()))
+		must(t, errors.Join(s.Save(Change{Clear: []keys.Span{span}}), s.Flush(), s.compact(t.Context(), span)))
+		must(t, errors.Join(s.Save(Change{Forget: []plan.GroupID{7}}), s.Flush(), s.Erase(t.Context(), keys.Set{span})))
+		if file := fileWith(s, fs, names); file != "" {
+			t.Errorf("beside %v, %s still has a key's name", neighbours, file)
+		}
+	}
+}
+
 func TestOnlyAQuietStoreIsCompactedForItsGarbage(t *testing.T) {
 	t.Parallel()
 	var g garbage

@@ -37,6 +37,7 @@ const (
 	tableFence     = 'f' // one empty row: see tableSet.ingest
 	tableStates    = 's' // one row for each group
 	tableErased    = 't' // one row: see Store.Erased
+	tableGarbage   = 'u' // at most one row: see Store.saveGarbage
 	tableVersions  = 'v'
 )
 

@@ -50,6 +50,20 @@ func manifestNumber(files vfs.FS, path string) uint64 {
 	return 0
 }
 
+// manifestNumbers returns those of an open store, in order. There is at least one.
+func manifestNumbers(files vfs.FS, dir string) (numbers []uint64, err error) {
+	names, err := files.List(dir)
+	for _, name := range names {
+		if number := manifestNumber(files, name); number != 0 {
+			numbers = append(numbers, number)
+		}
+	}
+	if slices.Sort(numbers); err == nil && len(numbers) == 0 {
+		err = damagef("its manifest is missing")
+	}
+	return numbers, err
+}
+
 // A manifest is the one that the marker names. The zero value is that of a store which is yet to be made.
 type manifest struct {
 	path      string

@@ -179,6 +179,28 @@ func TestNoLossOfPowerIsTakenForDamage(t *testing.T) {
 	}
 }
 
+func TestNoLossOfPowerWhileAManifestIsReplacedLosesAKey(t *testing.T) {
+	t.Parallel()
+	c, fs := newCrashes()
+	store := openSmall(t, fs)
+	fill(t, store, "k", 4, 1, 2*separateBytes)
+	must(t, store.Flush())
+	c.recording.Store(true)
+	must(t, store.replaceManifests(t.Context()))
+	must(t, store.Close())
+	for i, disk := range c.disks {
+		store, err := Open("store", Options{FS: disk, Small: true})
+		if err != nil {
+			t.Fatalf("after cut %d of %d: %v", i, len(c.disks), err)
+		}
+		if usage, err := store.Collect(everything, 0); err != nil || usage.LiveKeys != 4 {
+			t.Fatalf("after cut %d of %d there are %d keys: %v", i, len(c.disks), usage.LiveKeys, err)
+		}
+		must(t, store.Close())
+		c.disks[i] = nil
+	}
+}
+
 // A process that is killed may leave an end of the manifest in the page cache, and the power may fail in the next start.
 func TestAnUnsyncedEndOfTheManifestIsNotWitnessed(t *testing.T) {
 	c, fs := newCrashes()

@@ -2,8 +2,12 @@ package mvcc
 
 import (
 	"context"
+	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
 
@@ -25,6 +29,63 @@ type garbage struct {
 	spans   keys.Set
 	bytes   int64
 	written int64 // the backlog's count, at the last take
+
+	saved garbageNote
+}
+
+// A garbageNote is what a restart must know of the garbage. Its spans are those of whole sweeps, so it names no key but
+// the bounds of groups.
+type garbageNote struct {
+	spans keys.Set
+	bytes int64
+}
+
+// Code implements codec.Value.
+func (n *garbageNote) Code(c *codec.Coder) {
+	codec.Struct(c, 1, &n.spans)
+	codec.Int(c, 2, &n.bytes)
+}
+
+// saveGarbage adds the garbage in a sweep's span to the note. That becomes durable as the dropping of the rows does.
+func (s *Store) saveGarbage(swept keys.Span) error {
+	g := &s.garbage
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.bytes < minReclaimBytes {
+		return nil
+	}
+	note := garbageNote{g.saved.spans, max(g.saved.bytes, g.bytes)}
+	if len(g.spans.Within(swept)) > 0 {
+		note.spans = keys.NewSet(append(slices.Clone(note.spans), swept)...)
+	}
+	return g.save(s.db, note)
+}
+
+// forgetGarbage removes from the note what has been reclaimed, or made up for by writes.
+func (s *Store) forgetGarbage() error {
+	g := &s.garbage
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.bytes < minReclaimBytes {
+		return g.save(s.db, garbageNote{})
+	}
+	done := func(span keys.Span) bool { return len(g.spans.Within(span)) == 0 }
+	return g.save(s.db, garbageNote{slices.DeleteFunc(slices.Clone(g.saved.spans), done), g.bytes})
+}
+
+func (g *garbage) save(db *pebble.DB, note garbageNote) error {
+	if note.bytes == g.saved.bytes && slices.Equal(note.spans, g.saved.spans) {
+		return nil
+	}
+	g.saved = note
+	return db.Set(appendPrefix(nil, tableGarbage, ""), codec.Marshal(&note), pebble.NoSync)
+}
+
+func (s *Store) loadGarbage() error {
+	g := &s.garbage
+	err := s.readSoleRow(tableGarbage, &g.saved)
+	g.spans, g.bytes = slices.Clone(g.saved.spans), g.saved.bytes
+	return err
 }
 
 // add is given an empty span for what has been compacted already. Those bytes still count, since the log may have them.
@@ -53,8 +114,12 @@ func (g *garbage) take(written int64) (spans keys.Set, due bool) {
 }
 
 // Reclaim frees the room of what has been collected, unless writes will soon do so, and reports whether it did, or
-// a sweep already had. It should be called every ten seconds or so.
+// a sweep already had. It should be called every ten seconds or so. If the store is closed before the next call, the work
+// is due again once it has been opened, since the caller may not have finished its own part.
 func (s *Store) Reclaim(ctx context.Context) (bool, error) {
+	if err := s.health.do(s.forgetGarbage); err != nil {
+		return false, err
+	}
 	spans, due := s.garbage.take(s.backlog.written.Load())
 	for _, span := range spans {
 		if err := s.interruptible(ctx, func(ctx context.Context) error { return s.compact(ctx, span) }); err != nil {

@@ -132,7 +132,7 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	deleted, err := loadDeletions(s.db)
 	s.overlay.Store(&overlay{deletions: deleted})
 	s.cache = newCache(t, s.overlay.Load())
-	if err = cmp.Or(err, s.options.FS.RemoveAll(s.importDir())); err != nil {
+	if err = cmp.Or(err, s.loadGarbage(), s.options.FS.RemoveAll(s.importDir())); err != nil {
 		return nil, errors.Join(s.health.fail(err), s.Close()) // the first report of damage is the plain one
 	}
 	return s, nil
