@@ -150,8 +150,8 @@ func TestAPrefixIsRestoredIntoALiveClusterAsOfAnyMoment(t *testing.T) {
 	}
 	leases, err := s.kv.Leases(ctx)
 	must(t, err)
-	lease, err := s.kv.TimeToLive(ctx, lasting.ID, clientv3.WithAttachedKeys())
-	if must(t, err); len(leases.Leases) != 1 || lease.GrantedTTL != 2000 || len(lease.Keys) != 1 {
+	lease, err := s.kv.TimeToLive(ctx, clientv3.LeaseID(s.records("ship/2/2", 0)["ship/2/2"].Lease), clientv3.WithAttachedKeys())
+	if must(t, err); len(leases.Leases) != 1 || lease.ID == lasting.ID || lease.GrantedTTL != 2000 || len(lease.Keys) != 1 {
 		t.Errorf("the leases are %v, and the lasting one is %+v", leases.Leases, lease)
 	}
 	s.does(s.kv.RoleGet(ctx, "tracking"))
@@ -159,7 +159,8 @@ func TestAPrefixIsRestoredIntoALiveClusterAsOfAnyMoment(t *testing.T) {
 
 func TestAnInterruptedRestoreResumesAndOverwritesNoClient(t *testing.T) {
 	t.Parallel()
-	s, dir := start(t, "a"), t.TempDir()
+	s, network := startBehindRelay(t)
+	through, dir := network.relayAdmin(s), t.TempDir()
 	s.succeeds("split", "key/3")
 	s.fill("key/", "first")
 	full := s.saveTo(dir, false, quiet)
@@ -167,21 +168,30 @@ func TestAnInterruptedRestoreResumesAndOverwritesNoClient(t *testing.T) {
 	s.clear("key/1")
 	s.saveTo(dir, true, quiet)
 	want := s.contents(0)
-	interrupt := func(after int64) {
+	interrupt := func(after int64) { // so many of its two pages
 		s.clear("key/")
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		options := backup.RestoreOptions{From: bucket.Location{Path: dir}, Prefix: "key/"}
-		_, err := backup.Restore(ctx, s.admin, options, func(stage string, done, _ backup.Size) {
-			if stage == "restoring" && done.Keys > after {
-				cancel()
+		var mu sync.Mutex
+		network.setMeddle(func(_ string, request []byte, send func() error) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if !strings.Contains(string(request), `"ingest"`) {
+				return send()
 			}
+			if after--; after <= 0 {
+				defer cancel()
+			}
+			if after < 0 {
+				return context.Canceled
+			}
+			return send()
 		})
-		if !errors.Is(err, context.Canceled) {
+		if _, err := backup.Restore(ctx, through, fromDirectory(dir, "key/", ""), quiet); !errors.Is(err, context.Canceled) {
 			t.Fatal(err)
 		}
 	}
-	for _, after := range []int64{0, 500} {
+	for after := range int64(3) {
 		interrupt(after)
 		s.refuses("is unfinished", "restore", "--from", dir, "--prefix", "key/", "--as-of", full.ID)
 		s.succeeds("restore", "--from", dir, "--prefix", "key/")

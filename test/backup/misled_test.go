@@ -243,7 +243,7 @@ func TestAGuardThatIsInDoubtIsNotPutAgain(t *testing.T) {
 	source.put("key", "saved")
 	target, network := startBehindRelay(t)
 	for _, applied := range []bool{false, true} {
-		puts := network.failOnce(pb.KV_Put_FullMethodName, "", applied, rpctypes.ErrGRPCTimeout)
+		puts := network.failOnce(pb.KV_Txn_FullMethodName, stakeText, applied, rpctypes.ErrGRPCTimeout)
 		_, err := backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: source.save()}, quiet)
 		want := map[string]string{}
 		if applied {

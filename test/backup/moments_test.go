@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,22 +51,22 @@ func TestAnIncrementalBackupHasATransactionOfAnySize(t *testing.T) {
 }
 
 // A node that was paused may take up its task after the restore has ended. The task is as large as any: a piece of the
-// smallest changes names two leases for each.
+// smallest changes names a lease for each.
 func TestALateTaskOfARestoreUndoesNothing(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, "a"), t.TempDir()
 	s.put("key", "saved")
 	full := s.saveTo(dir, false, quiet)
 	s.clear("key")
-	var ended []int64
-	if !labtest.Race() { // which takes 15 s to read them
-		ended = slices.Repeat([]int64{1 << 62}, 1<<18)
+	leases := make(map[int64][2]int64)
+	for id := int64(1 << 62); len(leases) < 1<<18 && !labtest.Race(); id++ { // which takes 15 s to read them
+		leases[id] = [2]int64{id, full.Revision}
 	}
 	ingest := func(guard int64) error {
-		return s.admin.Post(t.Context(), "/api/backup-task", map[string]any{
-			"at": bucket.Location{Path: dir}, "backup": full.ID, "piece": full.Pieces[0],
-			"ingest": map[string]any{"Guard": map[string]any{"Key": []byte("guard"), "Revision": guard}, "Ended": ended},
-		})
+		return s.admin.Post(t.Context(), "/api/backup-task", map[string]any{"at": bucket.Location{Path: dir}, "restore": map[string]any{
+			"backup": full.ID, "piece": full.Pieces[0],
+			"ingest": map[string]any{"Guard": map[string]any{"Key": []byte("guard"), "Revision": guard}, "AsOf": 1, "Leases": leases},
+		}})
 	}
 	earlier, later := s.put("guard", ""), s.put("guard", "")
 	if err := ingest(earlier); err == nil || !strings.Contains(err.Error(), "a later attempt") {
@@ -75,7 +74,7 @@ func TestALateTaskOfARestoreUndoesNothing(t *testing.T) {
 	}
 	s.has(map[string]string{"guard": ""})
 	must(t, ingest(later))
-	s.has(map[string]string{"guard": "", "key": "saved"})
+	s.has(map[string]string{"guard": "", fmt.Sprint("guard", later, "-0"): "0 1 1", "key": "saved"})
 	s.clear("")
 	_ = ingest(later)
 	s.has(nil)

@@ -33,7 +33,7 @@ func (s *server) rootOnly(next http.Handler) http.Handler {
 // forOutages reports whether a call is one by which an operator sees or ends an outage. It cannot wait for the
 // present rules.
 func forOutages(r *http.Request) bool {
-	if r.URL.Path == "/api/auth" {
+	if r.URL.Path == "/api/auth" || r.URL.Path == "/api/restore" {
 		return false
 	}
 	return r.Method == http.MethodGet || r.URL.Path == "/api/recover" || r.URL.Path == "/api/init" || r.URL.Path == "/api/listen"
@@ -89,11 +89,11 @@ func (s *server) exportRules(w http.ResponseWriter, r *http.Request) {
 
 // bodyLimit leaves room for the JSON of the most users and roles that a cluster can have.
 func bodyLimit(r *http.Request) int64 {
-	if r.URL.Path == "/api/auth" {
+	if r.URL.Path == "/api/auth" || r.URL.Path == "/api/restore" {
 		return 6 * auth.MaxBytes
 	}
-	if r.URL.Path == "/api/backup-task" { // which may list two leases for each change of a piece
-		return 12 * maxBodyBytes
+	if r.URL.Path == "/api/backup-task" { // which may list a lease for each record of a piece
+		return 18 * maxBodyBytes
 	}
 	return maxBodyBytes
 }

@@ -33,13 +33,20 @@ func (s *server) listLeases(ctx context.Context, l *loop.Loop, r ListLeasesReque
 	return page, err
 }
 
-// restoreLeases serves one of the two steps by which a restore makes its leases.
+func checkLeases(leases []ttl.Lease) error {
+	for _, lease := range leases {
+		if lease.ID == 0 || lease.TTL < ttl.MinTTL || lease.TTL > ttl.MaxTTL {
+			return bad("no lease can have the ID %d and a TTL of %d", lease.ID, lease.TTL)
+		}
+	}
+	return nil
+}
+
+// restoreLeases serves one of the two steps by which the command of an earlier release makes a restore's leases.
 func (s *server) restoreLeases(step func(ttl.Store, []ttl.Lease) error) func(context.Context, *loop.Loop, []ttl.Lease) error {
 	return func(ctx context.Context, l *loop.Loop, leases []ttl.Lease) error {
-		for _, lease := range leases {
-			if lease.ID == 0 || lease.TTL < ttl.MinTTL || lease.TTL > ttl.MaxTTL {
-				return bad("no lease can have the ID %d and a TTL of %d", lease.ID, lease.TTL)
-			}
+		if err := checkLeases(leases); err != nil {
+			return err
 		}
 		if err := s.Leases(l).Use(ctx); err != nil {
 			return err

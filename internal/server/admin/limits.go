@@ -14,9 +14,14 @@ import (
 type Limits struct {
 	MaxRequestBytes int    `json:"max_request_bytes"`
 	RoomBytes       *int64 `json:"room_bytes,omitempty"` // of data, before it refuses puts; left out if that is not known
+	Restores        bool   `json:"restores,omitempty"`   // whether it takes a RestoreStep, as those of earlier releases do not
 }
 
-func (s *server) limits(_ context.Context, l *loop.Loop) (Limits, error) { return s.Limits(l), nil }
+func (s *server) limits(_ context.Context, l *loop.Loop) (Limits, error) {
+	limits := s.Limits(l)
+	limits.Restores = true
+	return limits, nil
+}
 
 // checkPolicies returns the refusal that setting some policies, whole and in order, would meet.
 func checkPolicies(ctx context.Context, l *loop.Loop, listed []Policy) error {

@@ -109,6 +109,8 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/leases/list", exchange(s, s.listLeases))
 	api.Handle("POST /api/leases/hold", post(s, s.restoreLeases(ttl.Hold)))
 	api.Handle("POST /api/leases/start", post(s, s.restoreLeases(ttl.Start)))
+	api.Handle("GET /api/restore", get(s, s.restoreNotes))
+	api.HandleFunc("POST /api/restore", s.restoreStep)
 	api.HandleFunc("GET /api/auth", s.exportRules)
 	api.HandleFunc("POST /api/auth", s.importRules)
 	api.Handle("GET /api/nodes", get(s, s.nodes))

@@ -3,9 +3,11 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
@@ -39,46 +41,92 @@ func hasSystemDown(groups []admin.Group) bool {
 	return slices.ContainsFunc(groups, func(g admin.Group) bool { return g.System && g.Down })
 }
 
-// checkRules fails if a backup's users and roles could not be added to the cluster's, or would shut the restore out.
-func (c *cluster) checkRules(ctx context.Context, saved *auth.Rules) error {
-	if saved == nil {
-		return nil
-	}
-	var own auth.Rules
-	if err := c.get(ctx, "/api/auth", &own); err != nil {
-		return err
-	}
-	if as := c.nodes[0].admin; saved.Enabled && !own.Enabled && as.TLS == nil && !saved.IsRoot(as.User, as.Password) {
-		return errors.New("the backup has Auth on, so give --user NAME:PASSWORD of one of its users with the role " +
-			"root; or enable Auth on this cluster first, whose user root is then kept")
-	}
-	return own.CheckImport(saved)
+func hashUser(name string, u auth.User) uint64 {
+	return xxhash.Sum64(fmt.Appendf(nil, "user %q %x %q", name, u.Hash, u.Roles))
 }
 
-// rolesFor returns the rules that a restore of one span adds: the saved roles that name its keys, and that the cluster
-// lacks. It adds no users and does not turn Auth on, since either would change who may use the other keys.
-func (c *cluster) rolesFor(ctx context.Context, span keys.Span, saved *auth.Rules) (*auth.Rules, error) {
-	if saved == nil {
-		return nil, nil
+func hashRole(name string, held []auth.Permission) uint64 {
+	text := fmt.Appendf(nil, "role %q", name)
+	for _, p := range held {
+		text = fmt.Appendf(text, " %q %q %d", p.Key, p.End, p.Access)
 	}
-	var own auth.Rules
-	if err := c.get(ctx, "/api/auth", &own); err != nil {
-		return nil, err
+	return xxhash.Sum64(text)
+}
+
+// addRules fails if a backup's users and roles, which may be nil, could not be added to the cluster's, or would shut the
+// restore out. It takes over own.
+func (s *settings) addRules(prefix []byte, saved, own *auth.Rules, as admin.Client) error {
+	step := new(admin.RulesStep)
+	switch enables := saved != nil && saved.Enabled && !own.Enabled; {
+	case saved == nil:
+	case enables && len(prefix) > 0:
+		return errors.New("the backup has Auth on, so enable Auth on this cluster first")
+	case enables && as.TLS == nil && !saved.IsRoot(as.User, as.Password):
+		return errors.New("the backup has Auth on, so give --user NAME:PASSWORD of one of its users with the role " +
+			"root; or enable Auth on this cluster first, whose user root is then kept")
+	case len(prefix) > 0: // it adds no users and does not turn Auth on, since either would change who may use the other keys
+		span := keys.Prefix(keys.User(string(prefix)))
+		step.Add.Roles = maps.Clone(saved.Roles)
+		maps.DeleteFunc(step.Add.Roles, func(_ string, held []auth.Permission) bool {
+			return !slices.ContainsFunc(held, func(p auth.Permission) bool { return p.Overlaps(span) })
+		})
+	default:
+		step.Add = *saved
 	}
-	if saved.Enabled && !own.Enabled {
-		return nil, errors.New("the backup has Auth on, so enable Auth on this cluster first")
+	noted := make(map[uint64]bool)
+	for _, hash := range s.note.Rules {
+		noted[hash] = true
 	}
-	added := &auth.Rules{Roles: maps.Clone(saved.Roles)}
-	for role, held := range saved.Roles {
-		_, exists := own.Roles[role]
-		if exists || !slices.ContainsFunc(held, func(p auth.Permission) bool { return p.Overlaps(span) }) {
-			delete(added.Roles, role)
+	s.takeBackRules(step, own, noted, as.User)
+	for name, user := range step.Add.Users {
+		if _, exists := own.Users[name]; !exists {
+			noted[hashUser(name, user)] = true
 		}
 	}
-	if added.Empty() {
-		return nil, nil
+	for role, held := range step.Add.Roles {
+		if _, exists := own.Roles[role]; !exists {
+			noted[hashRole(role, held)] = true
+		} else if len(prefix) > 0 {
+			delete(step.Add.Roles, role)
+		}
 	}
-	return added, nil
+	if s.note.Rules = slices.Sorted(maps.Keys(noted)); !step.Add.Empty() || len(step.Users)+len(step.Roles) > 0 {
+		s.rules = step
+	}
+	return own.CheckImport(&step.Add)
+}
+
+// takeBackRules has a step delete the users and roles that restores which were given up have added, and deletes them from
+// own. It keeps those that the step would add again, that somebody has changed or granted since, or that the cluster or the
+// caller cannot do without.
+func (s *settings) takeBackRules(step *admin.RulesStep, own *auth.Rules, noted map[uint64]bool, caller string) {
+	granted := map[string]bool{auth.Root: own.Enabled}
+	for name, user := range own.Users {
+		hash := hashUser(name, user)
+		again, saved := step.Add.Users[name]
+		switch {
+		case saved && hashUser(name, again) == hash: // whose roles are the backup's
+			continue
+		case !noted[hash]:
+		case own.Enabled && (name == auth.Root || name == caller):
+			s.remarks = append(s.remarks, fmt.Sprintf("the user %.100q is still that of a restore which was given up; "+
+				"change its password, or delete it", name))
+		default:
+			step.Users = append(step.Users, name)
+			delete(own.Users, name)
+			continue
+		}
+		for _, role := range user.Roles {
+			granted[role] = true
+		}
+	}
+	for role, held := range own.Roles {
+		hash := hashRole(role, held)
+		if again, saved := step.Add.Roles[role]; noted[hash] && !granted[role] && !(saved && hashRole(role, again) == hash) {
+			step.Roles = append(step.Roles, role)
+			delete(own.Roles, role)
+		}
+	}
 }
 
 // invoke makes a call, and logs in first if the node turns out to ask for that.

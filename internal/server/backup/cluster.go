@@ -140,6 +140,9 @@ func (c *cluster) close() {
 	}
 }
 
+// node returns the one that the next call would go to.
+func (c *cluster) node() node { return c.nodes[c.current.Load()%int64(len(c.nodes))] }
+
 // call makes a request that is safe to repeat, going on to the next node whenever one fails it.
 func (c *cluster) call(ctx context.Context, request func(context.Context, node) error) error {
 	compacted := 0
@@ -268,12 +271,12 @@ func spansOf(groups []admin.Group) (spans []keys.Span, size Size, err error) {
 	return append(spans, keys.Span{Start: start, End: keys.Clients.End}), size, nil
 }
 
-// forEach visits a few spans at a time, and stops at the first error.
-func forEach(ctx context.Context, spans []keys.Span, atOnce int, visit func(context.Context, keys.Span) error) error {
+// forEach visits a few items at a time, in order, and stops at the first error.
+func forEach[T any](ctx context.Context, items []T, atOnce int, visit func(context.Context, T) error) error {
 	visits, ctx := errgroup.WithContext(ctx)
 	visits.SetLimit(atOnce)
-	for _, s := range spans {
-		visits.Go(func() error { return visit(ctx, s) })
+	for _, item := range items {
+		visits.Go(func() error { return visit(ctx, item) })
 	}
 	return visits.Wait()
 }

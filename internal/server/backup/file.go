@@ -22,6 +22,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
@@ -102,12 +104,15 @@ type change struct {
 	replaces prior
 }
 
-// A prior is the version that a key had before a change, or zero if it had none.
+// A prior is the version that a key had before a change, or zero if it had none. Only the restores of earlier releases read it.
 type prior struct {
 	fingerprint uint64
 	lease       int64
 	length      int // of the value
 }
+
+// fingerprint is never zero, which stands for no value.
+func fingerprint(value []byte) uint64 { return xxhash.Sum64(value) | 1 }
 
 func (p prior) exists() bool { return p.fingerprint != 0 }
 

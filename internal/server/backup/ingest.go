@@ -1,13 +1,11 @@
 package backup
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -16,122 +14,98 @@ const (
 	batchesPerPage = 16 // in flight
 )
 
-// A selection is the part of a backup that is to be restored.
-type selection struct {
-	Prefix   []byte
-	Revision int64
-}
-
-// of returns the net effect of a page on each selected key, in key order. It takes over the page.
-func (s selection) of(p page) page {
-	p = slices.DeleteFunc(p, func(r record) bool {
-		return !bytes.HasPrefix(r.key, s.Prefix) || r.change != nil && r.change.revision > s.Revision
-	})
-	slices.SortStableFunc(p, func(a, b record) int { return bytes.Compare(a.key, b.key) })
-	net := p[:0]
-	for _, r := range p {
-		if last := len(net) - 1; last >= 0 && r.change != nil && bytes.Equal(net[last].key, r.key) {
-			r.change.replaces, net = net[last].replaces(), net[:last]
-		}
-		net = append(net, r)
-	}
-	return slices.DeleteFunc(net, func(r record) bool { return r.deletes() && !r.replaces().exists() })
-}
-
-// fingerprint is never zero, which stands for no value.
-func fingerprint(value []byte) uint64 { return xxhash.Sum64(value) | 1 }
-
 // A target is the cluster that is being restored.
 type target interface {
-	// batchRecords returns the most that one transaction may have.
+	// batchRecords returns the most that one batch may have.
 	batchRecords() int
-	// present returns the versions that a batch's keys have now.
-	present(ctx context.Context, batch page) ([]held, error)
-	// swap writes a batch if its guard stands and its keys were last written at the revisions given, or do not exist
-	// where those are zero. It reports whether it did.
-	swap(ctx context.Context, g guard, batch page, modified []int64) (bool, error)
-}
-
-// held is a key's version in the target, or zero.
-type held struct {
-	value           []byte
-	lease, modified int64
+	// create writes a batch and its receipt, if the guard stands and none of their keys exists. It reports whether it did.
+	// It may fail with errTooLarge, or with kv.ErrNoSuchLease.
+	create(ctx context.Context, g guard, receipt record, batch page) (bool, error)
+	// lookUp returns, as of one moment, when each of some keys was last written, or zero if it does not exist.
+	lookUp(ctx context.Context, some page) ([]int64, error)
 }
 
 // An ingest is one attempt at writing a page.
 type ingest struct {
 	Guard guard
-	// Ended is the leases, in order, that no key has at the moment restored. Versions that a later round replaces may name them.
-	Ended []int64
+	Done  []receipt // of the attempts before
+	AsOf  int64     // for its own
+	// Leases has, for each that the page names, the ID of the lease that takes its keys and the revision of that one's grant.
+	Leases map[int64][2]int64
 }
 
-var errFenced = errors.New("a later attempt has taken this one's place")
+var (
+	errFenced   = errors.New("a later attempt has taken this one's place")
+	errTooLarge = errors.New("the batch is too large for one request")
+)
 
-// write takes over the page.
+func errWritten(key []byte) error {
+	return final{fmt.Errorf("another client wrote %.100q during the restore, and that was kept; %s", key, startAgain)}
+}
+
+// write takes over the page, and writes the records that no receipt covers.
 func (in ingest) write(ctx context.Context, to target, p page) error {
-	for i := range p {
-		if _, ended := slices.BinarySearch(in.Ended, p[i].lease); ended {
-			p[i].lease = 0
+	writtenAsOf := make([]int64, len(p))
+	for _, rc := range in.Done {
+		for i := max(rc.First, 0); i < min(rc.End, len(p)); i++ {
+			writtenAsOf[i] = max(writtenAsOf[i], rc.AsOf)
+		}
+	}
+	due, places := p[:0], make([]int, 0, len(p))
+	for i, r := range p {
+		if lease := in.Leases[r.lease]; writtenAsOf[i] < max(lease[1], 1) {
+			r.lease = cmp.Or(lease[0], r.lease)
+			due, places = append(due, r), append(places, i)
 		}
 	}
 	writes, writing := errgroup.WithContext(ctx)
 	writes.SetLimit(batchesPerPage)
-	for len(p) > 0 && writing.Err() == nil {
-		batch := p.firstBatch(to.batchRecords())
-		p = p[len(batch):]
-		writes.Go(func() error { return in.writeBatch(writing, to, batch) })
+	for len(due) > 0 && writing.Err() == nil {
+		n := due.firstBatch(to.batchRecords())
+		batch, at := due[:n], places[:n]
+		due, places = due[n:], places[n:]
+		writes.Go(func() error { return in.writeBatch(writing, to, batch, at) })
 	}
-	if err := writes.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+	return cmp.Or(writes.Wait(), ctx.Err())
 }
 
-// firstBatch counts the values that are replaced too, since those are read.
-func (p page) firstBatch(most int) page {
-	n, size := 1, p[:1].bytes()+p[0].replaces().length
+// firstBatch returns how many records it has.
+func (p page) firstBatch(most int) int {
+	n, size := 1, p[:1].bytes()
 	for ; n < min(len(p), most); n++ {
-		size += p[n:n+1].bytes() + p[n].replaces().length
-		if size > batchBytes {
+		if size += p[n : n+1].bytes(); size > batchBytes {
 			break
 		}
 	}
-	return p[:n]
+	return n
 }
 
-// writeBatch replaces only what the backup says that each key had before. A key that has its new version already, from
-// an earlier attempt, is left alone. Any other is a client's, and ends the restore.
-func (in ingest) writeBatch(ctx context.Context, to target, batch page) error {
-	if !slices.ContainsFunc(batch, func(r record) bool { return r.replaces().exists() }) {
-		if done, err := to.swap(ctx, in.Guard, batch, make([]int64, len(batch))); done || err != nil {
+// writeBatch creates some records, given their places in the page. One that exists already, with no receipt, is a client's,
+// and ends the restore.
+func (in ingest) writeBatch(ctx context.Context, to target, batch page, places []int) error {
+	proof := in.Guard.recordOf(receipt{places[0], places[len(places)-1] + 1, in.AsOf})
+	done, err := to.create(ctx, in.Guard, proof, batch)
+	switch half := len(batch) / 2; {
+	case errors.Is(err, errTooLarge) && half == 0:
+		return final{fmt.Errorf("%.100q is too large; give the nodes the old cluster's --max-request-bytes", batch[0].key)}
+	case errors.Is(err, errTooLarge): // the first half's receipt has the same key as the whole's, and so fences it
+		if err := in.writeBatch(ctx, to, batch[:half], places[:half]); err != nil {
 			return err
 		}
+		return in.writeBatch(ctx, to, batch[half:], places[half:])
+	case done || err != nil:
+		return err
 	}
-	found, err := to.present(ctx, batch)
+	modified, err := to.lookUp(ctx, append(page{{key: in.Guard.Key}, proof}, batch...))
 	if err != nil {
 		return err
 	}
-	var due page
-	var modified []int64
-	for i, r := range batch {
-		var has uint64
-		if found[i].modified != 0 {
-			has = fingerprint(found[i].value)
-		}
-		switch {
-		case r.deletes() && has == 0:
-		case !r.deletes() && has != 0 && found[i].lease == r.lease && bytes.Equal(found[i].value, r.value):
-		case has == r.replaces().fingerprint:
-			due, modified = append(due, r), append(modified, found[i].modified)
-		default:
-			return final{fmt.Errorf("another client wrote %.100q during the restore, and that was kept; %s", r.key, startAgain)}
+	if modified[0] == in.Guard.Revision && modified[1] == 0 {
+		for i, r := range batch {
+			if modified[2+i] != 0 {
+				return errWritten(r.key)
+			}
 		}
 	}
-	if len(due) == 0 {
-		return nil
-	}
-	if done, err := to.swap(ctx, in.Guard, due, modified); done || err != nil {
-		return err
-	}
-	return errFenced // or a client has just written, which the next attempt will find
+	return errFenced // or it was sent twice, and the next attempt will find its receipt
 }

@@ -4,8 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -36,31 +42,90 @@ func (r *reach) leases(ctx context.Context, revision int64) (all []ttl.Lease, er
 	}
 }
 
-// leasesToRestore returns those that keys have, given how many each has, and if whole is set all the listed ones too.
-// One that no backup lists, as it was brief or a backup is partial, gets ttl.LostTTL.
-func leasesToRestore(listed, later []ttl.Lease, attached map[int64]int64, whole bool) (leases []ttl.Lease) {
+// chooseLeases lists those that the surveyed keys have, and for a whole restore all the others too.
+func (r *restore) chooseLeases() {
 	ttls := make(map[int64]int64)
-	for _, lease := range slices.Concat(later, listed) {
-		ttls[lease.ID] = lease.TTL
-	}
-	for _, lease := range listed {
-		if whole && attached[lease.ID] <= 0 {
-			leases = append(leases, lease)
+	if len(r.prefix) == 0 {
+		for _, lease := range r.Leases {
+			ttls[lease.ID] = lease.TTL
 		}
 	}
-	for id, count := range attached {
-		if count > 0 {
-			leases = append(leases, ttl.Lease{ID: id, TTL: cmp.Or(ttls[id], ttl.LostTTL)})
+	for _, page := range r.pages {
+		for _, id := range page.Leases {
+			ttls[id] = r.ttlOf(id)
 		}
+	}
+	for id, seconds := range ttls {
+		r.leases = append(r.leases, ttl.Lease{ID: id, TTL: seconds})
+	}
+}
+
+// releaseLeases deals with those that restores which were given up have left held. A whole restore ends them, since the
+// cluster has no keys. One of a prefix lets them expire.
+func (r *restore) releaseLeases(ctx context.Context) error {
+	for step := (admin.ReleaseStep{End: len(r.prefix) == 0}); ; {
+		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Release: &step})
+		if step.After = answer.Next; err != nil || step.After == 0 {
+			return err
+		}
+	}
+}
+
+// bindLeases finds or makes the lease that takes the keys of each of the backup's. It reports whether any is another than
+// at the last call.
+func (r *restore) bindLeases(ctx context.Context) (changed bool, err error) {
+	binding := ttl.Binding{Salt: xxhash.Sum64(fmt.Append(nil, r.claim.created))}
+	if origin, same := string(r.notes.rows[originNote]), r.Cluster == r.cluster.status.Cluster; len(r.prefix) > 0 {
+		if binding.Known = same || origin == r.Cluster; same && origin != r.Cluster {
+			binding.GrantedBy = kv.Revision(r.Revision)
+		}
+	}
+	var mu sync.Mutex
+	err = forEach(ctx, slices.Collect(slices.Chunk(r.leases, admin.LeasePage)), readers, func(ctx context.Context, some []ttl.Lease) error {
+		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Bind: &admin.BindStep{Binding: binding, Leases: some}})
+		mu.Lock()
+		defer mu.Unlock()
+		for i, bound := range answer.Bound {
+			changed = changed || r.bound[some[i].ID] != bound
+			r.bound[some[i].ID], r.asOf = bound, max(r.asOf, int64(bound.Granted))
+		}
+		return err
+	})
+	return changed, err
+}
+
+// leasesOf returns an ingest's Leases.
+func (r *restore) leasesOf(page contents) map[int64][2]int64 {
+	leases := make(map[int64][2]int64)
+	for _, id := range page.Leases {
+		leases[id] = [2]int64{r.bound[id].ID, int64(r.bound[id].Granted)}
 	}
 	return leases
 }
 
-func (c *cluster) postLeases(ctx context.Context, path string, leases []ttl.Lease) error {
-	for page := range slices.Chunk(leases, admin.LeasePage) {
-		if err := c.post(ctx, path, page); err != nil {
-			return err
+// startLeases gives every lease its whole TTL, the shortest last. It reports whether all are surely alive afterwards.
+func (r *restore) startLeases(ctx context.Context) (alive bool, err error) {
+	bound := slices.SortedFunc(maps.Values(r.bound), func(a, b ttl.Bound) int { return cmp.Compare(b.TTL, a.TTL) })
+	var ended atomic.Int64
+	began := time.Now()
+	err = forEach(ctx, slices.Collect(slices.Chunk(bound, admin.LeasePage)), readers, func(ctx context.Context, some []ttl.Bound) error {
+		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Restart: some})
+		ended.Add(int64(answer.Ended))
+		return err
+	})
+	return ended.Load() == 0 && (len(bound) == 0 || time.Since(began).Seconds() < float64(bound[len(bound)-1].TTL)), err
+}
+
+// remarkOnLeases tells the operator of those that have other IDs than in the backup.
+func (r *restore) remarkOnLeases() {
+	renamed := 0
+	for id, bound := range r.bound {
+		if bound.ID != id {
+			renamed++
 		}
 	}
-	return nil
+	if renamed > 0 {
+		r.Doubts = append(r.Doubts, fmt.Sprintf("%d leases had ended, or their IDs were taken, so their keys have new leases "+
+			"with the same TTLs, which nobody is keeping alive", renamed))
+	}
 }

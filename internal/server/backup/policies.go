@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,28 +10,16 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
-// setPolicies sets each policy whole, and after those that it inherits from. So each is valid if the last state is.
-func setPolicies(ctx context.Context, to admin.Client, policies []admin.Policy) error {
-	for _, p := range policies {
-		err := to.Post(ctx, "/api/policies/set", p.Request())
-		if err == nil && p.Pin != "" { // this only waits
-			err = to.Post(ctx, "/api/pin", admin.PinRequest{Prefix: p.Prefix, Protocol: p.Pin, Leader: p.PinLeader})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkPolicies returns the refusal that setPolicies would meet. To bound each request it sends a few policies at a time,
-// with those that they inherit from. The policies are in order of their prefixes.
+// checkPolicies returns the refusal that setting some policies, in order, would meet. To bound each request it sends a few
+// at a time, with those that they inherit from.
 func checkPolicies(ctx context.Context, to admin.Client, policies []admin.Policy) error {
 	const atOnce = 64
+	policies = slices.SortedStableFunc(slices.Values(policies), func(a, b admin.Policy) int { return cmp.Compare(a.Prefix, b.Prefix) })
 	var sent []admin.Policy
 	for next := range slices.Chunk(policies, atOnce) {
 		unrelated := func(p admin.Policy) bool { return !strings.HasPrefix(string(next[0].Prefix), string(p.Prefix)) }
@@ -109,29 +98,103 @@ func checkSites(groups []admin.Group, table policy.Table) error {
 	return nil
 }
 
-// policiesFor returns the saved policies that a restore of one prefix sets: those within it, and the sites that it
-// inherited. What the cluster has set for the same keys is kept.
-func policiesFor(prefix string, saved, own []admin.Policy) (set []admin.Policy, err error) {
-	for _, p := range saved {
-		of, err := p.Prefix.Bytes()
+func tableOf(policies []admin.Policy) (table policy.Table, err error) {
+	for _, listed := range policies {
+		p, err := listed.Parse()
 		if err != nil {
 			return nil, err
 		}
-		if strings.HasPrefix(of, prefix) && !slices.ContainsFunc(own, func(o admin.Policy) bool { return o.Prefix == p.Prefix }) {
-			set = append(set, p)
+		table = table.With(p)
+	}
+	return table, nil
+}
+
+// A replacement is a policy that a restore sets, and what its prefix had before.
+type replacement struct {
+	Set    admin.Policy `json:"set"`
+	Before admin.Policy `json:"before"`
+}
+
+// takeBack returns what a policy replaced, if a restore that was given up set it and nobody has changed it since.
+func (n note) takeBack(p policy.Policy) (before policy.Policy, noted bool) {
+	for _, each := range slices.Backward(n.Policies) {
+		if set, _ := each.Set.Parse(); set.Prefix == p.Prefix && set.Same(p) {
+			before, err := each.Before.Parse()
+			return before, err == nil
 		}
 	}
-	all := slices.Concat(own, set)
-	before, beforeErr := sitesOf(saved)
-	after, afterErr := sitesOf(all)
-	if sites := before.For(keys.User(prefix)).Sites; len(sites) > 0 && len(after.For(keys.User(prefix)).Sites) == 0 {
-		confined := admin.Policy{Prefix: admin.Quote(prefix)}
-		same := func(p admin.Policy) bool { return p.Prefix == confined.Prefix }
-		if i := slices.IndexFunc(all, same); i >= 0 {
-			confined = all[i]
-		}
-		confined.Sites = sites
-		set = slices.Insert(slices.DeleteFunc(set, same), 0, confined)
+	return p, false
+}
+
+// addPolicies lists each policy after those that it inherits from, and takes them back in the opposite order. So each step
+// is valid if the first and last states are.
+func (s *settings) addPolicies(prefix string, listed []admin.Policy) error {
+	saved, err := tableOf(listed)
+	if err != nil {
+		return err
 	}
-	return set, errors.Join(beforeErr, afterErr)
+	found := s.table
+	var takenBack policy.Table
+	for _, p := range slices.Backward(found) {
+		if before, noted := s.note.takeBack(p); noted {
+			takenBack, s.table = append(takenBack, before), s.table.With(before)
+		}
+	}
+	own := s.table
+	if key := keys.User(prefix); len(own.For(key).Sites) == 0 { // the prefix keeps the sites that it inherited
+		p := saved.Get(prefix)
+		p.Sites = saved.For(key).Sites
+		saved = saved.With(p)
+	}
+	var set policy.Table
+	for _, p := range saved {
+		if !strings.HasPrefix(p.Prefix, prefix) {
+			continue
+		}
+		if p, err = s.reconcile(p, own, prefix == ""); err != nil {
+			return err
+		}
+		if before := own.Get(p.Prefix); !p.Same(before) {
+			if noted, is := s.note.takeBack(p); !is || !noted.Same(before) {
+				s.note.Policies = append(s.note.Policies, replacement{admin.DescribePolicy(p), admin.DescribePolicy(before)})
+			}
+			set, s.table = append(set, p), s.table.With(p)
+		}
+	}
+	// If they would all be set again, no group need move back and forth.
+	if slices.ContainsFunc(takenBack, func(p policy.Policy) bool { return !s.table.Get(p.Prefix).Same(found.Get(p.Prefix)) }) {
+		set = append(takenBack, set...)
+	}
+	for _, p := range set {
+		s.policies = append(s.policies, admin.DescribePolicy(p))
+	}
+	return nil
+}
+
+// reconcile returns the policy that a prefix gets, given the backup's and the cluster's own. A whole restore prefers the
+// former, and one of a prefix the latter. Neither permits a site that the cluster's own policies bar.
+func (s *settings) reconcile(saved policy.Policy, own policy.Table, whole bool) (policy.Policy, error) {
+	key := keys.User(saved.Prefix)
+	p, has, inForce := saved, own.Get(saved.Prefix), own.For(key)
+	if !whole && !has.Same(policy.Policy{}) {
+		p = has
+	} else if p.Pin == 0 {
+		p.Pin, p.PinLeader = has.Pin, has.PinLeader
+	}
+	both := slices.DeleteFunc(slices.Clone(saved.Sites), func(site plan.Site) bool { return !inForce.Permits(site) })
+	enough := policy.Policy{Survive: max(p.Survive, s.table.For(key).Survive, policy.SurviveSite)}.Need(nil).Sites
+	conflict := fmt.Sprintf(`the backup has the sites %v for the prefix "%s", and the cluster %v`, saved.Sites, admin.Quote(p.Prefix), inForce.Sites)
+	switch p.Sites = has.Sites; {
+	case len(saved.Sites) == 0, !whole && len(has.Sites) > 0:
+	case len(both) == len(saved.Sites), len(both) == len(inForce.Sites), len(both) >= enough:
+		p.Sites = both
+	case whole:
+		return p, errors.New(conflict)
+	default:
+		s.remarks = append(s.remarks, conflict+", which it keeps")
+	}
+	if p.PinLeader != has.PinLeader && !s.table.With(p).For(key).Permits(p.PinLeader) {
+		p.PinLeader = ""
+	}
+	return p, nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
@@ -33,16 +34,17 @@ const (
 type contents struct {
 	First      []byte // its least key, or nil if it has none
 	Size       Size   // of what is to be written
-	Added      Size   // how much more there is afterwards
-	Grown      int64  // the bytes of those that it creates
 	Stored     int64  // the estimated bytes on disk
 	LargestPut int    // as --max-request-bytes measures it
 	LargestKey []byte
-	Leases     map[int64]int64 // for each that it names, how many more keys have that afterwards
+	Leases     []int64  // those that it names
+	Claimed    [][]byte // see selection.of
 }
 
-func contentsOf(p page) contents {
-	c := contents{Leases: make(map[int64]int64)}
+// contentsOf takes over a page's last records.
+func (s selection) contentsOf(last page) (c contents) {
+	var p page
+	p, c.Claimed = s.of(last)
 	c.Size.add(p)
 	var block, compressed []byte
 	var sampled, sampledTo, passed int64
@@ -50,15 +52,8 @@ func contentsOf(p page) contents {
 		if i == 0 {
 			c.First = slices.Clone(r.key)
 		}
-		if old := r.replaces(); old.exists() {
-			c.Added = c.Added.plus(Size{-1, -int64(len(r.key) + old.length)})
-			c.Leases[old.lease]--
-		} else {
-			c.Grown += int64(len(r.key) + len(r.value))
-		}
-		if !r.deletes() {
-			c.Added.add(p[i : i+1])
-			c.Leases[r.lease]++
+		if r.lease != 0 {
+			c.Leases = append(c.Leases, r.lease)
 		}
 		if len(r.key)+len(r.value)+putOverhead > c.LargestPut {
 			if size := proto.Size(&pb.PutRequest{Key: r.key, Value: r.value, Lease: r.lease}); size > c.LargestPut {
@@ -75,60 +70,49 @@ func contentsOf(p page) contents {
 			block = block[:0]
 		}
 	}
-	delete(c.Leases, 0)
-	c.Stored = c.Grown*sampledTo/max(sampled, 1) + versionBytes*max(c.Added.Keys, 0)
+	slices.Sort(c.Leases)
+	c.Leases = slices.Clone(slices.Compact(c.Leases))
+	c.Stored = c.Size.Bytes*sampledTo/max(sampled, 1) + versionBytes*c.Size.Keys
 	return c
 }
 
 // preflight reads the whole backup. It changes nothing, and fails if the restore could not finish.
 func (r *restore) preflight(ctx context.Context) (err error) {
 	c := r.cluster
-	if r.claim, err = c.findClaim(ctx, r.prefix, r.Revision, r.Cluster+r.source.name()); err != nil {
+	c.askLimits(ctx)
+	all := slices.Clone(c.nodes)
+	if err := c.keepNodesThatRestore(); err != nil {
+		return err
+	}
+	if r.notes, err = c.notes(ctx); err != nil {
 		return err
 	}
 	if r.claim.value == nil {
-		if _, err := c.count(ctx, r.span(), 0); errors.Is(err, ErrNotEmpty) && len(r.prefix) > 0 {
-			return fmt.Errorf("the prefix %q is not empty; delete its keys first, or restore into another cluster", r.prefix)
-		} else if err != nil {
+		if err := r.checkVacant(ctx, r.notes, 0); err != nil {
 			return err
 		}
 	}
-	var own []admin.Policy
-	if err := c.get(ctx, "/api/policies", &own); err != nil {
-		return err
-	}
-	if len(r.prefix) > 0 {
-		if r.Policies, err = policiesFor(string(r.prefix), r.Policies, own); err != nil {
-			return err
-		}
-		if r.Auth, err = c.rolesFor(ctx, r.span(), r.Auth); err != nil {
-			return err
-		}
-	}
-	need := demand{stored: make(map[string]int64)}
-	if need.sites, err = sitesOf(append(own, r.Policies...)); err != nil {
-		return err
-	}
-	if err := r.survey(ctx, need.sites); err != nil {
-		return err
-	}
-	for _, page := range r.pages {
-		need.add(page)
-	}
-	if err := checkPolicies(ctx, c.nodes[0].admin, r.Policies); err != nil {
-		return fmt.Errorf("give --no-policies, or mend this: %w", err)
-	}
-	if err := c.checkRules(ctx, r.Auth); err != nil {
-		return err
-	}
-	groups, err := c.groups(ctx)
+	s, err := r.settle(ctx)
 	if err != nil {
 		return err
 	}
-	if c.askLimits(ctx); r.claim.value == nil { // or else some of the room has been taken by the backup itself
-		if err := c.checkRoom(&need, groups); err != nil {
-			return err
-		}
+	r.sites = s.table
+	if err := r.survey(ctx); err != nil {
+		return err
+	}
+	if err := checkPolicies(ctx, c.node().admin, s.policies); err != nil {
+		return fmt.Errorf("give --no-policies, or mend this: %w", err)
+	}
+	need := demand{sites: r.sites, stored: make(map[string]int64)}
+	for _, page := range r.pages {
+		need.add(page)
+	}
+	groups, err := c.groups(ctx)
+	if err == nil && r.claim.stage < writing { // or else some of the room has been taken by the backup itself
+		err = need.checkRoom(all, groups)
+	}
+	if err != nil {
+		return err
 	}
 	return c.keepNodesThatTake(&need)
 }
@@ -186,20 +170,36 @@ func (c *cluster) keepNodesThatTake(need *demand) error {
 		return fmt.Errorf("%.100q is too large for nodes that take %d bytes; restart them with --max-request-bytes %d or more",
 			need.largestKey, most, need.largestPut)
 	}
-	c.nodes = slices.DeleteFunc(c.nodes, func(n node) bool {
-		refuses := n.limits.MaxRequestBytes != 0 && n.limits.MaxRequestBytes < need.largestPut
-		if refuses {
-			n.conn.close()
-		}
-		return refuses
-	})
+	c.dropNodes(func(l admin.Limits) bool { return l.MaxRequestBytes < need.largestPut })
 	return nil
 }
 
+// keepNodesThatRestore stops using the nodes of an earlier release, and fails if it knows of no others.
+func (c *cluster) keepNodesThatRestore() error {
+	answered := slices.ContainsFunc(c.nodes, func(n node) bool { return n.limits.MaxRequestBytes != 0 })
+	upgraded := slices.ContainsFunc(c.nodes, func(n node) bool { return n.limits.Restores })
+	if !upgraded && (answered || c.status.Version.Active < version.Pledges) {
+		return errors.New("the nodes run an earlier release; upgrade them first")
+	}
+	c.dropNodes(func(l admin.Limits) bool { return !l.Restores })
+	return nil
+}
+
+// dropNodes stops using those whose limits are known, and unfit.
+func (c *cluster) dropNodes(unfit func(admin.Limits) bool) {
+	c.nodes = slices.DeleteFunc(c.nodes, func(n node) bool {
+		drop := n.limits.MaxRequestBytes != 0 && unfit(n.limits)
+		if drop {
+			n.conn.close()
+		}
+		return drop
+	})
+}
+
 // checkRoom fails if the nodes of some site have too little disk between them.
-func (c *cluster) checkRoom(need *demand, groups []admin.Group) error {
+func (d *demand) checkRoom(nodes []node, groups []admin.Group) error {
 	room, unknown := make(map[plan.Site]int64), make(map[plan.Site]bool)
-	for _, n := range c.nodes {
+	for _, n := range nodes {
 		if n.limits.RoomBytes == nil {
 			unknown[n.site] = true
 		} else {
@@ -207,7 +207,7 @@ func (c *cluster) checkRoom(need *demand, groups []admin.Group) error {
 		}
 	}
 	for _, site := range slices.Sorted(maps.Keys(room)) {
-		if bytes := need.at(site) * copiesAt(site, groups); !unknown[site] && bytes > room[site] {
+		if bytes := d.at(site) * copiesAt(site, groups); !unknown[site] && bytes > room[site] {
 			return fmt.Errorf("the backup takes about %d MiB in site %s, which has room for %d; "+
 				"give it larger disks, a higher --max-disk-mib or more nodes", bytes>>20+1, site, room[site]>>20)
 		}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,9 +20,24 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 )
+
+// A restore may be interrupted anywhere, run twice at once, or be given up. Its requests may arrive late, and clients may
+// use its keys. It is kept right by these rules, which spec/restore.pml checks.
+//
+//  1. Its first change is to stake a claim on the prefix, and its last is to drop that. Every change between is
+//     conditional on the claim, or on a guard that was raised under it. A run that resumes takes the claim over (claim.go).
+//  2. It goes on only if, with its claim staked, it finds no other key with the prefix, and no claim on a shorter one.
+//  3. It notes each policy, user and role before it adds that. The next restore takes back what one that never ended
+//     has noted, and releases its leases (notes.go, settings.go).
+//  4. It writes only the last version of each key (selection.go), and only where there is no such key. So it never
+//     replaces or deletes one, and need not know whose that is.
+//  5. Each batch leaves a receipt, and is not written again, so no client's deletion is undone (guard.go). But if a lease
+//     ends before the restore does, another takes its place, and the keys of that lease are written again (leases.go).
+//  6. The run that drops the claim has counted the keys, and has then given every lease its whole TTL.
 
 const (
 	// clockSlack covers how far ahead of its clock the old cluster may have stamped a write.
@@ -30,6 +46,8 @@ const (
 	maxPrefix = keys.MaxBytes / 2
 	// A restore makes groups of between these sizes: tasksPerNode for each node, if it can.
 	minGroupBytes, maxGroupBytes = 8 << 20, 128 << 20
+	// maxStarts bounds how often a run starts the leases. So many short ones may always lose the first before the last.
+	maxStarts = 3
 
 	startAgain = "keep clients away, delete the keys, and restore again"
 )
@@ -49,22 +67,30 @@ type RestoreOptions struct {
 // A restore is one run of one.
 type restore struct {
 	Summary
-	prefix   []byte
-	source   source
-	cluster  *cluster // nil if the backup is only checked
-	claim    *claim
-	progress Progress
+	prefix     []byte
+	noPolicies bool
+	source     source
+	progress   Progress
 
-	pages    map[int]contents // those that have selected keys, by their numbers
-	attached map[int64]int64  // how many keys each lease has in the end
+	pages  map[int]contents // those that have selected keys, by their numbers
+	leases []ttl.Lease      // to be restored
+
+	cluster *cluster // nil if the backup is only checked
+	claim   *claim
+	notes   notes
+	sites   policy.Table
+	bound   map[int64]ttl.Bound // by the IDs in the backup
+	asOf    int64               // a revision by which those had all been granted
 
 	mu          sync.Mutex // for all that visits of pages change
 	done, total Size
-	doubted     [][]byte // the guards that may yet be raised
 }
 
 func newRestore(ctx context.Context, o RestoreOptions, progress Progress) (r *restore, err error) {
-	r = &restore{prefix: []byte(o.Prefix), progress: progress, pages: make(map[int]contents), attached: make(map[int64]int64)}
+	r = &restore{
+		prefix: []byte(o.Prefix), noPolicies: o.NoPolicies, progress: progress,
+		pages: make(map[int]contents), bound: make(map[int64]ttl.Bound), asOf: 1,
+	}
 	switch {
 	case len(o.Prefix) > maxPrefix:
 		err = fmt.Errorf("--prefix may have at most %d bytes", maxPrefix)
@@ -73,35 +99,37 @@ func newRestore(ctx context.Context, o RestoreOptions, progress Progress) (r *re
 	default:
 		err = r.openChain(ctx, o.From, o.AsOf)
 	}
-	if o.NoPolicies {
-		r.Policies = nil
-	}
 	return r, err
 }
 
 func (r *restore) span() keys.Span { return keys.Prefix(keys.User(string(r.prefix))) }
 
 // survey checks every page, and notes what they hold.
-func (r *restore) survey(ctx context.Context, sites policy.Table) error {
-	return r.source.check(ctx, sites, func(nth int, c contents) {
+func (r *restore) survey(ctx context.Context) error {
+	var unfinished []Omission
+	err := r.source.check(ctx, func(nth int, c contents) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if c.First != nil {
 			r.pages[nth] = c
 		}
-		for id, more := range c.Leases {
-			r.attached[id] += more
+		for _, prefix := range c.Claimed {
+			unfinished = append(unfinished, Omission{rangeOf(keys.Prefix(keys.User(string(prefix))).Intersect(r.span())),
+				"these keys were being restored then, so some may be absent; use an earlier backup or --as-of"})
 		}
-		r.Size, r.total = r.plus(c.Added), r.total.plus(c.Size)
+		r.total = r.total.plus(c.Size)
 		r.progress("checking", r.total, Size{})
 	})
+	r.Size, r.Omissions = r.total, append(r.Omissions, unfinished...)
+	r.chooseLeases()
+	return err
 }
 
 // Check reads all that a restore would, and fails unless it is just as it was written.
 func Check(ctx context.Context, o RestoreOptions, progress Progress) (Summary, error) {
 	r, err := newRestore(ctx, o, progress)
 	if err == nil {
-		err = r.survey(ctx, nil)
+		err = r.survey(ctx)
 	}
 	return r.Summary, err
 }
@@ -114,49 +142,96 @@ func Restore(ctx context.Context, named admin.Client, o RestoreOptions, progress
 	if err != nil {
 		return Summary{}, err
 	}
-	if r.cluster, err = connect(ctx, named); err != nil {
+	c, err := connect(ctx, named)
+	if err != nil {
 		return Summary{}, err
 	}
-	defer r.cluster.close()
-	if err := r.preflight(ctx); err != nil {
+	defer c.close()
+	if r, err = r.join(ctx, c, o); err == nil {
+		err = r.preflight(ctx)
+	}
+	if err != nil {
 		return r.Summary, fmt.Errorf("nothing was restored: %w", err)
 	}
-	r.Leases = leasesToRestore(r.Leases, r.source.laterLeases(), r.attached, len(r.prefix) == 0)
-	sites, err := r.prepare(ctx)
-	if err != nil {
+	if r.claim.value == nil {
+		err = c.stake(ctx, r.prefix, r.claim)
+	} else {
+		err = c.renew(ctx, r.claim, r.claim.stage, r.claim.asOf)
+	}
+	if err == nil {
+		err = r.prepare(ctx)
+	}
+	if err == nil {
+		err = r.load(ctx)
+	}
+	switch {
+	case err != nil && r.claim.stage == staked:
 		return r.Summary, fmt.Errorf("no key was restored: %w", err)
-	}
-	if err := r.load(ctx, sites); err != nil {
+	case err != nil:
 		return r.Summary, fmt.Errorf("the restore is unfinished, and the same command resumes it: %w", err)
+	case len(r.prefix) > 0:
+		r.Auth = nil // its users were not restored
 	}
+	r.remarkOnLeases()
 	return r.Summary, nil
 }
 
-// prepare does all that must come before the first key. It returns the policies that name sites.
-func (r *restore) prepare(ctx context.Context) (policy.Table, error) {
+// join returns the restore that a command is to run in a cluster, with its claim. That is r, unless the same command was
+// interrupted when another backup was the newest.
+func (r *restore) join(ctx context.Context, c *cluster, o RestoreOptions) (*restore, error) {
+	found, err := c.findClaim(ctx, r.prefix)
+	if err != nil {
+		return r, err
+	}
+	newest := o.File == nil && o.AsOf == Moment{}
+	r.cluster = c
+	refusal := r.adopt(found, newest)
+	if refusal == nil || !newest || !found.newest {
+		return r, refusal
+	}
+	all, err := List(ctx, o.From)
+	for _, l := range all {
+		if o.AsOf.ID = l.ID; claimName(l.Revision, l.Cluster+l.ID) == found.name {
+			if r, err = newRestore(ctx, o, r.progress); err != nil {
+				return r, err
+			}
+			return r.join(ctx, c, o)
+		}
+	}
+	return r, cmp.Or(err, refusal)
+}
+
+// prepare does all that must come before the first key.
+func (r *restore) prepare(ctx context.Context) (err error) {
 	c := r.cluster
+	if r.claim.stage != staked {
+		r.sites, err = c.awaitSites(ctx)
+		return err
+	}
 	// The old cluster went on giving out revisions after the backup, at the pace of its clock. If both clusters' clocks are
 	// right, this one reaches that by itself. A jump would leave its nodes' times apart.
 	old, reached := kv.Revision(r.Revision)+clock.Revisions(max(time.Since(r.Time), 0)+clockSlack), time.After(clockSlack)
-	if err := setPolicies(ctx, c.nodes[0].admin, r.Policies); err != nil {
-		return nil, fmt.Errorf("give --no-policies, or mend this: %w", err)
+	if err := r.occupy(ctx); err != nil {
+		return err
 	}
-	sites, err := c.awaitSites(ctx)
-	if err != nil {
-		return nil, err
+	if r.notes, err = c.notes(ctx); err != nil { // another restore may have come and gone since the preflight
+		return err
 	}
-	if r.Auth != nil {
-		if err := c.post(ctx, "/api/auth", r.Auth); err != nil {
-			return nil, err
-		}
+	s, err := r.settle(ctx)
+	if err == nil {
+		err = r.apply(ctx, s)
 	}
-	if len(r.prefix) == 0 { // a cluster that is in use keeps its clock and its history
+	if err == nil && len(r.prefix) == 0 { // a cluster that is in use keeps its clock and its history
 		<-reached
-		if err := c.advance(ctx, old); err != nil {
-			return nil, err
-		}
+		err = r.advance(ctx, old)
 	}
-	return sites, r.place(ctx)
+	if err == nil {
+		err = r.place(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return c.renew(ctx, r.claim, prepared, 0)
 }
 
 // place makes the groups while they are empty, and so cost nothing to move. Each starts where a page does.
@@ -171,10 +246,10 @@ func (r *restore) place(ctx context.Context) error {
 	var turn uint32
 	var placed Size
 	for i, page := range pages {
-		if size > 0 && size+page.Grown > most && keys.MayStartGroup(keys.User(string(page.First))) {
+		if size > 0 && size+page.Size.Bytes > most && keys.MayStartGroup(keys.User(string(page.First))) {
 			cuts, size = append(cuts, admin.Quote(string(page.First))), 0
 		}
-		if size, placed = size+page.Grown, placed.plus(page.Size); len(cuts) == admin.MaxScatterKeys || len(cuts) > 0 && i == len(pages)-1 {
+		if size, placed = size+page.Size.Bytes, placed.plus(page.Size); len(cuts) == admin.MaxScatterKeys || len(cuts) > 0 && i == len(pages)-1 {
 			if err := r.cluster.post(ctx, "/api/scatter", admin.ScatterRequest{Keys: slices.Compact(cuts), Turn: turn}); err != nil {
 				return err
 			}
@@ -185,94 +260,118 @@ func (r *restore) place(ctx context.Context) error {
 	return nil
 }
 
-// load does the rounds that the claim does not record as done. The last is to count the keys.
-func (r *restore) load(ctx context.Context, sites policy.Table) error {
-	c := r.cluster
-	if err := c.stake(ctx, r.claim); err != nil {
-		return err
-	}
-	if err := c.postLeases(ctx, "/api/leases/hold", r.Leases); err != nil {
-		return err
-	}
-	for round := r.claim.rounds; round <= r.source.rounds(); round++ {
-		var err error
-		if round < r.source.rounds() {
-			err = r.writeRound(ctx, round, sites)
-		} else {
+var errMiscounted = errors.New("another client wrote during the restore, and that was kept; " + startAgain)
+
+// load writes and counts the keys, and starts their leases. It does that again if a lease has ended meanwhile. Held leases
+// do not expire, so each that the cluster had can cause that only once.
+func (r *restore) load(ctx context.Context) error {
+	var loss error
+	for starts := 0; ; {
+		changed, err := r.bindLeases(ctx)
+		if err != nil || loss != nil && !changed {
+			return cmp.Or(err, loss)
+		}
+		if err = r.write(ctx); err == nil {
 			err = r.checkCount(ctx)
 		}
 		if err == nil {
-			err = c.renew(ctx, r.claim, round+1)
+			starts++
+			err = r.finish(ctx, starts == maxStarts)
 		}
-		if err != nil {
+		if loss = err; !errors.Is(err, errMiscounted) && !errors.Is(err, kv.ErrNoSuchLease) {
 			return err
 		}
 	}
-	if err := c.postLeases(ctx, "/api/leases/start", r.Leases); err != nil {
+}
+
+// isDue reports whether a page has selected keys for which the claim is no receipt.
+func (r *restore) isDue(nth int) bool {
+	page, selected := r.pages[nth]
+	isNew := func(id int64) bool { return int64(r.bound[id].Granted) > r.claim.asOf }
+	return selected && (r.claim.asOf == 0 || slices.ContainsFunc(page.Leases, isNew))
+}
+
+// write leaves no page due, no guard, and none that may yet be laid or raised.
+func (r *restore) write(ctx context.Context) error {
+	c, cl := r.cluster, r.claim
+	if cl.stage != writing {
+		if err := r.layGuards(ctx); err != nil {
+			return err
+		}
+		if err := c.renew(ctx, cl, writing, cl.asOf); err != nil {
+			return err
+		}
+	}
+	r.done = Size{}
+	if err := r.source.ingest(ctx); err != nil {
 		return err
 	}
-	if len(r.prefix) == 0 {
-		if err := c.hideHistory(ctx); err != nil {
-			return err
-		}
+	if err := c.renew(ctx, cl, written, max(r.asOf, cl.asOf)); err != nil {
+		return err
 	}
-	return c.drop(ctx, r.claim.key)
+	if err := r.sweepGuards(ctx); err != nil {
+		return err
+	}
+	return c.renew(ctx, cl, written, cl.asOf) // so that no late sweep deletes a guard that is laid again
 }
 
-// writeRound leaves no guard, and none that may yet be raised.
-func (r *restore) writeRound(ctx context.Context, round int, sites policy.Table) error {
-	err := r.source.ingest(ctx, round, sites)
-	if err == nil && len(r.doubted) > 0 {
-		err = r.cluster.renew(ctx, r.claim, round)
-	}
-	for ; err == nil && len(r.doubted) > 0; r.doubted = r.doubted[1:] {
-		err = r.cluster.drop(ctx, r.doubted[0])
-	}
-	return err
-}
-
-// writePage makes attempts at the nth page, each under a new guard, until one succeeds.
+// writePage makes attempts at the nth page, each under its guard raised anew, until one succeeds.
 func (r *restore) writePage(ctx context.Context, via *cluster, nth int, attempt func(context.Context, node, ingest) error) error {
 	page := r.pages[nth]
-	key := r.claim.guardKey(page.First, nth)
-	ended := slices.DeleteFunc(slices.Sorted(maps.Keys(page.Leases)), func(id int64) bool { return r.attached[id] > 0 })
 	err := via.call(ctx, func(ctx context.Context, n node) error {
-		g, err := n.raise(ctx, r.claim, key)
+		g, done, err := r.raise(ctx, n, nth)
 		if err != nil {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.doubted = append(r.doubted, key)
 			return err
 		}
-		return attempt(ctx, n, ingest{g, ended})
+		return attempt(ctx, n, ingest{g, append(done, receipt{End: int(page.Size.Keys), AsOf: r.claim.asOf}), r.asOf, r.leasesOf(page)})
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.done = r.done.plus(page.Size)
+		r.progress("restoring", r.done, r.total)
 	}
-	r.mu.Lock()
-	r.done = r.done.plus(page.Size)
-	r.progress("restoring", r.done, r.total)
-	r.mu.Unlock()
-	return via.drop(ctx, key)
+	return err
 }
 
 func (r *restore) checkCount(ctx context.Context) error {
 	want := r.Keys + 1 // with the claim
 	found, err := r.cluster.count(ctx, r.span(), want)
 	if errors.Is(err, ErrNotEmpty) || err == nil && found != want {
-		return errors.New("another client wrote during the restore; " + startAgain)
+		return cmp.Or(r.cluster.under(ctx, r.claim, getOp(r.claim.key, nil)), errMiscounted) // unless it was another run
 	}
 	return err
 }
 
+// finish ends a restore whose keys have been counted. If a lease has ended since, it fails, unless this is its last chance.
+func (r *restore) finish(ctx context.Context, lastChance bool) error {
+	if len(r.prefix) == 0 {
+		if err := r.hideHistory(ctx); err != nil {
+			return err
+		}
+	}
+	alive, err := r.startLeases(ctx)
+	if err == nil && !alive {
+		if err = r.checkCount(ctx); lastChance && errors.Is(err, errMiscounted) {
+			r.Doubts, err = append(r.Doubts, "some leases ended while the others were being started, and their keys are gone"), nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return r.end(ctx)
+}
+
 // advance has all later writes take revisions above rev, and reads below it refused.
-func (c *cluster) advance(ctx context.Context, rev kv.Revision) error {
-	return c.post(ctx, "/api/advance", admin.AdvanceRequest{Revision: rev})
+func (r *restore) advance(ctx context.Context, rev kv.Revision) error {
+	_, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Advance: rev})
+	return err
 }
 
 // hideHistory refuses reads at the revisions before now. A client may still hold one of them from
 // the old cluster, and would otherwise be told that its keys did not exist.
-func (c *cluster) hideHistory(ctx context.Context) error {
+func (r *restore) hideHistory(ctx context.Context) error {
+	c := r.cluster
 	spans, _, err := c.spans(ctx)
 	if err != nil {
 		return err
@@ -281,7 +380,7 @@ func (c *cluster) hideHistory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.advance(ctx, kv.Revision(newest))
+	return r.advance(ctx, kv.Revision(newest))
 }
 
 // count returns the number of keys in a span, or ErrNotEmpty as soon as it has found more than most.

@@ -6,29 +6,26 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
+	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 )
 
-// A source is the pages of a restore, numbered the same way in every run. They come in rounds, each of which has a key at
-// most once, and must be written before the next.
+// A source is the pages of a restore, numbered the same way in every run. No key is selected in two of them.
 type source interface {
 	// name tells it from other backups of the same cluster and revision.
 	name() string
-	rounds() int
-	// laterLeases returns those listed by a backup that ends after the moment restored.
-	laterLeases() []ttl.Lease
 	// check reads every page. It may call found from several goroutines.
-	check(ctx context.Context, sites policy.Table, found func(nth int, c contents)) error
-	// ingest calls writePage for each page of a round that has selected keys.
-	ingest(ctx context.Context, round int, sites policy.Table) error
+	check(ctx context.Context, found func(nth int, c contents)) error
+	// ingest calls writePage for each page that is due.
+	ingest(ctx context.Context) error
 }
 
 type fileSource struct {
@@ -42,41 +39,41 @@ func (r *restore) openFile(in io.ReadSeeker) (err error) {
 	return err
 }
 
-func (fileSource) name() string             { return "" }
-func (fileSource) rounds() int              { return 1 }
-func (fileSource) laterLeases() []ttl.Lease { return nil }
+func (fileSource) name() string { return "" }
 
-func (f fileSource) each(ctx context.Context, visit func(nth int, p page)) error {
+// each visits the last records of each page.
+func (f fileSource) each(ctx context.Context, visit func(nth int, last page)) (Summary, error) {
 	if err := rewind(f.in); err != nil {
-		return err
+		return Summary{}, err
 	}
 	nth := 0
-	s, err := scan(f.in, func(p page) error {
-		visit(nth, selection{Prefix: f.prefix}.of(p))
+	return scan(f.in, func(p page) error {
+		visit(nth, selection{Prefix: f.prefix}.last(p))
 		nth++
 		return ctx.Err()
 	})
+}
+
+func (f fileSource) check(ctx context.Context, found func(int, contents)) error {
+	s, err := f.each(ctx, func(nth int, last page) { found(nth, selection{}.contentsOf(last)) })
 	f.Omissions = s.Omissions
 	return err
 }
 
-func (f fileSource) check(ctx context.Context, _ policy.Table, found func(int, contents)) error {
-	return f.each(ctx, func(nth int, p page) { found(nth, contentsOf(p)) })
-}
-
-func (f fileSource) ingest(ctx context.Context, _ int, _ policy.Table) error {
+func (f fileSource) ingest(ctx context.Context) error {
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(readers)
-	err := f.each(ctx, func(nth int, p page) {
+	_, err := f.each(ctx, func(nth int, last page) {
+		p, _ := selection{}.of(last)
 		// Each batch is retried by itself, for as long as any request is.
 		attempt := func(_ context.Context, _ node, in ingest) error {
-			err := in.write(ctx, f.cluster, p)
+			err := in.write(ctx, f.cluster, slices.Clone(p))
 			if err != nil && !errors.Is(err, errFenced) {
 				return final{err}
 			}
 			return err
 		}
-		if len(p) > 0 {
+		if f.isDue(nth) {
 			writes.Go(func() error { return f.writePage(ctx, f.cluster, nth, attempt) })
 		}
 	})
@@ -86,10 +83,15 @@ func (f fileSource) ingest(ctx context.Context, _ int, _ policy.Table) error {
 // A chainSource is a full backup in a destination, and the incremental ones after it.
 type chainSource struct {
 	*restore
-	last   *Stored
-	tasks  []task      // a check of each piece that may have selected keys, round by round
-	spans  []keys.Span // of those keys
-	starts []int       // the index of each round's first task
+	from   destination
+	chain  []*Stored
+	pieces []chained // those that may have selected keys, the earlier changes first
+}
+
+type chained struct {
+	pieceTask
+	full bool
+	span keys.Span // of the keys that may be selected
 }
 
 func (r *restore) openChain(ctx context.Context, at bucket.Location, m Moment) error {
@@ -101,66 +103,127 @@ func (r *restore) openChain(ctx context.Context, at bucket.Location, m Moment) e
 	if chain, r.Summary, err = d.chain(ctx, m); err != nil {
 		return err
 	}
-	c := &chainSource{restore: r, last: chain[len(chain)-1]}
+	spans := []keys.Span{r.span()}
+	for i := range r.prefix {
+		spans = append(spans, claimsOn(r.prefix[:i]))
+	}
+	wanted := keys.NewSet(spans...)
+	c := &chainSource{restore: r, from: d, chain: chain}
 	for _, stored := range chain {
 		slices.SortFunc(stored.Pieces, func(a, b piece) int { return cmp.Or(a.Round-b.Round, cmp.Compare(a.Start, b.Start)) })
-		round := -1
 		for _, p := range stored.Pieces {
 			span, err := p.Span()
 			if err != nil || p.Round < 0 {
 				return d.damaged(stored.ID+manifestSuffix, "lists a piece that cannot be")
 			}
-			if span = span.Intersect(r.span()); span.Empty() {
-				continue
+			if within := wanted.Within(span); len(within) > 0 {
+				t := pieceTask{Backup: stored.ID, Piece: p, Selection: selection{Prefix: r.prefix, Revision: r.Revision}}
+				c.pieces = append(c.pieces, chained{t, stored.Parent == "", within.Bounds()})
 			}
-			if p.Round != round {
-				round, c.starts = p.Round, append(c.starts, len(c.tasks))
-			}
-			c.tasks = append(c.tasks, task{At: at, Backup: stored.ID, Piece: p, Selection: selection{r.prefix, r.Revision}})
-			c.spans = append(c.spans, span)
 		}
 	}
-	r.source, c.starts = c, append(c.starts, len(c.tasks))
+	r.source = c
 	return nil
 }
 
-func (c *chainSource) name() string             { return c.last.ID }
-func (c *chainSource) rounds() int              { return len(c.starts) - 1 }
-func (c *chainSource) laterLeases() []ttl.Lease { return c.last.Leases }
+func (c *chainSource) name() string { return c.chain[len(c.chain)-1].ID }
 
-func (c *chainSource) check(ctx context.Context, sites policy.Table, found func(int, contents)) error {
-	if c.cluster == nil {
-		return c.checkHere(ctx, found)
+// mergeBytes is about how much of the changes one merge takes in, unless more than that overlap.
+const mergeBytes = 256 << 20
+
+// parts divides the pieces so that no key is in two parts. It has those that overlap ask for their digests.
+func (c *chainSource) parts() (parts [][]int) {
+	order := make([]int, len(c.pieces))
+	for i := range order {
+		order[i] = i
 	}
-	if c.cluster.status.Version.Active < version.Pledges {
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(c.pieces[a].span.Start, c.pieces[b].span.Start) })
+	end, size := "", int64(mergeBytes)
+	for i, nth := range order {
+		p := &c.pieces[nth]
+		if p.span.Start < end {
+			p.Digests, c.pieces[order[i-1]].Digests = true, true
+		} else if size >= mergeBytes {
+			parts, size = append(parts, nil), 0
+		}
+		if end, parts[len(parts)-1] = max(end, p.span.End), append(parts[len(parts)-1], nth); !p.full {
+			size += p.Piece.Length
+		}
+	}
+	return parts
+}
+
+// check also finds each piece's superseded records. It reads a piece that has some again, without them.
+func (c *chainSource) check(ctx context.Context, found func(int, contents)) error {
+	if c.cluster != nil && c.cluster.status.Version.Active < version.Pledges {
 		return errNotFinalized
 	}
-	return c.cluster.spread(ctx, c.spans, sites, func(string) []string { return nil }, func(ctx context.Context, via *cluster, i int) error {
+	if c.cluster == nil { // only moments between the backups need these
+		if err := c.from.checkHistories(ctx, c.chain); err != nil {
+			return err
+		}
+	}
+	for _, part := range c.parts() {
+		var mu sync.Mutex
+		m, changes := newMerge(), make(map[int]contents)
+		for _, full := range []bool{false, true} {
+			some := slices.DeleteFunc(slices.Clone(part), func(nth int) bool { return c.pieces[nth].full != full })
+			err := c.read(ctx, some, func(nth int, o outcome) {
+				mu.Lock()
+				defer mu.Unlock()
+				if m.add(nth, o.Digests, full); !full {
+					changes[nth] = o.Contents
+				} else if m.superseded[nth] == nil {
+					found(nth, o.Contents)
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+		for nth, superseded := range m.superseded {
+			c.pieces[nth].Selection.Superseded, c.pieces[nth].Digests = superseded, false
+			delete(changes, nth)
+		}
+		for nth, contents := range changes {
+			found(nth, contents)
+		}
+		if err := c.read(ctx, slices.Sorted(maps.Keys(m.superseded)), func(nth int, o outcome) { found(nth, o.Contents) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read checks some pieces: at the nodes, or here if there is no cluster. It may call found from several goroutines.
+func (c *chainSource) read(ctx context.Context, numbers []int, found func(nth int, o outcome)) error {
+	if c.cluster == nil {
+		return forEach(ctx, numbers, readers, func(ctx context.Context, nth int) error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			o, err := task{At: c.from.at, Restore: &c.pieces[nth].pieceTask}.do(ctx, local{})
+			found(nth, o)
+			return err
+		})
+	}
+	var spans []keys.Span
+	for _, nth := range numbers {
+		spans = append(spans, cmp.Or(c.pieces[nth].span.Intersect(c.span()), c.pieces[nth].span))
+	}
+	return c.cluster.spread(ctx, spans, c.sites, anyNode, func(ctx context.Context, via *cluster, i int) error {
 		return via.call(ctx, func(ctx context.Context, n node) error {
-			o, err := n.run(ctx, c.tasks[i])
+			o, err := n.run(ctx, task{At: c.from.at, Restore: &c.pieces[numbers[i]].pieceTask})
 			if err == nil {
-				found(i, o.Contents)
+				found(numbers[i], o)
 			}
 			return err
 		})
 	})
 }
 
-func (c *chainSource) checkHere(ctx context.Context, found func(int, contents)) error {
-	checks, checking := errgroup.WithContext(ctx)
-	checks.SetLimit(readers)
-	for i := 0; i < len(c.tasks) && checking.Err() == nil; i++ {
-		checks.Go(func() error {
-			o, err := c.tasks[i].do(checking, local{})
-			found(i, o.Contents)
-			return err
-		})
-	}
-	return cmp.Or(checks.Wait(), ctx.Err())
-}
-
 // ingest gives each piece to the leader of its keys, so that they cross each link only once.
-func (c *chainSource) ingest(ctx context.Context, round int, sites policy.Table) error {
+func (c *chainSource) ingest(ctx context.Context) error {
 	groups, err := c.cluster.groups(ctx)
 	if err != nil {
 		return err
@@ -168,17 +231,47 @@ func (c *chainSource) ingest(ctx context.Context, round int, sites policy.Table)
 	leader := func(key string) []string { return []string{groupOf(groups, key).LeaderNode} }
 	var numbers []int
 	var spans []keys.Span
-	for nth := c.starts[round]; nth < c.starts[round+1]; nth++ {
-		if page, selected := c.pages[nth]; selected {
-			numbers, spans = append(numbers, nth), append(spans, keys.Span{Start: keys.User(string(page.First)), End: c.spans[nth].End})
+	for nth, p := range c.pieces {
+		if c.isDue(nth) {
+			p.span.Start = keys.User(string(c.pages[nth].First))
+			numbers, spans = append(numbers, nth), append(spans, p.span.Intersect(c.span()))
 		}
 	}
-	return c.cluster.spread(ctx, spans, sites, leader, func(ctx context.Context, via *cluster, i int) error {
+	return c.cluster.spread(ctx, spans, c.sites, leader, func(ctx context.Context, via *cluster, i int) error {
 		return c.writePage(ctx, via, numbers[i], func(ctx context.Context, n node, in ingest) error {
-			t := c.tasks[numbers[i]]
+			t := c.pieces[numbers[i]].pieceTask
 			t.Ingest = &in
-			_, err := n.run(ctx, t)
+			_, err := n.run(ctx, task{At: c.from.at, Restore: &t})
 			return err
 		})
 	})
+}
+
+// A pieceTask is to check or ingest a piece.
+type pieceTask struct {
+	Backup    string    `json:"backup"`
+	Piece     piece     `json:"piece"`
+	Selection selection `json:"selection"`
+	Digests   bool      `json:"digests,omitempty"` // whether a check returns those of the piece's last records
+	Ingest    *ingest   `json:"ingest,omitempty"`  // if nil, the piece is only checked
+}
+
+// do needs no node if the task is only a check.
+func (t pieceTask) do(ctx context.Context, n local, d destination) (o outcome, err error) {
+	p, err := d.readPiece(ctx, t.Backup, t.Piece)
+	if err != nil {
+		if _, unseen := d.Get(ctx, t.Backup+manifestSuffix, 0); errors.Is(unseen, fs.ErrNotExist) {
+			err = d.unshared(t.Backup + manifestSuffix)
+		}
+		return o, err
+	}
+	if p = t.Selection.last(p); t.Ingest != nil {
+		p, _ = t.Selection.of(p)
+		return o, t.Ingest.write(ctx, n, p)
+	}
+	if t.Digests {
+		o.Digests = p.digests()
+	}
+	o.Contents = t.Selection.contentsOf(p)
+	return o, nil
 }

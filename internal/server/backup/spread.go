@@ -80,6 +80,8 @@ func (c *cluster) spread(
 	return visits.Wait()
 }
 
+func anyNode(string) []string { return nil }
+
 // groupOf returns the group of a key, from a list of them all.
 func groupOf(groups []admin.Group, key string) admin.Group {
 	after := sort.Search(len(groups), func(i int) bool {

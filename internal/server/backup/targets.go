@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -22,33 +21,28 @@ func pointOf(key []byte) keys.Span { return keys.Point(keys.User(string(key))) }
 
 func (local) batchRecords() int { return 512 }
 
-func (n local) present(ctx context.Context, batch page) ([]held, error) {
-	read := &kv.Txn{Then: make([]kv.Op, len(batch))}
-	for i, r := range batch {
-		read.Then[i].Span = pointOf(r.key)
+func (n local) lookUp(ctx context.Context, some page) ([]int64, error) {
+	read, keysOnly := &kv.Txn{Then: make([]kv.Op, len(some))}, &kv.Query{KeysOnly: true}
+	for i, r := range some {
+		read.Then[i] = kv.Op{Span: pointOf(r.key), Query: keysOnly}
 	}
 	result, err := n.do(ctx, read)
-	found := make([]held, len(batch))
+	modified := make([]int64, len(some))
 	for i, op := range result.Ops {
 		for _, r := range op.Records {
-			found[i] = held{r.Value, r.Lease, int64(r.Modified)}
+			modified[i] = int64(r.Modified)
 		}
 	}
-	return found, err
+	return modified, err
 }
 
-func (n local) swap(ctx context.Context, g guard, batch page, modified []int64) (_ bool, err error) {
-	t := &kv.Txn{If: make([]kv.Compare, len(batch)+1), Then: make([]kv.Op, 0, len(batch))}
+func (n local) create(ctx context.Context, g guard, receipt record, batch page) (_ bool, err error) {
+	t := &kv.Txn{If: make([]kv.Compare, 1, len(batch)+2), Then: make([]kv.Op, 0, len(batch)+1)}
 	t.If[0] = kv.Compare{Span: pointOf(g.Key), Target: kv.TargetModified, Number: g.Revision}
-	for i, r := range batch {
+	for _, r := range append(page{receipt}, batch...) {
 		span := pointOf(r.key)
-		t.If[i+1] = kv.Compare{Span: span, Target: kv.TargetModified, Number: modified[i]}
-		if modified[i] != 0 { // also before a put, so that every restored key has version 1
-			t.Then = append(t.Then, kv.Op{Kind: kv.OpDelete, Span: span})
-		}
-		if !r.deletes() {
-			t.Then = append(t.Then, kv.Op{Kind: kv.OpPut, Span: span, Value: r.value, Lease: r.lease})
-		}
+		t.If = append(t.If, kv.Compare{Span: span, Target: kv.TargetModified})
+		t.Then = append(t.Then, kv.Op{Kind: kv.OpPut, Span: span, Value: r.value, Lease: r.lease})
 	}
 	if len(ttl.Named(t)) > 0 {
 		if t, err = ttl.Attaching(n.store, t); err != nil {
@@ -56,64 +50,53 @@ func (n local) swap(ctx context.Context, g guard, batch page, modified []int64) 
 		}
 	}
 	result, err := n.do(ctx, t)
-	if errors.Is(err, kv.ErrNoSuchLease) {
-		err = final{errors.New("a lease ended while its keys were being restored")}
-	}
 	return result.Succeeded, err
 }
 
-func (*cluster) batchRecords() int { return etcdapi.DefaultMaxTxnOps - 1 }
+func (*cluster) batchRecords() int { return etcdapi.DefaultMaxTxnOps - 2 }
 
-func tooLarge(err error) bool {
-	return errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) || errors.Is(err, rpctypes.ErrGRPCTooManyOps)
-}
-
-func (c *cluster) present(ctx context.Context, batch page) ([]held, error) {
+func (c *cluster) lookUp(ctx context.Context, some page) ([]int64, error) {
 	request := new(pb.TxnRequest)
-	for _, r := range batch {
-		request.Success = append(request.Success, getOp(r.key))
+	for _, r := range some {
+		get := getOp(r.key, nil)
+		get.GetRequestRange().KeysOnly = true
+		request.Success = append(request.Success, get)
 	}
 	response, err := c.txn(ctx, request)
-	if half := len(batch) / 2; tooLarge(err) && half > 0 {
-		left, leftErr := c.present(ctx, batch[:half])
-		right, rightErr := c.present(ctx, batch[half:])
-		return append(left, right...), errors.Join(leftErr, rightErr)
-	}
-	found := make([]held, len(batch))
+	modified := make([]int64, len(some))
 	for i, op := range response.GetResponses() {
 		for _, r := range op.GetResponseRange().GetKvs() {
-			found[i] = held{r.Value, r.Lease, r.ModRevision}
+			modified[i] = r.ModRevision
 		}
 	}
-	return found, err
+	return modified, err
 }
 
-// swap may write only some of a batch that is too large for one request. A FILE has no deletions.
-func (c *cluster) swap(ctx context.Context, g guard, batch page, modified []int64) (bool, error) {
+func (c *cluster) create(ctx context.Context, g guard, receipt record, batch page) (bool, error) {
 	request := &pb.TxnRequest{Compare: []*pb.Compare{modifiedAt(g.Key, g.Revision)}}
-	for i, r := range batch {
-		request.Compare, request.Success = append(request.Compare, modifiedAt(r.key, modified[i])), append(request.Success, putOp(r))
+	for _, r := range append(page{receipt}, batch...) {
+		request.Compare, request.Success = append(request.Compare, modifiedAt(r.key, 0)), append(request.Success, putOp(r))
 	}
 	response, err := c.txn(metadata.AppendToOutgoingContext(ctx, etcdapi.RestoreKey, "true"), request)
-	half := len(batch) / 2
 	switch {
-	case !tooLarge(err):
-		return response.GetSucceeded(), err
-	case half == 0:
-		return false, fmt.Errorf("%.100q is too large; give the nodes the old cluster's --max-request-bytes", batch[0].key)
+	case errors.Is(err, rpctypes.ErrGRPCRequestTooLarge), errors.Is(err, rpctypes.ErrGRPCTooManyOps):
+		err = errTooLarge
+	case errors.Is(err, rpctypes.ErrGRPCLeaseNotFound):
+		err = kv.ErrNoSuchLease
 	}
-	if done, err := c.swap(ctx, g, batch[:half], modified[:half]); !done {
-		return false, err
-	}
-	return c.swap(ctx, g, batch[half:], modified[half:])
+	return response.GetSucceeded(), err
 }
 
 func modifiedAt(key []byte, revision int64) *pb.Compare {
 	return &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
 }
 
-func getOp(key []byte) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}
+func getOp(key, end []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}}
+}
+
+func deleteOp(key, end []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: end}}}
 }
 
 func putOp(r record) *pb.RequestOp {

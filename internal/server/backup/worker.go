@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -27,26 +26,28 @@ const tasksPerNode = 3
 
 // A task is what one call asks of a node: to write, check or ingest one piece. Each can be repeated, at any node.
 type task struct {
-	At     bucket.Location `json:"at"`
-	Backup string          `json:"backup"`
-	Export *export         `json:"export,omitempty"`
+	At bucket.Location `json:"at"`
+	// An export has these three.
+	Backup string  `json:"backup,omitempty"`
+	Export *export `json:"export,omitempty"`
+	Piece  piece   `json:"piece"` // only the name
+	// A restore's task has this. It names no Backup, so a node of an earlier release refuses it.
+	Restore *pieceTask `json:"restore,omitempty"`
 	// These two are inquiries, which need nothing else.
 	Clock bool         `json:"clock,omitempty"` // for the node's clock
 	Probe *admin.Range `json:"probe,omitempty"` // for a revision at or above every acknowledged write to some leases' rows
-
-	Piece     piece     `json:"piece"` // of an export, only the name
-	Selection selection `json:"selection"`
-	Ingest    *ingest   `json:"ingest,omitempty"` // if nil, the piece is only checked
 }
 
 type outcome struct {
 	Clock  *clockReading `json:"clock,omitempty"`
 	Probed kv.Revision   `json:"probed,omitempty"`
 
-	Exported  exported `json:"exported"`
-	Contents  contents `json:"contents"`
-	Compacted bool     `json:"compacted,omitempty"`
-	Refusal   string   `json:"refusal,omitempty"` // a final error
+	Exported   exported `json:"exported"`
+	Contents   contents `json:"contents"`
+	Digests    []byte   `json:"digests,omitempty"`
+	LeaseEnded bool     `json:"lease_ended,omitempty"`
+	Compacted  bool     `json:"compacted,omitempty"`
+	Refusal    string   `json:"refusal,omitempty"` // a final error
 }
 
 // A final error is one that no retry would mend.
@@ -64,7 +65,7 @@ func (n node) run(ctx context.Context, t task) (o outcome, err error) {
 		t.Piece.Name = rand.Text()
 		t.At, err = t.At.Lend(ctx, t.Backup+"/"+t.Piece.Name, t.Backup+begunSuffix)
 	} else {
-		t.At, err = t.At.Lend(ctx, "", t.Backup+"/"+t.Piece.Name)
+		t.At, err = t.At.Lend(ctx, "", t.Restore.Backup+"/"+t.Restore.Piece.Name)
 	}
 	if err != nil {
 		return o, final{err}
@@ -74,6 +75,8 @@ func (n node) run(ctx context.Context, t task) (o outcome, err error) {
 		return o, err
 	case o.Compacted:
 		return o, rpctypes.ErrGRPCCompacted
+	case o.LeaseEnded:
+		return o, final{kv.ErrNoSuchLease}
 	case o.Refusal != "":
 		return o, final{fmt.Errorf("%s: %s", n.name, o.Refusal)}
 	}
@@ -105,8 +108,10 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 	case err == nil && t.Probe != nil:
 		o.Probed, err = local{l, store}.probe(ctx, *t.Probe)
 		return o, err
-	case err != nil || !validID.MatchString(t.Backup):
-		return outcome{Refusal: "that is not a task of a backup"}, nil
+	case err == nil && t.Restore != nil && validID.MatchString(t.Restore.Backup):
+	case err == nil && t.Restore == nil && t.Export != nil && validID.MatchString(t.Backup):
+	default:
+		return outcome{Refusal: "that is not a task of a backup; run the command of the nodes' release"}, nil
 	}
 	if !l.Membership().Active(version.Pledges) {
 		return nil, errNotFinalized // it may be about to hear otherwise
@@ -118,6 +123,8 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 	switch o, err := t.do(ctx, local{l, store}); {
 	case errors.Is(err, kv.ErrCompacted):
 		return outcome{Compacted: true}, nil
+	case errors.Is(err, kv.ErrNoSuchLease):
+		return outcome{LeaseEnded: true}, nil
 	case errors.As(err, new(final)):
 		return outcome{Refusal: err.Error()}, nil
 	default:
@@ -131,21 +138,11 @@ func (t task) do(ctx context.Context, n local) (o outcome, err error) {
 	if err != nil {
 		return o, final{err}
 	}
-	if t.Export != nil {
-		o.Exported, err = t.Export.write(ctx, n, d, t.Backup, t.Piece.Name)
-		return o, err
+	if t.Restore != nil {
+		return t.Restore.do(ctx, n, d)
 	}
-	p, err := d.readPiece(ctx, t.Backup, t.Piece)
-	if err != nil {
-		if _, unseen := d.Get(ctx, t.Backup+manifestSuffix, 0); errors.Is(unseen, fs.ErrNotExist) {
-			err = d.unshared(t.Backup + manifestSuffix)
-		}
-		return o, err
-	}
-	if p = t.Selection.of(p); t.Ingest != nil {
-		return o, t.Ingest.write(ctx, n, p)
-	}
-	return outcome{Contents: contentsOf(p)}, nil
+	o.Exported, err = t.Export.write(ctx, n, d, t.Backup, t.Piece.Name)
+	return o, err
 }
 
 // local is the store as a node's own tasks reach it: through its coordinator, and so under admission control.

@@ -42,17 +42,22 @@ func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.T
 // RestoreKey is the key of gRPC metadata that marks the writes of a restore.
 const RestoreKey = "shapeshift-restore"
 
-// restores reports whether a request is a restore's put that is within the limit but for its conditions. The largest
-// value that a client could write must fit beside them, since without them a late attempt could undo a client's write.
+// restores reports whether a request is a restore's put that is within the limit but for its conditions and receipt. The
+// largest value that a client could write must fit beside them, since without them a late attempt could undo a client's write.
 func restores(ctx context.Context, r proto.Message, most int) bool {
-	const conditionBytes = 16 << 10 // the longest key, and room to spare
+	const conditionBytes = 24 << 10 // the longest key, its guard's, its receipt's twice, and room to spare
 	t, _ := r.(*pb.TxnRequest)
-	if len(t.GetSuccess()) != 1 || t.Success[0].GetRequestPut() == nil || len(t.Failure) > 0 ||
-		len(metadata.ValueFromIncomingContext(ctx, RestoreKey)) == 0 {
+	if len(t.GetSuccess()) == 0 || len(t.Success) > 2 || len(t.Failure) > 0 || len(metadata.ValueFromIncomingContext(ctx, RestoreKey)) == 0 {
 		return false
 	}
-	put := proto.Size(t.Success[0].GetRequestPut())
-	return put <= most && proto.Size(t) <= put+conditionBytes
+	largest := 0
+	for _, op := range t.Success {
+		if op.GetRequestPut() == nil {
+			return false
+		}
+		largest = max(largest, proto.Size(op.GetRequestPut()))
+	}
+	return largest <= most && proto.Size(t) <= largest+conditionBytes
 }
 
 func (s *kvService) readRange(ctx context.Context, r *pb.RangeRequest) (kv.Result, *memory.Allocation, error) {

@@ -1,0 +1,221 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// A restore changes all but the clients' keys by one call, which does nothing unless the caller still has its claim.
+// Package backup describes the protocol.
+
+// A Claim is a client's key, and the value that it has for as long as one run of a restore may go on.
+type Claim struct {
+	Key   []byte `json:"key"`
+	Value []byte `json:"value"`
+}
+
+// A RestoreStep has a claim, and one of the other fields.
+type RestoreStep struct {
+	Claim Claim `json:"claim"`
+
+	// The claim is compared in each transaction of these.
+	Notes   *NotesStep   `json:"notes,omitempty"`
+	Bind    *BindStep    `json:"bind,omitempty"`
+	Restart []ttl.Bound  `json:"restart,omitempty"`
+	Release *ReleaseStep `json:"release,omitempty"`
+
+	// It is compared just before these.
+	Policy  *Policy     `json:"policy,omitempty"` // which replaces that of its prefix, whole
+	Rules   *RulesStep  `json:"rules,omitempty"`
+	Advance kv.Revision `json:"advance,omitempty"`
+}
+
+// The parts of a RestoreStep.
+type (
+	// A NotesStep writes some notes, by their names, and deletes those that are empty. With End it drops the claim too.
+	NotesStep struct {
+		Put map[string][]byte `json:"put"`
+		End bool              `json:"end,omitempty"`
+	}
+	// A BindStep is a call of ttl.Binding.Bind.
+	BindStep struct {
+		ttl.Binding
+		Leases []ttl.Lease `json:"leases"`
+	}
+	// A ReleaseStep is a call of ttl.Release.
+	ReleaseStep struct {
+		After int64 `json:"after,string"`
+		End   bool  `json:"end,omitempty"`
+	}
+	// A RulesStep deletes some users and roles, and adds a backup's, in one change.
+	RulesStep struct {
+		Users []string   `json:"users,omitempty"`
+		Roles []string   `json:"roles,omitempty"`
+		Add   auth.Rules `json:"add"`
+	}
+)
+
+// A RestoreAnswer is the outcome of a RestoreStep.
+type RestoreAnswer struct {
+	Displaced bool        `json:"displaced,omitempty"` // the claim does not stand
+	Bound     []ttl.Bound `json:"bound,omitempty"`
+	Ended     int         `json:"ended,omitempty"` // of the leases to be restarted
+	Next      int64       `json:"next,string"`     // the lease to release after
+}
+
+// Edit is the step's auth.Edit.
+func (step *RulesStep) Edit(r *auth.Rules) (bool, error) {
+	var deletions []auth.Edit
+	for _, name := range step.Users {
+		deletions = append(deletions, auth.DeleteUser(name))
+	}
+	for _, role := range step.Roles {
+		deletions = append(deletions, auth.DeleteRole(role))
+	}
+	for _, edit := range deletions {
+		if _, err := edit(r); err != nil && !errors.Is(err, auth.ErrNoSuchUser) && !errors.Is(err, auth.ErrNoSuchRole) {
+			return false, auth.Conflict(err.Error())
+		}
+	}
+	revokes, err := auth.Import(&step.Add)(r)
+	return revokes || len(deletions) > 0, err
+}
+
+var errDisplaced = errors.New("the claim does not stand")
+
+// claimed is a store whose transactions all compare a claim.
+type claimed struct {
+	ttl.Store
+	claim kv.Compare
+}
+
+func (s claimed) Do(t *kv.Txn) (kv.Result, error) {
+	inner := kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: t.If, Then: t.Then, Else: t.Else}}
+	result, err := s.Store.Do(&kv.Txn{If: []kv.Compare{s.claim}, Then: []kv.Op{inner}, AnyWidth: t.AnyWidth})
+	if err != nil {
+		return kv.Result{}, err
+	}
+	if !result.Succeeded {
+		return kv.Result{}, errDisplaced
+	}
+	result.Succeeded, result.Ops = result.Ops[0].Txn.Succeeded, result.Ops[0].Txn.Ops
+	return result, nil
+}
+
+func (s *server) restoreNotes(ctx context.Context, l *loop.Loop) (map[string][]byte, error) {
+	result, err := s.Leases(l).Store(ctx).Do(&kv.Txn{Then: []kv.Op{{Span: ttl.Notes}}})
+	if err != nil {
+		return nil, err
+	}
+	notes := make(map[string][]byte)
+	for _, row := range result.Ops[0].Records {
+		notes[row.Key[len(ttl.Notes.Start):]] = row.Value
+	}
+	return notes, nil
+}
+
+func (s *server) restoreStep(w http.ResponseWriter, r *http.Request) {
+	caller := callerOf(r)
+	caller.Operator = true // rootOnly has checked that
+	exchange(s, func(ctx context.Context, l *loop.Loop, step RestoreStep) (RestoreAnswer, error) {
+		answer, err := s.take(ctx, l, caller, step)
+		if errors.Is(err, errDisplaced) {
+			return RestoreAnswer{Displaced: true}, nil
+		}
+		return answer, err
+	}).ServeHTTP(w, r)
+}
+
+func (s *server) take(ctx context.Context, l *loop.Loop, caller auth.Caller, step RestoreStep) (answer RestoreAnswer, err error) {
+	if err := step.check(); err != nil {
+		return answer, err
+	}
+	claim := kv.Compare{Span: keys.Point(keys.User(string(step.Claim.Key))), Target: kv.TargetValue, Value: step.Claim.Value}
+	store := claimed{s.Leases(l).Store(ctx), claim}
+	switch {
+	case step.Notes != nil:
+		_, err = store.Do(step.Notes.txn(claim.Span))
+	case step.Bind != nil:
+		if err = s.Leases(l).Use(ctx); err == nil {
+			answer.Bound, err = step.Bind.Bind(store, step.Bind.Leases)
+		}
+	case step.Restart != nil:
+		answer.Ended, err = ttl.Restart(store, step.Restart)
+	case step.Release != nil:
+		answer.Next, err = ttl.Release(store, step.Release.After, step.Release.End)
+	default:
+		_, err = store.Do(new(kv.Txn))
+	}
+	switch {
+	case err != nil:
+	case step.Policy != nil:
+		err = s.replacePolicy(ctx, l, *step.Policy)
+	case step.Rules != nil:
+		err = s.Auth().Change(ctx, caller, step.Rules.Edit, "users", len(step.Rules.Add.Users), "roles", len(step.Rules.Add.Roles),
+			"deleted", len(step.Rules.Users)+len(step.Rules.Roles))
+	case step.Advance != 0:
+		err = advance(ctx, l, AdvanceRequest{Revision: step.Advance})
+	}
+	return answer, err
+}
+
+func (step RestoreStep) check() error {
+	if n := len(step.Claim.Key); n == 0 || n > keys.MaxBytes {
+		return bad("claim: give a key of 1 to %d bytes", keys.MaxBytes)
+	}
+	var leases []ttl.Lease
+	if step.Bind != nil {
+		leases = step.Bind.Leases
+	}
+	for _, bound := range step.Restart {
+		leases = append(leases, bound.Lease)
+	}
+	if len(leases) > LeasePage {
+		return bad("give at most %d leases", LeasePage)
+	}
+	if step.Notes != nil {
+		for name := range step.Notes.Put {
+			if len(name) > maxNoteName {
+				return bad("a note's name may have at most %d bytes", maxNoteName)
+			}
+		}
+	}
+	return checkLeases(leases)
+}
+
+const maxNoteName = 64
+
+func (step *NotesStep) txn(claim keys.Span) *kv.Txn {
+	t := new(kv.Txn)
+	for name, note := range step.Put {
+		op := kv.Op{Kind: kv.OpPut, Span: keys.Point(ttl.Notes.Start + name), Value: note}
+		if len(note) == 0 {
+			op.Kind = kv.OpDelete
+		}
+		t.Then = append(t.Then, op)
+	}
+	if step.End {
+		t.Then = append(t.Then, kv.Op{Kind: kv.OpDelete, Span: claim})
+	}
+	return t
+}
+
+// replacePolicy waits until the groups obey the policy's pin, if it has one.
+func (s *server) replacePolicy(ctx context.Context, l *loop.Loop, listed Policy) error {
+	given, err := listed.Parse()
+	if err == nil {
+		_, err = editPolicy(ctx, l, listed.Prefix, func(p *policy.Policy) { *p = given })
+	}
+	if err != nil || given.Pin == 0 {
+		return err
+	}
+	return awaitPin(ctx, s.Census(l), given.Span())
+}

@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+)
+
+// A restore writes each key once, as it was at the moment restored. So of all the records that a chain of backups has
+// for a key, only the last is selected. That is found from the keys alone. What a change says that it replaced is not used,
+// and in the backups of earlier releases may be wrong.
+
+// A selection is the part of a page that is to be restored.
+type selection struct {
+	Prefix   []byte
+	Revision int64
+	// Superseded has those of the page's last records whose keys a later page has too.
+	Superseded bitmap
+}
+
+// last returns the last record of each key that has the prefix, up to the revision, in key order. Any claim that covers the
+// prefix is among them, but no guard or receipt. It takes over the page.
+func (s selection) last(p page) page {
+	p = slices.DeleteFunc(p, func(r record) bool {
+		on, isOwn, isClaim := parseOwn(r.key)
+		wanted := !isOwn && bytes.HasPrefix(r.key, s.Prefix) || isClaim && (bytes.HasPrefix(on, s.Prefix) || bytes.HasPrefix(s.Prefix, on))
+		return !wanted || r.change != nil && r.change.revision > s.Revision
+	})
+	slices.SortStableFunc(p, func(a, b record) int { return bytes.Compare(a.key, b.key) })
+	last := p[:0]
+	for i, r := range p {
+		if i+1 == len(p) || !bytes.Equal(r.key, p[i+1].key) {
+			last = append(last, r)
+		}
+	}
+	return last
+}
+
+// of takes over a page's last records, and returns those to be written. It also returns the prefixes that were claimed at
+// the moment restored, and so had only some of their keys.
+func (s selection) of(last page) (selected page, claimed [][]byte) {
+	selected = last[:0]
+	for i, r := range last {
+		if r.deletes() || s.Superseded.has(i) {
+			continue
+		}
+		if on, _, isClaim := parseOwn(r.key); isClaim {
+			claimed = append(claimed, slices.Clone(on))
+		} else {
+			selected = append(selected, r)
+		}
+	}
+	return selected, claimed
+}
+
+// A bitmap is a set of small numbers.
+type bitmap []byte
+
+func (b bitmap) has(i int) bool { return i/8 < len(b) && b[i/8]&(1<<(i%8)) != 0 }
+
+func (b bitmap) with(i int) bitmap {
+	b = append(b, make([]byte, max(i/8+1-len(b), 0))...)
+	b[i/8] |= 1 << (i % 8)
+	return b
+}
+
+// A digest stands for a key, which may be hundreds of times as long.
+type digest [16]byte
+
+// digests returns those of a page's keys, end to end.
+func (p page) digests() []byte {
+	all := make([]byte, 0, len(p)*len(digest{}))
+	for _, r := range p {
+		sum := sha256.Sum256(r.key)
+		all = append(all, sum[:len(digest{})]...)
+	}
+	return all
+}
+
+// A merge finds the superseded records of some pages. Of two that have a key, the later has the higher number.
+type merge struct {
+	changes    map[digest]place // the last of each key so far
+	superseded map[int]bitmap   // by page
+}
+
+type place struct{ page, record int32 }
+
+func newMerge() merge { return merge{make(map[digest]place), make(map[int]bitmap)} }
+
+// add takes in the digests of the nth page's last records. The pages of changes may come in any order. Those of the full
+// backup must follow them, and are not remembered.
+func (m merge) add(nth int, digests []byte, full bool) {
+	for i := range len(digests) / len(digest{}) {
+		key, earlier := digest(digests[i*len(digest{}):]), place{int32(nth), int32(i)}
+		later, found := m.changes[key]
+		if !found || later.page < earlier.page {
+			earlier, later = later, earlier
+		}
+		if found {
+			m.superseded[int(earlier.page)] = m.superseded[int(earlier.page)].with(int(earlier.record))
+		}
+		if !full {
+			m.changes[key] = later
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
+)
+
+// settings is what a restore changes before it writes a key: it takes back what restores that were given up have added,
+// and adds the backup's policies, users and roles.
+type settings struct {
+	note      note
+	inherited []string // the names of the notes that it replaces
+	release   bool     // whether leases may be held that no restore will start
+
+	policies []admin.Policy // to be set in this order
+	table    policy.Table   // as it will be then
+	rules    *admin.RulesStep
+	remarks  []string // for the operator
+}
+
+// settle works the settings out from the cluster as it is now. It changes nothing, and fails if they conflict with its own.
+func (r *restore) settle(ctx context.Context) (s settings, err error) {
+	c := r.cluster
+	var policies []admin.Policy
+	if err := c.get(ctx, "/api/policies", &policies); err != nil {
+		return s, err
+	}
+	if s.table, err = tableOf(policies); err != nil || r.claim.stage != staked { // an earlier run has made them
+		return s, err
+	}
+	s.note, s.inherited = r.notes.inherit(r.prefix, r.claim.name)
+	s.release = len(r.prefix) == 0 || s.note.Leases && len(s.inherited) == len(r.notes.unfinished)
+	if !r.noPolicies {
+		if err := s.addPolicies(string(r.prefix), r.Policies); err != nil {
+			return s, fmt.Errorf("give --no-policies, or mend this: %w", err)
+		}
+	}
+	if r.Auth == nil && len(s.note.Rules) == 0 {
+		return s, nil
+	}
+	var own auth.Rules
+	if err := c.get(ctx, "/api/auth", &own); err != nil {
+		return s, err
+	}
+	return s, s.addRules(r.prefix, r.Auth, &own, c.node().admin)
+}
+
+// apply makes the settings, and waits until the groups obey the policies' sites.
+func (r *restore) apply(ctx context.Context, s settings) (err error) {
+	c := r.cluster
+	s.note.Leases = s.note.Leases || len(r.leases) > 0
+	if err := r.putNote(ctx, s.note, s.inherited...); err != nil {
+		return err
+	}
+	for _, p := range s.policies {
+		if _, err := c.node().step(ctx, r.claim, admin.RestoreStep{Policy: &p}); err != nil {
+			return fmt.Errorf("run it again, give --no-policies, or mend this: %w", err)
+		}
+	}
+	if r.sites, err = c.awaitSites(ctx); err != nil {
+		return err
+	}
+	if s.rules != nil {
+		if _, err := c.step(ctx, r.claim, admin.RestoreStep{Rules: s.rules}); err != nil {
+			return err
+		}
+	}
+	if r.Doubts = append(r.Doubts, s.remarks...); s.release {
+		return r.releaseLeases(ctx)
+	}
+	return nil
+}
