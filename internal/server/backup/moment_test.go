@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 )
@@ -127,5 +128,17 @@ func TestAMomentBetweenOldBackupsPermitsNoSiteThatWasBarred(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestALeaseThatOldBackupsDoNotListIsKeptAndNamed(t *testing.T) {
+	const regranted, unlisted = 1, 0xabc
+	full := storedAt(0, 0, "")
+	next := storedAt(60, 60, full.ID)
+	full.Leases, next.Leases = []ttl.Lease{{ID: regranted, TTL: 5}}, []ttl.Lease{{ID: regranted, TTL: 500}}
+	_, s, err := destinationWith(t, full, next).chain(t.Context(), Moment{Revision: full.Revision + 1})
+	got, want := []int64{s.ttlOf(regranted), s.ttlOf(unlisted)}, []int64{500, ttl.MaxTTL}
+	if err != nil || !slices.Equal(got, want) || len(s.Doubts) != 1 || !strings.Contains(s.Doubts[0], "0abc") {
+		t.Errorf("the TTLs are %v, want %v; the doubts are %q (%v)", got, want, s.Doubts, err)
 	}
 }
