@@ -283,6 +283,14 @@ func (s *State) Dismissed(id RequestID) bool {
 	return found && s.txns.senders[i].boot == lastBoot
 }
 
+// Outranked returns the highest boot that the group knows of a request's sender, if that is above the request's.
+func (s *State) Outranked(id RequestID) plan.Session {
+	if i, found := s.txns.find(id.Node); found && s.txns.senders[i].boot > id.Boot {
+		return s.txns.senders[i].boot
+	}
+	return 0
+}
+
 // Senders yields the nodes of which a Dismiss would forget something.
 func (s *State) Senders() iter.Seq[plan.NodeID] {
 	return func(yield func(plan.NodeID) bool) {

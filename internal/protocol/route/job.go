@@ -59,6 +59,9 @@ type Leader struct {
 // each reply arrives, so it does not depend on how parts are cut, put off or sent again.
 func (j *Job) MayTakeEffect() bool { return j.unrefused > 0 }
 
+// SentOnce reports whether there has been just one such request.
+func (j *Job) SentOnce() bool { return j.unrefused == 1 }
+
 // Cancel ends the job. Neither of its continuations runs again, even for replies that have already come.
 func (j *Job) Cancel() { j.over, j.cancelled = true, true }
 

@@ -73,6 +73,9 @@ func (w *writePath) answerIfDecided(req *Request) bool {
 		return false
 	}
 	reply := wire.Reply{Outcome: outcome, Everywhere: listFor(state, command)}
+	if fromCoordinator && outcome.Status == group.Refused {
+		reply.Outranked = state.Outranked(req.Txn)
+	}
 	switch {
 	case outcome.Status == group.Prepared && req.Writes():
 		if leader := w.replica.Leader(); leader != 0 && leader != w.node.Self && !w.node.Links.Full(leader) {

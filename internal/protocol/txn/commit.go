@@ -39,6 +39,9 @@ type attempt struct {
 
 // prepare starts a new attempt, over about so many groups. It sends each group a Prepare, and collects their prepare records.
 func (c *Coordinator) prepare(op *operation, groups int) {
+	if c.awaitTickets(op) {
+		return
+	}
 	all, isPadded := c.padded(op.footprint.All)
 	a := &attempt{c, op, c.tickets.issue(), all}
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true}
@@ -106,6 +109,7 @@ func (a *attempt) withdraw(why error) {
 func (a *attempt) decided(outcome tally, ifRefused error) {
 	c, op := a.c, a.op
 	all := a.all
+	c.tickets.outranked = max(c.tickets.outranked, outcome.outranked)
 	c.queue.Hold(op.claim)
 	c.resolve(a.id, all, outcome, func(err error) {
 		c.queue.Release(op.claim, err == nil && outcome.Status != group.Refused)

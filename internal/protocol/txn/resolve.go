@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -34,8 +35,9 @@ func newResolver(n *node) resolver {
 // A tally is what a transaction's prepare records show.
 type tally struct {
 	group.Outcome
-	reason  kv.Failure     // of a refusal, if another attempt would fare no better
-	leaders []route.Leader // of the first few groups to answer, if they have said
+	reason    kv.Failure     // of a refusal, if another attempt would fare no better
+	leaders   []route.Leader // of the first few groups to answer, if they have said
+	outranked plan.Session   // as in the wire.Reply of a refusal
 }
 
 // poll sends a job's requests, whose replies are prepare records, and calls done with the outcome. That is Done if the
@@ -53,7 +55,7 @@ func (r *resolver) collect(job *route.Job, sum group.Outcome, done func(tally, e
 		record := reply.Outcome
 		if record.Status != group.Prepared {
 			job.Cancel()
-			done(tally{Outcome: record, reason: reply.Failure}, nil)
+			done(tally{Outcome: record, reason: reply.Failure, outranked: reply.Outranked}, nil)
 			return
 		}
 		sum = sum.With(record)

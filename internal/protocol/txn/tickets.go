@@ -1,8 +1,10 @@
 package txn
 
 import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 )
 
 // tickets numbers a coordinator's attempts, and keeps track of which the groups may forget.
@@ -12,6 +14,26 @@ type tickets struct {
 	lowWater     uint64
 	closed       []bool // closed[i] is for number lowWater+i; closed[0] is false
 	resolvedFrom uint64 // one past the last attempt that was left unresolved
+	// outranked is the highest boot for which a group has refused an attempt. An old disk can give a node a lower number
+	// than it had before.
+	outranked plan.Session
+}
+
+// awaitTickets reports whether an operation must not make an attempt now, and has then seen to it. A coordinator that
+// has been outranked takes a higher number, but only with no attempt open, since groups would forget their outcomes.
+func (c *Coordinator) awaitTickets(op *operation) bool {
+	switch t := &c.tickets; {
+	case t.outranked <= t.boot:
+		return false
+	case len(t.closed) == 0:
+		c.Begin(rollback.IncarnationAbove(t.outranked, c.Clock.Reading()))
+		return false
+	case c.Clock.Now() > op.deadline:
+		c.fail(op, kv.ErrUnavailable)
+	default:
+		c.after(0, func() { c.run(op) })
+	}
+	return true
 }
 
 func (t *tickets) issue() group.RequestID {

@@ -20,20 +20,31 @@ type writing struct {
 	command group.Write
 	propose wire.Propose
 	outcome group.Outcome
-	reason  kv.Failure // of a refusal
+	reason  error // of a refusal that is not to be tried again
 }
 
 // write runs a transaction whose keys are believed to be in one group.
 func (c *Coordinator) write(op *operation) {
+	if c.awaitTickets(op) {
+		return
+	}
 	w := &writing{c: c, op: op, command: group.Write{Ticket: c.tickets.ticket(c.tickets.issue()), Age: op.age, Txn: op.txn}}
 	w.propose.Request = &w.command
 	w.job = route.Job{
 		Keys: op.footprint.All, Origin: c.Self, Deadline: op.deadline, Whole: true, Yields: true,
 		Body: func(keys.Span) wire.Body { return &w.propose },
-		Each: func(_ keys.Span, reply *wire.Reply) { w.outcome, w.reason = reply.Outcome, reply.Failure },
+		Each: w.hear,
 		Done: w.done,
 	}
 	c.Router.Start(&w.job)
+}
+
+func (w *writing) hear(_ keys.Span, reply *wire.Reply) {
+	w.outcome, w.reason = reply.Outcome, reply.Failure.Err()
+	w.c.tickets.outranked = max(w.c.tickets.outranked, reply.Outranked)
+	if reply.Outranked != 0 && !w.job.SentOnce() {
+		w.reason = kv.ErrUnknown // the higher boot's request may have made the group forget an earlier sending
+	}
 }
 
 func (w *writing) done(err error) {
@@ -43,7 +54,7 @@ func (w *writing) done(err error) {
 	case errors.Is(err, kv.ErrNoSpace) && w.job.MayTakeEffect():
 		c.fence(op, id, kv.ErrNoSpace)
 	default:
-		c.wrote(op, id, w.outcome, cmp.Or(doubtful(&w.job, err), w.reason.Err()))
+		c.wrote(op, id, w.outcome, cmp.Or(doubtful(&w.job, err), w.reason))
 	}
 }
 
@@ -54,12 +65,13 @@ func (c *Coordinator) fence(op *operation, id group.RequestID, ifRefused error) 
 	first := keys.Set{keys.Point(op.footprint.All[0].Start)}
 	refuse := &group.Refuse{Request: id, Keys: first, Ticket: new(c.tickets.ticket(id))}
 	var outcome group.Outcome
+	forgotten := false
 	c.Router.Start(&route.Job{
 		Keys: first, Origin: c.Self, Deadline: op.deadline,
 		Body: func(keys.Span) wire.Body { return &wire.Propose{Request: refuse} },
-		Each: func(_ keys.Span, reply *wire.Reply) { outcome = reply.Outcome },
+		Each: func(_ keys.Span, reply *wire.Reply) { outcome, forgotten = reply.Outcome, reply.Outranked != 0 },
 		Done: func(err error) {
-			if err != nil {
+			if err != nil || forgotten {
 				err = kv.ErrUnknown
 			} else if outcome.Status != group.Done {
 				err = ifRefused

@@ -176,6 +176,8 @@ type Reply struct {
 	Status  *GroupStatus      // Inspect
 
 	Everywhere keys.Set // for a group.Refuse that WantsList
+	// Outranked comes with a refusal, if the group has had requests from the same node with a higher RequestID.Boot.
+	Outranked plan.Session
 }
 
 // GroupStatus is a group as its leader sees it.

@@ -38,6 +38,7 @@ func (m *Reply) Code(c *codec.Coder) {
 	codec.Values(c, 14, &m.Groups)
 	codec.Optional(c, 16, &m.Status)
 	codec.Struct(c, 150, &m.Everywhere)
+	codec.Uint(c, 160, &m.Outranked)
 }
 
 // Code implements codec.Value.

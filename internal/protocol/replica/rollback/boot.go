@@ -94,3 +94,9 @@ func Incarnation(session plan.Session, reading kv.Revision) plan.Session {
 	const sessionBits, tickBits = 20, 18
 	return session<<sessionBits + plan.Session(max(reading, 0)>>tickBits)
 }
+
+// IncarnationAbove returns a new number for a boot that has been told of a higher one. Several boots may be told of the
+// same, and the time tells them apart too.
+func IncarnationAbove(higher plan.Session, reading kv.Revision) plan.Session {
+	return higher + Incarnation(1, reading)
+}
