@@ -31,5 +31,4 @@ Starting the failed node ends the wait, and so does `shapeshift recover`. The le
   spoken of ceilings. A write then landed below a read, as in the model without `doubtful_need_all`:
   `TestAnEmptyDiskExcusesNoCeilingThatAnOldOneHasForgotten`, and `TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling`.
 
-**Not covered.** Like the recovery of refused leases, this takes a node's peers to include a sound voter of each group in which it granted. A disk that is so old
-as to know none of them still has only the guess from its clock.
+This took a node's peers to include a sound voter of each group in which it granted. A disk can be too old for that, which [has since been fixed](bug-disk-older-than-its-group.md).

@@ -72,10 +72,10 @@ Counting alone was not enough. The silent voter may be the leader, behind a cut,
 `restart.pml` loses a committed entry that way, and `TestASilentLeaderGainsNothingByAForgottenAcknowledgement` has the case. So the others first enter a later term, and report again, which takes one more round trip.
 
 A check that had done without a voter at first never weighed its reports again. If the best log was then lost before an election, the store stayed down: `TestACheckBesideADeadVoterGivesUpABestLogThatIsLost`.
-The wait for ceilings rests on the count alone, and is not modelled with a silent voter.
+The wait for ceilings rests on the count alone. That is enough, since a voter that has reported grants nothing more. `spec/forgotten.pml` checks it with one old disk among four or five voters, as `silent_within_slack`.
 
-`TestSilentVoters` fails 5 of the 250 seeds from 990,000, such as 990,163. The group serves, but refuses the writes of a node whose old disk gave it a lower `rollback.Incarnation` than its last boot had.
-Those seeds forge the count of syncs that would expose such a disk. In five tries without the forgery the peers noticed it, and the node took a new ID. That they always would has not been shown.
+`TestSilentVoters` failed 5 of the 250 seeds from 990,000, such as 990,163. The group serves, but refuses the writes of a node whose old disk gave it a lower `rollback.Incarnation` than its last boot had.
+Those seeds forge the count of syncs that would expose such a disk. In five tries without the forgery the peers noticed it, and the node took a new ID. It [has since been fixed](bug-outranked-boot.md).
 
 ## Wrong guesses
 

@@ -13,8 +13,10 @@ mtype = {
 	holder_tells,        /* until the holder has told it what it has asked for, */
 	sure_of_that_boot,   /* in the boot that has the session; */
 	hear_every_peer,     /* or until every peer has told it the most that it has granted, */
-	hear_them_twice,     /* after every peer has answered once. */
-	doubtful_need_all    /* Otherwise it takes the word of every voter, but for missing ones that are no majority with one more. */
+	hear_them_twice,     /* after every peer has answered once, */
+	peers_are_voters,    /* and the successor finds all the voters among those peers. An old disk may name none. */
+	doubtful_need_all,   /* Otherwise it takes the word of every voter, */
+	silent_within_slack  /* but for some that are no majority with the old disks. They may be running, and one may be the holder. */
 }
 
 /* Bounds: NODES, OLD (how many of them may have old disks), and RESTARTS (in all). */
@@ -31,8 +33,8 @@ byte refused, doubtful, met;
 byte once[NODES], twice[NODES]; /* who has answered each voter's boot */
 byte said_low, sure_low;
 
-/* Any voter that has not spoken may have been found with an empty disk, which may be sound and only unmounted. */
-#define spared       (2 * (NODES - size(said_low) + 1) <= NODES)
+/* Any voter that has not spoken may have been found with an empty disk, which may be sound and only unmounted, or be silent. */
+#define spared       (2 * (NODES - size(said_low) + OLD - !keeps(silent_within_slack)) <= NODES)
 #define bound_is_low (2 * size(sure_low) >= NODES || (keeps(doubtful_need_all) -> spared : 2 * size(said_low) >= NODES))
 
 inline hear(p) {
@@ -81,7 +83,7 @@ active [NODES] proctype Voter() {
 	:: hear(3)
 	:: hear(4)
 	:: d_step {
-		has(doubtful, v) && (twice[v] == ALL || !keeps(hear_every_peer));
+		has(doubtful, v) && (twice[v] == ALL || !keeps(hear_every_peer) || has(old, v) && !keeps(peers_are_voters));
 		doubtful = doubtful & ~only(v); once[v] = 0; twice[v] = 0;
 		printf("voter %d is sure\n", v)
 	}

@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
@@ -55,9 +56,10 @@ func (h *Heartbeater) reviewDoubt() {
 	case len(h.Peers.Unconfirmed()) > 0:
 		h.confirmedAt = 0
 	case h.confirmedAt == 0:
-		h.confirmedAt = h.config.Clock.Now()
+		h.confirmedAt, h.consulted = h.config.Clock.Now(), h.Peers.Consulted(0)
 	case h.Peers.AllAnswered(h.confirmedAt):
-		h.Leases.Reassure()
+		again := h.Peers.Consulted(h.confirmedAt)
+		h.Leases.Reassure(slices.DeleteFunc(h.consulted, func(id plan.NodeID) bool { return !again.Has(id) }))
 	}
 }
 

@@ -93,6 +93,7 @@ type Heartbeater struct {
 	iterationAt clock.Instant // when the last iteration began
 	wokeAt      clock.Instant // from a long pause; zero once the peers have had their chance to object
 	confirmedAt clock.Instant // by then every peer had answered this boot
+	consulted   plan.Nodes    // those peers
 
 	rejoined, checkedInFull bool // see Rejoined
 	// How many lineages had been forgotten at the last memo, and at the last that is durable.
@@ -292,7 +293,7 @@ func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat.Clock = h.Time.Sample(to)
 	h.Pledges.Describe(&heartbeat.Clock)
 	heartbeat.Strained = h.config.Gate.Strained()
-	heartbeat.Lease.WantsCeiling = h.wantedCeiling(h.Peers.RTT(to))
+	h.Leases.Want(to, &heartbeat.Lease, h.wantedCeiling(h.Peers.RTT(to)))
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())
 	h.Out.Send(to, wire.Control, heartbeat)
 	h.sent++

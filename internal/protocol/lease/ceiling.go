@@ -28,7 +28,7 @@ import (
 //
 //	it has heard from                                        it is sure about
 //	a boot of the holder                                     that boot's sessions
-//	every peer, and then every peer again (see Reassure)     all sessions
+//	every peer, and then every peer again (see Reassure)     all sessions, in groups whose voters were among them
 //
 // Doubtful words still give a bound once every voter has spoken, since any majority has one whose disk is sound. The
 // caller says which voters need not speak.
@@ -40,7 +40,7 @@ const diskSlack = time.Second
 // maxHeld is the most that a grant is raised by for the time that its request has waited: one heartbeat interval.
 const maxHeld = 100 * time.Millisecond
 
-// maxBoots is how many of a holder's boots a doubtful node remembers having heard from. It is unsure of earlier ones.
+// maxBoots is how many of a holder's boots a node remembers having heard from. It is unsure of earlier ones.
 const maxBoots = 4
 
 // grants is the ceilings between this node and one other.
@@ -48,17 +48,19 @@ type grants struct {
 	// This node as its grantor.
 	wanted, granted kv.Revision
 	wantedAt        clock.Instant // when that request came; zero once it has been answered
+	forgotten       kv.Revision   // the most that earlier boots of this node can have granted to those in boots
 	atRefusal       kv.Revision   // what had been granted when its sessions were last refused
 	atReboot        kv.Revision   // and when it was last found to have restarted, which ended
 	beforeReboot    plan.Session  // its sessions up to this one
 
 	wantsHighest bool     // it is doubtful
-	boots        []uint32 // its boots that have answered this one, while this node is doubtful
+	boots        []uint32 // its boots that have answered this one
 
 	// It as a grantor: to this node, and to the others whose sessions this node has asked it to refuse.
 	held        kv.Revision // from boots that were not doubtful
 	heldInDoubt kv.Revision // from its present boot, while that was
 	boot        uint32      // that boot's nonce
+	mostHeld    kv.Revision // from any of its boots
 	revoked     map[plan.NodeID]wire.Revocation
 }
 
@@ -70,8 +72,9 @@ type ceilings struct {
 	// inherited is at least all that earlier boots granted, to anybody, unless the node is doubtful.
 	inherited kv.Revision
 	doubtful  bool
-	boot      uint32          // this one's nonce
+	boot      uint32          // this one's nonce, if it has ever been doubtful
 	heard     kv.Revision     // the highest that its peers have told of meanwhile
+	consulted plan.Nodes      // those peers and this node, once it is no longer doubtful
 	earlier   *wire.Assurance // after a warm restart: see warm.go
 	// This node, too, can be asked to refuse its own sessions.
 	first, refused plan.Session
@@ -123,7 +126,7 @@ func (t *Table) Revoked(
 			continue
 		}
 		wasSure := slices.Contains(resumed, r.Nonce) && r.Earlier.Covers(boot)
-		if all = append(all, r.Granted); !r.Doubtful || slices.Contains(r.Boots, boot) || wasSure {
+		if all = append(all, r.Granted); sureOfGroup(r, voters, lost) || slices.Contains(r.Boots, boot) || wasSure {
 			sure = append(sure, r.Granted)
 		}
 	}
@@ -137,6 +140,14 @@ func (t *Table) Revoked(
 		return 0, false
 	}
 	return slices.Max(all), true
+}
+
+// sureOfGroup reports whether a revocation holds for any session in a group. A disk from before its node joined that
+// group does not name the voters, so the node may have heard from all its peers and yet from none of those.
+// An older release does not say whom it has heard from, and is believed.
+func sureOfGroup(r wire.Revocation, voters plan.Nodes, lost func(plan.NodeID) bool) bool {
+	unheard := func(id plan.NodeID) bool { return !r.Consulted.Has(id) && !lost(id) }
+	return !r.Doubtful && (len(r.Consulted) == 0 || !slices.ContainsFunc(voters, unheard))
 }
 
 // revocation returns the most that this node has granted to a session, or the zero value if it may yet grant more.
@@ -154,15 +165,15 @@ func (t *Table) revocation(h wire.Holder) wire.Revocation {
 	case h.Session <= p.ceilings.beforeReboot:
 		granted = max(granted, p.ceilings.atReboot)
 	default:
-		granted = max(granted, p.ceilings.atRefusal)
+		granted = max(granted, p.ceilings.atRefusal, p.ceilings.forgotten)
 	}
-	r := wire.Revocation{Holder: h, Granted: granted, Doubtful: own.doubtful}
+	r := wire.Revocation{Holder: h, Granted: granted, Doubtful: own.doubtful, Consulted: own.consulted}
 	if r.Doubtful && own.earlier != nil {
 		r.Earlier, r.Nonce = own.earlier, own.boot
 	}
-	if r.Doubtful && h.Node == t.self {
+	if h.Node == t.self {
 		r.Boots = []uint32{own.boot}
-	} else if r.Doubtful {
+	} else {
 		r.Boots = slices.Clone(p.ceilings.boots)
 	}
 	return r
@@ -188,7 +199,7 @@ func (t *Table) hearCeilings(p *peer, l *wire.Lease, answers, renew bool) {
 		if l.WantsHighest {
 			held = &p.ceilings.heldInDoubt
 		}
-		*held = max(*held, l.Ceiling)
+		*held, p.ceilings.mostHeld = max(*held, l.Ceiling), max(p.ceilings.mostHeld, l.Ceiling)
 		t.ceilings.highest = max(t.ceilings.highest, l.Ceiling)
 	}
 	for _, r := range l.Revoked {
@@ -245,13 +256,16 @@ func (t *Table) HearHighest(from plan.NodeID, boot uint32, l *wire.Lease, answer
 	if g.boot != boot {
 		g.boot, g.heldInDoubt = boot, 0
 	}
-	if g.wantsHighest = l.WantsHighest; !own.doubtful || !answers {
+	if g.wantsHighest = l.WantsHighest; !answers || own.boot == 0 {
 		return
 	}
 	highest := max(l.Highest, l.WantsCeiling+clock.Revisions(maxHeld)) // a forgotten grant may be on its way there yet
 	own.heard = max(own.heard, highest)
 	if !slices.Contains(g.boots, boot) {
-		own.inherited, g.boots = max(own.inherited, highest), append(g.boots, boot)
+		if own.doubtful {
+			own.inherited = max(own.inherited, highest)
+		}
+		g.forgotten, g.boots = max(g.forgotten, highest), append(g.boots, boot)
 		g.boots = g.boots[max(len(g.boots)-maxBoots, 0):]
 	}
 }
@@ -259,7 +273,16 @@ func (t *Table) HearHighest(from plan.NodeID, boot uint32, l *wire.Lease, answer
 // Reassure says that every peer has answered this boot, and has since answered again. A holder that answered the first
 // time has told what it holds. Any earlier boot of it was over by then, so the majority for whatever that closed was
 // complete, and the second answers include that of a member whose disk is sound.
-func (t *Table) Reassure() {
+func (t *Table) Reassure(peers plan.Nodes) {
 	own := &t.ceilings
-	own.inherited, own.doubtful = max(own.inherited, own.heard), false
+	own.inherited, own.doubtful, own.consulted = max(own.inherited, own.heard), false, peers.With(t.self)
+}
+
+// Want has a heartbeat ask a peer for a ceiling. That tells the peer the most that it has granted to this boot, unless
+// the request has fallen of late, and then the heartbeat says so too.
+func (t *Table) Want(to plan.NodeID, l *wire.Lease, ceiling kv.Revision) {
+	l.WantsCeiling = ceiling
+	if most := t.peer(to).ceilings.mostHeld; most > ceiling+clock.Revisions(maxHeld) {
+		l.Highest = max(l.Highest, most)
+	}
 }

@@ -27,7 +27,6 @@ package lease
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -70,8 +69,10 @@ type peer struct {
 	ended        plan.Session
 
 	// It as this node's grantor.
-	heldUntil clock.Instant // by clock.Latest
-	refusesUs plan.Session
+	heldUntil      clock.Instant // by clock.Latest
+	refusesUs      plan.Session
+	spell, earlier spell        // of its present boot, and of the last before it that answered
+	metIn          plan.Session // this node's when that boot was met
 
 	// Evictions: what it asks of this node, what it has ended, and what this node asks about it.
 	asksFor    []wire.Holder
@@ -85,7 +86,7 @@ type peer struct {
 // unknownPeer stands for a node that this one has had no dealings with. It is never modified.
 var unknownPeer peer
 
-// A View is what a replica may ask about leases. Asking changes nothing.
+// A View is what a replica may ask about leases. Asking changes no answer.
 type View interface {
 	// Session returns the session in which a node would become a reader, or zero if it has none.
 	Session(plan.NodeID) plan.Session
@@ -121,6 +122,8 @@ type Table struct {
 	// later boot can start above them all.
 	oldest, current plan.Session
 	mustRenew       bool
+	unvouched       atomic.Bool  // the current session lacks a lease that a new one would have: see held.go
+	metIn           plan.Session // the last in which any boot was met
 	// asks has its requests for a lease, oldest first, that a grant could still be of use for.
 	asks []ask
 
@@ -171,11 +174,12 @@ func (t *Table) Begin(syncCount uint64) {
 
 // Renew starts a new session if the current one has been refused by anybody. It reports whether it did.
 func (t *Table) Renew(syncCount uint64) bool {
-	if !t.mustRenew || plan.Session(syncCount) <= t.current {
+	if !t.mustRenew && !t.unvouched.Load() || plan.Session(syncCount) <= t.current {
 		return false
 	}
 	invariant.Check(t.current != 0 && t.oldest <= t.current+1, "a new session follows one that has begun")
 	t.current, t.mustRenew = plan.Session(syncCount), false
+	t.unvouched.Store(false)
 	return true
 }
 
@@ -202,20 +206,6 @@ func (t *Table) Session(id plan.NodeID) plan.Session {
 		return 0
 	}
 	return current
-}
-
-// HeldUntil implements View.
-func (t *Table) HeldUntil(session plan.Session, replicas plan.Nodes) clock.Instant {
-	if session < t.oldest || session > t.current {
-		return 0
-	}
-	return plan.Reached(plan.MajorityOf(replicas), func(id plan.NodeID) (clock.Instant, bool) {
-		if id == t.self {
-			return math.MaxInt64, true
-		}
-		p := cmp.Or(t.peers[id], &unknownPeer)
-		return p.heldUntil, session > p.refusesUs
-	})
 }
 
 // Holds reports whether this node has a lease for a session from these replicas, at this iteration's instant.
@@ -298,7 +288,8 @@ func (t *Table) Released(id plan.GroupID, since plan.Epoch) bool { return since 
 // that no longer runs, and whatever it is granted from now on is for later sessions.
 func (t *Table) Rebooted(id plan.NodeID, syncCount uint64) {
 	p := t.peer(id)
-	p.asked, p.ceilings.atReboot, p.ceilings.beforeReboot = 0, p.ceilings.granted, plan.Session(syncCount)
+	t.meet(p)
+	p.asked, p.ceilings.atReboot, p.ceilings.beforeReboot = 0, max(p.ceilings.granted, p.ceilings.forgotten), plan.Session(syncCount)
 }
 
 // Hear takes in a heartbeat. answers says that it was meant for this boot, and term for how long the
@@ -322,6 +313,9 @@ func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers bool, term tim
 	p.refusesUs = max(p.refusesUs, l.Refused)
 	t.mustRenew = t.mustRenew || l.Refused >= t.current
 	i, asked := slices.BinarySearchFunc(t.asks, l.Granted, func(a ask, at clock.Instant) int { return cmp.Compare(a.sent, at) })
+	if answers {
+		p.spell.answered = max(p.spell.answered, l.Granted)
+	}
 	if answers && asked {
 		p.heldUntil = max(p.heldUntil, t.asks[i].latest.Add(l.Term*heldPercent/100))
 	}

@@ -83,7 +83,7 @@ func (s *script) run(c envtest.Command) {
 			n.Doubt(n.boot())
 		}
 	case "reassure":
-		s.nodes[c.Arg(0).Node()].Reassure()
+		s.nodes[c.Arg(0).Node()].Reassure(s.replicas)
 	case "begin":
 		s.nodes[c.Arg(0).Node()].begin(c.Has("recovered"))
 	case "release":

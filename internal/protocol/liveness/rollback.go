@@ -144,6 +144,17 @@ func (p *Peers) Unconfirmed() (nodes plan.Nodes) {
 	return nodes
 }
 
+// Consulted returns the peers that have answered a heartbeat which this boot sent at some time or later, and those
+// that have been removed.
+func (p *Peers) Consulted(since clock.Instant) (nodes plan.Nodes) {
+	for _, peer := range p.all {
+		if p.Confirmed(peer.id) && peer.echo >= since || p.members.Removed(peer.id) {
+			nodes = nodes.With(peer.id)
+		}
+	}
+	return nodes
+}
+
 // CheckRollback passes the check once every watched node has Confirmed this boot. After RollbackCheckTime it is enough
 // that a majority of the sites do, if the caller has found that a majority of one of the node's groups does too.
 // After a warm restart that is enough as soon as the rest are Down.

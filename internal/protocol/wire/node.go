@@ -84,6 +84,8 @@ type (
 		// Doubtful says that the sender may have forgotten a higher one, unless the session is of one of these boots.
 		Doubtful bool
 		Boots    []uint32
+		// Consulted is the nodes whose word has ended that doubt. It remains in a group with any other voter.
+		Consulted plan.Nodes
 		// Earlier is what it was sure of before a warm restart. That holds where its boot with this Nonce has resumed.
 		Earlier *Assurance
 		Nonce   uint32
@@ -181,6 +183,7 @@ func (r *Revocation) Code(c *codec.Coder) {
 	codec.Uints(c, 4, &r.Boots)
 	codec.Optional(c, 160, &r.Earlier)
 	codec.Uint(c, 161, &r.Nonce)
+	codec.Struct(c, 162, &r.Consulted)
 }
 
 // Code implements codec.Value.
