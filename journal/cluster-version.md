@@ -23,7 +23,7 @@ neither talk to its cluster nor go back. It now shakes hands with the members fi
 
 **What it costs.** No request waits for it. A node writes its record when its release or floor changes, so an upgrade of 100 nodes is about 200 small transactions, each spreading a membership.
 
-**What is left.** A disk that is set back during the finalizing itself can take new entries before it is marked again. No peer would talk to an old build on it, but that build would open it.
+**What is left.** A disk that was set back during the finalizing itself could take new entries before it was marked again. That has been [fixed](bug-old-disk-during-finalize.md).
 The simulation runs neither the registry nor the transport, so it is their own tests that catch the three planted bugs, `version-*`.
 
 **The tests** are in `test/upgrade`. The store of 376ec710 is 384 KB, and was killed with 60 transactions in flight; this build commits 12 and aborts 48, each whole. Its nodes advertise names, since

@@ -39,7 +39,8 @@ type conn struct {
 	tcp  net.Conn
 	path *fec.Path // nil unless the connection is protected from loss
 
-	versions version.Range // the listener's, once it has accepted
+	versions version.Range   // the listener's, once it has accepted
+	offered  version.Version // the dialler's floor then, which the listener has made its own
 }
 
 // abort closes at once, and discards what the kernel has not sent, lest it arrive long after.
@@ -195,7 +196,7 @@ func greet(c *conn, h *hello) error {
 	if err == nil && v.Reason != 0 {
 		return Refusal{Reason: v.Reason, Cluster: v.Cluster, Versions: v.Versions}
 	}
-	c.versions = v.Versions
+	c.versions, c.offered = v.Versions, h.Versions.Floor
 	return err
 }
 

@@ -262,7 +262,7 @@ func TestOldEntriesAreSentButOldRequestsAreNot(t *testing.T) {
 		l.queue.push(numbered(1, 0), now()-2*staleConnected)
 		near, far := net.Pipe()
 		go io.Copy(io.Discard, far)
-		tx := &transmitter{link: l, conn: &conn{Conn: near, versions: version.From(0)}, timer: time.NewTimer(time.Hour)}
+		tx := &transmitter{link: l, conn: &conn{Conn: near, versions: version.From(version.Oldest)}, timer: time.NewTimer(time.Hour)}
 		if err := tx.writeSegment(t.Context(), l.queue.pop()); err != nil {
 			t.Fatal(err)
 		}

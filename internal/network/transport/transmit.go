@@ -176,7 +176,7 @@ func (tx *transmitter) write(ctx context.Context, s *segment, settle func() erro
 		tx.queue.discard(s, len(s.data))
 		return nil
 	}
-	if tx.conn.versions.Latest < tx.transport.Versions().Floor {
+	if max(tx.conn.versions.Floor, tx.conn.offered) < tx.transport.Versions().Floor {
 		tx.queue.discard(s, len(s.data))
 		return errBelowFloor
 	}

@@ -7,13 +7,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
-var errBelowFloor = errors.New("the peer's build is older than this node's floor")
+var errBelowFloor = errors.New("the peer has yet to be told of this node's floor")
 
 // Versions returns the range that this node offers in handshakes.
 func (t *Transport) Versions() version.Range { return *t.versions.Load() }
 
-// RaiseFloor refuses builds that do not know a version. No packet that is sent after it returns reaches one, even on a
-// connection that is open already.
+// RaiseFloor refuses builds that do not know a version. No packet that is sent after it returns reaches one, or a node
+// whose own floor is lower: connections that are open already shake hands again.
 func (t *Transport) RaiseFloor(floor version.Version) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -51,3 +51,22 @@ func TestAListenerTakesTheDiallersFloorBeforeItsPackets(t *testing.T) {
 		t.Errorf("the listener's floor was raised to %d", got)
 	}
 }
+
+// The listener's disk may have been set back since it recorded its floor, and connected before the dialler's rose.
+func TestAListenerThatIsConnectedAlreadyTakesARaisedFloorFirst(t *testing.T) {
+	var raised atomic.Uint32
+	a, b := startPair(t, func(c *Config) {
+		c.RaiseFloor = func(v version.Version) error {
+			raised.Store(uint32(v))
+			return nil
+		}
+	})
+	a.versions.Store(&upgraded)
+	b.versions.Store(&upgraded)
+	sendUntilHeard(t, a, b, wire.Log, 1)
+	a.RaiseFloor(upgraded.Latest)
+	sendUntilHeard(t, a, b, wire.Log, 2)
+	if got := version.Version(raised.Load()); got != upgraded.Latest {
+		t.Errorf("the listener's floor was raised to %d", got)
+	}
+}
