@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -69,7 +68,7 @@ func errOutdated(needed version.Version) error {
 func (l *incarnation) awaitOldNodes(ctx context.Context, known *membership.View) error {
 	defer l.heldUp.Store(nil)
 	for said := ""; ; time.Sleep(inquiryPause) {
-		old := l.probeMembers(ctx, known, func(v version.Range) bool { return v.Latest != 0 && v.Latest < version.Oldest })
+		old := l.probe(ctx, known).Where(func(v version.Range) bool { return v.Latest != 0 && v.Latest < version.Oldest })
 		if len(old) == 0 || ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -83,23 +82,26 @@ func (l *incarnation) awaitOldNodes(ctx context.Context, known *membership.View)
 	}
 }
 
-// probeMembers shakes hands with every other member, and names those whose ranges match. One that does not answer
-// has the zero range.
-func (l *incarnation) probeMembers(ctx context.Context, r *membership.View, match func(version.Range) bool) []string {
+// probe shakes hands with every member, and returns the range of each by name. One that does not answer has the zero range.
+func (l *incarnation) probe(ctx context.Context, r *membership.View) registry.Builds {
 	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
 	defer cancel()
-	members := registry.Present(r)
-	names := make([]string, len(members))
+	var mu sync.Mutex
 	var probes sync.WaitGroup
-	for i, m := range members {
+	builds := registry.Builds{}
+	for _, m := range registry.Present(r) {
 		probes.Go(func() {
-			if m.ID != l.self.ID && match(l.peers.Probe(ctx, m.Peer)) {
-				names[i] = m.Name
+			found := l.peers.Versions()
+			if m.ID != l.self.ID {
+				found = l.peers.Probe(ctx, m.Peer)
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			builds[m.Name] = found
 		})
 	}
 	probes.Wait()
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	return builds
 }
 
 // finalize carries out `shapeshift finalize`. It may be called on a nil incarnation.
@@ -113,20 +115,9 @@ func (l *incarnation) finalize(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The newest build of any member sets the goal, so that asking a node that has not been upgraded is an error too.
-	goal := version.Latest
-	for _, m := range registry.Present(r) {
-		goal = max(goal, m.Versions.Latest)
-	}
-	if r.Version.Target() < goal {
-		// A member that is down would hold the second step up, and may be down because its old binary is being put back.
-		if silent := l.probeMembers(ctx, r, func(v version.Range) bool { return v.Latest == 0 }); len(silent) > 0 {
-			return registry.Refusal("no answer from " + strings.Join(silent, ", ") +
-				"; every node must be up, or removed, before an upgrade is finalized")
-		}
-		if err := records.BeginFinalizing(ctx, goal); err != nil {
-			return err
-		}
+	goal, err := records.Finalize(ctx, r, l.probe(ctx, r))
+	if err != nil {
+		return err
 	}
 	for ; !running.Membership().Active(goal); time.Sleep(taskInterval) {
 		if err := cmp.Or(ctx.Err(), running.Err()); err != nil {

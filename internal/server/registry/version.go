@@ -1,8 +1,13 @@
 package registry
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -10,6 +15,47 @@ import (
 )
 
 var versionKey = records + "version"
+
+// Builds is the range that each member's process has just given in a handshake, by name. It is zero if there was no answer.
+type Builds map[string]version.Range
+
+// Where names, in order, the members whose ranges match.
+func (b Builds) Where(match func(version.Range) bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b)), func(name string) bool { return !match(b[name]) })
+}
+
+// recordPatience is how long a member that has just started has to record its build.
+const recordPatience = 10 * time.Second
+
+// Finalize begins to finalize an upgrade if every member runs the newest build, and returns the version to wait for. The
+// records of those that have just restarted may be of their former builds, be they older or newer.
+func (g Registry) Finalize(ctx context.Context, r *membership.View, running Builds) (version.Version, error) {
+	// The newest build of any member sets the goal, so that asking a node that has not been upgraded is an error too.
+	goal := r.Version.Target()
+	for _, m := range Present(r) {
+		goal = max(goal, cmp.Or(running[m.Name].Latest, m.Versions.Latest))
+	}
+	if goal == r.Version.Target() {
+		return goal, nil
+	}
+	// A member that is down would hold the second step up, and may be down because its old binary is being put back.
+	if silent := running.Where(func(v version.Range) bool { return v.Latest == 0 }); len(silent) > 0 {
+		return 0, refuse("no answer from %s; every node must be up, or removed, before an upgrade is finalized", strings.Join(silent, ", "))
+	}
+	if old := running.Where(func(v version.Range) bool { return v.Latest < goal }); len(old) > 0 {
+		return 0, errNotUpgraded(goal, old)
+	}
+	for began := time.Now(); ; time.Sleep(retry) {
+		err := g.BeginFinalizing(ctx, goal)
+		if !errors.As(err, new(Refusal)) || ctx.Err() != nil || time.Since(began) > recordPatience {
+			return goal, err
+		}
+	}
+}
+
+func errNotUpgraded(target version.Version, old []string) error {
+	return refuse("not every node has been upgraded to version %d; upgrade or remove %s", target, strings.Join(old, ", "))
+}
 
 // BeginFinalizing makes a version the cluster's target, provided that every member has recorded a build that knows it.
 // It cannot be undone: each member that hears of it raises its directory's floor.
@@ -19,8 +65,7 @@ func (g Registry) BeginFinalizing(ctx context.Context, target version.Version) e
 			return nil, nil
 		}
 		if old := presentWhere(r, func(v version.Range) bool { return v.Latest < target }); len(old) > 0 {
-			return nil, refuse("not every node has been upgraded to version %d; upgrade or remove %s",
-				target, strings.Join(old, ", "))
+			return nil, errNotUpgraded(target, old)
 		}
 		return []kv.Op{put(versionKey, new(r.Version.Towards(target)))}, nil
 	})

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -47,4 +48,33 @@ func TestAVersionIsActiveOnlyOnceEveryMemberHasItsFloor(t *testing.T) {
 	record("a", next, next, false)
 	must(g.SetStanding(t.Context(), gone, membership.Removed, true))
 	record("b", next, next, true)
+}
+
+// A node records its build only a moment after it is ready.
+func TestFinalizingGoesByTheBuildsThatRun(t *testing.T) {
+	old, next := version.Range{Floor: version.Latest, Latest: version.Latest}, version.Range{Floor: version.Latest, Latest: version.Latest + 1}
+	n, g := found(t, policy.Policy{})
+	n.mustJoin(member("a"), 0)
+	record := func(name string, build version.Range) error {
+		m, _ := Named(n.Membership(), name)
+		m.Versions = build
+		return g.Move(t.Context(), m)
+	}
+	if err := errors.Join(record("founder", next), record("a", next)); err != nil {
+		t.Fatal(err)
+	}
+	_, err := g.Finalize(t.Context(), n.Membership(), Builds{"founder": next, "a": old}) // its old binary has just been put back
+	wantRefusal(t, err, "upgrade or remove a")
+
+	trips := 0
+	late := Registry{farNode{n, func() error {
+		if trips++; trips < 3 {
+			return record("a", old)
+		}
+		return record("a", next)
+	}}}
+	_, err = late.Finalize(t.Context(), n.Membership(), Builds{"founder": next, "a": next})
+	if target := n.Membership().Version.Target(); err != nil || target != next.Latest {
+		t.Errorf("just after the last upgrade, the target is %d: %v", target, err)
+	}
 }
