@@ -34,12 +34,16 @@ type Doubted struct {
 // Exported is one line of an export.
 type Exported struct {
 	// Kind is in-doubt for a range of keys, and stored for the value that one of them has. It is withheld-put or
-	// withheld-delete for a write that has not been made, of a transaction that may have committed.
+	// withheld-delete for a write that has not been made, of a transaction that may have committed. A put with
+	// ignore_value, which would have left the value as it is, is withheld-touch.
 	Kind string `json:"kind"`
 	KeyRange
 	Value    []byte      `json:"value,omitempty"`
 	Revision kv.Revision `json:"revision,omitempty"` // of a withheld write, the least that it could have had
 	Branch   string      `json:"branch,omitempty"`   // of a withheld write: then, else, then.else and so on
+
+	Lease       int64 `json:"lease,omitempty,string"` // that the key has, or that a withheld write would have given it
+	IgnoreLease bool  `json:"ignore_lease,omitempty"` // the withheld write would have left the lease as it is
 }
 
 // An exportRequest asks for the next page about some keys of one group. The withheld transactions come first, one a page.
@@ -84,7 +88,9 @@ func exportStored(ctx context.Context, l *loop.Loop, span keys.Span, limit int64
 	}
 	found := result.Ops[0]
 	for _, r := range found.Records {
-		page.Lines = append(page.Lines, Exported{Kind: "stored", KeyRange: KeyRange{Start: Bound(r.Key)}, Value: r.Value, Revision: r.Modified})
+		page.Lines = append(page.Lines, Exported{
+			Kind: "stored", KeyRange: KeyRange{Start: Bound(r.Key)}, Value: r.Value, Revision: r.Modified, Lease: r.Lease,
+		})
 		span.Start = keys.Point(r.Key).End
 	}
 	if found.More {
@@ -96,16 +102,19 @@ func exportStored(ctx context.Context, l *loop.Loop, span keys.Span, limit int64
 func withheldWrites(txn *kv.Txn, revision kv.Revision, within string) (lines []Exported) {
 	add := func(branch string, ops []kv.Op) {
 		for _, op := range ops {
-			kind := "withheld-put"
+			kind := ""
 			switch {
 			case op.Kind == kv.OpTxn:
 				lines = append(lines, withheldWrites(op.Txn, revision, branch+".")...)
-			case op.Span.Empty() || op.IgnoreValue:
 			case op.Kind == kv.OpDelete:
 				kind = "withheld-delete"
-				fallthrough
+			case op.Kind == kv.OpPut && op.IgnoreValue:
+				kind = "withheld-touch"
 			case op.Kind == kv.OpPut:
-				lines = append(lines, Exported{kind, keyRanges(keys.Set{op.Span})[0], op.Value, revision, branch})
+				kind = "withheld-put"
+			}
+			if kind != "" && !op.Span.Empty() {
+				lines = append(lines, Exported{kind, keyRanges(keys.Set{op.Span})[0], op.Value, revision, branch, op.Lease, op.MustExist})
 			}
 		}
 	}

@@ -25,3 +25,17 @@ func TestAnExportHasTheWithheldWritesOfEveryBranch(t *testing.T) {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }
+
+func TestAnExportHasWhatAWithheldPutDoesToALease(t *testing.T) {
+	key := keys.Point(keys.User("k"))
+	txn := &kv.Txn{
+		Then: []kv.Op{{Kind: kv.OpPut, Span: key, Lease: 1<<62 + 1, IgnoreValue: true}},
+		Else: []kv.Op{{Kind: kv.OpPut, Span: key, Value: []byte("v"), MustExist: true}},
+	}
+	got, _ := json.Marshal(withheldWrites(txn, 7, ""))
+	const want = `[{"kind":"withheld-touch","start":"k","revision":7,"branch":"then","lease":"4611686018427387905"},` +
+		`{"kind":"withheld-put","start":"k","value":"dg==","revision":7,"branch":"else","ignore_lease":true}]`
+	if string(got) != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
