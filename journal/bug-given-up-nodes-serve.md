@@ -1,6 +1,13 @@
 # Nodes that `recover` gave up could serve behind a cut
 
-**Replaced.** Within one store, given-up nodes hold no membership lease. A given-up majority is [another store](new-store.md), and serves its own clients again if it wakes. The rest is about the rule before those.
+**Replaced.** Within one store, given-up nodes hold no membership lease. A given-up majority is [another store](new-store.md), and serves its own clients again if it wakes.
+
+**No fix is possible for that majority.** Take two runs in which A and B are cut off from C. In one C is dead, and in the other it has run `recover`. A and B have the same disks, clocks and messages in both.
+They must serve in the first, so they serve in the second. A pause or a power cut of both changes nothing, since they must serve after those too.
+Only a witness outside the cluster could tell the runs apart, and `--they-are-off` is that witness. Likewise C cannot avoid a client port that A was given behind the cut.
+`sim.TestAGivenUpMajorityThatWakesBehindACutServesNothing` is expected to fail.
+
+The rest is about the earlier rule, which made a majority wait after a long outage.
 
 Continuity has since been replaced by [the membership lease](membership-lease.md), and [its tests restated](test-changes.md#with-the-membership-lease).
 

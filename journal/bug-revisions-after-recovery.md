@@ -17,3 +17,6 @@ A cap on leaps without that consent would not do either: a survivor that has bee
 `TestARecoveryGivesOutNoRevisionBelowALostOne` in `lab/sim` is marked as expected to fail. For the same reason the survivors cannot know the slot of a node that the lost side admitted behind the cut.
 
 **The cost.** Each node that a recovery gives up takes one of the 1,360 slots for good. Its successor gets a higher slot, which beyond the 16th has a smaller share of the revisions.
+
+**An era in the revision's high bits** would put every new revision above every lost one, with no knowledge of them. But a revision is a time, and retention, `restore --as-of` and the comparison of clocks read it as one.
+It would also change every stored revision's meaning. It was not built.

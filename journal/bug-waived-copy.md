@@ -20,3 +20,8 @@ No rule for X and B can prevent it: all that they see is that A is dead and X ha
 | **The waiver needs `--they-are-off`,** since a B that has been off cannot vouch. | One more flag after such a power cut, and it is still only the operator's word. |
 | The same, but not if B answers with an empty disk. | Unsound: its volume may only be unmounted, and its token is still there. |
 | `recover` only says what the waiver assumes. | `--yes` would skip it. |
+
+`sim.TestADiskThatWasLeftBehindDoesNotServeWithAVoterThatWasFalselySaidToBeOff` plays the three steps with the false word, and is expected to fail.
+
+The same holds with no `recover`, if copies of a majority's disks run elsewhere, and the originals then start out of their reach. The originals' disks and tokens are as after a plain restart.
+A copy cannot change them, and refusing to start a copy would forbid moving a disk to another machine. So empty the original when you move a disk.

@@ -68,8 +68,7 @@ func recoverCommand() *cobra.Command {
 			if answer.Applied || answer.Idle() || !confirmRecovery(ctx, command, request, answer) {
 				return nil
 			}
-			// Naming the nodes makes sure that none is given up which the operator has not seen in the plan.
-			request.Lost, request.Apply = answer.Lost, true
+			request = request.Confirming(answer)
 		}
 	})
 }

@@ -290,12 +290,25 @@ func (n *nemesis) serveFromSurvivors() {
 			n.settleDisputes()
 			if p := pick(n.world, n.survivors()...).process; p != nil && (o == nil || o.endedAt != 0) {
 				o = n.clients.workload.blank()
-				o.then = []step{n.clients.workload.put(o, key)}
+				if n.heldByPolicy(key) {
+					o.then = []step{n.clients.workload.get(key)}
+				} else {
+					o.then = []step{n.clients.workload.put(o, key)}
+				}
 				n.clients.send(p, o, func() {})
 			}
 			return fmt.Errorf("the survivors do not serve key %c: %v", 'a'+key, o)
 		})
 	}
+}
+
+// heldByPolicy reports whether a key is confined to sites that have lost nodes, and the recovery has said that it takes no
+// write until they have others.
+func (n *nemesis) heldByPolicy(key int) bool {
+	sites := n.members.Policies.For(keyName(key)).Sites
+	struck := func(m *machine) bool { return m.disk.lost && slices.Contains(sites, n.members.SiteOf(m.disk.id)) }
+	said := func(s recovery.Span) bool { return s.Confined && s.Keys.Contains(keyName(key)) }
+	return slices.ContainsFunc(n.machines, struck) && slices.ContainsFunc(n.loss.spans, said)
 }
 
 // haunt boots the lost machines with their disks. A real node would be refused at its first handshake,

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
@@ -426,4 +427,29 @@ func TestLostNodesThatRestartDoNotServeBesideASurvivorWhoseDiskIsOld(t *testing.
 		p.input(func() { p.host.ExcuseOld(3) })
 	}
 	s.expectSilence(lost, 10*time.Second)
+}
+
+// Nodes 3 to 5 are a majority of the sites, so only their leases stop them.
+func TestAGivenUpNodeReadsNoPastOnceARecoveryThatRebuildsNothingHasEnded(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.systemOn(1, 2, 3)
+	s.quorum(1, 2, 3)
+	s.put(1, 0, bound)
+	past := s.lastOperation().result.Revision
+	s.put(1, 0, bound)
+	s.sleep(time.Second)
+	answers := func() (answered bool) {
+		read := &kv.Txn{Then: []kv.Op{{Span: keys.Point(keyName(0)), Query: &kv.Query{Revision: past}}}}
+		s.byID[3].process.submit(read, 0, func() {}, func(_ kv.Result, err error) { answered = err == nil })
+		s.sleep(time.Second)
+		return answered
+	}
+	if s.sever(3, 4, 5); !answers() {
+		t.Fatal("a node that is cut off does not read the past")
+	}
+	s.byID[4].disk.lost, s.byID[5].disk.lost = true, true
+	if err := s.recoverInPlace(false); err != nil || answers() {
+		t.Errorf("it still does, after a recovery that ended with %v", err)
+	}
 }

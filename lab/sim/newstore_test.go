@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Nodes 1 and 2 have the system group's majority, and run on behind a cut while node 3 gives them up. Nothing can stop
@@ -31,4 +33,21 @@ func TestASurvivorWithoutTheSystemGroupServesOnlyAsAnotherStore(t *testing.T) {
 	if old.clusterID == s.byID[3].process.clusterID {
 		t.Errorf("node 1 has missed a write that node 3 acknowledged, and both are in cluster %x", old.clusterID)
 	}
+}
+
+func TestAGivenUpMajorityThatWakesBehindACutServesNothing(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-given-up-nodes-serve.md", `has been given up, and has answered`) {
+		return
+	}
+	s := newScript(t, 1, 1, 1)
+	s.systemOn(1, 2, 3)
+	s.quorum(1, 2, 3)
+	s.sever(3)
+	wakeOne, wakeTwo := s.suspend(s.byID[1]), s.suspend(s.byID[2])
+	s.recoverWithout(recovery.Options{}, s.machines[:2]...)
+	s.put(3, 0, 2*bound)
+	wakeOne()
+	wakeTwo()
+	s.expectSilence(s.machines[:2], 10*time.Second)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // moveBehindACut cuts node 3 off, and moves node 2 to a copy of its disk.
@@ -77,4 +78,21 @@ func TestARecoveryDoesNotWaiveTheSystemGroupsCheckUnasked(t *testing.T) {
 	if s.sleep(5 * time.Second); s.tryGet(2).err == nil {
 		t.Error("the copy serves")
 	}
+}
+
+func TestADiskThatWasLeftBehindDoesNotServeWithAVoterThatWasFalselySaidToBeOff(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-waived-copy.md", `replicas disagree|has been given up, and has answered`) {
+		return
+	}
+	s, other, mend := moveBehindACut(t, 1, 2, 3)
+	if err := s.recoverInPlace(true); err != nil {
+		t.Fatal(err)
+	}
+	s.put(1, 0, 2*bound)
+	s.sever(2, 3)
+	s.swapMachines(s.byID[2], &other)
+	mend()
+	s.sleep(5 * time.Second)
+	s.expectSilence(s.machines[1:], 10*time.Second)
 }

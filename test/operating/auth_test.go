@@ -6,17 +6,23 @@ import (
 	"syscall"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 func startGuardedFounder(t *testing.T, dir string) *process {
 	a := startFounder(t, dir, "a")
-	c := dial(t, a.client, nil)
+	enableAuth(t, a)
+	return a
+}
+
+func enableAuth(t *testing.T, through *process) {
+	c := dial(t, through.client, nil)
 	does := func(_ any, err error) { must(t, err) }
 	does(c.UserAdd(t.Context(), "root", "secret"))
 	does(c.UserGrantRole(t.Context(), "root", "root"))
 	does(c.AuthEnable(t.Context()))
-	return a
 }
 
 // A lone member waits, before it has a loop, until `recover` vouches that its disk is not old.
@@ -70,4 +76,26 @@ func TestDamagedRulesOpenNoAdminPort(t *testing.T) {
 	restartAfter("give --user", "auth")
 	restartAfter("give --user", "auth.spare")
 	restartAfter("saved users and roles are damaged", "auth", "auth.spare")
+}
+
+// Node b was down when the password was changed, and cannot reach the system group to learn of that.
+func TestARecoveryGoesByTheNewestRulesOfAnySurvivor(t *testing.T) {
+	t.Parallel()
+	f, a, b, c := foundFleet(t)
+	settled(t, a.admin, "a", "b", "c")
+	enableAuth(t, c)
+	root, err := clientv3.New(clientv3.Config{Endpoints: []string{c.client}, Username: "root", Password: "secret"})
+	must(t, err)
+	defer root.Close()
+	b.end(syscall.SIGTERM)
+	_, err = root.UserChangePassword(t.Context(), "root", "changed")
+	must(t, err)
+	a.end(syscall.SIGKILL)
+	c.end(syscall.SIGKILL)
+
+	admin, reboot := labtest.Address(t), []string{"--run-dir", filepath.Join(os.DevNull, "none"), "--join", f.peers["a"]}
+	startNode(t, f.dir, "b", append(reboot, "--listen-peer", f.peers["b"], "--listen-admin", admin)...).logs("msg=started")
+	startNode(t, f.dir, "c", append(reboot, "--listen-peer", f.peers["c"])...).logs("msg=started")
+	refusedCLI(t, "give --user", "recover", "--lost", "a", "--they-are-off", "--yes", "--admin", admin, "--user", "root:secret")
+	mustCLI(t, "recover", "--lost", "a", "--admin", admin, "--user", "root:changed")
 }

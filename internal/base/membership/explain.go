@@ -42,7 +42,7 @@ func (r *View) Explain(b plan.Blocker) string {
 	if b.Kind == plan.DiskCheck {
 		text += "; if a disk is lost for good, run `" + r.recovery(b.Nodes, most) + " --they-are-off`"
 	}
-	if b.Kind == plan.Provisional && len(r.Fenced) > 0 && slices.ContainsFunc(b.Sites, func(s plan.Site) bool { return len(r.In(s)) < 2 }) {
+	if b.Kind == plan.Provisional && len(r.Fenced) > 0 && slices.ContainsFunc(b.Sites, func(s plan.Site) bool { return len(r.In(s)) < 3 }) {
 		text += "; start or add nodes there, or relax any policy that needs them"
 	}
 	return text

@@ -182,8 +182,8 @@ func (r *View) Attainable(span keys.Span, expected []plan.Site) (plan.Need, []pl
 }
 
 // ShortOfSites reports whether a list of sites leaves some key of a span too few active members to make a write as
-// durable as Attainable asks.
-func (r *View) ShortOfSites(span keys.Span) bool {
+// durable as Attainable asks, or to replace those of its replicas that are in barred sites.
+func (r *View) ShortOfSites(span keys.Span, replicas plan.Nodes) bool {
 	nodes := r.Census()
 	for rest := span.Intersect(keys.Users); !rest.Empty(); {
 		zone, confined := r.Policies.Zone(rest.Start)
@@ -192,7 +192,11 @@ func (r *View) ShortOfSites(span keys.Span) bool {
 		for _, site := range sites {
 			voters += nodes[site]
 		}
-		if confined && (voters < min(need.Voters, 2) || len(sites)/2 < need.Sites/2) {
+		short := voters < min(need.Voters, 2) || len(sites)/2 < need.Sites/2
+		if r.Bars(zone.Intersect(rest), replicas) {
+			short = voters < need.Voters || len(sites) < need.Sites
+		}
+		if confined && short {
 			return true
 		}
 		rest.Start = zone.End

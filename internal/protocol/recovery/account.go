@@ -67,7 +67,7 @@ func (r *run) recall(d *decision) {
 				a = account{} // which says that any write may be lost
 			}
 			a.Keys, a.Resumed, a.Earlier = loss.Span, loss.Resumed, true
-			a.Confined = d.members.ShortOfSites(loss.Span)
+			a.Confined = replica.Plans[0].Provisional && d.members.ShortOfSites(loss.Span, replica.Plans[0].Replicas)
 			r.Spans, caught = append(r.Spans, a.Span), append(caught, a.transactions...)
 		}
 	}

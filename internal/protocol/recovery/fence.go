@@ -108,11 +108,25 @@ func (r *run) checkReady(s *survey, leased bool) error {
 }
 
 // quietAfter returns how long after a survey, which found every survivor to have the fence, the lost nodes can have no
-// more effect. No wait ends the leases of a system group that was not told.
-func (r *run) quietAfter(s *survey) time.Duration {
+// more effect.
+func (r *run) quietAfter(s *survey) time.Duration { return max(quiesce, r.leasesLast(s)) }
+
+// leasesLast returns how long after such a survey they may hold leases. No wait ends those of a system group that was not told.
+func (r *run) leasesLast(s *survey) time.Duration {
 	if r.rebuildsSystem || len(r.Membership.Fenced) == 0 {
-		return quiesce
+		return 0
 	}
 	first := slices.MaxFunc(s.reports, func(a, b *Report) int { return cmp.Compare(a.FencedFor, b.FencedFor) })
-	return max(quiesce, outlast-first.FencedFor)
+	return max(0, outlast-first.FencedFor)
+}
+
+// outlastLeases ends a run that has had no other reason to wait for them. A lost node may answer reads of the past till then.
+func (r *run) outlastLeases(s *survey) error {
+	if !r.Apply || r.quiesced || r.leasesLast(s) == 0 {
+		return nil
+	}
+	if err := r.Sleep(r.leasesLast(s)); err != nil {
+		return fmt.Errorf("the recovery was stopped (%w) before the lost nodes' leases had ended; run it again", err)
+	}
+	return nil
 }

@@ -6,6 +6,7 @@
 //  0. Leave. If the system group has lost its majority, the survivors first move to a new store (newstore.go).
 //  1. Fence. The system group records that the lost nodes are fenced, and then each survivor does, durably. Unless
 //     every group carries on, Run waits until their leases have run out, and their transactions have ended.
+//     If every group does, it waits for the leases before it returns.
 //  2. Seal. The survivors leave each group that cannot carry on, so that their logs stand still.
 //  3. Exhaust. The best replica applies its log, less any writes that the lost voters may have refused.
 //  4. Force. That replica becomes the only voter of a group in a new era, with the outcomes of the
@@ -83,12 +84,16 @@ func (r Refusal) Error() string { return string(r) }
 // Options is what the operator has asked for.
 type Options struct {
 	Named      []string // the nodes or sites that are lost; if there are none, every member that is silent is
+	OnlyNamed  bool     // no other is lost, even if none is named
 	TheyAreOff bool     // the operator's word that the named nodes are off, and not merely cut off
 	AllowEmpty bool     // keys that no survivor has may come back empty
 	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
 	ApplyUnconfirmed bool
 	Apply            bool   // otherwise nothing is changed
 	Nonce            uint64 // random, so that no other run draws the same ID for a new store
+	// Admit, if it is set, has the newest copy of the users and roles before anything is changed, unless every survivor has
+	// that one. It returns an error if the operator may not recover under those.
+	Admit func(rules []byte) error
 }
 
 // A Result is what a recovery has done, or would do.
@@ -158,12 +163,12 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 	if !r.Apply || len(r.Lost)+len(d.forced) == 0 && !r.NewStore && !s.unfinished() {
 		r.record(d, d.pieces, settle(d.pieces, r.known, s.reading))
 		r.recall(d)
-		return &r.Result, nil
+		return &r.Result, r.outlastLeases(s)
 	}
 	for surveys := 0; ; surveys++ {
 		if err == nil {
 			if err = r.step(s); err == nil {
-				return &r.Result, nil
+				return &r.Result, r.outlastLeases(s)
 			}
 		}
 		if errors.As(err, new(Refusal)) {
@@ -329,7 +334,7 @@ func (r *run) list(caught []Transaction) {
 func (r *run) describe(d *decision, p *piece, s *settlement) Span {
 	span := Span{
 		Keys: p.span, Group: p.id, Complete: p.complete, Revision: s.keptUpTo(p), Resumed: d.resumed(), Left: p.left,
-		Confined: d.members.ShortOfSites(p.span),
+		Confined: d.members.ShortOfSites(p.span, d.learners(p).With(d.host(p))),
 	}
 	if from := p.source; from != nil {
 		span.From, span.Voter, span.Damaged = from.Node, from.Plans[from.InForce].Votes(from.Node), from.Diverged || from.Disputed

@@ -305,3 +305,11 @@ func TestNoBarredSiteIsGivenKeysThatAnotherCouldHave(t *testing.T) {
 		}
 	}
 }
+
+func TestAConfirmedPlanGivesUpNoNodeThatHasSinceFallenSilent(t *testing.T) {
+	c, known := newStillCluster()
+	_, err := Run(c, known, Options{OnlyNamed: true, Apply: true})
+	if !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), "n3 does not answer") || c.changes > 0 {
+		t.Errorf("it made %d changes, and ended with %v", c.changes, err)
+	}
+}

@@ -18,24 +18,46 @@ func (s *survey) checkRules() error {
 		"node's current/auth, or to go on with Auth off, first create the file current/auth-off in its data directory")
 }
 
-// shareRules returns nil once each survivor has durably adopted the newest copy that any has.
-func (r *run) shareRules(s *survey) error {
+// newestRules returns the survivors that lack the newest copy and, if there are any, that copy.
+func (r *run) newestRules(s *survey) (behind []*Report, rules []byte, err error) {
 	kept := slices.DeleteFunc(slices.Clone(s.reports), func(report *Report) bool { return report.RulesLost })
 	if len(kept) == 0 {
-		return s.checkRules()
+		return nil, nil, s.checkRules()
 	}
 	newest := slices.MaxFunc(kept, func(a, b *Report) int { return cmp.Compare(a.RuleChanges, b.RuleChanges) })
-	behind := slices.DeleteFunc(slices.Clone(s.reports), func(report *Report) bool { return report.RuleChanges == newest.RuleChanges })
+	behind = slices.DeleteFunc(slices.Clone(s.reports), func(report *Report) bool { return report.RuleChanges == newest.RuleChanges })
 	if len(behind) == 0 {
+		return nil, nil, nil
+	}
+	fetch := r.ask(newest.Node, everything.End)
+	fetch.Request.WantRules = true
+	if err := r.callAll([]*Call{fetch}); err != nil {
+		return nil, nil, err
+	}
+	return behind, fetch.Report.Rules, nil
+}
+
+// admit keeps a node that has missed a revocation from recovering for whoever has lost the right to.
+func (r *run) admit(s *survey) error {
+	if r.Admit == nil {
 		return nil
 	}
-	fetch := r.call(newest.Node, Request{From: everything.End, WantRules: true})
-	if err := r.callAll([]*Call{fetch}); err != nil {
+	behind, rules, err := r.newestRules(s)
+	if len(behind) == 0 {
+		return err
+	}
+	return r.Admit(rules)
+}
+
+// shareRules returns nil once each survivor has durably adopted the newest copy that any has.
+func (r *run) shareRules(s *survey) error {
+	behind, rules, err := r.newestRules(s)
+	if len(behind) == 0 {
 		return err
 	}
 	var calls []*Call
 	for _, report := range behind {
-		calls = append(calls, r.call(report.Node, Request{From: everything.End, Rules: fetch.Report.Rules}))
+		calls = append(calls, r.call(report.Node, Request{From: everything.End, Rules: rules}))
 	}
 	return r.callAll(calls)
 }

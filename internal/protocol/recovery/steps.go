@@ -60,7 +60,7 @@ func (d *decision) bars(p *piece, id plan.NodeID) bool { return d.members.Bars(p
 // those in barred sites that its group had already dropped.
 func (d *decision) learners(p *piece) plan.Nodes {
 	return slices.DeleteFunc(slices.Clone(p.holders), func(id plan.NodeID) bool {
-		return id == d.host(p) || d.bars(p, id) && !p.source.Plans[p.source.InForce].Replicas.Has(id)
+		return id == d.host(p) || d.bars(p, id) && (p.source == nil || !p.source.Plans[p.source.InForce].Replicas.Has(id))
 	})
 }
 

@@ -50,7 +50,7 @@ func (h *history) unconfirmed() plan.Blocker {
 	p, known := h.state.Plan, h.node.Peers.Membership()
 	_, sites := known.Attainable(h.state.Span, p.Expected)
 	b := plan.Blocker{Kind: plan.Provisional, Sites: h.voteless(sites)}
-	if known.ShortOfSites(h.state.Span) {
+	if known.ShortOfSites(h.state.Span, p.Replicas) {
 		b.Sites = slices.Sorted(slices.Values(known.Policies.For(h.state.Span.Start).Sites))
 	}
 	if len(b.Sites) == 0 {

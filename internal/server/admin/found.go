@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
@@ -85,6 +86,15 @@ func (s *server) startAndRecover(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), recoverTimeout)
 	defer cancel()
-	answer, err := s.recover(ctx, request)
+	answer, err := s.recover(ctx, request, func(rules []byte) error {
+		if err := s.Auth().Adopt(rules); err != nil {
+			return err
+		}
+		return s.checkRoot(r)
+	})
+	if auth.IsRefusal(err) { // which rootOnly now repeats, with its advice
+		s.rootOnly(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { respond(w, nil, err) })).ServeHTTP(w, r)
+		return
+	}
 	respond(w, answer, err)
 }

@@ -19,11 +19,18 @@ import (
 // A RecoverRequest brings back the groups whose majority is gone for good, or only shows how it would.
 type RecoverRequest struct {
 	Lost       []string `json:"lost,omitempty"`         // nodes or sites; by default every member that does not answer
+	NoneLost   bool     `json:"none_lost,omitempty"`    // an empty Lost means that every member must answer
 	TheyAreOff bool     `json:"they_are_off,omitempty"` // needed, with Lost, if the plan says MustBeOff
 	AllowEmpty bool     `json:"allow_empty,omitempty"`
 	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
 	ApplyUnconfirmed bool `json:"apply_unconfirmed,omitempty"`
 	Apply            bool `json:"apply,omitempty"`
+}
+
+// Confirming returns the request that carries out a plan. It gives up no node that the operator has not seen in that.
+func (r RecoverRequest) Confirming(shown Recovery) RecoverRequest {
+	r.Lost, r.NoneLost, r.Apply = shown.Lost, len(shown.Lost) == 0, true
+	return r
 }
 
 // A Recovery is what `shapeshift recover` has done, or would do.
@@ -87,10 +94,10 @@ type KeyRange struct {
 	End   *Key `json:"end,omitempty"`
 }
 
-func (s *server) recover(ctx context.Context, request RecoverRequest) (Recovery, error) {
+func (s *server) recover(ctx context.Context, request RecoverRequest, admit func(rules []byte) error) (Recovery, error) {
 	options := recovery.Options{
 		Named: request.Lost, TheyAreOff: request.TheyAreOff, AllowEmpty: request.AllowEmpty, Apply: request.Apply,
-		ApplyUnconfirmed: request.ApplyUnconfirmed,
+		ApplyUnconfirmed: request.ApplyUnconfirmed, OnlyNamed: request.NoneLost, Admit: admit,
 	}
 	result, err := s.Recover(ctx, options)
 	if errors.As(err, new(recovery.Refusal)) {

@@ -1,8 +1,11 @@
 package admin
 
 import (
+	"context"
 	"strings"
 	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 )
 
 // Its keys are spelled as a user's would be, and an operator would set about mending those.
@@ -23,5 +26,16 @@ func TestAPlanThatRebuildsNothingSaysWhatItRisks(t *testing.T) {
 	err := PrintRecovery(&out, Recovery{Lost: []string{"virginia-1"}, Survivors: []string{"ohio-1", "sydney-1"}})
 	if err != nil || !strings.Contains(out.String(), "old copy") {
 		t.Errorf("it says %q (%v)", &out, err)
+	}
+}
+
+func TestConfirmingAPlanThatLosesNoNodeAsksToLoseNone(t *testing.T) {
+	var asked recovery.Options
+	s := server{Config{Recover: func(_ context.Context, options recovery.Options) (*recovery.Result, error) {
+		asked = options
+		return new(recovery.Result), nil
+	}}}
+	if _, err := s.recover(t.Context(), RecoverRequest{}.Confirming(Recovery{}), nil); err != nil || !asked.Apply || !asked.OnlyNamed {
+		t.Errorf("it asks for %+v, and ends with %v", asked, err)
 	}
 }
