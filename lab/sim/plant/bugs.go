@@ -5,6 +5,11 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
+	"lock-leaves-any-write":   "TestALateCleanUpLeavesTheKeyOfARetry",
+	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
+	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
+	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
+
 	"restore-task-unfenced":  "TestALateTaskOfARestoreUndoesNothing",
 	"restore-batch-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
 	"restore-guard-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
@@ -63,6 +68,7 @@ var scripts = map[string]string{
 	"recover-frees-locks":    "TestATransactionThatWasReadAndWhoseOutcomeIsLostIsHeld",
 	"recover-unties-halves":  "TestASplitLeavesNoTransactionWithinAGroupInPart",
 	"recover-in-old-store":   "TestASurvivorWithoutTheSystemGroupServesOnlyAsAnotherStore",
+	"sites-lower-the-need":   "TestARecoveredGroupAcknowledgesNoWriteThatItsSitesCannotKeep",
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
 
 	"abort-on-busy":             "TestRefusedTransactionsLeaveNothingInAFullGroup",
@@ -83,6 +89,11 @@ var scripts = map[string]string{
 
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
+	"lock-leaves-any-write":   "./internal/server/etcdapi",
+	"lock-leaves-the-first":   "./internal/server/etcdapi",
+	"ttl-revokes-unvetted":    "./internal/server/etcdapi",
+	"ttl-tells-before-finish": "./internal/server/etcdapi",
+
 	"restore-task-unfenced":  "./test/backup",
 	"restore-batch-unfenced": "./test/backup",
 	"restore-guard-unfenced": "./test/backup",
@@ -238,7 +249,27 @@ var bugs = []bug{
 		"len(state.Doubt.Keys) > 0",
 		"false",
 	},
-	// etcd's leases.
+	// etcd's leases and locks.
+	{
+		"lock-leaves-any-write", "server/etcdapi/queue.go",
+		"Target: kv.TargetModified, Number: int64(p.written)",
+		"Target: kv.TargetCreated, Number: int64(p.created)",
+	},
+	{
+		"lock-leaves-the-first", "server/etcdapi/queue.go",
+		"if p.created != p.written {",
+		"if p.created < 0 {",
+	},
+	{
+		"ttl-revokes-unvetted", "protocol/ttl/end.go",
+		"slices.Concat(c.hashed, c.named)",
+		"slices.Concat(c.hashed)",
+	},
+	{
+		"ttl-tells-before-finish", "server/lessor/finish.go",
+		"i < len(closed) &&",
+		"i < 0 &&",
+	},
 	{
 		"ttl-seals-any-timer", "protocol/ttl/reaper.go",
 		"modifiedAt(rowOf(w.id, timerRow), timer))",
@@ -246,8 +277,8 @@ var bugs = []bug{
 	},
 	{
 		"ttl-ends-early", "protocol/ttl/reaper.go",
-		"return ttl + 100*time.Millisecond",
-		"return ttl - 500*time.Millisecond",
+		"later(renewed, ttl)",
+		"later(renewed, ttl-600*time.Millisecond)",
 	},
 	{
 		"ttl-renews-the-sealed", "protocol/ttl/lease.go",
@@ -273,7 +304,7 @@ var bugs = []bug{
 	},
 	{
 		"version-sent-to-old", "network/transport/transmit.go",
-		"if tx.conn.versions.Latest < tx.transport.Versions().Floor {",
+		"if max(tx.conn.versions.Floor, tx.conn.offered) < tx.transport.Versions().Floor {",
 		"if false {",
 	},
 	{
@@ -352,8 +383,8 @@ var bugs = []bug{
 	},
 	{
 		"fence-not-outlasted", "protocol/recovery/fence.go",
-		"max(quiesce, outlast-first.FencedFor)",
-		"max(quiesce, outlast/2-first.FencedFor)",
+		"max(0, outlast-first.FencedFor)",
+		"max(0, outlast/2-first.FencedFor)",
 	},
 	{
 		"fence-not-committed", "protocol/host/recovery.go",
@@ -774,6 +805,7 @@ var bugs = []bug{
 		"t.refuse(wire.Holder{Node: from, Session: l.Current})",
 		"_ = l",
 	},
+	{"forget-refusals", "protocol/lease/held.go", " && (session > p.metIn || p.spell.met <= by)", ""}, // either rule is enough
 
 	// Recovery from the loss of a majority. Only the seeds with a disaster reach these.
 	{
@@ -855,6 +887,16 @@ var bugs = []bug{
 		"recover-in-old-store", "protocol/recovery/newstore.go",
 		"return s.mixed() || !s.systemWorks()",
 		"return s.mixed()",
+	},
+	{
+		"sites-lower-the-need", "base/membership/membership.go",
+		"Sites: min(need.Sites, len(nodes))}",
+		"Sites: min(need.Sites, len(sites))}",
+	},
+	{
+		"sites-lower-the-need", "base/membership/membership.go",
+		"Voters: min(need.Voters, voters)",
+		"Voters: min(need.Voters, voters, len(sites))",
 	},
 	{
 		"recover-keeps-the-floor", "protocol/recovery/survivor.go",
@@ -1004,8 +1046,8 @@ var bugs = []bug{
 	},
 	{
 		"feed-at-threshold", "protocol/feed/resolved.go",
-		"if first <= min(state.GCThreshold, state.LastWrite) {",
-		"if first < min(state.GCThreshold, state.LastWrite) {",
+		"if first <= min(state.GCThreshold, state.LastWrite) ",
+		"if first < min(state.GCThreshold, state.LastWrite) ",
 	},
 	{
 		"feed-over-a-loss", "protocol/feed/resolved.go",
@@ -1024,8 +1066,8 @@ var bugs = []bug{
 	},
 	{
 		"step-reshapes", "protocol/shard/step.go",
-		" || group.Reshapes(e.Command)",
-		"",
+		"case nil, *group.Write,",
+		"case nil, *group.Replan, *group.Split, *group.Freeze, *group.Thaw, *group.Merge, *group.Decline, *group.Write,",
 	},
 	{
 		"step-skips-a-promise", "protocol/shard/step.go",
