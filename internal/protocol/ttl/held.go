@@ -105,7 +105,7 @@ func findOpen(s Store, ids []int64) (found []Bound, err error) {
 			if header, gate := result.Ops[2*i].Records, result.Ops[2*i+1].Records; len(header) > 0 && len(gate) > 0 {
 				open = Bound{Lease{some[i], decodeTTL(header[0].Value)}, header[0].Modified}
 			} else if len(header) > 0 {
-				_, err = finish(s, some[i])
+				_, err = Finish(s, some[i])
 			}
 			found = append(found, open)
 		}
