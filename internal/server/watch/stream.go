@@ -207,9 +207,12 @@ func (s *Stream) Notify() {
 	s.hub.mu.Lock()
 	defer s.hub.mu.Unlock()
 	for _, w := range s.watches {
-		if w.Notify && !w.active && w.topic.answered && w.topic.resolved >= w.cursor {
-			w.noticeDue = true
-			w.markReady()
+		if w.Notify && !w.active && w.topic.resolved >= w.cursor {
+			if w.noticeDue = true; w.topic.answered {
+				w.markReady()
+			} else {
+				s.hub.ask(w.topic, w.topic.resolved+1)
+			}
 		}
 		w.active = false
 	}
@@ -330,7 +333,7 @@ func (s *Stream) serve(w *watch, admit func(bytes int) bool) (Response, bool) {
 		if h.stats.Events += int64(len(r.Events)); w.noticeDue {
 			w.markReady()
 		}
-	case w.noticeDue:
+	case w.noticeDue && t.answered:
 		r.Revision, w.noticeDue = w.cursor, false
 	default:
 		return r, false

@@ -241,6 +241,20 @@ func TestACompactionEndsOnlyTheWatchesThatNeedItsHistory(t *testing.T) {
 	})
 }
 
+func TestAQuietWatchGetsItsFirstNotice(t *testing.T) {
+	test(t, 1<<30, func(s *store, _ *Hub, connect func() *client) {
+		c := connect()
+		s.iterate(func() { s.down = keys.Point("a") })
+		_ = c.watch(Request{Span: keys.Point("a"), Start: 90, Notify: true})
+		c.Notify()
+		c.read()
+		c.expectIDs("before its feed has said anything")
+		s.iterate(func() { s.down = keys.Span{} })
+		c.read()
+		c.expectIDs("once it has", 0)
+	})
+}
+
 func TestProgressWaitsForEveryWatchAndHoldsUpNone(t *testing.T) {
 	test(t, 1<<30, func(s *store, _ *Hub, connect func() *client) {
 		c := connect()
