@@ -23,6 +23,8 @@ const (
 	MaxOffered = 32 << 10
 	// StreamBytes is what any call is counted for: about what it takes once it has a goroutine.
 	StreamBytes = 10 << 10
+	// Each connection may have maxVital calls of Config.Vital, which are spared while they hold at most vitalBytes each.
+	maxVital, vitalBytes = 2, 2 * StreamBytes
 
 	// maxStreams bounds a connection's open calls. A client waits by itself to send more.
 	maxStreams = 8192
@@ -76,6 +78,7 @@ type Conn struct {
 	streams  map[uint32]*Stream // those that are open on the wire
 	lastID   uint32             // of the newest stream; only the reader changes it
 	newest   *Stream            // the end of the list of those that may be shed
+	vital    int                // how many of the streams are
 	watchdog *time.Timer
 	pinged   bool // the watchdog closes the connection unless it is heard from
 	sweeper  *time.Timer
@@ -226,7 +229,7 @@ func (c *Conn) settle() bool {
 	return c.tooMuch
 }
 
-// Shed ends calls with Config.NoRoom, newest first, for as long as wanted says so. It leaves alone those that have been
+// Shed ends calls with Config.NoRoom, newest first, for as long as wanted says so. It leaves alone those that are vital or
 // committed, and if onlyUnreceived is set, those that hold no input. It calls wanted with the connection locked.
 func (c *Conn) Shed(onlyUnreceived bool, wanted func(held int) bool) {
 	for more := true; more; {
@@ -234,7 +237,7 @@ func (c *Conn) Shed(onlyUnreceived bool, wanted func(held int) bool) {
 		c.mu.Lock()
 		for s := c.newest; s != nil && ended < mostReady; {
 			older := s.older
-			if !onlyUnreceived || s.inputBytes > 0 {
+			if !s.spared() && (!onlyUnreceived || s.inputBytes > 0) {
 				if c.settle(); !wanted(c.reported) {
 					break
 				}

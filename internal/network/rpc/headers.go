@@ -124,9 +124,12 @@ func (r *reader) open() {
 	s.allowed, s.inputEnded = streamWindow, r.last
 	s.count(&s.ownBytes, StreamBytes+h.bytes)
 	r.streams[s.id] = s
+	if s.vital = r.vital < maxVital && slices.Contains(r.server.config.Vital, h.path); s.vital {
+		r.vital++
+	}
 
 	var refusal error
-	if h.httpStatus == 0 {
+	if h.httpStatus == 0 && !s.spared() {
 		r.mu.Unlock()
 		refusal = r.session.Admit(h.path, held)
 		r.mu.Lock()

@@ -32,6 +32,9 @@ type Config struct {
 	NewSession func(*Conn) Session
 	// NoRoom returns the error for a call that is ended because its connection holds too much.
 	NoRoom func(method string) error
+	// Vital names the methods that must work however much a connection's other calls hold. A few small calls of those are
+	// neither offered to Session.Admit nor shed.
+	Vital []string
 }
 
 // A Session is the application's side of one connection. All but Holds are called by the goroutine that reads it.

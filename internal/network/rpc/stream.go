@@ -52,6 +52,7 @@ type Stream struct {
 	queued bool   // it is in the connection's ready queue
 
 	listed       bool // it may be shed
+	vital        bool // see Config.Vital
 	older, newer *Stream
 
 	ownBytes, inputBytes, requestBytes, unsentBytes int // its parts of Conn.held
@@ -196,10 +197,17 @@ func (s *Stream) reset(code http2.ErrCode) {
 	s.close()
 }
 
+func (s *Stream) spared() bool {
+	return s.vital && s.ownBytes+s.inputBytes+s.requestBytes+s.unsentBytes <= vitalBytes
+}
+
 func (s *Stream) close() {
 	s.interrupt(errCanceled)
 	s.closed = true
 	delete(s.conn.streams, s.id)
+	if s.vital {
+		s.vital, s.conn.vital = false, s.conn.vital-1
+	}
 	if s.unsent != nil {
 		s.dropUnsent()
 	}

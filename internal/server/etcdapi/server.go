@@ -162,7 +162,11 @@ func NewServer(backend Backend, opts Options) *rpc.Server {
 		kvService: &kvService{service: s}, answerers: newAnswerers(),
 		gate: memory.NewGate(memory.Rules{Screen: opts.screen, Weigh: weigh, Refuse: opts.noRoom}),
 	}
-	server := rpc.NewServer(rpc.Config{Prepare: opts.Prepare, MaxMessage: opts.largestMessage(), NewSession: f.newSession, NoRoom: opts.noRoom})
+	server := rpc.NewServer(rpc.Config{
+		Prepare: opts.Prepare, MaxMessage: opts.largestMessage(), NewSession: f.newSession, NoRoom: opts.noRoom,
+		// A client that cannot renew its leases loses their keys. It logs in before it opens that stream.
+		Vital: []string{pb.Lease_LeaseKeepAlive_FullMethodName, pb.Auth_Authenticate_FullMethodName},
+	})
 	pb.RegisterKVServer(gated{server, f.gate}, f.kvService)
 	register(gated{server, f.gate}, s)
 	return server

@@ -2,7 +2,6 @@ package etcdapi
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"testing"
 
@@ -17,39 +16,48 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
-	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
 )
 
 // resumes is what etcd's client decides after an error, of a stream or of the login before it.
 func resumes(err error) bool { return status.Code(rpctypes.Error(err)) == codes.Unavailable }
 
-func TestAWatchStreamForWhichThereIsNoRoomIsResumed(t *testing.T) {
-	t.Parallel()
+// dialCramped returns a connection to a server that has three leases, and room for about six calls.
+func dialCramped(t *testing.T) *grpc.ClientConn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	const room = 8 * rpc.StreamBytes
-	budget, guard := memory.NewBudget(room), auth.NewGuard(new(rulesNode), nil, slog.New(slog.DiscardHandler))
-	server := NewServer(newBackend(), Options{Memory: budget, Watches: watch.NewHub(room, nil), Auth: guard})
-	go server.Serve(budget.Listener(listener))
-	defer server.Stop()
+	q := newQueueTest(t)
+	opts := q.opts
+	opts.Memory, opts.Auth = memory.NewBudget(8*rpc.StreamBytes), guardWith(t)
+	server := NewServer(q.store, opts)
+	go server.Serve(opts.Memory.Listener(listener))
+	t.Cleanup(server.Stop)
 	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer conn.Close()
-	var last pb.Watch_WatchClient
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// overfill opens more calls of a method than there is room for, and returns how the last ended.
+func overfill(t *testing.T, conn *grpc.ClientConn, method string) (err error) {
+	var last grpc.ClientStream
 	for range 16 {
-		if last, err = pb.NewWatchClient(conn).Watch(t.Context()); err != nil {
+		if last, err = conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if _, err := last.Recv(); !resumes(err) {
-		t.Errorf("the stream ended with %v", err)
-	}
-	if _, err := pb.NewAuthClient(conn).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: "user"}); !resumes(err) {
-		t.Errorf("the login before the next stream gave %v", err)
+	return last.RecvMsg(new(pb.WatchResponse))
+}
+
+func TestAWatchStreamForWhichThereIsNoRoomIsResumed(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{pb.Watch_Watch_FullMethodName, pb.Auth_Authenticate_FullMethodName} {
+		if err := overfill(t, dialCramped(t), method); !resumes(err) {
+			t.Errorf("%s ended with %v", method, err)
+		}
 	}
 }
 
