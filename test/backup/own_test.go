@@ -146,10 +146,13 @@ func TestARestoreThatIsGivenUpLeavesNothingToTheNext(t *testing.T) {
 	source.grantAs(8, 1000)
 	source.succeeds("policy", "set", "--prefix", "old/", "--protocols", "rowaa")
 	source.does(source.kv.RoleAdd(ctx, "staff"))
-	for _, name := range []string{"ann", "eve"} {
+	for _, name := range []string{"ann", "bob", "eve"} {
 		source.does(source.kv.UserAdd(ctx, name, "old"))
 	}
 	source.does(source.kv.UserGrantRole(ctx, "eve", "staff"))
+	source.does(source.kv.RoleAdd(ctx, "changed"))
+	source.does(source.kv.UserGrantRole(ctx, "ann", "changed"))
+	source.does(source.kv.UserGrantRole(ctx, "bob", "changed"))
 	source.protect("pw")
 	source = source.as("root", "pw")
 	wrong := source.saveTo(dir, false, quiet)
@@ -160,6 +163,7 @@ func TestARestoreThatIsGivenUpLeavesNothingToTheNext(t *testing.T) {
 	source.does(source.kv.UserDelete(ctx, "eve"))
 	source.does(source.kv.RoleDelete(ctx, "staff"))
 	source.does(source.kv.UserChangePassword(ctx, "ann", "new"))
+	source.does(source.kv.RoleGrantPermission(ctx, "changed", "leader", "", clientv3.PermissionType(clientv3.PermRead)))
 	source.saveTo(dir, true, quiet)
 
 	target.does(target.kv.UserAdd(ctx, "own", "pw"))
@@ -175,14 +179,28 @@ func TestARestoreThatIsGivenUpLeavesNothingToTheNext(t *testing.T) {
 	roles, rolesErr := target.kv.RoleList(ctx)
 	policies, policiesErr := target.cli("policy", "list", "--user", "root:pw")
 	must(t, errors.Join(usersErr, rolesErr, policiesErr))
-	if !slices.Equal(users.Users, []string{"ann", "own", "root"}) || len(roles.Roles) > 0 || strings.Contains(policies, "old/") || !strings.Contains(policies, "own/") {
+	if !slices.Equal(users.Users, []string{"ann", "bob", "own", "root"}) || !slices.Equal(roles.Roles, []string{"changed"}) ||
+		strings.Contains(policies, "old/") || !strings.Contains(policies, "own/") {
 		t.Errorf("the users are %q, the roles %q, and the policies\n%s", users.Users, roles.Roles, policies)
 	}
-	target.as("ann", "new")
+	target.as("ann", "new").getGives("leader", nil)
+	target.as("bob", "old").getGives("leader", nil)
 	if kept, revoked := target.timeToLive(7), target.timeToLive(8); kept.TTL <= 1000 || target.records("", 0)["leader"].Lease != 7 || revoked.TTL > 0 {
 		t.Errorf("the leases are %+v and %+v", kept, revoked)
 	}
 	labtest.Eventually(t, timeout, "the revoked lease is gone", func() bool { return target.timeToLive(8).TTL == -1 })
+}
+
+func TestTheLeasesOfARestoreThatIsGivenUpAreStarted(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, "a"), t.TempDir()
+	s.does(s.kv.Put(t.Context(), "p/lock", "", s.grantAs(7, 1000)))
+	s.saveTo(dir, false, quiet)
+	s.does(s.kv.Revoke(t.Context(), 7))
+	s.interrupt(fromDirectory(dir, "p/", ""))
+	lease := s.records("p/", 0)["p/lock"].Lease
+	s.clear("p/shapeshift-restore-")
+	labtest.Eventually(t, timeout, "the lease is running", func() bool { return s.timeToLive(lease).TTL > 0 })
 }
 
 func TestAPrefixRevivesNoLeaseAndRestartsALiveOne(t *testing.T) {

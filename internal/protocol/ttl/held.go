@@ -34,9 +34,9 @@ func Start(s Store, leases []Lease) error {
 
 // A Binding says which of the store's leases may take the keys of a backup's.
 type Binding struct {
-	// Salt decides each lease's spare ID, which its keys get if they cannot have their own. It is the same in every run
-	// of one restore.
-	Salt uint64 `json:"salt,string"`
+	// Staked is the revision that created the restore's claim. It decides each lease's spare ID, which its keys get if they
+	// cannot have their own.
+	Staked kv.Revision `json:"staked"`
 	// Known is set if the store has had the backup's leases. One that it lacks has then ended, and must stay so.
 	Known bool `json:"known,omitempty"`
 	// GrantedBy, unless it is zero, is a revision of this store by which they had all been granted.
@@ -50,7 +50,7 @@ type Bound struct {
 }
 
 func (b Binding) spare(id int64) int64 {
-	mixed := (uint64(positionOf(id)) ^ b.Salt) * spread
+	mixed := (uint64(positionOf(id)) ^ uint64(b.Staked)) * spread
 	return max(int64((mixed^mixed>>32)*spread&math.MaxInt64), 1)
 }
 
@@ -105,7 +105,7 @@ func findOpen(s Store, ids []int64) (found []Bound, err error) {
 			if header, gate := result.Ops[2*i].Records, result.Ops[2*i+1].Records; len(header) > 0 && len(gate) > 0 {
 				open = Bound{Lease{some[i], decodeTTL(header[0].Value)}, header[0].Modified}
 			} else if len(header) > 0 {
-				_, err = finish(s, some[i])
+				_, err = Finish(s, some[i])
 			}
 			found = append(found, open)
 		}
@@ -131,31 +131,4 @@ func Restart(s Store, leases []Bound) (ended int, err error) {
 		}
 	}
 	return ended, err
-}
-
-// Release deals with the leases that restores have left held, among a page of those after some ID. It starts them, or if
-// end is set it ends them. It returns the ID to go on after, or zero after the last page.
-func Release(s Store, after int64, end bool) (next int64, err error) {
-	rest := keys.Span{Start: rowOf(after, timerRow).End, End: keys.Prefix(leaseTable).End}
-	result, err := s.Do(&kv.Txn{Then: []kv.Op{{Span: rest, Query: &kv.Query{Limit: pageRows, Uncounted: true}}}})
-	if err != nil {
-		return 0, err
-	}
-	var ops []kv.Op
-	rows := result.Ops[0].Records
-	for i, row := range rows {
-		l := Lease{idOf(row.Key), decodeTTL(row.Value)}
-		if result.Ops[0].More {
-			next = l.ID
-		}
-		if kindOf(row.Key) != gateRow || i+2 < len(rows) && rows[i+2].Key == TimerKey(l.ID) {
-			continue
-		}
-		release := l.put(timerRow)
-		if end {
-			release = remove(keys.Point(row.Key)) // which seals it, for a reaper to finish
-		}
-		ops = append(ops, when(modifiedAt(keys.Point(row.Key), row.Modified), when(absent(rowOf(l.ID, timerRow)), release)))
-	}
-	return next, doAll(s, ops)
 }

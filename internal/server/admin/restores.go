@@ -50,10 +50,9 @@ type (
 		ttl.Binding
 		Leases []ttl.Lease `json:"leases"`
 	}
-	// A ReleaseStep is a call of ttl.Release.
+	// A ReleaseStep ends a page of the leases that are held.
 	ReleaseStep struct {
 		After int64 `json:"after,string"`
-		End   bool  `json:"end,omitempty"`
 	}
 	// A RulesStep deletes some users and roles, and adds a backup's, in one change.
 	RulesStep struct {
@@ -78,7 +77,11 @@ func (step *RulesStep) Edit(r *auth.Rules) (bool, error) {
 		deletions = append(deletions, auth.DeleteUser(name))
 	}
 	for _, role := range step.Roles {
-		deletions = append(deletions, auth.DeleteRole(role))
+		if _, replaced := step.Add.Roles[role]; replaced { // so its users keep it
+			delete(r.Roles, role)
+		} else {
+			deletions = append(deletions, auth.DeleteRole(role))
+		}
 	}
 	for _, edit := range deletions {
 		if _, err := edit(r); err != nil && !errors.Is(err, auth.ErrNoSuchUser) && !errors.Is(err, auth.ErrNoSuchRole) {
@@ -86,7 +89,7 @@ func (step *RulesStep) Edit(r *auth.Rules) (bool, error) {
 		}
 	}
 	revokes, err := auth.Import(&step.Add)(r)
-	return revokes || len(deletions) > 0, err
+	return revokes || len(step.Users)+len(step.Roles) > 0, err
 }
 
 var errDisplaced = errors.New("the claim does not stand")
@@ -99,7 +102,7 @@ type claimed struct {
 
 func (s claimed) Do(t *kv.Txn) (kv.Result, error) {
 	inner := kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: t.If, Then: t.Then, Else: t.Else}}
-	result, err := s.Store.Do(&kv.Txn{If: []kv.Compare{s.claim}, Then: []kv.Op{inner}, AnyWidth: t.AnyWidth})
+	result, err := s.Store.Do(&kv.Txn{If: []kv.Compare{s.claim}, Then: []kv.Op{inner}, Room: t.Room, AnyWidth: t.AnyWidth})
 	if err != nil {
 		return kv.Result{}, err
 	}
@@ -145,12 +148,15 @@ func (s *server) take(ctx context.Context, l *loop.Loop, caller auth.Caller, ste
 		_, err = store.Do(step.Notes.txn(claim.Span))
 	case step.Bind != nil:
 		if err = s.Leases(l).Use(ctx); err == nil {
+			err = ttl.Enlist(store, claim.Span.Start, step.Bind.Staked)
+		}
+		if err == nil {
 			answer.Bound, err = step.Bind.Bind(store, step.Bind.Leases)
 		}
 	case step.Restart != nil:
 		answer.Ended, err = ttl.Restart(store, step.Restart)
 	case step.Release != nil:
-		answer.Next, err = ttl.Release(store, step.Release.After, step.Release.End)
+		answer.Next, err = ttl.Release(store, step.Release.After, true)
 	default:
 		_, err = store.Do(new(kv.Txn))
 	}

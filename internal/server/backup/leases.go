@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
@@ -60,10 +58,9 @@ func (r *restore) chooseLeases() {
 	}
 }
 
-// releaseLeases deals with those that restores which were given up have left held. A whole restore ends them, since the
-// cluster has no keys. One of a prefix lets them expire.
+// releaseLeases ends those that restores which were given up have left held. The cluster must have no keys.
 func (r *restore) releaseLeases(ctx context.Context) error {
-	for step := (admin.ReleaseStep{End: len(r.prefix) == 0}); ; {
+	for step := (admin.ReleaseStep{}); ; {
 		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Release: &step})
 		if step.After = answer.Next; err != nil || step.After == 0 {
 			return err
@@ -74,7 +71,7 @@ func (r *restore) releaseLeases(ctx context.Context) error {
 // bindLeases finds or makes the lease that takes the keys of each of the backup's. It reports whether any is another than
 // at the last call.
 func (r *restore) bindLeases(ctx context.Context) (changed bool, err error) {
-	binding := ttl.Binding{Salt: xxhash.Sum64(fmt.Append(nil, r.claim.created))}
+	binding := ttl.Binding{Staked: kv.Revision(r.claim.created)}
 	if origin, same := string(r.notes.rows[originNote]), r.Cluster == r.cluster.status.Cluster; len(r.prefix) > 0 {
 		if binding.Known = same || origin == r.Cluster; same && origin != r.Cluster {
 			binding.GrantedBy = kv.Revision(r.Revision)

@@ -33,7 +33,6 @@ type note struct {
 	// These are what it may have added, or one before it whose place it took. Each is noted first, and added afterwards.
 	Policies []replacement `json:"policies,omitempty"`
 	Rules    []uint64      `json:"rules,omitempty"` // the hashes of users and roles
-	Leases   bool          `json:"leases,omitempty"`
 }
 
 type notes struct {
@@ -69,7 +68,7 @@ func (all notes) inherit(prefix []byte, claim string) (own note, names []string)
 			within = strings.HasPrefix(of, string(prefix))
 		}
 		if within {
-			names, own.Leases = append(names, name), own.Leases || n.Leases
+			names = append(names, name)
 			own.Policies, own.Rules = append(own.Policies, n.Policies...), append(own.Rules, n.Rules...)
 		}
 	}

@@ -32,7 +32,7 @@ import (
 //     conditional on the claim, or on a guard that was raised under it. A run that resumes takes the claim over (claim.go).
 //  2. It goes on only if, with its claim staked, it finds no other key with the prefix, and no claim on a shorter one.
 //  3. It notes each policy, user and role before it adds that. The next restore takes back what one that never ended
-//     has noted, and releases its leases (notes.go, settings.go).
+//     has noted (notes.go, settings.go), and the nodes start that one's leases (package ttl).
 //  4. It writes only the last version of each key (selection.go), and only where there is no such key. So it never
 //     replaces or deletes one, and need not know whose that is.
 //  5. Each batch leaves a receipt, and is not written again, so no client's deletion is undone (guard.go). But if a lease

@@ -14,7 +14,6 @@ import (
 type settings struct {
 	note      note
 	inherited []string // the names of the notes that it replaces
-	release   bool     // whether leases may be held that no restore will start
 
 	policies []admin.Policy // to be set in this order
 	table    policy.Table   // as it will be then
@@ -33,7 +32,6 @@ func (r *restore) settle(ctx context.Context) (s settings, err error) {
 		return s, err
 	}
 	s.note, s.inherited = r.notes.inherit(r.prefix, r.claim.name)
-	s.release = len(r.prefix) == 0 || s.note.Leases && len(s.inherited) == len(r.notes.unfinished)
 	if !r.noPolicies {
 		if err := s.addPolicies(string(r.prefix), r.Policies); err != nil {
 			return s, fmt.Errorf("give --no-policies, or mend this: %w", err)
@@ -52,7 +50,6 @@ func (r *restore) settle(ctx context.Context) (s settings, err error) {
 // apply makes the settings, and waits until the groups obey the policies' sites.
 func (r *restore) apply(ctx context.Context, s settings) (err error) {
 	c := r.cluster
-	s.note.Leases = s.note.Leases || len(r.leases) > 0
 	if err := r.putNote(ctx, s.note, s.inherited...); err != nil {
 		return err
 	}
@@ -69,7 +66,7 @@ func (r *restore) apply(ctx context.Context, s settings) (err error) {
 			return err
 		}
 	}
-	if r.Doubts = append(r.Doubts, s.remarks...); s.release {
+	if r.Doubts = append(r.Doubts, s.remarks...); len(r.prefix) == 0 {
 		return r.releaseLeases(ctx)
 	}
 	return nil

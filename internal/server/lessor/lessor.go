@@ -103,6 +103,7 @@ func (l *Lessor) Run(ctx context.Context) {
 		}
 	}
 	ttl.Reap(r)
+	r.Go(func() { ttl.StartAbandoned(r) })
 	r.Wait()
 }
 
