@@ -26,7 +26,9 @@ and each batch compared one guard key, which made it a transaction across groups
 
 The S3 library is minio-go. Given static credentials and a region, it looks nothing up.
 
-## What keeps a restore right
+## What kept a restore right
+
+These rules, and the replay in rounds, were not enough. [Others](restore-protocol.md) have replaced them.
 
 - Each page has a guard key beside it, so its batches stay in one group. Each attempt puts the guard anew, which fences a node that was only paused.
 - Guards are raised only while the restore's claim has its present value. The claim records the rounds that are done, and a second run takes it over.
