@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -19,20 +20,31 @@ type writing struct {
 	command group.Write
 	propose wire.Propose
 	outcome group.Outcome
-	reason  kv.Failure // of a refusal
+	reason  error // of a refusal that is not to be tried again
 }
 
 // write runs a transaction whose keys are believed to be in one group.
 func (c *Coordinator) write(op *operation) {
+	if c.awaitTickets(op) {
+		return
+	}
 	w := &writing{c: c, op: op, command: group.Write{Ticket: c.tickets.ticket(c.tickets.issue()), Age: op.age, Txn: op.txn}}
 	w.propose.Request = &w.command
 	w.job = route.Job{
 		Keys: op.footprint.All, Origin: c.Self, Deadline: op.deadline, Whole: true, Yields: true,
 		Body: func(keys.Span) wire.Body { return &w.propose },
-		Each: func(_ keys.Span, reply *wire.Reply) { w.outcome, w.reason = reply.Outcome, reply.Failure },
+		Each: w.hear,
 		Done: w.done,
 	}
 	c.Router.Start(&w.job)
+}
+
+func (w *writing) hear(_ keys.Span, reply *wire.Reply) {
+	w.outcome, w.reason = reply.Outcome, reply.Failure.Err()
+	w.c.tickets.outranked = max(w.c.tickets.outranked, reply.Outranked)
+	if reply.Outranked != 0 && !w.job.SentOnce() {
+		w.reason = kv.ErrUnknown // the higher boot's request may have made the group forget an earlier sending
+	}
 }
 
 func (w *writing) done(err error) {
@@ -42,7 +54,7 @@ func (w *writing) done(err error) {
 	case errors.Is(err, kv.ErrNoSpace) && w.job.MayTakeEffect():
 		c.fence(op, id, kv.ErrNoSpace)
 	default:
-		c.wrote(op, id, w.outcome, cmp.Or(doubtful(&w.job, err), w.reason.Err()))
+		c.wrote(op, id, w.outcome, cmp.Or(doubtful(&w.job, err), w.reason))
 	}
 }
 
@@ -53,12 +65,13 @@ func (c *Coordinator) fence(op *operation, id group.RequestID, ifRefused error) 
 	first := keys.Set{keys.Point(op.footprint.All[0].Start)}
 	refuse := &group.Refuse{Request: id, Keys: first, Ticket: new(c.tickets.ticket(id))}
 	var outcome group.Outcome
+	forgotten := false
 	c.Router.Start(&route.Job{
 		Keys: first, Origin: c.Self, Deadline: op.deadline,
 		Body: func(keys.Span) wire.Body { return &wire.Propose{Request: refuse} },
-		Each: func(_ keys.Span, reply *wire.Reply) { outcome = reply.Outcome },
+		Each: func(_ keys.Span, reply *wire.Reply) { outcome, forgotten = reply.Outcome, reply.Outranked != 0 },
 		Done: func(err error) {
-			if err != nil {
+			if err != nil || forgotten {
 				err = kv.ErrUnknown
 			} else if outcome.Status != group.Done {
 				err = ifRefused
@@ -94,19 +107,50 @@ func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Ou
 		return &wire.Replay{Txn: part, Request: id, Outcome: outcome, Changed: decision.Writes}
 	}
 	op.committed, op.changed = true, decision.Writes
-	op.deadline = max(op.deadline, c.Clock.Now().Add(c.Knobs.Timeout/4))
+	if c.allowForAnswer(op); op.unread != nil {
+		op.txn, op.given = op.txn.WithoutUntaken(outcome.Verdicts)
+		op.narrow = false
+		c.setHeld(op, op.given)
+	}
 	c.gather(op, op.txn, body, func(parts parts, err error) {
 		switch {
 		case err == nil:
 			c.conclude(op, outcome.Verdicts, parts.answers(), outcome.Revision)
+		case decision.Writes && errors.Is(err, kv.ErrTooLarge):
+			c.answerOutgrown(op, outcome)
 		case decision.Writes:
 			c.fail(op, kv.ErrUnknown) // it took effect, and no other error may say so
 		case errors.Is(err, kv.ErrCompacted):
 			c.retry(op, c.run)
+		case pagesMayFit(op.txn, err):
+			c.readTakenInPages(op, outcome, outcome.Revision)
 		default:
 			c.fail(op, err)
 		}
 	})
+}
+
+// allowForAnswer gives an operation that has committed the time for one more round.
+func (c *Coordinator) allowForAnswer(op *operation) {
+	op.deadline = max(op.deadline, c.Clock.Now().Add(c.Knobs.Timeout/4))
+}
+
+// writeNarrowly follows a write that has failed, with nothing changed, because one of its reads at earlier revisions found no
+// room. It reports whether it has begun again with only those that its verdicts come to. If other verdicts come to
+// another, it fails in the same way.
+func (c *Coordinator) writeNarrowly(op *operation, verdicts kv.Verdicts) bool {
+	narrowed, kept := op.unread.Narrowed(verdicts)
+	if op.narrow && slices.Equal(kept, op.kept) {
+		return false
+	}
+	op.txn, op.narrow, op.kept, op.given = narrowed, true, kept, 0
+	c.retry(op, func(op *operation) {
+		c.readHistory(op, op.txn.Historic(), func() {
+			op.given = op.held
+			c.run(op)
+		})
+	})
+	return true
 }
 
 // Compact gives up the history of all groups below a revision.

@@ -19,11 +19,18 @@ import (
 // A RecoverRequest brings back the groups whose majority is gone for good, or only shows how it would.
 type RecoverRequest struct {
 	Lost       []string `json:"lost,omitempty"`         // nodes or sites; by default every member that does not answer
+	NoneLost   bool     `json:"none_lost,omitempty"`    // an empty Lost means that every member must answer
 	TheyAreOff bool     `json:"they_are_off,omitempty"` // needed, with Lost, if the plan says MustBeOff
 	AllowEmpty bool     `json:"allow_empty,omitempty"`
 	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
 	ApplyUnconfirmed bool `json:"apply_unconfirmed,omitempty"`
 	Apply            bool `json:"apply,omitempty"`
+}
+
+// Confirming returns the request that carries out a plan. It gives up no node that the operator has not seen in that.
+func (r RecoverRequest) Confirming(shown Recovery) RecoverRequest {
+	r.Lost, r.NoneLost, r.Apply = shown.Lost, len(shown.Lost) == 0, true
+	return r
 }
 
 // A Recovery is what `shapeshift recover` has done, or would do.
@@ -65,6 +72,8 @@ type RecoveredSpan struct {
 	Earlier   bool          `json:"earlier,omitempty"`   // another run has rebuilt it, within the last week
 	Dropped   []ListedWrite `json:"dropped,omitempty"`   // they were in its log, but not known to be committed
 	Omitted   int           `json:"omitted,omitempty"`   // how many of those, or of an earlier run's transactions, are not listed
+	// Confined is set if its policy's sites have too few survivors. It takes no write until it has more, or other sites.
+	Confined bool `json:"confined,omitempty"`
 	// CompactedBelow is set if the replica lacked retained history, which can no longer be read.
 	CompactedBelow kv.Revision `json:"compacted_below,omitempty"`
 }
@@ -85,10 +94,10 @@ type KeyRange struct {
 	End   *Key `json:"end,omitempty"`
 }
 
-func (s *server) recover(ctx context.Context, request RecoverRequest) (Recovery, error) {
+func (s *server) recover(ctx context.Context, request RecoverRequest, admit func(rules []byte) error) (Recovery, error) {
 	options := recovery.Options{
 		Named: request.Lost, TheyAreOff: request.TheyAreOff, AllowEmpty: request.AllowEmpty, Apply: request.Apply,
-		ApplyUnconfirmed: request.ApplyUnconfirmed,
+		ApplyUnconfirmed: request.ApplyUnconfirmed, OnlyNamed: request.NoneLost, Admit: admit,
 	}
 	result, err := s.Recover(ctx, options)
 	if errors.As(err, new(recovery.Refusal)) {
@@ -135,6 +144,7 @@ func recoveredSpan(span recovery.Span, from string) RecoveredSpan {
 		Group: span.Group, System: span.Keys == keys.System, Start: Bound(span.Keys.Start), End: Bound(span.Keys.End),
 		MayLose: !span.Complete, KeptUpTo: span.Revision, LeftDown: span.Left, Damaged: span.Damaged,
 		ResumedAt: span.Resumed, Earlier: span.Earlier, Omitted: span.Omitted, CompactedBelow: span.CompactedBelow,
+		Confined: span.Confined,
 	}
 	for _, w := range span.Dropped {
 		described.Dropped = append(described.Dropped, ListedWrite{w.Revision, keyRanges(w.Keys)})
@@ -227,7 +237,18 @@ func printSpans(w io.Writer, title string, spans []RecoveredSpan) error {
 		}
 		t.row(span.Group, start, span.End, from, loss)
 	}
-	return t.Flush()
+	err := t.Flush()
+	var confined []KeyRange
+	for _, span := range spans {
+		if span.Confined {
+			confined = append(confined, KeyRange{span.Start, &span.End})
+		}
+	}
+	if len(confined) > 0 {
+		fmt.Fprintf(w, "\nToo few nodes survive in the sites to which a policy confines keys of %s.\n"+
+			"Those take NO WRITES until you add nodes there, or relax it with `shapeshift policy set`.\n", someKeys(confined))
+	}
+	return err
 }
 
 func (s RecoveredSpan) loss() string {
