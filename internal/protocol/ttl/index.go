@@ -1,7 +1,6 @@
 package ttl
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -124,12 +123,17 @@ func Unwrap(t *kv.Txn, result *kv.Result) {
 const Every = 0
 
 // Keys visits the keys of a lease, in no order, until visit fails. It looks only in the spans that wanted accepts.
+// It takes several reads, so the store should be a Snapshot.
 func Keys(s Store, id int64, wanted func(keys.Span) bool, visit func(key string) error) error {
-	index := indexOf(id)
+	f := &finder{Store: s, wanted: wanted, visit: visit}
 	if id == Every {
-		index = keys.Prefix(indexTable)
+		return f.search(keys.Prefix(indexTable))
 	}
-	return (&finder{Store: s, wanted: wanted, visit: visit}).search(index)
+	// This keeps the snapshot from being below the lease's grant, its last renewal or any of its index rows.
+	if _, err := s.Do(&kv.Txn{Then: []kv.Op{get(rowsOf(id)), firstRows(indexOf(id))}}); err != nil {
+		return err
+	}
+	return f.search(indexOf(id))
 }
 
 // Anywhere accepts every span, for Keys.
@@ -200,11 +204,6 @@ func (f *finder) searchAll(parts []keys.Span) error {
 
 // follow may visit a key twice, if it has both a named row and a hashed one.
 func (f *finder) follow(rows []kv.Record) error {
-	with := f.with
-	if with == nil && len(rows) > 0 { // this always holds, and keeps the reads from being below any of the rows
-		newest := slices.MaxFunc(rows, func(a, b kv.Record) int { return cmp.Compare(a.Modified, b.Modified) })
-		with = []kv.Compare{{Span: keys.Point(newest.Key), Target: kv.TargetVersion, Relation: kv.Greater, Number: -1}}
-	}
 	var points []entry
 	for _, row := range rows {
 		e, err := entryOf(row)
@@ -213,13 +212,13 @@ func (f *finder) follow(rows []kv.Record) error {
 		case e.span.IsPoint():
 			points = append(points, e)
 		default:
-			err = f.scan(e, with)
+			err = f.scan(e)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	current, err := areCurrent(f, with, points)
+	current, err := areCurrent(f, f.with, points)
 	for i := 0; i < len(points) && err == nil; i++ {
 		if current[i] {
 			err = f.visit(points[i].span.Start)
@@ -228,14 +227,14 @@ func (f *finder) follow(rows []kv.Record) error {
 	return err
 }
 
-func (f *finder) scan(e entry, with []kv.Compare) error {
+func (f *finder) scan(e entry) error {
 	if f.covered == nil {
 		f.covered = make(map[int64]keys.Set)
 	}
 	fresh := keys.Set{e.span}.Without(f.covered[e.id])
 	f.covered[e.id] = keys.NewSet(append(slices.Clone(f.covered[e.id]), e.span)...)
 	for _, span := range fresh {
-		_, err := scan{span, kv.Query{Leased: true, KeysOnly: true}, with}.each(f, func(page []kv.Record) (err error) {
+		_, err := scan{span, kv.Query{Leased: true, KeysOnly: true}, f.with}.each(f, func(page []kv.Record) (err error) {
 			for _, r := range page {
 				if err == nil && r.Lease == e.id {
 					err = f.visit(r.Key)

@@ -72,7 +72,7 @@ func Renew(s Store, leases []*Lease) (rev kv.Revision, sealed []int64, err error
 			if l.TTL != 0 {
 				running = append(running, l)
 			} else {
-				unknown, read.Then = append(unknown, l), append(read.Then, get(keys.Prefix(positionOf(l.ID).in(leaseTable))))
+				unknown, read.Then = append(unknown, l), append(read.Then, get(rowsOf(l.ID)))
 			}
 		}
 		if len(unknown) > 0 {

@@ -61,6 +61,7 @@ type reaper struct {
 	Node
 	duty  duty
 	span  keys.Span
+	cuts  *cuts
 	ended atomic.Bool
 
 	mu     sync.Mutex
@@ -72,6 +73,7 @@ type reaper struct {
 // A crew is a node's reapers.
 type crew struct {
 	Node
+	cuts    cuts
 	mu      sync.Mutex
 	reapers []*reaper // replaced, and never modified
 }
@@ -153,14 +155,14 @@ func (c *crew) divide() {
 // reapersFor returns a duty's reapers, and starts those that are not among the old ones.
 func (c *crew) reapersFor(d duty, old []*reaper) (reapers []*reaper) {
 	for rest := d.of(leaseTable); !rest.Empty(); {
-		span := rest
+		span := c.cuts.first(rest, c.Now())
 		if group := c.Group(rest.Start); group.Contains(rest.Start) { // or else the node learns it as the reaper reads
-			span = rest.Intersect(group)
+			span = span.Intersect(group)
 		}
 		if i := slices.IndexFunc(old, func(r *reaper) bool { return r.span == span && r.duty == d && !r.ended.Load() }); i >= 0 {
 			reapers = append(reapers, old[i])
 		} else {
-			r := &reaper{Node: c.Node, duty: d, span: span, leases: make(map[int64]*watched)}
+			r := &reaper{Node: c.Node, duty: d, span: span, cuts: &c.cuts, leases: make(map[int64]*watched)}
 			reapers = append(reapers, r)
 			c.Go(r.watch)
 		}
@@ -173,9 +175,13 @@ func (c *crew) reapersFor(d duty, old []*reaper) (reapers []*reaper) {
 func (r *reaper) watch() {
 	defer r.ended.Store(true)
 	rev, err := r.load()
+	if isObstacle(err) && !r.cuts.divide(r.span, r.Now()) {
+		r.Sleep(probeEvery)
+	}
 	if err != nil || r.ended.Load() {
 		return
 	}
+	r.Go(r.probe)
 	r.Follow(r.span, rev, func(events []kv.Event) bool {
 		r.mu.Lock()
 		now := r.Now()

@@ -21,6 +21,7 @@
 package ttl
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -36,6 +37,25 @@ type Store interface {
 	Membership() *membership.View
 	// Group returns the keys of the group that is believed to hold key, or an empty span if none is known.
 	Group(key string) keys.Span
+}
+
+// Snapshot returns a store for reads alone, all of which are at the revision of the first.
+func Snapshot(s Store) Store { return &snapshot{Store: s} }
+
+type snapshot struct {
+	Store
+	revision kv.Revision
+}
+
+func (s *snapshot) Do(t *kv.Txn) (kv.Result, error) {
+	for i := 0; i < len(t.Then) && s.revision != 0; i++ {
+		query := *cmp.Or(t.Then[i].Query, new(kv.Query))
+		query.Revision, t.Then[i].Query = s.revision, &query
+	}
+	result, err := s.Store.Do(t)
+	s.revision = cmp.Or(s.revision, result.Revision)
+	result.Revision = s.revision
+	return result, err
 }
 
 // The tables. In the first two, a row's key goes on with its lease's position.
@@ -72,6 +92,7 @@ func rowOf(id int64, kind rune) keys.Span {
 	return keys.Point(positionOf(id).in(leaseTable) + string(kind))
 }
 
+func rowsOf(id int64) keys.Span  { return keys.Prefix(positionOf(id).in(leaseTable)) }
 func indexOf(id int64) keys.Span { return keys.Prefix(positionOf(id).in(indexTable)) }
 
 // TimerKey returns the key that a lease's renewals write.

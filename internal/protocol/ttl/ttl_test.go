@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A testStore is one node's, in memory.
@@ -117,6 +118,9 @@ func (n *testNode) Sleep(d time.Duration) bool {
 // Follow polls.
 func (n *testNode) Follow(span keys.Span, after kv.Revision, each func([]kv.Event) bool) {
 	for n.Sleep(200 * time.Millisecond) {
+		if n.refuse(&kv.Txn{Then: []kv.Op{get(span)}}) != nil {
+			continue
+		}
 		result, err := n.data.Do(context.Background(), &kv.Txn{Then: []kv.Op{{Span: span, Query: &kv.Query{Revision: after}}, get(span)}})
 		n.must(err)
 		var events []kv.Event
@@ -130,7 +134,9 @@ func (n *testNode) Follow(span keys.Span, after kv.Revision, each func([]kv.Even
 				events = append(events, kv.Event{Record: r})
 			}
 		}
-		each(events)
+		if !each(events) {
+			return
+		}
 		after = result.Revision
 	}
 }
@@ -361,4 +367,43 @@ func TestARenewalFindsAHeldLeaseAlive(t *testing.T) {
 		}
 	}
 	s.expect(rowOf(1, timerRow), 0)
+}
+
+func TestARowThatCannotBeReadKeepsNoOtherLeaseAlive(t *testing.T) {
+	for _, obstacle := range []error{kv.ErrLocked, kv.ErrInDoubt} {
+		synctest.Test(t, func(t *testing.T) {
+			s, began := newStore(t), time.Now()
+			s.grant(Lease{1, 10}, "stuck")
+			s.refuse = func(t *kv.Txn) error {
+				if age := time.Since(began); age > 3*time.Second && age < 30*time.Second && t.Footprint().All.Touches(rowOf(1, headerRow)) {
+					return obstacle
+				}
+				return nil
+			}
+			var reaping sync.WaitGroup
+			defer reaping.Wait()
+			reaping.Go(func() { s.reap(50 * time.Second) })
+			time.Sleep(4 * time.Second)
+			for id := range int64(10) {
+				s.grant(Lease{id + 2, 2}, fmt.Sprint(id))
+			}
+			time.Sleep(20 * time.Second)
+			s.expect(keys.Clients, 1)
+			reaping.Wait()
+			s.expect(keys.Clients, 0)
+		})
+	}
+}
+
+func TestARevocationJustAfterARecoveryLeavesNoKey(t *testing.T) {
+	if knownbug.Fails(t, "bug-revoke-before-repair.md", "has 1 keys, want 0") {
+		return
+	}
+	s := newStore(t)
+	s.grant(Lease{1, 1000}, "a")
+	s.must(doAll(s, []kv.Op{remove(indexOf(1))}))
+	s.view.Fenced = plan.Nodes{2}
+	if _, err := Revoke(s, 1); err == nil {
+		s.expect(keys.Clients, 0)
+	}
 }

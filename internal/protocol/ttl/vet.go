@@ -20,8 +20,9 @@ type Clearance struct {
 // Vet is Keys for a caller who may write a set of keys, whose rows it passes over. wanted must accept no part of that set.
 func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (c Clearance, _ error) {
 	const leases = 256 // most have few keys, so one read has the indexes of many
-	f, others := finder{Store: s, wanted: wanted, visit: visit}, namesOutside(allowed)
+	others := namesOutside(allowed)
 	for some := range slices.Chunk(ids, leases) {
+		f := finder{Store: Snapshot(s), wanted: wanted, visit: visit}
 		var indexes []keys.Span
 		for _, id := range some {
 			indexes = append(indexes, indexOf(id))

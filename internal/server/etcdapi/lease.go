@@ -127,7 +127,7 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 		return nil, readError(err)
 	}
 	var attached [][]byte
-	store, room := s.leaseStore(ctx), growingAnswer{service: &s.service, ctx: ctx}
+	store, room := ttl.Snapshot(s.leaseStore(ctx)), growingAnswer{service: &s.service, ctx: ctx}
 	defer room.release()
 	if r.Keys && r.ID != ttl.Every {
 		err := ttl.Keys(store, r.ID, ttl.Anywhere, func(key string) error {
@@ -141,7 +141,6 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 			return nil, readError(err)
 		}
 	}
-	// This comes second, so that the keys of a lease which ends meanwhile are not listed in part.
 	granted, left, rev, err := ttl.TimeToLive(store, r.ID)
 	if err != nil {
 		return nil, readError(err)
@@ -158,14 +157,14 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 func (s *leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
 	doubtful, err := s.doubts(ctx, auth.ToRead)
 	if doubtful != nil {
-		err = ttl.Keys(s.leaseStore(ctx), ttl.Every, doubtful, func(key string) error { return s.permit(ctx, auth.ToRead(keys.Point(key))) })
+		err = ttl.Keys(ttl.Snapshot(s.leaseStore(ctx)), ttl.Every, doubtful, func(key string) error { return s.permit(ctx, auth.ToRead(keys.Point(key))) })
 	}
 	if err != nil {
 		return nil, readError(err)
 	}
 	response, room := new(pb.LeaseLeasesResponse), growingAnswer{service: &s.service, ctx: ctx}
 	defer room.release()
-	rev, err := ttl.List(s.leaseStore(ctx), 0, 0, func(lease ttl.Lease) error {
+	rev, err := ttl.List(ttl.Snapshot(s.leaseStore(ctx)), 0, 0, func(lease ttl.Lease) error {
 		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID})
 		return room.add(0)
 	})

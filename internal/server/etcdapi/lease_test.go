@@ -172,3 +172,30 @@ func TestAStopAnswersTheRenewalOfANewStream(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatIsSaidOfLeasesIsOneSnapshot(t *testing.T) {
+	const leases = 350 // two pages
+	q, n := newQueueTest(t), int64(0)
+	for id := int64(4); id <= leases; id++ {
+		if _, err := q.leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// Before each read, lease 1 has its only key replaced, and ten leases are granted.
+	busy := context.WithValue(t.Context(), routeKey{}, callRoute(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+		_, err := q.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: fmt.Append(nil, n)})
+		for end := n + 10; n < end && err == nil; n++ {
+			_, err = q.leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: -1 - n})
+		}
+		if err = errors.Join(err, q.attach(fmt.Sprint(n))); err != nil {
+			return kv.Result{}, err
+		}
+		return q.store.Store.Do(ctx, txn)
+	}))
+	if list, err := q.leases.LeaseLeases(busy, nil); len(list.GetLeases()) != leases+10 {
+		t.Errorf("%d leases are listed (%v)", len(list.GetLeases()), err)
+	}
+	if lease, err := q.leases.LeaseTimeToLive(busy, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}); len(lease.GetKeys()) != 1 {
+		t.Errorf("the lease has the keys %q (%v)", lease.GetKeys(), err)
+	}
+}
