@@ -13,7 +13,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 )
@@ -27,8 +26,6 @@ const (
 	overtakeAfter = time.Second
 	// A stream that sends nothing for firstRequestWithin is idle, and no clean stop waits for it.
 	firstRequestWithin = rpc.DrainTimeout
-	// The keys of so many batches of renewals may be checked at once without waiting for admission.
-	maxUrgentVettings = 32
 )
 
 // A keepAliveCall is one stream of renewals. Only its handler's goroutine sends.
@@ -42,8 +39,9 @@ type keepAliveCall struct {
 	failure  error             // of the first renewal that failed
 	failedAt time.Time
 
-	mu       sync.Mutex                   // guards the outcomes, and what follows
-	unvetted map[string][]*pendingRenewal // by the group of their index; each entry has a goroutine
+	mu       sync.Mutex                  // guards the outcomes, and what follows
+	unvetted map[int64][]*pendingRenewal // by lease
+	lanes    map[string][]int64          // the leases whose check has yet to begin, by the group of their index; each has a goroutine
 }
 
 type pendingRenewal struct {
@@ -59,7 +57,8 @@ type pendingRenewal struct {
 // When the node stops, a stream answers what it has taken. One that has just been opened still takes its first request.
 func (s *leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err error) {
 	c := &keepAliveCall{
-		leaseService: s, unvetted: make(map[string][]*pendingRenewal), grpc: stream, wake: make(chan struct{}, 1), broken: make(chan error, 1),
+		leaseService: s, unvetted: make(map[int64][]*pendingRenewal), lanes: make(map[string][]int64),
+		grpc: stream, wake: make(chan struct{}, 1), broken: make(chan error, 1),
 	}
 	requests := make(chan int64, leastWindow)
 	go c.receive(requests)
@@ -127,71 +126,16 @@ func (c *keepAliveCall) receive(requests chan<- int64) {
 	}
 }
 
-// renew begins some renewals. Under Auth their keys are checked first, apart for each group, since one may be down.
-//
-// A key may be attached between the check and the write. The renewal then counts as having come before it.
 func (c *keepAliveCall) renew(ids []int64) {
 	now, trusted := time.Now(), c.opts.Auth.Open() || c.opts.Auth.Allows(callerOf(c.grpc.Context()), auth.ToWrite(keys.Clients))
 	for _, id := range ids {
 		p := &pendingRenewal{id: id, began: now}
 		if c.pending = append(c.pending, p); trusted {
 			c.write(p)
-			continue
-		}
-		group := c.opts.Leases.IndexGroup(id)
-		c.mu.Lock()
-		waiting, running := c.unvetted[group]
-		if c.unvetted[group] = append(waiting, p); !running {
-			go c.vetAll(group)
-		}
-		c.mu.Unlock()
-	}
-}
-
-func (c *keepAliveCall) vetAll(group string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for batch := c.unvetted[group]; len(batch) > 0; batch = c.unvetted[group] {
-		c.unvetted[group] = nil
-		c.mu.Unlock()
-		c.vetAndWrite(batch)
-		c.mu.Lock()
-	}
-	delete(c.unvetted, group)
-}
-
-func (c *keepAliveCall) vetAndWrite(batch []*pendingRenewal) {
-	ctx, ids := c.grpc.Context(), make([]int64, len(batch))
-	for i, p := range batch {
-		ids[i] = p.id
-	}
-	store := c.leaseStore(ctx)
-	if c.vetting.Add(1) <= maxUrgentVettings {
-		store = urgentStore{store}
-	}
-	_, err := c.vet(ctx, store, nil, ids...)
-	c.vetting.Add(-1)
-	ofOneKey := errors.Is(err, auth.ErrDenied) || errors.Is(err, kv.ErrInDoubt) || errors.Is(err, kv.ErrLocked)
-	if half := len(batch) / 2; half > 0 && ofOneKey {
-		c.vetAndWrite(batch[:half])
-		c.vetAndWrite(batch[half:])
-		return
-	}
-	for _, p := range batch {
-		if err == nil {
-			c.write(p)
 		} else {
-			c.conclude(p, lessor.Renewed{Err: err})
+			c.vetThenWrite(p)
 		}
 	}
-}
-
-// An urgentStore's transactions are not queued for admission.
-type urgentStore struct{ ttl.Store }
-
-func (s urgentStore) Do(t *kv.Txn) (kv.Result, error) {
-	t.Urgent = true
-	return s.Store.Do(t)
 }
 
 func (c *keepAliveCall) write(p *pendingRenewal) {

@@ -66,6 +66,7 @@ type someRenewals struct {
 	pb.Lease_LeaseKeepAliveServer
 	ctx     context.Context
 	ids     []int64
+	gap     time.Duration // before each
 	answers map[int64]int64
 }
 
@@ -74,6 +75,7 @@ func (s *someRenewals) Context() context.Context { return s.ctx }
 func (s *someRenewals) Recv() (*pb.LeaseKeepAliveRequest, error) {
 	for _, id := range s.ids {
 		s.ids = s.ids[1:]
+		time.Sleep(s.gap)
 		return &pb.LeaseKeepAliveRequest{ID: id}, nil
 	}
 	<-s.ctx.Done()
@@ -87,10 +89,14 @@ func (s *someRenewals) Send(r *pb.LeaseKeepAliveResponse) error {
 
 // renewFor returns the TTLs that a stream is sent in some time.
 func renewFor(ctx context.Context, d time.Duration, s *leaseService, ids ...int64) (map[int64]int64, error) {
+	return (&someRenewals{ids: ids}).run(ctx, d, s)
+}
+
+func (s *someRenewals) run(ctx context.Context, d time.Duration, service *leaseService) (map[int64]int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, d)
 	defer cancel()
-	stream := &someRenewals{ctx: ctx, ids: ids, answers: make(map[int64]int64)}
-	return stream.answers, s.LeaseKeepAlive(stream)
+	s.ctx, s.answers = ctx, make(map[int64]int64)
+	return s.answers, service.LeaseKeepAlive(s)
 }
 
 func TestALeaseIsGoneOnceAClientHearsOfItsEnd(t *testing.T) {
@@ -198,4 +204,22 @@ func TestWhatIsSaidOfLeasesIsOneSnapshot(t *testing.T) {
 	if lease, err := q.leases.LeaseTimeToLive(busy, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}); len(lease.GetKeys()) != 1 {
 		t.Errorf("the lease has the keys %q (%v)", lease.GetKeys(), err)
 	}
+}
+
+func TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueueTest(t)
+		_, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+			if time.Sleep(time.Millisecond); txn.Footprint().All.Contains(ttl.IndexKey(1)) {
+				<-ctx.Done()
+				return kv.Result{}, ctx.Err()
+			}
+			return q.store.Store.Do(ctx, txn)
+		})
+		for _, stream := range []*someRenewals{{ids: []int64{3, 1, 2}}, {ids: []int64{1, 2, 3}, gap: 100 * time.Millisecond}} {
+			if answers, err := stream.run(bob, 2*time.Second, leases); len(answers) != 2 {
+				t.Errorf("with gaps of %v, the stream got %v and ended with %v", stream.gap, answers, err)
+			}
+		}
+	})
 }
