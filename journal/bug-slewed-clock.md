@@ -24,19 +24,25 @@ a revocation now waits 3.9 s where it waited 3.2, and `auth enable` 47 s where i
 
 A reading takes two system calls where it took one: 1.0 µs for both, on a busy virtual machine. There is one for each pass of gets, and one for each request that goes through the loop.
 
+## Cluster times stayed apart after a slew
+
+Heartbeats bound a peer's offset by an interval, and a node follows the middle of that. It narrowed each interval by the earlier ones, as if wall clocks drifted by at most 0.1%.
+In a faster slew the interval collapsed to one end, so a node that was outvoted was still out by a trip. It then took the true width for a queue, which is no reason to move.
+
+An interval that would be 2 ms narrower than the quickest round trip now shows that a clock has slipped. The newest exchange then stands alone, and the width of the route is measured afresh.
+Without that last step, 8.6 ms remained. Pledges still go by the least width that there has been, which errs on the safe side.
+
+`TestClusterTimesAgreeSoonAfterASlew` slews one clock of three at 8.3% for 12 s, with trips of 30 to 60 ms. It failed before in the four of its six cases that end at a wrong time.
+
+| greatest skew | before | now |
+| --- | --- | --- |
+| during the slew | 48 to 80 ms | 46 to 80 ms |
+| from 3 s after it | up to 57 ms | up to 0.2 ms |
+
 ## What remains
 
-**Cluster times part during a slew.** Heartbeats bound a peer's offset by an interval, and a node follows the middle of that. But it narrows each interval by the earlier ones, as if wall clocks
-drifted by at most 0.1%. In a faster slew the interval collapses to one end, so a node that is outvoted is still out by a trip. It then takes the true width for a queue, which is no reason to move.
-
-These are with one clock of three slewed at 8.3%, and trips of 30 to 60 ms. A step of 1 s left them within 0.1 ms.
-
-| the slew | greatest skew | afterwards |
-| --- | --- | --- |
-| towards a wrong time, for 10, 60 or 180 s | 33 to 78 ms, whatever its length | 33 to 58 ms, 40 s later |
-| back from an error of 1 s | 33 to 72 ms | within 5 ms after 1 to 13 s |
-
-Only the order of unrelated keys' revisions rests on that. `TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack` is marked. No fix has been tried, and pledges take their least round trip from the same intervals.
+**Cluster times still part during a slew.** A clock that is out by less than a trip is believed, and a step is told apart only if it is over 1 ms at once. Only the order of unrelated keys' revisions rests on that.
+`TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack` is marked. A node could take any gain on its monotonic clock for a step. That was not built, since the fault model lets the monotonic clock be the one that is 5% out.
 
 A node that is ahead by more than a trip takes the others along. In `TestWallClocksThatAreSlewedHardStopNoRequest` that moved them by 14 ms. With the monotonic clock slewed too, as before, it moved them by 209 ms.
 We first expected less than 5 ms, and then that they followed only what the clock gained before it was outvoted. Both were wrong.

@@ -66,3 +66,25 @@ func TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack(t *testing.T) {
 		t.Errorf("the slew has left the cluster times apart: %v", w)
 	}
 }
+
+// The slew ends at the right time in two cases, and at a wrong one in the rest.
+func TestClusterTimesAgreeSoonAfterASlew(t *testing.T) {
+	t.Parallel()
+	for _, from := range []time.Duration{0, time.Second, -time.Second} {
+		for _, gain := range []time.Duration{time.Millisecond / 12, -time.Millisecond / 12} {
+			t.Run(fmt.Sprint(from, gain), func(t *testing.T) {
+				w := watchClocks(t, 1, 1, 1)
+				w.setWalls(w.lastSite(), from)
+				w.sleep(3 * time.Second)
+				w.slew(w.lastSite(), gain, 12*time.Second)
+				w.sleep(15 * time.Second)
+				during := w.skew
+				w.skew = 0
+				if w.sleep(10 * time.Second); w.skew > w.epsilon {
+					t.Errorf("3 s after the slew, the cluster times are %v apart", w.skew)
+				}
+				t.Logf("the greatest skew was %v during the slew, and %v after it", during, w.skew)
+			})
+		}
+	}
+}
