@@ -56,7 +56,8 @@ func (sh *Shard) step(replicas []*localReplica, work int, run func(*localReplica
 		}
 		return
 	}
-	sh.forked = true
+	host := sh.host
+	sh.forked, sh.host = true, nil // so a replica that would change the node crashes it at once, where it might corrupt it
 	sh.view.Threads.Fork(others+len(replicas), beside.Work+work, func(i int) {
 		if i < others { // first, as it is likely to be the longest
 			beside.Run()
@@ -67,7 +68,7 @@ func (sh *Shard) step(replicas []*localReplica, work int, run func(*localReplica
 		defer rep.running.Unlock()
 		run(rep)
 	})
-	sh.forked = false
+	sh.forked, sh.host = false, host
 	sh.join(replicas)
 	for _, rep := range replicas {
 		if rep.stopped {

@@ -97,3 +97,19 @@ func TestOnlyListedCommandsAreAppliedInAForkedStep(t *testing.T) {
 		t.Error("a command that is on no list is applied beside other replicas")
 	}
 }
+
+func TestAForkedStepCannotChangeTheNode(t *testing.T) {
+	view, node := envtest.NewNode().Node, new(busyNode)
+	node.publisher = closing.NewPublisher(view.Clock.(*clock.Clock), node, 1)
+	sh := &Shard{view: View{Node: view, Threads: node}, host: node, logs: new(raftlog.Writer)}
+	replicas, changed := []*localReplica{idleReplica(t, sh, 7), idleReplica(t, sh, 8)}, false
+	defer func() {
+		if recover() == nil || changed {
+			t.Error("a replica has changed the node from another thread")
+		}
+	}()
+	sh.step(replicas, 2, func(rep *localReplica) {
+		sh.host.Promise(rep.state().ID, closing.Promise{})
+		changed = true
+	}, Task{})
+}
