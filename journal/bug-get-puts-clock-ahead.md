@@ -32,3 +32,5 @@ Before the fix 13 of its first 20 failed, and 6 even without that check. The pla
 
 Seed 97 of `TestStalls` first failed after the fix too. Its wall clocks are 39 ms apart and the read began 26 ms behind, which `skew.go` excuses. But that went by the node's highest
 reading, which a get had raised during the pause, and not by the loop's, at which the read began. It now goes by the loop's after these pauses, and is otherwise unchanged.
+
+The check on headers has since been given to every seed and script that checks its answers, and not only to `TestStalls`.

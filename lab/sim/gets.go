@@ -82,7 +82,8 @@ func (p *process) begin(pass *permit.Pass) bool {
 	return p.host.Permits().Begin(pass, now, wall)
 }
 
-// readAt checks a permit, and later reads the cache. If the key is not there, it fetches that and tries once more.
+// readAt checks a permit, and later reads the cache. If the key is not there, it fetches that and tries once more,
+// in a new pass, as package fastget does.
 func (g *get) readAt(p *process, pass *permit.Pass, own *permit.Permit, then func(*permit.Answer, permit.Outcome)) {
 	p.offLoop(func() {
 		ticket, outcome := pass.Enter(own, g.key)
@@ -99,6 +100,11 @@ func (g *get) readAt(p *process, pass *permit.Pass, own *permit.Permit, then fun
 			g.fetched = true
 			p.offLoop(func() {
 				p.host.Permits().Fetch(g.key)
+				if !p.begin(pass) {
+					then(nil, permit.NotServing)
+					return
+				}
+				own, _ := pass.Find(g.key)
 				g.readAt(p, pass, own, then)
 			})
 		})

@@ -98,9 +98,7 @@ func (c *checker) checkRealTime(answered []*operation) *Failure {
 					anywhere.raise(revision, earlier)
 				}
 			}
-			if earlier.binding {
-				anywhere.raise(earlier.result.Revision-clock.Revisions(widestEpsilon), earlier)
-			}
+			anywhere.raise(earlier.result.Revision-clock.Revisions(widestEpsilon), earlier)
 			if !earlier.result.Succeeded && len(earlier.els) == 0 {
 				anywhere.raise(c.refutedAt(earlier), earlier)
 			}
