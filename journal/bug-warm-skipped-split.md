@@ -13,3 +13,4 @@ snapshot gets the full check, and so does the node's vote without a replica (`el
 | Resume by a majority of the snapshot's voters. | A copy of the disk may have been checked by earlier voters. That is the rule `voters_of_the_record`, without which `spec/warm.pml` fails. |
 | Hand the left half's record to whichever group comes with the keys that it lost. | Those may have merged into another group since, whose generations are unrelated. |
 | The same, if the state names the group and generation that it split from. | It looks sound. It needs a new field, a durable record for keys that have no replica, a warm check in `Absent`, and a model. |
+| Have the membership lease carry the lineage. No copy counts anywhere without that lease, so a majority of the system group could vouch for all a node's groups. | It would also cover [two changes of voters](bug-warm-incoming-voter.md). It needs a cluster version, since an older voter would not forget the lineage, and a model. |

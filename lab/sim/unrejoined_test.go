@@ -14,7 +14,7 @@ func TestASecondWarmRestartServesThoughAnotherGroupWasNotRejoined(t *testing.T) 
 	t.Parallel()
 	for name, reboot := range map[string]bool{"a voter rebooted": true, "the voters changed twice": false} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Fails(t, "bug-warm-unrejoined.md", `there is no answer to op 3 .*put b`) {
+			if reboot && knownbug.Fails(t, "bug-warm-unrejoined.md", `there is no answer to op 3 .*put b`) {
 				return
 			}
 			voters := plan.Nodes{1, 2, 3}

@@ -44,7 +44,8 @@ func (h *Heartbeater) takeLineage(remembered memo) {
 
 // saveMemo has the log synced with a new memo.
 func (h *Heartbeater) saveMemo() {
-	check, rejoined, inherit := &h.Peers.Rollback, h.rejoined, !h.checkedInFull
+	check, rejoined := &h.Peers.Rollback, h.rejoined
+	inherit := !h.checkedInFull && (h.Leases.Doubtful() || !check.Relearned())
 	refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
 	h.config.Log.SetMemo(codec.Marshal(&memo{
 		check.SyncCounts(inherit), refusals, h.config.Clock.Reading(), ceiling, h.Expired,

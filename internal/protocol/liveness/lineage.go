@@ -32,6 +32,16 @@ func (r *RollbackCheck) ConfirmLineage() { r.lineageConfirmed = true }
 // Disinherit says that the disk no longer has anything which this boot has only inherited.
 func (r *RollbackCheck) Disinherit() { r.inherits = false }
 
+// Relearned reports whether this boot has heard for itself, or forgotten, every lineage that it inherited.
+func (r *RollbackCheck) Relearned() bool {
+	for _, peer := range r.peers {
+		if peer.inherited && peer.lineage != 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // Forgotten returns how many lineages this boot has forgotten.
 func (r *RollbackCheck) Forgotten() int { return r.forgotten }
 
