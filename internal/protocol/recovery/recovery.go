@@ -6,6 +6,7 @@
 //  0. Leave. If the system group has lost its majority, the survivors first move to a new store (newstore.go).
 //  1. Fence. The system group records that the lost nodes are fenced, and then each survivor does, durably. Unless
 //     every group carries on, Run waits until their leases have run out, and their transactions have ended.
+//     If every group does, it waits for the leases before it returns.
 //  2. Seal. The survivors leave each group that cannot carry on, so that their logs stand still.
 //  3. Exhaust. The best replica applies its log, less any writes that the lost voters may have refused.
 //  4. Force. That replica becomes the only voter of a group in a new era, with the outcomes of the
@@ -17,7 +18,7 @@
 // The package does no I/O: Run reaches the world through a Cluster, so the simulation runs it too.
 // survey.go and layout.go choose the replicas, settle.go the transactions' fates, and steps.go the next step.
 // unconfirmed.go decides which entries count, and account.go keeps what was lost for later runs to repeat.
-// survivor.go is the other end: what a node reports, and how it carries out a Force.
+// rules.go keeps the users and roles. survivor.go is the other end: what a node reports, and how it carries out a Force.
 package recovery
 
 import (
@@ -83,12 +84,16 @@ func (r Refusal) Error() string { return string(r) }
 // Options is what the operator has asked for.
 type Options struct {
 	Named      []string // the nodes or sites that are lost; if there are none, every member that is silent is
+	OnlyNamed  bool     // no other is lost, even if none is named
 	TheyAreOff bool     // the operator's word that the named nodes are off, and not merely cut off
 	AllowEmpty bool     // keys that no survivor has may come back empty
 	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
 	ApplyUnconfirmed bool
 	Apply            bool   // otherwise nothing is changed
 	Nonce            uint64 // random, so that no other run draws the same ID for a new store
+	// Admit, if it is set, has the newest copy of the users and roles before anything is changed, unless every survivor has
+	// that one. It returns an error if the operator may not recover under those.
+	Admit func(rules []byte) error
 }
 
 // A Result is what a recovery has done, or would do.
@@ -118,6 +123,7 @@ type Span struct {
 	Resumed  kv.Revision    // every write since it was rebuilt is above this, and none of those is lost
 	Left     bool           // it has no replica, and is left down
 	Earlier  bool           // another run has rebuilt it
+	Confined bool           // a policy's sites have too few survivors, so it takes no write until an operator acts
 	Dropped  []group.Change // unconfirmed writes that the replica had, and that are left out
 	Omitted  int            // how many of those, or of an earlier run's transactions, there was no room to list
 	// CompactedBelow is set if that replica lacked retained history: the revisions below it can no longer be read.
@@ -157,12 +163,12 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 	if !r.Apply || len(r.Lost)+len(d.forced) == 0 && !r.NewStore && !s.unfinished() {
 		r.record(d, d.pieces, settle(d.pieces, r.known, s.reading))
 		r.recall(d)
-		return &r.Result, nil
+		return &r.Result, r.outlastLeases(s)
 	}
 	for surveys := 0; ; surveys++ {
 		if err == nil {
 			if err = r.step(s); err == nil {
-				return &r.Result, nil
+				return &r.Result, r.outlastLeases(s)
 			}
 		}
 		if errors.As(err, new(Refusal)) {
@@ -225,6 +231,11 @@ func (r *run) step(s *survey) error {
 		r.waited++
 		return fmt.Errorf("group %d has not settled", p.id)
 	}
+	if !systemWorks {
+		if err := r.shareRules(s); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(r.force(d), errProgress)
 }
 
@@ -278,7 +289,7 @@ func (r *run) force(d *decision) error {
 	r.record(d, d.forced, s)
 	r.Announce(&r.Result)
 	orders := make(map[plan.NodeID][]Force)
-	for _, f := range d.forcings(s, func(p *piece) []group.Loss { return losses(r.describe(d, p), s.caught) }) {
+	for _, f := range d.forcings(s, func(p *piece) []group.Loss { return losses(r.describe(d, p, s), s.caught) }) {
 		if !f.trims() {
 			orders[f.node] = append(orders[f.node], f.Force)
 		} else if err := r.callAll([]*Call{r.call(f.node, Request{Force: []Force{f.Force}})}); err != nil {
@@ -294,7 +305,7 @@ func (r *run) record(d *decision, pieces []*piece, s *settlement) {
 	var covered keys.Set
 	for _, p := range pieces {
 		if !p.working {
-			spans, covered = append(spans, r.describe(d, p)), append(covered, p.span)
+			spans, covered = append(spans, r.describe(d, p, s)), append(covered, p.span)
 		}
 	}
 	covered = keys.NewSet(covered...)
@@ -320,8 +331,11 @@ func (r *run) list(caught []Transaction) {
 	r.Transactions = slices.SortedFunc(maps.Values(byID), func(a, b Transaction) int { return a.ID.Compare(b.ID) })
 }
 
-func (r *run) describe(d *decision, p *piece) Span {
-	span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision(), Resumed: d.resumed(), Left: p.left}
+func (r *run) describe(d *decision, p *piece, s *settlement) Span {
+	span := Span{
+		Keys: p.span, Group: p.id, Complete: p.complete, Revision: s.keptUpTo(p), Resumed: d.resumed(), Left: p.left,
+		Confined: d.members.ShortOfSites(p.span, d.learners(p).With(d.host(p))),
+	}
 	if from := p.source; from != nil {
 		span.From, span.Voter, span.Damaged = from.Node, from.Plans[from.InForce].Votes(from.Node), from.Diverged || from.Disputed
 		span.CompactedBelow = from.GapBelow

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,11 +27,14 @@ type testStore struct {
 	data   *kvtest.Store
 	view   *membership.View
 	refuse func(*kv.Txn) error
+
+	// A reaper's clock starts at origin, and gains so many percent.
+	origin, gain time.Duration
 }
 
 func newStore(t *testing.T) *testStore {
 	view := &membership.View{Revision: 1, Members: []membership.Member{{ID: 1, Site: "a"}}}
-	return &testStore{t, kvtest.NewStore(1, "eu/", "k"), view, func(*kv.Txn) error { return nil }}
+	return &testStore{t: t, data: kvtest.NewStore(1, "eu/", "k"), view: view, refuse: func(*kv.Txn) error { return nil }}
 }
 
 func (s *testStore) Membership() *membership.View { return s.view }
@@ -52,8 +56,12 @@ func (s *testStore) must(err error) {
 func (s *testStore) grant(l Lease, names ...string) {
 	_, _, err := Grant(s, l)
 	s.must(err)
+	s.attach(l.ID, names...)
+}
+
+func (s *testStore) attach(id int64, names ...string) {
 	for _, name := range names {
-		t, err := Attaching(s, &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User(name)), Lease: l.ID}}})
+		t, err := Attaching(s, &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User(name)), Lease: id}}})
 		s.must(err)
 		s.must(doAll(s, t.Then))
 	}
@@ -92,8 +100,14 @@ type testNode struct {
 	lasts time.Duration
 }
 
-func (n *testNode) Self() plan.NodeID  { return 1 }
-func (n *testNode) Now() clock.Instant { return clock.Instant(time.Since(n.began)) }
+func (n *testNode) Self() plan.NodeID { return 1 }
+
+// Failing says that every other node is down.
+func (n *testNode) Failing(plan.NodeID) bool { return true }
+
+func (n *testNode) Now() clock.Instant {
+	return clock.Instant(n.origin + time.Since(n.began)*(100+n.gain)/100)
+}
 
 func (n *testNode) Sleep(d time.Duration) bool {
 	time.Sleep(d)
@@ -244,10 +258,11 @@ func TestEveryLeaseHasAReaperOfEachRank(t *testing.T) {
 		for i, site := range sites {
 			view.Members = append(view.Members, membership.Member{ID: plan.NodeID(i + 1), Site: plan.Site(site)})
 		}
+		dutyOf := func(id plan.NodeID) duty { return dutiesOf(view, id, func(plan.NodeID) bool { return false })[0] }
 		for id := int64(-100); id < 100; id++ {
-			ranks := make([]int, dutyOf(view, 1).teams)
+			ranks := make([]int, dutyOf(1).teams)
 			for _, m := range view.Members {
-				if d := dutyOf(view, m.ID); d.of(leaseTable).Contains(TimerKey(id)) {
+				if d := dutyOf(m.ID); d.of(leaseTable).Contains(TimerKey(id)) {
 					ranks[d.rank(id)]++
 				}
 			}
@@ -256,4 +271,94 @@ func TestEveryLeaseHasAReaperOfEachRank(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOneNodeDoesTheDutiesOfAllThatAreDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.view.Members = nil
+		for i, site := range "aaabbbccc" {
+			s.view.Members = append(s.view.Members, membership.Member{ID: plan.NodeID((i+8)%9 + 1), Site: plan.Site(site)})
+		}
+		for id := range int64(20) {
+			s.grant(Lease{id + 1, 2}, fmt.Sprint("short", id))
+			s.grant(Lease{id + 101, 1000}, fmt.Sprint("eu/secret", id))
+		}
+		s.must(doAll(s, []kv.Op{remove(rowOf(1, timerRow))}))
+		s.view.Fenced, s.view.Policies = plan.Nodes{10}, policy.Table{{Prefix: "eu/", Sites: []plan.Site{"a"}}}
+		s.reap(10 * time.Second)
+		s.expect(keys.Clients, 20)
+		for _, row := range s.read(keys.Leases) {
+			if bytes.Contains(row.Value, []byte("secret")) {
+				t.Fatalf("the row of %q has not been tidied", row.Value)
+			}
+		}
+	})
+}
+
+func TestALongLeaseLastsItsTTLByAFastClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.gain = 5
+		s.grant(Lease{1, 300}, "a")
+		s.reap(299 * time.Second)
+		s.expect(keys.Clients, 1)
+		s.reap(15 * time.Second)
+		s.expect(keys.Clients, 0)
+	})
+}
+
+func TestTheLongestLeaseLastsWhateverTheClockReads(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, origin := range []time.Duration{-year, 0, 8 * year, 200 * year} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStore(t)
+			s.origin, s.view.Members = origin, append(s.view.Members, membership.Member{ID: 2, Site: "a"})
+			for id := range int64(8) { // of both ranks
+				s.grant(Lease{id + 1, MaxTTL}, fmt.Sprint(id))
+			}
+			s.reap(5 * time.Second)
+			s.expect(keys.Clients, 8)
+		})
+	}
+}
+
+func TestLeasesThatLapseTogetherShareWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leases = 4 * maxWorkers
+		s := newStore(t)
+		for id := range int64(leases) {
+			s.grant(Lease{id + 1, 2}, fmt.Sprint(id), "moved")
+			if id%100 == 0 {
+				s.attach(id+1, numbered(fmt.Sprint(id, "/"), 2*fewRows)...)
+			}
+		}
+		s.attachHashed("0")
+		s.grant(Lease{-1, 1000}, "moved")
+		var writes atomic.Int64
+		s.refuse = func(t *kv.Txn) error {
+			if len(t.Footprint().Writes) > 0 {
+				writes.Add(1)
+				time.Sleep(time.Second)
+			}
+			return nil
+		}
+		if s.reap(15 * time.Second); writes.Load() >= 2*leases {
+			t.Errorf("%d leases took %d writes", leases, writes.Load())
+		}
+		s.expect(keys.Clients, 1)
+		s.expect(keys.Prefix(indexTable), 1)
+	})
+}
+
+func TestARenewalFindsAHeldLeaseAlive(t *testing.T) {
+	s, held := newStore(t), Lease{1, 10}
+	s.must(doAll(s, []kv.Op{held.put(headerRow), held.put(gateRow)}))
+	for _, guess := range []int64{0, 10} {
+		l := Lease{1, guess}
+		if _, sealed, err := Renew(s, []*Lease{&l}); err != nil || l != held || len(sealed) > 0 {
+			t.Errorf("the renewal gave %v, %v, %v", l, sealed, err)
+		}
+	}
+	s.expect(rowOf(1, timerRow), 0)
 }
