@@ -3,12 +3,14 @@ package ttl
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
 const (
@@ -95,14 +97,31 @@ func repair(n Node) {
 		if repaired = fenced; result.Succeeded {
 			continue
 		}
-		// Groups that are still down, and keys in doubt, are tried again until they can be read.
-		for left := repairKeys(n, keys.Set{keys.Clients}); len(left) > 0 || startAll(n) != nil; left = repairKeys(n, left) {
-			if !n.Sleep(5 * turn) {
-				return
-			}
+		if repairAll(n, view.Fenced) {
+			_ = doAll(n, []kv.Op{put(repairedRow, fenced)}) // or else another node repeats it
 		}
-		_ = doAll(n, []kv.Op{put(repairedRow, fenced)}) // or else another node repeats it
 	}
+}
+
+// repairAll tries groups that are down, and keys in doubt, again and again. It reports false if it has given up, because
+// the node is stopping or another recovery has made the work out of date.
+func repairAll(n Node, fenced plan.Nodes) bool {
+	left, started := keys.Set{keys.Clients}, false
+	for slices.Equal(n.Membership().Fenced, fenced) {
+		left, started = repairKeys(n, left), started || startAll(n) == nil
+		if done := len(left) == 0 && started; done || !n.Sleep(5*turn) {
+			return done
+		}
+	}
+	return false
+}
+
+// salvaging reads keys even if they are in doubt. It is for reads alone.
+type salvaging struct{ Store }
+
+func (s salvaging) Do(t *kv.Txn) (kv.Result, error) {
+	t.Salvage = true
+	return s.Store.Do(t)
 }
 
 // startAll gives a timer to each lease that has lost its own.
@@ -122,20 +141,41 @@ func startAll(s Store) error {
 func repairKeys(s Store, set keys.Set) (left keys.Set) {
 	for _, span := range set {
 		for !span.Empty() {
-			part, err := groupOf(s, span.Start)
+			part, err := groupOf(salvaging{s}, span.Start)
 			if err != nil {
 				left = append(left, span)
 				break
 			}
 			part = part.Intersect(span)
-			mend := func(page []kv.Record) error { return reattach(s, page) }
-			if _, err := (scan{span: part, query: kv.Query{Leased: true, KeysOnly: true}}).each(s, mend); err != nil {
+			mend := func(page []kv.Record) error {
+				all, err := reattachSound(s, page)
+				if !all {
+					left = append(left, keys.Span{Start: page[0].Key, End: keys.Point(page[len(page)-1].Key).End})
+				}
+				return err
+			}
+			if _, err := (scan{span: part, query: kv.Query{Leased: true, KeysOnly: true}}).each(salvaging{s}, mend); err != nil {
 				left = append(left, part)
 			}
 			span.Start = part.End
 		}
 	}
-	return left
+	return keys.NewSet(left...)
+}
+
+// reattachSound passes over the keys that are in doubt, or whose leases are, and reports whether there were none.
+func reattachSound(s Store, page []kv.Record) (all bool, err error) {
+	if err = reattach(s, page); !errors.Is(err, kv.ErrInDoubt) {
+		return err == nil, err
+	}
+	if len(page) > 1 {
+		for half := range slices.Chunk(page, (len(page)+1)/2) {
+			if _, err := reattachSound(s, half); err != nil {
+				return false, err
+			}
+		}
+	}
+	return false, nil
 }
 
 func reattach(s Store, page []kv.Record) error {
