@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
@@ -25,5 +27,23 @@ func (l *incarnation) keepToken(log *wal.Log) (warm bool, release func(), err er
 		return false, func() {}, nil
 	}
 	warm, err = log.KeepToken(token)
-	return warm, func() { _ = token.Close() }, err
+	stop := make(chan struct{})
+	var renewing sync.WaitGroup
+	renewing.Go(func() { l.renewToken(token, stop) })
+	return warm, func() {
+		close(stop)
+		renewing.Wait()
+		_ = token.Close()
+	}, err
+}
+
+func (l *incarnation) renewToken(token *datadir.TokenFile, stop <-chan struct{}) {
+	failing := false
+	for range ticks(time.Second, stop) {
+		err := token.Renew()
+		if err != nil && !failing {
+			l.Logger.Warn("the restart token is gone, so the next restart will count as a reboot", "error", err)
+		}
+		failing = err != nil
+	}
 }

@@ -14,7 +14,11 @@ func OpenToken(dir, name string) (*TokenFile, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	return openToken(filepath.Join(dir, name), 0)
+}
+
+func openToken(path string, flags int) (*TokenFile, error) {
+	file, err := os.OpenFile(path, flags|os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
