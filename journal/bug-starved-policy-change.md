@@ -1,6 +1,6 @@
 # A far node's change of policy waits for as long as nearer nodes make others
 
-**Fixed in part.** A `pin` or `policy set` through a far node no longer waits for changes to unrelated prefixes; it still can for those to a prefix that contains its own or lies within it. No answer is wrong.
+**Fixed.** A change compares only what it rests on, and takes a turn if it is still overtaken. No answer was wrong.
 
 **How it showed.** With no fault, a `pin` through Singapore took 13.4 s, while about seven pins a second went through other nodes. On three sites, in a lab of
 `topology.Uniform(150ms)`, a `policy set` through a follower's site took 0.5 s. Beside five changes a second to unrelated prefixes through the leader's site it took 20.4 s, and ended only when they did.
@@ -16,5 +16,7 @@ A GC pin likewise compares only the other pins.
 
 **What it cost.** The write has a comparison for each byte of the prefix and each related policy. No format changes.
 
-**What is left.** A change can still be overtaken by those that it does depend on: a policy by related ones, and a drain or a removal by any. `TestAFarNodesPolicyIsSetWhileThoseWithinItChange` is expected to fail.
-Give such a command to a node in the site that leads the system group, or pause the other changes. Passing the command to that node would end this, and has not been tried.
+**Turns.** A change could still be overtaken by those that it does depend on: a policy by related ones, and a drain or a removal by any. One that has lost twice now writes a key, beside which no other such change commits.
+A turn that lasts 3 s is taken over, so that is what a holder's death costs. No check rests on the turn, and older builds and joining nodes ignore it.
+Passing the command to the leader's node was not tried: it needs a new call for each kind of change.
+The tests are `TestAFarNodesPolicyIsSetWhileThoseWithinItChange` and `TestTheTurnOfANodeThatHasDiedIsTakenOver`. It was not timed on real processes.

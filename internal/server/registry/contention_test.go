@@ -4,13 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A farNode is so far from the system group that something else happens while each of its transactions is on its way.
@@ -53,13 +55,47 @@ func TestAFarNodesGCPinIsSetWhilePoliciesChange(t *testing.T) {
 	}
 }
 
+// A near node, whose trips are four times as quick, sets one policy after another.
 func TestAFarNodesPolicyIsSetWhileThoseWithinItChange(t *testing.T) {
-	if knownbug.Fails(t, "bug-starved-policy-change.md", `it has been overtaken`) {
-		return
-	}
-	if _, err := outpaced(t).EditPolicy(t.Context(), "near/", confine); err != nil {
-		t.Fatal(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		const trip = 300 * time.Millisecond
+		n, _ := found(t, policy.Policy{})
+		ctx, stop := context.WithTimeout(t.Context(), 20*trip)
+		defer stop()
+		at := func(trip time.Duration) Registry {
+			return Registry{farNode{n, func() error {
+				time.Sleep(trip)
+				return ctx.Err()
+			}}}
+		}
+		var near sync.WaitGroup
+		near.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				if _, err := at(trip/4).EditPolicy(ctx, fmt.Sprintf("near/%d/", i), confine); err != nil && ctx.Err() == nil {
+					t.Errorf("the near node's change: %v", err)
+				}
+			}
+		})
+		if _, err := at(trip).EditPolicy(ctx, "near/", confine); err != nil {
+			t.Errorf("after 20 trips: %v", err)
+		}
+		near.Wait()
+	})
+}
+
+func TestTheTurnOfANodeThatHasDiedIsTakenOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, g := found(t, policy.Policy{})
+		if err := (&turn{Registry: g}).take(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		for i, limit := range []time.Duration{longestTurn + time.Second, 0} {
+			began := time.Now()
+			if _, err := g.EditPolicy(t.Context(), fmt.Sprint(i), confine); err != nil || time.Since(began) > limit {
+				t.Errorf("change %d ended after %v, with %v", i, time.Since(began), err)
+			}
+		}
+	})
 }
 
 // Whatever a policy was checked against may change between the check and the write. It is then checked again.

@@ -175,7 +175,14 @@ func (g Registry) update(
 func (g Registry) updateIf(
 	ctx context.Context, current func(*membership.View) []kv.Compare, change func(*membership.View) ([]kv.Op, error),
 ) (*membership.View, error) {
-	for {
+	turn := turn{Registry: g}
+	defer turn.end(ctx)
+	for overtaken := 0; ; overtaken++ {
+		if overtaken >= mostOvertaken {
+			if err := turn.take(ctx); err != nil {
+				return nil, err
+			}
+		}
 		r, err := g.Refresh(ctx)
 		if err != nil {
 			return nil, err
@@ -184,7 +191,7 @@ func (g Registry) updateIf(
 		if err != nil || len(writes) == 0 {
 			return r, err
 		}
-		done, err := g.commit(ctx, current(r), writes)
+		done, err := g.commit(ctx, append(current(r), turn.noOther()), writes)
 		if err != nil {
 			return nil, err
 		}
