@@ -27,7 +27,8 @@ Peers and clients whose clocks are right refuse that node in any case.
 
 **What failed.** Dating all certificates from long ago would make them last over 825 days, which Apple's systems refuse. Checking by the cluster time would let `/api/advance` expire them all.
 
-**What is left.**
+**What is left.** Each of these could be closed only by accepting certificates that the node's own clock calls invalid. `TestByWhatTimeANodeChecksCertificates` requires the refusal in states that
+are the same as the first and the third: a certificate that has truly expired, and a right clock that is outvoted.
 
 - A node that *starts* with a clock past the end of its certificate exits, and its message now names the clock too. It is exactly as if the certificate had expired, and that must be refused.
   `certs.TestANodeWhoseClockIsPastItsCertificateStarts` is expected to fail. To pass it a node would have to start, and accept nobody but a peer, until it had the time.

@@ -5,15 +5,16 @@
 **A wiped node** follows a member that calls it only if every `--join` node answers that it is empty, since the caller may be in a
 cluster that the machine has left. Retired nodes never answer. Now it asks the caller for its membership. If that has a member of this
 name and site, a silent address that only removed members have had is not waited for: `--join` was written for that very cluster.
-An address that is spelt otherwise than it was advertised is not recognised, and the log then names the caller to add.
-The test is `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`. `TestAWipedNodeRejoinsThoughItsJoinSpellsARetiredAddressOtherwise` is expected to fail.
-Resolving both names has not been tried: a retired machine's name may be gone, or may lead to another machine.
+Names are resolved, so an address may be spelt otherwise than it was advertised. If such a name is gone, or leads to another machine, the node waits, and its log names the caller to add.
+The tests are `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired` and `TestAWipedNodeRejoinsThoughItsJoinSpellsARetiredAddressOtherwise`.
 
 **The only member,** after `recover` or drains, waited for its `--join` addresses, while `status` and `recover` advised `init`.
 The wait has to stay. Copy that disk, grow the cluster again, and start the copy while the others are out of reach: it has the same
 files and hears the same silence, and would serve stale data. So `status`, `/readyz` and the log now say what it waits for, and
 `shapeshift recover --yes` ends that. The tests are `TestTheOnlySurvivorOfARecoveryCanRestart` and
 `TestAClustersOnlyMemberSaysHowToEndItsWaitAfterARestart`. `TestAClustersOnlyMemberServesUnaidedAfterARestart` is expected to fail.
+
+A [restart token](warm-restarts.md) could end the wait after a restart of the process alone. It is not used: a disk that was left behind at a move would then serve beside its copy, which is [a wrong answer](bug-waived-copy.md) in place of a wait.
 
 **What it costs.** One command at each restart of such a member, until the cluster grows or its `--join` is taken away.
 

@@ -1,6 +1,6 @@
 # A recovery gave up a node that had just been let in
 
-**Fixed in part.** A node now answers for its new ID from the moment that it is told of it, and asks for another if that one has been given up already; in two rare cases it still exits.
+**Fixed.** A node now answers for its new ID from the moment that it is told of it, and asks for another if that one is given up before it has been used.
 
 **How it showed.** In `power-cut-empty`, on a crowded machine, the empty node asked for `recover --lost NAME`, and was then let in without it. It took 7 s to start. The recovery found its new ID silent and fenced that,
 so the node exited, and needed its directory moved aside. No data was lost. By hand, with syncs of 300 ms on the joining node, it happened at the first try.
@@ -13,10 +13,11 @@ so the node exited, and needed its directory moved aside. No data was lost. By h
 
 **Cost.** None in format or speed. A node that hangs while it makes its files must be stopped before it can be given up, like any other that is starting.
 
-**What is left.** If the grant is held up for over two seconds, and then sent between the recovery's last call and its fence, the node still exits.
-Its disk then says only that it was fenced, and a node that was must not apply. To let this one would take a record that it has never taken part.
-`node.TestANodeWhoseNewIDIsFencedJustAfterItIsGrantedAsksForAnother` plays those steps on one node, with no real recovery, and is expected to fail.
+**Two later cases.** A grant could be sent between the recovery's last call and its fence. The node's disk then said only that it was fenced, and such a node must not apply.
+The process now remembers that it began empty and has been sent no packet, and applies again as an empty node would. That costs one atomic load for each delivery of packets.
+`node.TestANodeWhoseNewIDIsFencedJustAfterItIsGrantedAsksForAnother` plays those steps on one node, with no real recovery.
 
-Only an applicant with an empty disk gets another ID. One that still has an old or damaged disk is refused when it applies again, like any removed node, and exits with that disk untouched.
-`registry.TestAnApplicantWithAnOldDiskWhoseNewIDIsAlreadyFencedAsksForAnother` is expected to fail. It could apply again as if it had no disk, but it would then set aside,
-just after a recovery, a disk that may have writes which the cluster has lost. In both cases the remedy is to move the directory aside, and start the node again.
+An applicant with an old or damaged disk was refused when it applied again. The first grant has shown that no group needs that disk, so it now applies as if it had none, and keeps it in `previous/`.
+The test is `registry.TestAnApplicantWithAnOldDiskWhoseNewIDIsAlreadyFencedAsksForAnother`.
+
+**Who still exits,** like any node that was given up: one that has restarted or been sent a packet since the grant, one whose old ID was fenced too, and one that has already set an old disk aside. Each may hold writes that the cluster has lost.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
-	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // Nodes a and b are all that any --join names. When both lose their disks, only the calls of the others
@@ -66,9 +65,7 @@ func TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired(t *testing.T) {
 
 // Its --join has a host name for a retired node, which advertised an IP address.
 func TestAWipedNodeRejoinsThoughItsJoinSpellsARetiredAddressOtherwise(t *testing.T) {
-	if labtest.MayFail(t, "bug-join-nodes-gone.md", `it waits for a retired node`) {
-		return
-	}
+	t.Parallel()
 	f, a, _, c := foundFleet(t)
 	startMember(t, f.dir, "d", "--site", "a", "--join", c.peer)
 	retire(t, c, "a", "b", "c", "d")
@@ -77,16 +74,7 @@ func TestAWipedNodeRejoinsThoughItsJoinSpellsARetiredAddressOtherwise(t *testing
 	c.end(syscall.SIGKILL)
 	must(t, os.RemoveAll(filepath.Join(f.dir, "c")))
 	join := strings.Replace(f.peers["a"], "127.0.0.1", "localhost", 1) + "," + f.peers["c"]
-	c = startNode(t, f.dir, "c", "--listen-peer", f.peers["c"], "--join", join)
-	eventually(t, func() error {
-		if log := c.log(); !strings.Contains(log, "msg=started") && !strings.Contains(log, "a cluster expects a member here") {
-			return os.ErrDeadlineExceeded
-		}
-		return nil
-	})
-	if !strings.Contains(c.log(), "msg=started") {
-		t.Error("it waits for a retired node, and asks for another --join")
-	}
+	dial(t, startMember(t, f.dir, "c", "--listen-peer", f.peers["c"], "--join", join).client, nil).expect("key", "0")
 }
 
 // Its --join names the nodes that were removed. Its disk could as well be an old one, from before the cluster grew again.

@@ -78,6 +78,7 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 		}
 		return l.newcomer.Answer(l.applicant, l.clusterID(), call[1:])
 	case len(call) > 0 && call[0] == aboutNewStore:
+		l.unused.Store(false)
 		return nil, l.answerNotice(call[1:])
 	case len(call) > 0 && call[0] == aboutRecovery:
 		return l.answerRecovery(ctx, call[1:])

@@ -68,6 +68,9 @@ func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
 			given = l.awaitKnock(ctx)
 		}
 	}
+	if l.dir.Retired() != "" && l.unused.Load() {
+		return l.rejoin(ctx, datadir.Identity{Cluster: identity.Cluster}, "its ID was given up before it was used", fellows)
+	}
 	if l.dir.Retired() == registry.ErrFenced.Error() {
 		// It must not ask for a new ID, which the other lost nodes might give it.
 		return nil, registry.ErrFenced
@@ -228,8 +231,9 @@ func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store)
 	l.admitted.Store(&admission)
 	identity := datadir.Identity{Cluster: admission.Cluster, ID: admission.ID, Name: l.Name, Site: l.site()}
 	identity.Refounded = admission.Refounded
+	empty := true
 	if former := l.identity.Load(); former != nil {
-		identity.ClientPort = former.ClientPort
+		identity.ClientPort, empty = former.ClientPort, former.ID == 0 || l.unused.Load()
 	}
 	err := l.dir.Begin(identity, admission.Membership, admission.Auth, func(paths datadir.Paths) error {
 		log, err := wal.Open(l.dir.FS(), paths.Log, func([]byte) error { return nil })
@@ -250,6 +254,7 @@ func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store)
 	}
 	l.self.ID = admission.ID
 	l.behind = ""
+	l.unused.Store(empty && !l.founded.Load())
 	l.identity.Store(&identity)
 	l.cluster.Store(admission.Cluster)
 	return nil

@@ -63,7 +63,7 @@ func (l *incarnation) followKnocks(ctx context.Context, given []string) {
 	for warnAt := time.Now().Add(knockWarningAfter); ctx.Err() == nil; time.Sleep(inquiryPause) {
 		switch k := l.recentKnock(); {
 		case k == nil:
-		case l.newcomer.AllEmpty(ctx, l.caller(aboutFounding), given, l.retiredBy(ctx, k)):
+		case l.newcomer.AllEmpty(ctx, l.caller(aboutFounding), given, l.retiredBy(ctx, k, given)):
 			l.newcomer.Learn(k.Peer.Peer)
 		case time.Now().After(warnAt) && ctx.Err() == nil && l.heldUp.Load() == nil:
 			l.Logger.Warn("a cluster expects a member here, but no --join node has let this one in", "caller", k.Peer.Name,
@@ -73,9 +73,9 @@ func (l *incarnation) followKnocks(ctx context.Context, given []string) {
 	}
 }
 
-// retiredBy returns the addresses that only removed members have had, in the cluster of a knock. It returns none
-// unless that cluster has a member with this node's name and site.
-func (l *incarnation) retiredBy(ctx context.Context, k *knock) (addresses []string) {
+// retiredBy returns those of some addresses that only removed members have had, in the cluster of a knock. It returns
+// none unless that cluster has a member with this node's name and site.
+func (l *incarnation) retiredBy(ctx context.Context, k *knock, given []string) []string {
 	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
 	defer cancel()
 	r := l.caller(aboutMembership).Inquire(ctx, k.Cluster, []string{k.Peer.Peer}).Membership
@@ -85,13 +85,15 @@ func (l *incarnation) retiredBy(ctx context.Context, k *knock) (addresses []stri
 	if m, found := registry.Named(r, l.applicant.Name); !found || m.Site != l.applicant.Site {
 		return nil
 	}
-	inUse := registry.Addresses(r, l.applicant)
+	var removed []string
 	for _, m := range r.Members {
-		if m.Standing == membership.Removed && !slices.Contains(inUse, m.Peer) {
-			addresses = append(addresses, m.Peer)
+		if m.Standing == membership.Removed {
+			removed = append(removed, m.Peer)
 		}
 	}
-	return addresses
+	inUse := registry.Addresses(r, l.applicant)
+	known := spellingsOf(ctx, slices.Concat(given, removed, inUse))
+	return slices.DeleteFunc(slices.Clone(given), func(a string) bool { return !known.among(a, removed) || known.among(a, inUse) })
 }
 
 // found makes a cluster, or a store, whose only member is this node.

@@ -49,6 +49,10 @@ func (p Applicant) Join(ctx context.Context, addresses []string) (Admission, err
 		if err != nil || !admission.Membership.Fenced.Has(admission.ID) {
 			return admission, err
 		}
+		// The grant has removed the former ID, so the cluster has already agreed to do without that disk.
+		if !admission.Membership.Fenced.Has(p.Former) {
+			p.Former = 0
+		}
 	}
 }
 

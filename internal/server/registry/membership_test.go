@@ -22,7 +22,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 const cluster = 42
@@ -401,9 +400,6 @@ func TestAnApplicantWhoseNewIDIsAlreadyFencedAsksForAnother(t *testing.T) {
 
 // This is TestAnApplicantWhoseNewIDIsAlreadyFencedAsksForAnother, but the applicant has an old or damaged disk.
 func TestAnApplicantWithAnOldDiskWhoseNewIDIsAlreadyFencedAsksForAnother(t *testing.T) {
-	if knownbug.Fails(t, "bug-newcomer-given-up.md", `after its new ID was fenced: .*has been removed`) {
-		return
-	}
 	for _, fence := range []bool{false, true} {
 		n, _ := found(t, policy.Policy{})
 		former := n.mustJoin(member("a"), 0)
