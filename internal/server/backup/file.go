@@ -22,6 +22,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
@@ -53,7 +55,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A Manifest says what a backup is of.
 type Manifest struct {
 	Cluster  string         `json:"cluster"`
-	Time     time.Time      `json:"time"`
+	Time     time.Time      `json:"time"`           // of the revision, by the clock of the machine that made the backup
+	Skew     *time.Duration `json:"skew,omitempty"` // how far the nodes' clocks were ahead of that, or nil if they were not read
 	Revision int64          `json:"revision"`
 	Policies []admin.Policy `json:"policies"`
 	Auth     *auth.Rules    `json:"auth,omitempty"` // nil if there are no users and no roles
@@ -72,6 +75,9 @@ type Summary struct {
 	Manifest
 	Size
 	Omissions []Omission // none, unless it is partial
+	Doubts    []string   `json:"-"` // what has had to be guessed, for the operator to read
+
+	ttls knownTTLs
 }
 
 // Size is an amount of data.
@@ -98,12 +104,15 @@ type change struct {
 	replaces prior
 }
 
-// A prior is the version that a key had before a change, or zero if it had none.
+// A prior is the version that a key had before a change, or zero if it had none. Only the restores of earlier releases read it.
 type prior struct {
 	fingerprint uint64
 	lease       int64
 	length      int // of the value
 }
+
+// fingerprint is never zero, which stands for no value.
+func fingerprint(value []byte) uint64 { return xxhash.Sum64(value) | 1 }
 
 func (p prior) exists() bool { return p.fingerprint != 0 }
 

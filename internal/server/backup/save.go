@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 const (
@@ -78,13 +80,15 @@ func (c *cluster) atOneRevision(ctx context.Context, s *Summary, since kv.Revisi
 	defer release()
 
 	v := view{r, groups, spans, total, systemDown}
-	if s.Revision, s.Time, err = v.revision(ctx); err != nil {
+	if err := v.takeRevision(ctx, &s.Manifest); err != nil {
 		return err
 	}
+	clocks, err := c.readClocks(ctx)
+	if err != nil {
+		return err
+	}
+	clocks.date(&s.Manifest)
 	s.Cluster = c.status.Cluster
-	if err := c.get(ctx, "/api/policies", &s.Policies); err != nil {
-		return err
-	}
 	if s.Auth, err = c.rules(ctx, systemDown); err != nil {
 		return err
 	}
@@ -136,7 +140,7 @@ func (c *cluster) pinRevision(ctx context.Context, from kv.Revision, systemDown 
 	id := rand.Uint64() &^ membership.ForNextBackup
 	set := func(ctx context.Context, d time.Duration) error {
 		request := admin.GCPinRequest{ID: id, Revision: from, Seconds: uint32(d.Seconds())}
-		return c.post(ctx, "/api/gc-pin", request)
+		return c.setGCPin(ctx, request)
 	}
 	held := false
 	if !systemDown {
@@ -172,30 +176,15 @@ func (c *cluster) pinRevision(ctx context.Context, from kv.Revision, systemDown 
 	}, nil
 }
 
-// revision returns one that is at or above every write acknowledged so far, of the keys in reach. No one
-// node knows that, but the header of a read is at or above every write to the keys that it read.
-// It also returns about when the cluster was at that revision.
-func (v view) revision(ctx context.Context) (int64, time.Time, error) {
-	var mu sync.Mutex
-	newest, at := int64(v.cluster.status.Revision), time.Now()
-	read := func(ctx context.Context, n node, part keys.Span) error {
-		key, end := bounds(part)
-		sent := time.Now()
-		// This fails at the first key, and so reads the span without going through it.
-		never := &pb.Compare{
-			Key: key, RangeEnd: end,
-			Target: pb.Compare_VERSION, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_Version{},
-		}
-		response, err := n.kv.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{never}})
-		mu.Lock()
-		defer mu.Unlock()
-		if revision := response.GetHeader().GetRevision(); revision > newest {
-			newest, at = revision, sent
+// setGCPin waits for one of the running backups to end, if there are too many, but not for a destination's history to.
+func (c *cluster) setGCPin(ctx context.Context, pin admin.GCPinRequest) error {
+	return c.call(ctx, func(ctx context.Context, n node) error {
+		err := n.admin.Post(ctx, "/api/gc-pin", pin)
+		if err != nil && strings.Contains(err.Error(), registry.ErrTooManyDestinations.Error()) {
+			return final{err}
 		}
 		return err
-	}
-	err := v.eachSpan(ctx, read)
-	return newest, at.UTC().Truncate(time.Millisecond), err
+	})
 }
 
 // eachSpan makes a small read of each part of each span that has not been left out.
