@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
@@ -53,17 +52,13 @@ func doubtCommand() *cobra.Command {
 func withDoubted(command *cobra.Command, run func(context.Context, admin.Client, []admin.Doubted) error) *cobra.Command {
 	var given string
 	command.Args = cobra.NoArgs
-	command.Flags().StringVar(&given, "prefix", "", `only the keys that start so; \xNN for any byte`)
+	command.Flags().StringVar(&given, "prefix", "", `only the keys that start so; \xNN for any byte, and \leases/ for the records of leases`)
 	command.Flags().StringVar(&given, "key", "", "only this key")
 	command.MarkFlagsMutuallyExclusive("prefix", "key")
 	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
-		key, err := admin.Key(given).Bytes()
+		span, err := chosenKeys(admin.Key(given), command.Flags().Changed("key"))
 		if err != nil {
 			return err
-		}
-		span := policy.Policy{Prefix: key}.Span() // so the empty one has the records of leases too
-		if command.Flags().Changed("key") {
-			span = keys.Point(keys.User(key))
 		}
 		found, down, err := client.InDoubt(ctx, span)
 		if err == nil {
@@ -74,4 +69,16 @@ func withDoubted(command *cobra.Command, run func(context.Context, admin.Client,
 		}
 		return err
 	})
+}
+
+// chosenKeys returns the span of one key, or else of a prefix. The empty prefix has the records of leases too.
+func chosenKeys(given admin.Key, exact bool) (keys.Span, error) {
+	key, err := given.Stored()
+	switch {
+	case exact:
+		return keys.Point(key), err
+	case given == "":
+		return keys.Users, nil
+	}
+	return keys.Prefix(key), err
 }
