@@ -172,3 +172,47 @@ func TestAMergeLetsAGroupSpreadItsVotersFirst(t *testing.T) {
 	s.tell(func(next *membership.View) { next.Policies = next.Policies.With(policy.Policy{Prefix: narrow.Prefix}) })
 	s.expect(15*time.Second, func() error { return merged })
 }
+
+// Neighbours with equal policies share a group, which must split before any part of it goes to another site.
+func TestWideningAPolicyCopiesNoKeyThatAnotherConfines(t *testing.T) {
+	t.Parallel()
+	narrow := []plan.Site{"A", "B", "C"}
+	for name, c := range map[string]struct {
+		sites    []plan.Site
+		prefixes int
+		want     plan.Nodes
+	}{
+		"widened":       {[]plan.Site{"A", "B", "C", "D", "E"}, 1, plan.Nodes{1, 2, 3, 4, 5}},
+		"removed":       {nil, 1, plan.Nodes{1, 2, 3, 4, 5}},
+		"moved":         {[]plan.Site{"C", "D", "E"}, 1, plan.Nodes{3, 4, 5}},
+		"many prefixes": {[]plan.Site{"C", "D", "E"}, 40, plan.Nodes{3, 4, 5}}, // more splits than are ordered at once
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := governed(t, policy.Policy{Sites: narrow}, 1, 1, 1, 1, 1)
+			s.tell(func(next *membership.View) {
+				for i := range c.prefixes {
+					next.Policies = next.Policies.With(policy.Policy{Prefix: fmt.Sprintf("q%02d/", i), Sites: narrow})
+				}
+			})
+			s.sleep(5 * time.Second)
+			s.tell(func(next *membership.View) { next.Policies = next.Policies.With(policy.Policy{Sites: c.sites}) })
+			for range 3000 {
+				s.sleep(10 * time.Millisecond)
+				for _, r := range s.leaders() {
+					state := r.State()
+					if added := state.Plan.Replicas.Without(1).Without(2).Without(3); s.members.Bars(state.Span, added) {
+						t.Fatalf("%v has keys that may be only in A, B and C, and is on %v", state.Span, state.Plan.Replicas)
+					}
+				}
+			}
+			s.expect(10*time.Second, s.settled)
+			for _, r := range s.leaders() {
+				state := r.State()
+				outer := state.ID != plan.SystemGroup && s.members.Policies.For(state.Span.Start).Prefix == ""
+				if outer && !slices.Equal(state.Plan.Replicas, c.want) {
+					t.Errorf("%v is on %v, want %v", state.Span, state.Plan.Replicas, c.want)
+				}
+			}
+		})
+	}
+}

@@ -16,6 +16,7 @@ type Condition struct {
 	Queueing    bool    // its entries are queueing on the way from the leader
 	Gap         bool    // its replica lacks retained history, so it is given no vote
 	Stays       bool    // its replica may have retained history that most voters lack, so it is not removed
+	Barred      bool    // a policy keeps some of the group's keys from its site, so it is given no replica
 }
 
 // Holds reports whether the node can be counted on now for the group's data.
@@ -33,7 +34,8 @@ type Step struct {
 // Next returns the step that takes p towards its goal, if one can be taken now.
 //
 // Only replicas that have caught up read, voters change through a joint configuration, and a replica is
-// removed only once it does neither. Whatever the goal, no step breaks the rule of Need.Permits.
+// removed only once it does neither. Whatever the goal, no step breaks the rule of Need.Permits, or adds a replica
+// on a node that is barred.
 func Next(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) Step {
 	next := *p
 	next.Epoch++
@@ -214,7 +216,7 @@ func changeReplicas(p *Plan, leader NodeID, condition func(NodeID) Condition, tr
 		return true
 	}
 	for _, id := range p.Goal.Replicas {
-		if c := condition(id); c.Alive && !p.Replicas.Has(id) {
+		if c := condition(id); c.Alive && !c.Barred && !p.Replicas.Has(id) {
 			mates := slices.DeleteFunc(slices.Clone(p.Replicas), func(n NodeID) bool { return condition(n).Site != c.Site })
 			lagging := func(n NodeID) bool { return mates.Has(n) && !condition(n).CaughtUp }
 			return len(mates) > 1 && (drop(lagging) || drop(mates.Has)) || try(p.Replicas.With(id))

@@ -274,6 +274,7 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 	c := l.memberCondition(id)
 	c.Quarantined, c.Thin = peers.Health(id).Impaired(), s.node.Links.ThinUplink(id)
 	c.Stays = l.flow.ShortOfHistory() && !c.Removed
+	c.Barred = !p.Replicas.Has(id) && s.barred(c.Site)
 	if !c.Quarantined && !l.readers.backedOff(id) {
 		c.Session = s.node.Leases.Session(id)
 	}
@@ -288,4 +289,13 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 	}
 	c.Quarantined = c.Quarantined || l.unfitToLead(id) // it may still read
 	return c
+}
+
+// barred reports whether the group may add no replica in a site. A goal can name such a site: it may be that of the
+// first key's policy while a split is pending, or be inherited from before one. A site that still votes has the keys
+// already, and its voter must be replaced if it fails before the group can leave.
+func (s *Steering) barred(site plan.Site) bool {
+	known := s.node.Peers.Membership()
+	there := func(id plan.NodeID) bool { return known.SiteOf(id) == site }
+	return !slices.ContainsFunc(s.state.Plan.Voters, there) && !known.Policies.Permits(s.state.Span, site)
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -54,21 +55,18 @@ func (l *incarnation) scrubLog(ctx context.Context, running *loop.Loop) (err err
 // half-way. It runs until the loop stops.
 func (l *incarnation) eraseBarred(running *loop.Loop) {
 	ctx := untilHalted(running)
-	erased, err := l.store.Erased()
+	var err error
 	var before, unwanted keys.Set
 	for ; err == nil && sleep(ctx, eraseInterval); before = unwanted {
 		if unwanted, err = l.unwantedKeys(ctx, running); err != nil {
 			return
 		}
-		known := erased.Without(erased.Without(unwanted))
-		if due := unwanted.Without(erased); len(due) > 0 && slices.Equal(unwanted, before) && l.erase(ctx, running, due) {
-			known = unwanted
+		erased := l.store.Erased()
+		if allowed := erased.Without(unwanted); len(allowed) > 0 { // other groups' transactions may now name them
+			err = errors.Join(l.store.ForgetErased(allowed), l.store.FlushGently())
 		}
-		if !slices.Equal(known, erased) {
-			erased = known
-			if err = l.store.SetErased(erased); err == nil {
-				err = l.store.FlushGently()
-			}
+		if due := unwanted.Without(erased); len(due) > 0 && slices.Equal(unwanted, before) && l.erase(ctx, running, due) {
+			err = errors.Join(err, l.store.NoteErased(), l.store.FlushGently())
 		}
 	}
 }

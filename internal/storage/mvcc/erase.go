@@ -24,6 +24,7 @@ var ErrNotCleared = errors.New("the store still has versions of the keys")
 // Erase returns once the store's files have nothing of some keys, which must have been cleared. It may rewrite the whole
 // store, one table at a time, and rests for half of the time. It waits while the store is frugal.
 func (s *Store) Erase(ctx context.Context, set keys.Set) error {
+	s.beginErasure(set)
 	for _, span := range set {
 		if has, err := s.hasRows(span); has {
 			return ErrNotCleared
@@ -234,12 +235,6 @@ func (s *separation) cutAtWindow(start []byte) (_ pebble.SpanPolicy, end []byte,
 	return pebble.SpanPolicy{}, end, nil
 }
 
-// Erased returns what SetErased was last given.
-func (s *Store) Erased() (set keys.Set, err error) {
-	err = s.health.do(func() error { return s.readSoleRow(tableErased, &set) })
-	return set, err
-}
-
 // readSoleRow decodes the one row of a table, if it has been written.
 func (s *Store) readSoleRow(table byte, into codec.Value) error {
 	value, closer, err := s.db.Get(appendPrefix(nil, table, ""))
@@ -250,9 +245,4 @@ func (s *Store) readSoleRow(table byte, into codec.Value) error {
 	}
 	defer closer.Close()
 	return codec.Unmarshal(clone(value), into)
-}
-
-// SetErased records the keys of which the node's disk is known to have nothing. It becomes durable as any other write does.
-func (s *Store) SetErased(set keys.Set) error {
-	return s.health.do(func() error { return s.db.Set(appendPrefix(nil, tableErased, ""), codec.Marshal(&set), pebble.NoSync) })
 }

@@ -79,7 +79,7 @@ func TestErasedKeysAreInNoFileAndTheirNeighboursAreWhole(t *testing.T) {
 		}
 		cancel()
 		view.Close()
-		check(s.Erase(t.Context(), keys.Set{span}), s.SetErased(keys.Set{span}))
+		check(s.Erase(t.Context(), keys.Set{span}), s.NoteErased())
 		for began := time.Now(); fileWith(s, fs, secrets) != ""; time.Sleep(10 * time.Millisecond) { // Pebble deletes in the background
 			if time.Since(began) > 20*time.Second {
 				t.Fatalf("%s still has a value of %d bytes", fileWith(s, fs, secrets), size)
@@ -94,9 +94,9 @@ func TestErasedKeysAreInNoFileAndTheirNeighboursAreWhole(t *testing.T) {
 				}
 			}
 		}
-		states, statesErr := s.States()
-		erased, err := s.Erased()
-		if check(err, statesErr); string(states[7]) != "state" || len(erased) != 1 || erased[0] != span {
+		states, err := s.States()
+		erased := s.Erased()
+		if check(err); string(states[7]) != "state" || len(erased) != 1 || erased[0] != span {
 			t.Errorf("the states are %v, and the erased keys %v", states, erased)
 		}
 	}

@@ -57,6 +57,7 @@ type Store struct {
 
 	separation separation
 	garbage    garbage
+	erasures   erasures
 
 	manifests manifestGuard
 
@@ -132,7 +133,7 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	deleted, err := loadDeletions(s.db)
 	s.overlay.Store(&overlay{deletions: deleted})
 	s.cache = newCache(t, s.overlay.Load())
-	if err = cmp.Or(err, s.loadGarbage(), s.options.FS.RemoveAll(s.importDir())); err != nil {
+	if err = cmp.Or(err, s.loadGarbage(), s.loadErased(), s.options.FS.RemoveAll(s.importDir())); err != nil {
 		return nil, errors.Join(s.health.fail(err), s.Close()) // the first report of damage is the plain one
 	}
 	return s, nil
@@ -254,8 +255,10 @@ func (s *Store) Save(c Change) error {
 	})
 }
 
-// prepareToClear makes sure that the deletions of some keys are just those whose rows sort among them.
-func (s *Store) prepareToClear(cleared keys.Set) (err error) {
+// prepareToClear makes sure that the deletions of some keys are just those whose rows sort among them. They no
+// longer count as erased.
+func (s *Store) prepareToClear(cleared keys.Set) error {
+	err := s.forgetErased(cleared)
 	for _, span := range cleared {
 		err = errors.Join(err, s.isolate(span, latest))
 	}

@@ -14,6 +14,9 @@ var scripts = map[string]string{
 	"restore-batch-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
 	"restore-guard-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
 
+	"replica-in-barred-site": "TestWideningAPolicyCopiesNoKeyThatAnotherConfines",
+	"erased-despite-a-visit": "TestKeysThatCameAndWentNoLongerCountAsErased",
+
 	"permit-outlasts-release":    "TestAReleaseEndsAPermit",
 	"permit-closes-by-own-clock": "TestWhatDeclinesAGet",
 	"permit-above-ceiling":       "TestWhatDeclinesAGet",
@@ -107,6 +110,7 @@ var packages = map[string]string{
 	"extend-another-log":     "./internal/protocol/replica",
 	"raft-commits-whole-log": "./internal/protocol/replica",
 	"raft-ack-overstated":    "./internal/protocol/replica",
+	"erased-despite-a-visit": "./internal/storage/mvcc",
 	"step-skips-a-promise":   "./internal/protocol/shard",
 	"class-ignores-session":  "./internal/protocol/closing",
 	"class-ignores-voters":   "./internal/protocol/closing",
@@ -1098,6 +1102,16 @@ var bugs = []bug{
 		"feed-repeats-part", "protocol/feed/legs.go",
 		"\ts.dropUnresolved(l, set)\n",
 		"",
+	},
+	{
+		"replica-in-barred-site", "base/plan/next.go",
+		"c.Alive && !c.Barred && ",
+		"c.Alive && ",
+	},
+	{
+		"erased-despite-a-visit", "storage/mvcc/store.go",
+		"s.forgetErased(cleared)",
+		"s.forgetErased(nil)",
 	},
 	{
 		"restore-task-unfenced", "server/backup/targets.go",
