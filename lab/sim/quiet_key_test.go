@@ -39,9 +39,12 @@ func TestAFeedFromTheRevisionOfACompactIsServed(t *testing.T) {
 	if knownbug.Fails(t, "bug-watch-at-compact.md", `the feed ended with .*compacted`) {
 		return
 	}
-	w := newWorld(1, nil)
-	w.scenario.fullSize = true // which retains five minutes
-	s := startScript(t, w, []int{1}, func(_, _ int) time.Duration { return time.Millisecond })
+	// A node of full size retains five minutes.
+	c := newCluster(newWorld(1, nil), &scenario{sites: []int{1}, rtt: [][]time.Duration{{time.Millisecond}}, keys: 4, fullSize: true})
+	closeAfter(t, c)
+	s := &script{&operator{c}, t, newClients(c)}
+	c.boot(c.machines[0], true)
+	s.expect(5*time.Second, s.settled)
 	key := keys.Point(keys.User("k"))
 	s.commit(1, kv.Op{Kind: kv.OpPut, Span: key})
 	s.clients.compacted, _ = s.commit(1, kv.Op{Kind: kv.OpDelete, Span: key})
