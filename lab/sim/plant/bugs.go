@@ -14,6 +14,14 @@ var scripts = map[string]string{
 	"restore-batch-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
 	"restore-guard-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
 
+	"restore-step-unfenced":   "TestRandomRestoresAgreeWithTheHistory",
+	"restore-overwrites":      "TestAnInterruptedRestoreResumesAndOverwritesNoClient",
+	"restore-ignores-receipt": "TestARestoreUndoesNoClientsDeletion",
+	"restore-trusts-receipt":  "TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile",
+	"restore-looks-once":      "TestOfTwoRestoresThatOverlapOnlyOneGoesAhead",
+	"restore-notes-no-user":   "TestARestoreThatIsGivenUpLeavesNothingToTheNext",
+	"restore-revives-lease":   "TestAPrefixRevivesNoLeaseAndRestartsALiveOne",
+
 	"permit-outlasts-release":    "TestAReleaseEndsAPermit",
 	"permit-closes-by-own-clock": "TestWhatDeclinesAGet",
 	"permit-above-ceiling":       "TestWhatDeclinesAGet",
@@ -97,6 +105,14 @@ var packages = map[string]string{
 	"restore-task-unfenced":  "./test/backup",
 	"restore-batch-unfenced": "./test/backup",
 	"restore-guard-unfenced": "./test/backup",
+
+	"restore-step-unfenced":   "./test/backup",
+	"restore-overwrites":      "./test/backup",
+	"restore-ignores-receipt": "./test/backup",
+	"restore-trusts-receipt":  "./test/backup",
+	"restore-looks-once":      "./test/backup",
+	"restore-notes-no-user":   "./test/backup",
+	"restore-revives-lease":   "./test/backup",
 
 	"permit-closes-by-own-clock": "./internal/protocol/permit",
 	"permit-above-ceiling":       "./internal/protocol/permit",
@@ -1110,8 +1126,43 @@ var bugs = []bug{
 		"{}",
 	},
 	{
-		"restore-guard-unfenced", "server/backup/guard.go",
-		"&pb.TxnRequest{Compare: cl.stands(), ",
-		"&pb.TxnRequest{",
+		"restore-guard-unfenced", "server/backup/claim.go",
+		"[]*pb.Compare{stands}, Success: ops}",
+		"[]*pb.Compare{stands}[:0], Success: ops}",
+	},
+	{
+		"restore-step-unfenced", "server/admin/restores.go",
+		"If: []kv.Compare{s.claim}, ",
+		"",
+	},
+	{
+		"restore-overwrites", "server/backup/targets.go",
+		"\t\tt.If = append(t.If, kv.Compare{Span: span, Target: kv.TargetModified})\n",
+		"",
+	},
+	{
+		"restore-ignores-receipt", "server/backup/guard.go",
+		"\t\tdone = append(done, rc)\n",
+		"",
+	},
+	{
+		"restore-trusts-receipt", "server/backup/ingest.go",
+		"max(lease[1], 1)",
+		"1",
+	},
+	{
+		"restore-looks-once", "server/backup/notes.go",
+		"\terr = r.checkVacant(ctx, all, 1)\n",
+		"",
+	},
+	{
+		"restore-notes-no-user", "server/backup/auth.go",
+		"noted[hashUser(name, user)] = true",
+		"_ = user",
+	},
+	{
+		"restore-revives-lease", "protocol/ttl/held.go",
+		"own.Granted == 0 && !b.Known",
+		"own.Granted == 0",
 	},
 }
