@@ -28,7 +28,7 @@ A client could write the same value, and the backup could be wrong about it. The
 - A piece with superseded keys is read three times in place of two. A key that changed often is written once in place of once for each piece.
 - The command holds a digest of each changed key, for 256 MiB of changes at a time, or for all that overlap. It keeps up to a bit for each record.
 - Every restore needs the group that holds the notes, even if its backup has no leases.
-- The command and the nodes that it uses must be of one release. The earlier command can still restore a file.
+- The command and the nodes that it uses must be of one release.
 
 One node and the command, on three cores of a busy machine, restored 202 MB of 1 kB rows from a directory in 3.4 and 3.3 s. Before, they took 3.2 and 3.3 s. Chains and far sites were not timed.
 

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
@@ -96,17 +95,4 @@ func bodyLimit(r *http.Request) int64 {
 		return 18 * maxBodyBytes
 	}
 	return maxBodyBytes
-}
-
-// importRules adds a backup's users and roles.
-func (s *server) importRules(w http.ResponseWriter, r *http.Request) {
-	s.serve(w, r, func(ctx context.Context, _ *loop.Loop) (any, error) {
-		var saved auth.Rules
-		if err := json.NewDecoder(r.Body).Decode(&saved); err != nil {
-			return nil, badRequest{err}
-		}
-		caller := callerOf(r)
-		caller.Operator = true // rootOnly has checked that
-		return struct{}{}, s.Auth().Change(ctx, caller, auth.Import(&saved), "users", len(saved.Users), "roles", len(saved.Roles))
-	})
 }

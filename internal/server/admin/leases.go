@@ -41,16 +41,3 @@ func checkLeases(leases []ttl.Lease) error {
 	}
 	return nil
 }
-
-// restoreLeases serves one of the two steps by which the command of an earlier release makes a restore's leases.
-func (s *server) restoreLeases(step func(ttl.Store, []ttl.Lease) error) func(context.Context, *loop.Loop, []ttl.Lease) error {
-	return func(ctx context.Context, l *loop.Loop, leases []ttl.Lease) error {
-		if err := checkLeases(leases); err != nil {
-			return err
-		}
-		if err := s.Leases(l).Use(ctx); err != nil {
-			return err
-		}
-		return step(s.Leases(l).Store(ctx), leases)
-	}
-}

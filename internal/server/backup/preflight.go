@@ -103,6 +103,9 @@ func (r *restore) preflight(ctx context.Context) (err error) {
 	if err := checkPolicies(ctx, c.node().admin, s.policies); err != nil {
 		return fmt.Errorf("give --no-policies, or mend this: %w", err)
 	}
+	if err := r.settleRules(ctx, &s); err != nil {
+		return err
+	}
 	need := demand{sites: r.sites, stored: make(map[string]int64)}
 	for _, page := range r.pages {
 		need.add(page)

@@ -219,6 +219,9 @@ func (r *restore) prepare(ctx context.Context) (err error) {
 	}
 	s, err := r.settle(ctx)
 	if err == nil {
+		err = r.settleRules(ctx, &s)
+	}
+	if err == nil {
 		err = r.apply(ctx, s)
 	}
 	if err == nil && len(r.prefix) == 0 { // a cluster that is in use keeps its clock and its history

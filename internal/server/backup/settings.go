@@ -21,7 +21,7 @@ type settings struct {
 	remarks  []string // for the operator
 }
 
-// settle works the settings out from the cluster as it is now. It changes nothing, and fails if they conflict with its own.
+// settle works out the policies from the cluster as it is now. It changes nothing, and fails if they conflict with its own.
 func (r *restore) settle(ctx context.Context) (s settings, err error) {
 	c := r.cluster
 	var policies []admin.Policy
@@ -37,14 +37,20 @@ func (r *restore) settle(ctx context.Context) (s settings, err error) {
 			return s, fmt.Errorf("give --no-policies, or mend this: %w", err)
 		}
 	}
-	if r.Auth == nil && len(s.note.Rules) == 0 {
-		return s, nil
+	return s, nil
+}
+
+// settleRules then does the same for the users and roles.
+func (r *restore) settleRules(ctx context.Context, s *settings) error {
+	c := r.cluster
+	if r.claim.stage != staked || r.Auth == nil && len(s.note.Rules) == 0 {
+		return nil
 	}
 	var own auth.Rules
 	if err := c.get(ctx, "/api/auth", &own); err != nil {
-		return s, err
+		return err
 	}
-	return s, s.addRules(r.prefix, r.Auth, &own, c.node().admin)
+	return s.addRules(r.prefix, r.Auth, &own, c.node().admin)
 }
 
 // apply makes the settings, and waits until the groups obey the policies' sites.
