@@ -42,4 +42,4 @@ One node and the command, on three cores of a busy machine, restored 202 MB of 1
 ## Tests
 
 `TestRandomRestoresAgreeWithTheHistory` writes 30 random histories to real nodes, and restores a random moment of each. Requests are lost, repeated late or interrupted, while a client puts, deletes or revokes.
-Twelve of the 30 failed before the change. `TestOnlyTheLastVersionOfEachKeyIsSelected` merges 500 random chains.
+In its first form, twelve of the 30 failed before the change. `TestOnlyTheLastVersionOfEachKeyIsSelected` merges 500 random chains.

@@ -93,9 +93,10 @@ type trial struct {
 	mu sync.Mutex // held through each request of the restore
 	*rand.Rand
 	interrupt func()
+	ended     bool // by a run that was interrupted as it did so
 	faults    int
 	late      []func() error
-	meddlings int                // how many more writes a client may make
+	meddlings int                // how many more changes a client may make
 	written   map[string]*string // by that client; nil for a deletion
 }
 
@@ -135,8 +136,8 @@ func (tr *trial) asClient() error {
 	switch {
 	case err != nil:
 	case tr.written == nil:
-		if found.Count > 0 && found.Kvs[0].Lease != 0 && tr.faults > 0 {
-			tr.faults--
+		if found.Count > 0 && found.Kvs[0].Lease != 0 && tr.meddlings > 0 {
+			tr.meddlings--
 			_, err = tr.kv.Revoke(ctx, clientv3.LeaseID(found.Kvs[0].Lease))
 		}
 	case tr.meddlings == 0:
@@ -160,7 +161,8 @@ func (tr *trial) meddle(_ string, request []byte, send func() error) error {
 		return send()
 	}
 	// A lease that ends after the last look at it might as well have ended after the restore.
-	if !bytes.Contains(request, []byte(`"end":true`)) && !bytes.Contains(request, []byte(`"restart"`)) {
+	ends := bytes.Contains(request, []byte(`"end":true`))
+	if !ends && !bytes.Contains(request, []byte(`"restart"`)) {
 		if err := tr.asClient(); err != nil {
 			tr.t.Error(err)
 		}
@@ -171,10 +173,12 @@ func (tr *trial) meddle(_ string, request []byte, send func() error) error {
 	if tr.faults == 0 || tr.IntN(12) > 0 {
 		return send()
 	}
-	if tr.faults--; tr.IntN(3) > 0 {
+	interrupts := tr.IntN(3) > 0
+	if tr.faults--; tr.IntN(3) > 0 || interrupts && ends {
 		_ = send()
 	}
-	if tr.IntN(3) > 0 {
+	if interrupts {
+		tr.ended = ends
 		tr.interrupt()
 	}
 	return rpctypes.ErrGRPCTimeout
@@ -194,10 +198,11 @@ func (tr *trial) restore(through admin.Client, o backup.RestoreOptions) (s backu
 		interrupted = ctx.Err() != nil
 		cancel()
 		tr.mu.Lock()
+		ended := tr.ended
 		tr.interrupt = nil
 		tr.mu.Unlock()
-		if interrupted && len(tr.records(tr.prefix+"shapeshift-restore-", 0)) == 0 && len(tr.records(tr.prefix, 0)) > 0 {
-			if len(tr.written) == 0 { // it had just ended
+		if ended {
+			if len(tr.written) == 0 { // or else it may have withdrawn
 				err = nil
 			}
 			break
@@ -272,6 +277,7 @@ func TestRandomRestoresAgreeWithTheHistory(t *testing.T) {
 			for seed := 10 * part; seed < 10*part+10; seed++ {
 				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 					tr := &trial{store: s, prefix: fmt.Sprintf("%02d/", seed), ttls: map[int64]int64{}, Rand: rand.New(rand.NewPCG(seed, 0)), faults: 8}
+					tr.meddlings = 2 // a restore starts its leases only three times
 					if tr.t = t; seed%2 == 1 {
 						tr.written, tr.meddlings = map[string]*string{}, 3
 					}

@@ -112,7 +112,14 @@ func (r *relay) pass(_ any, stream grpc.ServerStream) error {
 	if meddle == nil {
 		meddle = func(_ string, _ []byte, send func() error) error { return send() }
 	}
-	if err := meddle(method, request.ProtoReflect().GetUnknown(), func() error { return send(answer) }); err != nil {
+	var sent atomic.Bool
+	call := func() error {
+		if sent.Swap(true) { // only the first is answered
+			return send(new(emptypb.Empty))
+		}
+		return send(answer)
+	}
+	if err := meddle(method, request.ProtoReflect().GetUnknown(), call); err != nil {
 		return err
 	}
 	if (method == pb.KV_Txn_FullMethodName || method == pb.KV_Put_FullMethodName) &&

@@ -93,8 +93,9 @@ func TestNoGuardIsRaisedAfterItsRestore(t *testing.T) {
 	defer network.mu.Unlock()
 	for _, again := range network.writes {
 		must(t, again())
+		s.has(nil) // after each, since the last deletes any guard
 	}
-	if s.has(nil); len(network.writes) < 2 {
+	if len(network.writes) < 2 {
 		t.Error("the guard and the batch were not both sent again")
 	}
 }

@@ -139,6 +139,18 @@ func TestOfTwoRestoresThatOverlapOnlyOneGoesAhead(t *testing.T) {
 	s.contents(full.Revision) // nor has it compacted
 }
 
+func TestARestoreResumesThoughItsClaimChangesDuringTheCheck(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, "a"), t.TempDir()
+	s.put("p/key", "saved")
+	s.saveTo(dir, false, quiet)
+	s.clear("")
+	o := fromDirectory(dir, "p/", "")
+	s.interrupt(o)
+	s.does(backup.Restore(t.Context(), s.admin, o, at("checking", func() { s.interrupt(o) })))
+	s.has(map[string]string{"p/key": "saved"})
+}
+
 func TestARestoreThatIsGivenUpLeavesNothingToTheNext(t *testing.T) {
 	t.Parallel()
 	source, target, dir, ctx := start(t, "a"), start(t, "a"), t.TempDir(), t.Context()

@@ -184,6 +184,22 @@ func (c *cluster) stake(ctx context.Context, prefix []byte, cl *claim) error {
 	})
 }
 
+// takeOver takes a claim from the run that has it, whose last renewal may have arrived since the claim was read.
+func (c *cluster) takeOver(ctx context.Context, prefix []byte, cl *claim) error {
+	for {
+		if err := c.renew(ctx, cl, cl.stage, cl.asOf); !errors.Is(err, errDisplaced) {
+			return err
+		}
+		found, err := c.findClaim(ctx, prefix)
+		if err != nil {
+			return err
+		} else if found == nil || found.value == nil || found.created != cl.created {
+			return errDisplaced
+		}
+		*cl = *found
+	}
+}
+
 // renew records a stage. Nothing that was asked for under the claim until now, by any run, can be done afterwards.
 func (c *cluster) renew(ctx context.Context, cl *claim, s stage, asOf int64) error {
 	value := cl.valueAt(s, asOf)

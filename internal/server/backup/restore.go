@@ -156,7 +156,7 @@ func Restore(ctx context.Context, named admin.Client, o RestoreOptions, progress
 	if r.claim.value == nil {
 		err = c.stake(ctx, r.prefix, r.claim)
 	} else {
-		err = c.renew(ctx, r.claim, r.claim.stage, r.claim.asOf)
+		err = c.takeOver(ctx, r.prefix, r.claim)
 	}
 	if err == nil {
 		err = r.prepare(ctx)
