@@ -20,6 +20,8 @@ The model and a test both fail without the second condition. A key for each call
 - A clean stop failed every call under way: 24 over 19 restarts, and now 0 of 15,592 over 23. Only a call that waits for another client is ended.
 - The answers of `Observe` and `Leader` were not counted. Unread ones took a node with `--memory-mib=1600` to 2,371 MiB, and now to 839. `Observe` also ended with no error when its read failed.
 
+A model testing this fix found that the first write, which cannot be cancelled, could wait for ever for a closed connection's memory. It now takes none: `TestACallWhoseClientHasGoneWaitsForNoMemory`.
+
 A waiter also keeps its place through an outage or a cancelled watch, unless it requires a leader.
 
 **Cost.** A repeated call writes, so watchers of the key see one more put. A call that times out may still keep its place: if its write's outcome is unknown, if its node dies, or if it shares a key whose turn has come.

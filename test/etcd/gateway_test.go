@@ -162,11 +162,11 @@ func TestNoPathOfTheGatewayServesAKeyToAStranger(t *testing.T) {
 			lock/unlock {"key":"ei81"}
 			election/campaign {"name":"eg==","lease":5}
 			election/leader {"name":"eg=="}
+			election/observe {"name":"eg=="}
 			election/proclaim {"leader":{"name":"eg==","key":"ei81","lease":5}}
 			election/resign {"leader":{"name":"eg==","key":"ei81","lease":5}}
 			auth/user/list
 			auth/disable`)
-		expect("^200 $", `election/observe {"name":"eg=="}`) // etcd's recipe ends the stream, and drops the error
 		expect("token", `auth/authenticate {"name":"ann","password":"p"}`)
 	}
 }

@@ -24,18 +24,19 @@ func Revoke(s Store, id int64) (kv.Revision, error) { return Clearance{}.Revoke(
 
 // Revoke is the function of that name, if the clearance holds.
 func (c Clearance) Revoke(s Store, id int64) (kv.Revision, error) {
-	result, err := s.Do(&kv.Txn{If: slices.Concat(c.hashed, c.named), Then: []kv.Op{seal(id, exists(rowOf(id, headerRow)))}})
+	result, err := s.Do(&kv.Txn{If: slices.Concat(c.hashed, c.named), Then: []kv.Op{seal(id, exists(rowOf(id, gateRow)))}})
 	switch {
 	case err != nil:
 		return 0, err
 	case !result.Succeeded:
 		return 0, ErrUncleared
-	case !result.Ops[0].Txn.Succeeded:
-		return 0, kv.ErrNoSuchLease
 	}
 	rev, err := Finish(s, id)
 	if err != nil {
 		return 0, kv.ErrUnknown // a reaper will finish it, so no error may say that nothing was done
+	}
+	if !result.Ops[0].Txn.Succeeded { // it is gone, or somebody else had sealed it
+		return 0, kv.ErrNoSuchLease
 	}
 	return rev, nil
 }

@@ -126,6 +126,19 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 	if err := s.permit(ctx, auth.AsNamed); err != nil {
 		return nil, readError(err)
 	}
+	response, err := s.timeToLive(ctx, r)
+	if err != nil || response.TTL != 0 {
+		return response, err
+	}
+	// It may be sealed. If it cannot be finished yet, it is still there, with no time left.
+	if ended, err := s.opts.Leases.Ended(named(ctx), []int64{r.ID}); !ended || err != nil {
+		return response, nil
+	}
+	s.opts.Memory.Detach(response).Release()
+	return s.timeToLive(ctx, r)
+}
+
+func (s *leaseService) timeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
 	var attached [][]byte
 	store, room := ttl.Snapshot(s.leaseStore(ctx)), growingAnswer{service: &s.service, ctx: ctx}
 	defer room.release()

@@ -102,6 +102,14 @@ func (s *someRenewals) run(ctx context.Context, d time.Duration, service *leaseS
 func TestALeaseIsGoneOnceAClientHearsOfItsEnd(t *testing.T) {
 	for name, hears := range map[string]func(queueTest) bool{
 		"a put": func(q queueTest) bool { return errors.Is(q.attach("b"), rpctypes.ErrGRPCLeaseNotFound) },
+		"another revocation": func(q queueTest) bool {
+			_, err := q.leases.LeaseRevoke(q.t.Context(), &pb.LeaseRevokeRequest{ID: 1})
+			return errors.Is(err, rpctypes.ErrGRPCLeaseNotFound)
+		},
+		"a question": func(q queueTest) bool {
+			lease, _ := q.leases.LeaseTimeToLive(q.t.Context(), &pb.LeaseTimeToLiveRequest{ID: 1})
+			return lease.GetTTL() == -1
+		},
 		"a renewal": func(q queueTest) bool {
 			answers, _ := renewFor(q.t.Context(), time.Second, q.leases, 1)
 			return len(answers) == 1 && answers[1] == 0

@@ -18,6 +18,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -85,25 +86,29 @@ func (s *queueService) acquire(ctx context.Context, b bid) (p *place, err error)
 }
 
 // join writes a bid's key. It waits for the outcome even if the call is cancelled, since leave needs the revision.
+// So it must not wait for memory too. Its answer is two keys, which maxWaiters bounds.
 func (s *queueService) join(ctx context.Context, b bid) (*place, error) {
 	request := &pb.PutRequest{Key: b.key(), Value: b.value}
 	if err := checkPut(request); err != nil {
 		return nil, err
 	}
+	if proto.Size(request) > s.opts.maxRequestBytes() {
+		return nil, rpctypes.ErrGRPCRequestTooLarge
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, readError(err)
 	}
-	result, allocation, err := s.write(context.WithoutCancel(ctx), request, func() *kv.Txn {
+	txn := func() *kv.Txn {
 		put := kv.Op{Kind: kv.OpPut, Span: b.span(), Value: b.value, Lease: b.lease}
 		again, own, first := put, kv.Op{Span: b.span(), Query: &kv.Query{KeysOnly: true}}, firstOf(b.name, true)
 		again.IgnoreValue = b.keepsValue
 		absent := kv.Compare{Span: b.span(), Target: kv.TargetCreated}
 		return &kv.Txn{If: []kv.Compare{absent}, Then: []kv.Op{put, own, first}, Else: []kv.Op{again, own, first}}
-	})
-	if err != nil {
-		return nil, err
 	}
-	defer allocation.Release()
+	result, err := s.do(context.WithoutCancel(ctx), query{txn: txn, writes: true}, kv.SmallAnswer)
+	if err != nil {
+		return nil, writeError(err)
+	}
 	own, first := result.Ops[1].Records[0], result.Ops[2].Records[0]
 	p := &place{bid: b, created: own.Created, written: own.Modified, seen: result.Revision}
 	if first.Key != own.Key {

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
 )
 
@@ -214,6 +216,30 @@ func TestAStopEndsOnlyTheCallsThatWaitForOthers(t *testing.T) {
 		q.expectOutcome(ask(2, nil), rpctypes.ErrGRPCStopped)
 		q.expectKey("q/2", false)
 		q.unlock("q/1")
+	})
+}
+
+func TestACallWhoseClientHasGoneWaitsForNoMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueueTest(t)
+		q.opts.Memory = memory.NewBudget(1 << 20)
+		var held []*memory.Allocation
+		for fits := true; fits; {
+			small, charged := q.opts.Memory.Charge(t.Context(), triflingBytes)
+			large, err := q.opts.Memory.Reserve(t.Context(), triflingBytes)
+			held, fits = append(held, small, large), charged || err == nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var call sync.WaitGroup
+		call.Go(func() { _, _ = q.Lock(ctx, &lockpb.LockRequest{Name: make([]byte, triflingBytes), Lease: 1}) })
+		if time.Sleep(time.Minute); q.waiters.Load() != 0 {
+			t.Error("the call still counts as a waiter")
+		}
+		for _, allocation := range held {
+			allocation.Release()
+		}
+		call.Wait()
 	})
 }
 
