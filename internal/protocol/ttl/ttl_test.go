@@ -407,3 +407,25 @@ func TestARevocationJustAfterARecoveryLeavesNoKey(t *testing.T) {
 		s.expect(keys.Clients, 0)
 	}
 }
+
+func TestARepairDeletesNoPartOfASealedLease(t *testing.T) {
+	if knownbug.Fails(t, "bug-torn-lease.md", "has 1 keys, want 2") {
+		return
+	}
+	s := newStore(t)
+	s.grant(Lease{1, 1000}, "a")
+	s.must(doAll(s, []kv.Op{remove(indexOf(1))}))
+	s.attach(1, "z")
+	repaired := false
+	s.refuse = func(t *kv.Txn) error { // the repair reaches "a" after the revocation has read the index
+		if !repaired && t.Footprint().Writes.Contains(keys.User("z")) {
+			repaired = true
+			s.must(reattach(s, s.read(keys.Point(keys.User("a")))))
+			s.expect(keys.Clients, 2)
+		}
+		return nil
+	}
+	_, err := Revoke(s, 1)
+	s.must(err)
+	s.expect(keys.Users, 0)
+}
