@@ -10,4 +10,6 @@
 
 **Cost.** One more read for the keys. The revision comes from the lease's rows, so if clocks differ by more than they should, a key that has just been deleted may still be listed.
 
-**Test.** `etcdapi.TestWhatIsSaidOfLeasesIsOneSnapshot`.
+A model testing this fix found that a `Compact` between the reads failed the call. They now start again.
+
+**Tests.** `etcdapi.TestWhatIsSaidOfLeasesIsOneSnapshot` and `TestACompactionFailsNoCallAboutLeases`.

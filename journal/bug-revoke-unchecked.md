@@ -18,4 +18,6 @@ A renewal needs no condition, since it can be ordered before the put. `LeaseTime
 so it gets `too many requests` if they change during eight attempts in a row, and is refused beyond about 100,000 of them. A put checks them but does not compare them, as it deletes nothing.
 When a policy confines a key that is attached already, the deletion of its old row names it once more, in sites that had logged it before.
 
+**Still open.** That starvation is new: `ttl.TestAUsersOwnConfinedKeyEndsNoClearance`, which is marked as failing. A user with over 64 ranges can likewise fail its own concurrent puts.
+
 **Tests.** `etcdapi.TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`, and `ttl/vet_test.go`.

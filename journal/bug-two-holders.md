@@ -27,5 +27,8 @@ A waiter also keeps its place through an outage or a cancelled watch, unless it 
 **Cost.** A repeated call writes, so watchers of the key see one more put. A call that times out may still keep its place: if its write's outcome is unknown, if its node dies, or if it shares a key whose turn has come.
 An `Unlock` of unknown outcome may likewise land after a later `Lock` with that lease, since its request has only the key.
 
+**Still open.** Two calls with one lease that are both given up can leave a key that is first: `TestTwoCallsThatAreBothGivenUpLeaveNoKey`, which is marked as failing.
+A node of an earlier release adopts a key without writing it, so there can be two holders until every node is upgraded. That is now so after long cuts too, since the clean-up is repeated.
+
 **Tests.** `etcdapi/queue_test.go`. Three of its tests failed on the old code. `TestALateCleanUpLeavesTheKeyOfARetry`, `TestACallThatItsRetryOvertakesLeavesTheKey` and
 `TestACallThatCannotGiveUpItsPlaceSaysSoAndKeepsTrying` each failed with its rule taken out.

@@ -409,9 +409,6 @@ func TestARevocationJustAfterARecoveryLeavesNoKey(t *testing.T) {
 }
 
 func TestARepairDeletesNoPartOfASealedLease(t *testing.T) {
-	if knownbug.Fails(t, "bug-torn-lease.md", "has 1 keys, want 2") {
-		return
-	}
 	s := newStore(t)
 	s.grant(Lease{1, 1000}, "a")
 	s.must(doAll(s, []kv.Op{remove(indexOf(1))}))

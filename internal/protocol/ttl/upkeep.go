@@ -185,10 +185,11 @@ func reattach(s Store, page []kv.Record) error {
 		if err != nil {
 			return err
 		}
-		// Whoever is finishing a sealed lease may have read its index already.
+		// Whoever is finishing a sealed lease may have read its index already. Rewriting the header makes it start again.
+		header := kv.Op{Kind: kv.OpPut, Span: rowOf(r.Lease, headerRow), IgnoreValue: true}
 		ops = append(ops, when(attachedTo(r.Key, r.Lease), kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{
-			If:   []kv.Compare{exists(rowOf(r.Lease, headerRow)), absent(rowOf(r.Lease, gateRow))},
-			Then: []kv.Op{remove(keys.Point(r.Key))},
+			If:   []kv.Compare{exists(header.Span), absent(rowOf(r.Lease, gateRow))},
+			Then: []kv.Op{when(absent(index.Span), header, index)},
 			Else: []kv.Op{Lease{r.Lease, LostTTL}.create(), index},
 		}}))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 var errForbidden = errors.New("the key is not allowed")
@@ -75,6 +76,20 @@ func TestOnlyAKeyThatIsNotAllowedEndsAClearance(t *testing.T) {
 			t.Fatalf("with %q allowed and %q attached, the revocation gave %v", allowed, key, err)
 		}
 	}
+}
+
+func TestAUsersOwnConfinedKeyEndsNoClearance(t *testing.T) {
+	if knownbug.Fails(t, "bug-revoke-unchecked.md", "keys keep being attached") {
+		return
+	}
+	s := newStore(t)
+	s.view.Policies = policy.Table{{Prefix: "eu/", Sites: []plan.Site{"a"}}}
+	s.grant(Lease{1, 10})
+	cleared, err := s.vet(keys.Set{keys.Prefix(keys.User("eu/"))})
+	s.must(err)
+	s.attach(1, "eu/a")
+	_, err = cleared.Revoke(s, 1)
+	s.must(err)
 }
 
 func TestVettingReadsFewRowsOfAllowedKeys(t *testing.T) {

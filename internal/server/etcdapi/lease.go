@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -58,7 +59,20 @@ func (s *service) vet(ctx context.Context, store ttl.Store, txn *kv.Txn, ids ...
 		written := txn.Footprint().Writes
 		some = append(some, slices.DeleteFunc(allowed[mostRanges:], func(span keys.Span) bool { return !written.Touches(span) })...)
 	}
-	return ttl.Vet(store, ids, some, doubtful, func(key string) error { return s.permit(ctx, auth.ToWrite(keys.Point(key))) })
+	return pastCompactions(func() (ttl.Clearance, error) {
+		return ttl.Vet(store, ids, some, doubtful, func(key string) error { return s.permit(ctx, auth.ToWrite(keys.Point(key))) })
+	})
+}
+
+// pastCompactions repeats the reads of a ttl.Snapshot that a compaction has overtaken. Their client named no revision.
+func pastCompactions[T any](read func() (T, error)) (answer T, err error) {
+	const mostAttempts = 16
+	for range mostAttempts {
+		if answer, err = read(); !errors.Is(err, kv.ErrCompacted) && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			break
+		}
+	}
+	return answer, err
 }
 
 // writeAttaching is write for a transaction whose puts may name leases.
@@ -126,7 +140,8 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 	if err := s.permit(ctx, auth.AsNamed); err != nil {
 		return nil, readError(err)
 	}
-	response, err := s.timeToLive(ctx, r)
+	read := func() (*pb.LeaseTimeToLiveResponse, error) { return s.timeToLive(ctx, r) }
+	response, err := pastCompactions(read)
 	if err != nil || response.TTL != 0 {
 		return response, err
 	}
@@ -135,7 +150,7 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 		return response, nil
 	}
 	s.opts.Memory.Detach(response).Release()
-	return s.timeToLive(ctx, r)
+	return pastCompactions(read)
 }
 
 func (s *leaseService) timeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
@@ -168,6 +183,10 @@ func (s *leaseService) timeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequ
 }
 
 func (s *leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	return pastCompactions(func() (*pb.LeaseLeasesResponse, error) { return s.list(ctx) })
+}
+
+func (s *leaseService) list(ctx context.Context) (*pb.LeaseLeasesResponse, error) {
 	doubtful, err := s.doubts(ctx, auth.ToRead)
 	if doubtful != nil {
 		err = ttl.Keys(ttl.Snapshot(s.leaseStore(ctx)), ttl.Every, doubtful, func(key string) error { return s.permit(ctx, auth.ToRead(keys.Point(key))) })

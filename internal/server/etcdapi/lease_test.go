@@ -231,3 +231,26 @@ func TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup(t *testing.T) {
 		}
 	})
 }
+
+func TestACompactionFailsNoCallAboutLeases(t *testing.T) {
+	q, compacted := newQueueTest(t), false
+	if err := q.attach("alice/a"); err != nil {
+		t.Fatal(err)
+	}
+	_, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+		if len(txn.Historic()) > 0 && !compacted {
+			compacted = true
+			return kv.Result{}, kv.ErrCompacted
+		}
+		return q.store.Store.Do(ctx, txn)
+	})
+	expectVerdict := func(_ any, err error) {
+		if t.Helper(); !compacted || !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+			t.Errorf("it gave %v (compacted: %v)", err, compacted)
+		}
+		compacted = false
+	}
+	expectVerdict(leases.LeaseRevoke(bob, &pb.LeaseRevokeRequest{ID: 1}))
+	expectVerdict(leases.LeaseTimeToLive(bob, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}))
+	expectVerdict(leases.LeaseLeases(bob, nil))
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A groupedNode knows of some groups.
@@ -240,6 +241,22 @@ func TestACallWhoseClientHasGoneWaitsForNoMemory(t *testing.T) {
 			allocation.Release()
 		}
 		call.Wait()
+	})
+}
+
+func TestTwoCallsThatAreBothGivenUpLeaveNoKey(t *testing.T) {
+	if knownbug.Fails(t, "bug-two-holders.md", "that q/1 is there should be false") {
+		return
+	}
+	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+		first := ask(1, func(ctx context.Context, t *kv.Txn) (kv.Result, error) { return q.delaying(1)(ctx, t) })
+		first.cancel()
+		time.Sleep(time.Second / 2)
+		second := ask(1, q.delaying(1))
+		second.cancel()
+		<-first.outcome
+		<-second.outcome
+		q.expectKey("q/1", false)
 	})
 }
 
