@@ -2,7 +2,9 @@ package datadir
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 
@@ -14,7 +16,7 @@ import (
 const (
 	authName      = "auth"
 	spareAuthName = "auth.spare"
-	// authOffName is made by an operator, to have a node that has lost both files take it that there are no users.
+	// authOffName is made by an operator, to have a node that has lost its copy take it that there are no users.
 	authOffName = "auth-off"
 )
 
@@ -24,10 +26,11 @@ var lostAuth = []byte{0xff}
 // Auth returns the copy of the users and roles that was last saved, which is empty if there have never been any. If that
 // has been lost, it returns bytes that do not decode.
 func (d *Dir) Auth() []byte {
-	for _, name := range []string{authName, spareAuthName} {
-		if body, whole := d.readChecked(d.at(currentName, name)); whole {
-			return body
-		}
+	if body, whole := d.readChecked(d.at(currentName, authName)); whole {
+		return body
+	}
+	if spare, whole := d.readChecked(d.at(currentName, spareAuthName)); whole && d.authWas(spare) {
+		return spare
 	}
 	if _, err := d.files.Stat(d.at(currentName, authOffName)); err == nil || !d.exists(d.at(currentName)) {
 		return nil
@@ -36,6 +39,16 @@ func (d *Dir) Auth() []byte {
 		return nil
 	}
 	return lostAuth
+}
+
+// authWas reports whether the damaged first file still has the checksum of some rules, or their bytes. The spare may
+// otherwise be out of date, since older builds write only the first.
+func (d *Dir) authWas(rules []byte) bool {
+	left, err := d.files.readFile(d.at(currentName, authName))
+	if err != nil || len(rules) == 0 || len(left) < crc32.Size {
+		return false
+	}
+	return binary.BigEndian.Uint32(left) == crc32.ChecksumIEEE(rules) || bytes.Equal(left[crc32.Size:], rules)
 }
 
 // SaveAuth keeps a copy of the users and roles. It must not be called concurrently, or with Begin.
@@ -56,7 +69,7 @@ func (d *Dir) MendAuth() (damaged bool, err error) {
 		return false, nil
 	}
 	file, err := d.readIdentity()
-	if err != nil {
+	if err != nil || version.OfDiskFormat(file.Format) < version.Oldest { // which must stay as it is until it is marked
 		return false, err
 	}
 	alike := true

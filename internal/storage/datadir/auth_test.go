@@ -32,7 +32,12 @@ func TestLostRulesAreNotTakenForNone(t *testing.T) {
 		first, spare := d.at(currentName, authName), d.at(currentName, spareAuthName)
 		expect("neither", rules, false)
 		must(t, spoil(first))
-		expect("the first", rules, true)
+		if name == "changed" {
+			expect("the first", rules, true)
+		} else { // nothing shows that the spare is up to date
+			expect("the first", lostAuth, false)
+			must(t, d.SaveAuth(rules))
+		}
 		must(t, spoil(spare))
 		expect("the spare", rules, true)
 		must(t, spoil(first))
@@ -63,5 +68,19 @@ func TestADirectoryThatNeverHadRulesSavedHasNone(t *testing.T) {
 	}
 	if remove(); !bytes.Equal(d.Auth(), lostAuth) {
 		t.Errorf("once they have been saved, their loss gives %q", d.Auth())
+	}
+}
+
+// An older build has saved newer rules, in the first file alone.
+func TestAStaleSpareIsNotTakenForTheRules(t *testing.T) {
+	for _, stale := range []string{"", "older rules"} {
+		d := open(t, t.TempDir())
+		must(t, d.Begin(identity(1), new(membership.View), []byte(stale), func(Paths) error { return nil }))
+		first := d.at(currentName, authName)
+		must(t, d.writeChecked(first, []byte("newer rules")))
+		must(t, os.Truncate(first, 4))
+		if got := d.Auth(); !bytes.Equal(got, lostAuth) {
+			t.Errorf("the rules are %q", got)
+		}
 	}
 }
