@@ -158,7 +158,7 @@ func WeakerNeighbour(need func(keys.Span) plan.Need, span keys.Span) bool {
 }
 
 // BarredNeighbour reports whether the policies allow the keys just before a span in a site where they bar some of its
-// own. A merged group is placed by the policy of its first key, so it would copy them there.
+// own. A merged group is placed by the policy of its first key, so it would have to split again.
 func BarredNeighbour(members *membership.View, span keys.Span) bool {
 	left := members.Policies.For(KeyBefore(span.Start))
 	return slices.ContainsFunc(members.Sites(), func(site plan.Site) bool {
