@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
@@ -20,7 +21,12 @@ func (b memoryBackend) Status(context.Context) (etcdapi.Status, error) {
 }
 
 // noPolicies is all of a node that a put with a lease asks about.
-type noPolicies struct{ lessor.Node }
+type noPolicies struct {
+	lessor.Node
+	store *kvtest.Store
+}
+
+func (n noPolicies) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) { return n.store.Do(ctx, t) }
 
 func (noPolicies) Membership() *membership.View { return new(membership.View) }
 
@@ -31,7 +37,7 @@ func startInMemory(t *testing.T) (address string) {
 		t.Fatal(err)
 	}
 	store := kvtest.NewStore(*seed, allKeys...)
-	opts := etcdapi.Options{Cluster: 1, Self: 1, Leases: lessor.New(noPolicies{})}
+	opts := etcdapi.Options{Cluster: 1, Self: 1, Leases: lessor.New(noPolicies{store: store})}
 	server := etcdapi.NewServer(memoryBackend{store}, opts)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
