@@ -43,6 +43,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [gateway](gateway.md) | etcd's generated JSON handlers call the services in the process, as the HTTP client. |
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which it pins against garbage collection. |
 | [parallel-backups](parallel-backups.md) | Nodes write and ingest pieces of a backup, as repeatable tasks made of ordinary reads, feeds and transactions. |
+| [restore-protocol](restore-protocol.md) | A restore stakes a claim first, only creates keys, and leaves a receipt for each batch. |
 
 ## Choosing plans
 
