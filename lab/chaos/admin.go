@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/shapeshift-kv/shapeshift/lab/history"
 )
@@ -40,14 +41,14 @@ type Group struct {
 func (g Group) keys() history.Span {
 	bound := func(key string) string {
 		if strings.HasPrefix(key, `\leases/`) { // the records of leases follow every client's key
-			return everything.End
+			return string(unicode.MaxRune-1) + key
 		}
 		return key
 	}
 	return history.Span{Start: bound(g.Start), End: bound(cmp.Or(g.End, everything.End))}
 }
 
-func (g Group) within(s history.Span) bool { return s.Start <= g.Start && g.keys().End <= s.End }
+func (g Group) within(s history.Span) bool { return s.Start <= g.keys().Start && g.keys().End <= s.End }
 
 // A member is what the admin API says about a node.
 type member struct {
@@ -70,7 +71,7 @@ func (a Admin) groupsOf(ctx context.Context, keys history.Span) (groups []Group,
 	err = a.Get(ctx, "groups", &all)
 	for _, g := range all {
 		switch {
-		case g.Start >= keys.End || g.keys().End <= keys.Start:
+		case g.keys().Start >= keys.End || g.keys().End <= keys.Start:
 		case g.Down:
 			err = fmt.Errorf("a group is down: %+v", g)
 		default:

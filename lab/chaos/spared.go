@@ -89,7 +89,7 @@ func lostMajority(listed Group, isolated []string, replicas []Group) bool {
 	for rest := listed.keys(); rest.Start < rest.End; { // it may have split or merged as well
 		newest := listed
 		for _, r := range replicas {
-			if r.Epoch > newest.Epoch && r.Start <= rest.Start && rest.Start < r.keys().End {
+			if r.Epoch > newest.Epoch && r.keys().Start <= rest.Start && rest.Start < r.keys().End {
 				newest = r
 			}
 		}
