@@ -9,10 +9,14 @@ package etcdapi
 //   - A call is granted only if the key that it wrote is first, and has not been deleted since.
 //   - A call that fails deletes the key only if nobody has written it since,
 //   - and only if it created the key itself, or the key is not first. Otherwise an earlier call may have been granted.
+//
+// A node of an earlier release may grant a call without writing the key. So among other releases a deletion is tried only
+// once, as they do. One that outlasted an outage would be likely to find a holder.
 
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,6 +26,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 )
 
 // leaveWithin is how long the answer to a failed call waits for its place to be given up.
@@ -52,6 +57,7 @@ type place struct {
 	created, written kv.Revision // of the key, and of this call's write to it
 	ahead            string      // a key that must go first, or none
 	seen             kv.Revision // when that was so
+	mixed            bool        // the members' releases differed as it was written
 }
 
 // acquire returns once a bid is first in its queue. After an error that says "not applied", the bid has no place there.
@@ -110,7 +116,7 @@ func (s *queueService) join(ctx context.Context, b bid) (*place, error) {
 		return nil, writeError(err)
 	}
 	own, first := result.Ops[1].Records[0], result.Ops[2].Records[0]
-	p := &place{bid: b, created: own.Created, written: own.Modified, seen: result.Revision}
+	p := &place{bid: b, created: own.Created, written: own.Modified, seen: result.Revision, mixed: s.releasesDiffer(ctx)}
 	if first.Key != own.Key {
 		p.ahead = first.Key
 	}
@@ -163,8 +169,19 @@ func (s *queueService) lookAhead(ctx context.Context, p *place) error {
 	return nil
 }
 
-// leave gives up a place, through any outage, and reports whether its key is gone. It only undoes the call's own write, so
-// it needs no permission, which the caller may have lost.
+// releasesDiffer reports whether an upgrade is under way, as far as the members have recorded it.
+func (s *queueService) releasesDiffer(ctx context.Context) bool {
+	var releases []string
+	for _, m := range s.leaseStore(ctx).Membership().Members {
+		if m.Standing != membership.Removed {
+			releases = append(releases, m.Release)
+		}
+	}
+	return len(slices.Compact(releases)) > 1
+}
+
+// leave gives up a place, through any outage unless releases differ, and reports whether its key is gone. It only undoes
+// the call's own write, so it needs no permission, which the caller may have lost.
 func (s *queueService) leave(ctx context.Context, p *place) (gone bool) {
 	for {
 		remove := kv.Op{Kind: kv.OpDelete, Span: p.span()}
@@ -178,7 +195,7 @@ func (s *queueService) leave(ctx context.Context, p *place) (gone bool) {
 		if err == nil {
 			return result.Ops[len(result.Ops)-1].Count == 0
 		}
-		if !passing(err) || s.pause(ctx) != nil {
+		if !passing(err) || p.mixed || s.pause(ctx) != nil || s.releasesDiffer(ctx) {
 			return false
 		}
 	}

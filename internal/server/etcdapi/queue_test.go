@@ -16,6 +16,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
@@ -151,6 +152,13 @@ func (q queueTest) delaying(nth int) callRoute {
 	}
 }
 
+func (q queueTest) unlessCutOff(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	if q.store.cutOff.Load() {
+		return kv.Result{}, kv.ErrUnavailable
+	}
+	return q.store.Store.Do(ctx, t)
+}
+
 func TestALateCleanUpLeavesTheKeyOfARetry(t *testing.T) {
 	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
 		q.expectOutcome(ask(1, nil), nil)
@@ -192,12 +200,7 @@ func TestACallThatIsCancelledAsItWritesGivesUpItsPlace(t *testing.T) {
 func TestACallThatCannotGiveUpItsPlaceSaysSoAndKeepsTrying(t *testing.T) {
 	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
 		q.expectOutcome(ask(1, nil), nil)
-		call := ask(2, func(ctx context.Context, t *kv.Txn) (kv.Result, error) {
-			if q.store.cutOff.Load() {
-				return kv.Result{}, kv.ErrUnavailable
-			}
-			return q.store.Store.Do(ctx, t)
-		})
+		call := ask(2, q.unlessCutOff)
 		q.store.cutOff.Store(true)
 		q.expectOutcome(call, rpctypes.ErrGRPCTimeout)
 		time.Sleep(time.Minute)
@@ -206,6 +209,57 @@ func TestACallThatCannotGiveUpItsPlaceSaysSoAndKeepsTrying(t *testing.T) {
 		if q.expectKey("q/2", false); q.waiters.Load() != 0 {
 			t.Errorf("%d waiters are still counted", q.waiters.Load())
 		}
+	})
+}
+
+// An upgradingNode is one of two members. The other has an earlier release from one time until another.
+type upgradingNode struct {
+	groupedNode
+	from, until time.Time
+}
+
+func (n upgradingNode) Membership() *membership.View {
+	members := []membership.Member{{Release: "new"}, {Release: "new"}, {Release: "oldest", Standing: membership.Removed}}
+	if now := time.Now(); !now.Before(n.from) && now.Before(n.until) {
+		members[1].Release = "old"
+	}
+	return &membership.View{Leases: true, Members: members}
+}
+
+// A node of an earlier release may have granted a retry during the outage, and left no trace of that.
+func TestNoCleanUpOutlastsAnOutageAmongOtherReleases(t *testing.T) {
+	for _, mixed := range [][2]time.Duration{{0, time.Hour}, {0, time.Millisecond}, {time.Millisecond, time.Hour}, {0, 0}} {
+		forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+			node := groupedNode{leasingNode: leasingNode{backend: q.store}}
+			q.opts.Leases = lessor.New(upgradingNode{node, time.Now().Add(mixed[0]), time.Now().Add(mixed[1])})
+			q.expectOutcome(ask(1, nil), nil)
+			call := ask(2, q.unlessCutOff)
+			time.Sleep(time.Second)
+			q.store.cutOff.Store(true)
+			q.expectOutcome(call, rpctypes.ErrGRPCTimeout)
+			time.Sleep(time.Minute)
+			q.store.cutOff.Store(false)
+			time.Sleep(time.Second)
+			q.expectKey("q/2", mixed[1] > 0)
+		})
+	}
+}
+
+func TestACallWhoseWriteHasNoAnswerLeavesNoKey(t *testing.T) {
+	if knownbug.Fails(t, "bug-two-holders.md", "that q/1 is there should be false") {
+		return
+	}
+	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+		lost := false
+		q.expectOutcome(ask(1, func(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+			result, err := q.store.Store.Do(ctx, t)
+			if !lost {
+				lost, err = true, kv.ErrUnknown
+			}
+			return result, err
+		}), rpctypes.ErrGRPCTimeout)
+		time.Sleep(time.Minute)
+		q.expectKey("q/1", false)
 	})
 }
 
