@@ -23,6 +23,9 @@ var errAnswerDropped = kv.ErrAnswerLost
 // A write's answer is read again up to mostRereadings times, if the node is too busy for it. rereadPause spaces those.
 const mostRereadings, rereadPause = 20, 100 * time.Millisecond
 
+// rereadWithin bounds all those attempts, with their waits for memory, even if the client has set no deadline.
+const rereadWithin = mostRereadings * admission.MaxAnswerWait
+
 // A query is a transaction that may have to be run more than once, until its answer has room.
 type query struct {
 	txn    func() *kv.Txn // makes it afresh, since the backend may modify it
@@ -88,8 +91,10 @@ func (s *service) attempt(
 }
 
 // reread completes the result of a write, whose records of some size have been dropped. It is too late to refuse
-// the write, so it waits for memory for as long as its client does.
+// the write, so it waits for memory for as long as its client does, up to rereadWithin.
 func (s *service) reread(ctx context.Context, txn *kv.Txn, result kv.Result, again *kv.Txn, size int) (kv.Result, *memory.Allocation, error) {
+	ctx, cancel := context.WithTimeout(ctx, rereadWithin)
+	defer cancel()
 	again.Room = 2 * size // groups send records that a limit then cuts off
 	again.Urgent = true   // the reservations bound how many run at once
 	for attempts := 0; attempts < mostRereadings && ctx.Err() == nil; {

@@ -5,9 +5,12 @@ import (
 	"net"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 )
 
 // pipes is a listener that always has another connection.
@@ -49,6 +52,27 @@ func TestAPutWithALargePrevKvIsAnsweredOrRefusedBesideSlowReaders(t *testing.T) 
 			if applied := got.Kvs[0].Version > 1; applied != (err == nil) {
 				t.Errorf("beside %d slow readers a put got: %v; it was applied: %v", readers, err, applied)
 			}
+		}
+	})
+}
+
+// A connection that is closed never gets memory.
+func TestAWriteWhoseAnswerNeverGetsMemoryEndsAndSaysThatItWasApplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, key := serviceOf(newBackend()), []byte("a")
+		if _, err := s.Put(t.Context(), &pb.PutRequest{Key: key, Value: make([]byte, 2*triflingBytes)}); err != nil {
+			t.Fatal(err)
+		}
+		c, _ := s.opts.Memory.Listener(pipes{}).Accept()
+		ctx, cancel := context.WithTimeout(peer.NewContext(t.Context(), &peer.Peer{Addr: c.RemoteAddr()}), time.Hour)
+		defer cancel()
+		c.Close()
+		_, err := s.Put(ctx, &pb.PutRequest{Key: key, PrevKv: true})
+		if ctx.Err() != nil || err != errUnread || status.Code(err) != codes.Unknown { // no client repeats a write after that code
+			t.Errorf("the put ended with %v, and its context with %v", err, ctx.Err())
+		}
+		if got, err := s.Range(t.Context(), &pb.RangeRequest{Key: key}); err != nil || got.Kvs[0].Version != 2 {
+			t.Errorf("a read then gave %v (%v)", got, err)
 		}
 	})
 }
