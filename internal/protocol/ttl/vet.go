@@ -1,8 +1,10 @@
 package ttl
 
 import (
+	"crypto/sha256"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
@@ -11,16 +13,39 @@ import (
 // fail if another key has been attached since. It compares the index rows of just the keys that the caller may not write,
 // so that other puts cannot starve it.
 
+// Rights are the keys that a caller may write. A confined key's row does not name it, so its name begins with a mark of
+// the writer's rights. Whoever has the same rights may write every key that such a row was written for.
+type Rights struct {
+	writable keys.Set
+	mark     string
+}
+
+// RightsTo returns the rights to a set of keys, which it keeps.
+func RightsTo(writable keys.Set) Rights {
+	hash := sha256.Sum256(codec.Marshal(&writable))
+	return Rights{writable, string(hash[:20])} // longer than any name without a mark
+}
+
+func (r Rights) markOf(key string) string {
+	if r.writable.Contains(key) {
+		return r.mark
+	}
+	return ""
+}
+
 // A Clearance holds as long as some leases have gained no key that Vet would visit. The zero value always holds.
 type Clearance struct {
 	named  []kv.Compare // of the rows that are named by their keys
-	hashed []kv.Compare // of the others, which may stand for any key
+	hashed []kv.Compare // of the others, which may stand for any key unless they have the caller's mark
+	rights Rights
 }
 
-// Vet is Keys for a caller who may write a set of keys, whose rows it passes over. wanted must accept no part of that set.
-func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (c Clearance, _ error) {
+// Vet is Keys for a caller with some rights, of which wanted must accept no part. It passes over the rows that have their
+// mark, and those that are named by a key of allowed, which is within them. Each of its spans costs a comparison.
+func Vet(s Store, ids []int64, rights Rights, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (c Clearance, _ error) {
 	const leases = 256 // most have few keys, so one read has the indexes of many
 	others := namesOutside(allowed)
+	c.rights = rights
 	for some := range slices.Chunk(ids, leases) {
 		f := finder{Store: Snapshot(s), wanted: wanted, visit: visit}
 		var indexes []keys.Span
@@ -40,7 +65,10 @@ func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, vi
 				return kv.Compare{Span: rows, Target: kv.TargetModified, Relation: kv.Less, Number: int64(rev) + 1}
 			}
 			named := indexes[i].Start + namedMark
-			c.hashed = append(c.hashed, unchanged(keys.Span{Start: indexes[i].Start, End: named}))
+			hashed, own := keys.Set{{Start: indexes[i].Start, End: named}}, keys.Set{keys.Prefix(indexes[i].Start + rights.mark)}
+			for _, rows := range hashed.Without(own) {
+				c.hashed = append(c.hashed, unchanged(rows))
+			}
 			for _, names := range others {
 				c.named = append(c.named, unchanged(keys.Span{Start: named + names.Start, End: named + names.End}))
 			}
