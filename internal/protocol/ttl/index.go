@@ -18,9 +18,11 @@ import (
 //
 // The row of a single key is named by that key, after namedMark, so that the rows of a range of keys are together. A key of
 // over maxNameBytes ends in a hash there. Other rows are named by a hash alone, and so are all that earlier releases wrote.
-// A writer who may write only some keys puts its mark before that hash: see Rights.
+// A writer who may write only some keys puts its mark before that hash: see rights. Beyond its first ranges, the row of a single
+// key has afterNames, the mark and a hash in place of the key.
 const (
 	namedMark    = "\xff\xff\xff\xff\xff\xff\xff\xff"
+	afterNames   = "\xff"
 	maxNameBytes = 256
 )
 
@@ -45,12 +47,14 @@ func mustHide(policies policy.Table, key string) bool {
 }
 
 // indexPut returns the put of the index row for a key.
-func indexPut(s Store, id int64, key string) (kv.Op, error) { return Rights{}.indexPut(s, id, key) }
+func indexPut(s Store, id int64, key string) (kv.Op, error) { return rights{}.indexPut(s, id, key) }
 
-func (r Rights) indexPut(s Store, id int64, key string) (kv.Op, error) {
+func (r rights) indexPut(s Store, id int64, key string) (kv.Op, error) {
 	span, hash, policies := keys.Point(key), sha256.Sum256([]byte(key)), s.Membership().Policies
 	if !mustHide(policies, key) {
-		if len(key) > maxNameBytes {
+		if mark := r.markOf(key); mark != "" && !r.first.Contains(key) {
+			key = afterNames + mark + string(hash[:16])
+		} else if len(key) > maxNameBytes {
 			key = key[:maxNameBytes] + string(hash[:16])
 		}
 		return put(keys.Point(indexOf(id).Start+namedMark+key), codec.Marshal(&span)), nil
@@ -102,7 +106,7 @@ func (c Clearance) Attaching(s Store, t *kv.Txn) (_ *kv.Txn, err error) {
 	return &copied, err
 }
 
-func attaching(s Store, put kv.Op, writer Rights) (kv.Op, error) {
+func attaching(s Store, put kv.Op, writer rights) (kv.Op, error) {
 	index, err := writer.indexPut(s, put.Lease, put.Span.Start)
 	check := when(exists(rowOf(put.Lease, gateRow)), index)
 	check.Txn.Else = []kv.Op{noSuchLease}

@@ -13,39 +13,45 @@ import (
 // fail if another key has been attached since. It compares the index rows of just the keys that the caller may not write,
 // so that other puts cannot starve it.
 
-// Rights are the keys that a caller may write. A confined key's row does not name it, so its name begins with a mark of
-// the writer's rights. Whoever has the same rights may write every key that such a row was written for.
-type Rights struct {
-	writable keys.Set
-	mark     string
+// mostRanges bounds the ranges of named rows that a write leaves out, since each costs a comparison.
+const mostRanges = 32
+
+// rights are the keys that a caller may write. Its comparisons cannot leave out by name the row of a key that is confined,
+// or beyond its first ranges. So it gives such a row a mark, which tells whoever has the same rights to leave that out.
+type rights struct {
+	writable, first keys.Set
+	mark            string
 }
 
-// RightsTo returns the rights to a set of keys, which it keeps.
-func RightsTo(writable keys.Set) Rights {
+func rightsTo(writable keys.Set) rights {
 	hash := sha256.Sum256(codec.Marshal(&writable))
-	return Rights{writable, string(hash[:20])} // longer than any name without a mark
+	return rights{writable, writable[:min(len(writable), mostRanges)], string(hash[:20])} // longer than a hashed row's name
 }
 
-func (r Rights) markOf(key string) string {
+func (r rights) markOf(key string) string {
 	if r.writable.Contains(key) {
 		return r.mark
 	}
 	return ""
 }
 
-// A Clearance holds as long as some leases have gained no key that Vet would visit. The zero value always holds.
-type Clearance struct {
-	named  []kv.Compare // of the rows that are named by their keys
-	hashed []kv.Compare // of the others, which may stand for any key unless they have the caller's mark
-	rights Rights
+// unmarked returns some rows, less those in which the mark follows their start.
+func (r rights) unmarked(rows keys.Span) keys.Set {
+	return keys.Set{rows}.Without(keys.Set{keys.Prefix(rows.Start + r.mark)})
 }
 
-// Vet is Keys for a caller with some rights, of which wanted must accept no part. It passes over the rows that have their
-// mark, and those that are named by a key of allowed, which is within them. Each of its spans costs a comparison.
-func Vet(s Store, ids []int64, rights Rights, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (c Clearance, _ error) {
+// A Clearance holds as long as some leases have gained no key that Vet would visit. The zero value always holds.
+type Clearance struct {
+	named  []kv.Compare // of the rows after namedMark
+	hashed []kv.Compare // of the others, which may stand for any key unless they have the caller's mark
+	rights rights
+}
+
+// Vet is Keys for a caller who may write a set of keys, whose rows it passes over. wanted must accept no part of that set.
+func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (c Clearance, _ error) {
 	const leases = 256 // most have few keys, so one read has the indexes of many
-	others := namesOutside(allowed)
-	c.rights = rights
+	c.rights = rightsTo(allowed)
+	others := namesOutside(c.rights.first)
 	for some := range slices.Chunk(ids, leases) {
 		f := finder{Store: Snapshot(s), wanted: wanted, visit: visit}
 		var indexes []keys.Span
@@ -65,12 +71,18 @@ func Vet(s Store, ids []int64, rights Rights, allowed keys.Set, wanted func(keys
 				return kv.Compare{Span: rows, Target: kv.TargetModified, Relation: kv.Less, Number: int64(rev) + 1}
 			}
 			named := indexes[i].Start + namedMark
-			hashed, own := keys.Set{{Start: indexes[i].Start, End: named}}, keys.Set{keys.Prefix(indexes[i].Start + rights.mark)}
-			for _, rows := range hashed.Without(own) {
+			for _, rows := range c.rights.unmarked(keys.Span{Start: indexes[i].Start, End: named}) {
 				c.hashed = append(c.hashed, unchanged(rows))
 			}
 			for _, names := range others {
 				c.named = append(c.named, unchanged(keys.Span{Start: named + names.Start, End: named + names.End}))
+			}
+			marked := keys.Set{{Start: named + afterNames, End: indexes[i].End}}
+			if len(allowed) > mostRanges {
+				marked = c.rights.unmarked(marked[0])
+			}
+			for _, rows := range marked {
+				c.named = append(c.named, unchanged(rows))
 			}
 		}
 		if err := f.searchAll(rest); err != nil {

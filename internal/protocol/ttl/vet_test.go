@@ -17,7 +17,7 @@ import (
 var errForbidden = errors.New("the key is not allowed")
 
 func (s *testStore) vet(allowed keys.Set) (Clearance, error) {
-	return Vet(s, []int64{1}, RightsTo(allowed), allowed, func(span keys.Span) bool { return !allowed.Covers(span) }, func(key string) error {
+	return Vet(s, []int64{1}, allowed, func(span keys.Span) bool { return !allowed.Covers(span) }, func(key string) error {
 		if allowed.Contains(key) {
 			return nil
 		}
@@ -31,21 +31,27 @@ func (s *testStore) attachHashed(name string) {
 	s.must(doAll(s, []kv.Op{{Kind: kv.OpPut, Span: span, Lease: 1}, put(keys.Point(indexOf(1).Start+"0123456789abcdef"), codec.Marshal(&span))}))
 }
 
-// attachAs attaches a key to lease 1 as a user who may write under some prefix.
-func (s *testStore) attachAs(prefix, name string) {
-	cleared := Clearance{rights: RightsTo(keys.Set{keys.Prefix(keys.User(prefix))})}
+// attachAs attaches a key to lease 1 as a user who may write under some prefixes.
+func (s *testStore) attachAs(prefix, name string, more ...string) {
+	var writable []keys.Span
+	for _, prefix := range append(more, prefix) {
+		writable = append(writable, keys.Prefix(keys.User(prefix)))
+	}
+	cleared := Clearance{rights: rightsTo(keys.NewSet(writable...))}
 	t, err := cleared.Attaching(s, &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User(name)), Lease: 1}}})
 	s.must(err)
 	s.must(doAll(s, t.Then))
 }
 
 func TestARevocationDeletesNoKeyThatWasNotVetted(t *testing.T) {
+	many := strings.Fields(strings.Join(numbered("a", mostRanges+1), "/ "))
 	for name, attach := range map[string]func(*testStore){
 		"a new key":              func(s *testStore) { s.attach(1, "new") },
 		"a key attached again":   func(s *testStore) { s.attach(1, "detached") },
 		"a confined key":         func(s *testStore) { s.attach(1, "eu/a") },
 		"with other rights":      func(s *testStore) { s.attachAs("eu/", "eu/a") },
 		"beyond the same rights": func(s *testStore) { s.attachAs("mine/", "eu/a") },
+		"with many rights":       func(s *testStore) { s.attachAs("z", "z", many...) },
 		"by an earlier release":  func(s *testStore) { s.attachHashed("old") },
 	} {
 		for _, own := range []int{0, 2 * fewRows} {

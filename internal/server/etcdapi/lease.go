@@ -32,10 +32,6 @@ func (s *service) leaseStore(ctx context.Context) ttl.Store { return s.opts.Leas
 // mostVettings bounds the attempts at a write whose leases keep gaining keys that must be checked.
 const mostVettings = 8
 
-// Each of a caller's writable ranges that its check passes over adds a comparison to the write, for each lease. A put in
-// any other fails the attempt. So the first passes over fewRanges, and one that is made again over manyRanges in all.
-const fewRanges, manyRanges = 64, 4096
-
 // doubts returns a test for the spans to which the caller may lack a right, or nil if it has that right to every key. It fails
 // if the caller is not known.
 func (s *service) doubts(ctx context.Context, right func(keys.Span) auth.Right) (func(keys.Span) bool, error) {
@@ -50,24 +46,15 @@ func (s *service) doubts(ctx context.Context, right func(keys.Span) auth.Right) 
 	return doubtful, nil
 }
 
-// vet fails unless the caller may write every key of some leases. If it is about to attach more, txn does that.
-func (s *service) vet(ctx context.Context, store ttl.Store, txn *kv.Txn, again bool, ids ...int64) (ttl.Clearance, error) {
+// vet fails unless the caller may write every key of some leases.
+func (s *service) vet(ctx context.Context, store ttl.Store, ids ...int64) (ttl.Clearance, error) {
 	doubtful, err := s.doubts(ctx, auth.ToWrite)
 	if doubtful == nil {
 		return ttl.Clearance{}, err
 	}
-	ranges := fewRanges
-	if again {
-		ranges = max(fewRanges, manyRanges/len(ids))
-	}
 	allowed := keys.NewSet(s.opts.Auth.Writable(callerOf(ctx))...)
-	rights, some := ttl.RightsTo(allowed), allowed[:min(len(allowed), ranges)]
-	if txn != nil && len(allowed) > ranges {
-		written := txn.Footprint().Writes
-		some = slices.Concat(some, slices.DeleteFunc(slices.Clone(allowed[ranges:]), func(span keys.Span) bool { return !written.Touches(span) }))
-	}
 	return pastCompactions(func() (ttl.Clearance, error) {
-		return ttl.Vet(store, ids, rights, some, doubtful, func(key string) error { return s.permit(ctx, auth.ToWrite(keys.Point(key))) })
+		return ttl.Vet(store, ids, allowed, doubtful, func(key string) error { return s.permit(ctx, auth.ToWrite(keys.Point(key))) })
 	})
 }
 
@@ -88,8 +75,8 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, e
 	if len(ids) == 0 {
 		return s.write(ctx, txn)
 	}
-	for attempt := range mostVettings {
-		result, err := s.attach(ctx, txn, ids, attempt > 0)
+	for range mostVettings {
+		result, err := s.attach(ctx, txn, ids)
 		if !errors.Is(err, kv.ErrNoSuchLease) {
 			return result, err
 		}
@@ -101,8 +88,8 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, e
 }
 
 // attach fails with kv.ErrNoSuchLease if a lease takes no more keys, or has gained one that must be checked.
-func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64, again bool) (result kv.Result, err error) {
-	cleared, err := s.vet(ctx, s.leaseStore(ctx), txn, again, ids...)
+func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64) (result kv.Result, err error) {
+	cleared, err := s.vet(ctx, s.leaseStore(ctx), ids...)
 	if err != nil {
 		return result, err
 	}
@@ -129,8 +116,8 @@ func (s *leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) 
 }
 
 func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	for attempt := range mostVettings {
-		cleared, err := s.vet(ctx, s.leaseStore(ctx), nil, attempt > 0, r.ID)
+	for range mostVettings {
+		cleared, err := s.vet(ctx, s.leaseStore(ctx), r.ID)
 		if err != nil {
 			return nil, readError(err)
 		}

@@ -61,24 +61,28 @@ func TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo(t *testing.T) {
 	}
 }
 
-func TestAUserWithManyRangesIsNotFailedByPutsInThem(t *testing.T) {
+func TestAUserWithManyRangesIsNotFailedByItsOwnPuts(t *testing.T) {
+	const ranges = 100
+	key := func(i int) []byte { return fmt.Appendf(nil, "port%04d", i) }
 	q := newQueueTest(t)
-	values, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
-		_ = q.attach("port99") // it fails once the lease is sealed
+	values, leases, quiet := q.asBob(nil)
+	bob := context.WithValue(quiet, routeKey{}, callRoute(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+		_, _ = values.Put(quiet, &pb.PutRequest{Key: key(ranges - 1), Lease: 1}) // it fails once the lease is sealed
 		return q.store.Store.Do(ctx, txn)
-	})
-	for i := range 100 {
-		more := auth.Grant("bob", auth.Permission{Access: auth.Write, Key: fmt.Appendf(nil, "port%02d", i)})
+	}))
+	for i := range ranges {
+		more := auth.Grant("bob", auth.Permission{Access: auth.Write, Key: key(i)})
 		if err := values.opts.Auth.Change(t.Context(), auth.Caller{Operator: true}, more); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if _, err := values.Put(bob, &pb.PutRequest{Key: []byte("port98"), Lease: 1}); err != nil {
+	if _, err := values.Put(bob, &pb.PutRequest{Key: key(ranges - 2), Lease: 1}); err != nil {
 		t.Errorf("the put gave %v", err)
 	}
 	if _, err := leases.LeaseRevoke(bob, &pb.LeaseRevokeRequest{ID: 1}); err != nil {
 		t.Errorf("the revocation gave %v", err)
 	}
+	q.expectKey(string(key(ranges-2)), false)
 }
 
 // someRenewals is a stream that sends some IDs, and stays open.

@@ -82,7 +82,7 @@ func (c *keepAliveCall) vetTogether(ids []int64, last bool) error {
 		store = urgentStore{store}
 	}
 	defer c.vetting.Add(-1)
-	_, err := c.vet(ctx, store, nil, false, ids...)
+	_, err := c.vet(ctx, store, ids...)
 	return err
 }
 
