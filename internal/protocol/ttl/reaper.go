@@ -62,6 +62,7 @@ type reaper struct {
 	duty  duty
 	span  keys.Span
 	cuts  *cuts
+	wary  *waryStore // for finishing leases
 	ended atomic.Bool
 
 	mu     sync.Mutex
@@ -162,7 +163,7 @@ func (c *crew) reapersFor(d duty, old []*reaper) (reapers []*reaper) {
 		if i := slices.IndexFunc(old, func(r *reaper) bool { return r.span == span && r.duty == d && !r.ended.Load() }); i >= 0 {
 			reapers = append(reapers, old[i])
 		} else {
-			r := &reaper{Node: c.Node, duty: d, span: span, cuts: &c.cuts, leases: make(map[int64]*watched)}
+			r := &reaper{Node: c.Node, duty: d, span: span, cuts: &c.cuts, wary: &waryStore{Store: c.Node}, leases: make(map[int64]*watched)}
 			reapers = append(reapers, r)
 			c.Go(r.watch)
 		}
@@ -270,7 +271,7 @@ func (r *reaper) staff(q *queue) {
 		}
 		r.Go(func() {
 			err := r.work(jobs)
-			if r.release(q, jobs); err == nil {
+			if r.release(q, jobs); err == nil || err == errPassedOver {
 				r.staff(q)
 			}
 		})
@@ -290,10 +291,10 @@ func (r *reaper) work(jobs []job) error {
 	}
 	err := doAll(r, seals)
 	if len(sealed) > 1 && err == nil {
-		sealed, err = finishSmall(r, sealed)
+		sealed, err = finishSmall(r.wary, sealed)
 	}
 	for i := 0; i < len(sealed) && err == nil; i++ {
-		_, err = Finish(r, sealed[i])
+		_, err = Finish(r.wary, sealed[i])
 	}
 	return err
 }
