@@ -28,7 +28,12 @@ A waiter also keeps its place through an outage or a cancelled watch, unless it 
 An `Unlock` of unknown outcome may likewise land after a later `Lock` with that lease, since its request has only the key.
 
 **Still open.** Two calls with one lease that are both given up can leave a key that is first: `TestTwoCallsThatAreBothGivenUpLeaveNoKey`, which is marked as failing.
-A node of an earlier release adopts a key without writing it, so there can be two holders until every node is upgraded. That is now so after long cuts too, since the clean-up is repeated.
+So can one whose write has an unknown outcome: `TestACallWhoseWriteHasNoAnswerLeavesNoKey`, also marked. It does not know the write's revision, so a deletion could take the key of a retry that was granted.
+
+**During an upgrade.** A node of an earlier release adopts a key without writing it, so there can be two holders until every node is upgraded.
+A model testing this fix found that the repeated clean-up extended that to long cuts. It is now tried once, as in that release, while the members' recorded releases differ:
+`TestNoCleanUpOutlastsAnOutageAmongOtherReleases`. The key may then stay until its lease ends. Builds that know no commit are told apart only by `sourceRelease`.
+A node that is cut off before it learns of any difference still repeats its clean-up.
 
 **Tests.** `etcdapi/queue_test.go`. Three of its tests failed on the old code. `TestALateCleanUpLeavesTheKeyOfARetry`, `TestACallThatItsRetryOvertakesLeavesTheKey` and
 `TestACallThatCannotGiveUpItsPlaceSaysSoAndKeepsTrying` each failed with its rule taken out.

@@ -18,6 +18,12 @@ var errPassedOver = errors.New("a group of the lease's keys has just failed")
 // A waryStore keeps most of a reaper's workers free for leases whose keys can be deleted.
 type waryStore struct {
 	Store
+	*outageList
+	most int // it joins no outage for which so many wait
+}
+
+// An outageList is what a reaper's workers know of groups that fail.
+type outageList struct {
 	mu      sync.Mutex
 	outages []*outage
 }
@@ -28,7 +34,7 @@ type outage struct {
 	waiting int
 }
 
-func (s *waryStore) Do(t *kv.Txn) (kv.Result, error) {
+func (s waryStore) Do(t *kv.Txn) (kv.Result, error) {
 	touched := t.Footprint().All.Within(keys.Clients)
 	met, ok := s.begin(touched)
 	if !ok {
@@ -46,11 +52,11 @@ func (s *waryStore) Do(t *kv.Txn) (kv.Result, error) {
 }
 
 // begin counts a transaction in the outages of its keys, unless one of those is full.
-func (s *waryStore) begin(touched keys.Set) (met []*outage, ok bool) {
+func (s waryStore) begin(touched keys.Set) (met []*outage, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	met = slices.DeleteFunc(slices.Clone(s.outages), func(o *outage) bool { return !touched.Touches(o.span) })
-	if slices.ContainsFunc(met, func(o *outage) bool { return o.waiting == maxStuck }) {
+	if slices.ContainsFunc(met, func(o *outage) bool { return o.waiting >= s.most }) {
 		return nil, false
 	}
 	for _, o := range met {
@@ -59,7 +65,7 @@ func (s *waryStore) begin(touched keys.Set) (met []*outage, ok bool) {
 	return met, true
 }
 
-func (s *waryStore) end(met []*outage, succeeded bool, failed keys.Span) {
+func (s waryStore) end(met []*outage, succeeded bool, failed keys.Span) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, o := range met {

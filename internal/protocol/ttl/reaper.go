@@ -62,7 +62,7 @@ type reaper struct {
 	duty  duty
 	span  keys.Span
 	cuts  *cuts
-	wary  *waryStore // for finishing leases
+	down  outageList
 	ended atomic.Bool
 
 	mu     sync.Mutex
@@ -163,7 +163,7 @@ func (c *crew) reapersFor(d duty, old []*reaper) (reapers []*reaper) {
 		if i := slices.IndexFunc(old, func(r *reaper) bool { return r.span == span && r.duty == d && !r.ended.Load() }); i >= 0 {
 			reapers = append(reapers, old[i])
 		} else {
-			r := &reaper{Node: c.Node, duty: d, span: span, cuts: &c.cuts, wary: &waryStore{Store: c.Node}, leases: make(map[int64]*watched)}
+			r := &reaper{Node: c.Node, duty: d, span: span, cuts: &c.cuts, leases: make(map[int64]*watched)}
 			reapers = append(reapers, r)
 			c.Go(r.watch)
 		}
@@ -291,10 +291,10 @@ func (r *reaper) work(jobs []job) error {
 	}
 	err := doAll(r, seals)
 	if len(sealed) > 1 && err == nil {
-		sealed, err = finishSmall(r.wary, sealed)
+		sealed, err = finishSmall(waryStore{r, &r.down, 0}, sealed) // all its leases would wait
 	}
 	for i := 0; i < len(sealed) && err == nil; i++ {
-		_, err = Finish(r.wary, sealed[i])
+		_, err = Finish(waryStore{r, &r.down, maxStuck}, sealed[i])
 	}
 	return err
 }
