@@ -62,6 +62,7 @@ type reaper struct {
 	duty  duty
 	span  keys.Span
 	cuts  *cuts
+	down  outageList
 	ended atomic.Bool
 
 	mu     sync.Mutex
@@ -270,7 +271,7 @@ func (r *reaper) staff(q *queue) {
 		}
 		r.Go(func() {
 			err := r.work(jobs)
-			if r.release(q, jobs); err == nil {
+			if r.release(q, jobs); err == nil || err == errPassedOver {
 				r.staff(q)
 			}
 		})
@@ -290,10 +291,10 @@ func (r *reaper) work(jobs []job) error {
 	}
 	err := doAll(r, seals)
 	if len(sealed) > 1 && err == nil {
-		sealed, err = finishSmall(r, sealed)
+		sealed, err = finishSmall(waryStore{r, &r.down, 0}, sealed) // all its leases would wait
 	}
 	for i := 0; i < len(sealed) && err == nil; i++ {
-		_, err = Finish(r, sealed[i])
+		_, err = Finish(waryStore{r, &r.down, maxStuck}, sealed[i])
 	}
 	return err
 }

@@ -46,21 +46,15 @@ func (s *service) doubts(ctx context.Context, right func(keys.Span) auth.Right) 
 	return doubtful, nil
 }
 
-// vet fails unless the caller may write every key of some leases. If it is about to attach more, txn does that.
-func (s *service) vet(ctx context.Context, store ttl.Store, txn *kv.Txn, ids ...int64) (ttl.Clearance, error) {
+// vet fails unless the caller may write every key of some leases.
+func (s *service) vet(ctx context.Context, store ttl.Store, ids ...int64) (ttl.Clearance, error) {
 	doubtful, err := s.doubts(ctx, auth.ToWrite)
 	if doubtful == nil {
 		return ttl.Clearance{}, err
 	}
-	const mostRanges = 64 // each adds a comparison to the write; leaving one out costs only reads and attempts
 	allowed := keys.NewSet(s.opts.Auth.Writable(callerOf(ctx))...)
-	some := slices.Clone(allowed[:min(len(allowed), mostRanges)])
-	if txn != nil && len(allowed) > mostRanges {
-		written := txn.Footprint().Writes
-		some = append(some, slices.DeleteFunc(allowed[mostRanges:], func(span keys.Span) bool { return !written.Touches(span) })...)
-	}
 	return pastCompactions(func() (ttl.Clearance, error) {
-		return ttl.Vet(store, ids, some, doubtful, func(key string) error { return s.permit(ctx, auth.ToWrite(keys.Point(key))) })
+		return ttl.Vet(store, ids, allowed, doubtful, func(key string) error { return s.permit(ctx, auth.ToWrite(keys.Point(key))) })
 	})
 }
 
@@ -95,11 +89,11 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, e
 
 // attach fails with kv.ErrNoSuchLease if a lease takes no more keys, or has gained one that must be checked.
 func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64) (result kv.Result, err error) {
-	cleared, err := s.vet(ctx, s.leaseStore(ctx), txn, ids...)
+	cleared, err := s.vet(ctx, s.leaseStore(ctx), ids...)
 	if err != nil {
 		return result, err
 	}
-	attaching, err := ttl.Attaching(s.leaseStore(ctx), txn)
+	attaching, err := cleared.Attaching(s.leaseStore(ctx), txn)
 	if err != nil {
 		return result, err
 	}
@@ -123,7 +117,7 @@ func (s *leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) 
 
 func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
 	for range mostVettings {
-		cleared, err := s.vet(ctx, s.leaseStore(ctx), nil, r.ID)
+		cleared, err := s.vet(ctx, s.leaseStore(ctx), r.ID)
 		if err != nil {
 			return nil, readError(err)
 		}
