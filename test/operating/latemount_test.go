@@ -10,6 +10,7 @@ import (
 
 // mountLate has a store of one node start before its volume is mounted, and the volume arrive while it runs. The
 // operator restarts it after a pause. Renaming the directories has the same effect on the process as a mount.
+// Its notes are lost, or it would refuse to start.
 func mountLate(t *testing.T, pause time.Duration) {
 	dir := t.TempDir()
 	data, volume := filepath.Join(dir, "data"), filepath.Join(dir, "volume")
@@ -17,6 +18,7 @@ func mountLate(t *testing.T, pause time.Duration) {
 	dial(t, p.client, nil).put("key", "saved")
 	p.end(syscall.SIGTERM)
 	must(t, os.Rename(data, volume))
+	must(t, os.RemoveAll(stateDir(data)))
 
 	p = start(t, data).serving()
 	time.Sleep(2 * time.Second)
@@ -24,6 +26,7 @@ func mountLate(t *testing.T, pause time.Duration) {
 	must(t, os.Rename(volume, data))
 	time.Sleep(pause)
 	p.end(syscall.SIGTERM)
+	must(t, os.RemoveAll(stateDir(data)))
 
 	dial(t, start(t, data).serving().client, nil).expect("key", "saved")
 }
