@@ -1,14 +1,19 @@
-# A member serves an earlier cluster that lies under its mount point
+# A member served an earlier cluster that lay under its mount point
 
-**Not fixed.** No fix has been tried yet.
+**Fixed.** A node refuses a directory of another cluster than its note's.
 
 **Who found it.** A model testing [the lone node's note](bug-lone-node-unmounted.md).
 
 **How it showed.** A cluster was once founded before its volumes were mounted, and the true one later, on the volumes. All the machines then booted without them.
 The earlier cluster answered reads, and confirmed a put that was gone once the volumes were back.
 
-**The cause.** Only a lone node compares its directory's cluster with its note's. A member overwrites the note.
+**The cause.** Only a lone node compared its directory's cluster with its note's. A member overwrote the note.
 
-**The likely fix** is to compare on a member too. That must still let a node start after a crash between making its directory and writing its note, and changes what follows a mistaken `init --replace`.
+**The fix.** A member compares them too. That alone would refuse two disks that are right:
 
-**Test.** `operating.TestAMemberServesNoOtherClusterThanItHasNoted` is expected to fail.
+- An empty node enters another cluster, and crashes before it has replaced its note. It now replaces the note before it makes its files. No test hits that moment.
+- A node has found that it is in a second cluster, and is given its own disk back, as its log advises. It now notes the first cluster when it finds that out, and its next start takes either disk.
+
+**Cost.** To give a machine another cluster's disk on purpose, the operator deletes the note that the refusal names. That includes undoing a mistaken `init --replace`.
+
+**Tests.** `operating.TestAMemberServesNoOtherClusterThanItHasNoted` and `TestASecondClusterAnswersNobodyOnceTheFirstIsBack`.

@@ -82,6 +82,8 @@ func TestSwappedAndForeignDisksAreRefused(t *testing.T) {
 	f.start("b").fails("belongs to node c")
 	swap(filepath.Join(f.dir, "b"), filepath.Join(f.dir, "c"))
 	swap(filepath.Join(f.dir, "b"), filepath.Join(g.dir, "b"))
+	f.start("b").fails("but last held")
+	f.loseNote("b")
 	f.start("b").fails("to another")
 	swap(filepath.Join(f.dir, "b"), filepath.Join(g.dir, "b"))
 	f.start("b")

@@ -6,15 +6,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestAMemberServesNoOtherClusterThanItHasNoted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-earlier-cluster-under-mount.md", `it has started in the earlier cluster`) {
-		return
-	}
 	dir, earlier := t.TempDir(), t.TempDir()
 	startFounder(t, earlier, "a").end(syscall.SIGKILL)
 	startFounder(t, dir, "a").end(syscall.SIGKILL)
@@ -28,6 +23,11 @@ func TestAMemberServesNoOtherClusterThanItHasNoted(t *testing.T) {
 		return nil
 	})
 	if strings.Contains(a.log(), "msg=started") {
-		t.Error("it has started in the earlier cluster")
+		t.Fatal("it has started in the earlier cluster")
 	}
+	a.fails("but last held")
+	a.again().fails("but last held") // the note is as it was
+	_, note, _ := strings.Cut(a.log(), "instead, delete ")
+	must(t, os.Remove(strings.TrimSpace(note)))
+	a.again().serving()
 }

@@ -235,6 +235,11 @@ func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store)
 	if former := l.identity.Load(); former != nil {
 		identity.ClientPort, empty = former.ClientPort, former.ID == 0 || l.unused.Load()
 	}
+	if l.note.Cluster != 0 && l.origin().Cluster == 0 { // or a crash could leave files that the note refuses
+		if err := l.writeNote(identity.Origin()); err != nil {
+			return err
+		}
+	}
 	err := l.dir.Begin(identity, admission.Membership, admission.Auth, func(paths datadir.Paths) error {
 		log, err := wal.Open(l.dir.FS(), paths.Log, func([]byte) error { return nil })
 		if err != nil {

@@ -49,7 +49,7 @@ func (l *incarnation) updateIdentity(change func(*datadir.Identity)) error {
 		err = diskError(l.Data, err)
 	} else {
 		l.identity.Store(&identity)
-		err = l.writeNote()
+		err = l.writeNote(identity.Origin())
 	}
 	if err != nil {
 		l.loop.Load().Halt(err) // the disk may have either identity

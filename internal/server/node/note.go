@@ -7,11 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 )
 
 // A node keeps a note of its cluster in --state-dir. If its data directory is then found empty, it may join a cluster as
-// usual, but founds none: neither by init, nor as a store of one node.
+// usual, but founds none: neither by init, nor as a store of one node. A directory of another cluster is refused.
 
 // stateDir returns --state-dir, or its default.
 func (c *Config) stateDir() (string, error) {
@@ -47,14 +48,14 @@ func (l *incarnation) readNote(identity datadir.Identity) error {
 		return fmt.Errorf("%s is empty, and the note of its cluster cannot be read: %w; mount its volume, "+
 			"or if that is gone, delete the note", l.Data, err)
 	}
-	if err := l.checkNotLeft(identity.Origin()); err != nil || l.self.Peer != "" {
+	if err := l.checkNotLeft(identity.Origin()); err != nil || l.self.Peer != "" && identity.Cluster == 0 {
 		return err
 	}
 	return l.checkNotedStore(identity)
 }
 
-// checkNotedStore refuses a lone node any directory but that of the store in its note. It has no peer to tell it that
-// its volume is missing, and that what it has found is whatever lies under the mount point.
+// checkNotedStore refuses any directory but that of the store in the note. The node's volume may be missing, and what
+// it has found be whatever lies under the mount point. Its peers may have found the same.
 func (l *incarnation) checkNotedStore(identity datadir.Identity) error {
 	noted, origin := l.note.Cluster, identity.Origin()
 	switch {
@@ -63,15 +64,16 @@ func (l *incarnation) checkNotedStore(identity datadir.Identity) error {
 	case origin.Cluster == 0:
 		return fmt.Errorf("%s is empty, but has held the store %s; mount its volume, or put its files back. "+
 			"To start a new, empty store there, delete %s", l.Data, clusterName(noted), l.noteFile.Path())
+	case origin.Cluster == l.note.Rival:
+		return nil
 	}
 	return fmt.Errorf("%s holds the store %s, but last held %s; mount that one's volume, or put its files back. "+
 		"To serve this one instead, delete %s", l.Data, clusterName(origin.Cluster), clusterName(noted), l.noteFile.Path())
 }
 
 // writeNote brings the note up to date. The node must take no part in its cluster before then.
-func (l *incarnation) writeNote() error {
-	origin := l.origin()
-	if l.noteFile == nil || l.note.Cluster == origin.Cluster && len(l.note.Left) >= len(origin.Left) {
+func (l *incarnation) writeNote(origin membership.Origin) error {
+	if l.noteFile == nil || l.note.Cluster == origin.Cluster && len(l.note.Left) >= len(origin.Left) && l.note.Rival == 0 {
 		return nil
 	}
 	l.note = datadir.Note{Cluster: origin.Cluster, Left: origin.Left}
@@ -79,6 +81,19 @@ func (l *incarnation) writeNote() error {
 		return l.withoutNote(err, origin.Cluster)
 	}
 	return nil
+}
+
+// noteRival lets the next start be on a disk of another cluster, which has the better claim to this node.
+func (l *incarnation) noteRival(cluster uint64) {
+	l.updating.Lock()
+	defer l.updating.Unlock()
+	if l.noteFile == nil {
+		return
+	}
+	l.note.Rival = cluster
+	if err := l.noteFile.Write(l.note); err != nil {
+		l.Logger.Warn("cannot write the note in --state-dir", "err", err)
+	}
 }
 
 // withoutNote returns why a node that cannot keep a note must stop. A lone node that has its store may serve that,

@@ -87,6 +87,7 @@ func (l *incarnation) calledByRival(call transport.Refusal, ours *membership.Vie
 		err := fmt.Errorf("this node may be in a second cluster: %s, which has more sites and is calling, has %s as a member. "+
 			"If init was run by mistake, stop this node, put back its own disk or an empty one, and start it. If not, "+
 			"stop that cluster or run `shapeshift remove %[2]s --admin %s`, and restart this node", clusterName(call.Cluster), l.Name, call.Peer.Admin)
+		l.noteRival(call.Cluster)
 		if l.rivals.found.CompareAndSwap(nil, &err) {
 			l.endStreams()
 			l.Logger.Error("refusing all clients", "because", err)

@@ -20,6 +20,8 @@ type Note struct {
 	Data    string   `json:"data"` // the data directory's absolute path
 	Cluster uint64   `json:"cluster,string"`
 	Left    []uint64 `json:"left,omitempty"` // as in its membership.Origin
+	// Rival is a cluster that has shown a better claim to the node. Its disk may be put back.
+	Rival uint64 `json:"rival,string,omitempty"`
 }
 
 // A NoteFile is where the Note of one data directory is kept.
