@@ -143,6 +143,7 @@ func (l *incarnation) awaitKnock(ctx context.Context) []string {
 func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addresses []string) (*membership.View, error) {
 	alone := len(registry.Addresses(saved, l.self)) == 0
 	left := slices.Concat(l.origin().Left, l.origin().Leaving)
+	defer l.mayStartAlone.Store(false)
 	defer l.waitsAlone.Store(false)
 	defer l.heldUp.Store(nil)
 	for round := 0; ctx.Err() == nil; round++ {
@@ -176,19 +177,18 @@ func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addre
 
 const aloneAdvice = "if this is the cluster's only node, and its disk is not old, run `shapeshift recover --yes` on it"
 
-// startAlone ends the wait of catchUp, if the node is in it, and then returns once the node serves. It may be called
-// on a nil incarnation.
+// startAlone ends the wait of catchUp, if the node is in it, and then returns once the node runs. It may not serve
+// until a recovery has rebuilt its groups. It may be called on a nil incarnation.
 func (l *incarnation) startAlone(ctx context.Context) error {
 	if l == nil || !l.waitsAlone.Load() {
 		return nil
 	}
 	l.mayStartAlone.Store(true)
-	for ; l.working() != nil; time.Sleep(host.TickInterval) {
-		if ctx.Err() != nil {
-			return l.working()
+	for ; ; time.Sleep(host.TickInterval) {
+		if _, err := l.running(); err == nil || ctx.Err() != nil {
+			return err
 		}
 	}
-	return nil
 }
 
 func (l *incarnation) rejoin(

@@ -62,6 +62,8 @@ type process struct {
 	// unused is set from when an empty node is granted an ID, until it is sent a packet or a notice. Its files hold
 	// nothing meanwhile, so if that ID is given up it may apply again as an empty node would.
 	unused atomic.Bool
+	// mayStartAlone is an operator's word, by `recover --yes`, that the disk is not old. It is good for one start.
+	mayStartAlone atomic.Bool
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. An error is one line for the operator.
