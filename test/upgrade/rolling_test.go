@@ -76,13 +76,16 @@ func TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad(t *testing.T) {
 		t.Skip("it builds a second binary, and restarts nodes twenty times")
 	}
 	t.Parallel()
-	was, oldBinary, newBinary := version.Latest-1, *previousFlag, labtest.Binary(t)
+	next, oldBinary, newBinary := version.Latest, *previousFlag, labtest.Binary(t)
 	standIn := oldBinary == ""
 	if standIn {
-		was, oldBinary, newBinary = version.Latest, newBinary, buildNext(t)
+		next, oldBinary, newBinary = version.Latest+1, newBinary, buildNext(t)
 	}
-	next := was + 1
 	s := start(t, cluster.Options{Binary: oldBinary, NodesPerSite: 2})
+	was := next - 1
+	if !standIn && strings.Contains(s.run("status"), fmt.Sprint("the cluster is at version ", next)) {
+		was = next // this release adds no version
+	}
 	s.run("pin", "--prefix", "pair/right/", "--protocol", "quorum", "--leader", "newark")
 	nodes := s.Nodes()
 	last := nodes[len(nodes)-1]
@@ -100,6 +103,10 @@ func TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad(t *testing.T) {
 	// Every node has run the new build. One whole site and a node of another go back.
 	for _, n := range nodes[:3] {
 		s.restart(n.Name, oldBinary)
+	}
+	if was == next {
+		s.finishAtSameVersion(load, oldBinary, newBinary)
+		return
 	}
 	s.expectNoFinalizing("upgrade or remove", nodes[1].Name)
 	for _, n := range nodes[:2] {
@@ -122,6 +129,27 @@ func TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad(t *testing.T) {
 	must(t, s.Stop(last.Name))
 	must(t, s.Rollback(last.Name))
 	s.expectRefusal(last.Name, oldBinary, fmt.Sprint("finalized at version ", next))
+	load.awaitProgress()
+	load.stop()
+	s.restart(last.Name, newBinary)
+	s.checkReplicas()
+}
+
+// finishAtSameVersion ends an upgrade that adds no cluster version. So finalize shuts out no build, and no old disk.
+func (s *store) finishAtSameVersion(load *load, oldBinary, newBinary string) {
+	nodes := s.Nodes()
+	last := nodes[len(nodes)-1]
+	load.awaitProgress()
+	for _, n := range nodes[:3] {
+		s.restart(n.Name, newBinary)
+	}
+	s.run("finalize")
+	s.restart(last.Name, oldBinary)
+	s.expectVersions(version.From(version.Latest), version.Latest)
+	load.awaitProgress()
+
+	must(s.t, s.Stop(last.Name))
+	must(s.t, s.Rollback(last.Name))
 	load.awaitProgress()
 	load.stop()
 	s.restart(last.Name, newBinary)
