@@ -102,6 +102,14 @@ func (s *someRenewals) run(ctx context.Context, d time.Duration, service *leaseS
 func TestALeaseIsGoneOnceAClientHearsOfItsEnd(t *testing.T) {
 	for name, hears := range map[string]func(queueTest) bool{
 		"a put": func(q queueTest) bool { return errors.Is(q.attach("b"), rpctypes.ErrGRPCLeaseNotFound) },
+		"another revocation": func(q queueTest) bool {
+			_, err := q.leases.LeaseRevoke(q.t.Context(), &pb.LeaseRevokeRequest{ID: 1})
+			return errors.Is(err, rpctypes.ErrGRPCLeaseNotFound)
+		},
+		"a question": func(q queueTest) bool {
+			lease, _ := q.leases.LeaseTimeToLive(q.t.Context(), &pb.LeaseTimeToLiveRequest{ID: 1})
+			return lease.GetTTL() == -1
+		},
 		"a renewal": func(q queueTest) bool {
 			answers, _ := renewFor(q.t.Context(), time.Second, q.leases, 1)
 			return len(answers) == 1 && answers[1] == 0
@@ -222,4 +230,27 @@ func TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACompactionFailsNoCallAboutLeases(t *testing.T) {
+	q, compacted := newQueueTest(t), false
+	if err := q.attach("alice/a"); err != nil {
+		t.Fatal(err)
+	}
+	_, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+		if len(txn.Historic()) > 0 && !compacted {
+			compacted = true
+			return kv.Result{}, kv.ErrCompacted
+		}
+		return q.store.Store.Do(ctx, txn)
+	})
+	expectVerdict := func(_ any, err error) {
+		if t.Helper(); !compacted || !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+			t.Errorf("it gave %v (compacted: %v)", err, compacted)
+		}
+		compacted = false
+	}
+	expectVerdict(leases.LeaseRevoke(bob, &pb.LeaseRevokeRequest{ID: 1}))
+	expectVerdict(leases.LeaseTimeToLive(bob, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}))
+	expectVerdict(leases.LeaseLeases(bob, nil))
 }

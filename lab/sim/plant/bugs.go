@@ -14,6 +14,8 @@ var scripts = map[string]string{
 	"restore-batch-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
 	"restore-guard-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
 
+	"replica-in-barred-site":  "TestWideningAPolicyCopiesNoKeyThatAnotherConfines",
+	"erased-despite-a-visit":  "TestKeysThatCameAndWentNoLongerCountAsErased",
 	"restore-step-unfenced":   "TestRandomRestoresAgreeWithTheHistory",
 	"restore-overwrites":      "TestAnInterruptedRestoreResumesAndOverwritesNoClient",
 	"restore-ignores-receipt": "TestARestoreUndoesNoClientsDeletion",
@@ -21,9 +23,6 @@ var scripts = map[string]string{
 	"restore-looks-once":      "TestOfTwoRestoresThatOverlapOnlyOneGoesAhead",
 	"restore-notes-no-user":   "TestARestoreThatIsGivenUpLeavesNothingToTheNext",
 	"restore-revives-lease":   "TestAPrefixRevivesNoLeaseAndRestartsALiveOne",
-
-	"replica-in-barred-site": "TestWideningAPolicyCopiesNoKeyThatAnotherConfines",
-	"erased-despite-a-visit": "TestKeysThatCameAndWentNoLongerCountAsErased",
 
 	"permit-outlasts-release":    "TestAReleaseEndsAPermit",
 	"permit-closes-by-own-clock": "TestWhatDeclinesAGet",
