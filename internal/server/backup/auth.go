@@ -53,6 +53,26 @@ func hashRole(name string, held []auth.Permission) uint64 {
 	return xxhash.Sum64(text)
 }
 
+// inheritUsers notes, to be taken back, those users of a whole restore that was given up who could use a span, unless the
+// backup has them too. Its roles may be in use for other keys, so they are only named.
+func (s *settings) inheritUsers(span keys.Span, added []uint64, saved, own *auth.Rules) {
+	isStale := func(hash, inBackup uint64) bool { return hash != inBackup && slices.Contains(added, hash) }
+	reaches := func(role string) bool {
+		return role == auth.Root || slices.ContainsFunc(own.Roles[role], func(p auth.Permission) bool { return p.Overlaps(span) })
+	}
+	for name, user := range own.Users {
+		if hash := hashUser(name, user); isStale(hash, hashUser(name, saved.Users[name])) && slices.ContainsFunc(user.Roles, reaches) {
+			s.note.Rules = append(s.note.Rules, hash)
+		}
+	}
+	for role, held := range own.Roles {
+		if isStale(hashRole(role, held), hashRole(role, saved.Roles[role])) && reaches(role) {
+			s.remarks = append(s.remarks, fmt.Sprintf("the role %.100q is still that of a restore which was given up; "+
+				"check its permissions, or delete it", role))
+		}
+	}
+}
+
 // addRules fails if a backup's users and roles, which may be nil, could not be added to the cluster's, or would shut the
 // restore out. It takes over own.
 func (s *settings) addRules(prefix []byte, saved, own *auth.Rules, as admin.Client) error {
@@ -112,6 +132,9 @@ func (s *settings) takeBackRules(step *admin.RulesStep, own *auth.Rules, noted m
 			s.remarks = append(s.remarks, fmt.Sprintf("the user %.100q is still that of a restore which was given up; "+
 				"change its password, or delete it", name))
 		default:
+			if !saved {
+				s.remarks = append(s.remarks, fmt.Sprintf("the user %.100q came from a restore which was given up, and has been deleted", name))
+			}
 			step.Users = append(step.Users, name)
 			delete(own.Users, name)
 			continue

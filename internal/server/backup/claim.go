@@ -27,17 +27,22 @@ const (
 	claimWait = 10 * time.Second
 )
 
-// ownName matches the name of such a key, from its mark on. Only a claim's has no second part.
+// ownName matches the name of such a key, from its mark on. Only a claim's has no second part. The others have a
+// zero byte before the mark.
 var ownName = regexp.MustCompile(`^` + mark + `(\d+)-[0-9a-f]{16}(-\d+(?:/[-\d]*)?)?$`)
 
-// parseOwn reports whether a key is one that a restore keeps for itself, and whether it is a claim, and if so on what prefix.
+// claimValue matches the value of a claim of any release: a number first, and a nonce last.
+var claimValue = regexp.MustCompile(`^-?\d+ (?:\w+ )*[A-Z2-7]{26,}$`)
+
+// parseOwn reports whether a key is named as one that a restore keeps for itself, and whether as a claim, and on what prefix.
 func parseOwn(key []byte) (prefix []byte, isOwn, isClaim bool) {
 	if !bytes.Contains(key, []byte(mark)) { // which is far quicker than LastIndex
 		return nil, false, false
 	}
 	at := bytes.LastIndex(key, []byte(mark))
 	parts := ownName.FindSubmatch(key[at:])
-	return key[:at], parts != nil, parts != nil && len(parts[2]) == 0
+	isClaim = parts != nil && len(parts[2]) == 0
+	return key[:at], isClaim || parts != nil && bytes.HasSuffix(key[:at], []byte{0}), isClaim
 }
 
 // claimsOn returns the span in which any claim on a prefix is.
@@ -65,9 +70,11 @@ type claim struct {
 	asOf int64
 	// newest is set if no moment was named. The same command then resumes this one, whatever backups have been made since.
 	newest bool
+	// noPolicies is set once the settings have been made without the backup's policies.
+	noPolicies bool
 }
 
-const claimFormat = "%d %d %t %s"
+const claimFormat = "%d %d %t %t %s"
 
 var errDisplaced = final{errors.New("another run of this restore has taken over, or a client has deleted its keys")}
 
@@ -85,9 +92,9 @@ func (c *cluster) findClaim(ctx context.Context, prefix []byte) (*claim, error) 
 	key, end := bounds(claimsOn(prefix))
 	found, err := c.read(ctx, &pb.RangeRequest{Key: key, RangeEnd: end, Limit: firstPage})
 	for _, r := range found.GetKvs() {
-		if on, _, isClaim := parseOwn(r.Key); isClaim && len(on) == len(prefix) {
+		if on, _, isClaim := parseOwn(r.Key); isClaim && len(on) == len(prefix) && claimValue.Match(r.Value) {
 			cl := &claim{name: string(r.Key[len(prefix):]), key: r.Key, created: r.CreateRevision}
-			if _, err := fmt.Sscanf(string(r.Value), claimFormat, &cl.stage, &cl.asOf, &cl.newest, new(string)); err == nil {
+			if _, err := fmt.Sscanf(string(r.Value), claimFormat, &cl.stage, &cl.asOf, &cl.newest, &cl.noPolicies, new(string)); err == nil {
 				cl.value = r.Value
 			}
 			return cl, nil
@@ -111,7 +118,7 @@ func (r *restore) adopt(found *claim, newest bool) error {
 }
 
 func (cl *claim) valueAt(s stage, asOf int64) []byte {
-	return fmt.Appendf(nil, claimFormat, s, asOf, cl.newest, rand.Text())
+	return fmt.Appendf(nil, claimFormat, s, asOf, cl.newest, cl.noPolicies, rand.Text())
 }
 
 // txn returns a transaction that runs some operations if the claim stands.

@@ -100,8 +100,9 @@ func (r *restore) leasesOf(page contents) map[int64][2]int64 {
 	return leases
 }
 
-// startLeases gives every lease its whole TTL, the shortest last. It reports whether all are surely alive afterwards.
-func (r *restore) startLeases(ctx context.Context) (alive bool, err error) {
+// startLeases gives every lease its whole TTL, the shortest last. It fails with kv.ErrNoSuchLease if any had ended. No
+// count would show that, since a lease's keys are deleted later. It reports whether it took so long that one may have expired.
+func (r *restore) startLeases(ctx context.Context) (slow bool, err error) {
 	bound := slices.SortedFunc(maps.Values(r.bound), func(a, b ttl.Bound) int { return cmp.Compare(b.TTL, a.TTL) })
 	var ended atomic.Int64
 	began := time.Now()
@@ -110,7 +111,10 @@ func (r *restore) startLeases(ctx context.Context) (alive bool, err error) {
 		ended.Add(int64(answer.Ended))
 		return err
 	})
-	return ended.Load() == 0 && (len(bound) == 0 || time.Since(began).Seconds() < float64(bound[len(bound)-1].TTL)), err
+	if err == nil && ended.Load() > 0 {
+		err = kv.ErrNoSuchLease
+	}
+	return len(bound) > 0 && time.Since(began).Seconds() >= float64(bound[len(bound)-1].TTL), err
 }
 
 // remarkOnLeases tells the operator of those that have other IDs than in the backup.

@@ -126,6 +126,35 @@ func (n note) takeBack(p policy.Policy) (before policy.Policy, noted bool) {
 	return p, false
 }
 
+// isWithin reports whether every site that p permits is one that q does.
+func isWithin(p, q policy.Policy) bool {
+	return len(q.Sites) == 0 || len(p.Sites) > 0 && !slices.ContainsFunc(p.Sites, func(site plan.Site) bool { return !q.Permits(site) })
+}
+
+// keepSites returns the backup's policies, with the sites of one that is being taken back if it would otherwise gain any.
+// The operator may have set the same sites since, which leaves no trace.
+func (s *settings) keepSites(p, before policy.Policy, saved policy.Table) (policy.Table, error) {
+	next := saved.For(keys.User(p.Prefix))
+	if isWithin(before, p) || isWithin(next, p) {
+		return saved, nil
+	}
+	if !isWithin(p, next) {
+		return nil, errors.New(describeConflict(p.Prefix, next, p))
+	}
+	kept := saved.Get(p.Prefix)
+	if kept.Same(policy.Policy{}) {
+		kept = before
+	}
+	kept.Sites = p.Sites
+	s.remarks = append(s.remarks, fmt.Sprintf(`the prefix "%s" keeps the sites %v, which may be from a restore that was given up`,
+		admin.Quote(p.Prefix), p.Sites))
+	return saved.With(kept), nil
+}
+
+func describeConflict(prefix string, saved, own policy.Policy) string {
+	return fmt.Sprintf(`the backup has the sites %v for the prefix "%s", and the cluster %v`, saved.Sites, admin.Quote(prefix), own.Sites)
+}
+
 // addPolicies lists each policy after those that it inherits from, and takes them back in the opposite order. So each step
 // is valid if the first and last states are.
 func (s *settings) addPolicies(prefix string, listed []admin.Policy) error {
@@ -138,10 +167,13 @@ func (s *settings) addPolicies(prefix string, listed []admin.Policy) error {
 	for _, p := range slices.Backward(found) {
 		if before, noted := s.note.takeBack(p); noted {
 			takenBack, s.table = append(takenBack, before), s.table.With(before)
+			if saved, err = s.keepSites(p, before, saved); err != nil {
+				return err
+			}
 		}
 	}
 	own := s.table
-	if key := keys.User(prefix); len(own.For(key).Sites) == 0 { // the prefix keeps the sites that it inherited
+	if key := keys.User(prefix); !isWithin(own.For(key), saved.For(key)) { // the prefix keeps the sites that it inherited
 		p := saved.Get(prefix)
 		p.Sites = saved.For(key).Sites
 		saved = saved.With(p)
@@ -183,7 +215,7 @@ func (s *settings) reconcile(saved policy.Policy, own policy.Table, whole bool) 
 	}
 	both := slices.DeleteFunc(slices.Clone(saved.Sites), func(site plan.Site) bool { return !inForce.Permits(site) })
 	enough := policy.Policy{Survive: max(p.Survive, s.table.For(key).Survive, policy.SurviveSite)}.Need(nil).Sites
-	conflict := fmt.Sprintf(`the backup has the sites %v for the prefix "%s", and the cluster %v`, saved.Sites, admin.Quote(p.Prefix), inForce.Sites)
+	conflict := describeConflict(p.Prefix, saved, inForce)
 	switch p.Sites = has.Sites; {
 	case len(saved.Sites) == 0, !whole && len(has.Sites) > 0:
 	case len(both) == len(saved.Sites), len(both) == len(inForce.Sites), len(both) >= enough:

@@ -191,12 +191,23 @@ func (r *restore) join(ctx context.Context, c *cluster, o RestoreOptions) (*rest
 	}
 	all, err := List(ctx, o.From)
 	for _, l := range all {
-		if o.AsOf.ID = l.ID; claimName(l.Revision, l.Cluster+l.ID) == found.name {
-			if r, err = newRestore(ctx, o, r.progress); err != nil {
+		if claimName(l.Revision, l.Cluster+l.ID) != found.name {
+			continue
+		}
+		// One that has written no key is given up, unless the newer backup is of this cluster, and so lacks the keys.
+		if found.stage == staked && r.Cluster != c.status.Cluster {
+			if err := c.under(ctx, found, deleteOp(found.key, nil)); err != nil && !errors.Is(err, errDisplaced) {
 				return r, err
 			}
 			return r.join(ctx, c, o)
 		}
+		remark := fmt.Sprintf("this resumed an unfinished restore, and there is a newer backup, at revision %d", r.Revision)
+		o.AsOf.ID = l.ID
+		if r, err = newRestore(ctx, o, r.progress); err != nil {
+			return r, err
+		}
+		r.Doubts = append(r.Doubts, remark)
+		return r.join(ctx, c, o)
 	}
 	return r, cmp.Or(err, refusal)
 }
@@ -205,7 +216,9 @@ func (r *restore) join(ctx context.Context, c *cluster, o RestoreOptions) (*rest
 func (r *restore) prepare(ctx context.Context) (err error) {
 	c := r.cluster
 	if r.claim.stage != staked {
-		r.sites, err = c.awaitSites(ctx)
+		if err = r.checkSkipped(); err == nil { // the claim may have changed since the preflight
+			r.sites, err = c.awaitSites(ctx)
+		}
 		return err
 	}
 	// The old cluster went on giving out revisions after the backup, at the pace of its clock. If both clusters' clocks are
@@ -234,6 +247,7 @@ func (r *restore) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	r.claim.noPolicies = r.noPolicies
 	return c.renew(ctx, r.claim, prepared, 0)
 }
 
@@ -265,6 +279,11 @@ func (r *restore) place(ctx context.Context) error {
 
 var errMiscounted = errors.New("another client wrote during the restore, and that was kept; " + startAgain)
 
+// isLoss reports whether the end of a lease could have caused an error.
+func isLoss(err error) bool {
+	return errors.Is(err, errMiscounted) || errors.Is(err, kv.ErrNoSuchLease)
+}
+
 // load writes and counts the keys, and starts their leases. It does that again if a lease has ended meanwhile. Held leases
 // do not expire, so each that the cluster had can cause that only once.
 func (r *restore) load(ctx context.Context) error {
@@ -281,7 +300,7 @@ func (r *restore) load(ctx context.Context) error {
 			starts++
 			err = r.finish(ctx, starts == maxStarts)
 		}
-		if loss = err; !errors.Is(err, errMiscounted) && !errors.Is(err, kv.ErrNoSuchLease) {
+		if loss = err; !isLoss(err) {
 			return err
 		}
 	}
@@ -353,13 +372,13 @@ func (r *restore) finish(ctx context.Context, lastChance bool) error {
 			return err
 		}
 	}
-	alive, err := r.startLeases(ctx)
-	if err == nil && !alive {
-		if err = r.checkCount(ctx); lastChance && errors.Is(err, errMiscounted) {
-			r.Doubts, err = append(r.Doubts, "some leases ended while the others were being started, and their keys are gone"), nil
-		}
+	slow, err := r.startLeases(ctx)
+	if err == nil && slow {
+		err = r.checkCount(ctx)
 	}
-	if err != nil {
+	if lastChance && isLoss(err) {
+		r.Doubts = append(r.Doubts, "some leases ended while the others were being started, and their keys are gone")
+	} else if err != nil {
 		return err
 	}
 	return r.end(ctx)

@@ -44,9 +44,9 @@ func (s selection) of(last page) (selected page, claimed [][]byte) {
 		if r.deletes() || s.Superseded.has(i) {
 			continue
 		}
-		if on, _, isClaim := parseOwn(r.key); isClaim {
+		if on, _, isClaim := parseOwn(r.key); isClaim && claimValue.Match(r.value) {
 			claimed = append(claimed, slices.Clone(on))
-		} else {
+		} else if bytes.HasPrefix(r.key, s.Prefix) {
 			selected = append(selected, r)
 		}
 	}

@@ -80,3 +80,21 @@ func TestAClientsKeyIsNotTakenForARestores(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientsKeyThatIsNamedLikeARestoresIsSelected(t *testing.T) {
+	name, s := claimName(17, "source"), selection{Prefix: []byte("p/")}
+	selected, claimed := s.of(s.last(page{
+		{key: []byte(name), value: []byte("outside the prefix")},
+		{key: []byte("p/a/" + name), value: []byte("done")},
+		{key: []byte("p/b/" + name + "-1")},
+		{key: []byte("p/c/" + name), value: new(claim).valueAt(staked, 0)},
+		{key: []byte("p/c/key\x00" + name + "-1/")},
+	}))
+	var got []string
+	for _, r := range selected {
+		got = append(got, string(r.key))
+	}
+	if !slices.Equal(got, []string{"p/a/" + name, "p/b/" + name + "-1"}) || fmt.Sprintf("%s", claimed) != "[p/c/]" {
+		t.Errorf("the keys are %q, and the claims are on %q", got, claimed)
+	}
+}

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
@@ -21,9 +23,20 @@ type settings struct {
 	remarks  []string // for the operator
 }
 
+// checkSkipped fails if this run is to restore policies that an earlier one has left out. Keys may have been written since.
+func (r *restore) checkSkipped() error {
+	if r.claim.noPolicies && !r.noPolicies && len(r.Policies) > 0 {
+		return errors.New("the unfinished restore began with --no-policies; give that again, or delete its keys")
+	}
+	return nil
+}
+
 // settle works out the policies from the cluster as it is now. It changes nothing, and fails if they conflict with its own.
 func (r *restore) settle(ctx context.Context) (s settings, err error) {
 	c := r.cluster
+	if err := r.checkSkipped(); err != nil {
+		return s, err
+	}
 	var policies []admin.Policy
 	if err := c.get(ctx, "/api/policies", &policies); err != nil {
 		return s, err
@@ -43,12 +56,16 @@ func (r *restore) settle(ctx context.Context) (s settings, err error) {
 // settleRules then does the same for the users and roles.
 func (r *restore) settleRules(ctx context.Context, s *settings) error {
 	c := r.cluster
-	if r.claim.stage != staked || r.Auth == nil && len(s.note.Rules) == 0 {
+	ofWhole := r.notes.unfinished[noteName(unfinishedNote, nil)].Rules
+	if r.claim.stage != staked || r.Auth == nil && len(s.note.Rules)+len(ofWhole) == 0 {
 		return nil
 	}
 	var own auth.Rules
 	if err := c.get(ctx, "/api/auth", &own); err != nil {
 		return err
+	}
+	if len(r.prefix) > 0 {
+		s.inheritUsers(r.span(), ofWhole, cmp.Or(r.Auth, new(auth.Rules)), &own)
 	}
 	return s.addRules(r.prefix, r.Auth, &own, c.node().admin)
 }

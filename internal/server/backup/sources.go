@@ -55,7 +55,7 @@ func (f fileSource) each(ctx context.Context, visit func(nth int, last page)) (S
 }
 
 func (f fileSource) check(ctx context.Context, found func(int, contents)) error {
-	s, err := f.each(ctx, func(nth int, last page) { found(nth, selection{}.contentsOf(last)) })
+	s, err := f.each(ctx, func(nth int, last page) { found(nth, selection{Prefix: f.prefix}.contentsOf(last)) })
 	f.Omissions = s.Omissions
 	return err
 }
@@ -64,7 +64,7 @@ func (f fileSource) ingest(ctx context.Context) error {
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(readers)
 	_, err := f.each(ctx, func(nth int, last page) {
-		p, _ := selection{}.of(last)
+		p, _ := selection{Prefix: f.prefix}.of(last)
 		// Each batch is retried by itself, for as long as any request is.
 		attempt := func(_ context.Context, _ node, in ingest) error {
 			err := in.write(ctx, f.cluster, slices.Clone(p))

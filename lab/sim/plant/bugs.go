@@ -20,6 +20,7 @@ var scripts = map[string]string{
 	"restore-overwrites":      "TestAnInterruptedRestoreResumesAndOverwritesNoClient",
 	"restore-ignores-receipt": "TestARestoreUndoesNoClientsDeletion",
 	"restore-trusts-receipt":  "TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile",
+	"restore-ignores-ended":   "TestARestoreDoesNotCountOnTheKeysOfAnEndedLease",
 	"restore-looks-once":      "TestOfTwoRestoresThatOverlapOnlyOneGoesAhead",
 	"restore-notes-no-user":   "TestARestoreThatIsGivenUpLeavesNothingToTheNext",
 	"restore-revives-lease":   "TestAPrefixRevivesNoLeaseAndRestartsALiveOne",
@@ -112,6 +113,7 @@ var packages = map[string]string{
 	"restore-overwrites":      "./test/backup",
 	"restore-ignores-receipt": "./test/backup",
 	"restore-trusts-receipt":  "./test/backup",
+	"restore-ignores-ended":   "./test/backup",
 	"restore-looks-once":      "./test/backup",
 	"restore-notes-no-user":   "./test/backup",
 	"restore-revives-lease":   "./test/backup",
@@ -1162,6 +1164,11 @@ var bugs = []bug{
 		"restore-trusts-receipt", "server/backup/ingest.go",
 		"max(lease[1], 1)",
 		"1",
+	},
+	{
+		"restore-ignores-ended", "server/backup/leases.go",
+		"ended.Load() > 0",
+		"ended.Load() < 0",
 	},
 	{
 		"restore-looks-once", "server/backup/notes.go",

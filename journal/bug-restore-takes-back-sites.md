@@ -1,0 +1,13 @@
+# A restore removed the operator's sites
+
+**Fixed.** Found by a model testing backups and restores.
+
+**How it showed.** A restore that confined `eu/` was given up. The operator set the same sites, and restored an older backup. The policy went, and values reached a barred site.
+
+**Cause.** A restore knew its own policy by its value. To set the same value leaves no trace.
+
+**Fix.** A policy that is taken back keeps its sites, with a remark, unless the next backup has only some of them. If neither list has the other, the restore is refused. The other option was for `policy set` to clear the note, but it would then need the group that holds the notes.
+
+**Cost.** The operator removes unwanted sites by hand.
+
+**Test.** `TestNoSitesAreWidenedAfterARestoreIsGivenUp`, in `test/backup`.

@@ -1,0 +1,161 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
+)
+
+// These tests are of what a restore makes of that which was there before it: leases, policies and other restores.
+
+func (s store) says(text string, args ...string) {
+	s.t.Helper()
+	if output, err := s.cli(args...); err != nil || !strings.Contains(output, text) {
+		s.t.Errorf("%v printed %q, want success with %q", args, output, text)
+	}
+}
+
+func (s store) hasSites(want string) {
+	s.t.Helper()
+	var got []string
+	for _, p := range s.policies() {
+		got = append(got, fmt.Sprint(p.Prefix, p.Sites))
+	}
+	if strings.Join(got, " ") != want {
+		s.t.Errorf("the policies' sites are %q, want %s", got, want)
+	}
+}
+
+// An expired lease's keys are deleted a moment after it has ended. A key with no lease stands in for one in that moment.
+func TestARestoreDoesNotCountOnTheKeysOfAnEndedLease(t *testing.T) {
+	t.Parallel()
+	s, network := startBehindRelay(t)
+	through, dir, ctx := network.relayAdmin(s), t.TempDir(), t.Context()
+	s.does(s.kv.Put(ctx, "p/leased", "saved", s.grantAs(7, 1000)))
+	s.saveTo(dir, false, quiet)
+	s.clear("")
+	var ended, reaped atomic.Bool
+	network.setMeddle(func(method string, request []byte, send func() error) error {
+		var revoked, written error
+		if bytes.Contains(request, []byte(`"restart"`)) {
+			if !ended.Swap(true) {
+				_, revoked = s.kv.Revoke(ctx, 7)
+				_, written = s.kv.Put(ctx, "p/leased", "saved")
+			}
+		} else if method == "/api/restore" && ended.Load() && !reaped.Swap(true) {
+			_, written = s.kv.Delete(ctx, "p/leased")
+		}
+		if err := errors.Join(revoked, written); err != nil {
+			t.Error(err)
+		}
+		return send()
+	})
+	s.does(backup.Restore(ctx, through, fromDirectory(dir, "p/", ""), quiet))
+	if s.has(map[string]string{"p/leased": "saved"}); !reaped.Load() {
+		t.Error("the lease never ended")
+	}
+}
+
+func TestAPrefixKeepsItsInheritedSitesUnderAWiderPolicy(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, "a b c d"), t.TempDir()
+	s.succeeds("policy", "set", "--prefix", "eu/", "--sites", "a,b,c")
+	s.saveTo(dir, false, quiet)
+	s.succeeds("restore", "--from", dir, "--prefix", "eu/x/")
+	s.hasSites("eu/[a b c]")
+	s.succeeds("policy", "set", "--prefix", "eu/", "--sites", "a,b,c,d")
+	s.succeeds("restore", "--from", dir, "--prefix", "eu/x/")
+	s.hasSites("eu/[a b c d] eu/x/[a b c]")
+}
+
+func TestNoSitesAreWidenedAfterARestoreIsGivenUp(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, "a b c d"), t.TempDir()
+	older := s.saveTo(dir, false, quiet)
+	s.succeeds("policy", "set", "--prefix", "eu/", "--sites", "a,b,c")
+	s.put("eu/person", "saved")
+	s.saveTo(dir, false, quiet)
+	s.clear("eu/")
+	s.succeeds("policy", "set", "--prefix", "eu/", "--sites", "")
+	s.interrupt(fromDirectory(dir, "eu/", ""))
+	s.clear("eu/")
+	s.succeeds("policy", "set", "--prefix", "eu/", "--sites", "a,b,c")
+	s.says("keeps the sites [a b c]", "restore", "--from", dir, "--as-of", older.ID)
+	s.hasSites("eu/[a b c]")
+}
+
+func TestARestoreThatSkippedItsPoliciesResumesOnlyWithoutThem(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, "a"), t.TempDir()
+	s.put("p/key", "saved")
+	s.succeeds("policy", "set", "--prefix", "p/", "--protocols", "quorum")
+	s.saveTo(dir, false, quiet)
+	s.clear("")
+	o := fromDirectory(dir, "p/", "")
+	o.NoPolicies = true
+	s.interrupt(o)
+	s.refuses("began with --no-policies", "restore", "--from", dir, "--prefix", "p/")
+	s.succeeds("restore", "--from", dir, "--prefix", "p/", "--no-policies")
+	s.has(map[string]string{"p/key": "saved"})
+}
+
+func TestAPrefixIsClosedToTheDeletedUsersOfARestoreThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	source, target, dir, ctx := start(t, "a"), start(t, "a"), t.TempDir(), t.Context()
+	source.put("p/key", "saved")
+	for user, key := range map[string]string{"ann": "p/key", "eve": "p/key", "other": "q/key"} {
+		source.does(source.kv.RoleAdd(ctx, user))
+		source.does(source.kv.RoleGrantPermission(ctx, user, key, "", clientv3.PermissionType(clientv3.PermRead)))
+		source.does(source.kv.UserAdd(ctx, user, "pw"))
+		source.does(source.kv.UserGrantRole(ctx, user, user))
+	}
+	wrong := source.saveTo(dir, false, quiet)
+	source.does(source.kv.UserDelete(ctx, "eve"))
+	source.does(source.kv.UserDelete(ctx, "other"))
+	source.put("p/key", "later")
+	source.saveTo(dir, true, quiet)
+	target.interrupt(fromDirectory(dir, "", wrong.ID))
+	target.clear("")
+	target.says(`"eve"`, "restore", "--from", dir, "--prefix", "p/")
+	users, err := target.kv.UserList(ctx)
+	if must(t, err); !slices.Equal(users.Users, []string{"ann", "other"}) {
+		t.Errorf("the users are %q", users.Users)
+	}
+}
+
+func TestAResumedRestoreTakesTheNewestBackupOrNamesIt(t *testing.T) {
+	t.Parallel()
+	source, dir := start(t, "a"), t.TempDir()
+	target, network := startBehindRelay(t)
+	source.put("p/key", "first")
+	source.saveTo(dir, false, quiet)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	network.setMeddle(func(method string, _ []byte, send func() error) error {
+		if method == "/api/restore" { // the first step after the claim is staked
+			cancel()
+			return context.Canceled
+		}
+		return send()
+	})
+	o := fromDirectory(dir, "p/", "")
+	if _, err := backup.Restore(ctx, network.relayAdmin(target), o, quiet); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	source.put("p/key", "second")
+	source.saveTo(dir, true, quiet)
+	target.interrupt(o)
+	source.put("p/key", "third")
+	source.saveTo(dir, true, quiet)
+	target.says("there is a newer backup", "restore", "--from", dir, "--prefix", "p/")
+	target.has(map[string]string{"p/key": "second"})
+}
