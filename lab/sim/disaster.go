@@ -302,13 +302,22 @@ func (n *nemesis) serveFromSurvivors() {
 	}
 }
 
-// heldByPolicy reports whether a key is confined to sites that have lost nodes, and the recovery has said that it takes no
-// write until they have others.
+// heldByPolicy reports whether a key's sites have fewer survivors than its policy asks for, and than it could have without
+// that list, and the last recovery has said that it takes no write.
 func (n *nemesis) heldByPolicy(key int) bool {
-	sites := n.members.Policies.For(keyName(key)).Sites
-	struck := func(m *machine) bool { return m.disk.lost && slices.Contains(sites, n.members.SiteOf(m.disk.id)) }
+	p, census := n.members.Policies.For(keyName(key)), make(map[plan.Site]int)
+	var all, permitted plan.Nodes
+	for _, m := range n.survivors() {
+		site := n.members.SiteOf(m.disk.id)
+		census[site]++
+		if all = all.With(m.disk.id); p.Permits(site) {
+			permitted = permitted.With(m.disk.id)
+		}
+	}
+	need, most, left := p.Need(census), strengthOf(all, n.members), strengthOf(permitted, n.members)
+	short := left.voters < min(need.Voters, most.voters) || left.sites < min(need.Sites, most.sites)
 	said := func(s recovery.Span) bool { return s.Confined && s.Keys.Contains(keyName(key)) }
-	return slices.ContainsFunc(n.machines, struck) && slices.ContainsFunc(n.loss.spans, said)
+	return short && slices.ContainsFunc(n.loss.final.Spans, said)
 }
 
 // haunt boots the lost machines with their disks. A real node would be refused at its first handshake,
