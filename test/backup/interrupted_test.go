@@ -162,7 +162,11 @@ func (tr *trial) meddle(_ string, request []byte, send func() error) error {
 	}
 	// A lease that ends after the last look at it might as well have ended after the restore.
 	ends := bytes.Contains(request, []byte(`"end":true`))
-	if !ends && !bytes.Contains(request, []byte(`"restart"`)) {
+	starts := bytes.Contains(request, []byte(`"restart"`))
+	if starts && tr.written == nil { // a restore starts its leases only three times, so the third must find none revoked
+		tr.meddlings = min(tr.meddlings, 1)
+	}
+	if !ends && !starts {
 		if err := tr.asClient(); err != nil {
 			tr.t.Error(err)
 		}
@@ -277,7 +281,7 @@ func TestRandomRestoresAgreeWithTheHistory(t *testing.T) {
 			for seed := 10 * part; seed < 10*part+10; seed++ {
 				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 					tr := &trial{store: s, prefix: fmt.Sprintf("%02d/", seed), ttls: map[int64]int64{}, Rand: rand.New(rand.NewPCG(seed, 0)), faults: 8}
-					tr.meddlings = 2 // a restore starts its leases only three times
+					tr.meddlings = 8
 					if tr.t = t; seed%2 == 1 {
 						tr.written, tr.meddlings = map[string]*string{}, 3
 					}
