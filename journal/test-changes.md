@@ -702,3 +702,34 @@ etcd queues confirmations apart from notices, so one can overtake a notice that 
 
 A second model read this against etcd 3.7.4, and agrees. `sendLoop` selects between the two queues, and never holds back a notice for all watches. `progressIfSync` makes none while a watch is behind, so the notice was older than the watch. The race was not reproduced.
 The case, its checker and its limits are as strict on this store. That cannot have the race: one goroutine adds watches, and sends each notice as it makes it, from the lowest cursor of all that the stream then has.
+
+## With the fixes to locks, restores and recovery
+
+A model that made none of the changes read each. No test was removed, and no limit of time or range of seeds changed. Two were looser than their reasons, and were narrowed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestDisasters`, in `serveFromSurvivors` | A key that [its sites cannot keep](bug-recovered-in-barred-site.md) must answer a get, where it had to take a put. | **Looser, with reason, and narrowed.** The put was the bug. But any lost node in those sites, and any report, excused it. The test now counts the survivors itself, and goes by the last report. That excuses keys only in seeds 40, 59, 95 and 193 of 200. Every key must still take a write once the lost nodes are replaced. |
+| `TestRandomRestoresAgreeWithTheHistory`, which is new | A client revoked up to eight leases, and then only two. An interrupted last request now always arrives, and the faults are drawn in another order. | **Looser, and narrowed.** A restore starts its leases three times, and then reports that some keys are gone. That bounds only the revocations after the first start. There are up to eight again, and at most one of them after that. |
+| `putWhileStalled` | It waits for the count of bytes to be zero, and no longer reads it again. | As strict: a leak never reaches zero. The count includes frames that are being written. In 8 of 40 trials it went from zero to 17 or 18 bytes, and each time back. |
+| `TestAFarNodesPolicyIsSetWhileThoseWithinItChange` | It has lost its mark. The near node runs beside the far one, four times as fast. | As strict as it can be. Each far trip used to wait for a near change to commit, so the near node could never be made to wait. The limit is still 20 trips. It passed 200 times, and fails without turns. |
+| `TestAnInterruptedRestoreResumesAndOverwritesNoClient` | It interrupts after none, one and both of the pages, where it did so in each of two rounds. | As strict. There is one round now. It catches `restore-overwrites`. |
+| `TestAPrefixIsRestoredIntoALiveClusterAsOfAnyMoment` | A revoked lease's key must have another lease. | As strict. It had required [a bug](bug-restored-leases.md). The TTL, the key and the number of leases are checked as before. |
+| `TestALateTaskOfARestoreUndoesNothing` | The task has its new form, with as many leases, and must leave a receipt. | As strict. It still catches its planted bug. |
+| `TestAGuardThatIsInDoubtIsNotPutAgain` | It fails the transaction that stakes the claim, which was a put. | As strict. That must still be sent only once. |
+| `TestNoGuardIsRaisedAfterItsRestore` | It looks after each late request. | Stricter. It catches both its planted bugs. |
+| `TestNoPathOfTheGatewayServesAKeyToAStranger` | `Observe` must be refused, where it had to end with no message. | Stricter. |
+| `TestLostRulesAreNotTakenForNone`, which is new | A spare is not believed beside a missing or empty first file. | Stricter about who is let in. The spare may be stale. |
+| `TestAReadOfThePastThatIsNotTakenLeavesRoomForAWritesAnswer` | It has lost its mark, and puts another key. | As strict. The put is not in the history, so with the old key the witness fails it for being applied. |
+| `TestAPutWithALargePrevKvIsAnsweredOrRefusedBesideSlowReaders`, `TestAWipedNodeRejoinsThoughItsJoinSpellsARetiredAddressOtherwise`, `TestAMemberServesNoOtherClusterThanItHasNoted` | Each has lost its mark, and checks more. | Stricter. |
+| `TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused`, the two tests of a new ID that is fenced, and one case of `TestASecondWarmRestartServesThoughAnotherGroupWasNotRejoined` | Each has lost its mark, and checks the same. | Stricter. |
+| `TestAUsersOwnConfinedKeyEndsNoClearance`, which is new | It has lost its mark, and attaches the key with the user's rights. | As strict. The old case still fails, and is marked as `TestAnAllowedConfinedKeyOfAnotherUserEndsNoClearance`. |
+| `mountLate` | It deletes the node's note before each restart. | As strict. With its note the node refuses to start, which another test requires. The mount, the pauses and the last read are unchanged. |
+| `TestSwappedAndForeignDisksAreRefused` | The note must refuse a foreign disk. Without the note, the old refusal must follow. | Stricter. |
+| The simulation's checkers | Headers are compared in every seed. No loss at or below `kept_up_to` is excused, nor a feed that is out of order after a recovery. | Stricter. |
+| The simulation's gets | One begins a new pass after a fetch, as a real one does. | As strict. |
+| The planted `forget-refusals` | It takes out two rules, since either now prevents the harm. | An easier bug to catch, with reason. Taking out either rule alone fails a test of `lease`. |
+| The planted `ttl-ends-early`, `version-sent-to-old`, `fence-not-outlasted`, `feed-at-threshold`, `step-reshapes` and `restore-guard-unfenced` | Each follows its code. | As strict. All were planted and caught, as was `forget-refusals`. |
+| The models `ttl` and `forgotten` | They have more rules, assertions and runs. | Stricter. With one old disk, `spared` is as it was. |
+| `TestTheKnownIssuesNameExactlyTheMarkedTests` | It reads the README, where the list now is. | As strict. |
+| Fixtures in `rpc`, `transport`, `lease`, `ttl`, `etcdapi`, `node`, `datadir`, `mvcc`, `kvtest`, `labtest`, `sim`, `test/etcd` and `test/backup` | They follow changed calls, and nodes get a state directory of their own. | As strict. No assertion changed. |
