@@ -156,6 +156,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [bugs](bugs.md) | Every bug: how it showed, its cause, and the test that now catches it. |
 | [bug-*](bugs.md#one-file-each) | One file for each later bug, fixed or open. That page lists them all. |
 | [cost-of-fixes](cost-of-fixes.md) | What those fixes cost the benchmark. |
+| [cost-of-v0.2.1](cost-of-v0.2.1.md) | What the fixes since 74f1ac49 cost it. |
 | [delaying-network](delaying-network.md) | WAN delays on one machine come from a proxy for each site, which needs no privileges. |
 | [benchmark](benchmark.md) | How the load is paced, and every answer checked in 8 bytes a row. |
 | [cost-of-redesigns](cost-of-redesigns.md) | What whole voters, the membership lease and the other changes since 376ec710 cost the benchmark, together. |

@@ -9,6 +9,92 @@ Those that were not mended are under [Open](#open), or say so.
 A new bug gets [a file of its own](#one-file-each). Those that
 [an outside review](outside-review.md) found are listed there.
 
+## Since 74f1ac49
+
+Each file says what was tried. The other [known issues](../README.md#known-issues) have had no new attempt: above all those of time, busy machines and full links.
+
+| bug | state | test |
+| --- | --- | --- |
+| [The client's own Mutex and Election can have two holders](bug-client-recipes.md) | open | `TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers`, marked |
+| [A paused node can make a restore's change after its end](bug-late-restore-step.md) | open | none |
+| [Rebuilding a lost node's replicas can fill its neighbours' disks](bug-repairs-fill-disks.md) | open | `TestRebuildingALostNodesReplicasFillsNoDiskWhileOthersHaveRoom`, marked |
+| [A restore writes a deleted key again if its lease ends](bug-restore-rewrites-deleted-key.md) | open | `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`, marked |
+| [Just after a recovery, a revocation can leave a key](bug-revoke-before-repair.md) | open | `TestARevocationJustAfterARecoveryLeavesNoKey`, marked |
+| [A prefix of another cluster's backup revives a revoked lease](bug-second-prefix-revives-lease.md) | open | `TestASecondPrefixFromAnotherClusterRevivesNoLease`, marked |
+| [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked; `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, marked |
+| [A watch from the very revision of a Compact is cancelled](bug-watch-at-compact.md) | open | `TestAFeedFromTheRevisionOfACompactIsServed`, marked |
+| [A write with a very large answer was applied, and answered as unknown](bug-answer-of-a-write.md) | fixed in part | `TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused` |
+| [A disk from before its node joined a group gave wrong answers](bug-disk-older-than-its-group.md) | fixed in part | `TestADiskOlderThanItsGroupRenewsNoLeaseThatItEnded` |
+| [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
+| [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites` |
+| [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md) | fixed in part | `TestANodeThatIsMakingItsFilesIsNotTakenForLost` |
+| [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor` |
+| [A flood of large writes ended its client's leases](bug-renewals-shed.md) | fixed in part | `TestAConnectionThatHasNoRoomStillRenewsItsLeases` |
+| [A restore dropped a client's key that was named like its own](bug-restore-drops-lookalike.md) | fixed in part | `TestAClientsKeyThatIsNamedLikeARestoresIsSelected` |
+| [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed in part | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`; `TestAnAllowedConfinedKeyOfAnotherUserEndsNoClearance`, marked |
+| [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack`, marked |
+| [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed in part | `TestALateCleanUpLeavesTheKeyOfARetry`; `TestTwoCallsThatAreBothGivenUpLeaveNoKey`, marked |
+| [One group that a node has not rejoined can stop others at its next restart](bug-warm-unrejoined.md) | fixed in part | `TestASecondWarmRestartServesThoughAnotherGroupWasNotRejoined`, marked |
+| [A restore that was given up left its users and leases](bug-abandoned-restore.md) | fixed | `TestARestoreThatIsGivenUpLeavesNothingToTheNext` |
+| [A backup to a directory failed if the nodes had their own user](bug-backup-by-another-user.md) | fixed | `TestANewDirectorySuitsThoseWhoMayWriteInItsParent` |
+| [A backup during a restore stopped it from resuming, and passed for whole](bug-backup-during-restore.md) | fixed | `TestABackupDuringARestoreNeitherStopsItNorPassesForWhole` |
+| [`chaos` took a group of leases' records to hold clients' keys](bug-chaos-lease-group.md) | fixed | `TestAGroupOfLeasesHoldsNoClientsKey` |
+| [A deleted restart token made the next restart cold, with no warning](bug-deleted-token.md) | fixed | `TestARestartIsWarmThoughItsTokenWasOnceDeleted` |
+| [`doubt` could not name the records of leases that it listed](bug-doubt-names-leases.md) | fixed | `TestKeysInDoubtAreChosenAsTheyAreListed` |
+| [A member served an earlier cluster that lay under its mount point](bug-earlier-cluster-under-mount.md) | fixed | `TestAMemberServesNoOtherClusterThanItHasNoted` |
+| [After "lease not found", the lease's keys were still there](bug-ended-yet-there.md) | fixed | `TestALeaseIsGoneOnceAClientHearsOfItsEnd` |
+| [A write could wait for ever for its answer's memory](bug-endless-reread.md) | fixed | `TestAWriteWhoseAnswerNeverGetsMemoryEndsAndSaysThatItWasApplied` |
+| [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed | `TestARowThatCannotBeReadKeepsNoOtherLeaseAlive` |
+| [`doubt export` left out leases](bug-export-without-leases.md) | fixed | `TestAnExportHasWhatAWithheldPutDoesToALease` |
+| [`finalize` went by the builds that nodes had run before](bug-finalize-by-old-records.md) | fixed | `TestFinalizingGoesByTheBuildsThatRun` |
+| [A quiet watch's first progress notice came after 10 s](bug-first-notice.md) | fixed | `TestAQuietWatchGetsItsFirstNotice` |
+| [Unread JSON answers were not counted against memory](bug-gateway-memory.md) | fixed | `TestAJSONAnswerIsCountedUntilItHasBeenWritten` |
+| [A given-up node answered reads of the past after `recover` had ended](bug-given-up-node-reads-the-past.md) | fixed | `TestAGivenUpNodeReadsNoPastOnceARecoveryThatRebuildsNothingHasEnded` |
+| [A rebuilt group held its writes with all its nodes back](bug-held-for-good.md) | fixed | `TestNoMoreSitesAreNeededThanAPolicyLists` |
+| [An only survivor's interrupted recovery could not be resumed](bug-interrupted-only-survivor.md) | fixed | `TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain` |
+| [`recover` said that it had kept writes which it withheld](bug-kept-up-to.md) | fixed | `TestNoWithheldWriteIsSaidToBeKept` |
+| [A moment between two backups had the wrong leases](bug-lease-between-backups.md) | fixed | `TestAMomentBetweenBackupsHasItsOwnLeases` |
+| [Long leases could end early](bug-lease-ends-early.md) | fixed | `TestALongLeaseLastsItsTTLByAFastClock` |
+| [Lists of leases, and of their keys, were of no one moment](bug-lease-snapshots.md) | fixed | `TestWhatIsSaidOfLeasesIsOneSnapshot` |
+| [A lone node on an unmounted volume served an empty store](bug-lone-node-unmounted.md) | fixed | `TestALoneNodeServesOnlyTheStoreThatItHasNoted` |
+| [A damaged copy of the users and roles meant that Auth was off](bug-lost-rules.md) | fixed | `TestDamagedRulesOpenNoAdminPort` |
+| [An erasure left keys' names in Pebble's manifest](bug-names-in-the-manifest.md) | fixed | `TestErasedKeysNamesAreInNoFile` |
+| [A restore silently took an older backup](bug-newest-backup.md) | fixed | `TestTheNewestBackupHasTheHighestRevision` |
+| [With one node down in each site, some leases never expired](bug-no-reaper.md) | fixed | `TestOneNodeDoesTheDutiesOfAllThatAreDown` |
+| [A disk that was set back during `finalize` could take new entries unmarked](bug-old-disk-during-finalize.md) | fixed | `TestAListenerThatIsConnectedAlreadyTakesARaisedFloorFirst` |
+| [An outage ended the Go client's watches for good](bug-outage-ends-watches.md) | fixed | `TestAWatchOutlastsAnOutage` |
+| [A node with an old disk had all its writes refused](bug-outranked-boot.md) | fixed | `TestANodeWritesThoughALostBootHadAHigherNumber` |
+| [A moment between two backups put keys in a site that was always barred to them](bug-policy-between-backups.md) | fixed | `TestAMomentBetweenBackupsHasItsOwnPolicies` |
+| [A deleted user could read a restored prefix](bug-prefix-after-abandoned-restore.md) | fixed | `TestAPrefixIsClosedToTheDeletedUsersOfARestoreThatWasGivenUp` |
+| [A recovered prefix confirmed writes on one disk in a barred site](bug-recovered-in-barred-site.md) | fixed | `TestARecoveredGroupAcknowledgesNoWriteThatItsSitesCannotKeep` |
+| [An incremental backup took a key that was deleted and put at once for a new one](bug-recreated-key-in-backup.md) | fixed | `TestAKeyThatOneTransactionDeletesAndPutsIsRecordedAsReplaced` |
+| [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md) | fixed | `TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge` |
+| [One key in doubt kept other keys from expiring](bug-repair-stops-at-doubt.md) | fixed | `TestAKeyInDoubtKeepsNoOtherLeaseFromExpiring` |
+| [A restore counted keys whose lease had ended](bug-restore-counts-doomed-keys.md) | fixed | `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease` |
+| [A restored prefix lost the sites that it inherited](bug-restore-drops-inherited-sites.md) | fixed | `TestAPrefixKeepsItsInheritedSitesUnderAWiderPolicy` |
+| [A restore silently took an older backup than the newest](bug-restore-of-stale-newest.md) | fixed | `TestAResumedRestoreTakesTheNewestBackupOrNamesIt` |
+| [A restore removed the operator's sites](bug-restore-takes-back-sites.md) | fixed | `TestNoSitesAreWidenedAfterARestoreIsGivenUp` |
+| [A chain could not be restored, or brought deleted keys back](bug-restore-trusts-its-chain.md) | fixed | `TestAChainThatMisstatesWhatItReplacedIsRestored` |
+| [A restore replaced a client's put, or undid its deletion](bug-restore-undoes-clients-writes.md) | fixed | `TestARestoreKeepsAClientsPutOfAnEarlierValue` |
+| [A restore overrode the cluster's own sites](bug-restore-widens-sites.md) | fixed | `TestARestorePermitsNoSiteThatTheClusterBars` |
+| [A restore lost leased keys, and revived revoked leases](bug-restored-leases.md) | fixed | `TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile` |
+| [A resumed restore set no policies](bug-resumed-without-policies.md) | fixed | `TestARestoreThatSkippedItsPoliciesResumesOnlyWithoutThem` |
+| [A restart just after a sweep left deleted data's room unfreed](bug-room-after-a-restart.md) | fixed | `TestWhatASweepHasDroppedIsReclaimedAfterARestart` |
+| [A node that refused all clients still served watches and changed its users](bug-second-cluster-serves.md) | fixed | `TestEveryServiceOfASecondClusterRefuses` |
+| [A backup silently ended another destination's history](bug-seventeenth-pin.md) | fixed | `TestNoPinTakesAnothersPlace` |
+| [One lease's trouble ended the other renewals of its stream](bug-shared-renewals.md) | fixed | `TestOneFailingGroupStopsNoOtherRenewalsOfAStream` |
+| [A restart failed a standby that had waited for longer than the retention](bug-standby-compacted.md) | fixed | `TestAFeedOfAKeyThatHasNotChangedNeedsNoHistory` |
+| [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md) | fixed | `TestAFarNodesPolicyIsSetWhileUnrelatedOnesChange` |
+| [A clean stop closed connections that it had greeted](bug-stop-closes-greeted.md) | fixed | `TestAConnectionThatAStopIsClosingIsNotServed` |
+| [A clean stop cut answers short, and told streams "no leader"](bug-stop-cuts-answers.md) | fixed | `TestAStoppingNodeFinishesASlowAnswer` |
+| [A restore as of a time included later writes](bug-time-of-a-slow-backup.md) | fixed | `TestATimeBeforeASlowBackupHasNoLaterWrite` |
+| [After a recovery, one lease's keys went at different revisions](bug-torn-lease.md) | fixed | `TestARepairDeletesNoPartOfASealedLease` |
+| [Three rules that held only while other code was right](bug-trusted-peers.md) | fixed | `TestAReplyToAnotherRequestAnswersNoGet` |
+| [Two restores that began together both went ahead](bug-two-restores-at-once.md) | fixed | `TestOfTwoRestoresThatOverlapOnlyOneGoesAhead` |
+| [Typing `yes` could give up a node that the plan had not named](bug-unseen-lost-node.md) | fixed | `TestConfirmingAPlanThatLosesNoNodeAsksToLoseNone` |
+| [Nodes sent S3 a header that their URL did not sign](bug-unsigned-checksum.md) | fixed | `TestALentPutSendsNoHeaderThatItsURLShouldSign` |
+| [Widening one prefix's sites copied another's values to barred sites, where they could stay](bug-widened-policy.md) | fixed | `TestWideningAPolicyCopiesNoKeyThatAnotherConfines` |
+
 ## One file each
 
 The later bugs each have a file, which says how it showed, its cause, the fix, the test and the cost.
@@ -63,7 +149,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A node's name was taken over too easily](bug-names-taken-over.md)
 - [An empty node asked for a recovery that it did not need](bug-needless-recovery-advice.md)
 - [One wrong wall clock moved the cluster's time, and a restore left it apart](bug-one-wrong-clock.md)
-- [A time service could slew the clock that times leases](bug-slewed-clock.md)
 - [`groups` left out some of the voters of a group that was down](bug-outgoing-voters-unlisted.md)
 - [A pin of the leader waited for a site that had long caught up](bug-pin-to-backlogged-site.md)
 - [Two gaps in policies: a group that waited replaced no voter, and the system group ignored `two-sites`](bug-policy-waits.md)
@@ -112,20 +197,16 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A reader that was frozen with its clocks kept its lease](bug-frozen-reader.md)
 - [Nodes that `recover` gave up could serve behind a cut](bug-given-up-nodes-serve.md)
 - [A cut that healed made requests late everywhere](bug-heal-storm.md)
-- [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md)
-- [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md)
 - [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)
 - [`recover` rolled back a transaction that clients had read since the loss](bug-read-since-loss.md)
 - [`recover` left transactions in part without naming them, and applied one that was refused](bug-recover-torn-transactions.md)
 - [A refill started hundreds of moves at once, and a pin waited behind them](bug-refill-burst.md)
-- [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md)
 - [A removed voter was excused in a plan that was out of date](bug-removed-voter.md)
 - [A replica that moved far from its leader was sent one snapshot after another](bug-resent-snapshots.md)
 - [A restart while another of three voters was down stopped the group](bug-restart-outage.md)
 - [Revisions can go back after `recover`](bug-revisions-after-recovery.md)
 - [The simulation's seeds seldom had many groups, and never timed a voter in the background](bug-seed-gaps.md)
 - [No leader was elected while every disk was slow](bug-slow-disk-elections.md)
-- [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md)
 - [A switch stuck for minutes, while a replica starved in the background](bug-stuck-switch.md)
 - [After an import, a thin site's reads waited for seconds behind its own catching up](bug-unknown-downlink.md)
 - [A warm restart waited if the node was being made a voter](bug-warm-incoming-voter.md)
@@ -139,7 +220,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
 - [A warm restart does not cover a split that a snapshot skips](bug-warm-skipped-split.md)
-- [One group that a node has not rejoined can stop others at its next restart](bug-warm-unrejoined.md)
 - [Watches that are catching up delay those that are current](bug-watches-catching-up.md)
 - [A leader that woke from a pause proposed voters in too few sites](bug-woken-leader-voters.md)
 
