@@ -12,3 +12,6 @@ A backup also listed the policies some time after it took its revision. It now l
 **Cost.** One more listing for each backup, and one more feed for each incremental one.
 
 **The tests.** `backup.TestAMomentBetweenBackupsHasItsOwnPolicies`, `TestAMomentBetweenOldBackupsPermitsNoSiteThatWasBarred` and `TestASlowBackupHasThePoliciesOfItsRevision`.
+
+**A mistake in the fix.** A backup listed the policies a second time even while the system group was down. Each listing then waits for that group, and the others serve for only 30 s.
+`TestOperatorsSeeAndSaveWhatIsLeftInAnOutage`, which makes two backups in that time, failed once when race-built on a crowded machine. The second listing is now left out.

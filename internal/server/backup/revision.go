@@ -34,7 +34,8 @@ func (v view) takeRevision(ctx context.Context, m *Manifest) (err error) {
 		if m.Revision, m.Time, err = v.revision(ctx); err != nil {
 			return err
 		}
-		if err := v.raiseToLeases(ctx, m); err != nil {
+		// Without the system group no policy changes, a listing is slow, and the other groups will soon stop.
+		if err := v.raiseToLeases(ctx, m); err != nil || v.systemDown {
 			return err
 		}
 	}
