@@ -26,14 +26,14 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A write with a very large answer was applied, and answered as unknown](bug-answer-of-a-write.md) | fixed in part | `TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused` |
 | [A disk from before its node joined a group gave wrong answers](bug-disk-older-than-its-group.md) | fixed in part | `TestADiskOlderThanItsGroupRenewsNoLeaseThatItEnded` |
 | [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
-| [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites` |
+| [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites`; `TestLeasesWithKeysInAFailedGroupHoldUpNoOthers`, marked |
 | [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md) | fixed in part | `TestANodeThatIsMakingItsFilesIsNotTakenForLost` |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor` |
 | [A flood of large writes ended its client's leases](bug-renewals-shed.md) | fixed in part | `TestAConnectionThatHasNoRoomStillRenewsItsLeases` |
 | [A restore dropped a client's key that was named like its own](bug-restore-drops-lookalike.md) | fixed in part | `TestAClientsKeyThatIsNamedLikeARestoresIsSelected` |
 | [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed in part | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`; `TestAnAllowedConfinedKeyOfAnotherUserEndsNoClearance`, marked |
 | [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack`, marked |
-| [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed in part | `TestALateCleanUpLeavesTheKeyOfARetry`; `TestTwoCallsThatAreBothGivenUpLeaveNoKey`, marked |
+| [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed in part | `TestALateCleanUpLeavesTheKeyOfARetry`; `TestTwoCallsThatAreBothGivenUpLeaveNoKey`, marked; `TestACallWhoseWriteHasNoAnswerLeavesNoKey`, marked |
 | [One group that a node has not rejoined can stop others at its next restart](bug-warm-unrejoined.md) | fixed in part | `TestASecondWarmRestartServesThoughAnotherGroupWasNotRejoined`, marked |
 | [A restore that was given up left its users and leases](bug-abandoned-restore.md) | fixed | `TestARestoreThatIsGivenUpLeavesNothingToTheNext` |
 | [A backup to a directory failed if the nodes had their own user](bug-backup-by-another-user.md) | fixed | `TestANewDirectorySuitsThoseWhoMayWriteInItsParent` |
