@@ -36,7 +36,7 @@ func lapseInAnOutage(t *testing.T, within time.Duration) {
 		}
 		s.refuse = func(t *kv.Txn) error {
 			if t.Footprint().All.Touches(downKeys) && time.Now().Before(back) {
-				time.Sleep(8 * time.Second)
+				time.Sleep(8*time.Second + pollEvery/2) // so that no poll races the failures
 				return kv.ErrUnavailable
 			}
 			return nil
