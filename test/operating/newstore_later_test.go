@@ -16,11 +16,14 @@ import (
 // Both survivors run the first recovery at once, while a client has a watch open. Node b is then lost too.
 func TestNoClientOfEitherEarlierStoreReachesASecondNewOne(t *testing.T) {
 	t.Parallel()
-	_, nodes, giveUp := twoSurvivors(t)
+	var old client
+	var watch clientv3.WatchChan
+	_, nodes, giveUp := twoSurvivors(t, func(a *process) { // afterwards it may not be created
+		old = dial(t, a.client, nil)
+		watch = old.Watch(t.Context(), "key", clientv3.WithCreatedNotify())
+		<-watch
+	})
 	a, b := nodes["a"], nodes["b"]
-	old := dial(t, a.client, nil)
-	watch := old.Watch(t.Context(), "key", clientv3.WithCreatedNotify())
-	<-watch
 	rival := startCommand(t, exec.Command(labtest.Binary(t), slices.Concat(giveUp, []string{"--yes", "--admin", b.admin})...))
 	if _, err := cli(t, append(giveUp, "--yes")...); rival.wait() != 0 && err != nil {
 		t.Fatalf("neither run has finished: %v", err)

@@ -46,7 +46,8 @@ func expectClosed(t *testing.T, address string) {
 }
 
 // twoSurvivors founds five sites, saves a key, and kills c, d and e. It returns the command that gives those up.
-func twoSurvivors(t *testing.T) (f fleet, nodes map[string]*process, giveUp []string) {
+// It calls any functions just before the kills.
+func twoSurvivors(t *testing.T, before ...func(a *process)) (f fleet, nodes map[string]*process, giveUp []string) {
 	f, nodes = newFleet(t, fiveSites...), map[string]*process{}
 	for _, name := range fiveSites {
 		nodes[name] = f.start(name).waiting()
@@ -61,6 +62,9 @@ func twoSurvivors(t *testing.T) (f fleet, nodes map[string]*process, giveUp []st
 		_, err := cli(t, "check", "--admin", nodes["a"].admin)
 		return err
 	})
+	for _, do := range before {
+		do(nodes["a"])
+	}
 	for _, name := range fiveSites[2:] {
 		nodes[name].end(syscall.SIGKILL)
 	}
