@@ -43,6 +43,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [gateway](gateway.md) | etcd's generated JSON handlers call the services in the process, as the HTTP client. |
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which it pins against garbage collection. |
 | [parallel-backups](parallel-backups.md) | Nodes write and ingest pieces of a backup, as repeatable tasks made of ordinary reads, feeds and transactions. |
+| [restore-protocol](restore-protocol.md) | A restore stakes a claim first, only creates keys, and leaves a receipt for each batch. |
 
 ## Choosing plans
 
@@ -155,6 +156,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [bugs](bugs.md) | Every bug: how it showed, its cause, and the test that now catches it. |
 | [bug-*](bugs.md#one-file-each) | One file for each later bug, fixed or open. That page lists them all. |
 | [cost-of-fixes](cost-of-fixes.md) | What those fixes cost the benchmark. |
+| [cost-of-v0.2.1](cost-of-v0.2.1.md) | What the fixes since 74f1ac49 cost it. |
 | [delaying-network](delaying-network.md) | WAN delays on one machine come from a proxy for each site, which needs no privileges. |
 | [benchmark](benchmark.md) | How the load is paced, and every answer checked in 8 bytes a row. |
 | [cost-of-redesigns](cost-of-redesigns.md) | What whole voters, the membership lease and the other changes since 376ec710 cost the benchmark, together. |
