@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -158,4 +159,41 @@ func TestAResumedRestoreTakesTheNewestBackupOrNamesIt(t *testing.T) {
 	source.saveTo(dir, true, quiet)
 	target.says("there is a newer backup", "restore", "--from", dir, "--prefix", "p/")
 	target.has(map[string]string{"p/key": "second"})
+}
+
+func TestNoLateStepOfARestoreChangesANote(t *testing.T) {
+	t.Parallel()
+	s, network := startBehindRelay(t)
+	dir := t.TempDir()
+	s.put("p/key", "saved")
+	s.saveTo(dir, false, quiet)
+	s.clear("")
+	var mu sync.Mutex
+	var steps []func() error
+	network.setMeddle(func(method string, _ []byte, send func() error) error {
+		if method == "/api/restore" {
+			mu.Lock()
+			steps = append(steps, send)
+			mu.Unlock()
+		}
+		return send()
+	})
+	s.does(backup.Restore(t.Context(), network.relayAdmin(s), fromDirectory(dir, "p/", ""), quiet))
+	notes := func() string {
+		var rows map[string][]byte
+		must(t, s.admin.Get(t.Context(), "/api/restore", &rows))
+		return fmt.Sprintf("%s", rows)
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	if len(steps) == 0 {
+		t.Fatal("the restore took no step")
+	}
+	want := notes()
+	for i, again := range steps {
+		must(t, again())
+		if got := notes(); got != want {
+			t.Fatalf("step %d changed the notes from %s to %s", i, want, got)
+		}
+	}
 }

@@ -16,7 +16,7 @@ var scripts = map[string]string{
 
 	"replica-in-barred-site":  "TestWideningAPolicyCopiesNoKeyThatAnotherConfines",
 	"erased-despite-a-visit":  "TestKeysThatCameAndWentNoLongerCountAsErased",
-	"restore-step-unfenced":   "TestRandomRestoresAgreeWithTheHistory",
+	"restore-step-unfenced":   "TestNoLateStepOfARestoreChangesANote",
 	"restore-overwrites":      "TestAnInterruptedRestoreResumesAndOverwritesNoClient",
 	"restore-ignores-receipt": "TestARestoreUndoesNoClientsDeletion",
 	"restore-trusts-receipt":  "TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile",
