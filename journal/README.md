@@ -148,6 +148,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [tenth-audit](tenth-audit.md) | 78 of 103, with warm restarts, leases, the gateway, batches and threads. Four are broken; a crash beside a dead node now ends unaided, and a reboot does not. |
 | [eleventh-audit](eleventh-audit.md) | 69 of 110, with pledges, overload, bulk loads, backups to a directory and a rolling upgrade. Five were broken, and three of those got fixes. |
 | [twelfth-audit](twelfth-audit.md) | 119 of 122, with slewed clocks, the guides and a new user's first steps. Seven were broken, and no answer was wrong. |
+| [thirteenth-audit](thirteenth-audit.md) | 140 of a longer list of 191, before most of the fixes since 74f1ac49. Thirty-three were broken. |
+| [suite-failures](suite-failures.md) | Each test that has failed unexpectedly since then, and why. |
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
 | [hour-of-chaos](hour-of-chaos.md) | A later hour: one lost write, and late requests and slow pins during refills. |
 | [repair](repair.md) | How tests inject disk faults from outside the server, and how long repairs take. |

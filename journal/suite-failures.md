@@ -1,0 +1,17 @@
+# Failures of the test suite since 74f1ac49
+
+**Summary.** This is a record and not a decision. It lists each test that failed unexpectedly, and why.
+
+| test | when | cause |
+| --- | --- | --- |
+| `TestARollingRestartFailsNoWriteOfAClientWithEveryEndpoint` | once, in one put of 1,664 | [A bug in the clean stop](bug-stop-closes-greeted.md). |
+| `chaos.TestShortRun` | once | [A bug in the checker](bug-chaos-lease-group.md). |
+| `TestOperatorsSeeAndSaveWhatIsLeftInAnOutage` | once, race-built, at a load of over 100 on 32 cores | Its two backups must end in the 30 s for which groups outlast the system group. [A fix](bug-policy-between-backups.md) had added 2 s to each. The test still races that limit. |
+| `TestNoClientOfEitherEarlierStoreReachesASecondNewOne` | hung once, under load | It created its watch after the majority had been killed. |
+| those that use `putWhileStalled` | once | It read a count again that includes frames being written. |
+| the two `TestAVolumeThatIsMounted...` | always, after a fix | A lone node now refuses to start without its volume. |
+| `TestSameAsEtcdInMemory` | always, after a fix | Its stand-in for a node could not read the store. |
+| `TestWhatEachReleaseWroteOpensWhole` | always, after a fix | [The node rewrote the identity of a store of format 5 too soon](bug-lost-rules.md). |
+| `TestAMomentBetweenBackupsIsProtectedAsInEither` | always, after a fix | A restore gave its two refusals in another order. |
+
+[A second reader](test-changes.md) judged each change to a test.
