@@ -27,7 +27,7 @@ func (dividedNode) Group(key string) keys.Span {
 func lapseInAnOutage(t *testing.T, within time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		s, back := newStore(t), time.Now().Add(within)
-		for id := range int64(3 * maxWorkers) {
+		for id := range int64(5 * maxWorkers) {
 			prefix := "eu/"
 			if id%10 == 0 {
 				prefix = "sound/"
