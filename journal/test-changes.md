@@ -705,7 +705,7 @@ The case, its checker and its limits are as strict on this store. That cannot ha
 
 ## With the fixes to locks, restores and recovery
 
-A model that made none of the changes read each. No test was removed, and no limit of time or range of seeds changed. Two were looser than their reasons, and were narrowed.
+A model that made none of the changes read each. No test was removed, and no limit of time or range of seeds changed. Three were looser than their reasons, and were narrowed.
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -726,6 +726,12 @@ A model that made none of the changes read each. No test was removed, and no lim
 | `TestAUsersOwnConfinedKeyEndsNoClearance`, which is new | It has lost its mark, and attaches the key with the user's rights. | As strict. The old case still fails, and is marked as `TestAnAllowedConfinedKeyOfAnotherUserEndsNoClearance`. |
 | `mountLate` | It deletes the node's note before each restart. | As strict. With its note the node refuses to start, which another test requires. The mount, the pauses and the last read are unchanged. |
 | `TestSwappedAndForeignDisksAreRefused` | The note must refuse a foreign disk. Without the note, the old refusal must follow. | Stricter. |
+| `lapseInAnOutage`, which is new | It had three fifths of its leases, and each failure takes 50 ms longer. | **Looser, and put back:** it passes with all the leases. The 50 ms seem to hide nothing. It passed 30 times without them, and 28 with random delays of up to 300 ms. |
+| `TestAUserWithManyRangesIsNotFailedByItsOwnPuts`, which is new | The competing puts are the user's own, where they were another's. | **Looser,** as the fix became narrower. Another user's puts are [an open bug](bug-revoke-unchecked.md), whose marked test has a confined key, and not many ranges. |
+| `TestNoClientOfEitherEarlierStoreReachesASecondNewOne` | It opens its watch before the majority is killed. | As strict. The watch is still open through the recovery. |
+| `TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad` | It accepts a previous release of the same cluster version, and then expects `finalize` to shut out no build. | As strict. It could not run with one before, and its other runs are unchanged. |
+| `chaos`'s listing of groups | A group of leases' records is placed after the clients' keys, by its start as by its end. | As strict. No limit changed. |
+| The planted `restore-step-unfenced`, which is new | A direct test is to catch it, in place of the random one. | As strict. The bug is the same. |
 | The simulation's checkers | Headers are compared in every seed. No loss at or below `kept_up_to` is excused, nor a feed that is out of order after a recovery. | Stricter. |
 | The simulation's gets | One begins a new pass after a fetch, as a real one does. | As strict. |
 | The planted `forget-refusals` | It takes out two rules, since either now prevents the harm. | An easier bug to catch, with reason. Taking out either rule alone fails a test of `lease`. |
