@@ -8,6 +8,7 @@
 | `chaos.TestShortRun` | once | [A bug in the checker](bug-chaos-lease-group.md). |
 | `TestOperatorsSeeAndSaveWhatIsLeftInAnOutage` | once, race-built, at a load of over 100 on 32 cores | Its two backups must end in the 30 s for which groups outlast the system group. [A fix](bug-policy-between-backups.md) had added 2 s to each. The test still races that limit. |
 | `TestNoClientOfEitherEarlierStoreReachesASecondNewOne` | hung once, under load | It created its watch after the majority had been killed. |
+| `TestWatchCorners/large/etcd` | once, race-built | etcd's own `sendFragments` is quadratic. The case took 0.7 s in the plain build and 15 s race-built, against a limit of 30. It now runs on etcd only in the plain build. |
 | those that use `putWhileStalled` | once | It read a count again that includes frames being written. |
 | the two `TestAVolumeThatIsMounted...` | always, after a fix | A lone node now refuses to start without its volume. |
 | `TestSameAsEtcdInMemory` | always, after a fix | Its stand-in for a node could not read the store. |

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // A watchStream is a Watch stream to either store. It checks what etcd guarantees of every stream, as it reads.
@@ -327,6 +328,9 @@ func TestWatchCorners(t *testing.T) {
 		for name, nodes := range map[string][2]string{"etcd": {etcd, etcd}, "ours": {s.Nodes()[0].Client, s.Nodes()[1].Client}} {
 			if corner.prefix+name == "notice/etcd" {
 				continue // etcd can confirm a watch ahead of an earlier notice, which then seems to cover it
+			}
+			if corner.prefix+name == "large/etcd" && labtest.Race() {
+				continue // etcd measures a fragment again for each event, which race-built can take all the time allowed
 			}
 			t.Run(corner.prefix+name, func(t *testing.T) {
 				corner.try(t, writer{t, dial(t, nodes[0])}, func() *watchStream { return openWatchStream(t, nodes[1]) })
