@@ -739,3 +739,4 @@ A model that made none of the changes read each. No test was removed, and no lim
 | The models `ttl` and `forgotten` | They have more rules, assertions and runs. | Stricter. With one old disk, `spared` is as it was. |
 | `TestTheKnownIssuesNameExactlyTheMarkedTests` | It reads the README, where the list now is. | As strict. |
 | Fixtures in `rpc`, `transport`, `lease`, `ttl`, `etcdapi`, `node`, `datadir`, `mvcc`, `kvtest`, `labtest`, `sim`, `test/etcd` and `test/backup` | They follow changed calls, and nodes get a state directory of their own. | As strict. No assertion changed. |
+| `TestWatchCorners/large/etcd` | It is left out of the race build, where etcd's quadratic `sendFragments` [ran out of time](suite-failures.md). | As strict, by reading. The subtest reaches only etcd, and CI's plain build still tries the expectation there. `large/ours` runs in both builds with the same assertions and limit, and no later case needs the keys. |
