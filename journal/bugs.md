@@ -30,7 +30,9 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md) | fixed in part | `TestANodeThatIsMakingItsFilesIsNotTakenForLost` |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor` |
 | [A flood of large writes ended its client's leases](bug-renewals-shed.md) | fixed in part | `TestAConnectionThatHasNoRoomStillRenewsItsLeases` |
+| [A restore counted keys whose lease had ended](bug-restore-counts-doomed-keys.md) | fixed in part | `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease` |
 | [A restore dropped a client's key that was named like its own](bug-restore-drops-lookalike.md) | fixed in part | `TestAClientsKeyThatIsNamedLikeARestoresIsSelected` |
+| [A restore removed the operator's sites](bug-restore-takes-back-sites.md) | fixed in part | `TestNoSitesAreWidenedAfterARestoreIsGivenUp` |
 | [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed in part | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`; `TestAnAllowedConfinedKeyOfAnotherUserEndsNoClearance`, marked |
 | [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack`, marked |
 | [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed in part | `TestALateCleanUpLeavesTheKeyOfARetry`; `TestTwoCallsThatAreBothGivenUpLeaveNoKey`, marked; `TestACallWhoseWriteHasNoAnswerLeavesNoKey`, marked |
@@ -70,10 +72,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [An incremental backup took a key that was deleted and put at once for a new one](bug-recreated-key-in-backup.md) | fixed | `TestAKeyThatOneTransactionDeletesAndPutsIsRecordedAsReplaced` |
 | [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md) | fixed | `TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge` |
 | [One key in doubt kept other keys from expiring](bug-repair-stops-at-doubt.md) | fixed | `TestAKeyInDoubtKeepsNoOtherLeaseFromExpiring` |
-| [A restore counted keys whose lease had ended](bug-restore-counts-doomed-keys.md) | fixed | `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease` |
 | [A restored prefix lost the sites that it inherited](bug-restore-drops-inherited-sites.md) | fixed | `TestAPrefixKeepsItsInheritedSitesUnderAWiderPolicy` |
 | [A restore silently took an older backup than the newest](bug-restore-of-stale-newest.md) | fixed | `TestAResumedRestoreTakesTheNewestBackupOrNamesIt` |
-| [A restore removed the operator's sites](bug-restore-takes-back-sites.md) | fixed | `TestNoSitesAreWidenedAfterARestoreIsGivenUp` |
 | [A chain could not be restored, or brought deleted keys back](bug-restore-trusts-its-chain.md) | fixed | `TestAChainThatMisstatesWhatItReplacedIsRestored` |
 | [A restore replaced a client's put, or undid its deletion](bug-restore-undoes-clients-writes.md) | fixed | `TestARestoreKeepsAClientsPutOfAnEarlierValue` |
 | [A restore overrode the cluster's own sites](bug-restore-widens-sites.md) | fixed | `TestARestorePermitsNoSiteThatTheClusterBars` |
