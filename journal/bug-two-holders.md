@@ -1,6 +1,6 @@
 # A call that had been given up deleted a holder's key
 
-**Fixed.** `Lock` and `Campaign` are served by `etcdapi/queue.go`, under four rules that `spec/lock.pml` checks.
+**Fixed.** `Lock` and `Campaign` are served by `etcdapi/queue.go`, under the rules that `spec/lock.pml` checks.
 
 **Who found it.** Three models, testing the front end, leases and etcd's clients.
 
@@ -24,16 +24,25 @@ A model testing this fix found that the first write, which cannot be cancelled, 
 
 A waiter also keeps its place through an outage or a cancelled watch, unless it requires a leader.
 
-**Cost.** A repeated call writes, so watchers of the key see one more put. A call that times out may still keep its place: if its write's outcome is unknown, if its node dies, or if it shares a key whose turn has come.
+**Cost.** A repeated call writes, so watchers of the key see one more put.
 An `Unlock` of unknown outcome may likewise land after a later `Lock` with that lease, since its request has only the key.
 
-**Still open.** Two calls with one lease that are both given up can leave a key that is first: `TestTwoCallsThatAreBothGivenUpLeaveNoKey`, which is marked as failing.
-So can one whose write has an unknown outcome: `TestACallWhoseWriteHasNoAnswerLeavesNoKey`, also marked. It does not know the write's revision, so a deletion could take the key of a retry that was granted.
+**A call that was never granted could keep the lock.** A model testing the fix found two ways. Two calls with one lease were both given up, and each left the key for the other.
+Or a call's write had no answer, so it did not know which revision to undo. Both are fixed, in `ttl/memo.go`:
 
-**During an upgrade.** A node of an earlier release adopts a key without writing it, so there can be two holders until every node is upgraded.
-A model testing this fix found that the repeated clean-up extended that to long cuts. It is now tried once, as in that release, while the members' recorded releases differ:
-`TestNoCleanUpOutlastsAnOutageAmongOtherReleases`. The key may then stay until its lease ends. Builds that know no commit are told apart only by `sourceRelease`.
-A node that is cut off before it learns of any difference still repeats its clean-up.
+- A call that fails records its write as withdrawn, in a row among its lease's. The key goes once it has as many withdrawn writes as its version.
+- Each call writes a receipt with its key. After a timeout it reads that, or else voids it, which fails the write if that comes later.
+
+Recording grants would be simpler, but it would add a second write to every call. A receipt only adds a row to the first, and the next call with that lease deletes it.
+No fix is possible for a grant that is lost on its way, or whose node dies: the store cannot tell that from one which arrived.
+`TestTwoCallsThatAreBothGivenUpLeaveNoKey` and `TestACallWhoseWriteHasNoAnswerLeavesNoKey` failed before.
+
+**During an upgrade.** A node of v0.2.0 adopts a key without writing it, so a new node cannot tell that it has a holder. At first a new node repeated its clean-up through any outage, which gave two holders after long cuts.
+Then it tried once, which left the short cuts. Now it never deletes a key that is first while the members' recorded releases differ: `TestNoCleanUpTakesTheFirstKeyAmongOtherReleases`.
+That key may then stay until its lease ends. Builds that know no commit are told apart only by `sourceRelease`.
+
+**Still open.** A call that was given up at a node of v0.2.0 can delete the key of a holder. It sends the same transaction as an `Unlock`, or a client's own deletion, so the other nodes cannot refuse it.
+No fix is possible but to upgrade that node. `TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry` is marked as failing.
 
 **Tests.** `etcdapi/queue_test.go`. Three of its tests failed on the old code. `TestALateCleanUpLeavesTheKeyOfARetry`, `TestACallThatItsRetryOvertakesLeavesTheKey` and
 `TestACallThatCannotGiveUpItsPlaceSaysSoAndKeepsTrying` each failed with its rule taken out.

@@ -90,8 +90,12 @@ func finishSmall(s Store, ids []int64) (large []int64, err error) {
 		for _, row := range found.Ops[1].Records {
 			e, err := entryOf(row)
 			bytes += len(e.span.Start)
-			small = small && err == nil && e.span.IsPoint() && bytes <= atomicBytes/8
-			end.Then = append(end.Then, removeAttached(e.span.Start, id), remove(keys.Point(row.Key)))
+			small = small && err == nil && bytes <= atomicBytes/8
+			if end.Then = append(end.Then, remove(keys.Point(row.Key))); e.span.IsPoint() {
+				end.Then = append(end.Then, removeAttached(e.span.Start, id))
+			} else if !e.span.Empty() {
+				small = false
+			}
 		}
 		if end.Then = append(end.Then, remove(rowOf(id, headerRow))); small {
 			write.Then = append(write.Then, kv.Op{Kind: kv.OpTxn, Txn: end})

@@ -218,7 +218,7 @@ func (f *finder) follow(rows []kv.Record) error {
 	for _, row := range rows {
 		e, err := entryOf(row)
 		switch {
-		case err != nil || !f.wanted(e.span):
+		case err != nil || e.span.Empty() || !f.wanted(e.span):
 		case e.span.IsPoint():
 			points = append(points, e)
 		default:

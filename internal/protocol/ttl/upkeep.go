@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -43,6 +44,7 @@ func tidy(n Node) {
 func tidyRows(s Store, d duty, rows []kv.Record) error {
 	var ops, drops []kv.Op
 	var doubted []entry
+	newest := slices.MaxFunc(rows, func(a, b kv.Record) int { return cmp.Compare(a.Modified, b.Modified) })
 	for i, row := range rows {
 		e, err := entryOf(row)
 		if err != nil {
@@ -51,6 +53,8 @@ func tidyRows(s Store, d duty, rows []kv.Record) error {
 		// A put that attaches the key again rewrites the row.
 		drop := when(modifiedAt(keys.Point(row.Key), row.Modified), remove(keys.Point(row.Key)))
 		switch {
+		case e.span.Empty() && clock.Duration(newest.Modified-row.Modified) > memoLife:
+			ops = append(ops, drop)
 		case !e.span.IsPoint():
 		case mustHide(s.Membership().Policies, e.span.Start):
 			hidden, err := indexPut(s, e.id, e.span.Start)

@@ -71,7 +71,7 @@ func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, vi
 				return kv.Compare{Span: rows, Target: kv.TargetModified, Relation: kv.Less, Number: int64(rev) + 1}
 			}
 			named := indexes[i].Start + namedMark
-			for _, rows := range c.rights.unmarked(keys.Span{Start: indexes[i].Start, End: named}) {
+			for _, rows := range c.rights.unmarked(keys.Span{Start: indexes[i].Start, End: named}).Without(keys.Set{memosOf(some[i])}) {
 				c.hashed = append(c.hashed, unchanged(rows))
 			}
 			for _, names := range others {

@@ -29,6 +29,7 @@ type queueService struct {
 	*kvService
 	leases  *leaseService
 	waiters atomic.Int64
+	spent   spentReceipts
 	lockpb.UnimplementedLockServer
 	electionpb.UnimplementedElectionServer
 }

@@ -7,15 +7,16 @@ package etcdapi
 //
 //   - Every call writes the key. That keeps the key's place, if it has one.
 //   - A call is granted only if the key that it wrote is first, and has not been deleted since.
-//   - A call that fails deletes the key only if nobody has written it since,
-//   - and only if it created the key itself, or the key is not first. Otherwise an earlier call may have been granted.
+//   - A call that fails deletes the key if every write since its creation was by a call that has failed,
+//   - or if its own write was the last, and the key is not first. Otherwise another call may have been granted.
+//   - A call whose write has no answer first finds out by a receipt whether that was made, and keeps it from being made later.
 //
-// A node of an earlier release may grant a call without writing the key. So among other releases a deletion is tried only
-// once, as they do. One that outlasted an outage would be likely to find a holder.
+// A node of an earlier release may grant a call without writing the key. So among other releases a key that is first stays.
 
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -26,7 +27,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
 // leaveWithin is how long the answer to a failed call waits for its place to be given up.
@@ -51,10 +53,11 @@ func firstOf(name []byte, keysOnly bool) kv.Op {
 	return kv.Op{Span: spanOf(queueKeys(name)), Query: &kv.Query{SortBy: kv.TargetCreated, Limit: 1, KeysOnly: keysOnly}}
 }
 
-// A place is a bid whose key has been written.
+// A place is a bid whose key has been written, or may have been.
 type place struct {
 	bid
-	created, written kv.Revision // of the key, and of this call's write to it
+	created, written kv.Revision // of the key, and of this call's write to it; zero if that had no answer
+	receipt          ttl.Receipt // of that write
 	ahead            string      // a key that must go first, or none
 	seen             kv.Revision // when that was so
 	mixed            bool        // the members' releases differed as it was written
@@ -69,10 +72,10 @@ func (s *queueService) acquire(ctx context.Context, b bid) (p *place, err error)
 	if b.lease, err = s.leaseOr(ctx, b.lease); err != nil {
 		return nil, err
 	}
-	if p, err = s.join(ctx, b); err != nil {
-		return nil, err
+	if p, err = s.join(ctx, b); err == nil {
+		err = s.awaitTurn(ctx, p)
 	}
-	if err = s.awaitTurn(ctx, p); err == nil || err == concurrency.ErrSessionExpired {
+	if p == nil || err == nil || err == concurrency.ErrSessionExpired {
 		return p, err
 	}
 	left := make(chan bool, 1)
@@ -93,6 +96,7 @@ func (s *queueService) acquire(ctx context.Context, b bid) (p *place, err error)
 
 // join writes a bid's key. It waits for the outcome even if the call is cancelled, since leave needs the revision.
 // So it must not wait for memory too. Its answer is two keys, which maxWaiters bounds.
+// It returns a place with its error if the key may have been written.
 func (s *queueService) join(ctx context.Context, b bid) (*place, error) {
 	request := &pb.PutRequest{Key: b.key(), Value: b.value}
 	if err := checkPut(request); err != nil {
@@ -104,19 +108,31 @@ func (s *queueService) join(ctx context.Context, b bid) (*place, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, readError(err)
 	}
-	txn := func() *kv.Txn {
+	q := query{writes: true, txn: func() *kv.Txn {
 		put := kv.Op{Kind: kv.OpPut, Span: b.span(), Value: b.value, Lease: b.lease}
 		again, own, first := put, kv.Op{Span: b.span(), Query: &kv.Query{KeysOnly: true}}, firstOf(b.name, true)
 		again.IgnoreValue = b.keepsValue
 		absent := kv.Compare{Span: b.span(), Target: kv.TargetCreated}
 		return &kv.Txn{If: []kv.Compare{absent}, Then: []kv.Op{put, own, first}, Else: []kv.Op{again, own, first}}
-	}
-	result, err := s.do(context.WithoutCancel(ctx), query{txn: txn, writes: true}, kv.SmallAnswer)
-	if err != nil {
+	}}
+	ctx = context.WithoutCancel(ctx)
+	txn, rules := q.txn(), s.opts.Auth.Version()
+	if err := s.permit(ctx, auth.ToRun(txn)); err != nil {
 		return nil, writeError(err)
 	}
+	p := &place{bid: b, receipt: ttl.Receipt{Lease: b.lease, Nonce: rand.Uint64()}, mixed: s.releasesDiffer(ctx)}
+	receipts := append(s.spent.discard(b.lease), p.receipt.Issue())
+	txn.Then, txn.Else = slices.Concat(txn.Then, receipts), slices.Concat(txn.Else, receipts)
+	result, err := s.writeAttaching(ctx, txn)
+	if result, err = s.recheck(ctx, q, attempted{rules, result, err}); err != nil {
+		if err = writeError(err); err != rpctypes.ErrGRPCTimeout && err != errUnread {
+			p = nil
+		}
+		return p, err
+	}
+	s.spent.add(p.receipt)
 	own, first := result.Ops[1].Records[0], result.Ops[2].Records[0]
-	p := &place{bid: b, created: own.Created, written: own.Modified, seen: result.Revision, mixed: s.releasesDiffer(ctx)}
+	p.created, p.written, p.seen = own.Created, own.Modified, result.Revision
 	if first.Key != own.Key {
 		p.ahead = first.Key
 	}
@@ -167,36 +183,4 @@ func (s *queueService) lookAhead(ctx context.Context, p *place) error {
 		p.ahead = first
 	}
 	return nil
-}
-
-// releasesDiffer reports whether an upgrade is under way, as far as the members have recorded it.
-func (s *queueService) releasesDiffer(ctx context.Context) bool {
-	var releases []string
-	for _, m := range s.leaseStore(ctx).Membership().Members {
-		if m.Standing != membership.Removed {
-			releases = append(releases, m.Release)
-		}
-	}
-	return len(slices.Compact(releases)) > 1
-}
-
-// leave gives up a place, through any outage unless releases differ, and reports whether its key is gone. It only undoes
-// the call's own write, so it needs no permission, which the caller may have lost.
-func (s *queueService) leave(ctx context.Context, p *place) (gone bool) {
-	for {
-		remove := kv.Op{Kind: kv.OpDelete, Span: p.span()}
-		if p.created != p.written {
-			first := kv.Compare{Span: spanOf(queueKeys(p.name)), Target: kv.TargetCreated, Relation: kv.Greater, Number: int64(p.created) - 1}
-			remove = kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: []kv.Compare{first}, Else: []kv.Op{remove}}}
-		}
-		untouched := kv.Compare{Span: p.span(), Target: kv.TargetModified, Number: int64(p.written)}
-		count := kv.Op{Span: p.span(), Query: &kv.Query{CountOnly: true}}
-		result, err := s.backend.Do(ctx, &kv.Txn{If: []kv.Compare{untouched}, Then: []kv.Op{remove, count}, Else: []kv.Op{count}})
-		if err == nil {
-			return result.Ops[len(result.Ops)-1].Count == 0
-		}
-		if !passing(err) || p.mixed || s.pause(ctx) != nil || s.releasesDiffer(ctx) {
-			return false
-		}
-	}
 }

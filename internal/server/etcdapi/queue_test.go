@@ -171,6 +171,16 @@ func TestALateCleanUpLeavesTheKeyOfARetry(t *testing.T) {
 	})
 }
 
+func TestACallThatIsGivenUpLeavesItsRetryWaiting(t *testing.T) {
+	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+		q.expectOutcome(ask(1, nil), nil)
+		first, _ := ask(2, nil), ask(2, nil)
+		first.cancel()
+		<-first.outcome
+		q.expectKey("q/2", true)
+	})
+}
+
 func TestACallThatItsRetryOvertakesLeavesTheKey(t *testing.T) {
 	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
 		first := ask(1, q.delaying(1))
@@ -227,28 +237,88 @@ func (n upgradingNode) Membership() *membership.View {
 }
 
 // A node of an earlier release may have granted a retry during the outage, and left no trace of that.
-func TestNoCleanUpOutlastsAnOutageAmongOtherReleases(t *testing.T) {
+func TestNoCleanUpTakesTheFirstKeyAmongOtherReleases(t *testing.T) {
 	for _, mixed := range [][2]time.Duration{{0, time.Hour}, {0, time.Millisecond}, {time.Millisecond, time.Hour}, {0, 0}} {
-		forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
-			node := groupedNode{leasingNode: leasingNode{backend: q.store}}
-			q.opts.Leases = lessor.New(upgradingNode{node, time.Now().Add(mixed[0]), time.Now().Add(mixed[1])})
-			q.expectOutcome(ask(1, nil), nil)
-			call := ask(2, q.unlessCutOff)
-			time.Sleep(time.Second)
-			q.store.cutOff.Store(true)
-			q.expectOutcome(call, rpctypes.ErrGRPCTimeout)
-			time.Sleep(time.Minute)
-			q.store.cutOff.Store(false)
-			time.Sleep(time.Second)
-			q.expectKey("q/2", mixed[1] > 0)
-		})
+		for _, first := range []bool{true, false} {
+			forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+				node := groupedNode{leasingNode: leasingNode{backend: q.store}}
+				q.opts.Leases = lessor.New(upgradingNode{node, time.Now().Add(mixed[0]), time.Now().Add(mixed[1])})
+				q.expectOutcome(ask(1, nil), nil)
+				call := ask(2, q.unlessCutOff)
+				if time.Sleep(time.Second); first {
+					q.unlock("q/1")
+				}
+				q.store.cutOff.Store(true)
+				q.expectOutcome(call, rpctypes.ErrGRPCTimeout)
+				time.Sleep(time.Minute)
+				q.store.cutOff.Store(false)
+				time.Sleep(time.Second)
+				q.expectKey("q/2", first && mixed[1] > 0)
+			})
+		}
 	}
 }
 
-func TestACallWhoseWriteHasNoAnswerLeavesNoKey(t *testing.T) {
-	if knownbug.Fails(t, "bug-two-holders.md", "that q/1 is there should be false") {
+// A node of v0.2.0 gives up a place by a plain deletion, which is the very transaction of an Unlock.
+func TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry(t *testing.T) {
+	if knownbug.Fails(t, "bug-two-holders.md", "that q/1 is there should be true") {
 		return
 	}
+	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+		q.expectOutcome(ask(1, nil), nil)
+		if _, err := q.store.Do(t.Context(), single(kv.Op{Kind: kv.OpDelete, Span: keys.Point(keys.User("q/1"))})); err != nil {
+			t.Fatal(err)
+		}
+		q.expectKey("q/1", true)
+	})
+}
+
+// unanswered returns a route on which a call's first write times out after a second, and arrives after some time.
+func (q queueTest) unanswered(after time.Duration) callRoute {
+	lost := false
+	return func(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+		if lost {
+			return q.store.Store.Do(ctx, t)
+		}
+		lost = true
+		time.AfterFunc(after, func() { _, _ = q.store.Store.Do(ctx, t) })
+		time.Sleep(time.Second)
+		return kv.Result{}, kv.ErrUnknown
+	}
+}
+
+func TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted(t *testing.T) {
+	for _, arrival := range []time.Duration{0, time.Second / 2, 10 * time.Second} {
+		for _, retried := range []bool{true, false} {
+			forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+				first, second := ask(1, q.unanswered(arrival)), ask(1, q.unanswered(arrival))
+				if retried {
+					q.expectOutcome(ask(1, nil), nil)
+				}
+				q.expectOutcome(first, rpctypes.ErrGRPCTimeout)
+				q.expectOutcome(second, rpctypes.ErrGRPCTimeout)
+				time.Sleep(time.Minute)
+				q.expectKey("q/1", retried)
+			})
+		}
+	}
+}
+
+func TestCallsLeaveFewRowsBehind(t *testing.T) {
+	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+		var rows []int64
+		for range 10 {
+			q.expectOutcome(ask(1, nil), nil)
+			q.unlock("q/1")
+			result, _ := q.store.Do(t.Context(), single(kv.Op{Span: keys.Leases}))
+			if rows = append(rows, result.Ops[0].Count); result.Ops[0].Count > rows[0] {
+				t.Fatalf("the leases' rows have grown: %v", rows)
+			}
+		}
+	})
+}
+
+func TestACallWhoseWriteHasNoAnswerLeavesNoKey(t *testing.T) {
 	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
 		lost := false
 		q.expectOutcome(ask(1, func(ctx context.Context, t *kv.Txn) (kv.Result, error) {
@@ -299,9 +369,6 @@ func TestACallWhoseClientHasGoneWaitsForNoMemory(t *testing.T) {
 }
 
 func TestTwoCallsThatAreBothGivenUpLeaveNoKey(t *testing.T) {
-	if knownbug.Fails(t, "bug-two-holders.md", "that q/1 is there should be false") {
-		return
-	}
 	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
 		first := ask(1, func(ctx context.Context, t *kv.Txn) (kv.Result, error) { return q.delaying(1)(ctx, t) })
 		first.cancel()

@@ -5,7 +5,8 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
-	"lock-leaves-any-write":   "TestALateCleanUpLeavesTheKeyOfARetry",
+	"lock-leaves-any-write":   "TestACallThatIsGivenUpLeavesItsRetryWaiting",
+	"lock-writes-too-late":    "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
 	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
 	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
@@ -100,6 +101,7 @@ var scripts = map[string]string{
 
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
+	"lock-writes-too-late":    "./internal/server/etcdapi",
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
 	"lock-leaves-the-first":   "./internal/server/etcdapi",
 	"ttl-revokes-unvetted":    "./internal/server/etcdapi",
@@ -272,14 +274,19 @@ var bugs = []bug{
 	},
 	// etcd's leases and locks.
 	{
-		"lock-leaves-any-write", "server/etcdapi/queue.go",
-		"Target: kv.TargetModified, Number: int64(p.written)",
-		"Target: kv.TargetCreated, Number: int64(p.created)",
+		"lock-leaves-any-write", "protocol/ttl/memo.go",
+		"key.Modified != p.Revision",
+		"key.Modified < p.Revision",
 	},
 	{
-		"lock-leaves-the-first", "server/etcdapi/queue.go",
-		"if p.created != p.written {",
-		"if p.created < 0 {",
+		"lock-leaves-the-first", "protocol/ttl/memo.go",
+		"if all && evenFirst {",
+		"if all || evenFirst {",
+	},
+	{
+		"lock-writes-too-late", "protocol/ttl/memo.go",
+		"issue.Txn.Else = []kv.Op{noSuchLease}",
+		"issue.Txn.Else = nil",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
