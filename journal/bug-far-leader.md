@@ -40,5 +40,5 @@ The first guess was that admission hid the surge from the controller. It does no
 if the leader stays behind its full link, and 3.5 s if it leaves. No fix has been tried: the target must have the whole log, and that crosses the full link.
 
 On seed 22 the group moves within Dublin a second after it has arrived. Writes that had waited 3 s for the link reach the node that it has left, come back, and wait 3 s more: 105 time out.
-`sim.TestAFarLeaderLeavesOnEverySeed` plays seeds 1 to 16 if given `-repeats`, and stays marked since a change of timing can bring that about in any of them. A capacity that only an import has shown is still forgotten
+`sim.TestAFarLeaderLeavesOnEverySeed` plays seeds 1 to 16, and stays marked since a change of timing can bring that about in any of them. A capacity that only an import has shown is still forgotten
 about 17 s afterwards, and takes 1.6 s of the surge to learn again.

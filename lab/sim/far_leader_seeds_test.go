@@ -11,7 +11,6 @@ import (
 // This is TestAFarLeaderLeavesBeforeAnythingFails on eighteen seeds, where that has one. Which of them fail changes with the protocol.
 func TestAFarLeaderLeavesOnEverySeed(t *testing.T) {
 	t.Parallel()
-	skipRepeat(t)
 	if knownbug.MayFail(t, "bug-thin-site.md", `[1-9]\d* operations failed`) {
 		return
 	}

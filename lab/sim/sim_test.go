@@ -17,7 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
@@ -31,9 +30,6 @@ var (
 	timedFlag    = flag.Bool("timed", false, "skip the seeds to which the two-second bound does not apply")
 	traceFlag    = flag.Bool("trace", false, "with -seed, print all that happens")
 	failuresFlag = flag.Int64("failures", 20, "stop after this many seeds have failed")
-	// -repeats is off because those tests cannot fail, and take up to 20 CPU-minutes; turn it on to see whether a change
-	// to thin links has mended their bugs. See journal/test-time.md.
-	repeatsFlag = flag.Bool("repeats", false, "also run the marked tests that repeat another test on more seeds")
 )
 
 func TestMain(m *testing.M) {
@@ -61,13 +57,6 @@ func share() uint64 {
 		return usual / 10
 	}
 	return usual
-}
-
-// skipRepeat is for a test that is marked with MayFail, and repeats an unmarked one on other seeds.
-func skipRepeat(t *testing.T) {
-	if !*repeatsFlag && !knownbug.Unmarked() {
-		t.Skip("it takes minutes and cannot fail, so only with -repeats")
-	}
 }
 
 // ordinary grows with the kinds of fault, so that a new one crowds out no other.

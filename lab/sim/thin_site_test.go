@@ -62,7 +62,6 @@ func TestTheOutpostSurveyAsFirstWrittenRecovers(t *testing.T) {
 // This is TestAThinHubDoesNotCollapse on a seed that it does not pass.
 func TestABloatedHubKeepsItsMeansOnAnotherSeed(t *testing.T) {
 	t.Parallel()
-	skipRepeat(t)
 	if knownbug.MayFail(t, "bug-eased-tests.md", `over twice the best|the quiet level is`) {
 		return
 	}
