@@ -174,7 +174,7 @@ func (s store) isPartial(args ...string) {
 	exit := new(exec.ExitError)
 	if !errors.As(err, &exit) || exit.ExitCode() != 3 || !strings.Contains(output, "PARTIAL") ||
 		!strings.Contains(output, `MISSING the keys from "" up to "live/"`) {
-		s.t.Fatalf("%v printed %q (%v), want exit status 3 and the missing keys", args, output, err)
+		s.t.Errorf("%v printed %q (%v), want exit status 3 and the missing keys", args, output, err)
 	}
 	s.t.Log(output)
 }
@@ -182,6 +182,14 @@ func (s store) isPartial(args ...string) {
 func TestOperatorsSeeAndSaveWhatIsLeftInAnOutage(t *testing.T) {
 	t.Parallel()
 	s, file, killed := startOutage(t)
+	// Groups outlast the system group by only 30 s, and each backup waits 6 s for those that are down. So all runs at once.
+	again := file + ".again"
+	must(t, errors.Join(os.Link(file, again), os.WriteFile(again+".partial", []byte("an earlier one"), 0o600)))
+	var backups sync.WaitGroup
+	defer backups.Wait()
+	backups.Go(func() { s.isPartial("backup", file) })
+	backups.Go(func() { s.isPartial("backup", again) })
+
 	s.prints(append(killed, "DOWN", "no majority", "the system group", "group 2"), "groups")
 	s.prints([]string{"DOWN, and waiting for " + killed[0] + ": the system group"}, "nodes")
 	output, err := exec.Command(labtest.Binary(t), "groups", "--json", "--admin", s.admin.Addr).Output()
@@ -198,14 +206,11 @@ func TestOperatorsSeeAndSaveWhatIsLeftInAnOutage(t *testing.T) {
 		})
 	})
 
-	s.isPartial("backup", file)
+	backups.Wait()
 	s.succeeds("restore", "--check", file) // the whole backup is still there
 	s.isPartial("restore", "--check", file+".partial")
-	first, err := os.ReadFile(file + ".partial")
-	must(t, err)
-	s.isPartial("backup", file)
-	s.isPartial("restore", "--check", file+".partial.2")
-	if now, _ := os.ReadFile(file + ".partial"); string(now) != string(first) {
+	s.isPartial("restore", "--check", again+".partial.2")
+	if now, _ := os.ReadFile(again + ".partial"); string(now) != "an earlier one" {
 		t.Error("a second partial backup replaced the first")
 	}
 	target := start(t, "a")
