@@ -149,6 +149,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [eleventh-audit](eleventh-audit.md) | 69 of 110, with pledges, overload, bulk loads, backups to a directory and a rolling upgrade. Five were broken, and three of those got fixes. |
 | [twelfth-audit](twelfth-audit.md) | 119 of 122, with slewed clocks, the guides and a new user's first steps. Seven were broken, and no answer was wrong. |
 | [thirteenth-audit](thirteenth-audit.md) | 140 of a longer list of 191, before most of the fixes since 74f1ac49. Thirty-three were broken. |
+| [contradictions](contradictions.md) | Seventeen places where the documents of 74f1ac49 disagreed, and what became of each. |
 | [suite-failures](suite-failures.md) | Each test that has failed unexpectedly since then, and why. |
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
 | [hour-of-chaos](hour-of-chaos.md) | A later hour: one lost write, and late requests and slow pins during refills. |
