@@ -78,8 +78,8 @@ func restoreCommand() *cobra.Command {
 		Short: "Load a backup into a new cluster, or one prefix into a live one",
 		Long: "Load a backup into a new, empty cluster. The whole file is checked before anything\n" +
 			"changes. Keep clients away until it is done. Every key gets version 1, and a new\n" +
-			"revision above the backup's, whatever the new cluster's clocks say. It is above the old
-cluster's later ones too, if the machines that run both commands have correct clocks.\n\n" +
+			"revision above the backup's, whatever the new cluster's clocks say. It is above the old\n" +
+			"cluster's later ones too, if the machines that run both commands have correct clocks.\n\n" +
 			"If the backup is partial, the keys that it lacks are named, and the exit status is 3.\n\n" +
 			"With --prefix only that must be empty, and the other keys stay in use. If a restore is\n" +
 			"interrupted, the same command resumes it.\n\n" +
