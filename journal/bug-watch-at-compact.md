@@ -1,14 +1,15 @@
-# A watch from the very revision of a Compact is cancelled
+# A watch from the very revision of a Compact was cancelled
 
-**Not fixed.** Some 20 s after `Compact(R)`, a watch from R is cancelled with `compact_revision` R+1, though a read at R works. etcd serves both. No event is missed unannounced.
+**Fixed in part.** Some 20 s after `Compact(R)`, a watch from R was cancelled with `compact_revision` R+1, though a read at R worked. etcd serves both. No event was missed unannounced.
 
 **Who found it.** A model checking a record of requests against the promises.
 
 **The cause.** The collector drops the tombstones at its threshold, with the versions that they hide. A range's deletion is one row, so its events can be had only from those versions.
 
-**What was tried.** Collecting only up to R-1 makes the test pass. But deleted data would then keep its room until `--retention` had passed, and a `Compact` at the deletion is promised to free it in about 20 s.
-That is how a full disk is mended, so the change was not kept.
+**The fix.** The collector stops at R-1, and measures what R itself deleted. It goes on to R only if that is over 2 MiB in the group, or the disk is nearly full, since a `Compact` at a deletion is promised to free its room in about 20 s.
+That costs a second sweep after a large deletion, and up to 2 MiB in each group until `--retention` has passed.
 
-**Untried.** The collector could leave a tombstone for each key that was deleted at the threshold. Replicas would have to record that they had, since those of earlier releases have not, so it needs a cluster version.
+**What is left.** A watch from such a large deletion is still cancelled. Its events need every key's name, so keeping them would keep most of the room of small records.
+Leaving a tombstone for each key would also write to a disk that may be full. Stripping only the values would let a running feed, or an earlier release, take them for empty ones.
 
-**Test.** `sim.TestAFeedFromTheRevisionOfACompactIsServed`, marked.
+**Test.** `sim.TestAFeedFromTheRevisionOfACompactIsServed` and `TestACompactAtALargeDeletionFreesItsRoom`. `TestAFeedFromACompactAtALargeDeletionIsServed` is marked.

@@ -56,14 +56,14 @@ func (s *script) follow(through plan.NodeID, span keys.Span, after kv.Revision) 
 	return f
 }
 
-// commit runs one operation, and returns its revision and when it was acknowledged.
-func (s *script) commit(through plan.NodeID, op kv.Op) (revision kv.Revision, at time.Duration) {
+// commit runs a transaction, and returns its revision and when it was acknowledged.
+func (s *script) commit(through plan.NodeID, ops ...kv.Op) (revision kv.Revision, at time.Duration) {
 	s.t.Helper()
-	s.byID[through].process.submit(&kv.Txn{Then: []kv.Op{op}}, 0, func() {}, func(result kv.Result, _ error) {
+	s.byID[through].process.submit(&kv.Txn{Then: ops}, 0, func() {}, func(result kv.Result, _ error) {
 		revision, at = result.Revision, s.now
 	})
 	if s.sleep(time.Second); revision == 0 {
-		s.t.Fatalf("%+v was not acknowledged (%v)", op, s.failure)
+		s.t.Fatalf("the write to %v was not acknowledged (%v)", ops[0].Span, s.failure)
 	}
 	return revision, at
 }

@@ -27,6 +27,8 @@ const (
 	busiestPause = 12
 	// maxSamples bounds the history of revisions.
 	maxSamples = 512
+	// maxDeletedKept bounds the deleted data that a group keeps for the events at the revision of a Compact. Any one key fits.
+	maxDeletedKept = 2 << 20
 )
 
 // A Collector is a node's garbage collector. It sweeps one replica at a time, off the event loop, to measure it and
@@ -133,7 +135,7 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 		return false
 	}
 	full := c.node.Peers.Disk(c.node.Self).Full
-	compacted := min(state.Compacted, c.readingAgo(MinHistory))
+	compacted := min(compactedTo(state, s, full), c.readingAgo(MinHistory))
 	expired := c.node.Peers.Membership().LowerToPins(c.readingAgo(c.retention), c.node.Clock.Reading())
 	if full {
 		expired = c.node.Peers.Membership().LowerToRunningBackups(c.readingAgo(c.retention), c.node.Clock.Reading())
@@ -171,6 +173,16 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	span := state.Span
 	c.sweep(state, s, func() (mvcc.Usage, error) { return sweep(span, threshold) })
 	return threshold > 0
+}
+
+// compactedTo returns the GC threshold that clients have asked for. A watch may start at the revision of a Compact, and
+// its events need the snapshot just below. That goes too only if the room is needed, or a sweep has found that it would free much.
+func compactedTo(state *group.State, s *Size, full bool) kv.Revision {
+	below := state.Compacted - 1
+	if full || state.GCThreshold == below && s.usage.NextBytes > maxDeletedKept {
+		return state.Compacted
+	}
+	return below
 }
 
 // worthwhile reports whether a group may have enough garbage to pay for a sweep, which reads all of it.

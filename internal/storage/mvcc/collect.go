@@ -16,6 +16,7 @@ type Usage struct {
 	LiveBytes  int64  // of the newest version of each key that exists
 	LiveKeys   int64  // the keys that exist
 	TotalBytes int64  // of all the versions and tombstones that are kept
+	NextBytes  int64  // of the versions that are kept, but deleted at the revision just above the GC threshold
 	Middle     string // a key that roughly halves the live bytes, or "" if none does; never the span's start
 }
 
@@ -143,12 +144,18 @@ func (c *collector) collectKey(rows *cursor) error {
 		c.usage.LiveBytes += int64(len(key) + rows.valueLength())
 	}
 	passed := false // the newest version at or below the GC threshold
+	next, deletedNext := c.gcThreshold+1, false
 	for ; rows.Valid() && bytes.HasPrefix(rows.Key(), c.prefix); rows.Next() {
 		_, v := rows.row()
 		c.pieceBytes += int64(len(rows.Key()) + min(rows.valueLength(), separateBytes))
 		switch {
 		case v.rev > c.gcThreshold, !passed && v.put && !c.deletions.hides(key, v.rev, c.gcThreshold):
-			c.usage.TotalBytes += int64(len(key) + rows.valueLength())
+			size := int64(len(key) + rows.valueLength())
+			c.usage.TotalBytes += size
+			deletedNext = deletedNext || v.rev == next && !v.put
+			if v.rev < next && (deletedNext || c.deletions.hides(key, v.rev, next)) {
+				c.usage.NextBytes += size
+			}
 		case !passed && !v.put:
 			c.last = append(c.last, rows.Key()...)
 		default:
