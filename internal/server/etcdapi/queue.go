@@ -31,8 +31,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
-// leaveWithin is how long the answer to a failed call waits for its place to be given up.
-const leaveWithin = 2 * time.Second
+// leaveWithin is how long the answer to a failed call waits for its place to be given up. That takes two writes, if
+// another call with its lease is leaving too.
+const leaveWithin = 3 * time.Second
 
 // A bid is a call of Lock or Campaign.
 type bid struct {
@@ -84,6 +85,9 @@ func (s *queueService) acquire(ctx context.Context, b bid) (p *place, err error)
 		defer s.waiters.Add(-1)
 		left <- s.leave(context.WithoutCancel(ctx), p)
 	}()
+	if err == rpctypes.ErrGRPCTimeout { // no outcome would change this answer
+		return nil, err
+	}
 	select {
 	case gone := <-left:
 		if gone {
