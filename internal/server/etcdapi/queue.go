@@ -65,7 +65,7 @@ type place struct {
 }
 
 // acquire returns once a bid is first in its queue. After an error that says "not applied", the bid has no place there.
-func (s *queueService) acquire(ctx context.Context, b bid) (p *place, err error) {
+func (s *queueService) acquire(ctx context.Context, b bid) (_ *place, err error) {
 	if err := s.addWaiter(); err != nil {
 		return nil, err
 	}
@@ -73,7 +73,8 @@ func (s *queueService) acquire(ctx context.Context, b bid) (p *place, err error)
 	if b.lease, err = s.leaseOr(ctx, b.lease); err != nil {
 		return nil, err
 	}
-	if p, err = s.join(ctx, b); err == nil {
+	p, err := s.join(ctx, b)
+	if err == nil {
 		err = s.awaitTurn(ctx, p)
 	}
 	if p == nil || err == nil || err == concurrency.ErrSessionExpired {
