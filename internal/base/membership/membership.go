@@ -84,7 +84,8 @@ type View struct {
 	GCPins   []GCPin
 	Fenced   plan.Nodes // those that a recovery has given up; all are Removed
 	Version  version.Cluster
-	Leases   bool // a client has asked for a lease at some time, so nodes must watch for those that expire
+	Leases   bool        // a client has asked for a lease at some time, so nodes must watch for those that expire
+	Rebuilt  kv.Revision // when a recovery was last about to rebuild groups, after which leases need a repair
 }
 
 // Active reports whether what a version adds may be sent and stored. A stale view can only say no too often.
@@ -265,4 +266,5 @@ func (r *View) Code(c *codec.Coder) {
 	codec.Struct(c, 5, &r.Fenced)
 	codec.Struct(c, 80, &r.Version)
 	codec.Bool(c, 170, &r.Leases)
+	codec.Int(c, 171, &r.Rebuilt)
 }

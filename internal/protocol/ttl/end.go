@@ -24,6 +24,9 @@ func Revoke(s Store, id int64) (kv.Revision, error) { return Clearance{}.Revoke(
 
 // Revoke is the function of that name, if the clearance holds.
 func (c Clearance) Revoke(s Store, id int64) (kv.Revision, error) {
+	if err := CheckRepaired(s, id); err != nil {
+		return 0, err
+	}
 	result, err := s.Do(&kv.Txn{If: slices.Concat(c.hashed, c.named), Then: []kv.Op{seal(id, exists(rowOf(id, gateRow)))}})
 	switch {
 	case err != nil:
@@ -72,6 +75,9 @@ func removeAttached(key string, id int64) kv.Op {
 // finishSmall finishes, in one write, those of some sealed leases that have few keys. It returns the ones that have more, or
 // that have confined keys.
 func finishSmall(s Store, ids []int64) (large []int64, err error) {
+	if s, err = trusting(s, ids...); err != nil {
+		return nil, err
+	}
 	read, write := new(kv.Txn), &kv.Txn{AnyWidth: true}
 	for _, id := range ids {
 		read.Then = append(read.Then, when(absent(rowOf(id, gateRow)), get(rowOf(id, headerRow)), firstRows(indexOf(id))))
@@ -116,6 +122,10 @@ func Finish(s Store, id int64) (kv.Revision, error) {
 		result, err := s.Do(when(sealed, get(header)).Txn)
 		if err != nil || !result.Succeeded || len(result.Ops[0].Records) == 0 {
 			return result.Revision, err
+		}
+		s, err := trusting(s, id)
+		if err != nil {
+			return 0, err
 		}
 		f := finisher{Store: s, id: id, same: stillSealed(result.Ops[0].Records[0]), keys: make(map[string]bool)}
 		if err = (&finder{Store: s, with: f.same, wanted: Anywhere, visit: f.add}).search(indexOf(id)); err == nil {

@@ -1,6 +1,7 @@
 package ttl
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +30,89 @@ func TestAKeyInDoubtKeepsNoOtherLeaseFromExpiring(t *testing.T) {
 		s.reap(2 * LostTTL * time.Second)
 		s.expect(keys.Clients, 1)
 		s.reap(3 * LostTTL * time.Second)
+		s.expect(keys.Clients, 0)
+	})
+}
+
+// refuseUntil has the transactions that touch a span fail for some time. Keys in doubt can still be salvaged.
+func (s *testStore) refuseUntil(d time.Duration, span keys.Span, err error) {
+	end := time.Now().Add(d)
+	s.refuse = func(t *kv.Txn) error {
+		if t.Footprint().All.Touches(span) && time.Now().Before(end) && (err != kv.ErrInDoubt || !t.Salvage) {
+			return err
+		}
+		return nil
+	}
+}
+
+// The revocations come both before and after the repair could have found the key.
+func TestNoLeaseEndsBeforeItsIndexIsRepaired(t *testing.T) {
+	key := keys.Point(keys.User("a"))
+	for _, obstacle := range []struct {
+		span keys.Span
+		err  error
+	}{{indexOf(1), kv.ErrInDoubt}, {keys.Leases, kv.ErrInDoubt}, {key, kv.ErrInDoubt}, {key, kv.ErrUnavailable}} {
+		for _, seconds := range []int64{2, 1000} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStore(t)
+				s.grant(Lease{1, seconds}, "a")
+				s.must(doAll(s, []kv.Op{remove(indexOf(1))}))
+				s.view.Fenced = plan.Nodes{2}
+				s.refuseUntil(10500*time.Millisecond, obstacle.span, obstacle.err)
+				n := &testNode{testStore: s, began: time.Now(), lasts: 30 * time.Second}
+				defer n.Wait()
+				for Reap(n); n.Sleep(70 * time.Millisecond); {
+					if seconds > 2 {
+						_, _ = Revoke(s, 1)
+					}
+					if len(s.read(rowsOf(1))) == 0 {
+						s.expect(keys.Clients, 0)
+					}
+				}
+				s.expect(keys.Clients, 0)
+			})
+		}
+	}
+}
+
+func TestARecoveryThatFencesNobodyIsRepairedToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.view.Fenced = plan.Nodes{2}
+		s.reap(5 * time.Second)
+		s.grant(Lease{1, 1000}, "a")
+		s.must(doAll(s, []kv.Op{remove(indexOf(1))}))
+		s.view.Rebuilt = 1
+		if _, err := Revoke(s, 1); !errors.Is(err, ErrUnrepaired) {
+			t.Errorf("before the repair, a revocation gave %v", err)
+		}
+		s.reap(5 * time.Second)
+		_, err := Revoke(s, 1)
+		s.must(err)
+		s.expect(keys.Clients, 0)
+	})
+}
+
+// A systemNode keeps the system group's row among the leases', since the store in memory has only users' keys.
+type systemNode struct{ *testNode }
+
+func (n systemNode) Do(t *kv.Txn) (kv.Result, error) {
+	if len(t.Then) == 1 && t.Then[0].Span == leftDownRow {
+		t.Then[0].Span = keys.Point(keys.Leases.Start + "z")
+	}
+	return n.testNode.Do(t)
+}
+
+func TestAGroupThatIsLeftDownHoldsUpNoRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.grant(Lease{1, 2}, "a", "z")
+		s.view.Fenced = plan.Nodes{2}
+		n := systemNode{&testNode{testStore: s, began: time.Now(), lasts: 5 * time.Second}}
+		s.must(LeaveDown(n, keys.Set{downKeys}))
+		s.refuseUntil(time.Hour, downKeys, kv.ErrUnavailable)
+		Reap(n)
+		n.Wait()
 		s.expect(keys.Clients, 0)
 	})
 }

@@ -14,7 +14,8 @@
 //
 // Invariants, which spec/ttl.pml checks:
 //
-//   - A key whose record names a lease is in the span of one of that lease's index rows.
+//   - A key whose record names a lease is in the span of one of that lease's index rows. A recovery can break this, so
+//     no lease is finished until that has been repaired.
 //   - A lease is sealed for expiry only if its timer is unchanged since at least its TTL ago, by monotonic clocks.
 //
 // The functions block on their Store, and use no goroutine or clock of their own, so the simulation runs them too.

@@ -19,7 +19,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A testStore is one node's, in memory.
@@ -396,9 +395,6 @@ func TestARowThatCannotBeReadKeepsNoOtherLeaseAlive(t *testing.T) {
 }
 
 func TestARevocationJustAfterARecoveryLeavesNoKey(t *testing.T) {
-	if knownbug.Fails(t, "bug-revoke-before-repair.md", "has 1 keys, want 0") {
-		return
-	}
 	s := newStore(t)
 	s.grant(Lease{1, 1000}, "a")
 	s.must(doAll(s, []kv.Op{remove(indexOf(1))}))

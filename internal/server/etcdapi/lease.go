@@ -116,6 +116,12 @@ func (s *leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) 
 }
 
 func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	if err := s.permit(ctx, auth.AsNamed); err != nil {
+		return nil, readError(err)
+	}
+	if err := s.opts.Leases.AwaitRepair(named(ctx), r.ID); err != nil {
+		return nil, readError(err)
+	}
 	for range mostVettings {
 		cleared, err := s.vet(ctx, s.leaseStore(ctx), r.ID)
 		if err != nil {
@@ -133,6 +139,11 @@ func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest
 func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
 	if err := s.permit(ctx, auth.AsNamed); err != nil {
 		return nil, readError(err)
+	}
+	if r.Keys {
+		if err := s.opts.Leases.AwaitRepair(named(ctx), r.ID); err != nil {
+			return nil, readError(err)
+		}
 	}
 	read := func() (*pb.LeaseTimeToLiveResponse, error) { return s.timeToLive(ctx, r) }
 	response, err := pastCompactions(read)

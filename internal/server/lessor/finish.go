@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
@@ -11,6 +12,16 @@ import (
 
 // maxFinishing bounds the renewals that wait for their leases' keys to be deleted. Each has a goroutine.
 const maxFinishing = 4096
+
+// AwaitRepair is ttl.CheckRepaired, but gives a repair as long as a request would wait for a leader.
+func (l *Lessor) AwaitRepair(ctx context.Context, id int64) error {
+	const patience, pollEvery = 7 * time.Second, 200 * time.Millisecond
+	for began := time.Now(); ; time.Sleep(pollEvery) {
+		if err := ttl.CheckRepaired(l.Store(ctx), id); !errors.Is(err, ttl.ErrUnrepaired) || time.Since(began) > patience {
+			return err
+		}
+	}
+}
 
 // Ended reports whether any of some leases has ended. It returns only once the keys of those are gone, and their IDs free.
 // None of its errors means that the caller's own write may have been applied.

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 )
 
@@ -25,6 +26,8 @@ type farNode struct {
 	calls     atomic.Int64
 	upperDown atomic.Bool
 }
+
+func (n *farNode) Membership() *membership.View { return new(membership.View) }
 
 func (n *farNode) Groups(context.Context, keys.Span) []keys.Span {
 	return []keys.Span{lowerHalf, upperHalf}

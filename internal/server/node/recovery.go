@@ -118,7 +118,7 @@ func (p *process) recover(ctx context.Context, options recovery.Options) (*recov
 		return result, err
 	}
 	for ; ctx.Err() == nil; time.Sleep(taskInterval) {
-		if err = p.incarnation.Load().recordRecovery(ctx); err == nil {
+		if err = p.incarnation.Load().recordRecovery(ctx, result); err == nil {
 			return result, nil
 		}
 	}
@@ -127,10 +127,13 @@ func (p *process) recover(ctx context.Context, options recovery.Options) (*recov
 
 // recordRecovery writes the survivors' membership to the system group, and returns nil if the node then works. That
 // group's leader would soon do so by itself, but the operator may add nodes at once.
-func (l *incarnation) recordRecovery(ctx context.Context) error {
+func (l *incarnation) recordRecovery(ctx context.Context, result *recovery.Result) error {
 	running, err := l.running()
 	if err == nil {
 		_, err = registry.Registry{Node: running}.Refresh(ctx)
+	}
+	if err == nil {
+		err = recordLeftDown(ctx, leasing{clientLoop{running, l}}, result)
 	}
 	return errors.Join(err, l.working())
 }
@@ -199,4 +202,5 @@ func (s survivors) Announce(result *recovery.Result) {
 				"keys", t.Keys, "without_effect_on", t.Without)
 		}
 	}
+	s.orderRepair(s.ctx, result)
 }

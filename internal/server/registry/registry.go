@@ -134,6 +134,8 @@ func assemble(all []kv.Record) (*membership.View, error) {
 			err = codec.Unmarshal(record.Value, &r.Version)
 		case record.Key == leasesKey:
 			r.Leases = true
+		case record.Key == rebuiltKey:
+			r.Rebuilt = record.Modified
 		case record.Key == fencedKey:
 			err = codec.Unmarshal(record.Value, &r.Fenced)
 		case strings.HasPrefix(record.Key, memberPrefix):

@@ -8,6 +8,7 @@ var scripts = map[string]string{
 	"lock-leaves-any-write":   "TestACallThatIsGivenUpLeavesItsRetryWaiting",
 	"lock-writes-too-late":    "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
 	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
+	"ttl-trusts-the-unsound":  "TestNoLeaseEndsBeforeItsIndexIsRepaired",
 	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
@@ -104,6 +105,7 @@ var packages = map[string]string{
 	"lock-writes-too-late":    "./internal/server/etcdapi",
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
 	"lock-leaves-the-first":   "./internal/server/etcdapi",
+	"ttl-trusts-the-unsound":  "./internal/protocol/ttl",
 	"ttl-revokes-unvetted":    "./internal/server/etcdapi",
 	"ttl-tells-before-finish": "./internal/server/etcdapi",
 
@@ -287,6 +289,11 @@ var bugs = []bug{
 		"lock-writes-too-late", "protocol/ttl/memo.go",
 		"issue.Txn.Else = []kv.Op{noSuchLease}",
 		"issue.Txn.Else = nil",
+	},
+	{
+		"ttl-trusts-the-unsound", "protocol/ttl/repair.go",
+		"case p.partial && listed:",
+		"case !p.partial && listed:",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
