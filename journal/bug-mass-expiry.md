@@ -12,9 +12,8 @@ Other leases still wait in that queue.
 **Cost.** The keys of several leases may go at one revision. A batch fails if the group of any of its keys is down, and its leases are then tried singly. That is why there are no batches without a backlog.
 
 **Beside a group that is down.** A model testing this let 1,800 leases with keys there lapse beside 200 others, which ended 33 s late. The former took every worker, for 8 s at a time.
-Once a group has failed, no batch now waits for it, and only half of a reaper's workers do (`ttl/outage.go`).
+At first, only half of a reaper's workers waited for a group that had failed. The others still waited 9 s, for that first failure.
+Now a transaction counts as stuck after a second in which none has succeeded on its groups. Its worker is replaced, and no other is tried there until it has ended (`ttl/outage.go`).
+Its groups are taken to be those of its first and last keys.
 
-**Still open.** The others wait for that first failure, which takes about 8 s: `ttl.TestLeasesWithKeysInAFailedGroupHoldUpNoOthers`, which is marked as failing.
-A failure is put down to a group only if the transaction had clients' keys in no other.
-
-**Tests.** `ttl.TestLeasesThatLapseTogetherShareWrites` and `ttl.TestLeasesWithKeysInAFailedGroupHoldUpOthersOnlyOnce`.
+**Tests.** `ttl.TestLeasesThatLapseTogetherShareWrites`, and `ttl.TestLeasesWithKeysInAFailedGroupHoldUpNoOthers`, which failed before.

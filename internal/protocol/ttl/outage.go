@@ -4,77 +4,99 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
-// maxStuck bounds the workers of a reaper that begin to wait for one group that has failed. Each may wait for seconds.
-const maxStuck = maxWorkers / 2
+// A transaction on a group that is down takes seconds to fail. It counts as stuck once it has waited stuckAfter with no other
+// succeeding on its groups. Its worker is then replaced, and no other is tried on those groups until it has ended.
+const stuckAfter = time.Second
 
-// errPassedOver means that a transaction was not tried, because enough others wait for one of its groups.
-var errPassedOver = errors.New("a group of the lease's keys has just failed")
+// errPassedOver means that a transaction was not tried, because another is stuck on its groups.
+var errPassedOver = errors.New("a group of the lease's keys seems to be down")
 
-// A waryStore keeps most of a reaper's workers free for leases whose keys can be deleted.
+// attempts are the transactions on clients' keys that a reaper's workers are waiting for.
+type attempts struct {
+	mu  sync.Mutex
+	all []*attempt
+}
+
+type attempt struct {
+	ends    [2]string    // its first key of clients, and its last
+	groups  [2]keys.Span // of those; looked up only once it is slow
+	since   clock.Instant
+	stuck   bool
+	replace func() // its worker; it may be called again
+}
+
+func (a *attempt) within(touched keys.Set) bool {
+	return touched.Touches(a.groups[0]) && touched.Touches(a.groups[1])
+}
+
+// A waryStore is a worker's. It keeps the others free for leases whose keys can be deleted.
 type waryStore struct {
-	Store
-	*outageList
-	most int // it joins no outage for which so many wait
-}
-
-// An outageList is what a reaper's workers know of groups that fail.
-type outageList struct {
-	mu      sync.Mutex
-	outages []*outage
-}
-
-// An outage is a group's keys of clients, from when a transaction on those fails until one succeeds.
-type outage struct {
-	span    keys.Span
-	waiting int
+	Node
+	*attempts
+	replace func()
 }
 
 func (s waryStore) Do(t *kv.Txn) (kv.Result, error) {
 	touched := t.Footprint().All.Within(keys.Clients)
-	met, ok := s.begin(touched)
-	if !ok {
+	if len(touched) == 0 {
+		return s.Node.Do(t)
+	}
+	mine := &attempt{ends: [2]string{touched[0].Start, touched[len(touched)-1].Start}, since: s.Now(), replace: s.replace}
+	if !s.begin(mine, touched) {
 		return kv.Result{}, errPassedOver
 	}
-	result, err := s.Store.Do(t)
-	var failed keys.Span
-	if len(touched) > 0 && (errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrUnknown)) {
-		if group := s.Group(touched[0].Start); group.Covers(touched.Bounds()) { // or else any of several may be to blame
-			failed = group
+	result, err := s.Node.Do(t)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.all = slices.DeleteFunc(s.all, func(a *attempt) bool { return a == mine })
+	for _, a := range s.all {
+		if err == nil && a.within(touched) {
+			a.since = s.Now()
 		}
 	}
-	s.end(met, err == nil, failed)
 	return result, err
 }
 
-// begin counts a transaction in the outages of its keys, unless one of those is full.
-func (s waryStore) begin(touched keys.Set) (met []*outage, ok bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	met = slices.DeleteFunc(slices.Clone(s.outages), func(o *outage) bool { return !touched.Touches(o.span) })
-	if slices.ContainsFunc(met, func(o *outage) bool { return o.waiting >= s.most }) {
-		return nil, false
+func (l *attempts) begin(mine *attempt, touched keys.Set) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.ContainsFunc(l.all, func(a *attempt) bool { return a.stuck && a.within(touched) }) {
+		return false
 	}
-	for _, o := range met {
-		o.waiting++
-	}
-	return met, true
+	l.all = append(l.all, mine)
+	return true
 }
 
-func (s waryStore) end(met []*outage, succeeded bool, failed keys.Span) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, o := range met {
-		o.waiting--
+// review finds the attempts that have become stuck.
+func (l *attempts) review(n Node) {
+	l.mu.Lock()
+	now := n.Now()
+	slow := slices.DeleteFunc(slices.Clone(l.all), func(a *attempt) bool { return a.stuck || now.Sub(a.since) < stuckAfter/2 })
+	l.mu.Unlock()
+	var group keys.Span // most have the same
+	var stuck []*attempt
+	for _, a := range slow {
+		var groups [2]keys.Span
+		for i, key := range a.ends {
+			if !group.Contains(key) {
+				group = n.Group(key)
+			}
+			groups[i] = group
+		}
+		l.mu.Lock()
+		if a.groups, a.stuck = groups, now.Sub(a.since) >= stuckAfter; a.stuck {
+			stuck = append(stuck, a)
+		}
+		l.mu.Unlock()
 	}
-	if succeeded {
-		s.outages = slices.DeleteFunc(s.outages, func(o *outage) bool { return slices.Contains(met, o) })
-	}
-	if !failed.Empty() && !slices.ContainsFunc(s.outages, func(o *outage) bool { return o.span == failed }) {
-		s.outages = append(s.outages, &outage{span: failed})
+	for _, a := range stuck {
+		a.replace()
 	}
 }

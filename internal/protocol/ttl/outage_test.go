@@ -8,7 +8,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 var downKeys = keys.Prefix(keys.User("eu/"))
@@ -56,8 +55,5 @@ func TestLeasesWithKeysInAFailedGroupHoldUpOthersOnlyOnce(t *testing.T) {
 }
 
 func TestLeasesWithKeysInAFailedGroupHoldUpNoOthers(t *testing.T) {
-	if knownbug.Fails(t, "bug-mass-expiry.md", "keys, want 0") {
-		return
-	}
 	lapseInAnOutage(t, 6*time.Second)
 }

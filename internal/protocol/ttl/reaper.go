@@ -62,7 +62,7 @@ type reaper struct {
 	duty  duty
 	span  keys.Span
 	cuts  *cuts
-	down  outageList
+	busy  attempts
 	ended atomic.Bool
 
 	mu     sync.Mutex
@@ -250,6 +250,7 @@ func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
 func (c *crew) dispatch() {
 	for c.Sleep(pollEvery) {
 		for _, r := range c.all() {
+			r.busy.review(r)
 			r.staff(&r.toSeal)
 			r.staff(&r.toFinish)
 			r.staff(&r.toRetry)
@@ -270,8 +271,9 @@ func (r *reaper) staff(q *queue) {
 			return
 		}
 		r.Go(func() {
-			err := r.work(jobs)
-			if r.release(q, jobs); err == nil || err == errPassedOver {
+			release := sync.OnceFunc(func() { r.release(q, jobs) })
+			err := work(waryStore{r.Node, &r.busy, release}, jobs)
+			if release(); err == nil || err == errPassedOver {
 				r.staff(q)
 			}
 		})
@@ -279,7 +281,7 @@ func (r *reaper) staff(q *queue) {
 }
 
 // work takes each of some leases one step towards its end.
-func (r *reaper) work(jobs []job) error {
+func work(s Store, jobs []job) error {
 	var seals []kv.Op
 	var sealed []int64
 	for _, j := range jobs {
@@ -289,12 +291,12 @@ func (r *reaper) work(jobs []job) error {
 			sealed = append(sealed, w.id)
 		}
 	}
-	err := doAll(r, seals)
+	err := doAll(s, seals)
 	if len(sealed) > 1 && err == nil {
-		sealed, err = finishSmall(waryStore{r, &r.down, 0}, sealed) // all its leases would wait
+		sealed, err = finishSmall(s, sealed)
 	}
 	for i := 0; i < len(sealed) && err == nil; i++ {
-		_, err = Finish(waryStore{r, &r.down, maxStuck}, sealed[i])
+		_, err = Finish(s, sealed[i])
 	}
 	return err
 }
