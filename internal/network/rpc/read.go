@@ -17,6 +17,8 @@ const (
 	// Go has no priorities: after every time slice the node's loops wait for all the goroutines that are ready to run.
 	// So whoever has started or woken this many gives way.
 	mostReady = 32
+	// The connections that have vital calls share so many full reads between their pauses.
+	vitalReads = 128
 	// A client is dismissed once more than pingStrikes of its pings have each come within pingGap of the last, with
 	// nothing answered in between. These are etcd's limits.
 	pingGap, pingStrikes = 5 * time.Second, 2
@@ -40,6 +42,7 @@ type reader struct {
 	frames       *http2.Framer
 	buffer, rest []byte // rest has been read from the socket, and not yet by frames
 	filled       bool   // the last read filled the buffer
+	unpaused     int64  // how many have, since the last pause
 	consumed     uint32 // of the connection's window, and not yet given back
 	woken        int
 	pingedAt     time.Time
@@ -82,7 +85,7 @@ func (r *reader) Read(p []byte) (int, error) {
 		if r.filled && len(r.buffer) < mostRead {
 			r.buffer = make([]byte, 2*len(r.buffer))
 		} else if r.filled {
-			runtime.Gosched() // or a client that never pauses would keep the processor for a whole time slice
+			r.pause()
 		}
 		n, err := r.socket.Read(r.buffer)
 		if n == 0 {
@@ -94,6 +97,23 @@ func (r *reader) Read(p []byte) (int, error) {
 	n := copy(p, r.rest)
 	r.rest = r.rest[n:]
 	return n, nil
+}
+
+// pause follows a read that filled the buffer, or a client that never pauses would keep the processor for a whole time slice.
+// But a client sends in order, so a vital call's next message is behind all that is left unread. Those requests had better
+// wait here, or be refused, so their reader pauses less often.
+func (r *reader) pause() {
+	r.mu.Lock()
+	vital := r.vital > 0
+	r.mu.Unlock()
+	if r.unpaused++; vital && r.unpaused*(1+r.server.paused.Load()) < vitalReads {
+		return
+	}
+	if r.unpaused = 0; vital {
+		r.server.paused.Add(1)
+		defer r.server.paused.Add(-1)
+	}
+	runtime.Gosched()
 }
 
 const errProtocol = http2.ConnectionError(http2.ErrCodeProtocol)

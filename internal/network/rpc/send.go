@@ -115,8 +115,13 @@ func (s *Stream) keep(message []byte, sent func()) {
 
 // enqueue gives the stream a turn to send, if it has something and may.
 func (s *Stream) enqueue() {
-	if !s.queued && len(s.unsent) > 0 && s.window() > 0 {
-		s.queued, s.conn.ready = true, append(s.conn.ready, s)
+	if s.queued || len(s.unsent) == 0 || s.window() <= 0 {
+		return
+	}
+	if s.queued = true; s.spared() {
+		s.conn.ready = slices.Insert(s.conn.ready, 0, s)
+	} else {
+		s.conn.ready = append(s.conn.ready, s)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -33,7 +34,7 @@ type Config struct {
 	// NoRoom returns the error for a call that is ended because its connection holds too much.
 	NoRoom func(method string) error
 	// Vital names the methods that must work however much a connection's other calls hold. A few small calls of those are
-	// neither offered to Session.Admit nor shed.
+	// neither offered to Session.Admit nor shed, and pass the others' messages.
 	Vital []string
 }
 
@@ -78,6 +79,7 @@ type Server struct {
 	services  map[string]grpc.ServiceInfo
 	inflating chan struct{} // has a token for each request that is being inflated
 	readers   sync.WaitGroup
+	paused    atomic.Int64 // those of them that have vital calls, and are giving way
 
 	mu        sync.Mutex
 	listeners []net.Listener
