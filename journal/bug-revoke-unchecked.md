@@ -14,15 +14,17 @@ The check reads only those ranges too. Before, each put read the lease's whole i
 **What else was considered.** Comparing the whole index is simpler, but any steady stream of permitted puts would then starve a revocation, and each other.
 A renewal needs no condition, since it can be ordered before the put. `LeaseTimeToLive` checks each key as it lists it, and `LeaseLeases` shows no key.
 
-**Cost.** An index row is longer by its key, up to 256 bytes. Confined keys, and those that an earlier release attaches, still have hashed rows. A restricted user's revocation compares all of those that lack its mark,
-so it gets `too many requests` if they change during eight attempts in a row, and is refused beyond about 100,000 of them. A put checks them but does not compare them, as it deletes nothing.
+**Cost.** An index row is longer by its key, up to 256 bytes. Confined keys, and those that an earlier release attaches, still have hashed rows. A restricted user's revocation compares all of those,
+and is refused beyond about 100,000 of them. A put checks them but does not compare them, as it deletes nothing.
 When a policy confines a key that is attached already, the deletion of its old row names it once more, in sites that had logged it before.
 
 **What the fix broke.** A model testing it found that a user's own puts of confined keys starved its revocations, and that with 80 writable ranges its own puts failed each other.
-A restricted user now marks a row with a hash of its rights, if the key is confined or beyond its first 32 ranges. A user with the same rights neither reads nor compares those rows.
-Comparing more ranges was tried first. With 64 or 80, some of 16 concurrent puts still got `too many requests`. With 80 that was traced to a refusal for overload.
+A restricted user then marked such rows with a hash of its rights, and left those out. Puts by a user with other rights still starved it.
 
-**Still open.** Such puts by a user with other rights can still starve a revocation: `ttl.TestAnAllowedConfinedKeyOfAnotherUserEndsNoClearance`, which is marked as failing.
-If the keys are beyond the first 32 ranges of either user, they can fail a put with that lease too.
+**The fix for that.** A call whose write has failed once takes a *turn*: a row that makes others' puts with that lease wait (`ttl/turn.go`). Its next attempt meets a still index, whoever the writers are. The marks are gone.
+Safety still rests on the comparison alone, so a put that has waited 3 s ends the turn, and a node of an earlier release may ignore it. A write leaves out up to 256 ranges by name, so turns are rare.
+Comparing the forbidden keys themselves would be exact, but is refused beyond 100,000 keys in a group. Sealing first cannot be undone.
 
-**Tests.** `etcdapi.TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`, `etcdapi.TestAUserWithManyRangesIsNotFailedByItsOwnPuts`, and `ttl/vet_test.go`.
+Under Auth a put with a lease compares one more row. It can wait for about two writes of a call that has a turn.
+
+**Tests.** `etcdapi.TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`, `etcdapi.TestAUserWithManyRangesIsNotFailedByItsOwnPuts`, `etcdapi/clearance_test.go` and `ttl/vet_test.go`.

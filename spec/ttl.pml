@@ -17,6 +17,7 @@ mtype = {
 	mark_covers_timer,  /* or from a stored mark whose revision is not below the timer's. */
 	seal_names_timer,   /* It seals the lease only if the timer is still that version. */
 	seal_names_index,   /* A user who may not write key 1 seals it only if that key's index row is as it was at the check. */
+	attach_awaits_turn, /* No key is attached during that user's turn, so it cannot be starved. Anybody may end the turn. */
 	seal_before_index,  /* The index is read only once the lease is sealed, */
 	finish_names_grant, /* and is deleted only if the lease is still the same one, */
 	delete_if_attached, /* with just those of its keys that are still attached. */
@@ -28,6 +29,7 @@ mtype = {
 /* The store. A header or timer is its revision, or 0. The index and the attached keys are sets. */
 byte revision, header, timer, index, attached;
 bool gate, rewritten; /* the latter of key 1's index row, since the revoker's check */
+bool turn;
 byte mark, mark_age;
 
 /* The client: the ticks for which it may rely on its lease. */
@@ -42,7 +44,7 @@ active proctype Time() {
 	od
 }
 
-inline attach(key) { d_step { (keeps(attach_needs_gate) -> gate : header); attached = attached | only(key); index = index | only(key); rewritten = rewritten || key } }
+inline attach(key) { d_step { (keeps(attach_needs_gate) -> gate : header) && implies(keeps(attach_awaits_turn), !turn); attached = attached | only(key); index = index | only(key); rewritten = rewritten || key } }
 
 active proctype Client() {
 end:
@@ -51,6 +53,7 @@ end:
 	:: d_step { revision < WRITES && (keeps(renew_needs_timer) -> timer : header); revision++; timer = revision; promised = TTL }
 	:: attach(0)
 	:: attach(1)
+	:: d_step { turn; turn = false }
 	:: d_step { attached = attached & only(1) }           /* a put with no lease */
 	:: d_step { header; promised = 0; gate = false; timer = 0 } /* a revocation, which anybody may finish */
 	:: d_step { (keeps(finish_before_tell) -> !header : !gate); assert(!attached) } /* "lease not found" */
@@ -60,8 +63,13 @@ end:
 active proctype Revoker() {
 end:
 	do
-	:: d_step { !has(attached, 1); rewritten = false };
+	:: if
+	   :: d_step { !has(attached, 1); rewritten = false }
+	   :: d_step { !has(attached, 1); rewritten = false; turn = true }
+	   fi;
 	   d_step {
+		assert(!turn || !rewritten);
+		turn = false;
 		if
 		:: header && implies(keeps(seal_names_index), !rewritten) -> assert(!has(attached, 1)); promised = 0; gate = false; timer = 0
 		:: else

@@ -18,11 +18,8 @@ import (
 //
 // The row of a single key is named by that key, after namedMark, so that the rows of a range of keys are together. A key of
 // over maxNameBytes ends in a hash there. Other rows are named by a hash alone, and so are all that earlier releases wrote.
-// A writer who may write only some keys puts its mark before that hash: see rights. Beyond its first ranges, the row of a single
-// key has afterNames, the mark and a hash in place of the key.
 const (
 	namedMark    = "\xff\xff\xff\xff\xff\xff\xff\xff"
-	afterNames   = "\xff"
 	maxNameBytes = 256
 )
 
@@ -47,14 +44,10 @@ func mustHide(policies policy.Table, key string) bool {
 }
 
 // indexPut returns the put of the index row for a key.
-func indexPut(s Store, id int64, key string) (kv.Op, error) { return rights{}.indexPut(s, id, key) }
-
-func (r rights) indexPut(s Store, id int64, key string) (kv.Op, error) {
+func indexPut(s Store, id int64, key string) (kv.Op, error) {
 	span, hash, policies := keys.Point(key), sha256.Sum256([]byte(key)), s.Membership().Policies
 	if !mustHide(policies, key) {
-		if mark := r.markOf(key); mark != "" && !r.first.Contains(key) {
-			key = afterNames + mark + string(hash[:16])
-		} else if len(key) > maxNameBytes {
+		if len(key) > maxNameBytes {
 			key = key[:maxNameBytes] + string(hash[:16])
 		}
 		return put(keys.Point(indexOf(id).Start+namedMark+key), codec.Marshal(&span)), nil
@@ -68,7 +61,7 @@ func (r rights) indexPut(s Store, id int64, key string) (kv.Op, error) {
 	value := codec.Marshal(&span)
 	name := sha256.Sum256(value)
 	name[0] ^= hash[0] % 16 // so that the puts of one group's confined keys do not all queue for one row
-	return put(keys.Point(indexOf(id).Start+r.markOf(key)+string(name[:16])), value), nil
+	return put(keys.Point(indexOf(id).Start+string(name[:16])), value), nil
 }
 
 // Named returns the leases that the puts of t name, in any branch.
@@ -88,26 +81,23 @@ func Named(t *kv.Txn) (ids []int64) {
 
 // Attaching returns a copy of a client's transaction in which each put that names a lease also writes its index row,
 // or fails the transaction with kv.ErrNoSuchLease. Pass its result to Unwrap.
-func Attaching(s Store, t *kv.Txn) (*kv.Txn, error) { return Clearance{}.Attaching(s, t) }
-
-// Attaching is the function of that name, for the caller who has been cleared.
-func (c Clearance) Attaching(s Store, t *kv.Txn) (_ *kv.Txn, err error) {
+func Attaching(s Store, t *kv.Txn) (_ *kv.Txn, err error) {
 	copied := *t
 	copied.Then, copied.Else = slices.Clone(t.Then), slices.Clone(t.Else)
 	for _, branch := range [...][]kv.Op{copied.Then, copied.Else} {
 		for i := 0; i < len(branch) && err == nil; i++ {
 			if op := &branch[i]; op.Kind == kv.OpTxn {
-				op.Txn, err = c.Attaching(s, op.Txn)
+				op.Txn, err = Attaching(s, op.Txn)
 			} else if op.Lease != 0 {
-				*op, err = attaching(s, *op, c.rights)
+				*op, err = attaching(s, *op)
 			}
 		}
 	}
 	return &copied, err
 }
 
-func attaching(s Store, put kv.Op, writer rights) (kv.Op, error) {
-	index, err := writer.indexPut(s, put.Lease, put.Span.Start)
+func attaching(s Store, put kv.Op) (kv.Op, error) {
+	index, err := indexPut(s, put.Lease, put.Span.Start)
 	check := when(exists(rowOf(put.Lease, gateRow)), index)
 	check.Txn.Else = []kv.Op{noSuchLease}
 	return kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{Then: []kv.Op{check, put}}}, err

@@ -1,57 +1,29 @@
 package ttl
 
 import (
-	"crypto/sha256"
 	"slices"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
 // Under Auth, whoever uses a lease needs a right to all its keys. Those are found by reads, so the write that follows must
 // fail if another key has been attached since. It compares the index rows of just the keys that the caller may not write,
-// so that other puts cannot starve it.
+// as far as their names tell. If other puts still fail it, the caller takes a Turn.
 
 // mostRanges bounds the ranges of named rows that a write leaves out, since each costs a comparison.
-const mostRanges = 32
-
-// rights are the keys that a caller may write. Its comparisons cannot leave out by name the row of a key that is confined,
-// or beyond its first ranges. So it gives such a row a mark, which tells whoever has the same rights to leave that out.
-type rights struct {
-	writable, first keys.Set
-	mark            string
-}
-
-func rightsTo(writable keys.Set) rights {
-	hash := sha256.Sum256(codec.Marshal(&writable))
-	return rights{writable, writable[:min(len(writable), mostRanges)], string(hash[:20])} // longer than a hashed row's name
-}
-
-func (r rights) markOf(key string) string {
-	if r.writable.Contains(key) {
-		return r.mark
-	}
-	return ""
-}
-
-// unmarked returns some rows, less those in which the mark follows their start.
-func (r rights) unmarked(rows keys.Span) keys.Set {
-	return keys.Set{rows}.Without(keys.Set{keys.Prefix(rows.Start + r.mark)})
-}
+const mostRanges = 256
 
 // A Clearance holds as long as some leases have gained no key that Vet would visit. The zero value always holds.
 type Clearance struct {
 	named  []kv.Compare // of the rows after namedMark
-	hashed []kv.Compare // of the others, which may stand for any key unless they have the caller's mark
-	rights rights
+	hashed []kv.Compare // of the others, which may stand for any key
 }
 
 // Vet is Keys for a caller who may write a set of keys, whose rows it passes over. wanted must accept no part of that set.
 func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (c Clearance, _ error) {
 	const leases = 256 // most have few keys, so one read has the indexes of many
-	c.rights = rightsTo(allowed)
-	others := namesOutside(c.rights.first)
+	others := namesOutside(allowed[:min(len(allowed), mostRanges)])
 	for some := range slices.Chunk(ids, leases) {
 		f := finder{Store: Snapshot(s), wanted: wanted, visit: visit}
 		var indexes []keys.Span
@@ -68,21 +40,14 @@ func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, vi
 				if long[i] {
 					rest = append(rest, rows)
 				}
-				return kv.Compare{Span: rows, Target: kv.TargetModified, Relation: kv.Less, Number: int64(rev) + 1}
+				return unchangedSince(rows, rev)
 			}
 			named := indexes[i].Start + namedMark
-			for _, rows := range c.rights.unmarked(keys.Span{Start: indexes[i].Start, End: named}).Without(keys.Set{memosOf(some[i])}) {
+			for _, rows := range (keys.Set{{Start: indexes[i].Start, End: named}}).Without(keys.Set{memosOf(some[i])}) {
 				c.hashed = append(c.hashed, unchanged(rows))
 			}
 			for _, names := range others {
 				c.named = append(c.named, unchanged(keys.Span{Start: named + names.Start, End: named + names.End}))
-			}
-			marked := keys.Set{{Start: named + afterNames, End: indexes[i].End}}
-			if len(allowed) > mostRanges {
-				marked = c.rights.unmarked(marked[0])
-			}
-			for _, rows := range marked {
-				c.named = append(c.named, unchanged(rows))
 			}
 		}
 		if err := f.searchAll(rest); err != nil {
@@ -90,6 +55,10 @@ func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, vi
 		}
 	}
 	return c, nil
+}
+
+func unchangedSince(rows keys.Span, rev kv.Revision) kv.Compare {
+	return kv.Compare{Span: rows, Target: kv.TargetModified, Relation: kv.Less, Number: int64(rev) + 1}
 }
 
 // namesOutside returns the names of the rows whose keys may be outside a set.
@@ -103,7 +72,7 @@ func namesOutside(allowed keys.Set) keys.Set {
 			inside = append(inside, span)
 		}
 	}
-	return keys.Set{keys.Clients}.Without(keys.NewSet(inside...))
+	return keys.Set{{Start: keys.Clients.Start, End: namedMark}}.Without(keys.NewSet(inside...))
 }
 
 // Guard makes what Attaching has returned fail with kv.ErrNoSuchLease unless the clearance holds. It leaves out the hashed

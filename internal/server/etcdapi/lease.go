@@ -29,9 +29,6 @@ type leaseService struct {
 // leaseStore returns the store for a request's work on leases, which waits in the lines of its own connection.
 func (s *service) leaseStore(ctx context.Context) ttl.Store { return s.opts.Leases.Store(named(ctx)) }
 
-// mostVettings bounds the attempts at a write whose leases keep gaining keys that must be checked.
-const mostVettings = 8
-
 // doubts returns a test for the spans to which the caller may lack a right, or nil if it has that right to every key. It fails
 // if the caller is not known.
 func (s *service) doubts(ctx context.Context, right func(keys.Span) auth.Right) (func(keys.Span) bool, error) {
@@ -75,25 +72,25 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, e
 	if len(ids) == 0 {
 		return s.write(ctx, txn)
 	}
-	for range mostVettings {
-		result, err := s.attach(ctx, txn, ids)
-		if !errors.Is(err, kv.ErrNoSuchLease) {
-			return result, err
+	var result kv.Result
+	err := s.writeCleared(ctx, ids, func(cleared ttl.Clearance, turn ttl.Turn) (err error) {
+		if !s.opts.Auth.Open() { // or else nobody takes turns
+			cleared = cleared.During(turn, ids)
+		}
+		if result, err = s.attach(ctx, txn, cleared); !errors.Is(err, kv.ErrNoSuchLease) {
+			return err
 		}
 		if ended, err := s.opts.Leases.Ended(named(ctx), ids); ended || err != nil {
-			return result, cmp.Or(err, kv.ErrNoSuchLease)
+			return cmp.Or(err, kv.ErrNoSuchLease)
 		}
-	}
-	return kv.Result{}, ttl.ErrUncleared
+		return ttl.ErrUncleared
+	})
+	return result, err
 }
 
-// attach fails with kv.ErrNoSuchLease if a lease takes no more keys, or has gained one that must be checked.
-func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64) (result kv.Result, err error) {
-	cleared, err := s.vet(ctx, s.leaseStore(ctx), ids...)
-	if err != nil {
-		return result, err
-	}
-	attaching, err := cleared.Attaching(s.leaseStore(ctx), txn)
+// attach fails with kv.ErrNoSuchLease if a lease takes no more keys, or the clearance no longer holds.
+func (s *service) attach(ctx context.Context, txn *kv.Txn, cleared ttl.Clearance) (result kv.Result, err error) {
+	attaching, err := ttl.Attaching(s.leaseStore(ctx), txn)
 	if err != nil {
 		return result, err
 	}
@@ -122,18 +119,15 @@ func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest
 	if err := s.opts.Leases.AwaitRepair(named(ctx), r.ID); err != nil {
 		return nil, readError(err)
 	}
-	for range mostVettings {
-		cleared, err := s.vet(ctx, s.leaseStore(ctx), r.ID)
-		if err != nil {
-			return nil, readError(err)
-		}
-		if rev, err := cleared.Revoke(s.leaseStore(ctx), r.ID); err == nil {
-			return &pb.LeaseRevokeResponse{Header: s.header(rev)}, nil
-		} else if !errors.Is(err, ttl.ErrUncleared) {
-			return nil, writeError(err)
-		}
+	var rev kv.Revision
+	err := s.writeCleared(ctx, []int64{r.ID}, func(cleared ttl.Clearance, _ ttl.Turn) (err error) {
+		rev, err = cleared.Revoke(s.leaseStore(ctx), r.ID)
+		return err
+	})
+	if err != nil {
+		return nil, writeError(err)
 	}
-	return nil, writeError(ttl.ErrUncleared)
+	return &pb.LeaseRevokeResponse{Header: s.header(rev)}, nil
 }
 
 func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
