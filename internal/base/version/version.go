@@ -25,12 +25,14 @@ const (
 	Rolling Version = 10
 	// Pledges lets a reader's pledge stand in for its acknowledgement. CHANGELOG.md lists all that waits for it.
 	Pledges Version = 11
+	// Safeguards has the formats and rules that fixes to restarts, restores and leases need. CHANGELOG.md lists them.
+	Safeguards Version = 12
 )
 
 // This build runs in a cluster whose active version is from Oldest to Latest.
 const (
 	Oldest = Rolling
-	Latest = Pledges
+	Latest = Safeguards
 )
 
 // diskOffset is how far the numbers of disk formats are behind those of wire formats.
