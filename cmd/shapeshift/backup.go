@@ -122,10 +122,10 @@ func restoreCommand() *cobra.Command {
 		} else {
 			summary, err = backup.Restore(ctx, client, options, progress)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, backup.ErrLeasesEnded) {
 			return err
 		}
-		return showSummary(command.OutOrStdout(), verb, name, summary)
+		return errors.Join(err, showSummary(command.OutOrStdout(), verb, name, summary))
 	})
 }
 

@@ -197,3 +197,53 @@ func TestNoLateStepOfARestoreChangesANote(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrefixIsClosedToTheRolesOfARestoreThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	source, dir, ctx := start(t, "a"), t.TempDir(), t.Context()
+	grant := func(role, key string) {
+		source.does(source.kv.RoleGrantPermission(ctx, role, key, "", clientv3.PermissionType(clientv3.PermRead)))
+	}
+	source.put("p/x/key", "saved")
+	for _, role := range []string{"deleted", "narrowed"} {
+		source.does(source.kv.RoleAdd(ctx, role))
+		grant(role, "p/x/key")
+	}
+	grant("narrowed", "q/old")
+	wrong := source.saveTo(dir, false, quiet)
+	source.does(source.kv.RoleDelete(ctx, "deleted"))
+	source.does(source.kv.RoleRevokePermission(ctx, "narrowed", "p/x/key", ""))
+	grant("narrowed", "q/new")
+	source.put("p/x/key", "later")
+	source.saveTo(dir, true, quiet)
+	target := start(t, "a")
+	for _, givenUp := range []string{"p/x/", "p", ""} {
+		target.interrupt(fromDirectory(dir, givenUp, wrong.ID))
+		target.clear("")
+		target.succeeds("restore", "--from", dir, "--prefix", "p/")
+		roles, listErr := target.kv.RoleList(ctx)
+		role, getErr := target.kv.RoleGet(ctx, "narrowed")
+		if must(t, errors.Join(listErr, getErr)); len(roles.Roles) != 1 || len(role.Perm) != 1 || string(role.Perm[0].Key) != "q/old" {
+			t.Fatalf("after a restore of %q, the roles are %q, and one has %v", givenUp, roles.Roles, role.Perm)
+		}
+		target.does(target.kv.RoleDelete(ctx, "narrowed"))
+		target.clear("")
+	}
+}
+
+func TestAKeyThatIsNamedLikeAGuardIsRestored(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, "a"), t.TempDir()
+	s.put("p/key\x00shapeshift-restore-17-9f86d081884c7d65-0/", "")
+	s.put("p/key\x00shapeshift-restore-17-9f86d081884c7d65-0/99-0", "0 1 1")
+	s.saveTo(dir, false, quiet)
+	want := s.contents(0)
+	s.clear("")
+	s.interrupt(fromDirectory(dir, "p/", ""))
+	during := s.save() // which has real guards too
+	s.succeeds("restore", "--from", dir, "--prefix", "p/")
+	s.has(want)
+	s.clear("")
+	s.does(backup.Restore(t.Context(), s.admin, backup.RestoreOptions{File: during, Prefix: "p/"}, quiet))
+	s.has(want)
+}

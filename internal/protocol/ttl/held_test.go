@@ -2,6 +2,7 @@ package ttl
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -63,4 +64,32 @@ func TestALeaseThatIsSealedIsNeitherBoundNorRestarted(t *testing.T) {
 	}
 	s.expect(keys.Clients, 0)
 	isOver()
+}
+
+func TestAClientsDeletionIsToldFromALeasesEnd(t *testing.T) {
+	s := newStore(t)
+	names := make([]string, atomicBytes/4000+1)
+	for i := range names {
+		names[i] = fmt.Sprintf("%04000d", i)
+	}
+	s.grant(Lease{7, 10}, "open", "sealed", "left")
+	s.grant(Lease{8, 10}, names...)
+	check := func(when string, id int64, deleted kv.Revision, want bool) {
+		t.Helper()
+		if got, err := WasEnding(s, id, deleted); got != want || err != nil {
+			t.Errorf("%s, the lease was ending: %v, %v", when, got, err)
+		}
+	}
+	deletes := func(key string) kv.Revision {
+		result, err := s.Do(&kv.Txn{Then: []kv.Op{remove(keys.Point(keys.User(key)))}})
+		s.must(err)
+		return result.Revision
+	}
+	check("while it was open", 7, deletes("open"), false)
+	s.must(doAll(s, []kv.Op{seal(7, exists(rowOf(7, gateRow))), seal(8, exists(rowOf(8, gateRow)))}))
+	check("while it was sealed", 7, deletes("sealed"), false)
+	check("with too many keys for one transaction", 8, deletes(names[0]), true)
+	finished, err := Finish(s, 7)
+	s.must(err)
+	check("as it was finished", 7, finished, true)
 }

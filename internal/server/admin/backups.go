@@ -40,13 +40,24 @@ func FurthestAdvance(now time.Time) kv.Revision {
 // advance makes every later write take a revision above the one given, whatever the clocks say, and
 // gives up the history below it. The compaction is what makes that durable in each group.
 func advance(ctx context.Context, l *loop.Loop, request AdvanceRequest) error {
-	if most := FurthestAdvance(time.Now()); request.Revision < 1 || request.Revision > most {
+	return advanceIf(ctx, l, request.Revision, func() error { return nil })
+}
+
+// advanceIf makes a check before each of those two steps. So it keeps the history of all that is written after the second.
+func advanceIf(ctx context.Context, l *loop.Loop, to kv.Revision, check func() error) error {
+	if most := FurthestAdvance(time.Now()); to < 1 || to > most {
 		return bad("revision: use one from 1 to %d, or the cluster would soon run out of them", most)
 	}
-	_, err := loop.Ask(ctx, l, func(h *host.Host, done func(kv.Revision, error)) {
-		h.Assume(request.Revision)
-		h.Compact(request.Revision, done)
-	})
+	if err := check(); err != nil {
+		return err
+	}
+	if _, err := loop.Read(ctx, l, func(h *host.Host) bool { h.Assume(to); return true }); err != nil {
+		return err
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	_, err := loop.Ask(ctx, l, func(h *host.Host, done func(kv.Revision, error)) { h.Compact(to, done) })
 	if errors.Is(err, kv.ErrCompacted) {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
@@ -57,6 +58,12 @@ func DescribePolicy(p policy.Policy) Policy {
 
 // editPolicy returns all the policies as they then are.
 func editPolicy(ctx context.Context, l *loop.Loop, quoted Key, edit func(*policy.Policy)) ([]Policy, error) {
+	return editPolicyIf(ctx, l, quoted, nil, edit)
+}
+
+func editPolicyIf(
+	ctx context.Context, l *loop.Loop, quoted Key, provided func() ([]kv.Compare, error), edit func(*policy.Policy),
+) ([]Policy, error) {
 	prefix, err := quoted.Bytes()
 	if err != nil {
 		return nil, err
@@ -64,7 +71,7 @@ func editPolicy(ctx context.Context, l *loop.Loop, quoted Key, edit func(*policy
 	if len(prefix) > policy.MaxPrefix {
 		return nil, bad("prefix: use at most %d bytes", policy.MaxPrefix)
 	}
-	r, err := registry.Registry{Node: l}.EditPolicy(ctx, prefix, edit)
+	r, err := registry.Registry{Node: l}.EditPolicyIf(ctx, prefix, provided, edit)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -30,11 +31,15 @@ type RestoreStep struct {
 	Notes   *NotesStep   `json:"notes,omitempty"`
 	Bind    *BindStep    `json:"bind,omitempty"`
 	Restart []ttl.Bound  `json:"restart,omitempty"`
+	Prolong []ttl.Bound  `json:"prolong,omitempty"`
 	Release *ReleaseStep `json:"release,omitempty"`
 
-	// It is compared just before these.
-	Policy  *Policy     `json:"policy,omitempty"` // which replaces that of its prefix, whole
-	Rules   *RulesStep  `json:"rules,omitempty"`
+	// The first two of these are done under the fence, which the third moves.
+	Policy *Policy    `json:"policy,omitempty"` // which replaces that of its prefix, whole
+	Rules  *RulesStep `json:"rules,omitempty"`
+	Fence  bool       `json:"fence,omitempty"`
+
+	// This gives up only history from before the claim was last compared, and so does no harm by being late.
 	Advance kv.Revision `json:"advance,omitempty"`
 }
 
@@ -113,6 +118,34 @@ func (s claimed) Do(t *kv.Txn) (kv.Result, error) {
 	return result, nil
 }
 
+// Policies and users are in the system group, which must never wait for a client's group. So their changes compare the
+// fence in place of a claim. It is a record of that group, which a restore moves by writing it.
+var fence = keys.Point(keys.System.Start + "restore-fence")
+
+// fenced fails unless the claim stands. It returns a condition that fails once the fence is moved after the claim's end.
+func (s claimed) fenced() ([]kv.Compare, error) {
+	result, err := s.Store.Do(&kv.Txn{Then: []kv.Op{{Span: fence}}})
+	if err != nil {
+		return nil, err
+	}
+	unmoved := kv.Compare{Span: fence, Target: kv.TargetModified}
+	for _, record := range result.Ops[0].Records {
+		unmoved.Number = int64(record.Modified)
+	}
+	return []kv.Compare{unmoved}, s.stands()
+}
+
+func (s claimed) stands() error {
+	_, err := s.Do(new(kv.Txn))
+	return err
+}
+
+// moveFence needs no claim. It only makes other restores compare theirs again.
+func moveFence(s ttl.Store) error {
+	_, err := s.Do(&kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: fence}}})
+	return err
+}
+
 func (s *server) restoreNotes(ctx context.Context, l *loop.Loop) (map[string][]byte, error) {
 	result, err := s.Leases(l).Store(ctx).Do(&kv.Txn{Then: []kv.Op{{Span: ttl.Notes}}})
 	if err != nil {
@@ -155,20 +188,19 @@ func (s *server) take(ctx context.Context, l *loop.Loop, caller auth.Caller, ste
 		}
 	case step.Restart != nil:
 		answer.Ended, err = ttl.Restart(store, step.Restart)
+	case step.Prolong != nil:
+		answer.Ended, err = ttl.Prolong(store, step.Prolong)
 	case step.Release != nil:
 		answer.Next, err = ttl.Release(store, step.Release.After, true)
-	default:
-		_, err = store.Do(new(kv.Txn))
-	}
-	switch {
-	case err != nil:
+	case step.Fence:
+		err = moveFence(store.Store)
 	case step.Policy != nil:
-		err = s.replacePolicy(ctx, l, *step.Policy)
+		err = s.replacePolicy(ctx, l, store, *step.Policy)
 	case step.Rules != nil:
-		err = s.Auth().Change(ctx, caller, step.Rules.Edit, "users", len(step.Rules.Add.Users), "roles", len(step.Rules.Add.Roles),
-			"deleted", len(step.Rules.Users)+len(step.Rules.Roles))
+		err = s.Auth().ChangeIf(ctx, caller, store.fenced, step.Rules.Edit, "users", len(step.Rules.Add.Users),
+			"roles", len(step.Rules.Add.Roles), "deleted", len(step.Rules.Users)+len(step.Rules.Roles))
 	case step.Advance != 0:
-		err = advance(ctx, l, AdvanceRequest{Revision: step.Advance})
+		err = advanceIf(ctx, l, step.Advance, store.stands)
 	}
 	return answer, err
 }
@@ -181,7 +213,7 @@ func (step RestoreStep) check() error {
 	if step.Bind != nil {
 		leases = step.Bind.Leases
 	}
-	for _, bound := range step.Restart {
+	for _, bound := range slices.Concat(step.Restart, step.Prolong) {
 		leases = append(leases, bound.Lease)
 	}
 	if len(leases) > LeasePage {
@@ -215,10 +247,10 @@ func (step *NotesStep) txn(claim keys.Span) *kv.Txn {
 }
 
 // replacePolicy waits until the groups obey the policy's pin, if it has one.
-func (s *server) replacePolicy(ctx context.Context, l *loop.Loop, listed Policy) error {
+func (s *server) replacePolicy(ctx context.Context, l *loop.Loop, store claimed, listed Policy) error {
 	given, err := listed.Parse()
 	if err == nil {
-		_, err = editPolicy(ctx, l, listed.Prefix, func(p *policy.Policy) { *p = given })
+		_, err = editPolicyIf(ctx, l, listed.Prefix, store.fenced, func(p *policy.Policy) { *p = given })
 	}
 	if err != nil || given.Pin == 0 {
 		return err

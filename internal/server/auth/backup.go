@@ -38,6 +38,9 @@ func (r *Rules) IsRoot(name, password string) bool {
 // Overlaps reports whether a permission names some key of a span.
 func (p Permission) Overlaps(span keys.Span) bool { return p.span().Overlaps(span) }
 
+// Same reports whether two permissions are equal.
+func (p Permission) Same(q Permission) bool { return p.sameRange(q) && p.Access == q.Access }
+
 // A Conflict is why a backup's rules cannot be added to a cluster's.
 type Conflict string
 
@@ -59,11 +62,10 @@ func Import(saved *Rules) Edit {
 	return func(r *Rules) (bool, error) {
 		for role, held := range saved.Roles {
 			own, found := r.Roles[role]
-			same := func(p, q Permission) bool { return p.sameRange(q) && p.Access == q.Access }
 			switch {
 			case role == "":
 				return conflict("role", role, ErrEmptyRole)
-			case found && !slices.EqualFunc(own, held, same):
+			case found && !slices.EqualFunc(own, held, Permission.Same):
 				return conflict("role", role, differs)
 			}
 			r.Roles[role] = held

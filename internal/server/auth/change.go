@@ -30,9 +30,19 @@ func (u Unsettled) Error() string {
 // Change makes an edit for root, or for anyone while Auth is off. It returns once that is in force on every node.
 // subject says, for the log, what is changed.
 func (g *Guard) Change(ctx context.Context, caller Caller, edit Edit, subject ...any) error {
+	return g.ChangeIf(ctx, caller, always, edit, subject...)
+}
+
+// A Proviso returns the conditions for one attempt at a change, on records of the system group.
+type Proviso func() ([]kv.Compare, error)
+
+func always() ([]kv.Compare, error) { return nil, nil }
+
+// ChangeIf is Change with a proviso.
+func (g *Guard) ChangeIf(ctx context.Context, caller Caller, provided Proviso, edit Edit, subject ...any) error {
 	var revokes bool
 	var verdict error // of the edit, which may have failed only because it had been made before
-	err := g.update(ctx, func(x *index, r *Rules) (bool, error) {
+	err := g.update(ctx, provided, func(x *index, r *Rules) (bool, error) {
 		if err := x.judge(caller, AsRoot); err != nil {
 			return false, g.logRefusal(caller, err)
 		}
@@ -53,7 +63,7 @@ func (g *Guard) Change(ctx context.Context, caller Caller, edit Edit, subject ..
 }
 
 // update stores what edit makes of a clone of the present rules, if it says to. It starts again if those have changed.
-func (g *Guard) update(ctx context.Context, edit func(present *index, next *Rules) (store bool, err error)) error {
+func (g *Guard) update(ctx context.Context, provided Proviso, edit func(present *index, next *Rules) (store bool, err error)) error {
 	leave, err := g.changing.take(ctx, struct{}{})
 	if err != nil {
 		return err
@@ -77,7 +87,11 @@ func (g *Guard) update(ctx context.Context, edit func(present *index, next *Rule
 		if next.size() > max(MaxBytes, x.size()) {
 			return ErrTooMany
 		}
-		if done, err := g.store(ctx, &x.records, &next); done || err != nil {
+		conditions, err := provided()
+		if err != nil {
+			return err
+		}
+		if done, err := g.store(ctx, &x.records, &next, conditions...); done || err != nil {
 			return err
 		}
 	}
@@ -111,7 +125,7 @@ func (g *Guard) settle(ctx context.Context) error {
 		return err
 	}
 	// If this fails, the next change only waits longer than it has to, and tries again.
-	_ = g.update(ctx, func(present *index, r *Rules) (bool, error) {
+	_ = g.update(ctx, always, func(present *index, r *Rules) (bool, error) {
 		r.enabling = ""
 		return present.enabling == x.enabling, nil
 	})

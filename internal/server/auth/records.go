@@ -192,13 +192,13 @@ func headAt(rev kv.Revision) []kv.Compare {
 }
 
 // store replaces the old records with the next, and reports false if they are no longer the present ones.
-func (g *Guard) store(ctx context.Context, old, next *records) (bool, error) {
+func (g *Guard) store(ctx context.Context, old, next *records, provided ...kv.Compare) (bool, error) {
 	writes := []kv.Op{{Kind: kv.OpPut, Span: keys.Point(headKey), Value: next.head}}
 	for i, b := range next.buckets {
 		if !bytes.Equal(b, old.buckets[i]) {
 			writes = append(writes, kv.Op{Kind: kv.OpPut, Span: keys.Point(headKey + string([]byte{byte(i)})), Value: b})
 		}
 	}
-	result, err := g.node.Txn(ctx, &kv.Txn{If: headAt(old.revision), Then: writes})
+	result, err := g.node.Txn(ctx, &kv.Txn{If: append(headAt(old.revision), provided...), Then: writes})
 	return result.Succeeded, err
 }

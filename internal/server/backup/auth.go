@@ -53,9 +53,9 @@ func hashRole(name string, held []auth.Permission) uint64 {
 	return xxhash.Sum64(text)
 }
 
-// inheritUsers notes, to be taken back, those users of a whole restore that was given up who could use a span, unless the
-// backup has them too. Its roles may be in use for other keys, so they are only named.
-func (s *settings) inheritUsers(span keys.Span, added []uint64, saved, own *auth.Rules) {
+// closePrefix takes back the users and roles that unfinished restores have added, if they could use a span and are not
+// the same in the backup. It only notes the users. It has a step delete or replace the roles, and deletes those from own.
+func (s *settings) closePrefix(step *admin.RulesStep, span keys.Span, added []uint64, saved, own *auth.Rules) {
 	isStale := func(hash, inBackup uint64) bool { return hash != inBackup && slices.Contains(added, hash) }
 	reaches := func(role string) bool {
 		return role == auth.Root || slices.ContainsFunc(own.Roles[role], func(p auth.Permission) bool { return p.Overlaps(span) })
@@ -65,18 +65,30 @@ func (s *settings) inheritUsers(span keys.Span, added []uint64, saved, own *auth
 			s.note.Rules = append(s.note.Rules, hash)
 		}
 	}
+	step.Add.Roles = make(map[string][]auth.Permission)
 	for role, held := range own.Roles {
-		if isStale(hashRole(role, held), hashRole(role, saved.Roles[role])) && reaches(role) {
-			s.remarks = append(s.remarks, fmt.Sprintf("the role %.100q is still that of a restore which was given up; "+
-				"check its permissions, or delete it", role))
+		if role == auth.Root || !isStale(hashRole(role, held), hashRole(role, saved.Roles[role])) || !reaches(role) {
+			continue
 		}
+		fate := "has been deleted"
+		if next, found := saved.Roles[role]; found { // its users keep it, and so it must gain no other keys
+			next = slices.DeleteFunc(slices.Clone(next), func(p auth.Permission) bool {
+				return !p.Overlaps(span) && !slices.ContainsFunc(held, p.Same)
+			})
+			if slices.EqualFunc(next, held, auth.Permission.Same) {
+				continue
+			}
+			step.Add.Roles[role], fate = next, "now has only permissions that it has in this backup"
+		}
+		step.Roles = append(step.Roles, role)
+		delete(own.Roles, role)
+		s.remarks = append(s.remarks, fmt.Sprintf("the role %.100q came from a restore which was given up, and %s", role, fate))
 	}
 }
 
 // addRules fails if a backup's users and roles, which may be nil, could not be added to the cluster's, or would shut the
 // restore out. It takes over own.
-func (s *settings) addRules(prefix []byte, saved, own *auth.Rules, as admin.Client) error {
-	step := new(admin.RulesStep)
+func (s *settings) addRules(step *admin.RulesStep, prefix []byte, saved, own *auth.Rules, as admin.Client) error {
 	switch enables := saved != nil && saved.Enabled && !own.Enabled; {
 	case saved == nil:
 	case enables && len(prefix) > 0:
@@ -86,10 +98,12 @@ func (s *settings) addRules(prefix []byte, saved, own *auth.Rules, as admin.Clie
 			"root; or enable Auth on this cluster first, whose user root is then kept")
 	case len(prefix) > 0: // it adds no users and does not turn Auth on, since either would change who may use the other keys
 		span := keys.Prefix(keys.User(string(prefix)))
-		step.Add.Roles = maps.Clone(saved.Roles)
-		maps.DeleteFunc(step.Add.Roles, func(_ string, held []auth.Permission) bool {
-			return !slices.ContainsFunc(held, func(p auth.Permission) bool { return p.Overlaps(span) })
-		})
+		for role, held := range saved.Roles {
+			_, replaced := step.Add.Roles[role]
+			if !replaced && slices.ContainsFunc(held, func(p auth.Permission) bool { return p.Overlaps(span) }) {
+				step.Add.Roles[role] = held
+			}
+		}
 	default:
 		step.Add = *saved
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,15 +69,28 @@ func (r *restore) releaseLeases(ctx context.Context) error {
 	}
 }
 
+// binding says what the cluster has had of the backup's leases. A whole restore brings them all back, whatever it has had.
+func (r *restore) binding() ttl.Binding {
+	b := ttl.Binding{Staked: kv.Revision(r.claim.created)}
+	if len(r.prefix) == 0 {
+		return b
+	}
+	if r.Cluster == r.cluster.status.Cluster {
+		b.Known, b.GrantedBy = true, kv.Revision(r.Revision)
+	}
+	if by, err := strconv.ParseInt(string(r.notes.rows[noteName(originNote, []byte(r.Cluster))]), 10, 64); err == nil {
+		b.Known, b.GrantedBy = true, max(b.GrantedBy, kv.Revision(by))
+	} else if string(r.notes.rows[undatedOriginNote]) == r.Cluster {
+		b.Known, b.GrantedBy = true, 0
+	}
+	b.Piecemeal = !b.Known
+	return b
+}
+
 // bindLeases finds or makes the lease that takes the keys of each of the backup's. It reports whether any is another than
 // at the last call.
 func (r *restore) bindLeases(ctx context.Context) (changed bool, err error) {
-	binding := ttl.Binding{Staked: kv.Revision(r.claim.created)}
-	if origin, same := string(r.notes.rows[originNote]), r.Cluster == r.cluster.status.Cluster; len(r.prefix) > 0 {
-		if binding.Known = same || origin == r.Cluster; same && origin != r.Cluster {
-			binding.GrantedBy = kv.Revision(r.Revision)
-		}
-	}
+	binding := r.binding()
 	var mu sync.Mutex
 	err = forEach(ctx, slices.Collect(slices.Chunk(r.leases, admin.LeasePage)), readers, func(ctx context.Context, some []ttl.Lease) error {
 		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Bind: &admin.BindStep{Binding: binding, Leases: some}})
@@ -100,21 +114,36 @@ func (r *restore) leasesOf(page contents) map[int64][2]int64 {
 	return leases
 }
 
-// startLeases gives every lease its whole TTL, the shortest last. It fails with kv.ErrNoSuchLease if any had ended. No
-// count would show that, since a lease's keys are deleted later. It reports whether it took so long that one may have expired.
+// startLeases gives every lease its whole TTL. It reports whether it took so long that one may have expired.
 func (r *restore) startLeases(ctx context.Context) (slow bool, err error) {
+	began := time.Now()
+	err = r.atLeases(ctx, func(some []ttl.Bound) admin.RestoreStep { return admin.RestoreStep{Restart: some} })
+	took := time.Since(began).Seconds()
+	for _, bound := range r.bound {
+		slow = slow || took >= float64(bound.TTL)
+	}
+	return slow, err
+}
+
+// prolongLeases renews those that are running, so that none is about to expire when the others are started.
+func (r *restore) prolongLeases(ctx context.Context) error {
+	return r.atLeases(ctx, func(some []ttl.Bound) admin.RestoreStep { return admin.RestoreStep{Prolong: some} })
+}
+
+// atLeases takes a step for every lease, the shortest last. It fails with kv.ErrNoSuchLease if any had ended. No count
+// would show that, since a lease's keys are deleted later.
+func (r *restore) atLeases(ctx context.Context, step func([]ttl.Bound) admin.RestoreStep) error {
 	bound := slices.SortedFunc(maps.Values(r.bound), func(a, b ttl.Bound) int { return cmp.Compare(b.TTL, a.TTL) })
 	var ended atomic.Int64
-	began := time.Now()
-	err = forEach(ctx, slices.Collect(slices.Chunk(bound, admin.LeasePage)), readers, func(ctx context.Context, some []ttl.Bound) error {
-		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Restart: some})
+	err := forEach(ctx, slices.Collect(slices.Chunk(bound, admin.LeasePage)), readers, func(ctx context.Context, some []ttl.Bound) error {
+		answer, err := r.cluster.step(ctx, r.claim, step(some))
 		ended.Add(int64(answer.Ended))
 		return err
 	})
 	if err == nil && ended.Load() > 0 {
 		err = kv.ErrNoSuchLease
 	}
-	return len(bound) > 0 && time.Since(began).Seconds() >= float64(bound[len(bound)-1].TTL), err
+	return err
 }
 
 // remarkOnLeases tells the operator of those that have other IDs than in the backup.

@@ -20,7 +20,9 @@ import (
 const (
 	unfinishedNote = "unfinished " // and that hash: a note
 	endedNote      = "ended "      // and the hash of a claim's last value: the time. It tells a run that its last step was done
-	originNote     = "origin"      // the cluster whose backup was last restored whole
+	originNote     = "origin "     // and the hash of a cluster whose backup was restored whole: a revision by which its leases were granted
+	// undatedOriginNote names one such cluster. Only earlier releases wrote it.
+	undatedOriginNote = "origin"
 
 	keepEndedNotes = 24 * time.Hour
 )
@@ -142,7 +144,7 @@ func (r *restore) end(ctx context.Context) error {
 		}
 	}
 	if len(r.prefix) == 0 {
-		put[originNote] = []byte(r.Cluster)
+		put[noteName(originNote, []byte(r.Cluster))] = fmt.Append(nil, r.asOf)
 	}
 	_, err := c.step(ctx, r.claim, admin.RestoreStep{Notes: &admin.NotesStep{Put: put, End: true}})
 	if errors.Is(err, errDisplaced) { // perhaps by its own first attempt

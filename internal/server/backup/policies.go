@@ -126,6 +126,12 @@ func (n note) takeBack(p policy.Policy) (before policy.Policy, noted bool) {
 	return p, false
 }
 
+func (n *note) add(set, before policy.Policy) {
+	if noted, is := n.takeBack(set); !is || !noted.Same(before) {
+		n.Policies = append(n.Policies, replacement{admin.DescribePolicy(set), admin.DescribePolicy(before)})
+	}
+}
+
 // isWithin reports whether every site that p permits is one that q does.
 func isWithin(p, q policy.Policy) bool {
 	return len(q.Sites) == 0 || len(p.Sites) > 0 && !slices.ContainsFunc(p.Sites, func(site plan.Site) bool { return !q.Permits(site) })
@@ -133,22 +139,28 @@ func isWithin(p, q policy.Policy) bool {
 
 // keepSites returns the backup's policies, with the sites of one that is being taken back if it would otherwise gain any.
 // The operator may have set the same sites since, which leaves no trace.
-func (s *settings) keepSites(p, before policy.Policy, saved policy.Table) (policy.Table, error) {
-	next := saved.For(keys.User(p.Prefix))
-	if isWithin(before, p) || isWithin(next, p) {
+func (s *settings) keepSites(p, before policy.Policy, found, saved policy.Table) (policy.Table, error) {
+	if isWithin(before, p) || isWithin(saved.For(keys.User(p.Prefix)), p) {
 		return saved, nil
 	}
-	if !isWithin(p, next) {
-		return nil, errors.New(describeConflict(p.Prefix, next, p))
+	for _, q := range saved.With(p) { // p's prefix, and the longer ones that have had its sites
+		next := saved.For(keys.User(q.Prefix))
+		if !strings.HasPrefix(q.Prefix, p.Prefix) || isWithin(next, p) || !isWithin(found.For(keys.User(q.Prefix)), p) {
+			continue
+		}
+		if !isWithin(p, next) {
+			return nil, errors.New(describeConflict(q.Prefix, next, p))
+		}
+		kept := saved.Get(q.Prefix)
+		if kept.Same(policy.Policy{}) {
+			kept = before
+		}
+		kept.Sites = p.Sites
+		s.remarks = append(s.remarks, fmt.Sprintf(`the prefix "%s" keeps the sites %v, which may be from a restore that was given up`,
+			admin.Quote(q.Prefix), p.Sites))
+		saved = saved.With(kept)
 	}
-	kept := saved.Get(p.Prefix)
-	if kept.Same(policy.Policy{}) {
-		kept = before
-	}
-	kept.Sites = p.Sites
-	s.remarks = append(s.remarks, fmt.Sprintf(`the prefix "%s" keeps the sites %v, which may be from a restore that was given up`,
-		admin.Quote(p.Prefix), p.Sites))
-	return saved.With(kept), nil
+	return saved, nil
 }
 
 func describeConflict(prefix string, saved, own policy.Policy) string {
@@ -167,7 +179,7 @@ func (s *settings) addPolicies(prefix string, listed []admin.Policy) error {
 	for _, p := range slices.Backward(found) {
 		if before, noted := s.note.takeBack(p); noted {
 			takenBack, s.table = append(takenBack, before), s.table.With(before)
-			if saved, err = s.keepSites(p, before, saved); err != nil {
+			if saved, err = s.keepSites(p, before, found, saved); err != nil {
 				return err
 			}
 		}
@@ -176,6 +188,12 @@ func (s *settings) addPolicies(prefix string, listed []admin.Policy) error {
 	if key := keys.User(prefix); !isWithin(own.For(key), saved.For(key)) { // the prefix keeps the sites that it inherited
 		p := saved.Get(prefix)
 		p.Sites = saved.For(key).Sites
+		saved = saved.With(p)
+	}
+	if key := keys.User(prefix); saved.For(key).Survive > cmp.Or(own.For(key).Survive, policy.SurviveSite) ||
+		len(saved.Get(prefix).Sites) > 0 && own.For(key).Survive == 0 { // and what it survived, if that is more, or the sites may need it
+		p := saved.Get(prefix)
+		p.Survive = saved.For(key).Survive
 		saved = saved.With(p)
 	}
 	var set policy.Table
@@ -187,20 +205,37 @@ func (s *settings) addPolicies(prefix string, listed []admin.Policy) error {
 			return err
 		}
 		if before := own.Get(p.Prefix); !p.Same(before) {
-			if noted, is := s.note.takeBack(p); !is || !noted.Same(before) {
-				s.note.Policies = append(s.note.Policies, replacement{admin.DescribePolicy(p), admin.DescribePolicy(before)})
-			}
+			s.note.add(p, before)
 			set, s.table = append(set, p), s.table.With(p)
 		}
 	}
 	// If they would all be set again, no group need move back and forth.
 	if slices.ContainsFunc(takenBack, func(p policy.Policy) bool { return !s.table.Get(p.Prefix).Same(found.Get(p.Prefix)) }) {
-		set = append(takenBack, set...)
+		set = s.around(set, takenBack, found)
 	}
 	for _, p := range set {
 		s.policies = append(s.policies, admin.DescribePolicy(p))
 	}
 	return nil
+}
+
+// around returns the steps that take some policies back and set others. A prefix keeps its sites until the others have been
+// set, since the restore may be interrupted between any two steps.
+func (s *settings) around(set, takenBack, found policy.Table) (steps policy.Table) {
+	var last policy.Table
+	for _, before := range takenBack {
+		p := found.Get(before.Prefix)
+		if isWithin(before, p) {
+			steps = append(steps, before)
+			continue
+		}
+		meanwhile := policy.Policy{Prefix: p.Prefix, Sites: p.Sites, Survive: found.For(keys.User(p.Prefix)).Survive}
+		if s.note.add(meanwhile, before); !slices.ContainsFunc(set, func(q policy.Policy) bool { return q.Prefix == p.Prefix }) {
+			last = append(last, before)
+		}
+		steps = append(steps, meanwhile)
+	}
+	return slices.Concat(steps, set, last)
 }
 
 // reconcile returns the policy that a prefix gets, given the backup's and the cluster's own. A whole restore prefers the

@@ -33,18 +33,19 @@ const (
 // contents describes the selected part of a page.
 type contents struct {
 	First      []byte // its least key, or nil if it has none
+	Last       []byte // its greatest that has a lease
 	Size       Size   // of what is to be written
 	Stored     int64  // the estimated bytes on disk
 	LargestPut int    // as --max-request-bytes measures it
 	LargestKey []byte
 	Leases     []int64  // those that it names
-	Claimed    [][]byte // see selection.of
+	Claims     [][]byte // see selection.of
 }
 
 // contentsOf takes over a page's last records.
 func (s selection) contentsOf(last page) (c contents) {
 	var p page
-	p, c.Claimed = s.of(last)
+	p, c.Claims = s.of(last)
 	c.Size.add(p)
 	var block, compressed []byte
 	var sampled, sampledTo, passed int64
@@ -53,7 +54,7 @@ func (s selection) contentsOf(last page) (c contents) {
 			c.First = slices.Clone(r.key)
 		}
 		if r.lease != 0 {
-			c.Leases = append(c.Leases, r.lease)
+			c.Leases, c.Last = append(c.Leases, r.lease), r.key
 		}
 		if len(r.key)+len(r.value)+putOverhead > c.LargestPut {
 			if size := proto.Size(&pb.PutRequest{Key: r.key, Value: r.value, Lease: r.lease}); size > c.LargestPut {
@@ -71,7 +72,7 @@ func (s selection) contentsOf(last page) (c contents) {
 		}
 	}
 	slices.Sort(c.Leases)
-	c.Leases = slices.Clone(slices.Compact(c.Leases))
+	c.Leases, c.Last = slices.Clone(slices.Compact(c.Leases)), slices.Clone(c.Last)
 	c.Stored = c.Size.Bytes*sampledTo/max(sampled, 1) + versionBytes*c.Size.Keys
 	return c
 }

@@ -30,13 +30,15 @@ import (
 //
 //  1. Its first change is to stake a claim on the prefix, and its last is to drop that. Every change between is
 //     conditional on the claim, or on a guard that was raised under it. A run that resumes takes the claim over (claim.go).
+//     Policies and users change under a fence, which it moves before it looks at them and after it has set them (package admin).
 //  2. It goes on only if, with its claim staked, it finds no other key with the prefix, and no claim on a shorter one.
 //  3. It notes each policy, user and role before it adds that. The next restore takes back what one that never ended
 //     has noted (notes.go, settings.go), and the nodes start that one's leases (package ttl).
 //  4. It writes only the last version of each key (selection.go), and only where there is no such key. So it never
 //     replaces or deletes one, and need not know whose that is.
 //  5. Each batch leaves a receipt, and is not written again, so no client's deletion is undone (guard.go). But if a lease
-//     ends before the restore does, another takes its place, and the keys of that lease are written again (leases.go).
+//     ends before the restore does, another takes its place, and the keys of that lease are written again (leases.go),
+//     unless the history shows that a client deleted one first (deletions.go).
 //  6. The run that drops the claim has counted the keys, and has then given every lease its whole TTL.
 
 const (
@@ -54,6 +56,10 @@ const (
 
 // ErrNotEmpty refuses a restore into a cluster that has keys.
 var ErrNotEmpty = errors.New("the cluster is not empty; restore into a new one, or give a --prefix that has no keys")
+
+// ErrLeasesEnded is returned by a restore that has ended without some leased keys.
+var ErrLeasesEnded = fmt.Errorf("the restore has ended, but some keys are gone: their leases ended each of the %d times "+
+	"that it started them; to try again, delete the keys first", maxStarts)
 
 // RestoreOptions says what to restore.
 type RestoreOptions struct {
@@ -75,6 +81,8 @@ type restore struct {
 	pages  map[int]contents // those that have selected keys, by their numbers
 	leases []ttl.Lease      // to be restored
 
+	savedClaims [][]byte // the keys of those that the backup has
+
 	cluster *cluster // nil if the backup is only checked
 	claim   *claim
 	notes   notes
@@ -89,7 +97,7 @@ type restore struct {
 func newRestore(ctx context.Context, o RestoreOptions, progress Progress) (r *restore, err error) {
 	r = &restore{
 		prefix: []byte(o.Prefix), noPolicies: o.NoPolicies, progress: progress,
-		pages: make(map[int]contents), bound: make(map[int64]ttl.Bound), asOf: 1,
+		bound: make(map[int64]ttl.Bound), asOf: 1,
 	}
 	switch {
 	case len(o.Prefix) > maxPrefix:
@@ -104,23 +112,29 @@ func newRestore(ctx context.Context, o RestoreOptions, progress Progress) (r *re
 
 func (r *restore) span() keys.Span { return keys.Prefix(keys.User(string(r.prefix))) }
 
-// survey checks every page, and notes what they hold.
+// survey checks every page, and notes what they hold. If it finds claims it does that again, without their guards.
 func (r *restore) survey(ctx context.Context) error {
-	var unfinished []Omission
+	var claims [][]byte
+	r.pages, r.total = make(map[int]contents), Size{}
 	err := r.source.check(ctx, func(nth int, c contents) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if c.First != nil {
 			r.pages[nth] = c
 		}
-		for _, prefix := range c.Claimed {
-			unfinished = append(unfinished, Omission{rangeOf(keys.Prefix(keys.User(string(prefix))).Intersect(r.span())),
-				"these keys were being restored then, so some may be absent; use an earlier backup or --as-of"})
-		}
-		r.total = r.total.plus(c.Size)
+		claims, r.total = append(claims, c.Claims...), r.total.plus(c.Size)
 		r.progress("checking", r.total, Size{})
 	})
-	r.Size, r.Omissions = r.total, append(r.Omissions, unfinished...)
+	if err == nil && len(claims) > 0 && r.savedClaims == nil {
+		r.savedClaims = claims
+		return r.survey(ctx)
+	}
+	for _, key := range claims {
+		prefix, _, _ := parseOwn(key)
+		r.Omissions = append(r.Omissions, Omission{rangeOf(keys.Prefix(keys.User(string(prefix))).Intersect(r.span())),
+			"these keys were being restored then, so some may be absent; use an earlier backup or --as-of"})
+	}
+	r.Size = r.total
 	r.chooseLeases()
 	return err
 }
@@ -165,15 +179,17 @@ func Restore(ctx context.Context, named admin.Client, o RestoreOptions, progress
 		err = r.load(ctx)
 	}
 	switch {
+	case errors.Is(err, ErrLeasesEnded):
 	case err != nil && r.claim.stage == staked:
 		return r.Summary, fmt.Errorf("no key was restored: %w", err)
 	case err != nil:
 		return r.Summary, fmt.Errorf("the restore is unfinished, and the same command resumes it: %w", err)
-	case len(r.prefix) > 0:
+	}
+	if len(r.prefix) > 0 {
 		r.Auth = nil // its users were not restored
 	}
 	r.remarkOnLeases()
-	return r.Summary, nil
+	return r.Summary, err
 }
 
 // join returns the restore that a command is to run in a cluster, with its claim. That is r, unless the same command was
@@ -217,6 +233,9 @@ func (r *restore) prepare(ctx context.Context) (err error) {
 	c := r.cluster
 	if r.claim.stage != staked {
 		if err = r.checkSkipped(); err == nil { // the claim may have changed since the preflight
+			err = r.moveFence(ctx)
+		}
+		if err == nil {
 			r.sites, err = c.awaitSites(ctx)
 		}
 		return err
@@ -225,6 +244,9 @@ func (r *restore) prepare(ctx context.Context) (err error) {
 	// right, this one reaches that by itself. A jump would leave its nodes' times apart.
 	old, reached := kv.Revision(r.Revision)+clock.Revisions(max(time.Since(r.Time), 0)+clockSlack), time.After(clockSlack)
 	if err := r.occupy(ctx); err != nil {
+		return err
+	}
+	if err := r.moveFence(ctx); err != nil {
 		return err
 	}
 	if r.notes, err = c.notes(ctx); err != nil { // another restore may have come and gone since the preflight
@@ -248,7 +270,16 @@ func (r *restore) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	r.claim.noPolicies = r.noPolicies
-	return c.renew(ctx, r.claim, prepared, 0)
+	if err := c.renew(ctx, r.claim, prepared, 0); err != nil {
+		return err
+	}
+	return r.moveFence(ctx)
+}
+
+// moveFence stops every change of a policy or the users that was asked for under a claim which no longer stands.
+func (r *restore) moveFence(ctx context.Context) error {
+	_, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Fence: true})
+	return err
 }
 
 // place makes the groups while they are empty, and so cost nothing to move. Each starts where a page does.
@@ -297,6 +328,9 @@ func (r *restore) load(ctx context.Context) error {
 			err = r.checkCount(ctx)
 		}
 		if err == nil {
+			err = r.prolongLeases(ctx)
+		}
+		if err == nil {
 			starts++
 			err = r.finish(ctx, starts == maxStarts)
 		}
@@ -309,8 +343,12 @@ func (r *restore) load(ctx context.Context) error {
 // isDue reports whether a page has selected keys for which the claim is no receipt.
 func (r *restore) isDue(nth int) bool {
 	page, selected := r.pages[nth]
-	isNew := func(id int64) bool { return int64(r.bound[id].Granted) > r.claim.asOf }
-	return selected && (r.claim.asOf == 0 || slices.ContainsFunc(page.Leases, isNew))
+	return selected && (r.claim.asOf == 0 || r.hasNewLease(page, r.claim.asOf))
+}
+
+// hasNewLease reports whether some keys of a page are to have a lease that was granted after a revision.
+func (r *restore) hasNewLease(page contents, asOf int64) bool {
+	return slices.ContainsFunc(page.Leases, func(id int64) bool { return int64(r.bound[id].Granted) > asOf })
 }
 
 // write leaves no page due, no guard, and none that may yet be laid or raised.
@@ -345,7 +383,13 @@ func (r *restore) writePage(ctx context.Context, via *cluster, nth int, attempt 
 		if err != nil {
 			return err
 		}
-		return attempt(ctx, n, ingest{g, append(done, receipt{End: int(page.Size.Keys), AsOf: r.claim.asOf}), r.asOf, r.leasesOf(page)})
+		done = append(done, receipt{End: int(page.Size.Keys), AsOf: r.claim.asOf})
+		if slices.ContainsFunc(done, func(rc receipt) bool { return rc.AsOf != 0 && r.hasNewLease(page, rc.AsOf) }) {
+			if err := r.checkDeletions(ctx, n, nth); err != nil {
+				return err
+			}
+		}
+		return attempt(ctx, n, ingest{g, done, r.asOf, r.leasesOf(page)})
 	})
 	if err == nil {
 		r.mu.Lock()
@@ -365,7 +409,8 @@ func (r *restore) checkCount(ctx context.Context) error {
 	return err
 }
 
-// finish ends a restore whose keys have been counted. If a lease has ended since, it fails, unless this is its last chance.
+// finish ends a restore whose keys have been counted. If a lease has ended since, it fails. On its last chance it
+// ends all the same, or the keys that are left could never be used.
 func (r *restore) finish(ctx context.Context, lastChance bool) error {
 	if len(r.prefix) == 0 {
 		if err := r.hideHistory(ctx); err != nil {
@@ -377,7 +422,7 @@ func (r *restore) finish(ctx context.Context, lastChance bool) error {
 		err = r.checkCount(ctx)
 	}
 	if lastChance && isLoss(err) {
-		r.Doubts = append(r.Doubts, "some leases ended while the others were being started, and their keys are gone")
+		return cmp.Or(r.end(ctx), ErrLeasesEnded)
 	} else if err != nil {
 		return err
 	}

@@ -84,6 +84,11 @@ func (n local) probe(ctx context.Context, rows admin.Range) (kv.Revision, error)
 	if span = span.Intersect(ttl.Rows()); err != nil || span.Empty() {
 		return 0, errBadRange
 	}
+	return n.newest(ctx, span)
+}
+
+// newest returns a revision at or above every acknowledged write to a span.
+func (n local) newest(ctx context.Context, span keys.Span) (kv.Revision, error) {
 	result, err := n.do(ctx, &kv.Txn{If: []kv.Compare{{Span: span, Target: kv.TargetVersion, Relation: kv.Less}}})
 	return result.Revision, err
 }

@@ -16,14 +16,28 @@ type selection struct {
 	Revision int64
 	// Superseded has those of the page's last records whose keys a later page has too.
 	Superseded bitmap
+	// Claims has the keys of those that stood at the moment restored. Any other key that is named like a guard is a client's.
+	Claims [][]byte
+}
+
+// isGuard reports whether a key is a guard or receipt of one of the claims.
+func (s selection) isGuard(key []byte) bool {
+	return slices.ContainsFunc(s.Claims, func(claim []byte) bool {
+		before, isOwn, isClaim := parseOwn(key)
+		if !isOwn || isClaim {
+			return false
+		}
+		on, _, _ := parseOwn(claim)
+		return bytes.HasPrefix(before, on) && bytes.HasPrefix(key[len(before):], claim[len(on):])
+	})
 }
 
 // last returns the last record of each key that has the prefix, up to the revision, in key order. Any claim that covers the
-// prefix is among them, but no guard or receipt. It takes over the page.
+// prefix is among them. It takes over the page.
 func (s selection) last(p page) page {
 	p = slices.DeleteFunc(p, func(r record) bool {
-		on, isOwn, isClaim := parseOwn(r.key)
-		wanted := !isOwn && bytes.HasPrefix(r.key, s.Prefix) || isClaim && (bytes.HasPrefix(on, s.Prefix) || bytes.HasPrefix(s.Prefix, on))
+		on, _, isClaim := parseOwn(r.key)
+		wanted := bytes.HasPrefix(r.key, s.Prefix) || isClaim && (bytes.HasPrefix(on, s.Prefix) || bytes.HasPrefix(s.Prefix, on))
 		return !wanted || r.change != nil && r.change.revision > s.Revision
 	})
 	slices.SortStableFunc(p, func(a, b record) int { return bytes.Compare(a.key, b.key) })
@@ -36,21 +50,21 @@ func (s selection) last(p page) page {
 	return last
 }
 
-// of takes over a page's last records, and returns those to be written. It also returns the prefixes that were claimed at
-// the moment restored, and so had only some of their keys.
-func (s selection) of(last page) (selected page, claimed [][]byte) {
+// of takes over a page's last records, and returns those to be written. It also returns the keys of the claims that
+// stood at the moment restored, whose prefixes thus had only some of their keys.
+func (s selection) of(last page) (selected page, claims [][]byte) {
 	selected = last[:0]
 	for i, r := range last {
 		if r.deletes() || s.Superseded.has(i) {
 			continue
 		}
-		if on, _, isClaim := parseOwn(r.key); isClaim && claimValue.Match(r.value) {
-			claimed = append(claimed, slices.Clone(on))
-		} else if bytes.HasPrefix(r.key, s.Prefix) {
+		if _, _, isClaim := parseOwn(r.key); isClaim && claimValue.Match(r.value) {
+			claims = append(claims, slices.Clone(r.key))
+		} else if bytes.HasPrefix(r.key, s.Prefix) && !s.isGuard(r.key) {
 			selected = append(selected, r)
 		}
 	}
-	return selected, claimed
+	return selected, claims
 }
 
 // A bitmap is a set of small numbers.

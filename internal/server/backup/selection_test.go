@@ -83,6 +83,7 @@ func TestAClientsKeyIsNotTakenForARestores(t *testing.T) {
 
 func TestAClientsKeyThatIsNamedLikeARestoresIsSelected(t *testing.T) {
 	name, s := claimName(17, "source"), selection{Prefix: []byte("p/")}
+	s.Claims = [][]byte{[]byte("p/c/" + name)}
 	selected, claimed := s.of(s.last(page{
 		{key: []byte(name), value: []byte("outside the prefix")},
 		{key: []byte("p/a/" + name), value: []byte("done")},
@@ -94,7 +95,7 @@ func TestAClientsKeyThatIsNamedLikeARestoresIsSelected(t *testing.T) {
 	for _, r := range selected {
 		got = append(got, string(r.key))
 	}
-	if !slices.Equal(got, []string{"p/a/" + name, "p/b/" + name + "-1"}) || fmt.Sprintf("%s", claimed) != "[p/c/]" {
+	if !slices.Equal(got, []string{"p/a/" + name, "p/b/" + name + "-1"}) || fmt.Sprintf("%s", claimed) != "[p/c/"+name+"]" {
 		t.Errorf("the keys are %q, and the claims are on %q", got, claimed)
 	}
 }

@@ -56,18 +56,22 @@ func (r *restore) settle(ctx context.Context) (s settings, err error) {
 // settleRules then does the same for the users and roles.
 func (r *restore) settleRules(ctx context.Context, s *settings) error {
 	c := r.cluster
-	ofWhole := r.notes.unfinished[noteName(unfinishedNote, nil)].Rules
-	if r.claim.stage != staked || r.Auth == nil && len(s.note.Rules)+len(ofWhole) == 0 {
+	var added []uint64
+	for _, n := range r.notes.unfinished {
+		added = append(added, n.Rules...)
+	}
+	if r.claim.stage != staked || r.Auth == nil && len(added) == 0 {
 		return nil
 	}
 	var own auth.Rules
 	if err := c.get(ctx, "/api/auth", &own); err != nil {
 		return err
 	}
+	step := new(admin.RulesStep)
 	if len(r.prefix) > 0 {
-		s.inheritUsers(r.span(), ofWhole, cmp.Or(r.Auth, new(auth.Rules)), &own)
+		s.closePrefix(step, r.span(), added, cmp.Or(r.Auth, new(auth.Rules)), &own)
 	}
-	return s.addRules(r.prefix, r.Auth, &own, c.node().admin)
+	return s.addRules(step, r.prefix, r.Auth, &own, c.node().admin)
 }
 
 // apply makes the settings, and waits until the groups obey the policies' sites.

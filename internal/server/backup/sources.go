@@ -41,6 +41,8 @@ func (r *restore) openFile(in io.ReadSeeker) (err error) {
 
 func (fileSource) name() string { return "" }
 
+func (f fileSource) selection() selection { return selection{Prefix: f.prefix, Claims: f.savedClaims} }
+
 // each visits the last records of each page.
 func (f fileSource) each(ctx context.Context, visit func(nth int, last page)) (Summary, error) {
 	if err := rewind(f.in); err != nil {
@@ -48,14 +50,14 @@ func (f fileSource) each(ctx context.Context, visit func(nth int, last page)) (S
 	}
 	nth := 0
 	return scan(f.in, func(p page) error {
-		visit(nth, selection{Prefix: f.prefix}.last(p))
+		visit(nth, f.selection().last(p))
 		nth++
 		return ctx.Err()
 	})
 }
 
 func (f fileSource) check(ctx context.Context, found func(int, contents)) error {
-	s, err := f.each(ctx, func(nth int, last page) { found(nth, selection{Prefix: f.prefix}.contentsOf(last)) })
+	s, err := f.each(ctx, func(nth int, last page) { found(nth, f.selection().contentsOf(last)) })
 	f.Omissions = s.Omissions
 	return err
 }
@@ -64,7 +66,7 @@ func (f fileSource) ingest(ctx context.Context) error {
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(readers)
 	_, err := f.each(ctx, func(nth int, last page) {
-		p, _ := selection{Prefix: f.prefix}.of(last)
+		p, _ := f.selection().of(last)
 		// Each batch is retried by itself, for as long as any request is.
 		attempt := func(_ context.Context, _ node, in ingest) error {
 			err := in.write(ctx, f.cluster, slices.Clone(p))
@@ -162,6 +164,9 @@ func (c *chainSource) check(ctx context.Context, found func(int, contents)) erro
 		if err := c.from.checkHistories(ctx, c.chain); err != nil {
 			return err
 		}
+	}
+	for i := range c.pieces {
+		c.pieces[i].Selection.Claims = c.savedClaims
 	}
 	for _, part := range c.parts() {
 		var mu sync.Mutex

@@ -33,14 +33,17 @@ type task struct {
 	Piece  piece   `json:"piece"` // only the name
 	// A restore's task has this. It names no Backup, so a node of an earlier release refuses it.
 	Restore *pieceTask `json:"restore,omitempty"`
-	// These two are inquiries, which need nothing else.
+	// These are inquiries, which need nothing else.
 	Clock bool         `json:"clock,omitempty"` // for the node's clock
 	Probe *admin.Range `json:"probe,omitempty"` // for a revision at or above every acknowledged write to some leases' rows
+
+	Deletions *deletions `json:"deletions,omitempty"`
 }
 
 type outcome struct {
-	Clock  *clockReading `json:"clock,omitempty"`
-	Probed kv.Revision   `json:"probed,omitempty"`
+	Clock   *clockReading `json:"clock,omitempty"`
+	Probed  kv.Revision   `json:"probed,omitempty"`
+	Deleted []byte        `json:"deleted,omitempty"`
 
 	Exported   exported `json:"exported"`
 	Contents   contents `json:"contents"`
@@ -107,6 +110,9 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 		return o, err
 	case err == nil && t.Probe != nil:
 		o.Probed, err = local{l, store}.probe(ctx, *t.Probe)
+		return o, err
+	case err == nil && t.Deletions != nil:
+		o.Deleted, err = t.Deletions.byClient(ctx, local{l, store})
 		return o, err
 	case err == nil && t.Restore != nil && validID.MatchString(t.Restore.Backup):
 	case err == nil && t.Restore == nil && t.Export != nil && validID.MatchString(t.Backup):

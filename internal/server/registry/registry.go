@@ -205,8 +205,21 @@ func (g Registry) updateIf(
 func (g Registry) EditPolicy(
 	ctx context.Context, prefix string, edit func(*policy.Policy),
 ) (*membership.View, error) {
-	current := func(r *membership.View) []kv.Compare { return groundsOfPolicy(r, prefix) }
-	return g.updateIf(ctx, current, func(r *membership.View) ([]kv.Op, error) {
+	return g.EditPolicyIf(ctx, prefix, nil, edit)
+}
+
+// EditPolicyIf is EditPolicy under some more conditions, which it asks for before each attempt, unless provided is nil.
+func (g Registry) EditPolicyIf(
+	ctx context.Context, prefix string, provided func() ([]kv.Compare, error), edit func(*policy.Policy),
+) (*membership.View, error) {
+	var more []kv.Compare
+	current := func(r *membership.View) []kv.Compare { return append(groundsOfPolicy(r, prefix), more...) }
+	return g.updateIf(ctx, current, func(r *membership.View) (_ []kv.Op, err error) {
+		if provided != nil {
+			if more, err = provided(); err != nil {
+				return nil, err
+			}
+		}
 		p := r.Policies.Get(prefix)
 		edit(&p)
 		p.Prefix = prefix

@@ -1,0 +1,126 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
+)
+
+// These tests are of leases that end during a restore, or between two.
+
+func (s store) compact() {
+	s.t.Helper()
+	s.does(s.kv.Compact(s.t.Context(), s.put("compacted", ""), clientv3.WithCompactPhysical()))
+}
+
+func TestASecondPrefixFromAnotherClusterRevivesNoLease(t *testing.T) {
+	t.Parallel()
+	source, target, dir, ctx := start(t, "a"), start(t, "a"), t.TempDir(), t.Context()
+	shared := source.grantAs(7, 1000)
+	source.does(source.kv.Put(ctx, "a/lock", "", shared))
+	source.does(source.kv.Put(ctx, "b/key", "", shared))
+	source.does(source.kv.Put(ctx, "b/lock", "", source.grantAs(8, 1000)))
+	source.saveTo(dir, false, quiet)
+	target.succeeds("restore", "--from", dir, "--prefix", "a/")
+	target.does(target.kv.Revoke(ctx, 7))
+	target.succeeds("restore", "--from", dir, "--prefix", "b/")
+	if id := target.records("b/", 0)["b/lock"].Lease; id != 8 {
+		t.Fatalf("a lease that is new to the cluster has the ID %d", id)
+	}
+	if lease := target.timeToLive(7); lease.TTL != -1 {
+		t.Errorf("the revoked lease is back, with %d s", lease.TTL)
+	}
+}
+
+func TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds(t *testing.T) {
+	t.Parallel()
+	s, dir, ctx := start(t, "a"), t.TempDir(), t.Context()
+	s.does(s.kv.Put(ctx, "p/key", "saved", s.grantAs(7, 1000)))
+	s.saveTo(dir, false, quiet)
+	s.clear("p/")
+	s.interrupt(fromDirectory(dir, "p/", ""))
+	s.does(s.kv.Delete(ctx, "p/key"))
+	s.does(s.kv.Revoke(ctx, 7))
+	if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); s.records("p/", 0)["p/key"] != nil {
+		t.Errorf("the deleted key is back, and the restore ended with %v", err)
+	}
+}
+
+func TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory(t *testing.T) {
+	t.Parallel()
+	s, ctx := start(t, "a b c"), t.Context()
+	s.succeeds("split", "q")
+	lease := s.grantAs(7, 1000)
+	s.does(s.kv.Put(ctx, "p/a", "saved", lease))
+	s.does(s.kv.Put(ctx, "p/key", "saved", lease))
+	o := backup.RestoreOptions{File: s.save(), Prefix: "p/"}
+	s.clear("p/")
+	s.interrupt(o)
+	s.compact()
+	s.does(s.kv.Delete(ctx, "p/key"))
+	s.does(s.kv.Revoke(ctx, 7))
+	for range 2 {
+		s.does(o.File.Seek(0, 0))
+		_, err := backup.Restore(ctx, s.admin, o, quiet)
+		if back := s.records("p/", 0)["p/key"]; back != nil || err == nil || !strings.Contains(err.Error(), "it deleted") {
+			t.Fatalf("the deleted key is %v, and the restore ended with %v", back, err)
+		}
+		s.compact()
+	}
+}
+
+func TestAPrefixGivesNoKeyToALaterLeaseWithTheSameID(t *testing.T) {
+	t.Parallel()
+	source, other, dir, ctx := start(t, "a"), start(t, "a"), t.TempDir(), t.Context()
+	source.does(source.kv.Put(ctx, "p/lock", "", source.grantAs(7, 1000)))
+	source.saveTo(dir, false, quiet)
+	for first, s := range map[string]store{"": source, "p/": other} {
+		s.clear("")
+		s.succeeds("restore", "--from", dir, "--prefix", first)
+		s.does(s.kv.Revoke(ctx, 7))
+		s.grantAs(7, 1000)
+		if s.succeeds("restore", "--from", dir, "--prefix", "p/"); s.records("p/", 0)["p/lock"].Lease == 7 {
+			t.Errorf("after a restore of %q, the key has the later lease", first)
+		}
+	}
+}
+
+func TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys(t *testing.T) {
+	t.Parallel()
+	s, network := startBehindRelay(t)
+	through, dir := network.relayAdmin(s), t.TempDir()
+	s.does(s.kv.Put(t.Context(), "p/leased", "saved", s.grantAs(7, 1000)))
+	s.put("p/plain", "saved")
+	s.saveTo(dir, false, quiet)
+	revokingBefore := func(step string) error {
+		s.clear("")
+		var revoked atomic.Int64
+		network.setMeddle(func(_ string, request []byte, send func() error) error {
+			if bytes.Contains(request, []byte(step)) && revoked.Add(1) <= 5 {
+				found, err := s.kv.Get(context.Background(), "p/leased")
+				if err == nil && found.Count > 0 {
+					_, err = s.kv.Revoke(context.Background(), clientv3.LeaseID(found.Kvs[0].Lease))
+				}
+				if err != nil {
+					t.Error(err)
+				}
+			}
+			return send()
+		})
+		_, err := backup.Restore(t.Context(), through, fromDirectory(dir, "p/", ""), quiet)
+		return err
+	}
+	must(t, revokingBefore(`"granted"`)) // the first look at the leases after each count
+	s.has(map[string]string{"p/leased": "saved", "p/plain": "saved"})
+	if err := revokingBefore(`"restart"`); !errors.Is(err, backup.ErrLeasesEnded) {
+		t.Errorf("a restore that lost a key ended with %v", err)
+	}
+	s.has(map[string]string{"p/plain": "saved"})
+}
