@@ -6,8 +6,11 @@
 
 **Cause.** A restore took back only what had been noted within its prefix.
 
-**Fix.** It also deletes the whole restore's unchanged users who could use the prefix, unless its own backup has them just so. It names each one. Other users may be in use, and stay. So do roles: it names those that reach the prefix and differ from its backup's.
+**Fix.** It also deletes the whole restore's unchanged users who could use the prefix, unless its own backup has them just so. It names each one. Other users may be in use, and stay.
 
-**Cost.** A user whose password changed between the backups must be added again.
+At first it only named the roles, and ignored given-up restores of most other prefixes. It now takes back what any unfinished restore has added, if that reaches the prefix and differs from its backup.
+A role that its backup lacks is deleted. Another keeps its users, and gets those of the backup's permissions that reach the prefix or that it had already.
 
-**Test.** `TestAPrefixIsClosedToTheDeletedUsersOfARestoreThatWasGivenUp`, in `test/backup`.
+**Cost.** A user whose password changed between the backups must be added again. A restore of another backup that is still running can lose such a role too.
+
+**Tests.** `TestAPrefixIsClosedToTheDeletedUsersOfARestoreThatWasGivenUp` and `TestAPrefixIsClosedToTheRolesOfARestoreThatWasGivenUp`, in `test/backup`.

@@ -11,7 +11,7 @@ That costs one point read for each key that a piece creates, a thousand to a tra
 **What else was tried.** Giving every creation its previous version in `mvcc` would change watches, and etcd gives no `prev_kv` there either.
 The export was the only other reader of that field.
 
-The export's feed also sent to a channel from the node's loop, and would have blocked that if the channel were full. It now fails the attempt instead. No way to fill it is known, so no test shows this.
+The export's feed also sent to a channel from the node's loop, and would have blocked that if the channel were full. It now fails the attempt instead. No way to fill it is known, so `TestAnExportThatDoesNotReadNeverBlocksTheLoop` fills it by hand.
 
 **The tests.** `backup.TestAKeyThatOneTransactionDeletesAndPutsIsRecordedAsReplaced` counted 44 keys of 22.
 `etcd.TestKeysThatAreDeletedAndPutAtOnceAreTheSameAsEtcds` compares the answers and events of a hundred such transactions with etcd's. It found no difference.

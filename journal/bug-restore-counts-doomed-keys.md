@@ -8,6 +8,9 @@
 
 **Fix.** It binds the leases and writes again, whatever the count. The third time it ends, and says that keys are gone. By then it has given each live lease its whole TTL.
 
-**Cost.** None that was measured.
+At first it still exited with 0 then, and three live leases that expired in turn were enough. Now it renews the running leases before it starts any, and one that it finds ended there does not count towards the three.
+If keys are lost all the same, the command fails. The restore still ends, since so many short leases may never be started in time.
 
-**Test.** `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease`, in `test/backup`.
+**Cost.** One more transaction for each thousand leases.
+
+**Tests.** `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease` and `TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys`, in `test/backup`.

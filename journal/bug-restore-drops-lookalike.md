@@ -8,6 +8,8 @@
 
 **Fix.** A guard or receipt must have its zero byte before the mark, and a claim must have a claim's value, with its nonce.
 
-**Cost.** A key that copies all of that is still taken for a restore's.
+That still dropped a key with a guard's whole name, and said nothing. A guard is now left out only if its claim stood at the moment restored, and the restore then reports the backup as partial.
 
-**Test.** `TestAClientsKeyThatIsNamedLikeARestoresIsSelected`, in `internal/server/backup`.
+**Cost.** A backup that has a claim is checked twice. A key with both a claim's name and a claim's value is a claim, in a backup as in a live cluster.
+
+**Tests.** `TestAClientsKeyThatIsNamedLikeARestoresIsSelected`, in `internal/server/backup`, and `TestAKeyThatIsNamedLikeAGuardIsRestored`, in `test/backup`.

@@ -8,7 +8,7 @@
 
 **Fix.** Every run binds each of the backup's leases to one of the cluster's. That is the same lease if it is alive, and otherwise a new one, under another ID if this cluster has had it.
 The keys of a lease that is newer than their receipt are written again. Every run counts, and then gives each lease its whole TTL, the shortest last. If that took longer than the shortest TTL, it counts again.
-After three such tries it ends, and says that keys are gone. [The design](restore-protocol.md) has the other options.
+After three such tries it ends, and the command fails. [The design](restore-protocol.md) has the other options.
 
 **Cost.** A key of a restored prefix may have another lease ID than in the backup.
 

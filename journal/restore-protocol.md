@@ -34,9 +34,7 @@ One node and the command, on three cores of a busy machine, restored 202 MB of 1
 
 ## What is not covered
 
-- A node compares the claim just before it changes a policy or the users, or compacts, and not in the same transaction. A node that is paused between the two can make that change late.
-- A key that a client deleted is written again if its lease also ends before the restore does.
-- A cluster that has only ever had prefixes of another's backups cannot tell a lease that it has ended from one that it never had. It gives both their old IDs.
+- A key that a client deleted is written again if its lease also ends, and [the history has gone](bug-restore-rewrites-deleted-key.md).
 - The model has one key and one prefix. Nested prefixes are only tested.
 
 ## Tests

@@ -6,7 +6,7 @@
  * One that no client disturbs can always resume.
  *
  * A run may be paused between any two steps, for ever or not, and its batch may arrive at any later time. Each block is
- * a transaction. The code compares the claim just before it adds users, and the model as it does so.
+ * a transaction. No history is lost during a restore.
  */
 
 #include "rules.pml"
@@ -17,12 +17,14 @@ mtype = {
 	look_after_staking,  /* A run that has staked goes on only if it then finds no key. */
 	note_before_adding,  /* It notes a user before it adds that, */
 	take_back_noted,     /* and deletes those that others have noted. */
-	step_needs_claim,    /* Users, leases and guards change only while the run's claim stands, */
+	step_needs_claim,    /* Notes, leases and guards change only while the run's claim stands, */
 	batch_needs_guard,   /* and a key only while its attempt's guard does, */
 	only_where_absent,   /* if there is no such key, */
 	skip_if_receipt,     /* and no receipt for it. */
 	guard_is_laid_once,  /* A guard that has been deleted, with its receipts, is not raised. */
 	receipt_names_lease, /* A receipt does not count for a lease that was granted later. */
+	heed_deletions,      /* A key is not written again if the history shows that a client deleted it. */
+	users_under_fence,   /* Users change only if the fence is where it was before the claim was compared. */
 	every_run_counts     /* The run that ends a restore has counted the keys itself. */
 }
 
@@ -37,9 +39,11 @@ mtype = {
 /* The store. A claim, guard or lease is the tick that wrote it, or 0. A receipt is the lease that it was written with. */
 byte ticks, claim, claim_of, stage, claim_receipt, guard, receipt, key, lease, users, noted;
 bool timer;
+byte unfenced; /* the runs that have read the fence since it was moved */
 
 /* What has happened. */
-byte deleted; /* the lease that the restored key had when a client deleted it */
+bool deleted; /* a client has deleted the restored key */
+bool ended;   /* the last restore that was staked has ended */
 bool meddled; /* a client has written since the restore was staked */
 byte kept;    /* the users of restores that have ended */
 byte lost;    /* the runs that have seen the key go, or be replaced, since they counted */
@@ -54,8 +58,8 @@ inline lose_key() { key = 0; lost = 255 }
 active proctype Others() {
 	do
 	:: d_step { key = clients; meddled = true }
-	:: d_step { key; meddled = true; deleted = (key == clients -> deleted : lease); lose_key() }
-	:: d_step { key; meddled = true; deleted = (key == clients -> deleted : lease); lose_key(); guard = 0; receipt = 0 } /* of a range */
+	:: d_step { key; meddled = true; deleted = deleted || key != clients; lose_key() }
+	:: d_step { key; meddled = true; deleted = deleted || key != clients; lose_key(); guard = 0; receipt = 0 } /* of a range */
 	:: d_step { claim; claim = 0; lose_key(); guard = 0; receipt = 0 }                                   /* it is given up */
 	:: d_step { timer; lease = 0; timer = false; if :: key != clients -> lose_key() :: else fi }
 	od
@@ -69,7 +73,7 @@ active [RUNS] proctype Run() {
 	if
 	:: d_step {
 		ticks < TICKS && implies(keeps(stake_if_unclaimed), !claim);
-		tick(claim); nonce = claim; claim_of = backup; stage = staked; claim_receipt = 0; meddled = false
+		tick(claim); nonce = claim; claim_of = backup; stage = staked; claim_receipt = 0; meddled = false; ended = false
 	   }
 	:: d_step { ticks < TICKS && claim && implies(keeps(resume_same_backup), claim_of == backup); tick(claim); nonce = claim }
 	fi;
@@ -79,15 +83,19 @@ active [RUNS] proctype Run() {
 		:: d_step { key && mine; claim = 0 }; goto done
 		:: implies(keeps(look_after_staking), !key)
 		fi;
+		unfenced = 0;
 		d_step { may_step; noted = (keeps(note_before_adding) -> noted | only(backup) & ~users : noted) };
+		unfenced = unfenced | only(_pid);
+		may_step;
 		d_step {
-			may_step;
-			assert(mine && (key == 0 || key == clients));
+			implies(keeps(users_under_fence), has(unfenced, _pid));
+			assert(!ended && (key == 0 || key == clients));
 			users = (keeps(take_back_noted) -> users & ~noted : users) | only(backup)
 		};
-		d_step { mine; stage = prepared; deleted = 0 }
+		d_step { mine; stage = prepared; deleted = false }
 	:: mine && stage != staked
 	fi;
+	unfenced = 0;
 pass:
 	atomic { may_step && (lease || ticks < TICKS); if :: !lease -> tick(lease) :: else fi; bound = lease };
 	if
@@ -100,12 +108,14 @@ pass:
 	:: d_step {
 		may_step && ticks < TICKS && implies(keeps(guard_is_laid_once), guard);
 		tick(guard); raised = guard;
-		due = !(keeps(skip_if_receipt) && (covers(receipt) || covers(claim_receipt)))
+		due = !(keeps(skip_if_receipt) && (covers(receipt) || covers(claim_receipt)));
+		again = due && (receipt && receipt < bound || claim_receipt && claim_receipt < bound)
 	   };
+	   d_step { !(keeps(heed_deletions) && again && deleted); again = false };
 	   d_step {
 		!due || lease && implies(keeps(batch_needs_guard), guard == raised) && implies(keeps(only_where_absent), !key);
 		if
-		:: due -> assert(claim && claim_of == backup && !key && deleted != bound); key = backup; receipt = bound
+		:: due -> assert(claim && claim_of == backup && !key && !deleted); key = backup; receipt = bound
 		:: else
 		fi;
 		due = false; raised = 0

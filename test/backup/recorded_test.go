@@ -167,3 +167,18 @@ func TestASlowBackupHasThePoliciesOfItsRevision(t *testing.T) {
 		t.Errorf("the backup has %d keys, and the policies %+v", stored.Keys, stored.Policies)
 	}
 }
+
+// A lease's rows may be in a group that is ahead of those of the keys. A grant just after the keys were asked has that effect.
+func TestABackupsRevisionCoversTheGrantsOfLeases(t *testing.T) {
+	t.Parallel()
+	s, network := startBehindRelay(t)
+	network.aroundFirstTxn(func(send func()) {
+		send()
+		if _, err := s.kv.Grant(t.Context(), 1000); err != nil {
+			t.Error(err)
+		}
+	})
+	if stored := s.saveTo(t.TempDir(), false, quiet); len(stored.Leases) != 1 {
+		t.Errorf("the backup has the leases %v", stored.Leases)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -76,4 +77,18 @@ func TestEveryServiceOfASecondClusterRefuses(t *testing.T) {
 	if response.Body.Close(); response.StatusCode != http.StatusServiceUnavailable {
 		t.Errorf("a JSON request got %s", response.Status)
 	}
+}
+
+// Only a node that the true cluster calls can know. Here that is a, and not z.
+func TestABackupThroughANodeOfASecondClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	f, a, _, start := unmountedPair(t, notesLost, fiveSites...)
+	z := startNode(t, f.dir, "z", "--listen-peer", newFleet(t, "z").peers["z"], "--join", f.peers["a"]).waiting()
+	mustCLI(t, "init", "--admin", z.admin, "--sites", "a,b,z")
+	dial(t, a.serving().client, nil).put("other", "value")
+	for _, name := range fiveSites[2:] {
+		start(name)
+	}
+	a.logs("refusing all clients")
+	refusedCLI(t, "second cluster", "backup", filepath.Join(t.TempDir(), "backup"), "--admin", a.admin)
 }

@@ -151,3 +151,6 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, answ
 	}
 	return json.NewDecoder(response.Body).Decode(answer)
 }
+
+// ErrSecondCluster is in the status of a node which has found that its cluster was probably founded by mistake.
+var ErrSecondCluster = errors.New("this node may be in a second cluster")

@@ -13,8 +13,8 @@ import (
 // Limits is what one node can take.
 type Limits struct {
 	MaxRequestBytes int    `json:"max_request_bytes"`
-	RoomBytes       *int64 `json:"room_bytes,omitempty"` // of data, before it refuses puts; left out if that is not known
-	Restores        bool   `json:"restores,omitempty"`   // whether it takes a RestoreStep, as those of earlier releases do not
+	RoomBytes       *int64 `json:"room_bytes,omitempty"`      // of data, before it refuses puts; left out if that is not known
+	Restores        bool   `json:"fenced_restores,omitempty"` // whether it takes every RestoreStep, as those of earlier releases do not
 }
 
 func (s *server) limits(_ context.Context, l *loop.Loop) (Limits, error) {

@@ -26,19 +26,7 @@ var errOverrun = errors.New("a feed gave more than was asked for")
 func (n local) follow(ctx context.Context, request feed.Request, until kv.Revision, each func(*feed.Batch) bool) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	// A feed waits after each batch with events, so there is room for that and its end.
-	batches, ended := make(chan feed.Batch, 2), false
-	deliver := func(b feed.Batch) {
-		if last := b.Err != nil || b.Resolved >= until; !ended && (last || len(b.Runs) > 0) {
-			select {
-			case batches <- b:
-				ended = last
-			default: // this runs on the loop, which must never wait
-				ended = true
-				fail(errOverrun)
-			}
-		}
-	}
+	batches, deliver := relay(until, fail)
 	var f *feed.Feed
 	use := func(do func(*feed.Subscriber)) error {
 		_, err := loop.Read(context.WithoutCancel(ctx), n.loop, func(h *host.Host) bool { do(h.Feeds()); return true })
@@ -67,6 +55,23 @@ func (n local) follow(ctx context.Context, request feed.Request, until kv.Revisi
 		}
 	}
 	return err
+}
+
+// relay returns the way by which follow's batches leave the loop.
+func relay(until kv.Revision, fail func(error)) (<-chan feed.Batch, func(feed.Batch)) {
+	// A feed waits after each batch with events, so there is room for that and its end.
+	batches, ended := make(chan feed.Batch, 2), false
+	return batches, func(b feed.Batch) {
+		if last := b.Err != nil || b.Resolved >= until; !ended && (last || len(b.Runs) > 0) {
+			select {
+			case batches <- b:
+				ended = last
+			default: // this runs on the loop, which must never wait
+				ended = true
+				fail(errOverrun)
+			}
+		}
+	}
 }
 
 // changes reads whole revisions from a feed.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -105,6 +106,8 @@ func (c *cluster) enter(ctx context.Context, named admin.Client) (admin.Client, 
 			return ways[at], members, nil
 		case ctx.Err() != nil:
 			return named, nil, context.Cause(ctx)
+		case strings.Contains(err.Error(), admin.ErrSecondCluster.Error()): // its other nodes may not know
+			return named, nil, fmt.Errorf("%s: %s", c.status.Name, c.status.Problem)
 		case len(ways) == 1 && !restarting(err), at == len(ways)-1 && time.Since(began) > enterTimeout:
 			return named, nil, failure
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 )
 
@@ -140,5 +141,17 @@ func TestALeaseThatOldBackupsDoNotListIsKeptAndNamed(t *testing.T) {
 	got, want := []int64{s.ttlOf(regranted), s.ttlOf(unlisted)}, []int64{500, ttl.MaxTTL}
 	if err != nil || !slices.Equal(got, want) || len(s.Doubts) != 1 || !strings.Contains(s.Doubts[0], "0abc") {
 		t.Errorf("the TTLs are %v, want %v; the doubts are %q (%v)", got, want, s.Doubts, err)
+	}
+}
+
+func TestAMomentAfterAPartialBackupHasItsUsers(t *testing.T) {
+	full, partial := storedAt(0, 0, ""), storedAt(30, 30, "")
+	full.Auth = &auth.Rules{Users: map[string]auth.User{"ann": {}, "eve": {}}}
+	partial.Auth, partial.Omissions = &auth.Rules{Users: map[string]auth.User{"ann": {}}}, []Omission{{rangeOf(keys.Clients), "down"}}
+	d := destinationWith(t, full, partial, storedAt(60, 60, full.ID))
+	for revision, want := range map[int64]int{partial.Revision - 1: 2, partial.Revision + 1: 1} {
+		if _, s, err := d.chain(t.Context(), Moment{Revision: revision}); err != nil || len(s.Auth.Users) != want {
+			t.Errorf("the rules are %+v (%v), want %d users", s.Auth, err, want)
+		}
 	}
 }

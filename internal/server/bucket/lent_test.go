@@ -1,9 +1,11 @@
 package bucket
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -65,6 +67,26 @@ func TestOnlyARefusalOfTheRequestItselfIsFinal(t *testing.T) {
 		})
 		if err := b.Put(t.Context(), "new", nil); err == nil || errors.Is(err, ErrRefused) != c.final {
 			t.Errorf("%s gave %v", c.code, err)
+		}
+	}
+}
+
+// This only signs, and connects to nothing.
+func TestARegionThatAmazonsEndpointNamesIsKept(t *testing.T) {
+	was := transport
+	defer func() { transport = was }()
+	transport = &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+		t.Error("it tried to connect")
+		return nil, net.ErrClosed
+	}}
+	const endpoint = "https://s3.eu-west-1.amazonaws.com"
+	for _, region := range []string{"", "us-west-2"} {
+		l, err := Parse("s3://name", S3{Endpoint: endpoint, Region: region, AccessKey: "id", SecretKey: "hush"})
+		if err == nil {
+			l, err = l.Lend(t.Context(), "new")
+		}
+		if err != nil || !strings.HasPrefix(l.Lent.Base, endpoint) || !strings.Contains(l.Lent.Queries["PUT new"], "eu-west-1") {
+			t.Errorf("with the region %q, a node is lent %+v (%v)", region, l.Lent, err)
 		}
 	}
 }

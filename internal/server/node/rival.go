@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
@@ -84,9 +85,10 @@ func (l *incarnation) calledByRival(call transport.Refusal, ours *membership.Vie
 		if theirs == nil || !outranks(theirs, ours, l.applicant, sites) {
 			return
 		}
-		err := fmt.Errorf("this node may be in a second cluster: %s, which has more sites and is calling, has %s as a member. "+
+		err := fmt.Errorf("%w: %s, which has more sites and is calling, has %s as a member. "+
 			"If init was run by mistake, stop this node, put back its own disk or an empty one, and start it. If not, "+
-			"stop that cluster or run `shapeshift remove %[2]s --admin %s`, and restart this node", clusterName(call.Cluster), l.Name, call.Peer.Admin)
+			"stop that cluster or run `shapeshift remove %[3]s --admin %s`, and restart this node",
+			admin.ErrSecondCluster, clusterName(call.Cluster), l.Name, call.Peer.Admin)
 		l.noteRival(call.Cluster)
 		if l.rivals.found.CompareAndSwap(nil, &err) {
 			l.endStreams()

@@ -24,6 +24,12 @@ var scripts = map[string]string{
 	"restore-looks-once":      "TestOfTwoRestoresThatOverlapOnlyOneGoesAhead",
 	"restore-notes-no-user":   "TestARestoreThatIsGivenUpLeavesNothingToTheNext",
 	"restore-revives-lease":   "TestAPrefixRevivesNoLeaseAndRestartsALiveOne",
+	"restore-ignores-history": "TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds",
+	"restore-forgets-lease":   "TestASecondPrefixFromAnotherClusterRevivesNoLease",
+	"restore-ignores-fence":   "TestAPausedNodeChangesNoSettingAfterItsRestore",
+	"backup-omits-deletions":  "TestRandomRestoresAgreeWithTheHistory",
+	"backup-misdates-changes": "TestRandomRestoresAgreeWithTheHistory",
+	"backup-trusts-creations": "TestACreationIsRecordedWithWhatItReplaced",
 
 	"permit-outlasts-release":    "TestAReleaseEndsAPermit",
 	"permit-closes-by-own-clock": "TestWhatDeclinesAGet",
@@ -117,6 +123,12 @@ var packages = map[string]string{
 	"restore-looks-once":      "./test/backup",
 	"restore-notes-no-user":   "./test/backup",
 	"restore-revives-lease":   "./test/backup",
+	"restore-ignores-history": "./test/backup",
+	"restore-forgets-lease":   "./test/backup",
+	"restore-ignores-fence":   "./internal/server/admin",
+	"backup-omits-deletions":  "./test/backup",
+	"backup-misdates-changes": "./test/backup",
+	"backup-trusts-creations": "./internal/server/backup",
 
 	"permit-closes-by-own-clock": "./internal/protocol/permit",
 	"permit-above-ceiling":       "./internal/protocol/permit",
@@ -1169,6 +1181,36 @@ var bugs = []bug{
 		"restore-ignores-ended", "server/backup/leases.go",
 		"ended.Load() > 0",
 		"ended.Load() < 0",
+	},
+	{
+		"restore-ignores-history", "server/backup/deletions.go",
+		"o.Deleted == nil",
+		"len(o.Deleted) >= 0",
+	},
+	{
+		"restore-forgets-lease", "server/backup/leases.go",
+		"b.Piecemeal = !b.Known",
+		"b.Piecemeal = false",
+	},
+	{
+		"restore-ignores-fence", "server/admin/restores.go",
+		"{unmoved}, s",
+		"{unmoved}[:0], s",
+	},
+	{
+		"backup-omits-deletions", "server/backup/changes.go",
+		"deleted: event.Deleted()",
+		"deleted: false",
+	},
+	{
+		"backup-misdates-changes", "server/backup/changes.go",
+		"{revision: int64(event.Modified),",
+		"{revision: int64(e.Revision),",
+	},
+	{
+		"backup-trusts-creations", "server/backup/changes.go",
+		"first = append(first, *r)",
+		"first = first[:0]",
 	},
 	{
 		"restore-looks-once", "server/backup/notes.go",
