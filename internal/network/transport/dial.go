@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,8 +9,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
@@ -22,15 +19,6 @@ import (
 const (
 	minBackoff = 10 * time.Millisecond
 	maxBackoff = 100 * time.Millisecond
-
-	// A dial into a cut hangs, and TCP would not retry it for a second or more after the cut heals.
-	// So while one patient attempt waits, for the sake of very slow paths, brief ones are started
-	// beside it. Each that is open when the cut heals may cost both ends a handshake. So a brief one
-	// ends once its answer is hedgeEvery overdue, and none starts just after another has been answered.
-	patientDial = 10 * time.Second
-	briefDial   = 1500 * time.Millisecond
-	hedgeEvery  = 200 * time.Millisecond
-	firstHedge  = time.Second // when there has been no sign of trouble, or an answer
 )
 
 // A conn is a connection, and the socket under it if it uses TLS.
@@ -54,9 +42,8 @@ func (c *conn) abort() {
 // connect dials until it succeeds. It returns nil if ctx ends, or if an attempt fails when no packet
 // is left waiting.
 func (l *link) connect(ctx context.Context, troubled bool) *conn {
-	began := now()
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		c, err := l.race(ctx, troubled, now()-began >= patientDial)
+		c, err := l.race(ctx, troubled)
 		if err == nil {
 			return c
 		}
@@ -69,79 +56,6 @@ func (l *link) connect(ctx context.Context, troubled bool) *conn {
 			return nil
 		}
 	}
-}
-
-// race makes one patient attempt, and brief ones beside it. The first to succeed wins.
-func (l *link) race(ctx context.Context, troubled, longCut bool) (*conn, error) {
-	var attempts sync.WaitGroup
-	defer attempts.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-
-	won := make(chan *conn)
-	lost := make(chan error, 1)
-	var greetingUntil atomic.Int64 // an attempt has been answered, and has until then for its handshake
-	attempt := func(timeout, answerWithin time.Duration) {
-		dialling, giveUp := context.WithCancelCause(ctx)
-		defer giveUp(nil)
-		unanswered := time.AfterFunc(answerWithin, func() { giveUp(context.DeadlineExceeded) })
-		defer unanswered.Stop()
-		var until int64
-		c, err := l.dial(dialling, timeout, false, func() {
-			unanswered.Stop()
-			until = int64(now() + firstHedge)
-			greetingUntil.Store(until)
-		})
-		if err != nil {
-			greetingUntil.CompareAndSwap(until, 0)
-			if timeout == patientDial {
-				lost <- err
-			}
-			return
-		}
-		select {
-		case won <- c:
-		case <-ctx.Done():
-			c.abort()
-		}
-	}
-	attempts.Go(func() { attempt(patientDial, patientDial) })
-
-	hedge := time.NewTimer(firstHedge)
-	defer hedge.Stop()
-	if troubled {
-		hedge.Reset(hedgeEvery)
-	}
-	for {
-		select {
-		case c := <-won:
-			l.peer.connectedAt.Store(int64(now()))
-			return c, nil
-		case err := <-lost:
-			return nil, err
-		case <-hedge.C:
-			l.queue.expire(now() - staleUnconnected)
-			wanted := int64(now()) >= greetingUntil.Load() && (l.queue.bytes.Load() > 0 || l.standsBy())
-			if wanted && (!longCut || l.peer.mayHedge()) {
-				attempts.Go(func() { attempt(briefDial, l.peer.roundTrip()+hedgeEvery) })
-			}
-			hedge.Reset(hedgeEvery)
-		}
-	}
-}
-
-// mayHedge has a peer's lanes share one brief attempt in each hedgeEvery, unless one has lately connected.
-// Otherwise the attempts of a whole cluster arrive together as a cut heals, and can make each other too slow for good.
-func (p *peer) mayHedge() bool {
-	last, at := p.hedgedAt.Load(), int64(now())
-	return at-p.connectedAt.Load() < int64(patientDial) || at-last >= int64(hedgeEvery) && p.hedgedAt.CompareAndSwap(last, at)
-}
-
-// roundTrip returns the least that has lately been measured, or briefDial if none has.
-func (p *peer) roundTrip() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return cmp.Or(p.base.min(), briefDial)
 }
 
 // dial makes one attempt at a connection and its handshake. Between the two it calls answered, which may be nil.

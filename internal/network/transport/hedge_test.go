@@ -1,24 +1,95 @@
 package transport
 
-import "testing"
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
 
-func TestAPeersLanesShareOneHedgeUntilOneConnects(t *testing.T) {
-	var p peer
-	p.connectedAt.Store(int64(now() - patientDial))
-	p.hedgedAt.Store(int64(now() - hedgeEvery))
-	began, hedges := now(), 0
-	for range 100 {
-		if p.mayHedge() {
-			hedges++
-		}
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A losingProxy never answers an attempt that is made while it is cut, as when a network drops the first packet.
+type losingProxy struct {
+	healed atomic.Bool
+	lost   atomic.Int64
+}
+
+func (p *losingProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	client, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
 	}
-	if most := 1 + int((now()-began)/hedgeEvery); hedges < 1 || hedges > most {
-		t.Errorf("%d attempts were allowed, want 1 to %d", hedges, most)
+	defer client.Close()
+	if !p.healed.Load() {
+		p.lost.Add(1)
+		io.Copy(io.Discard, client)
+		return
 	}
-	p.connectedAt.Store(int64(now()))
-	for range 2 {
-		if !p.mayHedge() {
-			t.Error("a lane was held back after another had connected")
+	server, err := net.Dial("tcp", r.Host)
+	if err != nil {
+		return
+	}
+	defer server.Close()
+	io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
+	go io.Copy(client, server)
+	io.Copy(server, client)
+}
+
+// cutOffFrom starts a node with so many peers behind a losingProxy. The function gives each lane a packet, and returns
+// how many have no connection.
+func cutOffFrom(t *testing.T, peers int) (proxy *losingProxy, send func() (unconnected int)) {
+	proxy = new(losingProxy)
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	a := startBlank(t, 1, "", func(c *Config) { c.Proxy = server.Listener.Addr().String() })
+	a.member.Site = "there"
+	nodes := []*testNode{a}
+	for i := range peers {
+		nodes = append(nodes, startBlank(t, plan.NodeID(2+i), "", func(c *Config) {
+			c.Deliver = func(plan.NodeID, wire.Lane, []*wire.Packet) {}
+		}))
+	}
+	introduce(nodes...)
+	return proxy, func() (unconnected int) {
+		time.Sleep(50 * ms)
+		for _, n := range nodes[1:] {
+			for _, l := range a.peer(n.member.ID).links {
+				if l.send(numbered(1, 0)); l.sent.Load() == 0 {
+					unconnected++
+				}
+			}
 		}
+		return unconnected
+	}
+}
+
+func TestManyUnansweredLanesDialNoMoreOftenThanAFew(t *testing.T) {
+	t.Parallel()
+	proxy, send := cutOffFrom(t, 14)
+	began := now()
+	lanes := int64(send())
+	eventually(t, "the lanes dial again", func() bool {
+		send()
+		return proxy.lost.Load() > lanes && now()-began > 2*firstHedge
+	})
+	if again, took := proxy.lost.Load()-lanes, now()-began; again > int64(25*took.Seconds())+lanes*int64(took/patientDial) {
+		t.Errorf("%d lanes dialled %d more times in %v", lanes, again, took)
+	}
+}
+
+func TestLanesDoNotAwaitTheirTurnsOnceACutHasHealed(t *testing.T) {
+	proxy, send := cutOffFrom(t, 40)
+	lanes := send()
+	eventually(t, "the lanes dial again", func() bool { return proxy.lost.Load() > int64(send()) })
+	proxy.healed.Store(true)
+	began := now()
+	eventually(t, "every lane is connected", func() bool { return send() == 0 })
+	if took := now() - began; took > time.Duration(lanes)*turnEvery*2/3 {
+		t.Errorf("%d lanes took %v to connect", lanes, took)
 	}
 }

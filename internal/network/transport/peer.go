@@ -16,8 +16,6 @@ const maxStrangers = 2048
 
 // A peer is another node. It costs no goroutine until there is traffic.
 type peer struct {
-	hedgedAt, connectedAt atomic.Int64 // see mayHedge
-
 	id       plan.NodeID
 	member   atomic.Pointer[membership.Member] // where it was last said to be
 	ctx      context.Context                   // ends when it is removed, or the transport closes

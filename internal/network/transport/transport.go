@@ -77,6 +77,7 @@ type Transport struct {
 	paths     sync.Map      // plan.Site -> *fec.Path
 	tcpStats  func(net.Conn) fec.TCPStats
 	flusher   *flusher
+	hedges    *hedges
 
 	versions atomic.Pointer[version.Range] // replaced under mu
 	identity atomic.Pointer[identity]
@@ -104,6 +105,7 @@ func Start(config Config) *Transport {
 		idleAfter: idleAfter,
 		tcpStats:  readTCPStats,
 		flusher:   newFlusher(config.Errands),
+		hedges:    newHedges(),
 		members:   &membership.View{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
