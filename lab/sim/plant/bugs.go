@@ -9,6 +9,7 @@ var scripts = map[string]string{
 	"lock-writes-too-late":    "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
 	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
 	"ttl-trusts-the-unsound":  "TestNoLeaseEndsBeforeItsIndexIsRepaired",
+	"ttl-ignores-turns":       "TestPutsOfAllowedKeysStarveNoRestrictedUser",
 	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
@@ -109,6 +110,7 @@ var scripts = map[string]string{
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
 	"lock-writes-too-late":    "./internal/server/etcdapi",
+	"ttl-ignores-turns":       "./internal/server/etcdapi",
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
 	"lock-leaves-the-first":   "./internal/server/etcdapi",
 	"ttl-trusts-the-unsound":  "./internal/protocol/ttl",
@@ -306,6 +308,11 @@ var bugs = []bug{
 		"ttl-trusts-the-unsound", "protocol/ttl/repair.go",
 		"case p.partial && listed:",
 		"case !p.partial && listed:",
+	},
+	{
+		"ttl-ignores-turns", "protocol/ttl/turn.go",
+		"unchangedSince(turnRow(id), mine.Began)",
+		"unchangedSince(turnRow(-id), mine.Began)",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
