@@ -12,7 +12,7 @@ import (
 // A memo is a row that a call keeps in its lease's index, so that it can undo its put. It reads as an empty span, so every
 // release deletes it with the lease, and none finds a key by it. If one is lost, that put is not undone.
 type memo struct {
-	void      bool          // of a Receipt
+	void      bool          // a Receipt was never issued, or Withdraw has deleted a key that some call may wait with
 	withdrawn []kv.Revision // for Withdraw
 }
 
@@ -56,7 +56,7 @@ func (r Receipt) Discard() kv.Op { return remove(r.row()) }
 
 // Settle returns the revision at which the receipt was issued. It returns zero if it never will be, or its lease has ended.
 func (r Receipt) Settle(s Store) (kv.Revision, error) {
-	void := when(exists(rowOf(r.Lease, gateRow)), put(r.row(), codec.Marshal(&memo{void: true})))
+	void := putMemo(r.Lease, r.row(), memo{void: true})
 	result, err := s.Do(&kv.Txn{If: []kv.Compare{absent(r.row())}, Then: []kv.Op{void}, Else: []kv.Op{get(r.row())}})
 	if err != nil || result.Succeeded || len(result.Ops[0].Records[0].Value) > 0 {
 		return 0, err
@@ -101,7 +101,7 @@ func (p Put) withdrawal(s Store, key kv.Record, evenFirst bool) (*kv.Txn, error)
 	stays := &kv.Txn{If: []kv.Compare{first}, Else: []kv.Op{remove(keys.Point(p.Key))}}
 	unchanged, all := []kv.Compare{modifiedAt(keys.Point(p.Key), key.Modified)}, key.Version == 1
 	if key.Version > 1 && key.Version <= maxWithdrawn {
-		row := memoRow(p.Lease, "w", uint64(key.Created))
+		row := withdrawalsRow(p.Lease, key.Created)
 		m, rev, err := readMemo(s, row)
 		if err != nil {
 			return nil, err
@@ -112,8 +112,12 @@ func (p Put) withdrawal(s Store, key kv.Record, evenFirst bool) (*kv.Txn, error)
 		// Keys that a client's transaction has created together share a memo, which never has their creation.
 		all = int64(len(m.withdrawn)) == key.Version && slices.Contains(m.withdrawn, key.Created)
 		unchanged = append(unchanged, modifiedAt(row, rev))
-		stays.Then = []kv.Op{when(exists(rowOf(p.Lease, gateRow)), put(row, codec.Marshal(&m)))}
-		stays.Else = append(stays.Else, remove(row))
+		stays.Then = []kv.Op{putMemo(p.Lease, row, m)}
+		if all {
+			stays.Else = append(stays.Else, remove(row))
+		} else {
+			stays.Else = append(stays.Else, putMemo(p.Lease, row, memo{void: true}))
+		}
 	}
 	if all && evenFirst {
 		stays = &kv.Txn{Then: stays.Else}
@@ -121,6 +125,21 @@ func (p Put) withdrawal(s Store, key kv.Record, evenFirst bool) (*kv.Txn, error)
 		stays = &kv.Txn{Then: stays.Then}
 	}
 	return &kv.Txn{If: unchanged, Then: []kv.Op{{Kind: kv.OpTxn, Txn: stays}, p.get()}}, nil
+}
+
+func withdrawalsRow(id int64, created kv.Revision) keys.Span {
+	return memoRow(id, "w", uint64(created))
+}
+
+// WasWithdrawn reports whether Withdraw has deleted the key that some revision created, although not all its puts were withdrawn.
+func WasWithdrawn(s Store, id int64, created kv.Revision) (bool, error) {
+	m, _, err := readMemo(s, withdrawalsRow(id, created))
+	return m.void, err
+}
+
+// putMemo writes nothing once the lease is sealed, since nobody might delete that.
+func putMemo(id int64, row keys.Span, m memo) kv.Op {
+	return when(exists(rowOf(id, gateRow)), put(row, codec.Marshal(&m)))
 }
 
 // readMemo returns a memo and its revision, or zeros.

@@ -73,11 +73,8 @@ func (s *queueService) acquire(ctx context.Context, b bid) (_ *place, err error)
 	if b.lease, err = s.leaseOr(ctx, b.lease); err != nil {
 		return nil, err
 	}
-	p, err := s.join(ctx, b)
-	if err == nil {
-		err = s.awaitTurn(ctx, p)
-	}
-	if p == nil || err == nil || err == concurrency.ErrSessionExpired {
+	p, err := s.queue(ctx, b)
+	if p == nil || err == nil {
 		return p, err
 	}
 	left := make(chan bool, 1)
@@ -97,6 +94,24 @@ func (s *queueService) acquire(ctx context.Context, b bid) (_ *place, err error)
 	case <-time.After(leaveWithin):
 	}
 	return nil, rpctypes.ErrGRPCTimeout
+}
+
+// queue is join and awaitTurn. It joins again if it loses its place only because another call with its lease has failed.
+func (s *queueService) queue(ctx context.Context, b bid) (*place, error) {
+	for {
+		p, err := s.join(ctx, b)
+		if err == nil {
+			err = s.awaitTurn(ctx, p)
+		}
+		if err != concurrency.ErrSessionExpired {
+			return p, err
+		}
+		if again, failure := ttl.WasWithdrawn(s.leaseStore(ctx), b.lease, p.created); failure != nil {
+			return nil, readError(failure)
+		} else if !again {
+			return nil, err
+		}
+	}
 }
 
 // join writes a bid's key. It waits for the outcome even if the call is cancelled, since leave needs the revision.

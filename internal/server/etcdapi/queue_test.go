@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	electionpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	lockpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/metadata"
@@ -179,6 +180,26 @@ func TestACallThatIsGivenUpLeavesItsRetryWaiting(t *testing.T) {
 		<-first.outcome
 		q.expectKey("q/2", true)
 	})
+}
+
+func TestARetryJoinsAgainIfALateCallTakesItsPlaceAway(t *testing.T) {
+	for _, want := range []error{nil, concurrency.ErrSessionExpired} {
+		forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+			q.expectOutcome(ask(1, nil), nil)
+			retry := ask(2, func(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+				defer time.Sleep(time.Second)
+				return q.store.Store.Do(ctx, t)
+			})
+			if want == nil {
+				ask(2, nil).cancel()
+			} else {
+				q.unlock("q/2")
+			}
+			q.unlock("q/1")
+			q.expectOutcome(retry, want)
+			q.expectKey("q/2", want == nil)
+		})
+	}
 }
 
 func TestACallThatItsRetryOvertakesLeavesTheKey(t *testing.T) {
