@@ -53,7 +53,7 @@ func TestALeaseEndsWhileAGroupOfOtherLeasesIsDown(t *testing.T) {
 					return
 				}
 				for obstacle != nil && n.Sleep(200*time.Millisecond) {
-					granted, _, _, err := ttl.TimeToLive(n, id)
+					granted, _, _, err := ttl.TimeToLive(n, new(ttl.Ages), id)
 					if obstacle = err; granted != 0 {
 						obstacle = fmt.Errorf("the lease of %d s is still there", granted)
 					}

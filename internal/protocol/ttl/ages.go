@@ -3,6 +3,7 @@ package ttl
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -75,8 +76,8 @@ func loadMarks(n Node) (m marks, err error) {
 	return m.shifted(n.Now()), err
 }
 
-// save adds a mark for the present to these and the stored ones, and stores them all.
-func (m marks) save(n Node) marks {
+// save adds a mark for the present to these and the stored ones, and stores them all if that is wanted.
+func (m marks) save(n Node, wanted bool) marks {
 	stored, err := loadMarks(n)
 	if err != nil {
 		return m
@@ -86,9 +87,34 @@ func (m marks) save(n Node) marks {
 		stored = append(stored, mark{result.Revision, n.Now()})
 	}
 	m = m.merged(stored, n.Now())
-	relative := m.shifted(-n.Now())
-	_, _ = n.Do(&kv.Txn{Then: []kv.Op{put(agesRow, codec.Marshal(&relative))}}) // the next attempt says all this too
+	if relative := m.shifted(-n.Now()); wanted {
+		_, _ = n.Do(&kv.Txn{Then: []kv.Op{put(agesRow, codec.Marshal(&relative))}}) // the next attempt says all this too
+	}
 	return m
+}
+
+// Ages are a node's latest marks. The zero value has none.
+type Ages struct {
+	now   func() clock.Instant
+	marks atomic.Pointer[marks]
+}
+
+// of estimates the age of a timer at the present revision. Revisions tell that, unless the wall clocks have leapt. But the
+// timer was written after the mark before it, so the marks show how much of the difference cannot have passed.
+func (a *Ages) of(timer, present kv.Revision) time.Duration {
+	const slack = 2 * time.Second // a mark is late by its way from another node
+	age, known := clock.Duration(max(present-timer, 1)), a.marks.Load()
+	if known == nil {
+		return age
+	}
+	now := a.now()
+	m := append(slices.Clip(*known), mark{max(present, timer), now})
+	next := slices.IndexFunc(m, func(k mark) bool { return k.revision >= timer })
+	before := clock.Duration(m[next].revision - timer)
+	if next > 0 {
+		before = min(before, m[next].by.Sub(m[next-1].by))
+	}
+	return min(age, now.Sub(m[next].by)+before+slack)
 }
 
 // saveEvery is how often a node saves marks: about once a second in the whole cluster, and more often after a start.

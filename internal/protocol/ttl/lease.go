@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -123,8 +122,8 @@ func rewriteTimers(s Store, leases []*Lease) (rev kv.Revision, missed []*Lease, 
 }
 
 // TimeToLive returns a lease's TTL, or zero if it is not there, and the whole seconds that it has left. Those are
-// by the cluster time, and do not decide when it ends.
-func TimeToLive(s Store, id int64) (granted, left int64, rev kv.Revision, err error) {
+// an estimate, and do not decide when it ends.
+func TimeToLive(s Store, ages *Ages, id int64) (granted, left int64, rev kv.Revision, err error) {
 	result, err := s.Do(&kv.Txn{Then: []kv.Op{get(rowOf(id, headerRow)), get(rowOf(id, timerRow))}})
 	if err != nil {
 		return 0, 0, 0, err
@@ -133,7 +132,7 @@ func TimeToLive(s Store, id int64) (granted, left int64, rev kv.Revision, err er
 		granted = decodeTTL(header.Value)
 	}
 	for _, timer := range result.Ops[1].Records {
-		age := clock.Duration(max(result.Revision-timer.Modified, 1))
+		age := ages.of(timer.Modified, result.Revision)
 		left = int64(max(duration(granted)-age, 0) / time.Second)
 	}
 	return granted, left, result.Revision, nil

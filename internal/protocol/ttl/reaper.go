@@ -74,6 +74,7 @@ type reaper struct {
 // A crew is a node's reapers.
 type crew struct {
 	Node
+	ages    Ages
 	cuts    cuts
 	mu      sync.Mutex
 	reapers []*reaper // replaced, and never modified
@@ -125,13 +126,14 @@ func (q *queue) Pop() any {
 }
 
 // Reap starts the tasks that end leases and look after their rows. They run until the node stops.
-func Reap(n Node) {
-	c := &crew{Node: n}
+func Reap(n Node) *Ages {
+	c := &crew{Node: n, ages: Ages{now: n.Now}}
 	n.Go(c.divide)
 	n.Go(c.dispatch)
 	n.Go(c.saveMarks)
 	n.Go(func() { tidy(n) })
 	n.Go(func() { repair(n) })
+	return &c.ages
 }
 
 // divide keeps one reaper for each group that is believed to hold some of the node's duties.
@@ -345,8 +347,7 @@ func (r *reaper) hasLeases() bool {
 func (c *crew) saveMarks() {
 	var known marks
 	for began := c.Now(); c.Sleep(saveEvery(c.Now().Sub(began), len(c.Membership().Members))); {
-		if slices.ContainsFunc(c.all(), (*reaper).hasLeases) {
-			known = known.save(c)
-		}
+		known = known.save(c, slices.ContainsFunc(c.all(), (*reaper).hasLeases))
+		c.ages.marks.Store(new(known))
 	}
 }

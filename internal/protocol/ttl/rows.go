@@ -61,13 +61,13 @@ func (s *snapshot) Do(t *kv.Txn) (kv.Result, error) {
 
 // The tables. In the first two, a row's key goes on with its lease's position.
 var (
-	leaseTable = keys.Leases.Start + "l"
+	leaseTable = keys.LeaseTable
 	indexTable = keys.Leases.Start + "i"
 	agesRow    = keys.Point(keys.Leases.Start + "a")
 )
 
 // The last bytes of the keys of a lease's rows in leaseTable. The value of each is the TTL.
-const headerRow, gateRow, timerRow = 'h', 'g', 't'
+const headerRow, gateRow, timerRow = 'h', 'g', keys.LeaseTimer
 
 // A position is an ID multiplied by an odd number, which spreads consecutive IDs evenly over a table.
 type position uint64

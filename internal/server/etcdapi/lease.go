@@ -168,7 +168,7 @@ func (s *leaseService) timeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequ
 			return nil, readError(err)
 		}
 	}
-	granted, left, rev, err := ttl.TimeToLive(store, r.ID)
+	granted, left, rev, err := ttl.TimeToLive(store, s.opts.Leases.Ages(), r.ID)
 	if err != nil {
 		return nil, readError(err)
 	}

@@ -2,6 +2,7 @@
 package lessor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -40,6 +41,7 @@ type Node interface {
 type Lessor struct {
 	node     Node
 	firstUse singleflight.Group
+	ages     atomic.Pointer[ttl.Ages] // once it runs
 	renewer
 
 	finishes  singleflight.Group // by ID
@@ -83,6 +85,9 @@ func (l *Lessor) Grant(ctx context.Context, asked ttl.Lease) (ttl.Lease, kv.Revi
 	}
 }
 
+// Ages returns what ttl.TimeToLive needs.
+func (l *Lessor) Ages() *ttl.Ages { return cmp.Or(l.ages.Load(), new(ttl.Ages)) }
+
 // Use has every node start its reaper. It must come before a lease is made.
 func (l *Lessor) Use(ctx context.Context) error {
 	if l.node.Membership().Leases {
@@ -102,7 +107,7 @@ func (l *Lessor) Run(ctx context.Context) {
 			return
 		}
 	}
-	ttl.Reap(r)
+	l.ages.Store(ttl.Reap(r))
 	r.Go(func() { ttl.StartAbandoned(r) })
 	r.Wait()
 }

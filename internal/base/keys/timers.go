@@ -1,0 +1,19 @@
+package keys
+
+import (
+	"slices"
+	"strings"
+)
+
+// LeaseTable has the rows of etcd's leases. A renewal rewrites the one whose key ends in LeaseTimer.
+var LeaseTable = Leases.Start + "l"
+
+// LeaseTimer is that last byte.
+const LeaseTimer = 't'
+
+// OnlyLeaseTimers reports whether a write of these keys does no more than renew leases.
+func (s Set) OnlyLeaseTimers() bool {
+	return len(s) > 0 && !slices.ContainsFunc(s, func(row Span) bool {
+		return !strings.HasPrefix(row.Start, LeaseTable) || !row.IsPoint() || row.Start[len(row.Start)-1] != LeaseTimer
+	})
+}
