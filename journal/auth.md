@@ -47,7 +47,7 @@ token lasts for as long as it is used, which no one node can know here, and a fi
 
 etcd's Go client logs in for every stream, so a node remembers a keyed digest of each password that has matched. Looking that up before the
 queue would let a guesser try passwords at the speed of the network, by leaving whenever the answer was slow. So it is looked up in the
-user's turn, and a wrong guess always pays for a hash. A flood from many connections of one host can still refuse that host's logins as
+user's turn, and a new guess always pays for a hash. [A flood](bug-login-flood.md) from many connections of one host can still refuse that host's logins as
 that same user, and one that names many real users delays a first login by a hash for each.
 
 ## What went wrong

@@ -17,3 +17,4 @@ Every survivor adopts that copy before the system group is rebuilt.
 `status` and the listings still go by the node's own copy while the system group is down. They must work on a node that reaches nobody, and show no values.
 
 **Tests.** `operating.TestARecoveryGoesByTheNewestRulesOfAnySurvivor`, `recovery.TestEverySurvivorHasTheNewestRulesBeforeTheSystemGroupIsRebuilt` and `auth.TestANodeThatHasAdoptedARevocationNeverServesWithoutIt`.
+`auth.TestANodeThatMissedARevocationShowsThatUserNoStatus` is marked.

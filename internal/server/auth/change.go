@@ -23,7 +23,7 @@ type Unsettled struct {
 }
 
 func (u Unsettled) Error() string {
-	return fmt.Sprintf("the change is saved, but %s cannot be reached, and may go by the old rules for another %v; "+
+	return fmt.Sprintf("the change is saved, but %s cannot be reached or has writes to finish, and may go by the old rules for another %v; "+
 		"to wait for that, repeat the call with a longer timeout", strings.Join(u.Nodes, ", "), u.Left)
 }
 
@@ -152,7 +152,7 @@ func (g *Guard) awaitAll(ctx context.Context, lapses map[membership.Member]time.
 	var calls sync.WaitGroup
 	for m, lapse := range lapses {
 		calls.Go(func() {
-			if confirmed, left := g.await(ctx, m, lapse), time.Until(lapse); !confirmed && left > 0 {
+			if left := g.await(ctx, m, lapse); left > 0 {
 				mu.Lock()
 				defer mu.Unlock()
 				unsettled.Nodes = append(unsettled.Nodes, m.Name)
@@ -167,31 +167,47 @@ func (g *Guard) awaitAll(ctx context.Context, lapses map[membership.Member]time.
 	return unsettled
 }
 
-func (g *Guard) await(ctx context.Context, m membership.Member, lapse time.Time) (confirmed bool) {
-	ctx, cancel := context.WithDeadline(ctx, lapse)
-	defer cancel()
-	confirm := func() error { return g.node.Confirm(ctx, m) }
-	if m.ID == g.node.Self() {
-		confirm = func() error { return g.Confirm(ctx) }
+// await returns how much longer the member may go by the old rules, if ctx ends first. One that is finishing writes has its
+// whole term again.
+func (g *Guard) await(ctx context.Context, m membership.Member, lapse time.Time) (left time.Duration) {
+	confirm := func() error {
+		ctx, cancel := context.WithDeadline(ctx, lapse)
+		defer cancel()
+		switch {
+		case m.Standing == membership.Removed:
+			return errRemoved
+		case m.ID == g.node.Self():
+			return g.Confirm(ctx)
+		}
+		return g.node.Confirm(ctx, m)
 	}
-	for ctx.Err() == nil {
-		if m.Standing != membership.Removed && confirm() == nil {
-			return true
+	for ctx.Err() == nil && time.Now().Before(lapse) {
+		err := confirm()
+		if err == nil {
+			return 0
+		}
+		if anew := time.Now().Add(guardedTerm); anew.After(lapse) && strings.Contains(err.Error(), errWriting.Error()) { // only its text is sent
+			lapse = anew
 		}
 		select {
-		case <-time.After(retryPause):
+		case <-time.After(min(retryPause, time.Until(lapse))):
 		case <-ctx.Done():
 		}
 	}
-	return false
+	return time.Until(lapse)
 }
 
-// Confirm returns once the node goes by rules that were current during the call, and has them on its disk.
+// Confirm returns once the node goes by rules that were current during the call, has them on its disk, and has no write
+// under way that they forbid.
 func (g *Guard) Confirm(ctx context.Context) error {
-	if _, err := g.refresh(ctx); err != nil {
+	x, err := g.refresh(ctx)
+	if err == nil {
+		err = g.save()
+	}
+	if err != nil {
 		return err
 	}
-	return g.save()
+	return g.writes.drain(ctx, x)
 }
 
 // removals remembers when this node first saw that each member had been removed. No lease of it begins later.

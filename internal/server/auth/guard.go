@@ -8,7 +8,7 @@
 //   - A change that takes a right away returns only once every member has read it, or lost its lease (change.go).
 //   - A node reads the records again before it refuses, so a change that only gives rights waits for nobody.
 //
-// spec/auth.pml checks those three.
+// spec/auth.pml checks those three. A member also finishes the writes that a change forbids before it confirms that (writes.go).
 package auth
 
 import (
@@ -55,6 +55,7 @@ type Guard struct {
 
 	changing turns[struct{}] // this node's changes go one at a time, or they would only make each other start again
 	removals removals
+	writes   writes
 	logins   *logins
 	refusals refusalLog
 
@@ -68,6 +69,7 @@ type Guard struct {
 func NewGuard(node Node, saved []byte, logger *slog.Logger) *Guard {
 	g := &Guard{node: node, logger: logger, wanted: make(chan struct{}, 1)}
 	g.logins = newLogins(runtime.GOMAXPROCS(0), bcrypt.CompareHashAndPassword)
+	g.writes.byUser = make(map[string]*tally)
 	g.saved = g.load(saved)
 	g.lease.Store(&lease{index: g.saved})
 	g.next.Store(newRound())

@@ -196,7 +196,7 @@ func TestAFloodOfLoginsDelaysOthersByAFewHashes(t *testing.T) {
 			began := time.Now()
 			for i := range 200 {
 				flood.Go(func() {
-					if _, err := g.Login(t.Context(), c.flood(i), "ann", "wrong"); err != ErrWrongPassword && err != kv.ErrOverloaded {
+					if _, err := g.Login(t.Context(), c.flood(i), "ann", fmt.Sprint("wrong", i)); err != ErrWrongPassword && err != kv.ErrOverloaded {
 						t.Errorf("a wrong password gave %v", err)
 					}
 				})

@@ -136,6 +136,7 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 			next.enablingSeen = time.Now()
 		}
 		g.lease.Store(next)
+		g.writes.noteChange(old.index, x)
 		return x, nil
 	}
 }

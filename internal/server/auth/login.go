@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
+	"maps"
 	"net"
 	"sync"
 	"time"
@@ -96,50 +98,83 @@ type logins struct {
 	hashers chan struct{} // has room for each
 	rest    float64       // of a hasher after each hash, as a multiple of the time that it took
 
-	// proven has a keyed digest of each password that has matched its hash. etcd's clients log in again for each stream.
-	key    []byte
-	mu     sync.Mutex
-	proven map[[sha256.Size]byte]bool
+	key []byte // of the digests
+	mu  sync.Mutex
+	// verdicts says, of each password that has been hashed, whether it matched. etcd's clients log in again for each
+	// stream, and one with an old password keeps trying it.
+	verdicts map[digest]bool
+	// known has the password with which a connection last logged in.
+	known map[contender]digest
 }
+
+// A digest stands for a password, together with the hash that it is compared with.
+type digest [sha256.Size]byte
 
 // A contender is a connection, a user at one host, or a user.
 type contender struct{ connection, host, user string }
 
 func newLogins(cores int, compare func(hash, password []byte) error) *logins {
 	return &logins{
-		compare: compare,
-		hashers: make(chan struct{}, max(1, cores/coresPerHasher)),
-		rest:    max(0, coresPerHasher/float64(cores)-1),
-		key:     []byte(rand.Text()),
-		proven:  make(map[[sha256.Size]byte]bool),
+		compare:  compare,
+		hashers:  make(chan struct{}, max(1, cores/coresPerHasher)),
+		rest:     max(0, coresPerHasher/float64(cores)-1),
+		key:      []byte(rand.Text()),
+		verdicts: make(map[digest]bool),
+		known:    make(map[contender]digest),
 	}
 }
 
-// verify consults proven only in the user's turn, and a wrong password keeps that turn for a whole hash even if its
+// verify consults the verdicts only in the user's turn, and a new guess keeps that turn for a whole hash even if its
 // caller leaves. Otherwise a quick answer would tell a guesser that it was right, and a wrong guess would cost nothing.
+// Only a connection that has logged in goes ahead of the queues, until it gives another password.
 func (l *logins) verify(ctx context.Context, from net.Addr, a *account, password string) error {
 	mac := hmac.New(sha256.New, l.key)
 	salt := sha256.Sum256(a.Hash)
 	mac.Write(append(salt[:], password...))
-	digest := [sha256.Size]byte(mac.Sum(nil))
+	given, caller := digest(mac.Sum(nil)), contender{connection: fmt.Sprint(from), user: a.name}
+	if l.knows(caller, given) {
+		return nil
+	}
 	return l.inTurn(ctx, from, a.name, func() error {
 		l.mu.Lock()
-		right := l.proven[digest]
+		right, found := l.verdicts[given]
 		l.mu.Unlock()
-		if right {
-			return nil
-		}
-		if l.hash(func() { right = l.compare(a.Hash, []byte(password)) == nil }); !right {
-			return ErrWrongPassword
+		if !found {
+			l.hash(func() { right = l.compare(a.Hash, []byte(password)) == nil })
 		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if len(l.proven) == maxProven {
-			clear(l.proven)
+		l.makeRoom()
+		if l.verdicts[given] = right; !right {
+			return ErrWrongPassword
 		}
-		l.proven[digest] = true
+		if from != nil {
+			l.known[caller] = given
+		}
 		return nil
 	})
+}
+
+func (l *logins) knows(caller contender, given digest) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.known[caller] == given {
+		return true
+	}
+	delete(l.known, caller)
+	return false
+}
+
+// makeRoom forgets the wrong passwords first.
+func (l *logins) makeRoom() {
+	if len(l.verdicts) >= 2*maxProven {
+		if maps.DeleteFunc(l.verdicts, func(_ digest, right bool) bool { return !right }); len(l.verdicts) >= maxProven {
+			clear(l.verdicts)
+		}
+	}
+	if len(l.known) >= maxProven {
+		clear(l.known)
+	}
 }
 
 // inTurn runs work once it is first in the queue of each contender that it belongs to. So a flood puts one attempt

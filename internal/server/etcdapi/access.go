@@ -59,11 +59,19 @@ func (s *service) permit(ctx context.Context, right auth.Right) error {
 	return s.opts.Auth.Check(ctx, callerOf(ctx), right)
 }
 
+// beginWrite makes a revocation wait for a write. It must come before permit.
+func (s *service) beginWrite(ctx context.Context) auth.Pending {
+	return s.opts.Auth.BeginWrite(func() auth.Caller { return callerOf(ctx) })
+}
+
 // do runs a client's query, if the client may. Every one goes through here, but for those that a session begins and
 // answers under one leased version of the rules.
 func (s *service) do(ctx context.Context, q query, room int) (result kv.Result, err error) {
 	if first := takeFirstAttempt(ctx); first != nil {
 		return s.recheck(ctx, q, *first)
+	}
+	if q.writes {
+		defer s.beginWrite(ctx).End()
 	}
 	txn, rules := q.txn(), s.opts.Auth.Version()
 	if err := s.permit(ctx, auth.ToRun(txn)); err != nil {

@@ -28,6 +28,7 @@ type directCall struct {
 	request any
 	began   time.Time
 	txn     *kv.Txn
+	pending auth.Pending
 	attempted
 }
 
@@ -44,8 +45,12 @@ func (d *directCall) Connection() uint64 {
 // begin takes a call over. The caller must then flush the session.
 func (s *session) begin(stream *rpc.Stream, request any, now time.Time) {
 	d := &directCall{session: s, stream: stream, request: request, began: now, txn: s.plainTxn(request)}
+	if _, reads := request.(*pb.RangeRequest); !reads && d.txn != nil {
+		d.pending = s.opts.Auth.BeginWrite(func() auth.Caller { return s.callerOf(stream) })
+	}
 	d.rules = s.opts.Auth.Version()
 	if d.txn == nil || d.rules.Restricts() && !d.rules.Permits(s.callerOf(stream), auth.ToRun(d.txn)) || !s.opts.Auth.Holds(d.rules) {
+		d.pending.End()
 		d.handOver(nil)
 		return
 	}
@@ -97,6 +102,7 @@ func (d *directCall) finish(result kv.Result, err error) {
 
 // answer never waits. The caller must then flush the session.
 func (d *directCall) answer() {
+	d.pending.End()
 	switch size := d.result.Size(); {
 	case d.err != nil && !errors.Is(d.err, kv.ErrTooLarge):
 		d.stream.End(writeError(d.err))

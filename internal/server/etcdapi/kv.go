@@ -152,6 +152,7 @@ func (s *kvService) answerTxn(r *pb.TxnRequest, result *kv.Result) *pb.TxnRespon
 
 // Compact ignores the physical flag: each node frees the space in its own time.
 func (s *kvService) Compact(ctx context.Context, r *pb.CompactionRequest) (*pb.CompactionResponse, error) {
+	defer s.beginWrite(ctx).End()
 	if err := s.permit(ctx, auth.AsRoot); err != nil {
 		return nil, readError(err)
 	}

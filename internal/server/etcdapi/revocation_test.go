@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -67,9 +68,13 @@ func TestACallThatARevocationOvertakesShowsNothing(t *testing.T) {
 	hash, _ := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)
 	change(auth.AddUser(auth.Root, hash), auth.GrantRole(auth.Root, auth.Root), auth.AddUser("ann", hash), auth.Enable)
 	var attempts atomic.Int64
+	var revoking sync.WaitGroup
 	backend.do = func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
 		attempts.Add(1)
-		change(auth.RevokeRole("ann", auth.Root))
+		revoking.Go(func() { change(auth.RevokeRole("ann", auth.Root)) }) // which waits for a write
+		for guard.Version().Permits(auth.Caller{Certificate: "ann"}, auth.AsRoot) {
+			time.Sleep(time.Millisecond)
+		}
 		return backend.Store.Do(ctx, txn)
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -97,6 +102,7 @@ func TestACallThatARevocationOvertakesShowsNothing(t *testing.T) {
 	} {
 		change(auth.GrantRole("ann", auth.Root))
 		overtaken := conn.Invoke(ctx, call.method, call.request, new(emptypb.Empty))
+		revoking.Wait()
 		later := conn.Invoke(ctx, call.method, call.request, new(emptypb.Empty))
 		if n := attempts.Swap(0); !errors.Is(overtaken, call.want) || !errors.Is(later, rpctypes.ErrGRPCPermissionDenied) || n != 1 {
 			t.Errorf("%v gave %v and then %v, after %d attempts", call.request, overtaken, later, n)

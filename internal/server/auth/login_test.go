@@ -1,0 +1,114 @@
+package auth
+
+import (
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/crypto/bcrypt"
+
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+func (r rig) logIn(port int, password string) error {
+	_, err := r.Login(r.t.Context(), Caller{Address: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}}, "ann", password)
+	return err
+}
+
+// duringFlood has ann log in from port 1. It then runs a test while 200 other connections of that host try wrong passwords.
+func duringFlood(t *testing.T, guess func(i int) string, test func(*testing.T, rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		g := start(t, new(loneNode), nil).protect()
+		g.logins = newLogins(2, func(hash, password []byte) error {
+			time.Sleep(50 * time.Millisecond)
+			return bcrypt.CompareHashAndPassword(hash, password)
+		})
+		if err := g.logIn(1, "right"); err != nil {
+			t.Fatal(err)
+		}
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for i := range 200 {
+			flood.Go(func() {
+				if g.logIn(1000+i, guess(i)) == nil {
+					t.Error("a wrong password was accepted")
+				}
+			})
+		}
+		synctest.Wait()
+		test(t, g)
+	})
+}
+
+func nthGuess(i int) string { return fmt.Sprint("wrong", i) }
+
+func TestClientsThatKeepTryingAnOldPasswordRefuseNoLogin(t *testing.T) {
+	duringFlood(t, func(int) string { return "old" }, func(t *testing.T, g rig) {
+		if err := g.logIn(2, "right"); err != nil {
+			t.Errorf("the right password gave %v", err)
+		}
+	})
+}
+
+func TestAGuesserRefusesNoLoginOfAConnectionThatHasLoggedIn(t *testing.T) {
+	duringFlood(t, nthGuess, func(t *testing.T, g rig) {
+		if err := g.logIn(1, "right"); err != nil {
+			t.Errorf("the right password gave %v", err)
+		}
+		go g.logIn(1, "guess")
+		synctest.Wait()
+		if began := time.Now(); g.logIn(1, "right") == nil && time.Since(began) == 0 {
+			t.Error("a connection that guesses still goes ahead of the queues")
+		}
+		time.Sleep(2 * loginWait)
+	})
+}
+
+func TestAGuesserRefusesNoNewConnectionOfItsHost(t *testing.T) {
+	if knownbug.Fails(t, "bug-login-flood.md", "the right password gave") {
+		return
+	}
+	duringFlood(t, nthGuess, func(t *testing.T, g rig) {
+		if err := g.logIn(2, "right"); err != nil {
+			t.Errorf("the right password gave %v", err)
+		}
+	})
+}
+
+func TestATokenThatIsIdleExpires(t *testing.T) {
+	if knownbug.Fails(t, "bug-lasting-tokens.md", "the idle token gave <nil>") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		g := start(t, new(loneNode), nil).protect()
+		idle, _ := g.Login(t.Context(), Caller{}, "ann", "right")
+		busy, _ := g.Login(t.Context(), Caller{}, "ann", "right")
+		for range 10 {
+			time.Sleep(time.Minute)
+			if err := g.Check(t.Context(), Caller{Token: busy}, AsNamed); err != nil {
+				t.Fatalf("the token in use gave %v", err)
+			}
+		}
+		if err := g.Check(t.Context(), Caller{Token: idle}, AsNamed); err != ErrBadToken {
+			t.Errorf("the idle token gave %v", err)
+		}
+	})
+}
+
+func TestANodeThatMissedARevocationShowsThatUserNoStatus(t *testing.T) {
+	if knownbug.Fails(t, "bug-old-rules.md", "the deleted user may see") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := new(loneNode)
+		g := start(t, n, nil).change(AddUser("eve", nil), GrantRole("eve", Root)).protect()
+		disk, _ := n.state()
+		g.change(DeleteUser("eve"))
+		if NewIdleGuard(disk, g.logger).CheckLastKnown(t.Context(), Caller{Certificate: "eve"}, AsRoot) == nil {
+			t.Error("the deleted user may see the node's status")
+		}
+	})
+}
