@@ -5,8 +5,10 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
-	"lock-leaves-any-write":   "TestALateCleanUpLeavesTheKeyOfARetry",
+	"lock-leaves-any-write":   "TestACallThatIsGivenUpLeavesItsRetryWaiting",
+	"lock-writes-too-late":    "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
 	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
+	"ttl-trusts-the-unsound":  "TestNoLeaseEndsBeforeItsIndexIsRepaired",
 	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
@@ -106,8 +108,10 @@ var scripts = map[string]string{
 
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
+	"lock-writes-too-late":    "./internal/server/etcdapi",
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
 	"lock-leaves-the-first":   "./internal/server/etcdapi",
+	"ttl-trusts-the-unsound":  "./internal/protocol/ttl",
 	"ttl-revokes-unvetted":    "./internal/server/etcdapi",
 	"ttl-tells-before-finish": "./internal/server/etcdapi",
 
@@ -284,14 +288,24 @@ var bugs = []bug{
 	},
 	// etcd's leases and locks.
 	{
-		"lock-leaves-any-write", "server/etcdapi/queue.go",
-		"Target: kv.TargetModified, Number: int64(p.written)",
-		"Target: kv.TargetCreated, Number: int64(p.created)",
+		"lock-leaves-any-write", "protocol/ttl/memo.go",
+		"key.Modified != p.Revision",
+		"key.Modified < p.Revision",
 	},
 	{
-		"lock-leaves-the-first", "server/etcdapi/queue.go",
-		"if p.created != p.written {",
-		"if p.created < 0 {",
+		"lock-leaves-the-first", "protocol/ttl/memo.go",
+		"if all && evenFirst {",
+		"if all || evenFirst {",
+	},
+	{
+		"lock-writes-too-late", "protocol/ttl/memo.go",
+		"issue.Txn.Else = []kv.Op{noSuchLease}",
+		"issue.Txn.Else = nil",
+	},
+	{
+		"ttl-trusts-the-unsound", "protocol/ttl/repair.go",
+		"case p.partial && listed:",
+		"case !p.partial && listed:",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
