@@ -6,7 +6,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Node 2 restarts twice. In between it rejoins the users' group, but not the system group.
@@ -14,9 +13,6 @@ func TestASecondWarmRestartServesThoughAnotherGroupWasNotRejoined(t *testing.T) 
 	t.Parallel()
 	for name, reboot := range map[string]bool{"a voter rebooted": true, "the voters changed twice": false} {
 		t.Run(name, func(t *testing.T) {
-			if reboot && knownbug.Fails(t, "bug-warm-unrejoined.md", `there is no answer to op 3 .*put b`) {
-				return
-			}
 			voters := plan.Nodes{1, 2, 3}
 			s := changingVoters(t, voters, voters, plan.Nodes{1})
 			s.sleep(time.Second)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // keepReshaping splits and merges groups, and changes their protocols and voters, of which it leaves at least so many.
@@ -117,9 +116,6 @@ func TestAStoreIsRestoredWithoutItsLog(t *testing.T) {
 // Node 2 catches up by a snapshot from after the split, so it has no record of having counted in the right half.
 func TestAWarmRestartBesideADeadVoterServesBothHalvesOfASkippedSplit(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-warm-skipped-split.md", `there is no answer to .*put d`) {
-		return
-	}
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.kill(s.byID[2])
@@ -150,9 +146,6 @@ func TestAWarmRestartOfAnIncomingVoterServesBesideADeadOne(t *testing.T) {
 // Nothing that node 2 is told names the voters between the two changes.
 func TestAWarmRestartAfterTwoChangesOfVotersServesBesideADeadOne(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-warm-incoming-voter.md", `there is no answer to .*put b`) {
-		return
-	}
 	s := changingVoters(t, plan.Nodes{1, 2, 3}, plan.Nodes{1, 2, 4}, plan.Nodes{1})
 	s.kill(s.byID[2])
 	s.sleep(time.Second)

@@ -113,7 +113,7 @@ func TestAMovedDiskLetsNoWriteInBelowARead(t *testing.T) {
 	one, two := s.byID[1], s.byID[2]
 	hear := s.network.censor(func(to *machine, m wire.Message) bool { // node 3 hears only node 1, which so keeps its place
 		beat, ok := m.(*wire.Heartbeat)
-		return to.disk.id == 3 && (ok && beat.Lease.WantsHighest || is[*wire.LogQuery](m))
+		return to.disk.id == 3 && (ok && beat.Lease.WantsHighest || is[*wire.LogQuery](m) || is[*wire.MemberQuery](m))
 	})
 	other := otherMachine{disk: two.disk.clone()}
 	s.swapMachines(two, &other)

@@ -54,7 +54,7 @@ type Terms struct {
 	// No closing may pass the ceiling that each of Quorums has granted to Session.
 	Session plan.Session
 	Quorums []plan.Nodes
-	Counted []uint32 // the doubtful boots whose grants count: see package lease
+	Counted []uint32 // the boots whose grants count: see package lease
 	// Audience is the nodes that are told, with each heartbeat. Those in Often are told at every Interval too.
 	Audience, Often plan.Nodes
 	Interval        time.Duration

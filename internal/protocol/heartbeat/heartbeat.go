@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
@@ -95,7 +96,8 @@ type Heartbeater struct {
 	confirmedAt clock.Instant // by then every peer had answered this boot
 	consulted   plan.Nodes    // those peers
 
-	rejoined, checkedInFull bool // see Rejoined
+	rejoined, checkedInFull bool     // see Rejoined
+	lacked, lackedBefore    keys.Set // see SetLacked
 	// How many lineages had been forgotten at the last memo, and at the last that is durable.
 	forgottenStaged, forgottenSaved int
 

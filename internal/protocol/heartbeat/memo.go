@@ -1,8 +1,12 @@
 package heartbeat
 
 import (
+	"slices"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -16,6 +20,13 @@ type memo struct {
 	Expired    kv.Revision
 	Lineage    wire.Lineage
 	Assurance  wire.Assurance // about Ceiling
+
+	// The rest is written from version.Safeguards on. See liveness.MemberLease.Vouch.
+	Rolls []wire.Roll
+	// Whole says that the disk was whole in the system group's generation WholeIn: no copy had left any record on it false.
+	Whole   bool
+	WholeIn uint64
+	Lacked  keys.Set // see SetLacked
 }
 
 func (m *memo) Code(c *codec.Coder) {
@@ -26,16 +37,25 @@ func (m *memo) Code(c *codec.Coder) {
 	codec.Int(c, 8, &m.Expired) // 5 to 7 are retired
 	codec.Uint(c, 160, &m.Lineage)
 	codec.Struct(c, 161, &m.Assurance)
+	codec.Values(c, 162, &m.Rolls)
+	codec.Bool(c, 163, &m.Whole)
+	codec.Uint(c, 164, &m.WholeIn)
+	codec.Struct(c, 165, &m.Lacked)
 }
 
 // takeLineage has a warm restart carry on from the last boot. A cold boot instead takes that one's lineage out of the
 // memo with its first batch, since a restart after any batch is warm.
 func (h *Heartbeater) takeLineage(remembered memo) {
+	h.Peers.Lease.LearnRolls(remembered.Rolls...)
 	switch {
 	case remembered.Lineage == 0:
 	case h.config.Warm:
 		h.Peers.Rollback.Continue(remembered.Lineage, remembered.SyncCounts)
 		h.Leases.Continue(remembered.Assurance)
+		if remembered.Whole {
+			h.Peers.Lease.AwaitVouching(remembered.WholeIn)
+			h.lackedBefore = remembered.Lacked
+		}
 	default:
 		remembered.Lineage = 0
 		h.config.Log.StageMemo(codec.Marshal(&remembered))
@@ -45,12 +65,27 @@ func (h *Heartbeater) takeLineage(remembered memo) {
 // saveMemo has the log synced with a new memo.
 func (h *Heartbeater) saveMemo() {
 	check, rejoined := &h.Peers.Rollback, h.rejoined
-	inherit := !h.checkedInFull && (h.Leases.Doubtful() || !check.Relearned())
+	safeguards := h.Peers.Membership().Active(version.Safeguards)
+	// A boot that has not been vouched for makes its disk whole by dropping all that it has only inherited.
+	whole := safeguards && (!check.Warm() || check.Vouched() || rejoined)
+	inherit := !whole && !h.checkedInFull && (h.Leases.Doubtful() || !check.Relearned())
 	refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
-	h.config.Log.SetMemo(codec.Marshal(&memo{
-		check.SyncCounts(inherit), refusals, h.config.Clock.Reading(), ceiling, h.Expired,
-		h.Peers.Lineage(h.config.Self), h.Leases.Assurance(inherit),
-	}))
+	next := memo{
+		SyncCounts: check.SyncCounts(inherit), Refusals: refusals, Reading: h.config.Clock.Reading(), Ceiling: ceiling,
+		Expired: h.Expired, Lineage: h.Peers.Lineage(h.config.Self), Assurance: wire.Assurance{All: true},
+	}
+	if !whole {
+		next.Assurance = h.Leases.Assurance(inherit)
+	}
+	if since, awaited := h.Peers.Lease.AwaitsVouching(); awaited {
+		next.Whole, next.WholeIn, next.Lacked = true, since, keys.NewSet(slices.Concat(h.lackedBefore, h.lacked)...)
+	} else if system := h.Peers.Lease.System(); whole && len(system.Voters) > 0 {
+		next.Whole, next.WholeIn, next.Lacked = true, system.Generation, h.lacked
+	}
+	if safeguards {
+		next.Rolls = h.Peers.Lease.Rolls()
+	}
+	h.config.Log.SetMemo(codec.Marshal(&next))
 	forgotten := check.Forgotten()
 	h.forgottenStaged = forgotten
 	h.config.Log.AfterSync(func() {
@@ -67,16 +102,30 @@ func (h *Heartbeater) saveMemo() {
 
 // Rejoined says that every replica has rejoined its group, so the next memo confirms the node's lineage. If any has
 // done so without resuming, memos also leave out what this boot has only inherited.
-func (h *Heartbeater) Rejoined(checkedInFull bool) { h.rejoined, h.checkedInFull = true, checkedInFull }
+func (h *Heartbeater) Rejoined(checkedInFull bool) {
+	if h.Peers.Lease.ForgoVouching() {
+		h.rejoined, h.checkedInFull = true, checkedInFull
+	}
+}
 
-// AfterForgetting calls f once the disk has no lineage that the node has forgotten. That is usually at once.
-func (h *Heartbeater) AfterForgetting(f func()) {
-	forgotten := h.Peers.Rollback.Forgotten()
-	if h.forgottenSaved == forgotten {
+// SetLacked has the memo keep the keys that the node has had, and may vote on with no replica. See rollback.Boot.Lack.
+func (h *Heartbeater) SetLacked(lacked keys.Set) {
+	grown := len(lacked) > 0 && len(lacked.Without(h.lacked)) > 0
+	if h.lacked = lacked; grown && h.Begun() {
+		h.saveMemo()
+	}
+}
+
+// LackedBefore returns those that the last boot left. They hold only once this one has been vouched for.
+func (h *Heartbeater) LackedBefore() keys.Set { return h.lackedBefore }
+
+// AfterForgetting calls f once the disk lacks so many of the lineages that this boot has forgotten. That is usually at once.
+func (h *Heartbeater) AfterForgetting(forgotten int, f func()) {
+	if h.forgottenSaved >= forgotten {
 		f()
 		return
 	}
-	if h.forgottenStaged != forgotten {
+	if h.forgottenStaged < forgotten {
 		h.saveMemo()
 	}
 	h.config.Log.AfterSync(f)

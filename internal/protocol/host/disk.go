@@ -38,6 +38,8 @@ func (h *Host) checkDisk() {
 	if !peers.Rollback.Passed() {
 		peers.CheckRollback(rollback.Quorate(h.shard.ReplicaSets(), peers.Linked(), peers.Confirmed))
 	}
+	h.resumeIfVouched()
+	h.shard.ReviewLacked()
 	if rejoined, checkedInFull := h.shard.Rejoined(); rejoined {
 		h.node.Heartbeater.Rejoined(checkedInFull)
 	}
@@ -46,6 +48,15 @@ func (h *Host) checkDisk() {
 	}
 	h.node.Leases.RefusalsRecovered()
 	h.shard.AccountForKeys()
+}
+
+// resumeIfVouched ends the checks of a warm restart's replicas, once the system group has vouched for it.
+func (h *Host) resumeIfVouched() {
+	lease := &h.node.Peers.Lease
+	if _, awaited := lease.AwaitsVouching(); awaited && h.node.Heartbeater.Begun() && lease.Vouch(h.shard.Logged(plan.SystemGroup)) {
+		h.shard.Vouch(h.node.Heartbeater.LackedBefore())
+		h.drainShard()
+	}
 }
 
 // DiskTrusted reports whether every peer has accepted this boot, and every replica has passed its check.

@@ -81,4 +81,5 @@ func (h *Host) drainShard() {
 		h.node.Peers.OwnDisk.DeclinedSnapshot()
 	}
 	h.node.Heartbeater.Expired = out.Expired
+	h.node.Heartbeater.SetLacked(h.shard.Lacked())
 }

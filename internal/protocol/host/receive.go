@@ -53,11 +53,14 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	case *wire.Pending, *wire.Marker:
 		h.node.Out.Receive(from, m)
 	case *wire.MemberQuery:
-		h.node.AnswerMemberQuery(h.shard, from, m)
+		if forgotten := h.node.Peers.Lease.HearQuery(from, m); h.node.Heartbeater.Begun() {
+			h.node.Heartbeater.AfterForgetting(forgotten, func() { h.node.AnswerMemberQuery(h.shard, from, m) })
+		}
 	case *wire.MemberReport:
 		if h.node.HearMemberReport(h.shard, from, m) {
 			h.shard.WakeAll()
 		}
+		h.resumeIfVouched()
 	case *wire.Closings:
 		for ; m != nil; m = h.node.Heartbeater.Closings.TakeEarly(from) {
 			h.node.Heartbeater.HearClosings(from, m)
@@ -74,7 +77,7 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.shard.Learn(m.Groups)
 	case *wire.LogQuery:
 		h.node.Peers.NoteLogQuery(from, m.Lineage)
-		h.node.Heartbeater.AfterForgetting(func() { h.shard.Receive(from, m, late) })
+		h.node.Heartbeater.AfterForgetting(h.node.Peers.Rollback.Forgotten(), func() { h.shard.Receive(from, m, late) })
 	default:
 		if !h.shard.Receive(from, message, late) {
 			h.node.Controller.Receive(from, message)

@@ -57,11 +57,10 @@ type grants struct {
 	boots        []uint32 // its boots that have answered this one
 
 	// It as a grantor: to this node, and to the others whose sessions this node has asked it to refuse.
-	held        kv.Revision // from boots that were not doubtful
-	heldInDoubt kv.Revision // from its present boot, while that was
-	boot        uint32      // that boot's nonce
-	mostHeld    kv.Revision // from any of its boots
-	revoked     map[plan.NodeID]wire.Revocation
+	held     kv.Revision // from its present boot
+	boot     uint32      // that boot's nonce
+	mostHeld kv.Revision // from any of its boots
+	revoked  map[plan.NodeID]wire.Revocation
 }
 
 // ceilings is what a node keeps about its own.
@@ -98,10 +97,7 @@ func (t *Table) Ceiling(session plan.Session, voters plan.Nodes, counted ...uint
 		if id == t.self {
 			return t.ceilings.durable, true
 		}
-		if p := t.peers[id]; p != nil && session > p.refusesUs {
-			if slices.Contains(counted, p.ceilings.boot) {
-				return max(p.ceilings.held, p.ceilings.heldInDoubt), true
-			}
+		if p := t.peers[id]; p != nil && session > p.refusesUs && slices.Contains(counted, p.ceilings.boot) {
 			return p.ceilings.held, true
 		}
 		return 0, false
@@ -168,7 +164,7 @@ func (t *Table) revocation(h wire.Holder) wire.Revocation {
 		granted = max(granted, p.ceilings.atRefusal, p.ceilings.forgotten)
 	}
 	r := wire.Revocation{Holder: h, Granted: granted, Doubtful: own.doubtful, Consulted: own.consulted}
-	if r.Doubtful && own.earlier != nil {
+	if own.earlier != nil {
 		r.Earlier, r.Nonce = own.earlier, own.boot
 	}
 	if h.Node == t.self {
@@ -195,11 +191,7 @@ func (t *Table) hearCeilings(p *peer, l *wire.Lease, answers, renew bool) {
 		p.ceilings.wantedAt = t.clock.Now()
 	}
 	if answers {
-		held := &p.ceilings.held
-		if l.WantsHighest {
-			held = &p.ceilings.heldInDoubt
-		}
-		*held, p.ceilings.mostHeld = max(*held, l.Ceiling), max(p.ceilings.mostHeld, l.Ceiling)
+		p.ceilings.held, p.ceilings.mostHeld = max(p.ceilings.held, l.Ceiling), max(p.ceilings.mostHeld, l.Ceiling)
 		t.ceilings.highest = max(t.ceilings.highest, l.Ceiling)
 	}
 	for _, r := range l.Revoked {
@@ -254,7 +246,7 @@ func (t *Table) Doubtful() bool { return t.ceilings.doubtful }
 func (t *Table) HearHighest(from plan.NodeID, boot uint32, l *wire.Lease, answers bool) {
 	own, g := &t.ceilings, &t.peer(from).ceilings
 	if g.boot != boot {
-		g.boot, g.heldInDoubt = boot, 0
+		g.boot, g.held = boot, 0
 	}
 	if g.wantsHighest = l.WantsHighest; !answers || own.boot == 0 {
 		return

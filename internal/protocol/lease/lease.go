@@ -102,7 +102,7 @@ type View interface {
 	// resigned from reading still has one.
 	Closer() plan.Session
 	// Ceiling returns the highest revision that a majority of some voters lets a session of this node close.
-	// A doubtful voter's grants count only if its boot is among those counted.
+	// Another voter's grants count only if its boot is among those counted.
 	Ceiling(session plan.Session, voters plan.Nodes, counted ...uint32) kv.Revision
 	// Revoked returns the most that any majority of some voters will ever have granted to a session, if that is known.
 	// The session is of the holder's boot with that nonce, and lost tells the voters that will never answer.
@@ -110,6 +110,9 @@ type View interface {
 	Revoked(holder wire.Holder, boot uint32, voters plan.Nodes, lost func(plan.NodeID) bool, resumed ...uint32) (kv.Revision, bool)
 	// Doubtful reports whether this node may have forgotten a ceiling that it granted.
 	Doubtful() bool
+	// Sure reports whether the ceiling on this node's disk covers all that it has ever granted to one boot of a holder,
+	// for a group with these voters.
+	Sure(holder plan.NodeID, boot uint32, voters plan.Nodes) bool
 }
 
 // A Table is one node's side of all its leases, as holder, grantor and evictor.
@@ -289,6 +292,7 @@ func (t *Table) Released(id plan.GroupID, since plan.Epoch) bool { return since 
 func (t *Table) Rebooted(id plan.NodeID, syncCount uint64) {
 	p := t.peer(id)
 	t.meet(p)
+	p.ceilings.held = 0
 	p.asked, p.ceilings.atReboot, p.ceilings.beforeReboot = 0, max(p.ceilings.granted, p.ceilings.forgotten), plan.Session(syncCount)
 }
 

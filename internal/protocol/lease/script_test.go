@@ -98,7 +98,11 @@ func (s *script) ask(c envtest.Command) {
 	case "holds":
 		c.Printf("holds=%v", s.nodes[reader].Holds(plan.Session(c.Arg(0).Int()), s.replicas))
 	case "ceiling":
-		c.Printf("may close up to %v", show(s.nodes[reader].Ceiling(plan.Session(c.Arg(0).Int()), s.replicas)))
+		var counted []uint32
+		for _, n := range s.nodes {
+			counted = append(counted, n.boot())
+		}
+		c.Printf("may close up to %v", show(s.nodes[reader].Ceiling(plan.Session(c.Arg(0).Int()), s.replicas, append(counted, 0)...)))
 	case "revoked":
 		holder := wire.Holder{Node: reader, Session: plan.Session(c.Arg(1).Int())}
 		boot, lost := uint32(c.Option("boot", "1").Int()), c.Option("lost", "").Nodes()

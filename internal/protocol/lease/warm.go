@@ -4,14 +4,19 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // This file lets a warm restart stay as sure of its ceilings as the boots before it were.
 //
-// That assurance is false if a copy of the disk has made grants on another machine meanwhile. So it holds only for a group
-// in which the node's replica has resumed, which shows that no copy has counted there (package rollback). And a leader
-// uses a doubtful node's grants only once that boot does count in its group. The leader learns both from acknowledgements.
+// That assurance holds only for a group in which the node's replica has resumed (package rollback). It rests on three rules:
+//
+//   - A leader uses the grants of a boot only once that boot's replica counts, and has answered it in this term.
+//   - A replica resumes only if no copy of its disk has counted since it last did.
+//   - It first records that it counts once its node is Sure of the last closer. No later one can use a forgotten grant.
+//
+// The successor learns from acknowledgements which replicas have resumed. spec/assured.pml checks this.
 
 // maxAssured bounds the boots that are carried over by restarts which never confirm their lineage.
 const maxAssured = 1024
@@ -34,4 +39,14 @@ func (t *Table) Assurance(carry bool) wire.Assurance {
 		boots = append(boots, t.peers[id].ceilings.boots...)
 	}
 	return wire.Assurance{Boots: append(boots, earlier.Boots[:min(len(earlier.Boots), maxAssured)]...)}
+}
+
+// Sure implements View.
+func (t *Table) Sure(holder plan.NodeID, boot uint32, voters plan.Nodes) bool {
+	own := &t.ceilings
+	if p := t.peers[holder]; p != nil && slices.Contains(p.ceilings.boots, boot) {
+		return own.durable >= p.ceilings.forgotten
+	}
+	unheard := func(id plan.NodeID) bool { return !own.consulted.Has(id) }
+	return holder == t.self && boot == own.boot || !slices.ContainsFunc(voters, unheard) && own.durable >= own.inherited
 }

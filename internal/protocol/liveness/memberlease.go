@@ -38,9 +38,13 @@ type MemberLease struct {
 	askedAt   clock.Instant // when the lease was asked for; zero until this boot has had one
 	askedWall kv.Revision   // the same by the wall clock
 	until     clock.Instant
+	firstAt   clock.Instant // when this boot was granted its first
 
-	pollingSince, polledAt clock.Instant // zero unless a renewal is due
-	searched               int           // how many members have been asked in turn where the system group is
+	vouching
+
+	pollingSince clock.Instant // zero unless a renewal is due
+	polledAt     clock.Instant
+	searched     int // how many members have been asked in turn where the system group is
 }
 
 // An answer is what one node has reported.
@@ -48,6 +52,9 @@ type answer struct {
 	heardAt clock.Instant
 	current wire.MemberQuery // the newest to which its report was Current
 	awaits  plan.Nodes
+	knows   bool
+	sent    clock.Instant // by the clock of
+	nonce   uint32        // this boot of it
 }
 
 // Leased implements View.
@@ -81,10 +88,11 @@ func (l *MemberLease) System() wire.System { return l.system }
 // Learn takes in what the system group has committed. The caller must add its fences to the membership.
 func (l *MemberLease) Learn(s wire.System) {
 	fenced := plan.NewNodes(slices.Concat(l.system.Fenced, s.Fenced)...)
+	generation := max(l.system.Generation, s.Generation) // an older release reports none
 	if s.Epoch > l.system.Epoch {
 		l.system, l.polledAt = s, 0
 	}
-	if l.system.Fenced = fenced; fenced.Has(l.peers.self) {
+	if l.system.Fenced, l.system.Generation = fenced, generation; fenced.Has(l.peers.self) {
 		l.until = 0
 	}
 }
@@ -94,13 +102,15 @@ func (l *MemberLease) Hear(from plan.NodeID, report *wire.MemberReport) {
 	if l.Learn(report.System); report.Query.Nonce != l.peers.Boot().Nonce || l.system.Fenced.Has(l.peers.self) {
 		return
 	}
+	l.LearnRolls(report.Rolls...)
 	a := l.answers[from]
+	a.knows, a.sent, a.nonce = report.Knows, report.Sent, l.peers.Nonce(from)
 	if a.heardAt, a.awaits = l.peers.clock.Now(), report.Awaits; report.Current && report.Query.Sent > a.current.Sent {
 		a.current = report.Query
 	}
 	l.answers[from] = a
 	if askedAt := reached(l, func(q wire.MemberQuery) clock.Instant { return q.Sent }); askedAt > l.askedAt {
-		l.askedAt, l.until = askedAt, askedAt.Add(MemberLeaseTerm)
+		l.askedAt, l.until, l.firstAt = askedAt, askedAt.Add(MemberLeaseTerm), cmp.Or(l.firstAt, a.heardAt)
 		l.askedWall = reached(l, func(q wire.MemberQuery) kv.Revision { return q.Wall })
 	}
 }
@@ -125,20 +135,34 @@ func (l *MemberLease) advance() {
 	}
 }
 
-// Poll must be called at each tick. It returns a query, and the nodes to send it to, if any.
+// Poll must be called at each tick. It returns a query, and the nodes to Address it to, if any.
 func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 	p, now := l.peers, l.peers.clock.Now()
-	switch {
-	case l.until.Sub(now) > MemberLeaseTerm-renewAfter:
-		l.pollingSince, l.polledAt = 0, 0
-		return nil, nil
-	case l.pollingSince == 0:
-		l.pollingSince = now
-	case l.polledAt != 0 && now.Sub(l.polledAt) < Interval:
+	renewing := l.until.Sub(now) <= MemberLeaseTerm-renewAfter
+	if !renewing {
+		l.pollingSince = 0
+	} else if l.pollingSince == 0 {
+		l.pollingSince, l.polledAt = now, 0
+	}
+	if l.polledAt != 0 && now.Sub(l.polledAt) < Interval {
 		return nil, nil
 	}
 	l.polledAt = now
-	asked, overdue := l.voters(), now.Sub(l.pollingSince) > pollTakes
+	asked := l.strangers(renewing)
+	if renewing {
+		asked = append(asked, l.grantors()...)
+	}
+	if len(asked) == 0 && !renewing {
+		return nil, nil
+	}
+	query := &wire.MemberQuery{Nonce: p.Boot().Nonce, Sent: now, Wall: p.clock.Wall()}
+	return query, slices.DeleteFunc(plan.NewNodes(asked...), p.members.Ignores)
+}
+
+// grantors returns the nodes to ask for a renewal.
+func (l *MemberLease) grantors() plan.Nodes {
+	p := l.peers
+	asked, overdue := l.voters(), p.clock.Since(l.pollingSince) > pollTakes
 	if overdue {
 		for _, id := range l.unheard() {
 			p.Watchlist.seekDetour(id)
@@ -151,8 +175,7 @@ func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 		asked = append(asked, members[l.searched%len(members)].ID)
 		l.searched++
 	}
-	query := &wire.MemberQuery{Nonce: p.Boot().Nonce, Sent: now, Wall: p.clock.Wall()}
-	return query, slices.DeleteFunc(plan.NewNodes(asked...), p.members.Ignores)
+	return asked
 }
 
 func (l *MemberLease) voters() plan.Nodes {

@@ -228,7 +228,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 		peer.disk = DiskReport{Slow: h.Slow, StillSlow: stillSlow(h.Slow, h.Sync), Full: h.Full, LowSpace: h.LowSpace, Sync: h.Sync}
 		peer.disk.ShortBy, peer.disk.StoreBehind, peer.unleased = h.DiskShortBy, h.StoreBehind, h.Unleased
 	}
-	p.Rollback.hearLineage(from, h)
+	p.Rollback.hearLineage(from, h.Lineage, !h.Unconfirmed, h.Echo, h.EchoNonce)
 	if h.EchoNonce != p.Rollback.boot.Nonce || h.Echo == 0 {
 		return false
 	}

@@ -50,6 +50,7 @@ type RollbackCheck struct {
 	lineage          wire.Lineage
 	lineageConfirmed bool
 	inherits         bool
+	vouched          bool
 	forgotten        int
 }
 
@@ -59,6 +60,7 @@ type peerBoot struct {
 	syncCount uint64        // never falls, even from one boot to the next
 	metAt     clock.Instant // when it was first heard from; zero if that was before this node booted
 	lineage   wire.Lineage  // zero if it is not known
+	forgotten int           // RollbackCheck.forgotten, when that was last forgotten
 	inherited bool          // this boot has that from its disk alone
 	confirmed bool          // it has found nothing wrong with this node's boot
 	empty     bool          // its machine has been found without a usable disk, since it was last heard from

@@ -31,6 +31,8 @@ type Replicas interface {
 	// Standing reports whether that replica is active and has applied every entry in its log that touches some keys.
 	// It also returns what the replica is waiting for.
 	Standing(plan.GroupID, keys.Set) (current bool, waiting plan.Blocker)
+	// Resumed reports whether a group has a replica here that has resumed after a warm restart.
+	Resumed(plan.GroupID) bool
 }
 
 // FenceTxn returns the transaction that has the system group record that some nodes are fenced.
@@ -44,7 +46,7 @@ func FenceTxn(nodes plan.Nodes) *kv.Txn {
 
 // appliedSystem returns the plan and the fences that the node's replica of the system group has applied.
 func (n *Node) appliedSystem(p *plan.Plan) (wire.System, error) {
-	s := wire.System{Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing}
+	s := wire.System{Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing, Generation: p.Generation}
 	var malformed error
 	err := n.Store.Scan(fenceKeys, math.MaxInt64, func(record kv.Record, _ func() ([]byte, error)) bool {
 		var id uint64
@@ -70,6 +72,10 @@ func (n *Node) consultSystem(replicas Replicas) bool {
 		}
 		n.systemConsulted = applied
 		n.Peers.Lease.Learn(s)
+		n.Peers.Lease.LearnRolls(wire.Roll{Generation: p.Generation, Voters: p.Incumbents()})
+		if len(p.Outgoing) > 0 {
+			n.Peers.Lease.LearnRolls(wire.Roll{Generation: p.Generation + 1, Voters: p.Voters})
+		}
 		n.adoptFence(s.Fenced)
 	}
 	return true
@@ -89,7 +95,7 @@ func (n *Node) PollSystem(replicas Replicas) {
 	n.consultSystem(replicas)
 	query, nodes := n.Peers.Lease.Poll()
 	for _, id := range nodes {
-		n.Out.Send(id, wire.Control, query)
+		n.Out.Send(id, wire.Control, n.Peers.Lease.Address(*query, id))
 	}
 }
 
@@ -103,6 +109,7 @@ func (n *Node) AnswerMemberQuery(replicas Replicas, from plan.NodeID, query *wir
 		}
 	}
 	if report.System = peers.Lease.System(); len(report.Voters) > 0 {
+		peers.Lease.Testify(from, report, replicas.Resumed(plan.SystemGroup))
 		n.Out.Send(from, wire.Control, report)
 	}
 }

@@ -84,7 +84,7 @@ func (c *consensus) takeLead() {
 	}
 	c.lead = newLeadership(c.history, c.sender.Lead(), c.stamper)
 	if c.check.Resumed() {
-		c.lead.noteRejoin(c.node.Peers.Boot().Nonce, c.rejoinedBy())
+		c.lead.noteResumed(c.node.Peers.Boot().Nonce)
 	}
 	c.steering.steeringTerm = steeringTerm{lead: c.lead, due: true}
 	if c.election.Attempts() > 0 {

@@ -178,6 +178,8 @@ func (n *node) Ended(id plan.NodeID, session plan.Session, _ plan.Nodes) bool {
 
 func (n *node) Doubtful() bool { return false }
 
+func (n *node) Sure(plan.NodeID, uint32, plan.Nodes) bool { return true }
+
 func (n *node) Closer() plan.Session { return n.ended + 1 }
 
 // Ceiling is a second ahead of the clock, unless so many of the voters are stingy that it has stuck.

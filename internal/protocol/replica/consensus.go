@@ -129,14 +129,18 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			c.step(from, m)
 		}
 		if f := c.lead.follower(from); f != nil && m.Term == c.Term() {
-			if f.Forgot(c.node.Peers.Nonce(from), m) {
+			boot := c.node.Peers.Nonce(from)
+			if f.Forgot(boot, m) {
 				c.StepDown() // a match never falls within a term, so only a new one can send it those entries again
 				return
 			}
 			f.Acknowledged(m)
 			c.lead.acknowledged = c.lead.acknowledged || f.Match() > c.log.Header().Commit
-			if m.Rejoin != 0 {
-				c.lead.noteRejoin(c.node.Peers.Nonce(from), m.Rejoin)
+			if m.Rejoin == wire.Resumed {
+				c.lead.noteResumed(boot)
+			}
+			if !m.Reject || m.Rejoin != 0 {
+				c.lead.noteCounted(boot)
 			}
 		}
 	case raftpb.MsgPreVoteResp:
@@ -427,7 +431,7 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
-		out.Gap, out.Rejoin = c.HasGap(), c.rejoinedBy()
+		out.Gap, out.Rejoin = c.HasGap(), c.rejoinedBy(to, out.Reject)
 		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		out.Start = c.state.Span.Start

@@ -35,7 +35,6 @@ type Leadership struct {
 	acknowledged bool // some replica has acknowledged more since that was last counted
 
 	queriedAt map[plan.NodeID]clock.Instant // when each follower's rollback check last asked about the log
-	prompted  map[plan.NodeID]uint32        // the last boot of each that promptRestarted has made an entry for
 	full      plan.Nodes                    // what FullReplicas returned
 	fullAt    clock.Instant                 // in the iteration of that instant
 }
@@ -269,7 +268,6 @@ func (l *Leadership) announce() {
 // tick looks after followers and readers that are late. It reports whether anything is under way.
 func (l *Leadership) tick() (busy bool) {
 	l.transfer.expire()
-	l.promptRestarted()
 	catchingUp, replicated := l.flow.Tick()
 	l.log.Trim(replicated)
 	l.readers.excuseLate(l.transfer.exclusive)

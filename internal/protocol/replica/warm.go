@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -35,7 +33,7 @@ func (c *consensus) RecordCounted() {
 	}
 	plans := [2]*plan.Plan{c.committedPlan(), c.Newest()}
 	// What the node inherits may be false for a replica that did not resume, so the next boot must not resume with it.
-	if plans == c.recorded || !c.check.Resumed() && c.node.Peers.Inherits() {
+	if plans == c.recorded || !c.check.Resumed() && c.node.Peers.Inherits() || !c.sureOfCloser() {
 		return
 	}
 	c.recorded = plans
@@ -49,10 +47,27 @@ func (c *consensus) RecordCounted() {
 	c.log.SetCounted(counted)
 }
 
+// HasCounted reports whether the replica has counted in this lineage, with the log and the store that it now has.
+func (c *consensus) HasCounted() bool {
+	counted := c.log.Counted()
+	// A store that is older than its log has earlier plans than the record.
+	return wire.Lineage(counted.Lineage) == c.node.Peers.Lineage(c.node.Self) && c.Newest().Generation >= counted.Generation
+}
+
+// Vouch resumes a replica that is known to have forgotten nothing.
+func (r *Replica) Vouch() {
+	asking := r.check.Asking()
+	if r.check.Vouch(r.Term()); asking && r.Status().InService() {
+		r.rejoin(r.Term())
+	}
+	r.RecordCounted()
+	r.out.Wake = true
+}
+
 // Rejoined reports whether the replica has passed its check, and its group has got over any leader that is gone.
 func (c *consensus) Rejoined() bool {
 	closer := c.lastCloser()
-	return c.check.Passed() && (closer.Session == 0 || !c.gone(closer))
+	return c.check.Passed() && c.sureOfCloser() && (closer.Session == 0 || !c.gone(closer))
 }
 
 // witness returns what this replica tells one that has restarted warm, or nil if its own word is of no use.
@@ -73,53 +88,45 @@ func (c *consensus) witness() *wire.Witness {
 	return w
 }
 
-// rejoinedBy returns what the replica's acknowledgements say of its last restart.
-func (c *consensus) rejoinedBy() wire.Rejoin {
-	switch {
-	case !c.node.Leases.Doubtful() || c.check.Asking():
-		return 0
-	case c.check.Resumed():
-		return wire.Resumed
-	}
-	return wire.Checked
+// sureOfCloser reports whether the node's disk has all that it has granted to the last closer that is applied.
+func (c *consensus) sureOfCloser() bool {
+	closer, p := c.state.Closer, c.state.Plan
+	return c.check.Resumed() || c.recorded[0] != nil || closer.Session == 0 ||
+		c.node.Leases.Sure(closer.Node, closer.Nonce, slices.Concat(p.Voters, p.Outgoing))
 }
 
-// noteRejoin takes in what an acknowledgement from a boot says of that.
-func (l *Leadership) noteRejoin(boot uint32, how wire.Rejoin) {
-	if how == wire.Resumed && l.predecessor != nil && !slices.Contains(l.predecessor.resumed, boot) {
+// rejoinedBy returns what an answer to an append says of the replica's last restart. An acknowledgement shows by itself
+// that the replica counts, and a leader that has logged its Lead has no more use for the rest.
+func (c *consensus) rejoinedBy(leader plan.NodeID, rejects bool) wire.Rejoin {
+	switch {
+	case c.check.Resumed() && (c.state.Applied.Term < c.Term() || c.state.Closer.Nonce != c.node.Peers.Nonce(leader)):
+		return wire.Resumed
+	case !c.check.Asking() && (rejects || c.node.Leases.Doubtful()): // a leader before version.Safeguards needs the second
+		return wire.Checked
+	}
+	return 0
+}
+
+// noteResumed takes in that a boot's replica has resumed.
+func (l *Leadership) noteResumed(boot uint32) {
+	if l.predecessor != nil && !slices.Contains(l.predecessor.resumed, boot) {
 		l.predecessor.resumed, l.out.Wake = append(l.predecessor.resumed, boot), true
 	}
-	if c := &l.closer; how != 0 && !slices.Contains(c.counted, boot) {
-		running := func(id plan.NodeID) uint32 { return l.node.Peers.Nonce(id) }
-		counted := []uint32{boot}
-		for _, f := range l.flow.Followers() {
-			if slices.Contains(c.counted, running(f.ID)) {
-				counted = append(counted, running(f.ID))
-			}
-		}
-		c.counted = counted
-		c.review(l.flow.Background())
-	}
 }
 
-// promptRestarted gives a voter that has restarted something to acknowledge, if its ceilings may be needed.
-func (l *Leadership) promptRestarted() {
-	p := l.state.Plan
-	if len(l.tail.entries) > 0 || !l.accepting() || l.state.Frozen() {
+// noteCounted takes in that a boot's replica counts, so that its node's ceilings may be used.
+func (l *Leadership) noteCounted(boot uint32) {
+	c := &l.closer
+	if slices.Contains(c.counted, boot) {
 		return
 	}
+	counted := []uint32{boot}
 	for _, f := range l.flow.Followers() {
-		boot := l.node.Peers.Nonce(f.ID)
-		if !f.RestartedAs(boot) || l.prompted[f.ID] == boot || !p.Votes(f.ID) {
-			continue
-		}
-		if liveness.AnyDown(l.node.Peers, plan.NewNodes(slices.Concat(p.Voters, p.Outgoing)...).Without(f.ID)) {
-			if l.prompted == nil {
-				l.prompted = make(map[plan.NodeID]uint32)
-			}
-			l.prompted[f.ID] = boot
-			l.Propose(&group.Advance{})
-			return
+		if running := l.node.Peers.Nonce(f.ID); slices.Contains(c.counted, running) {
+			counted = append(counted, running)
 		}
 	}
+	slices.Sort(counted) // so that groups with the same replicas have the same terms
+	c.counted = counted
+	c.review(l.flow.Background())
 }

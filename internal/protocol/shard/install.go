@@ -148,12 +148,13 @@ func (in *installer) install(s *snapshot.Incoming) {
 		i.check = own.replica.RollbackCheck()
 	} else if sh.newID && !s.State.Plan.Votes(sh.view.Self) {
 		i.check = sh.boot.NewCheck()
-	} else if !sh.trustedToVote(s.State.Span.Start) { // even as a learner: it may be from before a promotion
-		i.check = rollback.NewCheck()
+	} else { // even as a learner: it may be from before a promotion
+		i.check = sh.checkFor(s.State.Span.Start)
 	}
 	sh.save(mvcc.Change{}, displaced...)
 	for _, rep := range displaced {
 		rep.remove()
+		rep.lack(s.State.Span)
 		i.rebuilds = i.rebuilds || rep.state().Diverged
 	}
 	for _, rep := range displaced {

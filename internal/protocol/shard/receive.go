@@ -106,7 +106,7 @@ func (sh *Shard) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 func (sh *Shard) receiveAbsent(from plan.NodeID, message wire.ToGroup) {
 	id := message.GroupID()
 	raft, isRaft := message.(*wire.Raft)
-	answer := sh.absent.Receive(from, message, sh.logs.Header(id), isRaft && sh.trustedToVote(raft.Start))
+	answer := sh.absent.Receive(from, message, sh.logs.Header(id), isRaft && sh.checkFor(raft.Start).Passed())
 	for _, voter := range answer.Ask {
 		sh.host.Watch(voter)
 		sh.out.Send(voter, wire.Control, answer.Query)

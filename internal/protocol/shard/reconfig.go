@@ -72,6 +72,7 @@ func (rep *localReplica) discardIfRemoved(news plan.Descriptor) {
 	}
 	state := rep.state()
 	rep.remove()
+	rep.lack(news.Span)
 	rep.closeHandler()
 	sh.logs.Close(state.ID, news.Epoch)
 	change := sh.replicas.Discard(state)

@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 )
 
 // This file feeds the checks for an old disk. rollback.Boot has the reasons.
@@ -35,7 +36,7 @@ func (sh *Shard) AccountForKeys() {
 	}
 }
 
-// rejoining is how far the replicas have come since a warm restart. No field goes back to false.
+// rejoining is how far the replicas have come since a warm restart.
 type rejoining struct {
 	done          bool
 	checkedInFull bool // some replica did not resume
@@ -48,7 +49,7 @@ func (sh *Shard) Rejoined() (all, checkedInFull bool) {
 	r, replicas := &sh.rejoining, sh.replicas.All()
 	waits := func(rep *localReplica) bool { return !rep.replica.Rejoined() }
 	if !r.done && len(sh.replicas.Installing()) == 0 && !slices.ContainsFunc(replicas, waits) {
-		r.done = true
+		r.done, r.recorded = true, false // one may have slept while its node became sure of its ceilings
 		r.checkedInFull = slices.ContainsFunc(replicas, func(rep *localReplica) bool { return !rep.replica.RollbackCheck().Resumed() })
 	}
 	if !r.recorded && !sh.view.Peers.Inherits() {
@@ -61,11 +62,16 @@ func (sh *Shard) Rejoined() (all, checkedInFull bool) {
 	return r.done, r.checkedInFull
 }
 
-// trustedToVote reports whether the node can have forgotten nothing of a group that it lacks, and that starts at a key.
-func (sh *Shard) trustedToVote(start string) bool {
-	passed := func(rep *localReplica) bool { return rep.replica.RollbackCheck().Passed() }
-	return sh.boot.Trusted() && (sh.boot.Had(start) || slices.ContainsFunc(sh.replicas.Overlapping(keys.Point(start)), passed))
+// checkFor returns the check for a group that the node lacks, and that starts at a key. It has passed if the node can
+// have forgotten nothing of that group.
+func (sh *Shard) checkFor(start string) rollback.Check {
+	if sh.boot.Had(start) || slices.ContainsFunc(sh.replicas.Overlapping(keys.Point(start)), (*localReplica).passed) {
+		return sh.boot.CheckWithin()
+	}
+	return rollback.NewCheck()
 }
+
+func (rep *localReplica) passed() bool { return rep.replica.RollbackCheck().Passed() }
 
 // DiskTrusted reports whether every peer has accepted this boot, and every replica has passed its check.
 func (sh *Shard) DiskTrusted() bool { return sh.boot.Trusted() }

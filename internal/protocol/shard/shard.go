@@ -71,12 +71,13 @@ type Shard struct {
 	admission *admission.Controller
 	rand      *rand.Rand
 
-	boot        rollback.Boot
-	newID       bool
-	rejoining   rejoining
-	soughtKey   string // the last that boot has had looked up
-	soughtAt    clock.Instant
-	votedAtBoot keys.Set // the keys of the replicas that the disk had as voters
+	boot         rollback.Boot
+	newID        bool
+	rejoining    rejoining
+	soughtKey    string // the last that boot has had looked up
+	soughtAt     clock.Instant
+	lackSoughtAt clock.Instant
+	votedAtBoot  keys.Set // the keys of the replicas that the disk had as voters
 
 	// A request passes through these, in order.
 	dispatcher dispatcher

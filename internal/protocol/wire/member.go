@@ -14,6 +14,13 @@ type (
 		Nonce uint32        // the sender's boot
 		Sent  clock.Instant // by its monotonic clock,
 		Wall  kv.Revision   // and its wall clock
+
+		// These four are as in a Heartbeat, but echo the receiver's last MemberReport.
+		Lineage     Lineage
+		Unconfirmed bool
+		Echo        clock.Instant
+		EchoNonce   uint32
+		RollsFrom   uint64 // the first generation whose voters the sender wants to be told
 	}
 	// A MemberReport answers a MemberQuery. Any node may send one, to say where the system group is.
 	MemberReport struct {
@@ -23,12 +30,17 @@ type (
 		// rollback check. Only such a report counts towards a lease.
 		Current bool
 		Awaits  plan.Nodes // the voters that are down, if its rollback check is waiting for them
+
+		Sent  clock.Instant
+		Knows bool // the query's lineage: the sender has heard of no other since it learned that
+		Rolls []Roll
 	}
 	// System is a committed plan of the system group, and fences that it has committed, including all before that plan.
 	System struct {
 		Epoch            plan.Epoch
 		Voters, Outgoing plan.Nodes
 		Fenced           plan.Nodes
+		Generation       uint64
 	}
 )
 
@@ -37,6 +49,11 @@ func (m *MemberQuery) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &m.Nonce)
 	codec.Int(c, 2, &m.Sent)
 	codec.Int(c, 3, &m.Wall)
+	codec.Uint(c, 4, &m.Lineage)
+	codec.Bool(c, 5, &m.Unconfirmed)
+	codec.Int(c, 6, &m.Echo)
+	codec.Uint(c, 7, &m.EchoNonce)
+	codec.Uint(c, 8, &m.RollsFrom)
 }
 
 // Code implements codec.Value.
@@ -48,4 +65,8 @@ func (m *MemberReport) Code(c *codec.Coder) {
 	codec.Struct(c, 5, &m.Fenced)
 	codec.Bool(c, 6, &m.Current)
 	codec.Struct(c, 7, &m.Awaits)
+	codec.Uint(c, 8, &m.Generation)
+	codec.Int(c, 9, &m.Sent)
+	codec.Bool(c, 10, &m.Knows)
+	codec.Values(c, 11, &m.Rolls)
 }

@@ -12,6 +12,18 @@ import (
 // A Lineage names a cold boot of a node and the warm restarts that have followed it. It is that boot's nonce.
 type Lineage uint32
 
+// A Roll is the voters of one generation of the system group.
+type Roll struct {
+	Generation uint64
+	Voters     plan.Nodes
+}
+
+// Code implements codec.Value.
+func (r *Roll) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &r.Generation)
+	codec.Struct(c, 2, &r.Voters)
+}
+
 // A Witness is what a LogReport adds for a replica that has restarted warm.
 type Witness struct {
 	Lineage Lineage   // the sender's
@@ -32,7 +44,7 @@ func (w *Witness) Code(c *codec.Coder) {
 	codec.Uint(c, 5, &w.CountedIn)
 }
 
-// A Rejoin says how a replica came to count again. It is sent only while its node doubts the ceilings on its disk.
+// A Rejoin says how a replica came to count again. It is left out where the leader has no use for it.
 type Rejoin uint8
 
 // The ways to rejoin.

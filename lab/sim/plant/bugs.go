@@ -49,6 +49,10 @@ var scripts = map[string]string{
 	"recover-ignores-cover":    "TestARecoveryThatHasLostATransactionsListServesItNowhereInPart",
 	"recover-lacks-cover-ties": "TestARecoveryThatHasLostATransactionsListServesItNowhereInPart",
 
+	"vouch-ignores-queries":   "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
+	"vouch-forgets-in-memory": "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
+	"vouch-by-newest-voters":  "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
+
 	"gap-logs-its-promotion": "TestALearnerWithAGapDoesNotLogItsPromotion",
 	"voter-merges-a-gap":     "TestAMergeGivesNoVoterAGap",
 	"spared-leader-stays":    "TestASilentLeaderGainsNothingByAForgottenAcknowledgement",
@@ -58,6 +62,7 @@ var scripts = map[string]string{
 	"vote-on-an-old-request": "TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote",
 	"loan-begins-early":      "TestLoansNeverOverlapWhileMembersJoin",
 	"ceiling-from-a-copy":    "TestAMovedDiskLetsNoWriteInBelowARead",
+	"record-while-unsure":    "TestAWarmRestartEndsNoDoubtAboutAForgottenCeiling",
 	"resume-unknown-lineage": "TestMovedDisks",
 	"lineage-not-forgotten":  "TestMovedDisks",
 	"lineage-learned-early":  "TestMovedDisks",
@@ -1022,8 +1027,28 @@ var bugs = []bug{
 	},
 	{
 		"ceiling-from-a-copy", "protocol/lease/ceiling.go",
-		"if slices.Contains(counted, p.ceilings.boot) {",
-		"if true {",
+		" && slices.Contains(counted, p.ceilings.boot) {",
+		" {",
+	},
+	{
+		"record-while-unsure", "protocol/replica/warm.go",
+		" || !c.sureOfCloser() {",
+		" {",
+	},
+	{
+		"vouch-ignores-queries", "protocol/liveness/vouch.go",
+		"q.Lineage != 0 && from",
+		"check.known(from).lineage == 0 && from",
+	},
+	{
+		"vouch-forgets-in-memory", "protocol/liveness/vouch.go",
+		"return check.known(from).forgotten",
+		"return 0",
+	},
+	{
+		"vouch-by-newest-voters", "protocol/liveness/vouch.go",
+		"generation := l.since; generation <= last",
+		"generation := last; generation <= last",
 	},
 	{
 		"resume-unknown-lineage", "protocol/replica/rollback/warm.go",
@@ -1052,12 +1077,12 @@ var bugs = []bug{
 	},
 	{
 		"lineage-not-forgotten", "protocol/liveness/lineage.go",
-		"; !h.Unconfirmed &&",
-		"; peer.lineage == 0 && !h.Unconfirmed &&",
+		"; confirmed &&",
+		"; peer.lineage == 0 && confirmed &&",
 	},
 	{
 		"lineage-learned-early", "protocol/liveness/lineage.go",
-		"!h.Unconfirmed && ",
+		"confirmed && ",
 		"",
 	},
 	{

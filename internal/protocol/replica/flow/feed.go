@@ -197,7 +197,7 @@ func (f *Follower) tick() bool {
 		}
 	}
 	f.tell, f.tickedAt, f.due = f.tell || !f.waiting(), now, l.Group.Proposed()
-	if f.tendGap(); f.match >= f.due && !f.missing && !f.gap.unwanted {
+	if f.tendGap(); f.match >= f.due && !f.missing && !f.gap.unwanted && !f.restarted() {
 		return false
 	}
 	f.hurry()

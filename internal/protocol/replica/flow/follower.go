@@ -62,8 +62,11 @@ type Follower struct {
 // Match returns how far the follower has acknowledged the log, in this term.
 func (f *Follower) Match() uint64 { return f.match }
 
-// RestartedAs reports whether the follower has answered, and not since its node began that boot.
-func (f *Follower) RestartedAs(boot uint32) bool { return f.boot != 0 && f.boot != boot }
+// restarted reports whether the follower is a voter that has yet to answer in its node's present boot. Until it has, the
+// leader cannot use that node's ceilings.
+func (f *Follower) restarted() bool {
+	return f.boot != 0 && f.boot != f.leader.Peers.Nonce(f.ID) && f.leader.State.Plan.Votes(f.ID)
+}
 
 // Forgot must be given each answer to an append before Acknowledged is, with the boot that sent it. It reports whether
 // the follower lacks an entry that an earlier boot acknowledged, which shows that it is on an old disk.

@@ -26,7 +26,12 @@ type Boot struct {
 	trusted bool
 	doubted keys.Set // the keys that have yet to be accounted for
 	had     keys.Set // of the replicas that had passed their checks, and are gone
+	vouched bool     // see Vouch
+	lacked  keys.Set // see Lack
 }
+
+// maxLacked bounds the spans that Lacked returns, which are written with each heartbeat.
+const maxLacked = 32
 
 // NewBoot returns a Boot that doubts every key.
 func NewBoot() Boot { return Boot{doubted: keys.NewSet(keys.System, keys.Users)} }
@@ -38,6 +43,39 @@ func (b *Boot) Trusted() bool { return b.trusted }
 func (b *Boot) NoteRemoved(span keys.Span, check Check) {
 	if check.Passed() {
 		b.had = keys.NewSet(append(slices.Clone(b.had), span)...)
+	}
+}
+
+// Vouch says that this boot is a warm restart that has forgotten nothing, and what Lacked returned in the last.
+func (b *Boot) Vouch(lacked keys.Set) {
+	b.vouched, b.had = true, keys.NewSet(slices.Concat(b.had, lacked)...)
+	b.Lack(lacked)
+}
+
+// CheckWithin returns the check for a group that starts within the keys of a replica that has passed its own. Such a group is
+// that one, or has split off since. So it needs none if the disk is trusted, or vouched for.
+func (b *Boot) CheckWithin() Check {
+	if b.vouched {
+		return Check{resumed: true}
+	}
+	return b.NewCheck()
+}
+
+// Lack takes in keys that a replica has lost after it passed its check. The node may still vote on them, in a group that
+// has split off unseen, so a warm restart should remember that it had them.
+func (b *Boot) Lack(set keys.Set) { b.lacked = keys.NewSet(slices.Concat(b.lacked, set)...) }
+
+// Lacked returns the first of those that Settle has left. It is never modified.
+func (b *Boot) Lacked() keys.Set { return b.lacked[:min(len(b.lacked), maxLacked)] }
+
+// Settle drops the lacked keys that have been accounted for. within returns the spans of those that a span touches.
+func (b *Boot) Settle(within func(keys.Span) []keys.Span) {
+	var settled []keys.Span
+	for _, span := range b.Lacked() {
+		settled = append(settled, within(span)...)
+	}
+	if len(settled) > 0 {
+		b.lacked = b.lacked.Without(keys.NewSet(settled...))
 	}
 }
 

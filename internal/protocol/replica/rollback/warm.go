@@ -21,7 +21,8 @@ import (
 //   - has no plan beyond that next generation, for the copy may have been checked by later voters; and
 //   - is trusted, or else could itself resume, from no earlier voters, in a lineage that all the rest know.
 //
-// The full check runs beside this one, on the same reports, and serves if the voters have changed more than once.
+// The full check runs beside this one, on the same reports. Neither is needed once the system group has vouched for the
+// whole boot (package liveness), which is how data groups usually resume.
 
 // Recall gives a check that is asking the record that its replica has counted in this node's present lineage.
 func (c *Check) Recall(counted raftlog.Counted) {
@@ -38,6 +39,15 @@ func (c Check) Warm() bool { return c.counted.Lineage != 0 && !c.Trusted() }
 
 // Resumed reports whether the replica has been shown to have forgotten nothing in its node's last restart.
 func (c Check) Resumed() bool { return c.resumed }
+
+// Vouch ends the check of a replica that has forgotten nothing, and is in a term. An earlier boot's check may have barred
+// votes up to that.
+func (c *Check) Vouch(term uint64) {
+	if !c.Trusted() {
+		c.votedUpTo = max(c.votedUpTo, term)
+	}
+	*c = Check{votedUpTo: c.votedUpTo, resumed: true}
+}
 
 // ForSplit returns the check of a group that splits off from the replica's. A split after all that the replica can have
 // missed makes a group that is new to every copy of its disk.
