@@ -5,8 +5,10 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
-	"lock-leaves-any-write":   "TestALateCleanUpLeavesTheKeyOfARetry",
+	"lock-leaves-any-write":   "TestACallThatIsGivenUpLeavesItsRetryWaiting",
+	"lock-writes-too-late":    "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
 	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
+	"ttl-trusts-the-unsound":  "TestNoLeaseEndsBeforeItsIndexIsRepaired",
 	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
@@ -24,6 +26,12 @@ var scripts = map[string]string{
 	"restore-looks-once":      "TestOfTwoRestoresThatOverlapOnlyOneGoesAhead",
 	"restore-notes-no-user":   "TestARestoreThatIsGivenUpLeavesNothingToTheNext",
 	"restore-revives-lease":   "TestAPrefixRevivesNoLeaseAndRestartsALiveOne",
+	"restore-ignores-history": "TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds",
+	"restore-forgets-lease":   "TestASecondPrefixFromAnotherClusterRevivesNoLease",
+	"restore-ignores-fence":   "TestAPausedNodeChangesNoSettingAfterItsRestore",
+	"backup-omits-deletions":  "TestRandomRestoresAgreeWithTheHistory",
+	"backup-misdates-changes": "TestRandomRestoresAgreeWithTheHistory",
+	"backup-trusts-creations": "TestACreationIsRecordedWithWhatItReplaced",
 
 	"permit-outlasts-release":    "TestAReleaseEndsAPermit",
 	"permit-closes-by-own-clock": "TestWhatDeclinesAGet",
@@ -105,8 +113,10 @@ var scripts = map[string]string{
 
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
+	"lock-writes-too-late":    "./internal/server/etcdapi",
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
 	"lock-leaves-the-first":   "./internal/server/etcdapi",
+	"ttl-trusts-the-unsound":  "./internal/protocol/ttl",
 	"ttl-revokes-unvetted":    "./internal/server/etcdapi",
 	"ttl-tells-before-finish": "./internal/server/etcdapi",
 
@@ -122,6 +132,12 @@ var packages = map[string]string{
 	"restore-looks-once":      "./test/backup",
 	"restore-notes-no-user":   "./test/backup",
 	"restore-revives-lease":   "./test/backup",
+	"restore-ignores-history": "./test/backup",
+	"restore-forgets-lease":   "./test/backup",
+	"restore-ignores-fence":   "./internal/server/admin",
+	"backup-omits-deletions":  "./test/backup",
+	"backup-misdates-changes": "./test/backup",
+	"backup-trusts-creations": "./internal/server/backup",
 
 	"permit-closes-by-own-clock": "./internal/protocol/permit",
 	"permit-above-ceiling":       "./internal/protocol/permit",
@@ -277,14 +293,24 @@ var bugs = []bug{
 	},
 	// etcd's leases and locks.
 	{
-		"lock-leaves-any-write", "server/etcdapi/queue.go",
-		"Target: kv.TargetModified, Number: int64(p.written)",
-		"Target: kv.TargetCreated, Number: int64(p.created)",
+		"lock-leaves-any-write", "protocol/ttl/memo.go",
+		"key.Modified != p.Revision",
+		"key.Modified < p.Revision",
 	},
 	{
-		"lock-leaves-the-first", "server/etcdapi/queue.go",
-		"if p.created != p.written {",
-		"if p.created < 0 {",
+		"lock-leaves-the-first", "protocol/ttl/memo.go",
+		"if all && evenFirst {",
+		"if all || evenFirst {",
+	},
+	{
+		"lock-writes-too-late", "protocol/ttl/memo.go",
+		"issue.Txn.Else = []kv.Op{noSuchLease}",
+		"issue.Txn.Else = nil",
+	},
+	{
+		"ttl-trusts-the-unsound", "protocol/ttl/repair.go",
+		"case p.partial && listed:",
+		"case !p.partial && listed:",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
@@ -1194,6 +1220,36 @@ var bugs = []bug{
 		"restore-ignores-ended", "server/backup/leases.go",
 		"ended.Load() > 0",
 		"ended.Load() < 0",
+	},
+	{
+		"restore-ignores-history", "server/backup/deletions.go",
+		"o.Deleted == nil",
+		"len(o.Deleted) >= 0",
+	},
+	{
+		"restore-forgets-lease", "server/backup/leases.go",
+		"b.Piecemeal = !b.Known",
+		"b.Piecemeal = false",
+	},
+	{
+		"restore-ignores-fence", "server/admin/restores.go",
+		"{unmoved}, s",
+		"{unmoved}[:0], s",
+	},
+	{
+		"backup-omits-deletions", "server/backup/changes.go",
+		"deleted: event.Deleted()",
+		"deleted: false",
+	},
+	{
+		"backup-misdates-changes", "server/backup/changes.go",
+		"{revision: int64(event.Modified),",
+		"{revision: int64(e.Revision),",
+	},
+	{
+		"backup-trusts-creations", "server/backup/changes.go",
+		"first = append(first, *r)",
+		"first = first[:0]",
 	},
 	{
 		"restore-looks-once", "server/backup/notes.go",
