@@ -241,6 +241,9 @@ func (r recovery) run(t *T) {
 		t.broke("P56", "the survivors disagree: %s", d)
 	}
 	t.announced(c, said, now)
+	if len(c.nodes) == 5 { // t/ has lost most of its sites, and takes no writes until then
+		via.do("policy", "remove", "--prefix", "t/")
+	}
 	highest := c.history.lastAcked(time.Now())
 	for _, p := range prefixes {
 		t.expect(via.put(receipt(p), nil) > highest, "P56", "a revision is given again")

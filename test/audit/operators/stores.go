@@ -103,6 +103,7 @@ func leaseFence(t *T, how string) {
 	said := t.announcement(via.recover("recover", "--lost", "a,b", "--yes", "--json"))
 	recovered := time.Now()
 	via.acceptDoubt(said)
+	via.do("policy", "remove", "--prefix", "t/") // whose sites are lost
 	via.put("t/k", []byte("new"))
 	t.expect(via.clusterID() == id, "P79", "a recovery that had the system group changed the cluster's ID")
 	for _, n := range lost {
