@@ -17,8 +17,9 @@ Package `monotonic` does that, for the loop, for gets that skip it, and for etcd
 A second reading found that `recover` still outlasted the membership lease by Go's timers. At 8.3% its 31.9 s are 29.4, and the lease is 30. It now uses `monotonic.Sleep`.
 No script got a wrong answer from the short wait, in 43 timings, presumably because the steps around it take up the difference.
 
-**Auth widens its margin instead,** from 6% to 30%. Each request checks that lease, and Go's own clock needs no system call. While a node cannot be reached,
-a revocation now waits 3.9 s where it waited 3.2, and `auth enable` 47 s where it waited 38.
+**Auth first widened its margin instead,** from 6% to 30%, since each request checks that lease, and Go's own clock needs no system call. Beside a silent node a revocation then waited 3.9 s, and `auth enable` 47 s.
+That broke a promise of 3.2 and 38. Now Go's clock is trusted for the first seven eighths of a term, which no slew can stretch to a whole one. Only the rest, and a change's wait, go by `monotonic`.
+A lease is renewed long before that, so requests pay nothing. The tests are in `auth/lease_test.go`.
 
 ## What it costs
 

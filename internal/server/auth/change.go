@@ -99,7 +99,7 @@ func (g *Guard) update(ctx context.Context, provided Proviso, edit func(present 
 
 // settle returns once no node holds a lease on rules that had been replaced when it was called.
 func (g *Guard) settle(ctx context.Context) error {
-	began := time.Now()
+	began := steadyNow()
 	x, err := g.refresh(ctx)
 	if err != nil {
 		return kv.ErrUnknown
@@ -171,7 +171,7 @@ func (g *Guard) awaitAll(ctx context.Context, lapses map[membership.Member]time.
 // whole term again.
 func (g *Guard) await(ctx context.Context, m membership.Member, lapse time.Time) (left time.Duration) {
 	confirm := func() error {
-		ctx, cancel := context.WithDeadline(ctx, lapse)
+		ctx, cancel := context.WithTimeout(ctx, lapse.Sub(steadyNow()))
 		defer cancel()
 		switch {
 		case m.Standing == membership.Removed:
@@ -181,20 +181,20 @@ func (g *Guard) await(ctx context.Context, m membership.Member, lapse time.Time)
 		}
 		return g.node.Confirm(ctx, m)
 	}
-	for ctx.Err() == nil && time.Now().Before(lapse) {
+	for ctx.Err() == nil && steadyNow().Before(lapse) {
 		err := confirm()
 		if err == nil {
 			return 0
 		}
-		if anew := time.Now().Add(guardedTerm); anew.After(lapse) && strings.Contains(err.Error(), errWriting.Error()) { // only its text is sent
+		if anew := steadyNow().Add(guardedTerm); anew.After(lapse) && strings.Contains(err.Error(), errWriting.Error()) { // only its text is sent
 			lapse = anew
 		}
 		select {
-		case <-time.After(min(retryPause, time.Until(lapse))):
+		case <-time.After(min(retryPause, lapse.Sub(steadyNow()))):
 		case <-ctx.Done():
 		}
 	}
-	return time.Until(lapse)
+	return lapse.Sub(steadyNow())
 }
 
 // Confirm returns once the node goes by rules that were current during the call, has them on its disk, and has no write
@@ -221,7 +221,7 @@ func (r *removals) note(view *membership.View) map[plan.NodeID]time.Time {
 	defer r.mu.Unlock()
 	for _, m := range view.Members {
 		if _, found := r.seen[m.ID]; m.Standing == membership.Removed && !found {
-			seen := map[plan.NodeID]time.Time{m.ID: time.Now()}
+			seen := map[plan.NodeID]time.Time{m.ID: steadyNow()}
 			maps.Copy(seen, r.seen)
 			r.seen = seen
 		}

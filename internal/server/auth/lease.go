@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/monotonic"
 )
 
 // A node may use its copy of the rules for a term after it began the read that showed them to be current. A change
@@ -27,10 +28,11 @@ const (
 	cutOffCheck = 200 * time.Millisecond
 )
 
-// outlast returns how long a term can last by another node's clock. Every request checks the lease, so that goes by Go's
-// monotonic clock, which is cheap to read. But a time service may slew it by 10% either way, on top of the 5% by which two
-// oscillators may differ.
-func outlast(term time.Duration) time.Duration { return term + term*3/10 }
+// steadyNow reads the clock that times the leases, which no time service slews. Compare its times only with each other.
+var steadyNow = func() time.Time { return time.Unix(0, int64(monotonic.Now())) }
+
+// outlast returns how long a term can last by another node's clock, since two oscillators may differ by 5%.
+func outlast(term time.Duration) time.Duration { return term + term/18 }
 
 func (x *index) term() time.Duration {
 	if x.Enabled {
@@ -42,13 +44,23 @@ func (x *index) term() time.Duration {
 // A lease is a copy of the rules, and how long it may be used. It is never modified, and never saved.
 type lease struct {
 	*index
-	until time.Time
+	until time.Time // by steadyNow
+	// By Go's clock, it lasts until surely however that is slewed, and ends at wallUntil at the latest.
+	surely, wallUntil time.Time
 	// enablingSeen is when this node first read the present value of Rules.enabling.
 	enablingSeen time.Time
 }
 
-// valid asks the wall clock too, since a frozen machine's monotonic clock may have stood still.
-func (l *lease) valid(now time.Time) bool { return now.Before(l.until) && now.Round(0).Before(l.until) }
+func newLease(x *index, asked, steady time.Time) *lease {
+	term := x.term()
+	return &lease{index: x, until: steady.Add(term), surely: asked.Add(term / 8 * 7), wallUntil: asked.Add(term).Round(0)}
+}
+
+// valid asks the wall clock too, since a frozen machine's monotonic clock may have stood still. Every request calls it, so it
+// reads steadyNow, which takes system calls, only near the end.
+func (l *lease) valid(now time.Time) bool {
+	return now.Before(l.wallUntil) && (now.Before(l.surely) || steadyNow().Before(l.until))
+}
 
 // A round is one read of the records, shared by all who asked for one before it began.
 type round struct {
@@ -120,7 +132,7 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 		known = noRules
 	}
 	for {
-		asked := time.Now()
+		asked, steady := time.Now(), steadyNow()
 		x, err := g.fetch(ctx, known)
 		if err != nil {
 			return nil, err
@@ -131,9 +143,10 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 			}
 			continue
 		}
-		next := &lease{index: x, until: asked.Add(x.term()), enablingSeen: old.enablingSeen}
+		next := newLease(x, asked, steady)
+		next.enablingSeen = old.enablingSeen
 		if x.enabling != old.enabling || next.enablingSeen.IsZero() {
-			next.enablingSeen = time.Now()
+			next.enablingSeen = steadyNow()
 		}
 		g.lease.Store(next)
 		g.writes.noteChange(old.index, x)

@@ -5,11 +5,22 @@ import (
 	"time"
 )
 
+// The tests run on synctest's time.
+func init() { steadyNow = time.Now }
+
 func TestAChangeOutlastsALeaseWhileBothClocksAreSlewedAsFarAsLinuxAllows(t *testing.T) {
 	const slew, oscillators = 0.1005, 1.05 // adjtimex takes a tenth in its tick, and 500 ppm in its frequency
-	for _, term := range []time.Duration{guardedTerm, openTerm} {
-		if lasts := time.Duration(float64(term) / (1 - slew) * (1 + slew) * oscillators); outlast(term) < lasts {
-			t.Errorf("a change waits %v for a lease of %v, which can last %v by its clock", outlast(term), term, lasts)
+	for _, enabled := range []bool{true, false} {
+		x, now := &index{Rules: &Rules{Enabled: enabled}}, time.Now()
+		passed := float64(outlast(x.term())) / oscillators // by the holder's steady clock; the change waits by its own
+		if newLease(x, now.Add(-time.Duration(passed*(1-slew))), now.Add(-time.Duration(passed))).valid(now) {
+			t.Errorf("a lease of %v is valid after a change has waited %v", x.term(), outlast(x.term()))
 		}
+	}
+}
+
+func TestAChangeWaitsNoLongerThanWasPromised(t *testing.T) {
+	if guarded, open := outlast(guardedTerm), outlast(openTerm); guarded > 3200*time.Millisecond || open > 38*time.Second {
+		t.Errorf("it waits %v, or %v to enable Auth", guarded, open)
 	}
 }
