@@ -21,9 +21,13 @@ When a policy confines a key that is attached already, the deletion of its old r
 **What the fix broke.** A model testing it found that a user's own puts of confined keys starved its revocations, and that with 80 writable ranges its own puts failed each other.
 A restricted user then marked such rows with a hash of its rights, and left those out. Puts by a user with other rights still starved it.
 
-**The fix for that.** A call whose write has failed once takes a *turn*: a row that makes others' puts with that lease wait (`ttl/turn.go`). Its next attempt meets a still index, whoever the writers are. The marks are gone.
-Safety still rests on the comparison alone, so a put that has waited 3 s ends the turn, and a node of an earlier release may ignore it. A write leaves out up to 256 ranges by name, so turns are rare.
+**The fix for that.** A revocation that has failed once takes a *turn*: a row that makes others' puts with that lease wait (`ttl/turn.go`). Its next attempt meets a still index, whoever the writers are. The marks are gone.
+Safety still rests on the comparison alone, so a put that has waited 3 s ends the turn, and a node of an earlier release may ignore it.
 Comparing the forbidden keys themselves would be exact, but is refused beyond 100,000 keys in a group. Sealing first cannot be undone.
+
+A put takes no turn, since many of one user's would queue. It leaves out 32 ranges by name, and 128 over all its leases. Leaving out all of 80 made groups admit one such put at a time, and 1 of 160 was refused.
+If it fails, it checks the keys again, and then compares only the ranges in which no key is allowed. So with more ranges than that, a put that is overtaken twice can miss a forbidden key that is attached at that moment.
+It deletes and shows nothing of that key, and the same has always held for confined keys.
 
 Under Auth a put with a lease compares one more row. It can wait for about two writes of a call that has a turn.
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 )
 
 // A reaper that has just started must not give each lease its whole TTL again, or restarts could keep one for ever. Nor may
@@ -82,8 +82,7 @@ func (m marks) save(n Node, wanted bool) marks {
 	if err != nil {
 		return m
 	}
-	// This read stops at the first row of each group, and closes its revision in them all.
-	if result, err := n.Do(&kv.Txn{If: []kv.Compare{absent(keys.Prefix(leaseTable))}}); err == nil {
+	if result, err := n.Do(acrossLeases()); err == nil {
 		stored = append(stored, mark{result.Revision, n.Now()})
 	}
 	m = m.merged(stored, n.Now())
@@ -117,7 +116,21 @@ func (a *Ages) of(timer, present kv.Revision) time.Duration {
 	return min(age, now.Sub(m[next].by)+before+slack)
 }
 
-// saveEvery is how often a node saves marks: about once a second in the whole cluster, and more often after a start.
-func saveEvery(running time.Duration, nodes int) time.Duration {
-	return max(min(running/4, time.Duration(nodes)*time.Second), time.Second/2)
+// untilNextSave has marks saved about once a second in the whole cluster, and more often after a start. Each node has its own
+// second, by the revision of its last mark, or nodes that started together would all save at once.
+func (m marks) untilNextSave(n Node, running time.Duration) time.Duration {
+	var round, own time.Duration
+	for _, member := range n.Membership().Members {
+		if member.ID == n.Self() {
+			own = round
+		}
+		if member.Standing != membership.Removed {
+			round += time.Second
+		}
+	}
+	wait := round
+	if len(m) > 0 && round > time.Second {
+		wait -= (clock.Duration(m[len(m)-1].revision) + own) % round
+	}
+	return max(min(running/4, wait), time.Second/2)
 }

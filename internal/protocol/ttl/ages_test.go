@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
@@ -32,6 +33,45 @@ func TestALeapOfTheClocksAgesNoTimer(t *testing.T) {
 				t.Fatalf("with a leap of %v, an age of %v is taken for %v", leap, want, got)
 			}
 		}
+	}
+}
+
+func TestNodesThatStartedTogetherSaveTheirMarksInTurn(t *testing.T) {
+	const nodes = 9
+	s, seconds := newStore(t), make(map[time.Duration]bool)
+	for own := range nodes {
+		s.view.Members = make([]membership.Member, nodes)
+		s.view.Members[own].ID = 1
+		seconds[marks{{revision: 1 << 47}}.untilNextSave(&testNode{testStore: s}, time.Hour)/time.Second] = true
+	}
+	if len(seconds) != nodes {
+		t.Errorf("they save in the seconds %v", seconds)
+	}
+}
+
+// A laggingStore answers a page of the present at an old revision, as a group whose leader's clock is behind may.
+type laggingStore struct {
+	*testStore
+	at kv.Revision
+}
+
+func (s laggingStore) Do(t *kv.Txn) (kv.Result, error) {
+	result, err := s.testStore.Do(t)
+	if len(t.If) == 0 {
+		result.Revision = s.at
+	}
+	return result, err
+}
+
+func TestAListMissesNoGrantBeyondItsFirstPage(t *testing.T) {
+	s, listed := newStore(t), 0
+	for id := range int64(pageRows / 2) {
+		s.grant(Lease{id + 1, 10})
+	}
+	lagging := laggingStore{s, s.data.Newest()}
+	s.grant(Lease{position(1<<64 - 2).id(), 10})
+	if _, err := ListPresent(lagging, func(Lease) error { listed++; return nil }); listed != pageRows/2+1 {
+		t.Errorf("%d leases are listed (%v)", listed, err)
 	}
 }
 

@@ -151,6 +151,18 @@ func List(s Store, at kv.Revision, after int64, visit func(Lease) error) (kv.Rev
 	})
 }
 
+// ListPresent is List at one revision, which is not below any grant or end that has been acknowledged.
+func ListPresent(s Store, visit func(Lease) error) (kv.Revision, error) {
+	s = Snapshot(s)
+	if _, err := s.Do(acrossLeases()); err != nil { // a page would ask only its own groups
+		return 0, err
+	}
+	return List(s, 0, 0, visit)
+}
+
+// acrossLeases returns a read that stops at the first row of each group of leaseTable, and closes its revision in them all.
+func acrossLeases() *kv.Txn { return &kv.Txn{If: []kv.Compare{absent(keys.Prefix(leaseTable))}} }
+
 // doAll runs operations that do not depend on each other.
 func doAll(s Store, ops []kv.Op) error {
 	for some := range slices.Chunk(ops, pageRows) {

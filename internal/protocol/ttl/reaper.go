@@ -346,7 +346,7 @@ func (r *reaper) hasLeases() bool {
 
 func (c *crew) saveMarks() {
 	var known marks
-	for began := c.Now(); c.Sleep(saveEvery(c.Now().Sub(began), len(c.Membership().Members))); {
+	for began := c.Now(); c.Sleep(known.untilNextSave(c, c.Now().Sub(began))); {
 		known = known.save(c, slices.ContainsFunc(c.all(), (*reaper).hasLeases))
 		c.ages.marks.Store(new(known))
 	}

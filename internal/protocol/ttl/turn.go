@@ -5,57 +5,51 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
-// A Turn keeps other callers from attaching keys to some leases, so that its holder's Clearance lasts. It is a memo of each.
-// Anybody may end it, since the clearance is still compared. The zero value is none.
+// A Turn keeps other callers from attaching keys to a lease, so that its holder's Clearance lasts. It is a memo. Anybody may
+// end it, since the clearance is still compared.
 type Turn struct {
-	Leases []int64
-	Began  kv.Revision
+	Lease int64
+	Began kv.Revision // zero if there is none
 }
 
 func turnRow(id int64) keys.Span { return memoRow(id, "t", 0) }
 
-// TakeTurn returns a turn with some leases, unless somebody has one with any of them.
-func TakeTurn(s Store, ids []int64) (Turn, error) {
-	t := new(kv.Txn)
-	for _, id := range ids {
-		t.If, t.Then = append(t.If, exists(rowOf(id, gateRow)), absent(turnRow(id))), append(t.Then, put(turnRow(id), nil))
-	}
-	result, err := s.Do(t)
+// TakeTurn begins a turn, unless the lease is sealed. It takes over any other, whose holder is thus not disturbed.
+func TakeTurn(s Store, id int64) (Turn, error) {
+	result, err := s.Do(putMemo(id, turnRow(id), memo{}).Txn)
 	if err != nil || !result.Succeeded {
 		return Turn{}, err
 	}
-	return Turn{ids, result.Revision}, nil
+	return Turn{id, result.Revision}, nil
 }
 
-// CurrentTurn returns the newest turn that anybody has with some of these leases.
-func CurrentTurn(s Store, ids []int64) (Turn, error) {
+// CurrentTurn returns a turn that somebody has with one of some leases.
+func CurrentTurn(s Store, ids ...int64) (Turn, error) {
 	t := new(kv.Txn)
 	for _, id := range ids {
 		t.Then = append(t.Then, get(turnRow(id)))
 	}
 	result, err := s.Do(t)
-	current := Turn{Leases: ids}
-	for _, found := range result.Ops {
-		for _, row := range found.Records {
-			current.Began = max(current.Began, row.Modified)
+	for i, found := range result.Ops {
+		if len(found.Records) > 0 {
+			return Turn{ids[i], found.Records[0].Modified}, nil
 		}
 	}
-	return current, err
+	return Turn{}, err
 }
 
 // End ends the turn, unless that has been done.
 func (t Turn) End(s Store) error {
-	var ops []kv.Op
-	for _, id := range t.Leases {
-		ops = append(ops, when(modifiedAt(turnRow(id), t.Began), remove(turnRow(id))))
+	if t.Began == 0 {
+		return nil
 	}
-	return doAll(s, ops)
+	return doAll(s, []kv.Op{when(modifiedAt(turnRow(t.Lease), t.Began), remove(turnRow(t.Lease)))})
 }
 
-// During returns the clearance for a put with some leases, which also fails in any turn but the given one.
-func (c Clearance) During(mine Turn, ids []int64) Clearance {
+// OutsideTurns returns the clearance for a put with some leases, which also fails during any turn with those.
+func (c Clearance) OutsideTurns(ids []int64) Clearance {
 	for _, id := range ids {
-		c.named = append(c.named, unchangedSince(turnRow(id), mine.Began))
+		c.exact = append(c.exact, absent(turnRow(id)))
 	}
 	return c
 }

@@ -9,21 +9,28 @@ import (
 
 // Under Auth, whoever uses a lease needs a right to all its keys. Those are found by reads, so the write that follows must
 // fail if another key has been attached since. It compares the index rows of just the keys that the caller may not write,
-// as far as their names tell. If other puts still fail it, the caller takes a Turn.
+// as far as their names tell. If other puts still fail a revocation, it takes a Turn.
 
-// mostRanges bounds the ranges of named rows that a write leaves out, since each costs a comparison.
-const mostRanges = 256
+// Each range of named rows that is left out costs a read, or a comparison. A put leaves out mostRanges for each lease, and
+// mostInAll in all. With many more, groups would take it for costly, and admit one at a time. Reads and revocations
+// leave out mostUnread.
+const mostRanges, mostInAll, mostUnread = 32, 128, 1024
 
 // A Clearance holds as long as some leases have gained no key that Vet would visit. The zero value always holds.
 type Clearance struct {
+	// A revocation compares these. Only a clearance of one lease has them.
 	named  []kv.Compare // of the rows after namedMark
 	hashed []kv.Compare // of the others, which may stand for any key
+	// A put compares the named rows in fewer ranges. The vague ones have some rows of allowed keys too.
+	exact, vague []kv.Compare
 }
 
 // Vet is Keys for a caller who may write a set of keys, whose rows it passes over. wanted must accept no part of that set.
 func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (c Clearance, _ error) {
 	const leases = 256 // most have few keys, so one read has the indexes of many
-	others := namesOutside(allowed[:min(len(allowed), mostRanges)])
+	read := namesOutside(allowed[:min(len(allowed), mostUnread)])
+	compared := namesOutside(allowed[:min(len(allowed), mostRanges, mostInAll/max(len(ids), 1))])
+	exact := namesOutside(allowed)
 	for some := range slices.Chunk(ids, leases) {
 		f := finder{Store: Snapshot(s), wanted: wanted, visit: visit}
 		var indexes []keys.Span
@@ -36,18 +43,28 @@ func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, vi
 		}
 		var rest []keys.Span
 		for i := range some {
-			unchanged := func(rows keys.Span) kv.Compare {
+			named := indexes[i].Start + namedMark
+			rowsNamed := func(names keys.Span) keys.Span { return keys.Span{Start: named + names.Start, End: named + names.End} }
+			unchanged := func(to *[]kv.Compare, rows keys.Span) {
 				if long[i] {
 					rest = append(rest, rows)
 				}
-				return unchangedSince(rows, rev)
+				if len(ids) == 1 {
+					*to = append(*to, unchangedSince(rows, rev))
+				}
 			}
-			named := indexes[i].Start + namedMark
 			for _, rows := range (keys.Set{{Start: indexes[i].Start, End: named}}).Without(keys.Set{memosOf(some[i])}) {
-				c.hashed = append(c.hashed, unchanged(rows))
+				unchanged(&c.hashed, rows)
 			}
-			for _, names := range others {
-				c.named = append(c.named, unchanged(keys.Span{Start: named + names.Start, End: named + names.End}))
+			for _, names := range read {
+				unchanged(&c.named, rowsNamed(names))
+			}
+			for _, names := range compared {
+				if same := unchangedSince(rowsNamed(names), rev); exact.Covers(names) {
+					c.exact = append(c.exact, same)
+				} else {
+					c.vague = append(c.vague, same)
+				}
 			}
 		}
 		if err := f.searchAll(rest); err != nil {
@@ -75,11 +92,14 @@ func namesOutside(allowed keys.Set) keys.Set {
 	return keys.Set{{Start: keys.Clients.Start, End: namedMark}}.Without(keys.NewSet(inside...))
 }
 
-// Guard makes what Attaching has returned fail with kv.ErrNoSuchLease unless the clearance holds. It leaves out the hashed
+// Loosened returns a clearance that leaves out all the allowed ranges, and some rows between them, for a put whose first has been ended.
+func (c Clearance) Loosened() Clearance { return Clearance{exact: c.exact} }
+
+// Guard makes what Attaching has returned fail with kv.ErrUnrehearsed unless the clearance holds. It leaves out the hashed
 // rows, or each of one user's concurrent puts of confined keys would fail the others. A put deletes nobody's key.
 func (c Clearance) Guard(attaching *kv.Txn) {
-	if len(c.named) > 0 {
-		guard := kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: c.named, Else: []kv.Op{noSuchLease}}}
+	if holds := slices.Concat(c.exact, c.vague); len(holds) > 0 {
+		guard := kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: holds, Else: []kv.Op{{Kind: kv.OpGiven, Failure: kv.Unrehearsed}}}}
 		attaching.Then, attaching.Else = append(attaching.Then, guard), append(attaching.Else, guard)
 	}
 }

@@ -75,11 +75,42 @@ func TestAPutEndsTheTurnOfACallThatHasDied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueueTest(t)
 		values, _, bob := q.asBob(nil)
-		if turn, err := ttl.TakeTurn(q.leaseStore(t.Context()), []int64{1}); turn.Began == 0 {
+		if turn, err := ttl.TakeTurn(q.leaseStore(t.Context()), 1); turn.Began == 0 {
 			t.Fatal("no turn was taken:", err)
 		}
 		if _, err := values.Put(bob, &pb.PutRequest{Key: []byte("bob/a"), Lease: 1}); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestAnOvertakenCheckDoesNotBlameALeaseOfTheOtherBranch(t *testing.T) {
+	q := newQueueTest(t)
+	values, _, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+		if len(txn.Footprint().Writes) > 0 {
+			_ = q.attach("alice/a")
+		}
+		return q.store.Store.Do(ctx, txn)
+	})
+	put := func(lease int64) []*pb.RequestOp {
+		return []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("bob/a"), Lease: lease}}}}
+	}
+	if _, err := values.Txn(bob, &pb.TxnRequest{Success: put(1), Failure: put(99)}); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestARenewalDoesNotPassByACheckThatBeganBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueueTest(t)
+		_, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+			defer time.Sleep(150 * time.Millisecond)
+			defer q.attach("alice/a")
+			return q.store.Store.Do(ctx, txn)
+		})
+		stream := &someRenewals{ids: []int64{1, 1}, gap: 100 * time.Millisecond}
+		if _, err := stream.run(bob, time.Minute, leases); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+			t.Errorf("the stream ended with %v", err)
 		}
 	})
 }

@@ -2,7 +2,6 @@ package etcdapi
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -66,41 +65,6 @@ func pastCompactions[T any](read func() (T, error)) (answer T, err error) {
 	return answer, err
 }
 
-// writeAttaching is write for a transaction whose puts may name leases.
-func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
-	ids := ttl.Named(txn)
-	if len(ids) == 0 {
-		return s.write(ctx, txn)
-	}
-	var result kv.Result
-	err := s.writeCleared(ctx, ids, func(cleared ttl.Clearance, turn ttl.Turn) (err error) {
-		if !s.opts.Auth.Open() { // or else nobody takes turns
-			cleared = cleared.During(turn, ids)
-		}
-		if result, err = s.attach(ctx, txn, cleared); !errors.Is(err, kv.ErrNoSuchLease) {
-			return err
-		}
-		if ended, err := s.opts.Leases.Ended(named(ctx), ids); ended || err != nil {
-			return cmp.Or(err, kv.ErrNoSuchLease)
-		}
-		return ttl.ErrUncleared
-	})
-	return result, err
-}
-
-// attach fails with kv.ErrNoSuchLease if a lease takes no more keys, or the clearance no longer holds.
-func (s *service) attach(ctx context.Context, txn *kv.Txn, cleared ttl.Clearance) (result kv.Result, err error) {
-	attaching, err := ttl.Attaching(s.leaseStore(ctx), txn)
-	if err != nil {
-		return result, err
-	}
-	cleared.Guard(attaching)
-	if result, err = s.write(ctx, attaching); err == nil {
-		ttl.Unwrap(txn, &result)
-	}
-	return result, err
-}
-
 func (s *leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	if err := s.permit(ctx, auth.AsNamed); err != nil {
 		return nil, readError(err)
@@ -119,11 +83,7 @@ func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest
 	if err := s.opts.Leases.AwaitRepair(named(ctx), r.ID); err != nil {
 		return nil, readError(err)
 	}
-	var rev kv.Revision
-	err := s.writeCleared(ctx, []int64{r.ID}, func(cleared ttl.Clearance, _ ttl.Turn) (err error) {
-		rev, err = cleared.Revoke(s.leaseStore(ctx), r.ID)
-		return err
-	})
+	rev, err := s.revoke(ctx, r.ID)
 	if err != nil {
 		return nil, writeError(err)
 	}
@@ -195,7 +155,7 @@ func (s *leaseService) list(ctx context.Context) (*pb.LeaseLeasesResponse, error
 	}
 	response, room := new(pb.LeaseLeasesResponse), growingAnswer{service: &s.service, ctx: ctx}
 	defer room.release()
-	rev, err := ttl.List(ttl.Snapshot(s.leaseStore(ctx)), 0, 0, func(lease ttl.Lease) error {
+	rev, err := ttl.ListPresent(s.leaseStore(ctx), func(lease ttl.Lease) error {
 		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID})
 		return room.add(0)
 	})

@@ -24,7 +24,7 @@ const (
 	maxUrgentVettings, maxVettings = 64, 4096
 )
 
-// vetThenWrite begins a renewal. If its lease is being checked already it waits for that, and so joins no other batch.
+// vetThenWrite begins a renewal. If its lease is being checked already it first waits for that, and so holds up no other batch.
 func (c *keepAliveCall) vetThenWrite(p *pendingRenewal) {
 	group := c.opts.Leases.IndexGroup(p.id)
 	c.mu.Lock()
@@ -56,10 +56,11 @@ func (c *keepAliveCall) vetOrDivide(ids []int64, last bool) {
 	if c.grpc.Context().Err() != nil {
 		return
 	}
+	began := time.Now()
 	err := c.vetTogether(ids, last)
 	ofAll := errors.Is(err, kv.ErrOverloaded) || auth.IsRefusal(err) && !errors.Is(err, auth.ErrDenied)
 	if err == nil || ofAll || last {
-		c.vetted(ids, err)
+		c.vetted(ids, began, err)
 		return
 	}
 	for part := range slices.Chunk(ids, (len(ids)+vetParts-1)/vetParts) {
@@ -86,7 +87,7 @@ func (c *keepAliveCall) vetTogether(ids []int64, last bool) error {
 	return err
 }
 
-func (c *keepAliveCall) vetted(ids []int64, verdict error) {
+func (c *keepAliveCall) vetted(ids []int64, began time.Time, verdict error) {
 	var renewals []*pendingRenewal
 	c.mu.Lock()
 	for _, id := range ids {
@@ -95,7 +96,9 @@ func (c *keepAliveCall) vetted(ids []int64, verdict error) {
 	}
 	c.mu.Unlock()
 	for _, p := range renewals {
-		if verdict == nil {
+		if p.began.After(began) {
+			c.vetThenWrite(p)
+		} else if verdict == nil {
 			c.write(p)
 		} else {
 			c.conclude(p, lessor.Renewed{Err: verdict})
