@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A node that leads a third of 1,000 groups crashes, and the others are short of processor time. A quarter of the
@@ -183,12 +182,9 @@ func TestAQuickNodeDoesNotSwampTheVoterThatItNeeds(t *testing.T) {
 	swamp(t, 12)
 }
 
-// This one is so slow that each new session, which it logs in all its groups at once, has it suspected again.
+// This one is so slow that it is found Down in each iteration in which every group has sent it something.
 func TestAQuickNodeDoesNotSwampAVoterThatIsFarSlower(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "bug-election-storm.md", `the failover took more than`) {
-		return
-	}
 	swamp(t, 24)
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
 const (
@@ -109,6 +110,13 @@ func (d *detector) contact(now moment) Contact {
 		return Silent
 	}
 	return Stalled
+}
+
+// KeepsUp implements View. A node that is far behind with its messages is Fresh for a moment after each of its
+// heartbeats. But those answer old ones of this node's.
+func (p *Peers) KeepsUp(id plan.NodeID) bool {
+	peer := p.byID[id]
+	return p.Contact(id) != Silent && (peer == nil || p.clock.Since(peer.echo) < p.RTT(id)+downAfter)
 }
 
 func (d *detector) fading(now moment, within time.Duration) bool {

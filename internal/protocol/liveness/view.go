@@ -69,6 +69,8 @@ type View interface {
 	// Fading reports whether a node is Silent, and will be Down within a time unless it is heard. It is false while
 	// heartbeats at large are late, since silence then means too little to be acted on.
 	Fading(id plan.NodeID, within time.Duration) bool
+	// KeepsUp reports whether a node is not Silent, and has taken in all but the last moment's messages from this one.
+	KeepsUp(plan.NodeID) bool
 	// MayInquire reports whether Watchlist.Inquire would get heartbeats going with a node.
 	MayInquire(plan.NodeID) bool
 

@@ -236,8 +236,11 @@ func (s *Steering) transferUrgently() bool {
 	if !l.accepting() {
 		return true
 	}
-	if s.node.Peers.Health(self) == liveness.Degraded && s.transferTo(plan.TransferTarget(p, self, s.condition), "degraded") {
-		return true
+	if s.node.Peers.Health(self) == liveness.Degraded {
+		// This node may be in a minority only because the target is swamped.
+		if target := plan.TransferTarget(p, self, s.condition); s.node.Peers.KeepsUp(target) && s.transferTo(target, "degraded") {
+			return true
+		}
 	}
 	sameVoters := slices.Equal(p.Voters, applied.Voters) && slices.Equal(p.Outgoing, applied.Outgoing)
 	settled := l.established() && s.goal == nil && !s.state.Frozen() && sameVoters

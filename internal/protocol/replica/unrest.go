@@ -15,7 +15,7 @@ type Unrest uint8
 const (
 	Electing   Unrest = iota // it has no leader, is about to give one up, or has applied no entry of its term
 	Replanning               // a change of its plan or span is in the log, or a change of its readers is due
-	Unheard                  // either, and no majority of its voters is keeping up heartbeats with this node
+	Unheard                  // either, and no majority of its voters is keeping up with this node
 	Settled
 )
 
@@ -36,7 +36,7 @@ func (r *Replica) Unrest() Unrest {
 	case len(r.tail.reshapes) == 0 && !r.steering.putOff && (r.lead == nil || !slices.ContainsFunc(r.state.Plan.Readers, down)):
 		return Settled
 	}
-	if !r.Newest().VoteQuorum().Met(func(id plan.NodeID) bool { return r.node.Peers.Contact(id) != liveness.Silent }) {
+	if !r.Newest().VoteQuorum().Met(r.node.Peers.KeepsUp) {
 		return Unheard
 	}
 	return unrest

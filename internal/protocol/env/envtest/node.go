@@ -185,6 +185,7 @@ func (n *Node) DiskMissing(id plan.NodeID) bool          { return n.peers[id].di
 func (n *Node) Boot() wire.Boot                          { return wire.Boot{Nonce: n.Nonce(n.Self)} }
 func (n *Node) RecentFailure() bool                      { return n.recentFailure }
 func (n *Node) Lateness() time.Duration                  { return n.lateness }
+func (n *Node) KeepsUp(id plan.NodeID) bool              { return n.Contact(id) != liveness.Silent }
 func (n *Node) Paused(time.Duration) bool                { return false }
 func (n *Node) Room(id plan.NodeID, l wire.Lane) int     { return n.peers[id].lanes[l].room }
 func (n *Node) Share(id plan.NodeID, l wire.Lane) int    { return n.peers[id].lanes[l].share }
