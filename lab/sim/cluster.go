@@ -57,6 +57,7 @@ type machine struct {
 	oscillator oscillator    // drives both
 	slowness   time.Duration // the most that is added to each use of its disk
 	capped     time.Duration // about what each use takes besides
+	perKiB     time.Duration // what a sync of its log takes besides, for its size
 	stuckTill  time.Duration // its disk does nothing before this
 	busyTill   time.Duration // its loop is saturated until then
 	slowdown   float64       // multiplies what its work costs

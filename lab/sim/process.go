@@ -375,6 +375,9 @@ func (p *process) Persist(batch wal.Batch) {
 	p.onLoop()
 	p.tripwire.touch(p.machine, batch)
 	p.spend(bytesCost(len(batch.Data)))
+	if m := p.machine; m.perKiB > 0 {
+		m.stuckTill = max(m.stuckTill, p.now) + m.perKiB*time.Duration(len(batch.Data))>>10
+	}
 	p.onDisk(time.Millisecond, func() {
 		if p.scenario.fullSize {
 			return

@@ -62,6 +62,7 @@ type Claim[T any] struct {
 	request T
 	line    *line[T]
 	since   clock.Instant // it has waited, or run
+	limit   time.Duration // on its wait, while the window is pressed; zero for none
 	cost    int
 	charge  int // what it takes of the window; zero while it waits, and once it has expired
 	slot    int // in FairQueue.running, while it has a charge
@@ -88,6 +89,15 @@ func NewFairQueue[T any](c *Controller) *FairQueue[T] {
 	return &FairQueue[T]{node: c, window: window{node: c, open: 1}, lines: make(map[uint64]*line[T])}
 }
 
+// NewBacklog returns an empty queue for writes alone, which they pass before the other. No node says that it is strained
+// when writes queue for disks, or for room in a log. So this one is pressed when writes succeed, but slowly.
+// Its target is much longer, since that slowness may also be distance or the least time for a sync.
+func NewBacklog[T any](c *Controller) *FairQueue[T] {
+	q := NewFairQueue[T](c)
+	q.window.backlog = true
+	return q
+}
+
 // Enter reports whether a request may start at once. If not, it is later returned by one of Next, Tick and Evict.
 // A request that starts holds its claim once.
 func (q *FairQueue[T]) Enter(claim *Claim[T], request T, d Demand) bool {
@@ -108,6 +118,12 @@ func (q *FairQueue[T]) Enter(claim *Claim[T], request T, d Demand) bool {
 		heap.Push(&q.waiting, l)
 	}
 	return false
+}
+
+// Limit says how long a waiting request has left to be answered. If a line stood for that long, it would start only
+// requests whose clients were about to leave, and serve nobody. So this one is refused unless it starts in good time.
+func (q *FairQueue[T]) Limit(c *Claim[T], left time.Duration) {
+	c.limit = max(left-2*q.window.target(), left/8, 1)
 }
 
 // chargeFor lets no request take much over half of the window. So the largest run one at a time, beside small ones.
@@ -146,7 +162,7 @@ func (q *FairQueue[T]) Release(c *Claim[T], succeeded bool) {
 		return
 	}
 	if succeeded {
-		q.window.finished += c.cost
+		q.window.succeed(c.cost, q.node.clock.Since(c.since))
 	}
 	if c.holders--; c.holders == 0 && c.charge > 0 {
 		q.discharge(c)
@@ -185,13 +201,22 @@ func (q *FairQueue[T]) Full(open, bytes int) bool {
 	return open >= q.node.knobs.MaxOpen || bytes >= maxBytes
 }
 
-// Evict refuses one request to make room: the first of the line with the most cost waiting, which it returns. If none
-// waits, it is the newcomer that is refused.
-func (q *FairQueue[T]) Evict() (request T, ok bool) {
-	if q.node.gate.refuse(Overload); len(q.waiting) == 0 {
+// Evict refuses one request to make room: the first of the line with the most cost waiting, here or in the others.
+// If none waits, it is the newcomer that is refused.
+func (q *FairQueue[T]) Evict(others ...*FairQueue[T]) (request T, ok bool) {
+	q.node.gate.refuse(Overload)
+	longest, owner := new(line[T]), q
+	for _, each := range append(others, q) {
+		for _, l := range each.waiting {
+			if l.queued > longest.queued {
+				longest, owner = l, each
+			}
+		}
+	}
+	if longest.queued == 0 {
 		return request, false
 	}
-	return q.pop(slices.MaxFunc(q.waiting, func(a, b *line[T]) int { return a.queued - b.queued })).request, true
+	return owner.pop(longest).request, true
 }
 
 // Tick adjusts the window, and returns the requests that are refused for having waited too long.
@@ -218,6 +243,9 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 			q.node.refuseLate()
 			refused = append(refused, q.pop(l).request)
 		}
+		if len(l.claims) > 0 && q.window.pressed() {
+			refused = q.refuseAtLimits(l, refused)
+		}
 	}
 	for key, l := range q.lines {
 		if l.charged == 0 && len(l.claims) == 0 {
@@ -227,13 +255,29 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 	return refused
 }
 
+// refuseAtLimits removes the requests that have waited past their limits, wherever they are in a line.
+func (q *FairQueue[T]) refuseAtLimits(l *line[T], refused []T) []T {
+	l.claims = slices.DeleteFunc(l.claims, func(c *Claim[T]) bool {
+		late := c.limit != 0 && q.node.clock.Since(c.since) > c.limit
+		if late {
+			q.node.refuseLate()
+			l.queued, refused = l.queued-c.cost, append(refused, c.request)
+		}
+		return late
+	})
+	if len(l.claims) == 0 {
+		heap.Remove(&q.waiting, l.index)
+	}
+	return refused
+}
+
 // patience returns how long a request may wait in a line. A burst gets half of the timeout, which leaves time to finish.
-// A long line that has stood for that time behind a strained node is no burst, and waiting in it only adds latency.
+// A long line that has stood for that time behind a pressed window is no burst, and waiting in it only adds latency.
 // A short one is likely to be a few workers that each await their answer, and so send no more than is served.
 func (q *FairQueue[T]) patience(l *line[T]) time.Duration {
 	const long = 128
 	burst := q.node.knobs.Timeout / 2
-	if len(l.claims) > long && q.node.clock.Since(l.since) > burst && q.node.anyStrained() {
+	if len(l.claims) > long && q.node.clock.Since(l.since) > burst && q.window.pressed() {
 		return burst / 4
 	}
 	return burst

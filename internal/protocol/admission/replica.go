@@ -44,6 +44,14 @@ func (g *Gate) LogBacklog(entries, bytes int) Verdict {
 	return g.refuseIf(entries > g.node.knobs.MaxTailEntries || bytes > maxBytes, Backlog)
 }
 
+// LogDelay decides on the same, given how long the first of those entries has waited, and the time since one was applied.
+// A write that joins so long a queue would be done only after its timeout, and so would every write after it.
+// As in LockQueue, a queue that does not move at all shows a failure, and not too much work.
+func (g *Gate) LogDelay(entries int, longest, sinceApplied time.Duration) Verdict {
+	k := g.node.knobs
+	return g.refuseIf(entries >= k.ShedBehind && longest > k.Timeout/2 && sinceApplied < longest-k.Timeout/8, Backlog)
+}
+
 // StampBacklog decides on a new write, given how much of the node's share of the revisions has been taken in advance.
 // Commit wait turns that into latency. Leaders that keep within the share take no more than clock.MaxLead.
 func (g *Gate) StampBacklog(taken time.Duration) Verdict {

@@ -11,6 +11,9 @@ const (
 	// targetDelay is how long a round of work may spend in queues, on average, beyond the longest round trip.
 	// Queues lengthen the measured round trips too, so those count only up to longestTrip.
 	targetDelay, longestTrip = 250 * time.Millisecond, 200 * time.Millisecond
+	// backlogTarget is how long writes may take, on average, whatever they wait for. A window with that target learns
+	// the effect of its changes later, and would swing unless it were backlogScale times as slow to grow.
+	backlogTarget, backlogScale = 2 * time.Second, 4
 
 	reviewInterval = 50 * time.Millisecond
 	goodputMemory  = time.Second // the time constant of its average
@@ -25,9 +28,13 @@ const (
 // By Little's law, work takes the target time when as much is running as finishes in that time. So that is the window's
 // size: it grows while requests are quicker than the target, and shrinks while they are slower, whatever the cluster's
 // capacity and however many nodes share it. On top comes Knobs.Headroom, for bursts and stalls. The headroom closes
-// only while requests are slower than the target and some node is strained.
+// only while requests are slower than the target and the window is pressed.
 type window struct {
-	node *Controller
+	node    *Controller
+	backlog bool // see NewBacklog
+
+	succeeded, slowly int           // requests since the last review, and those of them that took over half of the target
+	slowUntil         clock.Instant // most have lately done so
 
 	finished   int     // the cost of the rounds that have succeeded since the last review
 	goodput    float64 // that, each second, on average
@@ -35,7 +42,30 @@ type window struct {
 	reviewedAt clock.Instant
 }
 
-func (w *window) target() time.Duration { return targetDelay + min(w.node.farthest, longestTrip) }
+func (w *window) target() time.Duration {
+	if w.backlog {
+		return backlogTarget
+	}
+	return targetDelay + min(w.node.farthest, longestTrip)
+}
+
+// pressed reports whether there is a sign that slow requests are queueing. Without one they may be waiting for a group
+// that is down, and to let in fewer would not hasten them.
+func (w *window) pressed() bool {
+	if w.backlog {
+		return w.node.clock.Now() < w.slowUntil
+	}
+	return w.node.anyStrained()
+}
+
+// succeed takes in a round of work, and the time since its request began.
+func (w *window) succeed(cost int, took time.Duration) {
+	w.finished += cost
+	w.succeeded++
+	if 2*took > w.target() {
+		w.slowly++
+	}
+}
 
 func (w *window) earned() float64 { return w.goodput * float64(w.target()) / float64(time.Second) }
 
@@ -45,10 +75,13 @@ func (w *window) size() int { return max(int(w.earned()+w.open*float64(w.node.kn
 // down, and must not keep out the requests for other keys. With twice the target, a window whose requests all
 // expire lets in half as much as finishes, so a backlog still drains.
 func (w *window) lifetime() time.Duration {
-	if w.node.anyStrained() {
-		return 2 * w.target()
+	switch {
+	case !w.pressed():
+		return w.target()
+	case w.backlog:
+		return w.node.knobs.Timeout
 	}
-	return w.target()
+	return 2 * w.target()
 }
 
 func (w *window) due() bool { return w.node.clock.Since(w.reviewedAt) >= reviewInterval }
@@ -57,11 +90,20 @@ func (w *window) due() bool { return w.node.clock.Since(w.reviewedAt) >= reviewI
 // cost alone would take a rising load for a slow one, since goodput lags behind it.
 func (w *window) review(running int, age time.Duration) {
 	elapsed := w.node.clock.Since(w.reviewedAt)
-	w.goodput += (float64(w.finished)/elapsed.Seconds() - w.goodput) * min(float64(elapsed)/float64(goodputMemory), 1)
-	if w.node.anyStrained() && float64(running) > w.earned() && 2*age > w.target() {
+	memory, reopen := goodputMemory, reopenTime
+	if w.backlog {
+		memory, reopen = backlogScale*memory, backlogScale*reopen
+	}
+	w.goodput += (float64(w.finished)/elapsed.Seconds() - w.goodput) * min(float64(elapsed)/float64(memory), 1)
+	if now := w.node.clock.Now(); 2*w.slowly > w.succeeded {
+		w.slowUntil = now.Add(w.node.knobs.Timeout / 2) // a long queue finishes its writes in waves
+	} else if w.succeeded > 0 {
+		w.slowUntil = min(w.slowUntil, now.Add(w.target()))
+	}
+	if w.pressed() && float64(running) > w.earned() && 2*age > w.target() {
 		w.open = max(w.open*math.Exp2(-float64(elapsed)/float64(halfLife)), leastOpen)
 	} else {
-		w.open = min(w.open+float64(elapsed)/float64(reopenTime), 1)
+		w.open = min(w.open+float64(elapsed)/float64(reopen), 1)
 	}
-	w.finished, w.reviewedAt = 0, w.node.clock.Now()
+	w.finished, w.succeeded, w.slowly, w.reviewedAt = 0, 0, 0, w.node.clock.Now()
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -10,13 +11,18 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 )
 
-// This file takes each operation through the node's admission.FairQueue, before it has sent anything.
+// This file takes each operation through the node's queues for admission, before it has sent anything.
 
 // unknownWidth is how many groups a range is taken to span if the directory does not know.
 const unknownWidth = 16
 
 // A Client is a route.Caller that tells which connection it has come by. All other callers count as one.
 type Client interface{ Connection() uint64 }
+
+// A Timed is a route.Caller that may have a deadline.
+type Timed interface {
+	TimeLeft() (left time.Duration, ok bool)
+}
 
 func (op *operation) connection() uint64 {
 	if client, ok := op.caller.(Client); ok {
@@ -31,16 +37,30 @@ func Exempt(t *kv.Txn, f kv.Footprint) bool { return t.Urgent || f.All.Touches(k
 
 // enqueue runs an operation's first step once it is admitted to ask so many groups, or else fails it.
 func (c *Coordinator) enqueue(op *operation, groups int, first func(*Coordinator, *operation)) {
-	demand := admission.Demand{
+	op.first, op.demand = first, admission.Demand{
 		Connection: op.connection(), Writes: len(op.footprint.Writes) > 0, Groups: groups, Spans: len(op.footprint.All), Bytes: op.size,
 		Stranded: c.stranded(op.footprint.All, groups),
 	}
-	if Exempt(op.txn, op.footprint) || c.queue.Enter(op.claim, op, demand) {
+	if Exempt(op.txn, op.footprint) || (!op.demand.Writes || c.enter(c.backlog, &op.backlogClaim, op)) && c.enter(c.queue, op.claim, op) {
 		first(c, op)
 		return
 	}
-	op.first = first
 	c.NotStarted++
+}
+
+// enter reports whether an operation passes a queue at once.
+func (c *Coordinator) enter(q *admission.FairQueue[*operation], claim *admission.Claim[*operation], op *operation) bool {
+	if q.Enter(claim, op, op.demand) {
+		return true
+	}
+	left := op.deadline.Sub(c.Clock.Now())
+	if timed, ok := op.caller.(Timed); ok {
+		if own, ok := timed.TimeLeft(); ok {
+			left = min(left, own)
+		}
+	}
+	q.Limit(claim, left)
+	return false
 }
 
 // stranded reports whether one of the first groups of some keys may have lost its majority. The directory does not say
@@ -59,20 +79,29 @@ func (c *Coordinator) stranded(set keys.Set, groups int) bool {
 
 // AdmitWaiting starts the operations for which there is now room. It must be called in each iteration.
 func (c *Coordinator) AdmitWaiting() {
-	for op, ok := c.queue.Next(); ok; op, ok = c.queue.Next() {
-		if op.caller != nil && op.caller.Err() != nil {
-			c.fail(op, kv.ErrUnavailable)
-			continue
+	for op, ok := c.backlog.Next(); ok; op, ok = c.backlog.Next() {
+		if c.enter(c.queue, op.claim, op) {
+			c.startLate(op)
 		}
-		op.age, op.began = c.nextAge(), c.Clock.Now() // or it might be overdue before it had begun
-		op.first(c, op)
 	}
+	for op, ok := c.queue.Next(); ok; op, ok = c.queue.Next() {
+		c.startLate(op)
+	}
+}
+
+func (c *Coordinator) startLate(op *operation) {
+	if op.caller != nil && op.caller.Err() != nil {
+		c.fail(op, kv.ErrUnavailable)
+		return
+	}
+	op.age, op.began = c.nextAge(), c.Clock.Now() // or it might be overdue before it had begun
+	op.first(c, op)
 }
 
 // makeRoom refuses waiting operations until another may be opened, and reports whether that was enough.
 func (c *Coordinator) makeRoom() bool {
 	for c.queue.Full(c.open, c.openBytes) {
-		op, ok := c.queue.Evict()
+		op, ok := c.queue.Evict(c.backlog)
 		if !ok {
 			return false
 		}
