@@ -23,16 +23,26 @@ type Unsettled struct {
 }
 
 func (u Unsettled) Error() string {
-	return fmt.Sprintf("the change is saved, but %s cannot be reached, and may go by the old rules for another %v; "+
+	return fmt.Sprintf("the change is saved, but %s cannot be reached or has writes to finish, and may go by the old rules for another %v; "+
 		"to wait for that, repeat the call with a longer timeout", strings.Join(u.Nodes, ", "), u.Left)
 }
 
 // Change makes an edit for root, or for anyone while Auth is off. It returns once that is in force on every node.
 // subject says, for the log, what is changed.
 func (g *Guard) Change(ctx context.Context, caller Caller, edit Edit, subject ...any) error {
+	return g.ChangeIf(ctx, caller, always, edit, subject...)
+}
+
+// A Proviso returns the conditions for one attempt at a change, on records of the system group.
+type Proviso func() ([]kv.Compare, error)
+
+func always() ([]kv.Compare, error) { return nil, nil }
+
+// ChangeIf is Change with a proviso.
+func (g *Guard) ChangeIf(ctx context.Context, caller Caller, provided Proviso, edit Edit, subject ...any) error {
 	var revokes bool
 	var verdict error // of the edit, which may have failed only because it had been made before
-	err := g.update(ctx, func(x *index, r *Rules) (bool, error) {
+	err := g.update(ctx, provided, func(x *index, r *Rules) (bool, error) {
 		if err := x.judge(caller, AsRoot); err != nil {
 			return false, g.logRefusal(caller, err)
 		}
@@ -53,7 +63,7 @@ func (g *Guard) Change(ctx context.Context, caller Caller, edit Edit, subject ..
 }
 
 // update stores what edit makes of a clone of the present rules, if it says to. It starts again if those have changed.
-func (g *Guard) update(ctx context.Context, edit func(present *index, next *Rules) (store bool, err error)) error {
+func (g *Guard) update(ctx context.Context, provided Proviso, edit func(present *index, next *Rules) (store bool, err error)) error {
 	leave, err := g.changing.take(ctx, struct{}{})
 	if err != nil {
 		return err
@@ -77,7 +87,11 @@ func (g *Guard) update(ctx context.Context, edit func(present *index, next *Rule
 		if next.size() > max(MaxBytes, x.size()) {
 			return ErrTooMany
 		}
-		if done, err := g.store(ctx, &x.records, &next); done || err != nil {
+		conditions, err := provided()
+		if err != nil {
+			return err
+		}
+		if done, err := g.store(ctx, &x.records, &next, conditions...); done || err != nil {
 			return err
 		}
 	}
@@ -111,7 +125,7 @@ func (g *Guard) settle(ctx context.Context) error {
 		return err
 	}
 	// If this fails, the next change only waits longer than it has to, and tries again.
-	_ = g.update(ctx, func(present *index, r *Rules) (bool, error) {
+	_ = g.update(ctx, always, func(present *index, r *Rules) (bool, error) {
 		r.enabling = ""
 		return present.enabling == x.enabling, nil
 	})
@@ -138,7 +152,7 @@ func (g *Guard) awaitAll(ctx context.Context, lapses map[membership.Member]time.
 	var calls sync.WaitGroup
 	for m, lapse := range lapses {
 		calls.Go(func() {
-			if confirmed, left := g.await(ctx, m, lapse), time.Until(lapse); !confirmed && left > 0 {
+			if left := g.await(ctx, m, lapse); left > 0 {
 				mu.Lock()
 				defer mu.Unlock()
 				unsettled.Nodes = append(unsettled.Nodes, m.Name)
@@ -153,31 +167,47 @@ func (g *Guard) awaitAll(ctx context.Context, lapses map[membership.Member]time.
 	return unsettled
 }
 
-func (g *Guard) await(ctx context.Context, m membership.Member, lapse time.Time) (confirmed bool) {
-	ctx, cancel := context.WithDeadline(ctx, lapse)
-	defer cancel()
-	confirm := func() error { return g.node.Confirm(ctx, m) }
-	if m.ID == g.node.Self() {
-		confirm = func() error { return g.Confirm(ctx) }
+// await returns how much longer the member may go by the old rules, if ctx ends first. One that is finishing writes has its
+// whole term again.
+func (g *Guard) await(ctx context.Context, m membership.Member, lapse time.Time) (left time.Duration) {
+	confirm := func() error {
+		ctx, cancel := context.WithDeadline(ctx, lapse)
+		defer cancel()
+		switch {
+		case m.Standing == membership.Removed:
+			return errRemoved
+		case m.ID == g.node.Self():
+			return g.Confirm(ctx)
+		}
+		return g.node.Confirm(ctx, m)
 	}
-	for ctx.Err() == nil {
-		if m.Standing != membership.Removed && confirm() == nil {
-			return true
+	for ctx.Err() == nil && time.Now().Before(lapse) {
+		err := confirm()
+		if err == nil {
+			return 0
+		}
+		if anew := time.Now().Add(guardedTerm); anew.After(lapse) && strings.Contains(err.Error(), errWriting.Error()) { // only its text is sent
+			lapse = anew
 		}
 		select {
-		case <-time.After(retryPause):
+		case <-time.After(min(retryPause, time.Until(lapse))):
 		case <-ctx.Done():
 		}
 	}
-	return false
+	return time.Until(lapse)
 }
 
-// Confirm returns once the node goes by rules that were current during the call, and has them on its disk.
+// Confirm returns once the node goes by rules that were current during the call, has them on its disk, and has no write
+// under way that they forbid.
 func (g *Guard) Confirm(ctx context.Context) error {
-	if _, err := g.refresh(ctx); err != nil {
+	x, err := g.refresh(ctx)
+	if err == nil {
+		err = g.save()
+	}
+	if err != nil {
 		return err
 	}
-	return g.save()
+	return g.writes.drain(ctx, x)
 }
 
 // removals remembers when this node first saw that each member had been removed. No lease of it begins later.

@@ -5,8 +5,10 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
-	"lock-leaves-any-write":   "TestALateCleanUpLeavesTheKeyOfARetry",
+	"lock-leaves-any-write":   "TestACallThatIsGivenUpLeavesItsRetryWaiting",
+	"lock-writes-too-late":    "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
 	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
+	"ttl-trusts-the-unsound":  "TestNoLeaseEndsBeforeItsIndexIsRepaired",
 	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
@@ -24,6 +26,12 @@ var scripts = map[string]string{
 	"restore-looks-once":      "TestOfTwoRestoresThatOverlapOnlyOneGoesAhead",
 	"restore-notes-no-user":   "TestARestoreThatIsGivenUpLeavesNothingToTheNext",
 	"restore-revives-lease":   "TestAPrefixRevivesNoLeaseAndRestartsALiveOne",
+	"restore-ignores-history": "TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds",
+	"restore-forgets-lease":   "TestASecondPrefixFromAnotherClusterRevivesNoLease",
+	"restore-ignores-fence":   "TestAPausedNodeChangesNoSettingAfterItsRestore",
+	"backup-omits-deletions":  "TestRandomRestoresAgreeWithTheHistory",
+	"backup-misdates-changes": "TestRandomRestoresAgreeWithTheHistory",
+	"backup-trusts-creations": "TestACreationIsRecordedWithWhatItReplaced",
 
 	"permit-outlasts-release":    "TestAReleaseEndsAPermit",
 	"permit-closes-by-own-clock": "TestWhatDeclinesAGet",
@@ -49,6 +57,10 @@ var scripts = map[string]string{
 	"recover-ignores-cover":    "TestARecoveryThatHasLostATransactionsListServesItNowhereInPart",
 	"recover-lacks-cover-ties": "TestARecoveryThatHasLostATransactionsListServesItNowhereInPart",
 
+	"vouch-ignores-queries":   "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
+	"vouch-forgets-in-memory": "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
+	"vouch-by-newest-voters":  "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
+
 	"gap-logs-its-promotion": "TestALearnerWithAGapDoesNotLogItsPromotion",
 	"voter-merges-a-gap":     "TestAMergeGivesNoVoterAGap",
 	"spared-leader-stays":    "TestASilentLeaderGainsNothingByAForgottenAcknowledgement",
@@ -58,6 +70,7 @@ var scripts = map[string]string{
 	"vote-on-an-old-request": "TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote",
 	"loan-begins-early":      "TestLoansNeverOverlapWhileMembersJoin",
 	"ceiling-from-a-copy":    "TestAMovedDiskLetsNoWriteInBelowARead",
+	"record-while-unsure":    "TestAWarmRestartEndsNoDoubtAboutAForgottenCeiling",
 	"resume-unknown-lineage": "TestMovedDisks",
 	"lineage-not-forgotten":  "TestMovedDisks",
 	"lineage-learned-early":  "TestMovedDisks",
@@ -100,8 +113,10 @@ var scripts = map[string]string{
 
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
+	"lock-writes-too-late":    "./internal/server/etcdapi",
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
 	"lock-leaves-the-first":   "./internal/server/etcdapi",
+	"ttl-trusts-the-unsound":  "./internal/protocol/ttl",
 	"ttl-revokes-unvetted":    "./internal/server/etcdapi",
 	"ttl-tells-before-finish": "./internal/server/etcdapi",
 
@@ -117,6 +132,12 @@ var packages = map[string]string{
 	"restore-looks-once":      "./test/backup",
 	"restore-notes-no-user":   "./test/backup",
 	"restore-revives-lease":   "./test/backup",
+	"restore-ignores-history": "./test/backup",
+	"restore-forgets-lease":   "./test/backup",
+	"restore-ignores-fence":   "./internal/server/admin",
+	"backup-omits-deletions":  "./test/backup",
+	"backup-misdates-changes": "./test/backup",
+	"backup-trusts-creations": "./internal/server/backup",
 
 	"permit-closes-by-own-clock": "./internal/protocol/permit",
 	"permit-above-ceiling":       "./internal/protocol/permit",
@@ -272,14 +293,24 @@ var bugs = []bug{
 	},
 	// etcd's leases and locks.
 	{
-		"lock-leaves-any-write", "server/etcdapi/queue.go",
-		"Target: kv.TargetModified, Number: int64(p.written)",
-		"Target: kv.TargetCreated, Number: int64(p.created)",
+		"lock-leaves-any-write", "protocol/ttl/memo.go",
+		"key.Modified != p.Revision",
+		"key.Modified < p.Revision",
 	},
 	{
-		"lock-leaves-the-first", "server/etcdapi/queue.go",
-		"if p.created != p.written {",
-		"if p.created < 0 {",
+		"lock-leaves-the-first", "protocol/ttl/memo.go",
+		"if all && evenFirst {",
+		"if all || evenFirst {",
+	},
+	{
+		"lock-writes-too-late", "protocol/ttl/memo.go",
+		"issue.Txn.Else = []kv.Op{noSuchLease}",
+		"issue.Txn.Else = nil",
+	},
+	{
+		"ttl-trusts-the-unsound", "protocol/ttl/repair.go",
+		"case p.partial && listed:",
+		"case !p.partial && listed:",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
@@ -1022,8 +1053,28 @@ var bugs = []bug{
 	},
 	{
 		"ceiling-from-a-copy", "protocol/lease/ceiling.go",
-		"if slices.Contains(counted, p.ceilings.boot) {",
-		"if true {",
+		" && slices.Contains(counted, p.ceilings.boot) {",
+		" {",
+	},
+	{
+		"record-while-unsure", "protocol/replica/warm.go",
+		" || !c.sureOfCloser() {",
+		" {",
+	},
+	{
+		"vouch-ignores-queries", "protocol/liveness/vouch.go",
+		"q.Lineage != 0 && from",
+		"check.known(from).lineage == 0 && from",
+	},
+	{
+		"vouch-forgets-in-memory", "protocol/liveness/vouch.go",
+		"return check.known(from).forgotten",
+		"return 0",
+	},
+	{
+		"vouch-by-newest-voters", "protocol/liveness/vouch.go",
+		"generation := l.since; generation <= last",
+		"generation := last; generation <= last",
 	},
 	{
 		"resume-unknown-lineage", "protocol/replica/rollback/warm.go",
@@ -1052,12 +1103,12 @@ var bugs = []bug{
 	},
 	{
 		"lineage-not-forgotten", "protocol/liveness/lineage.go",
-		"; !h.Unconfirmed &&",
-		"; peer.lineage == 0 && !h.Unconfirmed &&",
+		"; confirmed &&",
+		"; peer.lineage == 0 && confirmed &&",
 	},
 	{
 		"lineage-learned-early", "protocol/liveness/lineage.go",
-		"!h.Unconfirmed && ",
+		"confirmed && ",
 		"",
 	},
 	{
@@ -1169,6 +1220,36 @@ var bugs = []bug{
 		"restore-ignores-ended", "server/backup/leases.go",
 		"ended.Load() > 0",
 		"ended.Load() < 0",
+	},
+	{
+		"restore-ignores-history", "server/backup/deletions.go",
+		"o.Deleted == nil",
+		"len(o.Deleted) >= 0",
+	},
+	{
+		"restore-forgets-lease", "server/backup/leases.go",
+		"b.Piecemeal = !b.Known",
+		"b.Piecemeal = false",
+	},
+	{
+		"restore-ignores-fence", "server/admin/restores.go",
+		"{unmoved}, s",
+		"{unmoved}[:0], s",
+	},
+	{
+		"backup-omits-deletions", "server/backup/changes.go",
+		"deleted: event.Deleted()",
+		"deleted: false",
+	},
+	{
+		"backup-misdates-changes", "server/backup/changes.go",
+		"{revision: int64(event.Modified),",
+		"{revision: int64(e.Revision),",
+	},
+	{
+		"backup-trusts-creations", "server/backup/changes.go",
+		"first = append(first, *r)",
+		"first = first[:0]",
 	},
 	{
 		"restore-looks-once", "server/backup/notes.go",
