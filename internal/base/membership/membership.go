@@ -159,8 +159,7 @@ func (r *View) Census() map[plan.Site]int {
 
 // Attainable returns as much of what the policies ask of a span's voters as the active members allow, and the sites
 // that those voters may be in. It also counts on nodes in the expected sites, one for each mention, that have yet to join.
-// A listed site that is short of nodes does not lower the need, since the operator can add some. But no more sites are
-// needed than the list names: it may date from when the cluster had no others.
+// A listed site that is short of nodes does not lower the need, since the operator can add some.
 func (r *View) Attainable(span keys.Span, expected []plan.Site) (plan.Need, []plan.Site) {
 	nodes, joined := r.Census(), make(map[plan.Site]int)
 	for _, m := range r.Members {
@@ -172,10 +171,6 @@ func (r *View) Attainable(span keys.Span, expected []plan.Site) (plan.Need, []pl
 		}
 	}
 	need, voters := r.Policies.Need(span, nodes), 0
-	zone, confined := r.Policies.Zone(span.Start)
-	if listed := len(r.Policies.For(span.Start).Sites); confined && listed > 0 && span.End <= zone.End {
-		need.Sites = min(need.Sites, listed)
-	}
 	for _, n := range nodes {
 		voters += n
 	}

@@ -17,8 +17,12 @@ func TestNoMoreSitesAreNeededThanAPolicyLists(t *testing.T) {
 			r.Members = append(r.Members, Member{ID: plan.NodeID(i + 1), Site: site, Standing: Active})
 		}
 		for span, sites := range map[keys.Span]int{confined.Span(): len(listed), keys.Users: 3, keys.System: 3} {
-			if need, _ := r.Attainable(span, nil); need != (plan.Need{Voters: 3, Sites: sites}) {
-				t.Errorf("with q/ in %v, %v needs %+v, want 3 voters in %d sites", listed, span, need, sites)
+			want := plan.Need{Voters: 3, Sites: sites}
+			if sites == 2 {
+				want.Voters = 2 // the second site cannot match more than one of the first's
+			}
+			if need, _ := r.Attainable(span, nil); need != want {
+				t.Errorf("with q/ in %v, %v needs %+v, want %+v", listed, span, need, want)
 			}
 		}
 	}

@@ -71,7 +71,7 @@ func (p Policy) check(nodes map[plan.Site]int) error {
 		}
 	}
 	lone := slices.IndexFunc(known, func(site plan.Site) bool { return nodes[site] == 1 })
-	switch need := p.Need(nodes); {
+	switch need := p.unconfinedNeed(nodes); {
 	case p.Survive == SurviveNode && len(known) == 2 && lone >= 0:
 		// Nodes serve only with a majority of the sites, and the system group gives two sites as many voters each.
 		return fmt.Errorf("survive: a cluster of two sites stops without the only node in %q: add a node there, "+
@@ -89,8 +89,26 @@ func (p Policy) check(nodes map[plan.Site]int) error {
 }
 
 // Need returns what the policy asks of a group's voters, in a cluster with so many nodes in each site.
-// Check accepts a policy by this, placement aims at it, and no group takes a step away from it.
+// Placement aims at it, and no group takes a step away from it.
+//
+// It asks for no more sites than the policy lists. Check refuses so short a list, but the cluster may have grown since.
 func (p Policy) Need(nodes map[plan.Site]int) plan.Need {
+	need := p.unconfinedNeed(nodes)
+	switch listed := len(p.Sites); {
+	case listed == 0 || listed >= need.Sites || p.Survive != 0:
+		return need
+	case listed == 1:
+		return plan.Need{Voters: 3, Sites: 1}
+	}
+	return twoSites(min(nodes[p.Sites[0]], nodes[p.Sites[1]]))
+}
+
+// twoSites returns the default need of two sites, of which the smaller has so many nodes. They get as many voters each,
+// so that neither alone can acknowledge a write.
+func twoSites(fewest int) plan.Need { return plan.Need{Voters: 2 * min(max(fewest, 1), 2), Sites: 2} }
+
+// unconfinedNeed is Need without the list of sites. Check accepts a policy by this.
+func (p Policy) unconfinedNeed(nodes map[plan.Site]int) plan.Need {
 	switch p.Survive {
 	case SurviveNode:
 		return plan.Need{Voters: 3, Sites: 1}
@@ -111,8 +129,8 @@ func (p Policy) Need(nodes map[plan.Site]int) plan.Need {
 		return plan.Need{}
 	case 1:
 		return plan.Need{Voters: fewest, Sites: 1}
-	case 2: // they get as many voters each, so that neither alone can acknowledge a write
-		return plan.Need{Voters: 2 * min(fewest, 2), Sites: 2}
+	case 2:
+		return twoSites(fewest)
 	}
 	return plan.Need{Voters: 3, Sites: 3}
 }

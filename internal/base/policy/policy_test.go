@@ -91,3 +91,31 @@ func TestASpanNeedsTheMostThatAnyOfItsKeysDoes(t *testing.T) {
 		}
 	}
 }
+
+// The lists were set before the cluster had site z. The nodes of x are 1 to 3, and those of y are 4 and 5.
+func TestAShortListLetsItsVotersFollowItsSitesNodes(t *testing.T) {
+	condition := func(id plan.NodeID) plan.Condition {
+		return plan.Condition{Site: []plan.Site{"x", "y"}[id/4], CaughtUp: true}
+	}
+	for _, c := range []struct {
+		sites    []plan.Site
+		x, y     int
+		from, to plan.Nodes
+		allowed  bool
+	}{
+		{[]plan.Site{"x", "y"}, 2, 2, plan.Nodes{1, 4}, plan.Nodes{1, 2, 4, 5}, true},
+		{[]plan.Site{"x", "y"}, 2, 1, plan.Nodes{1, 2, 4, 5}, plan.Nodes{1, 4}, true}, // a drain
+		{[]plan.Site{"x", "y"}, 2, 2, plan.Nodes{1, 2, 4, 5}, plan.Nodes{1, 4}, false},
+		{[]plan.Site{"x", "y"}, 2, 1, plan.Nodes{1, 4}, plan.Nodes{1, 2, 4}, false},
+		{[]plan.Site{"x"}, 3, 1, plan.Nodes{1}, plan.Nodes{1, 2, 3}, true},
+		{[]plan.Site{"x"}, 3, 1, plan.Nodes{1, 2, 3}, plan.Nodes{1}, false},
+	} {
+		p, nodes := Policy{Prefix: "a", Sites: c.sites}, map[plan.Site]int{"x": c.x, "y": c.y, "z": 1}
+		if allowed := table(p).Need(p.Span(), nodes).KeptBy(c.from, c.to, condition); allowed != c.allowed {
+			t.Errorf("in %v of %v, a change of voters from %v to %v is allowed: %v", c.sites, nodes, c.from, c.to, allowed)
+		}
+		if Check(table(p), nodes) == nil {
+			t.Errorf("a new policy may list only %v of %v", c.sites, nodes)
+		}
+	}
+}
