@@ -303,9 +303,14 @@ func (n *nemesis) serveFromSurvivors() {
 }
 
 // heldByPolicy reports whether a key's sites have fewer survivors than its policy asks for, and than it could have without
-// that list, and the last recovery has said that it takes no write.
+// that list, and the last recovery has said that it takes no write. The policy is the newest that any survivor has. A
+// change that reached none of them was lost in the disaster.
 func (n *nemesis) heldByPolicy(key int) bool {
-	p, census := n.members.Policies.For(keyName(key)), make(map[plan.Site]int)
+	known := n.survivors()[0].disk.members
+	for _, m := range n.survivors() {
+		known = membership.Merge(known, m.disk.members)
+	}
+	p, census := known.Policies.For(keyName(key)), make(map[plan.Site]int)
 	var all, permitted plan.Nodes
 	for _, m := range n.survivors() {
 		site := n.members.SiteOf(m.disk.id)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 )
@@ -173,5 +174,28 @@ func TestARecoveredGroupAcknowledgesNoWriteThatItsSitesCannotKeep(t *testing.T) 
 			s.put(1, 0, 10*time.Second)
 			s.expectVoters(0, 1, 2, 3)
 		})
+	}
+}
+
+// The inner policy is set just before the disaster, so its keys have no group of their own yet.
+func TestARecoveredPrefixDoesNotWaitForTheLostSitesOfItsNeighbour(t *testing.T) {
+	t.Parallel()
+	s := governed(t, policy.Policy{Sites: []plan.Site{"E", "F", "G"}}, 1, 1, 1, 1, 1, 1, 1)
+	s.expectVoters(0, 5, 6, 7)
+	s.expect(time.Minute, s.settled)
+	s.loss = newLoss(s.clients)
+	for _, id := range []plan.NodeID{5, 6, 7} {
+		s.crash(s.byID[id])
+		s.byID[id].disk.lost = true
+	}
+	s.govern(policy.Policy{Prefix: keys.Bare(keyName(1)), Sites: []plan.Site{"A", "B", "C"}})
+	options := s.givingUp()
+	options.AllowEmpty = true
+	newNemesis(s.operator, s.clients).recoverAsOperators(options, 1)
+	s.sleep(10 * time.Second)
+	s.put(1, 1, bound)
+	s.expectVoters(1, 1, 2, 3)
+	if s.acknowledged(1) {
+		t.Error("a key whose sites are lost has taken a write")
 	}
 }

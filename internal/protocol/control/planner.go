@@ -133,6 +133,7 @@ func (p *planner) evaluate() (wrote bool) {
 	p.placer.Update()
 	s := p.situation()
 	if s == nil {
+		p.resizer.separate(p.span)
 		return false
 	}
 	p.trackSwitch(s, w)

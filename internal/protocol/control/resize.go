@@ -79,6 +79,16 @@ func (r *resizer) resize(s *situation) {
 	}
 }
 
+// separate makes only the splits that policies call for, in a group that cannot be placed. Its first key's sites may
+// all be lost while those of later keys are not.
+func (r *resizer) separate(span keys.Span) {
+	if !r.splitting(span) {
+		s := &situation{view: r.node.view, span: span}
+		s.group.ID = r.replica.Group()
+		r.split(s, "policy", r.policyBounds(span)...)
+	}
+}
+
 // splitting reports whether some of the splits that were ordered are still to come. They are made from right to left.
 func (r *resizer) splitting(span keys.Span) bool {
 	return r.lowestKey != "" && r.lowestKey < span.End && r.node.view.Clock.Since(r.progressed) < splitTimeout
