@@ -4,9 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
@@ -25,6 +29,14 @@ func (v flowView) Proposed() uint64            { return v.tail.last() }
 func (v flowView) BytesAfter(index uint64) int { return v.tail.bytesAfter(index) }
 func (v flowView) Reshaping() bool             { return len(v.tail.reshapes) > 0 }
 func (v flowView) Committed() *plan.Plan       { return v.committedPlan() }
+
+func (v flowView) KeysOf(logged *raftpb.Entry) keys.Set {
+	e, _ := decode(logged) // it was decoded when it was appended
+	if request, ok := e.Command.(group.Request); ok && group.TxnOf(request) != nil {
+		return e.Footprint.All
+	}
+	return nil
+}
 
 func (v flowView) Successor() plan.NodeID {
 	if t := &v.lead.transfer; t.exclusive {

@@ -15,6 +15,7 @@ var scripts = map[string]string{
 	"restore-guard-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
 
 	"replica-in-barred-site":  "TestWideningAPolicyCopiesNoKeyThatAnotherConfines",
+	"barred-keys-in-log":      "TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit",
 	"erased-despite-a-visit":  "TestKeysThatCameAndWentNoLongerCountAsErased",
 	"restore-step-unfenced":   "TestNoLateStepOfARestoreChangesANote",
 	"restore-overwrites":      "TestAnInterruptedRestoreResumesAndOverwritesNoClient",
@@ -1124,6 +1125,11 @@ var bugs = []bug{
 		"replica-in-barred-site", "base/plan/next.go",
 		"c.Alive && !c.Barred && ",
 		"c.Alive && ",
+	},
+	{
+		"barred-keys-in-log", "protocol/replica/flow/sites.go",
+		"if f.barredFrom(entries) {",
+		"if f.barredFrom(nil) {",
 	},
 	{
 		"erased-despite-a-visit", "storage/mvcc/store.go",

@@ -130,7 +130,11 @@ func (f *Follower) sendAppend() []*raftpb.Entry {
 	if f.probing && l.Lanes.Slow(f.ID, f.lane) {
 		size = min(size, probeBytes)
 	}
-	m := l.appendOf(f.sent, l.entries(f.sent, l.Log.Last().Index, size))
+	entries := f.next(l.Log.Last().Index, size)
+	if len(entries) == 0 {
+		return nil
+	}
+	m := l.appendOf(f.sent, entries)
 	l.out.SendPaced(f.ID, f.lane, m, sizeOf(m.Entries))
 	return m.Entries
 }
@@ -155,8 +159,10 @@ func (f *Follower) sendOrder() []*raftpb.Entry {
 	if relay == nil || relay.sent <= f.sent {
 		return nil
 	}
-	entries := f.leader.entries(f.sent, relay.sent, math.MaxInt)
-	f.order(f.sent, f.sent+uint64(len(entries)))
+	entries := f.next(relay.sent, math.MaxInt)
+	if len(entries) > 0 {
+		f.order(f.sent, f.sent+uint64(len(entries)))
+	}
 	return entries
 }
 

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -42,6 +43,8 @@ type Group interface {
 	BytesAfter(index uint64) int
 	// Reshaping reports whether any of those changes the group's plan or span.
 	Reshaping() bool
+	// KeysOf returns the keys of the transaction in an entry, if it has one.
+	KeysOf(*raftpb.Entry) keys.Set
 	// Newest returns the last plan in the log, and Committed the last that is known to be committed.
 	Newest() *plan.Plan
 	Committed() *plan.Plan

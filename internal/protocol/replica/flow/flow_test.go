@@ -56,6 +56,8 @@ func (s *script) Committed() *plan.Plan     { return s.state.Plan }
 func (s *script) Needs(id plan.NodeID) bool { return s.needed.Has(id) }
 func (s *script) Successor() plan.NodeID    { return s.successor }
 
+func (s *script) KeysOf(*raftpb.Entry) keys.Set { return nil }
+
 func (s *script) BytesAfter(index uint64) (bytes int) {
 	for _, e := range s.log.After(max(index, s.state.Applied.Index)) {
 		bytes += len(e.Data)
