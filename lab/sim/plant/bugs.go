@@ -317,8 +317,8 @@ var bugs = []bug{
 	},
 	{
 		"ttl-ignores-turns", "protocol/ttl/turn.go",
-		"unchangedSince(turnRow(id), mine.Began)",
-		"unchangedSince(turnRow(-id), mine.Began)",
+		"absent(turnRow(id))",
+		"absent(turnRow(-id))",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
