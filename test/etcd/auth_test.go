@@ -255,6 +255,32 @@ func TestAuthIsEtcdsByPassword(t *testing.T) {
 
 func TestAuthIsEtcdsByCertificate(t *testing.T) {
 	t.Parallel()
+	etcd, ours, issue := runBothWithTLS(t)
+	var visitors []visitor
+	for _, name := range []string{"ann", "bob", "cy", "nobody"} {
+		holder, err := certs.Load(issue(certs.Client, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		security := credentials.NewTLS(holder.Dialer())
+		visitors = append(visitors, visitor{name: name, conns: [2]*grpc.ClientConn{connect(t, etcd, security), connect(t, ours, security)}})
+	}
+	p := newAuthPair(t)
+	p.play(3000+requestsPerRound**rounds, visitors...)
+
+	// etcd's gateway refuses a certificate that has a name. Ours goes by it, even from a client that would rather speak HTTP/2.
+	p.both(visitors[0], new(pb.AuthEnableRequest))
+	for name, want := range map[string]string{"root": "200", "anybody": "403"} {
+		transport := &http.Transport{TLSClientConfig: sure(certs.Load(issue(certs.Client, name)))(t).Dialer(), ForceAttemptHTTP2: true}
+		c := &jsonClient{t, &http.Client{Transport: transport}, "https://" + ours, make(http.Header)}
+		if got := c.call(`POST /v3/kv/range {"key":"YQ=="}`); !strings.HasPrefix(got, want) {
+			t.Errorf("by JSON, %s got %s", name, got)
+		}
+	}
+}
+
+// runBothWithTLS returns the two stores' addresses, and a maker of certificates that they trust.
+func runBothWithTLS(t *testing.T) (string, string, func(certs.Role, string) certs.Files) {
 	dir := t.TempDir()
 	authority, _, err := certs.OpenAuthority(dir)
 	if err != nil {
@@ -280,29 +306,10 @@ func TestAuthIsEtcdsByCertificate(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = node.Wait() })
-	var visitors []visitor
-	for _, name := range []string{"ann", "bob", "cy", "nobody"} {
-		holder, err := certs.Load(issue(certs.Client, name))
-		if err != nil {
-			t.Fatal(err)
-		}
-		security := credentials.NewTLS(holder.Dialer())
-		visitors = append(visitors, visitor{name: name, conns: [2]*grpc.ClientConn{connect(t, etcd, security), connect(t, ours, security)}})
-	}
+	conn := connect(t, ours, credentials.NewTLS(sure(certs.Load(files))(t).Dialer()))
 	labtest.Eventually(t, timeout, "the node serves", func() bool {
-		_, err := invoke(t.Context(), visitors[0].conns[1], "", &pb.RangeRequest{Key: []byte("a")})
+		_, err := invoke(t.Context(), conn, "", &pb.RangeRequest{Key: []byte("a")})
 		return err == nil
 	})
-	p := newAuthPair(t)
-	p.play(3000+requestsPerRound**rounds, visitors...)
-
-	// etcd's gateway refuses a certificate that has a name. Ours goes by it, even from a client that would rather speak HTTP/2.
-	p.both(visitors[0], new(pb.AuthEnableRequest))
-	for name, want := range map[string]string{"root": "200", "anybody": "403"} {
-		transport := &http.Transport{TLSClientConfig: sure(certs.Load(issue(certs.Client, name)))(t).Dialer(), ForceAttemptHTTP2: true}
-		c := &jsonClient{t, &http.Client{Transport: transport}, "https://" + ours, make(http.Header)}
-		if got := c.call(`POST /v3/kv/range {"key":"YQ=="}`); !strings.HasPrefix(got, want) {
-			t.Errorf("by JSON, %s got %s", name, got)
-		}
-	}
+	return etcd, ours, issue
 }
