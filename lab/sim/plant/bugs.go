@@ -376,13 +376,13 @@ var bugs = []bug{
 	// Leases on the users and roles.
 	{
 		"auth-lease-never-lapses", "server/auth/lease.go",
-		"return now.Before(l.until) && now.Round(0).Before(l.until)",
+		"return now.Before(l.wallUntil) && (now.Before(l.surely) || steadyNow().Before(l.until))",
 		"return !l.until.IsZero()",
 	},
 	{
 		"auth-lease-from-answer", "server/auth/lease.go",
-		"asked.Add(x.term())",
-		"asked.Add(time.Since(asked) + x.term())",
+		"newLease(x, asked, steady)",
+		"newLease(x, asked.Add(time.Since(asked)), steady.Add(time.Since(asked)))",
 	},
 	{
 		"auth-lease-from-disk", "server/auth/guard.go",
