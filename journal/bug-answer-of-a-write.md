@@ -20,7 +20,7 @@
 **The fix.** `kv.Pager` gives a transaction's answers from pages of records in key order, which are ordinary replays. The coordinator turns to it when a write's answer is too large for a group,
 for one write at a time. If the node has no memory for an answer, it drops the records, waits for memory for as long as the client does, and reads them again (`kv.Txn.Rereading`). A compaction meanwhile does no harm.
 
-**What is left.** An answer that grows by over 256 MiB between the rehearsal and the write is still dropped, as is one that waits for memory until its history has been collected. Memory must have some bound.
+**What is left.** An answer that grows by over 256 MiB between the rehearsal and the write is still dropped, as is one that waits for memory until its history has been collected. Memory must have some bound. `etcdapi.TestAWriteThatWaitsLongForMemoryIsAnsweredOrRefused` is marked as failing.
 
 ## Two refusals of valid requests
 

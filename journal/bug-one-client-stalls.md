@@ -77,11 +77,14 @@ their last large answer promptly. So fewer slow readers are served at once: six 
 
 We did not choose to close the largest debtor. A hundred honest readers on thin links would close each other, and none would finish.
 
+A new connection's range of 10 MB still waited, since it asked for as much room as one of 40. There is now a room of 16 MiB between those, and one such answer may reach into the part that is kept.
+It then waited 0.3 s: `TestSlowReadersOfLargeRangesHoldUpNoNewClientsRange`. An answer of over 16 MiB takes one more attempt.
+
 ## What is open
 
 | how | it waits | the cause | a fix, not tried | test |
 | --- | --- | --- | --- | --- |
-| The first answer over 8 MiB on a connection, behind 100 slow readers | until one of them ends | It cannot be told from one more of them. With the least memory, the part that is kept is too small for it on any connection. | Reserve by the answer's size, and serve the smaller first. | `TestSlowReadersOfLargeRangesHoldUpNoNewClientsRange` |
+| The first answer over 16 MiB on a connection, behind 100 slow readers; or over 8 MiB, if theirs are no larger | until one of them ends | It cannot be told from one more of them. With the least memory, the part that is kept is too small for it on any connection. | Send large answers from the store in pages, so that a slow reader holds little. | `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize` |
 
 Slow readers on a hundred connections or more can also fill the part that is kept. A put with a `prev_kv` of over 256 KB is then applied, and answered `Unavailable`.
 That has [since been fixed](bug-answer-of-a-write.md).

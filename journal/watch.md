@@ -45,6 +45,8 @@ keys therefore scans them many times. That was not timed on a large store.
 - **Reading every event from the store.** One path served all, and I guessed 2 to 5 µs an event. It took about 30, so a watch of the whole store
   gave 23,000 events a second and fell 10 s behind. With each put's version kept in its note, it keeps up with 50,000. Deletes, `prev_kv` and catching up still have
   the lower rate, for each leg. So a leg that has lost its notes cannot catch up while it is written faster than that. The night gives a node of 100 about 2,500 a second.
+  Later, on three cores, history with `prev_kv` was read at 180,000 events a second if its keys had been written in order, and at 38,000 if not, where 86,000 were written.
+  Reading each page in order of key gave 39,000 to 42,000, and was not kept. `limits.TestAWatchReadsHistoryAsFastAsItWasWritten` is marked as failing. Several workers for one leg were not tried.
 - **Starting at the node's clock.** A node ahead of a leader would miss a write that began after its watch was created.
 - **Waiting for the groups to resolve that start.** That is right, but a learner hears of closings a heartbeat and a trip late, and etcd's client creates watches one
   at a time: 100 streams of 1,000 took 92 s. Keys in one group now start from what their replica has closed, if it knows of no later write to them: 3 to 11 s, and etcd takes 3.8.

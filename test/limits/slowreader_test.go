@@ -63,18 +63,28 @@ func TestSlowReadersOfLargeRangesHoldUpNoOtherClientsRange(t *testing.T) {
 	s.expectHarmless(8*time.Second, sendRange(all("zz")), s.readThinly(100, 1, all("big")))
 }
 
-// A new connection cannot be told from one more of them.
+// A new connection's smaller range passes theirs.
 func TestSlowReadersOfLargeRangesHoldUpNoNewClientsRange(t *testing.T) {
+	labtest.Alone(t)
+	rangeAfreshBesideSlowReaders(t, "zz")
+}
+
+// One that asks for as much cannot be told from one more of them.
+func TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize(t *testing.T) {
 	if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
 		return
 	}
+	rangeAfreshBesideSlowReaders(t, "big")
+}
+
+func rangeAfreshBesideSlowReaders(t *testing.T, prefix string) {
 	s, _ := startSmall(t)
 	s.fill("big", 40, 1<<20)
 	s.fill("zz", 10, 1<<20)
 	afresh := func(ctx context.Context, _ pb.KVClient) error {
 		conn := s.dial(0)
 		defer conn.Close()
-		return sendRange(all("zz"))(ctx, pb.NewKVClient(conn))
+		return sendRange(all(prefix))(ctx, pb.NewKVClient(conn))
 	}
 	s.expectHarmless(4*time.Second, afresh, s.readThinly(100, 1, all("big")))
 }

@@ -15,7 +15,7 @@ const triflingBytes = 4 << 10
 
 // rooms are the sizes of answer that are tried in turn, before the largest that the budget allows. An
 // attempt stops as soon as it runs out of room, so those that fail cost a fraction of the last.
-var rooms = [...]int{kv.SmallAnswer, 8 << 20, kv.MaxGroupAnswer, kv.MaxAnswer}
+var rooms = [...]int{kv.SmallAnswer, 8 << 20, 16 << 20, kv.MaxGroupAnswer, kv.MaxAnswer}
 
 // errAnswerDropped means that a transaction has written, but there was no memory to keep its answer.
 var errAnswerDropped = kv.ErrAnswerLost

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // pipes is a listener that always has another connection.
@@ -73,6 +75,24 @@ func TestAWriteWhoseAnswerNeverGetsMemoryEndsAndSaysThatItWasApplied(t *testing.
 		}
 		if got, err := s.Range(t.Context(), &pb.RangeRequest{Key: key}); err != nil || got.Kvs[0].Version != 2 {
 			t.Errorf("a read then gave %v (%v)", got, err)
+		}
+	})
+}
+
+func TestAWriteThatWaitsLongForMemoryIsAnsweredOrRefused(t *testing.T) {
+	if knownbug.Fails(t, "bug-answer-of-a-write.md", "there was no memory for its answer") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s, key := serviceOf(newBackend()), []byte("a")
+		if _, err := s.Put(t.Context(), &pb.PutRequest{Key: key, Value: make([]byte, 1<<20)}); err != nil {
+			t.Fatal(err)
+		}
+		for fits := true; fits; {
+			_, fits = s.opts.Memory.Charge(t.Context(), 1<<20)
+		}
+		if _, err := s.Put(t.Context(), &pb.PutRequest{Key: key, PrevKv: true}); err != nil && status.Code(err) != codes.ResourceExhausted {
+			t.Error(err)
 		}
 	})
 }

@@ -175,7 +175,11 @@ func (b *Budget) withinShare(h *Allocation) bool {
 // Three eighths of the large pool are enough to build the largest answer of one group.
 func (b *Budget) leavesRoom(h *Allocation) bool {
 	limit, held := b.limits[h.pool], h.conn.held[h.pool]
-	return b.lasting[h.pool]+h.lasting <= limit/8*5 || held+h.lasting <= limit/128 ||
+	counted := h.lasting
+	if held == 0 && counted <= limit/24 {
+		counted = 0 // it may reach into that part, and so passes any number of larger ones
+	}
+	return b.lasting[h.pool]+counted <= limit/8*5 || held+h.lasting <= limit/128 ||
 		held == 0 && (h.conn.prompt || h.lasting <= limit/32)
 }
 
