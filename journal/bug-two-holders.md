@@ -37,6 +37,10 @@ Recording grants would be simpler, but it would add a second write to every call
 No fix is possible for a grant that is lost on its way, or whose node dies: the store cannot tell that from one which arrived.
 `TestTwoCallsThatAreBothGivenUpLeaveNoKey` and `TestACallWhoseWriteHasNoAnswerLeavesNoKey` failed before.
 
+**A late write harmed its own retry,** as a model checking a record of requests found. It was the last, so its clean-up took the waiting retry's key, and that got `session is expired`.
+The clean-up now leaves a note, and the retry joins again, though at the back: `TestARetryJoinsAgainIfALateCallTakesItsPlaceAway`. Sparing the key instead would keep the place of a call whose node has died.
+A late `Campaign` also replaced the leader's value. It now replaces another value only if it has read since that was written, which a cancelled call does not: `TestACampaignThatWasGivenUpReplacesNoLaterValue`.
+
 **During an upgrade.** A node of v0.2.0 adopts a key without writing it, so a new node cannot tell that it has a holder. At first a new node repeated its clean-up through any outage, which gave two holders after long cuts.
 Then it tried once, which left the short cuts. Now it never deletes a key that is first while the members' recorded releases differ: `TestNoCleanUpTakesTheFirstKeyAmongOtherReleases`.
 That key may then stay until its lease ends. Builds that know no commit are told apart only by `sourceRelease`.

@@ -66,6 +66,7 @@ func pastCompactions[T any](read func() (T, error)) (answer T, err error) {
 }
 
 func (s *leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	defer s.beginWrite(ctx).End()
 	if err := s.permit(ctx, auth.AsNamed); err != nil {
 		return nil, readError(err)
 	}
@@ -83,6 +84,7 @@ func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest
 	if err := s.opts.Leases.AwaitRepair(named(ctx), r.ID); err != nil {
 		return nil, readError(err)
 	}
+	defer s.beginWrite(ctx).End()
 	rev, err := s.revoke(ctx, r.ID)
 	if err != nil {
 		return nil, writeError(err)

@@ -39,11 +39,23 @@ const leaveWithin = 3 * time.Second
 type bid struct {
 	name, value []byte
 	lease       int64
-	keepsValue  bool // of a key that is there already
+	keepsValue  bool        // of a key that is there already
+	replaces    kv.Revision // or else it replaces another value only if that was written by then
 }
 
 func (b bid) key() []byte     { return fmt.Appendf(nil, "%s/%x", b.name, b.lease) }
 func (b bid) span() keys.Span { return spanOf(b.key(), nil) }
+
+// unlessOutdated fails a write with kv.ErrFuture if the key has another value, which is newer than the bid may replace.
+// So a call that has been given up does not undo what its client has proclaimed since.
+func (b bid) unlessOutdated() kv.Op {
+	unless := func(c kv.Compare, op kv.Op) kv.Op {
+		return kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: []kv.Compare{c}, Else: []kv.Op{op}}}
+	}
+	same := kv.Compare{Span: b.span(), Target: kv.TargetValue, Value: b.value}
+	older := kv.Compare{Span: b.span(), Target: kv.TargetModified, Relation: kv.Less, Number: int64(b.replaces) + 1}
+	return unless(same, unless(older, kv.Op{Kind: kv.OpGiven, Failure: kv.Future}))
+}
 
 // queueKeys returns the bounds of a queue, as a client would give them.
 func queueKeys(name []byte) (start, end []byte) {
@@ -100,6 +112,13 @@ func (s *queueService) acquire(ctx context.Context, b bid) (_ *place, err error)
 func (s *queueService) queue(ctx context.Context, b bid) (*place, error) {
 	for {
 		p, err := s.join(ctx, b)
+		if err == rpctypes.ErrGRPCFutureRev {
+			present, err := s.backend.Do(named(ctx), single(kv.Op{Span: b.span(), Query: &kv.Query{CountOnly: true}}))
+			if b.replaces = present.Revision; err != nil {
+				return nil, readError(err)
+			}
+			continue
+		}
 		if err == nil {
 			err = s.awaitTurn(ctx, p)
 		}
@@ -136,6 +155,7 @@ func (s *queueService) join(ctx context.Context, b bid) (*place, error) {
 		return &kv.Txn{If: []kv.Compare{absent}, Then: []kv.Op{put, own, first}, Else: []kv.Op{again, own, first}}
 	}}
 	ctx = context.WithoutCancel(ctx)
+	defer s.beginWrite(ctx).End()
 	txn, rules := q.txn(), s.opts.Auth.Version()
 	if err := s.permit(ctx, auth.ToRun(txn)); err != nil {
 		return nil, writeError(err)
@@ -143,6 +163,9 @@ func (s *queueService) join(ctx context.Context, b bid) (*place, error) {
 	p := &place{bid: b, receipt: ttl.Receipt{Lease: b.lease, Nonce: rand.Uint64()}, mixed: s.releasesDiffer(ctx)}
 	receipts := append(s.spent.discard(b.lease), p.receipt.Issue())
 	txn.Then, txn.Else = slices.Concat(txn.Then, receipts), slices.Concat(txn.Else, receipts)
+	if !b.keepsValue {
+		txn.Else = append(txn.Else, b.unlessOutdated())
+	}
 	result, err := s.writeAttaching(ctx, txn)
 	if result, err = s.recheck(ctx, q, attempted{rules, result, err}); err != nil {
 		if err = writeError(err); err != rpctypes.ErrGRPCTimeout && err != errUnread {

@@ -202,6 +202,25 @@ func TestARetryJoinsAgainIfALateCallTakesItsPlaceAway(t *testing.T) {
 	}
 }
 
+func TestACampaignThatWasGivenUpReplacesNoLaterValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueueTest(t)
+		campaign := func(ctx context.Context, value string) {
+			_, _ = q.Campaign(ctx, &electionpb.CampaignRequest{Name: []byte("q"), Lease: 1, Value: []byte(value)})
+		}
+		late, cancel := context.WithCancel(context.WithValue(t.Context(), routeKey{}, q.delaying(1)))
+		go campaign(late, "given up")
+		synctest.Wait()
+		cancel()
+		campaign(t.Context(), "first")
+		campaign(t.Context(), "second")
+		time.Sleep(time.Minute)
+		if leader, err := q.Leader(t.Context(), &electionpb.LeaderRequest{Name: []byte("q")}); string(leader.GetKv().GetValue()) != "second" {
+			t.Errorf("the leader is %v (%v)", leader, err)
+		}
+	})
+}
+
 func TestACallThatItsRetryOvertakesLeavesTheKey(t *testing.T) {
 	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
 		first := ask(1, q.delaying(1))

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -100,7 +101,7 @@ func (l *Lessor) Use(ctx context.Context) error {
 }
 
 // Run ends the leases that expire, until ctx ends. It sends nothing in a store that has never had a lease.
-func (l *Lessor) Run(ctx context.Context) {
+func (l *Lessor) Run(ctx context.Context, logger *slog.Logger) {
 	r := &runner{store: store{l.node, ctx}}
 	for !r.Membership().Leases {
 		if !r.Sleep(200 * time.Millisecond) {
@@ -109,7 +110,22 @@ func (l *Lessor) Run(ctx context.Context) {
 	}
 	l.ages.Store(ttl.Reap(r))
 	r.Go(func() { ttl.StartAbandoned(r) })
+	r.Go(func() { r.logRepairs(logger) })
 	r.Wait()
+}
+
+// logRepairs says when leases begin to wait for the repair after a recovery, and when they stop.
+func (r *runner) logRepairs(logger *slog.Logger) {
+	for waiting := false; r.Sleep(10 * time.Second); {
+		switch err := ttl.CheckRepaired(r); {
+		case errors.Is(err, ttl.ErrUnrepaired) && !waiting:
+			waiting = true
+			logger.Warn("no lease ends until every group has been scanned since the recovery; see `shapeshift groups` if this lasts")
+		case err == nil && waiting:
+			waiting = false
+			logger.Info("the leases have been repaired")
+		}
+	}
 }
 
 // A runner is a ttl.Node.
