@@ -11,12 +11,16 @@ A lease that had run out during the outage needed no client for that.
 
 **The fix.** The repair records each pass in a row, which whoever ends a lease reads first. Two things must not stop all expiry for long:
 
-- A key in doubt. Its lease is listed as unsound, and only that one waits.
+- A key that cannot be repaired yet. The first pass only reads, and lists the leases that lack rows. Only those wait for the writes.
 - A group that has no replica, and is left down. `recover` records its keys, and the repair leaves them out.
 
 `LeaseRevoke`, and `LeaseTimeToLive` with keys, wait up to 7 s for the repair. They then fail with `no leader`, or say that a key is in doubt.
 
 **A recovery that fenced no new node started no repair,** since the repair went by the list of fenced nodes. A recovery now also stamps the membership before it rebuilds any group of keys.
+
+**What the fix broke.** A model testing it found four ways to stop all expiry, or all revocations. Each has a test.
+The first pass used to write every leased key's rows, so one group that took no writes held it up for ever, and 10,000 keys in doubt for over a minute.
+A store that had never had a lease waited for a repair that never runs. And an earlier release's recovery has not recorded what it left down, so after one the repair waits for no group that is down.
 
 **What else was considered.** Scanning the store for each lease would need no wait, but thousands of leases lapse in an outage. `doubt accept` could restore the rows that it accepts, but not a group that was lost whole.
 A tombstone would stop the lease from coming back, but its key would still be read after the revocation.

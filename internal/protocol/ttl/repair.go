@@ -1,9 +1,8 @@
 package ttl
 
-// A recovery may lose a lease's rows and keep its keys. A repair then goes through every key of the store, and restores the
-// invariants. Until it has, an index may lack a key, so no lease is revoked or finished.
-//
-// A lease cannot be repaired while one of its keys or rows is in doubt. It is then listed in unsoundTable, and holds up no other.
+// A recovery may lose a lease's rows and keep its keys. A repair then goes through every key of the store, and lists such
+// leases in unsoundTable. Until it has, any index may lack a key, so no lease is revoked or finished. After that only those
+// that are listed wait, until it has restored their rows.
 
 import (
 	"cmp"
@@ -75,6 +74,9 @@ func readProgress(s Store, view *membership.View, ids ...int64) (p progress, lis
 // CheckRepaired returns nil if the indexes of some leases, read from now on, have all their keys.
 func CheckRepaired(s Store, ids ...int64) error {
 	view := s.Membership()
+	if !view.Leases { // so there is no repair, and nothing to repair
+		return nil
+	}
 	p, listed, err := readProgress(s, view, ids...)
 	switch {
 	case err != nil:
@@ -140,15 +142,22 @@ func repair(n Node) {
 // recovery has made the work out of date.
 func repairAll(n Node, goal progress) {
 	r := &repairer{Store: n, unread: keys.Set{keys.Clients}}
-	for started := false; goal.covers(n.Membership()); {
+	started := false
+	publish := func() (done bool) {
+		goal.partial = len(r.unread)+len(r.broken) > 0 || !started
+		// A recovery by an earlier release has recorded neither that it rebuilt groups, nor which it left down for good.
+		ready := len(r.unread) == 0 || goal.rebuilt == 0
+		return ready && goal.covers(n.Membership()) && r.publish(goal) == nil && !goal.partial
+	}
+	for goal.covers(n.Membership()) {
 		began := n.Now()
-		r.pass()
-		started = started || startAll(n) == nil
-		goal.partial = len(r.unsound) > 0 || !started
-		if len(r.unread) == 0 && goal.covers(n.Membership()) && r.publish(goal) == nil && !goal.partial {
-			return
+		if len(r.unread) > 0 {
+			r.survey()
+			publish()
 		}
-		if !n.Sleep(min(turn+n.Now().Sub(began), 5*turn)) {
+		r.mend()
+		started = started || startAll(n) == nil
+		if publish() || !n.Sleep(min(turn+n.Now().Sub(began), 5*turn)) {
 			return
 		}
 	}
@@ -157,23 +166,26 @@ func repairAll(n Node, goal progress) {
 // A repairer gives each key that names a lease its index row, and that lease too if it is gone.
 type repairer struct {
 	Store
-	unread  keys.Set // the keys that it has yet to go through
-	doubted keys.Set // those that it must go through again,
-	unsound []int64  // for the sake of these leases
-	listed  []int64  // in unsoundTable, by this repairer; in order
+	unread keys.Set // the keys that it has yet to survey
+	broken []brokenPage
+	listed []int64 // in unsoundTable, by this repairer; in order
 }
 
-func (r *repairer) pass() {
+// A brokenPage is some keys, among which those of some leases lack rows.
+type brokenPage struct {
+	span   keys.Span
+	leases []int64
+}
+
+// survey finds the broken pages. It only reads, so neither keys in doubt nor groups that take no writes hold it up.
+func (r *repairer) survey() {
 	left, err := leftDown(r)
 	if err != nil {
 		return
 	}
-	todo := r.unread
-	if len(todo) == 0 {
-		todo, r.doubted, r.unsound = r.doubted, nil, nil
-	}
+	todo := keys.NewSet(r.unread...).Without(left)
 	r.unread = nil
-	for _, span := range keys.NewSet(todo...).Without(left) {
+	for _, span := range todo {
 		for !span.Empty() {
 			part, err := groupOf(salvaging{r}, span.Start)
 			if err != nil {
@@ -181,50 +193,92 @@ func (r *repairer) pass() {
 				break
 			}
 			part = part.Intersect(span)
-			if _, err := (scan{span: part, query: kv.Query{Leased: true, KeysOnly: true}}).each(salvaging{r}, r.mend); err != nil {
+			if broken, err := findBroken(r, part, slices.Clone); err != nil {
 				r.unread = append(r.unread, part)
+			} else {
+				r.broken = append(r.broken, broken...)
 			}
 			span.Start = part.End
 		}
 	}
 }
 
-// mend passes over the keys that are in doubt, or whose leases are.
-func (r *repairer) mend(page []kv.Record) error {
-	before := len(r.unsound)
-	err := r.reattachSound(page)
-	if len(r.unsound) > before {
-		r.doubted = append(r.doubted, keys.Span{Start: page[0].Key, End: keys.Point(page[len(page)-1].Key).End})
+// mend makes one attempt at each broken page.
+func (r *repairer) mend() {
+	var still []brokenPage
+	for _, page := range r.broken {
+		broken, err := findBroken(r, page.span, func(lacking []kv.Record) []kv.Record { return reattachSound(r, lacking) })
+		if err != nil {
+			broken = []brokenPage{page}
+		}
+		still = append(still, broken...)
 	}
-	return err
+	r.broken = still
 }
 
-func (r *repairer) reattachSound(page []kv.Record) error {
-	if err := reattach(r, page); !errors.Is(err, kv.ErrInDoubt) {
+// findBroken gives treat the keys of a span that lack rows, a page at a time. It reports those that treat returns.
+func findBroken(s Store, span keys.Span, treat func([]kv.Record) []kv.Record) (broken []brokenPage, _ error) {
+	_, err := scan{span: span, query: kv.Query{Leased: true, KeysOnly: true}}.each(salvaging{s}, func(page []kv.Record) error {
+		lacking, err := lackingRows(salvaging{s}, page)
+		if lacking = treat(lacking); len(lacking) > 0 {
+			found := brokenPage{span: keys.Span{Start: lacking[0].Key, End: keys.Point(lacking[len(lacking)-1].Key).End}}
+			for _, key := range lacking {
+				found.leases = append(found.leases, key.Lease)
+			}
+			broken = append(broken, found)
+		}
 		return err
+	})
+	return broken, err
+}
+
+// lackingRows returns those of some keys that have no index row, or whose lease has no header.
+func lackingRows(s Store, page []kv.Record) (lacking []kv.Record, _ error) {
+	read := new(kv.Txn)
+	for _, key := range page {
+		index, err := indexPut(s, key.Lease, key.Key)
+		if err != nil {
+			return nil, err
+		}
+		both := &kv.Txn{If: []kv.Compare{exists(index.Span), exists(rowOf(key.Lease, headerRow))}}
+		read.Then = append(read.Then, kv.Op{Kind: kv.OpTxn, Txn: both})
 	}
-	if len(page) == 1 {
-		r.unsound = append(r.unsound, page[0].Lease)
+	result, err := s.Do(read)
+	for i, op := range result.Ops {
+		if !op.Txn.Succeeded {
+			lacking = append(lacking, page[i])
+		}
+	}
+	return lacking, err
+}
+
+// reattachSound returns the keys that it could not reattach. One that is in doubt, or whose lease is, fails no other.
+func reattachSound(s Store, page []kv.Record) (failed []kv.Record) {
+	switch err, half := reattach(s, page), len(page)/2; {
+	case err == nil:
 		return nil
+	case errors.Is(err, kv.ErrInDoubt) && half > 0:
+		return slices.Concat(reattachSound(s, page[:half]), reattachSound(s, page[half:]))
 	}
-	if err := r.reattachSound(page[:len(page)/2]); err != nil {
-		return err
-	}
-	return r.reattachSound(page[len(page)/2:])
+	return page
 }
 
 // publish lets the leases that are sound end. Another repairer may list one again, so the last step clears the whole table.
 func (r *repairer) publish(p progress) error {
-	slices.Sort(r.unsound)
-	r.unsound = slices.Compact(r.unsound)
+	var owed []int64
+	for _, page := range r.broken {
+		owed = append(owed, page.leases...)
+	}
+	slices.Sort(owed)
+	owed = slices.Compact(owed)
 	var ops []kv.Op
-	for _, id := range r.unsound {
+	for _, id := range owed {
 		if _, listed := slices.BinarySearch(r.listed, id); !listed {
 			ops = append(ops, put(unsoundRow(id), nil))
 		}
 	}
 	for _, id := range r.listed {
-		if _, unsound := slices.BinarySearch(r.unsound, id); !unsound && p.partial {
+		if _, unsound := slices.BinarySearch(owed, id); !unsound && p.partial {
 			ops = append(ops, remove(unsoundRow(id)))
 		}
 	}
@@ -233,7 +287,7 @@ func (r *repairer) publish(p progress) error {
 	}
 	err := doAll(r, append(ops, put(progressRow, codec.Marshal(&p))))
 	if err == nil {
-		r.listed = slices.Clone(r.unsound)
+		r.listed = owed
 	}
 	return err
 }

@@ -57,7 +57,7 @@ func TestNoLeaseEndsBeforeItsIndexIsRepaired(t *testing.T) {
 				s := newStore(t)
 				s.grant(Lease{1, seconds}, "a")
 				s.must(doAll(s, []kv.Op{remove(indexOf(1))}))
-				s.view.Fenced = plan.Nodes{2}
+				s.view.Fenced, s.view.Rebuilt = plan.Nodes{2}, 1
 				s.refuseUntil(10500*time.Millisecond, obstacle.span, obstacle.err)
 				n := &testNode{testStore: s, began: time.Now(), lasts: 30 * time.Second}
 				defer n.Wait()
@@ -103,16 +103,51 @@ func (n systemNode) Do(t *kv.Txn) (kv.Result, error) {
 	return n.testNode.Do(t)
 }
 
+// An earlier release's recovery records nothing but the fence.
 func TestAGroupThatIsLeftDownHoldsUpNoRepair(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newStore(t)
-		s.grant(Lease{1, 2}, "a", "z")
-		s.view.Fenced = plan.Nodes{2}
-		n := systemNode{&testNode{testStore: s, began: time.Now(), lasts: 5 * time.Second}}
-		s.must(LeaveDown(n, keys.Set{downKeys}))
-		s.refuseUntil(time.Hour, downKeys, kv.ErrUnavailable)
-		Reap(n)
-		n.Wait()
-		s.expect(keys.Clients, 0)
-	})
+	for _, recorded := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStore(t)
+			s.grant(Lease{1, 2}, "a", "z")
+			s.view.Fenced = plan.Nodes{2}
+			n := systemNode{&testNode{testStore: s, began: time.Now(), lasts: 5 * time.Second}}
+			if recorded {
+				s.view.Rebuilt = 1
+				s.must(LeaveDown(n, keys.Set{downKeys}))
+			}
+			s.refuseUntil(time.Hour, downKeys, kv.ErrUnavailable)
+			Reap(n)
+			n.Wait()
+			s.expect(keys.Clients, 0)
+		})
+	}
+}
+
+func TestKeysThatCannotBeRepairedHoldUpNoOtherLease(t *testing.T) {
+	for _, refusal := range []error{kv.ErrInDoubt, kv.ErrUnknown} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStore(t)
+			s.grant(Lease{1, 1000}, numbered("eu/", 20)...)
+			s.must(doAll(s, []kv.Op{remove(indexOf(1))}))
+			s.grant(Lease{2, 2}, "a")
+			s.view.Fenced, s.view.Rebuilt = plan.Nodes{2}, 1
+			s.refuse = func(t *kv.Txn) error {
+				if t.Footprint().All.Touches(downKeys) && !t.Salvage {
+					time.Sleep(8 * time.Second)
+					return refusal
+				}
+				return nil
+			}
+			s.reap(5 * time.Second)
+			s.expect(keys.Point(keys.User("a")), 0)
+		})
+	}
+}
+
+func TestARecoveredStoreThatHasHadNoLeaseWaitsForNoRepair(t *testing.T) {
+	s := newStore(t)
+	s.view.Fenced, s.view.Leases = plan.Nodes{2}, false
+	if _, err := Revoke(s, 1); err != kv.ErrNoSuchLease {
+		t.Errorf("a revocation gave %v", err)
+	}
 }

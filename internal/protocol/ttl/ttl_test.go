@@ -33,7 +33,7 @@ type testStore struct {
 }
 
 func newStore(t *testing.T) *testStore {
-	view := &membership.View{Revision: 1, Members: []membership.Member{{ID: 1, Site: "a"}}}
+	view := &membership.View{Revision: 1, Leases: true, Members: []membership.Member{{ID: 1, Site: "a"}}}
 	return &testStore{t: t, data: kvtest.NewStore(1, "eu/", "k"), view: view, refuse: func(*kv.Txn) error { return nil }}
 }
 
