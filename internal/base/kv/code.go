@@ -54,6 +54,7 @@ func (op *Op) Code(c *codec.Coder) {
 	c.Require(op.Skipped <= MaxVerdicts)
 	if op.Kind == OpPut {
 		codec.Int(c, 170, &op.Lease)
+		codec.Int(c, 171, &op.Created)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // below rev, so it can be repeated on a store that already holds rev and later versions.
 func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
 	if op := t.lonePut(); op != nil && len(v) == 0 {
-		_, err := w.Update(Record{Key: op.Span.Start, Value: op.Value, Created: rev, Modified: rev, Version: 1, Lease: op.Lease})
+		_, err := w.Update(Record{Key: op.Span.Start, Value: op.Value, Created: createdAt(op.Created, rev), Modified: rev, Version: 1, Lease: op.Lease})
 		return err
 	}
 	if !Decide(t, v).Writes {
@@ -31,6 +31,14 @@ func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
 		}
 	}
 	return nil
+}
+
+// createdAt returns the Created of a key that is new at rev, given its put's.
+func createdAt(asked, rev Revision) Revision {
+	if asked > 0 {
+		return min(asked, rev)
+	}
+	return rev
 }
 
 // lonePut returns the operation of a transaction that does nothing but put one key, or else nil.
@@ -70,6 +78,7 @@ type draft struct {
 type put struct {
 	key       string
 	rev       Revision
+	created   Revision // as in Op
 	value     []byte
 	lease     int64
 	keepValue bool  // the value is the snapshot's
@@ -79,7 +88,7 @@ type put struct {
 
 // record returns what the put would make of a key that is new.
 func (p put) record() Record {
-	return Record{Key: p.key, Value: p.value, Created: p.rev, Modified: p.rev, Version: p.times, Lease: p.lease}
+	return Record{Key: p.key, Value: p.value, Created: createdAt(p.created, p.rev), Modified: p.rev, Version: p.times, Lease: p.lease}
 }
 
 func (d *draft) add(s step) {
@@ -88,7 +97,7 @@ func (d *draft) add(s step) {
 	case s.Kind == OpPut:
 		i, again := d.search(s.Span.Start)
 		if !again {
-			d.puts = slices.Insert(d.puts, i, put{key: s.Span.Start, rev: d.rev, keepValue: true, keepLease: true})
+			d.puts = slices.Insert(d.puts, i, put{key: s.Span.Start, rev: d.rev, created: s.Created, keepValue: true, keepLease: true})
 		}
 		d.puts[i].times++
 		if !s.IgnoreValue {

@@ -16,7 +16,7 @@ var Notes = keys.Prefix(keys.Leases.Start + "n")
 
 // restoredTable has a row for each lease that a restore of a prefix has brought from another store, and that kept its ID.
 // It was granted by the row's revision. A backup may be restored at any later time, so the rows are never deleted.
-var restoredTable = keys.Leases.Start + "r"
+var restoredTable = keys.Leases.Start + "b"
 
 func restoredRow(id int64) keys.Span { return keys.Point(positionOf(id).in(restoredTable)) }
 

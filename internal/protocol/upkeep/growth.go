@@ -43,7 +43,7 @@ type growthWriter struct {
 
 func (w *growthWriter) Update(r kv.Record) (kv.Record, error) {
 	r, err := w.Writer.Update(r)
-	if r.Created == r.Modified {
+	if r.Created == r.Modified || r.Version == 1 { // a restored key is created earlier than it is written
 		w.growth.add(r.Key, len(r.Key)+len(r.Value))
 	}
 	return r, err

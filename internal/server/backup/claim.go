@@ -64,6 +64,7 @@ type claim struct {
 	name       string
 	key, value []byte // the value is nil while there is no such key
 	created    int64
+	renewed    int64 // a revision at or after its last write by this run
 
 	stage stage
 	// asOf, unless it is zero, makes the claim a receipt for every page.
@@ -219,6 +220,6 @@ func (c *cluster) renew(ctx context.Context, cl *claim, s stage, asOf int64) err
 	if found := response.Responses[0].GetResponseRange().GetKvs(); !response.Succeeded && (len(found) == 0 || !bytes.Equal(found[0].Value, value)) {
 		return errDisplaced
 	}
-	cl.value, cl.stage, cl.asOf = value, s, asOf
+	cl.value, cl.stage, cl.asOf, cl.renewed = value, s, asOf, response.Header.Revision
 	return nil
 }

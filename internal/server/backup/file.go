@@ -95,6 +95,7 @@ func (s *Size) add(p page) {
 type record struct {
 	key, value []byte
 	lease      int64
+	created    int64   // its create_revision. Earlier releases did not save it
 	change     *change // nil, except in an incremental backup
 }
 
@@ -142,6 +143,7 @@ func (p *page) Code(c *codec.Coder) {
 		codec.Bytes(c, 2, &r.value)
 		codec.Int(c, 3, &r.lease)
 		codec.Optional(c, 4, &r.change)
+		codec.Int(c, 5, &r.created)
 	})
 }
 

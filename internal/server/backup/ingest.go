@@ -32,6 +32,7 @@ type ingest struct {
 	AsOf  int64     // for its own
 	// Leases has, for each that the page names, the ID of the lease that takes its keys and the revision of that one's grant.
 	Leases map[int64][2]int64
+	Order  pageOrder
 }
 
 var (
@@ -45,6 +46,9 @@ func errWritten(key []byte) error {
 
 // write takes over the page, and writes the records that no receipt covers.
 func (in ingest) write(ctx context.Context, to target, p page) error {
+	if err := in.Order.apply(p); err != nil {
+		return err
+	}
 	writtenAsOf := make([]int64, len(p))
 	for _, rc := range in.Done {
 		for i := max(rc.First, 0); i < min(rc.End, len(p)); i++ {

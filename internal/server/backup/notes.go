@@ -31,6 +31,8 @@ const (
 type note struct {
 	Length int    `json:"length"` // of the prefix
 	Claim  string `json:"claim"`  // its name
+	// Base is a revision that its keys are created after. It is zero if they keep no order: see order.go.
+	Base int64 `json:"base,omitempty"`
 
 	// These are what it may have added, or one before it whose place it took. Each is noted first, and added afterwards.
 	Policies []replacement `json:"policies,omitempty"`

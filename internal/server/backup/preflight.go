@@ -40,6 +40,7 @@ type contents struct {
 	LargestKey []byte
 	Leases     []int64  // those that it names
 	Claims     [][]byte // see selection.of
+	Births     births
 }
 
 // contentsOf takes over a page's last records.
@@ -47,6 +48,7 @@ func (s selection) contentsOf(last page) (c contents) {
 	var p page
 	p, c.Claims = s.of(last)
 	c.Size.add(p)
+	c.Births = birthsOf(p, 0)
 	var block, compressed []byte
 	var sampled, sampledTo, passed int64
 	for i, r := range p {

@@ -40,6 +40,7 @@ import (
 //     ends before the restore does, another takes its place, and the keys of that lease are written again (leases.go),
 //     unless the history shows that a client deleted one first (deletions.go).
 //  6. The run that drops the claim has counted the keys, and has then given every lease its whole TTL.
+//  7. Keys keep the order of their creation, whichever run writes them (order.go).
 
 const (
 	// clockSlack covers how far ahead of its clock the old cluster may have stamped a write.
@@ -81,6 +82,7 @@ type restore struct {
 	pages  map[int]contents // those that have selected keys, by their numbers
 	leases []ttl.Lease      // to be restored
 
+	order       order
 	savedClaims [][]byte // the keys of those that the backup has
 
 	cluster *cluster // nil if the backup is only checked
@@ -115,11 +117,13 @@ func (r *restore) span() keys.Span { return keys.Prefix(keys.User(string(r.prefi
 // survey checks every page, and notes what they hold. If it finds claims it does that again, without their guards.
 func (r *restore) survey(ctx context.Context) error {
 	var claims [][]byte
-	r.pages, r.total = make(map[int]contents), Size{}
+	r.pages, r.total, r.order = make(map[int]contents), Size{}, order{pages: make(map[int]births)}
 	err := r.source.check(ctx, func(nth int, c contents) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if c.First != nil {
+			r.order.add(nth, c.Births, maxBirths)
+			c.Births = births{}
 			r.pages[nth] = c
 		}
 		claims, r.total = append(claims, c.Claims...), r.total.plus(c.Size)
@@ -176,6 +180,9 @@ func Restore(ctx context.Context, named admin.Client, o RestoreOptions, progress
 		err = r.prepare(ctx)
 	}
 	if err == nil {
+		err = r.makeRoomForOrder(ctx)
+	}
+	if err == nil {
 		err = r.load(ctx)
 	}
 	switch {
@@ -189,6 +196,7 @@ func Restore(ctx context.Context, named admin.Client, o RestoreOptions, progress
 		r.Auth = nil // its users were not restored
 	}
 	r.remarkOnLeases()
+	r.remarkOnOrder()
 	return r.Summary, err
 }
 
@@ -238,6 +246,10 @@ func (r *restore) prepare(ctx context.Context) (err error) {
 		if err == nil {
 			r.sites, err = c.awaitSites(ctx)
 		}
+		if err == nil {
+			r.notes, err = c.notes(ctx)
+			r.order.base = r.notes.unfinished[noteName(unfinishedNote, r.prefix)].Base
+		}
 		return err
 	}
 	// The old cluster went on giving out revisions after the backup, at the pace of its clock. If both clusters' clocks are
@@ -257,6 +269,8 @@ func (r *restore) prepare(ctx context.Context) (err error) {
 		err = r.settleRules(ctx, &s)
 	}
 	if err == nil {
+		r.order.base = r.chooseBase(old)
+		s.note.Base = r.order.base
 		err = r.apply(ctx, s)
 	}
 	if err == nil && len(r.prefix) == 0 { // a cluster that is in use keeps its clock and its history
@@ -389,7 +403,7 @@ func (r *restore) writePage(ctx context.Context, via *cluster, nth int, attempt 
 				return err
 			}
 		}
-		return attempt(ctx, n, ingest{g, done, r.asOf, r.leasesOf(page)})
+		return attempt(ctx, n, ingest{g, done, r.asOf, r.leasesOf(page), r.order.of(nth)})
 	})
 	if err == nil {
 		r.mu.Lock()

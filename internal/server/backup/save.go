@@ -222,7 +222,7 @@ func (r *reach) readPages(ctx context.Context, s keys.Span, revision int64, each
 		}
 		p := make(page, len(response.Kvs))
 		for i, found := range response.Kvs {
-			p[i] = record{key: found.Key, value: found.Value, lease: found.Lease}
+			p[i] = record{key: found.Key, value: found.Value, lease: found.Lease, created: found.CreateRevision}
 		}
 		if err := each(p); err != nil {
 			return err

@@ -41,6 +41,7 @@ func (s selection) last(p page) page {
 		return !wanted || r.change != nil && r.change.revision > s.Revision
 	})
 	slices.SortStableFunc(p, func(a, b record) int { return bytes.Compare(a.key, b.key) })
+	p.inferCreations()
 	last := p[:0]
 	for i, r := range p {
 		if i+1 == len(p) || !bytes.Equal(r.key, p[i+1].key) {

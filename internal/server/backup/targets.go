@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -42,7 +44,7 @@ func (n local) create(ctx context.Context, g guard, receipt record, batch page) 
 	for _, r := range append(page{receipt}, batch...) {
 		span := pointOf(r.key)
 		t.If = append(t.If, kv.Compare{Span: span, Target: kv.TargetModified})
-		t.Then = append(t.Then, kv.Op{Kind: kv.OpPut, Span: span, Value: r.value, Lease: r.lease})
+		t.Then = append(t.Then, kv.Op{Kind: kv.OpPut, Span: span, Value: r.value, Lease: r.lease, Created: kv.Revision(r.created)})
 	}
 	if len(ttl.Named(t)) > 0 {
 		if t, err = ttl.Attaching(n.store, t); err != nil {
@@ -74,8 +76,13 @@ func (c *cluster) lookUp(ctx context.Context, some page) ([]int64, error) {
 
 func (c *cluster) create(ctx context.Context, g guard, receipt record, batch page) (bool, error) {
 	request := &pb.TxnRequest{Compare: []*pb.Compare{modifiedAt(g.Key, g.Revision)}}
+	var created []int64
 	for _, r := range append(page{receipt}, batch...) {
 		request.Compare, request.Success = append(request.Compare, modifiedAt(r.key, 0)), append(request.Success, putOp(r))
+		created = append(created, r.created)
+	}
+	if list, _ := json.Marshal(created); slices.Max(created) > 0 { // numbers always marshal
+		ctx = metadata.AppendToOutgoingContext(ctx, etcdapi.CreatedKey, string(list))
 	}
 	response, err := c.txn(metadata.AppendToOutgoingContext(ctx, etcdapi.RestoreKey, "true"), request)
 	switch {

@@ -44,7 +44,7 @@ func (d *directCall) Connection() uint64 {
 
 // begin takes a call over. The caller must then flush the session.
 func (s *session) begin(stream *rpc.Stream, request any, now time.Time) {
-	d := &directCall{session: s, stream: stream, request: request, began: now, txn: s.plainTxn(request)}
+	d := &directCall{session: s, stream: stream, request: request, began: now, txn: s.plainTxn(stream, request)}
 	if _, reads := request.(*pb.RangeRequest); !reads && d.txn != nil {
 		d.pending = s.opts.Auth.BeginWrite(func() auth.Caller { return s.callerOf(stream) })
 	}
@@ -64,7 +64,7 @@ func (s *session) begin(stream *rpc.Stream, request any, now time.Time) {
 }
 
 // plainTxn returns a request's transaction, if it is valid and its handler would do no more than run that.
-func (s *service) plainTxn(request any) (txn *kv.Txn) {
+func (s *service) plainTxn(stream *rpc.Stream, request any) (txn *kv.Txn) {
 	switch r := request.(type) {
 	case *pb.RangeRequest:
 		if checkRange(r) == nil && !isPage(r) {
@@ -79,7 +79,8 @@ func (s *service) plainTxn(request any) (txn *kv.Txn) {
 			txn = single(deleteOp(r))
 		}
 	case *pb.TxnRequest:
-		if _, err := s.opts.checkTxn(r); err == nil {
+		_, restores := stream.Header(CreatedKey)
+		if _, err := s.opts.checkTxn(r); err == nil && !restores {
 			txn = txnOf(r)
 		}
 	}

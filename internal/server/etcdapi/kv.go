@@ -5,7 +5,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -37,27 +36,6 @@ func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.T
 		return result, nil, writeError(err)
 	}
 	return result, allocation, nil
-}
-
-// RestoreKey is the key of gRPC metadata that marks the writes of a restore.
-const RestoreKey = "shapeshift-restore"
-
-// restores reports whether a request is a restore's put that is within the limit but for its conditions and receipt. The
-// largest value that a client could write must fit beside them, since without them a late attempt could undo a client's write.
-func restores(ctx context.Context, r proto.Message, most int) bool {
-	const conditionBytes = 24 << 10 // the longest key, its guard's, its receipt's twice, and room to spare
-	t, _ := r.(*pb.TxnRequest)
-	if len(t.GetSuccess()) == 0 || len(t.Success) > 2 || len(t.Failure) > 0 || len(metadata.ValueFromIncomingContext(ctx, RestoreKey)) == 0 {
-		return false
-	}
-	largest := 0
-	for _, op := range t.Success {
-		if op.GetRequestPut() == nil {
-			return false
-		}
-		largest = max(largest, proto.Size(op.GetRequestPut()))
-	}
-	return largest <= most && proto.Size(t) <= largest+conditionBytes
 }
 
 func (s *kvService) readRange(ctx context.Context, r *pb.RangeRequest) (kv.Result, *memory.Allocation, error) {
@@ -106,9 +84,13 @@ func (s *kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse,
 	if err != nil {
 		return nil, err
 	}
+	txn, err := s.txnMaker(ctx, r)
+	if err != nil {
+		return nil, err
+	}
 	var result kv.Result
 	var allocation *memory.Allocation
-	if txn := func() *kv.Txn { return txnOf(r) }; tree.writes > 0 {
+	if tree.writes > 0 {
 		result, allocation, err = s.write(ctx, r, txn)
 	} else {
 		result, allocation, err = s.read(ctx, txn)

@@ -1,0 +1,31 @@
+# A restore gave a held lock to its waiters
+
+**Fixed for `create_revision`.** Found by a model checking clients' records against the promises.
+
+**How it showed.** A lock had a holder and two waiters during a backup. After the restore, all three were told that they held it.
+
+**Cause.** A lock's queue is ordered by `create_revision`. A backup did not save that, and a restore creates keys in batches, so they tied.
+
+**Fix.** Each record of a backup has its `create_revision`. The restore ranks those as it checks the backup. Each put then names its own: a base, plus that rank.
+The base is above the old cluster's revisions, and is in the restore's note, so a run that resumes gives the same ones. No key is written until the cluster has passed them all.
+
+| option | |
+| --- | --- |
+| Write the keys one at a time, in order | A round trip for each key. Even the leased keys of one prefix can number 50,000. Not built. |
+| Keep the old `create_revision`, as etcd does | A restore promises only higher revisions, and a prefix of a cluster that was ahead would be created in the future. Not built. |
+| **Ranks above a base** | Needs a new field in log entries, and so cluster version 12. |
+
+**Cost.**
+
+- About 8 bytes for each key in a backup. Earlier releases skip the field.
+- The command holds up to 4 million revisions, and one for each leased key. Beyond that, keys with no lease that were created close together tie.
+- A restored key has version 1, and a `create_revision` below its `mod_revision`. So `IsCreate` of etcd's Go client is false for a restore's events.
+- The time was not measured.
+
+**What is left.**
+
+- `mod_revision` keeps no order. It is where a version lies in the store's history, so only a write for each key could set it. etcd's experimental `Queue` goes by it.
+- Full backups of earlier releases do not have the order. Their incremental ones show it for the keys that they create, unless a later piece changes those. A cluster that has not been finalized cannot take it.
+  In both cases a restore of leased keys says so on a `CHECK:` line.
+
+**Tests.** `TestRestoredKeysKeepTheOrderOfTheirCreation` and `TestOnlyRootMayNameACreateRevision`, in `test/backup`, and `TestKeysKeepTheirOrderInBoundedMemory`. `TestRestoredKeysKeepTheOrderOfTheirLastWrites` is marked.

@@ -1,0 +1,99 @@
+package backup_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
+	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+// queue lists the keys with a prefix in the order of their creation, and marks those that tie with the one before.
+func (s store) queue(prefix string) (names []string, first int64) {
+	s.t.Helper()
+	found, err := s.kv.Get(s.t.Context(), prefix, clientv3.WithPrefix(), clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend))
+	must(s.t, err)
+	for i, r := range found.Kvs {
+		if i > 0 && r.CreateRevision == found.Kvs[i-1].CreateRevision {
+			names = append(names, "=")
+		}
+		names = append(names, string(r.Key))
+	}
+	return names, found.Kvs[0].CreateRevision
+}
+
+func TestRestoredKeysKeepTheOrderOfTheirCreation(t *testing.T) {
+	t.Parallel()
+	source, target, dir, ctx := start(t, "a"), start(t, "a b c"), t.TempDir(), t.Context()
+	must(t, source.admin.Post(ctx, "/api/advance", admin.AdvanceRequest{Revision: clock.FromTime(time.Now().AddDate(1, 0, 0))}))
+	source.succeeds("split", "q/20")
+	target.succeeds("split", "q/10")
+	for i, n := range rand.New(rand.NewPCG(1, 0)).Perm(40) {
+		var lease clientv3.LeaseID
+		if i%2 == 0 {
+			lease = source.newLease(1000)
+		}
+		if source.does(source.kv.Put(ctx, fmt.Sprintf("q/%02d", n), "", clientv3.WithLease(lease))); i == 20 {
+			source.saveTo(dir, false, quiet)
+		}
+		source.put("q/often", "")
+	}
+	source.does(source.kv.Txn(ctx).Then(clientv3.OpPut("q/0", ""), clientv3.OpPut("q/9", "")).Commit())
+	saved := source.saveTo(dir, true, quiet)
+	want, _ := source.queue("q/")
+	for _, o := range []backup.RestoreOptions{
+		fromDirectory(dir, "q/", ""), {File: source.save(), Prefix: "q/"}, fromDirectory(dir, "", ""), {File: source.save()},
+	} {
+		before := target.put("q/later", "")
+		if target.clear(""); o.File == nil {
+			target.interrupt(o)
+		}
+		target.does(backup.Restore(ctx, target.admin, o, quiet))
+		target.put("q/later", "")
+		got, first := target.queue("q/")
+		if !slices.Equal(got, append(want, "q/later")) || first <= before || o.Prefix == "" && first <= saved.Revision {
+			t.Fatalf("with the prefix %q, the queue is %v from revision %d, want %v", o.Prefix, got, first, want)
+		}
+	}
+}
+
+func TestOnlyRootMayNameACreateRevision(t *testing.T) {
+	t.Parallel()
+	s, ctx := start(t, "a"), t.Context()
+	s.does(s.kv.RoleAdd(ctx, "ann"))
+	s.does(s.kv.RoleGrantPermission(ctx, "ann", "key", "", clientv3.PermissionType(clientv3.PermWrite)))
+	s.does(s.kv.UserAdd(ctx, "ann", "pw"))
+	s.does(s.kv.UserGrantRole(ctx, "ann", "ann"))
+	s.protect("pw")
+	_, err := s.as("ann", "pw").kv.Txn(metadata.AppendToOutgoingContext(ctx, etcdapi.CreatedKey, "[1]")).Then(clientv3.OpPut("key", "")).Commit()
+	if !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		t.Errorf("the put gave %v", err)
+	}
+}
+
+func TestRestoredKeysKeepTheOrderOfTheirLastWrites(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-restore-loses-order.md", `is no longer the later`) {
+		return
+	}
+	s := start(t, "a")
+	s.put("b", "")
+	s.put("a", "")
+	file := s.save()
+	s.clear("")
+	s.does(backup.Restore(t.Context(), s.admin, backup.RestoreOptions{File: file}, quiet))
+	if got := s.records("", 0); got["a"].ModRevision <= got["b"].ModRevision {
+		t.Error("a is no longer the later by mod_revision")
+	}
+}
