@@ -62,7 +62,7 @@ type reaper struct {
 	duty  duty
 	span  keys.Span
 	cuts  *cuts
-	down  outageList
+	busy  attempts
 	ended atomic.Bool
 
 	mu     sync.Mutex
@@ -74,6 +74,7 @@ type reaper struct {
 // A crew is a node's reapers.
 type crew struct {
 	Node
+	ages    Ages
 	cuts    cuts
 	mu      sync.Mutex
 	reapers []*reaper // replaced, and never modified
@@ -125,13 +126,14 @@ func (q *queue) Pop() any {
 }
 
 // Reap starts the tasks that end leases and look after their rows. They run until the node stops.
-func Reap(n Node) {
-	c := &crew{Node: n}
+func Reap(n Node) *Ages {
+	c := &crew{Node: n, ages: Ages{now: n.Now}}
 	n.Go(c.divide)
 	n.Go(c.dispatch)
 	n.Go(c.saveMarks)
 	n.Go(func() { tidy(n) })
 	n.Go(func() { repair(n) })
+	return &c.ages
 }
 
 // divide keeps one reaper for each group that is believed to hold some of the node's duties.
@@ -250,6 +252,7 @@ func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
 func (c *crew) dispatch() {
 	for c.Sleep(pollEvery) {
 		for _, r := range c.all() {
+			r.busy.review(r)
 			r.staff(&r.toSeal)
 			r.staff(&r.toFinish)
 			r.staff(&r.toRetry)
@@ -270,8 +273,9 @@ func (r *reaper) staff(q *queue) {
 			return
 		}
 		r.Go(func() {
-			err := r.work(jobs)
-			if r.release(q, jobs); err == nil || err == errPassedOver {
+			release := sync.OnceFunc(func() { r.release(q, jobs) })
+			err := work(waryStore{r.Node, &r.busy, release}, jobs)
+			if release(); err == nil || err == errPassedOver {
 				r.staff(q)
 			}
 		})
@@ -279,7 +283,7 @@ func (r *reaper) staff(q *queue) {
 }
 
 // work takes each of some leases one step towards its end.
-func (r *reaper) work(jobs []job) error {
+func work(s Store, jobs []job) error {
 	var seals []kv.Op
 	var sealed []int64
 	for _, j := range jobs {
@@ -289,12 +293,12 @@ func (r *reaper) work(jobs []job) error {
 			sealed = append(sealed, w.id)
 		}
 	}
-	err := doAll(r, seals)
+	err := doAll(s, seals)
 	if len(sealed) > 1 && err == nil {
-		sealed, err = finishSmall(waryStore{r, &r.down, 0}, sealed) // all its leases would wait
+		sealed, err = finishSmall(s, sealed)
 	}
 	for i := 0; i < len(sealed) && err == nil; i++ {
-		_, err = Finish(waryStore{r, &r.down, maxStuck}, sealed[i])
+		_, err = Finish(s, sealed[i])
 	}
 	return err
 }
@@ -343,8 +347,7 @@ func (r *reaper) hasLeases() bool {
 func (c *crew) saveMarks() {
 	var known marks
 	for began := c.Now(); c.Sleep(saveEvery(c.Now().Sub(began), len(c.Membership().Members))); {
-		if slices.ContainsFunc(c.all(), (*reaper).hasLeases) {
-			known = known.save(c)
-		}
+		known = known.save(c, slices.ContainsFunc(c.all(), (*reaper).hasLeases))
+		c.ages.marks.Store(new(known))
 	}
 }

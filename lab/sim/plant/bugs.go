@@ -9,6 +9,7 @@ var scripts = map[string]string{
 	"lock-writes-too-late":    "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
 	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
 	"ttl-trusts-the-unsound":  "TestNoLeaseEndsBeforeItsIndexIsRepaired",
+	"ttl-ignores-turns":       "TestPutsOfAllowedKeysStarveNoRestrictedUser",
 	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
@@ -17,6 +18,7 @@ var scripts = map[string]string{
 	"restore-guard-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
 
 	"replica-in-barred-site":  "TestWideningAPolicyCopiesNoKeyThatAnotherConfines",
+	"barred-keys-in-log":      "TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit",
 	"erased-despite-a-visit":  "TestKeysThatCameAndWentNoLongerCountAsErased",
 	"restore-step-unfenced":   "TestNoLateStepOfARestoreChangesANote",
 	"restore-overwrites":      "TestAnInterruptedRestoreResumesAndOverwritesNoClient",
@@ -57,6 +59,10 @@ var scripts = map[string]string{
 	"recover-ignores-cover":    "TestARecoveryThatHasLostATransactionsListServesItNowhereInPart",
 	"recover-lacks-cover-ties": "TestARecoveryThatHasLostATransactionsListServesItNowhereInPart",
 
+	"vouch-ignores-queries":   "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
+	"vouch-forgets-in-memory": "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
+	"vouch-by-newest-voters":  "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
+
 	"gap-logs-its-promotion": "TestALearnerWithAGapDoesNotLogItsPromotion",
 	"voter-merges-a-gap":     "TestAMergeGivesNoVoterAGap",
 	"spared-leader-stays":    "TestASilentLeaderGainsNothingByAForgottenAcknowledgement",
@@ -66,6 +72,7 @@ var scripts = map[string]string{
 	"vote-on-an-old-request": "TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote",
 	"loan-begins-early":      "TestLoansNeverOverlapWhileMembersJoin",
 	"ceiling-from-a-copy":    "TestAMovedDiskLetsNoWriteInBelowARead",
+	"record-while-unsure":    "TestAWarmRestartEndsNoDoubtAboutAForgottenCeiling",
 	"resume-unknown-lineage": "TestMovedDisks",
 	"lineage-not-forgotten":  "TestMovedDisks",
 	"lineage-learned-early":  "TestMovedDisks",
@@ -109,6 +116,7 @@ var scripts = map[string]string{
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
 	"lock-writes-too-late":    "./internal/server/etcdapi",
+	"ttl-ignores-turns":       "./internal/server/etcdapi",
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
 	"lock-leaves-the-first":   "./internal/server/etcdapi",
 	"ttl-trusts-the-unsound":  "./internal/protocol/ttl",
@@ -306,6 +314,11 @@ var bugs = []bug{
 		"ttl-trusts-the-unsound", "protocol/ttl/repair.go",
 		"case p.partial && listed:",
 		"case !p.partial && listed:",
+	},
+	{
+		"ttl-ignores-turns", "protocol/ttl/turn.go",
+		"unchangedSince(turnRow(id), mine.Began)",
+		"unchangedSince(turnRow(-id), mine.Began)",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
@@ -1048,8 +1061,28 @@ var bugs = []bug{
 	},
 	{
 		"ceiling-from-a-copy", "protocol/lease/ceiling.go",
-		"if slices.Contains(counted, p.ceilings.boot) {",
-		"if true {",
+		" && slices.Contains(counted, p.ceilings.boot) {",
+		" {",
+	},
+	{
+		"record-while-unsure", "protocol/replica/warm.go",
+		" || !c.sureOfCloser() {",
+		" {",
+	},
+	{
+		"vouch-ignores-queries", "protocol/liveness/vouch.go",
+		"q.Lineage != 0 && from",
+		"check.known(from).lineage == 0 && from",
+	},
+	{
+		"vouch-forgets-in-memory", "protocol/liveness/vouch.go",
+		"return check.known(from).forgotten",
+		"return 0",
+	},
+	{
+		"vouch-by-newest-voters", "protocol/liveness/vouch.go",
+		"generation := l.since; generation <= last",
+		"generation := last; generation <= last",
 	},
 	{
 		"resume-unknown-lineage", "protocol/replica/rollback/warm.go",
@@ -1078,12 +1111,12 @@ var bugs = []bug{
 	},
 	{
 		"lineage-not-forgotten", "protocol/liveness/lineage.go",
-		"; !h.Unconfirmed &&",
-		"; peer.lineage == 0 && !h.Unconfirmed &&",
+		"; confirmed &&",
+		"; peer.lineage == 0 && confirmed &&",
 	},
 	{
 		"lineage-learned-early", "protocol/liveness/lineage.go",
-		"!h.Unconfirmed && ",
+		"confirmed && ",
 		"",
 	},
 	{
@@ -1150,6 +1183,11 @@ var bugs = []bug{
 		"replica-in-barred-site", "base/plan/next.go",
 		"c.Alive && !c.Barred && ",
 		"c.Alive && ",
+	},
+	{
+		"barred-keys-in-log", "protocol/replica/flow/sites.go",
+		"if f.barredFrom(entries) {",
+		"if f.barredFrom(nil) {",
 	},
 	{
 		"erased-despite-a-visit", "storage/mvcc/store.go",
