@@ -1,6 +1,6 @@
 # With certificates, a wrong wall clock kept a node from starting
 
-**Fixed in part.** A node whose clock is before the start of its certificate now starts, reaches its peers and serves; one whose clock is past its end does not start.
+**Fixed.** A node whose clock is outside its certificate's dates now starts, reaches its peers and serves. The last section changes the first fix.
 
 **How it showed.** Such a node, as after a reset of its clock, exited with the advice to make a new certificate. A running one could make no new connection.
 
@@ -27,12 +27,16 @@ Peers and clients whose clocks are right refuse that node in any case.
 
 **What failed.** Dating all certificates from long ago would make them last over 825 days, which Apple's systems refuse. Checking by the cluster time would let `/api/advance` expire them all.
 
-**What is left.** Each of these could be closed only by accepting certificates that the node's own clock calls invalid. `TestByWhatTimeANodeChecksCertificates` requires the refusal in states that
-are the same as the first and the third: a certificate that has truly expired, and a right clock that is outvoted.
+## A clock that is past the end
 
-- A node that *starts* with a clock past the end of its certificate exits, and its message now names the clock too. It is exactly as if the certificate had expired, and that must be refused.
-  `certs.TestANodeWhoseClockIsPastItsCertificateStarts` is expected to fail. To pass it a node would have to start, and accept nobody but a peer, until it had the time.
-- A running node whose clock is past that end goes by the majority's time only while it has a target. After a cut of over 20 s it has none, and so can make no connection until its clock is mended.
-  `certs.TestANodeWhoseClockIsPastItsCertificateReconnectsAfterALongCut` is expected to fail. To keep the last offset would let a machine that was suspended until its certificate ran out accept expired ones.
-- A clock that is within its own certificate's dates, but outside a peer's, refuses that peer even when it has been outvoted.
-  `certs.TestANodeWhoseClockIsOutvotedAcceptsAPeerThatIsValidByTheOthersTime` is expected to fail.
+Three cases were left. Such a node did not start. It could not reconnect after a cut of 20 s, having lost the majority's time. And a clock that was within its own certificate's dates refused a peer's, even when outvoted.
+
+**The fix.** The majority's time now comes first, if the node's own certificate is valid by it. The node remembers its last offset for when it has none.
+With no time by which its own certificate is valid, it starts with a warning. Until it has compared clocks, it accepts any *node* whose certificate has been valid together with its own, on the peer port and as a dialler.
+It checks clients and admins by its wall clock meanwhile. A node with no peer address still exits, and a reload still refuses an expired certificate.
+
+**Cost.** A node whose certificate has truly expired cannot tell that from a wrong clock. It now runs, refused by its peers, where it used to exit. Meanwhile it accepts expired nodes' certificates from its own period.
+
+**The tests.** `TestANodeWhoseClockIsPastItsCertificateStarts`, `TestANodeWhoseClockIsPastItsCertificateReconnectsAfterALongCut` and `TestANodeWhoseClockIsOutvotedAcceptsAPeerThatIsValidByTheOthersTime` were marked.
+`TestANodeThatMayBePastItsCertificateAcceptsOnlyPeersUntilItHasTheTime` has what is still refused. Two cases of `TestByWhatTimeANodeChecksCertificates` required the opposite of the marked tests, and were changed.
+In a build whose wall clock could be set 1,000 days ahead, one node of three served after a restart, after its peers were paused for 30 s, and after losing its disk.

@@ -50,31 +50,47 @@ func In(dir, name string) Files {
 	}
 }
 
-// now returns the time by which certificates are checked. That is the wall clock, unless a node's own certificate is
-// not valid by it, so that no node with the same time would accept it. It then goes by the other nodes' time. If that
-// is too early as well, or unknown, it goes by when its certificate was made, or the newest that a node has shown it,
-// which has surely passed.
+// now returns the time by which certificates are checked. That is the other nodes' time, if they have outvoted a node's
+// wall clock. But no node would accept one whose own certificate is not valid by its time. So it then goes by the wall
+// clock, or by the others' time as it last knew that. If it is still too early, it goes by when its certificate was made,
+// or the newest that a node has shown it, which has surely passed.
 func (c *Credentials) now() time.Time {
-	now, own := time.Now(), c.current().certificate.Leaf
-	if c.offset == nil || !now.Before(own.NotBefore) && !now.After(own.NotAfter) {
-		return now
+	wall, own := time.Now(), c.current().certificate.Leaf
+	if c.offset == nil {
+		return wall
 	}
-	if now = now.Add(-c.offset()); now.Before(own.NotBefore) {
+	valid := func(t time.Time) bool { return !t.Before(own.NotBefore) && !t.After(own.NotAfter) }
+	offset := c.offset()
+	if offset != 0 || valid(wall) || c.hasTime() {
+		c.lastOffset.Store(int64(offset))
+	}
+	now := wall.Add(-offset)
+	for _, t := range []time.Time{now, wall, wall.Add(-time.Duration(c.lastOffset.Load()))} {
+		if valid(t) {
+			return t
+		}
+	}
+	if now.Before(own.NotBefore) {
 		return time.Unix(max(own.NotBefore.Unix(), c.newest.Load()), 0).Add(backdate)
 	}
 	return now
 }
 
-// verifyNode checks the certificate of a node that has been dialled. If the dialler's wall clock is early, and it does
-// not have the others' time, the start of a certificate from the authority is the best news of the time that it has.
-func (c *Credentials) verifyNode(state tls.ConnectionState) error {
-	own, leaf := c.current().certificate.Leaf, state.PeerCertificates[0] // TLS 1.3 lets no server show none
-	options := c.current().options(state.PeerCertificates[1:], x509.ExtKeyUsageServerAuth, c.now())
+func (c *Credentials) hasTime() bool { return c.HasTime != nil && c.HasTime() }
+
+// verifyNode checks another node's certificate. A node needs its peers to learn the time. So while it has none by which its
+// own certificate is valid, it accepts one that has been valid together with that. If its wall clock is early, the start of
+// the certificate of a node that it has dialled is also the best news of the time that it has.
+func (c *Credentials) verifyNode(state tls.ConnectionState, usage x509.ExtKeyUsage) error {
+	own, leaf := c.current().certificate.Leaf, state.PeerCertificates[0] // each side must show one
+	options := c.current().options(state.PeerCertificates[1:], usage, c.now())
 	unknown := c.Early() && time.Now().Add(-c.offset()).Before(own.NotBefore)
 	made := leaf.NotBefore.Add(backdate)
-	news := unknown && leaf.NotBefore.After(options.CurrentTime) && made.Before(own.NotAfter)
+	news := unknown && usage == x509.ExtKeyUsageServerAuth && leaf.NotBefore.After(options.CurrentTime) && made.Before(own.NotAfter)
 	if news {
 		options.CurrentTime = made
+	} else if both := laterStart(own, leaf); c.lost() && both.Before(own.NotAfter) {
+		options.CurrentTime = both
 	}
 	if _, err := leaf.Verify(options); err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
@@ -89,6 +105,17 @@ func (c *Credentials) verifyNode(state tls.ConnectionState) error {
 	return nil
 }
 
+// laterStart returns when the later of two certificates was made.
+func laterStart(a, b *x509.Certificate) time.Time {
+	return time.Unix(max(a.NotBefore.Unix(), b.NotBefore.Unix()), 0).Add(backdate)
+}
+
+// lost reports whether a node cannot tell if its certificate has run out, or its wall clock is ahead.
+func (c *Credentials) lost() bool { return c.offset != nil && c.Late() && !c.hasTime() }
+
+// Late reports whether the holder's certificate has run out, by the best time that it has.
+func (c *Credentials) Late() bool { return c.now().After(c.current().certificate.Leaf.NotAfter) }
+
 // Early reports whether the wall clock is before the start of the holder's certificate.
 func (c *Credentials) Early() bool { return time.Now().Before(c.current().certificate.Leaf.NotBefore) }
 
@@ -96,7 +123,19 @@ func (c *Credentials) Early() bool { return time.Now().Before(c.current().certif
 func (c *Credentials) Expiry() time.Time { return c.current().expiry }
 
 // PeerListener returns the settings for a node's peer address, which admits only nodes.
-func (c *Credentials) PeerListener() *tls.Config { return c.listener(nil, Node) }
+func (c *Credentials) PeerListener() *tls.Config {
+	config := c.listener(nil, Node)
+	forClient := config.GetConfigForClient
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		one, err := forClient(hello)
+		if err == nil && c.lost() {
+			one.ClientAuth = tls.RequireAnyClientCert
+			one.VerifyConnection = func(state tls.ConnectionState) error { return c.verifyNode(state, x509.ExtKeyUsageClientAuth) }
+		}
+		return one, err
+	}
+	return config
+}
 
 // AdminListener returns the settings for a node's admin address. It admits monitors too, so all
 // but health and metrics must be behind CheckAdmin.
@@ -122,7 +161,7 @@ func (c *Credentials) Dialer() *tls.Config {
 		},
 		// Package tls has no other way to let the authorities change, or the time depend on the certificate.
 		InsecureSkipVerify: true,
-		VerifyConnection:   c.verifyNode,
+		VerifyConnection:   func(state tls.ConnectionState) error { return c.verifyNode(state, x509.ExtKeyUsageServerAuth) },
 	}
 }
 

@@ -5,10 +5,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"os"
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // These tests move the certificates' dates, and not the clock.
@@ -19,22 +18,28 @@ const day = 24 * time.Hour
 // clock the others have found to be ahead by offset.
 func dated(t *testing.T, dir, name string, made, ends, offset time.Duration) *Credentials {
 	t.Helper()
-	c := issue(t, dir, Request{Role: Node, Name: name})
 	authority, _, err := OpenAuthority(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	leaf, signer := c.current().certificate.Leaf, authority.signer
+	signer := authority.signer
+	rewrite := func(path string, certificate *x509.Certificate) []byte {
+		der, err := x509.CreateCertificate(rand.Reader, certificate, signer.Leaf, certificate.PublicKey, signer.PrivateKey)
+		if err != nil {
+			t.Fatal(err)
+		}
+		os.Remove(path)
+		if err := writePEM(path, 0o644, "CERTIFICATE", der); err != nil {
+			t.Fatal(err)
+		}
+		return der
+	}
+	signer.Leaf.NotBefore = time.Now().Add(-100 * day) // an authority is older than what it signs
+	rewrite(In(dir, name).CA, signer.Leaf)
+	c := issue(t, dir, Request{Role: Node, Name: name})
+	leaf := c.current().certificate.Leaf
 	leaf.NotBefore, leaf.NotAfter = time.Now().Add(made-backdate), time.Now().Add(ends)
-	der, err := x509.CreateCertificate(rand.Reader, leaf, signer.Leaf, leaf.PublicKey, signer.PrivateKey)
-	if err != nil {
-		t.Fatal(err)
-	}
-	path := In(dir, name).Cert
-	os.Remove(path)
-	if err := writePEM(path, 0o644, "CERTIFICATE", der); err != nil {
-		t.Fatal(err)
-	}
+	der := rewrite(In(dir, name).Cert, leaf)
 	c.current().certificate.Certificate, c.offset = [][]byte{der}, func() time.Duration { return offset }
 	return c
 }
@@ -67,8 +72,9 @@ func TestByWhatTimeANodeChecksCertificates(t *testing.T) {
 		want               [4]bool
 	}{
 		{"right", -day, 99 * day, 0, true, [4]bool{1: true}},
-		{"right-but-outvoted", -day, 99 * day, -30 * day, true, [4]bool{1: true}},
-		{"right-and-expired", -9 * day, -time.Minute, 0, false, [4]bool{1: true}},
+		{"outvoted", -day, 99 * day, -30 * day, true, [4]bool{2: true, 3: true}},
+		{"outvoted-past-its-end", -day, 99 * day, -300 * day, true, [4]bool{1: true}},
+		{"right-and-expired", -9 * day, -time.Minute, 0, true, [4]bool{1: true}},
 		{"behind", 10 * day, 99 * day, 0, true, [4]bool{2: true, 3: true}},
 		{"behind-and-short-lived", 10 * day, 15 * day, 0, true, [4]bool{2: true}},
 		{"behind-and-outvoted-by-less", 10 * day, 99 * day, -15 * day, true, [4]bool{2: true}},
@@ -76,6 +82,7 @@ func TestByWhatTimeANodeChecksCertificates(t *testing.T) {
 		{"ahead-and-outvoted", -9 * day, -time.Minute, 30 * time.Minute, true, [4]bool{0: true, 1: true}},
 	} {
 		node := dated(t, dir, c.name, c.made, c.ends, c.offset)
+		node.HasTime = func() bool { return strings.HasPrefix(c.name, "right") }
 		if _, err := LoadNode(In(dir, c.name), node.offset); (err == nil) != c.loads {
 			t.Errorf("%s: loading: %v", c.name, err)
 		}
@@ -133,9 +140,6 @@ func TestANodeWhoseClockIsBehindTakesTheTimeOnlyFromANodeOfItsCluster(t *testing
 
 // Its clock is a month ahead. Until it has started and heard its peers, that is just as if its certificate had expired.
 func TestANodeWhoseClockIsPastItsCertificateStarts(t *testing.T) {
-	if knownbug.Fails(t, "bug-certificate-clock.md", "it does not start: .*certificate has expired") {
-		return
-	}
 	dir := t.TempDir()
 	dated(t, dir, "ahead", -40*day, -day, 0)
 	if _, err := LoadNode(In(dir, "ahead"), func() time.Duration { return 0 }); err != nil {
@@ -145,9 +149,6 @@ func TestANodeWhoseClockIsPastItsCertificateStarts(t *testing.T) {
 
 // After a cut of 20 s it no longer has the others' time, and needs a connection to get that again.
 func TestANodeWhoseClockIsPastItsCertificateReconnectsAfterALongCut(t *testing.T) {
-	if knownbug.Fails(t, "bug-certificate-clock.md", "after the cut it refuses the peer") {
-		return
-	}
 	dir := t.TempDir()
 	node, peer := dated(t, dir, "ahead", -9*day, -time.Minute, 30*time.Minute), dated(t, dir, "peer", -9*day, -time.Minute, 0)
 	if !accepts(t, node, peer) {
@@ -175,9 +176,6 @@ func TestANodeWhoseClockGoesBackAcceptsAPeerWithALaterCertificate(t *testing.T) 
 
 // The others have outvoted its clock, which is ten days ahead or behind. Its own certificate is valid by either time.
 func TestANodeWhoseClockIsOutvotedAcceptsAPeerThatIsValidByTheOthersTime(t *testing.T) {
-	if knownbug.Fails(t, "bug-certificate-clock.md", "it refuses a peer that is valid by the others' time") {
-		return
-	}
 	dir := t.TempDir()
 	for offset, peer := range map[time.Duration]*Credentials{
 		10 * day:  dated(t, dir, "ends-soon", -30*day, -5*day, 0),
@@ -186,5 +184,34 @@ func TestANodeWhoseClockIsOutvotedAcceptsAPeerThatIsValidByTheOthersTime(t *test
 		if !accepts(t, dated(t, dir, "node"+offset.String(), -30*day, 99*day, offset), peer) {
 			t.Errorf("with a clock that is %v ahead, it refuses a peer that is valid by the others' time", offset)
 		}
+	}
+}
+
+func TestANodeThatMayBePastItsCertificateAcceptsOnlyPeersUntilItHasTheTime(t *testing.T) {
+	dir := t.TempDir()
+	node, peer := dated(t, dir, "ahead", -9*day, -day, 0), dated(t, dir, "peer", -8*day, -2*day, 0)
+	shows := func(listener *tls.Config, other *Credentials) bool {
+		return connects(t, listener, &tls.Config{Certificates: []tls.Certificate{other.current().certificate}, InsecureSkipVerify: true})
+	}
+	if !shows(node.PeerListener(), peer) || !connects(t, &tls.Config{Certificates: []tls.Certificate{peer.current().certificate}}, node.Dialer()) {
+		t.Error("it refuses a peer")
+	}
+	if shows(node.ClientListener(), peer) || shows(node.AdminListener(), peer) {
+		t.Error("it serves a certificate that may have run out")
+	}
+	for name, other := range map[string]*Credentials{
+		"one that ended before its own began": dated(t, dir, "older", -20*day, -10*day, 0),
+		"another cluster's":                   dated(t, t.TempDir(), "foreign", -8*day, -2*day, 0),
+		"an admin's":                          issue(t, dir, Request{Role: Admin, Name: "alice"}),
+	} {
+		if shows(node.PeerListener(), other) {
+			t.Errorf("it accepts %s", name)
+		}
+	}
+	if connects(t, node.PeerListener(), &tls.Config{InsecureSkipVerify: true}) {
+		t.Error("it accepts a peer with no certificate")
+	}
+	if node.HasTime = func() bool { return true }; accepts(t, node, peer) {
+		t.Error("it accepts a certificate that it knows to have run out")
 	}
 }

@@ -15,11 +15,16 @@ import (
 // Credentials are a holder's certificate and key, and the authorities that it trusts. The TLS settings that they return
 // follow every Reload.
 type Credentials struct {
+	// HasTime, which a node sets before any use, reports whether it has compared its wall clock with the others'.
+	HasTime func() bool
+
 	files  Files
 	roles  []Role
 	bundle atomic.Pointer[bundle]
 	// offset returns how far the other nodes have found the wall clock to be ahead. It is nil but for a node.
 	offset func() time.Duration
+	// lastOffset is that, as it was when it was last known.
+	lastOffset atomic.Int64
 	// newest is the latest start, in Unix seconds, of a node's certificate that was met while the time was unknown.
 	newest atomic.Int64
 }
@@ -38,20 +43,21 @@ func (c *Credentials) current() *bundle { return c.bundle.Load() }
 
 // Load reads a holder's files, and checks that its certificate is valid and has one of the roles.
 // With no roles, any will do.
-func Load(files Files, roles ...Role) (*Credentials, error) { return load(files, nil, roles) }
+func Load(files Files, roles ...Role) (*Credentials, error) { return load(files, nil, roles, false) }
 
 // LoadNode is Load for a node, whose wall clock may be wrong. offset returns how far ahead it is known to be, or zero.
 func LoadNode(files Files, offset func() time.Duration) (*Credentials, error) {
-	return load(files, offset, []Role{Node})
+	return load(files, offset, []Role{Node}, true)
 }
 
 // Reload reads the files again, and reports whether it has put new ones in use. After an error the old ones stay in
 // use, so the files may be replaced one at a time. It is for one goroutine.
 func (c *Credentials) Reload() (changed bool, err error) {
+	c.now() // which notes the offset, though no connection may be made for months
 	if text, err := read(c.files); err != nil || text == c.current().contents {
 		return false, err
 	}
-	fresh, err := load(c.files, c.offset, c.roles)
+	fresh, err := load(c.files, c.offset, c.roles, false)
 	if err != nil {
 		return false, err
 	}
@@ -75,7 +81,8 @@ func read(files Files) (contents, error) {
 	return contents{texts[0], texts[1], texts[2]}, nil
 }
 
-func load(files Files, offset func() time.Duration, roles []Role) (*Credentials, error) {
+// load puts it down to the clock, if mayBeAhead is set, that the certificate seems to have run out.
+func load(files Files, offset func() time.Duration, roles []Role, mayBeAhead bool) (*Credentials, error) {
 	text, err := read(files)
 	if err != nil {
 		return nil, err
@@ -90,11 +97,15 @@ func load(files Files, offset func() time.Duration, roles []Role) (*Credentials,
 	}
 	c := &Credentials{files: files, roles: roles, offset: offset}
 	c.bundle.Store(b)
-	if b.expiry, err = b.verify(x509.ExtKeyUsageClientAuth, c.now()); err == nil && len(roles) > 0 {
+	now := c.now()
+	if own := b.certificate.Leaf; mayBeAhead && c.Late() {
+		now = laterStart(own, own)
+	}
+	if b.expiry, err = b.verify(x509.ExtKeyUsageClientAuth, now); err == nil && len(roles) > 0 {
 		err = checkRole(b.certificate.Leaf, roles)
 	}
 	if err == nil && offset != nil {
-		_, err = b.verify(x509.ExtKeyUsageServerAuth, c.now())
+		_, err = b.verify(x509.ExtKeyUsageServerAuth, now)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", files.Cert, err)

@@ -24,6 +24,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/clustertime"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
@@ -191,18 +192,36 @@ func (p *process) identify() error {
 		return nil
 	}
 	p.credentials, err = certs.LoadNode(certs.In(p.Certs, p.Name), p.wallOffset)
-	if err == nil && p.credentials.Early() {
+	if err != nil {
+		return err
+	}
+	p.credentials.HasTime = p.hasTime
+	const late = "this node's certificate has expired by its wall clock: check this machine's clock, or renew the certificate"
+	switch {
+	case p.credentials.Late() && p.ListenPeer == "": // no other node could correct it
+		return errors.New(late)
+	case p.credentials.Late():
+		p.Logger.Warn(late)
+	case p.credentials.Early():
 		p.Logger.Warn("the wall clock is before the start of this node's certificate; check its time service")
 	}
-	return err
+	return nil
 }
 
 // wallOffset returns how far the wall clock is ahead of the other nodes', if they have outvoted it.
-func (p *process) wallOffset() time.Duration {
+func (p *process) wallOffset() time.Duration { return p.clocks().Offset }
+
+// hasTime reports whether the node has compared its wall clock with the other members', or is the only one.
+func (p *process) hasTime() bool {
+	running, _ := p.incarnation.Load().running()
+	return running != nil && (p.clocks().Epsilon > 0 || len(registry.Present(running.Membership())) == 1)
+}
+
+func (p *process) clocks() clustertime.Status {
 	if running, _ := p.incarnation.Load().running(); running != nil {
-		return running.Status().Time.Offset
+		return running.Status().Time
 	}
-	return 0
+	return clustertime.Status{}
 }
 
 // alive returns an error while the node's loop is stuck. A node that has no loop yet, or is stopping, is alive.
