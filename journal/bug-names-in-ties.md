@@ -1,13 +1,19 @@
 # A barred site keeps the names of some keys
 
-**Not fixed.** No value stays, and nothing that is written after the policy.
+**Fixed for ties, but not for prepare records.** No value stays, and nothing that is written after the policy.
 
 **How it showed.** A model that read the code of [ties](keys-in-doubt.md) found a key's name in a barred site's store, 50 s after `policy set --sites`.
 
 **The cause.** When a group forgets a transaction, it keeps a tie, whose bounds are the starts of that transaction's other keys. Ties are part of the state of a group
 that stays in the site, so [the erasure](erasing.md) does not touch them.
 
-**What a fix needs.** Widening the ties before an erasure is not enough, since unforgotten prepare records and other sites' snapshots bring the names back. Every replica would have to
-widen both to the prefix's bounds.
+**The fix.** Each node widens such ties to the bounds of their groups, as a coordinator does for a transaction after the policy. No entry's effect depends on ties, so that needs no log entry.
+A barred site does it for all its replicas just before it erases. Every node also does it for 64 replicas each 5 s, since snapshots carry ties.
 
-**The test.** `operating.TestABarredKeysNameLeavesEveryFileOfItsSite` is marked.
+**Cost.** A node that does not know a group's bounds widens to the whole prefix, so a recovery may hold more of that prefix in doubt.
+
+**What is left.** A group forgets a transaction only when the same node next writes to it. Until then the prepare record has the names, and that is replicated state.
+To have every node write to every group at each change of sites would end that, but takes 800,000 writes for 100 nodes and 8,000 groups. It was not built.
+A name that goes after the erasure stays in old files until they are compacted.
+
+**The tests.** `operating.TestABarredKeysNameLeavesEveryFileOfItsSite` failed before. `TestABarredKeysNameLeavesAGroupThatHasBeenIdleSince` is marked.

@@ -123,9 +123,18 @@ func TestBarredDataLeavesEveryFileOfItsSite(t *testing.T) {
 
 // The key shares a transaction with one of another group, which stays in the barred site.
 func TestABarredKeysNameLeavesEveryFileOfItsSite(t *testing.T) {
+	t.Parallel()
+	eraseAName(t, 20)
+}
+
+func TestABarredKeysNameLeavesAGroupThatHasBeenIdleSince(t *testing.T) {
 	if labtest.Fails(t, "bug-names-in-ties.md", `has the barred key's name`) {
 		return
 	}
+	eraseAName(t, 0)
+}
+
+func eraseAName(t *testing.T, laterWrites int) {
 	dir := t.TempDir()
 	a := startFounder(t, dir, "a")
 	mustCLI(t, "site", "add", "d", "--admin", a.admin)
@@ -144,7 +153,7 @@ func TestABarredKeysNameLeavesEveryFileOfItsSite(t *testing.T) {
 	c, name := dial(t, a.client, nil), rand.Text()[:12]
 	_, err := c.Txn(t.Context()).Then(clientv3.OpPut("eu/"+name, ""), clientv3.OpPut("us/1", "")).Commit()
 	must(t, err)
-	for range 20 { // later writes through that node have the group forget the transaction
+	for range laterWrites { // later writes through that node have the group forget the transaction
 		c.put("us/1", "later")
 	}
 	mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "eu/", "--sites", "a,b,c")

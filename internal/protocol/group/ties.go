@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
@@ -169,6 +170,22 @@ func (t *Ties) absorb(other Ties) {
 
 // Ties returns a copy of the group's.
 func (s *State) Ties() Ties { return s.txns.ties.divided(s.Span, s.Span) }
+
+// WidenTies replaces each tie's span with one that covers it, and reports whether any has changed.
+func (s *State) WidenTies(widen func(keys.Span) keys.Span) (changed bool) {
+	all := slices.Clone(s.txns.ties.Others)
+	for i, tie := range all {
+		all[i].Span = widen(tie.Span)
+		invariant.Check(all[i].Span.Covers(tie.Span), "a tie never loses a key")
+		changed = changed || all[i].Span != tie.Span
+	}
+	if changed {
+		for s.txns.ties.Others = Highest(all); len(s.txns.ties.Others) > maxTies; {
+			s.txns.ties.joinClosest()
+		}
+	}
+	return changed
+}
 
 // codeTies codes a state's ties, after its other fields. A state that was saved with none may have shared a transaction
 // with any key, up to its last write.

@@ -57,7 +57,8 @@ func (l *incarnation) eraseBarred(running *loop.Loop) {
 	ctx := untilHalted(running)
 	var err error
 	var before, unwanted keys.Set
-	for ; err == nil && sleep(ctx, eraseInterval); before = unwanted {
+	for nth := 0; err == nil && sleep(ctx, eraseInterval); before = unwanted {
+		nth = hideNames(ctx, running, nth) // in every site, since snapshots carry ties
 		if unwanted, err = l.unwantedKeys(ctx, running); err != nil {
 			return
 		}
@@ -74,11 +75,23 @@ func (l *incarnation) eraseBarred(running *loop.Loop) {
 func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Set) bool {
 	began := time.Now()
 	l.Logger.Info("erasing keys that a policy bars from this site", "ranges", len(set))
+	for nth := hideNames(ctx, running, 0); nth != 0; {
+		nth = hideNames(ctx, running, nth)
+	}
 	if l.store.Erase(ctx, set) != nil || l.scrubLog(ctx, running) != nil {
 		return false
 	}
 	l.Logger.Info("erased the barred keys", "ranges", len(set), "took", time.Since(began).Round(time.Second))
 	return true
+}
+
+// hideNames takes confined keys' names out of the states of a few replicas. It returns where to go on from, or zero.
+func hideNames(ctx context.Context, running *loop.Loop, nth int) (next int) {
+	const atOnce = 64
+	if slices.ContainsFunc(running.Membership().Policies, func(p policy.Policy) bool { return len(p.Sites) > 0 }) {
+		next, _ = loop.Read(ctx, running, func(h *host.Host) int { return h.HideNames(nth, atOnce) })
+	}
+	return next
 }
 
 // unwantedKeys returns those that are barred from the node's site, and of which it has no replica.
