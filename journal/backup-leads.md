@@ -14,6 +14,7 @@ Three models testing backups listed suspicions that they had no time for. Each w
 | `--no-policies` takes back no policy of a given-up restore. | True, and documented. That flag changes no policy, so no site is widened, and no key is affected. | |
 | A later lease with the same ID and TTL takes restored keys. | Reproduced, and [fixed](bug-second-prefix-revives-lease.md). | `TestAPrefixGivesNoKeyToALaterLeaseWithTheSameID` |
 | A prefix loses an inherited `--survive`. | Reproduced, and fixed. It keeps that if it is more than the cluster's, or if its sites may need it. | `TestAPrefixSurvivesWhatItDidInTheBackup` |
+| A moment amid the end of a large lease revives it. | Reproduced, and [open](bug-restore-amid-a-leases-end.md). | `TestAMomentAmidTheEndOfALargeLeaseDoesNotReviveIt` |
 | `backup` succeeds through a node of a second cluster. | Reproduced, and [fixed](bug-backup-of-a-second-cluster.md). | `TestABackupThroughANodeOfASecondClusterIsRefused` |
 
 The testers also listed what they had not tried, such as Amazon's S3 and power cuts as a manifest is written. Those are still untried.

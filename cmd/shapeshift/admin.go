@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -212,9 +213,38 @@ func policyCommand() *cobra.Command {
 	command.AddCommand(
 		setPolicyCommand(),
 		readCommand("list", "List the policies", "/api/policies", admin.PrintPolicies),
-		prefixCommand("remove", "Remove a prefix's policy, with its pin", "/api/policies/remove"),
+		removePolicyCommand(),
 	)
 	return command
+}
+
+// confineCommand is editCommand for a change that may bar some sites to a prefix. It waits until the groups have left those.
+func confineCommand(command *cobra.Command, path string, prefix *admin.Key, request func() any) *cobra.Command {
+	show := withOutput(command, admin.PrintPolicies)
+	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
+		var policies []admin.Policy
+		if err := client.Exchange(ctx, path, request(), &policies); err != nil {
+			return err
+		}
+		if sites := command.Flags().Lookup("sites"); sites != nil && !sites.Changed {
+			return show(policies)
+		}
+		said := time.Now()
+		err := client.AwaitSites(ctx, *prefix, func(obstacle error) {
+			if time.Since(said) > 10*time.Second {
+				said = time.Now()
+				fmt.Fprintln(command.ErrOrStderr(), "waiting:", obstacle)
+			}
+		})
+		return errors.Join(show(policies), err)
+	})
+}
+
+func removePolicyCommand() *cobra.Command {
+	var request admin.PrefixRequest
+	command := &cobra.Command{Use: "remove", Short: "Remove a prefix's policy, with its pin", Args: cobra.NoArgs}
+	prefixFlag(command, &request.Prefix)
+	return confineCommand(command, "/api/policies/remove", &request.Prefix, func() any { return request })
 }
 
 func setPolicyCommand() *cobra.Command {
@@ -223,7 +253,8 @@ func setPolicyCommand() *cobra.Command {
 		Use:   "set",
 		Short: "Change a prefix's policy",
 		Long: "Change a prefix's policy. What is not given stays as it is; what is given as \"\" is\n" +
-			"inherited from the next shorter prefix again. Groups then move in the background.",
+			"inherited from the next shorter prefix again. It waits until the groups have left any\n" +
+			"barred sites, for up to two minutes. They make other moves in the background.",
 		Example: "  shapeshift policy set --prefix accounts/ --survive two-sites --protocols rowaa,quorum",
 		Args:    cobra.NoArgs,
 	}
@@ -232,7 +263,7 @@ func setPolicyCommand() *cobra.Command {
 	survive := flags.String("survive", "", "the loss to survive: node, site or two-sites")
 	protocols := flags.StringSlice("protocols", nil, "those allowed, from rowaa,quorum,owner,subset")
 	sites := flags.StringSlice("sites", nil, "those that may hold replicas")
-	return editCommand(command, "/api/policies/set", func() any {
+	return confineCommand(command, "/api/policies/set", &request.Prefix, func() any {
 		if flags.Changed("survive") {
 			request.Survive = survive
 		}

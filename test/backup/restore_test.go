@@ -71,7 +71,8 @@ func restoreConfinedKeys(t *testing.T, fromDirectory bool) {
 	must(t, err)
 	defer file.Close()
 	inA := target.Nodes()[slices.IndexFunc(target.Nodes(), func(n cluster.Node) bool { return n.Site == "a" })]
-	store{t: t, admin: admin.Client{Addr: inA.Admin}}.succeeds("policy", "set", "--prefix", "new/customs/", "--sites", "a,b,c")
+	confined := admin.Policy{Prefix: "new/customs/", Sites: []plan.Site{"a", "b", "c"}}
+	must(t, admin.Client{Addr: inA.Admin}.Post(t.Context(), "/api/policies/set", confined.Request())) // the command would wait
 	options := backup.RestoreOptions{File: file}
 	if fromDirectory {
 		options = backup.RestoreOptions{From: bucket.Location{Path: t.TempDir()}}
@@ -162,5 +163,24 @@ func TestATransactionNamesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
 	}
 	for _, name := range named {
 		t.Errorf("%s has the name of a key that its site is barred from", name)
+	}
+}
+
+func TestAWriteJustAfterPolicySetReachesNoBarredSite(t *testing.T) {
+	t.Parallel()
+	s := start(t, "d a b c")
+	s.succeeds("policy", "set", "--prefix", "customs/", "--sites", "a,b,c")
+	s.put("customs/1", "must-not-leave")
+	d := s.lab.Nodes()[slices.IndexFunc(s.lab.Nodes(), func(n cluster.Node) bool { return n.Site == "d" })]
+	logged := func(value string) bool {
+		segments, _ := filepath.Glob(filepath.Join(d.Data, "current", "log", "*"))
+		return slices.ContainsFunc(segments, func(segment string) bool {
+			content, _ := os.ReadFile(segment)
+			return strings.Contains(string(content), value)
+		})
+	}
+	labtest.Eventually(t, timeout, "d has the later write", func() bool { s.put("other", "may-be-anywhere"); return logged("may-be-anywhere") })
+	if logged("must-not-leave") {
+		t.Error("the barred site has the value")
 	}
 }

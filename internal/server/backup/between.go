@@ -44,8 +44,8 @@ func (d destination) between(ctx context.Context, parent, nearest, later *Stored
 // Unless s has exactly the policies of its moment, either may have been in force then. So where each permits a site that
 // the other bars, only the sites of both are left, if those are enough to survive the loss of one.
 func (s *Summary) confine(later []admin.Policy, exact bool) error {
-	before, beforeErr := sitesOf(s.Policies)
-	after, afterErr := sitesOf(later)
+	before, beforeErr := admin.SitesOf(s.Policies)
+	after, afterErr := admin.SitesOf(later)
 	if err := cmp.Or(beforeErr, afterErr); err != nil {
 		return err
 	}

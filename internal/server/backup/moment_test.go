@@ -122,7 +122,7 @@ func TestAMomentBetweenOldBackupsPermitsNoSiteThatWasBarred(t *testing.T) {
 			if err != nil || len(s.Doubts) != c.doubts {
 				t.Errorf("got %v, and the doubts %q", err, s.Doubts)
 			}
-			table, _ := sitesOf(s.Policies)
+			table, _ := admin.SitesOf(s.Policies)
 			for _, want := range policies(c.want) {
 				if got := table.For(keys.User(string(want.Prefix))).Sites; !slices.Equal(got, want.Sites) {
 					t.Errorf("%s has the sites %v, want %v", want.Prefix, got, want.Sites)

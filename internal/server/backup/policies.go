@@ -31,18 +31,6 @@ func checkPolicies(ctx context.Context, to admin.Client, policies []admin.Policy
 	return nil
 }
 
-// sitesOf returns some policies with nothing but their sites. Of two for one prefix, the later counts.
-func sitesOf(policies []admin.Policy) (table policy.Table, err error) {
-	for _, p := range policies {
-		prefix, err := p.Prefix.Bytes()
-		if err != nil {
-			return nil, err
-		}
-		table = table.With(policy.Policy{Prefix: prefix, Sites: p.Sites})
-	}
-	return table, nil
-}
-
 // awaitSites waits until no key would reach a site that the cluster's policies bar. A policy is set at once, but
 // its groups split and move only afterwards. It returns the policies that name sites.
 func (c *cluster) awaitSites(ctx context.Context) (policy.Table, error) {
@@ -50,7 +38,7 @@ func (c *cluster) awaitSites(ctx context.Context) (policy.Table, error) {
 	if err := c.get(ctx, "/api/policies", &policies); err != nil {
 		return nil, err
 	}
-	table, err := sitesOf(policies)
+	table, err := admin.SitesOf(policies)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +47,7 @@ func (c *cluster) awaitSites(ctx context.Context) (policy.Table, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err = checkSites(groups, table); err == nil {
+		if err = admin.CheckSites(groups, table, keys.Users); err == nil {
 			break
 		}
 		if time.Since(began) > callTimeout {
@@ -68,34 +56,6 @@ func (c *cluster) awaitSites(ctx context.Context) (policy.Table, error) {
 		}
 	}
 	return table, nil
-}
-
-// checkSites returns why some keys are, or may come to be, in a site that is barred to them.
-func checkSites(groups []admin.Group, table policy.Table) error {
-	bounds := table.Bounds()
-	for _, g := range groups {
-		if g.System {
-			continue
-		}
-		span, err := admin.Range{Start: g.Start, End: g.End}.Span()
-		if err != nil {
-			return err
-		}
-		next, _ := slices.BinarySearch(bounds, span.Start+"\x00")
-		if next < len(bounds) && span.Contains(bounds[next]) {
-			return fmt.Errorf("group %d has not split at %q", g.ID, keys.Bare(bounds[next]))
-		}
-		p := table.For(span.Start)
-		for _, site := range g.Replicas {
-			if !p.Permits(site) {
-				return fmt.Errorf("group %d still has a replica in %s", g.ID, site)
-			}
-		}
-		if len(p.Sites) > 0 && (g.Down || g.Switching) {
-			return fmt.Errorf("group %d is down, or still switching", g.ID)
-		}
-	}
-	return nil
 }
 
 func tableOf(policies []admin.Policy) (table policy.Table, err error) {

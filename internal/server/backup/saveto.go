@@ -135,7 +135,7 @@ func (d destination) newest(ctx context.Context, cluster string) (Listed, error)
 
 // export has the replicas write the pieces of a backup: of the changes after a revision, unless that is zero.
 func (v view) export(ctx context.Context, d destination, s *Stored, after int64, progress Progress) error {
-	sites, err := sitesOf(s.Policies)
+	sites, err := admin.SitesOf(s.Policies)
 	if err != nil {
 		return err
 	}

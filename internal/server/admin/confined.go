@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+)
+
+// A policy is set at once, but its groups split and move only afterwards. Until then, writes still reach the sites that it bars.
+
+const sitesWait, sitesPoll = 2 * time.Minute, 250 * time.Millisecond
+
+// SitesOf returns some policies with nothing but their sites. Of two for one prefix, the later counts.
+func SitesOf(policies []Policy) (table policy.Table, err error) {
+	for _, p := range policies {
+		prefix, err := p.Prefix.Bytes()
+		if err != nil {
+			return nil, err
+		}
+		table = table.With(policy.Policy{Prefix: prefix, Sites: p.Sites})
+	}
+	return table, nil
+}
+
+// CheckSites returns why some keys of a span are, or may come to be, in a site that is barred to them.
+func CheckSites(groups []Group, table policy.Table, within keys.Span) error {
+	bounds := table.Bounds()
+	for _, g := range groups {
+		if g.System {
+			continue
+		}
+		span, err := Range{Start: g.Start, End: g.End}.Span()
+		if err != nil {
+			return err
+		}
+		if !span.Overlaps(within) {
+			continue
+		}
+		next, _ := slices.BinarySearch(bounds, span.Start+"\x00")
+		if next < len(bounds) && span.Contains(bounds[next]) {
+			return fmt.Errorf("group %d has not split at %q", g.ID, keys.Bare(bounds[next]))
+		}
+		p := table.For(span.Start)
+		for _, site := range g.Replicas {
+			if !p.Permits(site) {
+				return fmt.Errorf("group %d still has a replica in %s", g.ID, site)
+			}
+		}
+		if len(p.Sites) > 0 && (g.Down || g.Switching) {
+			return fmt.Errorf("group %d is down, or still switching", g.ID)
+		}
+	}
+	return nil
+}
+
+// AwaitSites waits until the groups of a prefix obey the sites of the cluster's policies, which may change meanwhile. It
+// tells waiting of each obstacle.
+func (c Client) AwaitSites(ctx context.Context, quoted Key, waiting func(error)) error {
+	prefix, err := quoted.Bytes()
+	if err != nil {
+		return err
+	}
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < sitesWait; time.Sleep(sitesPoll) {
+		if err = c.obstacle(ctx, policy.Policy{Prefix: prefix}.Span()); err == nil {
+			return nil
+		}
+		waiting(err)
+	}
+	return fmt.Errorf("the policy is changed, but writes may still reach other sites: %w; watch it with `shapeshift groups`", cmp.Or(ctx.Err(), err))
+}
+
+func (c Client) obstacle(ctx context.Context, span keys.Span) error {
+	var policies []Policy
+	if err := c.Get(ctx, "/api/policies", &policies); err != nil {
+		return err
+	}
+	table, err := SitesOf(policies)
+	if err != nil || len(table.For(span.Start).Sites) == 0 {
+		return err
+	}
+	var groups []Group
+	if err := c.Get(ctx, "/api/groups", &groups); err != nil {
+		return err
+	}
+	return CheckSites(groups, table, span)
+}
