@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // Nodes a and b are all that any --join names. When both lose their disks, only the calls of the others
@@ -105,19 +106,27 @@ func TestAClustersOnlyMemberSaysHowToEndItsWaitAfterARestart(t *testing.T) {
 	dial(t, c.serving().client, nil).expect("key", "0")
 }
 
-func TestAClustersOnlyMemberServesUnaidedAfterARestart(t *testing.T) {
+func TestAClustersOnlyMemberServesUnaidedAfterAReboot(t *testing.T) {
 	t.Parallel()
 	if knownbug.MayFail(t, "bug-join-nodes-gone.md", `the only member waits for an operator`) {
 		return
 	}
+	restartOnlyMember(t, labtest.RunDir(t), labtest.RunDir(t))
+}
+
+// restartOnlyMember is given the node's --run-dir before the restart, and after it.
+func restartOnlyMember(t *testing.T, before, after string) {
 	f, a, b, c := foundFleet(t)
+	flags := []string{"--listen-peer", f.peers["c"], "--join", f.peers["a"] + "," + f.peers["b"], "--run-dir"}
+	c.end(syscall.SIGTERM)
+	c = startMember(t, f.dir, "c", append(flags, before)...)
 	retire(t, c, "a", "b", "c")
 	retire(t, c, "b", "c")
 	a.wait()
 	b.wait()
 
 	c.end(syscall.SIGTERM)
-	c = startNode(t, f.dir, "c", "--listen-peer", f.peers["c"], "--join", f.peers["a"]+","+f.peers["b"])
+	c = startNode(t, f.dir, "c", append(flags, after)...)
 	for began := time.Now(); !strings.Contains(c.log(), "msg=started"); time.Sleep(50 * time.Millisecond) {
 		if time.Since(began) > 10*time.Second {
 			c.logs("waiting to hear whether this disk is old")

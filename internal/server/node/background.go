@@ -66,6 +66,7 @@ func (l *incarnation) saveMemberships(running *loop.Loop) {
 				running.Halt(diskError(l.Data, err))
 				return
 			}
+			l.noteShared(saved, r)
 			saved = r
 			l.saved.Store(r)
 		}

@@ -140,6 +140,7 @@ func (l *incarnation) awaitKnock(ctx context.Context) []string {
 // catchUp asks addresses that the saved membership does not know for a newer view. A node whose membership
 // has no other member would start without any peer's rollback check, so it waits until each has answered.
 // That holds even of removed members' addresses: the cluster may have grown again since this disk was copied.
+// A warm restart shows that the disk is not old.
 func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addresses []string) (*membership.View, error) {
 	alone := len(registry.Addresses(saved, l.self)) == 0
 	left := slices.Concat(l.origin().Left, l.origin().Leaving)
@@ -147,8 +148,12 @@ func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addre
 	defer l.waitsAlone.Store(false)
 	defer l.heldUp.Store(nil)
 	for round := 0; ctx.Err() == nil; round++ {
+		asked := addresses
+		if k := l.recentKnock(); alone && k != nil && k.Cluster == l.clusterID() && !slices.Contains(asked, k.Peer.Peer) {
+			asked = append(slices.Clone(asked), k.Peer.Peer)
+		}
 		asking, cancel := context.WithTimeout(ctx, inquiryTimeout)
-		inquiry := l.caller(aboutMembership).Inquire(asking, l.cluster.Load(), addresses, left...)
+		inquiry := l.caller(aboutMembership).Inquire(asking, l.cluster.Load(), asked, left...)
 		cancel()
 		switch {
 		case inquiry.Membership != nil && inquiry.Membership.Supersedes(saved):
@@ -158,21 +163,39 @@ func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addre
 		case inquiry.Foreign != "":
 			return nil, fmt.Errorf("%s belongs to cluster %s, and the node at %s to another; correct --join, "+
 				"or give an empty --data", l.Data, clusterName(l.cluster.Load()), inquiry.Foreign)
-		case inquiry.Silent == "" || !alone:
+		case !alone:
+			return saved, nil
+		}
+		doubt := l.doubtAlone(ctx, saved, inquiry.Silent, asked)
+		switch {
+		case doubt == "" || round == 0 && l.restartsWarm():
 			return saved, nil
 		case l.mayStartAlone.Load():
 			l.Logger.Warn("starting alone, on an operator's word that this disk is not old")
 			return saved, nil
 		case round == 0:
-			l.Logger.Warn("waiting to hear whether this disk is old", "from", inquiry.Silent, "hint", aloneAdvice)
+			l.Logger.Warn("waiting to hear whether this disk is old", "because", doubt, "hint", aloneAdvice)
 		}
-		l.heldUp.Store(new(fmt.Sprintf("its disk knows of no other member, but may be an old copy, and %s of --join "+
-			"does not answer; %s", inquiry.Silent, aloneAdvice)))
+		l.heldUp.Store(new(fmt.Sprintf("its disk knows of no other member, but may be an old copy, and %s; %s", doubt, aloneAdvice)))
 		l.waitsAlone.Store(true)
 		addresses = l.newcomer.Others(ctx, l.caller(aboutFounding), addresses)
 		time.Sleep(inquiryPause)
 	}
 	return nil, ctx.Err()
+}
+
+// doubtAlone returns why a disk that knows of no other member may be from before its cluster grew, or nothing.
+func (l *incarnation) doubtAlone(ctx context.Context, saved *membership.View, silent string, addresses []string) string {
+	if l.note.Cluster == l.clusterID() && l.note.Shared > int64(saved.Revision) {
+		return "its --state-dir says that others have joined since, so check that the right volume is mounted"
+	}
+	if silent != "" {
+		return silent + " of --join does not answer"
+	}
+	if empty := l.newcomer.Unmounted(ctx, l.caller(aboutFounding), l.clusterID(), addresses); empty != "" {
+		return empty + " of --join has been a member and is now empty, so check that both volumes are mounted"
+	}
+	return ""
 }
 
 const aloneAdvice = "if this is the cluster's only node, and its disk is not old, run `shapeshift recover --yes` on it"

@@ -83,6 +83,20 @@ func (l *incarnation) writeNote(origin membership.Origin) error {
 	return nil
 }
 
+// noteShared has the note follow a membership that has been saved, after the one that was saved last, if any.
+func (l *incarnation) noteShared(last, saved *membership.View) {
+	l.updating.Lock()
+	defer l.updating.Unlock()
+	shared := min(l.note.Shared, int64(saved.Revision))
+	if hasPeers(saved) && (last == nil || !hasPeers(last)) {
+		shared = int64(saved.Revision)
+	}
+	if l.noteFile != nil && shared != l.note.Shared {
+		l.note.Shared = shared
+		l.rewriteNote()
+	}
+}
+
 // noteRival lets the next start be on a disk of another cluster, which has the better claim to this node.
 func (l *incarnation) noteRival(cluster uint64) {
 	l.updating.Lock()
@@ -91,6 +105,10 @@ func (l *incarnation) noteRival(cluster uint64) {
 		return
 	}
 	l.note.Rival = cluster
+	l.rewriteNote()
+}
+
+func (l *incarnation) rewriteNote() {
 	if err := l.noteFile.Write(l.note); err != nil {
 		l.Logger.Warn("cannot write the note in --state-dir", "err", err)
 	}

@@ -201,6 +201,19 @@ func (n *Newcomer) AllEmpty(ctx context.Context, call Caller, addresses, retired
 	})
 }
 
+// Unmounted returns the address of a node that has been in a cluster and is now empty, or that does not answer, if any.
+func (n *Newcomer) Unmounted(ctx context.Context, call Caller, cluster uint64, addresses []string) string {
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	answers := call.greet(ctx, greeting{Nonce: n.nonce}, addresses)
+	for _, address := range addresses {
+		if a, answered := answers[address]; !answered || a.Cluster == 0 && a.Noted == cluster {
+			return address
+		}
+	}
+	return ""
+}
+
 // Empty lists the nodes that have told a founder that they have no cluster.
 type Empty struct {
 	Named   []membership.Member // those that its --join leads to

@@ -22,6 +22,9 @@ type Note struct {
 	Left    []uint64 `json:"left,omitempty"` // as in its membership.Origin
 	// Rival is a cluster that has shown a better claim to the node. Its disk may be put back.
 	Rival uint64 `json:"rival,string,omitempty"`
+	// Shared is the revision of a membership with other members, which the directory has saved. One that is alone in an
+	// earlier membership is an old copy.
+	Shared int64 `json:"shared,string,omitempty"`
 }
 
 // A NoteFile is where the Note of one data directory is kept.
