@@ -9,6 +9,7 @@ var scripts = map[string]string{
 	"lock-writes-too-late":    "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
 	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
 	"ttl-trusts-the-unsound":  "TestNoLeaseEndsBeforeItsIndexIsRepaired",
+	"ttl-ignores-turns":       "TestPutsOfAllowedKeysStarveNoRestrictedUser",
 	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
@@ -17,6 +18,7 @@ var scripts = map[string]string{
 	"restore-guard-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
 
 	"replica-in-barred-site":  "TestWideningAPolicyCopiesNoKeyThatAnotherConfines",
+	"barred-keys-in-log":      "TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit",
 	"erased-despite-a-visit":  "TestKeysThatCameAndWentNoLongerCountAsErased",
 	"restore-step-unfenced":   "TestNoLateStepOfARestoreChangesANote",
 	"restore-overwrites":      "TestAnInterruptedRestoreResumesAndOverwritesNoClient",
@@ -114,6 +116,7 @@ var scripts = map[string]string{
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
 	"lock-writes-too-late":    "./internal/server/etcdapi",
+	"ttl-ignores-turns":       "./internal/server/etcdapi",
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
 	"lock-leaves-the-first":   "./internal/server/etcdapi",
 	"ttl-trusts-the-unsound":  "./internal/protocol/ttl",
@@ -311,6 +314,11 @@ var bugs = []bug{
 		"ttl-trusts-the-unsound", "protocol/ttl/repair.go",
 		"case p.partial && listed:",
 		"case !p.partial && listed:",
+	},
+	{
+		"ttl-ignores-turns", "protocol/ttl/turn.go",
+		"unchangedSince(turnRow(id), mine.Began)",
+		"unchangedSince(turnRow(-id), mine.Began)",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
@@ -1175,6 +1183,11 @@ var bugs = []bug{
 		"replica-in-barred-site", "base/plan/next.go",
 		"c.Alive && !c.Barred && ",
 		"c.Alive && ",
+	},
+	{
+		"barred-keys-in-log", "protocol/replica/flow/sites.go",
+		"if f.barredFrom(entries) {",
+		"if f.barredFrom(nil) {",
 	},
 	{
 		"erased-despite-a-visit", "storage/mvcc/store.go",
