@@ -8,15 +8,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Site C has ten nodes with 15 replicas each, on disks that are 55% used and have room for five more. One is lost.
 // The other nine have room for its replicas about three times over.
 func TestRebuildingALostNodesReplicasFillsNoDiskWhileOthersHaveRoom(t *testing.T) {
-	if knownbug.Fails(t, "bug-repairs-fill-disks.md", `the repair has filled the disk`) {
-		return
-	}
+	t.Parallel()
 	const first, nodes, each, replicaBytes, diskBytes = 3, 10, 15, 300 << 20, 8200 << 20
 	s := newScript(t, 1, 1, nodes)
 	s.move(0, 1, 2, first)

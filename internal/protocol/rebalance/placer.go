@@ -159,8 +159,13 @@ func (p *Placer) Group(rule policy.Policy) place.Group {
 		ID: p.replica.Group(), Policy: rule, Plan: p.replica.Plan(), Leader: p.view.Self, Moves: p.moves,
 		Stalled:   p.awaiting != 0 && p.view.Clock.Since(p.awaiting) > votersTimeout,
 		Crowded:   p.crowded(),
+		Burdens:   p.burdens,
 		Condition: func(node plan.NodeID) place.Condition { return p.view.Condition(p.replica, node) },
 	}
+}
+
+func (p *Placer) burdens(node plan.NodeID) bool {
+	return p.replica.Usage().TotalBytes > smallGroup || p.view.ShortOfRoom(node)
 }
 
 // Arrange returns the layout that carries out a choice and the moves under way. It gives the spared sites no roles

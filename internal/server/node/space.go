@@ -16,6 +16,9 @@ const minDiskMiB = 64
 // maxSegments is how many files the log keeps, its spares included.
 const maxSegments = 4
 
+// maxBallast is the most room that a node holds back for its next start.
+const maxBallast = 128 << 20
+
 // diskBytes returns the size of the node's disk, or its quota if that is less. Zero means that it has no
 // quota, and the system does not say.
 func (l *incarnation) diskBytes() int64 { return l.spaceWith(0).Total }
@@ -44,7 +47,7 @@ func (l *incarnation) spaceWith(used int64) host.Space {
 	quota := host.Space{Total: int64(l.MaxDiskMiB) << 20}
 	quota.Free = quota.Total - used
 	usage, err := l.dir.FS().GetDiskUsage(l.Data)
-	disk := host.Space{Total: int64(usage.TotalBytes), Free: int64(usage.AvailBytes)}
+	disk := host.Space{Total: int64(usage.TotalBytes), Free: int64(usage.AvailBytes) + l.dir.Ballast()}
 	switch {
 	case err != nil || disk.Total == 0:
 		return quota
@@ -61,7 +64,20 @@ func (l *incarnation) gaugeDisk(running *loop.Loop) {
 	}
 }
 
+// holdBallast sets a part of the reserve aside, once the disk could soon fill, unless the node needs its reserve now.
+func (l *incarnation) holdBallast() {
+	usage, err := l.dir.FS().GetDiskUsage(l.Data)
+	disk := host.Space{Total: int64(usage.TotalBytes), Free: int64(usage.AvailBytes)}
+	if err != nil || disk.Free <= disk.Reserve() || disk.Free > 4*disk.Reserve() {
+		return
+	}
+	if err := l.dir.HoldBallast(min(disk.Reserve()/4, maxBallast)); err != nil {
+		l.Logger.Warn("cannot hold room back, so this node may not start again if its disk fills", "err", err)
+	}
+}
+
 func (l *incarnation) reportSpace(running *loop.Loop) {
+	l.holdBallast()
 	space, behind := l.space(), l.store.Behind()
 	// The only error is that the loop has stopped.
 	_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {

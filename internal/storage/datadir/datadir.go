@@ -5,6 +5,7 @@
 //	next/       a new current/ being made
 //	previous/   the current/ of the ID before, kept for an operator
 //	evidence/   the contents of replicas whose checksums differed, likewise
+//	ballast     room for the next start, on a disk that may fill
 //
 // An identity and its files come and go together, by renaming a directory, so no crash can pair an
 // ID with another ID's log. A current/ with a part missing is therefore never a half-made one: it
@@ -23,6 +24,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,6 +53,9 @@ type Dir struct {
 	locked fs.FileInfo // of the lock's file
 
 	raising sync.Mutex // held by RaiseFloor
+
+	ballast      atomic.Int64
+	ballastTried atomic.Bool
 }
 
 // Paths says where a node's log and store are.
@@ -82,7 +87,7 @@ func Open(path string) (*Dir, error) {
 		return nil, fmt.Errorf("%s is in use by another node; stop that one, or give another --data", path)
 	}
 	if d.locked, err = d.files.stat(d.at(lockName)); err == nil {
-		err = d.recover()
+		err = errors.Join(d.files.RemoveAll(d.at(ballastName)), d.recover())
 	}
 	if err == nil {
 		err = d.holdCurrent()

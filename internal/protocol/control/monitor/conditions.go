@@ -135,6 +135,11 @@ func (v *View) Condition(leader Leader, node plan.NodeID) place.Condition {
 	return place.Behind
 }
 
+// ShortOfRoom reports whether a node has less than liveness.Plenty on its disk.
+func (v *View) ShortOfRoom(node plan.NodeID) bool {
+	return v.peers.Disk(node).RoomForCopies() < liveness.Plenty
+}
+
 // NoteLags measures how long a group's entries take to reach each site but the excepted ones. A learner that has
 // fallen behind gets only what other traffic leaves, so its lag says nothing of what a reader's would be.
 func (m *Monitor) NoteLags(leader Leader, except model.Sites) {

@@ -13,6 +13,10 @@ import (
 // minReplicas is how many replicas a group has, if there are that many nodes.
 const minReplicas = 3
 
+// maxHeirs is how many nodes share the large replicas of one that is lost. Two would each gain half as much again, all at
+// once. The whole row would make every node a peer of every other.
+const maxHeirs = 8
+
 // Every node's membership lease depends on the system group, so it has more voters than the others: systemVotesPerSite in
 // each site if all have that many nodes, and likewise systemVotesAlone in a cluster of one site.
 const systemVotesPerSite, systemVotesAlone = 3, 5
@@ -39,6 +43,8 @@ type Group struct {
 	Condition func(plan.NodeID) Condition
 	Crowded   plan.Nodes // those to which its leader has so many moves under way that it begins none which can wait
 	Lean      plan.Nodes // those that must be sent much history if they are to vote
+	// Burdens, if set, reports whether a node could not safely be given many such groups at once.
+	Burdens func(plan.NodeID) bool
 }
 
 // Bounds returns what the group has to choose from. Backlogged sites answer, but cannot keep up.
@@ -202,7 +208,7 @@ func (a *arrangement) fillSite(site, wanted int) {
 	}
 	staying = staying[:min(len(staying), wanted)]
 	for len(staying) < wanted {
-		node := a.pickNode(site, slices.Concat(staying, leaving))
+		node := a.pickNode(site, slices.Concat(staying, leaving), a.replaces(site))
 		if i := slices.IndexFunc(leaving, a.canWait); i >= 0 && a.group.Crowded.Has(node) {
 			staying = append(staying, leaving[i])
 			leaving = slices.Delete(leaving, i, i+1)
@@ -276,19 +282,35 @@ func (a *arrangement) byMerit(x, y plan.NodeID) int {
 
 // pickNode returns the node nearest to the group's place in a site's row that may take a replica, or zero.
 // The group's number picks the side, so that a lost node's replicas go to both its neighbours.
-func (a *arrangement) pickNode(site int, taken []plan.NodeID) plan.NodeID {
-	row := a.rows[site]
+// If a replacement would be a burden there, it picks among the nearest maxHeirs instead.
+func (a *arrangement) pickNode(site int, taken []plan.NodeID, replacement bool) plan.NodeID {
+	row, number := a.rows[site], mix64(uint64(a.group.ID))
 	place := a.opposite(a.anchor(a.group.Plan.Goal.Replicas), site, a.group.ID)
-	side := 1 - 2*int(mix64(uint64(a.group.ID))>>40&1)
-	for distance := range len(row)/2 + 1 {
+	side := 1 - 2*int(number>>40&1)
+	var nearest []plan.NodeID
+	for distance := 0; distance <= len(row)/2 && len(nearest) < maxHeirs; distance++ {
 		for _, rank := range []int{place + side*distance, place - side*distance} {
 			node := row[(rank+len(row))%len(row)]
-			if !slices.Contains(taken, node) && a.group.Condition(node) < Down {
+			if slices.Contains(taken, node) || slices.Contains(nearest, node) || a.group.Condition(node) >= Down {
+				continue
+			}
+			if len(nearest) == 0 && !(replacement && a.group.Burdens != nil && a.group.Burdens(node)) {
 				return node
 			}
+			nearest = append(nearest, node)
 		}
 	}
-	return 0
+	if len(nearest) == 0 {
+		return 0
+	}
+	return nearest[(number>>8)%uint64(len(nearest))]
+}
+
+// replaces reports whether the group has a replica in a site that is to go, along with all the others of its node.
+func (a *arrangement) replaces(site int) bool {
+	return slices.ContainsFunc(a.group.Plan.Replicas, func(node plan.NodeID) bool {
+		return a.Site(node) == site && (!a.Active(node) || a.group.Condition(node) == Lost)
+	})
 }
 
 func (a *arrangement) leader() plan.NodeID {

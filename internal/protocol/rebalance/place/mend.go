@@ -70,5 +70,5 @@ func (a *arrangement) heir(lost plan.NodeID, voters plan.Nodes) plan.NodeID {
 			return node
 		}
 	}
-	return a.pickNode(site, voters)
+	return a.pickNode(site, voters, true)
 }
