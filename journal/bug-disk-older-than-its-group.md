@@ -1,6 +1,6 @@
 # A disk from before its node joined a group gave wrong answers
 
-**Fixed,** but for [one chain of faults](#what-is-left). [An earlier entry](bug-forgotten-ceiling.md) had suspected it, and a model that listed the known bugs asked for a script. It has been shown only in the simulation.
+**Fixed,** and so are [two longer chains of faults](#with-a-warm-restart). [An earlier entry](bug-forgotten-ceiling.md) had suspected it, and a model that listed the known bugs asked for a script. It has been shown only in the simulation.
 
 **How it showed.** Of eleven nodes, three share a group and have no other peer in common. One returns with a copy of its disk from before it joined that group, and nobody notices.
 
@@ -32,7 +32,20 @@ A node now notes those boots for as long as it runs, so groups that it joins lat
 **Cost.** A revocation is longer by its sender's peers and up to four boots. An older release ignores the new field, and its own word is believed as before.
 A lease takes another pass over the replicas to compute. It can lapse for a heartbeat and a round trip when a replica is added, or one refuses it, and reads then ask a majority.
 
-## What is left
+## With a warm restart
 
-By reading only: the assurance that a [warm restart](warm-restarts.md) takes over from the last boot does not name peers. So the guess from the clock is still all that a node has if it boots from such a disk,
-gets the group by a snapshot, and restarts warm, all while one leader is still waiting for its bound. Likewise a copy of such a disk on another machine grants without doubt.
+A [warm restart](warm-restarts.md) takes over the last boot's assurance about its ceilings, which names no peers. Two chains were suspected from reading, and both have now been scripted.
+
+- **A copy of such a disk runs on another machine.** It is soon free of doubt, so the leader used its grants, though it never counted in the group. The first machine resumed, and a write landed 19 s below a closed revision.
+- **A node boots from such a disk,** gets the group by a snapshot, and restarts warm while a leader is waiting for its bound. That leader stamped on a guess. The steps took longer than the guess was short, so no write landed too low in the script.
+
+Two rules end them, and `spec/assured.pml` checks those.
+
+1. A leader uses a boot's grants only once that boot's replica counts, and has answered it in this term. That used to hold only of boots in doubt. After a voter restarts, its leader sends an empty append to get that answer.
+2. A replica first records that it counts once its node is sure of the last closer. By the first rule, no later one can use a forgotten grant.
+
+Naming peers in the assurance was dropped on paper. It leaves the first chain open, and a group would wait for a dead leader that had joined while the node was down.
+
+`sim.TestACopyOlderThanItsGroupLetsNoWriteInBelowARead` and `TestAWarmRestartEndsNoDoubtAboutAForgottenCeiling` failed before. The planted bugs are `ceiling-from-a-copy` and `record-while-unsure`.
+
+A restart costs one more exchange in each group in which the node votes, and no longer an entry beside a dead voter. A leader looks through a few nonces for each acknowledgement. A leader of the last release does not keep the first rule.

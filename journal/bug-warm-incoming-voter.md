@@ -1,7 +1,7 @@
 # A warm restart waited if the node was being made a voter
 
-**Fixed in part.** One of three voters was lost, and the process of another restarted as it was being given its vote. The group was down until the first was back, or `recover --lost` gave it up. No answer was wrong.
-A replica now resumes across one change of voters that it has missed, but not across two.
+**Fixed.** One of three voters was lost, and the process of another restarted as it was being given its vote. The group was down until the first was back, or `recover --lost` gave it up. No answer was wrong.
+A replica now resumes across one change of voters that it has missed, and [the system group vouches](vouching.md) for it across more.
 
 A run of the faults kit's `mayhem`, seed 5170931, left three groups down in a joint configuration, after one wipe and only warm restarts. Its logs do not show the replicas' records, so the cause is from a script with the same outcome.
 
@@ -34,8 +34,7 @@ Its first form caught neither, since it cut only the copy's links to the old vot
 A second model moved a disk back and forth after one to three random changes of voters, some cut short, amid splits and merges. All 700 seeds held, and reports of one generation always named the same voters.
 In 300 of them, half the nodes kept the earlier rule. The new rule resumed 109 replicas in all, and the script caught `resume-by-old-voters`. It was not kept.
 
-## What is left
+## Two changes
 
-After two changes, no report names the voters in between. `sim.TestAWarmRestartAfterTwoChangesOfVotersServesBesideADeadOne` is marked. Plans would have to keep the voters of earlier generations, which is a new field.
-
-By reading, one change is also too many if most of the old voters are dead or have given up their replicas, since a node without a replica is no witness.
+After two changes, no report names the voters in between. One is also too many if most of the old voters have given up their replicas. [Vouching](vouching.md) needs no report from the group at all.
+`sim.TestAWarmRestartAfterTwoChangesOfVotersServesBesideADeadOne` failed before it.

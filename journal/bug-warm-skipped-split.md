@@ -1,6 +1,6 @@
 # A warm restart does not cover a split that a snapshot skips
 
-**Open.** It costs availability only, and no more than every restart did before [warm restarts](warm-restarts.md).
+**Fixed** by the last option below: [the system group vouches for the restart](vouching.md). The rest of this page is from before that.
 
 One of three voters is dead. Another was down while the group split, restarts warm, and catches up by a snapshot of the left half. That half serves. The right half stays down until the dead voter returns, or `recover --lost` gives it up.
 Seed 77100139 of `TestWarmRestartsBesideDeadVoters` showed it, one of 400. `sim.TestAWarmRestartBesideADeadVoterServesBothHalvesOfASkippedSplit` scripts it.

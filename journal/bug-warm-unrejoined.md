@@ -1,6 +1,6 @@
 # One group that a node has not rejoined can stop others at its next restart
 
-**Fixed in part.** It costs availability only.
+**Fixed.** It cost availability only.
 
 A node restarts warm, and rejoins all its groups but one. It then restarts again, beside a dead voter. A group that it had rejoined, and in which it had counted for ten seconds, stays down until that voter returns or `recover --lost` gives it up.
 It was found in a search for the cause of [an audit's failure](twelfth-audit.md#a-wipe-and-a-warm-restart-stopped-two-groups), which it may or may not explain.
@@ -17,4 +17,4 @@ Both waits guard against a disk that was left behind by a move.
 **The second now ends early** once the node has heard from all its peers. It then knows for itself all that it had inherited, so there is nothing left to drop from its disk (`saveMemo`). That costs nothing.
 The script's case of two changes of voters failed before, and has lost its mark. While any peer stays away, the wait is as it was.
 
-**The first is open,** and its case is still marked. A rebooted voter could learn the lineage for one group, from a replica that has resumed there. Reports do not say that yet.
+**Both now end** as soon as [the system group vouches for the boot](vouching.md), whatever its replicas are waiting for.

@@ -33,9 +33,9 @@ Three more designs would also have covered some reboots beside a dead voter. Non
 | Learners, or flexible quorums, as evidence. | A node is evidence only if writes wait for it. A third site adds 15 to 75 ms to each write under `owner`. |
 
 `replica/rollback/warm.go` has the rule, and `spec/warm.pml` checks it: 100,351 states for three voters, 1.3 million for a change of voters, and 3.3 million for two moved disks among five.
-The last two take copies only at the start, and the last fixes the order of the reports. With fewer restrictions they passed 13 to 44 million states without finishing, so two moves *amid* a change of voters rest on reasoning and on seeds.
+The last two take copies only at the start, and the last fixes the order of the reports. With fewer restrictions they passed 13 to 44 million states without finishing, so two moves *amid* a change of voters are left to the coarser `spec/vouch.pml`.
 
-**Ceilings** needed a rule of their own, which is not in the model. A warm boot must be as sure of its grants as the last was, or a leader's restart beside a dead voter stops the group. But a copy could
+**Ceilings** needed a rule of their own, which [has since been tightened](bug-disk-older-than-its-group.md#with-a-warm-restart) and modelled. A warm boot must be as sure of its grants as the last was, or a leader's restart beside a dead voter stops the group. But a copy could
 grant ceilings without passing any check. So a leader now uses a doubtful boot's grants only once that has acknowledged an entry in the group. `TestAMovedDiskLetsNoWriteInBelowARead` fails without that.
 
 ## Wrong guesses
@@ -75,11 +75,20 @@ In the simulation, with 40 ms between sites, a put succeeds within 2 s of a warm
 ## What remains
 
 - **A reboot beside a dead voter** still waits, and so does a power cut that costs one of three voters its disk (P10, P17, P35). The survivors cannot tell that from an old disk. `sim.TestAGroupServesUnaidedWhenAVoterRebootsBesideADeadOne` is marked.
-- So does a warm restart in a group that [changed its voters twice](bug-warm-incoming-voter.md) while the node was down, and has lost another since. Or that split off, [if a snapshot skips the split](bug-warm-skipped-split.md).
-- **A cluster's only member** waits at each restart (P18). Nobody is left who could know of a copy.
+- Groups that split or changed their voters meanwhile are now covered by [vouching](vouching.md), unless [a needed voter of the system group is new](bug-warm-strangers.md).
+- **A cluster's only member** [waits after a reboot](bug-join-nodes-gone.md) (P18).
 - If copies of a *majority* have run, the first machines vouch for each other. So does one first machine with a voter of the system group [whose word `recover` waived](bug-waived-copy.md) for the copy. Each looks exactly like a kill of all beside a dead node.
   Before, both waited. [The promises](../docs/promises.md#warm-restarts) exclude them.
-- Like [the doubt about ceilings](bug-forgotten-ceiling.md) itself, the new rule takes a copy's peers to include the voters of each group in which it grants.
+
+### Why a reboot must wait
+
+The voters are A, B and C, and C is cut off for a moment. In one run A dies, and B reboots. In another, A and B first acknowledge a write, and B then comes back with a copy of its disk from just before.
+B and C have the same disks, memories and messages in both. To serve in the first is to lose the write in the second, with one old disk of three, which the promises rule out.
+
+It does not help that A has long been silent, or that C leads. B may have elected A, and acknowledged that write, in the time that looked like its reboot.
+Only a commit that takes A's vote away closes that, and the first of the three designs above shows its price.
+
+If B is in the system group, [other groups stop too](membership-lease.md#what-it-costs). There the forgotten write may be a fence. So B and C cannot even grant leases: they might be serving nodes that a recovery has given up.
 
 ## Size
 

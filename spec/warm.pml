@@ -28,7 +28,7 @@ mtype = {
 }
 
 /* The record of such a warm witness must be of no earlier generation. That is for two moves amid a change of voters,
- * which is beyond these bounds, so no run shows that it is needed. */
+ * which is beyond these bounds. vouch.pml shows that it is needed. */
 
 /* Bounds: NODES (at most 5), BOOTS in all, and PLANS: the number of the last. The first MOVED nodes (1 or 2) have two machines,
  * and the first RESTARTED ones restart. V0, V1 and V2 are the voters of each generation.

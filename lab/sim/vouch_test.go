@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Each seed restarts one process again and again, while the groups split, merge and change their voters, and other machines
@@ -111,4 +112,41 @@ func TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind(t *testing.T) {
 			s.expectAnswer(5)
 		})
 	}
+}
+
+// Node 2's process is down while node 4 is replaced by node 3, and then stopped.
+func TestAWarmRestartServesBesideADeadVoterThoughTheOtherIsNew(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-warm-strangers.md", `the keys waited for the dead voter`) {
+		return
+	}
+	s := newScript(t, 4)
+	s.systemOn(1, 2, 4)
+	s.quorum(1, 2, 3)
+	s.kill(s.byID[2])
+	voters := plan.Nodes{1, 2, 3}
+	s.aim(keys.System.Start, plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: voters, Voters: voters})
+	s.sleep(10 * time.Second)
+	s.crash(s.byID[4])
+	s.crash(s.byID[1])
+	s.bootAll(2)
+	s.expectServiceWithoutNode1()
+}
+
+// Node 2's process is down while node 3 reboots, and passes its checks.
+func TestAWarmRestartServesBesideDeadVotersThoughAnotherHasRebooted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-warm-strangers.md", `the keys waited for the dead voter`) {
+		return
+	}
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.quorum(3, 1, 2, 4, 5)
+	s.kill(s.byID[2])
+	s.crash(s.byID[3])
+	s.bootAll(3)
+	s.sleep(10 * time.Second)
+	s.crash(s.byID[5])
+	s.kill(s.byID[1])
+	s.bootAll(2)
+	s.expectServiceWithoutNode1()
 }
