@@ -11,6 +11,9 @@ The controller judges a group by its first key's policy, and did nothing for one
 
 **The fix.** Such a group is still split where its policies change (`control/resize.go`). Each part then follows its own.
 
+**Two more, from the next 800 seeds.** On 5200511, a second run of `recover` no longer said that a prefix took no write. It judged each rebuilt span by one replica, and the group had split.
+It now looks at them all. On 5200161 the test counted a survivor that was being drained. No policy counts one, and `recover` had said that the prefix would wait.
+
 **Cost.** `recover` reports on whole groups. So it may list such a prefix among the keys that take no write, though it soon does.
 
-**Test.** `sim.TestARecoveredPrefixDoesNotWaitForTheLostSitesOfItsNeighbour`.
+**Tests.** `sim.TestARecoveredPrefixDoesNotWaitForTheLostSitesOfItsNeighbour` and `sim.TestASecondRecoveryStillNamesTheKeysThatTakeNoWrite`.

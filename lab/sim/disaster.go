@@ -304,7 +304,7 @@ func (n *nemesis) serveFromSurvivors() {
 
 // heldByPolicy reports whether a key's sites have fewer survivors than its policy asks for, and than it could have without
 // that list, and the last recovery has said that it takes no write. The policy is the newest that any survivor has. A
-// change that reached none of them was lost in the disaster.
+// change that reached none of them was lost in the disaster. A node that is being drained counts for no policy.
 func (n *nemesis) heldByPolicy(key int) bool {
 	known := n.survivors()[0].disk.members
 	for _, m := range n.survivors() {
@@ -313,9 +313,12 @@ func (n *nemesis) heldByPolicy(key int) bool {
 	p, census := known.Policies.For(keyName(key)), make(map[plan.Site]int)
 	var all, permitted plan.Nodes
 	for _, m := range n.survivors() {
-		site := n.members.SiteOf(m.disk.id)
-		census[site]++
-		if all = all.With(m.disk.id); p.Permits(site) {
+		member, _ := known.Member(m.disk.id)
+		if member.Standing != membership.Active {
+			continue
+		}
+		census[member.Site]++
+		if all = all.With(m.disk.id); p.Permits(member.Site) {
 			permitted = permitted.With(m.disk.id)
 		}
 	}

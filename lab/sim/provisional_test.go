@@ -177,10 +177,9 @@ func TestARecoveredGroupAcknowledgesNoWriteThatItsSitesCannotKeep(t *testing.T) 
 	}
 }
 
-// The inner policy is set just before the disaster, so its keys have no group of their own yet.
-func TestARecoveredPrefixDoesNotWaitForTheLostSitesOfItsNeighbour(t *testing.T) {
-	t.Parallel()
-	s := governed(t, policy.Policy{Sites: []plan.Site{"E", "F", "G"}}, 1, 1, 1, 1, 1, 1, 1)
+// loseSitesOfEveryKey destroys the three sites of seven to which all keys are confined.
+func loseSitesOfEveryKey(t *testing.T) (s *script, recoverNow func()) {
+	s = governed(t, policy.Policy{Sites: []plan.Site{"E", "F", "G"}}, 1, 1, 1, 1, 1, 1, 1)
 	s.expectVoters(0, 5, 6, 7)
 	s.expect(time.Minute, s.settled)
 	s.loss = newLoss(s.clients)
@@ -188,14 +187,37 @@ func TestARecoveredPrefixDoesNotWaitForTheLostSitesOfItsNeighbour(t *testing.T) 
 		s.crash(s.byID[id])
 		s.byID[id].disk.lost = true
 	}
+	return s, func() {
+		options := s.givingUp()
+		options.AllowEmpty = true
+		newNemesis(s.operator, s.clients).recoverAsOperators(options, 1)
+		s.sleep(10 * time.Second)
+	}
+}
+
+// The inner policy is as new as the disaster, so its keys have no group of their own yet.
+func TestARecoveredPrefixDoesNotWaitForTheLostSitesOfItsNeighbour(t *testing.T) {
+	t.Parallel()
+	s, recoverNow := loseSitesOfEveryKey(t)
 	s.govern(policy.Policy{Prefix: keys.Bare(keyName(1)), Sites: []plan.Site{"A", "B", "C"}})
-	options := s.givingUp()
-	options.AllowEmpty = true
-	newNemesis(s.operator, s.clients).recoverAsOperators(options, 1)
-	s.sleep(10 * time.Second)
+	recoverNow()
 	s.put(1, 1, bound)
 	s.expectVoters(1, 1, 2, 3)
 	if s.acknowledged(1) {
 		t.Error("a key whose sites are lost has taken a write")
+	}
+}
+
+// The rebuilt group has split since, and its first part takes writes.
+func TestASecondRecoveryStillNamesTheKeysThatTakeNoWrite(t *testing.T) {
+	t.Parallel()
+	s, recoverNow := loseSitesOfEveryKey(t)
+	s.govern(policy.Policy{Prefix: keys.Bare(keyName(1)), Sites: []plan.Site{"E", "F", "G"}})
+	s.govern(policy.Policy{Sites: []plan.Site{"A", "B", "C"}})
+	recoverNow()
+	s.put(1, 0, bound)
+	recoverNow()
+	if spans := s.loss.final.Spans; !spans[len(spans)-1].Confined {
+		t.Errorf("the report does not say that a prefix is held: %+v", spans)
 	}
 }

@@ -56,6 +56,7 @@ func (r *run) recall(d *decision) {
 		listed[rebuilding{s.Keys, s.Resumed}] = true
 	}
 	var caught []Transaction
+	confined := d.confined()
 	for _, replica := range d.replicas() {
 		for _, loss := range replica.Losses {
 			if loss.Expired(d.reading) || listed[rebuilding{loss.Span, loss.Resumed}] {
@@ -67,7 +68,7 @@ func (r *run) recall(d *decision) {
 				a = account{} // which says that any write may be lost
 			}
 			a.Keys, a.Resumed, a.Earlier = loss.Span, loss.Resumed, true
-			a.Confined = replica.Plans[0].Provisional && d.members.ShortOfSites(loss.Span, replica.Plans[0].Replicas)
+			a.Confined = confined.Overlaps(keys.Set{loss.Span})
 			r.Spans, caught = append(r.Spans, a.Span), append(caught, a.transactions...)
 		}
 	}
@@ -76,6 +77,18 @@ func (r *run) recall(d *decision) {
 	}
 	r.sortSpans()
 	r.list(caught)
+}
+
+// confined returns the keys that take no write for want of survivors in their sites. A group may have split since it was
+// rebuilt, so no one replica can say.
+func (d *decision) confined() keys.Set {
+	var spans []keys.Span
+	for _, replica := range d.replicas() {
+		if p := &replica.Plans[0]; p.Provisional && d.members.ShortOfSites(replica.Span, p.Replicas) {
+			spans = append(spans, replica.Span)
+		}
+	}
+	return keys.NewSet(spans...)
 }
 
 // Code implements codec.Value.
