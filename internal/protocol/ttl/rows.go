@@ -14,7 +14,8 @@
 //
 // Invariants, which spec/ttl.pml checks:
 //
-//   - A key whose record names a lease is in the span of one of that lease's index rows.
+//   - A key whose record names a lease is in the span of one of that lease's index rows. A recovery can break this, so
+//     no lease is finished until that has been repaired.
 //   - A lease is sealed for expiry only if its timer is unchanged since at least its TTL ago, by monotonic clocks.
 //
 // The functions block on their Store, and use no goroutine or clock of their own, so the simulation runs them too.
@@ -60,13 +61,13 @@ func (s *snapshot) Do(t *kv.Txn) (kv.Result, error) {
 
 // The tables. In the first two, a row's key goes on with its lease's position.
 var (
-	leaseTable = keys.Leases.Start + "l"
+	leaseTable = keys.LeaseTable
 	indexTable = keys.Leases.Start + "i"
 	agesRow    = keys.Point(keys.Leases.Start + "a")
 )
 
 // The last bytes of the keys of a lease's rows in leaseTable. The value of each is the TTL.
-const headerRow, gateRow, timerRow = 'h', 'g', 't'
+const headerRow, gateRow, timerRow = 'h', 'g', keys.LeaseTimer
 
 // A position is an ID multiplied by an odd number, which spreads consecutive IDs evenly over a table.
 type position uint64
