@@ -12,7 +12,25 @@
 
 **Test.** `etcdapi.TestAConnectionThatHasNoRoomStillRenewsItsLeases`, which failed before.
 
+## Renewals still waited behind the flood
+
+With 7,500 transactions open on one connection to a node of one core, keys were still lost. The connection's reader gave way after every 32 KiB, so the flood stayed in its client, in front of the renewals.
+Connections that have renewals now share 128 reads between pauses, and a renewal's answer passes those that wait. The tests are in `rpc/vital_test.go`.
+
+| three runs of each, on three cores with the clients | before | after |
+| --- | --- | --- |
+| that flood: the slowest renewal | 1.4, 3.9 and 2.1 s | 0.8, 1.0 and 1.3 s |
+| that flood: keys lost, of ten | 0, 2 and 0 | none |
+| the puts of 30 KiB, on three nodes: keys lost, of five | 0, 0 and 5 | 4, 0 and 0 |
+
+We first shrank the windows of a crowded connection's streams. Fresh streams of renewals still took 6 s. Go's client takes new settings in turn with its own requests, so they would come too late.
+
+## Leaders refused renewals
+
+In the last row even a client that only renewed lost its key. Renewals skipped admission at their coordinator, but not at their group's leader, which refused them like any write when its log was long.
+So did one nearly full disk of three, as a model testing disks found, where etcd goes on renewing. A leader now admits any write of timers alone: `sim.TestANearlyFullDiskRefusesGrantsButNoRenewal`.
+Their old versions take some of a full disk's reserve until the retention has passed.
+
 ## What is left
 
-A renewal still waits behind its own connection's other frames, in both directions. With that flood, its three nodes and its clients on five cores, one took up to 1.8 s, and no key was lost; the unfixed build lost one of four.
-On three crowded cores all four were lost even with the fix. Each is one run. How much of the wait is in the client's own transport was not established. A second connection for the renewals lost none.
+A client sends in order, so a renewal still waits for as long as the node takes to read what that client had queued before it.
