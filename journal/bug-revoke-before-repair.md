@@ -1,6 +1,6 @@
 # Just after a recovery, a revocation left a key
 
-**Fixed.** No lease is revoked or finished until the repair that follows a recovery has been through every key. `spec/repair.pml` has the rule.
+**Fixed,** unless the key's group is down. No lease is revoked or finished until the repair that follows a recovery has been through every key that it can read. `spec/repair.pml` has the rule.
 
 **Who found it.** A model testing the operators' tools.
 
@@ -12,19 +12,22 @@ A lease that had run out during the outage needed no client for that.
 **The fix.** The repair records each pass in a row, which whoever ends a lease reads first. Two things must not stop all expiry for long:
 
 - A key that cannot be repaired yet. The first pass only reads, and lists the leases that lack rows. Only those wait for the writes.
-- A group that has no replica, and is left down. `recover` records its keys, and the repair leaves them out.
+- A group that is down. Leases stop waiting as soon as the repair meets one, and it comes back to that group later.
 
 `LeaseRevoke`, and `LeaseTimeToLive` with keys, wait up to 7 s for the repair. They then fail with `no leader`, or say that a key is in doubt.
 
-**A recovery that fenced no new node started no repair,** since the repair went by the list of fenced nodes. A recovery now also stamps the membership before it rebuilds any group of keys.
+**A recovery that fenced no new node started no repair,** since the repair went by the list of fenced nodes. A recovery now also stamps the membership once its groups are back, which starts a fresh one.
 
 **What the fix broke.** A model testing it found four ways to stop all expiry, or all revocations. Each has a test.
 The first pass used to write every leased key's rows, so one group that took no writes held it up for ever, and 10,000 keys in doubt for over a minute.
-A store that had never had a lease waited for a repair that never runs. And an earlier release's recovery has not recorded what it left down, so after one the repair waits for no group that is down.
+A store that had never had a lease waited for a repair that never runs. And the repair waited for every group that `recover` had not recorded as left down, which no earlier release did.
 
 **What else was considered.** Scanning the store for each lease would need no wait, but thousands of leases lapse in an outage. `doubt accept` could restore the rows that it accepts, but not a group that was lost whole.
 A tombstone would stop the lease from coming back, but its key would still be read after the revocation.
 
-**Cost.** After a recovery no lease ends until one scan of the store is done, which needs every group that has a replica. In a store that has ever been recovered, ending a lease takes one more read, and revoking it three.
+**Cost.** After a recovery no lease ends until one scan of the store is done. In a store that has ever been recovered, ending a lease takes one more read, and revoking it three.
+
+**Still open.** If the repair meets a group that is down, leases end before it has read the rest. One that has lost the row of a key there can still leave that key for a minute.
+`TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown` is marked as failing. Waiting for that group was built, and undone: it stops every lock in the store from being freed.
 
 **Tests.** `TestARevocationJustAfterARecoveryLeavesNoKey`, which failed before, and the others in `ttl/repair_test.go`.

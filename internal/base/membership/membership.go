@@ -85,7 +85,7 @@ type View struct {
 	Fenced   plan.Nodes // those that a recovery has given up; all are Removed
 	Version  version.Cluster
 	Leases   bool        // a client has asked for a lease at some time, so nodes must watch for those that expire
-	Rebuilt  kv.Revision // when a recovery was last about to rebuild groups, after which leases need a repair
+	Rebuilt  kv.Revision // when a recovery last rebuilt groups, after which leases need a repair
 }
 
 // Active reports whether what a version adds may be sent and stored. A stale view can only say no too often.

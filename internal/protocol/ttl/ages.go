@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 )
 
 // A reaper that has just started must not give each lease its whole TTL again, or restarts could keep one for ever. Nor may
@@ -76,14 +75,14 @@ func loadMarks(n Node) (m marks, err error) {
 	return m.shifted(n.Now()), err
 }
 
-// save adds a mark for the present to these and the stored ones, and stores them all if that is wanted.
+// save adds a mark for the present to these and the stored ones, and stores them all if that is wanted and there are leases.
 func (m marks) save(n Node, wanted bool) marks {
 	stored, err := loadMarks(n)
 	if err != nil {
 		return m
 	}
 	if result, err := n.Do(acrossLeases()); err == nil {
-		stored = append(stored, mark{result.Revision, n.Now()})
+		stored, wanted = append(stored, mark{result.Revision, n.Now()}), wanted && !result.Succeeded
 	}
 	m = m.merged(stored, n.Now())
 	if relative := m.shifted(-n.Now()); wanted {
@@ -116,21 +115,17 @@ func (a *Ages) of(timer, present kv.Revision) time.Duration {
 	return min(age, now.Sub(m[next].by)+before+slack)
 }
 
-// untilNextSave has marks saved about once a second in the whole cluster, and more often after a start. Each node has its own
-// second, by the revision of its last mark, or nodes that started together would all save at once.
-func (m marks) untilNextSave(n Node, running time.Duration) time.Duration {
-	var round, own time.Duration
-	for _, member := range n.Membership().Members {
-		if member.ID == n.Self() {
-			own = round
+// saveMarks keeps the node's marks. Those in the row have stood still since it was written, so only a node's own are exact.
+// One node of each team therefore adds one every second, and they store them in turn. After a start all do, and more often.
+func (c *crew) saveMarks() {
+	var known marks
+	for began, round, wait := c.Now(), 0, time.Second/2; c.Sleep(wait); round++ {
+		view, running := c.Membership(), c.Now().Sub(began)
+		duties, stores := dutiesOf(view, c.Self(), c.Failing), running < 4*time.Second
+		if wait = time.Duration(view.Size()) * time.Second; leadsTeam(duties) {
+			wait, stores = time.Second, stores || round%duties[0].teams == duties[0].team
 		}
-		if member.Standing != membership.Removed {
-			round += time.Second
-		}
+		known, wait = known.save(c, stores), max(min(running/4, wait), time.Second/2)
+		c.ages.marks.Store(new(known))
 	}
-	wait := round
-	if len(m) > 0 && round > time.Second {
-		wait -= (clock.Duration(m[len(m)-1].revision) + own) % round
-	}
-	return max(min(running/4, wait), time.Second/2)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
@@ -36,17 +37,26 @@ func TestALeapOfTheClocksAgesNoTimer(t *testing.T) {
 	}
 }
 
-func TestNodesThatStartedTogetherSaveTheirMarksInTurn(t *testing.T) {
-	const nodes = 9
-	s, seconds := newStore(t), make(map[time.Duration]bool)
-	for own := range nodes {
-		s.view.Members = make([]membership.Member, nodes)
-		s.view.Members[own].ID = 1
-		seconds[marks{{revision: 1 << 47}}.untilNextSave(&testNode{testStore: s}, time.Hour)/time.Second] = true
-	}
-	if len(seconds) != nodes {
-		t.Errorf("they save in the seconds %v", seconds)
-	}
+func TestTheStoredMarksOfManyNodesTellAgesToASecondOrTwo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		for i, site := range "aabbbccc" {
+			s.view.Members = append(s.view.Members, membership.Member{ID: plan.NodeID(i + 2), Site: plan.Site(site)})
+		}
+		s.grant(Lease{1, 1000})
+		n := &testNode{testStore: s, began: time.Now(), lasts: time.Minute}
+		for n.Go((&crew{Node: n}).saveMarks); n.Sleep(time.Second / 2); {
+			s.attach(1, "a")
+		}
+		n.Wait()
+		m, err := loadMarks(n)
+		s.must(err)
+		for i := len(m) - 10; i < len(m); i++ {
+			if gap := m[i].by.Sub(m[i-1].by); gap > 2*time.Second {
+				t.Fatalf("two marks are %v apart", gap)
+			}
+		}
+	})
 }
 
 // A laggingStore answers a page of the present at an old revision, as a group whose leader's clock is behind may.

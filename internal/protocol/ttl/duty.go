@@ -45,6 +45,11 @@ func dutiesOf(view *membership.View, self plan.NodeID, failing func(plan.NodeID)
 	return duties
 }
 
+// leadsTeam reports whether a node has the jobs that one of each team does for all leases.
+func leadsTeam(duties []duty) bool {
+	return slices.ContainsFunc(duties, func(d duty) bool { return d.member == 0 })
+}
+
 // of returns the duty's part of a table.
 func (d duty) of(table string) keys.Span {
 	span, width := keys.Prefix(table), math.MaxUint64/position(d.members)

@@ -337,17 +337,3 @@ func (r *reaper) release(q *queue, jobs []job) {
 		}
 	}
 }
-
-func (r *reaper) hasLeases() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return len(r.leases) > 0
-}
-
-func (c *crew) saveMarks() {
-	var known marks
-	for began := c.Now(); c.Sleep(known.untilNextSave(c, c.Now().Sub(began))); {
-		known = known.save(c, slices.ContainsFunc(c.all(), (*reaper).hasLeases))
-		c.ages.marks.Store(new(known))
-	}
-}

@@ -31,8 +31,6 @@ var ErrUnrepaired = errors.New("the lease has not been repaired since a recovery
 var (
 	progressRow  = keys.Point(keys.Leases.Start + "r")
 	unsoundTable = keys.Leases.Start + "u"
-	// leftDownRow is in the system group, which works after any recovery.
-	leftDownRow = keys.Point(keys.System.Start + "left-down")
 )
 
 func unsoundRow(id int64) keys.Span { return keys.Point(positionOf(id).in(unsoundTable)) }
@@ -89,12 +87,13 @@ func CheckRepaired(s Store, ids ...int64) error {
 	return nil
 }
 
-// trusting is CheckRepaired for a finisher, which may be paused for long. Its store fails once there is another recovery.
+// trusting is CheckRepaired for a finisher, which may be paused for long.
 func trusting(s Store, ids ...int64) (Store, error) {
 	view := s.Membership()
 	return trustingStore{s, progress{fenced: view.Fenced, rebuilt: view.Rebuilt}}, CheckRepaired(s, ids...)
 }
 
+// A trustingStore fails once there has been a recovery that it does not know of.
 type trustingStore struct {
 	Store
 	checked progress
@@ -107,25 +106,12 @@ func (s trustingStore) Do(t *kv.Txn) (kv.Result, error) {
 	return s.Store.Do(t)
 }
 
-// LeaveDown records the keys that a recovery has left with no replica. They can only come back empty, so no repair waits for them.
-func LeaveDown(s Store, left keys.Set) error {
-	return doAll(s, []kv.Op{put(leftDownRow, codec.Marshal(&left))})
-}
-
-func leftDown(s Store) (left keys.Set, err error) {
-	result, err := s.Do(&kv.Txn{Then: []kv.Op{get(leftDownRow)}})
-	if err == nil && len(result.Ops[0].Records) > 0 {
-		err = codec.Unmarshal(result.Ops[0].Records[0].Value, &left)
-	}
-	return left, err
-}
-
 // repair starts a repair whenever one is owed. One node of each team has that job, and they take turns.
 func repair(n Node) {
 	for owedSince := n.Now(); n.Sleep(turn); {
 		view := n.Membership()
 		duties := dutiesOf(view, n.Self(), n.Failing)
-		if !slices.ContainsFunc(duties, func(d duty) bool { return d.member == 0 }) {
+		if !leadsTeam(duties) {
 			continue
 		}
 		switch p, _, err := readProgress(n, view); {
@@ -141,22 +127,20 @@ func repair(n Node) {
 // repairAll tries groups that are down, and keys in doubt, again and again. It gives up if the node is stopping, or another
 // recovery has made the work out of date.
 func repairAll(n Node, goal progress) {
-	r := &repairer{Store: n, unread: keys.Set{keys.Clients}}
+	r := &repairer{Store: trustingStore{n, goal}, unread: keys.Set{keys.Clients}}
 	started := false
 	publish := func() (done bool) {
 		goal.partial = len(r.unread)+len(r.broken) > 0 || !started
-		// A recovery by an earlier release has recorded neither that it rebuilt groups, nor which it left down for good.
-		ready := len(r.unread) == 0 || goal.rebuilt == 0
-		return ready && goal.covers(n.Membership()) && r.publish(goal) == nil && !goal.partial
+		return goal.covers(n.Membership()) && r.publish(goal) == nil && !goal.partial
 	}
 	for goal.covers(n.Membership()) {
 		began := n.Now()
 		if len(r.unread) > 0 {
-			r.survey()
+			r.survey(publish)
 			publish()
 		}
 		r.mend()
-		started = started || startAll(n) == nil
+		started = started || startAll(r) == nil
 		if publish() || !n.Sleep(min(turn+n.Now().Sub(began), 5*turn)) {
 			return
 		}
@@ -178,12 +162,9 @@ type brokenPage struct {
 }
 
 // survey finds the broken pages. It only reads, so neither keys in doubt nor groups that take no writes hold it up.
-func (r *repairer) survey() {
-	left, err := leftDown(r)
-	if err != nil {
-		return
-	}
-	todo := keys.NewSet(r.unread...).Without(left)
+// A group that is down may stay so, and no lease must wait for that. So it publishes what it has whenever it meets one.
+func (r *repairer) survey(publish func() bool) {
+	todo := keys.NewSet(r.unread...)
 	r.unread = nil
 	for _, span := range todo {
 		for !span.Empty() {
@@ -195,6 +176,7 @@ func (r *repairer) survey() {
 			part = part.Intersect(span)
 			if broken, err := findBroken(r, part, slices.Clone); err != nil {
 				r.unread = append(r.unread, part)
+				publish()
 			} else {
 				r.broken = append(r.broken, broken...)
 			}

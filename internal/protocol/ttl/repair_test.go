@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A recovery has lost two leases, and the timer of a third.
@@ -51,7 +52,7 @@ func TestNoLeaseEndsBeforeItsIndexIsRepaired(t *testing.T) {
 	for _, obstacle := range []struct {
 		span keys.Span
 		err  error
-	}{{indexOf(1), kv.ErrInDoubt}, {keys.Leases, kv.ErrInDoubt}, {key, kv.ErrInDoubt}, {key, kv.ErrUnavailable}} {
+	}{{indexOf(1), kv.ErrInDoubt}, {keys.Leases, kv.ErrInDoubt}, {key, kv.ErrInDoubt}} {
 		for _, seconds := range []int64{2, 1000} {
 			synctest.Test(t, func(t *testing.T) {
 				s := newStore(t)
@@ -93,34 +94,32 @@ func TestARecoveryThatFencesNobodyIsRepairedToo(t *testing.T) {
 	})
 }
 
-// A systemNode keeps the system group's row among the leases', since the store in memory has only users' keys.
-type systemNode struct{ *testNode }
-
-func (n systemNode) Do(t *kv.Txn) (kv.Result, error) {
-	if len(t.Then) == 1 && t.Then[0].Span == leftDownRow {
-		t.Then[0].Span = keys.Point(keys.Leases.Start + "z")
-	}
-	return n.testNode.Do(t)
+func TestAGroupThatIsLeftDownHoldsUpNoRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.grant(Lease{1, 2}, "a", "z")
+		s.view.Fenced = plan.Nodes{2}
+		s.refuseUntil(time.Hour, downKeys, kv.ErrUnavailable)
+		s.reap(5 * time.Second)
+		s.expect(keys.Clients, 0)
+	})
 }
 
-// An earlier release's recovery records nothing but the fence.
-func TestAGroupThatIsLeftDownHoldsUpNoRepair(t *testing.T) {
-	for _, recorded := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newStore(t)
-			s.grant(Lease{1, 2}, "a", "z")
-			s.view.Fenced = plan.Nodes{2}
-			n := systemNode{&testNode{testStore: s, began: time.Now(), lasts: 5 * time.Second}}
-			if recorded {
-				s.view.Rebuilt = 1
-				s.must(LeaveDown(n, keys.Set{downKeys}))
-			}
-			s.refuseUntil(time.Hour, downKeys, kv.ErrUnavailable)
-			Reap(n)
-			n.Wait()
-			s.expect(keys.Clients, 0)
-		})
+func TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown(t *testing.T) {
+	if knownbug.Fails(t, "bug-revoke-before-repair.md", "has 1 keys, want 0") {
+		return
 	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.grant(Lease{1, 1000}, "eu/a")
+		s.must(doAll(s, []kv.Op{remove(indexOf(1))}))
+		s.view.Fenced = plan.Nodes{2}
+		s.refuseUntil(time.Hour, downKeys, kv.ErrUnavailable)
+		s.reap(5 * time.Second)
+		if _, err := Revoke(s, 1); err == nil {
+			s.expect(keys.Clients, 0)
+		}
+	})
 }
 
 func TestKeysThatCannotBeRepairedHoldUpNoOtherLease(t *testing.T) {

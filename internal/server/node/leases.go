@@ -2,15 +2,11 @@ package node
 
 import (
 	"context"
-	"slices"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
@@ -47,29 +43,4 @@ func (n leasing) UseFeeds(ctx context.Context, use func(*feed.Subscriber)) error
 
 func (n leasing) UseLeases(ctx context.Context) error {
 	return registry.Registry{Node: n.clientLoop}.UseLeases(ctx)
-}
-
-// orderRepair has the leases repaired after some groups have been rebuilt, even if the recovery has fenced nobody new. It
-// comes before that, in case the recovery is interrupted. The system group is rebuilt first, alone.
-func (p *process) orderRepair(ctx context.Context, result *recovery.Result) {
-	if !slices.ContainsFunc(result.Spans, func(s recovery.Span) bool { return s.Keys != keys.System }) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Minute) // the system group may have failed again, and need this very step
-	defer cancel()
-	for ; ctx.Err() == nil; time.Sleep(taskInterval) {
-		if running, err := p.incarnation.Load().running(); err == nil && (registry.Registry{Node: running}).NoteRebuilding(ctx) == nil {
-			return
-		}
-	}
-}
-
-func recordLeftDown(ctx context.Context, n leasing, result *recovery.Result) error {
-	var left []keys.Span
-	for _, span := range result.Spans {
-		if span.Left {
-			left = append(left, span.Keys)
-		}
-	}
-	return ttl.LeaveDown(lessor.New(n).Store(ctx), keys.NewSet(left...))
 }

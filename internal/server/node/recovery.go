@@ -132,8 +132,8 @@ func (l *incarnation) recordRecovery(ctx context.Context, result *recovery.Resul
 	if err == nil {
 		_, err = registry.Registry{Node: running}.Refresh(ctx)
 	}
-	if err == nil {
-		err = recordLeftDown(ctx, leasing{clientLoop{running, l}}, result)
+	if err == nil && len(result.Spans) > 0 { // the leases need a repair, now that the groups are back
+		err = registry.Registry{Node: running}.NoteRebuilding(ctx)
 	}
 	return errors.Join(err, l.working())
 }
@@ -202,5 +202,4 @@ func (s survivors) Announce(result *recovery.Result) {
 				"keys", t.Keys, "without_effect_on", t.Without)
 		}
 	}
-	s.orderRepair(s.ctx, result)
 }
