@@ -21,3 +21,6 @@ An applicant with an old or damaged disk was refused when it applied again. The 
 The test is `registry.TestAnApplicantWithAnOldDiskWhoseNewIDIsAlreadyFencedAsksForAnother`.
 
 **Who still exits,** like any node that was given up: one that has restarted or been sent a packet since the grant, one whose old ID was fenced too, and one that has already set an old disk aside. Each may hold writes that the cluster has lost.
+
+Of those, a node that restarts before its first packet has in fact taken no part. `node.TestANodeThatRestartsBeforeItUsesAFencedIDAsksForAnother` is marked. A mark on its disk would not do: a copy from that moment has the mark too,
+though the node went on to serve. That copy could ask the other nodes that were given up for an ID, and help them to serve again.

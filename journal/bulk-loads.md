@@ -58,7 +58,7 @@ The shares are the fullest node's, of three, in the worst site.
 | the same at random, about 300 MB | 376ec710 | 9.8 | 18 timeouts, 1 with no leader | 58% | |
 | | now | 12.3 | 430 refusals | 65% | 57% |
 
-So at random one site still had an empty node after 20 s, and why was not found. A second such run shared its cores with another lab by mistake, and loaded 4.3 MB/s.
+So at random one site still had an empty node after 20 s, and why was not found. The simulation does not show it: 300 MB in larger rows ended within 3% of even on nine seeds. A second such run shared its cores with another lab by mistake, and loaded 4.3 MB/s.
 
 `harbourline.yaml` on 15 nodes and those four cores, at 0.02 of its rate and 0.2 of its length. Both runs were starved, and nodes kept suspecting each other:
 

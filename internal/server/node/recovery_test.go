@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Making a new ID's files can take seconds. A recovery that names the node, for its last ID, must not find the new one silent.
@@ -61,6 +62,17 @@ func (c cue) Write(line []byte) (int, error) {
 // A recovery finds a new ID silent while the answer that grants it is held up. That answer arrives before the fence, of
 // which the node hears from the first member that it dials. It has taken no part under that ID, so it can ask for another.
 func TestANodeWhoseNewIDIsFencedJustAfterItIsGrantedAsksForAnother(t *testing.T) {
+	fenceNewID(t, false)
+}
+
+func TestANodeThatRestartsBeforeItUsesAFencedIDAsksForAnother(t *testing.T) {
+	if knownbug.Fails(t, "bug-newcomer-given-up.md", `it exits`) {
+		return
+	}
+	fenceNewID(t, true)
+}
+
+func fenceNewID(t *testing.T, restarts bool) {
 	const cluster = 42
 	for _, refusal := range []error{errReplaced, registry.ErrFenced} {
 		dir, err := datadir.Open(t.TempDir())
@@ -87,6 +99,9 @@ func TestANodeWhoseNewIDIsFencedJustAfterItIsGrantedAsksForAnother(t *testing.T)
 		}
 		if err := dir.Retire(refusal.Error()); err != nil { // as live does, before the next incarnation
 			t.Fatal(err)
+		}
+		if restarts {
+			p = &process{Config: p.Config, dir: dir}
 		}
 		next := &incarnation{process: p, self: self, newcomer: registry.NewNewcomer()}
 		if err := next.startTransport(); err != nil {
