@@ -11,13 +11,13 @@ import (
 // A dial into a cut hangs, and TCP would not retry it for a second or more after the cut heals.
 // So while one patient attempt waits, for the sake of very slow paths, brief ones are started
 // beside it. Each that is open when the cut heals may cost both ends a handshake. So a brief one
-// ends once its answer is hedgeEvery overdue, and none starts just after another has been answered.
+// ends once its answer is hedgeEvery overdue, and none starts while another is in its handshake.
 const (
 	patientDial = 10 * time.Second
 	briefDial   = 1500 * time.Millisecond
 	hedgeEvery  = 200 * time.Millisecond // on one lane
 	turnEvery   = hedgeEvery / 4         // on all of a node's lanes together
-	firstHedge  = time.Second            // when there has been no sign of trouble, or an answer
+	firstHedge  = time.Second            // when there has been no sign of trouble
 )
 
 // hedges rations a node's brief attempts. An attempt that is only late looks the same as one that is lost, and if
@@ -70,24 +70,23 @@ func (l *link) race(ctx context.Context, troubled bool) (*conn, error) {
 	hedges := l.transport.hedges
 	won := make(chan *conn)
 	lost := make(chan error, 1)
-	var anyAnswered atomic.Bool
-	var greetingUntil atomic.Int64 // an attempt has been answered, and has until then for its handshake
+	var greeting atomic.Int64 // the attempts that have been answered, and have not failed
 	attempt := func(timeout, answerWithin time.Duration, inTurn bool) {
 		dialling, giveUp := context.WithCancelCause(ctx)
 		defer giveUp(nil)
 		unanswered := time.AfterFunc(answerWithin, func() { giveUp(context.DeadlineExceeded) })
 		defer unanswered.Stop()
-		var until int64
+		answered := false
 		c, err := l.dial(dialling, timeout, false, func() {
 			unanswered.Stop()
-			until = int64(now() + firstHedge)
-			greetingUntil.Store(until)
-			if !anyAnswered.Swap(true) && inTurn {
+			if answered = true; greeting.Add(1) == 1 && inTurn {
 				hedges.noteOvertaking()
 			}
 		})
 		if err != nil {
-			greetingUntil.CompareAndSwap(until, 0)
+			if answered {
+				greeting.Add(-1)
+			}
 			if timeout == patientDial {
 				lost <- err
 			}
@@ -101,7 +100,7 @@ func (l *link) race(ctx context.Context, troubled bool) (*conn, error) {
 	}
 	attempts.Go(func() { attempt(patientDial, patientDial, false) })
 	attempts.Go(func() {
-		wanted := func() bool { return int64(now()) >= greetingUntil.Load() && (l.queue.bytes.Load() > 0 || l.standsBy()) }
+		wanted := func() bool { return greeting.Load() == 0 && (l.queue.bytes.Load() > 0 || l.standsBy()) }
 		hedges.pace(ctx, troubled, wanted, func(inTurn bool) {
 			attempts.Go(func() { attempt(briefDial, l.peer.roundTrip()+hedgeEvery, inTurn) })
 		})

@@ -93,3 +93,18 @@ func TestLanesDoNotAwaitTheirTurnsOnceACutHasHealed(t *testing.T) {
 		t.Errorf("%d lanes took %v to connect", lanes, took)
 	}
 }
+
+func TestALaneWhoseHandshakeIsSlowDoesNotKeepDialling(t *testing.T) {
+	t.Parallel()
+	listener := &countingListener{open: make(chan struct{})}
+	a, b := startBlank(t, 1, ""), startBlank(t, 2, "", listener.attach)
+	introduce(a, b)
+
+	keepSending(a, b, 4*firstHedge)
+	close(listener.open)
+	sendUntilHeard(t, a, b, wire.Client, 2)
+	time.Sleep(hedgeEvery) // for the rest of the backlog
+	if got := listener.accepted.Load(); got > 2 {
+		t.Errorf("%d connections were opened", got)
+	}
+}
