@@ -3,12 +3,13 @@ package ttl
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 )
 
 // A reaper that has just started must not give each lease its whole TTL again, or restarts could keep one for ever. Nor may
@@ -75,23 +76,61 @@ func loadMarks(n Node) (m marks, err error) {
 	return m.shifted(n.Now()), err
 }
 
-// save adds a mark for the present to these and the stored ones, and stores them all.
-func (m marks) save(n Node) marks {
+// save adds a mark for the present to these and the stored ones, and stores them all if that is wanted.
+func (m marks) save(n Node, wanted bool) marks {
 	stored, err := loadMarks(n)
 	if err != nil {
 		return m
 	}
-	// This read stops at the first row of each group, and closes its revision in them all.
-	if result, err := n.Do(&kv.Txn{If: []kv.Compare{absent(keys.Prefix(leaseTable))}}); err == nil {
+	if result, err := n.Do(acrossLeases()); err == nil {
 		stored = append(stored, mark{result.Revision, n.Now()})
 	}
 	m = m.merged(stored, n.Now())
-	relative := m.shifted(-n.Now())
-	_, _ = n.Do(&kv.Txn{Then: []kv.Op{put(agesRow, codec.Marshal(&relative))}}) // the next attempt says all this too
+	if relative := m.shifted(-n.Now()); wanted {
+		_, _ = n.Do(&kv.Txn{Then: []kv.Op{put(agesRow, codec.Marshal(&relative))}}) // the next attempt says all this too
+	}
 	return m
 }
 
-// saveEvery is how often a node saves marks: about once a second in the whole cluster, and more often after a start.
-func saveEvery(running time.Duration, nodes int) time.Duration {
-	return max(min(running/4, time.Duration(nodes)*time.Second), time.Second/2)
+// Ages are a node's latest marks. The zero value has none.
+type Ages struct {
+	now   func() clock.Instant
+	marks atomic.Pointer[marks]
+}
+
+// of estimates the age of a timer at the present revision. Revisions tell that, unless the wall clocks have leapt. But the
+// timer was written after the mark before it, so the marks show how much of the difference cannot have passed.
+func (a *Ages) of(timer, present kv.Revision) time.Duration {
+	const slack = 2 * time.Second // a mark is late by its way from another node
+	age, known := clock.Duration(max(present-timer, 1)), a.marks.Load()
+	if known == nil {
+		return age
+	}
+	now := a.now()
+	m := append(slices.Clip(*known), mark{max(present, timer), now})
+	next := slices.IndexFunc(m, func(k mark) bool { return k.revision >= timer })
+	before := clock.Duration(m[next].revision - timer)
+	if next > 0 {
+		before = min(before, m[next].by.Sub(m[next-1].by))
+	}
+	return min(age, now.Sub(m[next].by)+before+slack)
+}
+
+// untilNextSave has marks saved about once a second in the whole cluster, and more often after a start. Each node has its own
+// second, by the revision of its last mark, or nodes that started together would all save at once.
+func (m marks) untilNextSave(n Node, running time.Duration) time.Duration {
+	var round, own time.Duration
+	for _, member := range n.Membership().Members {
+		if member.ID == n.Self() {
+			own = round
+		}
+		if member.Standing != membership.Removed {
+			round += time.Second
+		}
+	}
+	wait := round
+	if len(m) > 0 && round > time.Second {
+		wait -= (clock.Duration(m[len(m)-1].revision) + own) % round
+	}
+	return max(min(running/4, wait), time.Second/2)
 }

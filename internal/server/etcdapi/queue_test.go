@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	electionpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	lockpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/metadata"
@@ -178,6 +179,45 @@ func TestACallThatIsGivenUpLeavesItsRetryWaiting(t *testing.T) {
 		first.cancel()
 		<-first.outcome
 		q.expectKey("q/2", true)
+	})
+}
+
+func TestARetryJoinsAgainIfALateCallTakesItsPlaceAway(t *testing.T) {
+	for _, want := range []error{nil, concurrency.ErrSessionExpired} {
+		forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+			q.expectOutcome(ask(1, nil), nil)
+			retry := ask(2, func(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+				defer time.Sleep(time.Second)
+				return q.store.Store.Do(ctx, t)
+			})
+			if want == nil {
+				ask(2, nil).cancel()
+			} else {
+				q.unlock("q/2")
+			}
+			q.unlock("q/1")
+			q.expectOutcome(retry, want)
+			q.expectKey("q/2", want == nil)
+		})
+	}
+}
+
+func TestACampaignThatWasGivenUpReplacesNoLaterValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueueTest(t)
+		campaign := func(ctx context.Context, value string) {
+			_, _ = q.Campaign(ctx, &electionpb.CampaignRequest{Name: []byte("q"), Lease: 1, Value: []byte(value)})
+		}
+		late, cancel := context.WithCancel(context.WithValue(t.Context(), routeKey{}, q.delaying(1)))
+		go campaign(late, "given up")
+		synctest.Wait()
+		cancel()
+		campaign(t.Context(), "first")
+		campaign(t.Context(), "second")
+		time.Sleep(time.Minute)
+		if leader, err := q.Leader(t.Context(), &electionpb.LeaderRequest{Name: []byte("q")}); string(leader.GetKv().GetValue()) != "second" {
+			t.Errorf("the leader is %v (%v)", leader, err)
+		}
 	})
 }
 

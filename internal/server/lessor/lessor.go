@@ -2,8 +2,10 @@
 package lessor
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -40,6 +42,7 @@ type Node interface {
 type Lessor struct {
 	node     Node
 	firstUse singleflight.Group
+	ages     atomic.Pointer[ttl.Ages] // once it runs
 	renewer
 
 	finishes  singleflight.Group // by ID
@@ -83,6 +86,9 @@ func (l *Lessor) Grant(ctx context.Context, asked ttl.Lease) (ttl.Lease, kv.Revi
 	}
 }
 
+// Ages returns what ttl.TimeToLive needs.
+func (l *Lessor) Ages() *ttl.Ages { return cmp.Or(l.ages.Load(), new(ttl.Ages)) }
+
 // Use has every node start its reaper. It must come before a lease is made.
 func (l *Lessor) Use(ctx context.Context) error {
 	if l.node.Membership().Leases {
@@ -95,16 +101,31 @@ func (l *Lessor) Use(ctx context.Context) error {
 }
 
 // Run ends the leases that expire, until ctx ends. It sends nothing in a store that has never had a lease.
-func (l *Lessor) Run(ctx context.Context) {
+func (l *Lessor) Run(ctx context.Context, logger *slog.Logger) {
 	r := &runner{store: store{l.node, ctx}}
 	for !r.Membership().Leases {
 		if !r.Sleep(200 * time.Millisecond) {
 			return
 		}
 	}
-	ttl.Reap(r)
+	l.ages.Store(ttl.Reap(r))
 	r.Go(func() { ttl.StartAbandoned(r) })
+	r.Go(func() { r.logRepairs(logger) })
 	r.Wait()
+}
+
+// logRepairs says when leases begin to wait for the repair after a recovery, and when they stop.
+func (r *runner) logRepairs(logger *slog.Logger) {
+	for waiting := false; r.Sleep(10 * time.Second); {
+		switch err := ttl.CheckRepaired(r); {
+		case errors.Is(err, ttl.ErrUnrepaired) && !waiting:
+			waiting = true
+			logger.Warn("no lease ends until every group has been scanned since the recovery; see `shapeshift groups` if this lasts")
+		case err == nil && waiting:
+			waiting = false
+			logger.Info("the leases have been repaired")
+		}
+	}
 }
 
 // A runner is a ttl.Node.

@@ -9,6 +9,7 @@ var scripts = map[string]string{
 	"lock-writes-too-late":    "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
 	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
 	"ttl-trusts-the-unsound":  "TestNoLeaseEndsBeforeItsIndexIsRepaired",
+	"ttl-ignores-turns":       "TestPutsOfAllowedKeysStarveNoRestrictedUser",
 	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
@@ -17,6 +18,7 @@ var scripts = map[string]string{
 	"restore-guard-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
 
 	"replica-in-barred-site":  "TestWideningAPolicyCopiesNoKeyThatAnotherConfines",
+	"barred-keys-in-log":      "TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit",
 	"erased-despite-a-visit":  "TestKeysThatCameAndWentNoLongerCountAsErased",
 	"restore-step-unfenced":   "TestNoLateStepOfARestoreChangesANote",
 	"restore-overwrites":      "TestAnInterruptedRestoreResumesAndOverwritesNoClient",
@@ -27,6 +29,8 @@ var scripts = map[string]string{
 	"restore-notes-no-user":   "TestARestoreThatIsGivenUpLeavesNothingToTheNext",
 	"restore-revives-lease":   "TestAPrefixRevivesNoLeaseAndRestartsALiveOne",
 	"restore-ignores-history": "TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds",
+	"restore-ignores-order":   "TestRestoredKeysKeepTheOrderOfTheirCreation",
+	"revoking-passes-writes":  "TestAChangeWaitsForTheWritesThatItForbidsAndNoOthers",
 	"restore-forgets-lease":   "TestASecondPrefixFromAnotherClusterRevivesNoLease",
 	"restore-ignores-fence":   "TestAPausedNodeChangesNoSettingAfterItsRestore",
 	"backup-omits-deletions":  "TestRandomRestoresAgreeWithTheHistory",
@@ -114,6 +118,7 @@ var scripts = map[string]string{
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
 	"lock-writes-too-late":    "./internal/server/etcdapi",
+	"ttl-ignores-turns":       "./internal/server/etcdapi",
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
 	"lock-leaves-the-first":   "./internal/server/etcdapi",
 	"ttl-trusts-the-unsound":  "./internal/protocol/ttl",
@@ -133,6 +138,8 @@ var packages = map[string]string{
 	"restore-notes-no-user":   "./test/backup",
 	"restore-revives-lease":   "./test/backup",
 	"restore-ignores-history": "./test/backup",
+	"restore-ignores-order":   "./test/backup",
+	"revoking-passes-writes":  "./internal/server/auth",
 	"restore-forgets-lease":   "./test/backup",
 	"restore-ignores-fence":   "./internal/server/admin",
 	"backup-omits-deletions":  "./test/backup",
@@ -313,6 +320,11 @@ var bugs = []bug{
 		"case !p.partial && listed:",
 	},
 	{
+		"ttl-ignores-turns", "protocol/ttl/turn.go",
+		"absent(turnRow(id))",
+		"absent(turnRow(-id))",
+	},
+	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
 		"slices.Concat(c.hashed, c.named)",
 		"slices.Concat(c.hashed)",
@@ -368,13 +380,13 @@ var bugs = []bug{
 	// Leases on the users and roles.
 	{
 		"auth-lease-never-lapses", "server/auth/lease.go",
-		"return now.Before(l.until) && now.Round(0).Before(l.until)",
+		"return now.Before(l.wallUntil) && (now.Before(l.surely) || steadyNow().Before(l.until))",
 		"return !l.until.IsZero()",
 	},
 	{
 		"auth-lease-from-answer", "server/auth/lease.go",
-		"asked.Add(x.term())",
-		"asked.Add(time.Since(asked) + x.term())",
+		"newLease(x, asked, steady)",
+		"newLease(x, asked.Add(time.Since(asked)), steady.Add(time.Since(asked)))",
 	},
 	{
 		"auth-lease-from-disk", "server/auth/guard.go",
@@ -1177,6 +1189,11 @@ var bugs = []bug{
 		"c.Alive && ",
 	},
 	{
+		"barred-keys-in-log", "protocol/replica/flow/sites.go",
+		"if f.barredFrom(entries) {",
+		"if f.barredFrom(nil) {",
+	},
+	{
 		"erased-despite-a-visit", "storage/mvcc/store.go",
 		"s.forgetErased(cleared)",
 		"s.forgetErased(nil)",
@@ -1250,6 +1267,16 @@ var bugs = []bug{
 		"backup-trusts-creations", "server/backup/changes.go",
 		"first = append(first, *r)",
 		"first = first[:0]",
+	},
+	{
+		"restore-ignores-order", "server/backup/order.go",
+		"po.Base + 1 + int64(po.Ranks[at])",
+		"0 * int64(at)",
+	},
+	{
+		"revoking-passes-writes", "server/auth/writes.go",
+		"revoked == 0 &&",
+		"revoked >= 0 &&",
 	},
 	{
 		"restore-looks-once", "server/backup/notes.go",
