@@ -12,7 +12,7 @@ const (
 	// Queues lengthen the measured round trips too, so those count only up to longestTrip.
 	targetDelay, longestTrip = 250 * time.Millisecond, 200 * time.Millisecond
 	// backlogTarget is how long writes may take, on average, whatever they wait for. A window with that target learns
-	// the effect of its changes later, and would swing unless it were backlogScale times as slow to grow.
+	// the effect of its changes later, so it changes backlogScale times as slowly. That also leaves a leader time to escape a full link.
 	backlogTarget, backlogScale = 2 * time.Second, 4
 
 	reviewInterval = 50 * time.Millisecond
@@ -90,20 +90,20 @@ func (w *window) due() bool { return w.node.clock.Since(w.reviewedAt) >= reviewI
 // cost alone would take a rising load for a slow one, since goodput lags behind it.
 func (w *window) review(running int, age time.Duration) {
 	elapsed := w.node.clock.Since(w.reviewedAt)
-	memory, reopen := goodputMemory, reopenTime
+	step := float64(elapsed)
 	if w.backlog {
-		memory, reopen = backlogScale*memory, backlogScale*reopen
+		step /= backlogScale
 	}
-	w.goodput += (float64(w.finished)/elapsed.Seconds() - w.goodput) * min(float64(elapsed)/float64(memory), 1)
+	w.goodput += (float64(w.finished)/elapsed.Seconds() - w.goodput) * min(step/float64(goodputMemory), 1)
 	if now := w.node.clock.Now(); 2*w.slowly > w.succeeded {
 		w.slowUntil = now.Add(w.node.knobs.Timeout / 2) // a long queue finishes its writes in waves
 	} else if w.succeeded > 0 {
 		w.slowUntil = min(w.slowUntil, now.Add(w.target()))
 	}
 	if w.pressed() && float64(running) > w.earned() && 2*age > w.target() {
-		w.open = max(w.open*math.Exp2(-float64(elapsed)/float64(halfLife)), leastOpen)
+		w.open = max(w.open*math.Exp2(-step/float64(halfLife)), leastOpen)
 	} else {
-		w.open = min(w.open+float64(elapsed)/float64(reopen), 1)
+		w.open = min(w.open+step/float64(reopenTime), 1)
 	}
 	w.finished, w.succeeded, w.slowly, w.reviewedAt = 0, 0, 0, w.node.clock.Now()
 }
