@@ -1,6 +1,6 @@
 # The failover of many groups fed on itself when processors were short
 
-**Fixed in part.** A failover now takes time in proportion to its work, unless a voter that is needed is some twenty times slower than the others.
+**Fixed in part.** A failover now takes time in proportion to its work, which can still be over 2 s.
 
 **How it showed.** In the simulation 1,000 groups failed over in 1.6 s, and at a quarter of the speed were not done after 60 s. 2 TB is over 10,000 groups.
 No answer was wrong. The collapse of a starved cluster in [scale.md](scale.md) may be the same, and has not been run again.
@@ -35,9 +35,26 @@ lost message that no broken connection explains is repeated up to four times lat
 **Tried.** Longer rounds, or no retry while saturated, or rationing campaigns alone: over 30 s. One bound on all ticks, by the loop's lateness, would starve a node that
 clients saturate, and cannot see 2. Turns alone left 4, and thousands of failed writes.
 
-**Still open.** A node that is suspected loses its session, and logs the new one in all the groups that it leads. If it is so slow that this has it suspected again, and the
-groups cannot do without it, that can go on. `sim.TestAQuickNodeDoesNotSwampAVoterThatIsFarSlower` is marked as expected to fail. And work in proportion can still be more than
+**Still open.** Work in proportion can be more than
 2 s: `limits.TestEveryKeyIsServedInTimeWhenANodeWithThousandsOfGroupsFails` passes unless the machine is very crowded.
 
 **Tests.** In `lab/sim`: `TestElectionsTakeNoLongerThanTheirWork`, `TestAFailoverOfManyGroupsUnderLoadFailsNoWrite`, `TestAQuickNodeDoesNotSwampTheVoterThatItNeeds` and the seeds of
 `TestManyGroups` fail without the fix. `TestLoopsThatAreAlwaysLateDoNotRationAFailover` guards against its doing harm.
+
+## A voter that is far slower
+
+A failover still never ended if a needed voter was 24 times slower. We had blamed its new sessions, but a count of messages showed otherwise.
+Its iterations took a second. After each it sent a heartbeat, and looked well for a quarter of a second. In that time every group sent to it again, which filled its next iteration.
+
+Those heartbeats answered ones that were a second old. A voter now counts towards the majority that a replica hears only if it has answered a recent one (`liveness.View.KeepsUp`).
+The quick node also found itself in a minority, and handed the slow one 464 leaderships at once. A degraded leader now hands over only to a node that keeps up.
+
+| the voter is slower by | before | after, on three seeds |
+| --- | --- | --- |
+| 12 times | 4.6 s | 3.9 to 4.8 s |
+| 24 | over 22 s | 4.7 s |
+| 48 | not run | 13 to 31 s |
+| 96 | not run | 9 to 32 s |
+
+Allowing a strained peer more silence after each false alarm was tried first. It was worse: 6.3 to 7.4 s at 12 times, and over 41 s at 48, since silence is what slows the other node down.
+`sim.TestAQuickNodeDoesNotSwampAVoterThatIsFarSlower` fails without the fix.

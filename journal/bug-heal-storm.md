@@ -33,4 +33,4 @@ The cuts themselves account for 324 of those Downs. The delay of 1.74 s was not 
 
 **The tests.** `transport.TestAHealedCutCostsALaneFewConnections` (8 before), `transport.TestAPausedPeerIsSeldomDialledAgain` (9 before) and `liveness/testdata/stale` each failed before.
 
-**What is left.** [Nodes that are short of CPU can still fall into a storm of dials.](bug-redial-storm.md)
+Nodes that were short of CPU could still fall into [a storm of dials](bug-redial-storm.md), which was fixed later.

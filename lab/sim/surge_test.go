@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 const surgeGroups = 10
@@ -41,7 +42,6 @@ func (c timedClient) Err() error {
 }
 
 func startSurge(t *testing.T, timeout time.Duration) *surge {
-	t.Parallel()
 	if testing.Short() {
 		t.Skip("it takes 10 s")
 	}
@@ -113,6 +113,7 @@ func (s *surge) expectCalm(rate int) {
 
 // Each disk takes under 1,000 of the puts in a second. No loop is busy.
 func TestWritesThatTheDisksCannotTakeAreRefused(t *testing.T) {
+	t.Parallel()
 	s := startSurge(t, 10*time.Second)
 	for _, m := range s.machines {
 		m.perKiB = time.Millisecond
@@ -125,6 +126,7 @@ func TestWritesThatTheDisksCannotTakeAreRefused(t *testing.T) {
 
 // A tenth of the puts are for a group that needs one of two such disks, so most writes at each node are quick.
 func TestOneGroupThatItsDisksCannotCarryGoesOnServing(t *testing.T) {
+	t.Parallel()
 	s := startSurge(t, 10*time.Second)
 	s.systemOn(1, 2, 3)
 	s.placeGroup(overloadKey(0), 3, 4, 5)
@@ -139,6 +141,7 @@ func TestOneGroupThatItsDisksCannotCarryGoesOnServing(t *testing.T) {
 }
 
 func TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused(t *testing.T) {
+	t.Parallel()
 	s := startSurge(t, 10*time.Second)
 	for _, m := range s.machines {
 		m.capped = 300 * time.Millisecond
@@ -150,10 +153,25 @@ func TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused(t *testing.T) 
 
 // The loops carry about 1,400 puts a second. A line that stood for as long as the clients wait would serve none.
 func TestClientsWithShortTimeoutsAreServedInAnOverload(t *testing.T) {
+	t.Parallel()
 	s := startSurge(t, 1500*time.Millisecond)
 	s.scenario.cpuCost = 40
 	s.offer(3500, 4*time.Second, 0, 1)
 	s.offer(3500, 8*time.Second, 1100, 0.05)
 	s.offer(500, 2*time.Second, 500, 0.1)
 	s.expectCalm(500)
+}
+
+// This is TestWritesThatTheDisksCannotTakeAreRefused, but the clients wait for less than an admitted write then takes.
+func TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-short-timeouts.md", `of 1500 a second, \d+ were served`) {
+		return
+	}
+	s := startSurge(t, 1500*time.Millisecond)
+	for _, m := range s.machines {
+		m.perKiB = time.Millisecond
+	}
+	s.offer(2000, 10*time.Second, 0, 1)
+	s.offer(1500, 8*time.Second, 400, 0.1)
 }
