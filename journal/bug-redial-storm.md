@@ -47,7 +47,7 @@ Each run founded a lab of fifteen nodes on one core, cut a site off for 5 s, and
 | turns alone | 12 of 12 | 10 of 12 | 11,799 |
 | and the lab's relay takes in tunnels without its lock | 8 of 8 | 6 of 8 | 9,181 |
 | both rules, with that relay | 12 of 12, in 1 to 4 s | 12 of 12, in 6 to 35 s | 2,119 |
-LASTROW
+| **both rules** | 6 of 6, in 2 to 6 s | 6 of 6, in 7 to 19 s | 3,128 |
 
 The change to the relay was not kept. Turning off the search for detours did not help either.
 
