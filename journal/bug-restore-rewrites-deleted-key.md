@@ -1,6 +1,6 @@
 # A restore wrote a deleted key again if its lease ended
 
-**Fixed while the deletion is still in the history.** Found by a model redesigning restores.
+**Fixed.** Found by a model redesigning restores.
 
 **How it showed.** A client deleted a restored key, and revoked its lease, before the restore had ended. The key came back under a new lease.
 
@@ -11,9 +11,24 @@ The restore then fails, as it does for a key with no lease. It also deletes the 
 
 **Cost.** One feed over each page that is written again. It was not timed.
 
-**What is left.** If the history has gone before the restore resumes, the key is written again. That takes a `Compact`, or an interruption that outlasts `retention`.
-To refuse then would stop every such restore from resuming, with no client at all. A GC pin would keep the whole cluster's history for as long as a restore stays unfinished.
-A lease that is too large for one transaction loses keys before its header, so once it is sealed every deletion counts as its own.
+**A put before the deletion.** A model testing that fix found that it went by the lease which a key had when it was deleted. A plain put removes the lease, and so hid the deletion.
+Now any deletion is a client's unless the key had version 1 and its lease was ending. The restore's own guards are excepted.
+
+**Without the history.** At first, a history that had gone was taken to show no deletion. That took a `Compact`, or a restore that outlasted `retention`.
+
+| option | |
+| --- | --- |
+| Write the keys, with a `CHECK:` line | The deletion is still undone. Not built. |
+| Refuse to go on | A long restore could never end in a cluster whose leases come and go. Not built. |
+| A GC pin | It keeps the whole cluster's history while a restore is unfinished, and a `Compact` passes it. Not built. |
+| **End without those keys, and fail** | The store is as if the lease had ended just after the restore. |
+
+The claim records that keys were left out, so a run that resumes expects fewer, and fails too. It also records when all the keys were last counted, and no history before that is needed.
+A whole restore compacts only up to there. So one that is interrupted while it starts its leases still writes their keys again, unless that later history has gone too.
+
+This costs keys that no client had deleted, which a second restore brings back. Once some are left out, the count no longer shows a client's deletion.
+
+**What is left.** A lease that is too large for one transaction loses keys before its header, so once it is sealed every deletion counts as its own.
 
 **Tests.** `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds` and `TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory`, in `test/backup`, and `ttl.TestAClientsDeletionIsToldFromALeasesEnd`.
-`TestARestoreUndoesNoDeletionWhoseHistoryHasGone` is marked.
+Also `TestARestoreBringsBackNoValueThatAClientReplaced`, `TestARestoreUndoesNoDeletionWhoseHistoryHasGone`, `TestARestoreThatLeavesKeysOutEndsAndSaysSo` and `TestTheHistoryThatARestoreHidesCostsItNoKey`.

@@ -34,7 +34,7 @@ One node and the command, on three cores of a busy machine, restored 202 MB of 1
 
 ## What is not covered
 
-- A key that a client deleted is written again if its lease also ends, and [the history has gone](bug-restore-rewrites-deleted-key.md).
+- The keys of a lease that ends meanwhile are left out if [the history has gone](bug-restore-rewrites-deleted-key.md).
 - The model has one key and one prefix. Nested prefixes are only tested.
 
 ## Tests

@@ -124,3 +124,91 @@ func TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys(t *testing.T) {
 	}
 	s.has(map[string]string{"p/plain": "saved"})
 }
+
+func TestARestoreUndoesNoDeletionWhoseHistoryHasGone(t *testing.T) {
+	t.Parallel()
+	s, dir, ctx := start(t, "a"), t.TempDir(), t.Context()
+	s.does(s.kv.Put(ctx, "p/key", "saved", s.grantAs(7, 1000)))
+	s.saveTo(dir, false, quiet)
+	s.clear("p/")
+	s.interrupt(fromDirectory(dir, "p/", ""))
+	s.does(s.kv.Delete(ctx, "p/key"))
+	s.does(s.kv.Revoke(ctx, 7))
+	s.compact()
+	if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); s.records("p/", 0)["p/key"] != nil {
+		t.Errorf("the deleted key is back, and the restore ended with %v", err)
+	}
+}
+
+// interruptAt runs a restore until it asks for a step, which is not taken.
+func interruptAt(s store, network *relay, step string, o backup.RestoreOptions) {
+	s.t.Helper()
+	ctx, cancel := context.WithCancel(s.t.Context())
+	defer cancel()
+	network.setMeddle(func(_ string, request []byte, send func() error) error {
+		if bytes.Contains(request, []byte(step)) {
+			cancel()
+			return context.Canceled
+		}
+		return send()
+	})
+	if _, err := backup.Restore(ctx, network.relayAdmin(s), o, quiet); err == nil || ctx.Err() == nil {
+		s.t.Fatalf("the restore ended with %v", err)
+	}
+}
+
+func TestARestoreThatLeavesKeysOutEndsAndSaysSo(t *testing.T) {
+	t.Parallel()
+	s, network := startBehindRelay(t)
+	dir, ctx := t.TempDir(), t.Context()
+	s.does(s.kv.Put(ctx, "p/ended", "saved", s.grantAs(7, 1000)))
+	s.does(s.kv.Put(ctx, "p/leased", "saved", s.grantAs(8, 1000)))
+	s.put("p/plain", "saved")
+	s.saveTo(dir, false, quiet)
+	s.clear("p/")
+	o := fromDirectory(dir, "p/", "")
+	s.interrupt(o)
+	s.does(s.kv.Revoke(ctx, 7))
+	s.compact()
+	interruptAt(s, network, `"restart"`, o)
+	if _, err := backup.Restore(ctx, s.admin, o, quiet); !errors.Is(err, backup.ErrLeasesEnded) {
+		t.Errorf("the restore ended with %v", err)
+	}
+	s.has(map[string]string{"compacted": "", "p/leased": "saved", "p/plain": "saved"})
+}
+
+func TestTheHistoryThatARestoreHidesCostsItNoKey(t *testing.T) {
+	t.Parallel()
+	s, network := startBehindRelay(t)
+	dir, ctx := t.TempDir(), t.Context()
+	s.does(s.kv.Put(ctx, "leased", "saved", s.grantAs(7, 1000)))
+	s.saveTo(dir, false, quiet)
+	o := fromDirectory(dir, "", "")
+	for _, interrupt := range []func(){func() { s.interrupt(o) }, func() { interruptAt(s, network, `"restart"`, o) }} {
+		s.clear("")
+		interrupt()
+		s.does(s.kv.Revoke(ctx, 7))
+		s.does(backup.Restore(ctx, s.admin, o, quiet))
+		s.has(map[string]string{"leased": "saved"})
+	}
+}
+
+func TestARestoreBringsBackNoValueThatAClientReplaced(t *testing.T) {
+	t.Parallel()
+	s, ctx := start(t, "a"), t.Context()
+	for _, lease := range []clientv3.LeaseID{0, 7} {
+		dir := t.TempDir()
+		s.does(s.kv.Put(ctx, "p/key", "saved", s.grantAs(7, 1000)))
+		s.saveTo(dir, false, quiet)
+		s.clear("p/")
+		s.interrupt(fromDirectory(dir, "p/", ""))
+		if s.does(s.kv.Put(ctx, "p/key", "new", clientv3.WithLease(lease))); lease == 0 {
+			s.does(s.kv.Delete(ctx, "p/key"))
+		}
+		s.does(s.kv.Revoke(ctx, 7))
+		if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); err == nil || s.records("p/", 0)["p/key"] != nil {
+			t.Errorf("after a put with the lease %d, the restore ended with %v, and left %v", lease, err, s.contents(0))
+		}
+		s.clear("p/")
+	}
+}

@@ -73,9 +73,13 @@ type claim struct {
 	newest bool
 	// noPolicies is set once the settings have been made without the backup's policies.
 	noPolicies bool
+	// intact is a revision up to which the history is not needed: no key was written before it, or all were counted after it.
+	intact int64
+	// lacking is set once the keys of a lease that ended have been left out. No key is written a second time after that.
+	lacking bool
 }
 
-const claimFormat = "%d %d %t %t %s"
+const claimFormat = "%d %d %t %t %d %t %s"
 
 var errDisplaced = final{errors.New("another run of this restore has taken over, or a client has deleted its keys")}
 
@@ -95,7 +99,8 @@ func (c *cluster) findClaim(ctx context.Context, prefix []byte) (*claim, error) 
 	for _, r := range found.GetKvs() {
 		if on, _, isClaim := parseOwn(r.Key); isClaim && len(on) == len(prefix) && claimValue.Match(r.Value) {
 			cl := &claim{name: string(r.Key[len(prefix):]), key: r.Key, created: r.CreateRevision}
-			if _, err := fmt.Sscanf(string(r.Value), claimFormat, &cl.stage, &cl.asOf, &cl.newest, &cl.noPolicies, new(string)); err == nil {
+			fields := []any{&cl.stage, &cl.asOf, &cl.newest, &cl.noPolicies, &cl.intact, &cl.lacking, new(string)}
+			if _, err := fmt.Sscanf(string(r.Value), claimFormat, fields...); err == nil {
 				cl.value = r.Value
 			}
 			return cl, nil
@@ -119,7 +124,7 @@ func (r *restore) adopt(found *claim, newest bool) error {
 }
 
 func (cl *claim) valueAt(s stage, asOf int64) []byte {
-	return fmt.Appendf(nil, claimFormat, s, asOf, cl.newest, cl.noPolicies, rand.Text())
+	return fmt.Appendf(nil, claimFormat, s, asOf, cl.newest, cl.noPolicies, cl.intact, cl.lacking, rand.Text())
 }
 
 // txn returns a transaction that runs some operations if the claim stands.

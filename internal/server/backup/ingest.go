@@ -33,6 +33,8 @@ type ingest struct {
 	// Leases has, for each that the page names, the ID of the lease that takes its keys and the revision of that one's grant.
 	Leases map[int64][2]int64
 	Order  pageOrder
+	// Once leaves out every record that has been written before, even if its lease has ended since.
+	Once bool
 }
 
 var (
@@ -57,6 +59,9 @@ func (in ingest) write(ctx context.Context, to target, p page) error {
 	}
 	due, places := p[:0], make([]int, 0, len(p))
 	for i, r := range p {
+		if in.Once && writtenAsOf[i] != 0 {
+			continue
+		}
 		if lease := in.Leases[r.lease]; writtenAsOf[i] < max(lease[1], 1) {
 			r.lease = cmp.Or(lease[0], r.lease)
 			due, places = append(due, r), append(places, i)

@@ -38,7 +38,7 @@ import (
 //     replaces or deletes one, and need not know whose that is.
 //  5. Each batch leaves a receipt, and is not written again, so no client's deletion is undone (guard.go). But if a lease
 //     ends before the restore does, another takes its place, and the keys of that lease are written again (leases.go),
-//     unless the history shows that a client deleted one first (deletions.go).
+//     if the history shows that no client deleted one first (deletions.go).
 //  6. The run that drops the claim has counted the keys, and has then given every lease its whole TTL.
 //  7. Keys keep the order of their creation, whichever run writes them (order.go).
 
@@ -59,8 +59,13 @@ const (
 var ErrNotEmpty = errors.New("the cluster is not empty; restore into a new one, or give a --prefix that has no keys")
 
 // ErrLeasesEnded is returned by a restore that has ended without some leased keys.
-var ErrLeasesEnded = fmt.Errorf("the restore has ended, but some keys are gone: their leases ended each of the %d times "+
-	"that it started them; to try again, delete the keys first", maxStarts)
+var ErrLeasesEnded = errors.New("the restore has ended, but some keys are gone: their leases ended")
+
+var (
+	errKeptEnding = fmt.Errorf("%w each of the %d times that it started them; to try again, delete the keys first", ErrLeasesEnded, maxStarts)
+	errLeftOut    = fmt.Errorf("%w, and the history no longer shows whether a client had deleted them first; "+
+		"to have them back, delete the keys and restore again", ErrLeasesEnded)
+)
 
 // RestoreOptions says what to restore.
 type RestoreOptions struct {
@@ -91,6 +96,7 @@ type restore struct {
 	sites   policy.Table
 	bound   map[int64]ttl.Bound // by the IDs in the backup
 	asOf    int64               // a revision by which those had all been granted
+	lacking atomic.Bool         // as the claim is to say at the end of this writing
 
 	mu          sync.Mutex // for all that visits of pages change
 	done, total Size
@@ -275,7 +281,7 @@ func (r *restore) prepare(ctx context.Context) (err error) {
 	}
 	if err == nil && len(r.prefix) == 0 { // a cluster that is in use keeps its clock and its history
 		<-reached
-		err = r.advance(ctx, old)
+		r.claim.intact, err = int64(old), r.advance(ctx, old)
 	}
 	if err == nil {
 		err = r.place(ctx)
@@ -339,7 +345,7 @@ func (r *restore) load(ctx context.Context) error {
 			return cmp.Or(err, loss)
 		}
 		if err = r.write(ctx); err == nil {
-			err = r.checkCount(ctx)
+			err = r.checkIntact(ctx)
 		}
 		if err == nil {
 			err = r.prolongLeases(ctx)
@@ -377,9 +383,11 @@ func (r *restore) write(ctx context.Context) error {
 		}
 	}
 	r.done = Size{}
+	r.lacking.Store(cl.lacking || r.lacking.Load())
 	if err := r.source.ingest(ctx); err != nil {
 		return err
 	}
+	cl.lacking = r.lacking.Load()
 	if err := c.renew(ctx, cl, written, max(r.asOf, cl.asOf)); err != nil {
 		return err
 	}
@@ -403,7 +411,7 @@ func (r *restore) writePage(ctx context.Context, via *cluster, nth int, attempt 
 				return err
 			}
 		}
-		return attempt(ctx, n, ingest{g, done, r.asOf, r.leasesOf(page), r.order.of(nth)})
+		return attempt(ctx, n, ingest{g, done, r.asOf, r.leasesOf(page), r.order.of(nth), r.lacking.Load()})
 	})
 	if err == nil {
 		r.mu.Lock()
@@ -414,10 +422,33 @@ func (r *restore) writePage(ctx context.Context, via *cluster, nth int, attempt 
 	return err
 }
 
+// checkIntact counts the keys, and records in the claim that the history before that is no longer needed.
+//
+// A whole restore then has reads of that history refused. A client may still hold one of its revisions from the old
+// cluster, and would otherwise be told that its keys did not exist.
+func (r *restore) checkIntact(ctx context.Context) (err error) {
+	c, cl := r.cluster, r.claim
+	before := cl.renewed
+	if len(r.prefix) == 0 {
+		before, err = c.newest(ctx)
+	}
+	if err == nil {
+		err = r.checkCount(ctx)
+	}
+	if err == nil && len(r.leases) > 0 {
+		cl.intact = before
+		err = c.renew(ctx, cl, written, cl.asOf)
+	}
+	if err == nil && len(r.prefix) == 0 {
+		err = r.advance(ctx, kv.Revision(before))
+	}
+	return err
+}
+
 func (r *restore) checkCount(ctx context.Context) error {
 	want := r.Keys + 1 // with the claim
 	found, err := r.cluster.count(ctx, r.span(), want)
-	if errors.Is(err, ErrNotEmpty) || err == nil && found != want {
+	if errors.Is(err, ErrNotEmpty) || err == nil && found < want && !r.claim.lacking {
 		return cmp.Or(r.cluster.under(ctx, r.claim, getOp(r.claim.key, nil)), errMiscounted) // unless it was another run
 	}
 	return err
@@ -426,19 +457,17 @@ func (r *restore) checkCount(ctx context.Context) error {
 // finish ends a restore whose keys have been counted. If a lease has ended since, it fails. On its last chance it
 // ends all the same, or the keys that are left could never be used.
 func (r *restore) finish(ctx context.Context, lastChance bool) error {
-	if len(r.prefix) == 0 {
-		if err := r.hideHistory(ctx); err != nil {
-			return err
-		}
-	}
 	slow, err := r.startLeases(ctx)
 	if err == nil && slow {
 		err = r.checkCount(ctx)
 	}
-	if lastChance && isLoss(err) {
-		return cmp.Or(r.end(ctx), ErrLeasesEnded)
-	} else if err != nil {
+	switch {
+	case lastChance && isLoss(err):
+		return cmp.Or(r.end(ctx), errKeptEnding)
+	case err != nil:
 		return err
+	case r.claim.lacking:
+		return cmp.Or(r.end(ctx), errLeftOut)
 	}
 	return r.end(ctx)
 }
@@ -449,19 +478,14 @@ func (r *restore) advance(ctx context.Context, rev kv.Revision) error {
 	return err
 }
 
-// hideHistory refuses reads at the revisions before now. A client may still hold one of them from
-// the old cluster, and would otherwise be told that its keys did not exist.
-func (r *restore) hideHistory(ctx context.Context) error {
-	c := r.cluster
+// newest returns a revision at or above every acknowledged write to the clients' keys.
+func (c *cluster) newest(ctx context.Context) (int64, error) {
 	spans, _, err := c.spans(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	newest, _, err := view{reach: &reach{cluster: c}, spans: spans}.revision(ctx)
-	if err != nil {
-		return err
-	}
-	return r.advance(ctx, kv.Revision(newest))
+	return newest, err
 }
 
 // count returns the number of keys in a span, or ErrNotEmpty as soon as it has found more than most.

@@ -44,6 +44,7 @@ type outcome struct {
 	Clock   *clockReading `json:"clock,omitempty"`
 	Probed  kv.Revision   `json:"probed,omitempty"`
 	Deleted []byte        `json:"deleted,omitempty"`
+	Unseen  kv.Revision   `json:"unseen,omitempty"`
 
 	Exported   exported `json:"exported"`
 	Contents   contents `json:"contents"`
@@ -112,7 +113,7 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 		o.Probed, err = local{l, store}.probe(ctx, *t.Probe)
 		return o, err
 	case err == nil && t.Deletions != nil:
-		o.Deleted, err = t.Deletions.byClient(ctx, local{l, store})
+		o.Deleted, o.Unseen, err = t.Deletions.byClient(ctx, local{l, store})
 		return o, err
 	case err == nil && t.Restore != nil && validID.MatchString(t.Restore.Backup):
 	case err == nil && t.Restore == nil && t.Export != nil && validID.MatchString(t.Backup):
