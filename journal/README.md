@@ -26,6 +26,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [membership](membership.md) | A node's ID is never used with other files than those that hold its votes and entries. |
 | [pool-of-revisions](pool-of-revisions.md) | Half of the revisions are divided among the members that a cluster has, and not those that it might have. |
 | [warm-restarts](warm-restarts.md) | A process that restarts on a machine that stayed up needs only a majority, and no copy of its disk can pass for it. |
+| [vouching](vouching.md) | The system group vouches for such a restart in all of a node's groups at once. |
 | [old-disks](old-disks.md) | A restarted voter may have been restored from an old disk, so it recovers from the other voters, or waits for them. |
 | [membership-lease](membership-lease.md) | A majority of the system group grants each node a lease, so given-up nodes stop, and no outage waits for every member. |
 | [founding](founding.md) | Only `init` founds a cluster, once every node that it can find says it has none; an operator must add each new site. |
@@ -149,6 +150,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [eleventh-audit](eleventh-audit.md) | 69 of 110, with pledges, overload, bulk loads, backups to a directory and a rolling upgrade. Five were broken, and three of those got fixes. |
 | [twelfth-audit](twelfth-audit.md) | 119 of 122, with slewed clocks, the guides and a new user's first steps. Seven were broken, and no answer was wrong. |
 | [thirteenth-audit](thirteenth-audit.md) | 140 of a longer list of 191, before most of the fixes since 74f1ac49. Thirty-three were broken. |
+| [fourteenth-audit](fourteenth-audit.md) | 168 of those, after the first fixes. Eleven were broken. |
+| [backup-leads](backup-leads.md) | What became of each suspected bug in backups and restores. |
 | [contradictions](contradictions.md) | Seventeen places where the documents of 74f1ac49 disagreed, and what became of each. |
 | [suite-failures](suite-failures.md) | Each test that has failed unexpectedly since then, and why. |
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |

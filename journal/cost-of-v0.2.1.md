@@ -17,4 +17,20 @@ These are all the runs, in order. Each exited with 0. Latencies are means in ms.
 
 The first run was starved by its host, and says nothing of the build. The other two with failures had none by day. They look like [the collapses of the night](night-disk.md), and were not traced.
 
-Other costs are in each bug's file. The main ones are that a lease ends 5% late however long it is, `recover` can take 32 s when it rebuilds nothing, and a confined prefix with too few survivors takes no writes.
+## The later fixes
+
+From 87ac63d7 to 551a6f92, writes gained a second queue for admission and a count for revocations, and leaders count ceilings by boot. No cost shows.
+These are all the runs, in order, with `--seed 701 --time-scale 0.5 --rows-scale 0.5`. No request failed. Restores later added 8 bytes to each operation in memory, which was not timed.
+
+| build | mean | p99 | slowest | switches | CPU, s | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 87ac63d7 | 31.3 | 239 | 1,185 | 144 | 4,214 | 136 |
+| 551a6f92 | 25.4 | 198 | 1,116 | 121 | 4,203 | 7 |
+| 87ac63d7 | 25.7 | 200 | 1,261 | 134 | 4,199 | 5 |
+| 551a6f92 | 25.8 | 206 | 1,003 | 125 | 4,172 | 2 |
+| 87ac63d7 | 27.0 | 212 | 1,174 | 126 | 4,207 | 5 |
+| 551a6f92 | 28.7 | 243 | 2,221 | 156 | 4,205 | 3 |
+
+## Other costs
+
+Those are in each bug's file. The main ones are that a lease ends 5% late however long it is, `recover` can take 32 s when it rebuilds nothing, and a confined prefix with too few survivors takes no writes.
