@@ -34,3 +34,4 @@ Their old versions take some of a full disk's reserve until the retention has pa
 ## What is left
 
 A client sends in order, so a renewal still waits for as long as the node takes to read what that client had queued before it.
+`rpc.TestAVitalMessagePassesTheCallsThatWereQueuedBeforeIt` is marked as failing.

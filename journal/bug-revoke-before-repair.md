@@ -12,7 +12,7 @@ A lease that had run out during the outage needed no client for that.
 **The fix.** The repair records each pass in a row, which whoever ends a lease reads first. Two things must not stop all expiry for long:
 
 - A key that cannot be repaired yet. The first pass only reads, and lists the leases that lack rows. Only those wait for the writes.
-- A group that is down. Leases stop waiting as soon as the repair meets one, and it comes back to that group later.
+- A group that is down. The repair passes over it, and comes back later.
 
 `LeaseRevoke`, and `LeaseTimeToLive` with keys, wait up to 7 s for the repair. They then fail with `no leader`, or say that a key is in doubt.
 
@@ -27,7 +27,8 @@ A tombstone would stop the lease from coming back, but its key would still be re
 
 **Cost.** After a recovery no lease ends until one scan of the store is done. In a store that has ever been recovered, ending a lease takes one more read, and revoking it three.
 
-**Still open.** If the repair meets a group that is down, leases end before it has read the rest. One that has lost the row of a key there can still leave that key for a minute.
+**Still open.** Leases do not wait for a group that is down, nor for the rest once four have been. One that has lost the row of a key there can still leave that key for a minute.
+The same holds for a rebuilt group until `recover` has finished.
 `TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown` is marked as failing. Waiting for that group was built, and undone: it stops every lock in the store from being freed.
 
 **Tests.** `TestARevocationJustAfterARecoveryLeavesNoKey`, which failed before, and the others in `ttl/repair_test.go`.

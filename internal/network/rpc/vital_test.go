@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A floodedSocket always has more to read.
@@ -54,5 +56,27 @@ func TestAVitalCallsAnswerPassesThoseThatWait(t *testing.T) {
 	}
 	if !c.ready[0].vital {
 		t.Error("another call has the first turn")
+	}
+}
+
+func TestAVitalMessagePassesTheCallsThatWereQueuedBeforeIt(t *testing.T) {
+	if knownbug.Fails(t, "bug-renewals-shed.md", "it waited for all") {
+		return
+	}
+	const calls = 1000
+	var admitted atomic.Int64
+	queued := make(chan struct{})
+	conn := start(t, func(e *echo) {
+		e.config.Vital = []string{"/echo/Chat"}
+		e.admitting = func() { <-queued; admitted.Add(1) }
+	}).dial(t)
+	chat := must(conn.NewStream(t.Context(), &echoService.Streams[0], "/echo/Chat"))
+	for range calls {
+		must(conn.NewStream(t.Context(), &echoService.Streams[0], "/echo/Now"))
+	}
+	must(0, chat.SendMsg(new(text)))
+	close(queued)
+	if must(0, chat.RecvMsg(new(text))); admitted.Load() == calls {
+		t.Error("it waited for all the calls before it to be read")
 	}
 }

@@ -162,8 +162,10 @@ type brokenPage struct {
 }
 
 // survey finds the broken pages. It only reads, so neither keys in doubt nor groups that take no writes hold it up.
-// A group that is down may stay so, and no lease must wait for that. So it publishes what it has whenever it meets one.
+// A group that is down may stay so, and no lease must wait for that. Each takes seconds to fail, so after a few it publishes
+// what it has.
 func (r *repairer) survey(publish func() bool) {
+	const mostAwaited = 4
 	todo := keys.NewSet(r.unread...)
 	r.unread = nil
 	for _, span := range todo {
@@ -175,8 +177,9 @@ func (r *repairer) survey(publish func() bool) {
 			}
 			part = part.Intersect(span)
 			if broken, err := findBroken(r, part, slices.Clone); err != nil {
-				r.unread = append(r.unread, part)
-				publish()
+				if r.unread = append(r.unread, part); len(r.unread) >= mostAwaited {
+					publish()
+				}
 			} else {
 				r.broken = append(r.broken, broken...)
 			}
