@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -17,7 +18,22 @@ import (
 // The first run is ended as soon as the survivor's disk knows of no other member. Its --join still names the lost ones.
 func TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain(t *testing.T) {
 	t.Parallel()
-	for name, restart := range map[string]bool{"the command is killed": false, "the node is killed too": true} {
+	const waits = "waiting to hear whether this disk is old"
+	for name, restart := range map[string]func(*testing.T, *process){
+		"the command is killed": func(*testing.T, *process) {},
+		"the machine reboots too": func(t *testing.T, a *process) {
+			a.again("--run-dir", labtest.RunDir(t)).logs(waits)
+		},
+		"the node is killed too": func(t *testing.T, a *process) { // its restart is warm if it has synced in the new store
+			a = a.again()
+			eventually(t, func() error {
+				if log := a.log(); !strings.Contains(log, waits) && !strings.Contains(log, "msg=started") {
+					return errors.New("it neither waits nor runs")
+				}
+				return nil
+			})
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, a, b, c := foundFleet(t)
@@ -45,9 +61,7 @@ func TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain(t *testing.T) {
 				return errors.New("no node is fenced")
 			})
 			first.end(syscall.SIGKILL)
-			if restart {
-				a.again().logs("waiting to hear whether this disk is old")
-			}
+			restart(t, a)
 			if code := run().wait(); code != 0 {
 				t.Fatalf("the second run exited with %d", code)
 			}
