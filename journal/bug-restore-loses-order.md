@@ -27,5 +27,6 @@ The base is above the old cluster's revisions, and is in the restore's note, so 
 - `mod_revision` keeps no order. It is where a version lies in the store's history, so only a write for each key could set it. etcd's experimental `Queue` goes by it.
 - Full backups of earlier releases do not have the order. Their incremental ones show it for the keys that they create, unless a later piece changes those. A cluster that has not been finalized cannot take it.
   In both cases a restore of leased keys says so on a `CHECK:` line.
+  From such a backup, a finalized cluster puts leased keys in the order of their leases' IDs. So a lock has one holder among those who ask again, though perhaps not the one that it had.
 
-**Tests.** `TestRestoredKeysKeepTheOrderOfTheirCreation` and `TestOnlyRootMayNameACreateRevision`, in `test/backup`, and `TestKeysKeepTheirOrderInBoundedMemory`. `TestRestoredKeysKeepTheOrderOfTheirLastWrites` is marked.
+**Tests.** `TestRestoredKeysKeepTheOrderOfTheirCreation` and `TestOnlyRootMayNameACreateRevision`, in `test/backup`, `TestKeysKeepTheirOrderInBoundedMemory` and `TestTheKeysOfAnOldBackupTieOnlyWithinALease`. `TestRestoredKeysKeepTheOrderOfTheirLastWrites` is marked.

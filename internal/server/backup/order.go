@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -22,7 +23,13 @@ const maxBirths = 1 << 22
 type births struct{ Leased, Others []int64 }
 
 // birth returns the revision by which a record is ranked, given how many low bits are ignored if it has no lease.
+//
+// If the backup does not say, leased keys come first, in the order of their leases. Were they to tie, every waiter for a
+// lock would hold it.
 func (r record) birth(blur int) int64 {
+	if r.lease != 0 && r.created == 0 {
+		return r.lease | math.MinInt64
+	}
 	if r.lease != 0 {
 		return r.created
 	}
@@ -77,7 +84,7 @@ func (o *order) rank() {
 	for _, b := range o.pages {
 		o.ranked = append(append(o.ranked, b.Leased...), b.Others...)
 	}
-	if o.ranked = distinct(o.ranked); len(o.ranked) == 0 || slices.Max(o.ranked) == 0 { // the backup does not say
+	if o.ranked = distinct(o.ranked); len(o.ranked) == 0 || slices.Equal(o.ranked, []int64{0}) { // the backup does not say
 		o.base = 0
 	}
 }
@@ -155,7 +162,7 @@ func (r *restore) makeRoomForOrder(ctx context.Context) (err error) {
 func (r *restore) remarkOnOrder() {
 	why := ""
 	for _, b := range r.order.pages {
-		if len(b.Leased) > 0 && b.Leased[0] == 0 {
+		if len(b.Leased) > 0 && b.Leased[0] <= 0 {
 			why = "an earlier release made the backup"
 		} else if len(b.Leased) > 0 && r.order.base == 0 && why == "" {
 			why = "the restore began before `shapeshift finalize`"

@@ -55,3 +55,24 @@ func TestAnOldIncrementalBackupShowsWhenItsKeysWereCreated(t *testing.T) {
 		t.Errorf("they were created at %v", got)
 	}
 }
+
+func TestTheKeysOfAnOldBackupTieOnlyWithinALease(t *testing.T) {
+	pages := []page{{{lease: 7}, {lease: 8}, {}}, {{lease: 9}}}
+	o := order{pages: make(map[int]births), base: 5000}
+	for nth, p := range pages {
+		o.add(nth, birthsOf(p, 0), maxBirths)
+	}
+	o.rank()
+	var created []int64
+	for nth, p := range pages {
+		if err := o.of(nth).apply(p); err != nil {
+			t.Fatal(err)
+		}
+		for _, r := range p {
+			created = append(created, r.created)
+		}
+	}
+	if !slices.Equal(created, []int64{5001, 5002, 5004, 5003}) {
+		t.Errorf("they are created at %v", created)
+	}
+}
