@@ -11,6 +11,8 @@
 At first it only named the roles, and ignored given-up restores of most other prefixes. It now takes back what any unfinished restore has added, if that reaches the prefix and differs from its backup.
 A role that its backup lacks is deleted. Another keeps its users, and gets those of the backup's permissions that reach the prefix or that it had already.
 
-**Cost.** A user whose password changed between the backups must be added again. A restore of another backup that is still running can lose such a role too.
+**Cost.** A user whose password changed between the backups must be added again. A restore of another backup that is still running can lose such a role too, since a note has only a hash of its prefix and cannot lead to its claim.
 
-**Tests.** `TestAPrefixIsClosedToTheDeletedUsersOfARestoreThatWasGivenUp` and `TestAPrefixIsClosedToTheRolesOfARestoreThatWasGivenUp`, in `test/backup`.
+A model reading that fix saw that a restore which is only interrupted lost the role for good. A run that resumes now adds again, with no users, the roles that it had added and that have gone, and names each. A role that was only narrowed stays so.
+
+**Tests.** `TestAPrefixIsClosedToTheDeletedUsersOfARestoreThatWasGivenUp` and `TestAPrefixIsClosedToTheRolesOfARestoreThatWasGivenUp`, in `test/backup`, and `TestAResumedRestoreAddsAgainTheRolesThatAnotherTookBack`.

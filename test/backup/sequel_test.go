@@ -247,3 +247,23 @@ func TestAKeyThatIsNamedLikeAGuardIsRestored(t *testing.T) {
 	s.does(backup.Restore(t.Context(), s.admin, backup.RestoreOptions{File: during, Prefix: "p/"}, quiet))
 	s.has(want)
 }
+
+func TestAResumedRestoreAddsAgainTheRolesThatAnotherTookBack(t *testing.T) {
+	t.Parallel()
+	s, dir, ctx := start(t, "a"), t.TempDir(), t.Context()
+	s.does(s.kv.RoleAdd(ctx, "both"))
+	for _, key := range []string{"p/key", "q/key"} {
+		s.put(key, "saved")
+		s.does(s.kv.RoleGrantPermission(ctx, "both", key, "", clientv3.PermissionType(clientv3.PermRead)))
+	}
+	first := fromDirectory(dir, "p/", s.saveTo(dir, false, quiet).ID)
+	s.does(s.kv.RoleDelete(ctx, "both"))
+	s.saveTo(dir, true, quiet)
+	s.clear("")
+	s.interrupt(first)
+	s.succeeds("restore", "--from", dir, "--prefix", "q/")
+	s.does(backup.Restore(ctx, s.admin, first, quiet))
+	if role, err := s.kv.RoleGet(ctx, "both"); err != nil || len(role.Perm) != 2 {
+		t.Errorf("the role is %v: %v", role, err)
+	}
+}

@@ -86,6 +86,15 @@ func (s *settings) closePrefix(step *admin.RulesStep, span keys.Span, added []ui
 	}
 }
 
+// rolesFor returns those of a backup's roles that name some key of a span.
+func rolesFor(span keys.Span, saved *auth.Rules) map[string][]auth.Permission {
+	roles := maps.Clone(saved.Roles)
+	maps.DeleteFunc(roles, func(_ string, held []auth.Permission) bool {
+		return !slices.ContainsFunc(held, func(p auth.Permission) bool { return p.Overlaps(span) })
+	})
+	return roles
+}
+
 // addRules fails if a backup's users and roles, which may be nil, could not be added to the cluster's, or would shut the
 // restore out. It takes over own.
 func (s *settings) addRules(step *admin.RulesStep, prefix []byte, saved, own *auth.Rules, as admin.Client) error {
@@ -97,10 +106,8 @@ func (s *settings) addRules(step *admin.RulesStep, prefix []byte, saved, own *au
 		return errors.New("the backup has Auth on, so give --user NAME:PASSWORD of one of its users with the role " +
 			"root; or enable Auth on this cluster first, whose user root is then kept")
 	case len(prefix) > 0: // it adds no users and does not turn Auth on, since either would change who may use the other keys
-		span := keys.Prefix(keys.User(string(prefix)))
-		for role, held := range saved.Roles {
-			_, replaced := step.Add.Roles[role]
-			if !replaced && slices.ContainsFunc(held, func(p auth.Permission) bool { return p.Overlaps(span) }) {
+		for role, held := range rolesFor(keys.Prefix(keys.User(string(prefix))), saved) {
+			if _, replaced := step.Add.Roles[role]; !replaced {
 				step.Add.Roles[role] = held
 			}
 		}

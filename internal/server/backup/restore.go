@@ -256,6 +256,9 @@ func (r *restore) prepare(ctx context.Context) (err error) {
 			r.notes, err = c.notes(ctx)
 			r.order.base = r.notes.unfinished[noteName(unfinishedNote, r.prefix)].Base
 		}
+		if err == nil {
+			err = r.regainRoles(ctx)
+		}
 		return err
 	}
 	// The old cluster went on giving out revisions after the backup, at the pace of its clock. If both clusters' clocks are

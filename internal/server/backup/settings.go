@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
@@ -97,4 +98,36 @@ func (r *restore) apply(ctx context.Context, s settings) (err error) {
 		return r.releaseLeases(ctx)
 	}
 	return nil
+}
+
+// regainRoles adds again, with no users, the roles that an earlier run added for a prefix and that have gone. A restore of
+// another prefix cannot tell this one from one that was given up, and may have taken them back.
+func (r *restore) regainRoles(ctx context.Context) error {
+	added := r.notes.unfinished[noteName(unfinishedNote, r.prefix)].Rules
+	if len(r.prefix) == 0 || len(added) == 0 || r.Auth == nil {
+		return nil
+	}
+	var own auth.Rules
+	if err := r.cluster.get(ctx, "/api/auth", &own); err != nil {
+		return err
+	}
+	gone := rolesFor(r.span(), r.Auth)
+	for role, held := range gone {
+		if _, exists := own.Roles[role]; exists || !slices.Contains(added, hashRole(role, held)) {
+			delete(gone, role)
+		} else {
+			r.Doubts = append(r.Doubts, fmt.Sprintf("the role %.100q was deleted while this restore was unfinished, "+
+				"and has been added again with no users", role))
+		}
+	}
+	if len(gone) == 0 {
+		return nil
+	}
+	if _, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Rules: &admin.RulesStep{Add: auth.Rules{Roles: gone}}}); err != nil {
+		return err
+	}
+	if err := r.cluster.renew(ctx, r.claim, r.claim.stage, r.claim.asOf); err != nil {
+		return err
+	}
+	return r.moveFence(ctx)
 }
