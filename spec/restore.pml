@@ -135,7 +135,7 @@ pass:
 		mine;
 		assert(key == backup || key == clients || has(lost, _pid));
 		assert(!guard && implies(lease, timer) && users == (kept | only(backup)));
-		claim = 0; noted = 0; kept = users
+		claim = 0; noted = 0; kept = users; ended = true
 	};
 done:
 	skip
