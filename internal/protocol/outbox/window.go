@@ -34,7 +34,7 @@ type window struct {
 // are what the path can carry. The window is what it would carry with a queue of targetQueue.
 func (w *window) resize(ahead int, took, rtt time.Duration) {
 	least := 1
-	if took <= rtt+targetQueue {
+	if took <= rtt+targetQueue/2 { // or twice as many would pass the target
 		least = min(2*w.limit, roomyWindow)
 	}
 	fits := float64(ahead) * float64(rtt+targetQueue) / float64(max(took, rtt, time.Millisecond))
