@@ -109,3 +109,14 @@ func TestWritesThatFitALinkAreNotPacedByALeaderThatMissedTheAbsence(t *testing.T
 		}
 	}
 }
+
+// The values come 1.5 s apart, at four times the rate of node 3's link. However long that lasts, it must be left only a
+// few of them behind.
+func TestLargeValuesThatComeSeldomArePacedToo(t *testing.T) {
+	t.Parallel()
+	const link, size = 250e3, 1_500_000
+	s := thinReserve(t, link)
+	s.steadyWrites(1, size, 4*link, s.now+time.Minute)
+	s.sleep(time.Minute + 4*time.Second)
+	s.expect(3*size/link*time.Second, s.caughtUp(3))
+}

@@ -62,7 +62,7 @@ func (f *Follower) Acknowledged(m *wire.Raft) {
 		f.declined, f.matchedAt, f.progressAt, f.nudgeAfter = false, l.Clock.Now(), l.Clock.Now(), 0
 	}
 	inflight := f.bytes
-	if f.noteAcknowledged(m.Index); f.slowsWrites() {
+	if f.noteAcknowledged(m.Index); f.throttled() {
 		f.throttle.earn(earnedShare*float64(inflight-f.bytes), float64(f.unsent()+inflight)/2)
 	} else if l.Loading {
 		f.earnForLoad(inflight - f.bytes)

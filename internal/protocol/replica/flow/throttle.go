@@ -24,7 +24,8 @@ const (
 // A throttle is how many more bytes of writes may be proposed for one follower. Any credit is enough for one write.
 type throttle struct {
 	small, all float64       // less what small writes have spent, and less what all have
-	askedAt    clock.Instant // when it last applied to a write; the credits lapse stragglerAfter later
+	askedAt    clock.Instant // when it last applied to a write
+	charged    uint64        // about the index of that write
 	loadedAt   clock.Instant // when it last applied to a bulk load instead; see outrun.go
 }
 
@@ -65,7 +66,7 @@ func (l *Leader) Admit(bytes int) bool {
 // refill returns the follower's throttle as of now.
 func (f *Follower) refill() *throttle {
 	t, now := &f.throttle, f.leader.Clock.Now()
-	if !f.slowsWrites() {
+	if !f.throttled() {
 		// Other groups may have backlogs on the same link, and until those are gone this one gets less than its share.
 		slack := float64(f.excess() / 2)
 		*t = throttle{small: slack, all: slack}
@@ -74,7 +75,7 @@ func (f *Follower) refill() *throttle {
 		rate := f.rateBehindSnapshot()
 		t.earn(rate*now.Sub(t.askedAt).Seconds(), rate*caughtUpWithin.Seconds())
 	}
-	t.askedAt = now
+	t.askedAt, t.charged = now, f.leader.Group.Proposed()
 	return t
 }
 
@@ -100,7 +101,7 @@ func (f *Follower) setsPace() bool {
 // node is slow or down, or whose connection is stuck.
 func (f *Follower) linkLimited() bool {
 	l := f.leader
-	queues := f.waiting() && f.overdrawn() || f.slowsWrites() // a throttle that works hides the queue
+	queues := f.waiting() && f.overdrawn() || f.throttled() // a throttle that works hides the queue
 	if !queues && !f.needsSnapshot() && f.via == 0 && f.proven {
 		return false
 	}
@@ -131,6 +132,12 @@ func (f *Follower) wanted() bool {
 
 // mayBeOutrun reports whether the follower needs a snapshot that is larger than the log that can be kept behind it.
 func (f *Follower) mayBeOutrun() bool { return f.needsSnapshot() && f.leader.SnapshotToLog > 1 }
+
+// throttled reports whether the follower's credits are in force. They last until it has the last write that spent
+// any, or large writes that come seldom would never be slowed.
+func (f *Follower) throttled() bool {
+	return f.slowsWrites() || f.match < f.throttle.charged
+}
 
 // slowsWrites reports whether the follower's throttle has just applied to a write.
 func (f *Follower) slowsWrites() bool {
