@@ -29,6 +29,8 @@ var scripts = map[string]string{
 	"restore-notes-no-user":   "TestARestoreThatIsGivenUpLeavesNothingToTheNext",
 	"restore-revives-lease":   "TestAPrefixRevivesNoLeaseAndRestartsALiveOne",
 	"restore-ignores-history": "TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds",
+	"restore-ignores-order":   "TestRestoredKeysKeepTheOrderOfTheirCreation",
+	"revoking-passes-writes":  "TestAChangeWaitsForTheWritesThatItForbidsAndNoOthers",
 	"restore-forgets-lease":   "TestASecondPrefixFromAnotherClusterRevivesNoLease",
 	"restore-ignores-fence":   "TestAPausedNodeChangesNoSettingAfterItsRestore",
 	"backup-omits-deletions":  "TestRandomRestoresAgreeWithTheHistory",
@@ -136,6 +138,8 @@ var packages = map[string]string{
 	"restore-notes-no-user":   "./test/backup",
 	"restore-revives-lease":   "./test/backup",
 	"restore-ignores-history": "./test/backup",
+	"restore-ignores-order":   "./test/backup",
+	"revoking-passes-writes":  "./internal/server/auth",
 	"restore-forgets-lease":   "./test/backup",
 	"restore-ignores-fence":   "./internal/server/admin",
 	"backup-omits-deletions":  "./test/backup",
@@ -317,8 +321,8 @@ var bugs = []bug{
 	},
 	{
 		"ttl-ignores-turns", "protocol/ttl/turn.go",
-		"unchangedSince(turnRow(id), mine.Began)",
-		"unchangedSince(turnRow(-id), mine.Began)",
+		"absent(turnRow(id))",
+		"absent(turnRow(-id))",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
@@ -376,13 +380,13 @@ var bugs = []bug{
 	// Leases on the users and roles.
 	{
 		"auth-lease-never-lapses", "server/auth/lease.go",
-		"return now.Before(l.until) && now.Round(0).Before(l.until)",
+		"return now.Before(l.wallUntil) && (now.Before(l.surely) || steadyNow().Before(l.until))",
 		"return !l.until.IsZero()",
 	},
 	{
 		"auth-lease-from-answer", "server/auth/lease.go",
-		"asked.Add(x.term())",
-		"asked.Add(time.Since(asked) + x.term())",
+		"newLease(x, asked, steady)",
+		"newLease(x, asked.Add(time.Since(asked)), steady.Add(time.Since(asked)))",
 	},
 	{
 		"auth-lease-from-disk", "server/auth/guard.go",
@@ -1263,6 +1267,16 @@ var bugs = []bug{
 		"backup-trusts-creations", "server/backup/changes.go",
 		"first = append(first, *r)",
 		"first = first[:0]",
+	},
+	{
+		"restore-ignores-order", "server/backup/order.go",
+		"po.Base + 1 + int64(po.Ranks[at])",
+		"0 * int64(at)",
+	},
+	{
+		"revoking-passes-writes", "server/auth/writes.go",
+		"revoked == 0 &&",
+		"revoked >= 0 &&",
 	},
 	{
 		"restore-looks-once", "server/backup/notes.go",
