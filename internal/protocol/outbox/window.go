@@ -34,8 +34,11 @@ type window struct {
 // are what the path can carry. The window is what it would carry with a queue of targetQueue.
 func (w *window) resize(ahead int, took, rtt time.Duration) {
 	least := 1
-	if took <= rtt+targetQueue/2 { // or twice as many would pass the target
+	switch {
+	case took <= rtt+targetQueue/2:
 		least = min(2*w.limit, roomyWindow)
+	case took <= rtt+targetQueue: // several markers are on their way, and each must not double it again
+		least = min(2*w.limit, max(2*ahead, w.limit), roomyWindow)
 	}
 	fits := float64(ahead) * float64(rtt+targetQueue) / float64(max(took, rtt, time.Millisecond))
 	w.limit = max(int(math.Ceil(fits)), least)
