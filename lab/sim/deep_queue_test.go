@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+	spec "github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
 // Node 3 returns 22 MB behind, over a link of 1 MB/s. Once its capacity is known, that link is given one deep queue.
@@ -26,4 +30,23 @@ func TestCatchingUpThroughADeepQueueHoldsUpNoRequest(t *testing.T) {
 		t.Errorf("%d small writes failed, and the longest took %v", *failed, *longest)
 	}
 	t.Logf("the longest write took %v", *longest)
+}
+
+// Every phase fits the link, and nothing fails but requests. Which seeds show that changes with the protocol.
+func TestScansBehindADeepQueueFailNoRequest(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("it takes a minute")
+	}
+	if knownbug.MayFail(t, "bug-deep-queue.md", `[1-9]\d* operations failed`) {
+		return
+	}
+	path, err := filepath.Abs("testdata/clinic-scans.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, seed := range []uint64{8, 2} {
+		w := loadWorkload(t, path, spec.Scale{Rate: 0.15, Time: 0.5, Rows: 0.1})
+		expectNoFailures(t, PlayOptions{Workload: w, Seed: seed, NodesPerSite: 2, BatchScale: 0.1, Discipline: Bloated})
+	}
 }
