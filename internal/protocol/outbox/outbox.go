@@ -77,7 +77,6 @@ type queue struct {
 	riders   []wire.Message // that wait for a packet to this peer
 	sentAt   clock.Instant  // of the last packet
 	listed   bool           // it is in Outbox.used
-	flight flight
 	limiter
 }
 
@@ -220,8 +219,6 @@ func (o *Outbox) TakeLocal() []wire.Message {
 // Flush hands everything to the network.
 func (o *Outbox) Flush() {
 	o.releaseHeld()
-	o.lookForBuffers()
-	o.markFlights()
 	o.boardRiders()
 	if len(o.used) == 0 {
 		return
