@@ -13,6 +13,6 @@ Five more models each tested one part, for half an hour to an hour:
 | Auth, locks and proxies; it could not install clients in Python or Java | 87ac63d7 | 1 |
 | the fix to warm restarts, and rolling upgrades | after c73cc0e9 | 1 |
 | the fixes to leases, locks and Auth | after 052615fd | 5, of which one fix had caused 4 |
-| the fixes to restores, policies and certificates | after 2c58541d | LAST |
+| the fixes to restores, policies and certificates | after 2c58541d | 3 |
 
 [The table of bugs](bugs.md#since-74f1ac49) says which have been fixed. The fixes for the last two's finds, and those to admission, have had no tester.
