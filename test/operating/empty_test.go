@@ -1,13 +1,13 @@
 package operating_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
@@ -127,11 +127,13 @@ func restartOnlyMember(t *testing.T, before, after string) {
 
 	c.end(syscall.SIGTERM)
 	c = startNode(t, f.dir, "c", append(flags, after)...)
-	for began := time.Now(); !strings.Contains(c.log(), "msg=started"); time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > 10*time.Second {
-			c.logs("waiting to hear whether this disk is old")
+	eventually(t, func() error {
+		if log := c.log(); strings.Contains(log, "waiting to hear whether this disk is old") {
 			t.Fatal("the only member waits for an operator")
+		} else if !strings.Contains(log, "msg=started") {
+			return errors.New("it neither waits nor runs")
 		}
-	}
+		return nil
+	})
 	dial(t, c.serving().client, nil).expect("key", "0")
 }
