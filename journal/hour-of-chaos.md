@@ -159,3 +159,20 @@ Each failure that the checker printed was a connection that the crashed node ref
 
 **The worst delays** fell in the refill after `retire-node`, as in the run before. In 15 s the nodes logged 371 snapshots and 224 elections, and found a peer's health worse 108 times.
 The other late requests were not traced one by one. The cost of a refill is the thing to profile next.
+
+## Two runs with the data in memory
+
+Both had seed 1, every kind of fault and eight cores, on a machine whose other cores were busy. **The lab was on a tmpfs,** so they say nothing about slow syncs.
+
+**A run of 15 minutes exited with 0.** There were 66 faults and 437,362 requests: 371,595 answered, 17,920 not applied, and 47,847 unknown. The recorder never stalled.
+The longest delay was 0.72 s away from faults, and 1.38 s around them. The longest change took 13.1 s, which the checker allows only to a pin whose site has failed repeatedly.
+
+**The second was of an hour.** Its CPU was sampled each second. In its first 46 minutes it had two episodes of slow requests:
+
+| sent at | around | took over 1.8 s | idle CPU |
+| --- | --- | --- | --- |
+| 10:41:43 | the start of `cut-one` | one, on contended keys: 2.36 s | 6 to 18% |
+| from 10:50:14 | a site's return in `replace-node` | 68, of which one took 3.16 s | 1% or less, for five seconds |
+
+In eight seconds of the second episode the nodes logged 360 installed snapshots and 138 transfers of leadership.
+The cores also grew busier as the run went on: about 40% idle in minutes 2 to 12, and 29% in minutes 32 to 42.
