@@ -11,4 +11,13 @@ To refuse writes until then would also cover other clients, but would make each 
 
 **Cost.** The commands take as long as the moves, and fail while a group of a confined prefix is down. The admin API's calls still return at once.
 
-**Test.** `TestAWriteJustAfterPolicySetReachesNoBarredSite`, in `test/backup`.
+**Two gaps,** which a model testing that fix found.
+
+- A prefix was widened and at once confined again. A leader that still had the wider policy added the barred site after the command had returned, in 11 of 224 tries.
+  The check now first asks each member to wait for the latest membership, and counts only groups whose leaders have answered. That costs a call to every member for each look.
+  A leader of an earlier release answers without waiting. Nor does it cover a voter that was cut off, and is elected before it hears of the policy.
+- With one node down, a confined group is always switching. So the command failed after two minutes, as did a restore of any prefix.
+  The check now goes by the sites of the replicas that a group has or is adding, and a restore waits only for its own keys' groups. To ignore only readers that are down, as `pin` does, was tried and still failed.
+
+**Tests.** `TestAWriteJustAfterPolicySetReachesNoBarredSite` and `TestANodeThatIsDownHoldsUpNoConfinedPrefix`, in `test/backup`.
+`TestASwitchingGroupIsConfinedUnlessItIsAddingABarredSite`, `TestAGroupIsNotConfinedUntilItsLeaderHasThePolicy` and `TestAMemberAnswersOnlyOnceItHasTheAskersMembership`.

@@ -184,3 +184,19 @@ func TestAWriteJustAfterPolicySetReachesNoBarredSite(t *testing.T) {
 		t.Error("the barred site has the value")
 	}
 }
+
+func TestANodeThatIsDownHoldsUpNoConfinedPrefix(t *testing.T) {
+	t.Parallel()
+	s := start(t, "a b c d")
+	s.put("eu/key", "saved")
+	s.succeeds("policy", "set", "--prefix", "eu/", "--sites", "a,b,c")
+	s.succeeds("pin", "--prefix", "eu/", "--protocol", "rowaa", "--leader", "a")
+	file := s.save()
+	s.clear("eu/")
+	must(t, s.lab.Kill("c-1"))
+	s.put("eu/key", "written without c")
+	s.clear("eu/")
+	s.succeeds("policy", "set", "--prefix", "eu/", "--sites", "a,b,c")
+	s.does(backup.Restore(t.Context(), s.admin, backup.RestoreOptions{File: file, Prefix: "eu/"}, quiet))
+	s.has(map[string]string{"eu/key": "saved"})
+}

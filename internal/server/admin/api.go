@@ -114,6 +114,10 @@ type Group struct {
 	OutgoingNodes []string    `json:"outgoing_voter_nodes,omitempty"` // in the same order
 	// A group that is down commits no writes and has no leader. The rest of it is as last known.
 	Down bool `json:"down"`
+	// Incoming is the sites of the replicas that it is about to add.
+	Incoming []plan.Site `json:"incoming_replicas,omitempty"`
+	// Uninformed is set, if the query has informed=true, when its leader may not have heard of the latest policies.
+	Uninformed bool `json:"uninformed,omitempty"`
 	// InDoubt is the keys that are locked by transactions whose outcome depends on a group that is down.
 	InDoubt []Range `json:"in_doubt,omitempty"`
 	// Held is the keys that a recovery has left in doubt, until `shapeshift doubt accept`.

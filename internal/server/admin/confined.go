@@ -46,13 +46,16 @@ func CheckSites(groups []Group, table policy.Table, within keys.Span) error {
 			return fmt.Errorf("group %d has not split at %q", g.ID, keys.Bare(bounds[next]))
 		}
 		p := table.For(span.Start)
-		for _, site := range g.Replicas {
+		for _, site := range slices.Concat(g.Replicas, g.Incoming) {
 			if !p.Permits(site) {
-				return fmt.Errorf("group %d still has a replica in %s", g.ID, site)
+				return fmt.Errorf("group %d has, or is adding, a replica in %s", g.ID, site)
 			}
 		}
-		if len(p.Sites) > 0 && (g.Down || g.Switching) {
-			return fmt.Errorf("group %d is down, or still switching", g.ID)
+		if len(p.Sites) > 0 && g.Down {
+			return fmt.Errorf("group %d is down", g.ID)
+		}
+		if len(p.Sites) > 0 && g.Uninformed { // it may yet add a site that the policy before permitted
+			return fmt.Errorf("the leader of group %d may not have heard of the policy", g.ID)
 		}
 	}
 	return nil
@@ -84,7 +87,7 @@ func (c Client) obstacle(ctx context.Context, span keys.Span) error {
 		return err
 	}
 	var groups []Group
-	if err := c.Get(ctx, "/api/groups", &groups); err != nil {
+	if err := c.Get(ctx, "/api/groups?informed=true", &groups); err != nil {
 		return err
 	}
 	return CheckSites(groups, table, span)

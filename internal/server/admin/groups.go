@@ -20,18 +20,25 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
-// groups lists the system group too, first, if the query has system=true.
+// groups lists the system group too, first, if the query has system=true. With informed=true, it first gives the
+// members a moment to hear of the latest policies.
 func (s *server) groups(w http.ResponseWriter, r *http.Request) {
 	span := keys.Users
 	if r.URL.Query().Get("system") == "true" {
 		span = census.Everything
 	}
 	s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) {
+		var uninformed plan.Nodes
+		if r.URL.Query().Get("informed") == "true" {
+			freshMembership(ctx, l)
+			uninformed = s.Census(l).Uninformed(ctx)
+		}
 		found, err := s.Census(l).Groups(ctx, span)
 		groups := make([]Group, len(found))
 		for i, g := range found {
 			groups[i] = describe(g.GroupStatus, l.Membership())
 			groups[i].Down, groups[i].InDoubt = g.Down, Ranges(g.InDoubt)
+			groups[i].Uninformed = uninformed.Has(g.Leader)
 		}
 		return groups, err
 	})
@@ -95,6 +102,13 @@ func describe(g wire.GroupStatus, r *membership.View) Group {
 	group.Outgoing, group.OutgoingNodes = members(votes.Outgoing)
 	group.Readers, _ = members(g.Plan.ReaderNodes())
 	group.Replicas, group.Nodes = members(g.Plan.Replicas)
+	var incoming plan.Nodes
+	for _, p := range []*plan.Plan{&g.Plan, g.Electing(), cmp.Or(g.Pending, &g.Plan)} {
+		for _, id := range slices.DeleteFunc(slices.Concat(p.Replicas, p.Goal.Replicas), g.Plan.Replicas.Has) {
+			incoming = incoming.With(id)
+		}
+	}
+	group.Incoming, _ = members(incoming)
 	group.Pledges = describePledges(g.Plan.Goal.Timing, r)
 	return group
 }

@@ -233,11 +233,15 @@ func bounds(s keys.Span) (key, end []byte) {
 
 // groups lists them all, the system group first. It takes only the word of a node that serves, because
 // to one that is cut off every group is down.
-func (c *cluster) groups(ctx context.Context) (groups []admin.Group, err error) {
+func (c *cluster) groups(ctx context.Context) ([]admin.Group, error) {
+	return c.queryGroups(ctx, "system=true")
+}
+
+func (c *cluster) queryGroups(ctx context.Context, query string) (groups []admin.Group, err error) {
 	err = c.call(ctx, func(ctx context.Context, n node) error {
 		var status admin.Status
 		groups = nil
-		err := cmp.Or(n.admin.Get(ctx, "/api/groups?system=true", &groups), n.admin.Get(ctx, "/api/status", &status))
+		err := cmp.Or(n.admin.Get(ctx, "/api/groups?"+query, &groups), n.admin.Get(ctx, "/api/status", &status))
 		if err == nil && !status.Serving {
 			err = fmt.Errorf("%s: %s", status.Name, status.Problem)
 		}

@@ -31,9 +31,9 @@ func checkPolicies(ctx context.Context, to admin.Client, policies []admin.Policy
 	return nil
 }
 
-// awaitSites waits until no key would reach a site that the cluster's policies bar. A policy is set at once, but
+// awaitSites waits until no key of a span would reach a site that the cluster's policies bar. A policy is set at once, but
 // its groups split and move only afterwards. It returns the policies that name sites.
-func (c *cluster) awaitSites(ctx context.Context) (policy.Table, error) {
+func (c *cluster) awaitSites(ctx context.Context, within keys.Span) (policy.Table, error) {
 	var policies []admin.Policy
 	if err := c.get(ctx, "/api/policies", &policies); err != nil {
 		return nil, err
@@ -43,11 +43,11 @@ func (c *cluster) awaitSites(ctx context.Context) (policy.Table, error) {
 		return nil, err
 	}
 	for began := time.Now(); len(table) > 0; time.Sleep(retryPause) {
-		groups, err := c.groups(ctx)
+		groups, err := c.queryGroups(ctx, "informed=true")
 		if err != nil {
 			return nil, err
 		}
-		if err = admin.CheckSites(groups, table, keys.Users); err == nil {
+		if err = admin.CheckSites(groups, table, within); err == nil {
 			break
 		}
 		if time.Since(began) > callTimeout {

@@ -250,7 +250,7 @@ func (r *restore) prepare(ctx context.Context) (err error) {
 			err = r.moveFence(ctx)
 		}
 		if err == nil {
-			r.sites, err = c.awaitSites(ctx)
+			r.sites, err = c.awaitSites(ctx, r.span())
 		}
 		if err == nil {
 			r.notes, err = c.notes(ctx)

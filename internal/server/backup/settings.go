@@ -86,7 +86,7 @@ func (r *restore) apply(ctx context.Context, s settings) (err error) {
 			return fmt.Errorf("run it again, give --no-policies, or mend this: %w", err)
 		}
 	}
-	if r.sites, err = c.awaitSites(ctx); err != nil {
+	if r.sites, err = c.awaitSites(ctx, r.span()); err != nil {
 		return err
 	}
 	if s.rules != nil {

@@ -61,18 +61,21 @@ func (n Node) askLeaders(ctx context.Context, span keys.Span, timeout time.Durat
 
 // askMembers returns the working groups in span that the members say they lead. It skips those known to be down.
 func (n Node) askMembers(ctx context.Context, span keys.Span) (led []wire.GroupStatus) {
-	var down plan.Nodes
-	for _, peer := range n.Loop.Status().Peers {
-		if !peer.Health.Alive() {
-			down = down.With(peer.ID)
-		}
-	}
-	replicas := n.roll(ctx, question{Span: span, Led: true}, down).Replicas
+	replicas := n.roll(ctx, question{Span: span, Led: true}, n.downPeers()).Replicas
 	led = make([]wire.GroupStatus, len(replicas))
 	for i := range replicas {
 		led[i] = replicas[i].GroupStatus
 	}
 	return latest(slices.DeleteFunc(led, isDown))
+}
+
+func (n Node) downPeers() (down plan.Nodes) {
+	for _, peer := range n.Loop.Status().Peers {
+		if !peer.Health.Alive() {
+			down = down.With(peer.ID)
+		}
+	}
+	return down
 }
 
 // cover returns, in order, groups that cover span and do not overlap, or with an error some of them.

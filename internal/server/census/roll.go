@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
@@ -77,6 +78,8 @@ type question struct {
 	Span    keys.Span
 	Paged   bool // the asker goes on from a report's Rest, as an older version would not
 	Led     bool // only the replicas that lead are wanted, and only their GroupStatus
+	// Membership is the revision of one that the member must have heard of before it answers. An older version ignores it.
+	Membership kv.Revision
 }
 
 func (q *question) Code(c *codec.Coder) {
@@ -85,6 +88,7 @@ func (q *question) Code(c *codec.Coder) {
 	codec.Struct(c, 3, &q.Span)
 	codec.Bool(c, 4, &q.Paged)
 	codec.Bool(c, 140, &q.Led)
+	codec.Int(c, 141, &q.Membership)
 }
 
 type report struct {
@@ -178,6 +182,9 @@ func (n Node) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	}
 	if q.Cluster != n.Cluster || q.Node != n.Loop.Self() {
 		return nil, errors.New("another node has this address now")
+	}
+	if err := q.awaitMembership(ctx, n.Loop.Membership); err != nil {
+		return nil, err
 	}
 	r, err := q.answer(n.reader(ctx, q.Led))
 	return codec.Marshal(&r), err
