@@ -25,6 +25,8 @@ The base is above the old cluster's revisions, and is in the restore's note, so 
 **What is left.**
 
 - `mod_revision` keeps no order. It is where a version lies in the store's history, so only a write for each key could set it. etcd's experimental `Queue` goes by it.
+  Neither way to keep it was built. To write the keys in that order takes a commit for each, one after another: over five hours for a million keys at 20 ms each.
+  To have each put name an earlier revision would change a history that reads and watches may already have seen. Only a whole restore, which hides its history, could do that. Full backups would also have to save the revision.
 - Full backups of earlier releases do not have the order. Their incremental ones show it for the keys that they create, unless a later piece changes those. A cluster that has not been finalized cannot take it.
   In both cases a restore of leased keys says so on a `CHECK:` line.
   From such a backup, a finalized cluster puts leased keys in the order of their leases' IDs. So a lock has one holder among those who ask again, though perhaps not the one that it had.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -210,5 +211,26 @@ func TestARestoreBringsBackNoValueThatAClientReplaced(t *testing.T) {
 			t.Errorf("after a put with the lease %d, the restore ended with %v, and left %v", lease, err, s.contents(0))
 		}
 		s.clear("p/")
+	}
+}
+
+func TestAMomentAmidTheEndOfALargeLeaseDoesNotReviveIt(t *testing.T) {
+	t.Parallel()
+	const count = 300 // of keys that are too long for one transaction to delete them all
+	s, dir, ctx := start(t, "a"), t.TempDir(), t.Context()
+	lease := s.grantAs(7, 1000)
+	for i := range count {
+		s.does(s.kv.Put(ctx, fmt.Sprintf("%08000d", i), "", lease))
+	}
+	full := s.saveTo(dir, false, quiet)
+	s.does(s.kv.Revoke(ctx, 7))
+	first := <-s.kv.Watch(ctx, fmt.Sprintf("%08000d", 0)[:7000], clientv3.WithPrefix(), clientv3.WithRev(full.Revision+1))
+	must(t, first.Err())
+	s.saveTo(dir, true, quiet)
+	s.succeeds("restore", "--from", dir, "--as-of", fmt.Sprint(first.Events[0].Kv.ModRevision))
+	if left := len(s.contents(0)); left < count && s.timeToLive(7).TTL > 0 {
+		t.Errorf("the lease is alive, with %d of its %d keys", left, count)
+	} else if left == 0 || left == count {
+		t.Errorf("%d keys were restored, want only some", left)
 	}
 }

@@ -13,7 +13,7 @@ import (
 // One transaction deletes at most so many of a lease's keys, of so many bytes. Other requests wait while it is applied.
 const atomicKeys, atomicBytes = 20_000, 2 << 20
 
-// errOvertaken means that somebody else has finished the lease.
+// errOvertaken means that somebody else has finished the lease, or that its header has been rewritten.
 var errOvertaken = errors.New("the lease has been finished already")
 
 // ErrUncleared means that a lease was not revoked, because its Clearance no longer holds.
@@ -127,8 +127,8 @@ func Finish(s Store, id int64) (kv.Revision, error) {
 		if err != nil {
 			return 0, err
 		}
-		f := finisher{Store: s, id: id, same: stillSealed(result.Ops[0].Records[0]), keys: make(map[string]bool)}
-		if err = (&finder{Store: s, with: f.same, wanted: Anywhere, visit: f.add}).search(indexOf(id)); err == nil {
+		f := finisher{Store: s, id: id, header: result.Ops[0].Records[0], keys: make(map[string]bool)}
+		if err = (&finder{Store: s, with: stillSealed(f.header), wanted: Anywhere, visit: f.add}).search(indexOf(id)); err == nil {
 			err = f.flush(remove(indexOf(id)), remove(header))
 		}
 		if !errors.Is(err, errOvertaken) {
@@ -141,7 +141,7 @@ func Finish(s Store, id int64) (kv.Revision, error) {
 type finisher struct {
 	Store
 	id       int64
-	same     []kv.Compare
+	header   kv.Record
 	keys     map[string]bool
 	bytes    int
 	revision kv.Revision // of its last transaction
@@ -168,20 +168,25 @@ func (f *finisher) flush(last ...kv.Op) error {
 }
 
 // delete deletes those of some keys that are still attached, and runs the last operations with the last of them. It takes
-// one transaction, unless the coordinator finds that too large to send to all their groups.
+// one transaction, unless the coordinator finds that too large to send to all their groups. The first that leaves the lease
+// with only some of its keys marks the header, so every finisher starts again.
 func (f *finisher) delete(attached []string, last []kv.Op) error {
 	ops := make([]kv.Op, 0, len(attached)+len(last))
 	for _, key := range attached {
 		ops = append(ops, removeAttached(key, f.id))
 	}
-	result, err := f.Do(&kv.Txn{If: f.same, Then: append(ops, last...), AnyWidth: true})
+	marks := len(last) == 0 && !savedOf(&f.header).Ending
+	if marks {
+		ops = append(ops, put(rowOf(f.id, headerRow), append(slices.Clone(f.header.Value), endingMark)))
+	}
+	result, err := f.Do(&kv.Txn{If: stillSealed(f.header), Then: append(ops, last...), AnyWidth: true})
 	switch half := len(attached) / 2; {
 	case errors.Is(err, kv.ErrTooWide) && half > 0:
 		if err := f.delete(attached[:half], nil); err != nil {
 			return err
 		}
 		return f.delete(attached[half:], last)
-	case err == nil && !result.Succeeded:
+	case err == nil && (!result.Succeeded || marks):
 		return errOvertaken
 	}
 	f.revision = result.Revision

@@ -140,11 +140,16 @@ func TimeToLive(s Store, ages *Ages, id int64) (granted, left int64, rev kv.Revi
 
 // List visits the leases at a revision, or else the present ones, until visit fails. It starts after some ID, or else at the first.
 func List(s Store, at kv.Revision, after int64, visit func(Lease) error) (kv.Revision, error) {
+	return ListSaved(s, at, after, func(l Saved) error { return visit(l.Lease) })
+}
+
+// ListSaved is List for a backup.
+func ListSaved(s Store, at kv.Revision, after int64, visit func(Saved) error) (kv.Revision, error) {
 	rest := keys.Span{Start: rowOf(after, timerRow).End, End: keys.Prefix(leaseTable).End}
 	return scan{span: rest, query: kv.Query{Revision: at}}.each(s, func(rows []kv.Record) (err error) {
 		for _, row := range rows {
 			if err == nil && kindOf(row.Key) == headerRow {
-				err = visit(Lease{idOf(row.Key), decodeTTL(row.Value)})
+				err = visit(savedOf(&row))
 			}
 		}
 		return err

@@ -3,7 +3,7 @@
 // It is a client of the store: a lease is some rows in keys.Leases, and each step is an ordinary transaction.
 //
 //	row      is there                        and is
-//	header   until the keys are deleted      never rewritten
+//	header   until the keys are deleted      marked if they go in several steps
 //	gate     until the lease is sealed       compared by each put that attaches a key
 //	timer    until the lease is sealed       rewritten by each renewal
 //	index    for each key that was attached  written with that key

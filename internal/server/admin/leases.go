@@ -20,8 +20,8 @@ type ListLeasesRequest struct {
 
 var errPageFull = errors.New("the page is full")
 
-func (s *server) listLeases(ctx context.Context, l *loop.Loop, r ListLeasesRequest) (page []ttl.Lease, err error) {
-	_, err = ttl.List(s.Leases(l).Store(ctx), r.Revision, r.After, func(lease ttl.Lease) error {
+func (s *server) listLeases(ctx context.Context, l *loop.Loop, r ListLeasesRequest) (page []ttl.Saved, err error) {
+	_, err = ttl.ListSaved(s.Leases(l).Store(ctx), r.Revision, r.After, func(lease ttl.Saved) error {
 		if page = append(page, lease); len(page) == LeasePage {
 			return errPageFull
 		}

@@ -60,7 +60,7 @@ type Manifest struct {
 	Revision int64          `json:"revision"`
 	Policies []admin.Policy `json:"policies"`
 	Auth     *auth.Rules    `json:"auth,omitempty"` // nil if there are no users and no roles
-	Leases   []ttl.Lease    `json:"leases,omitempty"`
+	Leases   []ttl.Saved    `json:"leases,omitempty"`
 }
 
 func (m *Manifest) magic() string {

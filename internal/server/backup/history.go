@@ -34,7 +34,7 @@ const leaseTable, policyTable table = "leases", "policies"
 // An edit is one change to a table. A piece of a history is a list of them, in order, as JSON.
 type edit struct {
 	Revision int64         `json:"revision"`
-	Lease    *ttl.Lease    `json:"lease,omitempty"`  // with no TTL if it ended
+	Lease    *ttl.Saved    `json:"lease,omitempty"`  // with no TTL if it ended
 	Policy   *admin.Policy `json:"policy,omitempty"` // with only its prefix if it was removed
 }
 
@@ -168,8 +168,8 @@ func (d destination) checkHistories(ctx context.Context, chain []*Stored) (err e
 }
 
 // leasesAt returns the leases at a revision that an incremental backup covers, given its parent's.
-func (d destination) leasesAt(ctx context.Context, s *Stored, earlier []ttl.Lease, revision int64) ([]ttl.Lease, error) {
-	alive := make(map[int64]ttl.Lease, len(earlier))
+func (d destination) leasesAt(ctx context.Context, s *Stored, earlier []ttl.Saved, revision int64) ([]ttl.Saved, error) {
+	alive := make(map[int64]ttl.Saved, len(earlier))
 	for _, lease := range earlier {
 		alive[lease.ID] = lease
 	}
@@ -178,7 +178,7 @@ func (d destination) leasesAt(ctx context.Context, s *Stored, earlier []ttl.Leas
 			delete(alive, e.Lease.ID)
 		}
 	})
-	return slices.SortedFunc(maps.Values(alive), func(a, b ttl.Lease) int { return cmp.Compare(a.ID, b.ID) }), err
+	return slices.SortedFunc(maps.Values(alive), func(a, b ttl.Saved) int { return cmp.Compare(a.ID, b.ID) }), err
 }
 
 // policiesAt is leasesAt for the policies.
@@ -194,7 +194,7 @@ const maxGuessesShown = 100
 // knownTTLs is what a summary knows of the TTLs of the leases that its keys have.
 type knownTTLs struct {
 	between bool        // the moment is between two backups, and the later has no history of leases
-	later   []ttl.Lease // those that it lists
+	later   []ttl.Saved // those that it lists
 	byID    map[int64]int64
 	guesses int
 }

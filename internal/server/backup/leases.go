@@ -19,9 +19,9 @@ import (
 )
 
 // leases lists the leases at a revision. It stops if a group that holds some has been left out of the backup.
-func (r *reach) leases(ctx context.Context, revision int64) (all []ttl.Lease, err error) {
+func (r *reach) leases(ctx context.Context, revision int64) (all []ttl.Saved, err error) {
 	for request := (admin.ListLeasesRequest{Revision: kv.Revision(revision)}); ; request.After = all[len(all)-1].ID {
-		var page []ttl.Lease
+		var page []ttl.Saved
 		began := time.Now()
 		err := r.cluster.call(ctx, func(ctx context.Context, n node) error {
 			if time.Since(began) > stalledAfter {
@@ -87,13 +87,35 @@ func (r *restore) binding() ttl.Binding {
 	return b
 }
 
+// bindSteps divides the leases among steps. One that was amid its end never keeps its ID, since it has lost some keys.
+func (r *restore) bindSteps() (steps []admin.BindStep) {
+	ending := make(map[int64]bool)
+	for _, lease := range r.Leases {
+		ending[lease.ID] = lease.Ending
+	}
+	usual, by := r.binding(), make(map[ttl.Binding][]ttl.Lease)
+	for _, lease := range r.leases {
+		b := usual
+		if ending[lease.ID] {
+			b = ttl.Binding{Staked: usual.Staked, Known: true, GrantedBy: 1} // which no lease of the cluster was
+		}
+		by[b] = append(by[b], lease)
+	}
+	for b, leases := range by {
+		for some := range slices.Chunk(leases, admin.LeasePage) {
+			steps = append(steps, admin.BindStep{Binding: b, Leases: some})
+		}
+	}
+	return steps
+}
+
 // bindLeases finds or makes the lease that takes the keys of each of the backup's. It reports whether any is another than
 // at the last call.
 func (r *restore) bindLeases(ctx context.Context) (changed bool, err error) {
-	binding := r.binding()
 	var mu sync.Mutex
-	err = forEach(ctx, slices.Collect(slices.Chunk(r.leases, admin.LeasePage)), readers, func(ctx context.Context, some []ttl.Lease) error {
-		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Bind: &admin.BindStep{Binding: binding, Leases: some}})
+	err = forEach(ctx, r.bindSteps(), readers, func(ctx context.Context, step admin.BindStep) error {
+		some := step.Leases
+		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Bind: &step})
 		mu.Lock()
 		defer mu.Unlock()
 		for i, bound := range answer.Bound {

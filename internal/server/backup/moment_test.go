@@ -136,7 +136,7 @@ func TestALeaseThatOldBackupsDoNotListIsKeptAndNamed(t *testing.T) {
 	const regranted, unlisted = 1, 0xabc
 	full := storedAt(0, 0, "")
 	next := storedAt(60, 60, full.ID)
-	full.Leases, next.Leases = []ttl.Lease{{ID: regranted, TTL: 5}}, []ttl.Lease{{ID: regranted, TTL: 500}}
+	full.Leases, next.Leases = []ttl.Saved{{Lease: ttl.Lease{ID: regranted, TTL: 5}}}, []ttl.Saved{{Lease: ttl.Lease{ID: regranted, TTL: 500}}}
 	_, s, err := destinationWith(t, full, next).chain(t.Context(), Moment{Revision: full.Revision + 1})
 	got, want := []int64{s.ttlOf(regranted), s.ttlOf(unlisted)}, []int64{500, ttl.MaxTTL}
 	if err != nil || !slices.Equal(got, want) || len(s.Doubts) != 1 || !strings.Contains(s.Doubts[0], "0abc") {
