@@ -740,3 +740,44 @@ A model that made none of the changes read each. No test was removed, and no lim
 | `TestTheKnownIssuesNameExactlyTheMarkedTests` | It reads the README, where the list now is. | As strict. |
 | Fixtures in `rpc`, `transport`, `lease`, `ttl`, `etcdapi`, `node`, `datadir`, `mvcc`, `kvtest`, `labtest`, `sim`, `test/etcd` and `test/backup` | They follow changed calls, and nodes get a state directory of their own. | As strict. No assertion changed. |
 | `TestWatchCorners/large/etcd` | It is left out of the race build, where etcd's quadratic `sendFragments` [ran out of time](suite-failures.md). | As strict, by reading. The subtest reaches only etcd, and CI's plain build still tries the expectation there. `large/ours` runs in both builds with the same assertions and limit, and no later case needs the keys. |
+
+## With vouching, and further fixes to leases and restores
+
+A model that made none of the changes read their diffs. No range of seeds changed, and no limit of time was raised.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The model `restore` | Users could be added only under the run's claim. Now they may be until the restore has ended. | **Looser, and narrowed.** The old rule assumed a step that is not atomic. But nothing set `ended`, so that check could not fail. It is set now, and the model holds. Its check of deleted keys is stricter. |
+| `TestNoLeaseEndsBeforeItsIndexIsRepaired`, which is new | It lost the case of a key whose group is down for 10.5 s. | **Looser,** since the repair no longer waits for that group. That is [an open bug](bug-revoke-before-repair.md) again. Its marked test has the revocation, and not the expiry. |
+| `heldByPolicy`, in `TestDisasters` | It goes by the survivors' newest policy, and counts no node that is being drained. | Looser, with reason. It changed after four seeds failed. No survivor can know a lost policy. The recovery must still name the key. |
+| The audit's `recover*` and `leaseFence` | They remove the policy of `t/` after the recovery. | Looser, with reason: two of its three sites are lost. `recover-random` also removes it when they are not, without need. |
+| `TestByWhatTimeANodeChecksCertificates` | An outvoted node goes by the majority's time, and an expired one loads. The authority is older. | Looser, with reason. Both cases contradicted marked tests, which a node cannot tell from them. One that has the time refuses what it did. |
+| `TestOperatorsSeeAndSaveWhatIsLeftInAnOutage` | Its two backups run at once, and the earlier `.partial` is a stand-in. | Looser in timing, with reason: in turn they outlasted the membership lease on a crowded machine. None now begins late in the outage. The checks are the same. |
+| `TestNoMoreSitesAreNeededThanAPolicyLists`, `upkeep/testdata/pins` | They expect two voters for three, and a collection that stops one revision sooner. | As strict. Each still allows one outcome, and the old one was the bug. |
+| `TestNoCleanUpOutlastsAnOutageAmongOtherReleases` | It is now `TestNoCleanUpTakesTheFirstKeyAmongOtherReleases`. | As strict. A first key must stay. Any other cannot have been granted, and must go. |
+| `TestAUsersOwnConfinedKeyEndsNoClearance`, `TestAnAllowedConfinedKeyOfAnotherUserEndsNoClearance`, and three cases of `TestARevocationDeletesNoKeyThatWasNotVetted` | They went with the writers' marks. | As strict. `TestPutsOfAllowedKeysStarveNoRestrictedUser` has both writers, with steady puts. |
+| `TestAPeersLanesShareOneHedgeUntilOneConnects` | It went with its code, for two tests over real connections. | Another bound: 25 extra dials a second for a node, and not 5 for each peer. That is stricter above five peers. |
+| `TestAChangeOutlastsALeaseWhileBothClocksAreSlewedAsFarAsLinuxAllows` | Only the holder's clock is slewed. | As strict, given that a change now waits by a clock that is not. |
+| `TestAMovedDiskLetsNoWriteInBelowARead` | Node 3 also loses `MemberQuery`. | As strict. That would now tell it of the copy. |
+| `TestAFloodOfLoginsDelaysOthersByAFewHashes`, `TestACallThatARevocationOvertakesShowsNothing`, `restoreConfinedKeys` | The guesses differ, the revocation runs beside the call, and the policy is set by the API. | As strict. Each keeps its case from being bypassed by the fix. |
+| `TestAClustersOnlyMemberServesUnaidedAfterARestart`, `TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain` | A warm restart and a reboot are now separate. | As strict. The reboots keep the old checks, the first in the marked `TestAClustersOnlyMemberServesUnaidedAfterAReboot`. |
+| Tests that lost their marks, and the two that needed `-repeats` | They must pass, or now run. | Stricter. |
+| The models `lock`, `sites` and `ttl`; planted bugs and fixtures | They follow the code. | As strict, by reading. The models have more assertions. |
+
+The diff of 4e877c5c was read too. The sections from "With a clock that is not slewed" to "With the twelfth audit" describe it rightly, but omit three things.
+The model `warm` resumes across one more change of voters, with the same assertion and one more run. Planted bugs share a build. The simulation runs beside the other packages. None is looser.
+
+## Strict versions of tests that were eased since 376ec710
+
+| eased | state |
+| --- | --- |
+| Given-up nodes may serve as another store, or lack the system group's majority | **Marked:** `TestAGivenUpMajorityThatWakesBehindACutServesNothing`, and now `TestAGivenUpMajorityThatRestartsOrRunsOnServesNothing`. The cases with a survivor's old or empty disk have no version of their own. |
+| Two stories of `TestLongOutagesNeedNoOperator` | **Marked:** `TestLongOutagesThatStopTheSystemGroupStopNoOther`. |
+| The only voter of two nodes, and the group that waits on a policy | **Back, and pass** with the system group spread as usual. |
+| Eleven tests and helpers that kept the system group aside | **Seven are played both ways, and pass,** but for one caller of `repeatFault`. A deaf leader's failover averages 826 ms, against a limit of 820, and 817 with the group aside. That is marked: `TestADeafLeaderOfTheSystemGroupTooIsReplacedAsSoon`. |
+| The other four | **Not back.** With the group spread, they do not reach their cases. In the two of an old disk that skips a split, the first put is not answered: where that was traced, the disk had been noticed, and the group waited for an operator. The snapshot from before a promotion misleads nobody. The restart after a recovery gets neither of its two puts applied. |
+| A needed voter's 8.4 s | **Marked** already. |
+| The 4,000 splits without scans | **Not back.** The scans took 449 s of CPU, and run in every other test of splits. |
+| A large write holds back the next for 2 s at most | **Not back.** A script with 1 MiB behind 100 KB/s held up no write for over 44 ms. It was not shown to reach the throttle, and so was not kept. |
+| Keys in doubt may be refused | **Not back.** An answer would show a torn transaction. |
+| 50 writes past a paused reader; one `check` after an upgrade; the gateway's five rounds | The first shows only that its script reaches its case, and a horizon has room for 25. The second still needs a check with every replica. The third has five rounds in the plain build. |

@@ -49,8 +49,12 @@ func TestAReplicaCatchesUpAlthoughItsGroupOutwritesTheLogBudget(t *testing.T) {
 
 func TestARemovedNodesRequestsAreForgotten(t *testing.T) {
 	t.Parallel()
+	onBothLayouts(t, removeANodeAmidItsRequests)
+}
+
+func removeANodeAmidItsRequests(t *testing.T, systemOn systemMover) {
 	s := newScript(t, 1, 1, 1, 1)
-	s.systemOn(1, 2, 3)
+	systemOn(s, 1, 2, 3)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
 	s.expect(5*time.Second, s.settled)
@@ -61,6 +65,7 @@ func TestARemovedNodesRequestsAreForgotten(t *testing.T) {
 	s.crash(s.byID[4])
 	s.enrol(s.byID[4])
 	s.boot(s.byID[4], false)
+	s.systemOn(1, 2, 3) // the goal may name the node that is gone
 	s.clients.stopped = true
 	checkRecovery(s.operator, s.clients)
 	if s.failure != nil {

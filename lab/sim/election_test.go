@@ -17,7 +17,16 @@ import (
 
 // repeatFault plays a fault in many clusters whose voters lie in regions drawn at random. Node 1 leads, and the group
 // is in use. It returns the means of the delay that the fault reports, and of the terms that went by.
+// Of the system group's two layouts, it returns the worse.
 func repeatFault(t *testing.T, voters int, fault func(*script) time.Duration) (delay time.Duration, terms float64) {
+	onBothLayouts(t, func(t *testing.T, systemOn systemMover) {
+		d, n := repeatFaultWith(t, systemOn, voters, fault)
+		delay, terms = max(delay, d), max(terms, n)
+	})
+	return delay, terms
+}
+
+func repeatFaultWith(t *testing.T, systemOn systemMover, voters int, fault func(*script) time.Duration) (delay time.Duration, terms float64) {
 	const runs = 60
 	for seed := range uint64(runs) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
@@ -26,7 +35,7 @@ func repeatFault(t *testing.T, voters int, fault func(*script) time.Duration) (d
 			s := startScript(t, w, slices.Repeat([]int{1}, voters), func(from, to int) time.Duration {
 				return fiveRegions[region[from]][region[to]] * time.Millisecond
 			})
-			s.systemOn(1) // so that the one election is all that happens
+			systemOn(s, 1) // so that the one election is all that happens
 			s.quorum([]plan.NodeID{1, 2, 3, 4, 5}[:voters]...)
 			s.sleep(21 * time.Second) // until heartbeats count as punctual
 			s.slowest(time.Second, 3)
@@ -70,7 +79,11 @@ func TestASplitVoteIsNotRepeated(t *testing.T) {
 
 func TestADeafLeadersEntriesEndNoCampaign(t *testing.T) {
 	t.Parallel()
-	delay, _ := repeatFault(t, 3, func(s *script) time.Duration {
+	deafenTheLeader(t, (*script).systemOn)
+}
+
+func deafenTheLeader(t *testing.T, systemOn systemMover) {
+	delay, _ := repeatFaultWith(t, systemOn, 3, func(s *script) time.Duration {
 		s.lose(func(_, to int) bool { return to == 0 })
 		p, put := s.byID[1].process, kv.Op{Kind: kv.OpPut, Span: keys.Point(keyName(1) + "x")}
 		var write func()

@@ -426,8 +426,12 @@ func TestAVoterStaysInTheForegroundUntilAnotherHasCaughtUp(t *testing.T) {
 
 func TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown(t *testing.T) {
 	t.Parallel()
+	onBothLayouts(t, dropAReplicaThatIsDown)
+}
+
+func dropAReplicaThatIsDown(t *testing.T, systemOn systemMover) {
 	h := newHub(t, 1, 1, 1, 1)
-	h.systemOn(1)
+	systemOn(h.script, 1)
 	h.flood(0.05 * hubRate)
 	h.crash(h.byID[4])
 	h.sleep(time.Second)
@@ -440,7 +444,7 @@ func TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown(t *testing.T) {
 	notices := 0
 	h.tally(&notices, groupNotices, 4)
 	h.sleep(5 * time.Second)
-	if kept := len(h.byID[4].process.hosted()); notices > 0 || kept > 0 {
+	if kept := len(h.dataReplicas(4)); notices > 0 || kept > 0 {
 		t.Errorf("node 4 keeps %d replicas, and has been sent %d more notices", kept, notices)
 	}
 }

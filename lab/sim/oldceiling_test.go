@@ -121,8 +121,12 @@ func TestAnEmptyDiskExcusesNoCeilingThatAnOldOneHasForgotten(t *testing.T) {
 // then comes up without its volume. It may be the only one that remembers the last ceiling of its earlier boot.
 func TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling(t *testing.T) {
 	t.Parallel()
+	onBothLayouts(t, giveUpAnAwaitedCeiling)
+}
+
+func giveUpAnAwaitedCeiling(t *testing.T, systemOn systemMover) {
 	s := newScript(t, 4)
-	s.systemOn(2)
+	systemOn(s, 2)
 	s.ownedBy(1, 2, 3)
 	s.put(1, 0, bound)
 	for _, m := range s.machines {
@@ -150,9 +154,9 @@ func TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling(t *testing.T) {
 // silentOnceElected cuts the power. Node 1, which led, is the only one elected afterwards, and the last voter fails before
 // it has spoken of ceilings. Every rollback check has passed by then, and everybody is still in doubt, since one more
 // node is down.
-func silentOnceElected(t *testing.T, voters ...plan.NodeID) (_ *script, silent plan.NodeID) {
+func silentOnceElected(t *testing.T, systemOn systemMover, voters ...plan.NodeID) (_ *script, silent plan.NodeID) {
 	s, silent := newScript(t, len(voters)+1), voters[len(voters)-1]
-	s.systemOn(1)
+	systemOn(s, 1)
 	s.ownedBy(voters...)
 	s.put(1, 0, bound)
 	for _, m := range s.machines {
@@ -180,6 +184,10 @@ func silentOnceElected(t *testing.T, voters ...plan.NodeID) (_ *script, silent p
 // A node calls only the members that it says it awaits, so a wait that it keeps to itself would never end.
 func TestALeaderSaysWhoseWordOnCeilingsItAwaits(t *testing.T) {
 	t.Parallel()
+	onBothLayouts(t, nameTheAwaitedCeiling)
+}
+
+func nameTheAwaitedCeiling(t *testing.T, systemOn systemMover) {
 	three, five := []plan.NodeID{1, 2, 3}, []plan.NodeID{1, 2, 3, 4, 5}
 	for name, story := range map[string]struct {
 		voters []plan.NodeID
@@ -191,7 +199,7 @@ func TestALeaderSaysWhoseWordOnCeilingsItAwaits(t *testing.T) {
 		"started again":        {five, func(s *script, id plan.NodeID) { s.bootAll(id) }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, silent := silentOnceElected(t, story.voters...)
+			s, silent := silentOnceElected(t, systemOn, story.voters...)
 			status, want := s.byID[1].process.host.Status(), plan.Blocker{Kind: plan.DiskCheck, Nodes: plan.Nodes{silent}}
 			if !slices.ContainsFunc(status.Blocked, func(b host.Blocked) bool { return b.Equal(want) }) {
 				t.Errorf("the leader waits for %v, not for %v", status.Blocked, want)

@@ -224,8 +224,12 @@ func TestAReadThatOutlastsALongCutIsOfThePresent(t *testing.T) {
 // It gives up its target after a while, but has nobody to wait for.
 func TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown(t *testing.T) {
 	t.Parallel()
+	onBothLayouts(t, writeBesideADeadNode)
+}
+
+func writeBesideADeadNode(t *testing.T, systemOn systemMover) {
 	s := newScript(t, 2)
-	s.systemOn(1)
+	systemOn(s, 1)
 	s.move(0, 1)
 	s.crash(s.byID[2])
 	s.sleep(3 * time.Second)

@@ -89,24 +89,28 @@ func TestAStallThatIsOverDoesNotDelayTheSecondRound(t *testing.T) {
 // and that comes long after the others'.
 func TestACandidateWaitsForAnOutgoingVoter(t *testing.T) {
 	t.Parallel()
+	onBothLayouts(t, awaitAnOutgoingVoter)
+}
+
+func awaitAnOutgoingVoter(t *testing.T, systemOn systemMover) {
 	for _, sync := range []time.Duration{50 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(sync, "/", seed), func(t *testing.T) {
 				t.Parallel()
-				failOverInAChangeOfVoters(t, seed, sync)
+				failOverInAChangeOfVoters(t, systemOn, seed, sync)
 			})
 		}
 	}
 }
 
-func failOverInAChangeOfVoters(t *testing.T, seed uint64, sync time.Duration) {
+func failOverInAChangeOfVoters(t *testing.T, systemOn systemMover, seed uint64, sync time.Duration) {
 	s := startScript(t, newWorld(seed, nil), []int{1, 1, 1, 1}, func(from, to int) time.Duration {
 		if from == 2 || to == 2 {
 			return 150 * time.Millisecond
 		}
 		return 20 * time.Millisecond
 	})
-	s.systemOn(1)
+	systemOn(s, 1)
 	layout := plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: plan.Nodes{1, 2, 3, 4}, Voters: plan.Nodes{1, 2, 3}}
 	s.aim(keyName(0), layout)
 	s.sleep(3 * time.Second)

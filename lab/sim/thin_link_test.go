@@ -199,12 +199,16 @@ func TestWritesAreNotPacedForAStuckConnectionOverAThinLink(t *testing.T) {
 // gets a new leader or a new replica meanwhile. Nor may a new leader let in at once the writes that were held back.
 func TestAnAbsenceThatHasBeenMadeUpForExcusesNoFlood(t *testing.T) {
 	t.Parallel()
+	onBothLayouts(t, floodLongAfterAnAbsence)
+}
+
+func floodLongAfterAnAbsence(t *testing.T, systemOn systemMover) {
 	for _, change := range []string{"split", "transfer", "move"} {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()
 			const away = 20 * time.Second
 			s, _, spare := thinThirdSite(t, 1e6, 0)
-			s.systemOn(1, 2, spare) // or the balancer would move a half of the split there
+			systemOn(s, 1, 2, spare) // or the balancer would move a half of the split there
 			s.after(away, s.sever(3, 4))
 			s.sleep(away + 10*time.Second)
 			end := s.now + 20*time.Second

@@ -21,9 +21,13 @@ import (
 // fails for good. A has another node, which is as good a place for that vote as the old one was.
 func TestAGroupThatWaitsOnAPolicyReplacesAFailedVoter(t *testing.T) {
 	t.Parallel()
+	onBothLayouts(t, failAVoterUnderAPolicy)
+}
+
+func failAVoterUnderAPolicy(t *testing.T, systemOn systemMover) {
 	story := func(t *testing.T, sites ...plan.Site) {
 		s := governed(t, policy.Policy{Survive: policy.SurviveSite, Sites: []plan.Site{"A", "B", "C"}}, 2, 1, 1, 1, 1)
-		s.systemOn(3, 3-s.plan().Voters[0], 4, 5, 6) // so that it keeps a majority
+		systemOn(s, 3, 3-s.plan().Voters[0], 4, 5, 6) // so that it keeps a majority
 		s.crash(s.byID[5])
 		s.crash(s.byID[6])
 		s.sleep(2 * time.Second)
