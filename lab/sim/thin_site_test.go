@@ -65,5 +65,5 @@ func TestABloatedHubKeepsItsMeansOnAnotherSeed(t *testing.T) {
 	if knownbug.MayFail(t, "bug-eased-tests.md", `over twice the best|the quiet level is`) {
 		return
 	}
-	playThinHub(t, Bloated, 3)
+	playThinHub(t, Bloated, 3, true)
 }
