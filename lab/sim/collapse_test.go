@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 	spec "github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
