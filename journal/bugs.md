@@ -11,37 +11,48 @@ A new bug gets [a file of its own](#one-file-each). Those that
 
 ## Since 74f1ac49
 
-Each file says what was tried. The other [known issues](../README.md#known-issues) have had no new attempt: above all those of time, busy machines and full links.
+Each file says what was tried. The other [known issues](../README.md#known-issues) have had no new attempt: above all most of those of time, busy machines and full links.
 
 | bug | state | test |
 | --- | --- | --- |
+| [Without TLS, Auth keeps out no attacker](bug-auth-without-tls.md) | open | `TestWithoutTLSAStrangerCannotJoinAProtectedCluster`, marked |
+| [A group's failure makes keys unavailable that have lost nothing](bug-bystanders.md) | open | `TestAKeyIsNotHeldByATransactionWithAGroupThatIsDown`, marked; `TestARecoveryPutsNoKeyInDoubtThatNoTransactionUsed`, marked |
 | [The client's own Mutex and Election can have two holders](bug-client-recipes.md) | open | `TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers`, marked |
-| [A paused node can make a restore's change after its end](bug-late-restore-step.md) | open | none |
-| [Rebuilding a lost node's replicas can fill its neighbours' disks](bug-repairs-fill-disks.md) | open | `TestRebuildingALostNodesReplicasFillsNoDiskWhileOthersHaveRoom`, marked |
-| [A restore writes a deleted key again if its lease ends](bug-restore-rewrites-deleted-key.md) | open | `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`, marked |
-| [Just after a recovery, a revocation can leave a key](bug-revoke-before-repair.md) | open | `TestARevocationJustAfterARecoveryLeavesNoKey`, marked |
-| [A prefix of another cluster's backup revives a revoked lease](bug-second-prefix-revives-lease.md) | open | `TestASecondPrefixFromAnotherClusterRevivesNoLease`, marked |
-| [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked; `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, marked |
-| [A watch from the very revision of a Compact is cancelled](bug-watch-at-compact.md) | open | `TestAFeedFromTheRevisionOfACompactIsServed`, marked |
-| [A write with a very large answer was applied, and answered as unknown](bug-answer-of-a-write.md) | fixed in part | `TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused` |
-| [A disk from before its node joined a group gave wrong answers](bug-disk-older-than-its-group.md) | fixed in part | `TestADiskOlderThanItsGroupRenewsNoLeaseThatItEnded` |
-| [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
-| [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites`; `TestLeasesWithKeysInAFailedGroupHoldUpNoOthers`, marked |
-| [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md) | fixed in part | `TestANodeThatIsMakingItsFilesIsNotTakenForLost` |
-| [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor` |
-| [A flood of large writes ended its client's leases](bug-renewals-shed.md) | fixed in part | `TestAConnectionThatHasNoRoomStillRenewsItsLeases` |
-| [A restore counted keys whose lease had ended](bug-restore-counts-doomed-keys.md) | fixed in part | `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease` |
-| [A restore dropped a client's key that was named like its own](bug-restore-drops-lookalike.md) | fixed in part | `TestAClientsKeyThatIsNamedLikeARestoresIsSelected` |
-| [A restore removed the operator's sites](bug-restore-takes-back-sites.md) | fixed in part | `TestNoSitesAreWidenedAfterARestoreIsGivenUp` |
-| [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed in part | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`; `TestAnAllowedConfinedKeyOfAnotherUserEndsNoClearance`, marked |
+| [Behind a deep queue, requests fail although the traffic fits the link](bug-deep-queue.md) | open | `TestScansBehindADeepQueueFailNoRequest`, marked |
+| [Tokens never expire](bug-lasting-tokens.md) | open | `TestATokenThatIsIdleExpires`, marked |
+| [A flood of batches delays a light client of a node with one core](bug-one-core-flood.md) | open | `TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore`, marked |
+| [gRPC through a proxy fails under TLS](bug-tls-proxy.md) | open | `TestAProxyThatOffersBothVersionsOfHTTPCanForwardGRPC`, marked |
+| [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked; `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, marked; `TestACheckFindsDamageToAnOldVersion`, marked |
+| [A warm restart waits if a needed voter of the system group has not met it](bug-warm-strangers.md) | open | `TestAWarmRestartServesBesideADeadVoterThoughTheOtherIsNew`, marked; `TestAWarmRestartServesBesideDeadVotersThoughAnotherHasRebooted`, marked |
+| [A write with a very large answer was applied, and answered as unknown](bug-answer-of-a-write.md) | fixed in part | `TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused`; `TestAWriteThatWaitsLongForMemoryIsAnsweredOrRefused`, marked |
+| [The failover of many groups fed on itself when processors were short](bug-election-storm.md) | fixed in part | `TestElectionsTakeNoLongerThanTheirWork`; `TestEveryKeyIsServedInTimeWhenANodeWithThousandsOfGroupsFails`, marked |
+| [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterAReboot`, marked |
+| [Long leases could end early](bug-lease-ends-early.md) | fixed in part | `TestALongLeaseLastsItsTTLByAFastClock`; `TestALongLeaseEndsWithinSecondsOfItsTTL`, marked |
+| [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestClientsThatKeepTryingAnOldPasswordRefuseNoLogin`; `TestAGuesserRefusesNoNewConnectionOfItsHost`, marked |
+| [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites`; `TestALongLeaseEndsWithinSecondsOfItsTTL`, marked |
+| [A barred site keeps the names of some keys](bug-names-in-ties.md) | fixed in part | `TestABarredKeysNameLeavesEveryFileOfItsSite`; `TestABarredKeysNameLeavesAGroupThatHasBeenIdleSince`, marked |
+| [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md) | fixed in part | `TestANodeThatIsMakingItsFilesIsNotTakenForLost`; `TestANodeThatRestartsBeforeItUsesAFencedIDAsksForAnother`, marked |
+| [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus`, marked |
+| [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
+| [A flood of large writes ended its client's leases](bug-renewals-shed.md) | fixed in part | `TestAConnectionThatHasNoRoomStillRenewsItsLeases`; `TestAVitalMessagePassesTheCallsThatWereQueuedBeforeIt`, marked |
+| [A restore gave a held lock to its waiters](bug-restore-loses-order.md) | fixed in part | `TestRestoredKeysKeepTheOrderOfTheirCreation`; `TestRestoredKeysKeepTheOrderOfTheirLastWrites`, marked |
+| [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed in part | `TestARevocationJustAfterARecoveryLeavesNoKey`; `TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown`, marked |
+| [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed in part | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`; `TestAPutWithManyRangesSeesAForbiddenKeyThatOvertakesIt`, marked |
+| [An overloaded cluster served almost no client with a short timeout](bug-short-timeouts.md) | fixed in part | `TestClientsWithShortTimeoutsAreServedInAnOverload`; `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, marked |
 | [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack`, marked |
-| [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed in part | `TestALateCleanUpLeavesTheKeyOfARetry`; `TestTwoCallsThatAreBothGivenUpLeaveNoKey`, marked; `TestACallWhoseWriteHasNoAnswerLeavesNoKey`, marked |
-| [One group that a node has not rejoined can stop others at its next restart](bug-warm-unrejoined.md) | fixed in part | `TestASecondWarmRestartServesThoughAnotherGroupWasNotRejoined`, marked |
+| [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed in part | `TestALateCleanUpLeavesTheKeyOfARetry`; `TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry`, marked |
+| [A watch from the very revision of a Compact was cancelled](bug-watch-at-compact.md) | fixed in part | `TestAFeedFromTheRevisionOfACompactIsServed`; `TestAFeedFromACompactAtALargeDeletionIsServed`, marked |
+| [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed in part | `TestNoWriteTakesEffectAfterItsRevocationHasReturned`; `TestARevocationOutlastsTheWritesOfASilentNode`, marked |
 | [A restore that was given up left its users and leases](bug-abandoned-restore.md) | fixed | `TestARestoreThatIsGivenUpLeavesNothingToTheNext` |
 | [A backup to a directory failed if the nodes had their own user](bug-backup-by-another-user.md) | fixed | `TestANewDirectorySuitsThoseWhoMayWriteInItsParent` |
 | [A backup during a restore stopped it from resuming, and passed for whole](bug-backup-during-restore.md) | fixed | `TestABackupDuringARestoreNeitherStopsItNorPassesForWhole` |
+| [`backup` saved a second cluster through a node that refused all clients](bug-backup-of-a-second-cluster.md) | fixed | `TestABackupThroughANodeOfASecondClusterIsRefused` |
+| [Confined values reached a barred site in another group's log](bug-barred-log.md) | fixed | `TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit` |
+| [With certificates, a wrong wall clock kept a node from starting](bug-certificate-clock.md) | fixed | `TestAWrongWallClockDoesNotKeepANodeWithCertificatesFromServing` |
 | [`chaos` took a group of leases' records to hold clients' keys](bug-chaos-lease-group.md) | fixed | `TestAGroupOfLeasesHoldsNoClientsKey` |
 | [A deleted restart token made the next restart cold, with no warning](bug-deleted-token.md) | fixed | `TestARestartIsWarmThoughItsTokenWasOnceDeleted` |
+| [A disk from before its cluster grew served beside empty ones](bug-disk-from-before-growth.md) | fixed | `TestADiskFromBeforeItsClusterGrewServesNothingBesideEmptyOnes` |
+| [A disk from before its node joined a group gave wrong answers](bug-disk-older-than-its-group.md) | fixed | `TestADiskOlderThanItsGroupRenewsNoLeaseThatItEnded` |
 | [`doubt` could not name the records of leases that it listed](bug-doubt-names-leases.md) | fixed | `TestKeysInDoubtAreChosenAsTheyAreListed` |
 | [A member served an earlier cluster that lay under its mount point](bug-earlier-cluster-under-mount.md) | fixed | `TestAMemberServesNoOtherClusterThanItHasNoted` |
 | [After "lease not found", the lease's keys were still there](bug-ended-yet-there.md) | fixed | `TestALeaseIsGoneOnceAClientHearsOfItsEnd` |
@@ -50,13 +61,15 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [`doubt export` left out leases](bug-export-without-leases.md) | fixed | `TestAnExportHasWhatAWithheldPutDoesToALease` |
 | [`finalize` went by the builds that nodes had run before](bug-finalize-by-old-records.md) | fixed | `TestFinalizingGoesByTheBuildsThatRun` |
 | [A quiet watch's first progress notice came after 10 s](bug-first-notice.md) | fixed | `TestAQuietWatchGetsItsFirstNotice` |
+| [Leaders fled one full link to a thinner one](bug-flight-to-a-thin-site.md) | fixed | none |
 | [Unread JSON answers were not counted against memory](bug-gateway-memory.md) | fixed | `TestAJSONAnswerIsCountedUntilItHasBeenWritten` |
 | [A given-up node answered reads of the past after `recover` had ended](bug-given-up-node-reads-the-past.md) | fixed | `TestAGivenUpNodeReadsNoPastOnceARecoveryThatRebuildsNothingHasEnded` |
+| [After a recovery, a prefix took no write because its neighbour's sites were lost](bug-held-by-a-neighbour.md) | fixed | `TestARecoveredPrefixDoesNotWaitForTheLostSitesOfItsNeighbour` |
 | [A rebuilt group held its writes with all its nodes back](bug-held-for-good.md) | fixed | `TestNoMoreSitesAreNeededThanAPolicyLists` |
 | [An only survivor's interrupted recovery could not be resumed](bug-interrupted-only-survivor.md) | fixed | `TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain` |
 | [`recover` said that it had kept writes which it withheld](bug-kept-up-to.md) | fixed | `TestNoWithheldWriteIsSaidToBeKept` |
+| [A paused node could make a restore's change after its end](bug-late-restore-step.md) | fixed | `TestAPausedNodeChangesNoSettingAfterItsRestore` |
 | [A moment between two backups had the wrong leases](bug-lease-between-backups.md) | fixed | `TestAMomentBetweenBackupsHasItsOwnLeases` |
-| [Long leases could end early](bug-lease-ends-early.md) | fixed | `TestALongLeaseLastsItsTTLByAFastClock` |
 | [Lists of leases, and of their keys, were of no one moment](bug-lease-snapshots.md) | fixed | `TestWhatIsSaidOfLeasesIsOneSnapshot` |
 | [A lone node on an unmounted volume served an empty store](bug-lone-node-unmounted.md) | fixed | `TestALoneNodeServesOnlyTheStoreThatItHasNoted` |
 | [A damaged copy of the users and roles meant that Auth was off](bug-lost-rules.md) | fixed | `TestDamagedRulesOpenNoAdminPort` |
@@ -67,13 +80,21 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [An outage ended the Go client's watches for good](bug-outage-ends-watches.md) | fixed | `TestAWatchOutlastsAnOutage` |
 | [A node with an old disk had all its writes refused](bug-outranked-boot.md) | fixed | `TestANodeWritesThoughALostBootHadAHigherNumber` |
 | [A moment between two backups put keys in a site that was always barred to them](bug-policy-between-backups.md) | fixed | `TestAMomentBetweenBackupsHasItsOwnPolicies` |
+| [A write just after `policy set --sites` reached a barred site](bug-policy-returns-early.md) | fixed | `TestAWriteJustAfterPolicySetReachesNoBarredSite` |
 | [A deleted user could read a restored prefix](bug-prefix-after-abandoned-restore.md) | fixed | `TestAPrefixIsClosedToTheDeletedUsersOfARestoreThatWasGivenUp` |
 | [A recovered prefix confirmed writes on one disk in a barred site](bug-recovered-in-barred-site.md) | fixed | `TestARecoveredGroupAcknowledgesNoWriteThatItsSitesCannotKeep` |
-| [An incremental backup took a key that was deleted and put at once for a new one](bug-recreated-key-in-backup.md) | fixed | `TestAKeyThatOneTransactionDeletesAndPutsIsRecordedAsReplaced` |
+| [An incremental backup took a key that was deleted and put at once for a new one](bug-recreated-key-in-backup.md) | fixed | `TestAnExportThatDoesNotReadNeverBlocksTheLoop` |
+| [Nodes that are short of CPU can fail to reconnect](bug-redial-storm.md) | fixed | `TestManyUnansweredLanesDialNoMoreOftenThanAFew` |
 | [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md) | fixed | `TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge` |
 | [One key in doubt kept other keys from expiring](bug-repair-stops-at-doubt.md) | fixed | `TestAKeyInDoubtKeepsNoOtherLeaseFromExpiring` |
+| [Rebuilding a lost node's replicas can fill its neighbours' disks](bug-repairs-fill-disks.md) | fixed | `TestRebuildingALostNodesReplicasFillsNoDiskWhileOthersHaveRoom` |
+| [A restore revives a large lease that was half deleted](bug-restore-amid-a-leases-end.md) | fixed | `TestAMomentAmidTheEndOfALargeLeaseDoesNotReviveIt` |
+| [A restore counted keys whose lease had ended](bug-restore-counts-doomed-keys.md) | fixed | `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease` |
 | [A restored prefix lost the sites that it inherited](bug-restore-drops-inherited-sites.md) | fixed | `TestAPrefixKeepsItsInheritedSitesUnderAWiderPolicy` |
+| [A restore dropped a client's key that was named like its own](bug-restore-drops-lookalike.md) | fixed | `TestAClientsKeyThatIsNamedLikeARestoresIsSelected` |
 | [A restore silently took an older backup than the newest](bug-restore-of-stale-newest.md) | fixed | `TestAResumedRestoreTakesTheNewestBackupOrNamesIt` |
+| [A restore wrote a deleted key again if its lease ended](bug-restore-rewrites-deleted-key.md) | fixed | `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds` |
+| [A restore removed the operator's sites](bug-restore-takes-back-sites.md) | fixed | `TestNoSitesAreWidenedAfterARestoreIsGivenUp` |
 | [A chain could not be restored, or brought deleted keys back](bug-restore-trusts-its-chain.md) | fixed | `TestAChainThatMisstatesWhatItReplacedIsRestored` |
 | [A restore replaced a client's put, or undid its deletion](bug-restore-undoes-clients-writes.md) | fixed | `TestARestoreKeepsAClientsPutOfAnEarlierValue` |
 | [A restore overrode the cluster's own sites](bug-restore-widens-sites.md) | fixed | `TestARestorePermitsNoSiteThatTheClusterBars` |
@@ -81,8 +102,11 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A resumed restore set no policies](bug-resumed-without-policies.md) | fixed | `TestARestoreThatSkippedItsPoliciesResumesOnlyWithoutThem` |
 | [A restart just after a sweep left deleted data's room unfreed](bug-room-after-a-restart.md) | fixed | `TestWhatASweepHasDroppedIsReclaimedAfterARestart` |
 | [A node that refused all clients still served watches and changed its users](bug-second-cluster-serves.md) | fixed | `TestEveryServiceOfASecondClusterRefuses` |
+| [A prefix of another cluster's backup revived a revoked lease](bug-second-prefix-revives-lease.md) | fixed | `TestASecondPrefixFromAnotherClusterRevivesNoLease` |
+| [Large values that came over a second apart were never paced](bug-seldom-writes-unpaced.md) | fixed | `TestLargeValuesThatComeSeldomArePacedToo` |
 | [A backup silently ended another destination's history](bug-seventeenth-pin.md) | fixed | `TestNoPinTakesAnothersPlace` |
 | [One lease's trouble ended the other renewals of its stream](bug-shared-renewals.md) | fixed | `TestOneFailingGroupStopsNoOtherRenewalsOfAStream` |
+| [Writes that the disks could not take all timed out, and none was refused](bug-slow-disk-collapse.md) | fixed | `TestWritesThatTheDisksCannotTakeAreRefused` |
 | [A restart failed a standby that had waited for longer than the retention](bug-standby-compacted.md) | fixed | `TestAFeedOfAKeyThatHasNotChangedNeedsNoHistory` |
 | [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md) | fixed | `TestAFarNodesPolicyIsSetWhileUnrelatedOnesChange` |
 | [A clean stop closed connections that it had greeted](bug-stop-closes-greeted.md) | fixed | `TestAConnectionThatAStopIsClosingIsNotServed` |
@@ -91,9 +115,14 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [After a recovery, one lease's keys went at different revisions](bug-torn-lease.md) | fixed | `TestARepairDeletesNoPartOfASealedLease` |
 | [Three rules that held only while other code was right](bug-trusted-peers.md) | fixed | `TestAReplyToAnotherRequestAnswersNoGet` |
 | [Two restores that began together both went ahead](bug-two-restores-at-once.md) | fixed | `TestOfTwoRestoresThatOverlapOnlyOneGoesAhead` |
+| [A list of two sites left its group at two voters for good](bug-two-voters.md) | fixed | `TestAShortListLetsItsVotersFollowItsSitesNodes` |
 | [Typing `yes` could give up a node that the plan had not named](bug-unseen-lost-node.md) | fixed | `TestConfirmingAPlanThatLosesNoNodeAsksToLoseNone` |
 | [Nodes sent S3 a header that their URL did not sign](bug-unsigned-checksum.md) | fixed | `TestALentPutSendsNoHeaderThatItsURLShouldSign` |
+| [A warm restart waited if the node was being made a voter](bug-warm-incoming-voter.md) | fixed | `TestAWarmRestartOfAnIncomingVoterServesBesideADeadOne` |
+| [A warm restart does not cover a split that a snapshot skips](bug-warm-skipped-split.md) | fixed | `TestWarmRestartsBesideDeadVoters` |
+| [One group that a node has not rejoined can stop others at its next restart](bug-warm-unrejoined.md) | fixed | `TestASecondWarmRestartServesThoughAnotherGroupWasNotRejoined` |
 | [Widening one prefix's sites copied another's values to barred sites, where they could stay](bug-widened-policy.md) | fixed | `TestWideningAPolicyCopiesNoKeyThatAnotherConfines` |
+| [The window of requests over a thin link overshot its target](bug-window-overshoots.md) | fixed | `TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry` |
 
 ## One file each
 
@@ -190,14 +219,11 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 - [A disk that was left behind could serve, once `recover` had waived its copy's check](bug-waived-copy.md)
 - [After a flood behind a thin link, one failure stopped writes until a voter had caught up](bug-background-voter.md)
-- [With certificates, a wrong wall clock kept a node from starting](bug-certificate-clock.md)
-- [The failover of many groups fed on itself when processors were short](bug-election-storm.md)
 - [A leader behind a full link left it too slowly, and its site's writes timed out](bug-far-leader.md)
 - [A load into 15,000 groups starved two batches, learned false limits, and ended uneven](bug-fleet-load.md)
 - [A reader that was frozen with its clocks kept its lease](bug-frozen-reader.md)
 - [Nodes that `recover` gave up could serve behind a cut](bug-given-up-nodes-serve.md)
 - [A cut that healed made requests late everywhere](bug-heal-storm.md)
-- [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)
 - [`recover` rolled back a transaction that clients had read since the loss](bug-read-since-loss.md)
 - [`recover` left transactions in part without naming them, and applied one that was refused](bug-recover-torn-transactions.md)
 - [A refill started hundreds of moves at once, and a pin waited behind them](bug-refill-burst.md)
@@ -209,17 +235,13 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [No leader was elected while every disk was slow](bug-slow-disk-elections.md)
 - [A switch stuck for minutes, while a replica starved in the background](bug-stuck-switch.md)
 - [After an import, a thin site's reads waited for seconds behind its own catching up](bug-unknown-downlink.md)
-- [A warm restart waited if the node was being made a voter](bug-warm-incoming-voter.md)
 
 ### Not fixed
 
-- [Nodes that are short of CPU can fail to reconnect](bug-redial-storm.md)
 - [The dashboard's test once could not start its browser](bug-browser-start.md)
 - [The tests of thin links pass on an eased workload, and on chosen seeds](bug-eased-tests.md)
-- [A barred site keeps the names of some keys](bug-names-in-ties.md)
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
-- [A warm restart does not cover a split that a snapshot skips](bug-warm-skipped-split.md)
 - [Watches that are catching up delay those that are current](bug-watches-catching-up.md)
 - [A leader that woke from a pause proposed voters in too few sites](bug-woken-leader-voters.md)
 

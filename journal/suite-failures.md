@@ -14,5 +14,12 @@
 | `TestSameAsEtcdInMemory` | always, after a fix | Its stand-in for a node could not read the store. |
 | `TestWhatEachReleaseWroteOpensWhole` | always, after a fix | [The node rewrote the identity of a store of format 5 too soon](bug-lost-rules.md). |
 | `TestAMomentBetweenBackupsIsProtectedAsInEither` | always, after a fix | A restore gave its two refusals in another order. |
+| `chaos.TestCutLinks`, `TestShortRun`, `TestOperators`; `faults.TestTwoSitesAreLostAtOnceUnderThatPolicy`, `TestARollingRestartFailsNothingAndDelaysLittle` | in one run, on 24 cores that other clusters shared, at a load of over 100 | Only limits of time were missed, and the recorder itself stalled for up to 0.4 s. We put it down to the want of CPU. |
+| `TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain` | once | Its restart was sometimes warm, and [an only member then no longer waits](bug-join-nodes-gone.md). It now plays a reboot too. |
+| `TestAClustersOnlyMemberServesUnaidedAfterARestart` | once, race-built | It guessed that a node launches in 10 s. It now waits for the log. |
+| `sim.TestALeaderLeavesAnUplinkOfUnderOneMegabit`, `TestFourTimesTheLoadKeepsItsGoodputAndThenPasses` | always, after a fix | [The window for writes](bug-slow-disk-collapse.md) closed before it had learned the goodput. The second was not traced, and passed once that was mended. |
+| `sim.TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry` | always, after a change of timing | A window of requests overshot its target. |
+| `sim.TestAThinHubDoesNotCollapse/bloated` | always, after the fixes | [An open bug](bug-eased-tests.md), now on its seed too. That part is marked. |
+| `sim.TestDisasters`, `TestWatches` | on 3 of 2,850 new seeds: 150 from 5,200,000 in each of 19 families | The test went by a policy that no survivor had, and counted a draining node. One seed also showed [a bug](bug-held-by-a-neighbour.md). |
 
 [A second reader](test-changes.md) judged each change to a test.
