@@ -12,7 +12,8 @@ The restore then fails, as it does for a key with no lease. It also deletes the 
 **Cost.** One feed over each page that is written again. It was not timed.
 
 **A put before the deletion.** A model testing that fix found that it went by the lease which a key had when it was deleted. A plain put removes the lease, and so hid the deletion.
-Now any deletion is a client's unless the key had version 1 and its lease was ending. The restore's own guards are excepted.
+Now the deletion of any version but the first counts as a client's. To count that of every key with no lease too was tried, and failed a restore that had undone nothing.
+So a deletion is still hidden if one transaction had deleted the key and put it again, which gives version 1.
 
 **Without the history.** At first, a history that had gone was taken to show no deletion. That took a `Compact`, or a restore that outlasted `retention`.
 

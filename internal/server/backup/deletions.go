@@ -74,14 +74,14 @@ func (n local) firstByClient(ctx context.Context, events []kv.Event, unseen *kv.
 			read.Then = append(read.Then, kv.Op{Span: keys.Point(events[0].Key), Query: before})
 		}
 		result, err := n.do(ctx, read)
-		ending := make(map[int64]bool)
+		ending := map[int64]bool{0: true} // a key that was created with no lease is never written again
 		for i := 0; i < len(result.Ops) && err == nil; i++ {
 			for _, r := range result.Ops[i].Records {
 				key := recordOf(&r).key
 				if _, isOwn, _ := parseOwn(key); isOwn && r.Lease == 0 {
 					continue
 				}
-				if r.Lease == 0 || r.Version > 1 { // whatever lease it has in the backup, a client has deleted or replaced it
+				if r.Version > 1 { // whatever lease it has in the backup, a client has replaced it
 					return key, nil
 				}
 				if !ending[r.Lease] {
