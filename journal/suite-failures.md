@@ -21,5 +21,6 @@
 | `sim.TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry` | always, after a change of timing | A window of requests overshot its target. |
 | `sim.TestAThinHubDoesNotCollapse/bloated` | always, after the fixes | [An open bug](bug-eased-tests.md), now on its seed too. That part is marked. |
 | `sim.TestDisasters`, `TestWatches` | on 3 of 2,850 new seeds: 150 from 5,200,000 in each of 19 families | The test went by a policy that no survivor had, and counted a draining node. One seed also showed [a bug](bug-held-by-a-neighbour.md). |
+| `sim.TestRevocations` | had not ended in 17 minutes, after a fix | The lease on the rules now reads the machine's raw clock, which the test's virtual time did not replace. |
 
 [A second reader](test-changes.md) judged each change to a test.

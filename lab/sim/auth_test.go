@@ -221,6 +221,8 @@ func playAuth(t *testing.T, seed uint64) (verdicts int) {
 	return verdicts
 }
 
+func init() { auth.SteadyNow = time.Now }
+
 func TestRevocations(t *testing.T) {
 	t.Parallel()
 	first, seeds := *firstFlag, cmp.Or(*seedsFlag, 12)

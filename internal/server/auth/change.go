@@ -99,7 +99,7 @@ func (g *Guard) update(ctx context.Context, provided Proviso, edit func(present 
 
 // settle returns once no node holds a lease on rules that had been replaced when it was called.
 func (g *Guard) settle(ctx context.Context) error {
-	began := steadyNow()
+	began := SteadyNow()
 	x, err := g.refresh(ctx)
 	if err != nil {
 		return kv.ErrUnknown
@@ -171,7 +171,7 @@ func (g *Guard) awaitAll(ctx context.Context, lapses map[membership.Member]time.
 // whole term again.
 func (g *Guard) await(ctx context.Context, m membership.Member, lapse time.Time) (left time.Duration) {
 	confirm := func() error {
-		ctx, cancel := context.WithTimeout(ctx, lapse.Sub(steadyNow()))
+		ctx, cancel := context.WithTimeout(ctx, lapse.Sub(SteadyNow()))
 		defer cancel()
 		switch {
 		case m.Standing == membership.Removed:
@@ -181,20 +181,20 @@ func (g *Guard) await(ctx context.Context, m membership.Member, lapse time.Time)
 		}
 		return g.node.Confirm(ctx, m)
 	}
-	for ctx.Err() == nil && steadyNow().Before(lapse) {
+	for ctx.Err() == nil && SteadyNow().Before(lapse) {
 		err := confirm()
 		if err == nil {
 			return 0
 		}
-		if anew := steadyNow().Add(guardedTerm); anew.After(lapse) && strings.Contains(err.Error(), errWriting.Error()) { // only its text is sent
+		if anew := SteadyNow().Add(guardedTerm); anew.After(lapse) && strings.Contains(err.Error(), errWriting.Error()) { // only its text is sent
 			lapse = anew
 		}
 		select {
-		case <-time.After(min(retryPause, lapse.Sub(steadyNow()))):
+		case <-time.After(min(retryPause, lapse.Sub(SteadyNow()))):
 		case <-ctx.Done():
 		}
 	}
-	return lapse.Sub(steadyNow())
+	return lapse.Sub(SteadyNow())
 }
 
 // Confirm returns once the node goes by rules that were current during the call, has them on its disk, and has no write
@@ -221,7 +221,7 @@ func (r *removals) note(view *membership.View) map[plan.NodeID]time.Time {
 	defer r.mu.Unlock()
 	for _, m := range view.Members {
 		if _, found := r.seen[m.ID]; m.Standing == membership.Removed && !found {
-			seen := map[plan.NodeID]time.Time{m.ID: steadyNow()}
+			seen := map[plan.NodeID]time.Time{m.ID: SteadyNow()}
 			maps.Copy(seen, r.seen)
 			r.seen = seen
 		}

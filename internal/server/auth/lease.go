@@ -28,8 +28,9 @@ const (
 	cutOffCheck = 200 * time.Millisecond
 )
 
-// steadyNow reads the clock that times the leases, which no time service slews. Compare its times only with each other.
-var steadyNow = func() time.Time { return time.Unix(0, int64(monotonic.Now())) }
+// SteadyNow reads the clock that times the leases, which no time service slews. Compare its times only with each other.
+// A test that runs on virtual time must set it to time.Now.
+var SteadyNow = func() time.Time { return time.Unix(0, int64(monotonic.Now())) }
 
 // outlast returns how long a term can last by another node's clock, since two oscillators may differ by 5%.
 func outlast(term time.Duration) time.Duration { return term + term/18 }
@@ -44,7 +45,7 @@ func (x *index) term() time.Duration {
 // A lease is a copy of the rules, and how long it may be used. It is never modified, and never saved.
 type lease struct {
 	*index
-	until time.Time // by steadyNow
+	until time.Time // by SteadyNow
 	// By Go's clock, it lasts until surely however that is slewed, and ends at wallUntil at the latest.
 	surely, wallUntil time.Time
 	// enablingSeen is when this node first read the present value of Rules.enabling.
@@ -57,9 +58,9 @@ func newLease(x *index, asked, steady time.Time) *lease {
 }
 
 // valid asks the wall clock too, since a frozen machine's monotonic clock may have stood still. Every request calls it, so it
-// reads steadyNow, which takes system calls, only near the end.
+// reads SteadyNow, which takes system calls, only near the end.
 func (l *lease) valid(now time.Time) bool {
-	return now.Before(l.wallUntil) && (now.Before(l.surely) || steadyNow().Before(l.until))
+	return now.Before(l.wallUntil) && (now.Before(l.surely) || SteadyNow().Before(l.until))
 }
 
 // A round is one read of the records, shared by all who asked for one before it began.
@@ -132,7 +133,7 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 		known = noRules
 	}
 	for {
-		asked, steady := time.Now(), steadyNow()
+		asked, steady := time.Now(), SteadyNow()
 		x, err := g.fetch(ctx, known)
 		if err != nil {
 			return nil, err
@@ -146,7 +147,7 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 		next := newLease(x, asked, steady)
 		next.enablingSeen = old.enablingSeen
 		if x.enabling != old.enabling || next.enablingSeen.IsZero() {
-			next.enablingSeen = steadyNow()
+			next.enablingSeen = SteadyNow()
 		}
 		g.lease.Store(next)
 		g.writes.noteChange(old.index, x)

@@ -6,7 +6,7 @@ import (
 )
 
 // The tests run on synctest's time.
-func init() { steadyNow = time.Now }
+func init() { SteadyNow = time.Now }
 
 func TestAChangeOutlastsALeaseWhileBothClocksAreSlewedAsFarAsLinuxAllows(t *testing.T) {
 	const slew, oscillators = 0.1005, 1.05 // adjtimex takes a tenth in its tick, and 500 ppm in its frequency

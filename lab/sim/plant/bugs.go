@@ -380,7 +380,7 @@ var bugs = []bug{
 	// Leases on the users and roles.
 	{
 		"auth-lease-never-lapses", "server/auth/lease.go",
-		"return now.Before(l.wallUntil) && (now.Before(l.surely) || steadyNow().Before(l.until))",
+		"return now.Before(l.wallUntil) && (now.Before(l.surely) || SteadyNow().Before(l.until))",
 		"return !l.until.IsZero()",
 	},
 	{
