@@ -33,3 +33,5 @@ This costs keys that no client had deleted, which a second restore brings back. 
 
 **Tests.** `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds` and `TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory`, in `test/backup`, and `ttl.TestAClientsDeletionIsToldFromALeasesEnd`.
 Also `TestARestoreBringsBackNoValueThatAClientReplaced`, `TestARestoreUndoesNoDeletionWhoseHistoryHasGone`, `TestARestoreThatLeavesKeysOutEndsAndSaysSo` and `TestTheHistoryThatARestoreHidesCostsItNoKey`.
+
+One attempt at the case of a transaction that deletes a key and puts it again, by a range with no end, did not show it.

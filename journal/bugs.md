@@ -34,8 +34,10 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md) | fixed in part | `TestANodeThatIsMakingItsFilesIsNotTakenForLost`; `TestANodeThatRestartsBeforeItUsesAFencedIDAsksForAnother`, marked |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus`, marked |
 | [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
+| [A write just after `policy set --sites` reached a barred site](bug-policy-returns-early.md) | fixed in part | `TestAWriteJustAfterPolicySetReachesNoBarredSite` |
 | [A flood of large writes ended its client's leases](bug-renewals-shed.md) | fixed in part | `TestAConnectionThatHasNoRoomStillRenewsItsLeases`; `TestAVitalMessagePassesTheCallsThatWereQueuedBeforeIt`, marked |
 | [A restore gave a held lock to its waiters](bug-restore-loses-order.md) | fixed in part | `TestRestoredKeysKeepTheOrderOfTheirCreation`; `TestRestoredKeysKeepTheOrderOfTheirLastWrites`, marked |
+| [A restore wrote a deleted key again if its lease ended](bug-restore-rewrites-deleted-key.md) | fixed in part | `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds` |
 | [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed in part | `TestARevocationJustAfterARecoveryLeavesNoKey`; `TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown`, marked |
 | [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed in part | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`; `TestAPutWithManyRangesSeesAForbiddenKeyThatOvertakesIt`, marked |
 | [An overloaded cluster served almost no client with a short timeout](bug-short-timeouts.md) | fixed in part | `TestClientsWithShortTimeoutsAreServedInAnOverload`; `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, marked |
@@ -61,7 +63,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [`doubt export` left out leases](bug-export-without-leases.md) | fixed | `TestAnExportHasWhatAWithheldPutDoesToALease` |
 | [`finalize` went by the builds that nodes had run before](bug-finalize-by-old-records.md) | fixed | `TestFinalizingGoesByTheBuildsThatRun` |
 | [A quiet watch's first progress notice came after 10 s](bug-first-notice.md) | fixed | `TestAQuietWatchGetsItsFirstNotice` |
-| [Leaders fled one full link to a thinner one](bug-flight-to-a-thin-site.md) | fixed | none |
+| [Leaders fled one full link to a thinner one](bug-flight-to-a-thin-site.md) | fixed | `control/testdata/links` |
 | [Unread JSON answers were not counted against memory](bug-gateway-memory.md) | fixed | `TestAJSONAnswerIsCountedUntilItHasBeenWritten` |
 | [A given-up node answered reads of the past after `recover` had ended](bug-given-up-node-reads-the-past.md) | fixed | `TestAGivenUpNodeReadsNoPastOnceARecoveryThatRebuildsNothingHasEnded` |
 | [After a recovery, a prefix took no write because its neighbour's sites were lost](bug-held-by-a-neighbour.md) | fixed | `TestARecoveredPrefixDoesNotWaitForTheLostSitesOfItsNeighbour` |
@@ -80,7 +82,6 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [An outage ended the Go client's watches for good](bug-outage-ends-watches.md) | fixed | `TestAWatchOutlastsAnOutage` |
 | [A node with an old disk had all its writes refused](bug-outranked-boot.md) | fixed | `TestANodeWritesThoughALostBootHadAHigherNumber` |
 | [A moment between two backups put keys in a site that was always barred to them](bug-policy-between-backups.md) | fixed | `TestAMomentBetweenBackupsHasItsOwnPolicies` |
-| [A write just after `policy set --sites` reached a barred site](bug-policy-returns-early.md) | fixed | `TestAWriteJustAfterPolicySetReachesNoBarredSite` |
 | [A deleted user could read a restored prefix](bug-prefix-after-abandoned-restore.md) | fixed | `TestAPrefixIsClosedToTheDeletedUsersOfARestoreThatWasGivenUp` |
 | [A recovered prefix confirmed writes on one disk in a barred site](bug-recovered-in-barred-site.md) | fixed | `TestARecoveredGroupAcknowledgesNoWriteThatItsSitesCannotKeep` |
 | [An incremental backup took a key that was deleted and put at once for a new one](bug-recreated-key-in-backup.md) | fixed | `TestAnExportThatDoesNotReadNeverBlocksTheLoop` |
@@ -93,7 +94,6 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A restored prefix lost the sites that it inherited](bug-restore-drops-inherited-sites.md) | fixed | `TestAPrefixKeepsItsInheritedSitesUnderAWiderPolicy` |
 | [A restore dropped a client's key that was named like its own](bug-restore-drops-lookalike.md) | fixed | `TestAClientsKeyThatIsNamedLikeARestoresIsSelected` |
 | [A restore silently took an older backup than the newest](bug-restore-of-stale-newest.md) | fixed | `TestAResumedRestoreTakesTheNewestBackupOrNamesIt` |
-| [A restore wrote a deleted key again if its lease ended](bug-restore-rewrites-deleted-key.md) | fixed | `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds` |
 | [A restore removed the operator's sites](bug-restore-takes-back-sites.md) | fixed | `TestNoSitesAreWidenedAfterARestoreIsGivenUp` |
 | [A chain could not be restored, or brought deleted keys back](bug-restore-trusts-its-chain.md) | fixed | `TestAChainThatMisstatesWhatItReplacedIsRestored` |
 | [A restore replaced a client's put, or undid its deletion](bug-restore-undoes-clients-writes.md) | fixed | `TestARestoreKeepsAClientsPutOfAnEarlierValue` |
