@@ -14,7 +14,7 @@
 | `TestSameAsEtcdInMemory` | always, after a fix | Its stand-in for a node could not read the store. |
 | `TestWhatEachReleaseWroteOpensWhole` | always, after a fix | [The node rewrote the identity of a store of format 5 too soon](bug-lost-rules.md). |
 | `TestAMomentBetweenBackupsIsProtectedAsInEither` | always, after a fix | A restore gave its two refusals in another order. |
-| `chaos.TestCutLinks`, `TestShortRun`, `TestOperators`; `faults.TestTwoSitesAreLostAtOnceUnderThatPolicy`, `TestARollingRestartFailsNothingAndDelaysLittle` | in one run, on 24 cores that other clusters shared, at a load of over 100 | Only limits of time were missed, and the recorder itself stalled for up to 0.4 s. We put it down to the want of CPU. |
+| `chaos.TestCutLinks`, `TestShortRun`, `TestOperators`; `faults.TestTwoSitesAreLostAtOnceUnderThatPolicy`, `TestARollingRestartFailsNothingAndDelaysLittle` | in one run, on 24 cores that other clusters shared, at a load of over 100 | Only limits of time were missed, and the recorder itself stalled for up to 0.4 s. They passed in the next run, with nothing else on the machine. |
 | `TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain` | once | Its restart was sometimes warm, and [an only member then no longer waits](bug-join-nodes-gone.md). It now plays a reboot too. |
 | `TestAClustersOnlyMemberServesUnaidedAfterARestart` | once, race-built | It guessed that a node launches in 10 s. It now waits for the log. |
 | `sim.TestALeaderLeavesAnUplinkOfUnderOneMegabit`, `TestFourTimesTheLoadKeepsItsGoodputAndThenPasses` | always, after a fix | [The window for writes](bug-slow-disk-collapse.md) closed before it had learned the goodput. The second was not traced, and passed once that was mended. |

@@ -743,12 +743,16 @@ A model that made none of the changes read each. No test was removed, and no lim
 
 ## With vouching, and further fixes to leases and restores
 
-A model that made none of the changes read their diffs. No range of seeds changed, and no limit of time was raised.
+A model that made none of the changes read their diffs.
 
 | test | change | verdict |
 | --- | --- | --- |
 | The model `restore` | Users could be added only under the run's claim. Now they may be until the restore has ended. | **Looser, and narrowed.** The old rule assumed a step that is not atomic. But nothing set `ended`, so that check could not fail. It is set now, and the model holds. Its check of deleted keys is stricter. |
+| `TestAThinHubDoesNotCollapse`, on a bloated link | The first phase's mean and the quiet level are judged only in the marked `TestABloatedHubIsQuickJustAfterItsImport`. | **Looser, after a failure, and the test was not wrong.** The bug showed on 3 seeds of 12, and now on 7, so the store may have become worse. The mark cannot fail CI. Nothing now bounds the quiet level, by which the recovery is judged. |
+| `restartOnlyMember` | It fails on the message of a wait, and not after 10 s. | As strict about the wait, and looser about the time to launch, which it does not test. |
 | `TestNoLeaseEndsBeforeItsIndexIsRepaired`, which is new | It lost the case of a key whose group is down for 10.5 s. | **Looser,** since the repair no longer waits for that group. That is [an open bug](bug-revoke-before-repair.md) again. Its marked test has the revocation, and not the expiry. |
+| `TestCatchingUpThroughADeepQueueHoldsUpNoRequest`, which is new | It was removed when its fix was undone. | **Looser,** and still to be put back, marked: [the bug](bug-deep-queue.md) is still there. The marked `TestScansBehindADeepQueueFailNoRequest` changed a seed at the same time. |
+| `TestNodesThatStartedTogetherSaveTheirMarksInTurn`, which is new | It became `TestTheStoredMarksOfManyNodesTellAgesToASecondOrTwo`. | As strict. It checks the stored marks, which the turns were for. |
 | `heldByPolicy`, in `TestDisasters` | It goes by the survivors' newest policy, and counts no node that is being drained. | Looser, with reason. It changed after four seeds failed. No survivor can know a lost policy. The recovery must still name the key. |
 | The audit's `recover*` and `leaseFence` | They remove the policy of `t/` after the recovery. | Looser, with reason: two of its three sites are lost. `recover-random` also removes it when they are not, without need. |
 | `TestByWhatTimeANodeChecksCertificates` | An outvoted node goes by the majority's time, and an expired one loads. The authority is older. | Looser, with reason. Both cases contradicted marked tests, which a node cannot tell from them. One that has the time refuses what it did. |
