@@ -162,7 +162,7 @@ The other late requests were not traced one by one. The cost of a refill is the 
 
 ## Two runs with the data in memory
 
-Both had seed 1, every kind of fault and eight cores, on a machine whose other cores were busy. **The lab was on a tmpfs,** so they say nothing about slow syncs.
+Both were of 87ac63d7, and had seed 1, every kind of fault and eight cores, on a machine whose other cores were busy. **The lab was on a tmpfs,** so they say nothing about slow syncs.
 
 **A run of 15 minutes exited with 0.** There were 66 faults and 437,362 requests: 371,595 answered, 17,920 not applied, and 47,847 unknown. The recorder never stalled.
 The longest delay was 0.72 s away from faults, and 1.38 s around them. The longest change took 13.1 s, which the checker allows only to a pin whose site has failed repeatedly.
@@ -176,3 +176,6 @@ The longest delay was 0.72 s away from faults, and 1.38 s around them. The longe
 
 In eight seconds of the second episode the nodes logged 360 installed snapshots and 138 transfers of leadership.
 The cores also grew busier as the run went on: about 40% idle in minutes 2 to 12, and 29% in minutes 32 to 42.
+
+**It exited with 1.** In 221 faults and 1,757,262 requests, no write was lost and no answer wrong. Forty requests for contended keys were delayed by over 2 s: 4 in switches alone, by up to 2.29 s,
+and 36 around faults, by up to 3.00 s. Of those, 26 were during one `cut-two-links`. Unshared keys were delayed by 1.63 s at most. None of this has been traced, and nothing was fixed.
