@@ -18,7 +18,7 @@ In each the stronger statement stands, and the system keeps it or the README lis
 | Limits | A request past one "changes nothing", but two kinds of write were applied. | [Narrowed](bug-answer-of-a-write.md), and the rest is a known issue. |
 | Leases and locks | "Never ends early", but it can after `recover`. The client's `Mutex` "works", and can have two holders. | A recovery reports that it loses writes, and a renewal is one. [The second](bug-client-recipes.md) is a known issue. |
 | A voter's snapshot | The runbook said that it leaves out old revisions. | Deleted; it has them all. The wait is a known issue. |
-| Headers | "No header is below an acknowledged write", but that of a watch's creation can be. | The promise is of reads and writes. A watch starts as on an etcd follower. Keeping the wider sentence would make 1,000 watches take [92 s to create, where etcd takes 3.8](watch.md). |
+| Headers | "No header is below an acknowledged write", but that of a watch's creation can be. | The promise stands, and this is a known issue. A watch starts as on an etcd follower. Closing the gap would make 1,000 watches take [92 s to create, where etcd takes 3.8](watch.md). |
 | Loss of a site | Survived "by default", but only with three sites. | Every page says three or more. With two, no majority outlives either. |
 | Restoring a prefix | It "fails rather than replace a client's write", but could undo a deletion. | [Fixed](bugs.md#since-74f1ac49). |
 | Policies | No step breaks one, but `--force` does. | Both pages name it. |
