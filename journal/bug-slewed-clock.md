@@ -37,13 +37,32 @@ Without that last step, 8.6 ms remained. Pledges still go by the least width tha
 
 | greatest skew | before | now |
 | --- | --- | --- |
-| during the slew | 48 to 80 ms | 46 to 80 ms |
+| during the slew | 48 to 80 ms | 46 to 80 ms, until the next section's fix |
 | from 3 s after it | up to 57 ms | up to 0.2 ms |
+
+## Cluster times parted while a wrong clock was put right
+
+That is the slew which chrony's default makes. A node reckons its target from its steady clock, which left out only the steps of over 1 ms. So it followed the slew, and each vote pulled it back a heartbeat late.
+Once the clock was within a trip of the others it was believed, though still 60 ms out.
+
+An outvoted wall clock has no claim to be believed over the monotonic one. So the steady clock now leaves out whatever that gains at over 0.05%, and the node follows the majority until a second after the slew.
+Each second it keeps, of three rates, the one that the majority's time has borne out: the wall clock's, the last, and the monotonic clock's own. So a node that boots in a slew finds the true rate, and none keeps a false one.
+Nothing changes for a wall clock that is followed.
+
+| tried | result |
+| --- | --- |
+| Take the monotonic clock as it is until its rate is measured. | One that is 2.4% out failed three tests with no slew in them. |
+| Prefer the wall clock's rate by 0.1%, and forget after a slew that the clock had stepped. | A slew of 0.25% left 9.3 ms. |
+| Take the monotonic clock's own rate whenever it is nearest. | A target that settled after a boot looked like a slew, and left 7.1 ms. It must now be four times nearer. |
+
+The greatest skew in a slew of 8.3% fell from 46 to 80 ms to under 2. `TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack`, `TestAnOutvotedClockIsSlewedBackAmidTroubles` and `TestANodeThatBootsDuringASlewAgreesWithTheOthers` failed before.
+The cost is a few multiplications in each iteration of an outvoted node's loop.
 
 ## What remains
 
-**Cluster times still part during a slew.** A clock that is out by less than a trip is believed, and a step is told apart only if it is over 1 ms at once. Only the order of unrelated keys' revisions rests on that.
-`TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack` is marked. A node could take any gain on its monotonic clock for a step. That was not built, since the fault model lets the monotonic clock be the one that is 5% out.
+**Cluster times still part while a good clock is slewed away,** since one that is out by less than a trip is believed. Only the order of unrelated keys' revisions rests on that.
+`TestClusterTimesAgreeWhileAGoodClockIsSlewedAway` is marked. Until a heartbeat has been answered, a node cannot tell which of its clocks has changed its rate, and by then 8.3% has made over 5 ms.
+For the same reason a node that boots in such a slew, or returns from a long cut, is out by up to 25 ms for some 3 s.
 
 A node that is ahead by more than a trip takes the others along. In `TestWallClocksThatAreSlewedHardStopNoRequest` that moved them by 14 ms. With the monotonic clock slewed too, as before, it moved them by 209 ms.
 We first expected less than 5 ms, and then that they followed only what the clock gained before it was outvoted. Both were wrong.

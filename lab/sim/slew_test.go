@@ -49,18 +49,85 @@ func TestSlewsFailNoRequestOfNodesThatPledgeAndStall(t *testing.T) {
 	}
 }
 
-// The clock is a second ahead, and has been outvoted at no cost. chrony then takes 12 s to put it right.
+// The clock is out by up to a second, and has been outvoted at no cost. chrony then takes 12 s to put it right.
 func TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack(t *testing.T) {
+	t.Parallel()
+	const lasts = 12 * time.Second
+	for _, sites := range [][]int{{1, 1, 1}, {3, 3, 3}, {1, 1, 1, 1, 1}} {
+		for _, by := range []time.Duration{time.Second, -time.Second, 120 * time.Millisecond, -30 * time.Millisecond} {
+			for wrong := range 3 { // their monotonic clocks are fast, slow and true
+				t.Run(fmt.Sprint(sites, by, wrong), func(t *testing.T) {
+					t.Parallel()
+					w := watchClocks(t, sites...)
+					wrong := w.machines[wrong:][:1]
+					w.setWalls(wrong, by)
+					w.sleep(3 * time.Second)
+					w.expectUnmoved()
+					w.slew(wrong, -by/(lasts/time.Millisecond), lasts)
+					if w.sleep(lasts + 3*time.Second); w.skew > w.epsilon {
+						t.Errorf("the slew has left the cluster times apart: %v", w)
+					}
+					t.Log(w)
+					w.expectOutvoted(nil)
+				})
+			}
+		}
+	}
+}
+
+// The node has never seen its wall clock run true, so only the others can tell it which of its two clocks is slewed.
+func TestANodeThatBootsDuringASlewAgreesWithTheOthers(t *testing.T) {
+	t.Parallel()
+	for _, by := range []time.Duration{2 * time.Second, -2 * time.Second} {
+		w := watchClocks(t, 1, 1, 1)
+		w.restart(w.lastSite(), func() {
+			w.setWalls(w.lastSite(), by)
+			w.slew(w.lastSite(), -by/24_000, 24*time.Second)
+		})
+		w.sleep(3 * time.Second)
+		w.reset()
+		if w.sleep(27 * time.Second); w.skew > w.epsilon {
+			t.Errorf("from an error of %v: %v", by, w)
+		}
+		w.expectOutvoted(nil)
+	}
+}
+
+func TestAnOutvotedClockIsSlewedBackAmidTroubles(t *testing.T) {
+	t.Parallel()
+	for name, trouble := range clockTroubles {
+		for _, by := range []time.Duration{3 * time.Second, -3 * time.Second} {
+			t.Run(fmt.Sprint(name, by), func(t *testing.T) {
+				t.Parallel()
+				w := watchClocks(t, 1, 1, 1)
+				w.setWalls(w.lastSite(), by)
+				w.sleep(3 * time.Second)
+				ends := w.now + 36*time.Second
+				w.slew(w.lastSite(), -by/36_000, ends-w.now)
+				w.sleep(2 * time.Second)
+				trouble(w)
+				w.sleep(4 * time.Second)
+				w.put(3, 0, bound)
+				w.get(3, 0, bound)
+				w.sleep(ends + 3*time.Second - w.now)
+				if losesTarget := name == "a cut" || name == "pauses" || name == "restarts" || name == "a lopsided route"; losesTarget {
+					w.reset()
+				}
+				w.sleep(2 * time.Second)
+				w.expectUnmoved()
+				w.expectOutvoted(nil)
+			})
+		}
+	}
+}
+
+// A time service with a bad source does that. The clock is believed until it is out by a trip.
+func TestClusterTimesAgreeWhileAGoodClockIsSlewedAway(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "bug-slewed-clock.md", `the slew has left the cluster times apart`) {
 		return
 	}
 	w := watchClocks(t, 1, 1, 1)
-	w.setWalls(w.lastSite(), time.Second)
-	w.sleep(3 * time.Second)
-	if w.expectUnmoved(); t.Failed() {
-		return
-	}
 	w.slew(w.lastSite(), -time.Millisecond/12, 12*time.Second)
 	if w.sleep(15 * time.Second); w.skew > w.epsilon {
 		t.Errorf("the slew has left the cluster times apart: %v", w)
