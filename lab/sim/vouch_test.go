@@ -46,7 +46,9 @@ func TestAProcessKeepsRestartingAmidReshapesAndALoss(t *testing.T) {
 		needed := func(voters plan.Nodes) bool { return len(voters) < 3 && voters.Has(lost.disk.id) }
 		for _, r := range s.replicas() {
 			if needed(r.Newest().Voters) || needed(r.Newest().Outgoing) {
-				t.Skip("a group could not spare the lost node")
+				s.boot(lost, false) // a group has no majority without it
+				s.sleep(15 * time.Second)
+				break
 			}
 		}
 		for key := range 4 {
