@@ -62,10 +62,15 @@ func TestAFeedOfThePresentStartsAfterWhatAnotherNodeHasAnswered(t *testing.T) {
 	s, key := newScript(t, 1, 1, 1), keys.Point(keys.User("watched"))
 	s.quorum(1, 2, 3)
 	s.commit(3, kv.Op{Kind: kv.OpPut, Span: key})
+	s.follow(3, key, -1) // so that the group keeps closing revisions
+	s.sleep(time.Second)
 	s.network.censor(func(to *machine, m wire.Message) bool { return to == s.byID[3] && is[*wire.Raft](m) })
-	written, _ := s.commit(1, kv.Op{Kind: kv.OpPut, Span: key})
-	p, start := s.byID[3].process, kv.Revision(0)
-	p.input(func() { p.host.Feeds().FindStart(key, func(after kv.Revision, _ bool) { start = after }) })
+	var written, start kv.Revision
+	p := s.byID[3].process
+	s.byID[1].process.submit(&kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: key}}}, 0, func() {}, func(result kv.Result, _ error) {
+		written = result.Revision
+		p.input(func() { p.host.Feeds().FindStart(key, func(after kv.Revision, _ bool) { start = after }) })
+	})
 	if s.sleep(2 * time.Second); start < written {
 		t.Errorf("node 1 acknowledged a put at %d, and node 3 then started a feed after %d", written, start)
 	}
