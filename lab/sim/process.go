@@ -68,6 +68,7 @@ type process struct {
 
 type pause struct {
 	until        time.Duration
+	frozenUntil  time.Duration // its monotonic clock has stopped too
 	midIteration time.Duration // the length of one that is to begin in the middle of the next iteration with inputs
 	// beforeStep, unless it is zero, has that begin before Advance (1) or an input (2 and up), and not before Flush.
 	// The clocks have been read by then.
@@ -190,7 +191,7 @@ func (p *process) clocks() (clock.Instant, time.Time) {
 func (p *process) freeze(lasts time.Duration) {
 	until := max(p.pause.until, p.now+lasts)
 	p.uptime -= time.Duration(float64(until-max(p.pause.until, p.now)) * (p.machine.rate + p.machine.oscillator.drift))
-	p.pause.until = until
+	p.pause.until, p.pause.frozenUntil = until, until
 }
 
 func (p *process) tick() {
