@@ -89,6 +89,9 @@ func (w *clockWatch) expectUnmoved() {
 func (w *clockWatch) expectOutvoted(want []*machine) {
 	w.t.Helper()
 	for _, m := range w.machines {
+		if m.process == nil {
+			continue
+		}
 		if status := m.process.status().Time; status.Outvoted != slices.Contains(want, m) {
 			w.t.Errorf("node %d, whose wall clock is off by %v, has %+v", m.disk.id, m.wallError, status)
 		}

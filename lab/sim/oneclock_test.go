@@ -411,3 +411,24 @@ func TestAHeartbeatThatWaitedOutACutVouchesForNoClock(t *testing.T) {
 		}
 	}
 }
+
+// Node 3 has heard only from node 1, whose wall clock is behind. That node has the true time from before node 2 failed.
+func TestANodeThatBootsBesideAnOutvotedOneKeepsItsGoodClock(t *testing.T) {
+	t.Parallel()
+	for _, sites := range [][]int{{1, 1, 1}, {3}} {
+		for _, by := range []time.Duration{-300 * time.Millisecond, -time.Hour, time.Hour} {
+			w := watchClocks(t, sites...)
+			w.setWalls(w.machines[:1], by)
+			w.sleep(time.Second)
+			w.crash(w.machines[1])
+			w.kill(w.machines[2])
+			w.boot(w.machines[2], false)
+			w.sleep(10 * time.Second)
+			w.put(3, 0, bound)
+			w.expectOutvoted(w.machines[:1])
+			w.boot(w.machines[1], false)
+			w.sleep(3 * time.Second)
+			w.expectUnmoved()
+		}
+	}
+}
