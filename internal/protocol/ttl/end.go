@@ -74,8 +74,9 @@ func removeAttached(key string, id int64) kv.Op {
 
 // finishSmall finishes, in one write, those of some sealed leases that have few keys. It returns the ones that have more, or
 // that have confined keys.
-func finishSmall(s Store, ids []int64) (large []int64, err error) {
-	if s, err = trusting(s, ids...); err != nil {
+func finishSmall(store Store, ids []int64) (large []int64, err error) {
+	s, err := trusting(store, ids...)
+	if err != nil {
 		return nil, err
 	}
 	read, write := new(kv.Txn), &kv.Txn{AnyWidth: true}
@@ -103,7 +104,7 @@ func finishSmall(s Store, ids []int64) (large []int64, err error) {
 				small = false
 			}
 		}
-		if end.Then = append(end.Then, remove(rowOf(id, headerRow))); small {
+		if end.Then = append(end.Then, s.removeHeader(found.Ops[0].Records[0])...); small {
 			write.Then = append(write.Then, kv.Op{Kind: kv.OpTxn, Txn: end})
 		} else {
 			large = append(large, id)
@@ -129,7 +130,7 @@ func Finish(s Store, id int64) (kv.Revision, error) {
 		}
 		f := finisher{Store: s, id: id, header: result.Ops[0].Records[0], keys: make(map[string]bool)}
 		if err = (&finder{Store: s, with: stillSealed(f.header), wanted: Anywhere, visit: f.add}).search(indexOf(id)); err == nil {
-			err = f.flush(remove(indexOf(id)), remove(header))
+			err = f.flush(append([]kv.Op{remove(indexOf(id))}, s.removeHeader(f.header)...)...)
 		}
 		if !errors.Is(err, errOvertaken) {
 			return f.revision, err

@@ -2,7 +2,7 @@ package ttl
 
 // A recovery may lose a lease's rows and keep its keys. A repair then goes through every key of the store, and lists such
 // leases in unsoundTable. Until it has, any index may lack a key, so no lease is revoked or finished. After that only those
-// that are listed wait, until it has restored their rows.
+// that are listed wait, until it has restored their rows. It passes over groups that are down: see orphans.go.
 
 import (
 	"cmp"
@@ -39,7 +39,9 @@ func unsoundRow(id int64) keys.Span { return keys.Point(positionOf(id).in(unsoun
 type progress struct {
 	fenced  plan.Nodes
 	rebuilt kv.Revision
-	partial bool // it has passed over the leases in unsoundTable
+	partial bool // it has passed over the leases in unsoundTable, or some groups
+
+	published kv.Revision // of its row; a lease that was granted later has lost nothing
 }
 
 // Code implements codec.Value.
@@ -50,7 +52,16 @@ func (p *progress) Code(c *codec.Coder) {
 }
 
 func (p progress) covers(view *membership.View) bool {
-	return p.rebuilt >= view.Rebuilt && (&membership.View{Fenced: p.fenced}).Fences(view.Fenced)
+	return p.includes(goalOf(view))
+}
+
+func goalOf(view *membership.View) progress {
+	return progress{fenced: view.Fenced, rebuilt: view.Rebuilt}
+}
+
+// includes reports whether p follows every recovery that another does.
+func (p progress) includes(other progress) bool {
+	return p.rebuilt >= other.rebuilt && (&membership.View{Fenced: p.fenced}).Fences(other.fenced)
 }
 
 // readProgress also reports whether any of some leases is listed as unsound. It reads nothing if there has been no recovery.
@@ -65,32 +76,32 @@ func readProgress(s Store, view *membership.View, ids ...int64) (p progress, lis
 	result, err := s.Do(read)
 	if err == nil && len(result.Ops[0].Records) > 0 {
 		err = codec.Unmarshal(result.Ops[0].Records[0].Value, &p)
+		p.published = result.Ops[0].Records[0].Modified
 	}
 	return p, !result.Succeeded, err
 }
 
-// CheckRepaired returns nil if the indexes of some leases, read from now on, have all their keys.
+// CheckRepaired returns nil if the indexes of some leases, read from now on, have all their keys that are not suspect.
 func CheckRepaired(s Store, ids ...int64) error {
+	_, err := trusting(s, ids...)
+	return err
+}
+
+// trusting is CheckRepaired for a finisher, which may be paused for long.
+func trusting(s Store, ids ...int64) (trustingStore, error) {
 	view := s.Membership()
 	if !view.Leases { // so there is no repair, and nothing to repair
-		return nil
+		return trustingStore{s, goalOf(view)}, nil
 	}
 	p, listed, err := readProgress(s, view, ids...)
 	switch {
 	case err != nil:
-		return err
 	case !p.covers(view):
-		return fmt.Errorf("%w: %w", ErrUnrepaired, kv.ErrUnavailable)
+		err = fmt.Errorf("%w: %w", ErrUnrepaired, kv.ErrUnavailable)
 	case p.partial && listed:
-		return fmt.Errorf("%w: %w", ErrUnrepaired, kv.ErrInDoubt)
+		err = fmt.Errorf("%w: %w", ErrUnrepaired, kv.ErrInDoubt)
 	}
-	return nil
-}
-
-// trusting is CheckRepaired for a finisher, which may be paused for long.
-func trusting(s Store, ids ...int64) (Store, error) {
-	view := s.Membership()
-	return trustingStore{s, progress{fenced: view.Fenced, rebuilt: view.Rebuilt}}, CheckRepaired(s, ids...)
+	return trustingStore{s, p}, err
 }
 
 // A trustingStore fails once there has been a recovery that it does not know of.
@@ -106,8 +117,18 @@ func (s trustingStore) Do(t *kv.Txn) (kv.Result, error) {
 	return s.Store.Do(t)
 }
 
+// removeHeader returns the last writes of a lease's end.
+func (s trustingStore) removeHeader(header kv.Record) []kv.Op {
+	ops := []kv.Op{remove(keys.Point(header.Key))}
+	if s.checked.partial && header.Created <= s.checked.published {
+		ops = append(ops, put(tombstoneRow(idOf(header.Key)), nil))
+	}
+	return ops
+}
+
 // repair starts a repair whenever one is owed. One node of each team has that job, and they take turns.
 func repair(n Node) {
+	var screen Screen
 	for owedSince := n.Now(); n.Sleep(turn); {
 		view := n.Membership()
 		duties := dutiesOf(view, n.Self(), n.Failing)
@@ -117,9 +138,12 @@ func repair(n Node) {
 		switch p, _, err := readProgress(n, view); {
 		case err != nil:
 		case p.covers(view) && !p.partial:
-			owedSince = n.Now()
+			// An earlier release records no suspects, and every node would keep asking for them.
+			if owedSince = n.Now(); !screen.Clear(view) && (suspects{after: goalOf(view)}).record(n) == nil {
+				_ = screen.Refresh(n, n.Now())
+			}
 		case n.Now().Sub(owedSince) >= time.Duration(duties[0].team)*repairTurn:
-			repairAll(n, progress{fenced: view.Fenced, rebuilt: view.Rebuilt})
+			repairAll(n, goalOf(view))
 		}
 	}
 }
@@ -127,7 +151,7 @@ func repair(n Node) {
 // repairAll tries groups that are down, and keys in doubt, again and again. It gives up if the node is stopping, or another
 // recovery has made the work out of date.
 func repairAll(n Node, goal progress) {
-	r := &repairer{Store: trustingStore{n, goal}, unread: keys.Set{keys.Clients}}
+	r := &repairer{Store: trustingStore{n, goal}, sleep: n.Sleep, unread: keys.Set{keys.Clients}}
 	started := false
 	publish := func() (done bool) {
 		goal.partial = len(r.unread)+len(r.broken) > 0 || !started
@@ -150,6 +174,8 @@ func repairAll(n Node, goal progress) {
 // A repairer gives each key that names a lease its index row, and that lease too if it is gone.
 type repairer struct {
 	Store
+	sleep  func(time.Duration) bool
+	heard  bool     // no node trusts suspects from before the recovery
 	unread keys.Set // the keys that it has yet to survey
 	broken []brokenPage
 	listed []int64 // in unsoundTable, by this repairer; in order
@@ -158,6 +184,7 @@ type repairer struct {
 // A brokenPage is some keys, among which those of some leases lack rows.
 type brokenPage struct {
 	span   keys.Span
+	group  keys.Span // as it was when the page was found
 	leases []int64
 }
 
@@ -166,22 +193,20 @@ type brokenPage struct {
 // what it has.
 func (r *repairer) survey(publish func() bool) {
 	const mostAwaited = 4
-	todo := keys.NewSet(r.unread...)
-	r.unread = nil
-	for _, span := range todo {
+	down := 0
+	for _, span := range slices.Clone(r.unread) {
 		for !span.Empty() {
 			part, err := groupOf(salvaging{r}, span.Start)
 			if err != nil {
-				r.unread = append(r.unread, span)
 				break
 			}
 			part = part.Intersect(span)
-			if broken, err := findBroken(r, part, slices.Clone); err != nil {
-				if r.unread = append(r.unread, part); len(r.unread) >= mostAwaited {
+			if broken, err := findBroken(r, part, part, slices.Clone); err != nil {
+				if down++; down >= mostAwaited {
 					publish()
 				}
 			} else {
-				r.broken = append(r.broken, broken...)
+				r.broken, r.unread = append(r.broken, broken...), r.unread.Without(keys.Set{part})
 			}
 			span.Start = part.End
 		}
@@ -192,7 +217,7 @@ func (r *repairer) survey(publish func() bool) {
 func (r *repairer) mend() {
 	var still []brokenPage
 	for _, page := range r.broken {
-		broken, err := findBroken(r, page.span, func(lacking []kv.Record) []kv.Record { return reattachSound(r, lacking) })
+		broken, err := findBroken(r, page.group, page.span, func(lacking []kv.Record) []kv.Record { return reattachSound(r, lacking) })
 		if err != nil {
 			broken = []brokenPage{page}
 		}
@@ -202,11 +227,11 @@ func (r *repairer) mend() {
 }
 
 // findBroken gives treat the keys of a span that lack rows, a page at a time. It reports those that treat returns.
-func findBroken(s Store, span keys.Span, treat func([]kv.Record) []kv.Record) (broken []brokenPage, _ error) {
+func findBroken(s Store, group, span keys.Span, treat func([]kv.Record) []kv.Record) (broken []brokenPage, _ error) {
 	_, err := scan{span: span, query: kv.Query{Leased: true, KeysOnly: true}}.each(salvaging{s}, func(page []kv.Record) error {
 		lacking, err := lackingRows(salvaging{s}, page)
 		if lacking = treat(lacking); len(lacking) > 0 {
-			found := brokenPage{span: keys.Span{Start: lacking[0].Key, End: keys.Point(lacking[len(lacking)-1].Key).End}}
+			found := brokenPage{group: group, span: keys.Span{Start: lacking[0].Key, End: keys.Point(lacking[len(lacking)-1].Key).End}}
 			for _, key := range lacking {
 				found.leases = append(found.leases, key.Lease)
 			}
@@ -248,8 +273,26 @@ func reattachSound(s Store, page []kv.Record) (failed []kv.Record) {
 	return page
 }
 
+// warn records the suspects, and returns once no node can overlook them.
+func (r *repairer) warn(p progress) error {
+	spans := slices.Clone(r.unread)
+	for _, page := range r.broken {
+		spans = append(spans, page.group)
+	}
+	if err := (suspects{p, keys.NewSet(spans...)}).record(r); err != nil || len(spans) == 0 || r.heard {
+		return err
+	}
+	if r.heard = r.sleep(SuspectsTerm + SuspectsTerm/16); !r.heard {
+		return kv.ErrUnavailable
+	}
+	return nil
+}
+
 // publish lets the leases that are sound end. Another repairer may list one again, so the last step clears the whole table.
 func (r *repairer) publish(p progress) error {
+	if err := r.warn(p); err != nil {
+		return err
+	}
 	var owed []int64
 	for _, page := range r.broken {
 		owed = append(owed, page.leases...)
@@ -268,9 +311,14 @@ func (r *repairer) publish(p progress) error {
 		}
 	}
 	if !p.partial {
-		ops = append(ops, remove(keys.Prefix(unsoundTable)))
+		ops = append(ops, remove(keys.Prefix(unsoundTable)), remove(keys.Prefix(tombstoneTable)))
 	}
-	err := doAll(r, append(ops, put(progressRow, codec.Marshal(&p))))
+	row := put(progressRow, codec.Marshal(&p))
+	if len(ops) == 0 { // a group may stay down for good, and new leases must not go on leaving tombstones
+		same := kv.Compare{Span: progressRow, Target: kv.TargetValue, Value: row.Value}
+		row = kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: []kv.Compare{same}, Else: []kv.Op{row}}}
+	}
+	err := doAll(r, append(ops, row))
 	if err == nil {
 		r.listed = owed
 	}
@@ -306,11 +354,14 @@ func reattach(s Store, page []kv.Record) error {
 		}
 		// Whoever is finishing a sealed lease may have read its index already. Rewriting the header makes it start again.
 		header := kv.Op{Kind: kv.OpPut, Span: rowOf(r.Lease, headerRow), IgnoreValue: true}
-		ops = append(ops, when(attachedTo(r.Key, r.Lease), kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{
+		mend := when(attachedTo(r.Key, r.Lease), kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{
 			If:   []kv.Compare{exists(header.Span), absent(rowOf(r.Lease, gateRow))},
 			Then: []kv.Op{when(absent(index.Span), header, index)},
 			Else: []kv.Op{Lease{r.Lease, LostTTL}.create(), index},
-		}}))
+		}})
+		either := when(outlives(r), removeUnchanged(r))
+		either.Txn.Else = []kv.Op{mend}
+		ops = append(ops, either)
 	}
 	return doAll(s, ops)
 }

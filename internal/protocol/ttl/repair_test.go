@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A recovery has lost two leases, and the timer of a third.
@@ -102,23 +101,6 @@ func TestAGroupThatIsLeftDownHoldsUpNoRepair(t *testing.T) {
 		s.refuseUntil(time.Hour, downKeys, kv.ErrUnavailable)
 		s.reap(5 * time.Second)
 		s.expect(keys.Clients, 0)
-	})
-}
-
-func TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown(t *testing.T) {
-	if knownbug.Fails(t, "bug-revoke-before-repair.md", "has 1 keys, want 0") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		s := newStore(t)
-		s.grant(Lease{1, 1000}, "eu/a")
-		s.must(doAll(s, []kv.Op{remove(indexOf(1))}))
-		s.view.Fenced = plan.Nodes{2}
-		s.refuseUntil(time.Hour, downKeys, kv.ErrUnavailable)
-		s.reap(5 * time.Second)
-		if _, err := Revoke(s, 1); err == nil {
-			s.expect(keys.Clients, 0)
-		}
 	})
 }
 

@@ -65,6 +65,9 @@ func (s *session) begin(stream *rpc.Stream, request any, now time.Time) {
 
 // plainTxn returns a request's transaction, if it is valid and its handler would do no more than run that.
 func (s *service) plainTxn(stream *rpc.Stream, request any) (txn *kv.Txn) {
+	if s.opts.Leases.Screens() {
+		return nil
+	}
 	switch r := request.(type) {
 	case *pb.RangeRequest:
 		if checkRange(r) == nil && !isPage(r) {

@@ -41,7 +41,7 @@ type Gateway struct {
 // NewGateway returns a gateway that serves until it is closed or shut down. opts.Memory must not be nil.
 func NewGateway(backend Backend, opts Options, logger *slog.Logger) *Gateway {
 	g := &Gateway{
-		service:  service{backend: namingBackend{backend}, opts: opts},
+		service:  service{backend: clientsBackend{backend, opts.Leases}, opts: opts},
 		diverted: newDivertedListener(),
 		bodies:   semaphore.NewWeighted(int64(max(opts.Memory.Largest()/2, 4*opts.largestBody()))),
 		api: runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, boundedJSON{&runtime.JSONPb{

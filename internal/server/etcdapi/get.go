@@ -54,6 +54,9 @@ func (s *session) get(stream *rpc.Stream, encoded []byte) rpc.Verdict {
 	if len(key) == 0 || get.rules.Restricts() && !get.rules.Permits(s.callerOf(stream), auth.ToRead(spanOf(key, nil))) {
 		return rpc.Declined
 	}
+	if s.opts.Leases.Screens() {
+		return rpc.Declined
+	}
 	g := &s.gets
 	g.lastTag++
 	switch answer, state := g.getter.Try(key, g.lastTag); {

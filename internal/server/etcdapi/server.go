@@ -43,11 +43,20 @@ type Backend interface {
 	Status(ctx context.Context) (Status, error)
 }
 
-// A namingBackend tells the store each request's connection, so that connections take turns in its queue.
-type namingBackend struct{ Backend }
+// A clientsBackend tells the store each request's connection, so that connections take turns in its queue. After a
+// recovery, it also keeps the keys of ended leases from being seen.
+type clientsBackend struct {
+	Backend
+	leases *lessor.Lessor
+}
 
-func (b namingBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
-	return b.Backend.Do(named(ctx), txn)
+func (b clientsBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+	if ctx = named(ctx); b.leases.Screens() {
+		if err := b.leases.Screen(ctx, txn); err != nil {
+			return kv.Result{}, err
+		}
+	}
+	return b.Backend.Do(ctx, txn)
 }
 
 // named returns a request's context as a txn.Client, if it has a connection.
@@ -157,7 +166,7 @@ func NewServer(backend Backend, opts Options) *rpc.Server {
 	if opts.Memory == nil {
 		opts.Memory = memory.NewBudget(DefaultAnswerBytes)
 	}
-	s := service{backend: namingBackend{backend}, opts: opts}
+	s := service{backend: clientsBackend{backend, opts.Leases}, opts: opts}
 	f := &front{
 		kvService: &kvService{service: s}, answerers: newAnswerers(),
 		gate: memory.NewGate(memory.Rules{Screen: opts.screen, Weigh: weigh, Refuse: opts.noRoom}),

@@ -47,6 +47,9 @@ type Lessor struct {
 
 	finishes  singleflight.Group // by ID
 	finishing atomic.Int64       // the renewals that wait for those
+
+	screen    ttl.Screen
+	refreshes singleflight.Group // of that
 }
 
 // New returns a lessor. No lease expires by its doing until it is run.
@@ -110,6 +113,7 @@ func (l *Lessor) Run(ctx context.Context, logger *slog.Logger) {
 	}
 	l.ages.Store(ttl.Reap(r))
 	r.Go(func() { ttl.StartAbandoned(r) })
+	r.Go(func() { l.keepScreenFresh(r) })
 	r.Go(func() { r.logRepairs(logger) })
 	r.Wait()
 }

@@ -1,0 +1,155 @@
+package ttl
+
+// No lease waits for a group that the repair has found down. So one may end without a key there, whose index row was lost.
+// Such a key is an orphan. These rules, which spec/repair.pml checks, keep clients from seeing it:
+//
+//  1. Before it lets any lease end, the repair records in the system group which groups it has yet to repair: the suspects.
+//     It then waits until no node can still trust an earlier reading of that row.
+//  2. Until the repair is complete, a lease that may have lost a row leaves a tombstone when it ends.
+//  3. A node deletes the orphans among a request's suspect keys before it runs that request. The repair deletes the rest.
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+)
+
+const (
+	// SuspectsTerm is how long a node trusts a reading of the suspects that were recorded before the last recovery.
+	SuspectsTerm = 2 * time.Second
+	// Beyond maxSuspectBytes, the keys between the suspects are suspect too.
+	maxSuspectBytes = 64 << 10
+)
+
+var (
+	// suspectsRow is in the system group, since a node must serve clients while the leases' groups are down.
+	suspectsRow    = keys.Point(keys.System.Start + "suspects")
+	tombstoneTable = keys.Leases.Start + "t"
+)
+
+func tombstoneRow(id int64) keys.Span { return keys.Point(positionOf(id).in(tombstoneTable)) }
+
+// suspects are the keys that may be orphans, or become so before another recovery.
+type suspects struct {
+	after progress // says only which recoveries they follow
+	keys  keys.Set // whole groups, so that no confined key is named
+}
+
+// Code implements codec.Value.
+func (s *suspects) Code(c *codec.Coder) {
+	codec.Struct(c, 1, &s.after)
+	codec.Struct(c, 2, &s.keys)
+}
+
+func readSuspects(s Store) (found suspects, modified kv.Revision, err error) {
+	result, err := s.Do(&kv.Txn{Then: []kv.Op{get(suspectsRow)}, Urgent: true})
+	if err != nil || len(result.Ops[0].Records) == 0 {
+		return found, 0, err
+	}
+	row := result.Ops[0].Records[0]
+	err = codec.Unmarshal(row.Value, &found)
+	return found, row.Modified, err
+}
+
+// record fails if the row has been written after a later recovery.
+func (next suspects) record(s Store) error {
+	if len(codec.Marshal(&next)) > maxSuspectBytes {
+		next.keys = keys.Set{next.keys.Bounds()}
+	}
+	old, modified, err := readSuspects(s)
+	switch {
+	case err != nil:
+		return err
+	case !next.after.includes(old.after):
+		return errOvertaken
+	case old.after.includes(next.after) && len(old.keys.Without(next.keys)) == 0: // each repairer's are enough
+		return nil
+	}
+	result, err := s.Do(when(modifiedAt(suspectsRow, modified), put(suspectsRow, codec.Marshal(&next))).Txn)
+	if err == nil && !result.Succeeded {
+		return next.record(s)
+	}
+	return err
+}
+
+// A Screen is what one node knows of the suspects. It is safe for concurrent use.
+type Screen struct{ last atomic.Pointer[reading] }
+
+type reading struct {
+	suspects
+	asked clock.Instant
+}
+
+// Clear reports whether no key is an orphan, nor will be before another recovery.
+func (c *Screen) Clear(view *membership.View) bool {
+	if !view.Leases || (progress{}).covers(view) {
+		return true
+	}
+	last := c.last.Load()
+	return last != nil && len(last.keys) == 0 && last.after.covers(view)
+}
+
+// Suspects returns the keys that may have been orphans at some time. It reports false if that takes a Refresh.
+func (c *Screen) Suspects(view *membership.View, at clock.Instant) (keys.Set, bool) {
+	last := c.last.Load()
+	if last == nil {
+		return nil, false
+	}
+	return last.keys, last.after.covers(view) || at.Sub(last.asked) < SuspectsTerm
+}
+
+// Refresh reads the suspects.
+func (c *Screen) Refresh(s Store, now clock.Instant) error {
+	found, _, err := readSuspects(s)
+	if err == nil {
+		c.last.Store(&reading{found, now})
+	}
+	return err
+}
+
+// DeleteOrphans deletes those among some keys. It needs the leases' groups only if one of the keys has a lease.
+func DeleteOrphans(s Store, among keys.Set) error {
+	unleased := new(kv.Txn)
+	for _, span := range among {
+		unleased.If = append(unleased.If, kv.Compare{Span: span, Target: kv.TargetLease})
+	}
+	result, err := s.Do(unleased)
+	for i := 0; i < len(among) && err == nil && !result.Succeeded; i++ {
+		leased := scan{span: among[i], query: kv.Query{Leased: true, KeysOnly: true}}
+		_, err = leased.each(s, func(page []kv.Record) error { return deleteOrphans(s, page) })
+	}
+	return err
+}
+
+// deleteOrphans writes nothing unless it finds one.
+func deleteOrphans(s Store, page []kv.Record) error {
+	read := new(kv.Txn)
+	for _, key := range page {
+		read.Then = append(read.Then, when(outlives(key)))
+	}
+	result, err := salvaging{s}.Do(read)
+	if err != nil {
+		return err
+	}
+	var ops []kv.Op
+	for i, key := range page {
+		if result.Ops[i].Txn.Succeeded {
+			ops = append(ops, removeUnchanged(key))
+		}
+	}
+	return doAll(s, ops)
+}
+
+// outlives holds if a key's lease has ended since the key was written. A later lease may have the same ID.
+func outlives(key kv.Record) kv.Compare {
+	return kv.Compare{Span: tombstoneRow(key.Lease), Target: kv.TargetModified, Relation: kv.Greater, Number: int64(key.Modified)}
+}
+
+func removeUnchanged(key kv.Record) kv.Op {
+	return when(modifiedAt(keys.Point(key.Key), key.Modified), remove(keys.Point(key.Key)))
+}

@@ -1,0 +1,89 @@
+package etcdapi
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
+)
+
+// A recoveredNode is a survivor of a recovery. It cannot reach some keys.
+type recoveredNode struct {
+	groupedNode
+	down keys.Span
+}
+
+func (recoveredNode) Self() plan.NodeID { return 1 }
+
+func (recoveredNode) Membership() *membership.View {
+	return &membership.View{Leases: true, Fenced: plan.Nodes{2}, Members: []membership.Member{{ID: 1, Site: "a"}}}
+}
+
+func (recoveredNode) UseFeeds(context.Context, func(*feed.Subscriber)) error {
+	return kv.ErrUnavailable
+}
+
+func (n recoveredNode) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	if t.Footprint().All.Touches(n.down) {
+		return kv.Result{}, kv.ErrUnavailable
+	}
+	if t.Footprint().All.Touches(keys.System) {
+		return n.backend.(*fakeBackend).DoSystem(t)
+	}
+	return n.backend.Do(ctx, t)
+}
+
+func TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown(t *testing.T) {
+	t.Parallel()
+	store, ctx := newBackend(), t.Context()
+	does := func(_ any, err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	node := groupedNode{leasingNode{backend: store}, []keys.Span{keys.Users}}
+	repairing, serving := lessor.New(recoveredNode{node, keys.Clients}), lessor.New(recoveredNode{groupedNode: node})
+	for key, id := range map[string]int64{"counted": 1, "deleted": 2, "live": 3} { // with no index rows
+		_, _, err := serving.Grant(ctx, ttl.Lease{ID: id, TTL: 1000})
+		does(nil, err)
+		does(store.Do(ctx, single(kv.Op{Kind: kv.OpPut, Span: keys.Point(keys.User(key)), Lease: id})))
+	}
+	var running sync.WaitGroup
+	running.Go(func() { repairing.Run(ctx, slog.New(slog.DiscardHandler)) })
+	t.Cleanup(running.Wait)
+	for tries := 0; tries < 10 && repairing.AwaitRepair(ctx, 1) != nil; tries++ {
+	}
+	does(ttl.Revoke(repairing.Store(ctx), 1))
+	does(ttl.Revoke(repairing.Store(ctx), 2))
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	does(nil, err)
+	server := NewServer(store, Options{Queue: queueOf{store}, Leases: serving})
+	go server.Serve(listener)
+	defer server.Stop()
+	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	does(nil, err)
+	defer conn.Close()
+	client := pb.NewKVClient(conn)
+	for key, want := range map[string]int64{"counted": 0, "live": 1} {
+		if got, err := client.Range(ctx, &pb.RangeRequest{Key: []byte(key), CountOnly: true}); err != nil || got.Count != want {
+			t.Errorf("a count of %s gave %v (%v)", key, got, err)
+		}
+	}
+	if got, err := client.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("deleted")}); err != nil || got.Deleted != 0 {
+		t.Errorf("a deletion gave %v (%v)", got, err)
+	}
+}
