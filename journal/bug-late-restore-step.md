@@ -15,4 +15,4 @@ The node now moves its clock, compares the claim again, and only then compacts.
 
 **Cost.** Two writes to the system group for each restore. A step can still land after a restore was given up, until the next one begins. It has been noted, so that one takes it back.
 
-**Tests.** `admin.TestAPausedNodeChangesNoSettingAfterItsRestore`, and the rule `users_under_fence` of `spec/restore.pml`. The order of the compaction has none.
+**Tests.** `admin.TestAPausedNodeChangesNoSettingAfterItsRestore`, and the rule `users_under_fence` of `spec/restore.pml`. For the compaction, `admin.TestAPausedNodeCompactsNothingAfterItsRestore`.

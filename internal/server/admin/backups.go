@@ -40,24 +40,46 @@ func FurthestAdvance(now time.Time) kv.Revision {
 // advance makes every later write take a revision above the one given, whatever the clocks say, and
 // gives up the history below it. The compaction is what makes that durable in each group.
 func advance(ctx context.Context, l *loop.Loop, request AdvanceRequest) error {
-	return advanceIf(ctx, l, request.Revision, func() error { return nil })
+	return advanceIf(loopHistory{ctx, l}, request.Revision, func() error { return nil })
+}
+
+// A history is the revisions of a node's cluster.
+type history interface {
+	// assume has the node's later writes take revisions above one.
+	assume(kv.Revision) error
+	compact(kv.Revision) error
+}
+
+type loopHistory struct {
+	ctx  context.Context
+	loop *loop.Loop
+}
+
+func (l loopHistory) assume(to kv.Revision) error {
+	_, err := loop.Read(l.ctx, l.loop, func(h *host.Host) bool { h.Assume(to); return true })
+	return err
+}
+
+func (l loopHistory) compact(to kv.Revision) error {
+	_, err := loop.Ask(l.ctx, l.loop, func(h *host.Host, done func(kv.Revision, error)) { h.Compact(to, done) })
+	return err
 }
 
 // advanceIf makes a check before each of those two steps. So it keeps the history of all that is written after the second.
-func advanceIf(ctx context.Context, l *loop.Loop, to kv.Revision, check func() error) error {
+func advanceIf(h history, to kv.Revision, check func() error) error {
 	if most := FurthestAdvance(time.Now()); to < 1 || to > most {
 		return bad("revision: use one from 1 to %d, or the cluster would soon run out of them", most)
 	}
 	if err := check(); err != nil {
 		return err
 	}
-	if _, err := loop.Read(ctx, l, func(h *host.Host) bool { h.Assume(to); return true }); err != nil {
+	if err := h.assume(to); err != nil {
 		return err
 	}
 	if err := check(); err != nil {
 		return err
 	}
-	_, err := loop.Ask(ctx, l, func(h *host.Host, done func(kv.Revision, error)) { h.Compact(to, done) })
+	err := h.compact(to)
 	if errors.Is(err, kv.ErrCompacted) {
 		return nil
 	}

@@ -200,7 +200,7 @@ func (s *server) take(ctx context.Context, l *loop.Loop, caller auth.Caller, ste
 		err = s.Auth().ChangeIf(ctx, caller, store.fenced, step.Rules.Edit, "users", len(step.Rules.Add.Users),
 			"roles", len(step.Rules.Add.Roles), "deleted", len(step.Rules.Users)+len(step.Rules.Roles))
 	case step.Advance != 0:
-		err = advanceIf(ctx, l, step.Advance, store.stands)
+		err = advanceIf(loopHistory{ctx, l}, step.Advance, store.stands)
 	}
 	return answer, err
 }
