@@ -29,6 +29,15 @@ The base is above the old cluster's revisions, and is in the restore's note, so 
   To have each put name an earlier revision would change a history that reads and watches may already have seen. Only a whole restore, which hides its history, could do that. Full backups would also have to save the revision.
 - Full backups of earlier releases do not have the order. Their incremental ones show it for the keys that they create, unless a later piece changes those. A cluster that has not been finalized cannot take it.
   In both cases a restore of leased keys says so on a `CHECK:` line.
-  From such a backup, a finalized cluster puts leased keys in the order of their leases' IDs. So a lock has one holder among those who ask again, though perhaps not the one that it had.
 
-**Tests.** `TestRestoredKeysKeepTheOrderOfTheirCreation` and `TestOnlyRootMayNameACreateRevision`, in `test/backup`, `TestKeysKeepTheirOrderInBoundedMemory` and `TestTheKeysOfAnOldBackupTieOnlyWithinALease`. `TestRestoredKeysKeepTheOrderOfTheirLastWrites` is marked.
+**A lock whose order is lost.** Ranking its keys by their leases' IDs was not enough. A waiter could come first, while the old holder kept its lease alive. And before `finalize` the keys tied, so all held it.
+
+| option | |
+| --- | --- |
+| Leave the lock's keys out | The old holder would not know, and a newcomer would hold it too. Not built. |
+| Have `Lock` refuse keys that tie | The `Mutex` of etcd's Go client would not. Not built. |
+| **Write its keys in separate batches, under new leases** | `backup/queues.go`. Each member finds that its lease has ended. The keys keep newcomers out for one more time to live. |
+
+A queue is two or more keys named `NAME/LEASE`, with the lease's ID in hex. Other keys that are named so lose their leases too, and so do all the other keys of those leases. A lease that is alive in the cluster is kept.
+
+**Tests.** `TestRestoredKeysKeepTheOrderOfTheirCreation` and `TestOnlyRootMayNameACreateRevision`, in `test/backup`, `TestALockFromAnOldBackupGetsNoSecondHolder`, `TestWithoutAnOrderNoTwoKeysOfALockShareABatch`, `TestKeysKeepTheirOrderInBoundedMemory` and `TestTheKeysOfAnOldBackupTieOnlyWithinALease`. `TestRestoredKeysKeepTheOrderOfTheirLastWrites` is marked.

@@ -1,6 +1,7 @@
 # Just after a recovery, a revocation left a key
 
-**Fixed,** unless the key's group is down. No lease is revoked or finished until the repair that follows a recovery has been through every key that it can read. `spec/repair.pml` has the rule.
+**Fixed.** No lease is revoked or finished until the repair that follows a recovery has been through every key that it can read. A key that it could not read is deleted before any request uses it.
+`spec/repair.pml` and `spec/orphans.pml` have the rules.
 
 **Who found it.** A model testing the operators' tools.
 
@@ -27,8 +28,25 @@ A tombstone would stop the lease from coming back, but its key would still be re
 
 **Cost.** After a recovery no lease ends until one scan of the store is done. In a store that has ever been recovered, ending a lease takes one more read, and revoking it three.
 
-**Still open.** Leases do not wait for a group that is down, nor for the rest once four have been. One that has lost the row of a key there can still leave that key for a minute.
-The same holds for a rebuilt group until `recover` has finished.
-`TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown` is marked as failing. Waiting for that group was built, and undone: it stops every lock in the store from being freed.
-
 **Tests.** `TestARevocationJustAfterARecoveryLeavesNoKey`, which failed before, and the others in `ttl/repair_test.go`.
+
+## A group that is down
+
+Leases do not wait for such a group, nor for one that `recover` has yet to rebuild. One that had lost the row of a key there ended without that key. When the group came back, the key was read, and the lease was made again.
+
+| option | |
+| --- | --- |
+| Wait for the group | Built, and undone: it stops every lock in the store from being freed. |
+| Have only older leases wait | Those hold the locks of the clients that were lost. Not built. |
+| Refuse the group's keys until they are scanned | It adds a scan to the outage. A group whose bounds are unknown would take sound ones with it. Not built. |
+| **Leave tombstones, and delete such a key when a request needs it** | `ttl/orphans.go`. No lease waits, and no key without a lease. |
+
+Each node must know which groups are suspect. The leases' groups may be down too, and the membership reaches a paused node at no known time. So the list is a row of the system group, and a reading from before the repair is trusted for 2 s.
+
+**Cost.** None of this was timed.
+
+- Until the repair has recorded the suspects, requests need the system group to have answered in the last 2 s. So does a restarted node's first request, in a store that has had both leases and a recovery.
+- If there are suspects, leases wait 2 s longer. A request for suspect keys takes one more read, or three if some have leases. It then needs the group with the tombstones.
+- Such a key goes at a later revision than the lease's others. A backup that is made before that has it.
+
+**Tests.** `TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown` and the others in `ttl/orphans_test.go`, and `etcdapi.TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown`.

@@ -34,7 +34,7 @@ One node and the command, on three cores of a busy machine, restored 202 MB of 1
 
 ## What is not covered
 
-- The keys of a lease that ends meanwhile are left out if [the history has gone](bug-restore-rewrites-deleted-key.md).
+- Confined keys of a lease that ends meanwhile, or any before `finalize`, are left out if [the history has gone](bug-restore-rewrites-deleted-key.md).
 - The model has one key and one prefix. Nested prefixes are only tested.
 
 ## Tests

@@ -169,6 +169,7 @@ func TestARestoreThatLeavesKeysOutEndsAndSaysSo(t *testing.T) {
 	s.clear("p/")
 	o := fromDirectory(dir, "p/", "")
 	s.interrupt(o)
+	s.does(s.kv.Delete(ctx, "p/ended")) // so that it gets no grave
 	s.does(s.kv.Revoke(ctx, 7))
 	s.compact()
 	interruptAt(s, network, `"restart"`, o)
@@ -232,5 +233,80 @@ func TestAMomentAmidTheEndOfALargeLeaseDoesNotReviveIt(t *testing.T) {
 		t.Errorf("the lease is alive, with %d of its %d keys", left, count)
 	} else if left == 0 || left == count {
 		t.Errorf("%d keys were restored, want only some", left)
+	}
+}
+
+func TestARestoreUndoesNoDeletionOfAKeyThatWasMadeAnew(t *testing.T) {
+	t.Parallel()
+	s, ctx := start(t, "a"), t.Context()
+	for _, compacts := range []bool{false, true} {
+		for _, lease := range []clientv3.LeaseID{0, 7} {
+			dir := t.TempDir()
+			s.put("p/a", "") // so that the page's guard is before the range that is deleted
+			s.does(s.kv.Put(ctx, "p/z", "saved", s.grantAs(7, 1000)))
+			s.saveTo(dir, false, quiet)
+			s.clear("p/")
+			s.interrupt(fromDirectory(dir, "p/", ""))
+			anew := clientv3.OpPut("p/z", "new", clientv3.WithLease(lease))
+			if s.does(s.kv.Txn(ctx).Then(clientv3.OpDelete("p/z", clientv3.WithFromKey()), anew).Commit()); lease == 0 {
+				s.does(s.kv.Delete(ctx, "p/z"))
+			}
+			if s.does(s.kv.Revoke(ctx, 7)); compacts {
+				s.compact()
+			}
+			if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); err == nil || s.records("p/", 0)["p/z"] != nil {
+				t.Errorf("after a put with the lease %d, the restore ended with %v, and left %v", lease, err, s.contents(0))
+			}
+			s.clear("p/")
+		}
+	}
+}
+
+func TestARestoreResumesWithAllItsKeysAfterItsHistoryHasGone(t *testing.T) {
+	t.Parallel()
+	s, ctx := start(t, "a"), t.Context()
+	for _, fromFile := range []bool{false, true} {
+		dir, lease := t.TempDir(), s.grantAs(7, 1000)
+		s.does(s.kv.Put(ctx, "p/a", "saved", lease))
+		s.does(s.kv.Put(ctx, "p/"+strings.Repeat("z", 1000), "saved", lease))
+		s.put("compacted", "")
+		s.saveTo(dir, false, quiet)
+		o, want := fromDirectory(dir, "p/", ""), s.contents(0)
+		if fromFile {
+			o = backup.RestoreOptions{File: s.save(), Prefix: "p/"}
+		}
+		s.clear("p/")
+		for range 2 {
+			if s.interrupt(o); fromFile {
+				s.does(o.File.Seek(0, 0))
+			}
+			written := s.records("p/", 0)["p/a"]
+			if written == nil {
+				t.Fatal("the key was not written again")
+			}
+			s.does(s.kv.Revoke(ctx, clientv3.LeaseID(written.Lease)))
+			s.compact()
+		}
+		s.does(backup.Restore(ctx, s.admin, o, quiet))
+		s.has(want)
+		s.clear("p/")
+	}
+}
+
+func TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion(t *testing.T) {
+	t.Parallel()
+	s, dir, ctx := start(t, "a"), t.TempDir(), t.Context()
+	s.does(s.kv.Put(ctx, "p/key", "saved", s.grantAs(7, 1000)))
+	s.saveTo(dir, false, quiet)
+	s.clear("p/")
+	s.interrupt(fromDirectory(dir, "p/", ""))
+	s.does(s.kv.Revoke(ctx, 7))
+	s.interrupt(fromDirectory(dir, "p/", ""))
+	second := clientv3.LeaseID(s.records("p/", 0)["p/key"].Lease)
+	s.does(s.kv.Delete(ctx, "p/key"))
+	s.does(s.kv.Revoke(ctx, second))
+	s.compact()
+	if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); err == nil || s.records("p/", 0)["p/key"] != nil {
+		t.Errorf("the restore ended with %v, and left %v", err, s.contents(0))
 	}
 }

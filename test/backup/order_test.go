@@ -97,3 +97,22 @@ func TestRestoredKeysKeepTheOrderOfTheirLastWrites(t *testing.T) {
 		t.Error("a is no longer the later by mod_revision")
 	}
 }
+
+// 74f1ac49 wrote this backup, which has no revisions. The lease 9 held lock/, with 7 and 8 waiting, and 6 held alone/.
+func TestALockFromAnOldBackupGetsNoSecondHolder(t *testing.T) {
+	t.Parallel()
+	s := start(t, "a")
+	s.succeeds("restore", "testdata/locks.backup")
+	queue, _ := s.queue("lock/")
+	if len(queue) != 3 {
+		t.Fatalf("the queue is %v", queue)
+	}
+	for _, waiter := range []int64{7, 8} {
+		if queue[0] == fmt.Sprint("lock/", waiter) && s.timeToLive(waiter).TTL > 0 && s.timeToLive(9).TTL > 0 {
+			t.Errorf("the lease %d has the lock, and its holder's lease is alive", waiter)
+		}
+	}
+	if lease := s.records("alone/", 0)["alone/6"].Lease; lease != 6 || s.timeToLive(6).TTL <= 0 {
+		t.Errorf("a lock with no waiter has the lease %d", lease)
+	}
+}

@@ -37,9 +37,12 @@ func StartAbandoned(n Node) {
 }
 
 func startAbandoned(s Store) error {
-	result, err := s.Do(&kv.Txn{Then: []kv.Op{get(keys.Prefix(holderTable))}})
-	if err != nil || len(result.Ops[0].Records) == 0 {
+	result, err := s.Do(&kv.Txn{Then: []kv.Op{get(keys.Prefix(holderTable)), firstRows(keys.Prefix(graveTable))}})
+	switch {
+	case err != nil, len(result.Ops[0].Records)+len(result.Ops[1].Records) == 0:
 		return err
+	case len(result.Ops[0].Records) == 0:
+		return doAll(s, []kv.Op{when(absent(keys.Prefix(holderTable)), remove(keys.Prefix(graveTable)))})
 	}
 	var drops []kv.Op
 	for _, row := range result.Ops[0].Records {

@@ -1,6 +1,7 @@
 package ttl
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -43,14 +44,20 @@ func mustHide(policies policy.Table, key string) bool {
 	return ofKey >= 0 && ofKey != ofIndex
 }
 
+// nameOf returns what stands for a key in the name of a row.
+func nameOf(key string) string {
+	if len(key) <= maxNameBytes {
+		return key
+	}
+	hash := sha256.Sum256([]byte(key))
+	return key[:maxNameBytes] + string(hash[:16])
+}
+
 // indexPut returns the put of the index row for a key.
 func indexPut(s Store, id int64, key string) (kv.Op, error) {
 	span, hash, policies := keys.Point(key), sha256.Sum256([]byte(key)), s.Membership().Policies
 	if !mustHide(policies, key) {
-		if len(key) > maxNameBytes {
-			key = key[:maxNameBytes] + string(hash[:16])
-		}
-		return put(keys.Point(indexOf(id).Start+namedMark+key), codec.Marshal(&span)), nil
+		return put(keys.Point(indexOf(id).Start+namedMark+nameOf(key)), codec.Marshal(&span)), nil
 	}
 	zone, _ := policies.Zone(key)
 	group, err := groupOf(s, key)
@@ -98,6 +105,9 @@ func Attaching(s Store, t *kv.Txn) (_ *kv.Txn, err error) {
 
 func attaching(s Store, put kv.Op) (kv.Op, error) {
 	index, err := indexPut(s, put.Lease, put.Span.Start)
+	if put.Created != 0 {
+		index.Value = append(index.Value, codec.Marshal(&origin{restored: true})...)
+	}
 	check := when(exists(rowOf(put.Lease, gateRow)), index)
 	check.Txn.Else = []kv.Op{noSuchLease}
 	return kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{Then: []kv.Op{check, put}}}, err
@@ -143,11 +153,18 @@ func Anywhere(keys.Span) bool { return true }
 type entry struct {
 	id   int64
 	span keys.Span
+	origin
 }
+
+// An origin follows the span in a row's value. Earlier releases ignore it.
+type origin struct{ restored bool }
+
+// Code implements codec.Value.
+func (o *origin) Code(c *codec.Coder) { codec.Bool(c, 30, &o.restored) }
 
 func entryOf(row kv.Record) (e entry, err error) {
 	e.id, err = idOf(row.Key), codec.Unmarshal(row.Value, &e.span)
-	return e, err
+	return e, cmp.Or(err, codec.Unmarshal(row.Value, &e.origin))
 }
 
 // A finder goes from index rows to the keys that are attached now.
@@ -157,6 +174,8 @@ type finder struct {
 	wanted  func(keys.Span) bool
 	visit   func(key string) error
 	covered map[int64]keys.Set // by lease, the spans of more than one key that have been scanned
+	// restored, unless it is nil, is told of each key whose row a restore wrote, just before that is visited.
+	restored func(key string)
 }
 
 func (f *finder) search(index keys.Span) error {
@@ -220,6 +239,9 @@ func (f *finder) follow(rows []kv.Record) error {
 	}
 	current, err := areCurrent(f, f.with, points)
 	for i := 0; i < len(points) && err == nil; i++ {
+		if current[i] && points[i].restored && f.restored != nil {
+			f.restored(points[i].span.Start)
+		}
 		if current[i] {
 			err = f.visit(points[i].span.Start)
 		}

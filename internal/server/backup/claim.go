@@ -75,7 +75,7 @@ type claim struct {
 	noPolicies bool
 	// intact is a revision up to which the history is not needed: no key was written before it, or all were counted after it.
 	intact int64
-	// lacking is set once the keys of a lease that ended have been left out. No key is written a second time after that.
+	// lacking is set once the history has gone, so that keys may have been left out. Only those with graves are written again.
 	lacking bool
 }
 

@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 )
 
 const (
@@ -23,6 +26,8 @@ type target interface {
 	create(ctx context.Context, g guard, receipt record, batch page) (bool, error)
 	// lookUp returns, as of one moment, when each of some keys was last written, or zero if it does not exist.
 	lookUp(ctx context.Context, some page) ([]int64, error)
+	// graves says when restored keys went with their leases.
+	graves(ctx context.Context, of burials) (ttl.Graves, error)
 }
 
 // An ingest is one attempt at writing a page.
@@ -33,8 +38,8 @@ type ingest struct {
 	// Leases has, for each that the page names, the ID of the lease that takes its keys and the revision of that one's grant.
 	Leases map[int64][2]int64
 	Order  pageOrder
-	// Once leaves out every record that has been written before, even if its lease has ended since.
-	Once bool
+	// BuriedAfter, unless it is zero, is the revision of the claim. A record is then written again only if it has a grave.
+	BuriedAfter int64
 }
 
 var (
@@ -47,7 +52,7 @@ func errWritten(key []byte) error {
 }
 
 // write takes over the page, and writes the records that no receipt covers.
-func (in ingest) write(ctx context.Context, to target, p page) error {
+func (in ingest) write(ctx context.Context, to target, p page) (err error) {
 	if err := in.Order.apply(p); err != nil {
 		return err
 	}
@@ -57,9 +62,19 @@ func (in ingest) write(ctx context.Context, to target, p page) error {
 			writtenAsOf[i] = max(writtenAsOf[i], rc.AsOf)
 		}
 	}
+	var graves ttl.Graves
+	if in.BuriedAfter != 0 && len(in.Leases) > 0 && len(p) > 0 {
+		if graves, err = to.graves(ctx, burials{p[0].key, p[len(p)-1].key, in.BuriedAfter}); err != nil {
+			return err
+		}
+	}
+	var starts bitmap // of batches
+	if in.Order.Base == 0 {
+		starts = followers(p)
+	}
 	due, places := p[:0], make([]int, 0, len(p))
 	for i, r := range p {
-		if in.Once && writtenAsOf[i] != 0 {
+		if in.BuriedAfter != 0 && writtenAsOf[i] != 0 && int64(graves.Of(pointOf(r.key).Start)) <= writtenAsOf[i] {
 			continue
 		}
 		if lease := in.Leases[r.lease]; writtenAsOf[i] < max(lease[1], 1) {
@@ -71,6 +86,9 @@ func (in ingest) write(ctx context.Context, to target, p page) error {
 	writes.SetLimit(batchesPerPage)
 	for len(due) > 0 && writing.Err() == nil {
 		n := due.firstBatch(to.batchRecords())
+		if next := slices.IndexFunc(places[1:n], starts.has); next >= 0 {
+			n = next + 1
+		}
 		batch, at := due[:n], places[:n]
 		due, places = due[n:], places[n:]
 		writes.Go(func() error { return in.writeBatch(writing, to, batch, at) })

@@ -93,9 +93,10 @@ func (r *restore) bindSteps() (steps []admin.BindStep) {
 	for _, lease := range r.Leases {
 		ending[lease.ID] = lease.Ending
 	}
-	usual, by := r.binding(), make(map[ttl.Binding][]ttl.Lease)
+	usual, rivals, by := r.binding(), r.rivals(), make(map[ttl.Binding][]ttl.Lease)
 	for _, lease := range r.leases {
 		b := usual
+		b.Known = b.Known || rivals[lease.ID]
 		if ending[lease.ID] {
 			b = ttl.Binding{Staked: usual.Staked, Known: true, GrantedBy: 1} // which no lease of the cluster was
 		}

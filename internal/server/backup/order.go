@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -168,8 +169,10 @@ func (r *restore) remarkOnOrder() {
 			why = "the restore began before `shapeshift finalize`"
 		}
 	}
-	if why != "" && len(r.leases) > 1 {
-		r.Doubts = append(r.Doubts, why+", so keys have lost the order of their creation; "+
-			"stop the holders of any locks and elections, and delete those keys, before clients return")
+	if rivals := len(r.rivals()); rivals > 0 {
+		r.Doubts = append(r.Doubts, fmt.Sprintf("%s, so keys have lost the order of their creation; %d leases were in contended "+
+			"locks or elections, and none of those was brought back unless it was alive, so that no lock has two holders", why, rivals))
+	} else if why != "" && len(r.leases) > 1 {
+		r.Doubts = append(r.Doubts, why+", so keys have lost the order of their creation")
 	}
 }

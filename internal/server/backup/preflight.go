@@ -41,6 +41,7 @@ type contents struct {
 	Leases     []int64  // those that it names
 	Claims     [][]byte // see selection.of
 	Births     births
+	Bids       []bid
 }
 
 // contentsOf takes over a page's last records.
@@ -48,7 +49,7 @@ func (s selection) contentsOf(last page) (c contents) {
 	var p page
 	p, c.Claims = s.of(last)
 	c.Size.add(p)
-	c.Births = birthsOf(p, 0)
+	c.Births, c.Bids = birthsOf(p, 0), bidsOf(p)
 	var block, compressed []byte
 	var sampled, sampledTo, passed int64
 	for i, r := range p {

@@ -38,7 +38,7 @@ import (
 //     replaces or deletes one, and need not know whose that is.
 //  5. Each batch leaves a receipt, and is not written again, so no client's deletion is undone (guard.go). But if a lease
 //     ends before the restore does, another takes its place, and the keys of that lease are written again (leases.go),
-//     if the history shows that no client deleted one first (deletions.go).
+//     if the history or their graves show that no client deleted one first (deletions.go).
 //  6. The run that drops the claim has counted the keys, and has then given every lease its whole TTL.
 //  7. Keys keep the order of their creation, whichever run writes them (order.go).
 
@@ -97,6 +97,7 @@ type restore struct {
 	bound   map[int64]ttl.Bound // by the IDs in the backup
 	asOf    int64               // a revision by which those had all been granted
 	lacking atomic.Bool         // as the claim is to say at the end of this writing
+	short   bool                // of keys, at the last count
 
 	mu          sync.Mutex // for all that visits of pages change
 	done, total Size
@@ -414,7 +415,11 @@ func (r *restore) writePage(ctx context.Context, via *cluster, nth int, attempt 
 				return err
 			}
 		}
-		return attempt(ctx, n, ingest{g, done, r.asOf, r.leasesOf(page), r.order.of(nth), r.lacking.Load()})
+		in := ingest{Guard: g, Done: done, AsOf: r.asOf, Leases: r.leasesOf(page), Order: r.order.of(nth)}
+		if r.lacking.Load() {
+			in.BuriedAfter = r.claim.created
+		}
+		return attempt(ctx, n, in)
 	})
 	if err == nil {
 		r.mu.Lock()
@@ -451,7 +456,7 @@ func (r *restore) checkIntact(ctx context.Context) (err error) {
 func (r *restore) checkCount(ctx context.Context) error {
 	want := r.Keys + 1 // with the claim
 	found, err := r.cluster.count(ctx, r.span(), want)
-	if errors.Is(err, ErrNotEmpty) || err == nil && found < want && !r.claim.lacking {
+	if r.short = found < want; errors.Is(err, ErrNotEmpty) || err == nil && r.short && !r.claim.lacking {
 		return cmp.Or(r.cluster.under(ctx, r.claim, getOp(r.claim.key, nil)), errMiscounted) // unless it was another run
 	}
 	return err
@@ -469,7 +474,7 @@ func (r *restore) finish(ctx context.Context, lastChance bool) error {
 		return cmp.Or(r.end(ctx), errKeptEnding)
 	case err != nil:
 		return err
-	case r.claim.lacking:
+	case r.short:
 		return cmp.Or(r.end(ctx), errLeftOut)
 	}
 	return r.end(ctx)

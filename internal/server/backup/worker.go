@@ -38,6 +38,7 @@ type task struct {
 	Probe *admin.Range `json:"probe,omitempty"` // for a revision at or above every acknowledged write to some leases' rows
 
 	Deletions *deletions `json:"deletions,omitempty"`
+	Burials   *burials   `json:"burials,omitempty"`
 }
 
 type outcome struct {
@@ -45,6 +46,7 @@ type outcome struct {
 	Probed  kv.Revision   `json:"probed,omitempty"`
 	Deleted []byte        `json:"deleted,omitempty"`
 	Unseen  kv.Revision   `json:"unseen,omitempty"`
+	Graves  ttl.Graves    `json:"graves,omitempty"`
 
 	Exported   exported `json:"exported"`
 	Contents   contents `json:"contents"`
@@ -114,6 +116,9 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 		return o, err
 	case err == nil && t.Deletions != nil:
 		o.Deleted, o.Unseen, err = t.Deletions.byClient(ctx, local{l, store})
+		return o, err
+	case err == nil && t.Burials != nil:
+		o.Graves, err = local{l, store}.graves(ctx, *t.Burials)
 		return o, err
 	case err == nil && t.Restore != nil && validID.MatchString(t.Restore.Backup):
 	case err == nil && t.Restore == nil && t.Export != nil && validID.MatchString(t.Backup):
