@@ -7,12 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // randomValue returns one that no compression shortens or hides.
@@ -124,25 +123,28 @@ func TestBarredDataLeavesEveryFileOfItsSite(t *testing.T) {
 // The key shares a transaction with one of another group, which stays in the barred site.
 func TestABarredKeysNameLeavesEveryFileOfItsSite(t *testing.T) {
 	t.Parallel()
-	eraseAName(t, 20)
+	eraseAName(t, 20, false)
 }
 
 func TestABarredKeysNameLeavesAGroupThatHasBeenIdleSince(t *testing.T) {
-	if labtest.Fails(t, "bug-names-in-ties.md", `has the barred key's name`) {
-		return
-	}
-	eraseAName(t, 0)
+	t.Parallel()
+	eraseAName(t, 0, false)
 }
 
-func eraseAName(t *testing.T, laterWrites int) {
+func TestABarredKeysNameLeavesOnceItsCoordinatorIsBack(t *testing.T) {
+	t.Parallel()
+	eraseAName(t, 0, true)
+}
+
+func eraseAName(t *testing.T, laterWrites int, coordinatorAway bool) {
 	dir := t.TempDir()
 	a := startFounder(t, dir, "a")
 	mustCLI(t, "site", "add", "d", "--admin", a.admin)
-	var d *process
-	for _, name := range []string{"b", "c", "d"} {
-		d = startMember(t, dir, name, "--join", a.peer)
-	}
-	settled(t, a.admin, "a", "b", "c", "d")
+	mustCLI(t, "site", "add", "e", "--admin", a.admin)
+	startMember(t, dir, "b", "--join", a.peer)
+	startMember(t, dir, "c", "--join", a.peer)
+	d, coordinator := startMember(t, dir, "d", "--join", a.peer), startMember(t, dir, "e", "--join", a.peer)
+	settled(t, a.admin, "a", "b", "c", "d", "e")
 	mustCLI(t, "pin", "--admin", a.admin, "--prefix", "eu/", "--protocol", "quorum")
 	eventually(t, func() error {
 		if groups := read[[]any](t, a.admin, "/api/groups"); len(groups) < 3 {
@@ -150,14 +152,26 @@ func eraseAName(t *testing.T, laterWrites int) {
 		}
 		return nil
 	})
-	c, name := dial(t, a.client, nil), rand.Text()[:12]
+	c, name := dial(t, coordinator.client, nil), rand.Text()[:12]
 	_, err := c.Txn(t.Context()).Then(clientv3.OpPut("eu/"+name, ""), clientv3.OpPut("us/1", "")).Commit()
 	must(t, err)
 	for range laterWrites { // later writes through that node have the group forget the transaction
 		c.put("us/1", "later")
 	}
+	if coordinatorAway {
+		coordinator.end(syscall.SIGTERM)
+	}
 	mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "eu/", "--sites", "a,b,c")
-	d.logs("erased the barred keys")
+	const erased = "erased the barred keys"
+	if d.logs(erased); coordinatorAway {
+		coordinator.again()
+		eventually(t, func() error {
+			if n := strings.Count(d.log(), erased); n < 2 {
+				return fmt.Errorf("there has been %d erasure", n)
+			}
+			return nil
+		})
+	}
 	d.end(syscall.SIGTERM)
 	eachFile(filepath.Join(dir, "d"), func(path string, _ int64) {
 		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(name)) {

@@ -191,3 +191,8 @@ func (t Table) Bounds() []string {
 	}
 	return bounds
 }
+
+// Confines reports whether any policy lists sites.
+func (t Table) Confines() bool {
+	return slices.ContainsFunc(t, func(p Policy) bool { return len(p.Sites) > 0 })
+}

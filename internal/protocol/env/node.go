@@ -27,7 +27,7 @@ type Node struct {
 	Self     plan.NodeID
 	Knobs    *knobs.Knobs
 	Clock    Clock
-	Peers    liveness.View
+	Peers    Peers
 	Leases   lease.View
 	Closings closing.View
 	Pledges  pledge.View
@@ -78,4 +78,10 @@ func (n *Node) Patience(usual time.Duration) time.Duration {
 		return 4 * usual
 	}
 	return usual
+}
+
+// Peers is what a node knows of the others.
+type Peers interface {
+	liveness.View
+	liveness.News
 }

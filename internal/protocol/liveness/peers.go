@@ -3,6 +3,7 @@ package liveness
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -61,6 +62,8 @@ type Peers struct {
 	sites   []plan.Site
 	home    plan.Site
 
+	newestHeard atomic.Int64 // the revision of a peer's membership
+
 	byID map[plan.NodeID]*peer
 	all  []*peer // in order of ID
 
@@ -107,6 +110,9 @@ func (p *Peers) peer(id plan.NodeID) *peer {
 // SetMembership says which nodes are in which sites.
 func (p *Peers) SetMembership(members *membership.View) {
 	before := p.members.Policies
+	if !p.members.Fences(members.Fenced) { // only the lost nodes may have had it
+		p.newestHeard.Store(0)
+	}
 	p.members, p.sites, p.home = members, members.Sites(), members.SiteOf(p.self)
 	p.clock.SetSize(len(p.sites), members.Size())
 	p.Watchlist.witnesses = witnessesOf(p.self, members)
@@ -215,6 +221,7 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 	peer, now := p.peer(from), p.clock.Now()
 	p.suspicion = max(p.suspicion, h.Suspicion)
+	p.HearOfMembership(h.Membership)
 	if detoured {
 		p.timing.noteDetour(from)
 	}

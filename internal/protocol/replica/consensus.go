@@ -155,6 +155,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			c.step(from, pastCommit(m, c.log.Header().Commit))
 		}
 	case raftpb.MsgVoteResp:
+		c.node.Peers.HearOfMembership(m.Membership)
 		c.election.NoteAnswer(from, m)
 		c.step(from, m)
 	}
@@ -440,6 +441,9 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 		}
 		c.requestVote(to, out)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		if known := c.node.Peers.Membership(); m.GetType() == raftpb.MsgVoteResp && known.Policies.Confines() {
+			out.Membership = known.Revision
+		}
 		c.send(to, out)
 	}
 }

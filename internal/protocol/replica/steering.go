@@ -44,7 +44,7 @@ type steeringTerm struct {
 
 	due       bool // there may be a step to take
 	held      bool // when it last looked, plan.Need.Permits forbade the next step
-	putOff    bool // it found only readers to change, and had no turn
+	putOff    bool // it found only readers to change, and had no turn, or its membership was stale
 	steeredAt clock.Instant
 	durableAt clock.Instant // when it first found that a provisional plan could be confirmed
 	pauses    pauses
@@ -176,6 +176,9 @@ func (s *Steering) step() {
 	if next.Plan != nil && s.dropsDisputant(next.Plan) {
 		next = plan.Step{Held: true}
 	}
+	if next.Plan != nil && s.node.Peers.MembershipIsStale() && slices.ContainsFunc(next.Plan.Replicas, s.inNewSite) {
+		next, s.putOff, s.out.Wake = plan.Step{}, true, true // the policy that it lacks may bar that site
+	}
 	if s.held = next.Held; s.held {
 		s.await(s.awaited(plan.VoterChange).Nodes)
 	}
@@ -298,7 +301,15 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 // first key's policy while a split is pending, or be inherited from before one. A site that still votes has the keys
 // already, and its voter must be replaced if it fails before the group can leave.
 func (s *Steering) barred(site plan.Site) bool {
+	return !s.votesIn(site) && !s.node.Peers.Membership().Policies.Permits(s.state.Span, site)
+}
+
+func (s *Steering) votesIn(site plan.Site) bool {
 	known := s.node.Peers.Membership()
-	there := func(id plan.NodeID) bool { return known.SiteOf(id) == site }
-	return !slices.ContainsFunc(s.state.Plan.Voters, there) && !known.Policies.Permits(s.state.Span, site)
+	return slices.ContainsFunc(s.state.Plan.Voters, func(id plan.NodeID) bool { return known.SiteOf(id) == site })
+}
+
+// inNewSite reports whether a node is one that some policy could bar.
+func (s *Steering) inNewSite(id plan.NodeID) bool {
+	return !s.state.Plan.Replicas.Has(id) && !s.votesIn(s.node.Peers.Membership().SiteOf(id))
 }

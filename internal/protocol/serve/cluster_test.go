@@ -380,6 +380,8 @@ func (n *node) Lateness() time.Duration                          { return 0 }
 func (n *node) Boot() wire.Boot                                  { return wire.Boot{Nonce: 1} }
 func (n *node) Nonce(plan.NodeID) uint32                         { return 1 }
 func (n *node) Echo(plan.NodeID) (clock.Instant, uint32)         { return 0, 0 }
+func (n *node) HearOfMembership(kv.Revision)                     {}
+func (n *node) MembershipIsStale() bool                          { return false }
 func (n *node) Predates(*wire.Raft) bool                         { return false }
 func (n *node) Session(plan.NodeID) plan.Session                 { return 1 }
 func (n *node) Ended(plan.NodeID, plan.Session, plan.Nodes) bool { return false }

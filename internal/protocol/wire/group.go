@@ -29,6 +29,8 @@ type (
 		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
 		Echo      clock.Instant
 		EchoNonce uint32
+		// Membership, in a vote, is the revision of the sender's, if that confines any keys. An older release ignores it.
+		Membership kv.Revision
 	}
 	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.
 	Relay struct {
@@ -197,6 +199,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Uint(c, 15, &m.EchoNonce)
 	codec.Bool(c, 50, &m.Gap) // 12, 16, 17 and 20 are retired
 	codec.Uint(c, 160, &m.Rejoin)
+	codec.Int(c, 190, &m.Membership)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // A policy is set at once, but its groups split and move only afterwards. Until then, writes still reach the sites that it bars.
@@ -55,10 +57,16 @@ func CheckSites(groups []Group, table policy.Table, within keys.Span) error {
 			return fmt.Errorf("group %d is down", g.ID)
 		}
 		if len(p.Sites) > 0 && g.Uninformed { // it may yet add a site that the policy before permitted
-			return fmt.Errorf("the leader of group %d may not have heard of the policy", g.ID)
+			return fmt.Errorf("the leader or some voters of group %d may not have heard of the policy", g.ID)
 		}
 	}
 	return nil
+}
+
+// mayActUninformed reports whether one of some nodes leads a group, or could be elected with only their votes.
+func mayActUninformed(g wire.GroupStatus, uninformed plan.Nodes) bool {
+	informed := func(id plan.NodeID) bool { return !uninformed.Has(id) }
+	return len(uninformed) > 0 && !(informed(g.Leader) && g.Plan.Quorate(informed) && g.Electing().Quorate(informed))
 }
 
 // AwaitSites waits until the groups of a prefix obey the sites of the cluster's policies, which may change meanwhile. It

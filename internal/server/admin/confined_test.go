@@ -35,3 +35,11 @@ func TestASwitchingGroupIsConfinedUnlessItIsAddingABarredSite(t *testing.T) {
 		t.Error("a group that is adding the barred site is taken to be confined")
 	}
 }
+
+func TestAGroupIsNotConfinedUntilMostOfItsVotersHaveThePolicy(t *testing.T) {
+	voters := plan.Nodes{1, 2, 3}
+	g := wire.GroupStatus{Leader: 1, Plan: plan.Plan{Replicas: voters, Voters: voters}}
+	if mayActUninformed(g, plan.Nodes{3, 4}) || !mayActUninformed(g, plan.Nodes{1}) || !mayActUninformed(g, plan.Nodes{2, 3}) {
+		t.Error("it should wait for the leader and one other voter, and no more")
+	}
+}

@@ -38,7 +38,7 @@ func (s *server) groups(w http.ResponseWriter, r *http.Request) {
 		for i, g := range found {
 			groups[i] = describe(g.GroupStatus, l.Membership())
 			groups[i].Down, groups[i].InDoubt = g.Down, Ranges(g.InDoubt)
-			groups[i].Uninformed = uninformed.Has(g.Leader)
+			groups[i].Uninformed = mayActUninformed(g.GroupStatus, uninformed)
 		}
 		return groups, err
 	})

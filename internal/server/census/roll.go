@@ -80,6 +80,8 @@ type question struct {
 	Led     bool // only the replicas that lead are wanted, and only their GroupStatus
 	// Membership is the revision of one that the member must have heard of before it answers. An older version ignores it.
 	Membership kv.Revision
+	// Touch has a key of each group that the member is to write to. An older version ignores it.
+	Touch []string
 }
 
 func (q *question) Code(c *codec.Coder) {
@@ -89,6 +91,7 @@ func (q *question) Code(c *codec.Coder) {
 	codec.Bool(c, 4, &q.Paged)
 	codec.Bool(c, 140, &q.Led)
 	codec.Int(c, 141, &q.Membership)
+	codec.Slice(c, 190, &q.Touch, func(c *codec.Coder, key *string) { codec.String(c, 1, key) })
 }
 
 type report struct {
@@ -186,6 +189,7 @@ func (n Node) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	if err := q.awaitMembership(ctx, n.Loop.Membership); err != nil {
 		return nil, err
 	}
+	n.touch(ctx, q.Touch)
 	r, err := q.answer(n.reader(ctx, q.Led))
 	return codec.Marshal(&r), err
 }

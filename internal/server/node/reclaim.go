@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
@@ -57,18 +58,31 @@ func (l *incarnation) eraseBarred(running *loop.Loop) {
 	ctx := untilHalted(running)
 	var err error
 	var before, unwanted keys.Set
+	var barredBy kv.Revision // the unwanted keys were
+	named := false           // a prepare record has had their names since they were erased
 	for nth := 0; err == nil && sleep(ctx, eraseInterval); before = unwanted {
 		nth = hideNames(ctx, running, nth) // in every site, since snapshots carry ties
 		if unwanted, err = l.unwantedKeys(ctx, running); err != nil {
 			return
 		}
+		if !slices.Equal(unwanted, before) {
+			barredBy = running.Membership().Revision
+		}
 		erased := l.store.Erased()
+		stillNamed := l.shedRecords(ctx, running, unwanted, barredBy)
+		if named && !stillNamed { // the values did not wait for that, so the files are rewritten once more
+			if err = l.store.ForgetErased(erased); err != nil {
+				return
+			}
+			erased = nil
+		}
 		if allowed := erased.Without(unwanted); len(allowed) > 0 { // other groups' transactions may now name them
 			err = errors.Join(l.store.ForgetErased(allowed), l.store.FlushGently())
 		}
 		if due := unwanted.Without(erased); len(due) > 0 && slices.Equal(unwanted, before) && l.erase(ctx, running, due) {
 			err = errors.Join(err, l.store.NoteErased(), l.store.FlushGently())
 		}
+		named = stillNamed && len(l.store.Erased()) > 0
 	}
 }
 
@@ -83,15 +97,6 @@ func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Se
 	}
 	l.Logger.Info("erased the barred keys", "ranges", len(set), "took", time.Since(began).Round(time.Second))
 	return true
-}
-
-// hideNames takes confined keys' names out of the states of a few replicas. It returns where to go on from, or zero.
-func hideNames(ctx context.Context, running *loop.Loop, nth int) (next int) {
-	const atOnce = 64
-	if slices.ContainsFunc(running.Membership().Policies, func(p policy.Policy) bool { return len(p.Sites) > 0 }) {
-		next, _ = loop.Read(ctx, running, func(h *host.Host) int { return h.HideNames(nth, atOnce) })
-	}
-	return next
 }
 
 // unwantedKeys returns those that are barred from the node's site, and of which it has no replica.

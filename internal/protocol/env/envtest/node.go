@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
@@ -177,6 +178,8 @@ func (n *Node) Echo(plan.NodeID) (clock.Instant, uint32) { return 0, 0 }
 func (n *Node) Lineage(plan.NodeID) wire.Lineage         { return 0 }
 func (n *Node) Inherited(plan.NodeID) bool               { return false }
 func (n *Node) Inherits() bool                           { return false }
+func (n *Node) HearOfMembership(kv.Revision)             {}
+func (n *Node) MembershipIsStale() bool                  { return false }
 func (n *Node) Predates(*wire.Raft) bool                 { return false }
 func (n *Node) Leased() bool                             { return !n.peers[n.Self].unleased }
 func (n *Node) AwaitsLease(plan.NodeID) bool             { return false }

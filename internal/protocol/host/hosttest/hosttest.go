@@ -68,12 +68,12 @@ func (h *Host) OpenStore(fs vfs.FS) *mvcc.Store {
 }
 
 type peers struct {
-	liveness.View
+	env.Peers
 	host *Host
 }
 
 func (p peers) Disk(id plan.NodeID) liveness.DiskReport {
-	report := p.View.Disk(id)
+	report := p.Peers.Disk(id)
 	report.Full = id == p.host.Self && p.host.DiskFull
 	return report
 }
