@@ -15,7 +15,7 @@ The check reads only those ranges too. Before, each put read the lease's whole i
 A renewal needs no condition, since it can be ordered before the put. `LeaseTimeToLive` checks each key as it lists it, and `LeaseLeases` shows no key.
 
 **Cost.** An index row is longer by its key, up to 256 bytes. Confined keys, and those that an earlier release attaches, still have hashed rows. A restricted user's revocation compares all of those,
-and is refused beyond about 100,000 of them. A put checks them but does not compare them, as it deletes nothing.
+and is refused beyond about 100,000 of them.
 When a policy confines a key that is attached already, the deletion of its old row names it once more, in sites that had logged it before.
 
 **What the fix broke.** A model testing it found that a user's own puts of confined keys starved its revocations, and that with 80 writable ranges its own puts failed each other.
@@ -26,9 +26,19 @@ Safety still rests on the comparison alone, so a put that has waited 3 s ends th
 Comparing the forbidden keys themselves would be exact, but is refused beyond 100,000 keys in a group. Sealing first cannot be undone.
 
 A put takes no turn, since many of one user's would queue. It leaves out 32 ranges by name, and 128 over all its leases. Leaving out all of 80 made groups admit one such put at a time, and 1 of 160 was refused.
-If it fails, it checks the keys again, and then compares only the ranges in which no key is allowed. So with more ranges than that, a put that is overtaken twice can miss a forbidden key that is attached at that moment.
-It deletes and shows nothing of that key, and the same has always held for confined keys.
+If it failed, it checked the keys again, and then compared only the ranges in which no key is allowed. Under Auth a put with a lease can wait for about two writes of a call that has a turn.
 
-Under Auth a put with a lease compares one more row. It can wait for about two writes of a call that has a turn.
+## A put could still miss a forbidden key
 
-**Tests.** `etcdapi.TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`, `etcdapi.TestAUserWithManyRangesIsNotFailedByItsOwnPuts`, `etcdapi/clearance_test.go` and `ttl/vet_test.go`.
+A model reading that fix found the gap. A put never compared the rows of confined keys. Once it had been overtaken, it also skipped those between its user's ranges beyond the 32nd.
+
+**The fix.** A put's first attempt compares all those rows. If it fails, or would itself write one, its user joins the lease's *claim* (`ttl/claim.go`, `spec/claim.pml`).
+That row lists users, each with a digest of its rights. Whoever attaches a key that one of them may not write deletes the row in the same transaction.
+So a claimant compares that one row, and no put of an allowed key can fail it, whoever makes that.
+
+Turns for puts, shared by users with equal rights, were considered. Each contended put would take three writes, and two users on one lease would wait for each other.
+
+**Cost.** Every put with a lease compares one more row. On a lease that has a claim, a put takes one or two more reads, and most by other users a failed write too.
+A node of an earlier release heeds no claim, so the gap is closed once every node has been upgraded.
+
+**Tests.** `etcdapi.TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`, `etcdapi.TestAUserWithManyRangesIsNotFailedByItsOwnPuts`, `etcdapi/clearance_test.go`, `etcdapi/claim_test.go` and `ttl/vet_test.go`.

@@ -81,15 +81,20 @@ func Named(t *kv.Txn) (ids []int64) {
 
 // Attaching returns a copy of a client's transaction in which each put that names a lease also writes its index row,
 // or fails the transaction with kv.ErrNoSuchLease. Pass its result to Unwrap.
-func Attaching(s Store, t *kv.Txn) (_ *kv.Txn, err error) {
+func Attaching(s Store, t *kv.Txn) (*kv.Txn, error) {
+	return wrapPuts(t, func(put kv.Op) (kv.Op, error) { return attaching(s, put) })
+}
+
+// wrapPuts returns a copy of t in which each put that names a lease has been replaced.
+func wrapPuts(t *kv.Txn, wrap func(put kv.Op) (kv.Op, error)) (_ *kv.Txn, err error) {
 	copied := *t
 	copied.Then, copied.Else = slices.Clone(t.Then), slices.Clone(t.Else)
 	for _, branch := range [...][]kv.Op{copied.Then, copied.Else} {
 		for i := 0; i < len(branch) && err == nil; i++ {
 			if op := &branch[i]; op.Kind == kv.OpTxn {
-				op.Txn, err = Attaching(s, op.Txn)
+				op.Txn, err = wrapPuts(op.Txn, wrap)
 			} else if op.Lease != 0 {
-				*op, err = attaching(s, *op)
+				*op, err = wrap(*op)
 			}
 		}
 	}

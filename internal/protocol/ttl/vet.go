@@ -9,7 +9,7 @@ import (
 
 // Under Auth, whoever uses a lease needs a right to all its keys. Those are found by reads, so the write that follows must
 // fail if another key has been attached since. It compares the index rows of just the keys that the caller may not write,
-// as far as their names tell. If other puts still fail a revocation, it takes a Turn.
+// as far as their names tell. If other puts still fail a revocation, it takes a Turn. If they fail a put, it joins a claim.
 
 // Each range of named rows that is left out costs a read, or a comparison. A put leaves out mostRanges for each lease, and
 // mostInAll in all. With many more, groups would take it for costly, and admit one at a time. Reads and revocations
@@ -21,7 +21,7 @@ type Clearance struct {
 	// A revocation compares these. Only a clearance of one lease has them.
 	named  []kv.Compare // of the rows after namedMark
 	hashed []kv.Compare // of the others, which may stand for any key
-	// A put compares the named rows in fewer ranges. The vague ones have some rows of allowed keys too.
+	// A put compares the named rows in fewer ranges, and the others. The vague ranges may have rows of allowed keys too.
 	exact, vague []kv.Compare
 }
 
@@ -53,9 +53,9 @@ func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, vi
 					*to = append(*to, unchangedSince(rows, rev))
 				}
 			}
-			for _, rows := range (keys.Set{{Start: indexes[i].Start, End: named}}).Without(keys.Set{memosOf(some[i])}) {
-				unchanged(&c.hashed, rows)
-			}
+			hashed := keys.Span{Start: memosOf(some[i]).End, End: named} // the memos come first
+			unchanged(&c.hashed, hashed)
+			c.vague = append(c.vague, unchangedSince(hashed, rev))
 			for _, names := range read {
 				unchanged(&c.named, rowsNamed(names))
 			}
@@ -92,14 +92,38 @@ func namesOutside(allowed keys.Set) keys.Set {
 	return keys.Set{{Start: keys.Clients.Start, End: namedMark}}.Without(keys.NewSet(inside...))
 }
 
-// Loosened returns a clearance that leaves out all the allowed ranges, and some rows between them, for a put whose first has been ended.
-func (c Clearance) Loosened() Clearance { return Clearance{exact: c.exact} }
+// EndedBy reports whether what Attaching has returned would end the clearance, so that two such puts would fail each other.
+func (c Clearance) EndedBy(attaching *kv.Txn) bool {
+	if len(c.vague) == 0 {
+		return false
+	}
+	writes := attaching.Footprint().Writes
+	return slices.ContainsFunc(c.vague, func(rows kv.Compare) bool { return writes.Touches(rows.Span) })
+}
 
-// Guard makes what Attaching has returned fail with kv.ErrUnrehearsed unless the clearance holds. It leaves out the hashed
-// rows, or each of one user's concurrent puts of confined keys would fail the others. A put deletes nobody's key.
+// Claimed returns the clearance for a put that no allowed key can end, in the leases whose claims its user has joined. The
+// claims must have been read before Vet. The exact ranges are still compared, since earlier releases heed no claim.
+func (c Clearance) Claimed(claims Claims, who Claimant) Clearance {
+	claimed, last := Clearance{exact: slices.Clone(c.exact)}, int64(0)
+	for _, rows := range c.vague {
+		switch id := idOf(rows.Span.Start); {
+		case !slices.Contains(claims[id].claimants, who):
+			claimed.vague = append(claimed.vague, rows)
+		case id != last:
+			stands := kv.Compare{Span: claimRow(id), Target: kv.TargetCreated, Number: int64(claims[id].created)}
+			claimed.exact, last = append(claimed.exact, stands), id
+		}
+	}
+	return claimed
+}
+
+// Guard makes what Attaching has returned fail with kv.ErrUnrehearsed unless the clearance holds.
 func (c Clearance) Guard(attaching *kv.Txn) {
 	if holds := slices.Concat(c.exact, c.vague); len(holds) > 0 {
-		guard := kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: holds, Else: []kv.Op{{Kind: kv.OpGiven, Failure: kv.Unrehearsed}}}}
-		attaching.Then, attaching.Else = append(attaching.Then, guard), append(attaching.Else, guard)
+		attaching.Then, attaching.Else = append(attaching.Then, guard(holds)), append(attaching.Else, guard(holds))
 	}
+}
+
+func guard(holds []kv.Compare) kv.Op {
+	return kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: holds, Else: []kv.Op{{Kind: kv.OpGiven, Failure: kv.Unrehearsed}}}}
 }

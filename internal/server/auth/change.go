@@ -54,7 +54,7 @@ func (g *Guard) ChangeIf(ctx context.Context, caller Caller, provided Proviso, e
 		return err
 	}
 	if verdict == nil {
-		g.logger.Info("changed the users and roles", append(caller.attributes(caller.claimedName()), subject...)...)
+		g.logger.Info("changed the users and roles", append(caller.attributes(caller.Name()), subject...)...)
 	}
 	if revokes {
 		err = g.settle(ctx)

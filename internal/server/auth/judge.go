@@ -136,8 +136,8 @@ func (a *account) token() string { return a.tokenPrefix() + "." + a.secret }
 
 func (a *account) tokenPrefix() string { return base64.RawURLEncoding.EncodeToString([]byte(a.name)) }
 
-// claimedName returns who a caller says that it is.
-func (c Caller) claimedName() string {
+// Name returns who a caller says that it is.
+func (c Caller) Name() string {
 	if c.Token == "" {
 		return c.Certificate
 	}
@@ -161,10 +161,10 @@ func (x *index) accountOf(caller Caller) *account {
 	return nil
 }
 
-// Writable returns the ranges that a caller's roles let it write, by the node's copy of the rules. They may overlap.
-func (g *Guard) Writable(caller Caller) []keys.Span {
-	if a := g.lease.Load().accountOf(caller); a != nil {
-		return slices.Concat(a.may[Write]...)
+// Writable returns the keys that a user's roles let it write, by the node's copy of the rules.
+func (g *Guard) Writable(user string) keys.Set {
+	if a := g.lease.Load().byName[user]; a != nil {
+		return keys.NewSet(slices.Concat(a.may[Write]...)...)
 	}
 	return nil
 }

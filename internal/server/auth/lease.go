@@ -72,6 +72,12 @@ type round struct {
 
 func newRound() *round { return &round{done: make(chan struct{})} }
 
+// Refresh returns once the node has rules that were current at some moment of the call.
+func (g *Guard) Refresh(ctx context.Context) error {
+	_, err := g.refresh(ctx)
+	return err
+}
+
 // refresh returns rules that were current at some moment of the call.
 func (g *Guard) refresh(ctx context.Context) (*index, error) {
 	r := g.next.Load()

@@ -42,7 +42,7 @@ func (g *Guard) logRefusal(caller Caller, err error) error {
 	if err == nil {
 		return nil
 	}
-	return g.logRefusalOf(caller.claimedName(), caller, err)
+	return g.logRefusalOf(caller.Name(), caller, err)
 }
 
 func (g *Guard) logRefusalOf(name string, caller Caller, err error) error {

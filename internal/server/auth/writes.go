@@ -52,7 +52,7 @@ func (g *Guard) BeginWrite(caller func() Caller) Pending {
 		}
 		w.open.Add(-1)
 	}
-	user := caller().claimedName()
+	user := caller().Name()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t := w.byUser[user]

@@ -46,13 +46,28 @@ func (n local) create(ctx context.Context, g guard, receipt record, batch page) 
 		t.If = append(t.If, kv.Compare{Span: span, Target: kv.TargetModified})
 		t.Then = append(t.Then, kv.Op{Kind: kv.OpPut, Span: span, Value: r.value, Lease: r.lease, Created: kv.Revision(r.created)})
 	}
-	if len(ttl.Named(t)) > 0 {
-		if t, err = ttl.Attaching(n.store, t); err != nil {
-			return false, err
+	result, err := n.doAttaching(ctx, t)
+	return result.Succeeded, err
+}
+
+// doAttaching is do for a transaction whose puts may name leases. It ends those leases' claims.
+func (n local) doAttaching(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	ids := ttl.Named(t)
+	if len(ids) == 0 {
+		return n.do(ctx, t)
+	}
+	for claims := ttl.Claims(nil); ; {
+		attaching, err := claims.Attaching(n.store, t, func(ttl.Claimant) keys.Set { return nil })
+		if err != nil {
+			return kv.Result{}, err
+		}
+		if result, err := n.do(ctx, attaching); !errors.Is(err, kv.ErrUnrehearsed) {
+			return result, err
+		}
+		if claims, err = ttl.ReadClaims(n.store, ids); err != nil {
+			return kv.Result{}, err
 		}
 	}
-	result, err := n.do(ctx, t)
-	return result.Succeeded, err
 }
 
 func (*cluster) batchRecords() int { return etcdapi.DefaultMaxTxnOps - 2 }

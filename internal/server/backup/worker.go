@@ -161,7 +161,7 @@ type local struct {
 // do waits out refusals for overload.
 func (n local) do(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	for ; ; time.Sleep(retryPause) {
-		if result, err := n.store.Do(t); !errors.Is(err, kv.ErrOverloaded) || ctx.Err() != nil {
+		if result, err := n.store.Do(t); !errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrUnrehearsed) || ctx.Err() != nil {
 			return result, err
 		}
 	}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
 const (
@@ -53,7 +55,7 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, e
 	}
 	for attempt := range mostVettings {
 		switch result, err := s.attach(ctx, txn, ids, attempt > 0); {
-		case errors.Is(err, kv.ErrUnrehearsed):
+		case errors.Is(err, kv.ErrUnrehearsed), attempt == 0 && errors.Is(err, kv.ErrTooCostly): // a claim compares less
 			if err := outwaitTurn(s.leaseStore(ctx), ids); err != nil {
 				return result, unapplied(err)
 			}
@@ -68,20 +70,29 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, e
 	return kv.Result{}, ttl.ErrUncleared
 }
 
-// attach fails with kv.ErrUnrehearsed during a turn, or if a lease has gained a key that must be checked.
-func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64, loosely bool) (result kv.Result, err error) {
-	cleared, err := s.vet(ctx, s.leaseStore(ctx), ids...)
+// attach fails with kv.ErrUnrehearsed during a turn, or if a lease has gained a key that must be checked. Few leases have a
+// claim, so unless claiming is set, it fails if one does.
+func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64, claiming bool) (result kv.Result, err error) {
+	var claims ttl.Claims
+	var claimant ttl.Claimant
+	store := s.leaseStore(ctx)
+	if claiming {
+		if claimant, claims, err = s.claim(ctx, ids); err != nil {
+			return result, unapplied(err)
+		}
+	}
+	cleared, err := s.vet(ctx, store, ids...)
 	if err != nil {
 		return result, err
 	}
-	attaching, err := ttl.Attaching(s.leaseStore(ctx), txn)
+	attaching, err := claims.Attaching(store, txn, func(who ttl.Claimant) keys.Set { return s.allowedTo(ctx, who) })
 	if err != nil {
 		return result, err
 	}
-	if loosely {
-		cleared = cleared.Loosened()
+	if !claiming && cleared.EndedBy(attaching) {
+		return s.attach(ctx, txn, ids, true)
 	}
-	if !s.opts.Auth.Open() { // or else nobody takes turns
+	if cleared = cleared.Claimed(claims, claimant); !s.opts.Auth.Open() { // or else nobody takes turns
 		cleared = cleared.OutsideTurns(ids)
 	}
 	cleared.Guard(attaching)
@@ -89,6 +100,32 @@ func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64, loosely 
 		ttl.Unwrap(txn, &result)
 	}
 	return result, err
+}
+
+// claim returns the claims of some leases. A caller who may not write every key joins them.
+func (s *service) claim(ctx context.Context, ids []int64) (who ttl.Claimant, claims ttl.Claims, err error) {
+	if caller := callerOf(ctx); s.opts.Auth.Version().Permits(caller, auth.ToWrite(keys.Clients)) {
+		claims, err = ttl.ReadClaims(s.leaseStore(ctx), ids)
+	} else {
+		who = ttl.NewClaimant(caller.Name(), s.opts.Auth.Writable(caller.Name()))
+		claims, err = who.Join(s.leaseStore(ctx), ids)
+	}
+	return who, claims, err
+}
+
+// allowedTo returns the keys that a claimant may write, or none if its rights have changed since it joined.
+func (s *service) allowedTo(ctx context.Context, who ttl.Claimant) keys.Set {
+	if s.opts.Auth.Open() {
+		return nil
+	}
+	for fresh := false; ; fresh = true {
+		if allowed := s.opts.Auth.Writable(who.User); ttl.NewClaimant(who.User, allowed) == who {
+			return allowed
+		}
+		if fresh || s.opts.Auth.Refresh(ctx) != nil { // its node may have had newer rules
+			return nil
+		}
+	}
 }
 
 func outwaitTurn(store ttl.Store, ids []int64) error {

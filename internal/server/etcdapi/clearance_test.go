@@ -23,11 +23,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 )
 
-// A confiningNode has a policy that confines some of Bob's keys.
+// A confiningNode has policies that confine some of Bob's keys, and some others.
 type confiningNode struct{ groupedNode }
 
 func (confiningNode) Membership() *membership.View {
-	return &membership.View{Leases: true, Policies: policy.Table{{Prefix: "bob/eu/", Sites: []plan.Site{"a"}}}}
+	return &membership.View{Leases: true, Policies: policy.Table{{Prefix: "bob/eu/", Sites: []plan.Site{"a"}}, {Prefix: "eu/", Sites: []plan.Site{"a"}}}}
 }
 
 func TestPutsOfAllowedKeysStarveNoRestrictedUser(t *testing.T) {

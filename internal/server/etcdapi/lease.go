@@ -48,7 +48,7 @@ func (s *service) vet(ctx context.Context, store ttl.Store, ids ...int64) (ttl.C
 	if doubtful == nil {
 		return ttl.Clearance{}, err
 	}
-	allowed := keys.NewSet(s.opts.Auth.Writable(callerOf(ctx))...)
+	allowed := s.opts.Auth.Writable(callerOf(ctx).Name())
 	return pastCompactions(func() (ttl.Clearance, error) {
 		return ttl.Vet(store, ids, allowed, doubtful, func(key string) error { return s.permit(ctx, auth.ToWrite(keys.Point(key))) })
 	})

@@ -10,6 +10,7 @@ var scripts = map[string]string{
 	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
 	"ttl-trusts-the-unsound":  "TestNoLeaseEndsBeforeItsIndexIsRepaired",
 	"ttl-ignores-turns":       "TestPutsOfAllowedKeysStarveNoRestrictedUser",
+	"ttl-ignores-claims":      "TestAPutSeesAForbiddenKeyWhicheverStepThatOvertakes",
 	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
@@ -122,6 +123,7 @@ var packages = map[string]string{
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
 	"lock-leaves-the-first":   "./internal/server/etcdapi",
 	"ttl-trusts-the-unsound":  "./internal/protocol/ttl",
+	"ttl-ignores-claims":      "./internal/server/etcdapi",
 	"ttl-revokes-unvetted":    "./internal/server/etcdapi",
 	"ttl-tells-before-finish": "./internal/server/etcdapi",
 
@@ -323,6 +325,11 @@ var bugs = []bug{
 		"ttl-ignores-turns", "protocol/ttl/turn.go",
 		"absent(turnRow(id))",
 		"absent(turnRow(-id))",
+	},
+	{
+		"ttl-ignores-claims", "protocol/ttl/claim.go",
+		"remove(claimRow(put.Lease))",
+		"remove(claimRow(-put.Lease))",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
@@ -1200,8 +1207,8 @@ var bugs = []bug{
 	},
 	{
 		"restore-task-unfenced", "server/backup/targets.go",
-		"\tif len(ttl.Named(t)) > 0 {",
-		"\tif t.If = t.If[1:]; len(ttl.Named(t)) > 0 {",
+		"n.doAttaching(ctx, t)",
+		"n.doAttaching(ctx, &kv.Txn{If: t.If[1:], Then: t.Then})",
 	},
 	{
 		"restore-batch-unfenced", "server/backup/targets.go",
