@@ -27,12 +27,14 @@ const (
 	Pledges Version = 11
 	// Safeguards has the formats and rules that fixes to restarts, restores and leases need. CHANGELOG.md lists them.
 	Safeguards Version = 12
+	// Repairs has the formats and rules that later fixes need. CHANGELOG.md lists them.
+	Repairs Version = 13
 )
 
 // This build runs in a cluster whose active version is from Oldest to Latest.
 const (
 	Oldest = Rolling
-	Latest = Safeguards
+	Latest = Repairs
 )
 
 // diskOffset is how far the numbers of disk formats are behind those of wire formats.
