@@ -3,13 +3,22 @@
 **Fixed.** There were two causes.
 
 **A fast clock.** A model reading the design found that the margin for a clock that is 5% fast stopped at a second. So a lease of 300 s could end after 287 s, and its lock have a second holder.
-The margin is now 5% of any TTL. The cost is that a lease of an hour ends three minutes late, where it was a second.
-Asking the wall clock too would not help: with no time service it is as fast as the monotonic one, and it may be stepped.
-
-No fix is possible for that lateness. Take two runs in which all the nodes' clocks read the same, but are right in one and 5% fast in the other. No node can tell them apart, so a lease ends at the same reading in both.
-It may not end before 105% of its TTL by the fast clocks, and so is 5% late by the right ones. `ttl.TestALongLeaseEndsWithinSecondsOfItsTTL` is marked as failing.
+The margin was made 5% of any TTL, so a lease of an hour ended three minutes late.
 
 **An overflow.** A model checking the record of requests saw a lease of the greatest TTL end at once, on nodes whose clocks said that they had been up for four years.
 That TTL is 285 of the 292 years that an instant can count. The sums now stop at the last instant, and a TTL that is read from a row is kept within its bounds.
 
-**Tests.** `ttl.TestALongLeaseLastsItsTTLByAFastClock` and `TestTheLongestLeaseLastsWhateverTheClockReads`.
+## Then they ended late
+
+We first argued that no fix was possible, since no node can tell a run in which all clocks are right from one in which all are 5% fast. But that is the only such run: any other has a clock that shows the error.
+
+**The fix.** Reapers compare their monotonic clock with the cluster time every second, which sends no message (`ttl/steady.go`). They slow it by 5% unless the cluster time has kept up. A leap counts as not keeping up.
+The margin is then at most 0.6 s. A lease of 1,000 s ends within 1.5 s after its TTL, with right clocks, or a fast monotonic clock, or that and leaps of the wall clocks together.
+
+**Considered.** To require the timer's revision to be old enough would be simpler. One leap beside a fast clock would then end a lease early.
+
+**Cost.** Suppose that a reaper's monotonic clock and the wall clocks of most sites all run fast, as on one machine with a bad oscillator and no time service.
+A lease then lasts its TTL by those clocks, as on etcd, which is less in real time. While the cluster time runs slow after a step back, leases still last 5% longer.
+When all of a lease's reapers restart, [they take its age from marks](../internal/protocol/ttl/ages.go), which can be a thirty-second too low.
+
+**Tests.** `ttl.TestALongLeaseLastsItsTTLByAFastClock`, `TestALongLeaseEndsWithinSecondsOfItsTTL` and `TestTheLongestLeaseLastsWhateverTheClockReads`.

@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestALeapOfTheClocksAgesNoTimer(t *testing.T) {
@@ -83,17 +81,4 @@ func TestAListMissesNoGrantBeyondItsFirstPage(t *testing.T) {
 	if _, err := ListPresent(lagging, func(Lease) error { listed++; return nil }); listed != pageRows/2+1 {
 		t.Errorf("%d leases are listed (%v)", listed, err)
 	}
-}
-
-// A reaper cannot tell this run from that of TestALongLeaseLastsItsTTLByAFastClock, in which the lease must last longer.
-func TestALongLeaseEndsWithinSecondsOfItsTTL(t *testing.T) {
-	if knownbug.Fails(t, "bug-lease-ends-early.md", "has 1 keys, want 0") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		s := newStore(t)
-		s.grant(Lease{1, 300}, "a")
-		s.reap(303 * time.Second)
-		s.expect(keys.Clients, 0)
-	})
 }

@@ -41,9 +41,9 @@ type Node interface {
 	Follow(span keys.Span, after kv.Revision, each func([]kv.Event) bool)
 }
 
-// expiry returns when a lease may be sealed. The margin is for the answer's way to the client, and for a clock that is 5% fast.
+// expiry returns when a lease may be sealed. The margin is for the answer's way to the client, and for what the clock may gain.
 func expiry(renewed clock.Instant, ttl time.Duration) clock.Instant {
-	return later(later(renewed, ttl), 100*time.Millisecond+ttl/20)
+	return later(later(renewed, ttl), 100*time.Millisecond+min(ttl/20, mostGain))
 }
 
 // later is Add that stops at the last instant. The greatest TTL alone nearly fills the clock's range.
@@ -127,12 +127,14 @@ func (q *queue) Pop() any {
 
 // Reap starts the tasks that end leases and look after their rows. They run until the node stops.
 func Reap(n Node) *Ages {
-	c := &crew{Node: n, ages: Ages{now: n.Now}}
+	steady := newSteadyNode(n)
+	c := &crew{Node: steady, ages: Ages{now: steady.Now}}
 	n.Go(c.divide)
 	n.Go(c.dispatch)
 	n.Go(c.saveMarks)
 	n.Go(func() { tidy(n) })
 	n.Go(func() { repair(n) })
+	n.Go(steady.keepComparing)
 	return &c.ages
 }
 

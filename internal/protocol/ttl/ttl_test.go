@@ -30,6 +30,8 @@ type testStore struct {
 
 	// A reaper's clock starts at origin, and gains so many percent.
 	origin, gain time.Duration
+	// clusterTime, if set, moves the revisions on.
+	clusterTime func() time.Duration
 }
 
 func newStore(t *testing.T) *testStore {
@@ -43,6 +45,9 @@ func (s *testStore) Group(string) keys.Span       { return keys.Users }
 func (s *testStore) Do(t *kv.Txn) (kv.Result, error) {
 	if err := s.refuse(t); err != nil {
 		return kv.Result{}, err
+	}
+	if s.clusterTime != nil {
+		s.data.Advance(clock.Revisions(s.clusterTime()))
 	}
 	return s.data.Do(context.Background(), t)
 }

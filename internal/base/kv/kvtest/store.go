@@ -124,6 +124,13 @@ func (s *Store) Newest() kv.Revision {
 	return s.newest
 }
 
+// Advance raises the revision, as a write would.
+func (s *Store) Advance(to kv.Revision) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.newest = max(s.newest, to)
+}
+
 // Do runs t.
 func (s *Store) Do(_ context.Context, t *kv.Txn) (kv.Result, error) {
 	s.mu.Lock()

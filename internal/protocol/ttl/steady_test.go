@@ -1,0 +1,40 @@
+package ttl
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+)
+
+func TestALongLeaseEndsWithinSecondsOfItsTTL(t *testing.T) {
+	const lasts = 1000 * time.Second
+	right := func(d time.Duration) time.Duration { return d }
+	for name, c := range map[string]struct {
+		gain        time.Duration
+		clusterTime func(time.Duration) time.Duration
+	}{
+		"right clocks":               {0, right},
+		"ordinary drift":             {0, func(d time.Duration) time.Duration { return d + d/5000 }},
+		"a leap":                     {0, func(d time.Duration) time.Duration { return d + min(d/time.Minute, 1)*time.Hour }},
+		"a fast clock":               {5, right},
+		"a slightly fast clock":      {1, right},
+		"a fast clock, and leaps":    {5, func(d time.Duration) time.Duration { return d + d.Truncate(3*time.Second) }},
+		"a fast clock, and a freeze": {5, func(d time.Duration) time.Duration { return min(d, time.Minute) }},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, began := newStore(t), time.Now()
+			s.gain, s.clusterTime = c.gain, func() time.Duration { return c.clusterTime(time.Since(began)) }
+			s.grant(Lease{1, int64(lasts / time.Second)}, "a")
+			for at, want := range map[time.Duration]int{lasts: 1, lasts + 1500*time.Millisecond: 0} {
+				time.AfterFunc(at, func() {
+					if got := len(s.read(keys.Clients)); got != want {
+						t.Errorf("%s: after %v the lease has %d keys, want %d", name, at, got, want)
+					}
+				})
+			}
+			s.reap(lasts + 3*time.Second)
+		})
+	}
+}
