@@ -1,6 +1,6 @@
 # A flood of large writes ended its client's leases
 
-**Partly fixed.** A node no longer sheds or refuses a connection's stream of renewals, or its login, for what its other calls hold.
+**Fixed.** A node no longer sheds or refuses a connection's stream of renewals, or its login, for what its other calls hold.
 
 **Who found it.** A model testing overload, and another checking a record of requests against the promises.
 
@@ -31,7 +31,23 @@ In the last row even a client that only renewed lost its key. Renewals skipped a
 So did one nearly full disk of three, as a model testing disks found, where etcd goes on renewing. A leader now admits any write of timers alone: `sim.TestANearlyFullDiskRefusesGrantsButNoRenewal`.
 Their old versions take some of a full disk's reserve until the retention has passed.
 
-## What is left
+## The reader decoded the whole flood first
 
-A client sends in order, so a renewal still waits for as long as the node takes to read what that client had queued before it.
-`rpc.TestAVitalMessagePassesTheCallsThatWereQueuedBeforeIt` is marked as failing.
+A client sends in order, so a renewal still waited while the node decoded and submitted all that its client had queued. Its own transactions then joined the loop's queue, behind those.
+
+Now, once a connection with renewals floods, its reader only takes requests off the wire. Another goroutine decodes them in order (`rpc/postpone.go`). Renewals' transactions go round the loop's queue.
+
+| 7,500 transactions of 128 puts at once; a core each for node and client; one run each | slowest renewal, Auth off | Auth on |
+| --- | --- | --- |
+| before | 8.3 s | 9.1 s |
+| only going round the queue | 7.4 s | 8.6 s |
+| with both changes | 0.4 s | 0.6 s |
+| etcd 3.7 | 3.8 s | not run |
+
+**Cost.** Such a flood waits in the node's memory, where it is counted and may be refused, and no longer in its client.
+
+We considered lowering the limit on such a connection's open calls. A login or a new stream of renewals would then wait for a place.
+
+No server can read a renewal before its client has sent it. A client whose own cores are saturated can still be late with one.
+
+**Test.** `rpc.TestAVitalMessagePassesTheCallsThatWereQueuedBeforeIt`.

@@ -1,13 +1,13 @@
-# gRPC through a proxy fails under TLS
+# gRPC through a proxy failed under TLS
 
-**Not fixed.** Through Traefik with an `https://` backend, `etcdctl put` gets HTTP's 404. etcd serves it.
+**Fixed.** Through Traefik with an `https://` backend, `etcdctl put` got HTTP's 404. etcd serves it.
 
 **Who found it.** A model testing real programs beside etcd.
 
-**The cause.** The JSON gateway speaks only HTTP/1.1, so the client port chooses that version for whoever offers both, as curl does. A proxy offers both too, and its gRPC calls then reach the gateway.
+**The cause.** The JSON gateway spoke only HTTP/1.1, so the client port chose that version for whoever offered both, as curl does. A proxy offers both too, and its gRPC calls then reached the gateway.
 
-**Considered.** Choosing HTTP/2 would break curl and Go's client. Routing a connection by its first request would break a proxy that forwards both kinds on one.
+**The fix.** The port prefers HTTP/2, and its server passes each request that is not gRPC to the gateway (`rpc/web.go`). Such a request is admitted and counted like any call.
 
-**Untried.** The server in `network/rpc` could pass the streams that are not gRPC to the gateway, under the same bounds on memory.
+**Considered.** Routing a connection by its first request would break a proxy that forwards both kinds on one.
 
-**Test.** `etcd.TestAProxyThatOffersBothVersionsOfHTTPCanForwardGRPC`, marked.
+**Tests.** `etcd.TestAProxyThatOffersBothVersionsOfHTTPCanForwardGRPC`. `TestTheGatewayIsTheSameAsEtcds` and `TestTheGatewayIsBounded` now run over both versions.

@@ -88,6 +88,7 @@ type Conn struct {
 	tooMuch        bool // what it said
 
 	output
+	postponed
 }
 
 func newConn(server *Server, raw net.Conn) *Conn {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -27,12 +28,13 @@ type head struct {
 	bytes  int // what it takes, if that is more than usual
 
 	path   string
-	method *method // nil if it is unknown, or the request is not gRPC
+	method *method // nil if nothing serves it
 	length int64   // of the body, or -1 if that is not declared
 	gzip   bool
+	web    bool // it is for Config.Web
 
 	malformed  bool  // by the rules of HTTP/2
-	httpStatus int   // not zero if the request is not gRPC
+	httpStatus int   // not zero if the request is not gRPC, and nothing serves it
 	refusal    error // why gRPC cannot serve it
 }
 
@@ -203,8 +205,12 @@ func (s *Server) parse(fields []hpack.HeaderField) *head {
 	h.path = h.get(":path")
 	h.malformed = h.malformed || h.path == "" || h.get(":method") == "" || h.get(":scheme") == ""
 	subtype, isGRPC := strings.CutPrefix(h.get("content-type"), "application/grpc")
+	isGRPC = isGRPC && (subtype == "" || subtype[0] == '+' || subtype[0] == ';')
 	switch encoding := h.get("grpc-encoding"); {
-	case !isGRPC || subtype != "" && subtype[0] != '+' && subtype[0] != ';':
+	case !isGRPC && s.config.Web != nil:
+		h.web, h.refusal = true, nil
+		h.method = &method{s.config.Web, grpc.StreamDesc{Handler: serveWeb, ClientStreams: true, ServerStreams: true}}
+	case !isGRPC:
 		h.httpStatus = http.StatusUnsupportedMediaType
 	case h.get(":method") != http.MethodPost:
 		h.httpStatus = http.StatusMethodNotAllowed

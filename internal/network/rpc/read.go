@@ -43,6 +43,7 @@ type reader struct {
 	buffer, rest []byte // rest has been read from the socket, and not yet by frames
 	filled       bool   // the last read filled the buffer
 	unpaused     int64  // how many have, since the last pause
+	streak       int    // the bytes of the long reads since the last short one
 	consumed     uint32 // of the connection's window, and not yet given back
 	woken        int
 	pingedAt     time.Time
@@ -60,7 +61,7 @@ func (c *Conn) serve() {
 	r.decoder = hpack.NewDecoder(headerTableBytes, r.addField)
 	r.decoder.SetMaxStringLength(maxHeaderBytes)
 	err := r.run()
-	c.session.Idle() // it may have kept calls that it has yet to pass on
+	r.idle() // it may have kept calls that it has yet to pass on
 
 	var violation http2.ConnectionError
 	c.mu.Lock()
@@ -74,13 +75,14 @@ func (c *Conn) serve() {
 	}
 	c.flushAndUnlock()
 	c.Close()
+	c.offered.Wait()
 	c.session.Close()
 }
 
 // Read gives the Framer its input. Everything that has arrived is dealt with before anything is written, or more is read.
 func (r *reader) Read(p []byte) (int, error) {
 	if len(r.rest) == 0 {
-		r.session.Idle()
+		r.idle()
 		r.Flush()
 		if r.filled && len(r.buffer) < mostRead {
 			r.buffer = make([]byte, 2*len(r.buffer))
@@ -92,6 +94,9 @@ func (r *reader) Read(p []byte) (int, error) {
 			return 0, err
 		}
 		r.rest, r.filled = r.buffer[:n], n == len(r.buffer)
+		if r.streak += n; n < longRead {
+			r.streak = 0
+		}
 		r.heard.Store(true)
 	}
 	n := copy(p, r.rest)
@@ -197,7 +202,7 @@ func (r *reader) pace() {
 	switch {
 	case r.unmetered > mostUnmetered:
 		r.flushAndUnlock()
-		r.session.Idle()
+		r.idle()
 		r.mu.Lock()
 		for r.unmetered > mostUnmetered && r.writing > 0 && r.phase != closed {
 			r.taken.Wait()
@@ -259,7 +264,7 @@ func (r *reader) deliver(s *Stream, data []byte) {
 		data = s.input
 	}
 	m := s.head.method
-	size, plain := measure(data)
+	size, _ := measure(data)
 	switch {
 	case s.running:
 		if len(s.input) >= s.awaited || s.inputEnded {
@@ -273,8 +278,22 @@ func (r *reader) deliver(s *Stream, data []byte) {
 	case !m.unary() || size > MaxOffered || len(data) > prefixBytes+size:
 		r.start(s, data)
 	case !s.inputEnded:
-	case !plain || len(data) < prefixBytes+size || !r.offer(s, data[prefixBytes:]):
-		r.start(s, data)
+	case !r.postpone(s, data):
+		r.begin(s, data)
+	}
+}
+
+// begin gives a unary call that has arrived whole to the session, or else to its handler.
+func (r *reader) begin(s *Stream, input []byte) {
+	if size, plain := measure(input); !plain || len(input) < prefixBytes+size || !r.offer(s, input[prefixBytes:]) {
+		r.start(s, input)
+	}
+}
+
+// keepInput copies the input out of its frame, unless that has been done.
+func (s *Stream) keepInput(input []byte) {
+	if len(s.input) == 0 && s.cause == nil {
+		s.setInput(append([]byte(nil), input...))
 	}
 }
 
@@ -297,9 +316,7 @@ func (r *reader) offer(s *Stream, request []byte) bool {
 
 // start gives a call to its registered handler.
 func (r *reader) start(s *Stream, input []byte) {
-	if len(s.input) == 0 && s.cause == nil {
-		s.setInput(append([]byte(nil), input...))
-	}
+	s.keepInput(input)
 	s.running = true
 	r.woken++
 	m := s.head.method

@@ -63,7 +63,7 @@ func (s *Stream) Receive() ([]byte, error) {
 	return message, err
 }
 
-// next takes a message, with its prefix, from the input. The caller has the lock, as for the next three.
+// next takes a message, with its prefix, from the input. The caller has the lock, as for the next four.
 func (s *Stream) next() ([]byte, error) {
 	c, single := s.conn, !s.head.method.ClientStreams
 	if err := s.await(prefixBytes); err != nil {
@@ -98,7 +98,13 @@ func (s *Stream) next() ([]byte, error) {
 		return nil, status.Error(codes.Internal, "this method takes only one message")
 	}
 	message := s.input[:end:end]
-	if s.input = s.input[end:]; len(s.input) <= s.inputBytes/4 { // or a little would keep a large buffer alive
+	s.consume(end)
+	return message, nil
+}
+
+// consume drops the start of the input, and lets the client replace it.
+func (s *Stream) consume(bytes int) {
+	if s.input = s.input[bytes:]; len(s.input) <= s.inputBytes/4 { // or a little would keep a large buffer alive
 		rest := append([]byte(nil), s.input...)
 		s.setInput(nil)
 		s.setInput(rest)
@@ -106,7 +112,6 @@ func (s *Stream) next() ([]byte, error) {
 	if used := streamWindow - s.allowed - len(s.input); used >= streamWindow/4 {
 		s.allow(used)
 	}
-	return message, nil
 }
 
 // await returns once the input has so many bytes, or no more will come.

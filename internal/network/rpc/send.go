@@ -161,8 +161,10 @@ func (s *Stream) dropUnsent() {
 func (s *Stream) frameTrailers() {
 	c := s.conn
 	switch {
-	case s.headed && s.head.httpStatus != 0:
-		c.frame(http2.FrameData, http2.FlagDataEndStream, s.id, nil)
+	case s.head.web || s.headed && s.head.httpStatus != 0:
+		if !s.frameWebEnd() {
+			return
+		}
 	case s.headed && s.outcome == nil:
 		c.frameUsual(s.id, successTrailers)
 	case s.headed:

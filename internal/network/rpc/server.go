@@ -14,6 +14,7 @@ package rpc
 import (
 	"errors"
 	"net"
+	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -36,9 +37,12 @@ type Config struct {
 	// Vital names the methods that must work however much a connection's other calls hold. A few small calls of those are
 	// neither offered to Session.Admit nor shed, and pass the others' messages.
 	Vital []string
+	// Web, if not nil, serves the requests that are not gRPC.
+	Web http.Handler
 }
 
 // A Session is the application's side of one connection. All but Holds are called by the goroutine that reads it.
+// During a flood another takes over Offer and Idle, which may then run beside Admit.
 type Session interface {
 	// Admit is called when a call's headers have been read, with the bytes that the others hold. An error refuses it.
 	Admit(method string, held int) error
@@ -179,6 +183,18 @@ func (s *Server) serve(socket net.Conn) {
 
 // GracefulStop tells the clients to go elsewhere, and returns once their calls have ended and their connections are closed.
 func (s *Server) GracefulStop() { s.stop((*Conn).drain) }
+
+// Drain tells the client at an address to use another connection, and then waits for as long as that may take.
+func (s *Server) Drain(client net.Addr) {
+	s.mu.Lock()
+	for c := range s.conns {
+		if c.socket.RemoteAddr() == client {
+			go c.drain()
+		}
+	}
+	s.mu.Unlock()
+	time.Sleep(DrainTimeout)
+}
 
 // Stop closes every connection, which cancels its calls. It waits for the goroutines that read them, but not for handlers.
 func (s *Server) Stop() { s.stop((*Conn).Close) }

@@ -1,13 +1,16 @@
 package rpc
 
 import (
+	"bytes"
 	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
 // A floodedSocket always has more to read.
@@ -59,24 +62,50 @@ func TestAVitalCallsAnswerPassesThoseThatWait(t *testing.T) {
 	}
 }
 
+// The session takes none of the calls, beyond those that begin the flood, until the vital message has been answered.
 func TestAVitalMessagePassesTheCallsThatWereQueuedBeforeIt(t *testing.T) {
-	if knownbug.Fails(t, "bug-renewals-shed.md", "it waited for all") {
-		return
+	const calls, callBytes = 500, 4 << 10
+	var sent bytes.Buffer
+	sent.WriteString(http2.ClientPreface)
+	frames := http2.NewFramer(&sent, nil)
+	must(0, frames.WriteSettings())
+	open := func(id uint32, path string) {
+		var block bytes.Buffer
+		for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", path}, {"content-type", "application/grpc"}} {
+			must(0, hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: f[0], Value: f[1]}))
+		}
+		must(0, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true}))
 	}
-	const calls = 1000
-	var admitted atomic.Int64
-	queued := make(chan struct{})
-	conn := start(t, func(e *echo) {
-		e.config.Vital = []string{"/echo/Chat"}
-		e.admitting = func() { <-queued; admitted.Add(1) }
-	}).dial(t)
-	chat := must(conn.NewStream(t.Context(), &echoService.Streams[0], "/echo/Chat"))
-	for range calls {
-		must(conn.NewStream(t.Context(), &echoService.Streams[0], "/echo/Now"))
+	message := must(Encode(nil, &text{Value: make([]byte, callBytes)})).sealed()
+	open(1, "/echo/Chat")
+	for i := range uint32(calls) {
+		open(3+2*i, "/echo/Keep")
+		must(0, frames.WriteData(3+2*i, true, message))
 	}
-	must(0, chat.SendMsg(new(text)))
-	close(queued)
-	if must(0, chat.RecvMsg(new(text))); admitted.Load() == calls {
-		t.Error("it waited for all the calls before it to be read")
+	must(0, frames.WriteData(1, false, message))
+
+	e := start(t, func(e *echo) {
+		e.config.Vital, e.kept = []string{"/echo/Chat"}, make(chan *Stream, 2*floodBytes/callBytes)
+	})
+	client, socket := net.Pipe()
+	defer client.Close()
+	go e.serve(socket)
+	go client.Write(sent.Bytes())
+	must(0, client.SetReadDeadline(time.Now().Add(20*time.Second)))
+	for answers := http2.NewFramer(nil, client); ; {
+		frame, err := answers.ReadFrame()
+		if err != nil {
+			t.Error("it waits for the calls before it:", err)
+		}
+		if err != nil || frame.Header().Type == http2.FrameData {
+			break
+		}
+	}
+	for i := range uint32(calls) {
+		if s := <-e.kept; s.id != 3+2*i {
+			t.Errorf("call %d was offered in the turn of %d", s.id, 3+2*i)
+		} else {
+			s.End(nil)
+		}
 	}
 }

@@ -28,7 +28,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 )
 
-// A Gateway serves etcd's JSON API over HTTP/1.1, to the connections that Divert gives it. The handlers are etcd's generated
+// A Gateway serves etcd's JSON API to the connections that Divert gives it, and as Options.Web. The handlers are etcd's generated
 // ones. They call the services in this process as the HTTP client, with its certificate, its token and its share of the memory.
 type Gateway struct {
 	service

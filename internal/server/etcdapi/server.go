@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/http"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -114,8 +115,9 @@ type Options struct {
 	Auth *auth.Guard
 	// Refused, if not nil, is told of each request that the server itself refuses for overload.
 	Refused func(admission.Reason)
-	// Prepare is that of rpc.Config.
+	// Prepare and Web are those of rpc.Config.
 	Prepare func(net.Conn) net.Conn
+	Web     http.Handler
 	// Requested, if not nil, is given a connection's context as soon as the headers of its first request have been read.
 	Requested func(context.Context)
 	// Queue, if not nil, lets small requests of the KV service run with no goroutine each.
@@ -172,7 +174,7 @@ func NewServer(backend Backend, opts Options) *rpc.Server {
 		gate: memory.NewGate(memory.Rules{Screen: opts.screen, Weigh: weigh, Refuse: opts.noRoom}),
 	}
 	server := rpc.NewServer(rpc.Config{
-		Prepare: opts.Prepare, MaxMessage: opts.largestMessage(), NewSession: f.newSession, NoRoom: opts.noRoom,
+		Prepare: opts.Prepare, Web: opts.Web, MaxMessage: opts.largestMessage(), NewSession: f.newSession, NoRoom: opts.noRoom,
 		// A client that cannot renew its leases loses their keys. It logs in before it opens that stream.
 		Vital: []string{pb.Lease_LeaseKeepAlive_FullMethodName, pb.Auth_Authenticate_FullMethodName},
 	})

@@ -28,10 +28,18 @@ func (c clientLoop) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, 
 }
 
 func (c clientLoop) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	if t.Urgent {
+		return c.txnAhead(ctx, t)
+	}
 	if !c.mayAnswer() {
 		return kv.Result{}, kv.ErrUnavailable
 	}
 	return c.Loop.Txn(ctx, t)
+}
+
+// txnAhead goes round the queue of clients' requests, which may be long, and sheds what finds it full.
+func (c clientLoop) txnAhead(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	return askAsClient(ctx, c, func(h *host.Host, done func(kv.Result, error)) { h.Submit(ctx, t, done) })
 }
 
 func (c clientLoop) Do(ctx context.Context, start func(h *host.Host, done func(error))) error {
