@@ -31,7 +31,12 @@ func (h *Host) NotStarted() int { return h.coordinator.NotStarted }
 
 // Compact gives up the history below a revision, and passes done the present one.
 func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
-	h.coordinator.Compact(rev, done)
+	h.CompactFor(nil, rev, done)
+}
+
+// CompactFor is Compact for a client.
+func (h *Host) CompactFor(caller route.Caller, rev kv.Revision, done func(kv.Revision, error)) {
+	h.coordinator.Compact(caller, rev, done)
 }
 
 // Assume moves the cluster time up to rev, whatever the wall clocks say. Other nodes follow as they hear from this one.

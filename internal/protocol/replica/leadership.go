@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -122,14 +123,20 @@ func (l *Leadership) Propose(command group.Command) group.Position {
 // entry is made direct: its acknowledgements go to the waiter as well as to the leader (see directAcks). A command that
 // would not decode is refused, since it would stop every follower that it reached.
 func (l *Leadership) ProposeFor(waiter plan.NodeID, command group.Command) (group.Position, error) {
-	return l.ProposeCopying(waiter, command, 0)
+	return l.ProposeCopying(waiter, command, 0, 0)
 }
 
-// ProposeCopying is ProposeFor for a command that may copy so many bytes of stored values.
-func (l *Leadership) ProposeCopying(waiter plan.NodeID, command group.Command, copies int) (group.Position, error) {
+// ErrTooLate means that a command was not proposed, because its stamp would have been above its limit.
+var ErrTooLate = errors.New("the command's last revision has passed")
+
+// ProposeCopying is ProposeFor for a command that may copy so many bytes of stored values. Unless until is zero, it limits the stamp.
+func (l *Leadership) ProposeCopying(waiter plan.NodeID, command group.Command, copies int, until kv.Revision) (group.Position, error) {
 	invariant.Check(l.predecessor == nil, "a leader stamps nothing until it knows what has been closed")
-	content := &l.content
-	*content = group.Entry{Stamp: l.closer.stamp(command), Command: command, Copies: copies}
+	stamp, content := l.closer.stamp(command), &l.content
+	if until != 0 && stamp > until {
+		return group.Position{}, ErrTooLate
+	}
+	*content = group.Entry{Stamp: stamp, Command: command, Copies: copies}
 	f, members := l.flow.Follower(waiter), l.node.Peers.Membership()
 	if f != nil && members.SiteOf(waiter) != members.SiteOf(l.node.Self) {
 		content.Direct = waiter

@@ -170,7 +170,8 @@ func (w *writePath) propose(req *Request, command group.Request) {
 	if !unlocks {
 		direct = req.From
 	}
-	if _, err := w.replica.Leadership().ProposeCopying(direct, command, req.copies); err != nil {
+	until := req.Message.Body.(*wire.Propose).Until
+	if _, err := w.replica.Leadership().ProposeCopying(direct, command, req.copies, until); err != nil {
 		w.discard(req, err)
 		return
 	}
@@ -181,8 +182,16 @@ func (w *writePath) propose(req *Request, command group.Request) {
 	}
 }
 
-// discard ends a request whose command would not decode from the log.
+// discard ends a request whose command has come too late, or would not decode from the log.
 func (w *writePath) discard(req *Request, err error) {
+	if err == replica.ErrTooLate {
+		if req.Writes() {
+			w.refuse(req)
+		} else {
+			w.drop(req) // its sender repeats it, with a later limit if it may
+		}
+		return
+	}
 	w.out.Errors = append(w.out.Errors, fmt.Errorf("a request from node %d would not decode: %w", req.Message.Origin, err))
 	if req.sent == 0 {
 		w.reject(req, wire.Reply{})

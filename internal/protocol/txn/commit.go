@@ -42,6 +42,9 @@ func (c *Coordinator) prepare(op *operation, groups int) {
 	if c.awaitTickets(op) {
 		return
 	}
+	if _, waits := c.awaitWarrant(op); waits {
+		return
+	}
 	all, isPadded := c.padded(op.footprint.All)
 	a := &attempt{c, op, c.tickets.issue(), all}
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true}
@@ -61,7 +64,7 @@ func (c *Coordinator) prepare(op *operation, groups int) {
 		if isPadded {
 			prepare.Padded = all.Within(span)
 		}
-		return &wire.Propose{Request: prepare}
+		return &wire.Propose{Request: prepare, Until: c.until(op)}
 	}
 	c.poll(job, func(found tally, err error) {
 		switch {

@@ -77,7 +77,7 @@ func (r *rig) command(t *testing.T, d *datadriven.TestData) (handled bool) {
 			c.Submit(caller, parseTxn(t, d), r.printAnswer)
 		}
 	case "compact":
-		c.Compact(number[kv.Revision](t, d, "at"), func(_ kv.Revision, err error) { r.Printf("compacted: %v", err) })
+		c.Compact(nil, number[kv.Revision](t, d, "at"), func(_ kv.Revision, err error) { r.Printf("compacted: %v", err) })
 	case "recover":
 		record := &group.PrepareRecord{Request: other, Everywhere: keysOf(d, "keys")}
 		if home := keysOf(d, "home"); len(home) > 0 {

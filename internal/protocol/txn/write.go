@@ -28,8 +28,12 @@ func (c *Coordinator) write(op *operation) {
 	if c.awaitTickets(op) {
 		return
 	}
+	until, waits := c.awaitWarrant(op)
+	if waits {
+		return
+	}
 	w := &writing{c: c, op: op, command: group.Write{Ticket: c.tickets.ticket(c.tickets.issue()), Age: op.age, Txn: op.txn}}
-	w.propose.Request = &w.command
+	w.propose = wire.Propose{Request: &w.command, Until: until}
 	w.job = route.Job{
 		Keys: op.footprint.All, Origin: c.Self, Deadline: op.deadline, Whole: true, Yields: true,
 		Body: func(keys.Span) wire.Body { return &w.propose },
@@ -154,11 +158,12 @@ func (c *Coordinator) writeNarrowly(op *operation, verdicts kv.Verdicts) bool {
 }
 
 // Compact gives up the history of all groups below a revision.
-func (c *Coordinator) Compact(rev kv.Revision, done func(kv.Revision, error)) {
+func (c *Coordinator) Compact(caller route.Caller, rev kv.Revision, done func(kv.Revision, error)) {
 	op := c.admit(&kv.Txn{}, func(_ kv.Result, err error) { done(c.Clock.Reading(), err) })
 	if op == nil {
 		return
 	}
+	op.caller = caller
 	c.rollCall.oncePast(rev, op.deadline, func(err error) {
 		if err != nil {
 			c.fail(op, err)
@@ -175,7 +180,7 @@ func (c *Coordinator) compact(op *operation, rev kv.Revision) {
 	result := kv.ErrCompacted
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline}
 	job.Body = func(span keys.Span) wire.Body {
-		return &wire.Propose{Request: &group.Compact{Request: id, Keys: keys.Set{span}, Revision: rev}}
+		return &wire.Propose{Request: &group.Compact{Request: id, Keys: keys.Set{span}, Revision: rev}, Until: c.until(op)}
 	}
 	job.Each = func(_ keys.Span, reply *wire.Reply) {
 		if reply.Outcome.Status == group.Done {

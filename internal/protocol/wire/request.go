@@ -44,7 +44,11 @@ type Body interface {
 // The bodies of requests.
 type (
 	// Propose asks for the outcome of a command.
-	Propose struct{ Request group.Request }
+	Propose struct {
+		Request group.Request
+		// Until, if set, is the last stamp that its entry may have. It is not logged. Earlier releases ignore it.
+		Until kv.Revision
+	}
 
 	// Read evaluates a transaction on the snapshot at a revision. Its writes, if any, give only their verdicts.
 	Read struct {

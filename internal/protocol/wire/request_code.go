@@ -72,6 +72,7 @@ func (b *Propose) Code(c *codec.Coder) {
 		b.Request, _ = command.(group.Request)
 		c.Require(b.Request != nil)
 	}
+	codec.Int(c, 150, &b.Until)
 }
 
 // Code implements codec.Value.
