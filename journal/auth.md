@@ -42,7 +42,7 @@ users. Each node saves its copy instead, and writes it back if the records are b
 
 ## Tokens and logins
 
-A token is the user's name and a random secret from the user's record, so checking it is a lookup. It does not expire. etcd's default
+A token was the user's name and a random secret from the user's record, so checking it was a lookup. It did not expire, [as it now does](bug-lasting-tokens.md). etcd's default
 token lasts for as long as it is used, which no one node can know here, and a fixed life would cut off a busy client that never logs in again.
 
 etcd's Go client logs in for every stream, so a node remembers a keyed digest of each password that has matched. Looking that up before the

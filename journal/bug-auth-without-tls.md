@@ -1,12 +1,19 @@
-# Without TLS, Auth keeps out no attacker
+# Without TLS, anybody could join a protected cluster
 
-**Open.** Found by a model listing the store's assumptions.
+**Joining is fixed. Forgery cannot be.** Found by a model listing the store's assumptions.
 
-**How it shows.** With Auth on and no certificates, a node joins the cluster with no password, and can be given replicas. Passwords and tokens travel unencrypted, as they do on etcd.
+**How it showed.** With Auth on and no certificates, a node joined the cluster with no password, and could be given replicas. On etcd, `member add` needs root.
 
-**Cause.** Only certificates say who is a peer.
+**Cause.** Only certificates said who is a peer.
 
-**Options.** None was built. A secret that the nodes share would be a new setting, and whoever can read the traffic would still have root's password.
-To refuse `auth enable` without TLS would break etcd's own examples. A node without certificates already listens only on loopback, unless it is given `--insecure`.
+**Fix.** Such a cluster admits a new node only with `--user`, as the operator's commands need. A member that has lost its disk still returns unaided, if it has its old name and peer address.
 
-**Test.** `operating.TestWithoutTLSAStrangerCannotJoinAProtectedCluster` is marked.
+**Cost.** Whoever adds nodes to such a cluster must give them root's password. Nodes of an earlier release do not ask for it.
+
+**What cannot be fixed.** Whoever can read the network has every password, token and value, since etcd's clients send them unencrypted. No change to a server can hide those.
+Whoever can only reach the peer port can forge a member's messages. To refuse those, nodes would need a secret from before they first meet, and to prove it in each connection. That is what `--certs` gives.
+etcd's peer port is just as open without TLS: with Auth on, it lists the members and the cluster's ID to anybody, and its Raft handlers ask only for that ID.
+
+A node without certificates listens only on loopback, unless it is given `--insecure`.
+
+**Test.** `operating.TestWithoutTLSAStrangerCannotJoinAProtectedCluster`.

@@ -1,20 +1,24 @@
-# Tokens never expire
+# Tokens never expired, and connections outlived their authority
 
-**Open.** Found by a model listing the store's assumptions.
+**Fixed.** Found by a model listing the store's assumptions.
 
-**How it shows.** A token that leaks holds until its user's password is set. Each login gives the same one. etcd gives each login its own, and each member forgets one that it has not seen for five minutes.
+**How it showed.** A token that leaked held until its user's password was set, and each login gave the same one. A connection stayed open after its authority had been taken out of `ca.crt`.
 
-**Cause.** A token is the user's secret, so that any node can check it with no state.
+**Cause.** A token was the user's secret, so that any node could check it with no state. Certificates were checked only in the handshake.
 
-**Options.** None was built.
+**Fix.** As in etcd, each login has its own token, and each node forgets one that it has not seen for five minutes. etcd tells its members of a login through its log.
+Here the token has a signed record of the cluster time, and any node accepts it for its first five minutes. An open stream keeps its token in use, because watches are judged again at each event.
 
-| option | what it breaks |
+A node that reloads `ca.crt` checks the certificates of all its connections again, on every port and in both directions. A gRPC client is first given 2 s to finish its calls and connect again.
+
+| considered | why not |
 | --- | --- |
-| Each node forgets idle tokens, as in etcd | A token is promised to hold on every node. A client that does not log in again would fail when it moves to another. |
-| A fixed life | The same clients, even while they are busy. It also rests on wall clocks, which may be wrong by any amount. |
+| A fixed life | It would cut off busy clients that never log in again. |
 | The system group records each token's use | etcd's Go client logs in for every stream, so that group would take a write for each. |
-| A different token for each login, with no expiry | Nothing, but it protects nothing either. |
+| A node asks the others about a token that it has not seen | etcd's members do not, so its clients already log in again. |
+| A list of revoked certificates | That is a new feature. A certificate is revoked by replacing its authority, which now takes no restart. |
 
-Any expiry also breaks a program that relies on the documented "a token never expires".
+**Cost.** A program that keeps a token must log in again after `invalid auth token`. A node remembers up to 65,536 tokens, and forgets them when it restarts. A check makes one more lookup, and reads the clock.
+Earlier releases cannot check the new tokens, so those wait for `finalize`. An old token then lasts where it stays in use.
 
-**Test.** `auth.TestATokenThatIsIdleExpires` is marked.
+**Tests.** `auth/tokens_test.go` and `operating.TestNoConnectionOutlivesItsAuthority`.

@@ -11,7 +11,23 @@ A connection that has logged in goes ahead of the queues with the same password.
 
 **Cost.** Up to 65,536 digests, and 32,768 connections' addresses.
 
-**What is left.** A guesser still refuses *new* connections of its own host as that user. They look just like its own, so a quick answer for them would let it guess at the speed of the network.
-One that names many users delays a first login by a hash for each. A turn for each host was considered, but that host's later logins would then wait for the hashes too.
+## New connections
 
-**Tests.** `TestClientsThatKeepTryingAnOldPasswordRefuseNoLogin` and `TestAGuesserRefusesNoLoginOfAConnectionThatHasLoggedIn`, in `auth`. `TestAGuesserRefusesNoNewConnectionOfItsHost` is marked.
+A guesser still refused *new* connections of its own host as that user, and delayed other users' first logins.
+
+**Fix.** A connection that has just failed is a suspect, and all of a host's suspects share one turn. Once a node has seen a user's right password, it knows that any other is wrong.
+So a new connection's wrong one takes no hash, and holds only that user's turn, for 10 ms.
+
+| four right logins beside the flood, on two cores | before | after | etcd 3.7 |
+| --- | --- | --- | --- |
+| 200 guessers, with a new connection for each guess | two refused, two took 2.9 s | 2.3 s | none answered in 5 s |
+| 1,000 that keep their connections | 3.0 s | 2.7 s for the first, then under 0.13 s | none answered in 5 s |
+| 1,000, with a new connection for each guess | not run | two refused, two took 3 s | not run |
+| guesses a second, in the first row | 5 | 86 | 18 |
+
+**Cost.** One user's password can be tried 100 times a second at each node. etcd's rate grows with its cores, and would reach that at about eleven of these.
+
+**What cannot be fixed.** A right login on a new connection looks like a guess until it has been checked. If *n* of them wait, and each is answered in 3 s, a guesser gets *n*/3 tries a second.
+So any bound on guessing refuses some logins, here beyond 300 new connections at once. Until a node has seen the right password, each try takes a hash, and the bound is lower.
+
+**Tests.** `auth/login_test.go`. `TestAThousandNewGuessersRefuseNoLogin` is marked.

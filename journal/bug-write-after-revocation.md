@@ -1,6 +1,6 @@
 # A write was applied after its revocation had returned
 
-**Fixed for nodes that answer.** Found by a model listing the store's assumptions.
+**Fixed.** Found by a model listing the store's assumptions.
 
 **How it showed.** A user had 100 contending transactions under way, and was deleted. 87 took effect after the deletion had returned. On etcd none would.
 
@@ -13,10 +13,22 @@ At first `Lock`, `Campaign`, `LeaseGrant` and `LeaseRevoke` were not counted, an
 **Cost.** With Auth off, a write makes two more atomic additions. With it on, it takes a lock twice. Neither was timed.
 If the user's writes are stuck, a revocation takes as long as they take to time out, and `etcdctl` may be told `the change is saved`.
 
-**What is left.** A silent node is waited for only until its copy of the rules expires. One was paused under 100 writers of single puts while their user was deleted. In three tries of six, from 1 to 40 puts took effect once it resumed.
-A write whose client was told that its outcome is unknown can also be applied later. Renewals of leases are not waited for.
+## Silent nodes, and writes that had timed out
 
-To wait for a silent node's writes to time out would add 7 s to each revocation beside a dead node, and would miss requests that it had already queued for sending.
-A whole fix has each request carry the version of its rules, and each leader refuse an old one. That changes the wire format and every write's retries, and has not been built.
+A silent node was waited for only until its copy of the rules expired. One was paused under 100 writers while their user was deleted. In three tries of six, from 1 to 40 puts took effect once it resumed.
+A write whose client had been told that its outcome was unknown could also be applied later.
 
-**Tests.** `operating.TestNoWriteTakesEffectAfterItsRevocationHasReturned` and `auth.TestAChangeWaitsForTheWritesThatItForbidsAndNoOthers`. `auth.TestARevocationOutlastsTheWritesOfASilentNode` is marked.
+**Fix.** Each request names the last revision that it may have, and a leader refuses it after that (`spec/warrant.pml`). That is at most a term after its node last read rules which permit it.
+The revocation waits for that term anyway, and now does so in cluster time too. A node that answers counts an abandoned write until its revision has passed, and allows for those of its last boot.
+The coordinator asks for a new limit at each attempt, so a slow write that is still permitted is tried again. One whose user has lost a right gets etcd's `revision of auth store is old`.
+
+**Considered.** To wait for a silent node's writes to time out would add 7 s to each revocation beside a dead node, and would miss requests that it had already queued for sending.
+A limit that is fixed when the write is judged would fail every write that waits 3 s for admission. Leaders could compare a version of the rules instead, but each would then need a lease on that.
+
+**Cost.** A request to a leader is about ten bytes longer. Log entries are the same. With Auth on, a write that its leader holds for 2 to 3 s is refused and sent again.
+A revocation can wait 3 s after a write was abandoned or a node started, and `auth enable` 7 s after an abandoned write.
+
+**Limits.** Earlier releases ignore the field, so every node must have been upgraded. The leader's cluster time must be within 0.1 s of the others'.
+`auth enable` does not wait for the requests of a node that has crashed and restarted within the last 7 s. A renewal is checked only on arrival, as in etcd.
+
+**Tests.** `auth/writes_test.go`, `sim/warrant_test.go` and `operating/revoked_writes_test.go`.

@@ -89,6 +89,7 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	// can then read, write and administer. Turn it on only in a closed network. No journal entry is about it, but
 	// journal/bug-strangers.md says what such a node withstands.
 	f.BoolVar(&c.Insecure, "insecure", false, "allow listening beyond loopback without TLS")
+	f.StringVar(&c.User, "user", "", "NAME:PASSWORD of a root user, to join a cluster that has Auth on and no TLS")
 	f.StringSliceVar(&c.AdminHosts, "admin-hosts", nil,
 		"more DNS names by which the admin API is called without TLS")
 	f.StringVar(&c.Protocols, "protocols", "", "when founding: those allowed, from rowaa,quorum,owner,subset")

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -55,6 +56,10 @@ func (w *authWorld) locked(f func()) {
 }
 
 func (n *authNode) Self() plan.NodeID { return n.id }
+
+func (*authNode) Now() clock.Instant { return clock.Instant(time.Now().UnixNano()) }
+
+func (n *authNode) Present(context.Context) kv.Revision { return clock.Revisions(n.Now().Sub(0)) }
 
 func (*authNode) CutOff() bool { return false }
 
@@ -110,6 +115,10 @@ func (n *authNode) Confirm(ctx context.Context, m membership.Member) error {
 		return err
 	}
 	return guard.Confirm(ctx)
+}
+
+func (*authNode) CopyAfter(context.Context, membership.Member, uint64) ([]byte, error) {
+	return nil, kv.ErrUnavailable
 }
 
 func (n *authNode) Save(data []byte) error {
@@ -220,8 +229,6 @@ func playAuth(t *testing.T, seed uint64) (verdicts int) {
 	}
 	return verdicts
 }
-
-func init() { auth.SteadyNow = time.Now }
 
 func TestRevocations(t *testing.T) {
 	t.Parallel()

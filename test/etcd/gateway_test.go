@@ -64,14 +64,24 @@ func (c *jsonClient) stream(path string, body io.Reader) (next func() string) {
 	return func() string { return general(sure(lines.ReadBytes('\n'))(c.t)) }
 }
 
-func TestTheGatewayIsTheSameAsEtcds(t *testing.T) {
+// byBothVersions runs a test with a client of HTTP/1.1, and with one of HTTP/2.
+func byBothVersions(t *testing.T, test func(*testing.T, *http.Client)) {
 	t.Parallel()
+	second := &http.Transport{Protocols: new(http.Protocols)}
+	second.Protocols.SetUnencryptedHTTP2(true)
+	t.Run("1", func(t *testing.T) { test(t, new(http.Client)) })
+	t.Run("2", func(t *testing.T) { test(t, &http.Client{Transport: second}) })
+}
+
+func TestTheGatewayIsTheSameAsEtcds(t *testing.T) { byBothVersions(t, compareGateways) }
+
+func compareGateways(t *testing.T, ours *http.Client) {
 	etcd := runEtcd(t, func(c *embed.Config) {
 		c.EnableGRPCGateway, c.ListenClientUrls = true, []url.URL{{Scheme: "http", Host: labtest.Address(t)}}
 	})
 	var answers [2][]string
 	for i, address := range []string{etcd, startStore(t, 1, "genoa").Nodes()[0].Client} {
-		c := &jsonClient{t, new(http.Client), "http://" + address, make(http.Header)}
+		c := &jsonClient{t, []*http.Client{{}, ours}[i], "http://" + address, make(http.Header)}
 		calls := func(requests string) {
 			for request := range strings.Lines(strings.TrimSpace(requests)) {
 				request = strings.TrimSpace(request)
@@ -171,10 +181,11 @@ func TestNoPathOfTheGatewayServesAKeyToAStranger(t *testing.T) {
 	}
 }
 
-func TestTheGatewayIsBounded(t *testing.T) {
-	t.Parallel()
+func TestTheGatewayIsBounded(t *testing.T) { byBothVersions(t, tryGatewaysBounds) }
+
+func tryGatewaysBounds(t *testing.T, client *http.Client) {
 	node := startStore(t, 1, "genoa").Nodes()[0]
-	c := &jsonClient{t, new(http.Client), "http://" + node.Client, make(http.Header)}
+	c := &jsonClient{t, client, "http://" + node.Client, make(http.Header)}
 	expect := func(request, want string) {
 		t.Helper()
 		if got := c.call(request); !strings.Contains(got, want) {

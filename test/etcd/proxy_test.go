@@ -6,14 +6,10 @@ import (
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
-	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // A reverse proxy offers both versions of HTTP, whatever it is about to forward.
 func TestAProxyThatOffersBothVersionsOfHTTPCanForwardGRPC(t *testing.T) {
-	if labtest.Fails(t, "bug-tls-proxy.md", `ours answered HTTP/1.1 404`) {
-		return
-	}
 	etcd, ours, issue := runBothWithTLS(t)
 	transport := &http.Transport{TLSClientConfig: sure(certs.Load(issue(certs.Client, "proxy")))(t).Dialer(), ForceAttemptHTTP2: true}
 	defer transport.CloseIdleConnections()

@@ -47,7 +47,7 @@ func TestANodeThatHasOnlyJustJoinedAsksForThePassword(t *testing.T) {
 	dir := t.TempDir()
 	a, admin := startGuardedFounder(t, dir), labtest.Address(t)
 	startB := func() *process {
-		b := startNode(t, dir, "b", "--join", a.peer, "--listen-admin", admin)
+		b := startNode(t, dir, "b", "--join", a.peer, "--listen-admin", admin, "--user", "root:secret")
 		b.logs("msg=started")
 		return b
 	}
@@ -78,9 +78,9 @@ func TestDamagedRulesOpenNoAdminPort(t *testing.T) {
 	restartAfter("saved users and roles are damaged", "auth", "auth.spare")
 }
 
-// Node b was down when the password was changed, and cannot reach the system group to learn of that.
-func TestARecoveryGoesByTheNewestRulesOfAnySurvivor(t *testing.T) {
-	t.Parallel()
+// startNodeThatMissedAPassword returns the admin address of node b, beside c.
+// It was down when the password was changed, and cannot reach the system group to learn of that.
+func startNodeThatMissedAPassword(t *testing.T) (admin string) {
 	f, a, b, c := foundFleet(t)
 	settled(t, a.admin, "a", "b", "c")
 	enableAuth(t, c)
@@ -96,6 +96,21 @@ func TestARecoveryGoesByTheNewestRulesOfAnySurvivor(t *testing.T) {
 	admin, reboot := labtest.Address(t), []string{"--run-dir", filepath.Join(os.DevNull, "none"), "--join", f.peers["a"]}
 	startNode(t, f.dir, "b", append(reboot, "--listen-peer", f.peers["b"], "--listen-admin", admin)...).logs("msg=started")
 	startNode(t, f.dir, "c", append(reboot, "--listen-peer", f.peers["c"])...).logs("msg=started")
+	return admin
+}
+
+func TestStatusGoesByTheNewestRulesWithinReach(t *testing.T) {
+	t.Parallel()
+	admin := startNodeThatMissedAPassword(t)
+	mustCLI(t, "nodes", "--admin", admin, "--user", "root:changed")
+	for _, command := range [][]string{{"status"}, {"groups"}, {"init", "--sites", "b"}, {"listen", "--port", "1"}} {
+		refusedCLI(t, "give --user", append(command, "--admin", admin, "--user", "root:secret")...)
+	}
+}
+
+func TestARecoveryGoesByTheNewestRulesOfAnySurvivor(t *testing.T) {
+	t.Parallel()
+	admin := startNodeThatMissedAPassword(t)
 	refusedCLI(t, "give --user", "recover", "--lost", "a", "--they-are-off", "--yes", "--admin", admin, "--user", "root:secret")
 	mustCLI(t, "recover", "--lost", "a", "--admin", admin, "--user", "root:changed")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -79,15 +80,61 @@ func TestNoWriteTakesEffectAfterItsRevocationHasReturned(t *testing.T) {
 	}
 }
 
-func TestWithoutTLSAStrangerCannotJoinAProtectedCluster(t *testing.T) {
-	if labtest.Fails(t, "bug-auth-without-tls.md", `a node that gave no password has joined`) {
-		return
+// The node is paused with requests on their way out, which it sends as it resumes.
+func TestNoWriteOfAPausedNodeTakesEffectAfterItsRevocation(t *testing.T) {
+	t.Parallel()
+	a, b, _ := threeByHand(t, t.TempDir())
+	revoker, writer, users := dial(t, a.client, nil), dial(t, b.client, nil), []string{"ann", "bob", "eve"}
+	protectWith(t, revoker, users...)
+	asRoot := loggedIn(t, revoker, "root")
+	for _, user := range users {
+		var writers sync.WaitGroup
+		var sent atomic.Int64
+		asUser := loggedIn(t, writer, user)
+		for range 100 {
+			writers.Go(func() {
+				for err := error(nil); asUser.Err() == nil && !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken); {
+					_, err = pb.NewKVClient(writer.ActiveConnection()).Put(asUser, &pb.PutRequest{Key: fmt.Append(nil, user, sent.Add(1))})
+				}
+			})
+		}
+		stored := func() (count int64) {
+			eventually(t, func() error {
+				found, err := revoker.Get(asRoot, user, clientv3.WithPrefix(), clientv3.WithCountOnly())
+				count = (*pb.RangeResponse)(found).GetCount()
+				return err
+			})
+			return count
+		}
+		labtest.Eventually(t, timeout, "some writes are done", func() bool { return sent.Load() >= 1000 })
+		must(t, b.command.Process.Signal(syscall.SIGSTOP))
+		eventually(t, func() error {
+			if _, err := revoker.UserDelete(asRoot, user); !errors.Is(err, rpctypes.ErrUserNotFound) {
+				return err
+			}
+			return nil
+		})
+		before := stored()
+		must(t, b.command.Process.Signal(syscall.SIGCONT))
+		writers.Wait()
+		if late := stored() - before; late != 0 {
+			t.Errorf("%d puts took effect after %s had been deleted", late, user)
+		}
 	}
+}
+
+func TestWithoutTLSAStrangerCannotJoinAProtectedCluster(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
-	a := startFounder(t, dir, "a")
+	a, _, c := threeByHand(t, dir)
 	mustCLI(t, "site", "add", "d", "--admin", a.admin)
 	protectWith(t, dial(t, a.client, nil))
-	if d := startMember(t, dir, "d", "--join", a.peer); d.client != "" {
-		t.Error("a node that gave no password has joined")
+	for _, user := range []string{"", "root:guess"} {
+		stranger := startNode(t, t.TempDir(), "d", "--join", a.peer, "--user", user)
+		stranger.logs("give a new node --user")
+		<-stranger.exited
 	}
+	c.end(syscall.SIGKILL) // a member that has lost its disk needs no password
+	startMember(t, t.TempDir(), "c", "--join", a.peer, "--listen-peer", c.peer)
+	startMember(t, dir, "d", "--join", a.peer, "--user", "root:root")
 }

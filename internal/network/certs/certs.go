@@ -144,10 +144,10 @@ func (c *Credentials) AdminListener() *tls.Config { return c.listener(nil, Admin
 // CheckAdmin returns why the other side of a connection may not administer, or nil if it may.
 func CheckAdmin(state tls.ConnectionState) error { return admit(Admin, Node)(state) }
 
-// ClientListener returns the settings for a node's client address, which admits all but monitors. gRPC clients offer
-// only HTTP/2, so one that offers both, as curl does, is after the JSON gateway.
+// ClientListener returns the settings for a node's client address, which admits all but monitors. A proxy offers both
+// versions of HTTP, and only HTTP/2 carries both gRPC and JSON.
 func (c *Credentials) ClientListener() *tls.Config {
-	return c.listener([]string{"http/1.1", "h2"}, Client, Admin, Node)
+	return c.listener([]string{"h2", "http/1.1"}, Client, Admin, Node)
 }
 
 // Dialer returns the settings for reaching any address of any node. It checks the node's chain and role, and no host

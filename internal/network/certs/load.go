@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -27,6 +28,8 @@ type Credentials struct {
 	lastOffset atomic.Int64
 	// newest is the latest start, in Unix seconds, of a node's certificate that was met while the time was unknown.
 	newest atomic.Int64
+	// connections has the arguments of Track.
+	connections sync.Map
 }
 
 // A bundle is one reading of a holder's files. It is not modified once it is in use.
@@ -65,7 +68,9 @@ func (c *Credentials) Reload() (changed bool, err error) {
 	if start := fresh.current().certificate.Leaf.NotBefore; fresh.Early() && !c.Early() && time.Until(start) > -c.offset() {
 		return false, fmt.Errorf("%s is not valid until %s", c.files.Cert, start.Format(time.RFC3339))
 	}
-	c.bundle.Store(fresh.current())
+	if old := c.bundle.Swap(fresh.current()); old.ca != fresh.current().ca {
+		c.closeDistrusted()
+	}
 	return true, nil
 }
 

@@ -137,7 +137,7 @@ func (t *Transport) open(
 		answered()
 	}
 	if err == nil && t.config.ClientTLS != nil {
-		secured := tls.Client(c.Conn, t.config.ClientTLS)
+		secured := t.secured(tls.Client(c.Conn, t.config.ClientTLS))
 		c.Conn, err = secured, secured.Handshake()
 	}
 	if err == nil {

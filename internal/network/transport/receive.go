@@ -63,7 +63,7 @@ func (t *Transport) serve(tcp net.Conn) {
 	address := tcp.RemoteAddr().String()
 	c := tcp
 	if t.config.ServerTLS != nil {
-		c = tls.Server(c, t.config.ServerTLS)
+		c = t.secured(tls.Server(c, t.config.ServerTLS))
 	}
 
 	c.SetDeadline(time.Now().Add(handshakeLimit))
@@ -109,6 +109,13 @@ func (t *Transport) serve(tcp net.Conn) {
 	if err := t.receive(c, p, h.Lane); errors.Is(err, codec.ErrMalformed) {
 		t.warn("a peer sent a bad packet", "peer", h.From.Name, "address", address, "error", err)
 	}
+}
+
+func (t *Transport) secured(c *tls.Conn) *tls.Conn {
+	if t.config.Secured != nil {
+		t.config.Secured(c)
+	}
+	return c
 }
 
 // dismiss explains, to both sides if it can, why a hello could not be read.

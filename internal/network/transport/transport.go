@@ -47,6 +47,8 @@ type Config struct {
 	Proxy     string // an HTTP CONNECT proxy for other sites and for Call; "" dials directly
 
 	ServerTLS, ClientTLS *tls.Config // both or neither
+	// Secured, if not nil, is given each connection that uses those, before its handshake.
+	Secured func(*tls.Conn)
 
 	// Deliver is given packets in the order sent. It owns them and the slice, and decoded bytes
 	// keep no more than their own packet alive. It may block, which slows the sender, but must

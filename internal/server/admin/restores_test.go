@@ -7,7 +7,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
@@ -36,6 +38,10 @@ func (*pausedNode) Group(string) keys.Span            { return keys.Span{} }
 func (*pausedNode) SetMembership(*membership.View)    {}
 func (n *pausedNode) Membership() *membership.View    { return n.view }
 func (n *pausedNode) Do(t *kv.Txn) (kv.Result, error) { return n.Txn(context.Background(), t) }
+
+func (*pausedNode) Now() clock.Instant { return clock.Instant(time.Now().UnixNano()) }
+
+func (n *pausedNode) Present(context.Context) kv.Revision { return clock.Revisions(n.Now().Sub(0)) }
 
 func (n *pausedNode) Txn(_ context.Context, t *kv.Txn) (kv.Result, error) {
 	if slices.ContainsFunc(t.Then, func(op kv.Op) bool { return op.Kind == kv.OpPut }) && n.meanwhile != nil {

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -43,7 +44,7 @@ func (g *Guard) ChangeIf(ctx context.Context, caller Caller, provided Proviso, e
 	var revokes bool
 	var verdict error // of the edit, which may have failed only because it had been made before
 	err := g.update(ctx, provided, func(x *index, r *Rules) (bool, error) {
-		if err := x.judge(caller, AsRoot); err != nil {
+		if err := x.judge(&g.tokens, caller, AsRoot); err != nil {
 			return false, g.logRefusal(caller, err)
 		}
 		revokes, verdict = edit(r)
@@ -99,7 +100,7 @@ func (g *Guard) update(ctx context.Context, provided Proviso, edit func(present 
 
 // settle returns once no node holds a lease on rules that had been replaced when it was called.
 func (g *Guard) settle(ctx context.Context) error {
-	began := SteadyNow()
+	now := g.node.Now()
 	x, err := g.refresh(ctx)
 	if err != nil {
 		return kv.ErrUnknown
@@ -109,16 +110,16 @@ func (g *Guard) settle(ctx context.Context) error {
 	if err != nil {
 		return kv.ErrUnknown
 	}
-	enablingSeen, removed := g.lease.Load().enablingSeen, g.removals.note(view)
-	lapses := make(map[membership.Member]time.Time)
+	began, enablingSeen, removed := moment{now, x.revision}, g.lease.Load().enablingSeen, g.removals.note(view, g.node.Now())
+	lapses := make(map[membership.Member]moment)
 	for _, m := range view.Members {
 		lastAsked := began // when the member can last have asked for a lease on the old rules
 		if at, found := removed[m.ID]; found {
 			lastAsked = earlier(began, at)
 		}
-		lapses[m] = lastAsked.Add(outlast(guardedTerm))
-		if open := earlier(lastAsked, enablingSeen).Add(outlast(openTerm)); x.enabling != "" && open.After(lapses[m]) {
-			lapses[m] = open
+		lapses[m] = lastAsked.lapse(guardedTerm)
+		if x.enabling != "" {
+			lapses[m] = later(lapses[m], earlier(lastAsked, enablingSeen).lapse(openTerm))
 		}
 	}
 	if err := g.awaitAll(ctx, lapses); err != nil || x.enabling == "" {
@@ -132,16 +133,37 @@ func (g *Guard) settle(ctx context.Context) error {
 	return nil
 }
 
-func earlier(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
+// A moment is a time by both of the clocks that limit a lease. Its verdicts end by the first, and its writes by the second.
+type moment struct {
+	at       clock.Instant
+	revision kv.Revision
+}
+
+func earlier(a, b moment) moment { return moment{min(a.at, b.at), min(a.revision, b.revision)} }
+func later(a, b moment) moment   { return moment{max(a.at, b.at), max(a.revision, b.revision)} }
+
+// lapse returns when another node's lease has ended, if it was asked for by m.
+func (m moment) lapse(term time.Duration) moment {
+	return moment{m.at.Add(outlast(term)), m.revision + clock.Revisions(term)}
+}
+
+// timeTo is positive until a moment is known to have passed.
+func (g *Guard) timeTo(ctx context.Context, m moment) time.Duration {
+	if left := m.at.Sub(g.node.Now()); left > 0 {
+		return left
 	}
-	return a
+	return min(clock.Duration(m.revision-g.passed(ctx)), retryPause)
+}
+
+// passed returns a revision that every leader's clock has reached.
+func (g *Guard) passed(ctx context.Context) kv.Revision {
+	const skew = 100 * time.Millisecond // twenty times what commit wait allows for
+	return g.node.Present(ctx) - clock.Revisions(skew)
 }
 
 // awaitAll waits until each member has confirmed, or its lease has lapsed. It gives up a little before ctx does, so
 // that the caller hears why.
-func (g *Guard) awaitAll(ctx context.Context, lapses map[membership.Member]time.Time) error {
+func (g *Guard) awaitAll(ctx context.Context, lapses map[membership.Member]moment) error {
 	if deadline, has := ctx.Deadline(); has {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/10, time.Second)))
@@ -169,9 +191,9 @@ func (g *Guard) awaitAll(ctx context.Context, lapses map[membership.Member]time.
 
 // await returns how much longer the member may go by the old rules, if ctx ends first. One that is finishing writes has its
 // whole term again.
-func (g *Guard) await(ctx context.Context, m membership.Member, lapse time.Time) (left time.Duration) {
+func (g *Guard) await(ctx context.Context, m membership.Member, lapse moment) (left time.Duration) {
 	confirm := func() error {
-		ctx, cancel := context.WithTimeout(ctx, lapse.Sub(SteadyNow()))
+		ctx, cancel := context.WithTimeout(ctx, left)
 		defer cancel()
 		switch {
 		case m.Standing == membership.Removed:
@@ -181,20 +203,20 @@ func (g *Guard) await(ctx context.Context, m membership.Member, lapse time.Time)
 		}
 		return g.node.Confirm(ctx, m)
 	}
-	for ctx.Err() == nil && SteadyNow().Before(lapse) {
+	for left = g.timeTo(ctx, lapse); left > 0 && ctx.Err() == nil; left = g.timeTo(ctx, lapse) {
 		err := confirm()
 		if err == nil {
 			return 0
 		}
-		if anew := SteadyNow().Add(guardedTerm); anew.After(lapse) && strings.Contains(err.Error(), errWriting.Error()) { // only its text is sent
-			lapse = anew
+		if strings.Contains(err.Error(), errWriting.Error()) { // only its text is sent
+			lapse.at = max(lapse.at, g.node.Now().Add(guardedTerm))
 		}
 		select {
-		case <-time.After(min(retryPause, lapse.Sub(SteadyNow()))):
+		case <-time.After(min(retryPause, g.timeTo(ctx, lapse))):
 		case <-ctx.Done():
 		}
 	}
-	return lapse.Sub(SteadyNow())
+	return left
 }
 
 // Confirm returns once the node goes by rules that were current during the call, has them on its disk, and has no write
@@ -207,21 +229,21 @@ func (g *Guard) Confirm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return g.writes.drain(ctx, x)
+	return g.drain(ctx, x)
 }
 
 // removals remembers when this node first saw that each member had been removed. No lease of it begins later.
 type removals struct {
 	mu   sync.Mutex
-	seen map[plan.NodeID]time.Time // replaced, and never modified
+	seen map[plan.NodeID]moment // replaced, and never modified
 }
 
-func (r *removals) note(view *membership.View) map[plan.NodeID]time.Time {
+func (r *removals) note(view *membership.View, now clock.Instant) map[plan.NodeID]moment {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, m := range view.Members {
 		if _, found := r.seen[m.ID]; m.Standing == membership.Removed && !found {
-			seen := map[plan.NodeID]time.Time{m.ID: SteadyNow()}
+			seen := map[plan.NodeID]moment{m.ID: {now, view.Revision}}
 			maps.Copy(seen, r.seen)
 			r.seen = seen
 		}

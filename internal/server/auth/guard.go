@@ -8,7 +8,7 @@
 //   - A change that takes a right away returns only once every member has read it, or lost its lease (change.go).
 //   - A node reads the records again before it refuses, so a change that only gives rights waits for nobody.
 //
-// spec/auth.pml checks those three. A member also finishes the writes that a change forbids before it confirms that (writes.go).
+// spec/auth.pml checks those three. Nor does a write that it forbids take effect after a change has returned (writes.go).
 package auth
 
 import (
@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/crypto/bcrypt"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -29,6 +30,10 @@ import (
 // A Node is the running node that a Guard works through. Its methods are called concurrently.
 type Node interface {
 	Self() plan.NodeID
+	// Now reads the clock that times the leases, which no time service slews.
+	Now() clock.Instant
+	// Present reads the cluster time, or returns zero if it cannot.
+	Present(context.Context) kv.Revision
 	// Txn runs a linearizable transaction.
 	Txn(context.Context, *kv.Txn) (kv.Result, error)
 	// CutOff reports whether the node is refusing all its clients, for want of a majority.
@@ -40,6 +45,8 @@ type Node interface {
 	CurrentMembership(context.Context) (*membership.View, error)
 	// Confirm has another member call Guard.Confirm.
 	Confirm(context.Context, membership.Member) error
+	// CopyAfter has another member call Guard.CopyAfter.
+	CopyAfter(_ context.Context, _ membership.Member, changes uint64) ([]byte, error)
 	// Save keeps data on the node's disk, for the next NewGuard.
 	Save(data []byte) error
 }
@@ -57,6 +64,8 @@ type Guard struct {
 	removals removals
 	writes   writes
 	logins   *logins
+	tokens   tokens
+	survey   survey
 	refusals refusalLog
 
 	saving  sync.Mutex
@@ -69,7 +78,9 @@ type Guard struct {
 func NewGuard(node Node, saved []byte, logger *slog.Logger) *Guard {
 	g := &Guard{node: node, logger: logger, wanted: make(chan struct{}, 1)}
 	g.logins = newLogins(runtime.GOMAXPROCS(0), bcrypt.CompareHashAndPassword)
-	g.writes.byUser = make(map[string]*tally)
+	g.writes.byUser, g.writes.abandoned = make(map[string]*tally), make(map[*tally]kv.Revision)
+	g.tokens.began = time.Now()
+	g.tokens.present.Store(&reading{revision: clock.FromTime(g.tokens.began), at: g.tokens.began})
 	g.saved = g.load(saved)
 	g.lease.Store(&lease{index: g.saved})
 	g.next.Store(newRound())
@@ -97,18 +108,21 @@ func (g *Guard) Open() bool {
 		return true
 	}
 	l := g.lease.Load()
-	return !l.Enabled && l.valid(time.Now())
+	return !l.Enabled && l.valid(g.node)
 }
 
 // A Version names one copy of the rules.
-type Version struct{ index *index }
+type Version struct {
+	index  *index
+	tokens *tokens
+}
 
 // Version returns that of the node's copy.
 func (g *Guard) Version() Version {
 	if g == nil {
 		return Version{}
 	}
-	return Version{g.lease.Load().index}
+	return Version{g.lease.Load().index, &g.tokens}
 }
 
 // Restricts reports whether Auth is on in that copy.
@@ -116,7 +130,7 @@ func (v Version) Restricts() bool { return v.index != nil && v.index.Enabled }
 
 // Permits reports whether the caller has the right by that copy. It never waits, and counts only while Guard.Holds.
 func (v Version) Permits(caller Caller, right Right) bool {
-	return !v.Restricts() || v.index.judge(caller, right) == nil
+	return !v.Restricts() || v.index.judge(v.tokens, caller, right) == nil
 }
 
 // Holds reports whether the node has a lease on that copy, so that every verdict since Version still stands.
@@ -125,33 +139,26 @@ func (g *Guard) Holds(v Version) bool {
 		return true
 	}
 	l := g.lease.Load()
-	return l.index == v.index && l.valid(time.Now())
+	return l.index == v.index && l.valid(g.node)
 }
 
 // Check returns nil if the caller has the right. Otherwise it returns a Refusal, or why the rules cannot be read.
 func (g *Guard) Check(ctx context.Context, caller Caller, right Right) error {
-	_, err := g.passing(ctx, func(x *index) error { return x.judge(caller, right) })
+	_, err := g.passing(ctx, func(x *index) error { return x.judge(&g.tokens, caller, right) })
 	return g.logRefusal(caller, err)
 }
 
 // Allows reports whether Check would surely pass. It neither waits nor logs.
 func (g *Guard) Allows(caller Caller, right Right) bool {
 	l := g.lease.Load()
-	return l.valid(time.Now()) && l.judge(caller, right) == nil
-}
-
-// CheckLastKnown is Check for the calls by which operators see and mend an outage. It goes by the node's copy of the
-// rules, however old.
-func (g *Guard) CheckLastKnown(ctx context.Context, caller Caller, right Right) error {
-	_, err := g.passingLastKnown(ctx, func(x *index) error { return x.judge(caller, right) })
-	return g.logRefusal(caller, err)
+	return l.valid(g.node) && l.judge(&g.tokens, caller, right) == nil
 }
 
 // Read returns the present rules, which must not be modified, if the caller has the right.
 func (g *Guard) Read(ctx context.Context, caller Caller, right Right) (*Rules, error) {
 	x, err := g.refresh(ctx)
 	if err == nil {
-		err = g.logRefusal(caller, x.judge(caller, right))
+		err = g.logRefusal(caller, x.judge(&g.tokens, caller, right))
 	}
 	if err != nil {
 		return nil, err
@@ -161,23 +168,12 @@ func (g *Guard) Read(ctx context.Context, caller Caller, right Right) (*Rules, e
 
 // passing returns a copy of the rules that passes a test. It tries a leased one, and then a fresh one.
 func (g *Guard) passing(ctx context.Context, test func(*index) error) (*index, error) {
-	if l := g.lease.Load(); l.valid(time.Now()) && test(l.index) == nil {
+	if l := g.lease.Load(); l.valid(g.node) && test(l.index) == nil {
 		return l.index, nil
 	}
 	x, err := g.refresh(ctx)
 	if err != nil {
 		return nil, err
-	}
-	return x, test(x)
-}
-
-func (g *Guard) passingLastKnown(ctx context.Context, test func(*index) error) (*index, error) {
-	if x := g.newest(); x == lostRules || test(x) != nil {
-		_, _ = g.refresh(ctx) // if it fails, the refusal stands
-	}
-	x := g.newest()
-	if x == lostRules {
-		return nil, ErrLostCopy
 	}
 	return x, test(x)
 }

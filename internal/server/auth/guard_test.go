@@ -16,22 +16,26 @@ import (
 
 	"golang.org/x/crypto/bcrypt"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 // Verdicts are compared with etcd's in test/etcd, and leases are tried through faults by lab/sim's TestRevocations.
 
 // A loneNode is the only member of its cluster.
 type loneNode struct {
-	mu       sync.Mutex
-	records  kvtest.Memory
-	revision kv.Revision
-	moved    int // bytes of records, written or read
-	disk     []byte
+	mu        sync.Mutex
+	records   kvtest.Memory
+	revision  kv.Revision
+	moved     int // bytes of records, written or read
+	disk      []byte
+	upgrading atomic.Bool
+	slow      bool // its cluster time runs as slowly as any may
 }
 
 func (*loneNode) Self() plan.NodeID { return 1 }
@@ -40,18 +44,35 @@ func (*loneNode) MemberKey() string { return keys.System.Start + "member" }
 
 func (*loneNode) Confirm(context.Context, membership.Member) error { panic("there is no other member") }
 
-func (*loneNode) Membership() *membership.View {
-	return &membership.View{Members: []membership.Member{{ID: 1}}}
+func (*loneNode) CopyAfter(context.Context, membership.Member, uint64) ([]byte, error) {
+	panic("there is no other member")
+}
+
+func (n *loneNode) Membership() *membership.View {
+	view := &membership.View{Members: []membership.Member{{ID: 1}}}
+	if !n.upgrading.Load() {
+		view.Version = version.At(version.Latest)
+	}
+	return view
 }
 
 func (n *loneNode) CurrentMembership(context.Context) (*membership.View, error) {
 	return n.Membership(), nil
 }
 
-func (n *loneNode) Txn(_ context.Context, txn *kv.Txn) (kv.Result, error) {
+func (*loneNode) Now() clock.Instant { return clock.Instant(time.Now().UnixNano()) }
+
+func (n *loneNode) Present(context.Context) kv.Revision {
+	if n.slow {
+		return clock.Revisions(n.Now().Sub(0)) / 8 * 7
+	}
+	return clock.Revisions(n.Now().Sub(0))
+}
+
+func (n *loneNode) Txn(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.revision++
+	n.revision = max(n.revision+1, n.Present(ctx))
 	result, _, err := kvtest.Run(&n.records, txn, []keys.Span{keys.System}, n.revision)
 	n.moved += result.Size()
 	for _, op := range txn.Then {

@@ -1,8 +1,6 @@
 package auth
 
 import (
-	"crypto/subtle"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
@@ -131,18 +129,13 @@ func newIndex(s records) (*index, error) {
 	return x, nil
 }
 
-// A token is the user's name, a dot and the user's secret. So it holds on every node, and names its user after it has ended.
-func (a *account) token() string { return a.tokenPrefix() + "." + a.secret }
-
-func (a *account) tokenPrefix() string { return base64.RawURLEncoding.EncodeToString([]byte(a.name)) }
-
 // Name returns who a caller says that it is.
 func (c Caller) Name() string {
 	if c.Token == "" {
 		return c.Certificate
 	}
 	prefix, _, ours := strings.Cut(c.Token, ".")
-	name, err := base64.RawURLEncoding.DecodeString(prefix)
+	name, err := tokenEncoding.DecodeString(prefix)
 	if !ours || err != nil {
 		return ""
 	}
@@ -150,12 +143,12 @@ func (c Caller) Name() string {
 }
 
 // accountOf returns the account of a caller's token, or else of its certificate, or nil.
-func (x *index) accountOf(caller Caller) *account {
+func (x *index) accountOf(t *tokens, caller Caller) *account {
 	if caller.Token == "" {
 		return x.byName[caller.Certificate]
 	}
-	prefix, secret, _ := strings.Cut(caller.Token, ".")
-	if a := x.byToken[prefix]; a != nil && subtle.ConstantTimeCompare([]byte(secret), []byte(a.secret)) == 1 {
+	prefix, _, _ := strings.Cut(caller.Token, ".")
+	if a := x.byToken[prefix]; a != nil && t.holds(caller.Token, a) {
 		return a
 	}
 	return nil
@@ -170,11 +163,11 @@ func (g *Guard) Writable(user string) keys.Set {
 }
 
 // judge returns nil, or an error that wraps a Refusal.
-func (x *index) judge(caller Caller, right Right) error {
+func (x *index) judge(t *tokens, caller Caller, right Right) error {
 	if !x.Enabled {
 		return nil
 	}
-	a := x.accountOf(caller)
+	a := x.accountOf(t, caller)
 	switch {
 	case caller.Token != "":
 		if a == nil {

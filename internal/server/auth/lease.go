@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/server/monotonic"
 )
 
 // A node may use its copy of the rules for a term after it began the read that showed them to be current. A change
@@ -28,10 +28,6 @@ const (
 	cutOffCheck = 200 * time.Millisecond
 )
 
-// SteadyNow reads the clock that times the leases, which no time service slews. Compare its times only with each other.
-// A test that runs on virtual time must set it to time.Now.
-var SteadyNow = func() time.Time { return time.Unix(0, int64(monotonic.Now())) }
-
 // outlast returns how long a term can last by another node's clock, since two oscillators may differ by 5%.
 func outlast(term time.Duration) time.Duration { return term + term/18 }
 
@@ -45,22 +41,23 @@ func (x *index) term() time.Duration {
 // A lease is a copy of the rules, and how long it may be used. It is never modified, and never saved.
 type lease struct {
 	*index
-	until time.Time // by SteadyNow
+	until clock.Instant
 	// By Go's clock, it lasts until surely however that is slewed, and ends at wallUntil at the latest.
 	surely, wallUntil time.Time
 	// enablingSeen is when this node first read the present value of Rules.enabling.
-	enablingSeen time.Time
+	enablingSeen moment
 }
 
-func newLease(x *index, asked, steady time.Time) *lease {
+func newLease(x *index, asked time.Time, steady clock.Instant) *lease {
 	term := x.term()
 	return &lease{index: x, until: steady.Add(term), surely: asked.Add(term / 8 * 7), wallUntil: asked.Add(term).Round(0)}
 }
 
 // valid asks the wall clock too, since a frozen machine's monotonic clock may have stood still. Every request calls it, so it
-// reads SteadyNow, which takes system calls, only near the end.
-func (l *lease) valid(now time.Time) bool {
-	return now.Before(l.wallUntil) && (now.Before(l.surely) || SteadyNow().Before(l.until))
+// reads the node's, which takes system calls, only near the end.
+func (l *lease) valid(node Node) bool {
+	now := time.Now()
+	return now.Before(l.wallUntil) && (now.Before(l.surely) || node.Now() < l.until)
 }
 
 // A round is one read of the records, shared by all who asked for one before it began.
@@ -81,10 +78,7 @@ func (g *Guard) Refresh(ctx context.Context) error {
 // refresh returns rules that were current at some moment of the call.
 func (g *Guard) refresh(ctx context.Context) (*index, error) {
 	r := g.next.Load()
-	select {
-	case g.wanted <- struct{}{}:
-	default:
-	}
+	g.want()
 	for range readTimeout / cutOffCheck {
 		select {
 		case <-r.done:
@@ -100,6 +94,14 @@ func (g *Guard) refresh(ctx context.Context) (*index, error) {
 	return nil, kv.ErrUnavailable
 }
 
+// want has the next round begin without its pause.
+func (g *Guard) want() {
+	select {
+	case g.wanted <- struct{}{}:
+	default:
+	}
+}
+
 // keepLeased runs the rounds, one at a time, so that the node's copy never goes back.
 func (g *Guard) keepLeased(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -113,7 +115,7 @@ func (g *Guard) keepLeased(ctx context.Context) {
 			r.err = kv.ErrUnavailable // whatever became of the read, the requests that waited for it were not applied
 		}
 		close(r.done)
-		g.removals.note(g.node.Membership())
+		g.removals.note(g.node.Membership(), g.node.Now())
 		select {
 		case <-g.wanted:
 		case <-time.After(pause):
@@ -139,8 +141,8 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 		known = noRules
 	}
 	for {
-		asked, steady := time.Now(), SteadyNow()
-		x, err := g.fetch(ctx, known)
+		asked, steady := time.Now(), g.node.Now()
+		x, asOf, err := g.fetch(ctx, known)
 		if err != nil {
 			return nil, err
 		}
@@ -152,11 +154,16 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 		}
 		next := newLease(x, asked, steady)
 		next.enablingSeen = old.enablingSeen
-		if x.enabling != old.enabling || next.enablingSeen.IsZero() {
-			next.enablingSeen = SteadyNow()
+		if x.enabling != old.enabling || next.enablingSeen.at == 0 {
+			next.enablingSeen = moment{g.node.Now(), x.revision}
 		}
+		g.tokens.noteLease(asOf, g.node)
 		g.lease.Store(next)
+		if old.until == 0 && old.Enabled {
+			g.writes.inherit(asOf + clock.Revisions(guardedTerm))
+		}
 		g.writes.noteChange(old.index, x)
+		g.writes.warrant(asOf, x.term())
 		return x, nil
 	}
 }

@@ -5,15 +5,12 @@ import (
 	"time"
 )
 
-// The tests run on synctest's time.
-func init() { SteadyNow = time.Now }
-
 func TestAChangeOutlastsALeaseWhileBothClocksAreSlewedAsFarAsLinuxAllows(t *testing.T) {
 	const slew, oscillators = 0.1005, 1.05 // adjtimex takes a tenth in its tick, and 500 ppm in its frequency
 	for _, enabled := range []bool{true, false} {
-		x, now := &index{Rules: &Rules{Enabled: enabled}}, time.Now()
+		x, now, node := &index{Rules: &Rules{Enabled: enabled}}, time.Now(), new(loneNode)
 		passed := float64(outlast(x.term())) / oscillators // by the holder's steady clock; the change waits by its own
-		if newLease(x, now.Add(-time.Duration(passed*(1-slew))), now.Add(-time.Duration(passed))).valid(now) {
+		if newLease(x, now.Add(-time.Duration(passed*(1-slew))), node.Now().Add(-time.Duration(passed))).valid(node) {
 			t.Errorf("a lease of %v is valid after a change has waited %v", x.term(), outlast(x.term()))
 		}
 	}

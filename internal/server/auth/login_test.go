@@ -3,7 +3,9 @@ package auth
 import (
 	"fmt"
 	"net"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,9 +70,6 @@ func TestAGuesserRefusesNoLoginOfAConnectionThatHasLoggedIn(t *testing.T) {
 }
 
 func TestAGuesserRefusesNoNewConnectionOfItsHost(t *testing.T) {
-	if knownbug.Fails(t, "bug-login-flood.md", "the right password gave") {
-		return
-	}
 	duringFlood(t, nthGuess, func(t *testing.T, g rig) {
 		if err := g.logIn(2, "right"); err != nil {
 			t.Errorf("the right password gave %v", err)
@@ -78,24 +77,56 @@ func TestAGuesserRefusesNoNewConnectionOfItsHost(t *testing.T) {
 	})
 }
 
-func TestATokenThatIsIdleExpires(t *testing.T) {
-	if knownbug.Fails(t, "bug-lasting-tokens.md", "the idle token gave <nil>") {
+func TestAThousandNewGuessersRefuseNoLogin(t *testing.T) {
+	if knownbug.Fails(t, "bug-login-flood.md", "the right password gave") {
 		return
 	}
-	synctest.Test(t, func(t *testing.T) {
-		g := start(t, new(loneNode), nil).protect()
-		idle, _ := g.Login(t.Context(), Caller{}, "ann", "right")
-		busy, _ := g.Login(t.Context(), Caller{}, "ann", "right")
-		for range 10 {
-			time.Sleep(time.Minute)
-			if err := g.Check(t.Context(), Caller{Token: busy}, AsNamed); err != nil {
-				t.Fatalf("the token in use gave %v", err)
-			}
+	duringFlood(t, nthGuess, func(t *testing.T, g rig) {
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for i := 200; i < 1000; i++ {
+			flood.Go(func() { _ = g.logIn(1000+i, nthGuess(i)) })
 		}
-		if err := g.Check(t.Context(), Caller{Token: idle}, AsNamed); err != ErrBadToken {
-			t.Errorf("the idle token gave %v", err)
+		synctest.Wait()
+		if err := g.logIn(2, "right"); err != nil {
+			t.Errorf("the right password gave %v", err)
 		}
 	})
+}
+
+func TestGuessersThatKeepTheirConnectionsHardlyDelayANewOne(t *testing.T) {
+	duringFlood(t, nthGuess, func(t *testing.T, g rig) {
+		var flood sync.WaitGroup
+		var tried atomic.Int64
+		const lasts = 5 * loginWait
+		for port, began := 2000, time.Now(); port < 4000; port++ {
+			flood.Go(func() {
+				for time.Since(began) < lasts {
+					if g.logIn(port, fmt.Sprint(port, time.Now())) == ErrWrongPassword {
+						tried.Add(1)
+					}
+				}
+			})
+		}
+		time.Sleep(2 * loginWait)
+		if began, err := time.Now(), g.logIn(2, "right"); err != nil || time.Since(began) > 200*time.Millisecond {
+			t.Errorf("the right password gave %v after %v", err, time.Since(began))
+		}
+		if flood.Wait(); tried.Load() > int64(lasts/quickGuess)/2 {
+			t.Errorf("%d passwords were tried", tried.Load())
+		}
+	})
+}
+
+func TestALongPasswordMatchesAsItDoesForBcrypt(t *testing.T) {
+	long := strings.Repeat("p", 72)
+	hash, _ := bcrypt.GenerateFromPassword([]byte(long), bcrypt.MinCost)
+	g := start(t, new(loneNode), nil).protect().change(SetPassword("ann", hash))
+	for port, password := range []string{long, long + "more", long[1:]} {
+		if err, want := g.logIn(port, password), bcrypt.CompareHashAndPassword(hash, []byte(password)); (err == nil) != (want == nil) {
+			t.Errorf("%d bytes gave %v, want %v", len(password), err, want)
+		}
+	}
 }
 
 func TestANodeThatMissedARevocationShowsThatUserNoStatus(t *testing.T) {

@@ -151,9 +151,9 @@ func (s *records) decode() (*Rules, error) {
 	return r, nil
 }
 
-// fetch returns the present rules, in one linearizable read if it can. It transfers only the buckets that have changed
+// fetch returns the present rules, in one linearizable read if it can, and the revision of that. It transfers only the buckets that have changed
 // since known, and returns known itself if none of the records has. It fails if this node has been removed.
-func (g *Guard) fetch(ctx context.Context, known *index) (*index, error) {
+func (g *Guard) fetch(ctx context.Context, known *index) (*index, kv.Revision, error) {
 	result, err := g.node.Txn(ctx, &kv.Txn{Then: []kv.Op{
 		{Kind: kv.OpRange, Span: keys.Point(g.node.MemberKey())},
 		{Kind: kv.OpTxn, Txn: &kv.Txn{If: headAt(known.revision), Else: []kv.Op{
@@ -161,16 +161,16 @@ func (g *Guard) fetch(ctx context.Context, known *index) (*index, error) {
 		}}},
 	}})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	for _, record := range result.Ops[0].Records { // a founder has none at first
 		var self membership.Member
 		if err := codec.Unmarshal(record.Value, &self); err != nil || self.Standing == membership.Removed {
-			return nil, errors.Join(errRemoved, err)
+			return nil, 0, errors.Join(errRemoved, err)
 		}
 	}
 	if result.Ops[1].Txn.Succeeded {
-		return known, nil
+		return known, result.Revision, nil
 	}
 	s := records{buckets: known.buckets}
 	for _, record := range result.Ops[1].Txn.Ops[0].Records {
@@ -184,7 +184,7 @@ func (g *Guard) fetch(ctx context.Context, known *index) (*index, error) {
 	if known.revision != 0 && (s.head == nil || errors.Is(err, errMismatch)) {
 		return g.fetch(ctx, noRules) // a recovery has set the records back
 	}
-	return x, err
+	return x, result.Revision, err
 }
 
 func headAt(rev kv.Revision) []kv.Compare {

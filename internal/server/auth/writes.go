@@ -8,10 +8,20 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 )
 
-// A write takes effect some time after it is permitted. So a node counts the writes that each user has under way, and does
-// not confirm rules that take a right from that user until those have ended. Other users' writes are not waited for.
+// A write takes effect some time after it is permitted. These rules, which spec/warrant.pml checks, keep that from being after
+// a revocation has returned:
+//
+//   - Each request names the last revision at which it may be logged. That is at most a term after its node last read rules
+//     that permit it. So a change outlasts a silent node's writes by waiting for that term, in cluster time too.
+//   - A node counts the writes that each user has under way, and does not confirm rules that take a right from that user
+//     until those have ended. Other users' writes are not waited for.
+//   - A write whose outcome is unknown is counted until its last revision has passed.
 
 const (
 	// drainWait is how long Confirm waits for them before it says so.
@@ -21,67 +31,162 @@ const (
 
 var errWriting = errors.New("writes that the old rules permitted are still under way")
 
+// ErrOldRules means that a write was not applied, because its user lost a right while it was held up.
+var ErrOldRules = errors.New("the rules that permitted the write have changed")
+
 // A Pending write is one that is under way. The zero value is none.
 type Pending struct {
-	writes *writes
-	tally  *tally // nil if Auth was off
+	guard *Guard
+	tally *tally
+	until kv.Revision // as far as its right is known to last; belongs to Until
+
+	named atomic.Int64 // the highest revision that Until has returned
+	ended atomic.Bool
 }
 
 type tally struct {
-	user  string
-	count int
+	user    string
+	count   int
+	revoked atomic.Bool
 }
 
 type writes struct {
-	open atomic.Int64 // of those that began while Auth was off
+	until atomic.Int64 // the last revision of a write that the node's copy permits
+	open  atomic.Int64 // of those that began while Auth was off, which have no tally
 
-	mu      sync.Mutex
-	byUser  map[string]*tally // since each last lost a right
-	revoked int               // the tallies from before that
+	mu        sync.Mutex
+	byUser    map[string]*tally      // since each last lost a right
+	revoked   int                    // the tallies from before that
+	abandoned map[*tally]kv.Revision // each counts as one more write, until that revision has passed
 }
 
-// BeginWrite must come before the check of a write. The caller must End the write once it has an outcome, or has failed.
-func (g *Guard) BeginWrite(caller func() Caller) Pending {
+// BeginWrite is Pending.Begin for a new one.
+func (g *Guard) BeginWrite(caller func() Caller) *Pending {
+	write := new(Pending)
+	write.Begin(g, caller)
+	return write
+}
+
+// Begin must come before the check of a write. The caller must then call either End or Abandon, once.
+func (write *Pending) Begin(g *Guard, caller func() Caller) {
 	if g == nil {
-		return Pending{}
+		return
 	}
 	w := &g.writes
+	write.guard, write.until = g, kv.Revision(w.until.Load())
 	if !g.lease.Load().Enabled {
 		if w.open.Add(1); !g.lease.Load().Enabled {
-			return Pending{w, nil}
+			return
 		}
 		w.open.Add(-1)
 	}
 	user := caller().Name()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	t := w.byUser[user]
-	if t == nil {
-		t = &tally{user: user}
-		w.byUser[user] = t
+	if w.byUser[user] == nil {
+		w.byUser[user] = &tally{user: user}
 	}
-	t.count++
-	return Pending{w, t}
+	write.tally = w.byUser[user]
+	write.tally.count++
 }
 
-// End may be called only once.
-func (write Pending) End() {
-	w, t := write.writes, write.tally
-	if t == nil {
-		if w != nil {
-			w.open.Add(-1)
-		}
+// Until implements txn.Warranted. It never waits, and is for one goroutine at a time.
+func (write *Pending) Until(now kv.Revision) (kv.Revision, error) {
+	if write == nil || write.guard == nil {
+		return 0, nil
+	}
+	g := write.guard
+	latest := kv.Revision(g.writes.until.Load()) // first, so that it is not from rules whose revocations are yet to be noted
+	revoked := write.tally == nil && g.lease.Load().Enabled || write.tally != nil && write.tally.revoked.Load()
+	if !revoked {
+		write.until = latest
+	}
+	until := max(min(write.until, now+clock.Revisions(knobs.DefaultTimeout)), 1)
+	write.named.Store(max(write.named.Load(), int64(until)))
+	if write.ended.Load() || revoked && until <= now {
+		return 0, ErrOldRules
+	}
+	if until <= now { // the cluster time may have leapt
+		g.want()
+	}
+	return until, nil
+}
+
+// End follows a write that has been applied, or never will be.
+func (write *Pending) End() {
+	if write.ended.Store(true); write.guard == nil {
 		return
 	}
+	w := &write.guard.writes
+	if write.tally != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+	}
+	w.uncount(write.tally)
+}
+
+// Abandon follows a write whose outcome is unknown.
+func (write *Pending) Abandon() {
+	if write.ended.Store(true); write.guard == nil {
+		return
+	}
+	w := &write.guard.writes
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	until, counted := w.abandoned[write.tally]
+	if w.abandoned[write.tally] = max(until, kv.Revision(write.named.Load())); counted {
+		w.uncount(write.tally)
+	}
+}
+
+// uncount needs the lock, unless t is nil.
+func (w *writes) uncount(t *tally) {
+	if t == nil {
+		w.open.Add(-1)
+		return
+	}
 	switch t.count--; {
 	case t.count > 0:
-	case w.byUser[t.user] == t:
-		delete(w.byUser, t.user)
-	default:
+	case t.revoked.Load():
 		w.revoked--
+	default:
+		delete(w.byUser, t.user)
 	}
+}
+
+// inherit counts the writes that the node may have sent before it restarted, for any user.
+func (w *writes) inherit(until kv.Revision) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	t := &tally{count: 1}
+	w.revoke(t)
+	w.abandoned[t] = until
+}
+
+// revoke needs the lock.
+func (w *writes) revoke(t *tally) {
+	t.revoked.Store(true)
+	w.revoked++
+}
+
+// warrant lets writes take effect for a term after the revision at which the rules were read. It must follow noteChange.
+func (w *writes) warrant(asOf kv.Revision, term time.Duration) {
+	w.until.Store(int64(asOf + clock.Revisions(term)))
+	w.forget(asOf - clock.Revisions(time.Second))
+}
+
+// forget stops counting the abandoned writes whose last revisions have passed. It reports whether any write is left that
+// began while Auth was off, or whose user has since lost a right.
+func (w *writes) forget(passed kv.Revision) (doubtful bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for t, until := range w.abandoned {
+		if until <= passed {
+			delete(w.abandoned, t)
+			w.uncount(t)
+		}
+	}
+	return w.revoked > 0 || w.open.Load() > 0
 }
 
 // noteChange must follow the replacement of the node's copy, so that every write which the old one permits is counted.
@@ -96,9 +201,9 @@ func (w *writes) noteChange(old, next *index) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, user := range users {
-		if w.byUser[user] != nil {
+		if t := w.byUser[user]; t != nil {
 			delete(w.byUser, user)
-			w.revoked++
+			w.revoke(t)
 		}
 	}
 }
@@ -124,12 +229,9 @@ func (a *account) includes(old *account) bool {
 }
 
 // drain returns once no write is under way that some rules, which the node has, may forbid. Otherwise it returns errWriting.
-func (w *writes) drain(ctx context.Context, x *index) error {
+func (g *Guard) drain(ctx context.Context, x *index) error {
 	for began := time.Now(); ctx.Err() == nil && time.Since(began) < drainWait; time.Sleep(drainPoll) {
-		w.mu.Lock()
-		revoked := w.revoked
-		w.mu.Unlock()
-		if !x.Enabled || revoked == 0 && w.open.Load() == 0 {
+		if !x.Enabled || !g.writes.forget(g.passed(ctx)) {
 			return nil
 		}
 	}

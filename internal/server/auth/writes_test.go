@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestAChangeWaitsForTheWritesThatItForbidsAndNoOthers(t *testing.T) {
@@ -49,20 +49,71 @@ func (besideSilent) CurrentMembership(context.Context) (*membership.View, error)
 	return &membership.View{Members: []membership.Member{{ID: 1}, {ID: 2}}}, nil
 }
 
+// keepSending has a node send a write again and again, as its coordinator would. It returns the highest revision named.
+func (r rig) keepSending(write *Pending) *atomic.Int64 {
+	var sending sync.WaitGroup
+	named := new(atomic.Int64)
+	sending.Go(func() {
+		for ; r.t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			until, _ := write.Until(r.node.Present(r.t.Context()))
+			named.Store(max(named.Load(), int64(until)))
+		}
+	})
+	r.t.Cleanup(sending.Wait)
+	synctest.Wait()
+	return named
+}
+
 func TestARevocationOutlastsTheWritesOfASilentNode(t *testing.T) {
-	if knownbug.Fails(t, "bug-write-after-revocation.md", "may yet be applied") {
-		return
+	for name, c := range map[string]struct{ before, edit Edit }{"deleting": {many(1), DeleteUser("ann")}, "enabling": {Disable, Enable}} {
+		for _, slow := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				n := &loneNode{slow: slow}
+				silent := start(t, n, nil).protect().change(many(1), c.before)
+				revoker := rig{NewGuard(besideSilent{n}, nil, silent.logger), t}
+				go revoker.Run(t.Context())
+				if err := silent.Refresh(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+				named := silent.keepSending(silent.BeginWrite(func() Caller { return ann }))
+				revoker.change(c.edit)
+				returned := n.Present(t.Context())
+				if time.Sleep(time.Minute); named.Load() == 0 || kv.Revision(named.Load()) >= returned {
+					t.Errorf("%s returned at %d, and her write may be applied until %d", name, returned, named.Load())
+				}
+			})
+		}
 	}
+}
+
+func TestARevocationOutlastsAWriteWhoseOutcomeIsUnknown(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			n := new(loneNode)
+			g := start(t, n, nil).protect().change(many(1))
+			write := g.BeginWrite(func() Caller { return ann })
+			until, _ := write.Until(n.Present(t.Context()))
+			if disk, _ := n.state(); restarts {
+				g = start(t, n, disk)
+			} else {
+				write.Abandon()
+			}
+			if g.change(DeleteUser("ann")); until == 0 || until >= n.Present(t.Context()) {
+				t.Errorf("after a restart: %v; her write may be applied for another %d revisions", restarts, until-n.Present(t.Context()))
+			}
+		})
+	}
+}
+
+func TestAWriteMayBeHeldUpForAsLongAsItsRightLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := new(loneNode)
-		silent := start(t, n, nil).protect().change(many(1))
-		revoker := rig{NewGuard(besideSilent{n}, nil, silent.logger), t}
-		go revoker.Run(t.Context())
-		var ended atomic.Bool
-		write := silent.BeginWrite(func() Caller { return ann })
-		time.AfterFunc(6*time.Second, func() { ended.Store(true); write.End() })
-		if revoker.change(DeleteUser("ann")); !ended.Load() {
-			t.Error("the revocation has returned, and her write may yet be applied")
+		g := start(t, n, nil).protect().change(many(1), AddUser("eve", nil))
+		write := g.BeginWrite(func() Caller { return ann })
+		g.change(DeleteUser("eve"))
+		time.Sleep(time.Minute)
+		if until, err := write.Until(n.Present(t.Context())); until <= n.Present(t.Context()) {
+			t.Errorf("her write can no longer be applied: %v", err)
 		}
 	})
 }

@@ -182,7 +182,7 @@ func (l *link) invoke(ctx context.Context, c *connection, method string, request
 		}
 		return c.Invoke(ctx, method, request, answer, options...)
 	}
-	if err := call(); !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
+	if err := call(); !errors.Is(err, rpctypes.ErrGRPCUserEmpty) && !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 		return err
 	}
 	login, err := pb.NewAuthClient(c).Authenticate(ctx, &pb.AuthenticateRequest{Name: l.user, Password: l.password})

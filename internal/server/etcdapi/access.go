@@ -59,9 +59,35 @@ func (s *service) permit(ctx context.Context, right auth.Right) error {
 	return s.opts.Auth.Check(ctx, callerOf(ctx), right)
 }
 
-// beginWrite makes a revocation wait for a write. It must come before permit.
-func (s *service) beginWrite(ctx context.Context) auth.Pending {
-	return s.opts.Auth.BeginWrite(func() auth.Caller { return callerOf(ctx) })
+// keepToken keeps the token of a stream from expiring, however quiet that is.
+func (s *service) keepToken(ctx context.Context) { s.opts.Auth.Keep(ctx, callerOf(ctx)) }
+
+// pendingKey is that of a write's *auth.Pending, in its context.
+type pendingKey struct{}
+
+// Until makes a caller txn.Warranted.
+func (c caller) Until(now kv.Revision) (kv.Revision, error) {
+	pending, _ := c.Value(pendingKey{}).(*auth.Pending)
+	return pending.Until(now)
+}
+
+func endWrite(pending *auth.Pending, err error) {
+	if err != nil && writeError(err) == rpctypes.ErrGRPCTimeout {
+		pending.Abandon()
+	} else {
+		pending.End()
+	}
+}
+
+// writing runs a write if the caller has a right, and keeps it from outlasting a revocation. Its error is one for writeError.
+func (s *service) writing(ctx context.Context, right auth.Right, write func(context.Context) error) error {
+	pending := s.opts.Auth.BeginWrite(func() auth.Caller { return callerOf(ctx) })
+	err := s.permit(ctx, right)
+	if err == nil {
+		err = write(context.WithValue(ctx, pendingKey{}, pending))
+	}
+	endWrite(pending, err)
+	return err
 }
 
 // do runs a client's query, if the client may. Every one goes through here, but for those that a session begins and
@@ -70,16 +96,13 @@ func (s *service) do(ctx context.Context, q query, room int) (result kv.Result, 
 	if first := takeFirstAttempt(ctx); first != nil {
 		return s.recheck(ctx, q, *first)
 	}
-	if q.writes {
-		defer s.beginWrite(ctx).End()
-	}
 	txn, rules := q.txn(), s.opts.Auth.Version()
-	if err := s.permit(ctx, auth.ToRun(txn)); err != nil {
-		return result, err
-	}
 	if txn.Room = room; q.writes {
-		result, err = s.writeAttaching(ctx, txn)
-	} else {
+		err = s.writing(ctx, auth.ToRun(txn), func(ctx context.Context) (err error) {
+			result, err = s.writeAttaching(ctx, txn)
+			return err
+		})
+	} else if err = s.permit(ctx, auth.ToRun(txn)); err == nil {
 		result, err = s.backend.Do(ctx, txn)
 	}
 	return s.recheck(ctx, q, attempted{rules, result, err})
@@ -136,6 +159,7 @@ var authErrors = []struct{ ours, etcds error }{
 	{auth.ErrAnonymous, rpctypes.ErrGRPCUserEmpty},
 	{auth.ErrBadToken, rpctypes.ErrGRPCInvalidAuthToken},
 	{auth.ErrDenied, rpctypes.ErrGRPCPermissionDenied},
+	{auth.ErrOldRules, rpctypes.ErrGRPCAuthOldRevision},
 	{auth.ErrStranger, rpctypes.ErrGRPCUserNotFound},
 	{auth.ErrWrongPassword, rpctypes.ErrGRPCAuthFailed},
 	{auth.ErrNoPassword, status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")},

@@ -60,7 +60,8 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, e
 				return result, unapplied(err)
 			}
 		case errors.Is(err, kv.ErrNoSuchLease):
-			if ended, err := s.opts.Leases.Ended(named(ctx), ids); ended || err != nil {
+			shared := context.WithValue(ctx, pendingKey{}, nil) // anybody may finish a lease, and others wait for that
+			if ended, err := s.opts.Leases.Ended(named(shared), ids); ended || err != nil {
 				return result, cmp.Or(err, kv.ErrNoSuchLease)
 			}
 		default:

@@ -42,11 +42,14 @@ func (d *directCall) Connection() uint64 {
 	return d.socket.ID
 }
 
+// Until makes the call txn.Warranted.
+func (d *directCall) Until(now kv.Revision) (kv.Revision, error) { return d.pending.Until(now) }
+
 // begin takes a call over. The caller must then flush the session.
 func (s *session) begin(stream *rpc.Stream, request any, now time.Time) {
 	d := &directCall{session: s, stream: stream, request: request, began: now, txn: s.plainTxn(stream, request)}
 	if _, reads := request.(*pb.RangeRequest); !reads && d.txn != nil {
-		d.pending = s.opts.Auth.BeginWrite(func() auth.Caller { return s.callerOf(stream) })
+		d.pending.Begin(s.opts.Auth, func() auth.Caller { return s.callerOf(stream) })
 	}
 	d.rules = s.opts.Auth.Version()
 	if d.txn == nil || d.rules.Restricts() && !d.rules.Permits(s.callerOf(stream), auth.ToRun(d.txn)) || !s.opts.Auth.Holds(d.rules) {
@@ -106,7 +109,7 @@ func (d *directCall) finish(result kv.Result, err error) {
 
 // answer never waits. The caller must then flush the session.
 func (d *directCall) answer() {
-	d.pending.End()
+	endWrite(&d.pending, d.err)
 	switch size := d.result.Size(); {
 	case d.err != nil && !errors.Is(d.err, kv.ErrTooLarge):
 		d.stream.End(writeError(d.err))

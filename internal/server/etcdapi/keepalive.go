@@ -60,6 +60,7 @@ func (s *leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err
 		leaseService: s, unvetted: make(map[int64][]*pendingRenewal), lanes: make(map[string][]int64),
 		grpc: stream, wake: make(chan struct{}, 1), broken: make(chan error, 1),
 	}
+	s.keepToken(stream.Context())
 	requests := make(chan int64, leastWindow)
 	go c.receive(requests)
 	counted, stopping, opening := 0, s.opts.Watches.Done(), time.After(firstRequestWithin)

@@ -134,14 +134,14 @@ func (s *kvService) answerTxn(r *pb.TxnRequest, result *kv.Result) *pb.TxnRespon
 
 // Compact ignores the physical flag: each node frees the space in its own time.
 func (s *kvService) Compact(ctx context.Context, r *pb.CompactionRequest) (*pb.CompactionResponse, error) {
-	defer s.beginWrite(ctx).End()
-	if err := s.permit(ctx, auth.AsRoot); err != nil {
-		return nil, readError(err)
-	}
-	if r.Revision <= 0 {
-		return nil, rpctypes.ErrGRPCCompacted
-	}
-	newest, err := s.backend.Compact(ctx, kv.Revision(r.Revision))
+	var newest kv.Revision
+	err := s.writing(ctx, auth.AsRoot, func(ctx context.Context) (err error) {
+		if r.Revision <= 0 {
+			return kv.ErrCompacted
+		}
+		newest, err = s.backend.Compact(named(ctx), kv.Revision(r.Revision))
+		return err
+	})
 	if err != nil {
 		return nil, writeError(err)
 	}

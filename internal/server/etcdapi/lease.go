@@ -66,11 +66,12 @@ func pastCompactions[T any](read func() (T, error)) (answer T, err error) {
 }
 
 func (s *leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
-	defer s.beginWrite(ctx).End()
-	if err := s.permit(ctx, auth.AsNamed); err != nil {
-		return nil, readError(err)
-	}
-	lease, rev, err := s.opts.Leases.Grant(named(ctx), ttl.Lease{ID: r.ID, TTL: r.TTL})
+	var lease ttl.Lease
+	var rev kv.Revision
+	err := s.writing(ctx, auth.AsNamed, func(ctx context.Context) (err error) {
+		lease, rev, err = s.opts.Leases.Grant(named(ctx), ttl.Lease{ID: r.ID, TTL: r.TTL})
+		return err
+	})
 	if err != nil {
 		return nil, writeError(err)
 	}
@@ -84,8 +85,11 @@ func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest
 	if err := s.opts.Leases.AwaitRepair(named(ctx), r.ID); err != nil {
 		return nil, readError(err)
 	}
-	defer s.beginWrite(ctx).End()
-	rev, err := s.revoke(ctx, r.ID)
+	var rev kv.Revision
+	err := s.writing(ctx, auth.AsNamed, func(ctx context.Context) (err error) {
+		rev, err = s.revoke(ctx, r.ID)
+		return err
+	})
 	if err != nil {
 		return nil, writeError(err)
 	}

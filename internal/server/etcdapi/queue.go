@@ -155,18 +155,19 @@ func (s *queueService) join(ctx context.Context, b bid) (*place, error) {
 		return &kv.Txn{If: []kv.Compare{absent}, Then: []kv.Op{put, own, first}, Else: []kv.Op{again, own, first}}
 	}}
 	ctx = context.WithoutCancel(ctx)
-	defer s.beginWrite(ctx).End()
+	var p *place
+	var result kv.Result
 	txn, rules := q.txn(), s.opts.Auth.Version()
-	if err := s.permit(ctx, auth.ToRun(txn)); err != nil {
-		return nil, writeError(err)
-	}
-	p := &place{bid: b, receipt: ttl.Receipt{Lease: b.lease, Nonce: rand.Uint64()}, mixed: s.releasesDiffer(ctx)}
-	receipts := append(s.spent.discard(b.lease), p.receipt.Issue())
-	txn.Then, txn.Else = slices.Concat(txn.Then, receipts), slices.Concat(txn.Else, receipts)
-	if !b.keepsValue {
-		txn.Else = append(txn.Else, b.unlessOutdated())
-	}
-	result, err := s.writeAttaching(ctx, txn)
+	err := s.writing(ctx, auth.ToRun(txn), func(ctx context.Context) (err error) {
+		p = &place{bid: b, receipt: ttl.Receipt{Lease: b.lease, Nonce: rand.Uint64()}, mixed: s.releasesDiffer(ctx)}
+		receipts := append(s.spent.discard(b.lease), p.receipt.Issue())
+		txn.Then, txn.Else = slices.Concat(txn.Then, receipts), slices.Concat(txn.Else, receipts)
+		if !b.keepsValue {
+			txn.Else = append(txn.Else, b.unlessOutdated())
+		}
+		result, err = s.writeAttaching(ctx, txn)
+		return err
+	})
 	if result, err = s.recheck(ctx, q, attempted{rules, result, err}); err != nil {
 		if err = writeError(err); err != rpctypes.ErrGRPCTimeout && err != errUnread {
 			p = nil

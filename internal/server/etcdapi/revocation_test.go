@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
@@ -45,6 +46,10 @@ func (*rulesNode) Membership() *membership.View { return clusterOfOne }
 func (*rulesNode) CurrentMembership(context.Context) (*membership.View, error) {
 	return clusterOfOne, nil
 }
+
+func (*rulesNode) Now() clock.Instant { return clock.Instant(time.Now().UnixNano()) }
+
+func (n *rulesNode) Present(context.Context) kv.Revision { return clock.Revisions(n.Now().Sub(0)) }
 
 func (n *rulesNode) Txn(_ context.Context, txn *kv.Txn) (kv.Result, error) {
 	n.mu.Lock()

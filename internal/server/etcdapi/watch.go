@@ -84,6 +84,7 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	}
 	open, end := s.opts.Watches.Bound(ctx)
 	defer end()
+	s.keepToken(open)
 	c := &watchCall{
 		service: &s.service, grpc: stream, watches: s.opts.Watches.NewStream(), open: open, needsLeader: checkLeader != nil, starting: watch.All,
 	}

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"strings"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -11,19 +13,24 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/monotonic"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
-// aboutAuth is the topic of a confirmCall.
-const aboutAuth byte = 100
+// The topics of a rulesCall: for auth.Guard.Confirm, and for CopyAfter.
+const aboutAuth, aboutRules byte = 100, 101
 
 // guarded is the node as package auth sees it.
 type guarded struct{ clientLoop }
 
-// Txn goes round the queue of clients' requests, which sheds what finds it full. The host exempts the cluster's own
-// records from its other limits, so an overload does not end the node's lease on the rules.
-func (g guarded) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
-	return askAsClient(ctx, g.clientLoop, func(h *host.Host, done func(kv.Result, error)) { h.Submit(ctx, t, done) })
+// Txn is exempt from every limit, as the cluster's own records are, so an overload does not end the node's lease on the rules.
+func (g guarded) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) { return g.txnAhead(ctx, t) }
+
+func (guarded) Now() clock.Instant { return monotonic.Now() }
+
+func (g guarded) Present(ctx context.Context) kv.Revision {
+	reading, _ := loop.Read(ctx, g.Loop, (*host.Host).Reading)
+	return reading
 }
 
 func (g guarded) CutOff() bool { return g.Status().CutOff }
@@ -37,35 +44,60 @@ func (g guarded) CurrentMembership(ctx context.Context) (*membership.View, error
 func (g guarded) Save(data []byte) error { return g.incarnation.dir.SaveAuth(data) }
 
 func (g guarded) Confirm(ctx context.Context, m membership.Member) error {
-	_, err := g.incarnation.caller(aboutAuth)(ctx, m.Peer, codec.Marshal(&confirmCall{g.incarnation.clusterID(), m.ID}))
+	_, err := g.incarnation.caller(aboutAuth)(ctx, m.Peer, codec.Marshal(&rulesCall{Cluster: g.incarnation.clusterID(), To: m.ID}))
 	return err
 }
 
-// A confirmCall has a node read the users and roles. It names the node, since another may have its address by now.
-type confirmCall struct {
+func (g guarded) CopyAfter(ctx context.Context, m membership.Member, changes uint64) ([]byte, error) {
+	return g.incarnation.caller(aboutRules)(ctx, m.Peer, codec.Marshal(&rulesCall{g.incarnation.clusterID(), m.ID, changes}))
+}
+
+// A rulesCall is about a node's copy of the users and roles. It names the node, since another may have its address by now.
+type rulesCall struct {
 	Cluster uint64
 	To      plan.NodeID
+	Changes uint64 // for CopyAfter
 }
 
 // Code implements codec.Value.
-func (r *confirmCall) Code(c *codec.Coder) {
+func (r *rulesCall) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &r.Cluster)
 	codec.Uint(c, 2, &r.To)
+	codec.Uint(c, 3, &r.Changes)
 }
 
-func (l *incarnation) answerAuth(ctx context.Context, data []byte) ([]byte, error) {
-	var call confirmCall
+func (l *incarnation) answerAuth(ctx context.Context, topic byte, data []byte) ([]byte, error) {
+	var call rulesCall
 	if err := codec.Unmarshal(data, &call); err != nil {
 		return nil, err
 	}
-	running, err := l.running()
-	if err != nil {
+	switch running, err := l.running(); {
+	case err != nil:
 		return nil, err
-	}
-	if call != (confirmCall{l.clusterID(), running.Self()}) {
+	case call.Cluster != l.clusterID() || call.To != running.Self():
 		return nil, errors.New("another node has that address")
+	case topic == aboutRules:
+		return l.guard.CopyAfter(call.Changes)
 	}
 	return nil, l.guard.Confirm(ctx)
+}
+
+// vouch is registry.Reception.Vouch. Under TLS the applicant has shown a node's certificate, which counts as root.
+func (l *incarnation) vouch(ctx context.Context, user string) (err error) {
+	if l.credentials != nil {
+		return nil
+	}
+	caller := auth.Caller{Call: "join"}
+	if name, password, given := strings.Cut(user, ":"); given {
+		caller.Token, err = l.guard.Login(ctx, caller, name, password)
+	}
+	if err == nil || errors.Is(err, auth.ErrNotEnabled) {
+		err = l.guard.Check(ctx, caller, auth.AsRoot)
+	}
+	if auth.IsRefusal(err) {
+		return registry.Refusal(err.Error() + "; Auth is on and there is no TLS, so give a new node --user NAME:PASSWORD of a user with the role root")
+	}
+	return err
 }
 
 func (l *incarnation) runGuard(running *loop.Loop) {

@@ -55,11 +55,11 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 		}
 		if running, err := l.running(); err == nil {
 			reception.Node, reception.Call = running, l.caller(aboutMembership)
-			reception.Census, reception.Auth = l.census(running).Groups, l.guard.PresentCopy
+			reception.Census, reception.Auth, reception.Vouch = l.census(running).Groups, l.guard.PresentCopy, l.vouch
 		}
 		return reception.Answer(ctx, call[1:])
-	case len(call) > 0 && call[0] == aboutAuth:
-		return l.answerAuth(ctx, call[1:])
+	case len(call) > 0 && (call[0] == aboutAuth || call[0] == aboutRules):
+		return l.answerAuth(ctx, call[0], call[1:])
 	case len(call) > 0 && call[0] == aboutOverview:
 		return l.answerOverview(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutCensus:

@@ -53,10 +53,11 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) cl
 		// Clients take "no leader" to be said of the cluster. A node that leaves ends their streams with "server stopped".
 		Serving: func() bool { return l.ready() == nil || l.leaving.Load() },
 	}
+	var server *rpc.Server
 	limit, secure := socket.Limit, func(raw net.Conn) net.Conn { return raw }
 	if l.credentials != nil {
 		config := l.credentials.ClientListener()
-		secure = func(raw net.Conn) net.Conn { return l.shakeHands(raw, config) }
+		secure = func(raw net.Conn) net.Conn { return l.shakeHands(raw, config, server.Drain) }
 	} else {
 		limit = socket.LimitIdle
 		options.Requested = func(ctx context.Context) {
@@ -67,13 +68,14 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) cl
 	}
 	listener = limit(socket.Listener(listener), min(connectionPlaces().client, l.mostClients()), l.Logger)
 	gateway := etcdapi.NewGateway(store, options, l.Logger)
+	options.Web = gateway.Handler
 	options.Prepare = func(c net.Conn) net.Conn {
 		if c = secure(c); c == nil {
 			return nil
 		}
 		return gateway.Divert(c)
 	}
-	server := etcdapi.NewServer(store, options)
+	server = etcdapi.NewServer(store, options)
 	go func() {
 		l.awaitService(running)
 		if err := server.Serve(l.answers.Listener(listener)); err != nil && !l.leaving.Load() {
@@ -94,10 +96,11 @@ func (l *incarnation) awaitService(running *loop.Loop) {
 }
 
 // shakeHands tells the listener which connections have shown a certificate. It logs and closes the others, and returns nil.
-func (l *incarnation) shakeHands(raw net.Conn, config *tls.Config) net.Conn {
+func (l *incarnation) shakeHands(raw net.Conn, config *tls.Config, drain func(net.Addr)) net.Conn {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	secure := tls.Server(raw, config)
+	l.credentials.Track(secure, drain)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		l.handshakes.note(l.Logger, "client", raw, err)
 		raw.Close()
@@ -140,7 +143,7 @@ func (b backend) Conclude(t *kv.Txn, err error, took time.Duration) error {
 
 func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error) {
 	began := time.Now()
-	now, err := askAsClient(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.Compact(rev, done) })
+	now, err := askAsClient(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.CompactFor(ctx, rev, done) })
 	b.incarnation.metrics.noteRequest(opCompact, err, time.Since(began))
 	return now, err
 }

@@ -47,6 +47,7 @@ type Config struct {
 
 	Certs    string
 	Insecure bool
+	User     string
 
 	Protocols, Survive string // the default policy, if this node founds a cluster
 

@@ -233,7 +233,7 @@ func (l *incarnation) rejoin(
 func (l *incarnation) join(ctx context.Context, former datadir.Identity, addresses []string) (*membership.View, error) {
 	applicant := registry.Applicant{
 		Member: l.self, Cluster: former.Cluster, Former: former.ID, Answers: true, Left: l.note.Left,
-		Call: l.caller(aboutMembership), Logger: l.Logger,
+		User: l.User, Call: l.caller(aboutMembership), Logger: l.Logger,
 		HeldUp: func(why string) { l.heldUp.Store(&why) },
 	}
 	l.applying.Store(true)

@@ -274,6 +274,8 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 		}),
 		ConnState: func(c net.Conn, state http.ConnState) {
 			switch {
+			case state == http.StateNew && p.credentials != nil:
+				p.credentials.Track(c.(*tls.Conn), nil)
 			case state == http.StateActive: // a request has been read, and so any handshake is over
 				socket.Trust(c.LocalAddr())
 			case state == http.StateIdle && p.credentials == nil:

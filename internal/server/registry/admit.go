@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -59,6 +60,9 @@ func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 	if err := Validate(m); err != nil {
 		return 0, err
 	}
+	if err := r.checkVouched(ctx, q); err != nil {
+		return 0, err
+	}
 	if err := g.checkSite(ctx, m.Site); err != nil {
 		return 0, err
 	}
@@ -108,6 +112,18 @@ func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 			return m.ID, err
 		}
 	}
+}
+
+// checkVouched lets a member that has lost its disk return unaided, to its own address. Any other applicant is a new one.
+func (r Reception) checkVouched(ctx context.Context, q question) error {
+	returns := slices.ContainsFunc(r.Node.Membership().Members, func(m membership.Member) bool {
+		// One that was removed, and still has its disk, gets a refusal that says more.
+		return m.Name == q.Member.Name && m.Peer == q.Member.Peer && (m.Standing != membership.Removed || m.ID == q.Former)
+	})
+	if returns || r.Vouch == nil {
+		return nil
+	}
+	return r.Vouch(ctx, q.User)
 }
 
 // enrol adds a member with the next slot on offer, and makes some other writes, if some conditions hold.

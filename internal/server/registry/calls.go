@@ -35,6 +35,7 @@ type question struct {
 	Former  plan.NodeID
 	Answers bool     // the applicant can be called back
 	Left    []uint64 // clusters that it must not join
+	User    string
 }
 
 // Code implements codec.Value.
@@ -45,6 +46,7 @@ func (q *question) Code(c *codec.Coder) {
 	codec.Uint(c, 4, &q.Former)
 	codec.Bool(c, 5, &q.Answers)
 	codec.Uints(c, 40, &q.Left)
+	codec.String(c, 112, &q.User)
 }
 
 type outcome uint8
@@ -96,6 +98,8 @@ type Reception struct {
 	Call    Caller
 	Census  Census
 	Auth    func(context.Context) ([]byte, error) // gives Admission.Auth; may be nil
+	// Vouch, if not nil, fails unless an Applicant.User may add a member.
+	Vouch func(_ context.Context, user string) error
 	// Applicant is the node's name while it asks for an ID.
 	Applicant string
 	Refounded *membership.Origin // if a recovery founded the cluster

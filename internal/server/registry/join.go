@@ -29,6 +29,7 @@ type Applicant struct {
 	Former  plan.NodeID // the ID on its disk, or zero
 	Answers bool        // its node's Reception names it as an applicant meanwhile
 	Left    []uint64    // clusters that it must not join
+	User    string      // NAME:PASSWORD, for a cluster that has Auth and no TLS
 	Call    Caller
 	Logger  *slog.Logger
 	// HeldUp, if set, is told why a cluster that has been reached does not admit the applicant yet.
@@ -60,7 +61,7 @@ func (p Applicant) Join(ctx context.Context, addresses []string) (Admission, err
 func (p Applicant) apply(ctx context.Context, addresses []string) (Admission, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	q := question{Cluster: p.Cluster, Token: rand.Uint64() | 1, Member: p.Member, Former: p.Former, Answers: p.Answers, Left: p.Left}
+	q := question{Cluster: p.Cluster, Token: rand.Uint64() | 1, Member: p.Member, Former: p.Former, Answers: p.Answers, Left: p.Left, User: p.User}
 	idle := append([]string(nil), addresses...) // those with no call under way, least lately tried first
 	attempts := make(chan attempt, len(addresses))
 	next := time.NewTimer(0)

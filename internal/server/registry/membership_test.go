@@ -140,9 +140,9 @@ func (n *fakeNode) call(ctx context.Context, address string, request []byte) ([]
 	case "starting":
 		return Reception{Cluster: cluster}.Answer(ctx, request)
 	case "foreign":
-		return Reception{cluster + 1, n, n.call, noGroups, nil, "", nil}.Answer(ctx, request)
+		return Reception{cluster + 1, n, n.call, noGroups, nil, nil, "", nil}.Answer(ctx, request)
 	}
-	return Reception{cluster, fellow{n, n.running[address]}, n.call, noGroups, nil, "", nil}.Answer(ctx, request)
+	return Reception{cluster, fellow{n, n.running[address]}, n.call, noGroups, nil, nil, "", nil}.Answer(ctx, request)
 }
 
 func (n *fakeNode) join(m membership.Member, former plan.NodeID, addresses ...string) (Admission, error) {
@@ -372,8 +372,8 @@ func TestARejoinThatOvertakesItselfIsNotTakenForARemoval(t *testing.T) {
 	n, _ := found(t, policy.Policy{})
 	q := question{Token: 7, Member: member("a"), Former: n.mustJoin(member("a"), 0)}
 	var first plan.NodeID
-	twin := sync.OnceFunc(func() { first, _ = Reception{cluster, n, n.call, noGroups, nil, "", nil}.admit(t.Context(), q) })
-	second, err := Reception{cluster, overtaken{n, twin}, n.call, noGroups, nil, "", nil}.admit(t.Context(), q)
+	twin := sync.OnceFunc(func() { first, _ = Reception{cluster, n, n.call, noGroups, nil, nil, "", nil}.admit(t.Context(), q) })
+	second, err := Reception{cluster, overtaken{n, twin}, n.call, noGroups, nil, nil, "", nil}.admit(t.Context(), q)
 	if err != nil || second != first {
 		t.Errorf("got ID %d and %v, after ID %d", second, err, first)
 	}

@@ -35,7 +35,7 @@ func (c trio) hears(live ...plan.NodeID) Census {
 }
 
 func (c trio) takeOver(through Node, name string, list Census) error {
-	_, err := Reception{cluster, through, c.call, list, nil, "", nil}.admit(c.t.Context(), question{Token: 7, Member: member(name)})
+	_, err := Reception{cluster, through, c.call, list, nil, nil, "", nil}.admit(c.t.Context(), question{Token: 7, Member: member(name)})
 	_, stale := Registry{c}.Refresh(c.t.Context())
 	return errors.Join(err, stale)
 }

@@ -31,6 +31,7 @@ var scripts = map[string]string{
 	"restore-revives-lease":   "TestAPrefixRevivesNoLeaseAndRestartsALiveOne",
 	"restore-ignores-history": "TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds",
 	"restore-ignores-order":   "TestRestoredKeysKeepTheOrderOfTheirCreation",
+	"leader-ignores-warrant":  "TestAWriteThatIsHeldUpPastItsWarrantIsAppliedOnlyIfThatIsRenewed",
 	"revoking-passes-writes":  "TestAChangeWaitsForTheWritesThatItForbidsAndNoOthers",
 	"restore-forgets-lease":   "TestASecondPrefixFromAnotherClusterRevivesNoLease",
 	"restore-ignores-fence":   "TestAPausedNodeChangesNoSettingAfterItsRestore",
@@ -387,8 +388,8 @@ var bugs = []bug{
 	// Leases on the users and roles.
 	{
 		"auth-lease-never-lapses", "server/auth/lease.go",
-		"return now.Before(l.wallUntil) && (now.Before(l.surely) || SteadyNow().Before(l.until))",
-		"return !l.until.IsZero()",
+		"return now.Before(l.wallUntil) && (now.Before(l.surely) || node.Now() < l.until)",
+		"return l.until != 0 || now.IsZero()",
 	},
 	{
 		"auth-lease-from-answer", "server/auth/lease.go",
@@ -398,7 +399,7 @@ var bugs = []bug{
 	{
 		"auth-lease-from-disk", "server/auth/guard.go",
 		"&lease{index: g.saved}",
-		"&lease{index: g.saved, until: time.Now().Add(g.saved.term())}",
+		"&lease{index: g.saved, until: node.Now().Add(g.saved.term()), wallUntil: clock.Time(clock.MaxReading)}",
 	},
 	{
 		"auth-removed-renews", "server/auth/records.go",
@@ -407,13 +408,13 @@ var bugs = []bug{
 	},
 	{
 		"auth-open-lease-forgotten", "server/auth/change.go",
-		"x.enabling != \"\" && open.After(lapses[m])",
-		"false",
+		"if x.enabling != \"\" {",
+		"if false {",
 	},
 	{
 		"auth-stale-refusal", "server/auth/guard.go",
-		"l.valid(time.Now()) && test(l.index) == nil {\n\t\treturn l.index, nil",
-		"l.valid(time.Now()) {\n\t\treturn l.index, test(l.index)",
+		"l.valid(g.node) && test(l.index) == nil {\n\t\treturn l.index, nil",
+		"l.valid(g.node) {\n\t\treturn l.index, test(l.index)",
 	},
 
 	// The membership lease.
@@ -1282,8 +1283,13 @@ var bugs = []bug{
 	},
 	{
 		"revoking-passes-writes", "server/auth/writes.go",
-		"revoked == 0 &&",
-		"revoked >= 0 &&",
+		"w.revoked > 0 ||",
+		"w.revoked < 0 ||",
+	},
+	{
+		"leader-ignores-warrant", "protocol/replica/leadership.go",
+		"until != 0 && stamp > until",
+		"until < 0",
 	},
 	{
 		"restore-looks-once", "server/backup/notes.go",

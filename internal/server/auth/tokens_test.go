@@ -1,0 +1,94 @@
+package auth
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func (r rig) token(user string) Caller {
+	token, err := r.Login(r.t.Context(), Caller{}, user, "right")
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return Caller{Token: token}
+}
+
+func (r rig) expectOf(what string, caller Caller, want error) {
+	r.t.Helper()
+	if err := r.Check(r.t.Context(), caller, AsNamed); err != want {
+		r.t.Errorf("%s gave %v, want %v", what, err, want)
+	}
+}
+
+func TestATokenThatIsIdleExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := new(loneNode)
+		issuer, other := start(t, n, nil).protect(), start(t, n, nil)
+		idle, busy, watching := issuer.token("ann"), issuer.token("ann"), issuer.token("ann")
+		stream, end := context.WithCancel(t.Context())
+		issuer.Keep(stream, watching)
+		for range 3 {
+			time.Sleep(tokenLife - time.Second)
+			issuer.expectOf("the token in use", busy, nil)
+			other.expectOf("the token in use, at another node", busy, nil)
+		}
+		issuer.expectOf("the idle token", idle, ErrBadToken)
+		other.expectOf("the idle token, at another node", idle, ErrBadToken)
+		start(t, n, nil).expectOf("the idle token, after a restart", idle, ErrBadToken)
+		issuer.expectOf("the token of a quiet stream", watching, nil)
+		end()
+		time.Sleep(tokenLife + 2*time.Second)
+		issuer.expectOf("the token of a stream that has ended", watching, ErrBadToken)
+	})
+}
+
+func TestATokenCannotBeAltered(t *testing.T) {
+	g := start(t, new(loneNode), nil).protect()
+	token, root := g.token("ann").Token, g.lease.Load().byName[Root]
+	g.expectOf("ann's token with root's name", Caller{Token: root.tokenPrefix() + token[len("YW5u"):]}, ErrBadToken)
+	for i := range token {
+		altered := []byte(token)
+		altered[i] ^= 1
+		g.expectOf("an altered token", Caller{Token: string(altered)}, ErrBadToken)
+	}
+	g.change(SetPassword("ann", root.Hash)).expectOf("the token of an old password", Caller{Token: token}, ErrBadToken)
+}
+
+func TestAnEarlierReleasesTokenLastsWhileItIsUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := new(loneNode)
+		n.upgrading.Store(true)
+		g := start(t, n, nil).protect()
+		idle, busy := g.token(Root), g.token("ann")
+		time.Sleep(2 * tokenLife)
+		g.expectOf("before finalize, an idle token", busy, nil)
+		n.upgrading.Store(false)
+		for range 2 {
+			time.Sleep(tokenLife - time.Second)
+			g.expectOf("the token in use", busy, nil)
+		}
+		g.expectOf("the idle token", idle, ErrBadToken)
+	})
+}
+
+func TestAFloodOfLoginsIsBoundedAndEndsNoOtherUsersToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := start(t, new(loneNode), nil).protect()
+		root, known := g.token(Root), 0
+		time.Sleep(tokenLife - time.Second)
+		g.expectOf("root's token", root, nil)
+		time.Sleep(time.Minute)
+		for range maxTokens + 1 {
+			g.tokens.issue(g.lease.Load().byName["ann"])
+		}
+		g.expectOf("after the flood, root's token", root, nil)
+		for range g.tokens.known.Range {
+			known++
+		}
+		if known > maxTokens {
+			t.Errorf("the node remembers %d tokens", known)
+		}
+	})
+}
