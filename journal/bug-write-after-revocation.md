@@ -26,9 +26,10 @@ The coordinator asks for a new limit at each attempt, so a slow write that is st
 A limit that is fixed when the write is judged would fail every write that waits 3 s for admission. Leaders could compare a version of the rules instead, but each would then need a lease on that.
 
 **Cost.** A request to a leader is about ten bytes longer. Log entries are the same. With Auth on, a write that its leader holds for 2 to 3 s is refused and sent again.
-A revocation can wait 3 s after a write was abandoned or a node started, and `auth enable` 7 s after an abandoned write.
+A revocation can wait 3 s after a write was abandoned or a node restarted, and `auth enable` 7 s.
+When the cluster time leaps by more than a term, writes wait for their node to read the rules again, even with Auth off.
 
 **Limits.** Earlier releases ignore the field, so every node must have been upgraded. The leader's cluster time must be within 0.1 s of the others'.
-`auth enable` does not wait for the requests of a node that has crashed and restarted within the last 7 s. A renewal is checked only on arrival, as in etcd.
+A renewal is checked only on arrival, as in etcd.
 
 **Tests.** `auth/writes_test.go`, `sim/warrant_test.go` and `operating/revoked_writes_test.go`.

@@ -94,6 +94,9 @@ func NewIdleGuard(saved []byte, logger *slog.Logger) *Guard {
 	return g
 }
 
+// NoteRestart says that other nodes may still have requests from this one's last boot. It must come before Run.
+func (g *Guard) NoteRestart() { g.writes.restarted = true }
+
 // Run keeps the node's copy leased and saved, until ctx ends.
 func (g *Guard) Run(ctx context.Context) {
 	var saver sync.WaitGroup

@@ -159,8 +159,8 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 		}
 		g.tokens.noteLease(asOf, g.node)
 		g.lease.Store(next)
-		if old.until == 0 && old.Enabled {
-			g.writes.inherit(asOf + clock.Revisions(guardedTerm))
+		if old.until == 0 && g.writes.restarted {
+			g.writes.inherit(asOf, x)
 		}
 		g.writes.noteChange(old.index, x)
 		g.writes.warrant(asOf, x.term())

@@ -84,7 +84,7 @@ func (s *sighting) idle(now int64) bool {
 
 func (t *tokens) issue(a *account) string {
 	if !t.expiring.Load() {
-		return t.remember(a.lastingToken(), a)
+		return a.lastingToken()
 	}
 	record, last := make([]byte, recordBytes), t.present.Load()
 	rand.Read(record)

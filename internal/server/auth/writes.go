@@ -27,6 +27,8 @@ const (
 	// drainWait is how long Confirm waits for them before it says so.
 	drainWait = 500 * time.Millisecond
 	drainPoll = 5 * time.Millisecond
+	// longestWarrant is how far ahead a request's last revision may be, however long the term.
+	longestWarrant = knobs.DefaultTimeout
 )
 
 var errWriting = errors.New("writes that the old rules permitted are still under way")
@@ -51,6 +53,8 @@ type tally struct {
 }
 
 type writes struct {
+	restarted bool // belongs to Guard.Run
+
 	until atomic.Int64 // the last revision of a write that the node's copy permits
 	open  atomic.Int64 // of those that began while Auth was off, which have no tally
 
@@ -101,7 +105,7 @@ func (write *Pending) Until(now kv.Revision) (kv.Revision, error) {
 	if !revoked {
 		write.until = latest
 	}
-	until := max(min(write.until, now+clock.Revisions(knobs.DefaultTimeout)), 1)
+	until := max(min(write.until, now+clock.Revisions(longestWarrant)), 1)
 	write.named.Store(max(write.named.Load(), int64(until)))
 	if write.ended.Load() || revoked && until <= now {
 		return 0, ErrOldRules
@@ -133,10 +137,7 @@ func (write *Pending) Abandon() {
 	w := &write.guard.writes
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	until, counted := w.abandoned[write.tally]
-	if w.abandoned[write.tally] = max(until, kv.Revision(write.named.Load())); counted {
-		w.uncount(write.tally)
-	}
+	w.abandon(write.tally, kv.Revision(write.named.Load()))
 }
 
 // uncount needs the lock, unless t is nil.
@@ -155,12 +156,26 @@ func (w *writes) uncount(t *tally) {
 }
 
 // inherit counts the writes that the node may have sent before it restarted, for any user.
-func (w *writes) inherit(until kv.Revision) {
+func (w *writes) inherit(asOf kv.Revision, x *index) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	t := &tally{count: 1}
-	w.revoke(t)
-	w.abandoned[t] = until
+	if x.Enabled {
+		t := &tally{count: 1}
+		w.revoke(t)
+		w.abandon(t, asOf+clock.Revisions(guardedTerm))
+	}
+	if !x.Enabled || x.enabling != "" {
+		w.open.Add(1)
+		w.abandon(nil, asOf+clock.Revisions(longestWarrant))
+	}
+}
+
+// abandon takes over one of a tally's writes. It needs the lock.
+func (w *writes) abandon(t *tally, until kv.Revision) {
+	earlier, counted := w.abandoned[t]
+	if w.abandoned[t] = max(earlier, until); counted {
+		w.uncount(t)
+	}
 }
 
 // revoke needs the lock.

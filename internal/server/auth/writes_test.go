@@ -64,8 +64,10 @@ func (r rig) keepSending(write *Pending) *atomic.Int64 {
 	return named
 }
 
+var revocations = map[string]struct{ before, edit Edit }{"deleting": {many(1), DeleteUser("ann")}, "enabling": {Disable, Enable}}
+
 func TestARevocationOutlastsTheWritesOfASilentNode(t *testing.T) {
-	for name, c := range map[string]struct{ before, edit Edit }{"deleting": {many(1), DeleteUser("ann")}, "enabling": {Disable, Enable}} {
+	for name, c := range revocations {
 		for _, slow := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				n := &loneNode{slow: slow}
@@ -87,21 +89,25 @@ func TestARevocationOutlastsTheWritesOfASilentNode(t *testing.T) {
 }
 
 func TestARevocationOutlastsAWriteWhoseOutcomeIsUnknown(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			n := new(loneNode)
-			g := start(t, n, nil).protect().change(many(1))
-			write := g.BeginWrite(func() Caller { return ann })
-			until, _ := write.Until(n.Present(t.Context()))
-			if disk, _ := n.state(); restarts {
-				g = start(t, n, disk)
-			} else {
-				write.Abandon()
-			}
-			if g.change(DeleteUser("ann")); until == 0 || until >= n.Present(t.Context()) {
-				t.Errorf("after a restart: %v; her write may be applied for another %d revisions", restarts, until-n.Present(t.Context()))
-			}
-		})
+	for name, c := range revocations {
+		for _, restarts := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				n := new(loneNode)
+				g := start(t, n, nil).protect().change(many(1), c.before)
+				write := g.BeginWrite(func() Caller { return ann })
+				until, _ := write.Until(n.Present(t.Context()))
+				if disk, _ := n.state(); restarts {
+					g.Guard = NewGuard(n, disk, g.logger)
+					g.NoteRestart()
+					go g.Run(t.Context())
+				} else {
+					write.Abandon()
+				}
+				if g.change(c.edit); until == 0 || until >= n.Present(t.Context()) {
+					t.Errorf("%s, after a restart: %v; her write may be applied for another %d revisions", name, restarts, until-n.Present(t.Context()))
+				}
+			})
+		}
 	}
 }
 

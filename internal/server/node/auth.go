@@ -24,7 +24,11 @@ const aboutAuth, aboutRules byte = 100, 101
 type guarded struct{ clientLoop }
 
 // Txn is exempt from every limit, as the cluster's own records are, so an overload does not end the node's lease on the rules.
-func (g guarded) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) { return g.txnAhead(ctx, t) }
+func (g guarded) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	result, err := g.txnAhead(ctx, t)
+	result.Revision += clock.Revisions(g.incarnation.ReadLag) // or that knob would leave writes no time
+	return result, err
+}
 
 func (guarded) Now() clock.Instant { return monotonic.Now() }
 
@@ -106,6 +110,9 @@ func (l *incarnation) runGuard(running *loop.Loop) {
 		<-running.Stopped()
 		cancel()
 	}()
+	if !l.joined && !l.founded.Load() && running.Membership().Size() > 1 {
+		l.guard.NoteRestart()
+	}
 	l.guard.Run(ctx)
 }
 
