@@ -10,6 +10,7 @@ var scripts = map[string]string{
 	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
 	"ttl-trusts-the-unsound":  "TestNoLeaseEndsBeforeItsIndexIsRepaired",
 	"ttl-ignores-turns":       "TestPutsOfAllowedKeysStarveNoRestrictedUser",
+	"ttl-ignores-claims":      "TestAPutSeesAForbiddenKeyWhicheverStepThatOvertakes",
 	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
@@ -30,6 +31,7 @@ var scripts = map[string]string{
 	"restore-revives-lease":   "TestAPrefixRevivesNoLeaseAndRestartsALiveOne",
 	"restore-ignores-history": "TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds",
 	"restore-ignores-order":   "TestRestoredKeysKeepTheOrderOfTheirCreation",
+	"leader-ignores-warrant":  "TestAWriteThatIsHeldUpPastItsWarrantIsAppliedOnlyIfThatIsRenewed",
 	"revoking-passes-writes":  "TestAChangeWaitsForTheWritesThatItForbidsAndNoOthers",
 	"restore-forgets-lease":   "TestASecondPrefixFromAnotherClusterRevivesNoLease",
 	"restore-ignores-fence":   "TestAPausedNodeChangesNoSettingAfterItsRestore",
@@ -122,6 +124,7 @@ var packages = map[string]string{
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
 	"lock-leaves-the-first":   "./internal/server/etcdapi",
 	"ttl-trusts-the-unsound":  "./internal/protocol/ttl",
+	"ttl-ignores-claims":      "./internal/server/etcdapi",
 	"ttl-revokes-unvetted":    "./internal/server/etcdapi",
 	"ttl-tells-before-finish": "./internal/server/etcdapi",
 
@@ -325,6 +328,11 @@ var bugs = []bug{
 		"absent(turnRow(-id))",
 	},
 	{
+		"ttl-ignores-claims", "protocol/ttl/claim.go",
+		"remove(claimRow(put.Lease))",
+		"remove(claimRow(-put.Lease))",
+	},
+	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
 		"slices.Concat(c.hashed, c.named)",
 		"slices.Concat(c.hashed)",
@@ -380,8 +388,8 @@ var bugs = []bug{
 	// Leases on the users and roles.
 	{
 		"auth-lease-never-lapses", "server/auth/lease.go",
-		"return now.Before(l.wallUntil) && (now.Before(l.surely) || SteadyNow().Before(l.until))",
-		"return !l.until.IsZero()",
+		"return now.Before(l.wallUntil) && (now.Before(l.surely) || node.Now() < l.until)",
+		"return l.until != 0 || now.IsZero()",
 	},
 	{
 		"auth-lease-from-answer", "server/auth/lease.go",
@@ -391,7 +399,7 @@ var bugs = []bug{
 	{
 		"auth-lease-from-disk", "server/auth/guard.go",
 		"&lease{index: g.saved}",
-		"&lease{index: g.saved, until: time.Now().Add(g.saved.term())}",
+		"&lease{index: g.saved, until: node.Now().Add(g.saved.term()), wallUntil: clock.Time(clock.MaxReading)}",
 	},
 	{
 		"auth-removed-renews", "server/auth/records.go",
@@ -400,13 +408,13 @@ var bugs = []bug{
 	},
 	{
 		"auth-open-lease-forgotten", "server/auth/change.go",
-		"x.enabling != \"\" && open.After(lapses[m])",
-		"false",
+		"if x.enabling != \"\" {",
+		"if false {",
 	},
 	{
 		"auth-stale-refusal", "server/auth/guard.go",
-		"l.valid(time.Now()) && test(l.index) == nil {\n\t\treturn l.index, nil",
-		"l.valid(time.Now()) {\n\t\treturn l.index, test(l.index)",
+		"l.valid(g.node) && test(l.index) == nil {\n\t\treturn l.index, nil",
+		"l.valid(g.node) {\n\t\treturn l.index, test(l.index)",
 	},
 
 	// The membership lease.
@@ -1200,8 +1208,8 @@ var bugs = []bug{
 	},
 	{
 		"restore-task-unfenced", "server/backup/targets.go",
-		"\tif len(ttl.Named(t)) > 0 {",
-		"\tif t.If = t.If[1:]; len(ttl.Named(t)) > 0 {",
+		"n.doAttaching(ctx, t)",
+		"n.doAttaching(ctx, &kv.Txn{If: t.If[1:], Then: t.Then})",
 	},
 	{
 		"restore-batch-unfenced", "server/backup/targets.go",
@@ -1275,8 +1283,13 @@ var bugs = []bug{
 	},
 	{
 		"revoking-passes-writes", "server/auth/writes.go",
-		"revoked == 0 &&",
-		"revoked >= 0 &&",
+		"w.revoked > 0 ||",
+		"w.revoked < 0 ||",
+	},
+	{
+		"leader-ignores-warrant", "protocol/replica/leadership.go",
+		"until != 0 && stamp > until",
+		"until < 0",
 	},
 	{
 		"restore-looks-once", "server/backup/notes.go",
