@@ -25,3 +25,4 @@ No rule for X and B can prevent it: all that they see is that A is dead and X ha
 
 The same holds with no `recover`, if copies of a majority's disks run elsewhere, and the originals then start out of their reach. The originals' disks and tokens are as after a plain restart.
 A copy cannot change them, and refusing to start a copy would forbid moving a disk to another machine. So empty the original when you move a disk.
+A cluster's only member [waits for an operator](bug-only-members-original.md) instead, if a `--join` node is silent.

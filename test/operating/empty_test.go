@@ -114,19 +114,23 @@ func TestAClustersOnlyMemberServesUnaidedAfterAReboot(t *testing.T) {
 	restartOnlyMember(t, labtest.RunDir(t), labtest.RunDir(t))
 }
 
-// restartOnlyMember is given the node's --run-dir before the restart, and after it.
-func restartOnlyMember(t *testing.T, before, after string) {
+// leaveOnlyMember retires all of a cluster but c, whose --join names the others.
+func leaveOnlyMember(t *testing.T, runDir string) (fleet, *process) {
 	f, a, b, c := foundFleet(t)
-	flags := []string{"--listen-peer", f.peers["c"], "--join", f.peers["a"] + "," + f.peers["b"], "--run-dir"}
 	c.end(syscall.SIGTERM)
-	c = startMember(t, f.dir, "c", append(flags, before)...)
+	c = startMember(t, f.dir, "c", "--listen-peer", f.peers["c"], "--join", f.peers["a"]+","+f.peers["b"], "--run-dir", runDir)
 	retire(t, c, "a", "b", "c")
 	retire(t, c, "b", "c")
 	a.wait()
 	b.wait()
+	return f, c
+}
 
+// restartOnlyMember is given the node's --run-dir before the restart, and after it.
+func restartOnlyMember(t *testing.T, before, after string) {
+	_, c := leaveOnlyMember(t, before)
 	c.end(syscall.SIGTERM)
-	c = startNode(t, f.dir, "c", append(flags, after)...)
+	c = c.again("--run-dir", after)
 	eventually(t, func() error {
 		if log := c.log(); strings.Contains(log, "waiting to hear whether this disk is old") {
 			t.Fatal("the only member waits for an operator")

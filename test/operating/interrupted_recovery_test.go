@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -24,15 +23,7 @@ func TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain(t *testing.T) {
 		"the machine reboots too": func(t *testing.T, a *process) {
 			a.again("--run-dir", labtest.RunDir(t)).logs(waits)
 		},
-		"the node is killed too": func(t *testing.T, a *process) { // its restart is warm if it has synced in the new store
-			a = a.again()
-			eventually(t, func() error {
-				if log := a.log(); !strings.Contains(log, waits) && !strings.Contains(log, "msg=started") {
-					return errors.New("it neither waits nor runs")
-				}
-				return nil
-			})
-		},
+		"the node is killed too": func(_ *testing.T, a *process) { a.again().logs(waits) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -140,7 +140,7 @@ func (l *incarnation) awaitKnock(ctx context.Context) []string {
 // catchUp asks addresses that the saved membership does not know for a newer view. A node whose membership
 // has no other member would start without any peer's rollback check, so it waits until each has answered.
 // That holds even of removed members' addresses: the cluster may have grown again since this disk was copied.
-// A warm restart shows that the disk is not old.
+// It holds after a warm restart too, since a copy of the disk may have run on another machine.
 func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addresses []string) (*membership.View, error) {
 	alone := len(registry.Addresses(saved, l.self)) == 0
 	left := slices.Concat(l.origin().Left, l.origin().Leaving)
@@ -168,7 +168,7 @@ func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addre
 		}
 		doubt := l.doubtAlone(ctx, saved, inquiry.Silent, asked)
 		switch {
-		case doubt == "" || round == 0 && l.restartsWarm():
+		case doubt == "":
 			return saved, nil
 		case l.mayStartAlone.Load():
 			l.Logger.Warn("starting alone, on an operator's word that this disk is not old")

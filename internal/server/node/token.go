@@ -6,9 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
-	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
@@ -17,11 +15,11 @@ const DefaultRunDir = "/dev/shm"
 
 // keepToken gives the log its restart token, and reports whether this is a warm restart. A node that can have no token
 // only waits longer at each boot, as it would after a power cut. A store of one node needs none.
-func (l *incarnation) keepToken(id plan.NodeID, log *wal.Log) (warm bool, release func(), err error) {
+func (l *incarnation) keepToken(log *wal.Log) (warm bool, release func(), err error) {
 	if l.self.Peer == "" {
 		return false, func() {}, nil
 	}
-	name := fmt.Sprintf("shapeshift-%s-%d", clusterName(l.cluster.Load()), id)
+	name := fmt.Sprintf("shapeshift-%s-%d", clusterName(l.cluster.Load()), l.self.ID)
 	token, err := datadir.OpenToken(cmp.Or(l.RunDir, DefaultRunDir), name)
 	if err != nil {
 		l.Logger.Warn("cannot keep a restart token, so a restart while another voter is down can stop this node's groups",
@@ -37,23 +35,6 @@ func (l *incarnation) keepToken(id plan.NodeID, log *wal.Log) (warm bool, releas
 		renewing.Wait()
 		_ = token.Close()
 	}, err
-}
-
-// restartsWarm tells that before the files are opened for good, which will report any error.
-func (l *incarnation) restartsWarm() bool {
-	paths := l.dir.Paths()
-	logged, err := mvcc.Check(paths.Store, l.storeOptions())
-	if err != nil {
-		return false
-	}
-	log, err := wal.OpenAtLeast(l.dir.FS(), paths.Log, logged, func([]byte) error { return nil })
-	if err != nil {
-		return false
-	}
-	defer log.Close()
-	warm, release, err := l.keepToken(l.identity.Load().ID, log)
-	release()
-	return warm && err == nil
 }
 
 func (l *incarnation) renewToken(token *datadir.TokenFile, stop <-chan struct{}) {
