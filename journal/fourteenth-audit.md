@@ -2,7 +2,7 @@
 
 **Summary.** A model that had written none of the code checked a record of clients' requests at 87ac63d7 against the 191 promises of [the thirteenth](thirteenth-audit.md). It found 157 kept and 11 broken, and did not test 23. Many that it calls kept were checked in part.
 No get, put, transaction, range or watch gave a wrong answer. The worst new bug was that [a restore gave a held lock to its waiters](bug-restore-loses-order.md).
-It also saw five of 30 groups, each written every 2 to 3 s, switch about a minute after their neighbours. That has not been traced.
+It also saw five of 30 groups, each written every 2 to 3 s, [switch about a minute after their neighbours](bug-late-neighbours.md).
 
 It had four cores, and counted a limit of time as kept if it held when they were not starved. It left out the full scale, thin links, packet loss, S3 and upgrades from older formats.
 

@@ -209,6 +209,7 @@ func (p *planner) choose(s *situation, w window) decision {
 		}
 		return d
 	}
+	p.followLate(s)
 	if v := p.pending(); v != nil {
 		return p.obey(s, v)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
@@ -19,6 +20,8 @@ const (
 	leastSaving = 0.02
 	// verdictLasts is how long a group may take to begin a switch that its run has chosen.
 	verdictLasts = 10 * time.Second
+	// verdictStands is how long a group that was idle when its run chose may still follow the others.
+	verdictStands = 30 * time.Second
 	// barredFor is how long a run passes over a plan for which one of its groups has been refused room.
 	barredFor = 2 * time.Second
 	// fallbackShare is the least share of a verdict's gain for which a group takes another plan in its place.
@@ -62,6 +65,7 @@ type verdict struct {
 	rates   model.Flows    // of them all
 	ledger  decide.Ledger  // as it is after the switch
 	at      clock.Instant
+	whole   bool // it is for all of the run's groups
 	void    bool // the traffic no longer favours it
 }
 
@@ -115,14 +119,45 @@ func (r *run) pronounce(s *situation, step decide.Step) {
 	if v.choices = []model.Choice{v.Choice}; v.Saving >= rebalance.GreatSaving {
 		v.choices = append(v.choices, fallbacks(s.model, s.choice, v.Choice)...)
 	}
-	if r.verdict = v; v.portion == len(r.members) {
+	if r.verdict, v.whole = v, v.portion == len(r.members); v.whole {
 		r.ledger = r.ledger.Memory() // the groups that are left behind must earn their next verdict afresh
 	}
 	total := max(operations(r.members), 1)
 	for _, p := range r.members[:v.portion] {
 		if e := &p.enrolment; !e.apart && v.at.Sub(e.joined) >= warmUp {
-			e.verdict, e.refusals, e.share = v, 0, e.profile.Total().Sum()/total
+			e.offer(v, e.profile.Total().Sum()/total)
 		}
+	}
+}
+
+// offer gives the group a verdict, of whose traffic it has some share.
+func (e *enrolment) offer(v *verdict, share float64) {
+	e.verdict, e.offered, e.refusals, e.share = v, e.run.node.view.Clock.Now(), 0, share
+}
+
+// standing returns the run's last verdict if groups may still follow it, or nil. The run lasts for as long.
+func (r *run) standing() *verdict {
+	if v := r.verdict; v != nil && v.whole && !v.void && r.node.view.Clock.Since(v.at) < verdictStands {
+		return v
+	}
+	return nil
+}
+
+// followLate gives the group its run's verdict, if it missed that only because it had yet to get a request. Many groups
+// earn a verdict in less time than lies between the requests of one, which would take a minute to earn it alone.
+func (p *planner) followLate(s *situation) {
+	e := &p.enrolment
+	if e.run == nil {
+		return
+	}
+	v := e.run.standing()
+	if v == nil || e.offered >= v.at || v.at.Sub(e.joined) >= warmUp || s.view.Clock.Since(e.joined) < warmUp {
+		return
+	}
+	age := s.view.Clock.Since(v.at) + warmUp
+	wasHere := s.ledFor >= age && (p.lastSwitch.record == nil || p.lastSwitch.age() >= age)
+	if wasHere && !cut.Unlike(e.profile, v.rates) && s.model.Mean(v.Choice) < (1-v.Saving/2)*s.model.Mean(s.choice) {
+		e.offer(v, 1/float64(v.groups))
 	}
 }
 
@@ -179,7 +214,7 @@ func (r *run) situation() (s *situation, single *model.Model) {
 
 // pending returns the verdict that the group has yet to follow, or nil.
 func (p *planner) pending() *verdict {
-	if v := p.enrolment.verdict; v != nil && !v.void && p.node.view.Clock.Since(v.at) < verdictLasts {
+	if v := p.enrolment.verdict; v != nil && !v.void && p.node.view.Clock.Since(p.enrolment.offered) < verdictLasts {
 		return v
 	}
 	return nil

@@ -55,9 +55,10 @@ type enrolment struct {
 	profile model.Flows // see package cut; it outlasts the run
 	apart   bool        // its profile is unlike the others', so it is priced by itself
 
-	verdict  *verdict // that it has yet to follow
-	refusals int      // how many of its choices the group has been refused room for
-	share    float64  // of the traffic that the verdict was for
+	verdict  *verdict      // that it has yet to follow
+	offered  clock.Instant // when it was last given one
+	refusals int           // how many of its choices the group has been refused room for
+	share    float64       // of the traffic that the verdict was for
 }
 
 // pooled reports whether the group's run chooses for it.
@@ -81,7 +82,8 @@ func (e *enrolment) count(site plan.Site, report *observe.Report) {
 // enrol keeps a group in the run that it belongs to, or in none if it has no traffic or its leader is about to move.
 func (s *runSet) enrol(p *planner) {
 	view, e := p.node.view, &p.enrolment
-	if p.node.planners <= fewGroups || p.traffic.Idle() || p.replica.Group() == plan.SystemGroup {
+	few := p.node.planners <= fewGroups // then a run lasts only while its verdict stands
+	if few && (len(s.all) == 0 || e.run != nil && e.run.standing() == nil) || p.traffic.Idle() || p.replica.Group() == plan.SystemGroup {
 		e.leave()
 		return
 	}
@@ -94,6 +96,9 @@ func (s *runSet) enrol(p *planner) {
 		return
 	}
 	if e.leave(); key.choice.Leader != view.Home || view.Home < 0 {
+		return
+	}
+	if few && (len(s.byKey[key]) == 0 || s.runFor(key, p.span.Start).standing() == nil) {
 		return
 	}
 	if len(s.byKey[key]) == 0 {
@@ -148,15 +153,16 @@ func (s *runSet) insert(r *run, at int) {
 // tick regroups and prices the runs whose turn in the round it is.
 func (s *runSet) tick(tick uint64) {
 	empty := func(r *run) bool { return len(r.members) == 0 }
+	over := func(r *run) bool { return empty(r) && r.standing() == nil }
 	for _, r := range s.all {
-		if !empty(r) {
+		if !over(r) {
 			continue
 		}
-		if s.byKey[r.key] = slices.DeleteFunc(s.byKey[r.key], empty); len(s.byKey[r.key]) == 0 {
+		if s.byKey[r.key] = slices.DeleteFunc(s.byKey[r.key], over); len(s.byKey[r.key]) == 0 {
 			delete(s.byKey, r.key)
 		}
 	}
-	s.all = slices.DeleteFunc(s.all, empty)
+	s.all = slices.DeleteFunc(s.all, over)
 	for _, r := range s.all {
 		if r.id%ticksPerRound != tick%ticksPerRound || empty(r) {
 			continue
@@ -207,7 +213,7 @@ func (s *runSet) join(r *run) {
 			left.pricing = r.pricing
 		}
 		left.adopt(all)
-		r.members = nil
+		r.members, r.verdict = nil, nil
 		s.byKey[r.key] = slices.Delete(runs, i, i+1) // at once, or it would admit groups among those that left now has
 	}
 }
