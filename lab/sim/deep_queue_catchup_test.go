@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+// Node 3 returns 22 MB behind, over a link of 1 MB/s. Once its capacity is known, that link is given one deep queue.
+// Node 3's own clients ask for next to nothing.
+func TestCatchingUpThroughADeepQueueHoldsUpNoRequest(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-deep-queue.md", `small writes failed, and the longest took`) {
+		return
+	}
+	const away = 15 * time.Second
+	s := thinReserve(t, 1e6)
+	s.steadyWrites(1, 4000, 1.5e6, s.now+away)
+	s.after(away, s.sever(3))
+	s.sleep(away + 5*time.Second)
+	s.network.capacity.discipline = Bloated
+	s.sleep(7 * time.Second)
+	if s.caughtUp(3)() == nil {
+		t.Fatal("node 3 has caught up already")
+	}
+	failed, longest := s.steadyWrites(3, 100, 5000, s.now+5*time.Second)
+	s.sleep(5 * time.Second)
+	s.expect(13*time.Second, s.caughtUp(3)) // so the link has been at least three quarters full
+	if s.sleep(10 * time.Second); *failed > 0 || *longest > bound/2 {
+		t.Errorf("%d small writes failed, and the longest took %v", *failed, *longest)
+	}
+	t.Logf("the longest write took %v", *longest)
+}
