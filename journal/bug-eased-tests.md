@@ -17,10 +17,4 @@ What a seed does changes with every change to the protocol, so these tests only 
 With [the link scheduler](link-scheduler.md), none of those three tests showed its bug, so other seeds were tried. The far leader failed over 300 requests on 2 of 23, and its test now begins with one of them.
 The import passed all of 24, and the bloated hub all of 6. That is too few to show that a bug of one seed in 48, or in 16, is gone.
 
-**Why the bloated hub depends on its seed.** The wide sites import 11 MB in the first second, before any limit can be known. The hub needs about 20 s to catch up.
-Where its own import stalls for that long, the quiet phase has its usual level. Where that ends within 11 s, the level is 15.6 ms or more, against a limit of 15. No request fails.
-We tried [bounding what is in flight, and sending less again](bug-deep-queue.md). None of that brought such a seed within the limit. The hub's downlink is mostly idle while its own uploads make it seem dead, which is the time to win.
-
-**It has become more frequent.** Of seeds 1 to 12, three missed the first phase's limits at 87ac63d7, with means of up to 38 ms. At a479a31d seven did, with up to 72 ms, and seed 1 was among them. No request failed in either.
-Without the new queue for writes, the figures are exactly the same. The cause was not traced further: [vouching](vouching.md) is the likeliest, and with so few seeds it may be chance.
-`TestABloatedHubIsQuickJustAfterItsImport` now has those two limits, marked. All the others must still be kept.
+**The bloated hub no longer depends on its seed.** [Its import escaped its pacing](bug-import-escapes.md). It now passes all of seeds 1 to 15, and neither of its tests is marked.

@@ -27,7 +27,7 @@ The other two tests of thin links did not gain, and may have lost; these samples
 (3 and 1,820). The island does on 7 of 28 (16 to 2,749), and did on 5 (10 to 1,786). Both are [open](bug-thin-site.md).
 
 **What is left.** On seed 12 the import ends with over a second of batches queued on the hub's uplink, and its first reads wait behind them. They seem to be copies of batches that were sent again.
-`sim.TestABloatedHubKeepsItsMeansOnAnotherSeed` [may fail](bug-eased-tests.md) for such a reason. None of seeds 1 to 22 shows it now, but
+None of seeds 1 to 22 shows it now, but
 `sim.TestAnImportLeavesNoQueueOnABloatedLink` does, with one node in each site, and is expected to fail. The uplink there carries up to four times the import, the loader's own retries included, and a small write
 just afterwards takes 1 to 2 s, against 90 ms on a fair link. Where that write waits has not been traced.
 

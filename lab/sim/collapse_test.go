@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 	spec "github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
@@ -19,21 +18,12 @@ func TestAThinHubDoesNotCollapse(t *testing.T) {
 	for name, discipline := range map[string]Discipline{"fair": Fair, "bloated": Bloated} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			playThinHub(t, discipline, 1, discipline == Fair)
+			playThinHub(t, discipline, 1)
 		})
 	}
 }
 
-// This is the rest of that test's bloated case.
-func TestABloatedHubIsQuickJustAfterItsImport(t *testing.T) {
-	t.Parallel()
-	if knownbug.MayFail(t, "bug-eased-tests.md", `the mean of quiet is|the quiet level is`) {
-		return
-	}
-	playThinHub(t, Bloated, 1, true)
-}
-
-func playThinHub(t *testing.T, discipline Discipline, seed uint64, judgeFirstPhase bool) {
+func playThinHub(t *testing.T, discipline Discipline, seed uint64) {
 	// For each phase, the mean in ms under the best plans, if they were known in advance and switching were free.
 	best := []float64{10.7, 30.3, 42.9, 42.5, 11.1, 10.7}
 	w := loadWorkload(t, "thin-hub-filing", spec.Scale{Rate: 0.1, Time: 0.25, Rows: 0.025})
@@ -52,12 +42,12 @@ func playThinHub(t *testing.T, discipline Discipline, seed uint64, judgeFirstPha
 		t.Errorf("%d operations failed", run.All.Failed)
 	}
 	for i, bySite := range run.Phases {
-		if mean := millis(sum(bySite).Mean()); mean > 2*best[i] && (i > 0 || judgeFirstPhase) {
+		if mean := millis(sum(bySite).Mean()); mean > 2*best[i] {
 			t.Errorf("the mean of %s is %.1f ms, over twice the best of %.1f", w.Phases[i].Name, mean, best[i])
 		}
 	}
 	r := run.Recovery[last]
-	if r.Reference > 1.4*best[0] && judgeFirstPhase {
+	if r.Reference > 1.4*best[0] {
 		t.Errorf("the quiet level is %.1f ms, and the best %.1f", r.Reference, best[0])
 	}
 	if !r.Recovered || r.Seconds > 15 {

@@ -59,11 +59,11 @@ func TestTheOutpostSurveyAsFirstWrittenRecovers(t *testing.T) {
 	}
 }
 
-// This is TestAThinHubDoesNotCollapse on a seed that it does not pass.
+// This is TestAThinHubDoesNotCollapse on a seed that it used to fail.
 func TestABloatedHubKeepsItsMeansOnAnotherSeed(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "bug-eased-tests.md", `over twice the best|the quiet level is`) {
-		return
+	if testing.Short() {
+		t.Skip("it takes half a minute")
 	}
-	playThinHub(t, Bloated, 3, true)
+	playThinHub(t, Bloated, 3)
 }

@@ -25,6 +25,9 @@ const (
 	// An answer with this long a round trip does not revive a peer that has failed. A cut has held it back, and the
 	// connection that it came by has since been given up, so more silence follows.
 	staleAnswer = 2 * time.Second
+	// A router with deep buffers can hold a packet for about this long. If it does so both ways the first answer is stale,
+	// and it takes a second round trip to revive the peer.
+	deepestQueue = time.Second
 )
 
 // Contact is how a peer's heartbeats have been going in the last moment. Elections use it to start work before the
@@ -117,6 +120,13 @@ func (d *detector) contact(now moment) Contact {
 func (p *Peers) KeepsUp(id plan.NodeID) bool {
 	peer := p.byID[id]
 	return p.Contact(id) != Silent && (peer == nil || p.clock.Since(peer.echo) < p.RTT(id)+downAfter)
+}
+
+// MayBeQueueing implements View. Such a node is still heard, and seems deaf until the queues in both directions have passed.
+func (p *Peers) MayBeQueueing(id plan.NodeID) bool {
+	peer, now := p.byID[id], p.now()
+	return peer != nil && peer.ready && now.Sub(peer.heardAt) < deepestQueue && peer.outOfTouchFor(now) >= doubtAfter &&
+		p.DownFor(id) < 4*deepestQueue
 }
 
 func (d *detector) fading(now moment, within time.Duration) bool {

@@ -56,6 +56,8 @@ type View interface {
 	Health(plan.NodeID) Health
 	// DownFor returns how long a node has been Down, or zero if it is not.
 	DownFor(plan.NodeID) time.Duration
+	// MayBeQueueing reports whether a node that is Down may only be waiting for heartbeats that are in a deep queue.
+	MayBeQueueing(plan.NodeID) bool
 	// Lost reports whether there is no use in waiting for an answer to what was sent to a node at an instant.
 	Lost(id plan.NodeID, sentAt clock.Instant) bool
 	// RecentFailure reports whether some peer or link has only just failed. The requests that this has held up have

@@ -186,6 +186,7 @@ func (n *Node) Boot() wire.Boot                          { return wire.Boot{Nonc
 func (n *Node) RecentFailure() bool                      { return n.recentFailure }
 func (n *Node) Lateness() time.Duration                  { return n.lateness }
 func (n *Node) KeepsUp(id plan.NodeID) bool              { return n.Contact(id) != liveness.Silent }
+func (n *Node) MayBeQueueing(plan.NodeID) bool           { return false }
 func (n *Node) Paused(time.Duration) bool                { return false }
 func (n *Node) Room(id plan.NodeID, l wire.Lane) int     { return n.peers[id].lanes[l].room }
 func (n *Node) Share(id plan.NodeID, l wire.Lane) int    { return n.peers[id].lanes[l].share }

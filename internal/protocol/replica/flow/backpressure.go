@@ -43,7 +43,8 @@ func (l *Leader) OutrunsLink() bool {
 		if capacity == 0 && l.Lanes.Slow(f.ID, f.lane) { // a link's capacity takes a second or two to learn
 			capacity = float64(l.Lanes.Share(f.ID, f.lane)) / outbox.QueueTime.Seconds()
 		}
-		if capacity == 0 || !l.State.Plan.Replicas.Has(f.ID) || l.Peers.DownFor(f.ID) > stragglerAfter {
+		gone := l.Peers.DownFor(f.ID) > stragglerAfter && !l.Peers.MayBeQueueing(f.ID) // behind these very entries
+		if capacity == 0 || !l.State.Plan.Replicas.Has(f.ID) || gone {
 			return false
 		}
 		// One that has yet to acknowledge anything may be owed far more: all of a log that this group was split from.
