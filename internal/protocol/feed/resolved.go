@@ -3,7 +3,6 @@ package feed
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -58,6 +57,7 @@ func belowLocks(state *group.State, set keys.Set, revision kv.Revision) kv.Revis
 // A survey is what a node's replicas can do for a subscription at one instant.
 type survey struct {
 	resolved  kv.Revision // the store has every change that there will ever be up to here, but for the declined keys
+	slowest   string      // a key of the replica that has resolved the least
 	declined  []keys.Span
 	failure   kv.Failure
 	compacted kv.Revision
@@ -76,8 +76,8 @@ func (s *Source) survey(sub *subscription) survey {
 				resolved := belowLocks(r.State(), sub.keys, applied)
 				if resolved <= sub.resolved && s.Node.Clock.Age(applied) > staleAfter {
 					v.declined = append(v.declined, part)
-				} else {
-					v.resolved = min(v.resolved, resolved)
+				} else if resolved < v.resolved {
+					v.resolved, v.slowest = resolved, part.Start
 				}
 			}
 			rest.Start = part.End
@@ -85,6 +85,22 @@ func (s *Source) survey(sub *subscription) survey {
 		}
 	}
 	return v
+}
+
+// heldBack reports whether a subscription can make no progress, because the replica that was slowest at its last survey
+// has made none. Most polls find that, and need not then look at all the others.
+func (s *Source) heldBack(sub *subscription) bool {
+	if sub.slowest == "" || sub.progressDue || !sub.waiting() {
+		return false
+	}
+	s.effort++
+	r, _ := s.firstPart(keys.Point(sub.slowest))
+	if r == nil {
+		return false
+	}
+	resolved := belowLocks(r.State(), sub.keys, appliedTo(r, s.Node.Clock.Reading()))
+	// Only a survey finds failures and stale replicas, so one that stays where it is gets surveys again.
+	return resolved <= sub.resolved && s.Node.Clock.Age(resolved) <= staleAfter
 }
 
 // firstPart returns the first keys of a span that are all in one of the node's replicas, or all in none.
@@ -118,9 +134,11 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 		start = state.GCThreshold + 1
 	}
 	// What a recovery has lost or rolled back has no events, so whoever follows these keys must read them afresh.
-	for _, loss := range slices.Concat(state.Losses, state.Undone) {
-		if loss.From != 0 && sub.resolved < loss.Resumed && loss.Span.Overlaps(part) {
-			start = max(start, loss.Resumed+1)
+	for _, losses := range [...][]group.Loss{state.Losses, state.Undone} {
+		for _, loss := range losses {
+			if loss.From != 0 && sub.resolved < loss.Resumed && loss.Span.Overlaps(part) {
+				start = max(start, loss.Resumed+1)
+			}
 		}
 	}
 	if start != 0 || sub.named && sub.resolved+1 < state.Compacted {
@@ -143,7 +161,7 @@ func (s *Source) unchanged(span keys.Span, from, to kv.Revision) bool {
 // ended or has lost some keys.
 func (s *Source) verify(sub *subscription) (resolved kv.Revision, intact bool) {
 	v := s.survey(sub)
-	switch sub.named = false; {
+	switch sub.named, sub.slowest = false, v.slowest; {
 	case v.failure != 0:
 		s.send(sub, wire.FeedUpdate{Failure: v.failure, Compacted: v.compacted})
 		s.end(sub)

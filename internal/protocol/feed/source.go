@@ -99,6 +99,7 @@ type subscription struct {
 	named    bool // see wire.FeedOrder; only until the first survey
 
 	resolved kv.Revision // as the subscriber has been told
+	slowest  string      // as in its last survey
 	backlog  backlog
 	read     *read // under way, if any
 
@@ -304,7 +305,7 @@ func (s *Source) decline(sub *subscription, declined keys.Set) {
 	if rest := sub.keys.Without(declined); len(rest) == 0 {
 		s.end(sub)
 	} else {
-		sub.keys, sub.read = rest, nil
+		sub.keys, sub.read, sub.slowest = rest, nil, ""
 		s.collapse(sub)
 		s.wake(sub)
 	}
@@ -400,6 +401,9 @@ func (s *Source) examine(sub *subscription) bool {
 	}
 	if sub.session.bytes > pages*s.Node.Knobs.FeedPageBytes {
 		s.effort++
+		return true
+	}
+	if s.heldBack(sub) {
 		return true
 	}
 	resolved, intact := s.verify(sub)
