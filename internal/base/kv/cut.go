@@ -178,7 +178,7 @@ func (b *builder) build(t *Txn, parent int32, picked []int32) (*Txn, []int32) {
 		first [1]Op
 	})
 	part, end := &both.Txn, b.verdicts+int32(len(t.If))
-	part.Room, part.Then = t.Room, both.first[:0]
+	part.Room, part.Waivers, part.Then = t.Room, t.Waivers, both.first[:0]
 	if len(t.If) > 0 {
 		part.If = make([]Compare, 0, min(len(t.If), 3))
 	}

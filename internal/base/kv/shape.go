@@ -209,7 +209,7 @@ func (t *Txn) within(to keys.Span) bool {
 func cuts(to, span keys.Span) bool { return !span.Empty() && !to.Covers(span) }
 
 func (t *Txn) clip(to keys.Span) *Txn {
-	part := &Txn{If: slices.Clone(t.If), Then: clipOps(t.Then, to), Else: clipOps(t.Else, to), Room: t.Room}
+	part := &Txn{If: slices.Clone(t.If), Then: clipOps(t.Then, to), Else: clipOps(t.Else, to), Room: t.Room, Waivers: t.Waivers}
 	for i := range part.If {
 		part.If[i].clip(to)
 	}

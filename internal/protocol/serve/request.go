@@ -3,6 +3,7 @@ package serve
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
@@ -84,7 +85,7 @@ func (req *Request) command() group.Request {
 
 // OpensWork reports whether a request starts something new, and so may be refused. The others finish what has been
 // started, so refusing them would only keep the load from falling. The cluster's own records are exempt too, or an
-// operator could not relieve an overload.
+// operator could not relieve an overload. So are renewals, or an overload would end leases.
 func (req *Request) OpensWork() bool {
 	switch req.Message.Body.(type) {
 	case *wire.Read, *wire.Ping:
@@ -93,7 +94,7 @@ func (req *Request) OpensWork() bool {
 			return false
 		}
 	}
-	return !req.Footprint.All.Touches(keys.System)
+	return !req.Message.Txn().Waives(kv.SkipsQueues) && !req.Footprint.All.Touches(keys.System)
 }
 
 // AnyReaderServes reports whether any reader can answer a request as soon as the leader could.

@@ -86,7 +86,7 @@ func (m marks) save(n Node, wanted bool) marks {
 	}
 	m = m.merged(stored, n.Now())
 	if relative := m.shifted(-n.Now()); wanted {
-		_, _ = n.Do(&kv.Txn{Then: []kv.Op{put(agesRow, codec.Marshal(&relative))}}) // the next attempt says all this too
+		_, _ = Ending(n).Do(&kv.Txn{Then: []kv.Op{put(agesRow, codec.Marshal(&relative))}}) // the next attempt says all this too
 	}
 	return m
 }

@@ -59,7 +59,7 @@ func (r Receipt) Discard() kv.Op { return remove(r.row()) }
 // Settle returns the revision at which the receipt was issued. It returns zero if it never will be, or its lease has ended.
 func (r Receipt) Settle(s Store) (kv.Revision, error) {
 	void := putMemo(r.Lease, r.row(), memo{void: true})
-	result, err := s.Do(&kv.Txn{If: []kv.Compare{absent(r.row())}, Then: []kv.Op{void}, Else: []kv.Op{get(r.row())}})
+	result, err := Ending(s).Do(&kv.Txn{If: []kv.Compare{absent(r.row())}, Then: []kv.Op{void}, Else: []kv.Op{get(r.row())}})
 	if err != nil || result.Succeeded || len(result.Ops[0].Records[0].Value) > 0 {
 		return 0, err
 	}
@@ -84,7 +84,7 @@ func (p Put) Withdraw(s Store, evenFirst bool) (gone bool, err error) {
 		}
 		write, err := p.withdrawal(s, result.Ops[0].Records[0], evenFirst)
 		if err == nil {
-			result, err = s.Do(write)
+			result, err = Ending(s).Do(write)
 		}
 		if err != nil || result.Succeeded {
 			return err == nil && len(result.Ops[1].Records) == 0, err

@@ -32,7 +32,8 @@ type cuts struct {
 	neededAt clock.Instant
 }
 
-func isObstacle(err error) bool { return errors.Is(err, kv.ErrLocked) || errors.Is(err, kv.ErrInDoubt) }
+// IsObstacle reports whether an error comes of single keys, so that a transaction without them would succeed.
+func IsObstacle(err error) bool { return errors.Is(err, kv.ErrLocked) || errors.Is(err, kv.ErrInDoubt) }
 
 // first returns a span's first part.
 func (c *cuts) first(span keys.Span, now clock.Instant) keys.Span {
@@ -77,7 +78,7 @@ func positionAt(bound string) position {
 // probe has the reaper replaced by several once its span has an obstacle.
 func (r *reaper) probe() {
 	for r.Sleep(probeEvery) && !r.ended.Load() {
-		if _, err := r.Do(&kv.Txn{If: []kv.Compare{absent(r.span)}}); isObstacle(err) && r.cuts.divide(r.span, r.Now()) {
+		if _, err := r.Do(&kv.Txn{If: []kv.Compare{absent(r.span)}}); IsObstacle(err) && r.cuts.divide(r.span, r.Now()) {
 			r.ended.Store(true)
 		}
 	}

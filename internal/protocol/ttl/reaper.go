@@ -180,7 +180,7 @@ func (c *crew) reapersFor(d duty, old []*reaper) (reapers []*reaper) {
 func (r *reaper) watch() {
 	defer r.ended.Store(true)
 	rev, err := r.load()
-	if isObstacle(err) && !r.cuts.divide(r.span, r.Now()) {
+	if IsObstacle(err) && !r.cuts.divide(r.span, r.Now()) {
 		r.Sleep(probeEvery)
 	}
 	if err != nil || r.ended.Load() {

@@ -104,7 +104,7 @@ func trusting(s Store, ids ...int64) (trustingStore, error) {
 	return trustingStore{s, p}, err
 }
 
-// A trustingStore fails once there has been a recovery that it does not know of.
+// A trustingStore ends or repairs leases. It fails once there has been a recovery that it does not know of.
 type trustingStore struct {
 	Store
 	checked progress
@@ -114,7 +114,7 @@ func (s trustingStore) Do(t *kv.Txn) (kv.Result, error) {
 	if !s.checked.covers(s.Membership()) {
 		return kv.Result{}, kv.ErrUnavailable
 	}
-	return s.Store.Do(t)
+	return Ending(s.Store).Do(t)
 }
 
 // removeHeader returns the last writes of a lease's end.

@@ -16,7 +16,7 @@ func turnRow(id int64) keys.Span { return memoRow(id, "t", 0) }
 
 // TakeTurn begins a turn, unless the lease is sealed. It takes over any other, whose holder is thus not disturbed.
 func TakeTurn(s Store, id int64) (Turn, error) {
-	result, err := s.Do(putMemo(id, turnRow(id), memo{}).Txn)
+	result, err := Ending(s).Do(putMemo(id, turnRow(id), memo{}).Txn)
 	if err != nil || !result.Succeeded {
 		return Turn{}, err
 	}

@@ -68,5 +68,5 @@ func tidyRows(s Store, d duty, rows []kv.Record) error {
 			ops = append(ops, drops[i])
 		}
 	}
-	return doAll(s, ops)
+	return doAll(Ending(s), ops)
 }

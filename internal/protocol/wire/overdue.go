@@ -4,6 +4,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
@@ -31,7 +32,15 @@ func (m *Request) OpensWork() bool {
 	default:
 		return false
 	}
-	return !m.Body.Footprint().All.Touches(keys.System)
+	return !m.Txn().Waives(kv.SkipsQueues) && !m.Body.Footprint().All.Touches(keys.System)
+}
+
+// Txn returns the transaction that a request reads or writes with, or nil.
+func (m *Request) Txn() *kv.Txn {
+	if propose, ok := m.Body.(*Propose); ok {
+		return group.TxnOf(propose.Request)
+	}
+	return m.Reads()
 }
 
 // Code implements codec.Value.

@@ -15,6 +15,9 @@ func (m *Request) Code(c *codec.Coder) {
 	codec.String(c, 6, &m.Partner)
 	known := bodies.Code(c, 7, &m.Body)
 	codec.Uint(c, 225, &m.Connection)
+	if txn := m.Txn(); txn != nil {
+		codec.Uint(c, 290, &txn.Waivers)
+	}
 	c.Require(m.Body != nil || !known) // the packet drops a request of a later release
 }
 

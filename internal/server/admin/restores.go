@@ -107,7 +107,7 @@ type claimed struct {
 
 func (s claimed) Do(t *kv.Txn) (kv.Result, error) {
 	inner := kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: t.If, Then: t.Then, Else: t.Else}}
-	result, err := s.Store.Do(&kv.Txn{If: []kv.Compare{s.claim}, Then: []kv.Op{inner}, Room: t.Room, AnyWidth: t.AnyWidth})
+	result, err := s.Store.Do(&kv.Txn{If: []kv.Compare{s.claim}, Then: []kv.Op{inner}, Room: t.Room, AnyWidth: t.AnyWidth, Waivers: t.Waivers})
 	if err != nil {
 		return kv.Result{}, err
 	}
@@ -241,7 +241,7 @@ func (step *NotesStep) txn(claim keys.Span) *kv.Txn {
 		t.Then = append(t.Then, op)
 	}
 	if step.End {
-		t.Then = append(t.Then, kv.Op{Kind: kv.OpDelete, Span: claim})
+		t.Then, t.Waivers = append(t.Then, kv.Op{Kind: kv.OpDelete, Span: claim}), kv.UsesReserve
 	}
 	return t
 }

@@ -4,6 +4,7 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -17,7 +18,8 @@ import (
 func (s *queueService) leave(ctx context.Context, p *place) bool {
 	for {
 		gone, err := s.tryLeaving(ctx, p)
-		if err == nil || !passing(err) || s.pause(ctx) != nil {
+		mends := passing(err) || errors.Is(err, kv.ErrInDoubt) || errors.Is(err, kv.ErrNoSpace) // an earlier release may lead
+		if !mends || s.pause(ctx) != nil {
 			return gone
 		}
 	}

@@ -80,7 +80,7 @@ func (c *keepAliveCall) vetTogether(ids []int64, last bool) error {
 	}
 	store := c.leaseStore(ctx)
 	if c.vetting.Add(1) <= maxUrgentVettings {
-		store = urgentStore{store}
+		store = ttl.Renewing(store)
 	}
 	defer c.vetting.Add(-1)
 	_, err := c.vet(ctx, store, ids...)
@@ -104,12 +104,4 @@ func (c *keepAliveCall) vetted(ids []int64, began time.Time, verdict error) {
 			c.conclude(p, lessor.Renewed{Err: verdict})
 		}
 	}
-}
-
-// An urgentStore's transactions are not queued for admission.
-type urgentStore struct{ ttl.Store }
-
-func (s urgentStore) Do(t *kv.Txn) (kv.Result, error) {
-	t.Urgent = true
-	return s.Store.Do(t)
 }

@@ -53,12 +53,12 @@ func (l *Lessor) finish(ctx context.Context, id int64) (kv.Revision, error) {
 func (l *Lessor) answerSealed(r renewal) {
 	if l.finishing.Add(1) > maxFinishing {
 		l.finishing.Add(-1)
-		r.done(Renewed{r.Lease, 0, kv.ErrOverloaded})
+		l.answer(r, 0, kv.ErrOverloaded)
 		return
 	}
 	go func() {
 		defer l.finishing.Add(-1)
 		rev, err := l.finish(context.Background(), r.ID)
-		r.done(Renewed{r.Lease, rev, err})
+		l.answer(r, rev, err)
 	}()
 }

@@ -54,7 +54,7 @@ type Lessor struct {
 
 // New returns a lessor. No lease expires by its doing until it is run.
 func New(node Node) *Lessor {
-	return &Lessor{node: node, renewer: renewer{lanes: make(map[string]*lane), guesses: make(map[int64]int64)}}
+	return &Lessor{node: node, renewer: renewer{lanes: make(map[laneKey]*lane), guesses: make(map[int64]guess)}}
 }
 
 // Store returns the store, for the functions of package ttl.

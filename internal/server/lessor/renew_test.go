@@ -35,7 +35,10 @@ func (n *farNode) Groups(context.Context, keys.Span) []keys.Span {
 
 func (n *farNode) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	if n.calls.Add(1); n.upperDown.Load() && t.Footprint().All.Touches(upperHalf) {
-		time.Sleep(8 * time.Second)
+		select {
+		case <-time.After(8 * time.Second):
+		case <-ctx.Done():
+		}
 		return kv.Result{}, kv.ErrUnavailable
 	}
 	time.Sleep(roundTrip)
