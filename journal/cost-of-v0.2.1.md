@@ -1,10 +1,28 @@
 # What the fixes since 74f1ac49 cost
 
-**Summary.** By day the benchmark shows no cost. While a port is closed, gets were slower in every usable run, by 0.2 to 1.8 ms; the host withheld CPU in the two worse ones, so the cause is not known.
-Both builds failed many requests in some runs. The means of the night and of the whole run were not kept, so this does not replace [the headline figures](results.md).
+**Summary.** At the full rate the benchmark shows no cost. By day and while a port is closed the means are the same. At night 74f1ac49 failed requests in two runs of three, and f6170a8e in none.
+
+`shapeshift bench workloads/harbourline.yaml --seed 801`, alternately, on a virtual machine of 32 cores that ran nothing else. These are all the runs, in order. No answer was wrong.
+Latencies are means in ms, with the p99 in brackets, and a failure counts as 10 s. "Withheld" is the time for which the machine's CPUs waited for its host's.
+
+| build | day | closure | night | morning | **whole run** | slowest | failed | CPU, µs | switches | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 74f1ac49 | 23.0 (395) | 11.2 (200) | 383 (4,686) | 31.5 (408) | **92.5** (1,270) | - | 55,407 | 186 | 263 | 936 |
+| f6170a8e | 7.7 (157) | 9.3 (198) | 103 (354) | 15.8 (181) | **28.8** (251) | 1,170 | 0 | 194 | 133 | 49 |
+| 74f1ac49 | 12.0 (167) | 9.1 (196) | 153 (510) | 16.2 (189) | **40.0** (379) | 1,817 | 0 | 195 | 181 | 7 |
+| f6170a8e | 7.5 (157) | 9.3 (198) | 149 (684) | 15.9 (185) | **38.1** (387) | 3,106 | 0 | 196 | 173 | 5 |
+| 74f1ac49 | 8.1 (157) | 9.3 (198) | 2,195 (10,000) | 575 (10,000) | **526** (10,000) | - | 1,033,279 | 193 | | 7 |
+| f6170a8e | 7.4 (157) | 9.6 (198) | 110 (375) | 17.7 (212) | **30.5** (276) | 1,252 | 0 | 196 | 153 | 37 |
+
+The first run was starved by its host. In every night the one disk took 500 to 1,100 MB/s, and the processors waited for it for up to 15% to 22% of the time, the more the slower the night.
+So this machine's disk is at [its limit](night-disk.md), and the nights are slower than [the headline figures](results.md).
+
+## The first fixes
+
+While a port was closed, gets were slower in every usable run, by 0.2 to 1.8 ms. Both builds failed many requests in some runs.
 
 `shapeshift bench workloads/harbourline.yaml --seed 601`, at its full rate, alternately, on a virtual machine of 32 cores that ran nothing else. a1a288a6 has every change to plain reads and writes; later ones are to leases, restores and recovery.
-These are all the runs, in order. Each exited with 0. Latencies are means in ms. "Withheld" is the time for which the machine's CPUs waited for its host's.
+These are all the runs, in order. Each exited with 0. Latencies are means in ms.
 
 | build | day, get of own ship | day, put of own ship | closure, get of a hot key | closure, put of one | failed | switches | CPU, s | withheld, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -33,4 +51,4 @@ These are all the runs, in order, with `--seed 701 --time-scale 0.5 --rows-scale
 
 ## Other costs
 
-Those are in each bug's file. The main ones are that a lease ends 5% late however long it is, `recover` can take 32 s when it rebuilds nothing, and a confined prefix with too few survivors takes no writes.
+Those are in each bug's file. The main ones are that `recover` can take 32 s when it rebuilds nothing, and a confined prefix with too few survivors takes no writes.
