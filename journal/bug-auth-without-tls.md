@@ -16,4 +16,4 @@ etcd's peer port is just as open without TLS: with Auth on, it lists the members
 
 A node without certificates listens only on loopback, unless it is given `--insecure`.
 
-**Test.** `operating.TestWithoutTLSAStrangerCannotJoinAProtectedCluster`.
+**Tests.** `operating.TestWithoutTLSAStrangerCannotJoinAProtectedCluster`. `TestWithoutTLSAProtectedNodeTakesNoStrangerForAPeer` is marked.

@@ -17,3 +17,6 @@ Now a transaction counts as stuck after a second in which none has succeeded on 
 Its groups are taken to be those of its first and last keys.
 
 **Tests.** `ttl.TestLeasesThatLapseTogetherShareWrites`, and `ttl.TestLeasesWithKeysInAFailedGroupHoldUpNoOthers`, which failed before.
+
+**What is left.** A reaper ends at most 4,096 leases in each round trip, and fewer if its cores are busy. No rate is enough for every number of leases.
+`ttl.TestLeasesThatLapseTogetherAllEndInTime` is marked.

@@ -20,4 +20,4 @@ A cut of 4 s with Auth on, or 40 s without, did the same once the program opened
 
 **Tests.** `faults.TestAWatchOutlastsAnOutage`, with real nodes and the real client; `etcdapi.TestAWatchStreamForWhichThereIsNoRoomIsResumed` and `TestALoginThatMustWaitEndsNoWatch`. Each failed before.
 
-**Cost.** A program that compared a login's error with `ErrNoLeader` or `ErrTooManyRequests` must look at its code instead. Each stream has one more goroutine.
+**Cost.** A Go program that logs in with no deadline, as that client does for watches, must look at the error's code. Other logins get etcd's errors, unless they are shed for want of memory. Each stream has one more goroutine.

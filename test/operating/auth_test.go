@@ -102,7 +102,7 @@ func startNodeThatMissedAPassword(t *testing.T) (admin string) {
 func TestStatusGoesByTheNewestRulesWithinReach(t *testing.T) {
 	t.Parallel()
 	admin := startNodeThatMissedAPassword(t)
-	mustCLI(t, "nodes", "--admin", admin, "--user", "root:changed")
+	eventually(t, func() error { return errorOf(cli(t, "nodes", "--admin", admin, "--user", "root:changed")) })
 	for _, command := range [][]string{{"status"}, {"groups"}, {"init", "--sites", "b"}, {"listen", "--port", "1"}} {
 		refusedCLI(t, "give --user", append(command, "--admin", admin, "--user", "root:secret")...)
 	}

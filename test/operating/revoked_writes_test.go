@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +15,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
@@ -137,4 +140,22 @@ func TestWithoutTLSAStrangerCannotJoinAProtectedCluster(t *testing.T) {
 	c.end(syscall.SIGKILL) // a member that has lost its disk needs no password
 	startMember(t, t.TempDir(), "c", "--join", a.peer, "--listen-peer", c.peer)
 	startMember(t, dir, "d", "--join", a.peer, "--user", "root:root")
+}
+
+func TestWithoutTLSAProtectedNodeTakesNoStrangerForAPeer(t *testing.T) {
+	if labtest.Fails(t, "bug-auth-without-tls.md", `a call that gave no password was answered`) {
+		return
+	}
+	a := startGuardedFounder(t, t.TempDir())
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	stranger := transport.Start(transport.Config{Listener: listener})
+	defer stranger.Close()
+	ask := registry.Caller(func(ctx context.Context, address string, request []byte) ([]byte, error) {
+		const aboutMembership = 0
+		return stranger.Call(ctx, address, append([]byte{aboutMembership}, request...))
+	})
+	if ask.Inquire(t.Context(), 0, []string{a.peer}).Membership != nil {
+		t.Error("a call that gave no password was answered as a peer's")
+	}
 }

@@ -24,6 +24,9 @@ import (
 // maxInquiries bounds the inquiries about one lock that are under way. Further reads wait for one of those to end.
 const maxInquiries = 16
 
+// A read that is woken goes through all its locks again. So one that waits for more than manyLocks is woken only by the latest.
+const manyLocks = 32
+
 // An Inquiry asks for the prepare records of a lock's transaction in its other groups.
 type Inquiry struct {
 	wire.StatusQuery
@@ -52,6 +55,7 @@ type lockStatus struct {
 // settleLocks returns the transactions that hold locks on a read's keys and have committed. It reports false if some
 // lock that could matter is still in doubt, and the read then waits.
 func (r *readPath) settleLocks(req *Request) (commits []kv.Commit, known bool) {
+	req.awaitedLock = nil
 	locks := r.replica.State().LocksAgainst(req.Footprint)
 	if len(locks) == 0 {
 		return nil, true
@@ -63,7 +67,8 @@ func (r *readPath) settleLocks(req *Request) (commits []kv.Commit, known bool) {
 		matters = max(matters, req.freshTo)
 	}
 	slices.SortFunc(locks, locktable.CompareLocks)
-	known = true
+	var latest *group.PrepareRecord
+	doubted := 0
 	for _, lock := range slices.Compact(locks) {
 		if lock.Revision > matters || lock.Request == req.Txn {
 			continue
@@ -73,8 +78,13 @@ func (r *readPath) settleLocks(req *Request) (commits []kv.Commit, known bool) {
 			commits = append(commits, lock.Commit(status.outcome))
 		case status.outcome.Status == 0 && !status.unprepared.covers(req):
 			r.inquire(req, lock, status)
-			known = false
+			if doubted++; latest == nil || lock.Revision > latest.Revision {
+				latest = lock
+			}
 		}
+	}
+	if known = doubted == 0; doubted > manyLocks {
+		req.awaitedLock = latest
 	}
 	switch {
 	case known:
@@ -169,7 +179,9 @@ func (r *readPath) released(id group.RequestID) {
 // wakeReaders carries on with the reads that wait for locks on some keys.
 func (r *readPath) wakeReaders(set keys.Set) {
 	for _, w := range r.locks.Readers(set) {
-		r.advance(w.Owner)
+		if lock := w.Owner.awaitedLock; lock == nil || lock.Status != group.Prepared || lock.Keys.Overlaps(set) {
+			r.advance(w.Owner)
+		}
 	}
 }
 

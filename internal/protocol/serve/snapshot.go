@@ -31,6 +31,8 @@ type snapshot struct {
 	freshTo kv.Revision
 	// unclosedSince is when the read began to wait for a closing, and zero while it does not.
 	unclosedSince clock.Instant
+	// awaitedLock, if the read waits for more than manyLocks, is the one that wakes it.
+	awaitedLock *group.PrepareRecord
 }
 
 func snapshotOf(body wire.Body) snapshot {

@@ -32,39 +32,42 @@ func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, vi
 	compared := namesOutside(allowed[:min(len(allowed), mostRanges, mostInAll/max(len(ids), 1))])
 	exact := namesOutside(allowed)
 	for some := range slices.Chunk(ids, leases) {
-		f := finder{Store: Snapshot(s), wanted: wanted, visit: visit}
-		var indexes []keys.Span
+		// The first read leaves out what a put does, or it would wait for the locks of all the caller's other puts.
+		var parts []keys.Span
 		for _, id := range some {
-			indexes = append(indexes, indexOf(id))
+			parts = append(parts, hashedRows(id))
+			for _, names := range compared {
+				parts = append(parts, rowsNamed(id, names))
+			}
 		}
-		rev, long, err := f.searchShort(indexes)
+		f := finder{Store: Snapshot(s), wanted: wanted, visit: visit}
+		rev, long, err := f.searchShort(parts)
 		if err != nil {
 			return c, err
 		}
 		var rest []keys.Span
-		for i := range some {
-			named := indexes[i].Start + namedMark
-			rowsNamed := func(names keys.Span) keys.Span { return keys.Span{Start: named + names.Start, End: named + names.End} }
-			unchanged := func(to *[]kv.Compare, rows keys.Span) {
-				if long[i] {
-					rest = append(rest, rows)
-				}
-				if len(ids) == 1 {
-					*to = append(*to, unchangedSince(rows, rev))
-				}
+		for _, id := range some {
+			if c.vague = append(c.vague, unchangedSince(hashedRows(id), rev)); long[0] {
+				rest = append(rest, hashedRows(id))
 			}
-			hashed := keys.Span{Start: memosOf(some[i]).End, End: named} // the memos come first
-			unchanged(&c.hashed, hashed)
-			c.vague = append(c.vague, unchangedSince(hashed, rev))
-			for _, names := range read {
-				unchanged(&c.named, rowsNamed(names))
-			}
-			for _, names := range compared {
-				if same := unchangedSince(rowsNamed(names), rev); exact.Covers(names) {
+			for i, names := range compared {
+				if same := unchangedSince(rowsNamed(id, names), rev); exact.Covers(names) {
 					c.exact = append(c.exact, same)
 				} else {
 					c.vague = append(c.vague, same)
 				}
+				if long[1+i] {
+					for _, names := range read.Within(names) {
+						rest = append(rest, rowsNamed(id, names))
+					}
+				}
+			}
+			long = long[1+len(compared):]
+		}
+		if len(ids) == 1 {
+			c.hashed = []kv.Compare{unchangedSince(hashedRows(ids[0]), rev)}
+			for _, names := range read {
+				c.named = append(c.named, unchangedSince(rowsNamed(ids[0], names), rev))
 			}
 		}
 		if err := f.searchAll(rest); err != nil {
@@ -72,6 +75,16 @@ func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, vi
 		}
 	}
 	return c, nil
+}
+
+// hashedRows returns the rows between a lease's memos, which come first, and its named rows.
+func hashedRows(id int64) keys.Span {
+	return keys.Span{Start: memosOf(id).End, End: indexOf(id).Start + namedMark}
+}
+
+func rowsNamed(id int64, names keys.Span) keys.Span {
+	named := indexOf(id).Start + namedMark
+	return keys.Span{Start: named + names.Start, End: named + names.End}
 }
 
 func unchangedSince(rows keys.Span, rev kv.Revision) kv.Compare {

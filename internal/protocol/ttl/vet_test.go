@@ -91,3 +91,18 @@ func TestVettingReadsFewRowsOfAllowedKeys(t *testing.T) {
 		t.Errorf("it read %d rows (%v)", rows, err)
 	}
 }
+
+func TestVettingMeetsNoLockOfAnAllowedKey(t *testing.T) {
+	s := newStore(t)
+	s.grant(Lease{1, 10}, numbered("mine/", 20)...)
+	put, err := Attaching(s, &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User("mine/a")), Lease: 1}, Receipt{Lease: 1}.Issue()}})
+	s.must(err)
+	s.refuse = func(txn *kv.Txn) error {
+		if txn.Footprint().All.Overlaps(put.Footprint().Writes) {
+			return kv.ErrLocked
+		}
+		return nil
+	}
+	_, err = s.vet(keys.Set{keys.Prefix(keys.User("mine/"))})
+	s.must(err)
+}

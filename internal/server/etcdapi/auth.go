@@ -6,11 +6,13 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -73,10 +75,18 @@ func (s *authService) Authenticate(ctx context.Context, r *pb.AuthenticateReques
 // loginError keeps an outage or an overload from ending watches. etcd's client logs in before it resumes those, and gives
 // them up after any error that it knows by its text.
 func loginError(ctx context.Context, err error) error {
-	if errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrUnavailable) && !requiresLeader(ctx) {
+	passes := errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrUnavailable) && !requiresLeader(ctx)
+	if passes && mayResumeWatches(ctx) {
 		return loginLater(readError(err))
 	}
 	return readError(err)
+}
+
+// mayResumeWatches reports whether a login looks like that one, which is made by Go and has no deadline.
+func mayResumeWatches(ctx context.Context) bool {
+	_, timed := ctx.Deadline()
+	sent, known := metadata.FromIncomingContext(ctx)
+	return !timed && (!known || strings.Contains(strings.Join(sent["user-agent"], " "), "grpc-go"))
 }
 
 func loginLater(why error) error {

@@ -242,7 +242,7 @@ func TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueueTest(t)
 		_, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
-			if time.Sleep(time.Millisecond); txn.Footprint().All.Contains(ttl.IndexKey(1)) {
+			if time.Sleep(time.Millisecond); txn.Footprint().All.Touches(keys.Prefix(ttl.IndexKey(1))) {
 				<-ctx.Done()
 				return kv.Result{}, ctx.Err()
 			}
