@@ -17,6 +17,9 @@ Now the deletion of any version but the first counts as a client's. To count tha
 **A key that was made anew.** One transaction can delete a range with no end, and put one of its keys again. That gives version 1, and no event for the deletion. So the restore brought back the saved value, and exited with 0.
 The first attempt to show it failed, perhaps because its range took the page's guard too. Now a deleted key that existed just before its creation counts as a client's.
 
+**A key that came and went.** A model testing the operators' tools ended the lease first, and then put the key with no lease, and deleted it. That was excused as a client's own key.
+The node now lists such keys, and the page leaves out any that it has. The count then fails the restore.
+
 **Without the history.** At first, a history that had gone was taken to show no deletion. That took a `Compact`, or a restore that outlasted `retention`.
 
 | option | |
@@ -37,7 +40,8 @@ A whole restore compacts only up to there. So one that is interrupted while it s
 A confined key gets no grave, which would name it in other sites. Nor does any before `finalize`. Without the history those are left out, and a second restore brings them back.
 
 **What is left.** A lease that is too large for one transaction loses keys before its header, so once it is sealed every deletion counts as its own.
+A key that a client creates and deletes while the restore's is absent leaves no trace but the history. So it is written if that has gone, as it is if the restore had yet to reach it.
 
 **Tests.** `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds` and `TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory`, in `test/backup`, and `ttl.TestAClientsDeletionIsToldFromALeasesEnd`.
 Also `TestARestoreBringsBackNoValueThatAClientReplaced`, `TestARestoreUndoesNoDeletionWhoseHistoryHasGone`, `TestARestoreThatLeavesKeysOutEndsAndSaysSo` and `TestTheHistoryThatARestoreHidesCostsItNoKey`.
-And `TestARestoreUndoesNoDeletionOfAKeyThatWasMadeAnew`, `TestARestoreResumesWithAllItsKeysAfterItsHistoryHasGone` and `TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion`.
+And `TestARestoreUndoesNoDeletionOfAKeyThatWasMadeAnew`, `TestAKeyThatAClientCreatesAndDeletesIsNotWrittenAgain`, `TestARestoreResumesWithAllItsKeysAfterItsHistoryHasGone` and `TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion`.

@@ -310,3 +310,23 @@ func TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion(t *testing.T) {
 		t.Errorf("the restore ended with %v, and left %v", err, s.contents(0))
 	}
 }
+
+func TestAKeyThatAClientCreatesAndDeletesIsNotWrittenAgain(t *testing.T) {
+	t.Parallel()
+	s, ctx := start(t, "a"), t.Context()
+	for key, inBackup := range map[string]bool{"p/a": true, "p/own": false} {
+		dir, lease := t.TempDir(), s.grantAs(7, 1000)
+		s.does(s.kv.Put(ctx, "p/a", "saved", lease))
+		s.does(s.kv.Put(ctx, "p/z", "saved", lease))
+		s.saveTo(dir, false, quiet)
+		s.clear("p/")
+		s.interrupt(fromDirectory(dir, "p/", ""))
+		s.does(s.kv.Revoke(ctx, 7))
+		s.put(key, "new")
+		s.does(s.kv.Delete(ctx, key))
+		if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); (err != nil) != inBackup || s.records("p/", 0)[key] != nil {
+			t.Errorf("after %s was deleted, the restore ended with %v, and left %v", key, err, s.contents(0))
+		}
+		s.clear("p/")
+	}
+}

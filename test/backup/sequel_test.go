@@ -50,10 +50,10 @@ func TestARestoreDoesNotCountOnTheKeysOfAnEndedLease(t *testing.T) {
 		if bytes.Contains(request, []byte(`"restart"`)) {
 			if !ended.Swap(true) {
 				_, revoked = s.kv.Revoke(ctx, 7)
-				_, written = s.kv.Put(ctx, "p/leased", "saved")
+				_, written = s.kv.Put(ctx, "p/stand-in", "saved")
 			}
 		} else if method == "/api/restore" && ended.Load() && !reaped.Swap(true) {
-			_, written = s.kv.Delete(ctx, "p/leased")
+			_, written = s.kv.Delete(ctx, "p/stand-in")
 		}
 		if err := errors.Join(revoked, written); err != nil {
 			t.Error(err)

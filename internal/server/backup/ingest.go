@@ -40,6 +40,8 @@ type ingest struct {
 	Order  pageOrder
 	// BuriedAfter, unless it is zero, is the revision of the claim. A record is then written again only if it has a grave.
 	BuriedAfter int64
+	// Fleeting has some keys that are not written again, because clients have deleted them.
+	Fleeting []digest
 }
 
 var (
@@ -74,6 +76,9 @@ func (in ingest) write(ctx context.Context, to target, p page) (err error) {
 	}
 	due, places := p[:0], make([]int, 0, len(p))
 	for i, r := range p {
+		if r.lease != 0 && writtenAsOf[i] != 0 && len(in.Fleeting) > 0 && slices.Contains(in.Fleeting, digestOf(r.key)) {
+			continue
+		}
 		if in.BuriedAfter != 0 && writtenAsOf[i] != 0 && int64(graves.Of(pointOf(r.key).Start)) <= writtenAsOf[i] {
 			continue
 		}

@@ -410,12 +410,12 @@ func (r *restore) writePage(ctx context.Context, via *cluster, nth int, attempt 
 			return err
 		}
 		done = append(done, receipt{End: int(page.Size.Keys), AsOf: r.claim.asOf})
+		in := ingest{Guard: g, Done: done, AsOf: r.asOf, Leases: r.leasesOf(page), Order: r.order.of(nth)}
 		if slices.ContainsFunc(done, func(rc receipt) bool { return rc.AsOf != 0 && r.hasNewLease(page, rc.AsOf) }) {
-			if err := r.checkDeletions(ctx, n, nth); err != nil {
+			if in.Fleeting, err = r.checkDeletions(ctx, n, nth); err != nil {
 				return err
 			}
 		}
-		in := ingest{Guard: g, Done: done, AsOf: r.asOf, Leases: r.leasesOf(page), Order: r.order.of(nth)}
 		if r.lacking.Load() {
 			in.BuriedAfter = r.claim.created
 		}

@@ -82,12 +82,17 @@ func (b bitmap) with(i int) bitmap {
 // A digest stands for a key, which may be hundreds of times as long.
 type digest [16]byte
 
+func digestOf(key []byte) digest {
+	sum := sha256.Sum256(key)
+	return digest(sum[:])
+}
+
 // digests returns those of a page's keys, end to end.
 func (p page) digests() []byte {
 	all := make([]byte, 0, len(p)*len(digest{}))
 	for _, r := range p {
-		sum := sha256.Sum256(r.key)
-		all = append(all, sum[:len(digest{})]...)
+		sum := digestOf(r.key)
+		all = append(all, sum[:]...)
 	}
 	return all
 }

@@ -42,11 +42,10 @@ type task struct {
 }
 
 type outcome struct {
-	Clock   *clockReading `json:"clock,omitempty"`
-	Probed  kv.Revision   `json:"probed,omitempty"`
-	Deleted []byte        `json:"deleted,omitempty"`
-	Unseen  kv.Revision   `json:"unseen,omitempty"`
-	Graves  ttl.Graves    `json:"graves,omitempty"`
+	Clock  *clockReading `json:"clock,omitempty"`
+	Probed kv.Revision   `json:"probed,omitempty"`
+	finding
+	Graves ttl.Graves `json:"graves,omitempty"`
 
 	Exported   exported `json:"exported"`
 	Contents   contents `json:"contents"`
@@ -115,7 +114,7 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 		o.Probed, err = local{l, store}.probe(ctx, *t.Probe)
 		return o, err
 	case err == nil && t.Deletions != nil:
-		o.Deleted, o.Unseen, err = t.Deletions.byClient(ctx, local{l, store})
+		o.finding, err = t.Deletions.byClient(ctx, local{l, store})
 		return o, err
 	case err == nil && t.Burials != nil:
 		o.Graves, err = local{l, store}.graves(ctx, *t.Burials)
