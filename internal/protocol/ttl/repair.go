@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 const (
@@ -131,7 +132,7 @@ func repair(n Node) {
 	var screen Screen
 	for owedSince := n.Now(); n.Sleep(turn); {
 		view := n.Membership()
-		duties := dutiesOf(view, n.Self(), n.Failing)
+		duties := dutiesOf(repairers(view, n.Self()), n.Self(), n.Failing)
 		if !leadsTeam(duties) {
 			continue
 		}
@@ -146,6 +147,14 @@ func repair(n Node) {
 			repairAll(n, goalOf(view))
 		}
 	}
+}
+
+// repairers returns a view without the members of a release that records no progress.
+func repairers(view *membership.View, self plan.NodeID) *membership.View {
+	earlier := func(m membership.Member) bool {
+		return m.ID != self && m.Versions.Latest != 0 && m.Versions.Latest < version.Safeguards
+	}
+	return &membership.View{Members: slices.DeleteFunc(slices.Clone(view.Members), earlier)}
 }
 
 // repairAll tries groups that are down, and keys in doubt, again and again. It gives up if the node is stopping, or another
@@ -178,7 +187,6 @@ type repairer struct {
 	heard  bool     // no node trusts suspects from before the recovery
 	unread keys.Set // the keys that it has yet to survey
 	broken []brokenPage
-	listed []int64 // in unsoundTable, by this repairer; in order
 }
 
 // A brokenPage is some keys, among which those of some leases lack rows.
@@ -197,8 +205,10 @@ func (r *repairer) survey(publish func() bool) {
 	for _, span := range slices.Clone(r.unread) {
 		for !span.Empty() {
 			part, err := groupOf(salvaging{r}, span.Start)
-			if err != nil {
-				break
+			if err != nil { // nobody knows where that group ends, but none goes past the end of a list of sites
+				zone, _ := r.Membership().Policies.Zone(span.Start)
+				span.Start = zone.End
+				continue
 			}
 			part = part.Intersect(span)
 			if broken, err := findBroken(r, part, part, slices.Clone); err != nil {
@@ -288,7 +298,7 @@ func (r *repairer) warn(p progress) error {
 	return nil
 }
 
-// publish lets the leases that are sound end. Another repairer may list one again, so the last step clears the whole table.
+// publish lets the leases that are sound end, whoever has listed them. The last step clears the whole table.
 func (r *repairer) publish(p progress) error {
 	if err := r.warn(p); err != nil {
 		return err
@@ -299,13 +309,24 @@ func (r *repairer) publish(p progress) error {
 	}
 	slices.Sort(owed)
 	owed = slices.Compact(owed)
+	var listed []int64
+	_, err := scan{span: keys.Prefix(unsoundTable)}.each(salvaging{r}, func(rows []kv.Record) error {
+		for _, row := range rows {
+			listed = append(listed, idOf(row.Key))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	slices.Sort(listed)
 	var ops []kv.Op
 	for _, id := range owed {
-		if _, listed := slices.BinarySearch(r.listed, id); !listed {
+		if _, found := slices.BinarySearch(listed, id); !found {
 			ops = append(ops, put(unsoundRow(id), nil))
 		}
 	}
-	for _, id := range r.listed {
+	for _, id := range listed {
 		if _, unsound := slices.BinarySearch(owed, id); !unsound && p.partial {
 			ops = append(ops, remove(unsoundRow(id)))
 		}
@@ -318,11 +339,7 @@ func (r *repairer) publish(p progress) error {
 		same := kv.Compare{Span: progressRow, Target: kv.TargetValue, Value: row.Value}
 		row = kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: []kv.Compare{same}, Else: []kv.Op{row}}}
 	}
-	err := doAll(r, append(ops, row))
-	if err == nil {
-		r.listed = owed
-	}
-	return err
+	return doAll(r, append(ops, row))
 }
 
 // salvaging reads keys even if they are in doubt. It is for reads alone.

@@ -8,7 +8,10 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 // A recovery has lost two leases, and the timer of a third.
@@ -131,4 +134,56 @@ func TestARecoveredStoreThatHasHadNoLeaseWaitsForNoRepair(t *testing.T) {
 	if _, err := Revoke(s, 1); err != kv.ErrNoSuchLease {
 		t.Errorf("a revocation gave %v", err)
 	}
+}
+
+// An earlier repairer listed the first lease, mended it, and was stopped.
+func TestASoundLeaseEndsThoughAnotherRepairerListedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.grant(Lease{1, 2}, "a")
+		s.grant(Lease{2, 1000}, "eu/a")
+		s.must(doAll(s, []kv.Op{put(unsoundRow(1), nil), remove(indexOf(2))}))
+		s.view.Fenced = plan.Nodes{2}
+		s.refuseUntil(time.Hour, downKeys, kv.ErrInDoubt)
+		s.reap(10 * time.Second)
+		s.expect(keys.Point(keys.User("a")), 0)
+		s.expect(unsoundRow(2), 1)
+	})
+}
+
+func TestARepairWaitsForNoNodeOfAnEarlierRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, old := newStore(t), version.Range{Floor: version.Pledges, Latest: version.Pledges}
+		s.view.Fenced, s.view.Members[0].Site = plan.Nodes{9}, "c"
+		s.view.Members = append(s.view.Members,
+			membership.Member{ID: 2, Site: "a", Versions: old}, membership.Member{ID: 3, Site: "b", Versions: old})
+		s.reap(5 * time.Second)
+		s.must(CheckRepaired(s))
+	})
+}
+
+// A forgetfulNode knows every group but that of downKeys.
+type forgetfulNode struct{ *testNode }
+
+func (forgetfulNode) Group(key string) keys.Span {
+	for _, span := range (keys.Set{keys.Users}).Without(keys.Set{downKeys}) {
+		if span.Contains(key) {
+			return span
+		}
+	}
+	return keys.Span{}
+}
+
+func TestARepairGoesOnBeyondAConfinedGroupThatNobodyKnows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.grant(Lease{1, 1000}, "z")
+		s.must(doAll(s, []kv.Op{remove(keys.Leases)}))
+		s.view.Fenced, s.view.Policies = plan.Nodes{2}, policy.Table{{Prefix: "eu/", Sites: []plan.Site{"b"}}}
+		s.refuseUntil(time.Hour, downKeys, kv.ErrUnavailable)
+		n := forgetfulNode{&testNode{testStore: s, began: time.Now(), lasts: 10 * time.Second}}
+		Reap(n)
+		n.Wait()
+		s.expect(indexOf(1), 1)
+	})
 }
