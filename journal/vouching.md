@@ -36,4 +36,4 @@ It stands for [the audit's outage](twelfth-audit.md#a-wipe-and-a-warm-restart-st
 
 No request waits for it. A rebooted node's first lease waits for one sync on each voter. A voter that does not know a node's lineage is asked once more. Each memo has up to eight sets of voters more.
 
-[A needed voter of the system group that is new, or has rebooted,](bug-warm-strangers.md) still cannot vouch.
+[A needed voter of the system group that is new, or has rebooted,](bug-warm-strangers.md) could not vouch at first.

@@ -20,6 +20,7 @@ func (s *script) grantLeasesFreely() {
 		for _, m := range packet.Messages {
 			if report, ok := m.(*wire.MemberReport); ok {
 				epoch++
+				report.Query.Lineage, report.Records = 0, nil // as from a release that needs no announcement, and has no hearsay
 				report.Current, report.System = true, wire.System{Epoch: epoch, Voters: plan.Nodes{from}, Fenced: report.Fenced}
 			}
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Each seed restarts one process again and again, while the groups split, merge and change their voters, and other machines
@@ -119,9 +118,6 @@ func TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind(t *testing.T) {
 // Node 2's process is down while node 4 is replaced by node 3, and then stopped.
 func TestAWarmRestartServesBesideADeadVoterThoughTheOtherIsNew(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-warm-strangers.md", `the keys waited for the dead voter`) {
-		return
-	}
 	s := newScript(t, 4)
 	s.systemOn(1, 2, 4)
 	s.quorum(1, 2, 3)
@@ -138,9 +134,6 @@ func TestAWarmRestartServesBesideADeadVoterThoughTheOtherIsNew(t *testing.T) {
 // Node 2's process is down while node 3 reboots, and passes its checks.
 func TestAWarmRestartServesBesideDeadVotersThoughAnotherHasRebooted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-warm-strangers.md", `the keys waited for the dead voter`) {
-		return
-	}
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.quorum(3, 1, 2, 4, 5)
 	s.kill(s.byID[2])

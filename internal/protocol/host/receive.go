@@ -78,6 +78,11 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	case *wire.LogQuery:
 		h.node.Peers.NoteLogQuery(from, m.Lineage)
 		h.node.Heartbeater.AfterForgetting(h.node.Peers.Rollback.Forgotten(), func() { h.shard.Receive(from, m, late) })
+	case *wire.LogReport:
+		if m.Nonce == h.node.Peers.Boot().Nonce {
+			h.node.Peers.NoteAnswer(from, m.Asked)
+		}
+		h.shard.Receive(from, m, late)
 	default:
 		if !h.shard.Receive(from, message, late) {
 			h.node.Controller.Receive(from, message)

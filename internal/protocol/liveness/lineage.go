@@ -8,9 +8,10 @@ import (
 
 // This file keeps the record of each peer's lineage, on which warm restarts rest (see package rollback).
 //
-// A node forgets a peer's lineage as soon as it hears from another, and all of them when it boots cold. It learns one only
+// A node forgets a peer's lineage as soon as it hears from another, and all of them when it boots cold. It learns one
 // from a boot that is running, and whose lineage is confirmed: that boot began it, or has been vouched for, or all its replicas have rejoined.
 // So a disk that was left behind when its node moved cannot make itself known again until it has caught up.
+// The lineage of a node that is away can also be learned from the system group's voters (hearsay.go).
 //
 // Such a disk may also have lineages that its node has since forgotten. So those that a warm restart inherits from its disk
 // hold only for the groups in which it resumes, unless it is vouched for (vouch.go).
@@ -20,7 +21,7 @@ func (r *RollbackCheck) Continue(lineage wire.Lineage, remembered []SyncCount) {
 	r.lineage, r.lineageConfirmed, r.inherits = lineage, false, true
 	for _, count := range remembered {
 		peer := r.peers[count.Node]
-		peer.lineage, peer.inherited = count.Lineage, true
+		peer.lineage, peer.wholeIn, peer.inherited = count.Lineage, count.WholeIn, true
 	}
 }
 
@@ -59,9 +60,15 @@ func (r *RollbackCheck) Forgotten() int { return r.forgotten }
 
 // noteLineage takes in that a peer has run in a lineage.
 func (r *RollbackCheck) noteLineage(from plan.NodeID, lineage wire.Lineage) {
-	if peer := r.peer(from); peer.lineage != 0 && peer.lineage != lineage {
+	peer := r.peer(from)
+	peer.heard, peer.heardSeveral = lineage, peer.heardSeveral || lineage == 0 || peer.heard != 0 && peer.heard != lineage
+	r.forgetAllBut(peer, lineage)
+}
+
+func (r *RollbackCheck) forgetAllBut(peer *peerBoot, lineage wire.Lineage) {
+	if peer.lineage != 0 && peer.lineage != lineage {
 		r.forgotten++
-		peer.lineage, peer.forgotten = 0, r.forgotten
+		peer.lineage, peer.wholeIn, peer.forgotten = 0, 0, r.forgotten
 	}
 }
 

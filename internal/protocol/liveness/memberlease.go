@@ -41,6 +41,7 @@ type MemberLease struct {
 	firstAt   clock.Instant // when this boot was granted its first
 
 	vouching
+	hearsay
 
 	pollingSince clock.Instant // zero unless a renewal is due
 	polledAt     clock.Instant
@@ -55,6 +56,9 @@ type answer struct {
 	knows   bool
 	sent    clock.Instant // by the clock of
 	nonce   uint32        // this boot of it
+
+	records      []wire.LineageRecord
+	recordsAsked clock.Instant // when the query for those was sent
 }
 
 // Leased implements View.
@@ -89,6 +93,10 @@ func (l *MemberLease) System() wire.System { return l.system }
 func (l *MemberLease) Learn(s wire.System) {
 	fenced := plan.NewNodes(slices.Concat(l.system.Fenced, s.Fenced)...)
 	generation := max(l.system.Generation, s.Generation) // an older release reports none
+	sameVoters := slices.Equal(s.Voters, l.system.Voters) && slices.Equal(s.Outgoing, l.system.Outgoing)
+	if s.Epoch > l.system.Epoch && !sameVoters || generation > l.system.Generation {
+		l.votersKnownBy = max(l.peers.clock.Now(), l.queriedAt+1)
+	}
 	if s.Epoch > l.system.Epoch {
 		l.system, l.polledAt = s, 0
 	}
@@ -109,10 +117,16 @@ func (l *MemberLease) Hear(from plan.NodeID, report *wire.MemberReport) {
 		a.current = report.Query
 	}
 	l.answers[from] = a
-	if askedAt := reached(l, func(q wire.MemberQuery) clock.Instant { return q.Sent }); askedAt > l.askedAt {
+	l.peers.NoteAnswer(from, report.Query.Sent)
+	askedAt := reached(l, func(q wire.MemberQuery) clock.Instant { return q.Sent })
+	// While a node runs a release that echoes no lineage, none is learned by hearsay.
+	if askedAt > l.askedAt && (l.firstAt != 0 || report.Query.Lineage == 0 || l.announcedBy(askedAt)) {
 		l.askedAt, l.until, l.firstAt = askedAt, askedAt.Add(MemberLeaseTerm), cmp.Or(l.firstAt, a.heardAt)
 		l.askedWall = reached(l, func(q wire.MemberQuery) kv.Revision { return q.Wall })
+	} else if askedAt > l.askedAt {
+		l.askAgainSoon()
 	}
+	l.hearRecords(from, report)
 }
 
 // reached returns the latest time, by one of the clocks, since which a majority of the voters has sent Current reports,
@@ -148,14 +162,16 @@ func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 		return nil, nil
 	}
 	l.polledAt = now
-	asked := l.strangers(renewing)
+	about, informants := l.inquire()
+	asked := append(l.strangers(renewing), informants...)
 	if renewing {
 		asked = append(asked, l.grantors()...)
 	}
 	if len(asked) == 0 && !renewing {
 		return nil, nil
 	}
-	query := &wire.MemberQuery{Nonce: p.Boot().Nonce, Sent: now, Wall: p.clock.Wall()}
+	l.queriedAt = now
+	query := &wire.MemberQuery{Nonce: p.Boot().Nonce, Sent: now, Wall: p.clock.Wall(), About: about}
 	return query, slices.DeleteFunc(plan.NewNodes(asked...), p.members.Ignores)
 }
 

@@ -233,6 +233,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 		return false
 	}
 	p.Rollback.peer(from).confirmed = true
+	p.NoteAnswer(from, h.Echo)
 	if h.Echo > peer.echo {
 		peer.echo = h.Echo
 		if rtt := now.Sub(h.Echo) - h.Held; peer.wasAlive || peer.revivedBy(h.Echo, rtt) {

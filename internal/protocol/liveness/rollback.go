@@ -20,6 +20,7 @@ type SyncCount struct {
 	Nonce   uint32
 	Count   uint64
 	Lineage wire.Lineage
+	WholeIn uint64 // as in a wire.LineageRecord
 }
 
 // Code implements codec.Value.
@@ -28,6 +29,7 @@ func (m *SyncCount) Code(c *codec.Coder) {
 	codec.Uint(c, 2, &m.Nonce)
 	codec.Uint(c, 3, &m.Count)
 	codec.Uint(c, 160, &m.Lineage)
+	codec.Uint(c, 161, &m.WholeIn)
 }
 
 // A RollbackCheck catches a node that boots from an old copy of its disk.
@@ -65,6 +67,13 @@ type peerBoot struct {
 	confirmed bool          // it has found nothing wrong with this node's boot
 	empty     bool          // its machine has been found without a usable disk, since it was last heard from
 	old       bool          // likewise, with a copy of its disk that is known to be old; or an operator has waived its word
+
+	// See hearsay.go.
+	wholeIn      uint64       // as in a wire.LineageRecord
+	heard        wire.Lineage // the last that this boot has heard from any boot of the peer
+	heardSeveral bool
+	// The peer's boot had heard this one's lineage before toldBy, and was still running after ranAt.
+	toldBy, ranAt clock.Instant
 }
 
 func newRollbackCheck(boot wire.Boot, c *clock.Clock, remembered []SyncCount) RollbackCheck {
@@ -101,6 +110,7 @@ func (r *RollbackCheck) admit(from plan.NodeID, packet *wire.Packet) (rebooted, 
 			return false, false, &wire.RollbackNotice{Nonce: packet.Boot.Nonce, SyncCount: peer.syncCount}
 		}
 		peer.nonce, peer.metAt = packet.Boot.Nonce, r.clock.Now()
+		peer.toldBy, peer.ranAt = 0, 0
 	}
 	synced = packet.SyncCount > peer.syncCount
 	peer.syncCount, peer.empty, peer.old = max(peer.syncCount, packet.SyncCount), false, false
@@ -125,10 +135,10 @@ func (r *RollbackCheck) NoteOld(id plan.NodeID) { r.peer(id).old = true }
 func (r *RollbackCheck) SyncCounts(inherited bool) []SyncCount {
 	counts := make([]SyncCount, 0, len(r.peers))
 	for _, id := range slices.Sorted(maps.Keys(r.peers)) {
-		if peer := r.peers[id]; peer.syncCount > 0 {
+		if peer := r.peers[id]; peer.syncCount > 0 || peer.lineage != 0 {
 			count := SyncCount{Node: id, Nonce: peer.nonce, Count: peer.syncCount}
 			if inherited || !peer.inherited {
-				count.Lineage = peer.lineage
+				count.Lineage, count.WholeIn = peer.lineage, peer.wholeIn
 			}
 			counts = append(counts, count)
 		}
@@ -159,12 +169,13 @@ func (p *Peers) Consulted(since clock.Instant) (nodes plan.Nodes) {
 
 // CheckRollback passes the check once every watched node has Confirmed this boot. After RollbackCheckTime it is enough
 // that a majority of the sites do, if the caller has found that a majority of one of the node's groups does too.
-// After a warm restart that is enough as soon as the rest are Down.
+// After a warm restart that is enough as soon as the rest are Down, and the group may be the system group as it now is.
 func (p *Peers) CheckRollback(groupConfirmed bool) {
 	r := &p.Rollback
 	if r.passed {
 		return
 	}
+	groupConfirmed = groupConfirmed || r.Warm() && plan.MajorityOf(p.Lease.system.Voters).Met(p.Lease.knowsLineage)
 	mostConfirmed := groupConfirmed && p.mostSites(func(peer *peer) bool { return p.Confirmed(peer.id) })
 	awaited := slices.DeleteFunc(p.Unconfirmed(), p.DiskLost)
 	mayAnswer := func(id plan.NodeID) bool { return p.Health(id) != Down }

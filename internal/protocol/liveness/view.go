@@ -92,6 +92,9 @@ type View interface {
 	Inherited(plan.NodeID) bool
 	// Inherits reports whether the disk may still have such a lineage, or an assurance about ceilings from earlier boots.
 	Inherits() bool
+	// AnnouncedAt returns the first instant since another at which this boot's lineage had been announced to the system group's
+	// voters, or else that other and false. Only their answers to queries sent since then may let the boot take part.
+	AnnouncedAt(since clock.Instant, voters, outgoing, gone plan.Nodes) (clock.Instant, bool)
 	// Rebooted reports whether a node has been heard to boot within a time.
 	Rebooted(id plan.NodeID, within time.Duration) bool
 	// AwaitsLease reports whether a peer has lately restarted, not warm, and has no membership lease. Until it has, its

@@ -17,7 +17,7 @@ import (
 //   - a majority of the newest plan's voters has no later plan in its logs; and
 //   - in each generation since the disk was last known to be whole, a majority of the voters still knows the lineage.
 //
-// The node may be one of each majority, but never all of it.
+// The node may be one of each majority, but never all of it. hearsay.go lets voters count that are new, or have rebooted.
 
 // maxRolls is how many generations of the system group a node remembers.
 const maxRolls = 8
@@ -80,16 +80,19 @@ func (l *MemberLease) Vouch(logged plan.Epoch) bool {
 			return false
 		}
 	}
-	knows := func(id plan.NodeID) bool { return id == self || l.answers[id].knows }
 	for generation := l.since; generation <= last; generation++ {
 		i, known := l.findRoll(generation)
-		if !known || slices.Equal(l.rolls[i].Voters, plan.Nodes{self}) || !plan.MajorityOf(l.rolls[i].Voters).Met(knows) {
+		if !known || slices.Equal(l.rolls[i].Voters, plan.Nodes{self}) || !plan.MajorityOf(l.rolls[i].Voters).Met(l.knowsLineage) {
 			return false
 		}
 	}
 	l.awaited = false
 	l.peers.Rollback.vouch()
 	return true
+}
+
+func (l *MemberLease) knowsLineage(id plan.NodeID) bool {
+	return id == l.peers.self || l.answers[id].knows
 }
 
 // strangers returns the voters that should be asked again soon: they may yet vouch for this boot, or have to learn its lineage.
@@ -109,6 +112,9 @@ func (l *MemberLease) strangers(renewing bool) (nodes plan.Nodes) {
 func (l *MemberLease) Address(query wire.MemberQuery, to plan.NodeID) *wire.MemberQuery {
 	check := &l.peers.Rollback
 	query.Lineage, query.Unconfirmed = check.lineage, !check.lineageConfirmed
+	if check.lineageConfirmed {
+		query.WholeIn = l.system.Generation
+	}
 	query.Echo, query.EchoNonce = l.answers[to].sent, l.answers[to].nonce
 	if query.RollsFrom = l.since; !l.awaited && len(l.rolls) > 0 {
 		query.RollsFrom = l.rolls[len(l.rolls)-1].Generation + 1
@@ -122,6 +128,7 @@ func (l *MemberLease) HearQuery(from plan.NodeID, q *wire.MemberQuery) (forgotte
 	check := &l.peers.Rollback
 	if q.Lineage != 0 && from != l.peers.self { // an older release sends none
 		check.hearLineage(from, q.Lineage, !q.Unconfirmed, q.Echo, q.EchoNonce)
+		check.noteWhole(wire.LineageRecord{Node: from, Lineage: q.Lineage, WholeIn: q.WholeIn})
 	}
 	return check.known(from).forgotten
 }
@@ -133,4 +140,12 @@ func (l *MemberLease) Testify(to plan.NodeID, report *wire.MemberReport, resumed
 	first, _ := l.findRoll(report.Query.RollsFrom)
 	report.Sent, report.Rolls = p.clock.Now(), l.rolls[first:]
 	report.Knows = p.Lineage(to) == report.Query.Lineage && (resumed || !p.Inherited(to))
+	if report.Knows {
+		report.WholeIn = p.Rollback.known(to).wholeIn
+	}
+	for _, id := range report.Query.About {
+		if peer := p.Rollback.known(id); peer.lineage != 0 && (resumed || !peer.inherited) {
+			report.Records = append(report.Records, wire.LineageRecord{Node: id, Lineage: peer.lineage, WholeIn: peer.wholeIn})
+		}
+	}
 }

@@ -67,7 +67,7 @@ func (r *Replica) logReport(query *wire.LogQuery) *wire.LogReport {
 	report := &wire.LogReport{
 		Group: r.state.ID, Nonce: query.Nonce, Term: r.Term(), Last: r.log.Last(),
 		Trusted: r.check.Trusted(), Leads: r.lead != nil, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing,
-		Gone: p.Gone,
+		Gone: p.Gone, Asked: query.Sent,
 	}
 	if query.Warm {
 		report.Witness = r.witness()
@@ -84,7 +84,7 @@ func (r *Replica) noteAcknowledgement(from plan.NodeID, m *wire.Raft) {
 
 func (r *Replica) known() rollback.Known {
 	p := r.committedPlan()
-	return rollback.Known{Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing, Gone: p.Gone}
+	return rollback.Known{Group: r.state.ID, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing, Gone: p.Gone}
 }
 
 func (r *Replica) evaluateReports() {

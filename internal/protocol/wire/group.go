@@ -83,8 +83,9 @@ type (
 		Nonce uint32 // the sender's boot
 		Term  uint64 // for the receiver to enter first, unless it has
 
-		Lineage Lineage // the sender's
-		Warm    bool    // it wants a Witness
+		Lineage Lineage       // the sender's
+		Warm    bool          // it wants a Witness
+		Sent    clock.Instant // in the system group only
 	}
 	// A LogReport answers a LogQuery.
 	LogReport struct {
@@ -99,6 +100,7 @@ type (
 		Voters, Outgoing, Gone plan.Nodes
 
 		Witness *Witness
+		Asked   clock.Instant // the query's Sent; an older release leaves it out
 	}
 
 	// DelegateSnapshot asks a replica to send a snapshot in its leader's place. With no
@@ -265,6 +267,7 @@ func (m *LogQuery) Code(c *codec.Coder) {
 	codec.Uint(c, 60, &m.Term)
 	codec.Uint(c, 160, &m.Lineage)
 	codec.Bool(c, 161, &m.Warm)
+	codec.Int(c, 162, &m.Sent)
 }
 
 // Code implements codec.Value.
@@ -280,6 +283,7 @@ func (m *LogReport) Code(c *codec.Coder) {
 	codec.Struct(c, 9, &m.Outgoing)
 	codec.Struct(c, 10, &m.Gone)
 	codec.Optional(c, 160, &m.Witness)
+	codec.Int(c, 161, &m.Asked)
 }
 
 // Code implements codec.Value.

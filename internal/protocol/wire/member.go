@@ -20,7 +20,9 @@ type (
 		Unconfirmed bool
 		Echo        clock.Instant
 		EchoNonce   uint32
-		RollsFrom   uint64 // the first generation whose voters the sender wants to be told
+		RollsFrom   uint64     // the first generation whose voters the sender wants to be told
+		WholeIn     uint64     // as in a LineageRecord, of the sender
+		About       plan.Nodes // those whose lineages it wants to be told
 	}
 	// A MemberReport answers a MemberQuery. Any node may send one, to say where the system group is.
 	MemberReport struct {
@@ -34,6 +36,9 @@ type (
 		Sent  clock.Instant
 		Knows bool // the query's lineage: the sender has heard of no other since it learned that
 		Rolls []Roll
+
+		WholeIn uint64          // as in a LineageRecord, of the lineage that it Knows
+		Records []LineageRecord // those that it has of the query's About, in order
 	}
 	// System is a committed plan of the system group, and fences that it has committed, including all before that plan.
 	System struct {
@@ -54,6 +59,8 @@ func (m *MemberQuery) Code(c *codec.Coder) {
 	codec.Int(c, 6, &m.Echo)
 	codec.Uint(c, 7, &m.EchoNonce)
 	codec.Uint(c, 8, &m.RollsFrom)
+	codec.Uint(c, 9, &m.WholeIn)
+	codec.Struct(c, 10, &m.About)
 }
 
 // Code implements codec.Value.
@@ -69,4 +76,6 @@ func (m *MemberReport) Code(c *codec.Coder) {
 	codec.Int(c, 9, &m.Sent)
 	codec.Bool(c, 10, &m.Knows)
 	codec.Values(c, 11, &m.Rolls)
+	codec.Uint(c, 12, &m.WholeIn)
+	codec.Values(c, 13, &m.Records)
 }

@@ -12,6 +12,21 @@ import (
 // A Lineage names a cold boot of a node and the warm restarts that have followed it. It is that boot's nonce.
 type Lineage uint32
 
+// A LineageRecord is the lineage that one node knows another to be in.
+type LineageRecord struct {
+	Node    plan.NodeID
+	Lineage Lineage
+	// WholeIn is a generation of the system group. No earlier one has let a copy of the node's disk take part unnoticed, or ever will.
+	WholeIn uint64
+}
+
+// Code implements codec.Value.
+func (r *LineageRecord) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &r.Node)
+	codec.Uint(c, 2, &r.Lineage)
+	codec.Uint(c, 3, &r.WholeIn)
+}
+
 // A Roll is the voters of one generation of the system group.
 type Roll struct {
 	Generation uint64

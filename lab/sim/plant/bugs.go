@@ -63,6 +63,8 @@ var scripts = map[string]string{
 
 	"vouch-ignores-queries":   "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
 	"vouch-forgets-in-memory": "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
+	"lease-unannounced":       "TestAVoterThatRebootsWhileACopyIsCheckedLosesNoWrite",
+	"check-unannounced":       "TestAVoterThatRebootsWhileACopyIsCheckedLosesNoWrite",
 	"vouch-by-newest-voters":  "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
 
 	"gap-logs-its-promotion": "TestALearnerWithAGapDoesNotLogItsPromotion",
@@ -1087,6 +1089,16 @@ var bugs = []bug{
 		"vouch-by-newest-voters", "protocol/liveness/vouch.go",
 		"generation := l.since; generation <= last",
 		"generation := last; generation <= last",
+	},
+	{
+		"lease-unannounced", "protocol/liveness/memberlease.go",
+		"l.announcedBy(askedAt)",
+		"true",
+	},
+	{
+		"check-unannounced", "protocol/replica/rollback/rollback.go",
+		"!c.announced(node, c.Latest(k))",
+		"false",
 	},
 	{
 		"resume-unknown-lineage", "protocol/replica/rollback/warm.go",

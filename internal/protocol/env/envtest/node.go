@@ -215,3 +215,7 @@ func (n *Node) Fading(id plan.NodeID, within time.Duration) bool {
 	p := &n.peers[id]
 	return p.health.Alive() && p.contact == liveness.Silent && p.downAt.Sub(n.clock.Now()) <= within
 }
+
+func (n *Node) AnnouncedAt(since clock.Instant, _, _, _ plan.Nodes) (clock.Instant, bool) {
+	return since, true
+}

@@ -61,7 +61,7 @@ func (a *Absent) Receive(from plan.NodeID, message wire.ToGroup, header raftlog.
 	switch m := message.(type) {
 	case *wire.LogQuery:
 		if !hadReplica {
-			answer.Reply = &wire.LogReport{Group: m.Group, Nonce: m.Nonce, Term: header.Term}
+			answer.Reply = &wire.LogReport{Group: m.Group, Nonce: m.Nonce, Term: header.Term, Asked: m.Sent}
 		}
 	case *wire.LogReport:
 		if c := a.checks[m.Group]; c != nil {
@@ -96,9 +96,9 @@ func (a *Absent) check(candidate plan.NodeID, m *wire.Raft, term uint64, answer 
 		a.checks[m.Group] = c
 	}
 	c.wantedAt = a.node.Clock.Now()
-	answer.Query = &wire.LogQuery{Group: m.Group, Nonce: a.node.Peers.Boot().Nonce, Lineage: a.node.Peers.Lineage(a.node.Self)}
+	answer.Query = rollback.NewCheck().Query(a.node, m.Group) // it demands no term
 	answer.Ask = c.Voters(rollback.Known{}).With(candidate).Without(a.node.Self)
-	c.Weigh(a.node, rollback.Known{})
+	c.Weigh(a.node, rollback.Known{Group: m.Group})
 	may, refusal := c.MayVote(m, term)
 	if refusal != nil {
 		answer.Reply = refusal

@@ -63,6 +63,10 @@ type Check struct {
 	demanded   uint64
 	demandedIn plan.Epoch
 
+	// In the system group, latest outlasts the report that it came from. Its voters were known before votersKnownBy.
+	latest        Known
+	votersKnownBy clock.Instant
+
 	// best is the end of the best log reported. No entry that this replica helped to commit is after it.
 	best group.Position
 	// votedUpTo is the highest term in which it may have voted. It outlasts the check.
@@ -141,14 +145,18 @@ func (c *Check) Record(node *env.Node, from plan.NodeID, m *wire.LogReport) {
 	}
 }
 
-// Known is what a replica knows of its group from its own disk. It is empty if the node has no replica.
+// Known is what a replica knows of its group from its own disk. It has no plan if the node has no replica.
 type Known struct {
+	Group                  plan.GroupID
 	Epoch                  plan.Epoch // of the last committed plan,
 	Voters, Outgoing, Gone plan.Nodes // which has these
 }
 
 // Latest returns what is known, with the voters of a later plan if one has been reported.
 func (c *Check) Latest(k Known) Known {
+	if c.latest.Epoch > k.Epoch {
+		k = c.latest
+	}
 	for _, r := range c.reports {
 		if r.Epoch > k.Epoch {
 			k.Epoch, k.Voters, k.Outgoing, k.Gone = r.Epoch, r.Voters, r.Outgoing, r.Gone
@@ -166,7 +174,7 @@ func (c *Check) Voters(k Known) plan.Nodes {
 // Weigh concludes what it can from the reports. The first time that they are enough, it returns the highest term in
 // which the replica can have taken part, which the replica must enter before it acknowledges anything.
 func (c *Check) Weigh(node *env.Node, k Known) (term uint64, rejoined bool) {
-	if c.Trusted() {
+	if c.Trusted() || c.Asking() && k.Group == plan.SystemGroup && !c.announced(node, c.Latest(k)) {
 		return 0, false
 	}
 	best, term, enough := c.summarize(node, c.Latest(k))
@@ -180,6 +188,26 @@ func (c *Check) Weigh(node *env.Node, k Known) (term uint64, rejoined bool) {
 	invariant.Check(c.votedUpTo == 0, "a rollback check stops asking only once")
 	c.stage, c.votedUpTo = catchingUp, term
 	return term, true
+}
+
+// announced reports whether the voters have heard enough of this boot's lineage, and drops the reports that were asked for
+// before. Their senders might since have rebooted, and learned another lineage by hearsay (package liveness).
+func (c *Check) announced(node *env.Node, k Known) bool {
+	if !slices.Equal(k.Voters, c.latest.Voters) || !slices.Equal(k.Outgoing, c.latest.Outgoing) {
+		if c.votersKnownBy = node.Clock.Now(); len(c.asked)+len(c.reports) > 0 {
+			c.votersKnownBy++ // a query may have gone at this very reading of the clock
+		}
+	}
+	c.latest = k
+	since, announced := node.Peers.AnnouncedAt(c.votersKnownBy, k.Voters, k.Outgoing, k.Gone)
+	c.reports = slices.DeleteFunc(slices.Clone(c.reports), func(r report) bool {
+		early := r.Asked != 0 && (r.Asked < since || !announced && node.Peers.Health(r.from) == liveness.Down)
+		if early {
+			c.asked = c.asked.Without(r.from)
+		}
+		return early
+	})
+	return announced
 }
 
 // summarize returns the best log and the highest term reported, and whether enough voters have reported. Only
@@ -210,9 +238,13 @@ func (c *Check) summarize(node *env.Node, k Known) (best group.Position, term ui
 
 // Query returns what to send to a node that is asked.
 func (c Check) Query(node *env.Node, id plan.GroupID) *wire.LogQuery {
-	return &wire.LogQuery{
+	query := &wire.LogQuery{
 		Group: id, Nonce: node.Peers.Boot().Nonce, Term: c.demanded, Lineage: node.Peers.Lineage(node.Self), Warm: c.Warm(),
 	}
+	if id == plan.SystemGroup {
+		query.Sent = node.Clock.Now()
+	}
+	return query
 }
 
 // spareSilent reports whether the check can do without the voters that are silent. The first time that they are few
