@@ -20,7 +20,11 @@ The process now remembers that it began empty and has been sent no packet, and a
 An applicant with an old or damaged disk was refused when it applied again. The first grant has shown that no group needs that disk, so it now applies as if it had none, and keeps it in `previous/`.
 The test is `registry.TestAnApplicantWithAnOldDiskWhoseNewIDIsAlreadyFencedAsksForAnother`.
 
-**Who still exits,** like any node that was given up: one that has restarted or been sent a packet since the grant, one whose old ID was fenced too, and one that has already set an old disk aside. Each may hold writes that the cluster has lost.
+**A restart before the first packet** lost the process's memory, and the node still exited. But its disk shows the same: a node syncs its log before it takes any part, and this log has never been synced (`node/unused.go`).
+An early copy of a disk that went on to serve looks like that too. It could ask the other nodes that were given up for an ID, and help them to serve again. So the node applies only through a member that knows its ID to be given up.
+Its unused files are deleted, so a disk that it had set aside stays in `previous/`. No format changes.
 
-Of those, a node that restarts before its first packet has in fact taken no part. `node.TestANodeThatRestartsBeforeItUsesAFencedIDAsksForAnother` is marked. A mark on its disk would not do: a copy from that moment has the mark too,
-though the node went on to serve. That copy could ask the other nodes that were given up for an ID, and help them to serve again.
+The tests are `node.TestANodeThatRestartsBeforeItUsesAFencedIDAsksForAnother`, and `operating.TestANodeThatWasGivenUpBeforeItUsedItsIDJoinsAgain` with a real recovery. Both failed before.
+`TestANodeThatWasGivenUpJoinsNobodyWhoHasNotHeardSo` fails without the rule about members.
+
+**Who still exits:** a node that has both been sent a packet and synced its log under its ID. It was a member that the recovery could not reach, and may hold writes that the cluster has lost.

@@ -68,8 +68,8 @@ func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
 			given = l.awaitKnock(ctx)
 		}
 	}
-	if l.dir.Retired() != "" && l.unused.Load() {
-		return l.rejoin(ctx, datadir.Identity{Cluster: identity.Cluster}, "its ID was given up before it was used", fellows)
+	if why := l.dir.Retired(); (why == registry.ErrFenced.Error() || why == errReplaced.Error()) && l.neverUsed() {
+		return l.applyAgain(ctx, identity, slices.Concat(fellows, given))
 	}
 	if l.dir.Retired() == registry.ErrFenced.Error() {
 		// It must not ask for a new ID, which the other lost nodes might give it.
@@ -78,6 +78,9 @@ func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
 	unlisted := slices.DeleteFunc(slices.Clone(given), func(a string) bool { return slices.Contains(fellows, a) })
 	if saved, err = l.catchUp(ctx, saved, unlisted); err != nil {
 		return nil, err
+	}
+	if saved.Fenced.Has(identity.ID) && l.neverUsed() {
+		return l.applyAgain(ctx, identity, slices.Concat(registry.Addresses(saved, l.self), given))
 	}
 
 	why := cmp.Or(l.dir.Retired(), l.behind)
@@ -254,16 +257,19 @@ func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store)
 	l.admitted.Store(&admission)
 	identity := datadir.Identity{Cluster: admission.Cluster, ID: admission.ID, Name: l.Name, Site: l.site()}
 	identity.Refounded = admission.Refounded
-	empty := true
 	if former := l.identity.Load(); former != nil {
-		identity.ClientPort, empty = former.ClientPort, former.ID == 0 || l.unused.Load()
+		identity.ClientPort = former.ClientPort
 	}
 	if l.note.Cluster != 0 && l.origin().Cluster == 0 { // or a crash could leave files that the note refuses
 		if err := l.writeNote(identity.Origin()); err != nil {
 			return err
 		}
 	}
-	err := l.dir.Begin(identity, admission.Membership, admission.Auth, func(paths datadir.Paths) error {
+	begin := l.dir.Begin
+	if l.discards {
+		begin = l.dir.BeginAgain
+	}
+	err := begin(identity, admission.Membership, admission.Auth, func(paths datadir.Paths) error {
 		log, err := wal.Open(l.dir.FS(), paths.Log, func([]byte) error { return nil })
 		if err != nil {
 			return err
@@ -282,7 +288,7 @@ func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store)
 	}
 	l.self.ID = admission.ID
 	l.behind = ""
-	l.unused.Store(empty && !l.founded.Load())
+	l.unused.Store(!l.founded.Load())
 	l.identity.Store(&identity)
 	l.cluster.Store(admission.Cluster)
 	return nil

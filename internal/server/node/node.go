@@ -60,7 +60,7 @@ type process struct {
 	// behind is why the present ID's files are taken for an old disk, if they have less than their witnesses say. It
 	// is not saved: should the cluster be unable to do without them, they can still be mended.
 	behind string
-	// unused is set from when an empty node is granted an ID, until it is sent a packet or a notice. Its files hold
+	// unused is set from when a node is granted an ID, until it is sent a packet or a notice. Its files hold
 	// nothing meanwhile, so if that ID is given up it may apply again as an empty node would.
 	unused atomic.Bool
 	// mayStartAlone is an operator's word, by `recover --yes`, that the disk is not old. It is good for one start.

@@ -13,7 +13,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Making a new ID's files can take seconds. A recovery that names the node, for its last ID, must not find the new one silent.
@@ -66,9 +65,6 @@ func TestANodeWhoseNewIDIsFencedJustAfterItIsGrantedAsksForAnother(t *testing.T)
 }
 
 func TestANodeThatRestartsBeforeItUsesAFencedIDAsksForAnother(t *testing.T) {
-	if knownbug.Fails(t, "bug-newcomer-given-up.md", `it exits`) {
-		return
-	}
 	fenceNewID(t, true)
 }
 

@@ -162,6 +162,20 @@ func (d *Dir) recover() error {
 // Begin gives the directory a new identity, with a copy of the users and roles, and the log and store that create makes
 // durable. The files of the present identity, if there is one, become the previous ones. It is all or nothing.
 func (d *Dir) Begin(id Identity, r *membership.View, auth []byte, create func(Paths) error) error {
+	return d.begin(id, r, auth, create, d.Previous())
+}
+
+// BeginAgain is Begin for a present identity that has never been used. Its files go, and the previous ones stay.
+func (d *Dir) BeginAgain(id Identity, r *membership.View, auth []byte, create func(Paths) error) error {
+	const unusedName = "unused"
+	if err := d.begin(id, r, auth, create, d.at(nextName, unusedName)); err != nil {
+		return err
+	}
+	return d.files.RemoveAll(d.at(currentName, unusedName))
+}
+
+// begin moves the files of the present identity to aside.
+func (d *Dir) begin(id Identity, r *membership.View, auth []byte, create func(Paths) error, aside string) error {
 	next := d.at(nextName)
 	if err := d.files.RemoveAll(next); err != nil {
 		return err
@@ -189,10 +203,10 @@ func (d *Dir) Begin(id Identity, r *membership.View, auth []byte, create func(Pa
 		return err
 	}
 	if d.exists(d.at(currentName)) {
-		if err := d.files.RemoveAll(d.Previous()); err != nil {
+		if err := d.files.RemoveAll(aside); err != nil {
 			return err
 		}
-		if err := d.rename(d.at(currentName), d.Previous()); err != nil {
+		if err := d.rename(d.at(currentName), aside); err != nil {
 			return err
 		}
 	}
