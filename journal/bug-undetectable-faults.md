@@ -30,6 +30,6 @@ Only comparing every answer with another replica's rules that out, and local rea
 The exposure could be made smaller, and none of this has been tried:
 
 - A checksum could go with each value from the node that takes the write to the one that answers. That is a new format of rows.
-- Comparisons could cover old versions, locked keys and caches. `sim.TestACheckFindsDamageToAnOldVersion` is marked. The danger is a false alarm, which stops a sound replica or its group.
-  After a crash a store can be ahead of its state, and each replica collects old versions in its own time.
+- Comparisons could cover locked keys and caches, as they now do [old versions](bug-unchecked-old-versions.md). The danger is a false alarm, which stops a sound replica or its group.
+  After a crash a store can be ahead of its state.
 - `recover` could be told which side of [a dispute](bug-disputes.md) to keep.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,9 +37,6 @@ func TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked(t *testing.T) {
 
 func TestACheckFindsDamageToAnOldVersion(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-undetectable-faults.md", `after a check, node 2 reads "damaged 2"`) {
-		return
-	}
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	then := &kv.Query{Revision: s.do(2, kv.Op{Span: keys.Prefix(fragile)}).Records[0].Modified}
 	s.damage(2)
@@ -48,4 +47,31 @@ func TestACheckFindsDamageToAnOldVersion(t *testing.T) {
 	if past := s.do(2, kv.Op{Span: keys.Prefix(fragile), Query: then}).Records[0]; string(past.Value) != "sound" {
 		t.Errorf("after a check, node 2 reads %q", past.Value)
 	}
+}
+
+// Node 3 has less history than the leader, so the first check that is proposed cannot be made.
+func TestACheckComparesTheHistoryThatEveryReplicaHas(t *testing.T) {
+	t.Parallel()
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	put := func(value string) { s.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(fragile), Value: []byte(value)}) }
+	put("sound")
+	s.expect(5*time.Second, s.settled)
+	state := s.fragileReplica(3).State()
+	state.GCThreshold, state.Collected = state.LastWrite, state.LastWrite
+	if _, err := s.byID[3].process.store.Collect(state.Span, state.GCThreshold); err != nil {
+		t.Fatal(err)
+	}
+	s.damage(2)
+	put("newer")
+	if s.gcThresholdOf(3) <= s.gcThresholdOf(1) {
+		t.Fatal("node 3 has all the history")
+	}
+	s.checkPeriodically()
+	s.expect(5*time.Second, func() error {
+		found := s.fragileReplica(1).State().Comparison
+		if len(found.Compared) < 3 || !slices.Equal(found.Outvoted, plan.Nodes{2}) {
+			return fmt.Errorf("the last check found %+v", found)
+		}
+		return nil
+	})
 }

@@ -1,8 +1,8 @@
 // Package checksum says what must be the same on all replicas of a group at one entry of its log, and
 // hashes that or writes it out.
 //
-// It is the replicated state, with its plan, locks and transaction records, and the newest version of each
-// key, as a client would read it. Older versions are left out, because each replica collects them in its own
+// It is the replicated state, with its plan, locks and transaction records, and each version that a client
+// could read from some revision on. Earlier ones are left out, because each replica collects them in its own
 // time. So is the way in which the store lays out keys and deletions, which depends on a replica's history.
 package checksum
 
@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 // recordCost is how many bytes take as long to read and hash as one more record does.
@@ -27,20 +28,21 @@ const recordCost = 256
 // Contents is a replica as of one entry. It shares nothing with the state that it was made from, so any one
 // goroutine may use it.
 type Contents struct {
-	state    []byte
-	applied  group.Position
-	store    kv.Reader
-	keys     keys.Set
-	revision kv.Revision
+	state          []byte
+	applied        group.Position
+	store          *mvcc.View
+	keys           keys.Set
+	from, revision kv.Revision
 }
 
 // Of returns the contents of a replica, given a view of the store that was taken in that state. The state
-// must not be frozen, as its keys may then have moved on in its neighbour.
+// must not be frozen, as its keys may then have moved on in its neighbour. from must be at or above its GC threshold, or
+// zero for the newest versions alone.
 //
 // After a crash the store can be ahead of the state, which replays its log. Later writes are above the
 // state's revision, and so out of sight, except those of transactions that hold locks now. So the keys that
 // are locked for writing are left out.
-func Of(state *group.State, store kv.Reader) Contents {
+func Of(state *group.State, store *mvcc.View, from kv.Revision) Contents {
 	var locked []keys.Span
 	for _, lock := range state.Locks() {
 		locked = append(locked, lock.Writes()...)
@@ -48,21 +50,20 @@ func Of(state *group.State, store kv.Reader) Contents {
 	return Contents{
 		state: state.Replicated(), applied: state.Applied, store: store,
 		keys: keys.Set{state.Span}.Without(keys.NewSet(locked...)), revision: state.Closed,
+		from: min(cmp.Or(from, state.Closed), state.Closed),
 	}
 }
 
-// scan visits the records in some of the keys, with their values, until visit returns false.
-func (c Contents) scan(set keys.Set, visit func(*kv.Record) bool) error {
-	var failed error
+// scan visits the versions of some of the keys, until visit returns false. below is as for mvcc.View.Versions.
+func (c Contents) scan(set keys.Set, below kv.Revision, visit func(*mvcc.Version) bool) error {
 	more := true
 	for _, span := range set {
-		err := c.store.Scan(span, c.revision, func(r kv.Record, value func() ([]byte, error)) bool {
-			r.Value, failed = value()
-			more = failed == nil && visit(&r)
+		err := c.store.Versions(span, below, c.from, c.revision, func(v *mvcc.Version) bool {
+			more = visit(v)
 			return more
 		})
-		if err != nil || !more {
-			return cmp.Or(err, failed)
+		if below = 0; err != nil || !more {
+			return err
 		}
 	}
 	return nil
@@ -71,7 +72,8 @@ func (c Contents) scan(set keys.Set, visit func(*kv.Record) bool) error {
 // A Hasher works out a checksum in steps, so that its caller can pace it.
 type Hasher struct {
 	contents Contents
-	rest     keys.Set // not yet hashed
+	rest     keys.Set    // not yet hashed,
+	below    kv.Revision // but for the versions of its first key from this one on
 	hash     hash.Hash
 	buf      []byte
 }
@@ -85,18 +87,18 @@ func (c Contents) Hasher() *Hasher {
 
 // Step hashes about so many bytes, and returns how many it did. The checksum does not depend on the steps.
 func (h *Hasher) Step(budget int) (cost int, err error) {
-	var rest keys.Set
-	err = h.contents.scan(h.rest, func(r *kv.Record) bool {
-		if cost >= budget {
-			rest = h.rest.Within(keys.Span{Start: r.Key, End: h.rest.Bounds().End})
-			return false
+	set, below := h.rest, h.below
+	h.rest = nil
+	err = h.contents.scan(set, below, func(v *mvcc.Version) bool {
+		if h.buf = codec.Append(h.buf[:0], &v.Record); v.Until != 0 {
+			h.buf = binary.BigEndian.AppendUint64(h.buf, uint64(v.Until))
 		}
-		h.buf = codec.Append(h.buf[:0], r)
 		h.hash.Write(h.buf)
-		cost += len(h.buf) + recordCost
-		return true
+		if cost += len(h.buf) + recordCost; cost >= budget {
+			h.rest, h.below = set.Within(keys.Span{Start: v.Key, End: set.Bounds().End}), v.Modified
+		}
+		return cost < budget
 	})
-	h.rest = rest
 	return cost, err
 }
 
@@ -105,7 +107,7 @@ func (h *Hasher) Sum() (sum uint64, done bool) {
 	return binary.BigEndian.Uint64(h.hash.Sum(nil)), len(h.rest) == 0
 }
 
-// Dump writes the contents as lines of JSON: the state, and then each key in order. Two replicas' dumps of
+// Dump writes the contents as lines of JSON: the state, and then each version in order. Two replicas' dumps of
 // the same entry differ in just the lines in which the replicas do.
 func (c Contents) Dump(w io.Writer) error {
 	type header struct {
@@ -119,12 +121,13 @@ func (c Contents) Dump(w io.Writer) error {
 		Version  int64       `json:"version"`
 		Value    []byte      `json:"value"`
 		Lease    int64       `json:"lease,omitempty"`
+		Until    kv.Revision `json:"until,omitempty"`
 	}
 	encoder := json.NewEncoder(w)
 	failed := encoder.Encode(header{fmt.Sprintf("%d of term %d", c.applied.Index, c.applied.Term), c.state})
-	err := c.scan(c.keys, func(r *kv.Record) bool {
+	err := c.scan(c.keys, 0, func(r *mvcc.Version) bool {
 		key := keys.Quote(keys.Bare(r.Key))
-		failed = cmp.Or(failed, encoder.Encode(line{key, r.Created, r.Modified, r.Version, r.Value, r.Lease}))
+		failed = cmp.Or(failed, encoder.Encode(line{key, r.Created, r.Modified, r.Version, r.Value, r.Lease, r.Until}))
 		return failed == nil
 	})
 	return cmp.Or(err, failed)

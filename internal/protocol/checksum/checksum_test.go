@@ -18,6 +18,7 @@ type fixture struct {
 	testing.TB
 	*mvcc.Store
 	state *group.State
+	from  kv.Revision
 }
 
 func key(i int) string { return keys.User(fmt.Sprintf("%07d", i)) }
@@ -51,7 +52,7 @@ func newFixture(t testing.TB, count, valueBytes int) fixture {
 func (f fixture) sum(step int) (sum uint64) {
 	view := f.View()
 	defer view.Close()
-	hasher := Of(f.state, view).Hasher()
+	hasher := Of(f.state, view, f.from).Hasher()
 	for done := false; !done; sum, done = hasher.Sum() {
 		_, err := hasher.Step(step)
 		f.must(err)
@@ -86,6 +87,50 @@ func TestOnlyWhatMustBeTheSameIsHashed(t *testing.T) {
 		f := newFixture(t, 1000, 1)
 		c.change(f)
 		if differs := f.sum(1) != want; differs != c.differs {
+			t.Errorf("after a change of %s, the checksum differs: %v", name, differs)
+		}
+	}
+}
+
+// Key 600 has versions at 1, 2, 4 and 6, and is deleted at 8. The history is hashed from 3 on.
+func TestOldVersionsAreHashedAsReadsSeeThem(t *testing.T) {
+	deleteOne := func(f fixture) { f.must(f.Delete(keys.Point(key(600)), 8)) }
+	sum := func(step int, changes ...func(fixture)) uint64 {
+		f := newFixture(t, 1000, 1)
+		f.from = 3
+		for _, rev := range []kv.Revision{4, 6} {
+			f.must(f.Put(kv.Record{Key: key(600), Created: 1, Modified: rev}))
+		}
+		for _, change := range changes {
+			change(f)
+		}
+		return f.sum(step)
+	}
+	deleteFrom := func(first int, rev kv.Revision) func(fixture) {
+		return func(f fixture) { f.must(f.Delete(keys.Span{Start: key(first), End: key(999)}, rev)) }
+	}
+	damage := func(rev kv.Revision) func(fixture) {
+		return func(f fixture) { f.must(f.Put(kv.Record{Key: key(600), Value: []byte{1}, Created: 1, Modified: rev})) }
+	}
+	collect := func(f fixture) {
+		_, err := f.Collect(keys.Users, 3)
+		f.must(err)
+	}
+	want := sum(1<<30, deleteFrom(600, 8))
+	for name, c := range map[string]struct {
+		changes []func(fixture)
+		differs bool
+	}{
+		"the steps":                 {[]func(fixture){deleteFrom(600, 8)}, false},
+		"how a deletion is stored":  {[]func(fixture){deleteOne, deleteFrom(601, 8)}, false},
+		"garbage collection":        {[]func(fixture){deleteFrom(600, 8), collect}, false},
+		"a version that is too old": {[]func(fixture){damage(1), deleteFrom(600, 8)}, false},
+
+		"the oldest version in sight": {[]func(fixture){damage(2), deleteFrom(600, 8)}, true},
+		"a deleted version":           {[]func(fixture){damage(6), deleteFrom(600, 8)}, true},
+		"a deletion's revision":       {[]func(fixture){deleteFrom(600, 9)}, true},
+	} {
+		if differs := sum(1, c.changes...) != want; differs != c.differs {
 			t.Errorf("after a change of %s, the checksum differs: %v", name, differs)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"io"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
@@ -67,6 +68,9 @@ type notes struct {
 	triedAt  clock.Instant   // when the last check that it led ended
 	disputed bool            // the last mismatch had no majority
 
+	from     kv.Revision // that of the last Check, or the least that the next may have
+	restarts int         // how many checks in a row it has given up, since a replica lacked their history
+
 	divergedAt   clock.Instant // zero unless it has diverged
 	evidenceKept bool          // or that has failed; until then its contents must not be replaced
 }
@@ -99,6 +103,7 @@ func (c *Checker) Applied(r Replica, command group.Command, replaying bool) {
 			round.compare.Span, round.compare.Replicas = state.Span, state.Plan.Replicas
 		}
 		c.hashes.cancel(state.ID)
+		c.notesOn(r).from = command.From
 		if !replaying {
 			c.startHash(state, command)
 		}

@@ -81,7 +81,7 @@ func (c *Checker) keepEvidence(r Replica) {
 	}
 	c.dumping = true
 	state, n, view := r.State(), c.notesOn(r), c.node.Store.View()
-	id, diverged, contents := state.ID, state.Diverged, checksum.Of(state, view)
+	id, diverged, contents := state.ID, state.Diverged, checksum.Of(state, view, max(n.from, state.GCThreshold, 1))
 	name := fmt.Sprintf("group-%d-entry-%d.jsonl", id, state.Applied.Index)
 	var path string
 	var failure error

@@ -71,12 +71,15 @@ func (c *Checker) startHash(state *group.State, check *group.Check) {
 	}
 	job := &hashJob{leader: check.Leader, report: wire.Checksum{Group: state.ID, Entry: state.Applied}}
 	job.small = c.node.Bytes(state.ID) <= hashStep // more than smallGroup, since the leader has its own estimate
-	if state.Diverged || state.Frozen() || !c.hashes.hasRoom(job.small) {
+	if check.From != 0 && check.From < state.GCThreshold && !state.Diverged {
+		job.report.Keeps = state.GCThreshold
+	}
+	if job.report.Keeps != 0 || state.Diverged || state.Frozen() || !c.hashes.hasRoom(job.small) {
 		c.report(job, wire.Skipped)
 		return
 	}
 	job.view, job.reportedAt, job.report.Secondhand = c.node.Store.View(), c.node.Clock.Now(), state.Secondhand
-	job.hasher, job.report.Sources = checksum.Of(state, job.view).Hasher(), state.Sources
+	job.hasher, job.report.Sources = checksum.Of(state, job.view, check.From).Hasher(), state.Sources
 	c.hashes.jobs = append(c.hashes.jobs, job)
 	c.step()
 }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -28,6 +30,10 @@ const (
 	silenceTimeout = 5 * time.Second
 	// retryAfter is the least time between two checks of one group.
 	retryAfter = time.Second
+	// objectionsTake is how long a check that must start again waits to hear of replicas with still less history.
+	objectionsTake = 500 * time.Millisecond
+	// maxRestarts is how often a check starts again with less history, before it does without any.
+	maxRestarts = 3
 	// recheckAfter replaces a longer interval in a group whose replicas have differed. A node also waits this
 	// long after it boots, when it has better things to do.
 	recheckAfter = time.Minute
@@ -52,14 +58,16 @@ type schedule struct {
 
 // A round is one check, from its first entry until its second is proposed.
 type round struct {
-	group   plan.GroupID
-	leader  Replica // nil once it has been removed
-	entry   group.Position
-	compare group.Compare
-	awaited []awaitedSum
-	sources map[plan.NodeID]plan.Nodes // of those that have answered
-	bytes   int64
-	small   bool
+	group     plan.GroupID
+	leader    Replica // nil once it has been removed
+	entry     group.Position
+	compare   group.Compare
+	awaited   []awaitedSum
+	sources   map[plan.NodeID]plan.Nodes // of those that have answered
+	bytes     int64
+	small     bool
+	startedAt clock.Instant
+	kept      kv.Revision // if set, some replica has no history below this, so the check must start again
 }
 
 type awaitedSum struct {
@@ -184,7 +192,7 @@ func (c *Checker) overdue(state *group.State) time.Duration {
 }
 
 func (c *Checker) start(r Replica) *group.Check {
-	check := &group.Check{Leader: c.node.Self, At: c.node.Clock.Reading()}
+	check := &group.Check{Leader: c.node.Self, At: c.node.Clock.Reading(), From: c.historyFrom(r)}
 	round := &round{group: r.State().ID, leader: r, compare: group.Compare{At: check.At}, sources: map[plan.NodeID]plan.Nodes{}}
 	// An operator's trust is for the dispute of that moment, and not for one that a later check may find.
 	if c.ordered(r) && len(r.State().Comparison.Disputed) > 0 {
@@ -193,9 +201,20 @@ func (c *Checker) start(r Replica) *group.Check {
 	for _, id := range r.Newest().Replicas.With(c.node.Self) {
 		round.awaited = append(round.awaited, awaitedSum{id, c.node.Clock.Now()})
 	}
-	round.small = c.small(r)
+	round.small, round.startedAt = c.small(r), c.node.Clock.Now()
 	c.schedule.rounds, c.schedule.starting = append(c.schedule.rounds, round), round
 	return check
+}
+
+// historyFrom returns the revision from which every replica is thought to have the history, or zero to compare none.
+func (c *Checker) historyFrom(r Replica) kv.Revision {
+	switch n := c.notesOn(r); {
+	case n.restarts >= maxRestarts || !c.node.Peers.Membership().Active(version.Repairs):
+		return 0
+	case n.restarts > 0:
+		return max(r.State().GCThreshold, n.from)
+	}
+	return max(r.State().GCThreshold, 1)
 }
 
 // Receive takes in a replica's checksum, or word of its progress.
@@ -215,7 +234,7 @@ func (c *Checker) Receive(from plan.NodeID, m *wire.Checksum) {
 		round.compare.Sums = append(round.compare.Sums, group.Sum{Node: from, Value: m.Sum, Secondhand: m.Secondhand})
 		round.bytes, round.sources[from] = round.bytes+m.Bytes, m.Sources
 	}
-	round.awaited = slices.Delete(round.awaited, i, i+1)
+	round.awaited, round.kept = slices.Delete(round.awaited, i, i+1), max(round.kept, m.Keeps)
 }
 
 // ended reports whether no more checksums are to be expected.
@@ -224,20 +243,26 @@ func (c *Checker) ended(round *round) bool {
 	round.awaited = slices.DeleteFunc(round.awaited, func(a awaitedSum) bool {
 		return now.Sub(a.heardAt) > silenceTimeout || c.node.Peers.Health(a.node) == liveness.Down
 	})
-	return len(round.awaited) == 0 || round.leader == nil || !round.leader.Leads()
+	futile := round.kept != 0 && now.Sub(round.startedAt) > objectionsTake
+	return futile || len(round.awaited) == 0 || round.leader == nil || !round.leader.Leads()
 }
 
 // conclude forgets a round that has ended, and returns the Compare if there is one.
 func (c *Checker) conclude(round *round) group.Command {
 	s, now := &c.schedule, c.node.Clock.Now()
 	leads := round.leader != nil && round.leader.Leads()
-	if round.leader != nil {
-		c.notesOn(round.leader).triedAt = now
+	i := slices.Index(s.rounds, round)
+	if s.rounds = slices.Delete(s.rounds, i, i+1); round.leader != nil {
+		n := c.notesOn(round.leader)
+		if leads && round.kept != 0 {
+			n.from, n.restarts = round.kept, n.restarts+1
+			return nil
+		}
+		n.triedAt, n.restarts = now, 0
 	}
 	gap := checkGap + time.Duration(c.node.Busy()*float64(busyCheckGap))
 	pause := max(gap, time.Duration(float64(round.bytes)/checkRate*float64(time.Second)))
-	i := slices.Index(s.rounds, round)
-	s.rounds, s.pausedUntil = slices.Delete(s.rounds, i, i+1), now.Add(pause)
+	s.pausedUntil = now.Add(pause)
 	s.wasSmall = round.bytes <= smallGroup*int64(len(round.compare.Sums))
 	compare, result := &round.compare, agreed
 	switch {

@@ -17,6 +17,8 @@ type (
 	Check struct {
 		Leader plan.NodeID
 		At     kv.Revision // a reading of the leader's clock
+		// From, if set, has the checksum cover all that reads at that revision or above can see. It needs version.Repairs.
+		From kv.Revision
 	}
 	// Compare ends a check.
 	Compare struct {
@@ -199,6 +201,7 @@ func (s *State) Replicated() []byte {
 func (k *Check) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &k.Leader)
 	codec.Int(c, 2, &k.At)
+	codec.Int(c, 3, &k.From)
 }
 
 // Code implements codec.Value.

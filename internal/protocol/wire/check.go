@@ -12,10 +12,11 @@ type Checksum struct {
 	Group      plan.GroupID
 	Entry      group.Position // of the Check
 	Progress   Progress
-	Sum        uint64     // once Hashed
-	Bytes      int64      // hashed so far
-	Secondhand bool       // as in group.State,
-	Sources    plan.Nodes // and so is this
+	Sum        uint64      // once Hashed
+	Bytes      int64       // hashed so far
+	Secondhand bool        // as in group.State,
+	Sources    plan.Nodes  // and so is this
+	Keeps      kv.Revision // the replica's GC threshold, if it has Skipped because that is above the Check's From
 }
 
 // A CheckOrder asks a leader for a consistency check, unless one has begun Since a reading of the clock.
@@ -50,5 +51,6 @@ func (m *Checksum) Code(c *codec.Coder) {
 	codec.Int(c, 5, &m.Bytes)
 	codec.Bool(c, 6, &m.Secondhand)
 	codec.Uints(c, 7, &m.Sources)
+	codec.Int(c, 8, &m.Keeps)
 	c.Require(m.Progress <= Skipped)
 }

@@ -45,6 +45,22 @@ func (m model) scan(span keys.Span, at kv.Revision) (records []kv.Record) {
 	return records
 }
 
+func (m model) versions(span keys.Span, from, upTo kv.Revision) (all []Version) {
+	for _, key := range m.keysIn(span) {
+		var until kv.Revision
+		for _, v := range slices.Backward(m.history[key]) {
+			if v.Modified > upTo {
+				continue
+			}
+			if !v.tombstone && (until == 0 || until > max(from, v.Modified)) {
+				all = append(all, Version{v.Record, until})
+			}
+			until = v.Modified
+		}
+	}
+	return all
+}
+
 func (m model) add(v exported) { m.history[v.Key] = append(slices.Clip(m.history[v.Key]), v) }
 
 func (m model) delete(span keys.Span, rev kv.Revision) {

@@ -316,6 +316,22 @@ func (w *world) probe(r kv.Reader, m model, gcThreshold kv.Revision) {
 	}
 	span := w.span()
 	same(w.t, fmt.Sprintf("%v at %d", span, at), scan(w.t, r, span, at), m.scan(span, at))
+	if view, ok := r.(*View); ok && gcThreshold <= at {
+		same(w.t, fmt.Sprintf("%v from %d to %d", span, gcThreshold, at), versions(w.t, view, span, gcThreshold, at), m.versions(span, gcThreshold, at))
+	}
+}
+
+// versions starts again after every third.
+func versions(t testing.TB, view *View, span keys.Span, from, upTo kv.Revision) (all []Version) {
+	for below, more := kv.Revision(0), true; more; {
+		more = false
+		must(t, view.Versions(span, below, from, upTo, func(v *Version) bool {
+			all, span.Start, below = append(all, *v), v.Key, v.Modified
+			more = len(all)%3 == 0
+			return !more
+		}))
+	}
+	return all
 }
 
 func scan(t testing.TB, r kv.Reader, span keys.Span, at kv.Revision) (records []kv.Record) {
