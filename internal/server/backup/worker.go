@@ -38,6 +38,7 @@ type task struct {
 	Probe *admin.Range `json:"probe,omitempty"` // for a revision at or above every acknowledged write to some leases' rows
 
 	Deletions *deletions `json:"deletions,omitempty"`
+	Burials   *burials   `json:"burials,omitempty"`
 }
 
 type outcome struct {
@@ -45,6 +46,7 @@ type outcome struct {
 	Probed  kv.Revision   `json:"probed,omitempty"`
 	Deleted []byte        `json:"deleted,omitempty"`
 	Unseen  kv.Revision   `json:"unseen,omitempty"`
+	Graves  ttl.Graves    `json:"graves,omitempty"`
 
 	Exported   exported `json:"exported"`
 	Contents   contents `json:"contents"`
@@ -115,6 +117,9 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 	case err == nil && t.Deletions != nil:
 		o.Deleted, o.Unseen, err = t.Deletions.byClient(ctx, local{l, store})
 		return o, err
+	case err == nil && t.Burials != nil:
+		o.Graves, err = local{l, store}.graves(ctx, *t.Burials)
+		return o, err
 	case err == nil && t.Restore != nil && validID.MatchString(t.Restore.Backup):
 	case err == nil && t.Restore == nil && t.Export != nil && validID.MatchString(t.Backup):
 	default:
@@ -161,7 +166,7 @@ type local struct {
 // do waits out refusals for overload.
 func (n local) do(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	for ; ; time.Sleep(retryPause) {
-		if result, err := n.store.Do(t); !errors.Is(err, kv.ErrOverloaded) || ctx.Err() != nil {
+		if result, err := n.store.Do(t); !errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrUnrehearsed) || ctx.Err() != nil {
 			return result, err
 		}
 	}

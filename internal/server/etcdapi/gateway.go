@@ -28,7 +28,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 )
 
-// A Gateway serves etcd's JSON API over HTTP/1.1, to the connections that Divert gives it. The handlers are etcd's generated
+// A Gateway serves etcd's JSON API to the connections that Divert gives it, and as Options.Web. The handlers are etcd's generated
 // ones. They call the services in this process as the HTTP client, with its certificate, its token and its share of the memory.
 type Gateway struct {
 	service
@@ -41,7 +41,7 @@ type Gateway struct {
 // NewGateway returns a gateway that serves until it is closed or shut down. opts.Memory must not be nil.
 func NewGateway(backend Backend, opts Options, logger *slog.Logger) *Gateway {
 	g := &Gateway{
-		service:  service{backend: namingBackend{backend}, opts: opts},
+		service:  service{backend: clientsBackend{backend, opts.Leases}, opts: opts},
 		diverted: newDivertedListener(),
 		bodies:   semaphore.NewWeighted(int64(max(opts.Memory.Largest()/2, 4*opts.largestBody()))),
 		api: runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, boundedJSON{&runtime.JSONPb{

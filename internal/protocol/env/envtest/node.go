@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
@@ -177,6 +178,8 @@ func (n *Node) Echo(plan.NodeID) (clock.Instant, uint32) { return 0, 0 }
 func (n *Node) Lineage(plan.NodeID) wire.Lineage         { return 0 }
 func (n *Node) Inherited(plan.NodeID) bool               { return false }
 func (n *Node) Inherits() bool                           { return false }
+func (n *Node) HearOfMembership(kv.Revision)             {}
+func (n *Node) MembershipIsStale() bool                  { return false }
 func (n *Node) Predates(*wire.Raft) bool                 { return false }
 func (n *Node) Leased() bool                             { return !n.peers[n.Self].unleased }
 func (n *Node) AwaitsLease(plan.NodeID) bool             { return false }
@@ -186,6 +189,7 @@ func (n *Node) Boot() wire.Boot                          { return wire.Boot{Nonc
 func (n *Node) RecentFailure() bool                      { return n.recentFailure }
 func (n *Node) Lateness() time.Duration                  { return n.lateness }
 func (n *Node) KeepsUp(id plan.NodeID) bool              { return n.Contact(id) != liveness.Silent }
+func (n *Node) MayBeQueueing(plan.NodeID) bool           { return false }
 func (n *Node) Paused(time.Duration) bool                { return false }
 func (n *Node) Room(id plan.NodeID, l wire.Lane) int     { return n.peers[id].lanes[l].room }
 func (n *Node) Share(id plan.NodeID, l wire.Lane) int    { return n.peers[id].lanes[l].share }
