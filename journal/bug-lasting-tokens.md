@@ -15,10 +15,13 @@ A node that reloads `ca.crt` checks the certificates of all its connections agai
 | --- | --- |
 | A fixed life | It would cut off busy clients that never log in again. |
 | The system group records each token's use | etcd's Go client logs in for every stream, so that group would take a write for each. |
-| A node asks the others about a token that it has not seen | etcd's members do not, so its clients already log in again. |
+| A node asks the others about a token that it has not seen | The one that has seen it is usually the one that has just stopped. |
 | A list of revoked certificates | That is a new feature. A certificate is revoked by replacing its authority, which now takes no restart. |
 
-**Cost.** A program that keeps a token must log in again after `invalid auth token`. A node remembers up to 65,536 tokens, and forgets them when it restarts. A check makes one more lookup, and reads the clock.
-Earlier releases cannot check the new tokens, so those wait for `finalize`. An old token then lasts where it stays in use.
+**Cost.** A program that keeps a token must log in again after `invalid auth token`. A node remembers up to 65,536 tokens. A check makes one more lookup, and reads the clock.
+Earlier releases cannot check the new tokens, so those wait for `finalize`. An old token then lasts while it stays in use.
+
+**What the fix broke.** A model testing it found that npm's etcd3 lost its leases and watches when its node restarted, since it logs in again only after a unary call fails.
+Each node now lists its long-lived tokens' digests in the system group once a minute (`auth/sharing.go`), and reads the lists before it refuses a genuine token. Refusing a token takes two or three round trips to that group.
 
 **Tests.** `auth/tokens_test.go` and `operating.TestNoConnectionOutlivesItsAuthority`.

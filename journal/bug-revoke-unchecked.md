@@ -33,9 +33,10 @@ If it failed, it checked the keys again, and then compared only the ranges in wh
 A model reading that fix found the gap. A put never compared the rows of confined keys. Once it had been overtaken, it also skipped those between its user's ranges beyond the 32nd.
 
 **The fix.** A put's first attempt compares all those rows. If it fails, or would itself write one, its user joins the lease's *claim* (`ttl/claim.go`, `spec/claim.pml`).
-That row lists users, each with a digest of its rights. Whoever attaches a key that one of them may not write deletes the row in the same transaction.
-So a claimant compares that one row, and no put of an allowed key can fail it, whoever makes that.
+That has a row for each set of rights, and a head. Whoever attaches a key that one of them may not write deletes the claim in the same transaction.
+So a claimant compares two rows, and no put of an allowed key can fail it, whoever makes that.
 
+At first one row listed all the users. They joined one at a time, and a model testing that had 100 of 372 puts by 30 users refused.
 Turns for puts, shared by users with equal rights, were considered. Each contended put would take three writes, and two users on one lease would wait for each other.
 
 **Cost.** Every put with a lease compares one more row. On a lease that has a claim, a put takes one or two more reads, and most by other users a failed write too.

@@ -23,9 +23,12 @@ The revocation waits for that term anyway, and now does so in cluster time too. 
 The coordinator asks for a new limit at each attempt, so a slow write that is still permitted is tried again. One whose user has lost a right gets etcd's `revision of auth store is old`.
 
 **Considered.** To wait for a silent node's writes to time out would add 7 s to each revocation beside a dead node, and would miss requests that it had already queued for sending.
-A limit that is fixed when the write is judged would fail every write that waits 3 s for admission. Leaders could compare a version of the rules instead, but each would then need a lease on that.
+A limit that is fixed when the write is judged would fail every write that waits 3 s for admission.
 
-**Cost.** A request to a leader is about ten bytes longer. Log entries are the same. With Auth on, a write that its leader holds for 2 to 3 s is refused and sent again.
+**What the fix broke.** A model testing it found that with Auth on, a put which took 3 s to cross a slow link never succeeded. So a request also names the version of its rules.
+A leader logs a late one if its own node holds a lease on rules that are no newer. A revocation waits for that node too.
+
+**Cost.** A request to a leader is about 13 bytes longer. Log entries are the same.
 A revocation can wait 3 s after a write was abandoned or a node restarted, and `auth enable` 7 s.
 When the cluster time leaps by more than a term, writes wait for their node to read the rules again, even with Auth off.
 

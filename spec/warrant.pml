@@ -13,6 +13,7 @@ mtype = {
 	no_renewal_once_revoked, /* while those permitted it. */
 	count_the_unknown,       /* The node confirms a revocation only once that has passed, if it has given the write up */
 	count_earlier_boots,     /* or may have forgotten it. */
+	extend_by_older_rules,   /* A leader's node extends a limit only while it has not read the revocation. */
 	outlast_in_revisions     /* With no confirmation, the revocation waits for a term. */
 }
 
@@ -20,7 +21,10 @@ mtype = {
 
 byte now = 1;
 byte revoked_at; /* or zero */
-bool returned;
+bool settled[2]; /* with the node, and with the leader's */
+#define returned (settled[0] && settled[1])
+byte leader_read_at;
+bool leader_knows;
 byte named;      /* the highest limit of any request on its way */
 
 active proctype Time() {
@@ -52,16 +56,26 @@ active proctype Node() {
 		counted_until = (keeps(count_the_unknown) -> max(counted_until, limit) : counted_until)
 	}
 	:: d_step { read_at = 0; limit = 0; counted_until = 0; knows = false; pending = false }
-	:: d_step { knows && !pending && now > counted_until -> returned = true }
+	:: d_step { knows && !pending && now > counted_until -> settled[0] = true }
 	od
 }
 
 active proctype Revoker() {
 	revoked_at = now;
 	now > revoked_at + TERM || !keeps(outlast_in_revisions);
-	returned = true
+	settled[0] = true;
+	settled[1] = true
 }
 
+active proctype LeadersNode() {
+	do
+	:: d_step { leader_read_at = now; leader_knows = revoked_at != 0 }
+	:: d_step { leader_knows -> settled[1] = true }
+	od
+}
+
+#define extended (leader_read_at != 0 && now <= leader_read_at + TERM && (!leader_knows || !keeps(extend_by_older_rules)))
+
 active proctype Leader() {
-	assert(implies(named != 0 && (now <= named || !keeps(leader_checks_limit)), !returned))
+	assert(implies(named != 0 && (now <= named || extended || !keeps(leader_checks_limit)), !returned))
 }

@@ -20,6 +20,8 @@ type briefWarrant struct {
 
 func (*briefWarrant) Err() error { return nil }
 
+func (*briefWarrant) Rules() uint64 { return 0 }
+
 func (w *briefWarrant) Until(now kv.Revision) (kv.Revision, error) {
 	switch {
 	case w.until == 0:

@@ -36,6 +36,9 @@ type Node struct {
 	Load     admission.Load
 	// Need returns what the policies ask of the voters of a span.
 	Need func(keys.Span) plan.Need
+	// Extend, if not nil, reports whether a write that some rules permit may have a stamp above its wire.Propose.Until. That is
+	// so if the node's own lease on those lasts. It is safe for concurrent use.
+	Extend func(rules uint64, stamp kv.Revision) bool
 }
 
 // Clock is the read-only part of a clock.Clock. It stands still during an iteration.

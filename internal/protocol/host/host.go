@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/consistency"
@@ -57,6 +58,8 @@ type Config struct {
 	Warm bool
 	// Pledges says how far the wall clock may be relied on. With the zero value no answer rests on it.
 	Pledges pledge.Config
+	// Extend is that of env.Node.
+	Extend func(rules uint64, stamp kv.Revision) bool
 	// Retention is how long a version stays readable after it has been replaced.
 	Retention time.Duration
 	// CheckInterval is how often the replicas of each group are compared. Zero means only on request.
@@ -134,6 +137,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.View.Extend = config.Extend
 	h := &Host{node: n, permits: permit.NewTable(n.Store, n.Leases)}
 	h.router = route.New(route.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Watchlist: &n.Peers.Watchlist,

@@ -123,17 +123,17 @@ func (l *Leadership) Propose(command group.Command) group.Position {
 // entry is made direct: its acknowledgements go to the waiter as well as to the leader (see directAcks). A command that
 // would not decode is refused, since it would stop every follower that it reached.
 func (l *Leadership) ProposeFor(waiter plan.NodeID, command group.Command) (group.Position, error) {
-	return l.ProposeCopying(waiter, command, 0, 0)
+	return l.ProposeCopying(waiter, command, 0, 0, 0)
 }
 
 // ErrTooLate means that a command was not proposed, because its stamp would have been above its limit.
 var ErrTooLate = errors.New("the command's last revision has passed")
 
-// ProposeCopying is ProposeFor for a command that may copy so many bytes of stored values. Unless until is zero, it limits the stamp.
-func (l *Leadership) ProposeCopying(waiter plan.NodeID, command group.Command, copies int, until kv.Revision) (group.Position, error) {
+// ProposeCopying is ProposeFor for a command that may copy so many bytes of stored values. The rest is from its wire.Propose.
+func (l *Leadership) ProposeCopying(waiter plan.NodeID, command group.Command, copies int, until kv.Revision, rules uint64) (group.Position, error) {
 	invariant.Check(l.predecessor == nil, "a leader stamps nothing until it knows what has been closed")
 	stamp, content := l.closer.stamp(command), &l.content
-	if until != 0 && stamp > until {
+	if until != 0 && stamp > until && (l.node.Extend == nil || !l.node.Extend(rules, stamp)) {
 		return group.Position{}, ErrTooLate
 	}
 	*content = group.Entry{Stamp: stamp, Command: command, Copies: copies}

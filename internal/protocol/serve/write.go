@@ -170,8 +170,8 @@ func (w *writePath) propose(req *Request, command group.Request) {
 	if !unlocks {
 		direct = req.From
 	}
-	until := req.Message.Body.(*wire.Propose).Until
-	if _, err := w.replica.Leadership().ProposeCopying(direct, command, req.copies, until); err != nil {
+	asked := req.Message.Body.(*wire.Propose)
+	if _, err := w.replica.Leadership().ProposeCopying(direct, command, req.copies, asked.Until, asked.Rules); err != nil {
 		w.discard(req, err)
 		return
 	}

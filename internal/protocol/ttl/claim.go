@@ -10,14 +10,14 @@ import (
 )
 
 // Some index rows of allowed keys cannot be told from forbidden ones by a few comparisons. If a put compared those, puts of
-// allowed keys would starve it. So its user joins the lease's claim, which is a memo. These rules, which spec/claim.pml
+// allowed keys would starve it. So its user joins the lease's claim, which is some memos. These rules, which spec/claim.pml
 // checks, then stand in for those comparisons, and nobody waits:
 //
 //   - Whoever attaches a key that a claimant may not write deletes the claim, in the same transaction.
 //   - That transaction fails if the claim has changed since it was read.
 //   - A claimant vets the lease after it has joined, and its put fails if the claim has been deleted since.
 
-// A Claimant is a user, with a digest of the keys that it may write.
+// A Claimant is a digest of the keys that a user may write, with that user. All who have the same rights count as one.
 type Claimant struct{ User, rights string }
 
 // NewClaimant returns a user as it is while it may write just those keys.
@@ -35,51 +35,77 @@ func (who *Claimant) Code(c *codec.Coder) {
 // Claims are those of some leases, as they were read. The zero value assumes that there are none.
 type Claims map[int64]claim
 
+// A claim has a row for each claimant, so that they can all join at once. Those count only beside its head, which is
+// cheaper to look for.
 type claim struct {
-	created, modified kv.Revision
-	claimants         []Claimant
+	created   map[string]kv.Revision // of its rows, by their rights; the head has none
+	modified  kv.Revision            // the latest of them
+	claimants []Claimant
 }
 
-func claimRow(id int64) keys.Span { return memoRow(id, "c", 0) }
+const claimsHead = ""
+
+func claimOf(id int64) keys.Span { return keys.Prefix(memosOf(id).Start + "c") }
+
+func claimRow(id int64, rights string) keys.Span { return keys.Point(claimOf(id).Start + rights) }
+
+// standing returns what holds for as long as a claimant stays in a lease's claim, or nil if it is not in it.
+func (c Claims) standing(id int64, who Claimant) (holds []kv.Compare) {
+	for _, rights := range [...]string{claimsHead, who.rights} {
+		created := c[id].created[rights]
+		if created == 0 || who.rights == "" {
+			return nil
+		}
+		holds = append(holds, kv.Compare{Span: claimRow(id, rights), Target: kv.TargetCreated, Number: int64(created)})
+	}
+	return holds
+}
 
 // ReadClaims returns the claims of some leases.
 func ReadClaims(s Store, ids []int64) (Claims, error) {
 	read, claims := new(kv.Txn), make(Claims)
 	for _, id := range ids {
-		read.Then = append(read.Then, get(claimRow(id)))
+		read.Then = append(read.Then, get(claimOf(id)))
 	}
 	result, err := s.Do(read)
 	for i, found := range result.Ops {
+		c := claim{created: make(map[string]kv.Revision)}
 		for _, row := range found.Records {
 			var m memo
 			if err := codec.Unmarshal(row.Value, &m); err != nil {
 				return nil, err
 			}
-			claims[ids[i]] = claim{row.Created, row.Modified, m.claimants}
+			rights := row.Key[len(claimOf(ids[i]).Start):]
+			if c.created[rights], c.modified = row.Created, max(c.modified, row.Modified); rights != claimsHead {
+				c.claimants = append(c.claimants, m.claimants...)
+			}
 		}
+		claims[ids[i]] = c
 	}
 	return claims, err
 }
 
-// Join makes one attempt to add the claimant to the claims of some leases, and returns those.
+// Join adds the claimant to the claims of some leases, and returns those. They may have been deleted meanwhile.
 func (who Claimant) Join(s Store, ids []int64) (Claims, error) {
 	claims, err := ReadClaims(s, ids)
-	var joins []kv.Op
-	for _, id := range ids {
-		if c := claims[id]; !slices.Contains(c.claimants, who) {
-			others := slices.DeleteFunc(slices.Clone(c.claimants), func(other Claimant) bool { return other.User == who.User })
-			joins = append(joins, when(modifiedAt(claimRow(id), c.modified), putMemo(id, claimRow(id), memo{claimants: append(others, who)})))
+	joined := false
+	for _, row := range [...]Claimant{{rights: claimsHead}, who} {
+		write := new(kv.Txn)
+		for _, id := range ids {
+			if key := claimRow(id, row.rights); claims[id].created[row.rights] == 0 {
+				write.Then = append(write.Then, when(absent(key), putMemo(id, key, memo{claimants: []Claimant{row}})))
+			}
+		}
+		if len(write.Then) == 1 { // so that those who come second need no lock
+			write = write.Then[0].Txn
+		}
+		if len(write.Then) > 0 && err == nil {
+			joined = true
+			_, err = s.Do(write)
 		}
 	}
-	if err != nil || len(joins) == 0 {
+	if err != nil || !joined {
 		return claims, err
-	}
-	write := &kv.Txn{Then: joins}
-	if len(joins) == 1 { // so that those who come second need no lock
-		write = joins[0].Txn
-	}
-	if _, err := s.Do(write); err != nil {
-		return nil, err
 	}
 	return ReadClaims(s, ids)
 }
@@ -90,7 +116,11 @@ func (c Claims) Attaching(s Store, t *kv.Txn, allowed func(Claimant) keys.Set) (
 	var unchanged []kv.Compare
 	rights := make(map[Claimant]keys.Set)
 	for _, id := range Named(t) {
-		unchanged = append(unchanged, unchangedSince(claimRow(id), c[id].modified))
+		rows := claimOf(id)
+		if c[id].created[claimsHead] == 0 {
+			rows = claimRow(id, claimsHead)
+		}
+		unchanged = append(unchanged, unchangedSince(rows, c[id].modified))
 		for _, who := range c[id].claimants {
 			if _, known := rights[who]; !known {
 				rights[who] = allowed(who)
@@ -101,7 +131,7 @@ func (c Claims) Attaching(s Store, t *kv.Txn, allowed func(Claimant) keys.Set) (
 		op, err := attaching(s, put)
 		forbidden := func(who Claimant) bool { return !rights[who].Contains(put.Span.Start) }
 		if slices.ContainsFunc(c[put.Lease].claimants, forbidden) {
-			op.Txn.Then = append(op.Txn.Then, remove(claimRow(put.Lease)))
+			op.Txn.Then = append(op.Txn.Then, remove(claimOf(put.Lease)))
 		}
 		return op, err
 	})

@@ -119,12 +119,11 @@ func (c Clearance) EndedBy(attaching *kv.Txn) bool {
 func (c Clearance) Claimed(claims Claims, who Claimant) Clearance {
 	claimed, last := Clearance{exact: slices.Clone(c.exact)}, int64(0)
 	for _, rows := range c.vague {
-		switch id := idOf(rows.Span.Start); {
-		case !slices.Contains(claims[id].claimants, who):
+		id := idOf(rows.Span.Start)
+		if stands := claims.standing(id, who); stands == nil {
 			claimed.vague = append(claimed.vague, rows)
-		case id != last:
-			stands := kv.Compare{Span: claimRow(id), Target: kv.TargetCreated, Number: int64(claims[id].created)}
-			claimed.exact, last = append(claimed.exact, stands), id
+		} else if id != last {
+			claimed.exact, last = append(claimed.exact, stands...), id
 		}
 	}
 	return claimed

@@ -42,7 +42,7 @@ func (c *Coordinator) prepare(op *operation, groups int) {
 	if c.awaitTickets(op) {
 		return
 	}
-	if _, waits := c.awaitWarrant(op); waits {
+	if c.awaitWarrant(op) {
 		return
 	}
 	all, isPadded := c.padded(op.footprint.All)
@@ -64,7 +64,7 @@ func (c *Coordinator) prepare(op *operation, groups int) {
 		if isPadded {
 			prepare.Padded = all.Within(span)
 		}
-		return &wire.Propose{Request: prepare, Until: c.until(op)}
+		return new(c.warranted(op, prepare))
 	}
 	c.poll(job, func(found tally, err error) {
 		switch {

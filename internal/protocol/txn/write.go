@@ -28,12 +28,11 @@ func (c *Coordinator) write(op *operation) {
 	if c.awaitTickets(op) {
 		return
 	}
-	until, waits := c.awaitWarrant(op)
-	if waits {
+	if c.awaitWarrant(op) {
 		return
 	}
 	w := &writing{c: c, op: op, command: group.Write{Ticket: c.tickets.ticket(c.tickets.issue()), Age: op.age, Txn: op.txn}}
-	w.propose = wire.Propose{Request: &w.command, Until: until}
+	w.propose = c.warranted(op, &w.command)
 	w.job = route.Job{
 		Keys: op.footprint.All, Origin: c.Self, Deadline: op.deadline, Whole: true, Yields: true,
 		Body: func(keys.Span) wire.Body { return &w.propose },
@@ -180,7 +179,7 @@ func (c *Coordinator) compact(op *operation, rev kv.Revision) {
 	result := kv.ErrCompacted
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline}
 	job.Body = func(span keys.Span) wire.Body {
-		return &wire.Propose{Request: &group.Compact{Request: id, Keys: keys.Set{span}, Revision: rev}, Until: c.until(op)}
+		return new(c.warranted(op, &group.Compact{Request: id, Keys: keys.Set{span}, Revision: rev}))
 	}
 	job.Each = func(_ keys.Span, reply *wire.Reply) {
 		if reply.Outcome.Status == group.Done {

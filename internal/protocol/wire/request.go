@@ -48,6 +48,8 @@ type (
 		Request group.Request
 		// Until, if set, is the last stamp that its entry may have. It is not logged. Earlier releases ignore it.
 		Until kv.Revision
+		// Rules, if set, numbers the users and roles that permit it. See env.Node.Extend.
+		Rules uint64
 	}
 
 	// Read evaluates a transaction on the snapshot at a revision. Its writes, if any, give only their verdicts.

@@ -76,6 +76,7 @@ func (b *Propose) Code(c *codec.Coder) {
 		c.Require(b.Request != nil)
 	}
 	codec.Int(c, 150, &b.Until)
+	codec.Uint(c, 151, &b.Rules)
 }
 
 // Code implements codec.Value.

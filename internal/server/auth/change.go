@@ -41,6 +41,9 @@ func always() ([]kv.Compare, error) { return nil, nil }
 
 // ChangeIf is Change with a proviso.
 func (g *Guard) ChangeIf(ctx context.Context, caller Caller, provided Proviso, edit Edit, subject ...any) error {
+	if err := g.Check(ctx, caller, AsAnyone); err != nil { // which looks its token up
+		return err
+	}
 	var revokes bool
 	var verdict error // of the edit, which may have failed only because it had been made before
 	err := g.update(ctx, provided, func(x *index, r *Rules) (bool, error) {

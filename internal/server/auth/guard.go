@@ -79,7 +79,9 @@ func NewGuard(node Node, saved []byte, logger *slog.Logger) *Guard {
 	g := &Guard{node: node, logger: logger, wanted: make(chan struct{}, 1)}
 	g.logins = newLogins(runtime.GOMAXPROCS(0), bcrypt.CompareHashAndPassword)
 	g.writes.byUser, g.writes.abandoned = make(map[string]*tally), make(map[*tally]kv.Revision)
+	g.writes.latest.Store(new(warrant))
 	g.tokens.began = time.Now()
+	g.tokens.lists.Store(new(lists))
 	g.tokens.present.Store(&reading{revision: clock.FromTime(g.tokens.began), at: g.tokens.began})
 	g.saved = g.load(saved)
 	g.lease.Store(&lease{index: g.saved})
@@ -101,6 +103,7 @@ func (g *Guard) NoteRestart() { g.writes.restarted = true }
 func (g *Guard) Run(ctx context.Context) {
 	var saver sync.WaitGroup
 	saver.Go(func() { g.keepSaved(ctx) })
+	saver.Go(func() { g.keepListed(ctx) })
 	g.keepLeased(ctx)
 	saver.Wait()
 }
@@ -159,12 +162,9 @@ func (g *Guard) Allows(caller Caller, right Right) bool {
 
 // Read returns the present rules, which must not be modified, if the caller has the right.
 func (g *Guard) Read(ctx context.Context, caller Caller, right Right) (*Rules, error) {
-	x, err := g.refresh(ctx)
-	if err == nil {
-		err = g.logRefusal(caller, x.judge(&g.tokens, caller, right))
-	}
+	x, err := g.passingAfresh(ctx, func(x *index) error { return x.judge(&g.tokens, caller, right) })
 	if err != nil {
-		return nil, err
+		return nil, g.logRefusal(caller, err)
 	}
 	return x.Rules, nil
 }
@@ -174,9 +174,18 @@ func (g *Guard) passing(ctx context.Context, test func(*index) error) (*index, e
 	if l := g.lease.Load(); l.valid(g.node) && test(l.index) == nil {
 		return l.index, nil
 	}
-	x, err := g.refresh(ctx)
-	if err != nil {
-		return nil, err
+	return g.passingAfresh(ctx, test)
+}
+
+// passingAfresh reads twice before it refuses a token, since only a token's test has the lists read too.
+func (g *Guard) passingAfresh(ctx context.Context, test func(*index) error) (x *index, err error) {
+	for range 2 {
+		if x, err = g.refresh(ctx); err != nil {
+			return nil, err
+		}
+		if err = test(x); err != ErrBadToken {
+			break
+		}
 	}
-	return x, test(x)
+	return x, err
 }

@@ -163,7 +163,7 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 			g.writes.inherit(asOf, x)
 		}
 		g.writes.noteChange(old.index, x)
-		g.writes.warrant(asOf, x.term())
-		return x, nil
+		g.writes.warrant(asOf, x)
+		return x, g.readLists(ctx)
 	}
 }

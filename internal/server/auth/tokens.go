@@ -19,12 +19,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
-// As in etcd, each login has a token of its own, and each node forgets one that it has not seen for tokenLife. A token is
+// As in etcd, each login has a token of its own, which expires once it has been idle for tokenLife. A token is
 // its user's name, a dot, and a signed record of when it was issued. So no node has to be told of a login, and a token still
 // names its user after it has ended.
 //
 // Earlier releases know only one token for each user, which has its secret after the dot. That is issued until version.Repairs,
-// and afterwards lasts only where it stays in use.
+// and then expires like any other.
 const (
 	tokenLife = 5 * time.Minute
 	// maxTokens bounds those that a node remembers, besides those of open streams.
@@ -48,10 +48,13 @@ func (a *account) signedToken(record []byte) string {
 
 // tokens are those that a node has lately issued or seen.
 type tokens struct {
-	began    time.Time
-	present  atomic.Pointer[reading]
-	expiring atomic.Bool // version.Repairs is active
-	known    sync.Map    // of *sighting, by the part of a token after its dot
+	began             time.Time
+	present           atomic.Pointer[reading]
+	expiring          atomic.Bool  // version.Repairs is active
+	lastingAt         atomic.Int64 // when that was last seen not to be
+	lists             atomic.Pointer[lists]
+	doubted, unlisted atomic.Bool // those should be read, and the node's own written
+	known             sync.Map    // of *sighting, by the part of a token after its dot
 
 	mu    sync.Mutex // for adding to known, and deleting
 	added int        // since the last sweep
@@ -66,13 +69,16 @@ type reading struct {
 
 type sighting struct {
 	secret  string       // of its user, then
-	seen    atomic.Int64 // in seconds since tokens.began
+	issued  int64        // in seconds since tokens.began
+	seen    atomic.Int64 // likewise
 	streams atomic.Int64
 }
 
 // noteLease follows each read of the rules.
 func (t *tokens) noteLease(asOf kv.Revision, node Node) {
-	t.expiring.Store(node.Membership().Active(version.Repairs))
+	if t.expiring.Store(node.Membership().Active(version.Repairs)); !t.expiring.Load() {
+		t.lastingAt.Store(int64(asOf))
+	}
 	t.present.Store(&reading{asOf, time.Now(), true})
 }
 
@@ -89,7 +95,9 @@ func (t *tokens) issue(a *account) string {
 	record, last := make([]byte, recordBytes), t.present.Load()
 	rand.Read(record)
 	binary.BigEndian.PutUint64(record, uint64(last.revision+clock.Revisions(time.Since(last.at))))
-	return t.remember(a.signedToken(record), a)
+	token := a.signedToken(record)
+	t.remember(token, a, 0)
+	return token
 }
 
 // holds reports whether a token is one of an account's that has not ended, and if so counts that as a use.
@@ -100,27 +108,35 @@ func (t *tokens) holds(token string, a *account) bool {
 		}
 		return true
 	}
-	if !t.isNew(token, a) {
-		return false
+	issued, lasting := kv.Revision(t.lastingAt.Load()), hmac.Equal([]byte(token), []byte(a.lastingToken()))
+	_, rest, _ := strings.Cut(token, ".")
+	if !lasting {
+		record, _ := tokenEncoding.DecodeString(rest)
+		if len(record) < recordBytes || !hmac.Equal([]byte(token), []byte(a.signedToken(record[:recordBytes]))) {
+			return false
+		}
+		issued = kv.Revision(binary.BigEndian.Uint64(record))
 	}
-	if t.present.Load().leased { // or else its age was only a guess
-		t.remember(token, a)
+	if !t.present.Load().leased { // so its age is only a guess, and only the calls for outages can pass
+		return lasting || t.age(issued) <= tokenLife
+	}
+	if used := max(issued, t.lists.Load().used[tokenID(rest)]); used == 0 || t.age(used) > tokenLife {
+		t.doubted.Store(true)
+		return lasting && !t.expiring.Load()
+	}
+	if lasting {
+		t.remember(token, a, listAfter)
+		t.unlisted.Store(true)
+	} else {
+		t.remember(token, a, t.age(issued))
 	}
 	return true
 }
 
-// isNew reports whether some node has issued a token within tokenLife.
-func (t *tokens) isNew(token string, a *account) bool {
-	if hmac.Equal([]byte(token), []byte(a.lastingToken())) {
-		return !t.expiring.Load()
-	}
-	_, rest, _ := strings.Cut(token, ".")
-	record, _ := tokenEncoding.DecodeString(rest)
-	if len(record) < recordBytes || !hmac.Equal([]byte(token), []byte(a.signedToken(record[:recordBytes]))) {
-		return false
-	}
+// age returns how long ago the cluster time was at a revision.
+func (t *tokens) age(of kv.Revision) time.Duration {
 	last := t.present.Load()
-	return clock.Duration(last.revision-kv.Revision(binary.BigEndian.Uint64(record)))+time.Since(last.at) <= tokenLife
+	return clock.Duration(last.revision-of) + time.Since(last.at)
 }
 
 func (t *tokens) sighting(token string) *sighting {
@@ -130,16 +146,15 @@ func (t *tokens) sighting(token string) *sighting {
 	return s
 }
 
-func (t *tokens) remember(token string, a *account) string {
+func (t *tokens) remember(token string, a *account, age time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.added++; t.added == maxTokens/4 {
 		t.sweep()
 	}
 	_, rest, _ := strings.Cut(token, ".")
-	s, _ := t.known.LoadOrStore(strings.Clone(rest), &sighting{secret: strings.Clone(a.secret)})
+	s, _ := t.known.LoadOrStore(strings.Clone(rest), &sighting{secret: strings.Clone(a.secret), issued: t.now() - int64(age/time.Second)})
 	s.(*sighting).seen.Store(t.now())
-	return token
 }
 
 // sweep makes room for a quarter of maxTokens. It forgets those that have expired, and then the idlest of the users who have
@@ -178,9 +193,25 @@ func (t *tokens) sweep() {
 
 // Keep counts a caller's token as in use until ctx ends. It is for a call that may be quiet for long.
 func (g *Guard) Keep(ctx context.Context, caller Caller) {
-	if g == nil || caller.Token == "" || !g.Version().Permits(caller, AsNamed) {
-		return
+	switch {
+	case g == nil || caller.Token == "":
+	case g.Allows(caller, AsNamed):
+		g.keep(ctx, caller)
+	default: // the node may have yet to read the rules, or the lists
+		go func() {
+			for ; ctx.Err() == nil; time.Sleep(retryPause) {
+				if _, err := g.passing(ctx, func(x *index) error { return x.judge(&g.tokens, caller, AsNamed) }); IsRefusal(err) {
+					return
+				} else if err == nil {
+					g.keep(ctx, caller)
+					return
+				}
+			}
+		}()
 	}
+}
+
+func (g *Guard) keep(ctx context.Context, caller Caller) {
 	if s := g.tokens.sighting(caller.Token); s != nil {
 		s.streams.Add(1)
 		context.AfterFunc(ctx, func() {

@@ -32,8 +32,10 @@ func TestATokenThatIsIdleExpires(t *testing.T) {
 		for range 3 {
 			time.Sleep(tokenLife - time.Second)
 			issuer.expectOf("the token in use", busy, nil)
-			other.expectOf("the token in use, at another node", busy, nil)
 		}
+		time.Sleep(2 * listEvery)
+		other.expectOf("the token in use, at another node", busy, nil)
+		start(t, n, nil).expectOf("the token of a quiet stream, after a restart", watching, nil)
 		issuer.expectOf("the idle token", idle, ErrBadToken)
 		other.expectOf("the idle token, at another node", idle, ErrBadToken)
 		start(t, n, nil).expectOf("the idle token, after a restart", idle, ErrBadToken)
@@ -64,7 +66,10 @@ func TestAnEarlierReleasesTokenLastsWhileItIsUsed(t *testing.T) {
 		idle, busy := g.token(Root), g.token("ann")
 		time.Sleep(2 * tokenLife)
 		g.expectOf("before finalize, an idle token", busy, nil)
+		time.Sleep(2 * time.Second)
 		n.upgrading.Store(false)
+		g = start(t, n, nil)
+		g.expectOf("after finalize and a restart, the token in use", busy, nil)
 		for range 2 {
 			time.Sleep(tokenLife - time.Second)
 			g.expectOf("the token in use", busy, nil)

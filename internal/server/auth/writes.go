@@ -22,6 +22,8 @@ import (
 //   - A node counts the writes that each user has under way, and does not confirm rules that take a right from that user
 //     until those have ended. Other users' writes are not waited for.
 //   - A write whose outcome is unknown is counted until its last revision has passed.
+//   - A leader may log a request that has been slow, within its own node's lease, if that is on rules no newer than the
+//     request's. That node then counts it as one whose outcome is unknown.
 
 const (
 	// drainWait is how long Confirm waits for them before it says so.
@@ -40,10 +42,16 @@ var ErrOldRules = errors.New("the rules that permitted the write have changed")
 type Pending struct {
 	guard *Guard
 	tally *tally
-	until kv.Revision // as far as its right is known to last; belongs to Until
+	known *warrant // the latest that is known to permit it; belongs to Until
 
 	named atomic.Int64 // the highest revision that Until has returned
 	ended atomic.Bool
+}
+
+// A warrant is what a lease on the rules allows its writes. It is never modified.
+type warrant struct {
+	rules uint64 // one more than their Changes
+	until kv.Revision
 }
 
 type tally struct {
@@ -55,8 +63,8 @@ type tally struct {
 type writes struct {
 	restarted bool // belongs to Guard.Run
 
-	until atomic.Int64 // the last revision of a write that the node's copy permits
-	open  atomic.Int64 // of those that began while Auth was off, which have no tally
+	latest atomic.Pointer[warrant] // never nil
+	open   atomic.Int64            // of those that began while Auth was off, which have no tally
 
 	mu        sync.Mutex
 	byUser    map[string]*tally      // since each last lost a right
@@ -77,7 +85,7 @@ func (write *Pending) Begin(g *Guard, caller func() Caller) {
 		return
 	}
 	w := &g.writes
-	write.guard, write.until = g, kv.Revision(w.until.Load())
+	write.guard, write.known = g, w.latest.Load()
 	if !g.lease.Load().Enabled {
 		if w.open.Add(1); !g.lease.Load().Enabled {
 			return
@@ -100,12 +108,12 @@ func (write *Pending) Until(now kv.Revision) (kv.Revision, error) {
 		return 0, nil
 	}
 	g := write.guard
-	latest := kv.Revision(g.writes.until.Load()) // first, so that it is not from rules whose revocations are yet to be noted
+	latest := g.writes.latest.Load() // first, so that it is not from rules whose revocations are yet to be noted
 	revoked := write.tally == nil && g.lease.Load().Enabled || write.tally != nil && write.tally.revoked.Load()
 	if !revoked {
-		write.until = latest
+		write.known = latest
 	}
-	until := max(min(write.until, now+clock.Revisions(longestWarrant)), 1)
+	until := max(min(write.known.until, now+clock.Revisions(longestWarrant)), 1)
 	write.named.Store(max(write.named.Load(), int64(until)))
 	if write.ended.Load() || revoked && until <= now {
 		return 0, ErrOldRules
@@ -114,6 +122,27 @@ func (write *Pending) Until(now kv.Revision) (kv.Revision, error) {
 		g.want()
 	}
 	return until, nil
+}
+
+// Rules implements txn.Warranted.
+func (write *Pending) Rules() uint64 {
+	if write == nil || write.guard == nil {
+		return 0
+	}
+	return write.known.rules
+}
+
+// Extend is that of env.Node.
+func (g *Guard) Extend(rules uint64, stamp kv.Revision) bool {
+	w := &g.writes
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if own := w.latest.Load(); own.rules > rules || stamp > own.until {
+		return false
+	}
+	w.open.Add(1)
+	w.abandon(nil, stamp)
+	return true
 }
 
 // End follows a write that has been applied, or never will be.
@@ -185,8 +214,8 @@ func (w *writes) revoke(t *tally) {
 }
 
 // warrant lets writes take effect for a term after the revision at which the rules were read. It must follow noteChange.
-func (w *writes) warrant(asOf kv.Revision, term time.Duration) {
-	w.until.Store(int64(asOf + clock.Revisions(term)))
+func (w *writes) warrant(asOf kv.Revision, x *index) {
+	w.latest.Store(&warrant{x.Changes + 1, asOf + clock.Revisions(x.term())})
 	w.forget(asOf - clock.Revisions(time.Second))
 }
 

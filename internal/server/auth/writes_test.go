@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 )
@@ -120,6 +121,23 @@ func TestAWriteMayBeHeldUpForAsLongAsItsRightLasts(t *testing.T) {
 		time.Sleep(time.Minute)
 		if until, err := write.Until(n.Present(t.Context())); until <= n.Present(t.Context()) {
 			t.Errorf("her write can no longer be applied: %v", err)
+		}
+	})
+}
+
+func TestALeaderLogsASlowWriteUntilItsRevocationReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := new(loneNode)
+		leader, sender := start(t, n, nil).protect().change(many(1)), start(t, n, nil)
+		synctest.Wait()
+		rules := sender.BeginWrite(func() Caller { return ann }).Rules()
+		time.Sleep(2 * guardedTerm)
+		stamp := n.Present(t.Context()) + clock.Revisions(clock.MaxLead)
+		if !leader.Extend(rules, stamp) || leader.Extend(rules, stamp+clock.Revisions(guardedTerm)) || leader.Extend(0, stamp) {
+			t.Error("the leader does not go by its own lease")
+		}
+		if leader.change(DeleteUser("ann")); n.Present(t.Context()) <= stamp || leader.Extend(rules, n.Present(t.Context())) {
+			t.Error("her write may take effect after its revocation")
 		}
 	})
 }

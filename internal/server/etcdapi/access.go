@@ -65,11 +65,15 @@ func (s *service) keepToken(ctx context.Context) { s.opts.Auth.Keep(ctx, callerO
 // pendingKey is that of a write's *auth.Pending, in its context.
 type pendingKey struct{}
 
-// Until makes a caller txn.Warranted.
-func (c caller) Until(now kv.Revision) (kv.Revision, error) {
+func (c caller) pending() *auth.Pending {
 	pending, _ := c.Value(pendingKey{}).(*auth.Pending)
-	return pending.Until(now)
+	return pending
 }
+
+// Until and Rules make a caller txn.Warranted.
+func (c caller) Until(now kv.Revision) (kv.Revision, error) { return c.pending().Until(now) }
+
+func (c caller) Rules() uint64 { return c.pending().Rules() }
 
 func endWrite(pending *auth.Pending, err error) {
 	if err != nil && writeError(err) == rpctypes.ErrGRPCTimeout {

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -77,4 +80,39 @@ func TestAPutSeesAForbiddenKeyWhicheverStepThatOvertakes(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestUsersWhoJoinAClaimTogetherRefuseNoPut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueueTest(t)
+		q.opts.Leases = lessor.New(confiningNode{groupedNode{leasingNode{backend: q.store}, []keys.Span{keys.Users}}})
+		values, _, slow := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+			time.Sleep(100 * time.Millisecond)
+			return q.store.Store.Do(ctx, txn)
+		})
+		rules, _ := values.opts.Auth.Export(t.Context())
+		var users []context.Context
+		for i := range 30 {
+			name := fmt.Sprint("user", i)
+			for _, edit := range []auth.Edit{
+				auth.AddUser(name, rules.Users["bob"].Hash), auth.AddRole(name), auth.GrantRole(name, name), auth.GrantRole(name, "bob"),
+				auth.Grant(name, auth.Permission{Access: auth.Write, Key: []byte(name)}),
+			} {
+				if err := values.opts.Auth.Change(t.Context(), auth.Caller{Operator: true}, edit); err != nil {
+					t.Fatal(err)
+				}
+			}
+			token, _ := values.opts.Auth.Login(t.Context(), auth.Caller{}, name, "secret")
+			users = append(users, metadata.NewIncomingContext(slow, metadata.Pairs(rpctypes.TokenFieldNameGRPC, token)))
+		}
+		var puts sync.WaitGroup
+		for i, user := range users {
+			puts.Go(func() {
+				if _, err := values.Put(user, &pb.PutRequest{Key: fmt.Append(nil, "bob/eu/", i), Lease: 1}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		puts.Wait()
+	})
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// mostVettings bounds the attempts at a write whose leases keep gaining keys that must be checked.
 	mostVettings = 8
+	// Each user who joins a claim fails the puts that are under way. So those make up to mostClaimings, within longestTurn.
+	mostClaimings = 128
 	// Whoever has waited longestTurn for a turn ends it, since its holder may have died. It first looks after turnPoll.
 	longestTurn, turnPoll = 3 * time.Second, 20 * time.Millisecond
 )
@@ -53,7 +55,7 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, e
 	if len(ids) == 0 {
 		return s.write(ctx, txn)
 	}
-	for attempt := range mostVettings {
+	for attempt, began := 0, time.Now(); attempt < mostVettings || attempt < mostClaimings && time.Since(began) < longestTurn; attempt++ {
 		switch result, err := s.attach(ctx, txn, ids, attempt > 0); {
 		case errors.Is(err, kv.ErrUnrehearsed), attempt == 0 && errors.Is(err, kv.ErrTooCostly): // a claim compares less
 			if err := outwaitTurn(s.leaseStore(ctx), ids); err != nil {

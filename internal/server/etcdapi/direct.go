@@ -45,6 +45,9 @@ func (d *directCall) Connection() uint64 {
 // Until makes the call txn.Warranted.
 func (d *directCall) Until(now kv.Revision) (kv.Revision, error) { return d.pending.Until(now) }
 
+// Rules goes with Until.
+func (d *directCall) Rules() uint64 { return d.pending.Rules() }
+
 // begin takes a call over. The caller must then flush the session.
 func (s *session) begin(stream *rpc.Stream, request any, now time.Time) {
 	d := &directCall{session: s, stream: stream, request: request, began: now, txn: s.plainTxn(stream, request)}

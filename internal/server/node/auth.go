@@ -116,5 +116,10 @@ func (l *incarnation) runGuard(running *loop.Loop) {
 	l.guard.Run(ctx)
 }
 
+// extend is env.Node.Extend. A loop starts before its guard.
+func (l *incarnation) extend(rules uint64, stamp kv.Revision) bool {
+	return l.loop.Load() != nil && l.guard.Extend(rules, stamp)
+}
+
 // loadRules has the admin port go by the rules on the disk, until the node has a loop.
 func (p *process) loadRules() { p.adminGuard.Store(auth.NewIdleGuard(p.dir.Auth(), p.Logger)) }

@@ -331,8 +331,8 @@ var bugs = []bug{
 	},
 	{
 		"ttl-ignores-claims", "protocol/ttl/claim.go",
-		"remove(claimRow(put.Lease))",
-		"remove(claimRow(-put.Lease))",
+		"remove(claimOf(put.Lease))",
+		"remove(claimOf(-put.Lease))",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
