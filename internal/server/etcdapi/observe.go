@@ -43,8 +43,9 @@ func (s *queueService) Observe(r *electionpb.LeaderRequest, stream electionpb.El
 		return err
 	}
 	defer s.waiters.Add(-1)
-	for err == nil {
-		err = (&observer{queueService: s, grpc: stream}).observe(r.Name)
+	// A new call is refused in an outage, like any other. One that has begun outlasts it, like a watch.
+	for read := s.read; err == nil; read = s.readPatiently {
+		err = (&observer{queueService: s, grpc: stream}).observe(r.Name, read)
 	}
 	return queueError(err)
 }
@@ -57,9 +58,9 @@ type observer struct {
 	seen   int64  // the revision
 }
 
-func (o *observer) observe(name []byte) error {
+func (o *observer) observe(name []byte, read func(context.Context, func() *kv.Txn) (kv.Result, *memory.Allocation, error)) error {
 	ctx := o.grpc.Context()
-	result, allocation, err := o.readPatiently(ctx, func() *kv.Txn { return single(firstOf(name, false)) })
+	result, allocation, err := read(ctx, func() *kv.Txn { return single(firstOf(name, false)) })
 	if err != nil {
 		return err
 	}
