@@ -204,19 +204,17 @@ func (r *repairer) survey(publish func() bool) {
 	down := 0
 	for _, span := range slices.Clone(r.unread) {
 		for !span.Empty() {
+			var broken []brokenPage
 			part, err := groupOf(salvaging{r}, span.Start)
-			if err != nil { // nobody knows where that group ends, but none goes past the end of a list of sites
-				zone, _ := r.Membership().Policies.Zone(span.Start)
-				span.Start = zone.End
-				continue
+			if part = part.Intersect(span); err == nil {
+				broken, err = findBroken(r, part, part, slices.Clone)
+			} else { // nobody knows where that group ends, but none goes past the end of a list of sites
+				part, _ = r.Membership().Policies.Zone(span.Start)
 			}
-			part = part.Intersect(span)
-			if broken, err := findBroken(r, part, part, slices.Clone); err != nil {
-				if down++; down >= mostAwaited {
-					publish()
-				}
-			} else {
+			if err == nil {
 				r.broken, r.unread = append(r.broken, broken...), r.unread.Without(keys.Set{part})
+			} else if down++; down >= mostAwaited {
+				publish()
 			}
 			span.Start = part.End
 		}

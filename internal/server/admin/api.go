@@ -144,6 +144,7 @@ type Waiting struct {
 // Status is one node's view of itself and its cluster.
 type Status struct {
 	Cluster  string            `json:"cluster"`
+	Former   []string          `json:"former_clusters,omitempty"` // the IDs that it had before recoveries
 	ID       plan.NodeID       `json:"id"`
 	Name     string            `json:"name"`
 	Site     plan.Site         `json:"site"`

@@ -105,7 +105,8 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 	r, hosted := l.Membership(), l.Status()
 	self := memberOf(r, l.Self())
 	status := Status{
-		Cluster: fmt.Sprintf("%016x", s.Cluster()), ID: self.ID, Name: self.Name, Site: self.Site, Serving: true,
+		Cluster: fmt.Sprintf("%016x", s.Cluster()), Former: s.formerClusters(),
+		ID: self.ID, Name: self.Name, Site: self.Site, Serving: true,
 		Revision: hosted.Reading, Replicas: hosted.Replicas, Leaders: hosted.Leaders, Requests: hosted.Requests,
 		Version: describeVersion(r), Build: s.Build(),
 	}
@@ -242,4 +243,11 @@ func awaitGone(ctx context.Context, n census.Node, m membership.Member) error {
 				"restart no node until that one has caught up", m.Name, groups[0])
 		}
 	}
+}
+
+func (s *server) formerClusters() (ids []string) {
+	for _, id := range s.Former() {
+		ids = append(ids, fmt.Sprintf("%016x", id))
+	}
+	return ids
 }

@@ -52,6 +52,8 @@ type Config struct {
 	Counts func() error
 	// Cluster returns the ID of the node's cluster.
 	Cluster func() uint64
+	// Former returns the IDs that it had before recoveries.
+	Former func() []uint64
 	// Init founds a cluster, if the node is waiting for one.
 	Init func(context.Context, InitRequest) (Founded, error)
 	// StartAlone ends the wait of a cluster's only member for its --join addresses, if the node is in that wait.

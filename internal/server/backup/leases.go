@@ -75,7 +75,7 @@ func (r *restore) binding() ttl.Binding {
 	if len(r.prefix) == 0 {
 		return b
 	}
-	if r.Cluster == r.cluster.status.Cluster {
+	if status := r.cluster.status; r.Cluster == status.Cluster || slices.Contains(status.Former, r.Cluster) {
 		b.Known, b.GrantedBy = true, kv.Revision(r.Revision)
 	}
 	if by, err := strconv.ParseInt(string(r.notes.rows[noteName(originNote, []byte(r.Cluster))]), 10, 64); err == nil {

@@ -257,6 +257,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Ready:   func() error { return p.incarnation.Load().ready() },
 			Counts:  func() error { return p.incarnation.Load().counts() },
 			Cluster: func() uint64 { return p.incarnation.Load().clusterID() },
+			Former:  func() []uint64 { return p.incarnation.Load().origin().Left },
 			Init: func(ctx context.Context, r admin.InitRequest) (admin.Founded, error) {
 				return p.incarnation.Load().initialize(ctx, r)
 			},
