@@ -32,7 +32,7 @@ That took a group's first leader, which asks for no vote, for a candidate that a
 - No round allowed for an outgoing voter's disk, though a slow one is a reason to replace it. At 400 ms a failover took 7 to 15 s, and now takes 2: `sim.TestACandidateWaitsForAnOutgoingVotersDisk`.
 - What a node reported decayed between its syncs, so some rounds were too short. A sync of over 100 ms is now reported in full until the next has ended (`liveness/testdata/disk`).
 
-A failover now takes some five syncs: 7 to 10 s at 1.5 s each, and 26 to 33 s at 5 s, on twelve seeds. With a single slow voter, up to 5 seeds of 12 took two or three times as long. `election/testdata/slow-disks` has the rules.
+A failover then took some five syncs: 7 to 10 s at 1.5 s each, and 26 to 33 s at 5 s, on twelve seeds. With a single slow voter, up to 5 seeds of 12 took two or three times as long. `election/testdata/slow-disks` has the rules.
 On real processes whose syncs all took 1.5 s, a write succeeded 11 s after the leader was killed, in both runs. Before, there was no leader after a minute.
 
 The longer rounds had a price on disks that always take over 50 ms, where a stall faded slowly from the reports. After one of 8 s, a failover whose first round failed took 4.5 s, and not 2 to 3 as before.
@@ -41,8 +41,20 @@ That costs a little where syncs vary widely. With each taking up to 3 s, the mea
 
 **Cost.** After slow syncs, an election that fails is tried again later: a round allows up to 20 s for them, and is cut short once they take a quarter as long. No format changes.
 
-**What is left.** The 2 s bound on a failover is broken once every sync takes about 200 ms, as [an audit](sixth-audit.md) found too. In the simulation, a write that is sent as the leader crashes takes 2.2 s with such syncs,
-3.0 s at 300 ms, 3.7 s at 500 and 6.0 s at 700. With no crash it takes 0.4 to 1.5 s. `sim.TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow` is expected to fail. No fix has been tried:
-the candidate's term, the votes and the new leader's first entry must be on disk in turn. The audit's 28 s for four writes at 700 ms has not been reproduced.
+**One sync fewer.** A candidate synced its term before it asked for votes. On slow disks it now asks at once, and holds the votes until its term is durable. It does so only if its entries are durable already,
+or a crash could leave it with votes that a longer log had won. These are the seconds that a write takes if it is sent as the leader crashes, as the mean and the worst of 20 seeds:
+
+| each sync takes | before | now |
+| --- | --- | --- |
+| 100 ms | 1.14, 1.31 | 0.99, 1.13 |
+| 200 ms | 1.86, 2.21 | 1.61, 1.97 |
+| 300 ms | 2.62, 3.31 | 2.29, 2.70 |
+| 500 ms | 4.30, 4.91 | 3.71, 4.32 |
+
+The tests are `sim.TestACandidateAndItsVotersSyncTogetherOnSlowDisks`, and `TestACandidateDoesNotLeadBeforeItsTermIsDurable`, which catches the planted `vote-counted-unsynced`.
+
+**What is left.** The 2 s bound is still broken once every sync takes over 200 ms. `sim.TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow` is expected to fail.
+The votes and the new leader's first entry must be on disk in turn. Each first waits for a sync that is under way, since a node syncs for every heartbeat. Leaving those out while a peer is silent has not been tried:
+they are how others see that a disk works. [An audit's](sixth-audit.md) 28 s for four writes at 700 ms has not been reproduced.
 
 **Limits.** Syncs of over 5 s were not tried. The expiry has [since been deleted](warm-restarts.md#size). Rounds go by the applied plan, so a voter that only a later one names gets no more than the backoff.

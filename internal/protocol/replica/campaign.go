@@ -209,12 +209,26 @@ func (c *consensus) receiveVoteRequest(from plan.NodeID, m *wire.Raft) {
 
 // requestVote sends a request for a vote or a pre-vote, when that is safe.
 func (c *consensus) requestVote(to plan.NodeID, m *wire.Raft) {
-	switch c.election.Solicit(m) {
+	switch timing := c.election.Solicit(to, m, c.durable >= m.Index); timing {
 	case election.Now:
 		c.send(to, m)
+	case election.Early:
+		c.send(to, m)
+		fallthrough
 	case election.AfterSync:
-		c.afterSync(unsynced{request: m, to: to})
+		c.afterSync(unsynced{request: m, to: to, timing: timing})
 	}
+}
+
+// receiveVote gives Raft the answer to a request for a vote, once the term that was asked for is durable.
+func (c *consensus) receiveVote(from plan.NodeID, m *wire.Raft) {
+	for i := range c.unsynced {
+		if u := &c.unsynced[i]; u.request != nil && u.to == from && u.request.Term == m.Term {
+			u.answer = new(*m)
+			return
+		}
+	}
+	c.step(from, m)
 }
 
 // leadFirstTerm makes this replica the first leader of a group that has just split off. No other replica can campaign

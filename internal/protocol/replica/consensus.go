@@ -157,7 +157,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 	case raftpb.MsgVoteResp:
 		c.node.Peers.HearOfMembership(m.Membership)
 		c.election.NoteAnswer(from, m)
-		c.step(from, m)
+		c.receiveVote(from, m)
 	}
 }
 
@@ -318,7 +318,9 @@ type unsynced struct {
 	extends   bool               // the responses are those of extendLog
 	responses []*raftpb.Message  // Raft's acknowledgements and votes, to others and to itself
 	request   *wire.Raft         // a request for a vote,
-	to        plan.NodeID        // and its voter
+	to        plan.NodeID        // its voter,
+	timing    election.Timing    // when it is sent,
+	answer    *wire.Raft         // and any answer that has come already
 	inherited raftpb.MessageType // the votes that a group's first leader is to count
 }
 
@@ -346,8 +348,11 @@ func (c *consensus) Synced(ticket env.Ticket) {
 				c.out.Unhurry(before)
 			}
 		case u.request != nil:
-			if c.election.Synced(u.to, u.request) {
+			if c.election.Synced(u.to, u.request, u.timing) {
 				c.send(u.to, u.request)
+			}
+			if u.answer != nil {
+				c.step(u.to, u.answer)
 			}
 		default:
 			c.countInheritedVotes(u.inherited)

@@ -75,6 +75,7 @@ var scripts = map[string]string{
 	"fence-not-committed":    "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
 	"fence-not-adopted":      "TestASurvivorWithAnOldDiskLearnsOfTheFenceBeforeItServes",
 
+	"vote-counted-unsynced":  "TestACandidateDoesNotLeadBeforeItsTermIsDurable",
 	"vote-on-an-old-request": "TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote",
 	"loan-begins-early":      "TestLoansNeverOverlapWhileMembersJoin",
 	"ceiling-from-a-copy":    "TestAMovedDiskLetsNoWriteInBelowARead",
@@ -817,7 +818,12 @@ var bugs = []bug{
 	{
 		"campaign-before-sync", "protocol/replica/election/campaign.go",
 		"return AfterSync",
-		"e.Synced(e.node.Self, m); return Now",
+		"e.Synced(to, m, Now); return Now",
+	},
+	{
+		"vote-counted-unsynced", "protocol/replica/campaign.go",
+		"u.request != nil && u.to == from",
+		"u.request != nil && false",
 	},
 	{
 		"raft-ack-overstated", "protocol/replica/consensus.go",

@@ -184,33 +184,40 @@ const (
 	Never     Timing = iota
 	Now              // it promises nothing
 	AfterSync        // Synced must be called once the log is durable
+	Early            // likewise, but it is sent at once, and only its answer must wait
 )
 
-// Solicit says when to send a request for a vote or a pre-vote. The term must be durable before votes are asked for.
+// Solicit says when to send a request for a vote or a pre-vote. The term must be durable before votes are counted.
 // Raft would let a candidate win on the others' votes alone, and after a crash it could then win the same term again,
-// with another log.
-func (e *Election) Solicit(m *wire.Raft) Timing {
+// with another log. On slow disks the voters sync at the same time as the candidate, if its entries are durable: a vote
+// must not be won by entries that a crash could take away.
+func (e *Election) Solicit(to plan.NodeID, m *wire.Raft, entriesDurable bool) Timing {
 	switch {
 	case m.Term == FirstTerm:
 		return Never
 	case raftpb.MessageType(m.Type) == raftpb.MsgPreVote:
 		return Now
 	}
-	e.unsynced++
+	if e.unsynced++; entriesDurable && e.slowSyncs() > 0 {
+		e.unanswered = e.unanswered.With(to)
+		return Early
+	}
 	return AfterSync
 }
 
 // Synced reports whether a request that has waited for the disk should still be sent. Its round begins only now.
-func (e *Election) Synced(to plan.NodeID, m *wire.Raft) (send bool) {
+func (e *Election) Synced(to plan.NodeID, m *wire.Raft, timing Timing) (send bool) {
 	invariant.Check(e.unsynced > 0, "only a request that was held is released")
 	e.unsynced--
 	if !e.Standing() || e.term != m.Term {
 		return false
 	}
-	e.solicitedAt, e.unanswered = e.node.Clock.Now(), e.unanswered.With(to)
+	if e.solicitedAt = e.node.Clock.Now(); timing == AfterSync {
+		e.unanswered = e.unanswered.With(to)
+	}
 	e.campaignAt = max(e.campaignAt, e.solicitedAt.Add(e.votingRound()))
 	e.stretched = max(e.stretched, e.slowSyncs())
-	return true
+	return timing == AfterSync
 }
 
 // CountsPreVote reports whether an answer to a pre-vote should be given to Raft. It is not once this replica has stood

@@ -143,13 +143,13 @@ func (s *script) runMessage(c envtest.Command) {
 		say(s.Ignores(c.Arg(0).Node()), "ignore", "heed")
 	case "solicit":
 		m := s.request(c, []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgVote}[c.Arg(0).Among("pre-vote", "vote")])
-		timing := s.Solicit(m)
+		timing := s.Solicit(2, m, false)
 		if c.Printf("send %s", []string{Never: "never", Now: "now", AfterSync: "after a sync"}[timing]); timing == AfterSync {
 			s.held = append(s.held, m)
 		}
 	case "synced":
 		for _, m := range s.held {
-			say(s.Synced(2, m), "send", "drop")
+			say(s.Synced(2, m, AfterSync), "send", "drop")
 		}
 		s.held = nil
 	case "transfer":
