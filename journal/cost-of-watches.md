@@ -68,3 +68,4 @@ Five nodes cannot play the full night on six cores, so one node played it alone,
 | the full rate | overloaded: mean 5.9 s, 12% failed | gave 4,000 events a second, and fell 20 s behind |
 
 Both watches that fell behind still lacked events when they were stopped. Why ours is so slow on an overloaded node was not found. A leg has one page of 1 MiB under way at a time, so long iterations may bound it.
+`sim.TestAWatchKeepsUpWithTheWritesThatAnOverloadedNodeAccepts` is expected to fail: with values of 8 kB, its watch falls 12 s behind in 20 s. With pages of 16 MiB it keeps up, so there the page is the limit. So it does with values of 1 kB, as a simulated iteration takes only 256 requests.

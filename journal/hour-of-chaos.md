@@ -179,3 +179,27 @@ The cores also grew busier as the run went on: about 40% idle in minutes 2 to 12
 
 **It exited with 1.** In 221 faults and 1,757,262 requests, no write was lost and no answer wrong. Forty requests for contended keys were delayed by over 2 s: 4 in switches alone, by up to 2.29 s,
 and 36 around faults, by up to 3.00 s. Of those, 26 were during one `cut-two-links`. Unshared keys were delayed by 1.63 s at most. None of this has been traced, and nothing was fixed.
+
+## Short runs on an aged store
+
+Those late requests have since been traced. [Waits for locks add up](bug-lock-backlog.md) when commits are slow, and they were slow because the cores were full.
+[Watches' polls](bug-wide-watch-polls.md) and [a refill's compactions](bug-refill-compactions.md) were the largest items. Only the polls are fixed.
+
+**Why there were 617 groups.** That hour's logs have 708 splits for traffic, and no merge but the 330 that `chaos` ordered. Neighbours merge after ten minutes with no request, and the load scans each old range every 90 s or sooner.
+Moving a replica, or recovering its group, also starts the ten minutes again. That is [the rule as designed](splitting.md#load-size-and-merging), and it is unchanged.
+
+All these runs had seed 1, eight cores, their data in memory, and every node profiled. The first was of d7c60b98, with every kind of fault. It was interrupted after six minutes, as its store was too young to show anything.
+Its longest delay was 1.16 s, and it kept every row.
+
+The others lasted about three minutes. In their first minute a script split off 600 groups, and put 512 keys in each, or 256 in the first run. The checker rightly objects to those keys, so it was let finish only in that run.
+The table has the answered writes of contended keys after the first minute, in ms. Faults were `wipe-site`, `replace-node`, `retire-node` and `cut-two-links`.
+
+| build | p99 | slowest |
+| --- | --- | --- |
+| d7c60b98, with cut links alone; a pin took 11.0 s during the script's splits | | delayed by 1,410 |
+| d7c60b98 | 1,027 | 2,220 |
+| with the polls fixed | 1,056 | 2,753 |
+| and compactions that wait for eight flushes; not kept | 771 | 1,480 |
+| or compactions at six sublevels, twice; not kept | 832, 653 | 1,751, 1,295 |
+
+The slowest of the second and third rows came while two links were cut, and not in a refill. So the fix does not by itself keep the bound, and single runs cannot rank these builds.

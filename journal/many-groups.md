@@ -78,6 +78,8 @@ A like run of the second build failed 12,133 of 30,026. So that build may have b
 backlog from the pacer, so ticks now wait for the end of a round, as they did when a round was one iteration. In later runs on a busier machine, the load itself failed with 74f1ac49 and with the second build.
 Of two runs with the final build, one was cut short after 45 s, and one had a mean of 2.0 s and failed 61 of 7,174. Those runs cannot rank the builds.
 
+`sim.TestASwitchOfManyGroupsHoldsUpNoWriteOnSlowProcessors` is expected to fail. Slow nodes with 200 groups answer writes in 0.25 s. A pin of all the groups makes that 4.7 to 9.1 s, on four seeds.
+
 ## Smaller savings
 
 None was timed alone. Each figure is the share that the work had in a profile before the change.

@@ -1,0 +1,32 @@
+# Waits for locks add up along chains of transactions
+
+**Open.** Requests for contended keys can be over 2 s late whenever commits take two or three times as long as usual.
+
+**Who found it.** `shapeshift chaos`, in [every hour](hour-of-chaos.md) that was run on six or eight cores.
+
+**The cause.** A transaction across groups keeps its locks in one group while it queues in another. Whoever waits for those locks inherits its wait, and adds a commit and half a round trip.
+In the three bursts of the hour on 87ac63d7, a write of an unshared key took 0.5 to 0.8 s, and not 0.2. A chain of four then breaks the bound. The cores were full at those times, but a cut link does the same:
+with two links cut, such writes took 0.45 s, and contended ones up to 2.75 s. A failover takes the place of two links of the chain.
+
+We traced ten of the slowest requests in the simulation, with the load of `chaos` and 50 or 90 ms added to every link, each way. They waited for such chains, for failovers and for leaders' moves.
+With no delay added, the slowest of 141,000 requests through failures and cut links took 1.1 s.
+
+**What was tried.** `failing-400` of `BenchmarkContention`, for 20 s with the 90 ms. These are the requests that were over the median of their kind by so much:
+
+| | seeds | 1 s | 1.5 s | 2 s |
+| --- | --- | --- | --- | --- |
+| as it is | 1 to 12 | 798 | 140 | 21 |
+| wake a transaction's last prepare at once, and not at the next tick | the same | 882 | 153 | 26 |
+| any waiter has a first attempt finished, once its lock is 600 ms old | the same | 964 | 192 | 32 |
+| the same at 300 ms | the same | 864 | 154 | 24 |
+| a prepare that only reads passes the queue | the same | 623 | 74 | 2 |
+| as it is | 101 to 148 | 3,485 | 470 | 50 |
+| a prepare that only reads passes the queue | the same | 3,032 | 398 | 53 |
+| it passes the locks too, which is unsafe if clocks disagree | the same | 2,949 | 361 | 35 |
+
+None was kept. The fifth row was luck, as the seventh shows. With switches alone, the second to fifth rows all had more late requests than the first.
+An abort takes about as long as the link that it saves. The last row is the most that a safe version could gain, and that would need a new format.
+
+**Left to try.** Let transactions that only write a key hold it together, and order them by their revisions. That removes links from the chains, but a key's `version` and `create_revision` depend on the order.
+
+**The test.** `sim.TestWaitsForLocksDoNotAddUpWhileALinkIsCut` is expected to fail. No key in it has more than two writers. The slowest transaction takes 0.21 s, and 2.8 s with the link between the two leaders cut.
