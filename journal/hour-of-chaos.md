@@ -202,4 +202,4 @@ The table has the answered writes of contended keys after the first minute, in m
 | and compactions that wait for eight flushes; not kept | 771 | 1,480 |
 | or compactions at six sublevels, twice; not kept | 832, 653 | 1,751, 1,295 |
 
-The slowest of the second and third rows came while two links were cut, and not in a refill. So the fix does not by itself keep the bound, and single runs cannot rank these builds.
+The slowest of the second row came in a refill, and that of the third while two links were cut. So the fix does not by itself keep the bound, and single runs cannot rank these builds.
