@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// FirstLeaseRow is the least key of Leases that is used.
+var FirstLeaseRow = Leases.Start + "a"
+
 // LeaseTable has the rows of etcd's leases. A renewal rewrites the one whose key ends in LeaseTimer.
 var LeaseTable = Leases.Start + "l"
 

@@ -146,7 +146,7 @@ func New(config Config) *Controller {
 		DistancesOnly: config.Settings.NoQueueTerms,
 	})
 	c.shared = shared{view: &c.monitor.View, settings: config.Settings, rand: config.Rand, switches: newSwitchLog()}
-	c.shared.resizing.policyBounds = config.Membership.Policies.Bounds()
+	c.shared.resizing.policyBounds = fixedBounds(config.Membership)
 	c.balancer = rebalance.New(c.View(), &c.shared.out.Output)
 	c.members, c.inherited = make(map[plan.GroupID]*member), newInheritance(c.View(), c.Output())
 	return c
@@ -168,7 +168,7 @@ func (c *Controller) SetFreeDisk(bytes int64) { c.balancer.SetFreeDisk(bytes) }
 func (c *Controller) SetMembership(members *membership.View) {
 	before := c.monitor.Places.Sites
 	c.monitor.SetMembership(members)
-	c.shared.resizing.policyBounds = members.Policies.Bounds()
+	c.shared.resizing.policyBounds = fixedBounds(members)
 	for p := range c.planners {
 		p.enrolment.epoch = 0 // its policy may have changed
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
@@ -41,10 +42,20 @@ const (
 
 // resizeLimits is what bounds the splits and merges of all a node's groups.
 type resizeLimits struct {
-	policyBounds []string // the keys at which policies change, in order
+	policyBounds []string // from fixedBounds
 	replicas     int      // how many the node has
 	searches     int      // how many more this tick may make
 	nextMerge    clock.Instant
+}
+
+// fixedBounds returns, in order, the keys at which groups must start. Those are where policies change. With links between
+// sites, leases are kept apart too: a log is sent in order, so their renewals would wait behind clients' values.
+func fixedBounds(members *membership.View) []string {
+	bounds := members.Policies.Bounds()
+	if members.Leases && len(members.Sites()) > 1 {
+		bounds = append(bounds, keys.FirstLeaseRow)
+	}
+	return bounds
 }
 
 // A resizer splits one group where the policy changes, where its traffic differs, and when it is too large or too

@@ -53,6 +53,7 @@ type Clock interface {
 // Lanes is the read-only part of an outbox.Outbox. It knows nothing of what is still in an Output.
 type Lanes interface {
 	Room(plan.NodeID, wire.Lane) int
+	Queued(plan.NodeID, wire.Lane) int
 	Share(plan.NodeID, wire.Lane) int
 	Slow(plan.NodeID, wire.Lane) bool
 	Stuck(plan.NodeID, wire.Lane) bool

@@ -81,7 +81,7 @@ func (t *table) forward(req *Request, to plan.NodeID) {
 	invariant.Check(req.forwarded == nil, "an attempt has one forward at a time")
 	size, wait := req.Message.Size(), t.wait(req)
 	wait.Refusable = wait.Refusable && req.OpensWork()
-	if !t.admit(req, t.gate.Forward(size, t.node.Outbox.Queued(to, t.node.Outbox.LaneFor(to, size)), wait)) {
+	if !req.Message.SkipsQueues() && !t.admit(req, t.gate.Forward(size, t.node.Outbox.Queued(to, t.node.Outbox.LaneFor(to, size)), wait)) {
 		return
 	}
 	message := *req.Message

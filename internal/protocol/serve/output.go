@@ -47,12 +47,13 @@ type Reply struct {
 	To      plan.NodeID // its sender. With this and the ID, the loop need not fetch the request from another processor
 	// Served says that the request has been seen through by this replica, and so counts towards its traffic.
 	Served bool
+	Ahead  bool // its request skips queues
 	wire.Reply
 }
 
 func (o *Output) reply(req *Request, served bool, reply wire.Reply) {
 	reply.ID = req.Message.ID
-	o.Replies = append(o.Replies, Reply{req, req.From, served, reply})
+	o.Replies = append(o.Replies, Reply{req, req.From, served, req.Message.SkipsQueues(), reply})
 }
 
 // Empty reports whether there is nothing to do.

@@ -25,7 +25,7 @@ func (r *readPath) readQuorum(req *Request) {
 	if len(asked) < len(state.Plan.Voters) {
 		req.poll.needed = asked
 	}
-	probe := wire.Request{Origin: req.Message.Origin, Body: &wire.Probe{Group: state.ID, Keys: req.Footprint.All}}
+	probe := wire.Request{Origin: req.Message.Origin, Body: &wire.Probe{Group: state.ID, Keys: req.Footprint.All, Ahead: req.Message.SkipsQueues()}}
 	for _, id := range asked {
 		if id != self {
 			r.ask(req, id, toProbe, probe)

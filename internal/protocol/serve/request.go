@@ -3,7 +3,6 @@ package serve
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
@@ -94,7 +93,7 @@ func (req *Request) OpensWork() bool {
 			return false
 		}
 	}
-	return !req.Message.Txn().Waives(kv.SkipsQueues) && !req.Footprint.All.Touches(keys.System)
+	return !req.Message.SkipsQueues() && !req.Footprint.All.Touches(keys.System)
 }
 
 // AnyReaderServes reports whether any reader can answer a request as soon as the leader could.

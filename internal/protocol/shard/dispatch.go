@@ -42,7 +42,11 @@ func (d *dispatcher) receive(from plan.NodeID, request *wire.Request, late time.
 		if rep := sh.replicas.Get(body.Group); rep != nil && rep.replica.Status() == replica.Active {
 			reply = wire.Reply{Newest: rep.replica.Probe(body.Keys), Applied: rep.state().Applied}
 		}
-		sh.out.Reply(from, request.ID, reply)
+		if reply.ID = request.ID; body.Ahead {
+			sh.out.ReplyAhead(from, reply)
+		} else {
+			sh.out.Reply(from, request.ID, reply)
+		}
 	case *wire.FeedStart:
 		sh.out.Reply(from, request.ID, sh.feed.Start(body.Keys))
 	default:

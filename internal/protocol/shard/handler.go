@@ -73,7 +73,11 @@ func (rep *localReplica) send(out *serve.Output) {
 	rep.countServed(out.Replies)
 	for i := range out.Replies {
 		reply := &out.Replies[i]
-		outbox.Reply(reply.To, reply.ID, reply.Reply)
+		if reply.Ahead {
+			outbox.ReplyAhead(reply.To, reply.Reply)
+		} else {
+			outbox.Reply(reply.To, reply.ID, reply.Reply)
+		}
 	}
 	for _, req := range out.Pending {
 		outbox.Send(req.From, wire.Client, &wire.Pending{ID: req.Message.ID})

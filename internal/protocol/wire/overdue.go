@@ -32,7 +32,15 @@ func (m *Request) OpensWork() bool {
 	default:
 		return false
 	}
-	return !m.Txn().Waives(kv.SkipsQueues) && !m.Body.Footprint().All.Touches(keys.System)
+	return !m.SkipsQueues() && !m.Body.Footprint().All.Touches(keys.System)
+}
+
+// SkipsQueues reports whether a request is a step of a transaction with that waiver.
+func (m *Request) SkipsQueues() bool {
+	if probe, ok := m.Body.(*Probe); ok {
+		return probe.Ahead
+	}
+	return m.Txn().Waives(kv.SkipsQueues)
 }
 
 // Txn returns the transaction that a request reads or writes with, or nil.

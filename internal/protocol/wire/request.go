@@ -87,6 +87,7 @@ type (
 	Probe struct {
 		Group plan.GroupID
 		Keys  keys.Set
+		Ahead bool // it is for a read that skips queues
 	}
 
 	// Inspect asks the leader of the group that holds Key for its GroupStatus.

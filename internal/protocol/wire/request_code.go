@@ -117,6 +117,7 @@ func (b *Replay) Code(c *codec.Coder) {
 func (b *Probe) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &b.Group)
 	codec.Struct(c, 2, &b.Keys)
+	codec.Bool(c, 290, &b.Ahead)
 }
 
 // Code implements codec.Value.

@@ -195,6 +195,7 @@ func (n *Node) Room(id plan.NodeID, l wire.Lane) int     { return n.peers[id].la
 func (n *Node) Share(id plan.NodeID, l wire.Lane) int    { return n.peers[id].lanes[l].share }
 func (n *Node) Slow(id plan.NodeID, l wire.Lane) bool    { return n.peers[id].lanes[l].slow }
 func (n *Node) Stuck(id plan.NodeID, l wire.Lane) bool   { return n.peers[id].lanes[l].stuck }
+func (n *Node) Queued(plan.NodeID, wire.Lane) int        { return 0 }
 func (n *Node) AckLane(plan.NodeID) wire.Lane            { return wire.Client }
 func (n *Node) Full(id plan.NodeID) bool                 { return n.peers[id].full }
 func (n *Node) ThinUplink(id plan.NodeID) bool           { return n.peers[id].thinUplink }

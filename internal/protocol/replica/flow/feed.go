@@ -123,7 +123,7 @@ func (f *Follower) windowSize() int {
 // sendAppend sends the follower its next entries if its lane has room, and returns them.
 func (f *Follower) sendAppend() []*raftpb.Entry {
 	l, lane := f.leader, env.Lane{To: f.ID, Lane: f.lane}
-	if !l.admit(lane) {
+	if !f.chooseExpress() || !f.express && !l.admit(lane) {
 		return nil
 	}
 	size := min(l.appendSize(lane), f.windowSize()-f.bytes)
@@ -135,7 +135,11 @@ func (f *Follower) sendAppend() []*raftpb.Entry {
 		return nil
 	}
 	m := l.appendOf(f.sent, entries)
-	l.out.SendPaced(f.ID, f.lane, m, sizeOf(m.Entries))
+	if f.express {
+		l.out.Send(f.ID, wire.Control, m)
+	} else {
+		l.out.SendPaced(f.ID, f.lane, m, sizeOf(m.Entries))
+	}
 	return m.Entries
 }
 

@@ -23,6 +23,7 @@ type window struct {
 
 	inflight []unacknowledged // bounded by Knobs.MaxInflightAppends
 	bytes    int              // their sum
+	express  bool             // they, or the last, took the Control lane
 	earned   int              // the bytes acknowledged since the follower last had the whole log
 }
 
