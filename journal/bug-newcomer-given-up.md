@@ -27,4 +27,6 @@ Its unused files are deleted, so a disk that it had set aside stays in `previous
 The tests are `node.TestANodeThatRestartsBeforeItUsesAFencedIDAsksForAnother`, and `operating.TestANodeThatWasGivenUpBeforeItUsedItsIDJoinsAgain` with a real recovery. Both failed before.
 `TestANodeThatWasGivenUpJoinsNobodyWhoHasNotHeardSo` fails without the rule about members.
 
+At first that also let in a node that `remove` had taken out, as a model testing the fix found. Only a recovery's fence now counts: `TestANodeThatWasRemovedBeforeItUsedItsIDStaysOut`.
+
 **Who still exits:** a node that has both been sent a packet and synced its log under its ID. It was a member that the recovery could not reach, and may hold writes that the cluster has lost.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -65,5 +66,17 @@ func TestANodeThatWasGivenUpJoinsNobodyWhoHasNotHeardSo(t *testing.T) {
 	c.logs("its ID was given up before it was used")
 	if time.Sleep(5 * time.Second); strings.Contains(c.log(), "msg=started") {
 		t.Error("it has joined them")
+	}
+}
+
+func TestANodeThatWasRemovedBeforeItUsedItsIDStaysOut(t *testing.T) {
+	t.Parallel()
+	f, a, _, c := foundFleet(t)
+	retire(t, a, "c", "a", "b")
+	c.wait()
+	f.blank(t, "c", errors.New("the cluster has removed or replaced this node"))
+	c = startCommand(t, exec.Command(c.command.Path, c.command.Args[1:]...))
+	if code := c.wait(); code != 0 && !strings.Contains(c.log(), registry.ErrRemoved.Error()) {
+		t.Errorf("it exited with %d", code)
 	}
 }

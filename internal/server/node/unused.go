@@ -48,9 +48,13 @@ func (l *incarnation) applyAgain(ctx context.Context, identity datadir.Identity,
 			return nil, registry.ErrFenced
 		}
 		if known := inquiry.Membership; known != nil {
-			if m, listed := known.Member(identity.ID); known.Fenced.Has(identity.ID) || listed && m.Standing == membership.Removed {
+			informed := append(registry.Addresses(known, l.self), address)
+			if known.Fenced.Has(identity.ID) {
 				l.discards = true
-				return l.join(ctx, datadir.Identity{Cluster: identity.Cluster}, append(registry.Addresses(known, l.self), address))
+				return l.join(ctx, datadir.Identity{Cluster: identity.Cluster}, informed)
+			}
+			if known.Removed(identity.ID) && l.dir.Retired() == errReplaced.Error() { // an operator's removal is for good
+				return l.join(ctx, identity, informed)
 			}
 		}
 		time.Sleep(inquiryPause)
