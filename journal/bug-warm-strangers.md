@@ -1,6 +1,6 @@
-# A warm restart waited if a needed voter of the system group had not met it
+# A warm restart waits if a needed voter of the system group has not met it
 
-**Fixed** from cluster version 13. It cost availability only. A model testing warm restarts showed both cases on real processes.
+**Fixed in part,** from cluster version 13: it now takes a restart of that voter's process too. It costs availability only. A model testing warm restarts showed both cases on real processes.
 
 **How it showed.** A voter's process is down. Meanwhile another voter of the system group is replaced and stopped, or reboots. Then so many die that those two are needed for a majority.
 The process restarted warm, and the store stayed down until a dead voter returned, or `recover --lost` gave it up.
@@ -24,10 +24,15 @@ So every boot first *announces* its lineage: enough voters must have heard it, a
 
 **A second cause** showed in the new seeds. After several replacements, most of the peers that the old disk named were gone, so the boot never passed its node's check. The system group's present voters may now end that.
 
+**A third** was found by a model testing the fix. A founder stopped within 5 s of gaining other voters, before its next query had told them that its disk was whole in their generation. Nobody else could speak for the one before.
+A heartbeat now shows the same: `sim.TestAWarmRestartServesThoughItHadOnlyJustBeenTheOnlyVoter`.
+
 **Cost.** A boot's first lease can take a round trip and 0.1 s longer. No request waits for anything new. A report on the lease has some 12 bytes more for each absent voter.
 A check among five or more voters cannot use the answer of one that died before any other could be reached, or before the boot heard of a change of voters.
 
-**Limits.** Hearsay takes a round trip or two, in which a majority must stay up. A voter that has rebooted or is new must also stay up until the absent process returns, unless a majority knows its own lineage.
+**What is left.** Hearsay takes a round trip or two, in which a majority must stay up. And the same tester showed that every group still stops if the new or rebooted voter's process restarts after the others have died.
+The absent node never heard its lineage, so each waits for the other's word. `sim.TestTwoWarmRestartsServeBesideDeadVotersThoughOneMissedTheOthersReboot` is marked.
+The absent node does still know that voter's previous lineage, and so has heard of no copy since. Letting that count is the next thing to try. It needs a list of earlier lineages on each disk, and a model.
 
 **Tests.** `sim.TestAWarmRestartServesBesideADeadVoterThoughTheOtherIsNew` and `TestAWarmRestartServesBesideDeadVotersThoughAnotherHasRebooted` failed before. `TestAWarmRestartServesWhateverBefellTheOtherVoters` plays up to twelve such events, and passed 100 seeds.
 `TestAVoterThatRebootsWhileACopyIsCheckedLosesNoWrite` catches the planted bugs `lease-unannounced` and `check-unannounced`. `spec/hearsay.pml` has seven rules, and fails without any one.

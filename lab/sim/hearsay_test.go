@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // hideLineage keeps some nodes from hearing the lineage that a machine now runs in, and returns what ends that.
@@ -117,4 +118,41 @@ func TestAWarmRestartServesWhateverBefellTheOtherVoters(t *testing.T) {
 		s.put(voters[2], 0, bound)
 		s.checkAnswers()
 	})
+}
+
+// Node 2 was the system group's only voter until just before its process stopped. Nobody else can speak for that generation.
+func TestAWarmRestartServesThoughItHadOnlyJustBeenTheOnlyVoter(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 4)
+	s.quorum(1, 2, 3)
+	s.systemOn(2)
+	s.systemOn(1, 2, 4)
+	s.sleep(300 * time.Millisecond)
+	s.kill(s.byID[2])
+	voters := plan.Nodes{1, 2, 3}
+	s.aim(keys.System.Start, plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: voters, Voters: voters})
+	s.sleep(10 * time.Second)
+	s.crash(s.byID[4])
+	s.crash(s.byID[1])
+	s.bootAll(2)
+	s.expectServiceWithoutNode1()
+}
+
+// Node 2's process is down while node 3 reboots. Node 3's process then restarts too, once two other voters have died.
+func TestTwoWarmRestartsServeBesideDeadVotersThoughOneMissedTheOthersReboot(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-warm-strangers.md", `the keys waited for the dead voter`) {
+		return
+	}
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.quorum(3, 1, 2, 4, 5)
+	s.kill(s.byID[2])
+	s.crash(s.byID[3])
+	s.bootAll(3)
+	s.sleep(10 * time.Second)
+	s.crash(s.byID[5])
+	s.kill(s.byID[1])
+	s.kill(s.byID[3])
+	s.bootAll(2, 3)
+	s.expectServiceWithoutNode1()
 }

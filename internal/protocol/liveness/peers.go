@@ -241,6 +241,9 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 	}
 	p.Rollback.peer(from).confirmed = true
 	p.NoteAnswer(from, h.Echo)
+	if !h.Unconfirmed && h.Echo > p.Lease.votersKnownBy { // it has run in this generation
+		p.Rollback.noteWhole(wire.LineageRecord{Node: from, Lineage: h.Lineage, WholeIn: p.Lease.system.Generation})
+	}
 	if h.Echo > peer.echo {
 		peer.echo = h.Echo
 		if rtt := now.Sub(h.Echo) - h.Held; peer.wasAlive || peer.revivedBy(h.Echo, rtt) {
