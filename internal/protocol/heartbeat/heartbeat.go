@@ -134,7 +134,7 @@ func New(config Config) (*Heartbeater, error) {
 	h.detours = detour.New(config.Self, config.Clock, h.Peers, config.Network)
 	h.Out = outbox.New(outbox.Config{
 		Self: config.Self, Clock: config.Clock, Network: exit{h}, Links: config.Links, Gate: config.Gate, Threads: config.Threads,
-		Header: h.header, FirstCall: config.Rand.Uint64N(1 << 40),
+		Buffered: h.Peers.Buffered, Header: h.header, FirstCall: config.Rand.Uint64N(1 << 40),
 	})
 	return h, nil
 }

@@ -10,6 +10,9 @@ import (
 // Heartbeats are punctual if none has lately been more than punctualWithin late.
 const punctualWithin = 75 * time.Millisecond
 
+// A path is Buffered once bufferedBeats heartbeats in a row have each been bufferedAbove late.
+const bufferedBeats, bufferedAbove = 4, 250 * time.Millisecond
+
 // timing is what heartbeats show of the network: the round trips, and how late they run.
 type timing struct {
 	toNode map[plan.NodeID]roundTrip
@@ -20,13 +23,18 @@ type timing struct {
 type roundTrip struct {
 	rtt      time.Duration
 	detoured bool // a heartbeat has come through a third node since rtt was measured, so a rise is no accident
+
+	last   time.Duration // the latest sample
+	queued int           // how many in a row have waited in a standing queue
 }
 
 func newTiming() timing {
 	return timing{toNode: make(map[plan.NodeID]roundTrip), toSite: make(map[plan.Site]time.Duration)}
 }
 
-func (t *timing) noteDetour(id plan.NodeID) { t.toNode[id] = roundTrip{t.toNode[id].rtt, true} }
+func (t *timing) noteDetour(id plan.NodeID) {
+	t.toNode[id] = roundTrip{rtt: t.toNode[id].rtt, detoured: true}
+}
 
 // measure follows a falling round trip at once and a rising one slowly, so that one late heartbeat does not make a
 // node look far away.
@@ -43,8 +51,17 @@ func (t *timing) measure(id plan.NodeID, site plan.Site, sample time.Duration) {
 	default:
 		rtt = old.rtt + min(rtt-old.rtt, old.rtt+time.Millisecond)/32
 	}
-	t.toNode[id], t.toSite[site] = roundTrip{rtt: rtt}, rtt
+	next := roundTrip{rtt: rtt, last: sample}
+	// Heartbeats that a cut or a pause has held back come all at once, each an Interval less late than the last.
+	if sample > rtt+bufferedAbove && sample > old.last-Interval*3/4 {
+		next.queued = old.queued + 1
+	}
+	t.toNode[id], t.toSite[site] = next, rtt
 }
+
+// Buffered reports whether the heartbeats exchanged with a node are waiting in a long queue. They have a connection of
+// their own, so on a link that serves its connections in turn they never do.
+func (p *Peers) Buffered(id plan.NodeID) bool { return p.timing.toNode[id].queued >= bufferedBeats }
 
 // guess returns the round trip to a node of a site, for one that has not been measured.
 func (t *timing) guess(site plan.Site, local bool) time.Duration {

@@ -39,7 +39,7 @@ type call struct {
 	unsent   *wire.Request // while it waits for that
 }
 
-// A path is what is known of the queues to one peer and back. There is one for each node that a call has been made to.
+// A path is what is known of the queues to one peer and back. There is one for each node that has been sent calls or entries.
 type path struct {
 	lastLarge uint64 // the last call that took the Large lane
 
@@ -48,6 +48,7 @@ type path struct {
 	cleared    [wire.Lanes]clock.Instant // when the newest marker that has come back was sent
 	lateAt     [wire.Lanes]clock.Instant // when one last came back that had been in a queue
 	windows    [wire.Lanes]window
+	buffering  buffering
 }
 
 func (o *Outbox) pathTo(id plan.NodeID) *path {
@@ -160,10 +161,15 @@ func (o *Outbox) Receive(from plan.NodeID, message wire.Message) (owner any) {
 		}
 	case *wire.Marker:
 		if !m.Returned {
-			o.Send(from, wire.Client, &wire.Marker{Lane: m.Lane, Sent: m.Sent, Behind: m.Behind, Returned: true})
+			back := wire.Client
+			if m.Lane == wire.Log { // it follows no request, so it need wait for no reply
+				back = o.AckLane(from)
+			}
+			o.Send(from, back, &wire.Marker{Lane: m.Lane, Sent: m.Sent, Behind: m.Behind, Returned: true})
 			return nil
 		}
 		o.pathTo(from).noteEcho(m, o.now(), o.config.Links.RTT(from))
+		o.noteArrived(o.peek(from, m.Lane), o.pathTo(from).cleared[m.Lane])
 	}
 	if from != o.config.Self {
 		o.pathTo(from).answeredAt = o.now()

@@ -92,8 +92,9 @@ func (o *Outbox) Share(to plan.NodeID, lane wire.Lane) int {
 func (o *Outbox) Room(to plan.NodeID, lane wire.Lane) int {
 	q, room := o.peek(to, lane), 0
 	if len(q.waiters) == 0 {
-		taken := min(q.counted, o.config.Network.Queued(to, lane)+q.bytes) + int(o.reserved.of(to, lane).Load())
-		room = max(o.limit(to, lane, &q.limiter)-taken, 0)
+		queued := min(q.counted, o.config.Network.Queued(to, lane)+q.bytes)
+		room = min(o.limit(to, lane, &q.limiter)-queued, o.flightRoom(q))
+		room = max(room-int(o.reserved.of(to, lane).Load()), 0)
 	}
 	if q.granted {
 		return max(room, 1)
@@ -106,6 +107,7 @@ func (o *Outbox) SendLimited(to plan.NodeID, lane wire.Lane, m wire.Message, siz
 	q := o.pace(to, lane)
 	granted := q.granted
 	q.granted, q.counted = false, min(q.counted, o.queued(q))+size
+	o.noteSent(q, size)
 	o.enqueue(q, m, size)
 	if granted && lane == wire.Log {
 		o.yieldToSnapshots(q, size)
@@ -150,9 +152,10 @@ type Grant struct {
 // room. A grant lasts until the next is yielded. Resume must be ranged over in every iteration.
 func (o *Outbox) Resume(yield func(Grant) bool) {
 	for _, q := range o.paced {
-		q.measure(o.now(), o.queued(q))
+		q.measure(o.now(), o.queued(q), o.flightRoom(q) <= 0)
 		for {
-			if q.counted = min(q.counted, o.queued(q)); len(q.waiters) == 0 || q.counted >= q.limit || o.now() < q.yieldsUntil {
+			q.counted = min(q.counted, o.queued(q))
+			if len(q.waiters) == 0 || min(q.limit-q.counted, o.flightRoom(q)) <= 0 || o.now() < q.yieldsUntil {
 				break
 			}
 			grant := Grant{q.to, q.lane, q.waiters[0]}
@@ -170,13 +173,13 @@ func (o *Outbox) Resume(yield func(Grant) bool) {
 }
 
 // measure adjusts the limit to what the lane drains in QueueTime.
-func (l *limiter) measure(now clock.Instant, queued int) {
+func (l *limiter) measure(now clock.Instant, queued int, awaitsMarker bool) {
 	drained, elapsed := l.before+l.added-queued, now.Sub(l.since)
 	if drained > 0 || l.since == 0 {
 		l.movedAt = now
 	}
 	switch {
-	case queued == 0 && len(l.waiters) > 0 && now.Sub(l.yieldsUntil) > QueueTime:
+	case queued == 0 && len(l.waiters) > 0 && !awaitsMarker && now.Sub(l.yieldsUntil) > QueueTime:
 		l.limit *= 2 // the link has been left idle while there was more to send
 	case l.since == 0:
 	case elapsed < QueueTime:

@@ -55,6 +55,8 @@ type Config struct {
 	Links   Links
 	Gate    *admission.Gate
 	Threads effect.Threads // may be nil
+	// Buffered reports whether the heartbeats exchanged with a node are waiting in a long queue. It may be nil.
+	Buffered func(plan.NodeID) bool
 	// Header returns a packet with no messages, as of now.
 	Header func() wire.Packet
 	// FirstCall must be random, so that a reply meant for an earlier boot of this node answers no request of this one.
@@ -77,6 +79,7 @@ type queue struct {
 	riders   []wire.Message // that wait for a packet to this peer
 	sentAt   clock.Instant  // of the last packet
 	listed   bool           // it is in Outbox.used
+	flight   flight
 	limiter
 }
 
@@ -219,6 +222,8 @@ func (o *Outbox) TakeLocal() []wire.Message {
 // Flush hands everything to the network.
 func (o *Outbox) Flush() {
 	o.releaseHeld()
+	o.lookForBuffers()
+	o.markFlights()
 	o.boardRiders()
 	if len(o.used) == 0 {
 		return

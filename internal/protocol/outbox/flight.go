@@ -1,0 +1,144 @@
+package outbox
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/fifo"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file bounds the entries and chunks that are on their way through a deep buffer. That takes them as fast as they
+// come, so the lane's own queue (limit.go) never sees them. Heartbeats and requests would wait behind them, and the nodes
+// at both ends would take each other for dead. So markers follow them, and a lane has only as much in flight as those
+// show to arrive in a round trip and QueueTime. See journal/bug-deep-queue.md.
+
+const (
+	// A deep buffer may show this long before the capacity of its link is known.
+	learnedWithin = 30 * time.Second
+	// A link that carries this many times its capacity is no longer thin.
+	outgrown = 1.5
+	// However late its markers are, a lane keeps this share of what the whole link could have in flight. The delay may be
+	// that of a busy node.
+	leastFlight = 1.0 / 8
+	// A full flight has this many markers, so that the link does not idle while the first comes back.
+	markersPerFlight = 3
+)
+
+// A flight is what has been given to SendLimited on one lane, and is not known to have arrived.
+type flight struct {
+	bytes    int
+	unmarked int     // those of them that no marker follows yet
+	marks    []mark  // oldest first
+	yielded  float64 // the share of the link's capacity that it leaves to others; negative if it finds more
+}
+
+// A mark is a marker on its way.
+type mark struct {
+	at           clock.Instant
+	bytes, ahead int // that were in flight before it: since the last mark, and in all
+}
+
+// A buffering is what heartbeats have shown of the way to a peer.
+type buffering struct {
+	// rtt is the round trip with no queue. The usual one rises with a queue, and would allow a longer one.
+	rtt time.Duration
+	// capacity is zero until they have queued on a thin link, as they do not if it serves its connections in turn.
+	// It outlasts the site's own estimate, which is forgotten because this file hides the queue.
+	capacity float64
+	seenAt   clock.Instant // when they last queued
+}
+
+// fullFlight returns how many bytes a lane may have in flight if it has its link to itself, or zero for any number.
+func (o *Outbox) fullFlight(q *queue) float64 {
+	if p := o.paths[q.to]; p != nil {
+		return p.buffering.capacity * (p.buffering.rtt + QueueTime).Seconds()
+	}
+	return 0
+}
+
+// flightRoom returns how many more bytes a lane may send before a marker has left, or has come back.
+func (o *Outbox) flightRoom(q *queue) int {
+	f, full := &q.flight, o.fullFlight(q)
+	if full == 0 {
+		return math.MaxInt
+	}
+	limit := max(int(full*(1-f.yielded)), minLimit)
+	return min(limit-f.bytes, limit/markersPerFlight-f.unmarked)
+}
+
+// lookForBuffers judges the way to each peer that is being sent heartbeats, so that it is known before any flood.
+func (o *Outbox) lookForBuffers() {
+	for _, q := range o.used {
+		if q.lane != wire.Control {
+			continue
+		}
+		b, rtt := &o.pathTo(q.to).buffering, o.config.Links.RTT(q.to)
+		b.rtt = min(cmp.Or(b.rtt, rtt), rtt)
+		if o.config.Buffered != nil && o.config.Buffered(q.to) {
+			b.seenAt = o.now()
+		}
+		if b.capacity > 0 || b.seenAt != 0 && o.now().Sub(b.seenAt) < learnedWithin {
+			b.capacity = cmp.Or(o.config.Links.Capacity(q.to), b.capacity)
+		}
+	}
+}
+
+// noteSent counts a message of some size as in flight.
+func (o *Outbox) noteSent(q *queue, size int) {
+	if f := &q.flight; o.fullFlight(q) > 0 {
+		f.bytes, f.unmarked = f.bytes+size, f.unmarked+size
+	} else {
+		*f = flight{}
+	}
+}
+
+// markFlights sends markers behind what is in flight. One that is lost is made up for by the next. A peer that returns
+// none is still sent something, since one without a membership lease ignores them, and may need entries to get it.
+func (o *Outbox) markFlights() {
+	for _, q := range o.paced {
+		f := &q.flight
+		if f.forget(o.now().Add(-silentAfterThin)); f.bytes == 0 {
+			continue
+		}
+		since, full := o.now().Sub(o.paths[q.to].markedAt[q.lane]), o.flightRoom(q) <= 0
+		switch {
+		case full && f.unmarked > 0, f.unmarked >= minLimit/markersPerFlight && since >= markEvery:
+			f.marks, f.unmarked = append(f.marks, mark{o.now(), f.unmarked, f.bytes}), 0
+			o.mark(q.address)
+		case full && since >= targetQueue:
+			o.mark(q.address)
+		}
+	}
+}
+
+// forget drops the marks up to an instant, with their bytes, and returns the last of them.
+func (f *flight) forget(upTo clock.Instant) (last mark) {
+	for len(f.marks) > 0 && f.marks[0].at <= upTo {
+		last = f.marks[0]
+		f.bytes, f.marks = f.bytes-last.bytes, fifo.Drop(f.marks, 1)
+	}
+	return last
+}
+
+// noteArrived takes in the return of a marker that was sent at an instant. It resizes the flight as window.resize does.
+func (o *Outbox) noteArrived(q *queue, sent clock.Instant) {
+	f, full := &q.flight, o.fullFlight(q)
+	m := f.forget(sent)
+	if m.bytes == 0 || m.at != sent || full == 0 {
+		return
+	}
+	b := &o.paths[q.to].buffering
+	allowed, took := b.rtt+QueueTime, max(o.now().Sub(sent), time.Millisecond)
+	fits := float64(m.ahead) * float64(allowed) / float64(took)
+	if took <= allowed {
+		fits = max(fits, full*(1-f.yielded)) // it may only have had little to send
+	} else if fits < max(leastFlight*full, minLimit) {
+		b.rtt += time.Millisecond / 2 // it can yield no more, so the route may have become longer
+	}
+	if f.yielded = 1 - max(fits/full, leastFlight); fits > outgrown*full {
+		b.capacity, b.seenAt = 0, 0
+	}
+}
