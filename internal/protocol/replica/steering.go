@@ -176,7 +176,7 @@ func (s *Steering) step() {
 	if next.Plan != nil && s.dropsDisputant(next.Plan) {
 		next = plan.Step{Held: true}
 	}
-	if s.held = next.Held; s.held {
+	if s.held = next.Held; s.held && !s.onlyTidies(p) {
 		s.await(s.awaited(plan.VoterChange).Nodes)
 	}
 	switch {
