@@ -4,18 +4,14 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 	spec "github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
-// Every phase fits the link, and nothing fails but requests. Which seeds show that changes with the protocol.
+// Every phase fits the link, and there is no fault.
 func TestScansBehindADeepQueueFailNoRequest(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("it takes a minute")
-	}
-	if knownbug.MayFail(t, "bug-deep-queue.md", `[1-9]\d* operations failed`) {
-		return
 	}
 	path, err := filepath.Abs("testdata/clinic-scans.yaml")
 	if err != nil {

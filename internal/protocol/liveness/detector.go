@@ -125,8 +125,10 @@ func (p *Peers) KeepsUp(id plan.NodeID) bool {
 // MayBeQueueing implements View. Such a node is still heard, and seems deaf until the queues in both directions have passed.
 func (p *Peers) MayBeQueueing(id plan.NodeID) bool {
 	peer, now := p.byID[id], p.now()
-	return peer != nil && peer.ready && now.Sub(peer.heardAt) < deepestQueue && peer.outOfTouchFor(now) >= doubtAfter &&
-		p.DownFor(id) < 4*deepestQueue
+	if peer == nil || !peer.ready || peer.outOfTouchFor(now) < doubtAfter {
+		return false
+	}
+	return now.Sub(peer.heardAt) < deepestQueue+2*Interval && p.DownFor(id) < 4*deepestQueue
 }
 
 func (d *detector) fading(now moment, within time.Duration) bool {

@@ -52,9 +52,11 @@ func (t *timing) measure(id plan.NodeID, site plan.Site, sample time.Duration) {
 		rtt = old.rtt + min(rtt-old.rtt, old.rtt+time.Millisecond)/32
 	}
 	next := roundTrip{rtt: rtt, last: sample}
-	// Heartbeats that a cut or a pause has held back come all at once, each an Interval less late than the last.
-	if sample > rtt+bufferedAbove && sample > old.last-Interval*3/4 {
-		next.queued = old.queued + 1
+	if sample > rtt+bufferedAbove {
+		// Heartbeats that come all at once, as after a cut or a pause, count as one. Each is an Interval less late than the last.
+		if next.queued = old.queued; sample > old.last-Interval*3/4 {
+			next.queued++
+		}
 	}
 	t.toNode[id], t.toSite[site] = next, rtt
 }

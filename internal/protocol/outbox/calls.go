@@ -83,6 +83,10 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, owner any) uint64 {
 	return request.ID
 }
 
+// IsLarge reports whether a request of so many bytes may hold up heartbeats in a deep buffer. If that were a reason to
+// send it again, each copy would cause the next. So its sender waits for a node that may only be queueing.
+func IsLarge(size int) bool { return size > largeRequest }
+
 // LaneFor returns the lane that a request of so many bytes would take now. A large one takes Client only while that is
 // nearly empty, so small requests never queue behind more than one. It prefers Client because Large may first have to
 // connect, and may be full of replies.
@@ -232,7 +236,7 @@ func (o *Outbox) examine(id uint64, due clock.Instant) (f finding) {
 func (o *Outbox) moving(c *call) bool {
 	silence := o.now().Sub(o.paths[c.to].answeredAt)
 	return silence < silentAfter || o.Queued(c.to, c.lane) > largeRequest ||
-		o.config.Links.Full(c.to) && min(silence, o.now().Sub(c.madeAt)) < silentAfterThin
+		(IsLarge(c.size) || o.config.Links.Full(c.to)) && min(silence, o.now().Sub(c.madeAt)) < silentAfterThin
 }
 
 // Chase looks into a call whose reply is due at an instant, and reports whether it should be sent again. It should not

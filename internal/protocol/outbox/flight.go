@@ -13,9 +13,11 @@ import (
 // This file bounds the entries and chunks that are on their way through a deep buffer. That takes them as fast as they
 // come, so the lane's own queue (limit.go) never sees them. Heartbeats and requests would wait behind them, and the nodes
 // at both ends would take each other for dead. So markers follow them, and a lane has only as much in flight as those
-// show to arrive in a round trip and QueueTime. See journal/bug-deep-queue.md.
+// show to arrive in a round trip and flightQueue. See journal/bug-deep-queue.md.
 
 const (
+	// flightQueue is the queue that a lane aims at. It is well below targetQueue, or the windows of requests would close.
+	flightQueue = targetQueue / 4
 	// A deep buffer may show this long before the capacity of its link is known.
 	learnedWithin = 30 * time.Second
 	// A link that carries this many times its capacity is no longer thin.
@@ -30,6 +32,7 @@ const (
 // A flight is what has been given to SendLimited on one lane, and is not known to have arrived.
 type flight struct {
 	bytes    int
+	last     int     // the size of the latest message
 	unmarked int     // those of them that no marker follows yet
 	marks    []mark  // oldest first
 	yielded  float64 // the share of the link's capacity that it leaves to others; negative if it finds more
@@ -53,19 +56,29 @@ type buffering struct {
 
 // fullFlight returns how many bytes a lane may have in flight if it has its link to itself, or zero for any number.
 func (o *Outbox) fullFlight(q *queue) float64 {
-	if p := o.paths[q.to]; p != nil {
-		return p.buffering.capacity * (p.buffering.rtt + QueueTime).Seconds()
+	if p := o.paths[q.to]; p != nil && q.lane != wire.Bulk { // the transport has that lane yield to any queue
+		return p.buffering.capacity * (p.buffering.rtt + flightQueue).Seconds()
 	}
 	return 0
 }
 
-// flightRoom returns how many more bytes a lane may send before a marker has left, or has come back.
-func (o *Outbox) flightRoom(q *queue) int {
-	f, full := &q.flight, o.fullFlight(q)
+// flightLimit returns how many bytes a lane may have in flight now.
+func (o *Outbox) flightLimit(q *queue) int {
+	full := o.fullFlight(q)
 	if full == 0 {
 		return math.MaxInt
 	}
+	f := &q.flight
 	limit := max(int(full*(1-f.yielded)), minLimit)
+	if IsLarge(f.last) { // another must follow it, or the link would idle for a round trip
+		limit += f.last
+	}
+	return limit
+}
+
+// flightRoom returns how many more bytes a lane may send before a marker has left, or has come back.
+func (o *Outbox) flightRoom(q *queue) int {
+	f, limit := &q.flight, o.flightLimit(q)
 	return min(limit-f.bytes, limit/markersPerFlight-f.unmarked)
 }
 
@@ -89,7 +102,7 @@ func (o *Outbox) lookForBuffers() {
 // noteSent counts a message of some size as in flight.
 func (o *Outbox) noteSent(q *queue, size int) {
 	if f := &q.flight; o.fullFlight(q) > 0 {
-		f.bytes, f.unmarked = f.bytes+size, f.unmarked+size
+		f.bytes, f.unmarked, f.last = f.bytes+size, f.unmarked+size, size
 	} else {
 		*f = flight{}
 	}
@@ -131,7 +144,7 @@ func (o *Outbox) noteArrived(q *queue, sent clock.Instant) {
 		return
 	}
 	b := &o.paths[q.to].buffering
-	allowed, took := b.rtt+QueueTime, max(o.now().Sub(sent), time.Millisecond)
+	allowed, took := b.rtt+flightQueue, max(o.now().Sub(sent), time.Millisecond)
 	fits := float64(m.ahead) * float64(allowed) / float64(took)
 	if took <= allowed {
 		fits = max(fits, full*(1-f.yielded)) // it may only have had little to send

@@ -84,7 +84,7 @@ func (o *Outbox) Stuck(to plan.NodeID, lane wire.Lane) bool {
 // Share returns about how many bytes of one sender's entries a lane carries in QueueTime.
 func (o *Outbox) Share(to plan.NodeID, lane wire.Lane) int {
 	q := o.peek(to, lane)
-	return o.limit(to, lane, &q.limiter) / max(len(q.waiters), 1)
+	return min(o.limit(to, lane, &q.limiter), o.flightLimit(q)) / max(len(q.waiters), 1)
 }
 
 // Room returns how many more bytes may be given to SendLimited now. Any room at all is enough for one message. If

@@ -4,7 +4,8 @@
 // delays no other. A link is thin if it has so little capacity that traffic queues there. The outbox has four jobs:
 //
 //   - It gathers one iteration's messages into one packet for each peer and lane (outbox.go).
-//   - It bounds the log entries that wait on a lane, and shares the lane among their senders (limit.go).
+//   - It bounds the log entries that wait on a lane, and shares the lane among their senders (limit.go). Behind a deep
+//     buffer it bounds those in flight too (flight.go).
 //   - It matches replies with their requests, and tells a lost request from a queued one (calls.go).
 //   - It bounds the requests in flight over a thin link (window.go).
 //

@@ -29,6 +29,8 @@ import (
 const (
 	// pause is the wait before asking again when there is no better place to ask.
 	pause = 20 * time.Millisecond
+	// firstQueue is how long a large request waits for a node that may be queueing, unless its link is known to be thin.
+	firstQueue = 750 * time.Millisecond
 	// longestPartner is the bytes of a key that are enough to tell its group, unless an operator has cut deeper.
 	longestPartner = 256
 )
@@ -352,8 +354,21 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 // mayFollow reports whether a part may go where a node of this site has directed it. That must be in another
 // site, which directs it no further.
 func (r *Router) mayFollow(p *part, to plan.NodeID) bool {
+	return !r.inSite(to) && !p.history.avoid.Has(to) && r.Peers.Health(to).Usable()
+}
+
+// lost reports whether there is no use in waiting for a part's node.
+func (r *Router) lost(p *part) bool {
+	if !r.Peers.Lost(p.to, p.sentAt) {
+		return false
+	}
+	queued := outbox.IsLarge(p.size) && r.Peers.MayBeQueueing(p.to) && !r.inSite(p.to)
+	return !queued || r.Peers.DownFor(p.to) > firstQueue && !r.Out.Slow(p.to, wire.Client)
+}
+
+func (r *Router) inSite(id plan.NodeID) bool {
 	members := r.Peers.Membership()
-	return members.SiteOf(to) != members.SiteOf(r.Self) && !p.history.avoid.Has(to) && r.Peers.Health(to).Usable()
+	return members.SiteOf(id) == members.SiteOf(r.Self)
 }
 
 // unreached reports whether a part's node has had time to be dialled, and has answered no heartbeat. If the link is cut,
@@ -415,7 +430,7 @@ func (r *Router) Tick() {
 			r.finish(job, ErrTimeout)
 		case now > job.Deadline || (!r.Peers.Connected() && keys.Users.Contains(p.span.Start)):
 			r.finish(job, ErrTimeout)
-		case p.to != 0 && (r.Peers.Lost(p.to, p.sentAt) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
+		case p.to != 0 && (r.lost(p) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
 			r.retry(p)
 		case p.to != 0 && p.well && r.Peers.Health(p.to) == liveness.Degraded:
 			r.retry(p)

@@ -299,7 +299,7 @@ func (h *Handler) tend(req *Request) {
 		h.start(req)
 	case overdue && (req.failed || t.gate.MayRetry(req.Message.Size())):
 		h.retry(req)
-	case req.forwarded != nil && lost(req.nextHop):
+	case req.forwarded != nil && lost(req.nextHop) && !h.mayBeQueued(req):
 		h.start(req)
 	case req.poll != nil && req.mayMissWrites() && slices.ContainsFunc(req.poll.needed, lost):
 		h.reads.reroute(req)
@@ -312,6 +312,11 @@ func (h *Handler) tend(req *Request) {
 		req.renewedAt = max(req.renewedAt, req.Arrived.Add(t.node.Knobs.Timeout-t.node.Knobs.RequestLifetime))
 		req.toldAt, t.out.Pending = now, append(t.out.Pending, req)
 	}
+}
+
+// mayBeQueued reports whether a large forward may itself be why its receiver seems down.
+func (h *Handler) mayBeQueued(req *Request) bool {
+	return outbox.IsLarge(req.Message.Size()) && h.table.node.Peers.MayBeQueueing(req.nextHop)
 }
 
 // retry starts an overdue request again. A read also goes on with what it was waiting for: that is enough to answer
