@@ -48,7 +48,7 @@ func (s *service) vet(ctx context.Context, store ttl.Store, ids ...int64) (ttl.C
 	if doubtful == nil {
 		return ttl.Clearance{}, err
 	}
-	allowed := keys.NewSet(s.opts.Auth.Writable(callerOf(ctx))...)
+	allowed := s.opts.Auth.Writable(callerOf(ctx).Name())
 	return pastCompactions(func() (ttl.Clearance, error) {
 		return ttl.Vet(store, ids, allowed, doubtful, func(key string) error { return s.permit(ctx, auth.ToWrite(keys.Point(key))) })
 	})
@@ -66,11 +66,12 @@ func pastCompactions[T any](read func() (T, error)) (answer T, err error) {
 }
 
 func (s *leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
-	defer s.beginWrite(ctx).End()
-	if err := s.permit(ctx, auth.AsNamed); err != nil {
-		return nil, readError(err)
-	}
-	lease, rev, err := s.opts.Leases.Grant(named(ctx), ttl.Lease{ID: r.ID, TTL: r.TTL})
+	var lease ttl.Lease
+	var rev kv.Revision
+	err := s.writing(ctx, auth.AsNamed, func(ctx context.Context) (err error) {
+		lease, rev, err = s.opts.Leases.Grant(named(ctx), ttl.Lease{ID: r.ID, TTL: r.TTL})
+		return err
+	})
 	if err != nil {
 		return nil, writeError(err)
 	}
@@ -84,8 +85,11 @@ func (s *leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest
 	if err := s.opts.Leases.AwaitRepair(named(ctx), r.ID); err != nil {
 		return nil, readError(err)
 	}
-	defer s.beginWrite(ctx).End()
-	rev, err := s.revoke(ctx, r.ID)
+	var rev kv.Revision
+	err := s.writing(ctx, auth.AsNamed, func(ctx context.Context) (err error) {
+		rev, err = s.revoke(ctx, r.ID)
+		return err
+	})
 	if err != nil {
 		return nil, writeError(err)
 	}

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/http"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -43,11 +44,20 @@ type Backend interface {
 	Status(ctx context.Context) (Status, error)
 }
 
-// A namingBackend tells the store each request's connection, so that connections take turns in its queue.
-type namingBackend struct{ Backend }
+// A clientsBackend tells the store each request's connection, so that connections take turns in its queue. After a
+// recovery, it also keeps the keys of ended leases from being seen.
+type clientsBackend struct {
+	Backend
+	leases *lessor.Lessor
+}
 
-func (b namingBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
-	return b.Backend.Do(named(ctx), txn)
+func (b clientsBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+	if ctx = named(ctx); b.leases.Screens() {
+		if err := b.leases.Screen(ctx, txn); err != nil {
+			return kv.Result{}, err
+		}
+	}
+	return b.Backend.Do(ctx, txn)
 }
 
 // named returns a request's context as a txn.Client, if it has a connection.
@@ -105,8 +115,9 @@ type Options struct {
 	Auth *auth.Guard
 	// Refused, if not nil, is told of each request that the server itself refuses for overload.
 	Refused func(admission.Reason)
-	// Prepare is that of rpc.Config.
+	// Prepare and Web are those of rpc.Config.
 	Prepare func(net.Conn) net.Conn
+	Web     http.Handler
 	// Requested, if not nil, is given a connection's context as soon as the headers of its first request have been read.
 	Requested func(context.Context)
 	// Queue, if not nil, lets small requests of the KV service run with no goroutine each.
@@ -157,13 +168,13 @@ func NewServer(backend Backend, opts Options) *rpc.Server {
 	if opts.Memory == nil {
 		opts.Memory = memory.NewBudget(DefaultAnswerBytes)
 	}
-	s := service{backend: namingBackend{backend}, opts: opts}
+	s := service{backend: clientsBackend{backend, opts.Leases}, opts: opts}
 	f := &front{
 		kvService: &kvService{service: s}, answerers: newAnswerers(),
 		gate: memory.NewGate(memory.Rules{Screen: opts.screen, Weigh: weigh, Refuse: opts.noRoom}),
 	}
 	server := rpc.NewServer(rpc.Config{
-		Prepare: opts.Prepare, MaxMessage: opts.largestMessage(), NewSession: f.newSession, NoRoom: opts.noRoom,
+		Prepare: opts.Prepare, Web: opts.Web, MaxMessage: opts.largestMessage(), NewSession: f.newSession, NoRoom: opts.noRoom,
 		// A client that cannot renew its leases loses their keys. It logs in before it opens that stream.
 		Vital: []string{pb.Lease_LeaseKeepAlive_FullMethodName, pb.Auth_Authenticate_FullMethodName},
 	})

@@ -47,11 +47,14 @@ type Lessor struct {
 
 	finishes  singleflight.Group // by ID
 	finishing atomic.Int64       // the renewals that wait for those
+
+	screen    ttl.Screen
+	refreshes singleflight.Group // of that
 }
 
 // New returns a lessor. No lease expires by its doing until it is run.
 func New(node Node) *Lessor {
-	return &Lessor{node: node, renewer: renewer{lanes: make(map[string]*lane), guesses: make(map[int64]int64)}}
+	return &Lessor{node: node, renewer: renewer{lanes: make(map[laneKey]*lane), guesses: make(map[int64]guess)}}
 }
 
 // Store returns the store, for the functions of package ttl.
@@ -110,6 +113,7 @@ func (l *Lessor) Run(ctx context.Context, logger *slog.Logger) {
 	}
 	l.ages.Store(ttl.Reap(r))
 	r.Go(func() { ttl.StartAbandoned(r) })
+	r.Go(func() { l.keepScreenFresh(r) })
 	r.Go(func() { r.logRepairs(logger) })
 	r.Wait()
 }
