@@ -1,6 +1,6 @@
 # Behind a deep queue, requests fail although the traffic fits the link
 
-**Open.** A fix cured most of it, but broke a test of a fair link, and was not kept. It is the commit "outbox: bound the entries and chunks in flight through a deep buffer".
+**Fixed for values of up to 200 KB.** Larger ones can [still fail](#what-is-left).
 
 **Who found it.** The work on [the link scheduler](link-scheduler.md). Every figure here is from the simulation.
 
@@ -35,10 +35,24 @@ The far leader's link is fair, but so thin that it was taken for a deep one. We 
 For the second cause, we let suspicion count as loss only while most sites are heard. That shortened the slowest requests on most seeds, and made no marked test pass.
 Nor did bounding large requests in flight, for each lane. A bound for the whole node did not help the thin hub.
 
-## What to do next
+## The fixes
 
-1. Run the far leader on 36 seeds with and without the last form. If it is worse, tell a deep queue from a slow fair link by heartbeats that are over 200 ms late.
-2. Let a replica that is only in the way have the foreground without setting the pace.
-3. Take the capacity from the markers, so that the window needs no estimate by the site. Check that on crowded machines.
+1. **The last form is back** (`outbox/flight.go`), but only where four heartbeats in a row have been 250 ms late. A fair link does not delay them so, and the far leader is untouched.
+   It aims at a queue of 50 ms. With 100, several lanes together closed the window of requests, and 1 seed of 18 failed. A large value may always be followed by another, or writes at 75% of the link were refused.
+2. **A request of over 32 KiB is not sent again while its receiver is still heard** (`outbox.IsLarge`). Each copy had held up the heartbeats, and so caused the next.
+3. **No write is slowed to drop a spare learner** (`replica/surplus.go`). That was the fourth cause, and our reading had been wrong. A learner that was moving within the thin site could not be dropped until its replacement had caught up.
+   Any held change gave that the foreground, and paced the writes for it. A drain, a policy, a failure or a full disk still does.
 
-**Test.** `sim.TestScansBehindADeepQueueFailNoRequest`, which is marked.
+With all three, `clinic-scans` failed no request on 20 seeds, with means of 10 to 19 ms. Before, two of eight failed, with means of up to 540 ms.
+
+**Cost.** A large request to another site is sent again after 1.2 s of silence, not 0.4, unless its node hears of a new leader first. A group with a spare learner counts as switching for longer, and does not merge meanwhile.
+Nothing was run on real processes, since the lab's links have no deep queue.
+
+**Tests.** `sim.TestScansBehindADeepQueueFailNoRequest`, `TestCatchingUpThroughADeepQueueHoldsUpNoRequest`, `TestALargeValueCrossesADeepQueueOnce` and `TestWritesAreNotSlowedToDropASpareLearner`.
+
+## What is left
+
+A value that takes over 375 ms to cross silences the heartbeats behind it, whatever is in flight. On a link of 1.25 MB a second, values of 500 KB can fail requests at 75% of it, and those of 1.4 MB at 40%.
+`sim.TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest` is marked. The transport would have to pace such a value. The third cause remains too, for [the drain](bug-snapshot-ahead-of-entries.md).
+
+We also tried holding a node's large requests until the last had arrived. An import that exceeded the link then stalled, apparently since each batch left just before its deadline.

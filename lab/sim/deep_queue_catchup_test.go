@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Node 3 returns 22 MB behind, over a link of 1 MB/s. Once its capacity is known, that link is given one deep queue.
@@ -42,5 +43,21 @@ func TestALargeValueCrossesADeepQueueOnce(t *testing.T) {
 	carried := s.network.capacity.out[2].carried
 	if copies := (carried[wire.Client] + carried[wire.Large]) / size; copies > count || *failed > 0 || *longest > bound/2 {
 		t.Errorf("%d values crossed %d times; %d writes failed, and the longest took %v", count, copies, *failed, *longest)
+	}
+}
+
+func TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-deep-queue.md", `small writes failed`) {
+		return
+	}
+	const link = 1.25e6
+	s := thinReserve(t, link)
+	s.network.capacity.limit(2, link, link)
+	s.network.capacity.discipline = Bloated
+	large, _ := s.steadyWrites(3, 1_400_000, 0.75*link, s.now+30*time.Second)
+	small, _ := s.steadyWrites(3, 10, 100, s.now+30*time.Second)
+	if s.sleep(42 * time.Second); *large+*small > 0 {
+		t.Errorf("%d large and %d small writes failed", *large, *small)
 	}
 }

@@ -246,7 +246,8 @@ func (h *Handler) LeaderChanged() {
 		switch req.Message.Body.(type) {
 		case *wire.Read, *wire.StatusQuery: // they need nothing from a leader but its closings
 		default:
-			if req.forwarded == nil || req.nextHop != h.table.replica.LikelyLeader() {
+			leader := h.table.replica.LikelyLeader()
+			if req.forwarded == nil || req.nextHop != leader && (leader != 0 || !h.mayBeQueued(req)) {
 				h.start(req)
 			}
 		}
