@@ -11,7 +11,7 @@
 **Cost.** If a thin site is the best place, the group gets there by a second switch, which reserves its room.
 
 **What is left.** A run has a load and six phases, in 100 s. On seeds 1 to 4, the busiest group switched 8, 11, 8 and 14 times before, and 7 to 11 times in the builds since, none of which failed a request.
-Those builds also had forms of [a window that was not kept](bug-deep-queue.md). Two causes have not been tried.
-A leader moves behind a known limit for a gain of 1 to 4%, and flees at the next surge. And a limit that sparing hides is forgotten, so the groups come back.
+Those builds also had forms of [the window for deep queues](bug-deep-queue.md).
+[Another cause](bug-slight-gain-behind-a-link.md) has been mended since.
 
 **Test.** The last case of `control/testdata/links`.

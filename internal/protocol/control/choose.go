@@ -162,6 +162,8 @@ func (c *chooser) obstacle(s *situation, winner *decide.Candidate) string {
 		return "it is being split"
 	case to.Leader != s.choice.Leader && s.view.World.Links[to.Leader].Out.Known() && winner.Age < demandLag:
 		return "its traffic may still be rising past what that site's link can carry"
+	case to.Leader != s.choice.Leader && s.view.WasFull(to.Leader) && winner.Saving < rebalance.GreatSaving:
+		return "so small a gain is not worth leading from behind a link that has been full"
 	case to.Leader != s.choice.Leader && s.view.Places.Sites[to.Leader] == s.fled:
 		return "its leader has only just left that site, whose link was full"
 	case to.Leader == s.choice.Leader && s.queueing:

@@ -32,8 +32,8 @@ const (
 // A flight is what has been given to SendLimited on one lane, and is not known to have arrived.
 type flight struct {
 	bytes    int
-	last     int     // the size of the latest message
 	unmarked int     // those of them that no marker follows yet
+	last     int     // the size of the latest message
 	marks    []mark  // oldest first
 	yielded  float64 // the share of the link's capacity that it leaves to others; negative if it finds more
 }

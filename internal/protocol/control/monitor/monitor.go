@@ -53,7 +53,7 @@ func New(config Config) *Monitor {
 	m := &Monitor{View{
 		Self: config.Self, Clock: config.Clock, DistancesOnly: config.DistancesOnly,
 		peers: config.Peers, gauge: gauge.New(nil), conditions: newConditions(),
-		jammedAt: make(map[plan.Site]clock.Instant),
+		jammedAt: make(map[plan.Site]clock.Instant), limitedAt: make(map[plan.Site]clock.Instant),
 	}}
 	m.SetMembership(config.Membership)
 	return m
@@ -131,7 +131,9 @@ func (m *Monitor) UpdateWorld() {
 		if link.In.Known() != old.In.Known() || link.Out.Known() != old.Out.Known() {
 			m.Version++
 		}
-		m.World.Links[site] = link
+		if m.World.Links[site] = link; link.In.Known() || link.Out.Known() {
+			m.limitedAt[name] = m.Clock.Now()
+		}
 	}
 	backlogged, pledging := m.gauge.Backlogged, m.World.Pledging
 	m.gauge.Update(m.Clock.Now(), !m.DistancesOnly)

@@ -30,6 +30,7 @@ type View struct {
 	gauge      *gauge.Gauge
 	links      capacity.Learner
 	jammedAt   map[plan.Site]clock.Instant // when each site was last seen jammed
+	limitedAt  map[plan.Site]clock.Instant // when each last had a known limit
 	jammed     model.Sites                 // those that have been within jamMemory
 	conditions conditions
 }
@@ -107,6 +108,14 @@ func (v *View) LinkFull(to plan.NodeID) bool {
 func (v *View) ThinUplink(node plan.NodeID) bool {
 	site := v.Places.Site(node)
 	return site >= 0 && v.World.Links[site] != model.Link{}
+}
+
+// WasFull reports whether a site's link has a known limit, or lately had. A limit that no queue confirms is soon
+// forgotten, although the next surge would find it again.
+func (v *View) WasFull(site int) bool {
+	const memory = 2 * time.Minute
+	at, ok := v.limitedAt[v.World.Names[site]]
+	return ok && v.Clock.Since(at) < memory
 }
 
 // Capacity returns the most bytes a second that can reach a node, or zero if no limit is known.
