@@ -39,7 +39,7 @@ type call struct {
 	unsent   *wire.Request // while it waits for that
 }
 
-// A path is what is known of the queues to one peer and back. There is one for each node that a call has been made to.
+// A path is what is known of the queues to one peer and back. There is one for each node that has been sent calls or entries.
 type path struct {
 	lastLarge uint64 // the last call that took the Large lane
 
@@ -48,6 +48,7 @@ type path struct {
 	cleared    [wire.Lanes]clock.Instant // when the newest marker that has come back was sent
 	lateAt     [wire.Lanes]clock.Instant // when one last came back that had been in a queue
 	windows    [wire.Lanes]window
+	buffering  buffering
 }
 
 func (o *Outbox) pathTo(id plan.NodeID) *path {
@@ -81,6 +82,10 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, owner any) uint64 {
 	o.calls.add(c)
 	return request.ID
 }
+
+// IsLarge reports whether a request of so many bytes may hold up heartbeats in a deep buffer. If that were a reason to
+// send it again, each copy would cause the next. So its sender waits for a node that may only be queueing.
+func IsLarge(size int) bool { return size > largeRequest }
 
 // LaneFor returns the lane that a request of so many bytes would take now. A large one takes Client only while that is
 // nearly empty, so small requests never queue behind more than one. It prefers Client because Large may first have to
@@ -160,10 +165,15 @@ func (o *Outbox) Receive(from plan.NodeID, message wire.Message) (owner any) {
 		}
 	case *wire.Marker:
 		if !m.Returned {
-			o.Send(from, wire.Client, &wire.Marker{Lane: m.Lane, Sent: m.Sent, Behind: m.Behind, Returned: true})
+			back := wire.Client
+			if m.Lane == wire.Log { // it follows no request, so it need wait for no reply
+				back = o.AckLane(from)
+			}
+			o.Send(from, back, &wire.Marker{Lane: m.Lane, Sent: m.Sent, Behind: m.Behind, Returned: true})
 			return nil
 		}
 		o.pathTo(from).noteEcho(m, o.now(), o.config.Links.RTT(from))
+		o.noteArrived(o.peek(from, m.Lane), o.pathTo(from).cleared[m.Lane])
 	}
 	if from != o.config.Self {
 		o.pathTo(from).answeredAt = o.now()
@@ -226,7 +236,7 @@ func (o *Outbox) examine(id uint64, due clock.Instant) (f finding) {
 func (o *Outbox) moving(c *call) bool {
 	silence := o.now().Sub(o.paths[c.to].answeredAt)
 	return silence < silentAfter || o.Queued(c.to, c.lane) > largeRequest ||
-		o.config.Links.Full(c.to) && min(silence, o.now().Sub(c.madeAt)) < silentAfterThin
+		(IsLarge(c.size) || o.config.Links.Full(c.to)) && min(silence, o.now().Sub(c.madeAt)) < silentAfterThin
 }
 
 // Chase looks into a call whose reply is due at an instant, and reports whether it should be sent again. It should not

@@ -4,7 +4,8 @@
 // delays no other. A link is thin if it has so little capacity that traffic queues there. The outbox has four jobs:
 //
 //   - It gathers one iteration's messages into one packet for each peer and lane (outbox.go).
-//   - It bounds the log entries that wait on a lane, and shares the lane among their senders (limit.go).
+//   - It bounds the log entries that wait on a lane, and shares the lane among their senders (limit.go). Behind a deep
+//     buffer it bounds those in flight too (flight.go).
 //   - It matches replies with their requests, and tells a lost request from a queued one (calls.go).
 //   - It bounds the requests in flight over a thin link (window.go).
 //
@@ -55,6 +56,8 @@ type Config struct {
 	Links   Links
 	Gate    *admission.Gate
 	Threads effect.Threads // may be nil
+	// Buffered reports whether the heartbeats exchanged with a node are waiting in a long queue. It may be nil.
+	Buffered func(plan.NodeID) bool
 	// Header returns a packet with no messages, as of now.
 	Header func() wire.Packet
 	// FirstCall must be random, so that a reply meant for an earlier boot of this node answers no request of this one.
@@ -77,6 +80,7 @@ type queue struct {
 	riders   []wire.Message // that wait for a packet to this peer
 	sentAt   clock.Instant  // of the last packet
 	listed   bool           // it is in Outbox.used
+	flight   flight
 	limiter
 }
 
@@ -219,6 +223,8 @@ func (o *Outbox) TakeLocal() []wire.Message {
 // Flush hands everything to the network.
 func (o *Outbox) Flush() {
 	o.releaseHeld()
+	o.lookForBuffers()
+	o.markFlights()
 	o.boardRiders()
 	if len(o.used) == 0 {
 		return

@@ -179,7 +179,7 @@ func (s *Steering) step() {
 	if next.Plan != nil && s.node.Peers.MembershipIsStale() && slices.ContainsFunc(next.Plan.Replicas, s.inNewSite) {
 		next, s.putOff, s.out.Wake = plan.Step{}, true, true // the policy that it lacks may bar that site
 	}
-	if s.held = next.Held; s.held {
+	if s.held = next.Held; s.held && !s.onlyTidies(p) {
 		s.await(s.awaited(plan.VoterChange).Nodes)
 	}
 	switch {
