@@ -67,6 +67,9 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, owner any) uint64 {
 	request.ID = o.lastCall
 	size := request.Size()
 	c := call{address: address{to, o.LaneFor(to, size)}, id: request.ID, owner: owner, size: size, madeAt: o.now()}
+	if request.SkipsQueues() && size <= largeRequest {
+		c.lane = o.AckLane(to)
+	}
 	if txn := request.Reads(); txn != nil {
 		c.scans = txn.FirstRange().Start
 	}
