@@ -1,6 +1,6 @@
 # One row that could not be read stopped other leases from expiring
 
-**Fixed.** A reaper whose span has such a row is cut in four, again and again, until few leases share that row's part.
+**Partly fixed.** A reaper whose span has such a row is cut in four, again and again, until few leases share that row's part.
 
 **Who found it.** A model checking the record of requests, and one testing the operators' tools.
 
@@ -15,3 +15,8 @@ After a recovery that left one lease's rows in doubt, 20 of 20 new leases kept t
 `LeaseLeases` still fails while any lease's row cannot be read.
 
 **Test.** `ttl.TestARowThatCannotBeReadKeepsNoOtherLeaseAlive`.
+
+## What is left
+
+No read fails until the lock is 8 s old, so the cuts begin only then. On five nodes with three or four locked headers, 40 new leases of 3 s ended 6 to 18 s late, in three runs.
+`ttl.TestALockedRowDelaysNoOtherLeasesEnd` is marked as failing. To cut as soon as a read is slow would save only the first wait. Left to try: have the error name the row, or keep headers out of the span that reapers follow.
