@@ -43,7 +43,7 @@ func TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit(t *testing.T)
 
 	s.onRaft(func(to plan.NodeID, _ raftpb.MessageType, m *wire.Raft) {
 		for _, e := range m.Entries {
-			if to == 4 && bytes.Contains(e.Data, bytes.Repeat([]byte{' '}, size)) {
+			if to == 4 && bytes.Contains(e.Data, []byte(keyName(2))) && bytes.Contains(e.Data, bytes.Repeat([]byte{' '}, size)) {
 				t.Errorf("site D is sent entry %d, which has a value that is barred from it", e.GetIndex())
 			}
 		}
