@@ -36,14 +36,14 @@ func TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit(t *testing.T)
 	}
 	keepOn(1, 2, 3, 5)
 	s.govern(policy.Policy{Prefix: keys.Bare(keyName(2)), Sites: []plan.Site{"A", "B", "C", "E"}})
-	const size = 300
-	s.write(1, 2, size)
+	s.write(1, 2, 300)
 	s.expect(bound, s.clients.idle)
+	barred := s.lastOperation().then[0].value
 	s.cutAt(2)
 
 	s.onRaft(func(to plan.NodeID, _ raftpb.MessageType, m *wire.Raft) {
 		for _, e := range m.Entries {
-			if to == 4 && bytes.Contains(e.Data, bytes.Repeat([]byte{' '}, size)) {
+			if to == 4 && bytes.Contains(e.Data, barred) {
 				t.Errorf("site D is sent entry %d, which has a value that is barred from it", e.GetIndex())
 			}
 		}
