@@ -17,14 +17,17 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
 )
 
 // This file gives Config.Web the requests that are not gRPC. A proxy sends both kinds on one connection. Each is a call like
 // any other, so it is admitted and counted in the same way.
 
 const (
-	// webBytes is what such a request is counted for, besides StreamBytes.
-	webBytes = 32 << 10
+	// webBytes is what such a request is counted for, besides StreamBytes. One must fit in a connection's least share of memory.
+	webBytes = 4 << 10
+	// Before an error, so much of a body is read and dropped, for so long. curl loses an answer that comes while it is sending.
+	mostDropped, dropWithin = 64 << 20, 5 * time.Second
 	// A response's header is left out if it is longer than this. They must all fit in one frame.
 	mostWebHeader = 2 << 10
 )
@@ -36,17 +39,18 @@ type exchange struct {
 	stream  *Stream
 	header  http.Header
 	overdue *time.Timer // of the body
+	expects bool        // the client waits to be told to send that; guarded by the connection's lock
 }
 
 func serveWeb(handler any, call grpc.ServerStream) (err error) {
 	s := call.(*Stream)
-	if s.Charge(webBytes) {
+	if s.Charge(webBytes) && !s.isSpared() {
 		return s.conn.server.config.NoRoom(s.Method())
 	}
 	if err := s.Commit(); err != nil {
 		return err
 	}
-	e := &exchange{stream: s, header: make(http.Header)}
+	e := &exchange{stream: s, header: make(http.Header), expects: strings.EqualFold(s.head.get("expect"), "100-continue")}
 	request, err := e.request()
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
@@ -59,6 +63,12 @@ func serveWeb(handler any, call grpc.ServerStream) (err error) {
 	handler.(http.Handler).ServeHTTP(e, request)
 	e.WriteHeader(http.StatusOK)
 	return nil
+}
+
+func (s *Stream) isSpared() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.spared()
 }
 
 func (e *exchange) request() (*http.Request, error) {
@@ -80,6 +90,10 @@ func (e *exchange) Read(p []byte) (int, error) {
 	s, c := e.stream, e.stream.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if e.expects && !s.headed && s.cause == nil {
+		c.frameHeaders(s.id, false, []hpack.HeaderField{{Name: ":status", Value: "100"}})
+	}
+	e.expects = false
 	if err := s.await(1); err != nil || len(s.input) == 0 {
 		return 0, cmp.Or(err, io.EOF)
 	}
@@ -110,6 +124,10 @@ func (e *exchange) Header() http.Header { return e.header }
 
 func (e *exchange) WriteHeader(code int) {
 	s := e.stream
+	if code >= http.StatusMultipleChoices && s.head.length > 0 {
+		_ = e.SetReadDeadline(time.Now().Add(dropWithin))
+		_, _ = io.CopyN(io.Discard, e, mostDropped) // if that fails, the call has ended
+	}
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	if s.headed || s.cause != nil {
@@ -156,7 +174,12 @@ func (s *Stream) frameWebEnd() bool {
 	switch {
 	case !s.headed:
 		code := runtime.HTTPStatusFromCode(status.Code(s.outcome))
-		s.conn.frameHeaders(s.id, true, []hpack.HeaderField{{Name: ":status", Value: strconv.Itoa(code)}})
+		s.headed = true
+		s.conn.frameHeaders(s.id, false, []hpack.HeaderField{{Name: ":status", Value: strconv.Itoa(code)}, {Name: "content-type", Value: "application/json"}})
+		if body, err := protojson.Marshal(status.Convert(s.outcome).Proto()); err == nil && s.head.get(":method") != http.MethodHead {
+			s.frameAtOnce(body) // or else the status must do
+		}
+		s.conn.frame(http2.FrameData, http2.FlagDataEndStream, s.id, nil)
 	case s.outcome != nil: // or the client would take a part of the body for the whole
 		s.reset(http2.ErrCodeInternal)
 		return false

@@ -176,7 +176,7 @@ func NewServer(backend Backend, opts Options) *rpc.Server {
 	server := rpc.NewServer(rpc.Config{
 		Prepare: opts.Prepare, Web: opts.Web, MaxMessage: opts.largestMessage(), NewSession: f.newSession, NoRoom: opts.noRoom,
 		// A client that cannot renew its leases loses their keys. It logs in before it opens that stream.
-		Vital: []string{pb.Lease_LeaseKeepAlive_FullMethodName, pb.Auth_Authenticate_FullMethodName},
+		Vital: []string{pb.Lease_LeaseKeepAlive_FullMethodName, pb.Auth_Authenticate_FullMethodName, "/v3/lease/keepalive", "/v3/auth/authenticate"},
 	})
 	pb.RegisterKVServer(gated{server, f.gate}, f.kvService)
 	register(gated{server, f.gate}, s)
