@@ -106,6 +106,7 @@ var scripts = map[string]string{
 
 	"abort-on-busy":             "TestRefusedTransactionsLeaveNothingInAFullGroup",
 	"feed-at-threshold":         "TestAFeedFromTheGCThresholdDoesNotMissADeleteThere",
+	"feed-over-a-loss":          "TestAWatchThatWaitsForOneReplicaStillFindsThatAnotherHasFailed",
 	"gap-is-compacted":          "TestARetainedRevisionWaitsForTheReplicaThatHasIt",
 	"outstay-short-grant":       "TestAPausedReadersPledgesRunOut",
 	"permit-outruns-closing":    "TestAPermitStopsAtAClosingWhoseEntryItLacks",
@@ -122,6 +123,7 @@ var scripts = map[string]string{
 
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
+	"feed-over-a-loss":        "./internal/protocol/feed",
 	"lock-writes-too-late":    "./internal/server/etcdapi",
 	"ttl-ignores-turns":       "./internal/server/etcdapi",
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
