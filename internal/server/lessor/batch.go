@@ -61,7 +61,7 @@ func (b batch) renew(expected time.Duration) {
 			if len(starts) == 1 {
 				b.remember(b.renewals[:1], true)
 			} else {
-				go b.scout(ctx, overtaken)
+				go b.scout(ctx, b.renewals[0].ID, overtaken)
 			}
 		}
 	}
@@ -83,9 +83,9 @@ func (b batch) part(from, to int) batch {
 }
 
 // scout says how long it took, if it gets through.
-func (b batch) scout(ctx context.Context, took chan<- time.Duration) {
+func (l *Lessor) scout(ctx context.Context, id int64, took chan<- time.Duration) {
 	began := time.Now()
-	if ttl.Scout(b.Store(ctx), b.renewals[0].ID) != nil {
+	if ttl.Scout(l.Store(ctx), id) != nil {
 		return
 	}
 	time.Sleep(scoutLead)
