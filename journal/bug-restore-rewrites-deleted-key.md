@@ -41,6 +41,7 @@ A confined key gets no grave, which would name it in other sites. Nor does any b
 
 **What is left.** A lease that is too large for one transaction loses keys before its header, so once it is sealed every deletion counts as its own.
 A key that a client creates and deletes while the restore's is absent leaves no trace but the history. So it is written if that has gone, as it is if the restore had yet to reach it.
+A model testing the graves showed that, where the restore used to fail. The tests of it, and of confined keys, are marked in `test/backup/forgotten_test.go`.
 
 **Tests.** `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds` and `TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory`, in `test/backup`, and `ttl.TestAClientsDeletionIsToldFromALeasesEnd`.
 Also `TestARestoreBringsBackNoValueThatAClientReplaced`, `TestARestoreUndoesNoDeletionWhoseHistoryHasGone`, `TestARestoreThatLeavesKeysOutEndsAndSaysSo` and `TestTheHistoryThatARestoreHidesCostsItNoKey`.
