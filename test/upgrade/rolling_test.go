@@ -83,8 +83,10 @@ func TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad(t *testing.T) {
 	}
 	s := start(t, cluster.Options{Binary: oldBinary, NodesPerSite: 2})
 	was := next - 1
-	if !standIn && strings.Contains(s.run("status"), fmt.Sprint("the cluster is at version ", next)) {
-		was = next // this release adds no version
+	for v := version.Oldest; !standIn && v <= next; v++ { // a release may add no version, or several
+		if strings.Contains(s.run("status"), fmt.Sprint("the cluster is at version ", v)) {
+			was = v
+		}
 	}
 	s.run("pin", "--prefix", "pair/right/", "--protocol", "quorum", "--leader", "newark")
 	nodes := s.Nodes()
