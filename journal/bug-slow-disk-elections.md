@@ -58,3 +58,6 @@ The votes and the new leader's first entry must be on disk in turn. Each first w
 they are how others see that a disk works. [An audit's](sixth-audit.md) 28 s for four writes at 700 ms has not been reproduced.
 
 **Limits.** Syncs of over 5 s were not tried. The expiry has [since been deleted](warm-restarts.md#size). Rounds go by the applied plan, so a voter that only a later one names gets no more than the backoff.
+
+**A deaf leader that also leads the system group** is replaced 21 ms later than one that does not: 831 against 810 ms, in the mean of 240 runs. No disk is slow there, and no run needs a second term.
+In 120 runs, the new leader's first entry was acknowledged only 5 ms later, and the client's node won 58% of the elections, not 63%. That may explain the rest. No fix was found, so `sim.TestADeafLeaderOfTheSystemGroupTooIsReplacedAsSoon` stays marked.
