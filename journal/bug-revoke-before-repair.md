@@ -55,3 +55,10 @@ Each node must know which groups are suspect. The leases' groups may be down too
 
 **Tests.** `TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown` and the others in `ttl/orphans_test.go`, and `etcdapi.TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown`.
 On seven real nodes, with the key's group killed after a recovery and started after the revocation, 610 of 610 gets saw the key before the fix, and none of 698 after it.
+
+## That made ranges slow
+
+A model testing it found that each range over suspect keys scanned all their leased ones, whatever its limit. With 60,000, a range of one key took 2 to 9 s after a recovery. Also, no get skipped the loop while any key was suspect.
+
+A node now scans only if some lease has left a tombstone since its last scan of those keys, and never for a read of the past. Only gets of suspect keys go through the loop.
+While older leases keep ending, each such range still takes a scan, until the repair has passed its group. Watches are not screened. The test is `ttl.TestSuspectKeysAreScannedOnlyAfterALeaseHasEnded`.

@@ -49,6 +49,18 @@ These are all the runs, in order, with `--seed 701 --time-scale 0.5 --rows-scale
 | 87ac63d7 | 27.0 | 212 | 1,174 | 126 | 4,207 | 5 |
 | 551a6f92 | 28.7 | 243 | 2,221 | 156 | 4,205 | 3 |
 
+From d7c60b98 to 39cdb93e, each write gained a last revision, each request a check for keys of ended leases, and each append a bound for deep buffers. The whole run shows no cost.
+The morning was slower in two pairs of three, which was not traced. These are all the runs, in order, with `--seed 901 --time-scale 0.4 --rows-scale 0.5`. No request failed. The workload has no leases and no Auth.
+
+| build | day | closure | night | morning | whole run | p99 | slowest | CPU, µs | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| d7c60b98 | 17.9 | 11.9 | 162 | 23.2 | 45.5 | 440 | 2,731 | 193 | 137 |
+| 39cdb93e | 8.5 | 11.4 | 106 | 22.0 | 31.2 | 276 | 1,779 | 191 | 40 |
+| d7c60b98 | 8.0 | 10.8 | 89 | 17.3 | 26.7 | 212 | 1,260 | 193 | 5 |
+| 39cdb93e | 7.9 | 10.7 | 107 | 26.6 | 31.5 | 301 | 1,464 | 195 | 4 |
+| d7c60b98 | 8.6 | 11.5 | 125 | 19.8 | 34.8 | 342 | 2,102 | 190 | 70 |
+| 39cdb93e | 7.7 | 11.2 | 114 | 39.7 | 34.8 | 346 | 2,253 | 193 | 22 |
+
 ## Other costs
 
 Those are in each bug's file. The main ones are that `recover` can take 32 s when it rebuilds nothing, and a confined prefix with too few survivors takes no writes.

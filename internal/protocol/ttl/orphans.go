@@ -78,7 +78,16 @@ func (next suspects) record(s Store) error {
 }
 
 // A Screen is what one node knows of the suspects. It is safe for concurrent use.
-type Screen struct{ last atomic.Pointer[reading] }
+type Screen struct {
+	last  atomic.Pointer[reading]
+	swept atomic.Pointer[sweep]
+}
+
+// A sweep has deleted the orphans among some keys whose leases had ended by a revision.
+type sweep struct {
+	suspects
+	upTo kv.Revision
+}
 
 type reading struct {
 	suspects
@@ -113,17 +122,33 @@ func (c *Screen) Refresh(s Store, now clock.Instant) error {
 }
 
 // DeleteOrphans deletes those among some keys. It needs the leases' groups only if one of the keys has a lease.
-func DeleteOrphans(s Store, among keys.Set) error {
+func (c *Screen) DeleteOrphans(s Store, among keys.Set) error {
 	unleased := new(kv.Txn)
 	for _, span := range among {
 		unleased.If = append(unleased.If, kv.Compare{Span: span, Target: kv.TargetLease})
 	}
-	result, err := s.Do(unleased)
-	for i := 0; i < len(among) && err == nil && !result.Succeeded; i++ {
-		leased := scan{span: among[i], query: kv.Query{Leased: true, KeysOnly: true}}
-		_, err = leased.each(s, func(page []kv.Record) error { return deleteOrphans(s, page) })
+	if result, err := s.Do(unleased); err != nil || result.Succeeded {
+		return err
 	}
-	return err
+	// A scan may cost far more than the request, so it is made only if a lease has ended since the last.
+	next := &sweep{suspects: suspects{goalOf(s.Membership()), among}}
+	if last := c.swept.Load(); last != nil && last.after.includes(next.after) && len(among.Without(last.keys)) == 0 {
+		next.upTo = last.upTo
+	}
+	result, err := salvaging{s}.Do(&kv.Txn{If: []kv.Compare{unchangedSince(keys.Prefix(tombstoneTable), next.upTo)}})
+	if err != nil || result.Succeeded {
+		return err
+	}
+	for _, span := range among {
+		leased := scan{span: span, query: kv.Query{Leased: true, KeysOnly: true}}
+		if _, err := leased.each(s, func(page []kv.Record) error { return deleteOrphans(s, page) }); err != nil {
+			return err
+		}
+	}
+	if next.upTo = result.Revision; !among.Bounds().IsPoint() {
+		c.swept.Store(next)
+	}
+	return nil
 }
 
 // deleteOrphans writes nothing unless it finds one.

@@ -47,7 +47,7 @@ func TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown(t *testing.T) {
 					n.must(screen.Refresh(n, n.Now()))
 				}
 				if suspects, _ := screen.Suspects(n.view, n.Now()); !screen.Clear(n.view) {
-					n.must(DeleteOrphans(reader, suspects))
+					n.must(screen.DeleteOrphans(reader, suspects))
 				}
 				if ended {
 					n.expect(keys.Clients, 0)
@@ -65,7 +65,7 @@ func TestTheRepairDeletesOrphansAndNoKeyOfALaterLease(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		writer.data = n.data
 		writer.grant(Lease{1, 1000}, "eu/b", "eu/c")
-		n.must(DeleteOrphans(writer, keys.Set{keys.Point(keys.User("eu/b"))}))
+		n.must(new(Screen).DeleteOrphans(writer, keys.Set{keys.Point(keys.User("eu/b"))}))
 		n.Wait()
 		n.expect(keys.Point(keys.User("eu/a")), 0)
 		n.expect(keys.Clients, 2)
@@ -94,5 +94,34 @@ func TestALateRepairerClearsNoSuspectsOfALaterRecovery(t *testing.T) {
 	_ = suspects{after: progress{rebuilt: 1}}.record(s)
 	if found, _, err := readSuspects(s); !found.keys.Covers(downKeys) {
 		t.Errorf("the suspects are %v (%v)", found.keys, err)
+	}
+}
+
+// A scanCounter counts the reads of leased keys.
+type scanCounter struct {
+	Store
+	scans int
+}
+
+func (s *scanCounter) Do(t *kv.Txn) (kv.Result, error) {
+	if len(t.Then) > 0 && t.Then[0].Query != nil && t.Then[0].Query.Leased {
+		s.scans++
+	}
+	return s.Store.Do(t)
+}
+
+func TestSuspectKeysAreScannedOnlyAfterALeaseHasEnded(t *testing.T) {
+	store, screen := newStore(t), new(Screen)
+	store.grant(Lease{1, 1000}, "eu/a")
+	store.grant(Lease{2, 1000}, "eu/b")
+	s := &scanCounter{Store: store}
+	for ended := range 3 {
+		for range 5 {
+			store.must(screen.DeleteOrphans(s, keys.Set{downKeys}))
+		}
+		if store.expect(keys.Clients, 2-ended); s.scans != ended {
+			t.Errorf("after %d leases have ended, there have been %d scans", ended, s.scans)
+		}
+		store.must(doAll(store, []kv.Op{put(tombstoneRow(int64(ended+1)), nil)}))
 	}
 }

@@ -54,7 +54,7 @@ func (s *session) get(stream *rpc.Stream, encoded []byte) rpc.Verdict {
 	if len(key) == 0 || get.rules.Restricts() && !get.rules.Permits(s.callerOf(stream), auth.ToRead(spanOf(key, nil))) {
 		return rpc.Declined
 	}
-	if s.opts.Leases.Screens() {
+	if s.opts.Leases.ScreensKey(key) {
 		return rpc.Declined
 	}
 	g := &s.gets

@@ -14,13 +14,25 @@ import (
 // The lessor may be nil.
 func (l *Lessor) Screens() bool { return l != nil && !l.screen.Clear(l.node.Membership()) }
 
+// ScreensKey is Screens for a transaction of one client's key.
+func (l *Lessor) ScreensKey(key []byte) bool {
+	if !l.Screens() {
+		return false
+	}
+	suspects, known := l.screen.Suspects(l.node.Membership(), monotonic.Now())
+	return !known || suspects.Contains(keys.User(string(key)))
+}
+
 // Screen deletes those of a transaction's keys that have outlived their leases. None of its errors means that the caller's
 // own write may have been applied.
 func (l *Lessor) Screen(ctx context.Context, t *kv.Txn) error {
+	if len(t.If) == 0 && len(t.Then) == 1 && t.Then[0].Query != nil && t.Then[0].Query.Revision > 0 {
+		return nil // no deletion changes the past
+	}
 	suspects, err := l.suspects(ctx)
 	used := t.Footprint().All
 	if among := used.Without(used.Without(suspects)); len(among) > 0 {
-		err = ttl.DeleteOrphans(l.Store(ctx), among)
+		err = l.screen.DeleteOrphans(l.Store(ctx), among)
 	}
 	if errors.Is(err, kv.ErrUnknown) {
 		return kv.ErrUnavailable
