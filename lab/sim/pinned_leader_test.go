@@ -58,3 +58,20 @@ func TestALeaderLeavesAnUplinkOfUnderOneMegabit(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderIsPinnedBehindADeepBufferThatWritesFill(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-pin-behind-deep-buffer.md", `the pin is not in force`) {
+		return
+	}
+	for _, link := range []float64{150e3, 250e3} {
+		s := thinReserve(t, link)
+		s.network.capacity.discipline = Bloated
+		s.steadyWrites(1, 20_000, 2*link, s.now+70*time.Second)
+		s.sleep(10 * time.Second)
+		pinned := s.pinTo(plan.Quorum, "C")
+		if s.sleep(time.Minute); pinned() != nil {
+			t.Errorf("behind %v bytes a second, the pin is not in force after a minute: %v", link, pinned())
+		}
+	}
+}
