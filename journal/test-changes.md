@@ -646,11 +646,11 @@ A second model read both, and found them as strict. The limits of `test/limits` 
   `TestNoSlewOfTheWallClockBreaksAPledge` runs the same script with what a slew does now.
 
 A second model read these, and found them as strict. `TestWallClocksThatAreSlewedHardStopNoRequest` first allowed 5 ms, failed, and was given 25 before it was committed. The promises allow a wrong clock to cost that,
-but the stricter limit is kept in a marked test, `TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack`.
+but the stricter limit is kept in `TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack`, which now passes, and in the marked `TestClusterTimesAgreeWhileAGoodClockIsSlewedAway`.
 
 ## With a shorter CI
 
-`TestAFarLeaderLeavesOnEverySeed` and `TestABloatedHubKeepsItsMeansOnAnotherSeed` run only with `-repeats`, and are otherwise unchanged. Both are marked with `MayFail`, so they could only log.
+`TestAFarLeaderLeavesOnEverySeed` and `TestABloatedHubKeepsItsMeansOnAnotherSeed` ran for a time only with `-repeats`. Both were marked with `MayFail`, so they could only log. Both run again, and the second has lost its mark.
 Each repeats on other seeds a test that still runs: `TestAFarLeaderLeavesBeforeAnythingFails` and `TestAThinHubDoesNotCollapse`. Each bug keeps another marked test. See [test-time](test-time.md).
 `TestAFarLeaderLeavesOnEverySeed` has two more seeds, since its sixteen no longer showed its bug.
 
@@ -727,7 +727,7 @@ A model that made none of the changes read each. No test was removed, and no lim
 | `mountLate` | It deletes the node's note before each restart. | As strict. With its note the node refuses to start, which another test requires. The mount, the pauses and the last read are unchanged. |
 | `TestSwappedAndForeignDisksAreRefused` | The note must refuse a foreign disk. Without the note, the old refusal must follow. | Stricter. |
 | `lapseInAnOutage`, which is new | It had three fifths of its leases, and each failure takes 50 ms longer. | **Looser, and put back:** it passes with all the leases. The 50 ms seem to hide nothing. It passed 30 times without them, and 28 with random delays of up to 300 ms. |
-| `TestAUserWithManyRangesIsNotFailedByItsOwnPuts`, which is new | The competing puts are the user's own, where they were another's. | **Looser,** as the fix became narrower. Another user's puts are [an open bug](bug-revoke-unchecked.md), whose marked test has a confined key, and not many ranges. |
+| `TestAUserWithManyRangesIsNotFailedByItsOwnPuts`, which is new | The competing puts are the user's own, where they were another's. | **Looser,** as the fix became narrower. Another user's puts were [a bug](bug-revoke-unchecked.md), since fixed. |
 | `TestNoClientOfEitherEarlierStoreReachesASecondNewOne` | It opens its watch before the majority is killed. | As strict. The watch is still open through the recovery. |
 | `TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad` | It accepts a previous release of the same cluster version, and then expects `finalize` to shut out no build. | As strict. It could not run with one before, and its other runs are unchanged. |
 | `chaos`'s listing of groups | A group of leases' records is placed after the clients' keys, by its start as by its end. | As strict. No limit changed. |
@@ -748,10 +748,10 @@ A model that made none of the changes read their diffs.
 | test | change | verdict |
 | --- | --- | --- |
 | The model `restore` | Users could be added only under the run's claim. Now they may be until the restore has ended. | **Looser, and narrowed.** The old rule assumed a step that is not atomic. But nothing set `ended`, so that check could not fail. It is set now, and the model holds. Its check of deleted keys is stricter. |
-| `TestAThinHubDoesNotCollapse`, on a bloated link | The first phase's mean and the quiet level are judged only in the marked `TestABloatedHubIsQuickJustAfterItsImport`. | **Looser, after a failure, and the test was not wrong.** The bug showed on 3 seeds of 12, and now on 7, so the store may have become worse. The mark cannot fail CI. Nothing now bounds the quiet level, by which the recovery is judged. |
+| `TestAThinHubDoesNotCollapse`, on a bloated link | The first phase's mean and the quiet level were judged only in the marked `TestABloatedHubIsQuickJustAfterItsImport`. | **Looser, after a failure, and the test was not wrong.** The bug showed on 3 seeds of 12, and then on 7. [It has since been fixed](bug-import-escapes.md), and **both limits are back.** |
 | `restartOnlyMember` | It fails on the message of a wait, and not after 10 s. | As strict about the wait, and looser about the time to launch, which it does not test. |
-| `TestNoLeaseEndsBeforeItsIndexIsRepaired`, which is new | It lost the case of a key whose group is down for 10.5 s. | **Looser,** since the repair no longer waits for that group. That is [an open bug](bug-revoke-before-repair.md) again. Its marked test has the revocation, and not the expiry. |
-| `TestCatchingUpThroughADeepQueueHoldsUpNoRequest`, which is new | It was removed when its fix was undone. | **Looser,** and still to be put back, marked: [the bug](bug-deep-queue.md) is still there. The marked `TestScansBehindADeepQueueFailNoRequest` changed a seed at the same time. |
+| `TestNoLeaseEndsBeforeItsIndexIsRepaired`, which is new | It lost the case of a key whose group is down for 10.5 s. | **Looser,** since the repair no longer waits for that group. That reopened [a bug](bug-revoke-before-repair.md), since fixed. Its test now has both the revocation and the expiry. |
+| `TestCatchingUpThroughADeepQueueHoldsUpNoRequest`, which is new | It was removed when its fix was undone. | **Looser, and put back** with [a new fix](bug-deep-queue.md). `TestScansBehindADeepQueueFailNoRequest` changed a seed at the time of the removal. Neither is marked now. |
 | `TestNodesThatStartedTogetherSaveTheirMarksInTurn`, which is new | It became `TestTheStoredMarksOfManyNodesTellAgesToASecondOrTwo`. | As strict. It checks the stored marks, which the turns were for. |
 | `heldByPolicy`, in `TestDisasters` | It goes by the survivors' newest policy, and counts no node that is being drained. | Looser, with reason. It changed after four seeds failed. No survivor can know a lost policy. The recovery must still name the key. |
 | The audit's `recover*` and `leaseFence` | They remove the policy of `t/` after the recovery. | Looser, with reason: two of its three sites are lost. `recover-random` also removes it when they are not, without need. |
@@ -764,12 +764,39 @@ A model that made none of the changes read their diffs.
 | `TestAChangeOutlastsALeaseWhileBothClocksAreSlewedAsFarAsLinuxAllows` | Only the holder's clock is slewed. | As strict, given that a change now waits by a clock that is not. |
 | `TestAMovedDiskLetsNoWriteInBelowARead` | Node 3 also loses `MemberQuery`. | As strict. That would now tell it of the copy. |
 | `TestAFloodOfLoginsDelaysOthersByAFewHashes`, `TestACallThatARevocationOvertakesShowsNothing`, `restoreConfinedKeys` | The guesses differ, the revocation runs beside the call, and the policy is set by the API. | As strict. Each keeps its case from being bypassed by the fix. |
-| `TestAClustersOnlyMemberServesUnaidedAfterARestart`, `TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain` | A warm restart and a reboot are now separate. | As strict. The reboots keep the old checks, the first in the marked `TestAClustersOnlyMemberServesUnaidedAfterAReboot`. |
+| `TestAClustersOnlyMemberServesUnaidedAfterARestart`, `TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain` | A warm restart and a reboot are now separate. | As strict. The reboots keep the old checks, the first in the marked `TestAClustersOnlyMemberServesUnaidedAfterAReboot`. The warm restart has since been undone: see the next section. |
 | Tests that lost their marks, and the two that needed `-repeats` | They must pass, or now run. | Stricter. |
 | The models `lock`, `sites` and `ttl`; planted bugs and fixtures | They follow the code. | As strict, by reading. The models have more assertions. |
 
 The diff of 4e877c5c was read too. The sections from "With a clock that is not slewed" to "With the twelfth audit" describe it rightly, but omit three things.
 The model `warm` resumes across one more change of voters, with the same assertion and one more run. Planted bugs share a build. The simulation runs beside the other packages. None is looser.
+
+## With cluster version 13
+
+A model that made none of the changes read every one since d7c60b98. The verdicts are from reading: it planted no bug, and replayed no seed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The simulation's `stepClock` | A step back becomes a step forward if any of its machines is frozen. Seed 3100087 of `TestPledgedReads` had failed. | **Looser, after a failure, and by more than its reason.** A freeze of both clocks is [a known bug](bug-frozen-reader.md) with a marked script, and the promises except it. But the step also turns for machines that are not frozen, and under `quorum`, which must withstand it. It has not been narrowed. |
+| `TestAClustersOnlyMemberServesUnaidedAfterARestart` | It is marked again. | **Looser, with reason.** Its fix [let an old disk answer](bug-only-members-original.md), and was undone. A new test requires the wait. |
+| `TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown` | Unmarked. It deletes orphans before it reads, as a node does. | Looser about what is stored, with reason: nothing can delete from a group that is down. Stricter in that the lease must end, by expiry too. A test in `etcdapi` checks real requests. |
+| `TestARevocationOutlastsTheWritesOfASilentNode` | Unmarked. It checks the last revision that the write may have, and no longer wants a wait of 6 s. | As strict, with `warrant_test.go` and a real paused node. The old wait contradicted the promise of 3.2 s. |
+| `TestAVitalMessagePassesTheCallsThatWereQueuedBeforeIt` | Unmarked. It blocks the calls' processing, and not their admission. It has 500 calls of 4 KiB for 1,000 empty ones. | Looser, with reason: headers must be read in order. It covers only a flood, but the message must pass most of the calls, and they must keep their order. |
+| `grantLeasesFreely` | Its reports have no lineage and no hearsay. | Looser, with reason: no boot could announce itself to its made-up voters. Its scripts skip that rule, which `hearsay_test.go` tries with real leases. |
+| `TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit` | After a failure, it looks for the barred value, and not for any 300 spaces. | As strict. The test was wrong: a permitted put is padded at random. |
+| `TestARestoreThatLeavesKeysOutEndsAndSaysSo` | A client deletes the key first. | As strict. Otherwise the key now comes back, which a new test requires. |
+| `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease` | Its stand-in key has another name. | As strict. The restore goes by the number of keys, which is the same. The old name required a client's deletion to be undone. |
+| `TestALongLeaseEndsWithinSecondsOfItsTTL` | Unmarked. Its store has a cluster time. | Stricter: 1.5 s in 1,000 for 3 s in 300, no early end, and seven kinds of clock. |
+| `TestAThinHubDoesNotCollapse`, `TestABloatedHubIsQuickJustAfterItsImport` | The first has both its limits back, so the second is gone. | Stricter. |
+| `TestAProcessKeepsRestartingAmidReshapesAndALoss` | It starts a lost node that a group needs, where it skipped the seed. | Stricter. |
+| `TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain` | A killed node must wait, where it could also serve. | Stricter. |
+| `TestWithoutTLSAStrangerCannotJoinAProtectedCluster` | Unmarked. It expects the refusal. | Stricter. It could not pass before. |
+| `TestANodeThatHasOnlyJustJoinedAsksForThePassword` | Its new node has `--user`. | As strict. Joining now needs that. |
+| `eraseAName` | A fifth node coordinates. The idle case is unmarked. | Stricter. A third case stops the coordinator. |
+| `TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup`, `lessor`'s `farNode`, `expectOutvoted` | The whole index is locked, a call ends with its context, and a node that is down is not asked. | As strict. No limit changed. |
+| The gateway's tests, and `mvcc`'s random one | They also try HTTP/2, and old versions. | Stricter. |
+| Other tests that lost their marks | They must pass, and some check more. `TestABloatedHubKeepsItsMeansOnAnotherSeed` is skipped under `-short`, which CI does not use. | Stricter. |
+| Eight planted bugs, fixtures, and tests that moved | They follow the code. | As strict. No existing model changed. |
 
 ## Strict versions of tests that were eased since 376ec710
 
