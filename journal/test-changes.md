@@ -796,7 +796,8 @@ A model that made none of the changes read every one since d7c60b98. The verdict
 | `TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup`, `lessor`'s `farNode`, `expectOutvoted` | The whole index is locked, a call ends with its context, and a node that is down is not asked. | As strict. No limit changed. |
 | The gateway's tests, and `mvcc`'s random one | They also try HTTP/2, and old versions. | Stricter. |
 | Other tests that lost their marks | They must pass, and some check more. `TestABloatedHubKeepsItsMeansOnAnotherSeed` is skipped under `-short`, which CI does not use. | Stricter. |
-| Eight planted bugs, fixtures, and tests that moved | They follow the code. | As strict. No existing model changed. |
+| `TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad` | With `-previous`, it reads the old version, where it assumed the last or this one. | As strict. Its checks and its other runs are unchanged. |
+| Seven planted bugs, fixtures, and tests that moved | They follow the code. | As strict. No existing model changed. |
 
 ## Strict versions of tests that were eased since 376ec710
 
