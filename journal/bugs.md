@@ -15,36 +15,35 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 
 | bug | state | test |
 | --- | --- | --- |
-| [Without TLS, Auth keeps out no attacker](bug-auth-without-tls.md) | open | `TestWithoutTLSAStrangerCannotJoinAProtectedCluster`, marked |
 | [A group's failure makes keys unavailable that have lost nothing](bug-bystanders.md) | open | `TestAKeyIsNotHeldByATransactionWithAGroupThatIsDown`, marked; `TestARecoveryPutsNoKeyInDoubtThatNoTransactionUsed`, marked |
 | [The client's own Mutex and Election can have two holders](bug-client-recipes.md) | open | `TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers`, marked |
-| [Behind a deep queue, requests fail although the traffic fits the link](bug-deep-queue.md) | open | `TestScansBehindADeepQueueFailNoRequest`, marked |
-| [Tokens never expire](bug-lasting-tokens.md) | open | `TestATokenThatIsIdleExpires`, marked |
+| [Writes that exceed a slow link can wait 5 to 6 s, where 3 are promised](bug-excess-waits.md) | open | `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, marked |
+| [Waits for locks add up along chains of transactions](bug-lock-backlog.md) | open | `TestWaitsForLocksDoNotAddUpWhileALinkIsCut`, marked |
 | [A flood of batches delays a light client of a node with one core](bug-one-core-flood.md) | open | `TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore`, marked |
-| [gRPC through a proxy fails under TLS](bug-tls-proxy.md) | open | `TestAProxyThatOffersBothVersionsOfHTTPCanForwardGRPC`, marked |
-| [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked; `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, marked; `TestACheckFindsDamageToAnOldVersion`, marked |
-| [A warm restart waits if a needed voter of the system group has not met it](bug-warm-strangers.md) | open | `TestAWarmRestartServesBesideADeadVoterThoughTheOtherIsNew`, marked; `TestAWarmRestartServesBesideDeadVotersThoughAnotherHasRebooted`, marked |
+| [Packet loss costs a lightly used link over 1.7 times the bytes](bug-parity-on-a-light-link.md) | open | `TestLossCostsALightLinkNoMoreThanABusyOne`, marked |
+| [A leader's pin to a site behind a deep buffer does not finish while writes fill the link](bug-pin-behind-deep-buffer.md) | open | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`, marked |
+| [A refill of small replicas keeps rewriting the store](bug-refill-compactions.md) | open | `TestARefillOfSmallReplicasDoesNotKeepRewritingTheStore`, marked |
+| [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked; `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, marked |
+| [The header of a watch's creation can be below an acknowledged write](bug-watch-creation-header.md) | open | `TestAFeedOfThePresentStartsAfterWhatAnotherNodeHasAnswered`, marked |
 | [A write with a very large answer was applied, and answered as unknown](bug-answer-of-a-write.md) | fixed in part | `TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused`; `TestAWriteThatWaitsLongForMemoryIsAnsweredOrRefused`, marked |
+| [Without TLS, anybody could join a protected cluster](bug-auth-without-tls.md) | fixed in part | `TestWithoutTLSAStrangerCannotJoinAProtectedCluster`; `TestWithoutTLSAProtectedNodeTakesNoStrangerForAPeer`, marked |
+| [Behind a deep queue, requests fail although the traffic fits the link](bug-deep-queue.md) | fixed in part | `TestScansBehindADeepQueueFailNoRequest`; `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [The failover of many groups fed on itself when processors were short](bug-election-storm.md) | fixed in part | `TestElectionsTakeNoLongerThanTheirWork`; `TestEveryKeyIsServedInTimeWhenANodeWithThousandsOfGroupsFails`, marked |
-| [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterAReboot`, marked |
-| [Long leases could end early](bug-lease-ends-early.md) | fixed in part | `TestALongLeaseLastsItsTTLByAFastClock`; `TestALongLeaseEndsWithinSecondsOfItsTTL`, marked |
-| [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestClientsThatKeepTryingAnOldPasswordRefuseNoLogin`; `TestAGuesserRefusesNoNewConnectionOfItsHost`, marked |
-| [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites`; `TestALongLeaseEndsWithinSecondsOfItsTTL`, marked |
-| [A barred site keeps the names of some keys](bug-names-in-ties.md) | fixed in part | `TestABarredKeysNameLeavesEveryFileOfItsSite`; `TestABarredKeysNameLeavesAGroupThatHasBeenIdleSince`, marked |
-| [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md) | fixed in part | `TestANodeThatIsMakingItsFilesIsNotTakenForLost`; `TestANodeThatRestartsBeforeItUsesAFencedIDAsksForAnother`, marked |
+| [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed in part | `TestARowThatCannotBeReadKeepsNoOtherLeaseAlive`; `TestALockedRowDelaysNoOtherLeasesEnd`, marked |
+| [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterAReboot`, marked; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
+| [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestAThousandNewGuessersRefuseNoLogin`, marked |
+| [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites`; `TestLeasesThatLapseTogetherAllEndInTime`, marked |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus`, marked |
 | [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
-| [A write just after `policy set --sites` reached a barred site](bug-policy-returns-early.md) | fixed in part | `TestAWriteJustAfterPolicySetReachesNoBarredSite` |
-| [A flood of large writes ended its client's leases](bug-renewals-shed.md) | fixed in part | `TestAConnectionThatHasNoRoomStillRenewsItsLeases`; `TestAVitalMessagePassesTheCallsThatWereQueuedBeforeIt`, marked |
 | [A restore gave a held lock to its waiters](bug-restore-loses-order.md) | fixed in part | `TestRestoredKeysKeepTheOrderOfTheirCreation`; `TestRestoredKeysKeepTheOrderOfTheirLastWrites`, marked |
-| [A restore wrote a deleted key again if its lease ended](bug-restore-rewrites-deleted-key.md) | fixed in part | `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds` |
-| [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed in part | `TestARevocationJustAfterARecoveryLeavesNoKey`; `TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown`, marked |
-| [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed in part | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo`; `TestAPutWithManyRangesSeesAForbiddenKeyThatOvertakesIt`, marked |
+| [A restore wrote a deleted key again if its lease ended](bug-restore-rewrites-deleted-key.md) | fixed in part | `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`; `TestAKeyThatAClientCreatesAndDeletesStaysAwayWithoutTheHistory`, marked; `TestARestoreResumesWithItsConfinedKeysWithoutTheHistory`, marked |
 | [An overloaded cluster served almost no client with a short timeout](bug-short-timeouts.md) | fixed in part | `TestClientsWithShortTimeoutsAreServedInAnOverload`; `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, marked |
-| [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAnOutvotedClockIsSlewedBack`, marked |
+| [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAGoodClockIsSlewedAway`, marked |
+| [Leaders moved behind a slow link for a slight gain, and fled at the next surge](bug-slight-gain-behind-a-link.md) | fixed in part | `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
+| [No leader was elected while every disk was slow](bug-slow-disk-elections.md) | fixed in part | `TestVotersWhoseDisksAreAllSlowElectALeader`; `TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow`, marked |
 | [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed in part | `TestALateCleanUpLeavesTheKeyOfARetry`; `TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry`, marked |
+| [A warm restart waits if a needed voter of the system group has not met it](bug-warm-strangers.md) | fixed in part | `TestAWarmRestartServesBesideADeadVoterThoughTheOtherIsNew`; `TestTwoWarmRestartsServeBesideDeadVotersThoughOneMissedTheOthersReboot`, marked |
 | [A watch from the very revision of a Compact was cancelled](bug-watch-at-compact.md) | fixed in part | `TestAFeedFromTheRevisionOfACompactIsServed`; `TestAFeedFromACompactAtALargeDeletionIsServed`, marked |
-| [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed in part | `TestNoWriteTakesEffectAfterItsRevocationHasReturned`; `TestARevocationOutlastsTheWritesOfASilentNode`, marked |
 | [A restore that was given up left its users and leases](bug-abandoned-restore.md) | fixed | `TestARestoreThatIsGivenUpLeavesNothingToTheNext` |
 | [A backup to a directory failed if the nodes had their own user](bug-backup-by-another-user.md) | fixed | `TestANewDirectorySuitsThoseWhoMayWriteInItsParent` |
 | [A backup during a restore stopped it from resuming, and passed for whole](bug-backup-during-restore.md) | fixed | `TestABackupDuringARestoreNeitherStopsItNorPassesForWhole` |
@@ -59,34 +58,48 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A member served an earlier cluster that lay under its mount point](bug-earlier-cluster-under-mount.md) | fixed | `TestAMemberServesNoOtherClusterThanItHasNoted` |
 | [After "lease not found", the lease's keys were still there](bug-ended-yet-there.md) | fixed | `TestALeaseIsGoneOnceAClientHearsOfItsEnd` |
 | [A write could wait for ever for its answer's memory](bug-endless-reread.md) | fixed | `TestAWriteWhoseAnswerNeverGetsMemoryEndsAndSaysThatItWasApplied` |
-| [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed | `TestARowThatCannotBeReadKeepsNoOtherLeaseAlive` |
 | [`doubt export` left out leases](bug-export-without-leases.md) | fixed | `TestAnExportHasWhatAWithheldPutDoesToALease` |
 | [`finalize` went by the builds that nodes had run before](bug-finalize-by-old-records.md) | fixed | `TestFinalizingGoesByTheBuildsThatRun` |
 | [A quiet watch's first progress notice came after 10 s](bug-first-notice.md) | fixed | `TestAQuietWatchGetsItsFirstNotice` |
 | [Leaders fled one full link to a thinner one](bug-flight-to-a-thin-site.md) | fixed | `control/testdata/links` |
+| [A nearly full disk refused the writes that end a lease](bug-full-disk-refuses-ends.md) | fixed | `TestANearlyFullDiskRefusesNoWriteThatEndsSomething` |
 | [Unread JSON answers were not counted against memory](bug-gateway-memory.md) | fixed | `TestAJSONAnswerIsCountedUntilItHasBeenWritten` |
 | [A given-up node answered reads of the past after `recover` had ended](bug-given-up-node-reads-the-past.md) | fixed | `TestAGivenUpNodeReadsNoPastOnceARecoveryThatRebuildsNothingHasEnded` |
 | [After a recovery, a prefix took no write because its neighbour's sites were lost](bug-held-by-a-neighbour.md) | fixed | `TestARecoveredPrefixDoesNotWaitForTheLostSitesOfItsNeighbour` |
 | [A rebuilt group held its writes with all its nodes back](bug-held-for-good.md) | fixed | `TestNoMoreSitesAreNeededThanAPolicyLists` |
+| [Behind a deep queue, an import stopped waiting for the site that it had flooded](bug-import-escapes.md) | fixed | `TestAThinHubDoesNotCollapse` |
 | [An only survivor's interrupted recovery could not be resumed](bug-interrupted-only-survivor.md) | fixed | `TestAnOnlySurvivorsInterruptedRecoveryCanBeRunAgain` |
 | [`recover` said that it had kept writes which it withheld](bug-kept-up-to.md) | fixed | `TestNoWithheldWriteIsSaidToBeKept` |
+| [Tokens never expired, and connections outlived their authority](bug-lasting-tokens.md) | fixed | `TestNoConnectionOutlivesItsAuthority` |
+| [Groups with little traffic switched a minute after their neighbours](bug-late-neighbours.md) | fixed | `TestGroupsWithLittleTrafficSwitchWithTheirNeighbours` |
 | [A paused node could make a restore's change after its end](bug-late-restore-step.md) | fixed | `TestAPausedNodeChangesNoSettingAfterItsRestore` |
 | [A moment between two backups had the wrong leases](bug-lease-between-backups.md) | fixed | `TestAMomentBetweenBackupsHasItsOwnLeases` |
+| [Long leases could end early](bug-lease-ends-early.md) | fixed | `TestALongLeaseLastsItsTTLByAFastClock` |
 | [Lists of leases, and of their keys, were of no one moment](bug-lease-snapshots.md) | fixed | `TestWhatIsSaidOfLeasesIsOneSnapshot` |
+| [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed | `TestVettingMeetsNoLockOfAnAllowedKey` |
 | [A lone node on an unmounted volume served an empty store](bug-lone-node-unmounted.md) | fixed | `TestALoneNodeServesOnlyTheStoreThatItHasNoted` |
 | [A damaged copy of the users and roles meant that Auth was off](bug-lost-rules.md) | fixed | `TestDamagedRulesOpenNoAdminPort` |
 | [An erasure left keys' names in Pebble's manifest](bug-names-in-the-manifest.md) | fixed | `TestErasedKeysNamesAreInNoFile` |
+| [A barred site keeps the names of some keys](bug-names-in-ties.md) | fixed | `TestABarredKeysNameLeavesEveryFileOfItsSite` |
+| [A restore of a prefix into a new store could revive a revoked lease](bug-new-store-revives-lease.md) | fixed | `TestANewStoreKnowsTheLeasesOfTheOneThatItLeft` |
+| [A recovery gave up a node that had just been let in](bug-newcomer-given-up.md) | fixed | `TestANodeThatIsMakingItsFilesIsNotTakenForLost` |
 | [A restore silently took an older backup](bug-newest-backup.md) | fixed | `TestTheNewestBackupHasTheHighestRevision` |
 | [With one node down in each site, some leases never expired](bug-no-reaper.md) | fixed | `TestOneNodeDoesTheDutiesOfAllThatAreDown` |
+| [A new `Observe` waited for ever at a site that was cut off](bug-observe-waits.md) | fixed | `TestANewObserverIsRefusedInAnOutage` |
 | [A disk that was set back during `finalize` could take new entries unmarked](bug-old-disk-during-finalize.md) | fixed | `TestAListenerThatIsConnectedAlreadyTakesARaisedFloorFirst` |
+| [The original of an only member's moved disk served beside its copy](bug-only-members-original.md) | fixed | `TestTheOriginalOfAnOnlyMembersMovedDiskServesNothing` |
 | [An outage ended the Go client's watches for good](bug-outage-ends-watches.md) | fixed | `TestAWatchOutlastsAnOutage` |
 | [A node with an old disk had all its writes refused](bug-outranked-boot.md) | fixed | `TestANodeWritesThoughALostBootHadAHigherNumber` |
 | [A moment between two backups put keys in a site that was always barred to them](bug-policy-between-backups.md) | fixed | `TestAMomentBetweenBackupsHasItsOwnPolicies` |
+| [A write just after `policy set --sites` reached a barred site](bug-policy-returns-early.md) | fixed | `TestAWriteJustAfterPolicySetReachesNoBarredSite` |
 | [A deleted user could read a restored prefix](bug-prefix-after-abandoned-restore.md) | fixed | `TestAPrefixIsClosedToTheDeletedUsersOfARestoreThatWasGivenUp` |
 | [A recovered prefix confirmed writes on one disk in a barred site](bug-recovered-in-barred-site.md) | fixed | `TestARecoveredGroupAcknowledgesNoWriteThatItsSitesCannotKeep` |
 | [An incremental backup took a key that was deleted and put at once for a new one](bug-recreated-key-in-backup.md) | fixed | `TestAnExportThatDoesNotReadNeverBlocksTheLoop` |
 | [Nodes that are short of CPU can fail to reconnect](bug-redial-storm.md) | fixed | `TestManyUnansweredLanesDialNoMoreOftenThanAFew` |
 | [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md) | fixed | `TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge` |
+| [A flood that filled the links ended other clients' leases](bug-renewals-behind-a-full-link.md) | fixed | `TestAFloodThatFillsTheLinksHoldsUpNoRenewals` |
+| [One locked lease ended the others that its node renewed](bug-renewals-held-by-one-lease.md) | fixed | `TestALockedRowHoldsUpNoOtherLeasesRenewal` |
+| [A flood of large writes ended its client's leases](bug-renewals-shed.md) | fixed | `TestAConnectionThatHasNoRoomStillRenewsItsLeases` |
 | [One key in doubt kept other keys from expiring](bug-repair-stops-at-doubt.md) | fixed | `TestAKeyInDoubtKeepsNoOtherLeaseFromExpiring` |
 | [Rebuilding a lost node's replicas can fill its neighbours' disks](bug-repairs-fill-disks.md) | fixed | `TestRebuildingALostNodesReplicasFillsNoDiskWhileOthersHaveRoom` |
 | [A restore revives a large lease that was half deleted](bug-restore-amid-a-leases-end.md) | fixed | `TestAMomentAmidTheEndOfALargeLeaseDoesNotReviveIt` |
@@ -100,6 +113,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A restore overrode the cluster's own sites](bug-restore-widens-sites.md) | fixed | `TestARestorePermitsNoSiteThatTheClusterBars` |
 | [A restore lost leased keys, and revived revoked leases](bug-restored-leases.md) | fixed | `TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile` |
 | [A resumed restore set no policies](bug-resumed-without-policies.md) | fixed | `TestARestoreThatSkippedItsPoliciesResumesOnlyWithoutThem` |
+| [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed | `TestARevocationJustAfterARecoveryLeavesNoKey` |
+| [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo` |
 | [A restart just after a sweep left deleted data's room unfreed](bug-room-after-a-restart.md) | fixed | `TestWhatASweepHasDroppedIsReclaimedAfterARestart` |
 | [A node that refused all clients still served watches and changed its users](bug-second-cluster-serves.md) | fixed | `TestEveryServiceOfASecondClusterRefuses` |
 | [A prefix of another cluster's backup revived a revoked lease](bug-second-prefix-revives-lease.md) | fixed | `TestASecondPrefixFromAnotherClusterRevivesNoLease` |
@@ -111,18 +126,23 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md) | fixed | `TestAFarNodesPolicyIsSetWhileUnrelatedOnesChange` |
 | [A clean stop closed connections that it had greeted](bug-stop-closes-greeted.md) | fixed | `TestAConnectionThatAStopIsClosingIsNotServed` |
 | [A clean stop cut answers short, and told streams "no leader"](bug-stop-cuts-answers.md) | fixed | `TestAStoppingNodeFinishesASlowAnswer` |
+| [A wrong clock won a tie while a site was down](bug-tied-clocks.md) | fixed | `TestANodeThatBootsBesideAnOutvotedOneKeepsItsGoodClock` |
 | [A restore as of a time included later writes](bug-time-of-a-slow-backup.md) | fixed | `TestATimeBeforeASlowBackupHasNoLaterWrite` |
+| [gRPC through a proxy failed under TLS](bug-tls-proxy.md) | fixed | `TestAProxyThatOffersBothVersionsOfHTTPCanForwardGRPC` |
 | [After a recovery, one lease's keys went at different revisions](bug-torn-lease.md) | fixed | `TestARepairDeletesNoPartOfASealedLease` |
 | [Three rules that held only while other code was right](bug-trusted-peers.md) | fixed | `TestAReplyToAnotherRequestAnswersNoGet` |
 | [Two restores that began together both went ahead](bug-two-restores-at-once.md) | fixed | `TestOfTwoRestoresThatOverlapOnlyOneGoesAhead` |
 | [A list of two sites left its group at two voters for good](bug-two-voters.md) | fixed | `TestAShortListLetsItsVotersFollowItsSitesNodes` |
+| [No check found damage to an old version](bug-unchecked-old-versions.md) | fixed | `TestACheckFindsDamageToAnOldVersion` |
 | [Typing `yes` could give up a node that the plan had not named](bug-unseen-lost-node.md) | fixed | `TestConfirmingAPlanThatLosesNoNodeAsksToLoseNone` |
 | [Nodes sent S3 a header that their URL did not sign](bug-unsigned-checksum.md) | fixed | `TestALentPutSendsNoHeaderThatItsURLShouldSign` |
 | [A warm restart waited if the node was being made a voter](bug-warm-incoming-voter.md) | fixed | `TestAWarmRestartOfAnIncomingVoterServesBesideADeadOne` |
 | [A warm restart does not cover a split that a snapshot skips](bug-warm-skipped-split.md) | fixed | `TestWarmRestartsBesideDeadVoters` |
 | [One group that a node has not rejoined can stop others at its next restart](bug-warm-unrejoined.md) | fixed | `TestASecondWarmRestartServesThoughAnotherGroupWasNotRejoined` |
+| [A few wide watches took the CPU that refills needed](bug-wide-watch-polls.md) | fixed | `TestAWatchThatWaitsForOneReplicaLooksAtNoOther` |
 | [Widening one prefix's sites copied another's values to barred sites, where they could stay](bug-widened-policy.md) | fixed | `TestWideningAPolicyCopiesNoKeyThatAnotherConfines` |
 | [The window of requests over a thin link overshot its target](bug-window-overshoots.md) | fixed | `TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry` |
+| [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed | none |
 
 ## One file each
 
@@ -232,7 +252,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A restart while another of three voters was down stopped the group](bug-restart-outage.md)
 - [Revisions can go back after `recover`](bug-revisions-after-recovery.md)
 - [The simulation's seeds seldom had many groups, and never timed a voter in the background](bug-seed-gaps.md)
-- [No leader was elected while every disk was slow](bug-slow-disk-elections.md)
 - [A switch stuck for minutes, while a replica starved in the background](bug-stuck-switch.md)
 - [After an import, a thin site's reads waited for seconds behind its own catching up](bug-unknown-downlink.md)
 

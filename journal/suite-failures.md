@@ -22,5 +22,11 @@
 | `sim.TestAThinHubDoesNotCollapse/bloated` | always, after the fixes | [An open bug](bug-eased-tests.md), now on its seed too. That part is marked. |
 | `sim.TestDisasters`, `TestWatches` | on 3 of 2,850 new seeds: 150 from 5,200,000 in each of 19 families | The test went by a policy that no survivor had, and counted a draining node. One seed also showed [a bug](bug-held-by-a-neighbour.md). |
 | `sim.TestRevocations` | had not ended in 17 minutes, after a fix | The lease on the rules now reads the machine's raw clock, which the test's virtual time did not replace. |
+| `sim.TestPermits`, `TestPledgedReads` | on 2 of 3,020 new seeds, from 3,100,000 in 18 families | [A bug](bug-tied-clocks.md); and a wall clock that stepped back during a freeze, which is [an open one](bug-frozen-reader.md). |
+| `sim.TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit` | always, after a change of timing | It took another put's random padding for the barred value. |
+| `sim.TestAFarLeaderLeavesBeforeAnythingFails` | on one build | Three uploads failed, as they do [on some seeds](bug-thin-site.md). It passed after later fixes to links, perhaps by chance. |
+| `sim.TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused` | on the same build | It refused 43 requests in 1,000. That was not traced, and it passes on later builds. |
+| `TestALeaseExpiresAtOneRevisionOnceItIsNotRenewed` | once, race-built, on 17 shared cores at a load of 140 | The starved nodes kept taking each other for dead, and the leases' groups changed leaders twice in 5 s. Its lease has 3 s. |
+| the rolling upgrade from 74f1ac49 | always, with cluster version 13 | The test took the earlier release to be one version behind. |
 
 [A second reader](test-changes.md) judged each change to a test.

@@ -172,10 +172,17 @@ func eraseAName(t *testing.T, laterWrites int, coordinatorAway bool) {
 			return nil
 		})
 	}
+	gone := func() (err error) {
+		eachFile(filepath.Join(dir, "d"), func(path string, _ int64) {
+			if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(name)) {
+				err = fmt.Errorf("%s has the barred key's name", path)
+			}
+		})
+		return err
+	}
+	if laterWrites == 0 { // the first erasure does not wait for the coordinator's write
+		eventually(t, gone)
+	}
 	d.end(syscall.SIGTERM)
-	eachFile(filepath.Join(dir, "d"), func(path string, _ int64) {
-		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(name)) {
-			t.Errorf("%s has the barred key's name", path)
-		}
-	})
+	must(t, gone())
 }
