@@ -2,7 +2,7 @@
 
 **Fixed for values of up to 200 KB.** Larger ones can [still fail](#what-is-left).
 
-**Who found it.** The work on [the link scheduler](link-scheduler.md). Every figure here is from the simulation.
+**Who found it.** The work on [the link scheduler](link-scheduler.md). Figures are from the simulation, unless they say otherwise.
 
 **How it shows.** `clinic-scans` has no fault. Behind one deep queue, seeds 1 to 4 failed 0, 3,346, 1,230 and 0 of about 70,000 requests.
 
@@ -49,6 +49,18 @@ With all three, `clinic-scans` failed no request on 20 seeds, with means of 10 t
 Nothing was run on real processes, since the lab's links have no deep queue.
 
 **Tests.** `sim.TestScansBehindADeepQueueFailNoRequest`, `TestCatchingUpThroughADeepQueueHoldsUpNoRequest`, `TestALargeValueCrossesADeepQueueOnce` and `TestWritesAreNotSlowedToDropASpareLearner`.
+
+## The first fix outlived its cause
+
+A model testing links on real processes found this. A thin, deep link lost its cap, and its round trip rose from 60 to 140 ms. About 85% of puts of 20 KB were then refused, for good.
+The lane kept the least round trip that it had ever seen, so every marker seemed to have queued. The flight never grew enough to disprove the old capacity.
+A rule did raise that round trip while the flight was at its floor, but a flight of whole messages stops shrinking above the floor.
+
+That rule is gone. When heartbeats have stayed 25 ms above the least round trip for 5 s, the lanes to that peer hold back for two round trips and 250 ms. What heartbeats then show is the new least, as in BBR.
+Without holding back, a lane took its own queue for the route, and in a unit test that queue grew to 70 s. Also, only a punctual marker now disproves the capacity. A late one behind two large values had done so on a link that was still thin.
+
+On real processes, 266 of about 750 puts are now refused in the first 10 s after the change, and none later. In the unit test, holding back costs values of 50 KB 2% of a full link.
+The tests are `outbox.TestALinkThatComesBackWideOnALongerRouteIsNotHeldBack` and `TestALanesOwnQueueIsNotTakenForALongerRoute`.
 
 ## What is left
 

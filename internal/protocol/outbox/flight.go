@@ -27,6 +27,9 @@ const (
 	leastFlight = 1.0 / 8
 	// A full flight has this many markers, so that the link does not idle while the first comes back.
 	markersPerFlight = 3
+	// The least round trip is measured anew once no heartbeat has come near it for rttLasts. That takes two round trips,
+	// for the queue to drain and for a heartbeat to show it, and probeFor, for some to be sent.
+	rttLasts, probeFor = 5 * time.Second, 250 * time.Millisecond
 )
 
 // A flight is what has been given to SendLimited on one lane, and is not known to have arrived.
@@ -47,11 +50,28 @@ type mark struct {
 // A buffering is what heartbeats have shown of the way to a peer.
 type buffering struct {
 	// rtt is the round trip with no queue. The usual one rises with a queue, and would allow a longer one.
-	rtt time.Duration
+	rtt       time.Duration
+	rttAt     clock.Instant // when it was last in no doubt
+	probeEnds clock.Instant // until then it is being measured anew, and the lanes keep next to nothing in flight
 	// capacity is zero until they have queued on a thin link, as they do not if it serves its connections in turn.
 	// It outlasts the site's own estimate, which is forgotten because this file hides the queue.
 	capacity float64
 	seenAt   clock.Instant // when they last queued
+}
+
+// noteRTT takes in the usual round trip, which falls at once. One that stays high means a queue or a longer route. What
+// is left of it when the lanes have held back is no queue of theirs.
+func (b *buffering) noteRTT(now clock.Instant, usual time.Duration) {
+	b.rtt = min(cmp.Or(b.rtt, usual), usual)
+	switch {
+	case now < b.probeEnds:
+	case b.rttAt < b.probeEnds:
+		b.rtt, b.rttAt = usual, now
+	case b.capacity == 0 || usual <= b.rtt+flightQueue/2:
+		b.rttAt = now
+	case now.Sub(b.rttAt) > rttLasts:
+		b.probeEnds = now.Add(2*usual + probeFor)
+	}
 }
 
 // fullFlight returns how many bytes a lane may have in flight if it has its link to itself, or zero for any number.
@@ -67,6 +87,9 @@ func (o *Outbox) flightLimit(q *queue) int {
 	full := o.fullFlight(q)
 	if full == 0 {
 		return math.MaxInt
+	}
+	if o.now() < o.paths[q.to].buffering.probeEnds {
+		return minLimit
 	}
 	f := &q.flight
 	limit := max(int(full*(1-f.yielded)), minLimit)
@@ -88,8 +111,8 @@ func (o *Outbox) lookForBuffers() {
 		if q.lane != wire.Control {
 			continue
 		}
-		b, rtt := &o.pathTo(q.to).buffering, o.config.Links.RTT(q.to)
-		b.rtt = min(cmp.Or(b.rtt, rtt), rtt)
+		b := &o.pathTo(q.to).buffering
+		b.noteRTT(o.now(), o.config.Links.RTT(q.to))
 		if o.config.Buffered != nil && o.config.Buffered(q.to) {
 			b.seenAt = o.now()
 		}
@@ -144,14 +167,16 @@ func (o *Outbox) noteArrived(q *queue, sent clock.Instant) {
 		return
 	}
 	b := &o.paths[q.to].buffering
+	if sent < b.probeEnds {
+		return // a flight that was held back does not show what fits
+	}
 	allowed, took := b.rtt+flightQueue, max(o.now().Sub(sent), time.Millisecond)
 	fits := float64(m.ahead) * float64(allowed) / float64(took)
 	if took <= allowed {
 		fits = max(fits, full*(1-f.yielded)) // it may only have had little to send
-	} else if fits < max(leastFlight*full, minLimit) {
-		b.rtt += time.Millisecond / 2 // it can yield no more, so the route may have become longer
 	}
-	if f.yielded = 1 - max(fits/full, leastFlight); fits > outgrown*full {
+	// A late marker proves no link wide: most of a large message may have crossed before it was sent.
+	if f.yielded = 1 - max(fits/full, leastFlight); fits > outgrown*full && took <= allowed {
 		b.capacity, b.seenAt = 0, 0
 	}
 }
