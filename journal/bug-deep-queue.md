@@ -59,8 +59,11 @@ A rule did raise that round trip while the flight was at its floor, but a flight
 That rule is gone. When heartbeats have stayed 25 ms above the least round trip for 5 s, the lanes to that peer hold back for two round trips and 250 ms. What heartbeats then show is the new least, as in BBR.
 Without holding back, a lane took its own queue for the route, and in a unit test that queue grew to 70 s. Also, only a punctual marker now disproves the capacity. A late one behind two large values had done so on a link that was still thin.
 
-On real processes, 266 of about 750 puts are now refused in the first 10 s after the change, and none later. In the unit test, holding back costs values of 50 KB 2% of a full link.
-The tests are `outbox.TestALinkThatComesBackWideOnALongerRouteIsNotHeldBack` and `TestALanesOwnQueueIsNotTakenForALongerRoute`.
+That left 266 of about 750 puts refused in the first 10 s. And a link that stayed thin on the longer route still refused puts at 64% of its capacity.
+A put took 80 ms to cross, made its own marker late, and so stayed alone in flight. Now any message that takes over 25 ms to cross may be followed by another, as a large one could.
+
+On real processes, neither case then refused a put after the change, in one run each. In the unit test, holding back costs values of 50 KB 2% of a full link.
+The tests are `outbox.TestALinkThatComesBackWideOnALongerRouteIsNotHeldBack`, `TestAThinLinkOnALongerRouteIsKeptBusy` and `TestALanesOwnQueueIsNotTakenForALongerRoute`.
 
 ## What is left
 

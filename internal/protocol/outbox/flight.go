@@ -88,12 +88,14 @@ func (o *Outbox) flightLimit(q *queue) int {
 	if full == 0 {
 		return math.MaxInt
 	}
-	if o.now() < o.paths[q.to].buffering.probeEnds {
+	b := &o.paths[q.to].buffering
+	if o.now() < b.probeEnds {
 		return minLimit
 	}
 	f := &q.flight
 	limit := max(int(full*(1-f.yielded)), minLimit)
-	if IsLarge(f.last) { // another must follow it, or the link would idle for a round trip
+	// A message that is slow to cross makes its own marker late. Another must follow it, or the link would idle.
+	if IsLarge(f.last) || float64(f.last) > b.capacity*(flightQueue/2).Seconds() {
 		limit += f.last
 	}
 	return limit

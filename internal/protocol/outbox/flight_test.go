@@ -98,8 +98,21 @@ func TestALinkThatComesBackWideOnALongerRouteIsNotHeldBack(t *testing.T) {
 func TestALanesOwnQueueIsNotTakenForALongerRoute(t *testing.T) {
 	for _, size := range []int{2000, 20_000, 50_000} {
 		most := 2*flightQueue + 2*time.Duration(size)*time.Second/thinRate
-		if rate, longest := newDeepLink(size).run(3 * time.Minute); rate < 0.7*thinRate || longest > most {
+		if rate, longest := newDeepLink(size).run(3 * time.Minute); rate < 0.9*thinRate || longest > most {
 			t.Errorf("messages of %d bytes went at %.0f bytes a second, and queued for up to %v", size, rate, longest)
+		}
+	}
+}
+
+func TestAThinLinkOnALongerRouteIsKeptBusy(t *testing.T) {
+	for _, size := range []int{2000, 6000, 10_000, 20_000, 30_000} {
+		for _, longer := range []time.Duration{0, 20, 80} {
+			l := newDeepLink(size)
+			l.route += longer * time.Millisecond
+			l.run(20 * time.Second)
+			if rate, longest := l.run(time.Minute); rate < 0.8*thinRate || longest > 375*time.Millisecond {
+				t.Errorf("%d ms longer, messages of %d bytes went at %.0f a second, and queued for %v", longer, size, rate, longest)
+			}
 		}
 	}
 }
