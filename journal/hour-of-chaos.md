@@ -203,3 +203,24 @@ The table has the answered writes of contended keys after the first minute, in m
 | or compactions at six sublevels, twice; not kept | 832, 653 | 1,751, 1,295 |
 
 The slowest of the second row came in a refill, and that of the third while two links were cut. So the fix does not by itself keep the bound, and single runs cannot rank these builds.
+
+## The hour on twelve cores
+
+It ran once, on 5fd3f82f, with the polls fixed, twelve cores of its own and **its data in memory**. The machine's other cores were busy, and in the last twenty minutes the host often withheld a sixth of these.
+**It lost no write and gave no wrong answer, but exited with 1.** There were 230 faults and 1,782,293 requests: 1,512,415 answered, 77,100 not applied, and 192,778 unknown.
+Recoveries announced the loss of up to 16,030 writes. The recorder never stalled.
+
+| row | checked | broken | the worst |
+| --- | --- | --- | --- |
+| 4 a minority refuses within 2 s | 13,392 | 815, in four cuts | not refused 4.35 s after the cut |
+| 5 a switch delays at most 2 s | 294,777 | 12 | 2.45 s; 2.23 s on unshared keys |
+| 5 served within 2 s of a fault | 733,093 | none | 1.59 s; 1.06 s on unshared keys |
+
+Every other row was kept. The longest change took 14.0 s, which the checker allowed. The bound around faults was kept, but with half as many cores again, so that says little about the fix.
+
+**The minority's requests** are a new failure. The cut-off nodes refused requests at first, and then held all of them until the cut ended. It is put down to [a wait for the system group after a recovery](bug-screen-waits-in-a-cut.md),
+which a fix to leases had just added. No hour has been run since.
+
+**The twelve late requests** were sent in the first second of the load. Every request that took over 2 s then went to one node, which had joined the new cluster and begun to serve 0.1 s before the load.
+Plain gets were among them, and all ended within 0.3 s of each other, so they are unlike a chain of locks. Four pins were splitting and moving the first group. **This was not traced.**
+The short runs above were of earlier code, and the two that were checked did not show it.
