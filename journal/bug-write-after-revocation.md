@@ -36,4 +36,4 @@ When the cluster time leaps by more than a term, writes wait for their node to r
 **Limits.** Earlier releases ignore the field, so every node must have been upgraded. The leader's cluster time must be within 0.1 s of the others'.
 A renewal is checked only on arrival, as in etcd.
 
-**Tests.** `auth/writes_test.go`, `sim/warrant_test.go` and `operating/revoked_writes_test.go`.
+**Tests.** `TestARevocationOutlastsTheWritesOfASilentNode`, and the others in `auth/writes_test.go`, `sim/warrant_test.go` and `operating/revoked_writes_test.go`.

@@ -142,7 +142,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A few wide watches took the CPU that refills needed](bug-wide-watch-polls.md) | fixed | `TestAWatchThatWaitsForOneReplicaLooksAtNoOther` |
 | [Widening one prefix's sites copied another's values to barred sites, where they could stay](bug-widened-policy.md) | fixed | `TestWideningAPolicyCopiesNoKeyThatAnotherConfines` |
 | [The window of requests over a thin link overshot its target](bug-window-overshoots.md) | fixed | `TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry` |
-| [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed | none |
+| [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed | `TestARevocationOutlastsTheWritesOfASilentNode` |
 
 ## One file each
 

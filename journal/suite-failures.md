@@ -27,6 +27,7 @@
 | `sim.TestAFarLeaderLeavesBeforeAnythingFails` | on one build | Three uploads failed, as they do [on some seeds](bug-thin-site.md). It passed after later fixes to links, perhaps by chance. |
 | `sim.TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused` | on the same build | It refused 43 requests in 1,000. That was not traced, and it passes on later builds. |
 | `TestALeaseExpiresAtOneRevisionOnceItIsNotRenewed` | once, race-built, on 17 shared cores at a load of 140 | The starved nodes kept taking each other for dead, and the leases' groups changed leaders twice in 5 s. Its lease has 3 s. |
+| `TestRevisionsAreUniqueAndFollowRealTime` | once, in the same run | The nodes' logs end with 47 losses of health, and contended writes were refused. On six free cores its locks changed hands as often as before the fixes. |
 | the rolling upgrade from 74f1ac49 | always, with cluster version 13 | The test took the earlier release to be one version behind. |
 
 [A second reader](test-changes.md) judged each change to a test.

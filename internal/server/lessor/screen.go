@@ -3,12 +3,16 @@ package lessor
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/monotonic"
 )
+
+// A read of the system group goes on in a cut, but whoever waits for one looks every cutOffCheck, and is then refused.
+const cutOffCheck = 200 * time.Millisecond
 
 // Screens reports whether a client's transaction needs Screen. That is so only between a recovery and the end of its repair.
 // The lessor may be nil.
@@ -54,12 +58,16 @@ func (l *Lessor) suspects(ctx context.Context) (keys.Set, error) {
 // refreshScreen shares one read among all who ask at once.
 func (l *Lessor) refreshScreen(ctx context.Context) error {
 	refresh := func() (any, error) { return nil, l.screen.Refresh(l.Store(context.Background()), monotonic.Now()) }
-	select {
-	case result := <-l.refreshes.DoChan("", refresh):
-		return result.Err
-	case <-ctx.Done():
-		return ctx.Err()
+	for done := l.refreshes.DoChan("", refresh); !l.node.CutOff(); {
+		select {
+		case result := <-done:
+			return result.Err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(cutOffCheck):
+		}
 	}
+	return kv.ErrUnavailable
 }
 
 // keepScreenFresh saves requests from waiting for that read, and finds when the repair is complete.

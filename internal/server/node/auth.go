@@ -37,8 +37,6 @@ func (g guarded) Present(ctx context.Context) kv.Revision {
 	return reading
 }
 
-func (g guarded) CutOff() bool { return g.Status().CutOff }
-
 func (g guarded) MemberKey() string { return registry.MemberKey(g.Self()) }
 
 func (g guarded) CurrentMembership(ctx context.Context) (*membership.View, error) {

@@ -56,3 +56,5 @@ func askAsClient[T any](ctx context.Context, c clientLoop, start func(h *host.Ho
 	}
 	return loop.Ask(ctx, c.Loop, start)
 }
+
+func (c clientLoop) CutOff() bool { return c.Status().CutOff }
