@@ -17,7 +17,10 @@ import (
 // then replaced by a copy from before that boot, so its next boot starts from the same count of syncs.
 func TestAnOldDiskReusesNoRequestID(t *testing.T) {
 	t.Parallel()
-	for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 20 * time.Millisecond {
+	for delay, played := time.Duration(0), 0; played < 5; delay += 20 * time.Millisecond {
+		if delay >= 200*time.Millisecond {
+			t.Fatalf("the old disk went unnoticed only %d times", played)
+		}
 		s := newScript(t, 3)
 		s.ownedBy(1, 2, 3)
 		m := s.byID[3]
@@ -42,7 +45,11 @@ func TestAnOldDiskReusesNoRequestID(t *testing.T) {
 		m.disk = old
 		m.disk.unseen = true
 		s.bootAll(1, 2, 3)
-		s.sleep(3 * time.Second)
+		if s.sleep(3 * time.Second); m.disk.id != 3 { // a peer had saved it after all, during the write
+			s.checkAnswers()
+			continue
+		}
+		played++
 		s.put(3, 0, bound)
 		if o := s.tryGet(1); o.err != nil {
 			t.Error(o)
