@@ -20,6 +20,6 @@ A barred site does it for all its replicas just before it erases. Every node als
 | A log entry that drops a record's list of keys | A new format, and a new case in the commit protocol and in `recover`. Not built. |
 | **Have the barred node ask for only the writes that it needs** | Each 5 s it looks for such records in its replicas. Their coordinators then make a write that changes nothing. |
 
-The erasure of values does not wait for that. If a coordinator is down, or runs an earlier release, its records stay until it is back, upgraded or removed. The node then erases once more.
+The erasure of values does not wait for that. If a coordinator is down, or runs an earlier release, its records stay until it is back, upgraded or removed. The node then erases once more, and only then logs `erased the barred keys`.
 
 **The tests.** `operating.TestABarredKeysNameLeavesEveryFileOfItsSite` and `TestABarredKeysNameLeavesAGroupThatHasBeenIdleSince` failed before. `TestABarredKeysNameLeavesOnceItsCoordinatorIsBack` covers the second erasure.

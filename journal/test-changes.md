@@ -799,7 +799,7 @@ A model that made none of the changes read every one since d7c60b98. The verdict
 | `TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad` | With `-previous`, it reads the old version, where it assumed the last or this one. | As strict. Its checks and its other runs are unchanged. |
 | Seven planted bugs, fixtures, and tests that moved | They follow the code. | As strict. No existing model changed. |
 | `TestAnOldDiskReusesNoRequestID` | A run whose old disk is noticed has only its answers checked, and does not count. Five must go unnoticed, of up to ten delays that begin with the old five. | As strict. The test was wrong: a noticed disk gets another node ID, so it cannot reuse a request's. Five runs still have every check and limit. That a peer had saved the boot is inferred, and not checked. |
-| `eraseAName`, again | With no later writes, it waits for the name to go, where it stopped the node at `erased the barred keys`. | **Looser, after a failure.** The name must still leave every file, but may outlast the log line that `docs/deploying.md` gives operators. The wait also covers the stopped coordinator's case, which had already awaited a second erasure. No marked test keeps the old check. |
+| `eraseAName`, again | It waited for the name to go, for fear of a failure that was never seen. | **Looser, and so undone.** The node now logs `erased the barred keys` only once the name has gone, and the test stops it there, as before. The case of a stopped coordinator waits for the two log lines in turn, which has had no second reader. |
 | `ttl`'s two tests that call `DeleteOrphans` | They call it on a `Screen`. | As strict. They follow the code, and a new test counts the scans. |
 | `TestALanesOwnQueueIsNotTakenForALongerRoute` | It needs 90% of the link's rate, for 70%. | Stricter. The queue's limit is the same. |
 | `etcdapi`'s `recoveredNode` | It says that it is not cut off. | As strict. No check changed. |

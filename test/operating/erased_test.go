@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -162,27 +161,15 @@ func eraseAName(t *testing.T, laterWrites int, coordinatorAway bool) {
 		coordinator.end(syscall.SIGTERM)
 	}
 	mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "eu/", "--sites", "a,b,c")
-	const erased = "erased the barred keys"
-	if d.logs(erased); coordinatorAway {
+	if coordinatorAway {
+		d.logs("erased the barred values")
 		coordinator.again()
-		eventually(t, func() error {
-			if n := strings.Count(d.log(), erased); n < 2 {
-				return fmt.Errorf("there has been %d erasure", n)
-			}
-			return nil
-		})
 	}
-	gone := func() (err error) {
-		eachFile(filepath.Join(dir, "d"), func(path string, _ int64) {
-			if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(name)) {
-				err = fmt.Errorf("%s has the barred key's name", path)
-			}
-		})
-		return err
-	}
-	if laterWrites == 0 { // the first erasure does not wait for the coordinator's write
-		eventually(t, gone)
-	}
+	d.logs("erased the barred keys")
 	d.end(syscall.SIGTERM)
-	must(t, gone())
+	eachFile(filepath.Join(dir, "d"), func(path string, _ int64) {
+		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(name)) {
+			t.Errorf("%s has the barred key's name", path)
+		}
+	})
 }

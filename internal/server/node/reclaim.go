@@ -79,14 +79,14 @@ func (l *incarnation) eraseBarred(running *loop.Loop) {
 		if allowed := erased.Without(unwanted); len(allowed) > 0 { // other groups' transactions may now name them
 			err = errors.Join(l.store.ForgetErased(allowed), l.store.FlushGently())
 		}
-		if due := unwanted.Without(erased); len(due) > 0 && slices.Equal(unwanted, before) && l.erase(ctx, running, due) {
+		if due := unwanted.Without(erased); len(due) > 0 && slices.Equal(unwanted, before) && l.erase(ctx, running, due, stillNamed) {
 			err = errors.Join(err, l.store.NoteErased(), l.store.FlushGently())
 		}
 		named = stillNamed && len(l.store.Erased()) > 0
 	}
 }
 
-func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Set) bool {
+func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Set, stillNamed bool) bool {
 	began := time.Now()
 	l.Logger.Info("erasing keys that a policy bars from this site", "ranges", len(set))
 	for nth := hideNames(ctx, running, 0); nth != 0; {
@@ -95,7 +95,11 @@ func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Se
 	if l.store.Erase(ctx, set) != nil || l.scrubLog(ctx, running) != nil {
 		return false
 	}
-	l.Logger.Info("erased the barred keys", "ranges", len(set), "took", time.Since(began).Round(time.Second))
+	done := "erased the barred keys"
+	if stillNamed {
+		done = "erased the barred values, and will erase again once no transaction names their keys"
+	}
+	l.Logger.Info(done, "ranges", len(set), "took", time.Since(began).Round(time.Second))
 	return true
 }
 
