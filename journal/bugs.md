@@ -31,6 +31,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [The failover of many groups fed on itself when processors were short](bug-election-storm.md) | fixed in part | `TestElectionsTakeNoLongerThanTheirWork`; `TestEveryKeyIsServedInTimeWhenANodeWithThousandsOfGroupsFails`, marked |
 | [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed in part | `TestARowThatCannotBeReadKeepsNoOtherLeaseAlive`; `TestALockedRowDelaysNoOtherLeasesEnd`, marked |
 | [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterAReboot`, marked; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
+| [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed in part | `TestVettingMeetsNoLockOfAnAllowedKey` |
 | [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestAThousandNewGuessersRefuseNoLogin`, marked |
 | [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites`; `TestLeasesThatLapseTogetherAllEndInTime`, marked |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus`, marked |
@@ -76,7 +77,6 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A moment between two backups had the wrong leases](bug-lease-between-backups.md) | fixed | `TestAMomentBetweenBackupsHasItsOwnLeases` |
 | [Long leases could end early](bug-lease-ends-early.md) | fixed | `TestALongLeaseLastsItsTTLByAFastClock` |
 | [Lists of leases, and of their keys, were of no one moment](bug-lease-snapshots.md) | fixed | `TestWhatIsSaidOfLeasesIsOneSnapshot` |
-| [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed | `TestVettingMeetsNoLockOfAnAllowedKey` |
 | [A lone node on an unmounted volume served an empty store](bug-lone-node-unmounted.md) | fixed | `TestALoneNodeServesOnlyTheStoreThatItHasNoted` |
 | [A damaged copy of the users and roles meant that Auth was off](bug-lost-rules.md) | fixed | `TestDamagedRulesOpenNoAdminPort` |
 | [An erasure left keys' names in Pebble's manifest](bug-names-in-the-manifest.md) | fixed | `TestErasedKeysNamesAreInNoFile` |
@@ -116,6 +116,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed | `TestARevocationJustAfterARecoveryLeavesNoKey` |
 | [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo` |
 | [A restart just after a sweep left deleted data's room unfreed](bug-room-after-a-restart.md) | fixed | `TestWhatASweepHasDroppedIsReclaimedAfterARestart` |
+| [Soon after a recovery, a site that was cut off held its requests](bug-screen-waits-in-a-cut.md) | fixed | `TestANodeThatIsCutOffAfterARecoveryRefusesAtOnce` |
 | [A node that refused all clients still served watches and changed its users](bug-second-cluster-serves.md) | fixed | `TestEveryServiceOfASecondClusterRefuses` |
 | [A prefix of another cluster's backup revived a revoked lease](bug-second-prefix-revives-lease.md) | fixed | `TestASecondPrefixFromAnotherClusterRevivesNoLease` |
 | [Large values that came over a second apart were never paced](bug-seldom-writes-unpaced.md) | fixed | `TestLargeValuesThatComeSeldomArePacedToo` |
