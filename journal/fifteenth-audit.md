@@ -16,3 +16,8 @@ Six more models each tested one part, for half an hour to an hour:
 | the fixes to slow links and wide watches | after 3399724d | 2 | 1 |
 
 [The table of bugs](bugs.md#since-74f1ac49) says which have been fixed. The fixes to the cluster time were read, but run only in the simulation. Most fixes for the last four's finds have had no tester.
+
+## Not traced
+
+- At d7c60b98, a revocation beside a paused node took 3.3 to 3.9 s, where 3.2 are promised.
+- With Auth on, one in five puts of 1.4 MB at 400 KB/s to a pinned leader times out. None did before [writes had a last revision](bug-write-after-revocation.md).
