@@ -1,6 +1,6 @@
 # Long leases could end early
 
-**Fixed.** There were two causes.
+**Fixed in part.** There were two causes.
 
 **A fast clock.** A model reading the design found that the margin for a clock that is 5% fast stopped at a second. So a lease of 300 s could end after 287 s, and its lock have a second holder.
 The margin was made 5% of any TTL, so a lease of an hour ended three minutes late.
@@ -22,3 +22,11 @@ A lease then lasts its TTL by those clocks, as on etcd, which is less in real ti
 When all of a lease's reapers restart, [they take its age from marks](../internal/protocol/ttl/ages.go), which can be a thirty-second too low.
 
 **Tests.** `ttl.TestALongLeaseLastsItsTTLByAFastClock`, `TestALongLeaseEndsWithinSecondsOfItsTTL` and `TestTheLongestLeaseLastsWhateverTheClockReads`.
+
+## What is left
+
+P96 wants a lease to last its TTL in real time, and P244 wants it to end within about a second after that. No design keeps both when a reaper's monotonic clock and most wall clocks run fast together.
+Take such a run, and speed up real time until those clocks are right. The other clocks are then slow, within the 5% that is allowed, and messages take a little longer. Every node reads and hears just what it did before.
+In the second run P244 ends a lease of 1,000 s by the reading 1,001. In the first, that reading comes after 953 s.
+
+To keep P96 there, every long lease of every healthy cluster would have to end 5% late, as it once did. We keep P244, whose case takes no fault. `ttl.TestALongLeaseLastsItsTTLThoughAllClocksRunFast` is marked as failing.

@@ -29,7 +29,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Without TLS, anybody could join a protected cluster](bug-auth-without-tls.md) | fixed in part | `TestWithoutTLSAStrangerCannotJoinAProtectedCluster`; `TestWithoutTLSAProtectedNodeTakesNoStrangerForAPeer`, marked |
 | [Behind a deep queue, requests fail although the traffic fits the link](bug-deep-queue.md) | fixed in part | `TestScansBehindADeepQueueFailNoRequest`; `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [The failover of many groups fed on itself when processors were short](bug-election-storm.md) | fixed in part | `TestElectionsTakeNoLongerThanTheirWork`; `TestEveryKeyIsServedInTimeWhenANodeWithThousandsOfGroupsFails`, marked |
-| [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed in part | `TestARowThatCannotBeReadKeepsNoOtherLeaseAlive`; `TestALockedRowDelaysNoOtherLeasesEnd`, marked |
+| [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed | `TestLeasesEndInTimeBesideARevocationThatCannotFinish` |
 | [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterAReboot`, marked; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
 | [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed in part | `TestVettingMeetsNoLockOfAnAllowedKey` |
 | [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestAThousandNewGuessersRefuseNoLogin`, marked |
@@ -75,7 +75,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Groups with little traffic switched a minute after their neighbours](bug-late-neighbours.md) | fixed | `TestGroupsWithLittleTrafficSwitchWithTheirNeighbours` |
 | [A paused node could make a restore's change after its end](bug-late-restore-step.md) | fixed | `TestAPausedNodeChangesNoSettingAfterItsRestore` |
 | [A moment between two backups had the wrong leases](bug-lease-between-backups.md) | fixed | `TestAMomentBetweenBackupsHasItsOwnLeases` |
-| [Long leases could end early](bug-lease-ends-early.md) | fixed | `TestALongLeaseLastsItsTTLByAFastClock` |
+| [Long leases could end early](bug-lease-ends-early.md) | fixed in part | `TestALongLeaseLastsItsTTLByAFastClock`; `TestALongLeaseLastsItsTTLThoughAllClocksRunFast`, marked |
 | [Lists of leases, and of their keys, were of no one moment](bug-lease-snapshots.md) | fixed | `TestWhatIsSaidOfLeasesIsOneSnapshot` |
 | [A lone node on an unmounted volume served an empty store](bug-lone-node-unmounted.md) | fixed | `TestALoneNodeServesOnlyTheStoreThatItHasNoted` |
 | [A damaged copy of the users and roles meant that Auth was off](bug-lost-rules.md) | fixed | `TestDamagedRulesOpenNoAdminPort` |

@@ -57,7 +57,7 @@ type lockStatus struct {
 func (r *readPath) settleLocks(req *Request) (commits []kv.Commit, known bool) {
 	req.awaitedLock = nil
 	locks := r.replica.State().LocksAgainst(req.Footprint)
-	if len(locks) == 0 {
+	if len(locks) == 0 || req.Message.Txn().Waives(kv.PassesLocks) {
 		return nil, true
 	}
 	// A lock above the read's revision cannot commit into its snapshot. But for a read of the present, one up to freshTo

@@ -1,85 +1,63 @@
 package ttl
 
 import (
-	"encoding/binary"
 	"errors"
-	"math"
-	"slices"
-	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
-// A row that is in doubt, or locked by a transaction that cannot finish, stops every read and feed of a span that has it.
-// No error says which row that is. So the span is cut in four, again and again, until few leases share the row's part.
+// A row that is in doubt, or locked by a transaction that cannot finish, stops every feed and ordinary read of a span that
+// has it. Meanwhile a reaper polls its span with reads that pass such rows. Those may miss a write, as a late feed does.
+// That is safe, since each step of a lease's end compares the rows that it rests on.
 const (
 	// probeEvery is how often a reaper looks for such a row, since its feed only falls silent.
-	probeEvery = 4 * time.Second
-	// A node makes at most maxCuts, and no part narrower than leastWidth.
-	maxCuts, leastWidth = 1024, 1 << 36
-	// The cuts are forgotten once nothing has been in the way for uncutAfter.
-	uncutAfter = time.Minute
+	probeEvery = time.Second
+	// Between two polls it rests for restRatio times as long as the last took, and at least leastRest.
+	leastRest, restRatio = 500 * time.Millisecond, 3
 )
-
-// cuts are where a node's reapers are divided, besides the bounds of groups.
-type cuts struct {
-	mu       sync.Mutex
-	keys     []string // in order
-	neededAt clock.Instant
-}
 
 // IsObstacle reports whether an error comes of single keys, so that a transaction without them would succeed.
 func IsObstacle(err error) bool { return errors.Is(err, kv.ErrLocked) || errors.Is(err, kv.ErrInDoubt) }
 
-// first returns a span's first part.
-func (c *cuts) first(span keys.Span, now clock.Instant) keys.Span {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if now.Sub(c.neededAt) > uncutAfter {
-		c.keys = nil
-	}
-	if i, _ := slices.BinarySearch(c.keys, span.Start+"\x00"); i < len(c.keys) {
-		span.End = min(span.End, c.keys[i])
-	}
-	return span
+// passing reads keys even if they are locked or in doubt. It is for reads alone.
+type passing struct{ Store }
+
+func (s passing) Do(t *kv.Txn) (kv.Result, error) {
+	return salvaging{waiving{s.Store, kv.PassesLocks}}.Do(t)
 }
 
-// divide cuts a span that has an obstacle, and reports whether it could.
-func (c *cuts) divide(span keys.Span, now clock.Instant) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	start := positionAt(span.Start)
-	width := (positionAt(span.End) - start) / 4
-	if c.neededAt = now; width < leastWidth || len(c.keys) >= maxCuts {
-		return false
-	}
-	for i := range position(3) {
-		c.keys = append(c.keys, (start + (i+1)*width).in(leaseTable))
-	}
-	slices.Sort(c.keys)
-	return true
-}
-
-// positionAt returns the position of a bound of some part of leaseTable.
-func positionAt(bound string) position {
-	rest, within := strings.CutPrefix(bound, leaseTable)
-	if !within {
-		return math.MaxUint64
-	}
-	var padded [8]byte
-	copy(padded[:], rest)
-	return position(binary.BigEndian.Uint64(padded[:]))
-}
-
-// probe has the reaper replaced by several once its span has an obstacle.
+// probe makes one small read of the span after another. One that waits, or meets an obstacle, starts the polls.
 func (r *reaper) probe() {
-	for r.Sleep(probeEvery) && !r.ended.Load() {
-		if _, err := r.Do(&kv.Txn{If: []kv.Compare{absent(r.span)}}); IsObstacle(err) && r.cuts.divide(r.span, r.Now()) {
-			r.ended.Store(true)
+	for r.rest(probeEvery) {
+		var over atomic.Bool
+		r.Go(func() { r.pollUntil(&over) })
+		for IsObstacle(r.touch(r)) && r.rest(probeEvery) {
 		}
+		over.Store(true)
+	}
+}
+
+func (r *reaper) touch(s Store) error {
+	_, err := s.Do(&kv.Txn{If: []kv.Compare{absent(r.span)}})
+	return err
+}
+
+// pollUntil polls until a probe is over, and then goes back to a feed. It starts only once a read that passes obstacles has
+// clearly overtaken the probe, since polls would not help a group that is down or overloaded.
+func (r *reaper) pollUntil(over *atomic.Bool) {
+	lasts := func(d time.Duration) bool { return r.rest(d) && !over.Load() }
+	for overtaken := false; lasts(leastRest); overtaken = r.touch(passing{r}) == nil {
+		if !overtaken {
+			continue
+		}
+		for more := true; more; {
+			began := r.Now()
+			_, _ = r.load(passing{r}, r.newSource()) // the next may succeed
+			more = lasts(max(leastRest, restRatio*r.Now().Sub(began)))
+		}
+		r.follow()
+		return
 	}
 }

@@ -61,12 +61,13 @@ type reaper struct {
 	Node
 	duty  duty
 	span  keys.Span
-	cuts  *cuts
+	known marks // when it began
 	busy  attempts
 	ended atomic.Bool
 
 	mu     sync.Mutex
 	leases map[int64]*watched
+	source int // the latest poll or feed, which alone may change them
 	// A lease whose keys are in a group that is down holds a worker for long, again and again, so it must not delay the others.
 	toSeal, toFinish, toRetry queue
 }
@@ -75,7 +76,6 @@ type reaper struct {
 type crew struct {
 	Node
 	ages    Ages
-	cuts    cuts
 	mu      sync.Mutex
 	reapers []*reaper // replaced, and never modified
 }
@@ -160,94 +160,20 @@ func (c *crew) divide() {
 // reapersFor returns a duty's reapers, and starts those that are not among the old ones.
 func (c *crew) reapersFor(d duty, old []*reaper) (reapers []*reaper) {
 	for rest := d.of(leaseTable); !rest.Empty(); {
-		span := c.cuts.first(rest, c.Now())
+		span := rest
 		if group := c.Group(rest.Start); group.Contains(rest.Start) { // or else the node learns it as the reaper reads
 			span = span.Intersect(group)
 		}
 		if i := slices.IndexFunc(old, func(r *reaper) bool { return r.span == span && r.duty == d && !r.ended.Load() }); i >= 0 {
 			reapers = append(reapers, old[i])
 		} else {
-			r := &reaper{Node: c.Node, duty: d, span: span, cuts: &c.cuts, leases: make(map[int64]*watched)}
+			r := &reaper{Node: c.Node, duty: d, span: span, leases: make(map[int64]*watched)}
 			reapers = append(reapers, r)
 			c.Go(r.watch)
 		}
 		rest.Start = span.End
 	}
 	return reapers
-}
-
-// watch keeps the reaper's leases up to date, and ends it when it cannot.
-func (r *reaper) watch() {
-	defer r.ended.Store(true)
-	rev, err := r.load()
-	if IsObstacle(err) && !r.cuts.divide(r.span, r.Now()) {
-		r.Sleep(probeEvery)
-	}
-	if err != nil || r.ended.Load() {
-		return
-	}
-	r.Go(r.probe)
-	r.Follow(r.span, rev, func(events []kv.Event) bool {
-		r.mu.Lock()
-		now := r.Now()
-		for i := range events {
-			r.note(&events[i].Record, now, now)
-		}
-		r.mu.Unlock()
-		r.staff(&r.toFinish)
-		return !r.ended.Load()
-	})
-}
-
-// load reads the reaper's leases, and returns a revision after which it may have missed changes.
-func (r *reaper) load() (kv.Revision, error) {
-	known, _ := loadMarks(r) // without them, leases only last longer
-	return scan{span: r.span}.each(r, func(rows []kv.Record) error {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		now := r.Now()
-		for i := range rows {
-			r.note(&rows[i], known.writtenBy(rows[i].Modified, now), now)
-		}
-		return nil
-	})
-}
-
-// note takes in a row, or its deletion, that was written by some time. It needs the lock.
-func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
-	id, present := idOf(row.Key), row.Version != 0
-	w := r.leases[id]
-	if w == nil {
-		w = &watched{id: id}
-		r.leases[id] = w
-	}
-	switch kind := kindOf(row.Key); {
-	case kind == headerRow:
-		w.header = present
-	case kind == gateRow:
-		w.gate = present
-	case present:
-		w.timer, w.expires = row.Modified, expiry(written, duration(decodeTTL(row.Value)))
-	default:
-		w.timer = 0
-	}
-	if w.queue != nil {
-		heap.Remove(w.queue, w.place)
-	}
-	switch wait := time.Duration(r.duty.rank(id)) * turn; {
-	case w.timer != 0:
-		w.due = later(w.expires, wait)
-		heap.Push(&r.toSeal, w)
-	case w.gate: // a restore holds it
-	case w.header:
-		if now < w.expires { // it has been revoked, and whoever did that has the first turn
-			wait += turn
-		}
-		w.due = now.Add(wait)
-		heap.Push(&r.toFinish, w)
-	default:
-		delete(r.leases, id)
-	}
 }
 
 // dispatch starts workers for the leases that are due.

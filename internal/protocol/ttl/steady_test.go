@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestALongLeaseEndsWithinSecondsOfItsTTL(t *testing.T) {
@@ -37,4 +38,18 @@ func TestALongLeaseEndsWithinSecondsOfItsTTL(t *testing.T) {
 			s.reap(lasts + 3*time.Second)
 		})
 	}
+}
+
+// The reaper sees exactly what it does with "right clocks" above, where it must have ended the lease by then.
+func TestALongLeaseLastsItsTTLThoughAllClocksRunFast(t *testing.T) {
+	if knownbug.Fails(t, "bug-lease-ends-early.md", `has 0 keys, want 1`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s, began := newStore(t), time.Now()
+		s.gain, s.clusterTime = 5, func() time.Duration { return time.Since(began) * 105 / 100 }
+		s.grant(Lease{1, 1000}, "a")
+		s.reap(999 * time.Second)
+		s.expect(keys.Clients, 1)
+	})
 }

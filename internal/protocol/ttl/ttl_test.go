@@ -379,7 +379,7 @@ func TestARowThatCannotBeReadKeepsNoOtherLeaseAlive(t *testing.T) {
 			s, began := newStore(t), time.Now()
 			s.grant(Lease{1, 10}, "stuck")
 			s.refuse = func(t *kv.Txn) error {
-				if age := time.Since(began); age > 3*time.Second && age < 30*time.Second && t.Footprint().All.Touches(rowOf(1, headerRow)) {
+				if age := time.Since(began); age > 3*time.Second && age < 30*time.Second && meets(t, obstacle, rowOf(1, headerRow)) {
 					return obstacle
 				}
 				return nil
