@@ -209,3 +209,9 @@ which `TestHowFarAPledgeTrailsTheClock` also catches, and `member-lease-from-ans
 | `TestTheLibraryIsToldOfCommitsBeforeItDecides` | raft-not-informed |
 | `TestThreeNodesInTwoSitesSurviveANode` | two-voters-on-three-nodes |
 | `TestWhatDeclinesAGet` | permit-above-ceiling, permit-checked-once, permit-closes-by-own-clock |
+
+## A script that stopped reaching its case
+
+`ceiling-of-old-voters` went uncaught, though its rule was whole. Its script needs one outgoing voter to go on granting the old leader a ceiling. But a candidate refuses that leader's session for all groups.
+With the system group on all five nodes, node 2 stood for that group and node 3 for the data's, so neither granted. The test now also plays five runs in which only node 3 can stand.
+Each must see a grant above the successor's stamps reach a leader that has yet to apply the change. All five catch the bug.

@@ -59,7 +59,31 @@ func TestALeaderThatHasToldItsBoundClosesNothingMore(t *testing.T) {
 // The successor has its bound from the incoming voters alone, while an outgoing one goes on granting.
 func TestALeaderNeedsACeilingFromTheVotersInItsTail(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, 1, 1, 1, 1, 1)
+	replaceAmidAChange(newScript(t, 1, 1, 1, 1, 1)) // whoever wins
+	for phase := range 5 {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			s := newScript(t, 1, 1, 1, 1, 1)
+			s.sleep(time.Duration(phase) * 20 * time.Millisecond)
+			reached := false
+			s.network.censor(func(to *machine, message wire.Message) bool {
+				switch m := message.(type) {
+				case *wire.Heartbeat:
+					reached = reached || to.disk.id == 1 && s.grantsPastTheSuccessor(&m.Lease)
+				case *wire.Raft: // a candidate in any group refuses node 1's session, so node 2 must never be one
+					return raftpb.MessageType(m.Type) == raftpb.MsgPreVoteResp && to.disk.id != 3
+				}
+				return false
+			})
+			if replaceAmidAChange(s); !reached {
+				t.Error("no outgoing voter granted the old leader a ceiling above its successor's first stamp")
+			}
+		})
+	}
+}
+
+// replaceAmidAChange replaces node 1 as it proposes to go from the voters 1, 2 and 3 to 1, 4 and 5. The outgoing ones
+// hear no request to refuse its session.
+func replaceAmidAChange(s *script) {
 	all := plan.Nodes{1, 2, 3, 4, 5}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: all, Voters: plan.Nodes{1, 2, 3}})
 	s.sleep(3 * time.Second)
@@ -77,6 +101,17 @@ func TestALeaderNeedsACeilingFromTheVotersInItsTail(t *testing.T) {
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: all, Voters: plan.Nodes{1, 4, 5}})
 	s.sleep(3 * time.Second)
 	s.put(2, 0, bound)
+}
+
+// grantsPastTheSuccessor reports whether a grant to node 1 would let it close what node 3 has since committed, if it went
+// by the voters of its applied plan alone.
+func (s *script) grantsPastTheSuccessor(grant *wire.Lease) bool {
+	if len(s.dataReplicas(3)) == 0 {
+		return false
+	}
+	old, next := s.dataReplicas(1)[0], s.dataReplicas(3)[0].State()
+	return old.Leader() == 1 && !old.State().Plan.Voters.Has(4) && next.Closer.Node == 3 &&
+		grant.Refused < old.State().Closer.Session && grant.Ceiling > next.Closed
 }
 
 func TestAPowerCutForgetsNoCeilingThatWasGranted(t *testing.T) {
