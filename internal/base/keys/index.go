@@ -5,39 +5,41 @@ import (
 	"slices"
 )
 
-// An Index finds the items whose sets overlap a given one. Among sets of single keys, which is the
-// common case, that takes time in proportion to the answer and not to the index, so a long queue
-// does not get slower as it gets longer. The zero value is empty.
+const (
+	// A search for a range goes through all the single keys while there are at most fewPoints.
+	fewPoints = 32
+	// A change to a tree costs about as much as going through treeCost keys.
+	treeCost = 16
+)
+
+// An Index finds the items whose sets overlap a given one. That takes time in proportion to the answer and not to the
+// index, so a long queue does not get slower as it gets longer. The zero value is empty. A search may rearrange it, so
+// not even searches may run at the same time.
 type Index[T comparable] struct {
-	points map[string]holders[T]
-	ranges []ranged[T]
+	points    map[string]holders[T]
+	ranges    map[Span]holders[T]
+	rangeTree *tree
+
+	// Most indexes are seldom searched for a range. So the single keys have a tree only while that saves more than it costs.
+	pointTree *tree
+	saving    int // lately, or what it would have been; in keys gone through
 }
 
-// holders is the items that have one key. Most keys have just the first.
+// holders is the items that have one span. Most have just the first.
 type holders[T comparable] struct {
 	first T
 	rest  []T
-}
-
-type ranged[T comparable] struct {
-	span Span
-	item T
 }
 
 // Add files an item under a set.
 func (x *Index[T]) Add(set Set, item T) {
 	for _, span := range set {
 		if !span.IsPoint() {
-			x.ranges = append(x.ranges, ranged[T]{span, item})
-			continue
-		}
-		if x.points == nil {
-			x.points = make(map[string]holders[T])
-		}
-		if h, taken := x.points[span.Start]; taken {
-			x.points[span.Start] = holders[T]{h.first, append(h.rest, item)}
-		} else {
-			x.points[span.Start] = holders[T]{first: item}
+			if hold(&x.ranges, span, item) {
+				x.rangeTree = x.rangeTree.with(span)
+			}
+		} else if hold(&x.points, span.Start, item) && x.chargeTree() {
+			x.pointTree = x.pointTree.with(span)
 		}
 	}
 }
@@ -46,20 +48,65 @@ func (x *Index[T]) Add(set Set, item T) {
 func (x *Index[T]) Remove(set Set, item T) {
 	for _, span := range set {
 		if !span.IsPoint() {
-			i := slices.Index(x.ranges, ranged[T]{span, item})
-			x.ranges = slices.Delete(x.ranges, i, i+1)
-			continue
-		}
-		switch h := x.points[span.Start]; {
-		case len(h.rest) == 0:
-			delete(x.points, span.Start)
-		case h.first == item:
-			x.points[span.Start] = holders[T]{h.rest[0], h.rest[1:]}
-		default:
-			i := slices.Index(h.rest, item)
-			x.points[span.Start] = holders[T]{h.first, slices.Delete(h.rest, i, i+1)}
+			if release(x.ranges, span, item) {
+				x.rangeTree = x.rangeTree.without(span)
+			}
+		} else if release(x.points, span.Start, item) && x.chargeTree() {
+			x.pointTree = x.pointTree.without(span)
 		}
 	}
+}
+
+// hold adds a holder, and reports whether it is the first.
+func hold[K, T comparable](all *map[K]holders[T], key K, item T) bool {
+	if *all == nil {
+		*all = make(map[K]holders[T])
+	}
+	h, taken := (*all)[key]
+	if taken {
+		h.rest = append(h.rest, item)
+	} else {
+		h.first = item
+	}
+	(*all)[key] = h
+	return !taken
+}
+
+// release removes a holder, and reports whether it was the last.
+func release[K, T comparable](all map[K]holders[T], key K, item T) bool {
+	h := all[key]
+	switch {
+	case len(h.rest) == 0:
+		delete(all, key)
+	case h.first == item:
+		all[key] = holders[T]{h.rest[0], h.rest[1:]}
+	default:
+		i := slices.Index(h.rest, item)
+		all[key] = holders[T]{h.first, slices.Delete(h.rest, i, i+1)}
+	}
+	return len(h.rest) == 0
+}
+
+// chargeTree notes that a single key has come or gone, and reports whether their tree must follow.
+func (x *Index[T]) chargeTree() bool {
+	if x.saving = max(x.saving-treeCost, 0); x.saving == 0 {
+		x.pointTree = nil
+	}
+	return x.pointTree != nil
+}
+
+// creditTree notes a search for a range, and reports whether the single keys have a tree.
+func (x *Index[T]) creditTree() bool {
+	building := treeCost * len(x.points)
+	if len(x.points) > fewPoints {
+		x.saving = min(x.saving+len(x.points), 2*building)
+	}
+	if x.pointTree == nil && len(x.points) > fewPoints && x.saving > building {
+		for key := range x.points {
+			x.pointTree = x.pointTree.with(Point(key))
+		}
+	}
+	return x.pointTree != nil
 }
 
 // Overlapping yields the items that share a key with set: in no particular order, and some of them
@@ -69,25 +116,23 @@ func (x *Index[T]) Overlapping(set Set) iter.Seq[T] {
 }
 
 func (x *Index[T]) each(set Set, yield func(T) bool) {
-	for _, r := range x.ranges {
-		if set.Touches(r.span) && !yield(r.item) {
-			return
-		}
-	}
-	if len(x.points) == 0 {
+	if !x.rangeTree.each(set, func(span Span) bool { return x.ranges[span].each(yield) }) || len(x.points) == 0 {
 		return
 	}
-	if !slices.ContainsFunc(set, func(span Span) bool { return !span.IsPoint() }) {
+	switch {
+	case !slices.ContainsFunc(set, func(span Span) bool { return !span.IsPoint() }):
 		for _, span := range set {
 			if h, taken := x.points[span.Start]; taken && !h.each(yield) {
 				return
 			}
 		}
-		return
-	}
-	for key, h := range x.points {
-		if rest := set.from(key); len(rest) > 0 && rest[0].Start <= key && !h.each(yield) {
-			return
+	case x.creditTree():
+		x.pointTree.each(set, func(span Span) bool { return x.points[span.Start].each(yield) })
+	default:
+		for key, h := range x.points {
+			if set.Contains(key) && !h.each(yield) {
+				return
+			}
 		}
 	}
 }

@@ -245,7 +245,7 @@ func (s *script) supply(c envtest.Command) bool {
 		r := s.replica()
 		for range c.Arg(3).Int() {
 			s.Write(r.State(), c.Arg(1).Text, c.Arg(2).Int())
-			r.size.Applied(&replica.Entry{Size: c.Arg(2).Int()})
+			r.size.Applied(&replica.Entry{Size: c.Arg(2).Int()}, 0)
 		}
 		s.gc.Tick()
 		s.gc.Visit(r.State(), &r.size, true)

@@ -34,8 +34,9 @@ type Tail struct {
 
 type tailIndex struct {
 	writes   keys.Index[*Entry]         // by the keys whose reads they hold up
-	prepares keys.Index[*Entry]         // by the keys that they will lock
 	requests map[group.RequestID]*Entry // the newest for each; earlier leads to the others
+	// The prepares by the keys that they may change, and those that have other keys too by all their keys.
+	changing, using keys.Index[*Entry]
 }
 
 // Entries returns them all, in order. They must not be changed.
@@ -80,7 +81,22 @@ func (t *Tail) InFlight(id group.RequestID) iter.Seq[*Entry] {
 
 // Preparing yields, in no order, the entries that will lock any of set.
 func (t *Tail) Preparing(set keys.Set) iter.Seq[*Entry] {
-	return func(yield func(*Entry) bool) { t.index().prepares.Overlapping(set)(yield) } // so that it inlines
+	return t.PreparingAgainst(kv.Footprint{All: set, Writes: set})
+}
+
+// PreparingAgainst is Preparing without the entries that share with f only keys that neither writes. Thousands may
+// compare one key, as all the puts with one lease do.
+func (t *Tail) PreparingAgainst(f kv.Footprint) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) { t.index().eachAgainst(f, yield) } // so that it inlines
+}
+
+func (x *tailIndex) eachAgainst(f kv.Footprint, yield func(*Entry) bool) {
+	for e := range x.changing.Overlapping(f.All) {
+		if !yield(e) {
+			return
+		}
+	}
+	x.using.Overlapping(f.Writes)(yield)
 }
 
 // Splits yields the splits, in order.
@@ -191,7 +207,10 @@ func (t *Tail) index() *tailIndex {
 func (x *tailIndex) add(e *Entry) {
 	x.writes.Add(e.Footprint.Writes, e)
 	if _, ok := e.Command.(*group.Prepare); ok {
-		x.prepares.Add(e.Footprint.All, e)
+		x.changing.Add(e.Footprint.Writes, e)
+		if !slices.Equal(e.Footprint.All, e.Footprint.Writes) {
+			x.using.Add(e.Footprint.All, e)
+		}
 	}
 	if request, ok := e.Command.(group.Request); ok {
 		if x.requests == nil {
@@ -204,7 +223,10 @@ func (x *tailIndex) add(e *Entry) {
 func (x *tailIndex) remove(e *Entry, applied uint64) {
 	x.writes.Remove(e.Footprint.Writes, e)
 	if _, ok := e.Command.(*group.Prepare); ok {
-		x.prepares.Remove(e.Footprint.All, e)
+		x.changing.Remove(e.Footprint.Writes, e)
+		if !slices.Equal(e.Footprint.All, e.Footprint.Writes) {
+			x.using.Remove(e.Footprint.All, e)
+		}
 	}
 	if request, ok := e.Command.(group.Request); ok && x.requests[request.ID()] == e {
 		if e.earlier != nil && e.earlier.Index > applied {

@@ -141,7 +141,7 @@ func (rep *localReplica) account(e *replica.Entry) (save bool) {
 	}
 	rep.replica.Leadership().SetLoading(rep.size.Growth.Loading())
 	copied := rep.accountCopies()
-	return rep.size.Applied(e) || copied
+	return rep.size.Applied(e, len(rep.state().Locks())) || copied
 }
 
 // applied tells the node's other parts of an entry, once any state that it changes has been saved.

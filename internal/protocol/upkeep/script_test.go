@@ -33,7 +33,7 @@ import (
 //	visit GROUP [takes=DURATION]      offers the collector a replica
 //	pin WRITE    compact GROUP WRITE    retains WRITE    disk [full]    size GROUP    rate GROUP
 //	split GROUP RIGHT    merge GROUP RIGHT
-//	scans GROUP COUNT                 applies entries with ranges
+//	scans GROUP COUNT [locks=N]       applies entries with ranges
 //	append GROUP BYTES    sync    checkpoint    flush-store KEY
 //	sending GROUP [delegated]    followers GROUP [lacking=NODES] [lagging=NODES]    shed    outweighs GROUP
 //	room total=BYTES free=BYTES until-full=BYTES [replaces=BYTES]
@@ -84,7 +84,7 @@ func (s *script) run(c envtest.Command) {
 		r, bytes := s.replica(0), c.Option("bytes", "1K").Int()
 		for range c.Option("times", "1").Int() {
 			s.Write(r.State(), c.Arg(1).Text, bytes)
-			r.size.Applied(&replica.Entry{Size: bytes})
+			r.size.Applied(&replica.Entry{Size: bytes}, 0)
 			s.revisions = append(s.revisions, r.State().LastWrite)
 		}
 	case "pass":
@@ -160,7 +160,7 @@ func (s *script) estimate(c envtest.Command) bool {
 		txn := &kv.Txn{Then: []kv.Op{{Kind: kv.OpDelete, Span: keys.Users}}}
 		e := &replica.Entry{Entry: group.Entry{Command: &group.Write{Txn: txn}}, Footprint: txn.Footprint()}
 		for i := range c.Arg(1).Int() {
-			if s.replica(0).size.Applied(e) {
+			if s.replica(0).size.Applied(e, c.Option("locks", "0").Int()) {
 				c.Printf("save the state after entry %d", i+1)
 			}
 		}

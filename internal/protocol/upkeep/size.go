@@ -38,7 +38,7 @@ type Size struct {
 	reclaimed   bool  // its last sweep was on a full disk, and so left no dropped version taking room
 	collectedAt clock.Instant
 
-	scans  int // the entries with ranges that it has applied
+	scans  int // the entries with ranges that it has applied since those last had it saved
 	inflow inflow
 	Growth Growth
 }
@@ -54,8 +54,9 @@ type inflow struct {
 // Each such scan has to step over those, so a long run of them would take quadratic time.
 const scansPerSave = 64
 
-// Applied takes account of an entry, and reports whether the replica's state should be saved now.
-func (s *Size) Applied(e *replica.Entry) (save bool) {
+// Applied takes account of an entry, and reports whether the replica's state should be saved now. To save it is
+// to encode each of its locks, so thousands of those make that rarer, or each entry would cost more the more were waiting.
+func (s *Size) Applied(e *replica.Entry, locks int) (save bool) {
 	s.grow(int64(e.Size))
 	s.inflow.bytes += e.Size
 	txn := group.TxnOf(e.Command)
@@ -66,8 +67,10 @@ func (s *Size) Applied(e *replica.Entry) (save bool) {
 	if !slices.ContainsFunc(e.Footprint.All, func(span keys.Span) bool { return !span.IsPoint() }) {
 		return false
 	}
-	s.scans++
-	return s.scans%scansPerSave == 0
+	if s.scans++; s.scans >= max(scansPerSave, locks/2) {
+		s.scans = 0
+	}
+	return s.scans == 0
 }
 
 // Copied takes account of the stored values that an entry has copied, which its size does not show.
