@@ -232,6 +232,19 @@ func (s *State) LocksAgainst(f kv.Footprint) []*PrepareRecord {
 	return locks
 }
 
+// CountLocksAgainst returns how many LocksAgainst would for a read, but stops at a limit.
+func (s *State) CountLocksAgainst(read kv.Footprint, limit int) (n int) {
+	if len(s.txns.locks) == 0 {
+		return 0
+	}
+	for range s.txns.writing.Overlapping(read.Used()) {
+		if n++; n == limit {
+			break
+		}
+	}
+	return n
+}
+
 // Locks returns the prepare records that hold locks. The caller must not keep the slice.
 func (s *State) Locks() []*PrepareRecord { return s.txns.locks }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -79,13 +80,25 @@ func (p *Pool[R]) addScan(replica R, e *serve.Evaluation) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	short := &p.scans.short
-	if p.Gate.ScanQueue(len(short.waiting)) == admission.Refuse {
+	if !p.admits(short, e.Request) {
 		return false
 	}
-	s := &scan[R]{Result: Result[R]{Replica: replica, Evaluation: *e}, view: p.Store.View()}
-	short.waiting = append(short.waiting, s)
+	short.add(&scan[R]{Result: Result[R]{Replica: replica, Evaluation: *e}, view: p.Store.View()})
 	p.startShortScans()
 	return true
+}
+
+func (p *Pool[R]) admits(q *scanQueue[R], req *serve.Request) bool {
+	return req.GoesAhead() || p.Gate.ScanQueue(len(q.waiting)) == admission.Admit
+}
+
+// add puts a scan at the end of the queue, or of those in it that go ahead.
+func (q *scanQueue[R]) add(s *scan[R]) {
+	place := len(q.waiting)
+	if s.request().GoesAhead() {
+		place = sort.Search(place, func(i int) bool { return !q.waiting[i].request().GoesAhead() })
+	}
+	q.waiting = slices.Insert(q.waiting, place, s)
 }
 
 func (p *Pool[R]) startShortScans() {
@@ -162,8 +175,8 @@ func (p *Pool[R]) startScan(q *scanQueue[R], i, steps int) {
 func (p *Pool[R]) finishScan(s *scan[R], err error) {
 	cutShort, long := errors.Is(err, mvcc.ErrCutShort), &p.scans.long
 	if cutShort && !s.stopped {
-		if p.Gate.ScanQueue(len(long.waiting)) == admission.Admit {
-			long.waiting = append(long.waiting, s)
+		if p.admits(long, s.request()) {
+			long.add(s)
 			return
 		}
 		s.Reply = wire.Reply{Disposition: wire.Busy}

@@ -33,7 +33,7 @@ import (
 // grouptest's notation. Jobs are numbered as they start, and run only when the script says so.
 //
 //	write txn=v put=a                          writes to the store
-//	read txn=r get=a [heavy|urgent] [from=2] [times=N] [large] [broken]    an evaluation; a broken one meets a bad disk
+//	read txn=r get=a [heavy|urgent] [from=2] [times=N] [large] [ahead] [broken]    an evaluation; a broken one meets a bad disk
 //	append txn=e put=a [if=a..z@0]             an entry reaches the log of a replica that has the same name
 //	ready txn=e, applied txn=e                 asks whether it may be applied; it has been, without asking
 //	flush                                      ends an iteration of the loop, and begins the next
@@ -153,6 +153,9 @@ func (l *loop) run(t *testing.T, d *datadriven.TestData) {
 func (l *loop) read(t *testing.T, d *datadriven.TestData, name string) {
 	const at = 1 << 40 // above every write, so that only the view of the store hides the later ones
 	txn, broken := grouptest.Txn(t, d), d.HasArg("broken")
+	if d.HasArg("ahead") {
+		txn.Waivers = kv.SkipsQueues
+	}
 	if d.HasArg("large") {
 		txn.Room = kv.MaxGroupAnswer
 	}

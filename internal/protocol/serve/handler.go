@@ -274,6 +274,7 @@ func (h *Handler) Tick() {
 		return
 	}
 	h.writes.congested, h.writes.slowed.small, h.writes.slowed.large = false, false, false
+	h.reads.allowance.refill(t.node.Clock.Now())
 	for req := range t.awake() {
 		h.tend(req)
 	}

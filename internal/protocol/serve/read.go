@@ -23,6 +23,8 @@ type readPath struct {
 	statuses map[*group.PrepareRecord]*lockStatus // of the locks that reads have met
 	recent   recent
 	counts   counts
+
+	allowance lockAllowance
 }
 
 // start begins an attempt at a read.

@@ -93,7 +93,12 @@ func (req *Request) OpensWork() bool {
 			return false
 		}
 	}
-	return !req.Message.SkipsQueues() && !req.Footprint.All.Touches(keys.System)
+	return !req.GoesAhead()
+}
+
+// GoesAhead reports whether a request is a step of a renewal, or is for the cluster's own records, which include Auth's rules.
+func (req *Request) GoesAhead() bool {
+	return req.Message.SkipsQueues() || req.Footprint.All.Touches(keys.System)
 }
 
 // AnyReaderServes reports whether any reader can answer a request as soon as the leader could.

@@ -68,7 +68,7 @@ func (r *readPath) advance(req *Request) {
 		r.answer(req, wire.Reply{Failure: kv.InDoubt})
 		return
 	}
-	if !r.retained(req) || !r.closed(req) || !r.applied(req) {
+	if !r.retained(req) || !r.closed(req) || !r.applied(req) || !r.affordsLocks(req) {
 		return
 	}
 	commits, known := r.settleLocks(req)
