@@ -22,7 +22,7 @@ type leaseService struct {
 	service
 	pb.UnimplementedLeaseServer
 	unanswered atomic.Int64 // renewals, on all streams
-	vetting    atomic.Int64 // batches of those, whose keys are being checked
+	vettings   vettings     // batches of those, whose keys are being checked
 }
 
 // leaseStore returns the store for a request's work on leases, which waits in the lines of its own connection.
