@@ -135,7 +135,7 @@ func TestWithoutTLSAStrangerCannotJoinAProtectedCluster(t *testing.T) {
 	for _, user := range []string{"", "root:guess"} {
 		stranger := startNode(t, t.TempDir(), "d", "--join", a.peer, "--user", user)
 		stranger.logs("give a new node --user")
-		<-stranger.exited
+		stranger.fails("give a new node --user")
 	}
 	c.end(syscall.SIGKILL) // a member that has lost its disk needs no password
 	startMember(t, t.TempDir(), "c", "--join", a.peer, "--listen-peer", c.peer)
