@@ -25,9 +25,25 @@ So a new connection's wrong one takes no hash, and holds only that user's turn, 
 | 1,000, with a new connection for each guess | not run | two refused, two took 3 s | not run |
 | guesses a second, in the first row | 5 | 86 | 18 |
 
-**Cost.** One user's password can be tried 100 times a second at each node. etcd's rate grows with its cores, and would reach that at about eleven of these.
+## That let guessers go faster
+
+A model reviewing the fixes judged the last row a regression.
+
+**Fix.** Each new wrong password is charged 0.1 s of its user's turn, with or without a hash. New connections may run 300 guesses ahead of that, at 10 ms each, so a burst of them still refuses no login.
+Suspects may not, so guessers that keep their connections do not use that allowance up.
+
+| a minute of guesses, each on a new connection, on two cores | guesses a second | right logins on new connections of that host, as that user |
+| --- | --- | --- |
+| 20 guessers | 14.8 | 0.2 s, and 2 s once the allowance was spent |
+| 200 guessers | 14.8 | the first took 2.1 s, and the next five were refused |
+
+That is 300, and then 10 a second, on any number of cores.
+
+**Cost.** Over 30 guessers that keep reconnecting refuse their own host's new connections as that user, from about 3 s into the flood. It took 300 at the old rate.
+Other hosts, other users and connections that have logged in are served. But 30 guessing hosts can refuse a new connection of any other.
 
 **What cannot be fixed.** A right login on a new connection looks like a guess until it has been checked. If *n* of them wait, and each is answered in 3 s, a guesser gets *n*/3 tries a second.
-So any bound on guessing refuses some logins, here beyond 300 new connections at once. Until a node has seen the right password, each try takes a hash, and the bound is lower.
+So no rate under 67 serves a login beside 200 for long. To delay only the wrong answers would bound nothing, since a guesser can hang up once it has had no quick one.
+Until a node has seen the right password, each try takes a hash, and there is no allowance.
 
-**Tests.** `auth/login_test.go`. `TestAThousandNewGuessersRefuseNoLogin` is marked.
+**Tests.** `TestGuessersThatKeepReconnectingTryFewerPasswordsThanOnEtcd`, and the others in `auth/login_test.go`. `TestAThousandNewGuessersRefuseNoLogin` is marked.

@@ -21,8 +21,11 @@ const (
 	coresPerHasher = 4
 	// loginWait bounds the wait for a turn.
 	loginWait = 3 * time.Second
-	// quickGuess is the turn of a wrong password that needs no hash. See journal/bug-login-flood.md for the trade.
-	quickGuess = 10 * time.Millisecond
+	// A user's password may be guessed once in each slowGuess. New connections may get spareGuesses ahead of that, at
+	// quickGuess each, so that a burst of them refuses no login. See journal/bug-login-flood.md for the trade.
+	slowGuess    = 100 * time.Millisecond
+	quickGuess   = 10 * time.Millisecond
+	spareGuesses = 300
 	// A connection is a suspect for suspectFor after it has given a wrong password, or given up waiting.
 	suspectFor = 2 * loginWait
 	// maxProven is more than the users that fit in MaxBytes.
@@ -47,6 +50,8 @@ type logins struct {
 	solved map[digest]bool
 	// suspects has when a connection last failed to log in.
 	suspects map[string]time.Time
+	// paidUp has when the guesses at each user's password would have ended, had each taken slowGuess.
+	paidUp map[string]time.Time
 }
 
 // A digest stands for a password, together with the hash that it is compared with.
@@ -65,6 +70,7 @@ func newLogins(cores int, compare func(hash, password []byte) error) *logins {
 		known:    make(map[contender]digest),
 		solved:   make(map[digest]bool),
 		suspects: make(map[string]time.Time),
+		paidUp:   make(map[string]time.Time),
 	}
 }
 
@@ -84,12 +90,12 @@ func (l *logins) verify(ctx context.Context, from net.Addr, a *account, password
 		right, found := l.verdicts[given]
 		solved := l.solved[salt]
 		l.mu.Unlock()
-		switch {
-		case found:
-		case solved && !suspect:
-			time.Sleep(quickGuess)
-		default:
+		began := time.Now()
+		if !found && (!solved || suspect) {
 			l.hash(func() { right = l.compare(a.Hash, []byte(password)) == nil })
+		}
+		if !found && !right {
+			time.Sleep(l.chargeGuess(a.name, began, suspect) - time.Since(began))
 		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -102,6 +108,17 @@ func (l *logins) verify(ctx context.Context, from net.Addr, a *account, password
 		}
 		return nil
 	})
+}
+
+// chargeGuess returns how long a new wrong password must keep the user's turn.
+func (l *logins) chargeGuess(user string, began time.Time, suspect bool) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	owed := max(l.paidUp[user].Sub(began), 0) + slowGuess
+	if l.paidUp[user] = began.Add(owed); suspect {
+		return slowGuess
+	}
+	return max(owed-spareGuesses*slowGuess, quickGuess)
 }
 
 // bcryptKey returns all that bcrypt uses of a password: the first 72 bytes of its repetition, with a zero after each.
@@ -130,6 +147,9 @@ func (l *logins) makeRoom() {
 	}
 	if len(l.known) >= maxProven {
 		clear(l.known)
+	}
+	if len(l.paidUp) >= maxProven {
+		clear(l.paidUp)
 	}
 }
 

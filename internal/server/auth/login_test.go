@@ -118,6 +118,61 @@ func TestGuessersThatKeepTheirConnectionsHardlyDelayANewOne(t *testing.T) {
 	})
 }
 
+func TestGuessersThatKeepReconnectingTryFewerPasswordsThanOnEtcd(t *testing.T) {
+	const lasts, etcdAllows = 60, 18 // seconds, and guesses in each
+	for _, guessers := range []int{1, 20, 200} {
+		duringFlood(t, nthGuess, func(t *testing.T, g rig) {
+			var flood sync.WaitGroup
+			var ports, tried atomic.Int64
+			for range guessers {
+				flood.Go(func() {
+					for began := time.Now(); time.Since(began) < lasts*time.Second; {
+						if port := 2000 + int(ports.Add(1)); g.logIn(port, nthGuess(port)) == ErrWrongPassword {
+							tried.Add(1)
+						}
+					}
+				})
+			}
+			time.Sleep(lasts * time.Second / 2)
+			logsIn := func(who, user string, host byte, port int) {
+				from := Caller{Address: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host), Port: port}}
+				if _, err := g.Login(t.Context(), from, user, "right"); err != nil {
+					t.Errorf("beside %d guessers, %s got %v", guessers, who, err)
+				}
+			}
+			logsIn("a connection that had logged in", "ann", 1, 1)
+			logsIn("another host", "ann", 2, 2)
+			logsIn("another user", Root, 1, 3)
+			if guessers <= 20 {
+				logsIn("a new connection", "ann", 1, 4)
+			}
+			if flood.Wait(); tried.Load() > lasts*etcdAllows {
+				t.Errorf("%d guessers tried %d passwords a second", guessers, tried.Load()/lasts)
+			}
+		})
+	}
+}
+
+func TestOneSteadyGuesserLeavesRoomForABurstOfNewConnections(t *testing.T) {
+	duringFlood(t, nthGuess, func(t *testing.T, g rig) {
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		g.logins.rest = 0 // as with four cores
+		for i := range 1000 {
+			_ = g.logIn(3, nthGuess(1000+i))
+		}
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for port := 2000; port < 2200; port++ {
+			flood.Go(func() { _ = g.logIn(port, nthGuess(port)) })
+		}
+		synctest.Wait()
+		if err := g.logIn(2, "right"); err != nil {
+			t.Errorf("the right password gave %v", err)
+		}
+	})
+}
+
 func TestALongPasswordMatchesAsItDoesForBcrypt(t *testing.T) {
 	long := strings.Repeat("p", 72)
 	hash, _ := bcrypt.GenerateFromPassword([]byte(long), bcrypt.MinCost)
