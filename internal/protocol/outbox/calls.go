@@ -21,6 +21,8 @@ const (
 	markAhead = 3 * markEvery
 	// A peer that has answered nothing for this long is not merely slow.
 	silentAfter, silentAfterThin = 500 * time.Millisecond, 3 * time.Second
+	// A request has silentAfterThin to cross for each so many bytes.
+	thinCrossing = 768 << 10
 )
 
 // A call is a request that awaits its reply.
@@ -238,8 +240,9 @@ func (o *Outbox) examine(id uint64, due clock.Instant) (f finding) {
 // its way out. The caller sees to peers that are down.
 func (o *Outbox) moving(c *call) bool {
 	silence := o.now().Sub(o.paths[c.to].answeredAt)
+	crossing := silentAfterThin * time.Duration(max(c.size, thinCrossing)) / thinCrossing
 	return silence < silentAfter || o.Queued(c.to, c.lane) > largeRequest ||
-		(IsLarge(c.size) || o.config.Links.Full(c.to)) && min(silence, o.now().Sub(c.madeAt)) < silentAfterThin
+		(IsLarge(c.size) || o.config.Links.Full(c.to)) && min(silence, o.now().Sub(c.madeAt)) < crossing
 }
 
 // Chase looks into a call whose reply is due at an instant, and reports whether it should be sent again. It should not

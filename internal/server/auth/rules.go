@@ -93,6 +93,34 @@ func (r *Rules) clone() *Rules {
 	return &c
 }
 
+// onlyAddsTo reports whether r follows from old by one change, which has surely taken no right away.
+func (r *Rules) onlyAddsTo(old *Rules) bool {
+	if r.Changes != old.Changes+1 || r.Enabled != old.Enabled {
+		return false
+	}
+	for name, was := range old.Users {
+		user, found := r.Users[name]
+		if !found || user.secret != was.secret || !hasInOrder(user.Roles, was.Roles, func(a, b string) bool { return a == b }) {
+			return false
+		}
+	}
+	for role, held := range old.Roles {
+		if !hasInOrder(r.Roles[role], held, func(p, q Permission) bool { return p.Access == q.Access && p.sameRange(q) }) {
+			return false
+		}
+	}
+	return true
+}
+
+func hasInOrder[T any](all, some []T, equal func(a, b T) bool) bool {
+	for _, item := range all {
+		if len(some) > 0 && equal(item, some[0]) {
+			some = some[1:]
+		}
+	}
+	return len(some) == 0
+}
+
 // An Edit changes rules. It reports whether it is one that can take a right away, even if it finds nothing to do:
 // it may be the retry of a call that took effect, but did not return.
 type Edit func(*Rules) (revokes bool, err error)

@@ -22,8 +22,8 @@ import (
 //   - A node counts the writes that each user has under way, and does not confirm rules that take a right from that user
 //     until those have ended. Other users' writes are not waited for.
 //   - A write whose outcome is unknown is counted until its last revision has passed.
-//   - A leader may log a request that has been slow, within its own node's lease, if that is on rules no newer than the
-//     request's. That node then counts it as one whose outcome is unknown.
+//   - A leader may log a request that has been slow, within its own node's lease, if that node knows that no right has
+//     been taken away since the request's rules. That node then counts it as one whose outcome is unknown.
 
 const (
 	// drainWait is how long Confirm waits for them before it says so.
@@ -52,6 +52,8 @@ type Pending struct {
 type warrant struct {
 	rules uint64 // one more than their Changes
 	until kv.Revision
+	index *index
+	since uint64 // the oldest rules from which no change up to these has taken a right
 }
 
 type tally struct {
@@ -137,7 +139,7 @@ func (g *Guard) Extend(rules uint64, stamp kv.Revision) bool {
 	w := &g.writes
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if own := w.latest.Load(); own.rules > rules || stamp > own.until {
+	if own := w.latest.Load(); own.since > rules || stamp > own.until {
 		return false
 	}
 	w.open.Add(1)
@@ -215,7 +217,11 @@ func (w *writes) revoke(t *tally) {
 
 // warrant lets writes take effect for a term after the revision at which the rules were read. It must follow noteChange.
 func (w *writes) warrant(asOf kv.Revision, x *index) {
-	w.latest.Store(&warrant{x.Changes + 1, asOf + clock.Revisions(x.term())})
+	next := &warrant{rules: x.Changes + 1, until: asOf + clock.Revisions(x.term()), index: x, since: x.Changes + 1}
+	if old := w.latest.Load(); old.index == x || old.index != nil && x.onlyAddsTo(old.index.Rules) {
+		next.since = old.since
+	}
+	w.latest.Store(next)
 	w.forget(asOf - clock.Revisions(time.Second))
 }
 

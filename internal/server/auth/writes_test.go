@@ -141,3 +141,39 @@ func TestALeaderLogsASlowWriteUntilItsRevocationReturns(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaderLogsASlowWriteAfterChangesThatTakeNoRightAway(t *testing.T) {
+	skipping := func(r *Rules) (bool, error) { // as if the leader had missed a change
+		r.Changes++
+		return AddRole("skipped")(r)
+	}
+	readOnly := func(r *Rules) (bool, error) {
+		r.Roles["r"] = []Permission{{Access: Read, Key: []byte("k")}}
+		return true, nil
+	}
+	for name, c := range map[string]struct {
+		edits []Edit
+		logs  bool
+	}{
+		"grants":           {[]Edit{AddUser("eve", nil), GrantRole("eve", "r"), Grant("r", Permission{Key: []byte("a")})}, true},
+		"her deletion":     {[]Edit{DeleteUser("ann")}, false},
+		"her password":     {[]Edit{SetPassword("ann", nil)}, false},
+		"her role":         {[]Edit{DeleteRole("r")}, false},
+		"her access":       {[]Edit{readOnly}, false},
+		"a role regained":  {[]Edit{RevokeRole("ann", "r"), GrantRole("ann", "r")}, false},
+		"enabling again":   {[]Edit{Disable, Enable}, false},
+		"an unseen change": {[]Edit{skipping}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := new(loneNode)
+			leader := start(t, n, nil).protect().change(Grant("r", Permission{Access: ReadWrite, Key: []byte("k")}))
+			sender := start(t, n, nil)
+			synctest.Wait()
+			rules := sender.BeginWrite(func() Caller { return ann }).Rules()
+			leader.change(c.edits...)
+			if time.Sleep(2 * guardedTerm); leader.Extend(rules, n.Present(t.Context())) != c.logs {
+				t.Errorf("after %s, the leader logs her write: %v", name, !c.logs)
+			}
+		})
+	}
+}
