@@ -17,9 +17,29 @@ A barred site does it for all its replicas just before it erases. Every node als
 | option | |
 | --- | --- |
 | Have every node write to every group at each change of sites | 800,000 writes for 100 nodes and 8,000 groups. Not built. |
-| A log entry that drops a record's list of keys | A new format, and a new case in the commit protocol and in `recover`. Not built. |
+| A log entry that drops a record's list of keys | A new format, and a new case in `recover`. Built later, for coordinators that are down. |
 | **Have the barred node ask for only the writes that it needs** | Each 5 s it looks for such records in its replicas. Their coordinators then make a write that changes nothing. |
 
-The erasure of values does not wait for that. If a coordinator is down, or runs an earlier release, its records stay until it is back, upgraded or removed. The node then erases once more, and only then logs `erased the barred keys`.
+The erasure of values does not wait for that. The node erases once more when the records have gone, and only then logs `erased the barred keys`.
 
-**The tests.** `operating.TestABarredKeysNameLeavesEveryFileOfItsSite` and `TestABarredKeysNameLeavesAGroupThatHasBeenIdleSince` failed before. `TestABarredKeysNameLeavesOnceItsCoordinatorIsBack` covers the second erasure.
+## A coordinator that is down
+
+Its records stayed until it was back or removed. A model reviewing the fix listed that as a bug.
+
+| option | |
+| --- | --- |
+| Raise the coordinator's low-water mark for it | One that was only paused would be told that a committed transaction had been refused, and would apply it twice. Not built. |
+| Widen the list on each replica, as for ties | Checksums cover it, and `recover` uses it. Not built. |
+| **Have `Forget` leave only the outcome of a request that is still open** | The coordinator can still learn that. The other keys go into the ties, as when the whole record is forgotten. |
+
+A leader does that for finished transactions that are over 5 s old and cross the bounds of a confined prefix, if their coordinator is not known to be alive.
+First it has every group resolve them, as for any orphan. `spec/doubt.pml` checks recoveries with such records.
+
+**Cost.** Earlier builds ignore such a `Forget`, so it waits for `finalize` to cluster version 14. No node runs v0.2.0 by then, which ignored the barred node's request.
+With `--sites` set, a node's failure costs a round of resolves and an entry for each such record. The names stay while another group of the transaction is down.
+
+**How we know.** With every finished record treated so at once, `TestSeeds` passed 200 seeds and `TestDisasters` 500.
+Two of the latter failed at first, because [the checker](test-changes.md#with-cluster-version-14) wanted `recover` to name a transaction by a record that has no keys. Its keys had been held.
+
+**The tests.** `operating.TestABarredKeysNameLeavesEveryFileOfItsSite`, `TestABarredKeysNameLeavesAGroupThatHasBeenIdleSince` and `TestABarredKeysNameLeavesWhileItsCoordinatorIsDown`;
+`sim.TestAGroupForgetsTheConfinedKeysOfACoordinatorThatIsDown`; `group.TestAllPartiesAgreeOnTransactionsThatAreForgottenEarly`.

@@ -49,6 +49,7 @@ byte listed;         /* it took them for the transaction's groups */
 byte list[3] = EVERY_GROUP; /* that a group's record has, if it has one */
 byte listing = (HOME -> 1 : EVERY_GROUP); /* their records have a list */
 byte relisted;       /* theirs was made by a survey */
+byte bare;           /* they have forgotten all but the outcome, which the coordinator may yet ask for */
 
 bool shown;          /* a read has shown the transaction */
 bool remembered;     /* some replica has that in memory */
@@ -67,7 +68,7 @@ bool surveyed, list_lost;
 #define served_without (working & ~held & ~locked & ~applied)
 
 #define list_of(g)   (has(listing, g) -> list[g] : list[0])
-#define home_is_done (has(working, 0) && (record[0] == FORGOTTEN || record[0] == REFUSED))
+#define home_is_done (has(working, 0) && (record[0] == FORGOTTEN || record[0] == REFUSED || has(bare, 0)))
 #define may_forget   ((list_of(g) & ~resolved) == 0 || !has(listing, g) && home_is_done || !keeps(forget_when_all_resolved))
 
 inline give(r) {
@@ -81,6 +82,7 @@ inline give(r) {
 
 inline concede(r) {
 	give(r);
+	remove_me(bare);
 	list[g] = listed;
 	listing = (g == 0 || !list_lost -> listing | only(g) : listing & ~only(g));
 	relisted = (list_lost -> relisted | only(g) : relisted)
@@ -96,19 +98,22 @@ proctype group(byte g) {
 		:: record[g] == PREPARED && (all_said_prepared || remembered || says(DONE)) -> give(DONE)
 		:: record[g] == PREPARED && says(IN_DOUBT) -> give(IN_DOUBT)
 		:: record[g] == PREPARED && (says(REFUSED) || says(FORGOTTEN)) -> give(REFUSED)
-		:: (record[g] == DONE || record[g] == IN_DOUBT) && may_forget ->
-			record[g] = FORGOTTEN;
+		:: (record[g] == DONE || record[g] == IN_DOUBT) && (may_forget || has(bare, g)) ->
+			if
+			:: record[g] = FORGOTTEN; remove_me(bare)
+			:: add_me(bare)
+			fi;
 			tied = (keeps(forgetting_ties) -> tied | only(g) : tied)
 		:: record[g] == REFUSED -> record[g] = FORGOTTEN
 		:: !surveyed -> /* it loses its majority, and its best survivor may be behind */
 			add_me(lost); add_me(down);
 			if
 			:: skip
-			:: has(applied, g) -> record[g] = DONE; remove_me(tied)
+			:: has(applied, g) -> record[g] = DONE; remove_me(tied); remove_me(bare)
 			:: has(prepared, g) ->
-				record[g] = PREPARED; remove_me(applied); remove_me(tied);
+				record[g] = PREPARED; remove_me(applied); remove_me(tied); remove_me(bare);
 				if :: add_me(past) :: remove_me(past) fi
-			:: record[g] = NO_RECORD; remove_me(applied); remove_me(tied); remove_me(past)
+			:: record[g] = NO_RECORD; remove_me(applied); remove_me(tied); remove_me(bare); remove_me(past)
 			fi;
 			/* A transaction of which no survivor has a trace is lost like any other write. */
 			shown = shown && (applied | locked) != 0;
@@ -139,8 +144,8 @@ proctype recovery() {
 	:: atomic { down != 0 ->
 		surveyed = true;
 		outcome = NO_RECORD;
-		list_lost = HOME && (recorded & listing & ~relisted) == 0;
-		listed = (list_lost -> new_list : EVERY_GROUP);
+		list_lost = HOME && (recorded & listing & ~relisted & ~bare) == 0;
+		listed = ((recorded & ~bare) == 0 -> 0 : (list_lost -> new_list : EVERY_GROUP));
 		lacking = (tied != 0 && keeps(hold_tied_keys) -> down & ~past : 0);
 		if
 		:: with(DONE) != 0 ->

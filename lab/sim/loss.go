@@ -80,7 +80,7 @@ func (l *loss) announced(result *recovery.Result) {
 	}
 	for _, r := range l.clients.replicas() {
 		for record := range r.State().PrepareRecords() {
-			if record.Status == group.Done {
+			if record.Status == group.Done && len(record.Reach()) > 0 { // else its other keys are only in a tie
 				l.recorded[l.clients.witness.prepared[record.Request]] = true
 			}
 		}

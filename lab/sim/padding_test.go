@@ -84,3 +84,26 @@ func TestNoPartOfATransactionCarriesAKeyToASiteThatItsPolicyBars(t *testing.T) {
 		t.Errorf("node 1 was told the name of a key that its site is barred from, in %v", leaked)
 	}
 }
+
+func TestAGroupForgetsTheConfinedKeysOfACoordinatorThatIsDown(t *testing.T) {
+	t.Parallel()
+	s := confined(t)
+	open, secret := keys.Point(keyName(0)+"/x"), keys.Point(keyName(2)+"/x")
+	s.transact(3, kv.Op{Kind: kv.OpPut, Span: open}, kv.Op{Kind: kv.OpPut, Span: secret})
+	s.crash(s.byID[3])
+	s.expect(30*time.Second, func() error {
+		for _, r := range s.replicas() {
+			for record := range r.State().PrepareRecords() {
+				if record.Request.Node == 3 && record.Reach().Touches(secret) {
+					return fmt.Errorf("group %d still lists %v", r.State().ID, record.Reach())
+				}
+			}
+		}
+		return nil
+	})
+	for _, key := range []keys.Span{open, secret} {
+		if len(s.do(2, kv.Op{Span: key}).Records) != 1 {
+			t.Errorf("%v was not written", key)
+		}
+	}
+}

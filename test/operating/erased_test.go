@@ -122,20 +122,32 @@ func TestBarredDataLeavesEveryFileOfItsSite(t *testing.T) {
 // The key shares a transaction with one of another group, which stays in the barred site.
 func TestABarredKeysNameLeavesEveryFileOfItsSite(t *testing.T) {
 	t.Parallel()
-	eraseAName(t, 20, false)
+	eraseAName(t, 20, stays)
 }
 
 func TestABarredKeysNameLeavesAGroupThatHasBeenIdleSince(t *testing.T) {
 	t.Parallel()
-	eraseAName(t, 0, false)
+	eraseAName(t, 0, stays)
 }
 
 func TestABarredKeysNameLeavesOnceItsCoordinatorIsBack(t *testing.T) {
 	t.Parallel()
-	eraseAName(t, 0, true)
+	eraseAName(t, 0, comesBack)
 }
 
-func eraseAName(t *testing.T, laterWrites int, coordinatorAway bool) {
+func TestABarredKeysNameLeavesWhileItsCoordinatorIsDown(t *testing.T) {
+	t.Parallel()
+	eraseAName(t, 0, staysAway)
+}
+
+// What the coordinator does.
+const (
+	stays = iota
+	comesBack
+	staysAway
+)
+
+func eraseAName(t *testing.T, laterWrites, absence int) {
 	dir := t.TempDir()
 	a := startFounder(t, dir, "a")
 	mustCLI(t, "site", "add", "d", "--admin", a.admin)
@@ -157,12 +169,12 @@ func eraseAName(t *testing.T, laterWrites int, coordinatorAway bool) {
 	for range laterWrites { // later writes through that node have the group forget the transaction
 		c.put("us/1", "later")
 	}
-	if coordinatorAway {
+	if absence != stays {
 		coordinator.end(syscall.SIGTERM)
 	}
 	mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "eu/", "--sites", "a,b,c")
-	if coordinatorAway {
-		d.logs("erased the barred values")
+	if absence == comesBack {
+		d.logs("erased the barred") // only the values, unless the leader has already had the names forgotten
 		coordinator.again()
 	}
 	d.logs("erased the barred keys")

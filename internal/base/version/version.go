@@ -29,12 +29,14 @@ const (
 	Safeguards Version = 12
 	// Repairs has the formats and rules that later fixes need. CHANGELOG.md lists them.
 	Repairs Version = 13
+	// Stranded lets a group forget the other keys of a transaction whose coordinator is down.
+	Stranded Version = 14
 )
 
 // This build runs in a cluster whose active version is from Oldest to Latest.
 const (
 	Oldest = Rolling
-	Latest = Repairs
+	Latest = Stranded
 )
 
 // diskOffset is how far the numbers of disk formats are behind those of wire formats.

@@ -45,6 +45,15 @@ func TestAllPartiesAgreeOnPaddedTransactions(t *testing.T) {
 	t.Log(counts)
 }
 
+// It also holds if groups forget transactions whose coordinators are still waiting.
+func TestAllPartiesAgreeOnTransactionsThatAreForgottenEarly(t *testing.T) {
+	for seed := range *storiesFlag {
+		w := &parties{Rand: rand.New(rand.NewPCG(seed, 3)), counts: make(map[string]int), used: make(map[kv.Revision]bool), hasty: true}
+		w.fail = func(format string, args ...any) { t.Fatalf("seed %d: %s", seed, fmt.Sprintf(format, args...)) }
+		w.tell()
+	}
+}
+
 type parties struct {
 	*rand.Rand
 	kvtest.Memory
@@ -52,6 +61,7 @@ type parties struct {
 	counts   map[string]int
 	cold     int
 	pads     bool
+	hasty    bool
 	groups   []*group.State
 	past     []*group.State
 	used     map[kv.Revision]bool
@@ -359,15 +369,24 @@ func (w *parties) submit() {
 // meddle has a replica, which may be far behind, act on one of its records.
 func (w *parties) meddle() {
 	s := w.anyState()
-	if orphans := s.Orphans(); len(orphans) > 0 && w.IntN(2) == 0 {
+	orphans := s.Orphans()
+	if w.hasty {
+		orphans = slices.DeleteFunc(slices.Collect(s.PrepareRecords()), func(r *group.PrepareRecord) bool { return r.Status == group.Prepared })
+	}
+	if len(orphans) > 0 && w.IntN(2) == 0 {
 		r := *orphans[w.IntN(len(orphans))]
-		w.resolve(r.Request, r.Everywhere, r.Outcome, func() {
+		forget := func() {
 			for _, s := range w.groups {
 				if w.IntN(2) == 0 {
 					w.log(s, &group.Forget{Request: r.Request})
 				}
 			}
-		})
+		}
+		if r.Needed() {
+			w.resolve(r.Request, r.Everywhere, r.Outcome, forget)
+		} else {
+			forget()
+		}
 	}
 	if len(s.Locks()) == 0 {
 		return

@@ -22,7 +22,8 @@ type PrepareRecord struct {
 	Outcome
 
 	// Everywhere lists the keys of the transaction in all its groups, with any padding, or else Home says who does. A
-	// refusal has neither. Only a recovery that has lost the list gives a record both: it then lists the keys to resolve.
+	// refusal has neither, and nor has what a Forget leaves. Only a recovery that has lost the list gives a record both: it
+	// then lists the keys to resolve.
 	Everywhere keys.Set
 	Home       *Home
 	Age        Age
@@ -39,6 +40,9 @@ func (p *PrepareRecord) number() number { return number{p.Request.Boot, p.Reques
 func (p *PrepareRecord) locked() bool { return p.Status == Prepared }
 
 func (p *PrepareRecord) refusal() bool { return p.Status == Refused || p.Status == Refuted }
+
+// Needed reports whether other groups may have to be told the record's outcome before it is forgotten.
+func (p *PrepareRecord) Needed() bool { return !p.refusal() && len(p.Reach()) > 0 }
 
 func (p *PrepareRecord) guardsMore() bool { return !slices.Equal(p.guards, p.writes) }
 
@@ -209,9 +213,15 @@ func (table *txnTable) dismiss(node plan.NodeID) {
 	s.dropRecords(len(s.records), (*PrepareRecord).refusal)
 }
 
+// forget leaves the outcome of a request that is still open, since its sender may yet ask for that.
 func (table *txnTable) forget(id RequestID) {
 	if s := table.sender(id.Node); s.closed(id) {
 		s.dropRecords(len(s.records), func(p *PrepareRecord) bool { return p.Request == id && table.retire(p) })
+	}
+	for _, record := range table.recordsOn(id) {
+		if table.retire(record) {
+			record.Everywhere, record.Home = nil, nil
+		}
 	}
 }
 

@@ -1,9 +1,34 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
+
+// strandedNames returns the records of finished transactions that cross the bounds of a confined prefix, and whose
+// coordinators are not there to have them forgotten.
+func (sh *Shard) strandedNames(state *group.State) (records []*group.PrepareRecord) {
+	members := sh.view.Peers.Membership()
+	if !members.Policies.Confines() || !members.Active(version.Stranded) {
+		return nil
+	}
+	for record := range state.PrepareRecords() {
+		reach := record.Reach()
+		crosses := func(p policy.Policy) bool {
+			return len(p.Sites) > 0 && reach.Touches(p.Span()) && !p.Span().Covers(reach.Bounds())
+		}
+		if record.Status != group.Prepared && !sh.view.Peers.Health(record.Request.Node).Alive() &&
+			sh.view.Clock.Age(record.Age.Born) > sh.view.Knobs.OrphansEvery && slices.ContainsFunc(members.Policies, crosses) {
+			records = append(records, record)
+		}
+	}
+	return records
+}
 
 // HideNames widens the ties of some replicas, so that those name no key that a policy confines to other sites. A transaction
 // from before the policy leaves such names. Like a padded one's, they become the bounds of their groups, as far as lookUp

@@ -89,14 +89,18 @@ func (m *maintainer) forgetOrphans(rep *localReplica) {
 			rep.drain()
 		}
 	}
-	for _, record := range rep.state().Orphans() {
+	for _, record := range append(rep.state().Orphans(), sh.strandedNames(rep.state())...) {
 		forget := func() {
 			if !rep.gone && rep.replica.Leads() {
 				rep.replica.Leadership().Propose(&group.Forget{Request: record.Request})
 				rep.drain()
 			}
 		}
-		sh.host.Recover(record, forget)
+		if record.Needed() {
+			sh.host.Recover(record, forget)
+		} else if !rep.state().Frozen() {
+			forget()
+		}
 	}
 }
 
