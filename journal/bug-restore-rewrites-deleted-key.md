@@ -28,7 +28,7 @@ The node now lists such keys, and the page leaves out any that it has. The count
 | Refuse to go on | A long restore could never end in a cluster whose leases come and go. Not built. |
 | A GC pin | It keeps the whole cluster's history while a restore is unfinished, and a `Compact` passes it. Not built. |
 | End without those keys, and fail | The store is as if the lease had ended just after the restore. But a restore that was resumed five minutes later lost keys. It remains for keys with no grave. |
-| Have the nodes read the history as it is made | A `Compact` can still come first. Not built. |
+| Have the nodes read the history as it is made | That sends all that the restore writes through one more node. It is done only for keys with graves: see below. |
 | **Have a lease's end leave a grave for each restored key** | `ttl/graves.go`. A key with a grave was there, untouched, until its lease ended. |
 
 A restore marks the index rows that it writes, and a client's put with the lease unmarks them. So only the end of a lease with marked rows asks whether a restore is unfinished, which takes one more read.
@@ -39,10 +39,29 @@ A whole restore compacts only up to there. So one that is interrupted while it s
 
 A confined key gets no grave, which would name it in other sites. Nor does any before `finalize`. Without the history those are left out, and a second restore brings them back.
 
+**A key that came and went after its grave.** A model testing the graves found that they had turned a failure into a wrong result. A client created and deleted a key while the restore's was absent.
+That leaves no trace but the history. Once that had gone, the restore wrote the key, and exited with 0.
+
+| option | |
+| --- | --- |
+| Take the graves out again | Every restore that resumes late would then fail without its leased keys. Not built. |
+| Have each put delete its key's grave | Every put would need the leases' group. Not built. |
+| **Count a grave only if all the history since it has been read** | `ttl.TendGraves`, and `spec/rewrite.pml`. |
+
+One node reads that history every 5 s, and so does a node that is about to run a client's `Compact`. It deletes the graves of keys that have been deleted again, and records how far it has read, in a row that earlier releases ignore.
+The restore reads the rest. No right answer depends on the tending: if history goes unread, the keys are left out, and the restore fails.
+
+In a store that has had leases, that costs one read every 5 s, and one before each `Compact`, which waits for it for up to 3 s. With 3,000 graves in two groups, on three nodes 10 ms apart, a put and a `Compact` took 94 and 116 ms.
+
 **What is left.** A lease that is too large for one transaction loses keys before its header, so once it is sealed every deletion counts as its own.
-A key that a client creates and deletes while the restore's is absent leaves no trace but the history. So it is written if that has gone, as it is if the restore had yet to reach it.
-A model testing the graves showed that, where the restore used to fail. The tests of it, and of confined keys, are marked in `test/backup/forgotten_test.go`.
+A key that a client creates and deletes before the restore has first reached it is written, as if that had been before the restore.
+
+Confined keys are still left out without the history, and the restore then fails. The test of that is marked in `test/backup/forgotten_test.go`. Neither of these was built:
+
+- A grave named by a hash of the key would let a barred site test guesses of the name.
+- One named by the key's `create_revision` would not. But keys can share that, and no later deletion could be matched with it.
 
 **Tests.** `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds` and `TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory`, in `test/backup`, and `ttl.TestAClientsDeletionIsToldFromALeasesEnd`.
 Also `TestARestoreBringsBackNoValueThatAClientReplaced`, `TestARestoreUndoesNoDeletionWhoseHistoryHasGone`, `TestARestoreThatLeavesKeysOutEndsAndSaysSo` and `TestTheHistoryThatARestoreHidesCostsItNoKey`.
 And `TestARestoreUndoesNoDeletionOfAKeyThatWasMadeAnew`, `TestAKeyThatAClientCreatesAndDeletesIsNotWrittenAgain`, `TestARestoreResumesWithAllItsKeysAfterItsHistoryHasGone` and `TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion`.
+For tending, `TestAKeyThatAClientCreatesAndDeletesStaysAwayWithoutTheHistory`, which failed before, `TestARestoreResumesWithAllItsKeysBeyondTheRetention`, and those in `ttl/graves_test.go`.

@@ -1,34 +1,43 @@
 package backup_test
 
 import (
+	"errors"
 	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // These tests are of what a restore cannot know once the history since its start has gone.
 
 // resumeWithoutHistory interrupts the restore of p/a and p/z, and ends their lease.
 func (s store) resumeWithoutHistory(meanwhile func()) error {
+	return s.resumeAfter(func() {
+		meanwhile()
+		s.put("compacted", "")
+		s.compact()
+	})
+}
+
+func (s store) resumeAfter(meanwhile func()) error {
 	ctx, dir, lease := s.t.Context(), s.t.TempDir(), s.grantAs(7, 1000)
 	s.does(s.kv.Put(ctx, "p/a", "saved", lease))
 	s.does(s.kv.Put(ctx, "p/z", "saved", lease))
-	s.saveTo(dir, false, quiet)
+	s.succeeds("backup", "--to", dir)
 	s.clear("p/")
 	s.interrupt(fromDirectory(dir, "p/", ""))
 	s.does(s.kv.Revoke(ctx, 7))
 	meanwhile()
-	s.put("compacted", "")
-	s.compact()
 	_, err := s.cli("restore", "--from", dir, "--prefix", "p/")
 	return err
 }
 
 func TestAKeyThatAClientCreatesAndDeletesStaysAwayWithoutTheHistory(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-restore-rewrites-deleted-key.md", `the deleted key is back`) {
-		return
-	}
 	s := start(t, "a")
 	err := s.resumeWithoutHistory(func() {
 		s.put("p/a", "new")
@@ -36,6 +45,26 @@ func TestAKeyThatAClientCreatesAndDeletesStaysAwayWithoutTheHistory(t *testing.T
 	})
 	if s.records("p/", 0)["p/a"] != nil {
 		t.Errorf("the deleted key is back (%v)", err)
+	}
+	if err == nil {
+		t.Error("the restore succeeded without a key")
+	}
+}
+
+func TestARestoreResumesWithAllItsKeysBeyondTheRetention(t *testing.T) {
+	t.Parallel()
+	s := start(t, "a", "--retention", "20s")
+	err := s.resumeAfter(func() {
+		ended := s.put("marker", "")
+		labtest.Eventually(t, timeout, "the history is collected", func() bool {
+			s.fill("other/", "") // garbage, so that collecting is worth the node's while
+			time.Sleep(time.Second)
+			_, err := s.kv.Get(t.Context(), "marker", clientv3.WithRev(ended))
+			return errors.Is(err, rpctypes.ErrCompacted)
+		})
+	})
+	if restored := s.records("p/", 0); err != nil || len(restored) != 2 {
+		t.Errorf("the restore left %v (%v)", restored, err)
 	}
 }
 

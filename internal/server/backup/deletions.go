@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,28 +17,6 @@ import (
 // The keys of a lease that ends during a restore are written again. A client may have deleted one of them first, which
 // the history shows. If that has gone, only the keys with graves are written again: see package ttl. The rest are left out,
 // as if their lease had ended just after the restore.
-
-// burials is an inquiry about the graves of some keys, since a revision.
-type burials struct {
-	First, Last []byte
-	After       int64
-}
-
-func (n local) graves(_ context.Context, of burials) (ttl.Graves, error) {
-	if bytes.Compare(of.First, of.Last) > 0 {
-		return nil, errBadRange
-	}
-	return ttl.FindGraves(n.store, pointOf(of.First).Start, pointOf(of.Last).Start, kv.Revision(of.After))
-}
-
-func (c *cluster) graves(ctx context.Context, of burials) (ttl.Graves, error) {
-	var o outcome
-	err := c.call(ctx, func(ctx context.Context, n node) (err error) {
-		o, err = c.inquire(ctx, n, task{Burials: &of})
-		return err
-	})
-	return o.Graves, err
-}
 
 // checkDeletions fails if a client has deleted a key among the nth page's leased ones. It then deletes the page's guard, so that
 // later runs fail too, when the history has gone. If it cannot tell, it sets r.lacking. It returns a finding's Fleeting.

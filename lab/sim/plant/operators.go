@@ -6,6 +6,7 @@ func init() {
 	const (
 		orphans = "TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown"
 		remade  = "TestARestoreUndoesNoDeletionOfAKeyThatWasMadeAnew"
+		tended  = "TestAGraveCountsOnlyIfAllTheHistorySinceShowsNoDeletion"
 		oldLock = "TestALockFromAnOldBackupGetsNoSecondHolder"
 		voters  = "TestAGroupIsNotConfinedUntilMostOfItsVotersHaveThePolicy"
 	)
@@ -33,6 +34,8 @@ func init() {
 		{backup, "TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion", bug{
 			"restore-takes-old-grave", "server/backup/ingest.go", "<= writtenAsOf[i] {", "== 0 {",
 		}},
+		{ttl, tended, bug{"ttl-grave-ignores-deletion", "protocol/ttl/graves.go", "at > known[row]", "at < 0"}},
+		{ttl, tended, bug{"ttl-grave-needs-no-history", "protocol/ttl/graves.go", "unseen > upTo", "unseen < -upTo"}},
 		{backup, "TestAMomentAmidTheEndOfALargeLeaseDoesNotReviveIt", bug{
 			"restore-revives-ending", "server/backup/leases.go", "= lease.Ending", "= false",
 		}},
