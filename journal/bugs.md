@@ -37,7 +37,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus`, marked |
 | [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
 | [A restore gave a held lock to its waiters](bug-restore-loses-order.md) | fixed in part | `TestRestoredKeysKeepTheOrderOfTheirCreation`; `TestRestoredKeysKeepTheOrderOfTheirLastWrites`, marked |
-| [A restore wrote a deleted key again if its lease ended](bug-restore-rewrites-deleted-key.md) | fixed in part | `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`; `TestAKeyThatAClientCreatesAndDeletesStaysAwayWithoutTheHistory`, marked; `TestARestoreResumesWithItsConfinedKeysWithoutTheHistory`, marked |
+| [A restore wrote a deleted key again if its lease ended](bug-restore-rewrites-deleted-key.md) | fixed in part | `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`; `TestAKeyThatAClientCreatesAndDeletesStaysAwayWithoutTheHistory`; `TestARestoreResumesWithItsConfinedKeysWithoutTheHistory`, marked |
 | [An overloaded cluster served almost no client with a short timeout](bug-short-timeouts.md) | fixed in part | `TestClientsWithShortTimeoutsAreServedInAnOverload`; `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, marked |
 | [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAGoodClockIsSlewedAway`, marked |
 | [Leaders moved behind a slow link for a slight gain, and fled at the next surge](bug-slight-gain-behind-a-link.md) | fixed in part | `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
