@@ -2,8 +2,8 @@
  * One lease with one key, whose index row a recovery has lost. The key's group goes down and comes back at any time, and
  * the lease does not wait for it.
  *
- * It checks that no request which begins after the lease has ended sees the key, and that the lease is not made again. Each
- * d_step is a transaction.
+ * It checks that no request which begins after the lease has ended sees the key, and that the lease is not made again, by
+ * the repair or by a restore of any moment. Each d_step is a transaction.
  */
 
 #include "rules.pml"
@@ -13,7 +13,8 @@ mtype = {
 	outlast_readings, /* and waits until no earlier reading of those is trusted, before any lease ends. */
 	leave_tombstone,  /* Until it is complete, a lease that ends leaves a tombstone. */
 	screen_requests,  /* A key with a tombstone is deleted before a request uses it, */
-	repair_deletes    /* and by the repair. */
+	repair_deletes,   /* and by the repair, */
+	restore_omits     /* and a restore leaves it out. */
 }
 
 /* Bounds: REPAIRERS. */
@@ -62,4 +63,8 @@ end:
 	   d_step { !screened || !down; attached = attached && !(screened && tombstone) };
 	   d_step { !down; assert(!(late && attached)) }
 	od
+}
+
+active proctype Restore() {
+	assert(!(ended && attached && !(tombstone && keeps(restore_omits))))
 }

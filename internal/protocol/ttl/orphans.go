@@ -1,12 +1,13 @@
 package ttl
 
 // No lease waits for a group that the repair has found down. So one may end without a key there, whose index row was lost.
-// Such a key is an orphan. These rules, which spec/repair.pml checks, keep clients from seeing it:
+// Such a key is an orphan. These rules, which spec/orphans.pml checks, keep clients from seeing it:
 //
 //  1. Before it lets any lease end, the repair records in the system group which groups it has yet to repair: the suspects.
 //     It then waits until no node can still trust an earlier reading of that row.
 //  2. Until the repair is complete, a lease that may have lost a row leaves a tombstone when it ends.
 //  3. A node deletes the orphans among a request's suspect keys before it runs that request. The repair deletes the rest.
+//  4. A backup saves the tombstones, and a restore leaves out the orphans that it has.
 
 import (
 	"sync/atomic"
@@ -33,6 +34,12 @@ var (
 )
 
 func tombstoneRow(id int64) keys.Span { return keys.Point(positionOf(id).in(tombstoneTable)) }
+
+// Tombstones returns the rows of those. Each was written at the revision that ended its lease.
+func Tombstones() keys.Span { return keys.Prefix(tombstoneTable) }
+
+// LeaseOfTombstone returns the ID that one of those rows is for.
+func LeaseOfTombstone(row string) int64 { return idOf(row) }
 
 // suspects are the keys that may be orphans, or become so before another recovery.
 type suspects struct {

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A wholeNode has a system group too.
@@ -73,6 +74,26 @@ func TestTheRepairDeletesOrphansAndNoKeyOfALaterLease(t *testing.T) {
 		var screen Screen
 		if n.must(screen.Refresh(n, n.Now())); !screen.Clear(n.view) {
 			t.Error("some keys are still suspect")
+		}
+	})
+}
+
+// Watches, and reads of the past, go by the history.
+func TestTheHistoryHasNoKeyAfterItsLeaseHasEnded(t *testing.T) {
+	if knownbug.Fails(t, "bug-revoke-before-repair.md", `2 keys are deleted only later`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := recoverBesideAnOutage(t, 1000)
+		ended, err := Revoke(n, 1)
+		for err != nil && n.Sleep(time.Second) {
+			ended, err = Revoke(n, 1)
+		}
+		n.must(err)
+		n.Wait()
+		result, err := (&snapshot{n, ended}).Do(&kv.Txn{Then: []kv.Op{get(keys.Clients)}})
+		if n.must(err); len(result.Ops[0].Records) > 0 {
+			t.Errorf("the lease ended at revision %d, and %d keys are deleted only later", ended, len(result.Ops[0].Records))
 		}
 	})
 }

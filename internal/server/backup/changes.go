@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -55,6 +56,31 @@ func (n local) follow(ctx context.Context, request feed.Request, until kv.Revisi
 		}
 	}
 	return err
+}
+
+// remainingEvents visits at least those of a span between two revisions that a feed can still give. It returns the last
+// revision that it had to pass over, or zero.
+func (n local) remainingEvents(ctx context.Context, span keys.Span, after, until kv.Revision, visit func(*kv.Event)) (unseen kv.Revision, err error) {
+	for after < until && err == nil {
+		failure := n.follow(ctx, feed.Request{Span: span, After: after}, until, func(b *feed.Batch) bool {
+			if errors.Is(b.Err, kv.ErrCompacted) {
+				after = max(b.Compacted-1, after+1)
+				unseen = after
+			} else if err = b.Err; err == nil {
+				after = b.Resolved
+				for _, event := range b.Events() {
+					visit(&event)
+				}
+			}
+			return b.Err == nil && after < until
+		})
+		if errors.Is(failure, kv.ErrFuture) { // the node's clock is about to pass it
+			time.Sleep(retryPause)
+			failure = ctx.Err()
+		}
+		err = cmp.Or(failure, err)
+	}
+	return unseen, err
 }
 
 // relay returns the way by which follow's batches leave the loop.

@@ -61,6 +61,8 @@ type Manifest struct {
 	Policies []admin.Policy `json:"policies"`
 	Auth     *auth.Rules    `json:"auth,omitempty"` // nil if there are no users and no roles
 	Leases   []ttl.Saved    `json:"leases,omitempty"`
+	// Tombstones has those that stood at the revision, and for an incremental backup all since its parent's.
+	Tombstones tombstones `json:"tombstones,omitempty"`
 }
 
 func (m *Manifest) magic() string {
@@ -96,7 +98,16 @@ type record struct {
 	key, value []byte
 	lease      int64
 	created    int64   // its create_revision. Earlier releases did not save it
+	attached   int64   // likewise its mod_revision, if it has a lease
 	change     *change // nil, except in an incremental backup
+}
+
+// writtenAt returns a record with its mod_revision, if that is to be saved.
+func (r record) writtenAt(revision int64) record {
+	if r.lease != 0 {
+		r.attached = revision
+	}
+	return r
 }
 
 type change struct {
@@ -144,6 +155,7 @@ func (p *page) Code(c *codec.Coder) {
 		codec.Int(c, 3, &r.lease)
 		codec.Optional(c, 4, &r.change)
 		codec.Int(c, 5, &r.created)
+		codec.Int(c, 6, &r.attached)
 	})
 }
 

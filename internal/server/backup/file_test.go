@@ -8,8 +8,8 @@ import (
 )
 
 var samplePages = []page{
-	{{[]byte("a"), []byte("1"), 0, 9, nil}, {[]byte("b\x00"), nil, 0, 9, nil}},
-	{{[]byte("c"), []byte("2"), -7, 9, nil}, {[]byte("d\xff"), nil, 0, 9, nil}},
+	{{[]byte("a"), []byte("1"), 0, 9, 0, nil}, {[]byte("b\x00"), nil, 0, 9, 0, nil}},
+	{{[]byte("c"), []byte("2"), -7, 9, 10, nil}, {[]byte("d\xff"), nil, 0, 9, 0, nil}},
 }
 
 // sample returns a file, and where each of its blocks ends.

@@ -2,15 +2,12 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -89,26 +86,9 @@ type pastStore struct {
 }
 
 func (s pastStore) Deletions(span keys.Span, after, until kv.Revision, visit func(string, kv.Revision)) (unseen kv.Revision, err error) {
-	for after < until && err == nil {
-		failure := local{s.loop, s.Store}.follow(s.ctx, feed.Request{Span: span, After: after}, until, func(b *feed.Batch) bool {
-			if errors.Is(b.Err, kv.ErrCompacted) {
-				after = max(b.Compacted-1, after+1)
-				unseen = after
-			} else if err = b.Err; err == nil {
-				after = b.Resolved
-				for _, event := range b.Events() {
-					if event.Deleted() {
-						visit(event.Key, event.Modified)
-					}
-				}
-			}
-			return b.Err == nil && after < until
-		})
-		if errors.Is(failure, kv.ErrFuture) { // the node's clock is about to pass it
-			time.Sleep(retryPause)
-			failure = s.ctx.Err()
+	return local{s.loop, s.Store}.remainingEvents(s.ctx, span, after, until, func(event *kv.Event) {
+		if event.Deleted() {
+			visit(event.Key, event.Modified)
 		}
-		err = cmp.Or(failure, err)
-	}
-	return unseen, err
+	})
 }

@@ -88,7 +88,8 @@ type restore struct {
 	leases []ttl.Lease      // to be restored
 
 	order       order
-	savedClaims [][]byte // the keys of those that the backup has
+	savedClaims [][]byte           // the keys of those that the backup has
+	orphaned    map[int]tombstones // by page
 
 	cluster *cluster // nil if the backup is only checked
 	claim   *claim
@@ -121,7 +122,8 @@ func newRestore(ctx context.Context, o RestoreOptions, progress Progress) (r *re
 
 func (r *restore) span() keys.Span { return keys.Prefix(keys.User(string(r.prefix))) }
 
-// survey checks every page, and notes what they hold. If it finds claims it does that again, without their guards.
+// survey checks every page, and notes what they hold. It does that again if it finds claims, without their guards,
+// or leases that had ended, without their orphans.
 func (r *restore) survey(ctx context.Context) error {
 	var claims [][]byte
 	r.pages, r.total, r.order = make(map[int]contents), Size{}, order{pages: make(map[int]births)}
@@ -136,9 +138,10 @@ func (r *restore) survey(ctx context.Context) error {
 		claims, r.total = append(claims, c.Claims...), r.total.plus(c.Size)
 		r.progress("checking", r.total, Size{})
 	})
-	if err == nil && len(claims) > 0 && r.savedClaims == nil {
-		r.savedClaims = claims
-		return r.survey(ctx)
+	if err == nil && r.orphaned == nil {
+		if r.savedClaims, r.orphaned = claims, r.findOrphaned(); len(claims)+len(r.orphaned) > 0 {
+			return r.survey(ctx)
+		}
 	}
 	for _, key := range claims {
 		prefix, _, _ := parseOwn(key)

@@ -95,7 +95,9 @@ func (c *cluster) atOneRevision(ctx context.Context, s *Summary, since kv.Revisi
 	if s.Leases, err = r.leases(ctx, s.Revision); err != nil {
 		return err
 	}
-	err = save(v)
+	if s.Tombstones, err = v.tombstones(ctx, since, s.Revision); err == nil {
+		err = save(v)
+	}
 	switch {
 	case !errors.Is(err, rpctypes.ErrGRPCCompacted):
 		return err
@@ -222,7 +224,7 @@ func (r *reach) readPages(ctx context.Context, s keys.Span, revision int64, each
 		}
 		p := make(page, len(response.Kvs))
 		for i, found := range response.Kvs {
-			p[i] = record{key: found.Key, value: found.Value, lease: found.Lease, created: found.CreateRevision}
+			p[i] = record{key: found.Key, value: found.Value, lease: found.Lease, created: found.CreateRevision}.writtenAt(found.ModRevision)
 		}
 		if err := each(p); err != nil {
 			return err

@@ -18,6 +18,8 @@ type selection struct {
 	Superseded bitmap
 	// Claims has the keys of those that stood at the moment restored. Any other key that is named like a guard is a client's.
 	Claims [][]byte
+	// Tombstones has those of the page's leases, as of the moment restored.
+	Tombstones tombstones `json:",omitempty"`
 }
 
 // isGuard reports whether a key is a guard or receipt of one of the claims.
@@ -56,7 +58,7 @@ func (s selection) last(p page) page {
 func (s selection) of(last page) (selected page, claims [][]byte) {
 	selected = last[:0]
 	for i, r := range last {
-		if r.deletes() || s.Superseded.has(i) {
+		if r.deletes() || s.Superseded.has(i) || s.Tombstones.orphans(r) {
 			continue
 		}
 		if _, _, isClaim := parseOwn(r.key); isClaim && claimValue.Match(r.value) {

@@ -41,7 +41,9 @@ func (r *restore) openFile(in io.ReadSeeker) (err error) {
 
 func (fileSource) name() string { return "" }
 
-func (f fileSource) selection() selection { return selection{Prefix: f.prefix, Claims: f.savedClaims} }
+func (f fileSource) selection(nth int) selection {
+	return selection{Prefix: f.prefix, Claims: f.savedClaims, Tombstones: f.orphaned[nth]}
+}
 
 // each visits the last records of each page.
 func (f fileSource) each(ctx context.Context, visit func(nth int, last page)) (Summary, error) {
@@ -50,14 +52,14 @@ func (f fileSource) each(ctx context.Context, visit func(nth int, last page)) (S
 	}
 	nth := 0
 	return scan(f.in, func(p page) error {
-		visit(nth, f.selection().last(p))
+		visit(nth, f.selection(nth).last(p))
 		nth++
 		return ctx.Err()
 	})
 }
 
 func (f fileSource) check(ctx context.Context, found func(int, contents)) error {
-	s, err := f.each(ctx, func(nth int, last page) { found(nth, f.selection().contentsOf(last)) })
+	s, err := f.each(ctx, func(nth int, last page) { found(nth, f.selection(nth).contentsOf(last)) })
 	f.Omissions = s.Omissions
 	return err
 }
@@ -66,7 +68,7 @@ func (f fileSource) ingest(ctx context.Context) error {
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(readers)
 	_, err := f.each(ctx, func(nth int, last page) {
-		p, _ := f.selection().of(last)
+		p, _ := f.selection(nth).of(last)
 		// Each batch is retried by itself, for as long as any request is.
 		attempt := func(_ context.Context, _ node, in ingest) error {
 			err := in.write(ctx, f.cluster, slices.Clone(p))
@@ -111,7 +113,9 @@ func (r *restore) openChain(ctx context.Context, at bucket.Location, m Moment) e
 	}
 	wanted := keys.NewSet(spans...)
 	c := &chainSource{restore: r, from: d, chain: chain}
+	r.Tombstones = make(tombstones)
 	for _, stored := range chain {
+		r.Tombstones.add(stored.Tombstones, r.Revision)
 		slices.SortFunc(stored.Pieces, func(a, b piece) int { return cmp.Or(a.Round-b.Round, cmp.Compare(a.Start, b.Start)) })
 		for _, p := range stored.Pieces {
 			span, err := p.Span()
@@ -166,7 +170,7 @@ func (c *chainSource) check(ctx context.Context, found func(int, contents)) erro
 		}
 	}
 	for i := range c.pieces {
-		c.pieces[i].Selection.Claims = c.savedClaims
+		c.pieces[i].Selection.Claims, c.pieces[i].Selection.Tombstones = c.savedClaims, c.orphaned[i]
 	}
 	for _, part := range c.parts() {
 		var mu sync.Mutex

@@ -39,13 +39,15 @@ type task struct {
 
 	Deletions *deletions `json:"deletions,omitempty"`
 	Burials   *burials   `json:"burials,omitempty"`
+	Endings   *endings   `json:"endings,omitempty"`
 }
 
 type outcome struct {
 	Clock  *clockReading `json:"clock,omitempty"`
 	Probed kv.Revision   `json:"probed,omitempty"`
 	finding
-	Graves ttl.Graves `json:"graves,omitempty"`
+	Graves     ttl.Graves `json:"graves,omitempty"`
+	Tombstones tombstones `json:"tombstones,omitempty"`
 
 	Exported   exported `json:"exported"`
 	Contents   contents `json:"contents"`
@@ -119,6 +121,8 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 	case err == nil && t.Burials != nil:
 		o.Graves, err = local{l, store}.graves(ctx, *t.Burials)
 		return o, err
+	case err == nil && t.Endings != nil:
+		return t.Endings.find(ctx, local{l, store})
 	case err == nil && t.Restore != nil && validID.MatchString(t.Restore.Backup):
 	case err == nil && t.Restore == nil && t.Export != nil && validID.MatchString(t.Backup):
 	default:

@@ -23,6 +23,9 @@ func init() {
 		{"./internal/server/etcdapi", "TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown", bug{
 			"ttl-shows-orphans", "server/lessor/screen.go", "len(among) > 0", "len(among) < 0",
 		}},
+		{"./internal/server/backup", "TestARestoreLeavesOutTheKeysThatHadOutlastedTheirLeases", bug{
+			"restore-revives-orphans", "server/backup/selection.go", " || s.Tombstones.orphans(r)", "",
+		}},
 		{backup, "TestARestoreBringsBackNoValueThatAClientReplaced", bug{
 			"restore-ignores-versions", "server/backup/deletions.go", "r.Version > 1", "r.Version < 1",
 		}},
