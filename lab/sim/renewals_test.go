@@ -41,6 +41,14 @@ func TestANearlyFullDiskRefusesGrantsButNoRenewal(t *testing.T) {
 	}
 }
 
+// underClaim compares a client's key in each transaction, as a restore's steps do.
+type underClaim struct{ ttl.Store }
+
+func (s underClaim) Do(t *kv.Txn) (kv.Result, error) {
+	t.If = append(t.If, kv.Compare{Span: keys.Point(keys.User("claim")), Target: kv.TargetModified})
+	return s.Store.Do(t)
+}
+
 func TestANearlyFullDiskRefusesNoWriteThatEndsSomething(t *testing.T) {
 	t.Parallel()
 	const id, longKeys = 1, 300 // whose names are too many bytes to delete in one step
@@ -87,6 +95,11 @@ func TestANearlyFullDiskRefusesNoWriteThatEndsSomething(t *testing.T) {
 		_, _, err := ttl.Grant(n, ttl.Lease{ID: id, TTL: 600})
 		return errors.Join(err, attach(names...), attach(waiter.Key))
 	})
+	var held []ttl.Bound
+	do("a restore's hold", func() (err error) {
+		held, err = ttl.Binding{}.Bind(n, []ttl.Lease{{ID: 2, TTL: 600}, {ID: 3, TTL: 600}})
+		return err
+	})
 
 	s.setFree(3, nearlyFull)
 	do("a client's put", func() error {
@@ -104,6 +117,15 @@ func TestANearlyFullDiskRefusesNoWriteThatEndsSomething(t *testing.T) {
 	})
 	do("settling a receipt", func() error { _, err := ttl.Receipt{Lease: id, Nonce: 1}.Settle(n); return err })
 	do("taking a turn", func() error { _, err := ttl.TakeTurn(n, id); return err })
+	do("a restore's start of a lease", func() error { _, err := ttl.Restart(underClaim{n}, held[:1]); return err })
+	do("releasing a held lease", func() error {
+		_, err := ttl.Release(n, 0, false)
+		found, readErr := n.Do(&kv.Txn{Then: []kv.Op{{Span: keys.Point(ttl.TimerKey(3))}}})
+		if err = errors.Join(err, readErr); err == nil && len(found.Ops[0].Records) == 0 {
+			return errors.New("it has no timer")
+		}
+		return err
+	})
 	ttl.Reap(n)
 	s.sleep(2 * time.Second)
 	do("saving the leases' ages", func() error {

@@ -97,3 +97,28 @@ func TestAPausedNodeChangesNoSettingAfterItsRestore(t *testing.T) {
 		}
 	}
 }
+
+// A fullNode refuses every put, unless it may use the disk's reserve.
+type fullNode struct {
+	pausedNode
+	data *kvtest.Store
+}
+
+func (n *fullNode) Do(t *kv.Txn) (kv.Result, error) {
+	if t.Has(kv.OpPut) && !t.Waives(kv.UsesReserve) {
+		return kv.Result{}, kv.ErrNoSpace
+	}
+	return n.data.Do(context.Background(), t)
+}
+
+func TestAFullDiskDoesNotRefuseARestoresLastStep(t *testing.T) {
+	n, claim := &fullNode{data: kvtest.NewStore(1)}, kv.Op{Kind: kv.OpPut, Span: keys.Point(keys.User("claim")), Value: []byte("1")}
+	if _, err := n.data.Do(t.Context(), &kv.Txn{Then: []kv.Op{claim}}); err != nil {
+		t.Fatal(err)
+	}
+	store := claimed{n, kv.Compare{Span: claim.Span, Target: kv.TargetValue, Value: claim.Value}}
+	last := NotesStep{Put: map[string][]byte{"ended": []byte("now")}, End: true}
+	if _, err := store.Do(last.txn(claim.Span)); err != nil || !errors.Is(store.stands(), errDisplaced) {
+		t.Errorf("the claim was not dropped (%v)", err)
+	}
+}
