@@ -24,3 +24,6 @@ A waiter also keeps trying to leave while an earlier release refuses it, or its 
 **What else we considered.** A rule by keys needs no new field. But a repair writes the same rows as a grant or a client's put does, and those must be refused.
 
 **Test.** `sim.TestANearlyFullDiskRefusesNoWriteThatEndsSomething`, which failed before.
+
+A later lead was that `ttl.Release` lacks the waiver. It needs none, since it only puts timers, or only deletes. That test now has it too, and a restore's start of its leases.
+The repair, tidying and graves are in `ttl/waivers_test.go`, and the last step in `admin.TestAFullDiskDoesNotRefuseARestoresLastStep`. Each fails without its waiver.

@@ -25,10 +25,21 @@ The base is above the old cluster's revisions, and is in the restore's note, so 
 **What is left.**
 
 - `mod_revision` keeps no order. It is where a version lies in the store's history, so only a write for each key could set it. etcd's experimental `Queue` goes by it.
-  Neither way to keep it was built. To write the keys in that order takes a commit for each, one after another: over five hours for a million keys at 20 ms each.
+  A transaction's writes share one revision. So to keep the order takes a commit for each saved revision, one after another. That was tried: see below.
   To have each put name an earlier revision would change a history that reads and watches may already have seen. Only a whole restore, which hides its history, could do that. Full backups would also have to save the revision.
 - Full backups of earlier releases do not have the order. Their incremental ones show it for the keys that they create, unless a later piece changes those. A cluster that has not been finalized cannot take it.
   In both cases a restore of leased keys says so on a `CHECK:` line.
+
+**Writing in order of `mod_revision`.** A prototype saved that revision, sorted a page by it, and wrote each key in its own transaction. It restored one page of 2,000 keys, to three sites 10 ms apart, once each way:
+
+| | time | neighbours tied or out of order |
+| --- | --- | --- |
+| batches, as now | 0.5 s | 1,065 |
+| 16 transactions in flight | 2.8 s | 470 |
+| one at a time | 28.0 s | 0 |
+
+Only the last is right. At its rate a million keys would take 3.9 hours, and longer between real regions, while the store is out of use. More nodes would not help.
+It would also have to sort the whole backup, and pass confined keys through one writer. It was not kept.
 
 **A lock whose order is lost.** Ranking its keys by their leases' IDs was not enough. A waiter could come first, while the old holder kept its lease alive. And before `finalize` the keys tied, so all held it.
 

@@ -51,7 +51,7 @@ That leaves no trace but the history. Once that had gone, the restore wrote the 
 One node reads that history every 5 s, and so does a node that is about to run a client's `Compact`. It deletes the graves of keys that have been deleted again, and records how far it has read, in a row that earlier releases ignore.
 The restore reads the rest. No right answer depends on the tending: if history goes unread, the keys are left out, and the restore fails.
 
-In a store that has had leases, that costs one read every 5 s, and one before each `Compact`, which waits for it for up to 3 s. With 3,000 graves in two groups, on three nodes 10 ms apart, a put and a `Compact` took 94 and 116 ms.
+In a store that has had leases, that costs one read every 5 s, and one before each `Compact`, which waits for it for up to 3 s. With 3,000 graves in two groups, on three nodes 10 ms apart, a put and a `Compact` took 94 to 184 ms in three runs.
 
 **What is left.** A lease that is too large for one transaction loses keys before its header, so once it is sealed every deletion counts as its own.
 A key that a client creates and deletes before the restore has first reached it is written, as if that had been before the restore.

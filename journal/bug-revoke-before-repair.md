@@ -1,6 +1,6 @@
 # Just after a recovery, a revocation left a key
 
-**Fixed.** No lease is revoked or finished until the repair that follows a recovery has been through every key that it can read. A key that it could not read is deleted before any request uses it.
+**Fixed in part.** No lease is revoked or finished until the repair that follows a recovery has been through every key that it can read. A key that it could not read is deleted before any request uses it.
 `spec/repair.pml` and `spec/orphans.pml` have the rules.
 
 **Who found it.** A model testing the operators' tools.
@@ -51,7 +51,7 @@ Each node must know which groups are suspect. The leases' groups may be down too
 
 - Until the repair has recorded the suspects, requests need the system group to have answered in the last 2 s. So does a restarted node's first request, in a store that has had both leases and a recovery.
 - If there are suspects, leases wait 2 s longer. A request for suspect keys takes one more read, or three if some have leases. It then needs the group with the tombstones.
-- Such a key goes at a later revision than the lease's others. A backup that is made before that has it.
+- Such a key goes at a later revision than the lease's others. A restore [leaves it out](bug-restore-revives-orphan.md).
 
 **Tests.** `TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown` and the others in `ttl/orphans_test.go`, and `etcdapi.TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown`.
 On seven real nodes, with the key's group killed after a recovery and started after the revocation, 610 of 610 gets saw the key before the fix, and none of 698 after it.
@@ -62,3 +62,9 @@ A model testing it found that each range over suspect keys scanned all their lea
 
 A node now scans only if some lease has left a tombstone since its last scan of those keys, and never for a read of the past. Only gets of suspect keys go through the loop.
 While older leases keep ending, each such range still takes a scan, until the repair has passed its group. Watches are not screened. The test is `ttl.TestSuspectKeysAreScannedOnlyAfterALeaseHasEnded`.
+
+## What is left
+
+The history has such a key from its lease's end until a request or the repair deletes it. So a watch hears late, and a read of those revisions shows it. `TestTheHistoryHasNoKeyAfterItsLeaseHasEnded` is marked.
+
+Only the group that is down knows of the key. To delete it at the lease's own revision, every older lease would have to wait for that group, which was built and undone. Or the group would have to change its past when it returns.

@@ -113,7 +113,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A restore overrode the cluster's own sites](bug-restore-widens-sites.md) | fixed | `TestARestorePermitsNoSiteThatTheClusterBars` |
 | [A restore lost leased keys, and revived revoked leases](bug-restored-leases.md) | fixed | `TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile` |
 | [A resumed restore set no policies](bug-resumed-without-policies.md) | fixed | `TestARestoreThatSkippedItsPoliciesResumesOnlyWithoutThem` |
-| [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed | `TestARevocationJustAfterARecoveryLeavesNoKey` |
+| [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed in part | `TestARevocationJustAfterARecoveryLeavesNoKey`; `TestTheHistoryHasNoKeyAfterItsLeaseHasEnded`, marked |
+| [After a recovery, a restore brought back an ended lease and its key](bug-restore-revives-orphan.md) | fixed | `TestARestoreLeavesOutTheKeysThatHadOutlastedTheirLeases` |
 | [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo` |
 | [A restart just after a sweep left deleted data's room unfreed](bug-room-after-a-restart.md) | fixed | `TestWhatASweepHasDroppedIsReclaimedAfterARestart` |
 | [Soon after a recovery, a site that was cut off held its requests](bug-screen-waits-in-a-cut.md) | fixed | `TestANodeThatIsCutOffAfterARecoveryRefusesAtOnce` |
