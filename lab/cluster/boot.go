@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 const pollInterval = 50 * time.Millisecond
@@ -45,7 +47,7 @@ func (l *Lab) boot(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := l.WaitReady(ctx, All); err != nil {
+	if err := l.waitReady(ctx, All, wasRemoved); err != nil {
 		return err
 	}
 	if !was.Settled {
@@ -111,6 +113,18 @@ func (l *Lab) remember(change func()) error {
 
 // WaitReady waits until every node of the target serves. It fails at once if one of them is down.
 func (l *Lab) WaitReady(ctx context.Context, target string) error {
+	return l.waitReady(ctx, target, func(error) bool { return false })
+}
+
+// wasRemoved reports whether an error is that of a node which has stopped because it is no longer a member.
+func wasRemoved(err error) bool {
+	crash, _ := errors.AsType[Crash](err)
+	said := strings.TrimSpace(crash.Log)
+	said = said[strings.LastIndex(said, "\n")+1:]
+	return strings.Contains(said, registry.ErrRemoved.Error()) || strings.Contains(said, registry.ErrFenced.Error())
+}
+
+func (l *Lab) waitReady(ctx context.Context, target string, excused func(error) bool) error {
 	nodes, err := l.find(target)
 	if err != nil {
 		return err
@@ -120,10 +134,14 @@ func (l *Lab) WaitReady(ctx context.Context, target string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, n := range nodes {
 		group.Go(func() error {
-			return l.poll(ctx, n, interval, func() error {
+			err := l.poll(ctx, n, interval, func() error {
 				_, err := get(ctx, n.Admin, "/readyz")
 				return err
 			})
+			if excused(err) {
+				return nil
+			}
+			return err
 		})
 	}
 	return group.Wait()

@@ -152,6 +152,19 @@ func TestResume(t *testing.T) {
 	wantStarts(t, second, "a-1", "joined founded: joined")
 }
 
+func TestALabResumesWithoutANodeThatHasBeenRemoved(t *testing.T) {
+	dir := t.TempDir()
+	first := startLab(t, Options{Dir: dir, Topology: threeSites, NodesPerSite: 2})
+	data := published(t, dir, "c-1").Data
+	check(t, first.Close())
+	check(t, os.WriteFile(filepath.Join(data, "removed"), nil, 0o644))
+	for _, n := range startLab(t, Options{Dir: dir, OnCrash: func(Crash) {}}).Nodes() {
+		if (n.State == Down) != (n.Name == "c-1") {
+			t.Errorf("%s is %s", n.Name, n.State)
+		}
+	}
+}
+
 func TestCrashIsReported(t *testing.T) {
 	crashes := make(chan Crash, 1)
 	lab := startLab(t, Options{

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
 
@@ -49,6 +51,9 @@ func fakeNode(args []string) error {
 		path := filepath.Join(*data, "starts")
 		earlier, _ := os.ReadFile(path)
 		return os.WriteFile(path, append(earlier, line+"\n"...), 0o644)
+	}
+	if _, err := os.Stat(filepath.Join(*data, "removed")); err == nil {
+		log.Fatal(registry.ErrRemoved)
 	}
 	if *join == "" {
 		return errors.New("started without --join")
