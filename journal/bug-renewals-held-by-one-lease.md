@@ -20,6 +20,6 @@ The next batch waited until the lock was 8 s old. After that each batch was halv
 
 **What else we tried.** To divide every slow batch would multiply the load on a group that is only busy. The first scout was one of the batch's own renewals, which shows nothing if most are locked.
 
-**Other batches.** Grants, revocations and `LeaseTimeToLive` are not batched. Checks of permissions were already divided after 0.5 s. A reaper batches only a backlog, and retries those leases one by one. But a locked row still [delays the expiry of others](bug-expiry-stalls.md#what-is-left).
+**Other batches.** Grants, revocations and `LeaseTimeToLive` are not batched. Checks of permissions were already divided after 0.5 s. A reaper batches only a backlog, and retries those leases one by one.
 
 **Tests.** `lessor.TestALockedRowHoldsUpNoOtherLeasesRenewal`, which failed before, and `TestASlowGroupsBatchesAreNotDivided`.

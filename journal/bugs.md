@@ -30,6 +30,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Behind a deep queue, requests fail although the traffic fits the link](bug-deep-queue.md) | fixed in part | `TestScansBehindADeepQueueFailNoRequest`; `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [The failover of many groups fed on itself when processors were short](bug-election-storm.md) | fixed in part | `TestElectionsTakeNoLongerThanTheirWork`; `TestEveryKeyIsServedInTimeWhenANodeWithThousandsOfGroupsFails`, marked |
 | [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed | `TestLeasesEndInTimeBesideARevocationThatCannotFinish` |
+| [A second cluster served after a restart, or at a new address](bug-second-cluster-serves-on.md) | fixed | `TestASecondClusterAtNewAddressesRefusesEvenAfterARestart` |
+| [A lab could not be resumed once a node had been removed](bug-lab-resume.md) | fixed | `TestALabResumesWithoutANodeThatHasBeenRemoved` |
 | [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterAReboot`, marked; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
 | [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed in part | `TestVettingMeetsNoLockOfAnAllowedKey` |
 | [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestAThousandNewGuessersRefuseNoLogin`, marked |

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -91,4 +92,37 @@ func TestABackupThroughANodeOfASecondClusterIsRefused(t *testing.T) {
 	}
 	a.logs("refusing all clients")
 	refusedCLI(t, "second cluster", "backup", filepath.Join(t.TempDir(), "backup"), "--admin", a.admin)
+}
+
+// The first cluster knows only the old addresses, and so calls neither of the new machines.
+func TestASecondClusterAtNewAddressesRefusesEvenAfterARestart(t *testing.T) {
+	t.Parallel()
+	first, second := newFleet(t, "a", "b", "c"), newFleet(t, "a", "z")
+	nodes := []*process{first.start("a").waiting(), first.start("b").waiting(), first.start("c").waiting()}
+	mustCLI(t, "init", "--admin", nodes[0].admin, "--sites", "a,b,c")
+	settled(t, nodes[0].serving().admin, "a", "b", "c")
+	for _, p := range nodes {
+		p.end(syscall.SIGKILL)
+	}
+	start := func(name string, join ...string) *process {
+		return startNode(t, second.dir, name, "--listen-peer", second.peers[name], "--join", strings.Join(join, ","))
+	}
+	a := start("a", second.peers["z"], first.peers["b"]).waiting()
+	mustCLI(t, "init", "--admin", start("z", second.peers["a"]).waiting().admin, "--sites", "a,z", "--force")
+	dial(t, a.serving().client, nil).put("key", "other")
+
+	b, c := first.start("b"), first.start("c")
+	a.logs("refusing all clients")
+	for range 2 { // only its note now tells of the first cluster
+		a.end(syscall.SIGKILL)
+		a = start("a", second.peers["z"])
+		if a.logs("refusing all clients"); acknowledges(t, a.started().client, "key", "again") {
+			t.Fatal("the second cluster has acknowledged a write")
+		}
+	}
+
+	for _, p := range []*process{a, b, c} {
+		p.end(syscall.SIGKILL)
+	}
+	dial(t, start("a", second.peers["z"]).serving().client, nil).expect("key", "other")
 }

@@ -73,7 +73,7 @@ func (l *incarnation) checkNotedStore(identity datadir.Identity) error {
 
 // writeNote brings the note up to date. The node must take no part in its cluster before then.
 func (l *incarnation) writeNote(origin membership.Origin) error {
-	if l.noteFile == nil || l.note.Cluster == origin.Cluster && len(l.note.Left) >= len(origin.Left) && l.note.Rival == 0 {
+	if l.noteFile == nil || l.note.Cluster == origin.Cluster && len(l.note.Left) >= len(origin.Left) {
 		return nil
 	}
 	l.note = datadir.Note{Cluster: origin.Cluster, Left: origin.Left}
@@ -97,15 +97,21 @@ func (l *incarnation) noteShared(last, saved *membership.View) {
 	}
 }
 
-// noteRival lets the next start be on a disk of another cluster, which has the better claim to this node.
-func (l *incarnation) noteRival(cluster uint64) {
+// noteRival records the cluster that has the better claim to this node, or that none has. The next start may be on a disk
+// of that cluster, and otherwise asks it before serving.
+func (l *incarnation) noteRival(cluster uint64, peers []string) {
 	l.updating.Lock()
 	defer l.updating.Unlock()
-	if l.noteFile == nil {
-		return
+	if l.noteFile != nil && cluster|l.note.Rival != 0 {
+		l.note.Rival, l.note.RivalPeers = cluster, peers
+		l.rewriteNote()
 	}
-	l.note.Rival = cluster
-	l.rewriteNote()
+}
+
+func (l *incarnation) notedRivalPeers() []string {
+	l.updating.Lock()
+	defer l.updating.Unlock()
+	return l.note.RivalPeers
 }
 
 func (l *incarnation) rewriteNote() {

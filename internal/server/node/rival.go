@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,17 +13,19 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 // Some nodes whose disks are not mounted, while all the others are down, look exactly like a new cluster, and init can
-// found one on them. That shows when the others come back and call. A node then answers no more clients, if it is called
-// from a majority of the sites of a larger cluster that has it as a member. A few nodes that are left over from a
-// cluster which is gone cannot stop it.
+// found one on them. That shows when the others come back, and call or answer at an address of --join. A node then answers
+// no more clients, if a majority of the sites run of a larger cluster that has it as a member. A few nodes that are left
+// over from a cluster which is gone cannot stop it.
 
 const (
 	rivalCallLifetime = 5 * time.Second
 	rivalCheckEvery   = time.Second
+	rivalSeekEvery    = 3 * time.Second
 	maxRivalCallers   = 256 // later ones are ignored until some expire
 )
 
@@ -82,22 +85,74 @@ func (l *incarnation) calledByRival(call transport.Refusal, ours *membership.Vie
 		ctx, cancel := context.WithTimeout(context.Background(), inquiryTimeout)
 		defer cancel()
 		theirs := l.caller(aboutMembership).Inquire(ctx, call.Cluster, []string{call.Peer.Peer}).Membership
-		if theirs == nil || !outranks(theirs, ours, l.applicant, sites) {
-			return
-		}
-		err := fmt.Errorf("%w: %s, which has more sites and is calling, has %s as a member. "+
-			"If init was run by mistake, stop this node, put back its own disk or an empty one, and start it. If not, "+
-			"stop that cluster or run `shapeshift remove %[3]s --admin %s`, and restart this node",
-			admin.ErrSecondCluster, clusterName(call.Cluster), l.Name, call.Peer.Admin)
-		l.noteRival(call.Cluster)
-		if l.rivals.found.CompareAndSwap(nil, &err) {
-			l.endStreams()
-			l.Logger.Error("refusing all clients", "because", err)
+		if theirs != nil && outranks(theirs, ours, l.applicant, sites) {
+			l.yieldTo(call.Cluster, theirs, call.Peer.Admin)
 		}
 	}()
 }
 
-// outranks reports whether another cluster, which has called from some sites, has the better claim to a node.
+// recallRival must end before the node serves. A restart alone does not end its refusal.
+func (l *incarnation) recallRival(ctx context.Context, ours *membership.View) {
+	if l.seekRival(ctx, l.notedRivalPeers(), ours); l.rivals.err() == nil && ctx.Err() == nil {
+		l.noteRival(0, nil)
+	}
+}
+
+// keepSeekingRivals asks the addresses of --join that are no member's. The first cluster never calls a node whose address is new.
+func (l *incarnation) keepSeekingRivals(ctx context.Context, running *loop.Loop) {
+	for l.rivals.err() == nil {
+		select {
+		case <-time.After(rivalSeekEvery):
+		case <-ctx.Done():
+			return
+		}
+		ours := running.Membership()
+		known := append(registry.Addresses(ours, l.self), l.self.Peer, l.givenPeer)
+		l.seekRival(ctx, slices.DeleteFunc(slices.Clone(l.Join), func(a string) bool { return slices.Contains(known, a) }), ours)
+	}
+}
+
+// seekRival asks some addresses for their clusters, and then the members of each that might outrank this one.
+func (l *incarnation) seekRival(ctx context.Context, addresses []string, ours *membership.View) {
+	identify := func(addresses []string) []registry.Admission {
+		ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
+		defer cancel()
+		return l.caller(aboutMembership).Identify(ctx, addresses)
+	}
+	answers, origin := identify(addresses), l.origin()
+	passed := slices.Concat([]uint64{origin.Cluster}, origin.Left, origin.Leaving)
+	for _, found := range answers {
+		theirs := found.Membership
+		if slices.Contains(passed, found.Cluster) || !outranks(theirs, ours, l.applicant, slices.Clone(theirs.Sites())) {
+			continue
+		}
+		passed = append(passed, found.Cluster)
+		running := make(map[plan.Site]bool)
+		for _, member := range identify(registry.Addresses(theirs, l.self)) {
+			if member.Cluster == found.Cluster {
+				running[theirs.SiteOf(member.ID)] = true
+			}
+		}
+		if m, _ := theirs.Member(found.ID); outranks(theirs, ours, l.applicant, slices.Collect(maps.Keys(running))) {
+			l.yieldTo(found.Cluster, theirs, m.Admin)
+		}
+	}
+}
+
+// yieldTo has the node refuse all clients. adminAddress is that of one of the other cluster's members.
+func (l *incarnation) yieldTo(cluster uint64, theirs *membership.View, adminAddress string) {
+	err := fmt.Errorf("%w: %s, which has more sites and is running, has %s as a member. "+
+		"If init was run by mistake, stop this node, put back its own disk or an empty one, and start it. If not, "+
+		"stop that cluster or run `shapeshift remove %[3]s --admin %s`, and restart this node",
+		admin.ErrSecondCluster, clusterName(cluster), l.Name, adminAddress)
+	l.noteRival(cluster, registry.Addresses(theirs, l.self))
+	if l.rivals.found.CompareAndSwap(nil, &err) {
+		l.endStreams()
+		l.Logger.Error("refusing all clients", "because", err)
+	}
+}
+
+// outranks reports whether another cluster, which runs in some sites, has the better claim to a node.
 func outranks(theirs, ours *membership.View, self membership.Member, calling []plan.Site) bool {
 	m, listed := registry.Named(theirs, self.Name)
 	sites := theirs.Sites()

@@ -208,3 +208,20 @@ func (call Caller) Inquire(ctx context.Context, cluster uint64, addresses []stri
 	}
 	return all
 }
+
+// Identify asks each address, once, which member of which cluster it is. It leaves out those that do not say.
+func (call Caller) Identify(ctx context.Context, addresses []string) (members []Admission) {
+	answers := make(chan answer, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			a, _ := call.ask(ctx, address, question{})
+			answers <- a
+		}()
+	}
+	for range addresses {
+		if a := <-answers; a.Membership != nil {
+			members = append(members, a.Admission)
+		}
+	}
+	return members
+}

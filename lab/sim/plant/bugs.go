@@ -738,8 +738,8 @@ var bugs = []bug{
 	},
 	{
 		"read-ignores-locks", "protocol/serve/locks.go",
-		"if len(locks) == 0 {",
-		"if true {",
+		"if len(locks) == 0 ||",
+		"if len(locks) >= 0 ||",
 	},
 	{
 		"read-ignores-later-locks", "protocol/serve/locks.go",
