@@ -29,7 +29,8 @@ const (
 	Safeguards Version = 12
 	// Repairs has the formats and rules that later fixes need. CHANGELOG.md lists them.
 	Repairs Version = 13
-	// Stranded lets a group forget the other keys of a transaction whose coordinator is down.
+	// Stranded lets a group forget the other keys of a transaction whose coordinator is down, and a revocation
+	// count on shorter leases of the rules.
 	Stranded Version = 14
 )
 

@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 // Unsettled reports a change that has been made, but whose caller could not wait for it to be in force everywhere.
@@ -45,8 +46,17 @@ func (g *Guard) ChangeIf(ctx context.Context, caller Caller, provided Proviso, e
 		return err
 	}
 	var revokes bool
-	var verdict error // of the edit, which may have failed only because it had been made before
-	err := g.update(ctx, provided, func(x *index, r *Rules) (bool, error) {
+	var verdict error                // of the edit, which may have failed only because it had been made before
+	hurries := func(x *index) bool { // a revocation has no time to spare for a read
+		if !x.Enabled || x.judge(&g.tokens, caller, AsRoot) != nil {
+			return false
+		}
+		rules := x.clone()
+		revokes, err := edit(rules)
+		rules.Changes++
+		return revokes && err == nil && !rules.onlyAddsTo(x.Rules)
+	}
+	err := g.update(ctx, provided, hurries, func(x *index, r *Rules) (bool, error) {
 		if err := x.judge(&g.tokens, caller, AsRoot); err != nil {
 			return false, g.logRefusal(caller, err)
 		}
@@ -67,16 +77,22 @@ func (g *Guard) ChangeIf(ctx context.Context, caller Caller, provided Proviso, e
 }
 
 // update stores what edit makes of a clone of the present rules, if it says to. It starts again if those have changed.
-func (g *Guard) update(ctx context.Context, provided Proviso, edit func(present *index, next *Rules) (store bool, err error)) error {
+// It first tries the node's copy, if hurries says that edit would change that: the write itself shows whether it is current.
+func (g *Guard) update(
+	ctx context.Context, provided Proviso, hurries func(*index) bool, edit func(present *index, next *Rules) (store bool, err error),
+) error {
 	leave, err := g.changing.take(ctx, struct{}{})
 	if err != nil {
 		return err
 	}
 	defer leave()
-	for {
-		x, err := g.refresh(ctx)
-		if err != nil {
-			return err
+	l := g.lease.Load()
+	x := l.index
+	for stale := x == g.replaced || !l.valid(g.node) || x.Changes < g.newest().Changes || !hurries(x); ; stale = true {
+		if stale {
+			if x, err = g.refresh(ctx); err != nil {
+				return err
+			}
 		}
 		rules := x.clone()
 		if store, err := edit(x, rules); !store {
@@ -95,6 +111,7 @@ func (g *Guard) update(ctx context.Context, provided Proviso, edit func(present 
 		if err != nil {
 			return err
 		}
+		g.replaced = x
 		if done, err := g.store(ctx, &x.records, &next, conditions...); done || err != nil {
 			return err
 		}
@@ -114,13 +131,17 @@ func (g *Guard) settle(ctx context.Context) error {
 		return kv.ErrUnknown
 	}
 	began, enablingSeen, removed := moment{now, x.revision}, g.lease.Load().enablingSeen, g.removals.note(view, g.node.Now())
+	term := formerTerm
+	if view.Active(version.Stranded) {
+		term = guardedTerm
+	}
 	lapses := make(map[membership.Member]moment)
 	for _, m := range view.Members {
 		lastAsked := began // when the member can last have asked for a lease on the old rules
 		if at, found := removed[m.ID]; found {
 			lastAsked = earlier(began, at)
 		}
-		lapses[m] = lastAsked.lapse(guardedTerm)
+		lapses[m] = lastAsked.lapse(term)
 		if x.enabling != "" {
 			lapses[m] = later(lapses[m], earlier(lastAsked, enablingSeen).lapse(openTerm))
 		}
@@ -129,7 +150,7 @@ func (g *Guard) settle(ctx context.Context) error {
 		return err
 	}
 	// If this fails, the next change only waits longer than it has to, and tries again.
-	_ = g.update(ctx, always, func(present *index, r *Rules) (bool, error) {
+	_ = g.update(ctx, always, func(*index) bool { return false }, func(present *index, r *Rules) (bool, error) {
 		r.enabling = ""
 		return present.enabling == x.enabling, nil
 	})
@@ -212,7 +233,7 @@ func (g *Guard) await(ctx context.Context, m membership.Member, lapse moment) (l
 			return 0
 		}
 		if strings.Contains(err.Error(), errWriting.Error()) { // only its text is sent
-			lapse.at = max(lapse.at, g.node.Now().Add(guardedTerm))
+			lapse.at = max(lapse.at, g.node.Now().Add(formerTerm))
 		}
 		select {
 		case <-time.After(min(retryPause, g.timeTo(ctx, lapse))):

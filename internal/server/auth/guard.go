@@ -61,6 +61,7 @@ type Guard struct {
 	wanted chan struct{}         // somebody waits for next
 
 	changing turns[struct{}] // this node's changes go one at a time, or they would only make each other start again
+	replaced *index          // by the last of those; belongs to their turn
 	removals removals
 	writes   writes
 	logins   *logins

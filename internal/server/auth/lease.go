@@ -14,12 +14,14 @@ import (
 // See journal/auth.md for the trade.
 const (
 	// guardedTerm, with Auth on, outlasts the 2 s in which the system group replaces a failed leader. Yet a change
-	// that has to wait it out returns within etcdctl's timeout of 5 s.
-	guardedTerm = 3 * time.Second
+	// that has to wait it out returns within 3.2 s. See journal/bug-slow-revocation.md.
+	guardedTerm = 2800 * time.Millisecond
+	// formerTerm is that of builds from before version.Stranded.
+	formerTerm = 3 * time.Second
 	// openTerm, with Auth off, always has 30 s left: as long as data groups serve without the system group.
 	openTerm = 36 * time.Second
-	// A lease is renewed so many times in each term.
-	renewals = 6
+	// A lease is renewed this often.
+	guardedRenewal, openRenewal = 300 * time.Millisecond, 6 * time.Second
 
 	retryPause = 100 * time.Millisecond
 	// readTimeout bounds a read of the records, and a request's wait for one.
@@ -36,6 +38,13 @@ func (x *index) term() time.Duration {
 		return guardedTerm
 	}
 	return openTerm
+}
+
+func (x *index) renewal() time.Duration {
+	if x.Enabled {
+		return guardedRenewal
+	}
+	return openRenewal
 }
 
 // A lease is a copy of the rules, and how long it may be used. It is never modified, and never saved.
@@ -109,7 +118,7 @@ func (g *Guard) keepLeased(ctx context.Context) {
 		began := time.Now()
 		switch r.index, r.err = g.renew(ctx); {
 		case r.err == nil:
-			pause = r.index.term()/renewals - time.Since(began)
+			pause = r.index.renewal() - time.Since(began)
 		case !errors.Is(r.err, kv.ErrOverloaded):
 			g.logger.Debug("cannot read the users and roles", "err", r.err)
 			r.err = kv.ErrUnavailable // whatever became of the read, the requests that waited for it were not applied

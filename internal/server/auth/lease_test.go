@@ -1,8 +1,16 @@
 package auth
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestAChangeOutlastsALeaseWhileBothClocksAreSlewedAsFarAsLinuxAllows(t *testing.T) {
@@ -19,5 +27,62 @@ func TestAChangeOutlastsALeaseWhileBothClocksAreSlewedAsFarAsLinuxAllows(t *test
 func TestAChangeWaitsNoLongerThanWasPromised(t *testing.T) {
 	if guarded, open := outlast(guardedTerm), outlast(openTerm); guarded > 3200*time.Millisecond || open > 38*time.Second {
 		t.Errorf("it waits %v, or %v to enable Auth", guarded, open)
+	}
+}
+
+// A farNode is as far from the system group as any in five regions. It can also have to wait for a failover.
+type farNode struct {
+	besideSilent
+	failover *atomic.Int64
+}
+
+func (n farNode) Txn(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+	if time.Sleep(200 * time.Millisecond); txn.Then[0].Kind == kv.OpPut {
+		time.Sleep(time.Duration(n.failover.Swap(0)))
+	}
+	return n.loneNode.Txn(ctx, txn)
+}
+
+func (n farNode) CurrentMembership(ctx context.Context) (*membership.View, error) {
+	view, err := n.besideSilent.CurrentMembership(ctx)
+	view.Version = n.Membership().Version
+	return view, err
+}
+
+func timeARevocation(t *testing.T, upgrading bool, failover time.Duration) (took time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		n := farNode{besideSilent{new(loneNode)}, new(atomic.Int64)}
+		n.upgrading.Store(upgrading)
+		revoker := rig{NewGuard(n, nil, start(t, n.loneNode, nil).protect().logger), t}
+		var running sync.WaitGroup
+		running.Go(func() { revoker.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+		time.Sleep(time.Second)
+		n.failover.Store(int64(failover))
+		began := time.Now()
+		revoker.change(DeleteUser("ann"))
+		took = time.Since(began)
+	})
+	return took
+}
+
+func TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised(t *testing.T) {
+	if took := timeARevocation(t, false, 0); took > 3200*time.Millisecond || took < outlast(guardedTerm) {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestARevocationOutlastsTheLeaseOfAnEarlierRelease(t *testing.T) {
+	if took := timeARevocation(t, true, 0); took < 200*time.Millisecond+outlast(3*time.Second) {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestARevocationDuringAFailoverTakesNoLongerThanWasPromised(t *testing.T) {
+	if knownbug.Fails(t, "bug-slow-revocation.md", "it took") {
+		return
+	}
+	if took := timeARevocation(t, false, 700*time.Millisecond); took > 3200*time.Millisecond {
+		t.Errorf("it took %v", took)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // that any member within reach has. So a revocation is missed only by a node that reaches nobody who knows of it.
 const (
 	// A survey of those copies counts for surveyLasts from its beginning, which is less than a revocation waits for the node.
-	surveyLasts = guardedTerm - guardedTerm/renewals
+	surveyLasts = guardedTerm - guardedRenewal
 	// Calls wait for the first surveyWait of it. They wait for less if Auth seems to be off, as it is for good in most clusters.
 	surveyWait, openSurveyWait = time.Second, 250 * time.Millisecond
 )
