@@ -46,4 +46,4 @@ Other hosts, other users and connections that have logged in are served. But 30 
 So no rate under 67 serves a login beside 200 for long. To delay only the wrong answers would bound nothing, since a guesser can hang up once it has had no quick one.
 Until a node has seen the right password, each try takes a hash, and there is no allowance.
 
-**Tests.** `TestGuessersThatKeepReconnectingTryFewerPasswordsThanOnEtcd`, and the others in `auth/login_test.go`. `TestAThousandNewGuessersRefuseNoLogin` is marked.
+**Tests.** `TestGuessersThatKeepReconnectingTryFewerPasswordsThanOnEtcd`, and the others in `auth/login_test.go`. `TestAThousandNewGuessersRefuseNoLogin` and `TestGuessersThatKeepReconnectingRefuseNoLogin` are marked.

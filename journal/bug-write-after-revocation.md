@@ -27,7 +27,7 @@ A limit that is fixed when the write is judged would fail every write that waits
 
 **What the fix broke.** A model testing it found that with Auth on, a put which took 3 s to cross a slow link never succeeded. So a request also names the version of its rules.
 A leader logs a late one if its own node holds a lease on rules that are no newer. A revocation waits for that node too.
-If the rules change while such a write is on its way, it is sent again, and may time out.
+Any change of the rules still had such a write sent again. [Now a grant does not](bug-slow-put-sent-twice.md).
 
 **Cost.** A request to a leader is about 13 bytes longer. Log entries are the same.
 A revocation can wait 3 s after a write was abandoned or a node restarted, and `auth enable` 7 s.

@@ -32,7 +32,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed | `TestLeasesEndInTimeBesideARevocationThatCannotFinish` |
 | [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterAReboot`, marked; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
 | [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed in part | `TestVettingMeetsNoLockOfAnAllowedKey` |
-| [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestAThousandNewGuessersRefuseNoLogin`, marked |
+| [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestGuessersThatKeepReconnectingTryFewerPasswordsThanOnEtcd`; `TestAThousandNewGuessersRefuseNoLogin`, marked; `TestGuessersThatKeepReconnectingRefuseNoLogin`, marked |
 | [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites`; `TestLeasesThatLapseTogetherAllEndInTime`, marked |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus`, marked |
 | [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
@@ -42,6 +42,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAGoodClockIsSlewedAway`, marked |
 | [Leaders moved behind a slow link for a slight gain, and fled at the next surge](bug-slight-gain-behind-a-link.md) | fixed in part | `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [No leader was elected while every disk was slow](bug-slow-disk-elections.md) | fixed in part | `TestVotersWhoseDisksAreAllSlowElectALeader`; `TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow`, marked |
+| [A revocation beside a paused node took over 3.2 s](bug-slow-revocation.md) | fixed in part | `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised`; `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised`, marked |
 | [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed in part | `TestALateCleanUpLeavesTheKeyOfARetry`; `TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry`, marked |
 | [A warm restart waits if a needed voter of the system group has not met it](bug-warm-strangers.md) | fixed in part | `TestAWarmRestartServesBesideADeadVoterThoughTheOtherIsNew`; `TestTwoWarmRestartsServeBesideDeadVotersThoughOneMissedTheOthersReboot`, marked |
 | [A watch from the very revision of a Compact was cancelled](bug-watch-at-compact.md) | fixed in part | `TestAFeedFromTheRevisionOfACompactIsServed`; `TestAFeedFromACompactAtALargeDeletionIsServed`, marked |
@@ -122,6 +123,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Large values that came over a second apart were never paced](bug-seldom-writes-unpaced.md) | fixed | `TestLargeValuesThatComeSeldomArePacedToo` |
 | [A backup silently ended another destination's history](bug-seventeenth-pin.md) | fixed | `TestNoPinTakesAnothersPlace` |
 | [One lease's trouble ended the other renewals of its stream](bug-shared-renewals.md) | fixed | `TestOneFailingGroupStopsNoOtherRenewalsOfAStream` |
+| [A large put crossed a slow link twice, or three times with Auth on](bug-slow-put-sent-twice.md) | fixed | `TestALeaderLogsASlowWriteAfterChangesThatTakeNoRightAway` |
 | [Writes that the disks could not take all timed out, and none was refused](bug-slow-disk-collapse.md) | fixed | `TestWritesThatTheDisksCannotTakeAreRefused` |
 | [A restart failed a standby that had waited for longer than the retention](bug-standby-compacted.md) | fixed | `TestAFeedOfAKeyThatHasNotChangedNeedsNoHistory` |
 | [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md) | fixed | `TestAFarNodesPolicyIsSetWhileUnrelatedOnesChange` |

@@ -17,7 +17,7 @@ Six more models each tested one part, for half an hour to an hour:
 
 [The table of bugs](bugs.md#since-74f1ac49) says which have been fixed. The fixes to the cluster time were read, but run only in the simulation. Most fixes for the last four's finds have had no tester.
 
-## Not traced
+## Traced later
 
-- At d7c60b98, a revocation beside a paused node took 3.3 to 3.9 s, where 3.2 are promised.
-- With Auth on, one in five puts of 1.4 MB at 400 KB/s to a pinned leader times out. None did before [writes had a last revision](bug-write-after-revocation.md).
+- At d7c60b98, [a revocation beside a paused node](bug-slow-revocation.md) took 3.3 to 3.9 s, where 3.2 are promised.
+- With Auth on, one in five puts of 1.4 MB at 400 KB/s to a pinned leader [timed out](bug-slow-put-sent-twice.md). None did before [writes had a last revision](bug-write-after-revocation.md).

@@ -804,6 +804,14 @@ A model that made none of the changes read every one since d7c60b98. The verdict
 | `TestALanesOwnQueueIsNotTakenForALongerRoute` | It needs 90% of the link's rate, for 70%. | Stricter. The queue's limit is the same. |
 | `etcdapi`'s `recoveredNode` | It says that it is not cut off. | As strict. No check changed. |
 
+## With cluster version 14
+
+| test | change | why |
+| --- | --- | --- |
+| The simulation's check of recoveries (`loss.go`) | A torn transaction must be named only if a survivor's record of its commit has its keys. | Every such record had them before. One that [has only its outcome](bug-names-in-ties.md#a-coordinator-that-is-down) counts as forgotten. Its keys must still be held. |
+| `TestABarredKeysNameLeavesOnceItsCoordinatorIsBack` | It waits for either line about an erasure, and no longer for the one that says that names are left. | They may now have gone by then. It still searches every file, but reaches the second erasure only if the first came sooner. |
+| The stories of `group/parties_test.go` | An orphan that has no list is forgotten without a round of resolves. | Leaders do that. The checks are the same. |
+
 ## Strict versions of tests that were eased since 376ec710
 
 | eased | state |

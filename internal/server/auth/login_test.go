@@ -153,6 +153,29 @@ func TestGuessersThatKeepReconnectingTryFewerPasswordsThanOnEtcd(t *testing.T) {
 	}
 }
 
+func TestGuessersThatKeepReconnectingRefuseNoLogin(t *testing.T) {
+	if knownbug.Fails(t, "bug-login-flood.md", "the right password gave") {
+		return
+	}
+	duringFlood(t, nthGuess, func(t *testing.T, g rig) {
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for i := range 200 {
+			flood.Go(func() {
+				for port := 2000 + i; port < 4000; port += 200 {
+					_ = g.logIn(port, nthGuess(port))
+				}
+			})
+		}
+		time.Sleep(2 * loginWait)
+		for port := 2; port < 7; port++ {
+			if err := g.logIn(port, "right"); err != nil {
+				t.Fatalf("the right password gave %v", err)
+			}
+		}
+	})
+}
+
 func TestOneSteadyGuesserLeavesRoomForABurstOfNewConnections(t *testing.T) {
 	duringFlood(t, nthGuess, func(t *testing.T, g rig) {
 		time.Sleep(time.Minute)
