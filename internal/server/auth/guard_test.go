@@ -35,7 +35,8 @@ type loneNode struct {
 	moved     int // bytes of records, written or read
 	disk      []byte
 	upgrading atomic.Bool
-	slow      bool // its cluster time runs as slowly as any may
+	slow      bool         // its cluster time runs as slowly as any may
+	leapt     atomic.Int64 // by how long that has
 }
 
 func (*loneNode) Self() plan.NodeID { return 1 }
@@ -66,7 +67,7 @@ func (n *loneNode) Present(context.Context) kv.Revision {
 	if n.slow {
 		return clock.Revisions(n.Now().Sub(0)) / 8 * 7
 	}
-	return clock.Revisions(n.Now().Sub(0))
+	return clock.Revisions(n.Now().Sub(0) + time.Duration(n.leapt.Load()))
 }
 
 func (n *loneNode) Txn(ctx context.Context, txn *kv.Txn) (kv.Result, error) {

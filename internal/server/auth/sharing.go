@@ -40,13 +40,14 @@ func tokenID(afterDot string) uint64 {
 }
 
 func (t *tokens) list() (entries []byte) {
-	now := t.now()
+	now, leaps := t.now(), t.present.Load().leaps
 	for afterDot, found := range t.known.Range {
 		s, seen := found.(*sighting), now
 		if s.streams.Load() == 0 {
 			seen = min(s.seen.Load(), now)
 		}
-		if !s.idle(now) && seen-s.issued >= int64(listAfter/time.Second) && len(entries) < maxTokens*entryBytes {
+		looksOld := len(leaps) > 0 && s.issued <= leaps[len(leaps)-1].at // to a node that has started since
+		if !s.idle(now) && (looksOld || seen-s.issued >= int64(listAfter/time.Second)) && len(entries) < maxTokens*entryBytes {
 			entries = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(entries, tokenID(afterDot.(string))), uint16(now-seen))
 		}
 	}
@@ -82,7 +83,7 @@ func (g *Guard) writeList(ctx context.Context, entries []byte) error {
 	own := keys.Point(fmt.Sprint(listsKey, g.node.Self()))
 	writes := []kv.Op{{Kind: kv.OpPut, Span: own, Value: entries}}
 	for _, list := range all.Ops[0].Records {
-		if key := keys.Point(list.Key); key != own && clock.Duration(all.Revision-list.Modified) > tokenLife {
+		if key := keys.Point(list.Key); key != own && g.tokens.age(list.Modified) > tokenLife {
 			same := kv.Compare{Span: key, Target: kv.TargetModified, Number: int64(list.Modified)}
 			writes = append(writes, kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: []kv.Compare{same}, Then: []kv.Op{{Kind: kv.OpDelete, Span: key}}}})
 		}

@@ -64,7 +64,15 @@ type tokens struct {
 type reading struct {
 	revision kv.Revision
 	at       time.Time
-	leased   bool // if not, it is only the wall clock's
+	leased   bool   // if not, it is only the wall clock's
+	leaps    []leap // of the last tokenLife, in order
+}
+
+// A leap is a rise of the cluster time that took no time, and so has aged no token.
+type leap struct {
+	to kv.Revision
+	by time.Duration
+	at int64 // in seconds since tokens.began
 }
 
 type sighting struct {
@@ -79,7 +87,16 @@ func (t *tokens) noteLease(asOf kv.Revision, node Node) {
 	if t.expiring.Store(node.Membership().Active(version.Repairs)); !t.expiring.Load() {
 		t.lastingAt.Store(int64(asOf))
 	}
-	t.present.Store(&reading{asOf, time.Now(), true})
+	last := t.present.Load()
+	leaps := last.leaps
+	for len(leaps) > 0 && t.now()-leaps[0].at > int64(tokenLife/time.Second) {
+		leaps = leaps[1:]
+	}
+	if by := clock.Duration(asOf-last.revision) - time.Since(last.at); last.leased && by > readTimeout {
+		leaps = append(slices.Clip(leaps), leap{asOf, by, t.now()})
+		defer t.unlisted.Store(true)
+	}
+	t.present.Store(&reading{asOf, time.Now(), true, leaps})
 }
 
 func (t *tokens) now() int64 { return int64(time.Since(t.began) / time.Second) }
@@ -136,7 +153,11 @@ func (t *tokens) holds(token string, a *account) bool {
 // age returns how long ago the cluster time was at a revision.
 func (t *tokens) age(of kv.Revision) time.Duration {
 	last := t.present.Load()
-	return clock.Duration(last.revision-of) + time.Since(last.at)
+	age := clock.Duration(last.revision-of) + time.Since(last.at)
+	for _, l := range last.leaps {
+		age -= min(max(clock.Duration(l.to-of), 0), l.by)
+	}
+	return age
 }
 
 func (t *tokens) sighting(token string) *sighting {

@@ -46,6 +46,27 @@ func TestATokenThatIsIdleExpires(t *testing.T) {
 	})
 }
 
+func TestALeapOfTheClusterTimeDoesNotAgeAToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := new(loneNode)
+		issuer, other := start(t, n, nil).protect(), start(t, n, nil)
+		expired := issuer.token("ann")
+		time.Sleep(tokenLife)
+		first, second, unused := issuer.token("ann"), issuer.token("ann"), issuer.token("ann")
+		time.Sleep(2 * time.Second)
+		n.leapt.Store(int64(time.Hour))
+		if err := other.Refresh(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		other.expectOf("a new token, at another node", first, nil)
+		other.expectOf("an expired token", expired, ErrBadToken)
+		time.Sleep(2 * time.Second)
+		start(t, n, nil).expectOf("a new token, after a restart", second, nil)
+		time.Sleep(tokenLife + 2*time.Second)
+		other.expectOf("a token that has been idle since", unused, ErrBadToken)
+	})
+}
+
 func TestATokenCannotBeAltered(t *testing.T) {
 	g := start(t, new(loneNode), nil).protect()
 	token, root := g.token("ann").Token, g.lease.Load().byName[Root]
