@@ -61,13 +61,23 @@ func TestALeaderLeavesAnUplinkOfUnderOneMegabit(t *testing.T) {
 
 func TestALeaderIsPinnedBehindADeepBufferThatWritesFill(t *testing.T) {
 	t.Parallel()
+	pinBehindADeepBuffer(t, 20_000)
+}
+
+func TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill(t *testing.T) {
+	t.Parallel()
 	if knownbug.Fails(t, "bug-pin-behind-deep-buffer.md", `the pin is not in force`) {
 		return
 	}
+	pinBehindADeepBuffer(t, 60_000)
+}
+
+// pinBehindADeepBuffer pins the leader to a site whose link is offered twice what it carries, in puts of some size.
+func pinBehindADeepBuffer(t *testing.T, size int) {
 	for _, link := range []float64{150e3, 250e3} {
 		s := thinReserve(t, link)
 		s.network.capacity.discipline = Bloated
-		s.steadyWrites(1, 20_000, 2*link, s.now+70*time.Second)
+		s.steadyWrites(1, size, 2*link, s.now+70*time.Second)
 		s.sleep(10 * time.Second)
 		pinned := s.pinTo(plan.Quorum, "C")
 		if s.sleep(time.Minute); pinned() != nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file bounds the entries and chunks that are on their way through a deep buffer. That takes them as fast as they
+// This file bounds the entries, chunks and requests that are on their way through a deep buffer. That takes them as fast as they
 // come, so the lane's own queue (limit.go) never sees them. Heartbeats and requests would wait behind them, and the nodes
 // at both ends would take each other for dead. So markers follow them, and a lane has only as much in flight as those
 // show to arrive in a round trip and flightQueue. See journal/bug-deep-queue.md.
@@ -18,6 +18,10 @@ import (
 const (
 	// flightQueue is the queue that a lane aims at. It is well below targetQueue, or the windows of requests would close.
 	flightQueue = targetQueue / 4
+	// Requests aim at a longer one, since their markers come back behind other lanes' flights.
+	requestQueue = 3 * flightQueue
+	// They leave at up to this many times the link's capacity.
+	requestGain = 1.25
 	// A deep buffer may show this long before the capacity of its link is known.
 	learnedWithin = 30 * time.Second
 	// A link that carries this many times its capacity is no longer thin.
@@ -32,7 +36,7 @@ const (
 	rttLasts, probeFor = 5 * time.Second, 250 * time.Millisecond
 )
 
-// A flight is what has been given to SendLimited on one lane, and is not known to have arrived.
+// A flight is what has been given to SendLimited on one lane, or has left its window, and is not known to have arrived.
 type flight struct {
 	bytes    int
 	unmarked int     // those of them that no marker follows yet
@@ -83,7 +87,7 @@ func (o *Outbox) fullFlight(q *queue) float64 {
 }
 
 // flightLimit returns how many bytes a lane may have in flight now.
-func (o *Outbox) flightLimit(q *queue) int {
+func (o *Outbox) flightLimit(q *queue, f *flight) int {
 	full := o.fullFlight(q)
 	if full == 0 {
 		return math.MaxInt
@@ -92,7 +96,6 @@ func (o *Outbox) flightLimit(q *queue) int {
 	if o.now() < b.probeEnds {
 		return minLimit
 	}
-	f := &q.flight
 	limit := max(int(full*(1-f.yielded)), minLimit)
 	// A message that is slow to cross makes its own marker late. Another must follow it, or the link would idle.
 	if IsLarge(f.last) || float64(f.last) > b.capacity*(flightQueue/2).Seconds() {
@@ -102,8 +105,8 @@ func (o *Outbox) flightLimit(q *queue) int {
 }
 
 // flightRoom returns how many more bytes a lane may send before a marker has left, or has come back.
-func (o *Outbox) flightRoom(q *queue) int {
-	f, limit := &q.flight, o.flightLimit(q)
+func (o *Outbox) flightRoom(q *queue, f *flight) int {
+	limit := o.flightLimit(q, f)
 	return min(limit-f.bytes, limit/markersPerFlight-f.unmarked)
 }
 
@@ -125,11 +128,21 @@ func (o *Outbox) lookForBuffers() {
 }
 
 // noteSent counts a message of some size as in flight.
-func (o *Outbox) noteSent(q *queue, size int) {
-	if f := &q.flight; o.fullFlight(q) > 0 {
+func (o *Outbox) noteSent(q *queue, f *flight, size int) {
+	if o.fullFlight(q) > 0 {
 		f.bytes, f.unmarked, f.last = f.bytes+size, f.unmarked+size, size
 	} else {
 		*f = flight{}
+	}
+}
+
+// noteReleased is noteSent for a request that has left its window. Those are spaced too: if a whole flight left at once,
+// heartbeats would stop for as long as it took to cross.
+func (o *Outbox) noteReleased(q *queue, w *window, size int) {
+	o.noteSent(q, &w.flight, size)
+	if capacity := o.config.Links.Capacity(q.to); capacity > 0 && o.fullFlight(q) > 0 {
+		crossing := time.Duration(float64(size) / (requestGain * capacity) * float64(time.Second))
+		w.pacedTo = max(w.pacedTo, o.now().Add(-flightQueue)).Add(crossing)
 	}
 }
 
@@ -137,18 +150,21 @@ func (o *Outbox) noteSent(q *queue, size int) {
 // none is still sent something, since one without a membership lease ignores them, and may need entries to get it.
 func (o *Outbox) markFlights() {
 	for _, q := range o.paced {
-		f := &q.flight
-		if f.forget(o.now().Add(-silentAfterThin)); f.bytes == 0 {
-			continue
-		}
-		since, full := o.now().Sub(o.paths[q.to].markedAt[q.lane]), o.flightRoom(q) <= 0
-		switch {
-		case full && f.unmarked > 0, f.unmarked >= minLimit/markersPerFlight && since >= markEvery:
-			f.marks, f.unmarked = append(f.marks, mark{o.now(), f.unmarked, f.bytes}), 0
-			o.mark(q.address)
-		case full && since >= targetQueue:
-			o.mark(q.address)
-		}
+		o.markFlight(q, &q.flight)
+	}
+}
+
+func (o *Outbox) markFlight(q *queue, f *flight) {
+	if f.forget(o.now().Add(-silentAfterThin)); f.bytes == 0 {
+		return
+	}
+	since, full := o.now().Sub(o.paths[q.to].markedAt[q.lane]), o.flightRoom(q, f) <= 0
+	switch {
+	case full && f.unmarked > 0, f.unmarked >= minLimit/markersPerFlight && since >= markEvery:
+		f.marks, f.unmarked = append(f.marks, mark{o.now(), f.unmarked, f.bytes}), 0
+		o.mark(q.address)
+	case full && since >= targetQueue:
+		o.mark(q.address)
 	}
 }
 
@@ -161,24 +177,34 @@ func (f *flight) forget(upTo clock.Instant) (last mark) {
 	return last
 }
 
-// noteArrived takes in the return of a marker that was sent at an instant. It resizes the flight as window.resize does.
+// noteArrived takes in the return of a marker that was sent at an instant.
 func (o *Outbox) noteArrived(q *queue, sent clock.Instant) {
-	f, full := &q.flight, o.fullFlight(q)
-	m := f.forget(sent)
-	if m.bytes == 0 || m.at != sent || full == 0 {
+	p := o.paths[q.to]
+	if p == nil {
 		return
+	}
+	o.resizeFlight(q, &p.windows[q.lane].flight, sent, requestQueue)
+	if o.resizeFlight(q, &q.flight, sent, flightQueue) {
+		p.buffering.capacity, p.buffering.seenAt = 0, 0
+	}
+}
+
+// resizeFlight does for a flight what window.resize does, and reports whether the link has outgrown its capacity.
+func (o *Outbox) resizeFlight(q *queue, f *flight, sent clock.Instant, aim time.Duration) (wide bool) {
+	m, full := f.forget(sent), o.fullFlight(q)
+	if m.bytes == 0 || m.at != sent || full == 0 {
+		return false
 	}
 	b := &o.paths[q.to].buffering
 	if sent < b.probeEnds {
-		return // a flight that was held back does not show what fits
+		return false // a flight that was held back does not show what fits
 	}
-	allowed, took := b.rtt+flightQueue, max(o.now().Sub(sent), time.Millisecond)
+	allowed, took := b.rtt+aim, max(o.now().Sub(sent), time.Millisecond)
 	fits := float64(m.ahead) * float64(allowed) / float64(took)
 	if took <= allowed {
 		fits = max(fits, full*(1-f.yielded)) // it may only have had little to send
 	}
+	f.yielded = 1 - max(fits/full, leastFlight)
 	// A late marker proves no link wide: most of a large message may have crossed before it was sent.
-	if f.yielded = 1 - max(fits/full, leastFlight); fits > outgrown*full && took <= allowed {
-		b.capacity, b.seenAt = 0, 0
-	}
+	return fits > outgrown*full && took <= allowed
 }

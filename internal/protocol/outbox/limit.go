@@ -84,7 +84,7 @@ func (o *Outbox) Stuck(to plan.NodeID, lane wire.Lane) bool {
 // Share returns about how many bytes of one sender's entries a lane carries in QueueTime.
 func (o *Outbox) Share(to plan.NodeID, lane wire.Lane) int {
 	q := o.peek(to, lane)
-	return min(o.limit(to, lane, &q.limiter), o.flightLimit(q)) / max(len(q.waiters), 1)
+	return min(o.limit(to, lane, &q.limiter), o.flightLimit(q, &q.flight)) / max(len(q.waiters), 1)
 }
 
 // Room returns how many more bytes may be given to SendLimited now. Any room at all is enough for one message. If
@@ -93,7 +93,7 @@ func (o *Outbox) Room(to plan.NodeID, lane wire.Lane) int {
 	q, room := o.peek(to, lane), 0
 	if len(q.waiters) == 0 {
 		queued := min(q.counted, o.config.Network.Queued(to, lane)+q.bytes)
-		room = min(o.limit(to, lane, &q.limiter)-queued, o.flightRoom(q))
+		room = min(o.limit(to, lane, &q.limiter)-queued, o.flightRoom(q, &q.flight))
 		room = max(room-int(o.reserved.of(to, lane).Load()), 0)
 	}
 	if q.granted {
@@ -107,7 +107,7 @@ func (o *Outbox) SendLimited(to plan.NodeID, lane wire.Lane, m wire.Message, siz
 	q := o.pace(to, lane)
 	granted := q.granted
 	q.granted, q.counted = false, min(q.counted, o.queued(q))+size
-	o.noteSent(q, size)
+	o.noteSent(q, &q.flight, size)
 	o.enqueue(q, m, size)
 	if granted && lane == wire.Log {
 		o.yieldToSnapshots(q, size)
@@ -152,10 +152,10 @@ type Grant struct {
 // room. A grant lasts until the next is yielded. Resume must be ranged over in every iteration.
 func (o *Outbox) Resume(yield func(Grant) bool) {
 	for _, q := range o.paced {
-		q.measure(o.now(), o.queued(q), o.flightRoom(q) <= 0)
+		q.measure(o.now(), o.queued(q), o.flightRoom(q, &q.flight) <= 0)
 		for {
 			q.counted = min(q.counted, o.queued(q))
-			if len(q.waiters) == 0 || min(q.limit-q.counted, o.flightRoom(q)) <= 0 || o.now() < q.yieldsUntil {
+			if len(q.waiters) == 0 || min(q.limit-q.counted, o.flightRoom(q, &q.flight)) <= 0 || o.now() < q.yieldsUntil {
 				break
 			}
 			grant := Grant{q.to, q.lane, q.waiters[0]}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
@@ -20,6 +21,8 @@ const (
 	targetQueue = 200 * time.Millisecond
 	// roomyWindow is the window of a path that shows no queue, however little it is used.
 	roomyWindow = 32
+	// So many requests of up to smallRequest bytes fill no buffer. Larger ones are bounded in bytes too: see flight.go.
+	smallRequest = minLimit / roomyWindow
 )
 
 // A window is the requests that start new work, on one lane to one peer.
@@ -28,6 +31,10 @@ type window struct {
 	inFlight, bytes int
 	held            []uint64 // oldest first, with some that have been cancelled; bounded by the callers' own bounds
 	heldBytes       int
+
+	// For those over smallRequest, behind a deep buffer.
+	flight  flight
+	pacedTo clock.Instant // the next leaves no sooner
 }
 
 // resize takes in a marker that went behind so many requests. By Little's law, those over the time that it took
@@ -87,6 +94,7 @@ func (o *Outbox) releaseHeld() {
 		for len(w.held) > 0 && o.release(w, w.held[0]) {
 			w.held = w.held[1:]
 		}
+		o.markFlight(o.queue(a.to, a.lane), &w.flight)
 		if o.now().Sub(p.markedAt[a.lane]) >= w.measureEvery() {
 			o.mark(a)
 		}
@@ -103,8 +111,14 @@ func (o *Outbox) release(w *window, id uint64) bool {
 	invariant.Check(c.unsent != nil, "a call that waits for its window has not been sent")
 	// A few large requests can fill the uplink before any marker is back.
 	full := w.inFlight >= w.limit || min(w.bytes, o.Queued(c.to, c.lane)) > firstThinLimit
+	q, sizable := o.queue(c.to, c.lane), c.size > smallRequest
+	full = full || sizable && (o.flightRoom(q, &w.flight) <= 0 || o.now() < w.pacedTo)
 	waited := o.now().Sub(c.madeAt)
-	switch o.config.Gate.Window(full, waited) {
+	whole := waited // a window that is full keeps writes in their origin's line too
+	if write, ok := c.unsent.Body.(*wire.Propose); ok && full {
+		whole = max(waited, write.Waited(o.config.Clock.Reading()))
+	}
+	switch o.config.Gate.Window(full, whole) {
 	case admission.Hold:
 		return false
 	case admission.Refuse:
@@ -112,6 +126,9 @@ func (o *Outbox) release(w *window, id uint64) bool {
 	case admission.Admit:
 		if waited > markEvery {
 			c.pendingAt = o.now() // its timeout starts afresh
+		}
+		if sizable {
+			o.noteReleased(q, w, c.size)
 		}
 		o.SendLarge(c.to, c.lane, c.unsent, c.size)
 		w.inFlight, w.bytes, w.heldBytes = w.inFlight+1, w.bytes+c.size, w.heldBytes-c.size

@@ -38,6 +38,9 @@ func (c *consensus) LikelyLeader() plan.NodeID {
 	return c.election.Favourite()
 }
 
+// Elected returns the leader of the present term, or zero if none is known.
+func (c *consensus) Elected() plan.NodeID { return c.election.Leader() }
+
 // Orphaned reports whether this replica has long looked for a leader in vain. It may have been removed.
 func (c *consensus) Orphaned() bool { return c.election.Leader() == 0 && c.election.Attempts() > 2 }
 

@@ -92,7 +92,11 @@ func (t *table) forward(req *Request, to plan.NodeID) {
 
 // forwardToLeader forwards a request if there is a leader to take it. Otherwise the request waits for one.
 func (t *table) forwardToLeader(req *Request) {
-	if to := t.replica.LikelyLeader(); t.mayForward(req, to) {
+	switch to := t.replica.LikelyLeader(); {
+	case !t.mayForward(req, to):
+	case to != t.replica.Elected() && req.Writes() && req.OpensWork() && t.node.Links.Full(to):
+		req.held = true // until it is elected, or its last entries and its votes would queue behind the writes
+	default:
 		t.forward(req, to)
 	}
 }

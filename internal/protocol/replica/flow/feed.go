@@ -63,7 +63,7 @@ func (f *Follower) Acknowledged(m *wire.Raft) {
 	}
 	inflight := f.bytes
 	if f.noteAcknowledged(m.Index); f.throttled() {
-		f.throttle.earn(earnedShare*float64(inflight-f.bytes), float64(f.unsent()+inflight)/2)
+		f.throttle.earn(f.share()*float64(inflight-f.bytes), float64(f.unsent()+inflight)/2)
 	} else if l.Loading {
 		f.earnForLoad(inflight - f.bytes)
 	}

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -15,6 +16,8 @@ import (
 const (
 	// Each byte that is acknowledged earns this much credit. The rest pays off the backlog.
 	earnedShare = 0.8
+	// It earns this much while a pin waits for the follower, if the writes exceed the link in any case.
+	pinnedShare = 0.25
 	// Writes of up to smallWrite bytes have a credit of their own, so that a flood of large ones does not shut them out.
 	smallWrite = 1 << 10
 	// snapshotRate is about how many bytes of a snapshot cross a WAN in a second, if its link has no known limit.
@@ -79,6 +82,14 @@ func (f *Follower) refill() *throttle {
 	return t
 }
 
+// share returns the credit that an acknowledged byte earns now. Writes that fit the link never use up their credit.
+func (f *Follower) share() float64 {
+	if f.throttle.all <= 0 && f.pinned() {
+		return pinnedShare
+	}
+	return earnedShare
+}
+
 // rateBehindSnapshot returns how many bytes a second may be written while the follower waits for a snapshot.
 func (f *Follower) rateBehindSnapshot() float64 {
 	l := f.leader
@@ -124,10 +135,13 @@ func (f *Follower) excess() int {
 }
 
 // wanted reports whether a change, or a pin of the leader to its site, waits for the follower to count as caught up.
-func (f *Follower) wanted() bool {
+func (f *Follower) wanted() bool { return f.awaited() || f.pinned() }
+
+// pinned reports whether the leader is pinned to the follower's site, and has yet to move there.
+func (f *Follower) pinned() bool {
 	l, members := f.leader, f.leader.Peers.Membership()
 	pinned := members.Policies.For(l.State.Span.Start).PinLeader
-	return f.awaited() || pinned == members.SiteOf(f.ID) && pinned != members.SiteOf(l.Self)
+	return pinned == members.SiteOf(f.ID) && pinned != members.SiteOf(l.Self)
 }
 
 // mayBeOutrun reports whether the follower needs a snapshot that is larger than the log that can be kept behind it.
@@ -143,6 +157,9 @@ func (f *Follower) throttled() bool {
 func (f *Follower) slowsWrites() bool {
 	return f.throttle.askedAt != 0 && f.leader.Clock.Since(f.throttle.askedAt) < stragglerAfter
 }
+
+// Throttled reports whether some follower's link has just set the pace of writes.
+func (l *Leader) Throttled() bool { return slices.ContainsFunc(l.followers, (*Follower).slowsWrites) }
 
 // Lagging returns the replicas whose backlog is holding up writes: those for which writes have just been slowed, and
 // voters that are far behind while there is no majority without them.
