@@ -41,3 +41,15 @@ That costs it one round. At first every vote said so. Its three more bytes put t
 ## A node that wakes
 
 A node that wakes from a long pause waits to hear whether a recovery has given it up. That goes by the monotonic clock alone. By the wall clock, each step would take a node out of all its groups.
+
+## A wall clock that steps back during a freeze
+
+Seed 3100087 of `TestPledgedReads` once drew that, and a reader's lease outlasted its grants. The fault was then eased, and is now whole again.
+
+The store cannot close this case. A step back as long as the freeze leaves both clocks as they were, which is the case above. A node could end its leases at any step back that it sees.
+That would cover only steps longer than the freeze, so it was not built.
+
+Instead the checker excuses what the promises except (`lab/sim/freeze.go`). The read must reach the node that was both frozen and stepped back, within 0.7 s of its resuming, under a lease from before.
+It may then be stale, but must still be the snapshot at its header. The check of pledges passes over that one lease.
+`TestOnlyReadsUnderALeaseFromBeforeABlackoutAreExcused` plays two such stale reads, and six near cases that get no excuse.
+That seed has since drifted, and passes with none. So do the first 200 of its family.

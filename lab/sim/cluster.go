@@ -36,6 +36,7 @@ type cluster struct {
 
 	promisedBelow func(kv.Revision) kv.Revision // clients.newestPromised; nil if there are none
 	skew          skew
+	blindReads    []blindRead
 	pledging      pledging
 
 	compacted kv.Revision // the highest that any client has asked for

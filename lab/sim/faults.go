@@ -237,13 +237,9 @@ func stepClock(n *nemesis, victims []*machine, _ time.Duration) {
 	if n.chance(0.3) || n.pledging.trueWalls {
 		victims = n.machines
 	}
-	// Only its wall clock tells a frozen machine of the time that has passed, so a step back would stop both its clocks.
-	if slices.ContainsFunc(victims, func(m *machine) bool { return m.process != nil && n.now < m.process.pause.frozenUntil }) {
-		step = step.Abs()
-	}
 	n.note("clock step", "%v by %v", ids(victims), step)
 	for _, m := range victims {
-		m.wallError += step
+		m.stepWall(step)
 	}
 	n.noteWalls()
 }

@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
@@ -50,6 +52,50 @@ func TestAReaderThatIsFrozenWithBothItsClocksServesNothingStale(t *testing.T) {
 	}
 	const lasts = 4 * time.Second
 	readAfterFreeze(t, lasts, func(m *machine) { m.wallError -= lasts })
+}
+
+// The seeds step clocks back during freezes too, and must excuse no more than the bug above.
+func TestOnlyReadsUnderALeaseFromBeforeABlackoutAreExcused(t *testing.T) {
+	t.Parallel()
+	const lasts = 4 * time.Second
+	for name, c := range map[string]struct {
+		stepped, reader plan.NodeID
+		step, delay     time.Duration
+		quorum, excused bool
+	}{
+		"as it resumes":    {stepped: 3, reader: 3, step: -lasts, excused: true},
+		"a longer step":    {stepped: 3, reader: 3, step: -time.Hour, excused: true},
+		"after its lease":  {stepped: 3, reader: 3, step: -lasts, delay: lease.MaxTerm},
+		"at another node":  {stepped: 3, reader: 2, step: -lasts},
+		"under quorum":     {stepped: 3, reader: 3, step: -lasts, quorum: true},
+		"a step forward":   {stepped: 3, reader: 3, step: lasts},
+		"a short step":     {stepped: 3, reader: 3, step: -time.Second},
+		"without a freeze": {stepped: 2, reader: 2, step: -lasts},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 1, 1, 1)
+			if s.move(0, 1, 2, 3); c.quorum {
+				s.quorum(1, 2, 3)
+			}
+			s.put(1, 0, bound)
+			s.sleep(time.Second)
+			mend, thawsAt := s.sever(3), s.now+lasts
+			s.byID[3].process.freeze(lasts)
+			s.byID[c.stepped].stepWall(c.step)
+			s.put(1, 0, lasts)
+			s.sleep(thawsAt - s.now)
+			s.after(100*time.Millisecond, mend)
+			s.sleep(c.delay)
+			read := s.start(c.reader, func(*operation) []step { return []step{s.clients.workload.get(0)} })
+			if s.expect(bound, s.clients.idle); read.err != nil || read.blind != c.excused {
+				t.Fatalf("%v; excused: %v", read, read.blind)
+			}
+			s.checkAnswers()
+			if read.blind = false; c.excused && checkHistory(s.clients.history, s.witness.versions, true) == nil {
+				t.Errorf("%v needed no excuse", read)
+			}
+		})
+	}
 }
 
 // Each step forward ends the reader's leases. Its site's requests must then find another way.

@@ -16,6 +16,7 @@ import (
 // A get is a client's read of one key, on its way round the loop.
 type get struct {
 	*process
+	txn      *kv.Txn
 	key      string
 	at       kv.Revision
 	fetched  bool
@@ -31,7 +32,7 @@ func (p *process) submit(t *kv.Txn, waited time.Duration, begins func(), done fu
 		ordinary()
 		return
 	}
-	g := &get{process: p, key: t.Then[0].Span.Start, ordinary: ordinary, done: done}
+	g := &get{process: p, txn: t, key: t.Then[0].Span.Start, ordinary: ordinary, done: done}
 	p.offLoop(func() { g.start(begins) })
 }
 
@@ -138,6 +139,7 @@ func (g *get) forward(id plan.NodeID) {
 				reply(nil, permit.NotServing)
 				return
 			}
+			p.takesIn(g.id, g.txn)
 			own, _ := pass.Find(g.key)
 			g.readAt(p, pass, own, reply)
 		})

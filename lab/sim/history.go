@@ -53,6 +53,10 @@ func checkHistory(history []*operation, versions [][]version, complete bool) *Fa
 		case o.err != nil || o.endedAt == 0:
 		case o.at != 0:
 			failed = c.checkPast(o)
+		case o.blind:
+			if failed = c.checkSnapshot(o); failed == nil {
+				continue
+			}
 		default:
 			failed = cmp.Or(c.checkRead(o), c.checkSnapshot(o))
 		}

@@ -145,6 +145,7 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 		p.deliver(lane, func() {
 			p.spend(packetCost(received, len(data)))
 			n.tracePacket(sender, "<-", id, received)
+			p.takesInPacket(received)
 			p.host.Receive(sender, received)
 		})
 	})

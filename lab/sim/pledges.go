@@ -188,7 +188,7 @@ func skewSite(n *nemesis, victims []*machine, _ time.Duration) {
 	step := time.Duration(float64(time.Millisecond) * math.Pow(pick(n.world, 300, 3e10), n.Float64()) * pick(n.world, 1.0, -1))
 	n.note("skew of a site", "%v by %v", ids(n.siteOf(victims[0])), step)
 	for _, m := range n.siteOf(victims[0]) {
-		m.wallError += step
+		m.stepWall(step)
 	}
 	if n.noteWalls(); victims[0].wallError.Abs() < 300*time.Millisecond {
 		n.goWild() // no majority can prove so small an error, so the order between unrelated keys is not promised
@@ -233,6 +233,8 @@ func (p *process) checkPledges(state *group.State, e *replica.Entry) {
 		r, gate := hosted[i], hosted[i].Gate()
 		switch line, latest := other.line(); {
 		case !gate.Open(latest) || len(e.Footprint.Writes) == 0:
+		case other.overholds(gate):
+			p.counts["write shown past a lease that a blackout kept"]++
 		case r.Holds(e.Position):
 			if barrier := r.Barrier(e.Footprint.Writes); barrier == nil || barrier.Index < e.Index {
 				p.fail(Unawaited, "node %d has %v of group %d, and takes it to be unseen", other.id, e.Position, state.ID)

@@ -60,6 +60,7 @@ type process struct {
 	leaving        bool
 	forked         bool // it is in Fork
 	dead           bool
+	blackout       blackout
 	onDeath        []func()
 
 	observing sync.Mutex               // orders the tasks of a fork, for the race detector
@@ -68,7 +69,6 @@ type process struct {
 
 type pause struct {
 	until        time.Duration
-	frozenUntil  time.Duration // its monotonic clock has stopped too
 	midIteration time.Duration // the length of one that is to begin in the middle of the next iteration with inputs
 	// beforeStep, unless it is zero, has that begin before Advance (1) or an input (2 and up), and not before Flush.
 	// The clocks have been read by then.
@@ -187,13 +187,6 @@ func (p *process) clocks() (clock.Instant, time.Time) {
 	return clock.Instant(p.uptime + running + gain), epoch.Add(p.now + p.machine.wallError + gain)
 }
 
-// freeze pauses the process with its monotonic clock stopped, as when its machine is suspended.
-func (p *process) freeze(lasts time.Duration) {
-	until := max(p.pause.until, p.now+lasts)
-	p.uptime -= time.Duration(float64(until-max(p.pause.until, p.now)) * (p.machine.rate + p.machine.oscillator.drift))
-	p.pause.until, p.pause.frozenUntil = until, until
-}
-
 func (p *process) tick() {
 	if !p.dead {
 		p.wake()
@@ -251,6 +244,7 @@ func (p *process) iterate() {
 		p.knobs.ReadLag = p.scenario.readLag
 		p.spread()
 		now, wall := p.clocks()
+		p.blackout.clocksRead(p.now)
 		steps := slices.Concat([]func(){func() { p.host.Advance(now, wall) }}, inputs)
 		for i, step := range steps {
 			if i+1 == p.pause.beforeStep && len(inputs) > 0 {
