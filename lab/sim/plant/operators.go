@@ -6,6 +6,7 @@ func init() {
 	const (
 		orphans = "TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown"
 		remade  = "TestARestoreUndoesNoDeletionOfAKeyThatWasMadeAnew"
+		tended  = "TestAGraveCountsOnlyIfAllTheHistorySinceShowsNoDeletion"
 		oldLock = "TestALockFromAnOldBackupGetsNoSecondHolder"
 		voters  = "TestAGroupIsNotConfinedUntilMostOfItsVotersHaveThePolicy"
 	)
@@ -22,6 +23,9 @@ func init() {
 		{"./internal/server/etcdapi", "TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown", bug{
 			"ttl-shows-orphans", "server/lessor/screen.go", "len(among) > 0", "len(among) < 0",
 		}},
+		{"./internal/server/backup", "TestARestoreLeavesOutTheKeysThatHadOutlastedTheirLeases", bug{
+			"restore-revives-orphans", "server/backup/selection.go", " || s.Tombstones.orphans(r)", "",
+		}},
 		{backup, "TestARestoreBringsBackNoValueThatAClientReplaced", bug{
 			"restore-ignores-versions", "server/backup/deletions.go", "r.Version > 1", "r.Version < 1",
 		}},
@@ -33,6 +37,8 @@ func init() {
 		{backup, "TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion", bug{
 			"restore-takes-old-grave", "server/backup/ingest.go", "<= writtenAsOf[i] {", "== 0 {",
 		}},
+		{ttl, tended, bug{"ttl-grave-ignores-deletion", "protocol/ttl/graves.go", "at > known[row]", "at < 0"}},
+		{ttl, tended, bug{"ttl-grave-needs-no-history", "protocol/ttl/graves.go", "unseen > upTo", "unseen < -upTo"}},
 		{backup, "TestAMomentAmidTheEndOfALargeLeaseDoesNotReviveIt", bug{
 			"restore-revives-ending", "server/backup/leases.go", "= lease.Ending", "= false",
 		}},
