@@ -12,7 +12,14 @@ These runs of it were on four cores that other work shared, in this order.
 
 So the slow restart did not show with those fixes. We did not find which one helped, and the build had others too. The delay is no better.
 
-**The likely cause,** from reading: every client's requests pass the loop's one queue of 8,192, in order of arrival, before they reach the fair queue. They also share one thread with the decoding of the flood.
-Nothing was tried. Having connections take turns in that queue would be the first thing.
+**The cause** is long iterations. We had guessed that it was the loop's one queue of requests, but in two traced runs that held under 300 at each long iteration.
+Those took 150 to 230 ms, and a light put took up to 0.55 s, most of it after that queue. An iteration's limits count requests and entries, whatever their size, and it shares a thread with the decoding of the flood.
 
-**Test.** `limits.TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore` is marked. Its light client waited 1.04, 1.3 and 4.7 s in three runs, where 1 s is allowed, so it may pass on a quick machine.
+The fixes for [a flood of leased puts](bug-leased-flood.md) do not help. The test's light client waited 0.9 s before them, and 0.65 to 1.5 s in five runs with them. Under Auth, renewals beside such a flood took up to 2.9 s.
+
+**It ends short leases.** 18,000 workers of a restricted user sent batches of 64 puts to three nodes of one core. That ended 29 of 90 renewed leases of 2 s, and none of 5 s, in one run of each.
+
+**What we tried.** An iteration took requests of at most 2,048 operations, and a replica applied at most 512 keys at a time. In two runs, 30 and none of those leases ended, and the slowest renewals took 2.1 and 1.3 s.
+But the batches that succeeded fell from 45,000 to 36,000 and 29,000, and a light client's slowest put rose from 1.3 s to 2.8 and 4.2 s. So we dropped it.
+
+**Test.** `limits.TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore` is marked. Its light client waited 1.04, 1.3 and 4.7 s in three runs, where 1 s is allowed, so it may pass on a quick machine. It shows the delay, and has no leases.

@@ -33,7 +33,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A second cluster served after a restart, or at a new address](bug-second-cluster-serves-on.md) | fixed | `TestASecondClusterAtNewAddressesRefusesEvenAfterARestart` |
 | [A lab could not be resumed once a node had been removed](bug-lab-resume.md) | fixed | `TestALabResumesWithoutANodeThatHasBeenRemoved` |
 | [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterAReboot`, marked; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
-| [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed in part | `TestVettingMeetsNoLockOfAnAllowedKey` |
+| [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed | `TestVettingMeetsNoLockOfAnAllowedKey`, `TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload` |
 | [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestGuessersThatKeepReconnectingTryFewerPasswordsThanOnEtcd`; `TestAThousandNewGuessersRefuseNoLogin`, marked; `TestGuessersThatKeepReconnectingRefuseNoLogin`, marked |
 | [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites`; `TestLeasesThatLapseTogetherAllEndInTime`, marked |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus`, marked |
