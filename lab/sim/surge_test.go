@@ -149,6 +149,9 @@ func TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused(t *testing.T) 
 	if s.offer(1000, 15*time.Second, 800, 0); s.refused > 0 {
 		t.Error("a load that the cluster could carry was refused")
 	}
+	if s.served.Longest > 1500*time.Millisecond {
+		t.Errorf("a put took %v, which is over five syncs", s.served.Longest)
+	}
 }
 
 // The loops carry about 1,400 puts a second. A line that stood for as long as the clients wait would serve none.

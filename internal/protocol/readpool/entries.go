@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -34,6 +35,9 @@ type prefetches[R comparable] struct {
 	waiting  []R
 	listed   map[R]bool
 	fetching []R // those whose entry has a job of its own
+
+	began     []clock.Instant // of the prefetches under way, in order
+	fetchedTo clock.Instant   // the entries that reached the log before this have had theirs
 }
 
 // Expect has the keys of entries that have just reached the log brought into the store's cache.
@@ -57,19 +61,31 @@ func eachKey(entries []*replica.Entry, visit func(*replica.Entry, string)) {
 
 func (p *Pool[R]) startPrefetches() {
 	for prefetch := p.Store.Prefetch(); prefetch != nil; prefetch = p.Store.Prefetch() {
+		f, began := &p.prefetches, p.Clock.Now()
+		f.began = append(f.began, began)
 		p.start(prefetch.Run, func() {
 			prefetch.Finish()
+			f.finish(began)
 			p.releaseEntries()
 		})
 	}
 }
 
+func (f *prefetches[R]) finish(began clock.Instant) {
+	i := slices.Index(f.began, began)
+	if f.began = slices.Delete(f.began, i, i+1); len(f.began) == 0 || f.began[0] > began {
+		f.fetchedTo = began
+	}
+}
+
+// hasKeys does not have a late entry wait again for a key that has left the cache since, and that a newer entry has asked
+// for. On a slow disk those waits would add up, and the replica would fall ever further behind.
 func (p *Pool[R]) hasKeys(r R, e *replica.Entry, state *group.State) bool {
 	if !slices.ContainsFunc(e.Footprint.All, func(span keys.Span) bool { return p.Store.Fetching(span.Start) }) {
 		return true
 	}
 	late := p.Clock.Since(e.At) > prefetchTimeout
-	if late && (e.Fetched || !p.running) {
+	if late && (e.Fetched || e.At < p.prefetches.fetchedTo || !p.running) {
 		return true
 	}
 	p.await(r, e, state, late)

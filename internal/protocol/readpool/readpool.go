@@ -41,6 +41,7 @@ type Config struct {
 	Store *mvcc.Store
 	Gate  *admission.Gate
 	Clock interface {
+		Now() clock.Instant
 		Since(clock.Instant) time.Duration
 	}
 	Lanes interface {
