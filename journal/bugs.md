@@ -17,11 +17,12 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | --- | --- | --- |
 | [A group's failure makes keys unavailable that have lost nothing](bug-bystanders.md) | open | `TestAKeyIsNotHeldByATransactionWithAGroupThatIsDown`, marked; `TestARecoveryPutsNoKeyInDoubtThatNoTransactionUsed`, marked |
 | [The client's own Mutex and Election can have two holders](bug-client-recipes.md) | open | `TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers`, marked |
-| [Writes that exceed a slow link can wait 5 to 6 s, where 3 are promised](bug-excess-waits.md) | open | `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, marked |
+| [Writes that exceeded a slow link waited 5 to 6 s, where 3 are promised](bug-excess-waits.md) | fixed | `TestWritesThatExceedALinkWaitOnlyThreeSeconds` |
+| [On slow disks a replica fell seconds behind its own log, and writes were refused](bug-prefetch-convoy.md) | fixed | `TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused` |
 | [Waits for locks add up along chains of transactions](bug-lock-backlog.md) | open | `TestWaitsForLocksDoNotAddUpWhileALinkIsCut`, marked |
 | [A flood of batches delays a light client of a node with one core](bug-one-core-flood.md) | open | `TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore`, marked |
 | [Packet loss costs a lightly used link over 1.7 times the bytes](bug-parity-on-a-light-link.md) | open | `TestLossCostsALightLinkNoMoreThanABusyOne`, marked |
-| [A leader's pin to a site behind a deep buffer does not finish while writes fill the link](bug-pin-behind-deep-buffer.md) | open | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`, marked |
+| [A leader's pin to a site behind a deep buffer did not finish while writes filled the link](bug-pin-behind-deep-buffer.md) | fixed in part | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`; `TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill`, marked |
 | [A refill of small replicas keeps rewriting the store](bug-refill-compactions.md) | open | `TestARefillOfSmallReplicasDoesNotKeepRewritingTheStore`, marked |
 | [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked; `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, marked |
 | [The header of a watch's creation can be below an acknowledged write](bug-watch-creation-header.md) | open | `TestAFeedOfThePresentStartsAfterWhatAnotherNodeHasAnswered`, marked |
