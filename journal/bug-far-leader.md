@@ -37,7 +37,9 @@ waits while every other voter has entries yet to be sent (`control/testdata/link
 The first guess was that admission hid the surge from the controller. It does not, and making a leader leave any crowded uplink that it mostly fills changed nothing on four seeds.
 
 **What is left.** The hold breaks the 2 s bound on a switch. In `sim.TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong`, which is expected to fail, another site's small writes take 1.4 s
-if the leader stays behind its full link, and 3.5 s if it leaves. No fix has been tried: the target must have the whole log, and that crosses the full link.
+if the leader stays behind its full link, and 3.5 s if it leaves. The target must have the whole log, and that crosses the full link.
+Two fixes were tried, and it took 3.4 s with either and without. One was to forward no write until the target is elected, which was kept for [another bug](bug-pin-behind-deep-buffer.md).
+The other was to give up an escape after 1.2 s, not 3. `TestALeaderLeavesAnUplinkOfUnderOneMegabit` then failed 233 and 404 writes.
 
 On seed 22 the group moves within Dublin a second after it has arrived. Writes that had waited 3 s for the link reach the node that it has left, come back, and wait 3 s more: 105 time out.
 `sim.TestAFarLeaderLeavesOnEverySeed` plays seeds 1 to 16, and stays marked since a change of timing can bring that about in any of them. A capacity that only an import has shown is still forgotten
