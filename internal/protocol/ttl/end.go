@@ -1,6 +1,7 @@
 package ttl
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,7 +26,8 @@ func Revoke(s Store, id int64) (kv.Revision, error) { return Clearance{}.Revoke(
 
 // Revoke is the function of that name, if the clearance holds.
 func (c Clearance) Revoke(s Store, id int64) (kv.Revision, error) {
-	if err := CheckRepaired(s, id); err != nil {
+	repaired, err := trusting(s, id)
+	if err != nil {
 		return 0, err
 	}
 	result, err := s.Do(&kv.Txn{If: slices.Concat(c.hashed, c.named), Then: []kv.Op{seal(id, exists(rowOf(id, gateRow)))}})
@@ -40,7 +42,10 @@ func (c Clearance) Revoke(s Store, id int64) (kv.Revision, error) {
 		return 0, kv.ErrUnknown // a reaper will finish it, so no error may say that nothing was done
 	}
 	if !result.Ops[0].Txn.Succeeded { // it is gone, or somebody else had sealed it
-		return 0, kv.ErrNoSuchLease
+		if repaired.checked.partial {
+			err = ConfirmGone(s, id)
+		}
+		return 0, cmp.Or(err, kv.ErrNoSuchLease)
 	}
 	return rev, nil
 }

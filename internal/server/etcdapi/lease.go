@@ -106,7 +106,18 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 		}
 	}
 	read := func() (*pb.LeaseTimeToLiveResponse, error) { return s.timeToLive(ctx, r) }
+	mayBeLost := s.opts.Leases.Screens()
 	response, err := pastCompactions(read)
+	if err == nil && response.TTL < 0 && mayBeLost {
+		s.opts.Memory.Detach(response).Release()
+		if err = s.opts.Leases.AwaitRepair(named(ctx), r.ID); err == nil {
+			_, err = s.opts.Leases.Ended(named(ctx), []int64{r.ID})
+		}
+		if err != nil {
+			return nil, readError(err)
+		}
+		response, err = pastCompactions(read)
+	}
 	if err != nil || response.TTL != 0 {
 		return response, err
 	}

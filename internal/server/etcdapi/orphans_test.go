@@ -2,12 +2,17 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -87,5 +92,66 @@ func TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown(t *testing.T) {
 	}
 	if got, err := client.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("deleted")}); err != nil || got.Deleted != 0 {
 		t.Errorf("a deletion gave %v (%v)", got, err)
+	}
+}
+
+// Each of these reports whether a client was told that the lease 1 does not exist, or has just ended.
+var endings = map[string]func(context.Context, *leaseService) bool{
+	"TimeToLive": func(ctx context.Context, s *leaseService) bool {
+		got, _ := s.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: 1})
+		return got.GetTTL() == -1
+	},
+	"KeepAlive": func(_ context.Context, s *leaseService) bool {
+		ended := make(chan bool, 1)
+		return s.opts.Leases.Renew(1, func(r lessor.Renewed) { ended <- r.Err == nil && r.TTL == 0 }) == nil && <-ended
+	},
+	"Put": func(ctx context.Context, s *leaseService) bool {
+		_, err := (&kvService{service: s.service}).Put(ctx, &pb.PutRequest{Key: []byte("z"), Lease: 1})
+		return err == rpctypes.ErrGRPCLeaseNotFound
+	},
+	"Revoke": func(ctx context.Context, s *leaseService) bool {
+		_, err := s.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: 1})
+		return err == rpctypes.ErrGRPCLeaseNotFound
+	},
+	"Grant": func(ctx context.Context, s *leaseService) bool {
+		_, _ = s.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 1, TTL: 1000})
+		_, err := s.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: 1})
+		return err == nil
+	},
+	"nobody asks": func(context.Context, *leaseService) bool { return false },
+}
+
+// A recovery has lost the lease, and kept its key. The client asks before the repair, or while that finds the key's group down.
+func TestALostLeaseComesBackOnlyIfNobodyWasToldOfItsEnd(t *testing.T) {
+	for name, ask := range endings {
+		for _, repairedFor := range []time.Duration{0, 10 * time.Second} {
+			t.Run(fmt.Sprint(name, " ", repairedFor), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					store, key := newBackend(), keys.Point(keys.User("key"))
+					node := groupedNode{leasingNode{backend: store}, []keys.Span{keys.Users}}
+					repair := func(down keys.Span, d time.Duration) {
+						ctx, cancel := context.WithTimeout(t.Context(), d)
+						defer cancel()
+						lessor.New(recoveredNode{node, down}).Run(ctx, slog.New(slog.DiscardHandler))
+					}
+					if _, err := store.Do(t.Context(), single(kv.Op{Kind: kv.OpPut, Span: key, Lease: 1})); err != nil {
+						t.Fatal(err)
+					}
+					s := serviceOf(store)
+					s.opts.Leases = lessor.New(recoveredNode{groupedNode: node})
+					repair(key, repairedFor)
+					told := ask(t.Context(), &leaseService{service: s.service})
+					if !told && repairedFor > 0 && name != "nobody asks" {
+						t.Error("the answer waits for the group")
+					}
+					repair(keys.Span{}, 10*time.Second)
+					found, err := store.Do(t.Context(), single(kv.Op{Span: key}))
+					granted, _, _, ttlErr := ttl.TimeToLive(s.leaseStore(t.Context()), new(ttl.Ages), 1)
+					if err = errors.Join(err, ttlErr); err != nil || (found.Ops[0].Count == 0) != told || (granted == 0) != told {
+						t.Errorf("told of the end: %v; the TTL is %d, and a read gives %v (%v)", told, granted, found.Ops, err)
+					}
+				})
+			})
+		}
 	}
 }

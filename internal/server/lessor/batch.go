@@ -32,10 +32,11 @@ type batch struct {
 
 // An outcome is that of an attempt at a batch.
 type outcome struct {
-	leases   []ttl.Lease // for each renewal
-	sealed   []int64
-	revision kv.Revision
-	err      error
+	leases    []ttl.Lease // for each renewal
+	sealed    []int64
+	mayBeLost bool // as for confirmEnd
+	revision  kv.Revision
+	err       error
 }
 
 // renew sees that each renewal is answered. The batch is slow once it has taken longer than expected.
@@ -117,6 +118,7 @@ func (b batch) attempt(ctx context.Context) outcome {
 		o.leases[i], leases[i] = r.Lease, &o.leases[i]
 	}
 	if b.timerless {
+		o.mayBeLost = b.Screens()
 		o.revision, o.sealed, o.err = ttl.Renew(b.Store(ctx), leases)
 	} else {
 		o.revision, o.err = ttl.RenewTimers(b.Store(ctx), leases)
@@ -135,8 +137,8 @@ func (b batch) conclude(o outcome) {
 		switch {
 		case o.err == nil && r.TTL == 0 && !b.timerless:
 			b.enqueue(r, true)
-		case r.TTL == 0 && slices.Contains(o.sealed, r.ID):
-			b.answerSealed(r)
+		case r.TTL == 0 && (o.err == nil && o.mayBeLost || slices.Contains(o.sealed, r.ID)):
+			b.answerSealed(r, o.mayBeLost)
 		default:
 			b.answer(r, o.revision, o.err)
 		}

@@ -26,14 +26,24 @@ func (l *Lessor) AwaitRepair(ctx context.Context, id int64) error {
 // Ended reports whether any of some leases has ended. It returns only once the keys of those are gone, and their IDs free.
 // None of its errors means that the caller's own write may have been applied.
 func (l *Lessor) Ended(ctx context.Context, ids []int64) (bool, error) {
+	mayBeLost := l.Screens()
 	closed, err := ttl.Closed(l.Store(ctx), ids)
 	for i := 0; i < len(closed) && err == nil; i++ {
-		_, err = l.finish(ctx, closed[i])
+		_, err = l.confirmEnd(ctx, closed[i], mayBeLost)
 	}
 	if errors.Is(err, kv.ErrUnknown) {
 		err = kv.ErrUnavailable
 	}
 	return len(closed) > 0, err
+}
+
+// confirmEnd must come before a client is told that a lease has ended. mayBeLost is what Screens gave before that was found.
+func (l *Lessor) confirmEnd(ctx context.Context, id int64, mayBeLost bool) (kv.Revision, error) {
+	rev, err := l.finish(ctx, id)
+	if err == nil && mayBeLost {
+		err = ttl.ConfirmGone(l.Store(ctx), id)
+	}
+	return rev, err
 }
 
 // finish is ttl.Finish, whose work is shared by all who ask at once.
@@ -50,7 +60,7 @@ func (l *Lessor) finish(ctx context.Context, id int64) (kv.Revision, error) {
 }
 
 // answerSealed answers a renewal that came too late, once its lease is finished. That must not hold up its lane.
-func (l *Lessor) answerSealed(r renewal) {
+func (l *Lessor) answerSealed(r renewal, mayBeLost bool) {
 	if l.finishing.Add(1) > maxFinishing {
 		l.finishing.Add(-1)
 		l.answer(r, 0, kv.ErrOverloaded)
@@ -58,7 +68,7 @@ func (l *Lessor) answerSealed(r renewal) {
 	}
 	go func() {
 		defer l.finishing.Add(-1)
-		rev, err := l.finish(context.Background(), r.ID)
+		rev, err := l.confirmEnd(context.Background(), r.ID, mayBeLost)
 		l.answer(r, rev, err)
 	}()
 }

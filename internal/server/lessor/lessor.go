@@ -81,6 +81,9 @@ func (l *Lessor) Grant(ctx context.Context, asked ttl.Lease) (ttl.Lease, kv.Revi
 	if err := l.Use(ctx); err != nil {
 		return asked, 0, err
 	}
+	if asked.ID != 0 && l.Screens() {
+		return ttl.Grant(ttl.Disowning(l.Store(ctx), asked.ID), asked)
+	}
 	for lease := asked; ; {
 		if asked.ID == 0 {
 			lease.ID = ttl.NewID(l.node.Membership(), l.node.Self(), rand.Uint64)

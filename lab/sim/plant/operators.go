@@ -23,6 +23,9 @@ func init() {
 		{"./internal/server/etcdapi", "TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown", bug{
 			"ttl-shows-orphans", "server/lessor/screen.go", "len(among) > 0", "len(among) < 0",
 		}},
+		{"./internal/server/etcdapi", "TestALostLeaseComesBackOnlyIfNobodyWasToldOfItsEnd", bug{
+			"ttl-disowns-nothing", "protocol/ttl/lost.go", "if !p.partial {", "if p.partial {",
+		}},
 		{"./internal/server/backup", "TestARestoreLeavesOutTheKeysThatHadOutlastedTheirLeases", bug{
 			"restore-revives-orphans", "server/backup/selection.go", " || s.Tombstones.orphans(r)", "",
 		}},
