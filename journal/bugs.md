@@ -114,6 +114,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A restore lost leased keys, and revived revoked leases](bug-restored-leases.md) | fixed | `TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile` |
 | [A resumed restore set no policies](bug-resumed-without-policies.md) | fixed | `TestARestoreThatSkippedItsPoliciesResumesOnlyWithoutThem` |
 | [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed in part | `TestARevocationJustAfterARecoveryLeavesNoKey`; `TestTheHistoryHasNoKeyAfterItsLeaseHasEnded`, marked |
+| [After a recovery, a lease was said to be gone, and then came back](bug-lost-lease-comes-back.md) | fixed | `TestALostLeaseComesBackOnlyIfNobodyWasToldOfItsEnd` |
 | [After a recovery, a restore brought back an ended lease and its key](bug-restore-revives-orphan.md) | fixed | `TestARestoreLeavesOutTheKeysThatHadOutlastedTheirLeases` |
 | [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo` |
 | [A restart just after a sweep left deleted data's room unfreed](bug-room-after-a-restart.md) | fixed | `TestWhatASweepHasDroppedIsReclaimedAfterARestart` |
