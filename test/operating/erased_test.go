@@ -3,14 +3,19 @@ package operating_test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // randomValue returns one that no compression shortens or hides.
@@ -175,8 +180,79 @@ func eraseAName(t *testing.T, laterWrites, absence int) {
 	mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "eu/", "--sites", "a,b,c")
 	if absence == comesBack {
 		d.logs("erased the barred") // only the values, unless the leader has already had the names forgotten
-		coordinator.again()
+		c = dial(t, coordinator.again().serving().client, nil)
+		for range 20 { // the ties of these cover the key, so forgetting its record changes none
+			eventually(t, func() error {
+				return errorOf(c.Txn(t.Context()).Then(clientv3.OpPut("eu/2", ""), clientv3.OpPut("us/1", "")).Commit())
+			})
+		}
 	}
+	expectErased(t, d, dir, name)
+}
+
+// The index of leases names the key until its history has gone, which here is after the first erasure and a restart.
+func TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	a, _, _ := threeByHand(t, dir)
+	mustCLI(t, "site", "add", "d", "--admin", a.admin)
+	d := startMember(t, dir, "d", "--join", a.peer)
+	settled(t, a.admin, "a", "b", "c", "d")
+	c, name := dial(t, a.client, nil), rand.Text()[:12]
+	var lease *clientv3.LeaseGrantResponse
+	eventually(t, func() (err error) {
+		lease, err = c.Grant(t.Context(), 900)
+		return err
+	})
+	eventually(t, func() error { return errorOf(c.Put(t.Context(), "eu/"+name, "", clientv3.WithLease(lease.ID))) })
+	eventually(t, func() error {
+		if _, err := c.Revoke(t.Context(), lease.ID); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			return err
+		}
+		return nil
+	})
+	mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "eu/", "--sites", "a,b,c")
+	d.logs("erased the barred values")
+	d = d.again().serving()
+	eventually(t, func() error {
+		put, err := c.Put(t.Context(), "us/1", "")
+		if err != nil {
+			return err
+		}
+		return errorOf(c.Compact(t.Context(), put.Header.Revision))
+	})
+	labtest.Eventually(t, 3*timeout, "the history has gone", func() bool { return strings.Contains(d.log(), "erased the barred keys") })
+	expectErased(t, d, dir, name)
+}
+
+// The store has a state with the transaction's record. A later one's tie covers the key, so forgetting it changes no tie.
+func TestABarredKeysNameLeavesAStateThatWasSavedEarlier(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	a, b, _ := threeByHand(t, dir)
+	mustCLI(t, "site", "add", "d", "--admin", a.admin)
+	d := startMember(t, dir, "d", "--join", a.peer)
+	settled(t, a.admin, "a", "b", "c", "d")
+	mustCLI(t, "pin", "--admin", a.admin, "--prefix", "eu/", "--protocol", "quorum")
+	mustCLI(t, "pin", "--admin", a.admin, "--prefix", "us/", "--protocol", "rowaa", "--leader", "a")
+	first, second, name := dial(t, a.client, nil), dial(t, b.client, nil), rand.Text()[:12]
+	across := func(c client, op clientv3.Op) {
+		eventually(t, func() error { return errorOf(c.Txn(t.Context()).Then(op, clientv3.OpPut("us/1", "")).Commit()) })
+	}
+	first.put("us/kept", string(randomValue(64<<10))) // so that the file with that state stays in use
+	across(first, clientv3.OpPut("eu/"+name, ""))
+	dial(t, d.client, nil).expect("us/1", "")
+	d.end(syscall.SIGTERM)
+	d = d.again().serving()
+	across(second, clientv3.OpDelete("eu/", clientv3.WithPrefix()))
+	for range 20 {
+		second.put("us/1", "later")
+	}
+	mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "eu/", "--sites", "a,b,c")
+	expectErased(t, d, dir, name)
+}
+
+func expectErased(t *testing.T, d *process, dir, name string) {
 	d.logs("erased the barred keys")
 	d.end(syscall.SIGTERM)
 	eachFile(filepath.Join(dir, "d"), func(path string, _ int64) {

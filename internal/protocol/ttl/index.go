@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -51,6 +52,18 @@ func nameOf(key string) string {
 	}
 	hash := sha256.Sum256([]byte(key))
 	return key[:maxNameBytes] + string(hash[:16])
+}
+
+// Index has every lease's index rows.
+var Index = keys.Prefix(indexTable)
+
+// Names reports whether an index row, or its tombstone, tells the name of one of some keys.
+func Names(row string, value []byte, set keys.Set) bool {
+	if name, named := strings.CutPrefix(row[min(len(row), len(indexOf(0).Start)):], namedMark); named {
+		return set.Contains(name)
+	}
+	var span keys.Span
+	return codec.Unmarshal(value, &span) == nil && span.IsPoint() && set.Contains(span.Start)
 }
 
 // indexPut returns the put of the index row for a key.

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
@@ -24,6 +25,15 @@ func hideNames(ctx context.Context, running *loop.Loop, nth int) (next int) {
 		next, _ = loop.Read(ctx, running, func(h *host.Host) int { return h.HideNames(nth, namesAtOnce) })
 	}
 	return next
+}
+
+// leasesName reports whether the index of leases names some keys, in any version that the store still has.
+func (l *incarnation) leasesName(barred keys.Set) bool {
+	if len(barred) == 0 {
+		return false
+	}
+	found, err := l.store.HasVersion(ttl.Index, func(row string, value []byte) bool { return ttl.Names(row, value, barred) })
+	return found || err != nil
 }
 
 // shedRecords has the node's replicas forget the transactions that may name some keys, which a membership had barred by a

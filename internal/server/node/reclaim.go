@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
@@ -60,6 +61,7 @@ func (l *incarnation) eraseBarred(running *loop.Loop) {
 	var before, unwanted keys.Set
 	var barredBy kv.Revision // the unwanted keys were
 	named := false           // a prepare record has had their names since they were erased
+	valuesGone := false      // the last erasure has succeeded
 	for nth := 0; err == nil && sleep(ctx, eraseInterval); before = unwanted {
 		nth = hideNames(ctx, running, nth) // in every site, since snapshots carry ties
 		if unwanted, err = l.unwantedKeys(ctx, running); err != nil {
@@ -69,7 +71,7 @@ func (l *incarnation) eraseBarred(running *loop.Loop) {
 			barredBy = running.Membership().Revision
 		}
 		erased := l.store.Erased()
-		stillNamed := l.shedRecords(ctx, running, unwanted, barredBy)
+		stillNamed := l.shedRecords(ctx, running, unwanted, barredBy) || l.leasesName(unwanted.Without(erased))
 		if named && !stillNamed { // the values did not wait for that, so the files are rewritten once more
 			if err = l.store.ForgetErased(erased); err != nil {
 				return
@@ -79,8 +81,13 @@ func (l *incarnation) eraseBarred(running *loop.Loop) {
 		if allowed := erased.Without(unwanted); len(allowed) > 0 { // other groups' transactions may now name them
 			err = errors.Join(l.store.ForgetErased(allowed), l.store.FlushGently())
 		}
-		if due := unwanted.Without(erased); len(due) > 0 && slices.Equal(unwanted, before) && l.erase(ctx, running, due, stillNamed) {
-			err = errors.Join(err, l.store.NoteErased(), l.store.FlushGently())
+		due := unwanted.Without(erased)
+		awaitsNames := stillNamed && valuesGone && len(due.Without(l.store.LastErased())) == 0
+		if len(due) > 0 && slices.Equal(unwanted, before) && !awaitsNames {
+			// An erasure that leaves names is not recorded, so no restart forgets that another must follow.
+			if valuesGone = l.erase(ctx, running, due, stillNamed); valuesGone && !stillNamed {
+				err = errors.Join(err, l.store.NoteErased(), l.store.FlushGently())
+			}
 		}
 		named = stillNamed && len(l.store.Erased()) > 0
 	}
@@ -92,7 +99,11 @@ func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Se
 	for nth := hideNames(ctx, running, 0); nth != 0; {
 		nth = hideNames(ctx, running, nth)
 	}
-	if l.store.Erase(ctx, set) != nil || l.scrubLog(ctx, running) != nil {
+	unsaved := running.Do(ctx, func(h *host.Host, done func(error)) {
+		h.SaveStates() // a state in the store may have records that its replica has since forgotten
+		done(nil)
+	})
+	if unsaved != nil || l.store.Erase(ctx, set, ttl.Index) != nil || l.scrubLog(ctx, running) != nil {
 		return false
 	}
 	done := "erased the barred keys"

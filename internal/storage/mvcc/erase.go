@@ -23,10 +23,11 @@ var ErrNotCleared = errors.New("the store still has versions of the keys")
 
 // Erase returns once the store's files have nothing of some keys, which must have been cleared. It may rewrite the whole
 // store, one table at a time, and rests for half of the time. It waits while the store is frugal.
-func (s *Store) Erase(ctx context.Context, set keys.Set) error {
+// It also rids them of the versions that have been collected from some other spans.
+func (s *Store) Erase(ctx context.Context, set keys.Set, collected ...keys.Span) error {
 	s.beginErasure(set)
 	for _, span := range set {
-		if has, err := s.hasRows(span); has {
+		if has, err := s.HasVersion(span, func(string, []byte) bool { return true }); has {
 			return ErrNotCleared
 		} else if err != nil {
 			return err
@@ -35,7 +36,7 @@ func (s *Store) Erase(ctx context.Context, set keys.Set) error {
 	if err := s.awaitViews(ctx); err != nil {
 		return err
 	}
-	for _, span := range set {
+	for _, span := range append(collected, set...) {
 		if err := s.interruptible(ctx, func(ctx context.Context) error { return s.compact(ctx, span) }); err != nil {
 			return err
 		}
@@ -130,14 +131,17 @@ func pause(ctx context.Context, d time.Duration) error {
 	return ctx.Err()
 }
 
-func (s *Store) hasRows(span keys.Span) (has bool, err error) {
+// HasVersion reports whether the store has any put or tombstone in a span, however old, that passes a test.
+func (s *Store) HasVersion(span keys.Span, test func(key string, value []byte) bool) (has bool, err error) {
 	err = s.drained(func() error {
 		lower, upper := bounds(tableVersions, span)
 		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		if err != nil {
 			return err
 		}
-		has = it.First()
+		for it.First(); it.Valid() && !has; it.Next() {
+			has = test(keyOf(it.Key()[:prefixLength(it.Key())]), it.Value())
+		}
 		return it.Close()
 	})
 	return has, err

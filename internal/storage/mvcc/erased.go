@@ -57,6 +57,13 @@ func (s *Store) beginErasure(set keys.Set) {
 	s.erasures.begun = set
 }
 
+// LastErased returns the keys that NoteErased would add.
+func (s *Store) LastErased() keys.Set {
+	s.erasures.Lock()
+	defer s.erasures.Unlock()
+	return s.erasures.begun
+}
+
 // NoteErased adds the keys of the last Erase to Erased, except those that have been cleared again since it began. That
 // Erase must have succeeded, and the node's other files be rid of the keys too. It becomes durable as any write does.
 func (s *Store) NoteErased() error {

@@ -1,0 +1,15 @@
+# A barred site kept the names of leased keys
+
+**Fixed.** Found by a model testing the operator's tools.
+
+**How it showed.** A key was put with a lease, and then barred from a site. Its name was in that site's files a minute after `erased the barred keys`. So were those of locks. No value was.
+
+**Cause.** The index of leases names each key, in a group that stays. After a policy those rows are replaced, but their old versions last for `retention`, and their bytes until some compaction.
+
+**Fix.** Until it has erased some keys, a node searches every version of the index for their names. It erases the values at once, and again when those versions have been collected. An erasure now compacts the index too.
+
+**Cost.** A scan of the index each 5 s meanwhile, up to the first name, and one more erasure. The last line comes only after `retention`, or a `Compact`.
+
+**Not covered.** Another group's record or tie can name an index row, and so its key, if one transaction used both. That was found by reading, and not run. The promise excepts some keys' names.
+
+**Test.** `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts`.
