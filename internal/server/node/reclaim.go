@@ -108,7 +108,7 @@ func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Se
 	}
 	done := "erased the barred keys"
 	if stillNamed {
-		done = "erased the barred values, and will erase again once no transaction names their keys"
+		done = "erased the barred values, and will erase again once no transaction or lease names their keys"
 	}
 	l.Logger.Info(done, "ranges", len(set), "took", time.Since(began).Round(time.Second))
 	return true
