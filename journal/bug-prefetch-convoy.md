@@ -7,7 +7,7 @@
 **The cause.** An entry waits while its key is being prefetched. It did so even if its own prefetch was over, and a newer entry had asked for the key again.
 Each such wait stopped the group for one more read of the disk.
 
-**The fix** (`readpool/entries.go`). An entry that is over 250 ms old, and whose prefetch has ended, waits for no other.
+**The fix** (`readpool/entries.go`). Once a prefetch of over 250 ms has ended, older entries wait for no other, unless the node is short of CPU.
 
 | simulated puts | mean | slowest |
 | --- | --- | --- |
@@ -15,6 +15,7 @@ Each such wait stopped the group for one more read of the disk.
 | after, four seeds with the one that failed | 0.69 s | 0.92 to 0.95 s |
 
 **Tried.** Having no entry of that age wait gave the same. But the loop would then read all the keys of a large batch itself.
+Without the exception for CPU, `TestClientsWithShortTimeoutsAreServedInAnOverload` failed. That test has [little margin](suite-failures.md).
 
 **Cost.** The loop may read such a key itself, as it does any other that has left the cache. The simulation charges nothing for that, so a real node gains less. That was not measured.
 

@@ -26,6 +26,7 @@
 | `sim.TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit` | always, after a change of timing | It took another put's random padding for the barred value. |
 | `sim.TestAFarLeaderLeavesBeforeAnythingFails` | on one build | Three uploads failed, as they do [on some seeds](bug-thin-site.md). It passed after later fixes to links, perhaps by chance. |
 | `sim.TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused` | on the same build | It refused 43 requests in 1,000. On a later build 1 seed of 30 failed, by [a bug](bug-prefetch-convoy.md). |
+| `sim.TestClientsWithShortTimeoutsAreServedInAnOverload` | always, after [a fix](bug-prefetch-convoy.md) that has since been narrowed | It passes by chance: 96 puts time out as the load falls, and 100 may. Before that fix too it failed on five of six other seeds. That was not traced. |
 | `TestALeaseExpiresAtOneRevisionOnceItIsNotRenewed` | once, race-built, on 17 shared cores at a load of 140 | The starved nodes kept taking each other for dead, and the leases' groups changed leaders twice in 5 s. Its lease has 3 s. |
 | `TestRevisionsAreUniqueAndFollowRealTime` | once, in the same run | The nodes' logs end with 47 losses of health, and contended writes were refused. On six free cores its locks changed hands as often as before the fixes. |
 | `sim.TestAnOldDiskReusesNoRequestID` | always, after a change of timing | In one of its five plays the write took 34 ms, and a peer saved the boot meanwhile. The old disk was then noticed, which after a power cut is [an open bug](bug-empty-disk-excuse.md). It now plays on until five go unnoticed. |

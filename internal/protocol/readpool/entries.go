@@ -37,7 +37,7 @@ type prefetches[R comparable] struct {
 	fetching []R // those whose entry has a job of its own
 
 	began     []clock.Instant // of the prefetches under way, in order
-	fetchedTo clock.Instant   // the entries that reached the log before this have had theirs
+	fetchedTo clock.Instant   // when the last slow one began; older entries have had theirs
 }
 
 // Expect has the keys of entries that have just reached the log brought into the store's cache.
@@ -65,21 +65,22 @@ func (p *Pool[R]) startPrefetches() {
 		f.began = append(f.began, began)
 		p.start(prefetch.Run, func() {
 			prefetch.Finish()
-			f.finish(began)
+			// A strained loop makes any prefetch seem slow, and has no time to read keys itself.
+			f.finish(began, p.Clock.Since(began) > prefetchTimeout && !p.Gate.Strained())
 			p.releaseEntries()
 		})
 	}
 }
 
-func (f *prefetches[R]) finish(began clock.Instant) {
+func (f *prefetches[R]) finish(began clock.Instant, slow bool) {
 	i := slices.Index(f.began, began)
-	if f.began = slices.Delete(f.began, i, i+1); len(f.began) == 0 || f.began[0] > began {
+	if f.began = slices.Delete(f.began, i, i+1); slow && (len(f.began) == 0 || f.began[0] > began) {
 		f.fetchedTo = began
 	}
 }
 
-// hasKeys does not have a late entry wait again for a key that has left the cache since, and that a newer entry has asked
-// for. On a slow disk those waits would add up, and the replica would fall ever further behind.
+// hasKeys reports whether an entry need not wait for a prefetch. While those are slow, it waits for none that a newer entry
+// has asked for. The waits would add up, and the replica would fall ever further behind.
 func (p *Pool[R]) hasKeys(r R, e *replica.Entry, state *group.State) bool {
 	if !slices.ContainsFunc(e.Footprint.All, func(span keys.Span) bool { return p.Store.Fetching(span.Start) }) {
 		return true
