@@ -80,7 +80,7 @@ does that only while pages come quickly.
 
 Overloaded, the generator would stop dead for seconds, and once for 64. The profile was all `runtime.adjustsudogs`. Since Go 1.26 a
 goroutine that waits for a mutex is linked to all those behind it, and shrinking its stack walks them, so 30,000 waiters are
-half a billion steps. A node's gRPC handlers can queue in the same way. The program now runs with shrinking off (`cmd/shapeshift/stacks.go`).
+half a billion steps. A node's gRPC handlers can queue in the same way. The program now runs with shrinking off (`cmd/shapeshift/reexec.go`).
 
 ### Threads again
 
