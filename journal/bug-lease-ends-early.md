@@ -18,7 +18,7 @@ The margin is then at most 0.6 s. A lease of 1,000 s ends within 1.5 s after its
 **Considered.** To require the timer's revision to be old enough would be simpler. One leap beside a fast clock would then end a lease early.
 
 **Cost.** Suppose that a reaper's monotonic clock and the wall clocks of most sites all run fast, as on one machine with a bad oscillator and no time service.
-A lease then lasts its TTL by those clocks, as on etcd, which is less in real time. While the cluster time runs slow after a step back, leases still last 5% longer.
+A lease then lasts its TTL by those clocks, as on etcd, which is less in real time. A cluster time that runs slow after a step back [is allowed for](bug-lease-late-in-a-lead.md).
 When all of a lease's reapers restart, [they take its age from marks](../internal/protocol/ttl/ages.go), which can be a thirty-second too low.
 
 **Tests.** `ttl.TestALongLeaseLastsItsTTLByAFastClock`, `TestALongLeaseEndsWithinSecondsOfItsTTL` and `TestTheLongestLeaseLastsWhateverTheClockReads`.

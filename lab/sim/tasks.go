@@ -129,3 +129,5 @@ func (n taskNode) Follow(span keys.Span, after kv.Revision, each func([]kv.Event
 		})
 	})
 }
+
+func (n taskNode) Lead() time.Duration { return n.p.host.Status().Time.Lead }

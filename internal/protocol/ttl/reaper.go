@@ -32,6 +32,8 @@ type Node interface {
 	Failing(plan.NodeID) bool
 	// Now reads a monotonic clock.
 	Now() clock.Instant
+	// Lead returns how far the cluster time is ahead of the wall clocks, which it runs slow to meet.
+	Lead() time.Duration
 	// Sleep reports false if the node is stopping.
 	Sleep(time.Duration) bool
 	// Go runs a task concurrently.

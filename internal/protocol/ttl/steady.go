@@ -52,11 +52,12 @@ func (n *steadyNode) at(raw clock.Instant) clock.Instant {
 }
 
 // keepComparing runs until the node stops. An empty transaction asks no group, and has the cluster time as its revision.
+// Any lead is left out, since the cluster time loses that on purpose.
 func (n *steadyNode) keepComparing() {
 	for ok := true; ok; ok = n.Sleep(compareEvery) {
 		asked := n.Node.Now()
 		if result, err := n.Do(&kv.Txn{Urgent: true}); err == nil {
-			n.compare(result.Revision, asked)
+			n.compare(result.Revision-clock.Revisions(n.Lead()), asked)
 		}
 	}
 }
@@ -69,7 +70,7 @@ func (n *steadyNode) compare(present kv.Revision, asked clock.Instant) {
 		return
 	}
 	shown, passed := n.at(raw), clock.Duration(present-n.present)
-	if n.present == 0 || passed > raw.Sub(n.raw)+compareWithin { // a leap shows nothing
+	if n.present == 0 || passed < 0 || passed > raw.Sub(n.raw)+compareWithin { // a leap either way shows nothing
 		passed = slowed(raw.Sub(n.raw))
 	}
 	n.gained = min(max(n.gained+shown.Sub(n.shown)-passed, -compareWithin), mostGain)

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
@@ -32,6 +33,32 @@ func TestALongLeaseEndsWithinSecondsOfItsTTL(t *testing.T) {
 				time.AfterFunc(at, func() {
 					if got := len(s.read(keys.Clients)); got != want {
 						t.Errorf("%s: after %v the lease has %d keys, want %d", name, at, got, want)
+					}
+				})
+			}
+			s.reap(lasts + 3*time.Second)
+		})
+	}
+}
+
+// Most wall clocks go back by an hour, a minute after the grant. The cluster time then runs slow to meet them.
+func TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead(t *testing.T) {
+	const lasts = 1000 * time.Second
+	for _, gain := range []time.Duration{0, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			s, began := newStore(t), time.Now()
+			s.gain, s.clusterTime = gain, func() time.Duration {
+				lost := max(time.Since(began)-time.Minute, 0) / clock.Slowing
+				if lost > 0 {
+					s.lead = time.Hour - lost
+				}
+				return time.Since(began) - lost
+			}
+			s.grant(Lease{1, int64(lasts / time.Second)}, "a")
+			for at, want := range map[time.Duration]int{lasts: 1, lasts + 1500*time.Millisecond: 0} {
+				time.AfterFunc(at, func() {
+					if got := len(s.read(keys.Clients)); got != want {
+						t.Errorf("with a gain of %d%%, after %v the lease has %d keys, want %d", gain, at, got, want)
 					}
 				})
 			}

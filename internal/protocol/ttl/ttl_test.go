@@ -32,6 +32,7 @@ type testStore struct {
 	origin, gain time.Duration
 	// clusterTime, if set, moves the revisions on.
 	clusterTime func() time.Duration
+	lead        time.Duration
 }
 
 func newStore(t *testing.T) *testStore {
@@ -113,6 +114,8 @@ func (n *testNode) Failing(plan.NodeID) bool { return true }
 func (n *testNode) Now() clock.Instant {
 	return clock.Instant(n.origin + time.Since(n.began)*(100+n.gain)/100)
 }
+
+func (s *testStore) Lead() time.Duration { return s.lead }
 
 func (n *testNode) Sleep(d time.Duration) bool {
 	time.Sleep(d)

@@ -30,6 +30,8 @@ func (recoveredNode) Self() plan.NodeID { return 1 }
 
 func (recoveredNode) CutOff() bool { return false }
 
+func (recoveredNode) Lead() time.Duration { return 0 }
+
 func (recoveredNode) Membership() *membership.View {
 	return &membership.View{Leases: true, Fenced: plan.Nodes{2}, Members: []membership.Member{{ID: 1, Site: "a"}}}
 }

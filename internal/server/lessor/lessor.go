@@ -32,6 +32,8 @@ type Node interface {
 	Groups(ctx context.Context, span keys.Span) []keys.Span
 	// Failing is that of ttl.Node.
 	Failing(ctx context.Context, id plan.NodeID) bool
+	// Lead is that of ttl.Node.
+	Lead() time.Duration
 	// CutOff reports whether the node refuses clients for want of a majority.
 	CutOff() bool
 	// UseFeeds calls use on the goroutine that owns the feeds.

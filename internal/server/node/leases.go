@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -33,6 +34,8 @@ func (n leasing) Failing(ctx context.Context, id plan.NodeID) bool {
 	failing, _ := loop.Read(ctx, n.Loop, func(h *host.Host) bool { return h.Failing(id) })
 	return failing
 }
+
+func (n leasing) Lead() time.Duration { return n.Status().Time.Lead }
 
 func (n leasing) UseFeeds(ctx context.Context, use func(*feed.Subscriber)) error {
 	return n.Do(ctx, func(h *host.Host, done func(error)) {
