@@ -224,3 +224,13 @@ which a fix to leases had just added. No hour has been run since.
 **The twelve late requests** were sent in the first second of the load. Every request that took over 2 s then went to one node, which had joined the new cluster and begun to serve 0.1 s before the load.
 Plain gets were among them, and all ended within 0.3 s of each other, so they are unlike a chain of locks. Four pins were splitting and moving the first group. **This was not traced.**
 The short runs above were of earlier code, and the two that were checked did not show it.
+
+### An attempt to repeat the twelve
+
+It failed, so there is no test.
+
+- **A wrong guess:** that the node was ready before it had read the users and roles, which every request waits for. In the two whole logs that were read, it had those 2 to 3 s before the cluster was founded.
+- Four new labs of fifteen nodes were given four pins as soon as they were ready, and a get at each node. In the three whose results were kept, the slowest took 96 ms.
+- The simulation founded 43 such clusters, with nodes that started up to 3 s apart. Each at once had four random pins, and 600 gets and puts in 3 s. The slowest took 0.54 s.
+
+Nodes of a new cluster all begin to serve as its founding ends, which is just before the load. So that does not set the slow node apart.
