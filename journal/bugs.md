@@ -17,11 +17,12 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | --- | --- | --- |
 | [A group's failure makes keys unavailable that have lost nothing](bug-bystanders.md) | open | `TestAKeyIsNotHeldByATransactionWithAGroupThatIsDown`, marked; `TestARecoveryPutsNoKeyInDoubtThatNoTransactionUsed`, marked |
 | [The client's own Mutex and Election can have two holders](bug-client-recipes.md) | open | `TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers`, marked |
-| [Writes that exceed a slow link can wait 5 to 6 s, where 3 are promised](bug-excess-waits.md) | open | `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, marked |
+| [Writes that exceeded a slow link waited 5 to 6 s, where 3 are promised](bug-excess-waits.md) | fixed | `TestWritesThatExceedALinkWaitOnlyThreeSeconds` |
+| [On slow disks a replica fell seconds behind its own log, and writes were refused](bug-prefetch-convoy.md) | fixed | `TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused` |
 | [Waits for locks add up along chains of transactions](bug-lock-backlog.md) | open | `TestWaitsForLocksDoNotAddUpWhileALinkIsCut`, marked |
 | [A flood of batches delays a light client of a node with one core](bug-one-core-flood.md) | open | `TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore`, marked |
 | [Packet loss costs a lightly used link over 1.7 times the bytes](bug-parity-on-a-light-link.md) | open | `TestLossCostsALightLinkNoMoreThanABusyOne`, marked |
-| [A leader's pin to a site behind a deep buffer does not finish while writes fill the link](bug-pin-behind-deep-buffer.md) | open | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`, marked |
+| [A leader's pin to a site behind a deep buffer did not finish while writes filled the link](bug-pin-behind-deep-buffer.md) | fixed in part | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`; `TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill`, marked |
 | [A refill of small replicas keeps rewriting the store](bug-refill-compactions.md) | open | `TestARefillOfSmallReplicasDoesNotKeepRewritingTheStore`, marked |
 | [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked; `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, marked |
 | [The header of a watch's creation can be below an acknowledged write](bug-watch-creation-header.md) | open | `TestAFeedOfThePresentStartsAfterWhatAnotherNodeHasAnswered`, marked |
@@ -30,9 +31,11 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Behind a deep queue, requests fail although the traffic fits the link](bug-deep-queue.md) | fixed in part | `TestScansBehindADeepQueueFailNoRequest`; `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [The failover of many groups fed on itself when processors were short](bug-election-storm.md) | fixed in part | `TestElectionsTakeNoLongerThanTheirWork`; `TestEveryKeyIsServedInTimeWhenANodeWithThousandsOfGroupsFails`, marked |
 | [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed | `TestLeasesEndInTimeBesideARevocationThatCannotFinish` |
+| [A second cluster served after a restart, or at a new address](bug-second-cluster-serves-on.md) | fixed | `TestASecondClusterAtNewAddressesRefusesEvenAfterARestart` |
+| [A lab could not be resumed once a node had been removed](bug-lab-resume.md) | fixed | `TestALabResumesWithoutANodeThatHasBeenRemoved` |
 | [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterAReboot`, marked; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
-| [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed in part | `TestVettingMeetsNoLockOfAnAllowedKey` |
-| [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestAThousandNewGuessersRefuseNoLogin`, marked |
+| [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed | `TestVettingMeetsNoLockOfAnAllowedKey`, `TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload` |
+| [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestGuessersThatKeepReconnectingTryFewerPasswordsThanOnEtcd`; `TestAThousandNewGuessersRefuseNoLogin`, marked; `TestGuessersThatKeepReconnectingRefuseNoLogin`, marked |
 | [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites`; `TestLeasesThatLapseTogetherAllEndInTime`, marked |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus`, marked |
 | [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
@@ -42,6 +45,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAGoodClockIsSlewedAway`, marked |
 | [Leaders moved behind a slow link for a slight gain, and fled at the next surge](bug-slight-gain-behind-a-link.md) | fixed in part | `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [No leader was elected while every disk was slow](bug-slow-disk-elections.md) | fixed in part | `TestVotersWhoseDisksAreAllSlowElectALeader`; `TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow`, marked |
+| [A revocation beside a paused node took over 3.2 s](bug-slow-revocation.md) | fixed in part | `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised`; `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised`, marked |
 | [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed in part | `TestALateCleanUpLeavesTheKeyOfARetry`; `TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry`, marked |
 | [A warm restart waits if a needed voter of the system group has not met it](bug-warm-strangers.md) | fixed in part | `TestAWarmRestartServesBesideADeadVoterThoughTheOtherIsNew`; `TestTwoWarmRestartsServeBesideDeadVotersThoughOneMissedTheOthersReboot`, marked |
 | [A watch from the very revision of a Compact was cancelled](bug-watch-at-compact.md) | fixed in part | `TestAFeedFromTheRevisionOfACompactIsServed`; `TestAFeedFromACompactAtALargeDeletionIsServed`, marked |
@@ -79,6 +83,9 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Lists of leases, and of their keys, were of no one moment](bug-lease-snapshots.md) | fixed | `TestWhatIsSaidOfLeasesIsOneSnapshot` |
 | [A lone node on an unmounted volume served an empty store](bug-lone-node-unmounted.md) | fixed | `TestALoneNodeServesOnlyTheStoreThatItHasNoted` |
 | [A damaged copy of the users and roles meant that Auth was off](bug-lost-rules.md) | fixed | `TestDamagedRulesOpenNoAdminPort` |
+| [A restart made a barred node forget its second erasure](bug-forgotten-erasure.md) | fixed | `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` |
+| [An erasure copied a name that a replica had forgotten](bug-names-in-a-saved-state.md) | fixed | `TestABarredKeysNameLeavesAStateThatWasSavedEarlier` |
+| [A barred site kept the names of leased keys](bug-names-in-the-lease-index.md) | fixed | `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` |
 | [An erasure left keys' names in Pebble's manifest](bug-names-in-the-manifest.md) | fixed | `TestErasedKeysNamesAreInNoFile` |
 | [A barred site keeps the names of some keys](bug-names-in-ties.md) | fixed | `TestABarredKeysNameLeavesEveryFileOfItsSite` |
 | [A restore of a prefix into a new store could revive a revoked lease](bug-new-store-revives-lease.md) | fixed | `TestANewStoreKnowsTheLeasesOfTheOneThatItLeft` |
@@ -114,6 +121,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A restore lost leased keys, and revived revoked leases](bug-restored-leases.md) | fixed | `TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile` |
 | [A resumed restore set no policies](bug-resumed-without-policies.md) | fixed | `TestARestoreThatSkippedItsPoliciesResumesOnlyWithoutThem` |
 | [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed in part | `TestARevocationJustAfterARecoveryLeavesNoKey`; `TestTheHistoryHasNoKeyAfterItsLeaseHasEnded`, marked |
+| [After a recovery, a lease was said to be gone, and then came back](bug-lost-lease-comes-back.md) | fixed | `TestALostLeaseComesBackOnlyIfNobodyWasToldOfItsEnd` |
 | [After a recovery, a restore brought back an ended lease and its key](bug-restore-revives-orphan.md) | fixed | `TestARestoreLeavesOutTheKeysThatHadOutlastedTheirLeases` |
 | [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo` |
 | [A restart just after a sweep left deleted data's room unfreed](bug-room-after-a-restart.md) | fixed | `TestWhatASweepHasDroppedIsReclaimedAfterARestart` |
@@ -123,6 +131,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Large values that came over a second apart were never paced](bug-seldom-writes-unpaced.md) | fixed | `TestLargeValuesThatComeSeldomArePacedToo` |
 | [A backup silently ended another destination's history](bug-seventeenth-pin.md) | fixed | `TestNoPinTakesAnothersPlace` |
 | [One lease's trouble ended the other renewals of its stream](bug-shared-renewals.md) | fixed | `TestOneFailingGroupStopsNoOtherRenewalsOfAStream` |
+| [A large put crossed a slow link twice, or three times with Auth on](bug-slow-put-sent-twice.md) | fixed | `TestALeaderLogsASlowWriteAfterChangesThatTakeNoRightAway` |
 | [Writes that the disks could not take all timed out, and none was refused](bug-slow-disk-collapse.md) | fixed | `TestWritesThatTheDisksCannotTakeAreRefused` |
 | [A restart failed a standby that had waited for longer than the retention](bug-standby-compacted.md) | fixed | `TestAFeedOfAKeyThatHasNotChangedNeedsNoHistory` |
 | [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md) | fixed | `TestAFarNodesPolicyIsSetWhileUnrelatedOnesChange` |
@@ -144,6 +153,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A few wide watches took the CPU that refills needed](bug-wide-watch-polls.md) | fixed | `TestAWatchThatWaitsForOneReplicaLooksAtNoOther` |
 | [Widening one prefix's sites copied another's values to barred sites, where they could stay](bug-widened-policy.md) | fixed | `TestWideningAPolicyCopiesNoKeyThatAnotherConfines` |
 | [The window of requests over a thin link overshot its target](bug-window-overshoots.md) | fixed | `TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry` |
+| [A leap of the clocks made other nodes refuse a new token](bug-token-leap.md) | fixed | `TestALeapOfTheClusterTimeDoesNotAgeAToken` |
 | [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed | `TestARevocationOutlastsTheWritesOfASilentNode` |
 
 ## One file each
