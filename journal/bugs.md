@@ -155,6 +155,9 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [The window of requests over a thin link overshot its target](bug-window-overshoots.md) | fixed | `TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry` |
 | [A leap of the clocks made other nodes refuse a new token](bug-token-leap.md) | fixed | `TestALeapOfTheClusterTimeDoesNotAgeAToken` |
 | [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed | `TestARevocationOutlastsTheWritesOfASilentNode` |
+| [A node that booted with a slow clock was not outvoted while a site was down](bug-boot-behind.md) | fixed for one clock that is over 105 ms slow | `clustertime/testdata/boot-behind` |
+| [After most wall clocks went back, leases ended 5% late](bug-lease-late-in-a-lead.md) | fixed | `TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead` |
+| [With cgo, the cache of blocks took far more memory than its size](bug-malloc-arenas.md) | fixed | `TestANodeHasOneArena` |
 
 ## One file each
 

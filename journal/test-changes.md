@@ -777,7 +777,7 @@ A model that made none of the changes read every one since d7c60b98. The verdict
 
 | test | change | verdict |
 | --- | --- | --- |
-| The simulation's `stepClock` | A step back becomes a step forward if any of its machines is frozen. Seed 3100087 of `TestPledgedReads` had failed. | **Looser, after a failure, and by more than its reason.** A freeze of both clocks is [a known bug](bug-frozen-reader.md) with a marked script, and the promises except it. But the step also turns for machines that are not frozen, and under `quorum`, which must withstand it. It has not been narrowed. |
+| The simulation's `stepClock` | A step back becomes a step forward if any of its machines is frozen. Seed 3100087 of `TestPledgedReads` had failed. | **Looser, after a failure, and by more than its reason.** A freeze of both clocks is [a known bug](bug-frozen-reader.md) with a marked script, and the promises except it. But the step also turns for machines that are not frozen, and under `quorum`, which must withstand it. **It has been undone.** The checker now [excuses only the reads under that machine's old lease](bug-frozen-reader.md#a-wall-clock-that-steps-back-during-a-freeze). |
 | `TestAClustersOnlyMemberServesUnaidedAfterARestart` | It is marked again. | **Looser, with reason.** Its fix [let an old disk answer](bug-only-members-original.md), and was undone. A new test requires the wait. |
 | `TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown` | Unmarked. It deletes orphans before it reads, as a node does. | Looser about what is stored, with reason: nothing can delete from a group that is down. Stricter in that the lease must end, by expiry too. A test in `etcdapi` checks real requests. |
 | `TestARevocationOutlastsTheWritesOfASilentNode` | Unmarked. It checks the last revision that the write may have, and no longer wants a wait of 6 s. | As strict, with `warrant_test.go` and a real paused node. The old wait contradicted the promise of 3.2 s. |
@@ -799,7 +799,7 @@ A model that made none of the changes read every one since d7c60b98. The verdict
 | `TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad` | With `-previous`, it reads the old version, where it assumed the last or this one. | As strict. Its checks and its other runs are unchanged. |
 | Seven planted bugs, fixtures, and tests that moved | They follow the code. | As strict. No existing model changed. |
 | `TestAnOldDiskReusesNoRequestID` | A run whose old disk is noticed has only its answers checked, and does not count. Five must go unnoticed, of up to ten delays that begin with the old five. | As strict. The test was wrong: a noticed disk gets another node ID, so it cannot reuse a request's. Five runs still have every check and limit. That a peer had saved the boot is inferred, and not checked. |
-| `eraseAName`, again | It waited for the name to go, for fear of a failure that was never seen. | **Looser, and so undone.** The node now logs `erased the barred keys` only once the name has gone, and the test stops it there, as before. The case of a stopped coordinator waits for the two log lines in turn, which has had no second reader. |
+| `eraseAName`, again | It waited for the name to go, for fear of a failure that was never seen. | **Looser, and so undone.** The node now logs `erased the barred keys` only once the name has gone, and the test stops it there, as before. The case of a stopped coordinator waits for the two log lines in turn. A second reader found it **as strict as before it was eased.** All three cases stop the node at its first `erased the barred keys`, and search every file once. The stopped coordinator's is stricter: it fails if that line comes while the name is still there. |
 | `ttl`'s two tests that call `DeleteOrphans` | They call it on a `Screen`. | As strict. They follow the code, and a new test counts the scans. |
 | `TestALanesOwnQueueIsNotTakenForALongerRoute` | It needs 90% of the link's rate, for 70%. | Stricter. The queue's limit is the same. |
 | `etcdapi`'s `recoveredNode` | It says that it is not cut off. | As strict. No check changed. |
