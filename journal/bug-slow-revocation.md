@@ -19,6 +19,9 @@ The lease is 2.8 s, and is renewed every 0.3 s. So it has 2.5 s left when a rene
 **Cost.** With Auth on, each node makes up to 3.3 small quorum reads a second, where it made 2. One whose reads take over 0.3 s has up to 0.2 s less in hand.
 A revocation just after a change through another node makes one write in vain.
 
+**What the fix broke.** Only the read had asked whether the node was cut off. A model testing the fix sent a revocation to a node 2.0 to 2.3 s into a cut, while its lease was still valid.
+It timed out after 8 s, and took effect at the heal. A node that is cut off now reads first, and so says `no leader` in 0.2 s (`TestACutOffNodeRefusesARevocationThoughItsLeaseIsValid`).
+
 **What is left.** If the silent node led the system group, the change first waits for the failover. That may take 2 s, so only a lease of about 1 s would keep the bound.
 But the lease must outlast that same failover, or every request of every node would wait for it. That is the worse fault, so the last row was not kept.
 A revocation also has to read first if its node has yet to see the last change, which takes up to a second.

@@ -78,6 +78,7 @@ func (g *Guard) ChangeIf(ctx context.Context, caller Caller, provided Proviso, e
 
 // update stores what edit makes of a clone of the present rules, if it says to. It starts again if those have changed.
 // It first tries the node's copy, if hurries says that edit would change that: the write itself shows whether it is current.
+// A node that is cut off does not, since only the read would be refused promptly.
 func (g *Guard) update(
 	ctx context.Context, provided Proviso, hurries func(*index) bool, edit func(present *index, next *Rules) (store bool, err error),
 ) error {
@@ -88,7 +89,7 @@ func (g *Guard) update(
 	defer leave()
 	l := g.lease.Load()
 	x := l.index
-	for stale := x == g.replaced || !l.valid(g.node) || x.Changes < g.newest().Changes || !hurries(x); ; stale = true {
+	for stale := x == g.replaced || !l.valid(g.node) || g.node.CutOff() || x.Changes < g.newest().Changes || !hurries(x); ; stale = true {
 		if stale {
 			if x, err = g.refresh(ctx); err != nil {
 				return err

@@ -86,3 +86,43 @@ func TestARevocationDuringAFailoverTakesNoLongerThanWasPromised(t *testing.T) {
 		t.Errorf("it took %v", took)
 	}
 }
+
+// A cuttableNode holds its requests to the system group during a cut, as a coordinator does.
+type cuttableNode struct {
+	loneNode
+	cut atomic.Bool
+}
+
+func (n *cuttableNode) CutOff() bool { return n.cut.Load() }
+
+func (n *cuttableNode) Txn(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+	for n.cut.Load() && ctx.Err() == nil {
+		time.Sleep(retryPause)
+	}
+	return n.loneNode.Txn(ctx, txn)
+}
+
+// beside starts another guard, on a node that wraps the rig's.
+func (r rig) beside(n Node) rig {
+	g := NewGuard(n, nil, r.logger)
+	var running sync.WaitGroup
+	running.Go(func() { g.Run(r.t.Context()) })
+	r.t.Cleanup(running.Wait)
+	time.Sleep(time.Second)
+	return rig{g, r.t}
+}
+
+func TestACutOffNodeRefusesARevocationThoughItsLeaseIsValid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := new(cuttableNode)
+		g := start(t, &n.loneNode, nil).protect().beside(n)
+		token, began := g.token("ann"), time.Now()
+		n.cut.Store(true)
+		time.AfterFunc(5*time.Second, func() { n.cut.Store(false) })
+		if err := g.Change(t.Context(), operator, DeleteUser("ann")); err != kv.ErrUnavailable || time.Since(began) > time.Second/2 {
+			t.Errorf("it gave %v after %v", err, time.Since(began))
+		}
+		time.Sleep(10 * time.Second)
+		g.expectOf("her token, after the cut", token, nil)
+	})
+}
