@@ -166,7 +166,7 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 		if x.enabling != old.enabling || next.enablingSeen.at == 0 {
 			next.enablingSeen = moment{g.node.Now(), x.revision}
 		}
-		g.tokens.noteLease(asOf, g.node)
+		g.tokens.noteLease(asked, asOf, g.node)
 		g.lease.Store(next)
 		if old.until == 0 && g.writes.restarted {
 			g.writes.inherit(asOf, x)

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
@@ -31,7 +30,23 @@ var listsKey = keys.System.Start + "tokens/" // and a node's ID
 // lists are what a node has read of those records. They are never modified.
 type lists struct {
 	upTo kv.Revision
-	used map[uint64]kv.Revision // by ID, when a token last was
+	used map[uint64]use // by a token's ID, its last
+}
+
+// A use says for how long a token had been idle at a revision, or nothing if that is 0. The two are kept apart because the
+// revision counts leaps, and the idle time does not.
+type use struct {
+	at   kv.Revision
+	idle time.Duration
+}
+
+func (t *tokens) since(u use) time.Duration { return t.age(u.at) + u.idle }
+
+func (t *tokens) latest(a, b use) use {
+	if a.at == 0 || b.at != 0 && t.since(b) < t.since(a) {
+		return b
+	}
+	return a
 }
 
 func tokenID(afterDot string) uint64 {
@@ -102,15 +117,15 @@ func (g *Guard) readLists(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	next := &lists{old.upTo, make(map[uint64]kv.Revision)}
+	next := &lists{old.upTo, make(map[uint64]use)}
 	maps.Copy(next.used, old.used)
-	maps.DeleteFunc(next.used, func(_ uint64, used kv.Revision) bool { return g.tokens.age(used) > tokenLife })
+	maps.DeleteFunc(next.used, func(_ uint64, used use) bool { return g.tokens.since(used) > tokenLife })
 	for _, list := range result.Ops[0].Records {
 		next.upTo = max(next.upTo, list.Modified)
 		for entry := range slices.Chunk(list.Value, entryBytes) {
 			if len(entry) == entryBytes && len(next.used) < maxListed {
 				id, idle := binary.BigEndian.Uint64(entry), time.Duration(binary.BigEndian.Uint16(entry[8:]))*time.Second
-				next.used[id] = max(next.used[id], list.Modified-clock.Revisions(idle))
+				next.used[id] = g.tokens.latest(next.used[id], use{list.Modified, idle})
 			}
 		}
 	}

@@ -62,10 +62,10 @@ type tokens struct {
 
 // A reading is the cluster time, and when that was read.
 type reading struct {
-	revision kv.Revision
-	at       time.Time
-	leased   bool   // if not, it is only the wall clock's
-	leaps    []leap // of the last tokenLife, in order
+	revision  kv.Revision
+	asked, at time.Time // the read began, and was noted
+	leased    bool      // if not, it is only the wall clock's
+	leaps     []leap    // of the last tokenLife, in order
 }
 
 // A leap is a rise of the cluster time that took no time, and so has aged no token.
@@ -83,7 +83,7 @@ type sighting struct {
 }
 
 // noteLease follows each read of the rules.
-func (t *tokens) noteLease(asOf kv.Revision, node Node) {
+func (t *tokens) noteLease(asked time.Time, asOf kv.Revision, node Node) {
 	if t.expiring.Store(node.Membership().Active(version.Repairs)); !t.expiring.Load() {
 		t.lastingAt.Store(int64(asOf))
 	}
@@ -92,11 +92,12 @@ func (t *tokens) noteLease(asOf kv.Revision, node Node) {
 	for len(leaps) > 0 && t.now()-leaps[0].at > int64(tokenLife/time.Second) {
 		leaps = leaps[1:]
 	}
-	if by := clock.Duration(asOf-last.revision) - time.Since(last.at); last.leased && by > readTimeout {
+	// The node may have been paused between the last read and last.at.
+	if by := clock.Duration(asOf-last.revision) - time.Since(last.asked); last.leased && by > readTimeout {
 		leaps = append(slices.Clip(leaps), leap{asOf, by, t.now()})
 		defer t.unlisted.Store(true)
 	}
-	t.present.Store(&reading{asOf, time.Now(), true, leaps})
+	t.present.Store(&reading{asOf, asked, time.Now(), true, leaps})
 }
 
 func (t *tokens) now() int64 { return int64(time.Since(t.began) / time.Second) }
@@ -137,7 +138,7 @@ func (t *tokens) holds(token string, a *account) bool {
 	if !t.present.Load().leased { // so its age is only a guess, and only the calls for outages can pass
 		return lasting || t.age(issued) <= tokenLife
 	}
-	if used := max(issued, t.lists.Load().used[tokenID(rest)]); used == 0 || t.age(used) > tokenLife {
+	if used := t.latest(use{at: issued}, t.lists.Load().used[tokenID(rest)]); used.at == 0 || t.since(used) > tokenLife {
 		t.doubted.Store(true)
 		return lasting && !t.expiring.Load()
 	}

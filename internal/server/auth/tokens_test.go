@@ -2,9 +2,13 @@ package auth
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
 func (r rig) token(user string) Caller {
@@ -46,10 +50,16 @@ func TestATokenThatIsIdleExpires(t *testing.T) {
 	})
 }
 
+// A secondNode has an ID of its own, so that its list of tokens does not replace the first's.
+type secondNode struct{ *loneNode }
+
+func (secondNode) Self() plan.NodeID { return 2 }
+
 func TestALeapOfTheClusterTimeDoesNotAgeAToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := new(loneNode)
-		issuer, other := start(t, n, nil).protect(), start(t, n, nil)
+		issuer := start(t, n, nil).protect()
+		other := issuer.beside(secondNode{n})
 		expired := issuer.token("ann")
 		time.Sleep(tokenLife)
 		first, second, unused := issuer.token("ann"), issuer.token("ann"), issuer.token("ann")
@@ -116,5 +126,47 @@ func TestAFloodOfLoginsIsBoundedAndEndsNoOtherUsersToken(t *testing.T) {
 		if known > maxTokens {
 			t.Errorf("the node remembers %d tokens", known)
 		}
+	})
+}
+
+func TestALeapOfTheClusterTimeDoesNotProlongAnIdleToken(t *testing.T) {
+	for _, by := range []time.Duration{time.Minute, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			n := new(loneNode)
+			issuer, other := start(t, n, nil).protect(), start(t, n, nil)
+			idle, used := issuer.token("ann"), issuer.token("ann")
+			time.Sleep(tokenLife - 20*time.Second)
+			n.leapt.Store(int64(by))
+			time.Sleep(10 * time.Second)
+			restarted := start(t, n, nil)
+			restarted.expectOf("a token with 10 s left", used, nil)
+			time.Sleep(15 * time.Second)
+			for _, g := range []rig{issuer, other, restarted} {
+				g.expectOf("the idle token", idle, ErrBadToken)
+			}
+		})
+	}
+}
+
+// A pausingNode can be paused once, just as it gets an answer.
+type pausingNode struct {
+	loneNode
+	pause atomic.Int64
+}
+
+func (n *pausingNode) Txn(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+	defer time.Sleep(time.Duration(n.pause.Swap(0)))
+	return n.loneNode.Txn(ctx, txn)
+}
+
+func TestAPauseIsNotTakenForALeap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := new(pausingNode)
+		issuer := start(t, &n.loneNode, nil).protect()
+		paused, idle := issuer.beside(n), issuer.token("ann")
+		time.Sleep(time.Second)
+		n.pause.Store(int64(time.Minute))
+		time.Sleep(tokenLife + 5*time.Second)
+		paused.expectOf("the idle token", idle, ErrBadToken)
 	})
 }
