@@ -1,6 +1,6 @@
 # A barred site kept the names of leased keys
 
-**Fixed.** Found by a model testing the operator's tools.
+**Fixed in part.** Found by a model testing the operator's tools.
 
 **How it showed.** A key was put with a lease, and then barred from a site. Its name was in that site's files a minute after `erased the barred keys`. So were those of locks. No value was.
 
@@ -10,6 +10,8 @@
 
 **Cost.** A scan of the index each 5 s meanwhile, up to the first name, and one more erasure. The last line comes only after `retention`, or a `Compact`.
 
-**Not covered.** Another group's record or tie can name an index row, and so its key, if one transaction used both. That was found by reading, and not run. The promise excepts some keys' names.
+**What is left.** Another group's record or tie can name an index row, and so its key, if one transaction used both. Ties are widened, and records shed, only for keys that a policy confines, and it does not confine the row.
+That was found by reading. On four real nodes the name was then in the barred site's store after `erased the barred keys`, in 4 runs of 4.
+Two of those had only a plain leased put, to a group that was apart from the index and that the policy later split. No fix has been tried. The promise excepts some keys' names.
 
-**Test.** `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts`.
+**Tests.** `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts`. `TestNoTieNamesALeasedKeyInASiteThatIsBarredFromIt` is marked.

@@ -1,6 +1,6 @@
 # A write was applied after its revocation had returned
 
-**Fixed.** Found by a model listing the store's assumptions.
+**Fixed,** except [during an upgrade](#during-an-upgrade). Found by a model listing the store's assumptions.
 
 **How it showed.** A user had 100 contending transactions under way, and was deleted. 87 took effect after the deletion had returned. On etcd none would.
 
@@ -37,3 +37,11 @@ When the cluster time leaps by more than a term, writes wait for their node to r
 A renewal is checked only on arrival, as in etcd.
 
 **Tests.** `TestARevocationOutlastsTheWritesOfASilentNode`, and the others in `auth/writes_test.go`, `sim/warrant_test.go` and `operating/revoked_writes_test.go`.
+
+## During an upgrade
+
+**Open.** A model testing Auth saw a put take effect 1.1 s after its revocation had returned, in 1 of 78 revocations. Three of five nodes ran v0.2.0, and a cut was one-way. That run was not traced.
+
+v0.2.0 confirms a change without waiting for its writes, names no last revision in its requests, and ignores that of others. No change to this release makes it do so, and none was tried.
+
+`TestARevocationOutlastsTheWritesOfAnEarlierRelease` is marked. It shows the first of those three, with a stand-in for the old node.

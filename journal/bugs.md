@@ -84,7 +84,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Lists of leases, and of their keys, were of no one moment](bug-lease-snapshots.md) | fixed | `TestWhatIsSaidOfLeasesIsOneSnapshot` |
 | [A lone node on an unmounted volume served an empty store](bug-lone-node-unmounted.md) | fixed | `TestALoneNodeServesOnlyTheStoreThatItHasNoted` |
 | [A damaged copy of the users and roles meant that Auth was off](bug-lost-rules.md) | fixed | `TestDamagedRulesOpenNoAdminPort` |
-| [A restart made a barred node forget its second erasure](bug-forgotten-erasure.md) | fixed | `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` |
+| [A restart made a barred node forget its second erasure](bug-forgotten-erasure.md) | fixed in part | `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts`; `TestNoTieNamesALeasedKeyInASiteThatIsBarredFromIt`, marked |
 | [An erasure copied a name that a replica had forgotten](bug-names-in-a-saved-state.md) | fixed | `TestABarredKeysNameLeavesAStateThatWasSavedEarlier` |
 | [A barred site kept the names of leased keys](bug-names-in-the-lease-index.md) | fixed | `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` |
 | [An erasure left keys' names in Pebble's manifest](bug-names-in-the-manifest.md) | fixed | `TestErasedKeysNamesAreInNoFile` |
@@ -155,7 +155,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Widening one prefix's sites copied another's values to barred sites, where they could stay](bug-widened-policy.md) | fixed | `TestWideningAPolicyCopiesNoKeyThatAnotherConfines` |
 | [The window of requests over a thin link overshot its target](bug-window-overshoots.md) | fixed | `TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry` |
 | [A leap of the clocks made other nodes refuse a new token](bug-token-leap.md) | fixed | `TestALeapOfTheClusterTimeDoesNotAgeAToken` |
-| [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed | `TestARevocationOutlastsTheWritesOfASilentNode` |
+| [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed in part | `TestARevocationOutlastsTheWritesOfASilentNode`; `TestARevocationOutlastsTheWritesOfAnEarlierRelease`, marked |
 | [A node that booted with a slow clock was not outvoted while a site was down](bug-boot-behind.md) | fixed for one clock that is over 105 ms slow | `clustertime/testdata/boot-behind` |
 | [After most wall clocks went back, leases ended 5% late](bug-lease-late-in-a-lead.md) | fixed | `TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead` |
 | [With cgo, the cache of blocks took far more memory than its size](bug-malloc-arenas.md) | fixed | `TestANodeHasOneArena` |
