@@ -140,6 +140,11 @@ func TestABarredKeysNameLeavesOnceItsCoordinatorIsBack(t *testing.T) {
 	eraseAName(t, 0, comesBack)
 }
 
+func TestABarredKeysNameLeavesOnceItsCoordinatorIsBackAndIdle(t *testing.T) {
+	t.Parallel()
+	eraseAName(t, 0, comesBackIdle)
+}
+
 func TestABarredKeysNameLeavesWhileItsCoordinatorIsDown(t *testing.T) {
 	t.Parallel()
 	eraseAName(t, 0, staysAway)
@@ -149,6 +154,7 @@ func TestABarredKeysNameLeavesWhileItsCoordinatorIsDown(t *testing.T) {
 const (
 	stays = iota
 	comesBack
+	comesBackIdle
 	staysAway
 )
 
@@ -178,6 +184,10 @@ func eraseAName(t *testing.T, laterWrites, absence int) {
 		coordinator.end(syscall.SIGTERM)
 	}
 	mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "eu/", "--sites", "a,b,c")
+	if absence == comesBackIdle {
+		d.logs("erased the barred")
+		coordinator.again().serving()
+	}
 	if absence == comesBack {
 		d.logs("erased the barred") // only the values, unless the leader has already had the names forgotten
 		c = dial(t, coordinator.again().serving().client, nil)
