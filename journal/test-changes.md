@@ -799,18 +799,34 @@ A model that made none of the changes read every one since d7c60b98. The verdict
 | `TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad` | With `-previous`, it reads the old version, where it assumed the last or this one. | As strict. Its checks and its other runs are unchanged. |
 | Seven planted bugs, fixtures, and tests that moved | They follow the code. | As strict. No existing model changed. |
 | `TestAnOldDiskReusesNoRequestID` | A run whose old disk is noticed has only its answers checked, and does not count. Five must go unnoticed, of up to ten delays that begin with the old five. | As strict. The test was wrong: a noticed disk gets another node ID, so it cannot reuse a request's. Five runs still have every check and limit. That a peer had saved the boot is inferred, and not checked. |
-| `eraseAName`, again | It waited for the name to go, for fear of a failure that was never seen. | **Looser, and so undone.** The node now logs `erased the barred keys` only once the name has gone, and the test stops it there, as before. The case of a stopped coordinator waits for the two log lines in turn, which has had no second reader. |
+| `eraseAName`, again | It waited for the name to go, for fear of a failure that was never seen. | **Looser, and so undone.** The node now logs `erased the barred keys` only once the name has gone, and the test stops it there, as before. The case of a stopped coordinator waited for the two log lines in turn, which was as strict. It has [changed since](#with-cluster-version-14). |
 | `ttl`'s two tests that call `DeleteOrphans` | They call it on a `Screen`. | As strict. They follow the code, and a new test counts the scans. |
 | `TestALanesOwnQueueIsNotTakenForALongerRoute` | It needs 90% of the link's rate, for 70%. | Stricter. The queue's limit is the same. |
 | `etcdapi`'s `recoveredNode` | It says that it is not cut off. | As strict. No check changed. |
 
 ## With cluster version 14
 
-| test | change | why |
+A model that made none of the changes read every one since 4579a0be. The verdicts are its own.
+
+| test | change | verdict |
 | --- | --- | --- |
-| The simulation's check of recoveries (`loss.go`) | A torn transaction must be named only if a survivor's record of its commit has its keys. | Every such record had them before. One that [has only its outcome](bug-names-in-ties.md#a-coordinator-that-is-down) counts as forgotten. Its keys must still be held. |
-| `TestABarredKeysNameLeavesOnceItsCoordinatorIsBack` | It waits for either line about an erasure, and no longer for the one that says that names are left. | They may now have gone by then. It still searches every file, but reaches the second erasure only if the first came sooner. `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` always does. The coordinator now also writes on its return, which showed [another bug](bug-names-in-a-saved-state.md). |
-| The stories of `group/parties_test.go` | An orphan that has no list is forgotten without a round of resolves. | Leaders do that. The checks are the same. |
+| The simulation's check of recoveries (`loss.go`) | A torn transaction must be named only if a survivor's record of its commit has its keys. | Looser, with reason. Every such record had them before. One that [has only its outcome](bug-names-in-ties.md#a-coordinator-that-is-down) counts as forgotten, so `recover` names fewer. The keys must still be held. |
+| `stepClock` | It steps a frozen machine's wall clock back again. | Stricter. That undoes an easing. |
+| The checks of stale reads and of pledges (`freeze.go`) | They excuse a lease from before [such a freeze](bug-frozen-reader.md#a-wall-clock-that-steps-back-during-a-freeze), for 0.7 s. That also applies to `skewSite`, which had no excuse. | Looser, with reason: the promise needs a right wall clock after a freeze. Any step back counts, even one that the node could notice. The read must still be the snapshot at its header, and no write is excused. |
+| `ttl`'s two tests of a locked row (`meets`) | The fake lock lets by a read that has `PassesLocks`, and the fake doubt one that has `Salvage`. One test is unmarked. | The fake is looser, with reason: the store does the same. No limit changed. `TestLeasesEndInTimeBesideARevocationThatCannotFinish` has a real lock. |
+| `TestABarredKeysNameLeavesOnceItsCoordinatorIsBack` | It waits for either line about an erasure. | Looser, with reason: the names may now go in the first. It still searches every file. `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` always reaches the second. |
+| The same | The coordinator writes 20 times on its return. | That showed [another bug](bug-names-in-a-saved-state.md). But it is also **looser, without need:** those writes have the record forgotten, so a coordinator that returns idle is no longer tested. That case passed in one run by hand. |
+| `backup/forgotten_test.go` | One test is unmarked, and its restore must also fail. The backup no longer keeps an hour's history. | Stricter. The old tests still compact at the same point. |
+| `serve/testdata/overload` | A write whose forward has not left is twice said to be pending. | As strict. That is [the fix](bug-excess-waits.md). Every sending and answer is the same. |
+| `TestWritesThatExceedALinkWaitOnlyThreeSeconds` | Unmarked, and through each of three nodes. | Stricter, with the same 3.5 s. The new test of a leader that moves allows 5 s, which is more than is promised. |
+| `TestALeaderIsPinnedBehindADeepBufferThatWritesFill` | Unmarked. A new test with larger values is marked. | Stricter. Its load and limits are the same. |
+| `TestALeaderNeedsACeilingFromTheVotersInItsTail` | Five more runs must reach its case. | Stricter. The old run stays. |
+| The tests of a nearly full disk, of slow disks and of a stranger's node; `outbox/testdata/calls`, `upkeep/testdata/size` | They have more steps or checks. | Stricter. None was removed. |
+| The stories of `group/parties_test.go` | An orphan that has no list is forgotten without a round of resolves. | As strict. Leaders do that, and the checks are the same. |
+| The lab's start | It goes on without a node that stops because it was removed. | Looser, with [reason](bug-lab-resume.md). Any other exit still fails it, and `WaitReady` excuses none. |
+| `spec/rewrite.pml` | A client may create and delete the absent key. A restore may leave a key out if history went unread. | Stricter on safety, with two more rules. Looser on completeness, with reason: the restore then [fails, and undoes no deletion](bug-restore-rewrites-deleted-key.md). Without any one of its eight rules it fails. |
+| `spec/orphans.pml`, `spec/doubt.pml`, `spec/check` | They add a restore, and records that have only an outcome. | Stricter. No assertion, rule or bound was removed. |
+| The planted bug `read-ignores-locks`, and fixtures | They follow the code. | As strict. That bug still ignores every lock. |
 
 ## Strict versions of tests that were eased since 376ec710
 
