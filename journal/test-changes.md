@@ -815,9 +815,9 @@ A model that made none of the changes read every one since 4579a0be. The verdict
 | `stepClock` | It steps a frozen machine's wall clock back again. | Stricter. That undoes an easing. |
 | The checks of stale reads and of pledges (`freeze.go`) | They excuse a lease from before [such a freeze](bug-frozen-reader.md#a-wall-clock-that-steps-back-during-a-freeze), for 0.7 s. That also applies to `skewSite`, which had no excuse. | Looser, with reason: the promise needs a right wall clock after a freeze. Any step back counts, even one that the node could notice. The read must still be the snapshot at its header, and no write is excused. |
 | `ttl`'s two tests of a locked row (`meets`) | The fake lock lets by a read that has `PassesLocks`, and the fake doubt one that has `Salvage`. One test is unmarked. | The fake is looser, with reason: the store does the same. No limit changed. `TestLeasesEndInTimeBesideARevocationThatCannotFinish` has a real lock. |
-| `TestABarredKeysNameLeavesOnceItsCoordinatorIsBack` | It waits for either line about an erasure. | Looser, with reason: the names may now go in the first. It still searches every file. `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` always reaches the second. Its coordinator writes on its return, and that of `TestABarredKeysNameLeavesOnceItsCoordinatorIsBackAndIdle` stays idle. |
+| `TestABarredKeysNameLeavesOnceItsCoordinatorIsBack` | It waits for either line about an erasure. | Looser, with reason: the names may now go in the first. It still searches every file. `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` always reaches the second. |
+| The same | The coordinator writes 20 times on its return. | That showed [another bug](bug-names-in-a-saved-state.md). Those writes have the record forgotten, so `TestABarredKeysNameLeavesOnceItsCoordinatorIsBackAndIdle` tests a coordinator that returns idle. |
 | `TestALeapOfTheClusterTimeDoesNotAgeAToken` | Its second node has an ID of its own. | With one ID, either node's list of tokens replaced the other's, and it failed 54 of 150 runs. The checks are the same. |
-| The same | The coordinator writes 20 times on its return. | That showed [another bug](bug-names-in-a-saved-state.md). But it is also **looser, without need:** those writes have the record forgotten, so a coordinator that returns idle is no longer tested. That case passed in one run by hand. |
 | `backup/forgotten_test.go` | One test is unmarked, and its restore must also fail. The backup no longer keeps an hour's history. | Stricter. The old tests still compact at the same point. |
 | `serve/testdata/overload` | A write whose forward has not left is twice said to be pending. | As strict. That is [the fix](bug-excess-waits.md). Every sending and answer is the same. |
 | `TestWritesThatExceedALinkWaitOnlyThreeSeconds` | Unmarked, and through each of three nodes. | Stricter, with the same 3.5 s. The new test of a leader that moves allows 5 s, which is more than is promised. |
