@@ -41,12 +41,14 @@ func (c timedClient) Err() error {
 	return nil
 }
 
-func startSurge(t *testing.T, timeout time.Duration) *surge {
+func startSurge(t *testing.T, timeout time.Duration) *surge { return startSeededSurge(t, 1, timeout) }
+
+func startSeededSurge(t *testing.T, seed uint64, timeout time.Duration) *surge {
 	if testing.Short() {
 		t.Skip("it takes 10 s")
 	}
 	s := &surge{timeout: timeout}
-	s.script = startScript(t, newWorld(1, nil), []int{1, 1, 1, 1, 1}, func(from, to int) time.Duration {
+	s.script = startScript(t, newWorld(seed, nil), []int{1, 1, 1, 1, 1}, func(from, to int) time.Duration {
 		return fiveRegions[from][to] * time.Millisecond
 	})
 	s.scenario.fullSize = true // the witness is not told of these writes
@@ -157,7 +159,21 @@ func TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused(t *testing.T) 
 // The loops carry about 1,400 puts a second. A line that stood for as long as the clients wait would serve none.
 func TestClientsWithShortTimeoutsAreServedInAnOverload(t *testing.T) {
 	t.Parallel()
-	s := startSurge(t, 1500*time.Millisecond)
+	overloadWithShortTimeouts(t, 1)
+}
+
+func TestClientsWithShortTimeoutsAreServedOnOtherSeeds(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-short-timeouts.md", `of 500 a second, \d+ were served`) {
+		return
+	}
+	for seed := uint64(2); seed <= 7; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { overloadWithShortTimeouts(t, seed) })
+	}
+}
+
+func overloadWithShortTimeouts(t *testing.T, seed uint64) {
+	s := startSeededSurge(t, seed, 1500*time.Millisecond)
 	s.scenario.cpuCost = 40
 	s.offer(3500, 4*time.Second, 0, 1)
 	s.offer(3500, 8*time.Second, 1100, 0.05)

@@ -114,11 +114,7 @@ func (o *Outbox) release(w *window, id uint64) bool {
 	q, sizable := o.queue(c.to, c.lane), c.size > smallRequest
 	full = full || sizable && (o.flightRoom(q, &w.flight) <= 0 || o.now() < w.pacedTo)
 	waited := o.now().Sub(c.madeAt)
-	whole := waited // a window that is full keeps writes in their origin's line too
-	if write, ok := c.unsent.Body.(*wire.Propose); ok && full {
-		whole = max(waited, write.Waited(o.config.Clock.Reading()))
-	}
-	switch o.config.Gate.Window(full, whole) {
+	switch o.config.Gate.Window(full, waited) {
 	case admission.Hold:
 		return false
 	case admission.Refuse:

@@ -96,9 +96,6 @@ func (l *Leadership) Congested() bool { return l.transfer.exclusive || l.flow.Co
 // charges for the write if so.
 func (l *Leadership) Admit(bytes int) bool { return l.flow.Admit(bytes) }
 
-// Throttled reports whether a replica's link has just set the pace of Admit.
-func (l *Leadership) Throttled() bool { return l.flow.Throttled() }
-
 // SetSnapshotToLog sets flow.Leader.SnapshotToLog.
 func (l *Leadership) SetSnapshotToLog(ratio float64) {
 	if l != nil {

@@ -333,9 +333,7 @@ func (h *Handler) retry(req *Request) {
 }
 
 // inLine reports whether sending a request again could not help: it is held back, or is a command that has reached
-// its leader or waits for room on the way there, and the group is up.
+// its leader, and the group is up.
 func (h *Handler) inLine(req *Request) bool {
-	t := &h.table
-	awaitsRoom := req.forwarded != nil && t.node.Outbox.Unsent(req.forwarded.ID)
-	return (req.held || req.command() != nil && (t.replica.Leads() || awaitsRoom)) && !t.groupDown()
+	return (req.held || req.command() != nil && h.table.replica.Leads()) && !h.table.groupDown()
 }

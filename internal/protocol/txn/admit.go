@@ -94,7 +94,6 @@ func (c *Coordinator) startLate(op *operation) {
 		c.fail(op, kv.ErrUnavailable)
 		return
 	}
-	op.queued += c.Clock.Since(op.began)
 	op.age, op.began = c.nextAge(), c.Clock.Now() // or it might be overdue before it had begun
 	op.first(c, op)
 }

@@ -28,13 +28,13 @@ func (c *Coordinator) warrant(op *operation) (kv.Revision, error) {
 func (c *Coordinator) warranted(op *operation, command group.Request) wire.Propose {
 	caller, ok := op.caller.(Warranted)
 	if !ok {
-		return wire.Propose{Request: command, Queued: op.queued}
+		return wire.Propose{Request: command}
 	}
 	until, err := caller.Until(c.Clock.Reading())
 	if err != nil {
 		return wire.Propose{Request: command, Until: 1}
 	}
-	return wire.Propose{Request: command, Until: until, Rules: caller.Rules(), Queued: op.queued}
+	return wire.Propose{Request: command, Until: until, Rules: caller.Rules()}
 }
 
 // awaitWarrant reports whether an operation must not make an attempt now, and has then seen to it.

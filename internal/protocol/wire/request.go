@@ -7,7 +7,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -51,8 +50,6 @@ type (
 		Until kv.Revision
 		// Rules, if set, numbers the users and roles that permit it. See env.Node.Extend.
 		Rules uint64
-		// Queued is how long its transaction waited for admission, before its Age began. Earlier releases ignore it.
-		Queued time.Duration
 	}
 
 	// Read evaluates a transaction on the snapshot at a revision. Its writes, if any, give only their verdicts.
@@ -296,18 +293,3 @@ func (m *Request) Timeout(usual time.Duration) time.Duration {
 
 // Size returns about how much memory the reply's records take.
 func (m *Reply) Size() int { return m.Answers.Size() }
-
-// Waited returns how long ago the client sent a command, as of a reading of the clock. It is zero for one with no Age.
-func (b *Propose) Waited(now kv.Revision) time.Duration {
-	var age group.Age
-	switch command := b.Request.(type) {
-	case *group.Write:
-		age = command.Age
-	case *group.Prepare:
-		age = command.Age
-	}
-	if age.Born == 0 {
-		return 0
-	}
-	return b.Queued + clock.Duration(now-age.Born)
-}

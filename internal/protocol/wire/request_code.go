@@ -77,7 +77,6 @@ func (b *Propose) Code(c *codec.Coder) {
 	}
 	codec.Int(c, 150, &b.Until)
 	codec.Uint(c, 151, &b.Rules)
-	codec.Int(c, 152, &b.Queued)
 }
 
 // Code implements codec.Value.

@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -157,9 +156,6 @@ func (f *Follower) throttled() bool {
 func (f *Follower) slowsWrites() bool {
 	return f.throttle.askedAt != 0 && f.leader.Clock.Since(f.throttle.askedAt) < stragglerAfter
 }
-
-// Throttled reports whether some follower's link has just set the pace of writes.
-func (l *Leader) Throttled() bool { return slices.ContainsFunc(l.followers, (*Follower).slowsWrites) }
 
 // Lagging returns the replicas whose backlog is holding up writes: those for which writes have just been slowed, and
 // voters that are far behind while there is no majority without them.
