@@ -1,24 +1,31 @@
-# Writes that exceeded a slow link waited 5 to 6 s, where 3 are promised
+# Writes that exceed a slow link can wait 4 to 8 s, where 3 are promised
 
-**Fixed.** A model that checked the promises found it.
+**Open.** A model that checked the promises found it. A fix starved the site behind the link, and was undone.
 
-**How it showed.** On real processes, at twice the link's rate, the slowest answer took 4.9 s, and 6.1 s around a `pin`.
+**How it showed.** On real processes, at twice the link's rate, the slowest answer took 4.9 s, and 6.1 s around a `pin`. Writes from behind the link take up to 7.8 s, and a few time out.
 
-**The cause.** Each place where a write waited counted only its own time. The leader held writes for 3 s. That closed [the window for writes](bug-slow-disk-collapse.md) at their origin, where they then waited first.
-After a change of leader they waited again, in the window towards the new one. The origin meanwhile sent them a second time, after which they could not be refused.
+**The cause.** Each place where a write waits counts only its own time. The leader holds writes for 3 s. That closes [the window for writes](bug-slow-disk-collapse.md) at their origin, where they then wait first.
+The window towards a leader across the link allows another 4 s.
 
-**The fix.** A request says how long it was in its origin's line (`Propose.Queued`). A leader that is short of bandwidth counts that, and the write's age, against its 3 s. A full window does so against its 4 s.
-A replica whose forward waits in a window says that the write is pending.
+**What was tried.** In 57c204d6 a request said how long it had been in its origin's line. A leader that was short of bandwidth counted that, and the write's age, against its 3 s. A full window did so against its 4 s.
+A replica whose forward waited in a window said that the write was pending. In the simulation the slowest answer fell from 4.9 to 3.1 s.
 
-| simulated, 250 KB/s, puts of 4 KB at twice that | before | after |
+A model testing operations then ran it on real processes. Writes from behind the link used up their time in the window, crossed, and were refused, while the other sites took the whole link.
+
+Here site c has 8 Mbit/s, the leader is in site a, and puts of 30 KB come at 2 MB/s. The last five rows shared three cores with other runs.
+
+| version | half from c: served of a, b, c | all from c: the slowest refusal |
 | --- | --- | --- |
-| the slowest answer, through each of three nodes | 4.7 to 4.9 s | 3.1 s |
-| served in 30 s, of 3,751 | 1,981 to 2,071 | 1,881 to 1,974 |
-| the slowest while the leader is pinned behind the link | timed out at 8 s | under 5 s |
+| before | 51%, 54%, 49% | 4.1 s |
+| 57c204d6 | 99%, 93%, 3% | 5.9 and 6.3 s |
+| that, but windows refuse after 2 s in all | 86%, 88%, 3% | 2.7 s |
+| only full windows count the whole wait | 54%, 58%, 44% | 6.1 s |
+| only windows do, full or not | 55%, 55%, 44% | 6.2 s |
+| nothing does, but a waiting forward is pending | 70%, 66%, 32% | 7.0 s |
+| all undone, as now | SHARES | SLOWEST s |
 
-**Cost.** Writes that would have been served after 3 s are refused. If the cluster time leaps ahead, those that wait for a link are refused early.
-The field is not logged, and earlier releases skip it. It was not run on real processes.
+That commit's changes for [a pin behind a deep buffer](bug-pin-behind-deep-buffer.md) stay.
+The next thing to try is windows that refuse after 2 s, with a leader that serves its line in order of the whole wait.
 
-**Limits.** A leader that is itself [pinned behind the link](bug-pin-behind-full-link.md) answers after 4 s and more, and some writes to it time out.
-
-**Tests.** `sim.TestWritesThatExceedALinkWaitOnlyThreeSeconds` and `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves`.
+**Tests.** `sim.TestWritesThatExceedALinkWaitOnlyThreeSeconds` and `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves` are marked as expected to fail.
+In `TestASiteBehindAFullLinkGetsItsShareOfWrites`, 46% of the site's writes are served. With the attempt 1% were.

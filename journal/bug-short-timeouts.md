@@ -1,6 +1,6 @@
 # An overloaded cluster served almost no client with a short timeout
 
-**Fixed where the loops are the limit, and open where the disks are.** Found by a model reading the admission queue, and shown in the simulation.
+**Mostly fixed where the loops are the limit, and open where the disks are.** Found by a model reading the admission queue, and shown in the simulation.
 
 **How it showed.** Five nodes that carry about 1,500 puts a second were offered 4,000, by clients that wait for 1 s. After 4 s none was served, and none was refused.
 
@@ -19,3 +19,4 @@ With 4,000 and 1 s, between 670 and 1,220 a second were served.
 **What is left.** The windows do not follow deadlines. Under overload an admitted request takes about 0.7 s, or 2 s and more if it [waits for disks](bug-slow-disk-collapse.md), and a client that allows less times out. Giving each request a target of a third of its timeout is the next thing to try.
 
 **Tests.** `sim.TestClientsWithShortTimeoutsAreServedInAnOverload` fails without the fix. `sim.TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded` is marked as expected to fail.
+So is `TestClientsWithShortTimeoutsAreServedOnOtherSeeds`: the first test [passes narrowly](suite-failures.md), and on other seeds too many puts time out as the load falls. That was not traced.

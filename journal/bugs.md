@@ -17,7 +17,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | --- | --- | --- |
 | [A group's failure makes keys unavailable that have lost nothing](bug-bystanders.md) | open | `TestAKeyIsNotHeldByATransactionWithAGroupThatIsDown`, marked; `TestARecoveryPutsNoKeyInDoubtThatNoTransactionUsed`, marked |
 | [The client's own Mutex and Election can have two holders](bug-client-recipes.md) | open | `TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers`, marked |
-| [Writes that exceeded a slow link waited 5 to 6 s, where 3 are promised](bug-excess-waits.md) | fixed | `TestWritesThatExceedALinkWaitOnlyThreeSeconds` |
+| [Writes that exceed a slow link can wait 4 to 8 s, where 3 are promised](bug-excess-waits.md) | open | `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, marked; `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves`, marked |
 | [On slow disks a replica fell seconds behind its own log, and writes were refused](bug-prefetch-convoy.md) | fixed | `TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused` |
 | [Waits for locks add up along chains of transactions](bug-lock-backlog.md) | open | `TestWaitsForLocksDoNotAddUpWhileALinkIsCut`, marked |
 | [A flood of batches delays a light client of a node with one core](bug-one-core-flood.md) | open | `TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore`, marked |
@@ -42,7 +42,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
 | [A restore gave a held lock to its waiters](bug-restore-loses-order.md) | fixed in part | `TestRestoredKeysKeepTheOrderOfTheirCreation`; `TestRestoredKeysKeepTheOrderOfTheirLastWrites`, marked |
 | [A restore wrote a deleted key again if its lease ended](bug-restore-rewrites-deleted-key.md) | fixed in part | `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`; `TestAKeyThatAClientCreatesAndDeletesStaysAwayWithoutTheHistory`; `TestARestoreResumesWithItsConfinedKeysWithoutTheHistory`, marked |
-| [An overloaded cluster served almost no client with a short timeout](bug-short-timeouts.md) | fixed in part | `TestClientsWithShortTimeoutsAreServedInAnOverload`; `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, marked |
+| [An overloaded cluster served almost no client with a short timeout](bug-short-timeouts.md) | fixed in part | `TestClientsWithShortTimeoutsAreServedInAnOverload`; `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, marked; `TestClientsWithShortTimeoutsAreServedOnOtherSeeds`, marked |
 | [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAGoodClockIsSlewedAway`, marked |
 | [Leaders moved behind a slow link for a slight gain, and fled at the next surge](bug-slight-gain-behind-a-link.md) | fixed in part | `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [No leader was elected while every disk was slow](bug-slow-disk-elections.md) | fixed in part | `TestVotersWhoseDisksAreAllSlowElectALeader`; `TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow`, marked |

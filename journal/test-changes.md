@@ -811,6 +811,7 @@ A model that made none of the changes read every one since d7c60b98. The verdict
 | The simulation's check of recoveries (`loss.go`) | A torn transaction must be named only if a survivor's record of its commit has its keys. | Every such record had them before. One that [has only its outcome](bug-names-in-ties.md#a-coordinator-that-is-down) counts as forgotten. Its keys must still be held. |
 | `TestABarredKeysNameLeavesOnceItsCoordinatorIsBack` | It waits for either line about an erasure, and no longer for the one that says that names are left. | They may now have gone by then. It still searches every file, but reaches the second erasure only if the first came sooner. `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` always does. The coordinator now also writes on its return, which showed [another bug](bug-names-in-a-saved-state.md). |
 | The stories of `group/parties_test.go` | An orphan that has no list is forgotten without a round of resolves. | Leaders do that. The checks are the same. |
+| `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves`, `serve/testdata/overload` | The two are marked, with the same limits. The script is as it was before 57c204d6. | [Their fix was undone](bug-excess-waits.md). |
 
 ## Strict versions of tests that were eased since 376ec710
 
