@@ -22,7 +22,7 @@ Here site c has 8 Mbit/s, the leader is in site a, and puts of 30 KB come at 2 M
 | only full windows count the whole wait | 54%, 58%, 44% | 6.1 s |
 | only windows do, full or not | 55%, 55%, 44% | 6.2 s |
 | nothing does, but a waiting forward is pending | 70%, 66%, 32% | 7.0 s |
-| all undone, as now | SHARES | SLOWEST s |
+| all undone, as now | 65%, 64%, 32% | 4.1 s |
 
 That commit's changes for [a pin behind a deep buffer](bug-pin-behind-deep-buffer.md) stay.
 The next thing to try is windows that refuse after 2 s, with a leader that serves its line in order of the whole wait.

@@ -164,11 +164,16 @@ func TestClientsWithShortTimeoutsAreServedInAnOverload(t *testing.T) {
 
 func TestClientsWithShortTimeoutsAreServedOnOtherSeeds(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-short-timeouts.md", `of 500 a second, \d+ were served`) {
+	if knownbug.Fails(t, "bug-short-timeouts.md", `the overload fails on seed`) {
 		return
 	}
+	if testing.Short() {
+		t.Skip("each seed takes 10 s")
+	}
 	for seed := uint64(2); seed <= 7; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { overloadWithShortTimeouts(t, seed) })
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { overloadWithShortTimeouts(t, seed) }) {
+			t.Fatalf("the overload fails on seed %d", seed)
+		}
 	}
 }
 
