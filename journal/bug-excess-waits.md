@@ -24,6 +24,7 @@ Here site c has 8 Mbit/s, the leader is in site a, and puts of 30 KB come at 2 M
 | nothing does, but a waiting forward is pending | 70%, 66%, 32% | 7.0 s |
 | all undone, as now | 65%, 64%, 32% | 4.1 s |
 
+Site c's share varies from run to run. Side by side on those cores, it was 39% before and 38% now.
 That commit's changes for [a pin behind a deep buffer](bug-pin-behind-deep-buffer.md) stay.
 The next thing to try is windows that refuse after 2 s, with a leader that serves its line in order of the whole wait.
 
