@@ -825,6 +825,7 @@ A model that made none of the changes read every one since 4579a0be. The verdict
 | `TestALeaderNeedsACeilingFromTheVotersInItsTail` | Five more runs must reach its case. | Stricter. The old run stays. |
 | The tests of a nearly full disk, of slow disks and of a stranger's node; `outbox/testdata/calls`, `upkeep/testdata/size` | They have more steps or checks. | Stricter. None was removed. |
 | The stories of `group/parties_test.go` | An orphan that has no list is forgotten without a round of resolves. | As strict. Leaders do that, and the checks are the same. |
+| `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves`, `serve/testdata/overload` | The two are marked, with the same limits. The script is as it was before 57c204d6. | [Their fix was undone](bug-excess-waits.md). |
 | The lab's start | It goes on without a node that stops because it was removed. | Looser, with [reason](bug-lab-resume.md). Any other exit still fails it, and `WaitReady` excuses none. |
 | `spec/rewrite.pml` | A client may create and delete the absent key. A restore may leave a key out if history went unread. | Stricter on safety, with two more rules. Looser on completeness, with reason: the restore then [fails, and undoes no deletion](bug-restore-rewrites-deleted-key.md). Without any one of its eight rules it fails. |
 | `spec/orphans.pml`, `spec/doubt.pml`, `spec/check` | They add a restore, and records that have only an outcome. | Stricter. No assertion, rule or bound was removed. |
