@@ -194,6 +194,9 @@ type finder struct {
 	covered map[int64]keys.Set // by lease, the spans of more than one key that have been scanned
 	// restored, unless it is nil, is told of each key whose row a restore wrote, just before that is visited.
 	restored func(key string)
+	allowed  keys.Set // keys that a scan may pass over
+	// putOff, unless it is nil, is told of each span that a lease needs scanned, in place of the scan.
+	putOff func(id int64, span keys.Span)
 }
 
 func (f *finder) search(index keys.Span) error {
@@ -242,16 +245,27 @@ func (f *finder) searchAll(parts []keys.Span) error {
 // follow may visit a key twice, if it has both a named row and a hashed one.
 func (f *finder) follow(rows []kv.Record) error {
 	var points []entry
+	var spans []keys.Span
+	leasesIn := make(map[keys.Span][]int64)
 	for _, row := range rows {
 		e, err := entryOf(row)
 		switch {
 		case err != nil || e.span.Empty() || !f.wanted(e.span):
 		case e.span.IsPoint():
 			points = append(points, e)
+		case f.putOff != nil:
+			f.putOff(e.id, e.span)
 		default:
-			err = f.scan(e)
+			if leasesIn[e.span] = append(leasesIn[e.span], e.id); len(leasesIn[e.span]) == 1 {
+				spans = append(spans, e.span)
+			}
 		}
 		if err != nil {
+			return err
+		}
+	}
+	for _, span := range spans {
+		if err := f.scan(span, leasesIn[span]); err != nil {
 			return err
 		}
 	}
@@ -267,24 +281,58 @@ func (f *finder) follow(rows []kv.Record) error {
 	return err
 }
 
-func (f *finder) scan(e entry) error {
+// scan visits the keys that some leases have in a span. It goes through every leased key there, so it does so once for all.
+func (f *finder) scan(span keys.Span, ids []int64) error {
 	if f.covered == nil {
 		f.covered = make(map[int64]keys.Set)
 	}
-	fresh := keys.Set{e.span}.Without(f.covered[e.id])
-	f.covered[e.id] = keys.NewSet(append(slices.Clone(f.covered[e.id]), e.span)...)
-	for _, span := range fresh {
-		_, err := scan{span, kv.Query{Leased: true, KeysOnly: true}, f.with}.each(f, func(page []kv.Record) (err error) {
-			for _, r := range page {
-				if err == nil && r.Lease == e.id {
-					err = f.visit(r.Key)
-				}
-			}
-			return err
-		})
+	var all []keys.Span
+	fresh := make(map[int64]keys.Set)
+	for _, id := range ids {
+		if !f.covered[id].Covers(span) {
+			fresh[id] = keys.Set{span}.Without(f.covered[id])
+			f.covered[id], all = keys.NewSet(append(slices.Clone(f.covered[id]), span)...), append(all, fresh[id]...)
+		}
+	}
+	skipped := f.allowed.Within(span)
+	return f.eachLeased(keys.NewSet(all...).Without(skipped[:min(len(skipped), mostRanges)]), func(r kv.Record) error {
+		if fresh[r.Lease].Contains(r.Key) {
+			return f.visit(r.Key)
+		}
+		return nil
+	})
+}
+
+// eachLeased visits the leased keys of a few spans, which share each page.
+func (f *finder) eachLeased(spans []keys.Span, visit func(kv.Record) error) error {
+	for len(spans) > 0 {
+		t, query := &kv.Txn{If: f.with}, kv.Query{Leased: true, KeysOnly: true, Uncounted: true, Limit: int64(max(pageRows/len(spans), 1))}
+		for _, span := range spans {
+			t.Then = append(t.Then, kv.Op{Span: span, Query: &query})
+		}
+		result, err := f.Do(t)
 		if err != nil {
 			return err
 		}
+		if !result.Succeeded {
+			return errOvertaken
+		}
+		var rest []keys.Span
+		for i, page := range result.Ops {
+			span := spans[i]
+			for _, r := range page.Records {
+				if err := visit(r); err != nil {
+					return err
+				}
+			}
+			if n := len(page.Records); n > 0 {
+				span.Start = page.Records[n-1].Key + "\x00"
+			}
+			if page.More {
+				rest = append(rest, span)
+			}
+		}
+		spans = rest
 	}
 	return nil
 }

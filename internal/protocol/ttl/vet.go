@@ -1,6 +1,7 @@
 package ttl
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -26,7 +27,21 @@ type Clearance struct {
 }
 
 // Vet is Keys for a caller who may write a set of keys, whose rows it passes over. wanted must accept no part of that set.
-func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (c Clearance, _ error) {
+func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (Clearance, error) {
+	return vet(s, ids, allowed, wanted, visit, nil)
+}
+
+// VetUnconfined is Vet without the scans for confined keys, whose groups may be down. It returns the leases that still need
+// Vet, each with the bounds of what that would scan.
+func VetUnconfined(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (map[int64]keys.Span, error) {
+	left := make(map[int64]keys.Span)
+	_, err := vet(s, ids, allowed, wanted, visit, func(id int64, span keys.Span) {
+		left[id] = keys.NewSet(cmp.Or(left[id], span), span).Bounds()
+	})
+	return left, err
+}
+
+func vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(string) error, putOff func(int64, keys.Span)) (c Clearance, _ error) {
 	const leases = 256 // most have few keys, so one read has the indexes of many
 	read := namesOutside(allowed[:min(len(allowed), mostUnread)])
 	compared := namesOutside(allowed[:min(len(allowed), mostRanges, mostInAll/max(len(ids), 1))])
@@ -40,7 +55,7 @@ func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, vi
 				parts = append(parts, rowsNamed(id, names))
 			}
 		}
-		f := finder{Store: Snapshot(s), wanted: wanted, visit: visit}
+		f := finder{Store: Snapshot(s), wanted: wanted, visit: visit, allowed: allowed, putOff: putOff}
 		rev, long, err := f.searchShort(parts)
 		if err != nil {
 			return c, err

@@ -106,3 +106,40 @@ func TestVettingMeetsNoLockOfAnAllowedKey(t *testing.T) {
 	_, err = s.vet(keys.Set{keys.Prefix(keys.User("mine/"))})
 	s.must(err)
 }
+
+func TestVettingScansOnceForManyLeasesAndPassesOverAllowedKeys(t *testing.T) {
+	const leases, others = 100, 700 // which take two pages
+	s, allowed := newStore(t), keys.Set{keys.Prefix(keys.User("eu/mine/"))}
+	s.view.Policies = policy.Table{{Prefix: "eu/", Sites: []plan.Site{"a"}}}
+	var ids []int64
+	for i, key := range numbered("eu/mine/", leases) {
+		ids = append(ids, int64(i+1))
+		s.grant(Lease{ids[i], 10}, key)
+	}
+	s.grant(Lease{leases + 1, 10}, numbered("eu/other/", others)...)
+	s.attach(2, "eu/a")
+	s.attach(leases, "eu/z")
+	scans, rows := 0, 0
+	s.refuse = func(txn *kv.Txn) error {
+		if !txn.Then[0].Query.Leased {
+			return nil
+		}
+		result, err := s.data.Do(t.Context(), txn)
+		for _, op := range result.Ops {
+			rows += len(op.Records)
+		}
+		scans++
+		return err
+	}
+	var visited []string
+	_, err := Vet(s, ids, allowed, func(span keys.Span) bool { return !allowed.Covers(span) }, func(key string) error {
+		visited = append(visited, keys.Bare(key))
+		return nil
+	})
+	if s.must(err); scans > 2 || rows > others+2 {
+		t.Fatalf("%d scans read %d keys", scans, rows)
+	}
+	if got := strings.Join(visited, " "); got != "eu/a eu/z" {
+		t.Errorf("it visited %s", got)
+	}
+}

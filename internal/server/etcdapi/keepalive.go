@@ -41,7 +41,7 @@ type keepAliveCall struct {
 
 	mu       sync.Mutex                  // guards the outcomes, and what follows
 	unvetted map[int64][]*pendingRenewal // by lease
-	lanes    map[string][]int64          // the leases whose check has yet to begin, by the group of their index; each has a goroutine
+	lanes    map[vettingRoute][]int64    // the leases whose check has yet to begin; each has a goroutine
 }
 
 type pendingRenewal struct {
@@ -57,7 +57,7 @@ type pendingRenewal struct {
 // When the node stops, a stream answers what it has taken. One that has just been opened still takes its first request.
 func (s *leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err error) {
 	c := &keepAliveCall{
-		leaseService: s, unvetted: make(map[int64][]*pendingRenewal), lanes: make(map[string][]int64),
+		leaseService: s, unvetted: make(map[int64][]*pendingRenewal), lanes: make(map[vettingRoute][]int64),
 		grpc: stream, wake: make(chan struct{}, 1), broken: make(chan error, 1),
 	}
 	s.keepToken(stream.Context())
@@ -168,8 +168,9 @@ func (c *keepAliveCall) answer() error {
 	var ready []lessor.Renewed
 	c.mu.Lock()
 	now, held := time.Now(), false
+	ending := c.failure != nil && now.Sub(c.failedAt) >= overtakeAfter // so those that are not done have failed, and hold up none
 	c.pending = slices.DeleteFunc(c.pending, func(p *pendingRenewal) bool {
-		if held = held || !p.done && now.Sub(p.began) < overtakeAfter; held || !p.done {
+		if held = held || !ending && !p.done && now.Sub(p.began) < overtakeAfter; held || !p.done {
 			return false
 		}
 		ready = append(ready, p.outcome)
@@ -183,7 +184,7 @@ func (c *keepAliveCall) answer() error {
 			return err
 		}
 	}
-	if len(c.pending) > 0 && now.Sub(c.failedAt) < overtakeAfter {
+	if len(c.pending) > 0 && !ending {
 		return nil
 	}
 	return c.failure

@@ -1,7 +1,8 @@
 package etcdapi
 
 // A user may renew a lease only if it may write all its keys. One lease's check may wait for long, on a lock or a group that
-// is down, and that must not cost the stream its other leases.
+// is down, and that must not cost the stream its other leases. So a first check reads no confined keys. Leases that may have
+// some are checked again, beside only those that need the same groups.
 //
 // A key may be attached between the check and the write. The renewal then counts as having come before it.
 
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
@@ -25,14 +27,20 @@ const (
 	// Beyond maxVettings at a node, the parts of a batch take turns.
 	maxVettings = 4096
 	// Any check skips admission while under sharedUrgent do. So that no client can take all those places, each connection may
-	// also have ownUrgent first attempts for each group, up to maxUrgent in all.
+	// also have ownUrgent first attempts for each route, up to maxUrgent in all.
 	sharedUrgent, ownUrgent, maxUrgent = 64, 8, 2048
 )
 
-// A vettingLane is a connection's checks in one group.
+// A vettingRoute is what the leases of a batch have in common.
+type vettingRoute struct {
+	index    string    // the group of their index
+	confined keys.Span // the bounds of their confined keys, or zero in a first check
+}
+
+// A vettingLane is a connection's checks on one route.
 type vettingLane struct {
 	conn  *memory.Connection
-	group string
+	route vettingRoute
 }
 
 // vettings counts a node's checks.
@@ -79,23 +87,28 @@ func (c *keepAliveCall) vetThenWrite(p *pendingRenewal) {
 	if c.unvetted[p.id] = append(c.unvetted[p.id], p); len(c.unvetted[p.id]) > 1 {
 		return
 	}
-	waiting, running := c.lanes[group]
-	if c.lanes[group] = append(waiting, p.id); !running {
-		go c.drainLane(group)
+	c.enqueue(vettingRoute{index: group}, p.id)
+}
+
+// enqueue needs the lock.
+func (c *keepAliveCall) enqueue(route vettingRoute, id int64) {
+	waiting, running := c.lanes[route]
+	if c.lanes[route] = append(waiting, id); !running {
+		go c.drainLane(route)
 	}
 }
 
-func (c *keepAliveCall) drainLane(group string) {
+func (c *keepAliveCall) drainLane(route vettingRoute) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for ids := c.lanes[group]; len(ids) > 0; ids = c.lanes[group] {
+	for ids := c.lanes[route]; len(ids) > 0; ids = c.lanes[route] {
 		n := min(len(ids), vetBatch)
-		c.lanes[group] = ids[n:]
+		c.lanes[route] = ids[n:]
 		c.mu.Unlock()
-		c.vetOrDivide(vettingLane{memory.ConnectionOf(c.grpc.Context()), group}, ids[:n], nil)
+		c.vetOrDivide(route, ids[:n], nil)
 		c.mu.Lock()
 	}
-	delete(c.lanes, group)
+	delete(c.lanes, route)
 }
 
 // A vetting is one attempt to check some leases.
@@ -104,7 +117,9 @@ type vetting struct {
 	whole *vetting // that this is a part of, or nil
 	began time.Time
 	done  chan struct{}
-	err   error // once it is done
+	// Once it is done:
+	err  error
+	left map[int64]keys.Span // as from ttl.VetUnconfined
 }
 
 // last reports whether this is the last attempt at a lease, which is for that alone.
@@ -122,14 +137,14 @@ func (v *vetting) outdone() bool {
 
 // vetOrDivide checks some leases of a lane. An attempt that is slow goes on beside its parts, since its group may only be busy.
 // They would then be no quicker, and may be too many to skip admission.
-func (c *keepAliveCall) vetOrDivide(lane vettingLane, ids []int64, whole *vetting) {
+func (c *keepAliveCall) vetOrDivide(route vettingRoute, ids []int64, whole *vetting) {
 	ctx := c.grpc.Context()
 	if ctx.Err() != nil {
 		return
 	}
 	v := &vetting{ids: ids, whole: whole, began: time.Now(), done: make(chan struct{})}
 	store, slow := c.leaseStore(ctx), time.After(divideAfter)
-	urgent, leave := c.vettings.enter(lane, whole == nil)
+	urgent, leave := c.vettings.enter(vettingLane{memory.ConnectionOf(ctx), route}, whole == nil)
 	if urgent {
 		store = ttl.Renewing(store)
 	}
@@ -139,7 +154,11 @@ func (c *keepAliveCall) vetOrDivide(lane vettingLane, ids []int64, whole *vettin
 	go func() {
 		defer close(v.done)
 		defer leave()
-		_, v.err = c.vet(ctx, store, ids...)
+		if route.confined == (keys.Span{}) {
+			v.left, v.err = vetWith(ctx, &c.service, store, ids, ttl.VetUnconfined)
+		} else {
+			_, v.err = c.vet(ctx, store, ids...)
+		}
 	}()
 	select {
 	case <-v.done:
@@ -147,30 +166,30 @@ func (c *keepAliveCall) vetOrDivide(lane vettingLane, ids []int64, whole *vettin
 		switch {
 		case overloaded && v.outdone():
 		case v.err == nil, v.last(), overloaded, auth.IsRefusal(v.err) && !errors.Is(v.err, auth.ErrDenied):
-			c.vetted(ids, v.began, v.err)
+			c.vetted(route, v)
 		default:
-			c.divide(lane, v)
+			c.divide(route, v)
 		}
 	case <-slow:
 		go func() {
 			if <-v.done; v.err == nil {
-				c.vetted(ids, v.began, nil)
+				c.vetted(route, v)
 			}
 		}()
-		c.divide(lane, v)
+		c.divide(route, v)
 	}
 }
 
 // divide starts the parts of an attempt, without the leases that another has seen to.
-func (c *keepAliveCall) divide(lane vettingLane, v *vetting) {
+func (c *keepAliveCall) divide(route vettingRoute, v *vetting) {
 	c.mu.Lock()
 	ids := slices.DeleteFunc(slices.Clone(v.ids), func(id int64) bool { return !c.awaits(id, v.began) })
 	c.mu.Unlock()
 	for part := range slices.Chunk(ids, (len(v.ids)+vetParts-1)/vetParts) {
 		if c.vettings.running.Load() < maxVettings {
-			go c.vetOrDivide(lane, part, v)
+			go c.vetOrDivide(route, part, v)
 		} else {
-			c.vetOrDivide(lane, part, v)
+			c.vetOrDivide(route, part, v)
 		}
 	}
 }
@@ -180,12 +199,18 @@ func (c *keepAliveCall) awaits(id int64, began time.Time) bool {
 	return slices.ContainsFunc(c.unvetted[id], func(p *pendingRenewal) bool { return !p.began.After(began) })
 }
 
-// vetted gives a verdict to the renewals that arrived before its check began. Later ones are checked again.
-func (c *keepAliveCall) vetted(ids []int64, began time.Time, verdict error) {
+// vetted gives a verdict to the renewals that arrived before its check began. Later ones are checked again, and so are
+// the leases that it has left.
+func (c *keepAliveCall) vetted(route vettingRoute, v *vetting) {
 	var renewals []*pendingRenewal
+	began, verdict := v.began, v.err
 	c.mu.Lock()
-	for _, id := range ids {
-		if c.awaits(id, began) {
+	for _, id := range v.ids {
+		switch confined, left := v.left[id]; {
+		case !c.awaits(id, began):
+		case left && verdict == nil:
+			c.enqueue(vettingRoute{route.index, confined}, id)
+		default:
 			renewals = append(renewals, c.unvetted[id]...)
 			delete(c.unvetted, id)
 		}

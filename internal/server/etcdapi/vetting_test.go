@@ -2,11 +2,19 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
@@ -54,4 +62,68 @@ func TestOneConnectionsChecksLeaveRoomForAnothersToSkipAdmission(t *testing.T) {
 	if all.urgent != 0 || all.running.Load() != 0 || len(all.firsts) != 0 {
 		t.Error("checks that have ended are still counted")
 	}
+}
+
+// withConfinedKeys returns a confiningNode whose leases, from 1 up, each have one of some keys.
+func withConfinedKeys(t *testing.T, names ...string) queueTest {
+	q := newQueueTest(t)
+	q.opts.Leases = lessor.New(confiningNode{groupedNode{leasingNode{backend: q.store}, []keys.Span{keys.Users}}})
+	for i, name := range names {
+		if _, err := q.Put(t.Context(), &pb.PutRequest{Key: []byte(name), Lease: int64(i + 1)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return q
+}
+
+// failScans makes reads of the keys under "eu/" fail after some time.
+func (q queueTest) failScans(after time.Duration) callRoute {
+	return func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+		if txn.Footprint().All.Contains(keys.User("eu/a")) {
+			time.Sleep(after)
+			return kv.Result{}, kv.ErrUnavailable
+		}
+		return q.store.Store.Do(ctx, txn)
+	}
+}
+
+func TestALeaseWhoseConfinedKeysAreDownDelaysNoOtherRenewal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withConfinedKeys(t, "eu/a", "bob/a")
+		var renewed atomic.Bool
+		q.store.do = func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+			if txn.Footprint().Writes.Contains(ttl.TimerKey(2)) {
+				renewed.Store(true)
+			}
+			return q.failScans(2*time.Second)(ctx, txn)
+		}
+		_, leases, bob := q.asBob(nil)
+		if _, err := (&someRenewals{ids: []int64{1, 2}, gap: time.Millisecond}).run(bob, divideAfter/2, leases); !renewed.Load() {
+			t.Errorf("the healthy lease was not renewed (%v)", err)
+		}
+		time.Sleep(10 * time.Second)
+	})
+}
+
+func TestAStreamThatFailsFirstSendsTheAnswersThatItHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withConfinedKeys(t, "alice/a", "eu/a", "bob/a")
+		_, leases, bob := q.asBob(q.failScans(5 * time.Second))
+		answers, err := (&someRenewals{ids: []int64{2, 1, 2, 2, 2, 2, 3}, gap: 300 * time.Millisecond}).run(bob, time.Minute, leases)
+		if len(answers) != 1 || answers[3] == 0 || !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+			t.Errorf("the answers were %v, and the stream ended with %v", answers, err)
+		}
+		time.Sleep(10 * time.Second)
+	})
+}
+
+func TestARenewalIsDeniedJustWhileItsLeaseHasAForbiddenConfinedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withConfinedKeys(t, "eu/a", "eu/a") // which leaves lease 1 with only an index row
+		_, leases, bob := q.asBob(nil)
+		answers, err := renewFor(bob, time.Minute, leases, 1, 2)
+		if len(answers) != 1 || answers[1] == 0 || !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+			t.Errorf("the answers were %v, and the stream ended with %v", answers, err)
+		}
+	})
 }
