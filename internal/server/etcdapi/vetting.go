@@ -37,6 +37,8 @@ type vettingRoute struct {
 	confined keys.Span // the bounds of their confined keys, or zero in a first check
 }
 
+func (r vettingRoute) scans() bool { return r.confined != keys.Span{} }
+
 // A vettingLane is a connection's checks on one route.
 type vettingLane struct {
 	conn  *memory.Connection
@@ -105,10 +107,39 @@ func (c *keepAliveCall) drainLane(route vettingRoute) {
 		n := min(len(ids), vetBatch)
 		c.lanes[route] = ids[n:]
 		c.mu.Unlock()
-		c.vetOrDivide(route, ids[:n], nil)
+		if route.scans() && c.vettings.running.Load() < maxVettings {
+			waitAtMost(divideAfter, func() { c.vetOrDivide(route, ids[:n], nil) })
+		} else {
+			c.vetOrDivide(route, ids[:n], nil)
+		}
 		c.mu.Lock()
 	}
 	delete(c.lanes, route)
+}
+
+// waitAtMost leaves some work running if it takes longer than d.
+func waitAtMost(d time.Duration, work func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	select {
+	case <-done:
+	case <-time.After(d):
+	}
+}
+
+// A progressStore restarts a check's timer after each read. So a long scan is divided only if it stalls, since each part
+// would repeat all of it.
+type progressStore struct {
+	ttl.Store
+	slow *time.Timer
+}
+
+func (s progressStore) Do(t *kv.Txn) (kv.Result, error) {
+	defer s.slow.Reset(divideAfter)
+	return s.Store.Do(t)
 }
 
 // A vetting is one attempt to check some leases.
@@ -143,18 +174,22 @@ func (c *keepAliveCall) vetOrDivide(route vettingRoute, ids []int64, whole *vett
 		return
 	}
 	v := &vetting{ids: ids, whole: whole, began: time.Now(), done: make(chan struct{})}
-	store, slow := c.leaseStore(ctx), time.After(divideAfter)
+	store, timer := c.leaseStore(ctx), time.NewTimer(divideAfter)
+	if route.scans() {
+		store = progressStore{store, timer}
+	}
 	urgent, leave := c.vettings.enter(vettingLane{memory.ConnectionOf(ctx), route}, whole == nil)
 	if urgent {
 		store = ttl.Renewing(store)
 	}
+	slow := timer.C
 	if v.last() {
 		slow = nil
 	}
 	go func() {
 		defer close(v.done)
 		defer leave()
-		if route.confined == (keys.Span{}) {
+		if !route.scans() {
 			v.left, v.err = vetWith(ctx, &c.service, store, ids, ttl.VetUnconfined)
 		} else {
 			_, v.err = c.vet(ctx, store, ids...)

@@ -127,3 +127,32 @@ func TestARenewalIsDeniedJustWhileItsLeaseHasAForbiddenConfinedKey(t *testing.T)
 		}
 	})
 }
+
+func TestALongScanForConfinedKeysIsNotRepeatedForEachLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withConfinedKeys(t)
+		var ids []int64
+		for id := int64(4); len(ids) < 64; id++ {
+			_, granting := q.leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id, TTL: 600})
+			if _, err := q.Put(t.Context(), &pb.PutRequest{Key: []byte("eu/a"), Lease: id}); err != nil {
+				t.Fatal(granting, err)
+			}
+			ids = append(ids, id)
+		}
+		if err := q.attach("eu/a"); err != nil { // which leaves those with only index rows
+			t.Fatal(err)
+		}
+		var scans atomic.Int64
+		_, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+			if txn.Footprint().All.Contains(keys.User("eu/a")) {
+				scans.Add(1)
+			}
+			time.Sleep(divideAfter * 4 / 5)
+			return q.store.Store.Do(ctx, txn)
+		})
+		answers, err := (&someRenewals{ids: ids, gap: time.Millisecond}).run(bob, 10*time.Second, leases)
+		if len(answers) != len(ids) || scans.Load() > 2 { // the first lease is a batch
+			t.Errorf("%d scans served %d renewals, and the stream ended with %v", scans.Load(), len(answers), err)
+		}
+	})
+}
