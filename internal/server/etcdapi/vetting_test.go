@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,8 +15,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload(t *testing.T) {
@@ -154,5 +157,33 @@ func TestALongScanForConfinedKeysIsNotRepeatedForEachLease(t *testing.T) {
 		if len(answers) != len(ids) || scans.Load() > 2 { // the first lease is a batch
 			t.Errorf("%d scans served %d renewals, and the stream ended with %v", scans.Load(), len(answers), err)
 		}
+	})
+}
+
+func TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys(t *testing.T) {
+	if knownbug.Fails(t, "bug-renewal-scans.md", "the renewal had no answer") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		q := withConfinedKeys(t, "eu/bob")
+		others := new(kv.Txn)
+		for i := range 30_000 {
+			others.Then = append(others.Then, kv.Op{Kind: kv.OpPut, Span: keys.Point(keys.User(fmt.Sprintf("eu/other/%05d", i))), Lease: 2})
+		}
+		if _, err := q.store.Store.Do(t.Context(), others); err != nil {
+			t.Fatal(err)
+		}
+		_, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+			time.Sleep(200 * time.Millisecond)
+			return q.store.Store.Do(ctx, txn)
+		})
+		own := auth.Grant("bob", auth.Permission{Access: auth.Write, Key: []byte("eu/bob")})
+		if err := leases.opts.Auth.Change(t.Context(), auth.Caller{Operator: true}, own); err != nil {
+			t.Fatal(err)
+		}
+		if answers, err := renewFor(bob, 2*time.Second, leases, 1); answers[1] == 0 {
+			t.Errorf("the renewal had no answer: %v", err)
+		}
+		time.Sleep(10 * time.Second)
 	})
 }
