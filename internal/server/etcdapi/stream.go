@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -85,20 +86,22 @@ func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 				Header: s.header(latest.Revision), Count: sent + page.Count, More: page.More,
 			})
 		}
-		if err := sendChunks(stream, page.Records, allocation, new(pb.RangeResponse)); err != nil {
-			return err
-		}
 		sent += q.Limit
 		span.Start = keys.Point(page.Records[len(page.Records)-1].Key).End
 		if result.Size() < pageBytes/3 {
 			q.Limit *= 2
 		}
+		if err := sendChunks(stream, page.Records, allocation, new(pb.RangeResponse)); err != nil {
+			return err
+		}
 	}
 }
 
-// sendChunks sends records, the last of them in the message last. It takes over their allocation.
+// sendChunks sends records, the last of them in the message last. It takes over their allocation. Each message takes
+// its part of that along, since it may wait for the client after the handler has returned. The caller must not keep records.
 func sendChunks(stream pb.KV_RangeStreamServer, records []kv.Record, allocation *memory.Allocation, last *pb.RangeResponse) error {
 	allocation.Ready(kv.Answers{{Records: records}}.Size())
+	records = slices.Clone(records) // so that those which have been sent can be dropped
 	for {
 		n := prefixOf(records, chunkBytes)
 		if n == len(records) {
@@ -107,8 +110,10 @@ func sendChunks(stream pb.KV_RangeStreamServer, records []kv.Record, allocation 
 			allocation.Attach(response)
 			return stream.Send(response)
 		}
-		chunk := &pb.RangeResponse{Kvs: keyValues(records[:n])}
-		if err := stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk}); err != nil {
+		chunk := &pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: keyValues(records[:n])}}
+		allocation.Split(kv.Answers{{Records: records[:n]}}.Size()).Attach(chunk)
+		clear(records[:n])
+		if err := stream.Send(chunk); err != nil {
 			allocation.Release()
 			return err
 		}

@@ -264,3 +264,19 @@ func (h *Allocation) Ready(bytes int) {
 	}
 	b.grant()
 }
+
+// Split moves some bytes of an allocation that is ready to a new one, which is released separately.
+func (h *Allocation) Split(bytes int) *Allocation {
+	if h == nil {
+		return nil
+	}
+	h.budget.mu.Lock()
+	defer h.budget.mu.Unlock()
+	if !h.conn.allocations[h] {
+		return nil
+	}
+	bytes = min(bytes, h.bytes)
+	part := &Allocation{budget: h.budget, conn: h.conn, pool: h.pool, bytes: bytes, lasting: bytes, readyAt: h.readyAt}
+	h.bytes, h.lasting, h.conn.allocations[part] = h.bytes-bytes, h.lasting-bytes, true
+	return part
+}
