@@ -306,16 +306,23 @@ func (c *watchCall) sendEvents(r *watch.Response, allocation *memory.Allocation)
 		return cmp.Or(err, errWatchAccess)
 	}
 	allocation.Ready(r.Bytes)
+	fragments := r.Fragments && r.Bytes > c.opts.maxRequestBytes()
+	if fragments {
+		r.Events = slices.Clone(r.Events) // other watches share them, and those that have been sent are dropped
+	}
 	for rest := r.Events; ; {
 		n := len(rest)
-		if r.Fragments {
+		if fragments {
 			n = fragmentOf(rest, c.opts.maxRequestBytes())
 		}
 		response := &pb.WatchResponse{Header: c.header(r.Revision), WatchId: r.ID, Events: eventsOf(rest[:n]), Fragment: n < len(rest)}
-		if rest = rest[n:]; len(rest) == 0 {
+		if n == len(rest) {
 			allocation.Attach(response)
 			return c.grpc.Send(response)
 		}
+		allocation.Split(kv.EventsSize(rest[:n])).Attach(response)
+		clear(rest[:n])
+		rest = rest[n:]
 		if err := c.grpc.Send(response); err != nil {
 			allocation.Release()
 			return err
