@@ -24,7 +24,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Packet loss costs a lightly used link over 1.7 times the bytes](bug-parity-on-a-light-link.md) | open | `TestLossCostsALightLinkNoMoreThanABusyOne`, marked |
 | [A leader's pin to a site behind a deep buffer did not finish while writes filled the link](bug-pin-behind-deep-buffer.md) | fixed in part | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`; `TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill`, marked |
 | [A refill of small replicas keeps rewriting the store](bug-refill-compactions.md) | open | `TestARefillOfSmallReplicasDoesNotKeepRewritingTheStore`, marked |
-| [A flood of unread `RangeStream` calls takes a node past its memory limit](bug-stream-flood-memory.md) | open | none |
+| [A flood of unread `RangeStream` calls takes a node past its memory limit](bug-stream-flood-memory.md) | fixed in part | `TestEveryUnreadMessageOfARangeStreamIsCounted`, `TestEveryUnreadFragmentOfAWatchIsCounted` |
 | [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked; `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, marked |
 | [The header of a watch's creation can be below an acknowledged write](bug-watch-creation-header.md) | open | `TestAFeedOfThePresentStartsAfterWhatAnotherNodeHasAnswered`, marked |
 | [A write with a very large answer was applied, and answered as unknown](bug-answer-of-a-write.md) | fixed in part | `TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused`; `TestAWriteThatWaitsLongForMemoryIsAnsweredOrRefused`, marked |
