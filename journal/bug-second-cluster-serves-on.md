@@ -10,7 +10,11 @@ A node that rightly refused all clients confirmed 17 to 46 puts after each resta
 **The fix.** It also asks. Every 3 s it asks those addresses of `--join` that are no member's, and before it serves, those of the cluster that it last gave way to. Its note now has those.
 If a larger cluster answers and lists it, it asks that one's members, and refuses clients if most of their sites answer.
 
-**Cost.** One call every 3 s to each such address, which includes members that `--join` names by another name. A node that had been refusing starts up to 4 s later.
-A node still cannot know of a cluster that never calls it, and that its `--join` does not name.
+**A regression,** found by a model testing operations. At first it also asked removed members' addresses. A larger, unrelated cluster with the same names reused one that was still in `--join`, and rightful nodes refused all clients. Those addresses are no longer asked.
 
-**Test.** `operating.TestASecondClusterAtNewAddressesRefusesEvenAfterARestart`.
+**Cost.** One call every 3 s to each such address, which includes members that `--join` names by another name. A node that had been refusing starts up to 4 s later.
+A node still cannot know of a cluster that never calls it, and that its `--join` does not name, or names only by a removed member's address.
+An unrelated, larger cluster with a node of the same name and site still looks like the first, if `--join` reaches it by an address that the membership does not record, such as another name for a removed member's machine.
+The node then refuses clients. Its error says to correct `--join`. Because of its note, it must also restart once while that cluster is stopped or out of reach.
+
+**Test.** `operating.TestASecondClusterAtNewAddressesRefusesEvenAfterARestart`, `node.TestNoRivalIsSoughtAtARemovedMembersAddress`.

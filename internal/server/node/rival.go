@@ -107,9 +107,15 @@ func (l *incarnation) keepSeekingRivals(ctx context.Context, running *loop.Loop)
 			return
 		}
 		ours := running.Membership()
-		known := append(registry.Addresses(ours, l.self), l.self.Peer, l.givenPeer)
-		l.seekRival(ctx, slices.DeleteFunc(slices.Clone(l.Join), func(a string) bool { return slices.Contains(known, a) }), ours)
+		l.seekRival(ctx, foreignAddresses(l.Join, ours, l.self.Peer, l.givenPeer), ours)
 	}
+}
+
+// foreignAddresses leaves out a node's own addresses and every member's. A removed member's may have gone to an unrelated cluster.
+func foreignAddresses(join []string, ours *membership.View, own ...string) []string {
+	return slices.DeleteFunc(slices.Clone(join), func(a string) bool {
+		return slices.Contains(own, a) || slices.ContainsFunc(ours.Members, func(m membership.Member) bool { return m.Peer == a })
+	})
 }
 
 // seekRival asks some addresses for their clusters, and then the members of each that might outrank this one.
@@ -143,7 +149,9 @@ func (l *incarnation) seekRival(ctx context.Context, addresses []string, ours *m
 func (l *incarnation) yieldTo(cluster uint64, theirs *membership.View, adminAddress string) {
 	err := fmt.Errorf("%w: %s, which has more sites and is running, has %s as a member. "+
 		"If init was run by mistake, stop this node, put back its own disk or an empty one, and start it. If not, "+
-		"stop that cluster or run `shapeshift remove %[3]s --admin %s`, and restart this node",
+		"stop that cluster or run `shapeshift remove %[3]s --admin %s`, and restart this node. "+
+		"If that cluster is unrelated and only uses the same names, remove nothing: take its addresses out of --join, "+
+		"and restart this node while that cluster is stopped or out of its reach",
 		admin.ErrSecondCluster, clusterName(cluster), l.Name, adminAddress)
 	l.noteRival(cluster, registry.Addresses(theirs, l.self))
 	if l.rivals.found.CompareAndSwap(nil, &err) {
