@@ -1,6 +1,6 @@
 # One row that could not be read stopped other leases from expiring
 
-**Fixed.** While its span has such a row, a reaper polls with reads that pass locks and doubt.
+**Fixed in part.** While its span has such a row, a reaper polls with reads that pass locks and doubt.
 
 **Who found it.** A model checking the record of requests, and one testing the operators' tools.
 
@@ -16,8 +16,13 @@ It probes its span every second. If a read that passes obstacles overtakes the p
 On five nodes, 40 new leases of 3 s ended 6 to 18 s late. The cuts are gone.
 Deleting the header in a write of its own would leave no lock on it. But a lease would then outlive its keys, and rows in doubt would still be in the way.
 
-**Cost.** Each reaper makes a small read every second. Polls read all its leases, for at most a quarter of the time. A lease that is due just as the obstacle comes can end about 2 s later than it would.
+**The first polls were too slow,** as a model testing leases found. With 50,000 leases under `quorum`, and sites 60 ms apart, others ended up to 29 s late. A poll read 1,000 rows in each round trip, and a second poll had to see the seal.
+A page now has 16,000 rows, and a reaper that polls finishes a lease straight after sealing it. In one run of the same case the latest was 4.9 s late, where [the two dead sites](bug-dead-sites-turns.md) alone cost 4.7 s.
+
+**What is left.** A new lease is seen only by the next poll. With many more leases, or a slow link, a short one can be late by four times a poll's length. `TestALeaseGrantedBetweenSlowPollsEndsInTime` is marked.
+
+**Cost.** Each reaper makes a small read every second. Polls read all its leases, for at most a quarter of the time. Larger pages make them more frequent, so they use more of a link. A lease that is due just as the obstacle comes can end about 2 s later than it would.
 Replicas of v0.2.0 ignore the waiver. `LeaseLeases` still fails while any lease's row cannot be read.
 
 **Tests.** `sim.TestLeasesEndInTimeBesideARevocationThatCannotFinish`, in which all 20 leases were over 15 s late with the cuts. In `ttl`: `TestARowThatCannotBeReadKeepsNoOtherLeaseAlive`, `TestALockedRowDelaysNoOtherLeasesEnd`,
-`TestALeaseKeepsItsAgeWhenAnObstacleComesAndGoes` and `TestAReaperDoesNotPollASlowGroup`.
+`TestASealedLeaseDoesNotWaitForTheNextPoll`, `TestAPollOfHundredsOfLeasesTakesOneRoundTrip`, `TestALeaseKeepsItsAgeWhenAnObstacleComesAndGoes` and `TestAReaperDoesNotPollASlowGroup`.

@@ -42,9 +42,9 @@ func (r *reaper) update(source int, change func(now clock.Instant)) bool {
 func (r *reaper) follow() {
 	source := r.newSource()
 	defer r.update(source, func(clock.Instant) { r.ended.Store(true) })
-	rev, err := r.load(r, source)
+	rev, err := r.load(r, source, kv.Query{})
 	for IsObstacle(err) && r.rest(probeEvery) && r.update(source, func(clock.Instant) {}) {
-		rev, err = r.load(r, source)
+		rev, err = r.load(r, source, kv.Query{})
 	}
 	if err != nil {
 		return
@@ -60,7 +60,7 @@ func (r *reaper) follow() {
 }
 
 // load reads the reaper's leases, notes how they have changed, and returns a revision after which it may have missed changes.
-func (r *reaper) load(s Store, source int) (kv.Revision, error) {
+func (r *reaper) load(s Store, source int, page kv.Query) (kv.Revision, error) {
 	unseen := make(map[string]kv.Revision)
 	r.update(source, func(clock.Instant) {
 		for _, w := range r.leases {
@@ -73,7 +73,7 @@ func (r *reaper) load(s Store, source int) (kv.Revision, error) {
 		}
 		return nil
 	}
-	rev, err := scan{span: r.span}.each(s, func(rows []kv.Record) error {
+	rev, err := scan{span: r.span, query: page}.each(s, func(rows []kv.Record) error {
 		return apply(func(now clock.Instant) {
 			for _, row := range rows {
 				if timer, had := unseen[row.Key]; !had || timer != 0 && timer != row.Modified {

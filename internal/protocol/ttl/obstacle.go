@@ -16,6 +16,8 @@ const (
 	probeEvery = time.Second
 	// Between two polls it rests for restRatio times as long as the last took, and at least leastRest.
 	leastRest, restRatio = 500 * time.Millisecond, 3
+	// pollRows is the size of a poll's pages. With small ones, nearly all its time is round trips.
+	pollRows = 16 * pageRows
 )
 
 // IsObstacle reports whether an error comes of single keys, so that a transaction without them would succeed.
@@ -52,11 +54,13 @@ func (r *reaper) pollUntil(over *atomic.Bool) {
 		if !overtaken {
 			continue
 		}
+		r.pollers.Add(1)
 		for more := true; more; {
 			began := r.Now()
-			_, _ = r.load(passing{r}, r.newSource()) // the next may succeed
+			_, _ = r.load(passing{r}, r.newSource(), kv.Query{Limit: pollRows}) // the next may succeed
 			more = lasts(max(leastRest, restRatio*r.Now().Sub(began)))
 		}
+		r.pollers.Add(-1)
 		r.follow()
 		return
 	}

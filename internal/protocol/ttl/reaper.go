@@ -66,6 +66,8 @@ type reaper struct {
 	known marks // when it began
 	busy  attempts
 	ended atomic.Bool
+	// pollers is above zero while polls stand in for the feed.
+	pollers atomic.Int32
 
 	mu     sync.Mutex
 	leases map[int64]*watched
@@ -204,7 +206,7 @@ func (r *reaper) staff(q *queue) {
 		}
 		r.Go(func() {
 			release := sync.OnceFunc(func() { r.release(q, jobs) })
-			err := work(waryStore{r.Node, &r.busy, release}, jobs)
+			err := work(waryStore{r.Node, &r.busy, release}, jobs, r.pollers.Load() > 0)
 			if release(); err == nil || err == errPassedOver {
 				r.staff(q)
 			}
@@ -212,15 +214,17 @@ func (r *reaper) staff(q *queue) {
 	}
 }
 
-// work takes each of some leases one step towards its end.
-func work(s Store, jobs []job) error {
+// work takes each of some leases one step towards its end. While polling it takes both steps, since news of a seal would be
+// slow to come. Finishing does nothing to a lease that was renewed, and so not sealed.
+func work(s Store, jobs []job, polling bool) error {
 	var seals []kv.Op
 	var sealed []int64
 	for _, j := range jobs {
 		if w, timer := j.lease, j.timer; timer != 0 {
 			seals = append(seals, seal(w.id, modifiedAt(rowOf(w.id, timerRow), timer)))
-		} else {
-			sealed = append(sealed, w.id)
+		}
+		if j.timer == 0 || polling {
+			sealed = append(sealed, j.lease.id)
 		}
 	}
 	err := doAll(s, seals)

@@ -152,14 +152,14 @@ const pageRows = 1000
 // A scan reads a span in pages, each at a revision of its own.
 type scan struct {
 	span  keys.Span
-	query kv.Query
+	query kv.Query // its Limit may ask for pages larger than pageRows
 	// with is compared in each read, whose revision is thus at or above the last write to the compared keys.
 	with []kv.Compare
 }
 
 // each visits the pages that have records, and returns the least revision that it read at.
 func (c scan) each(s Store, visit func([]kv.Record) error) (first kv.Revision, err error) {
-	c.query.Limit, c.query.Uncounted = pageRows, true
+	c.query.Limit, c.query.Uncounted = max(c.query.Limit, pageRows), true
 	for more := true; more && err == nil; {
 		var result kv.Result
 		if result, err = s.Do(&kv.Txn{If: c.with, Then: []kv.Op{{Span: c.span, Query: &c.query}}}); err != nil {
