@@ -31,7 +31,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Without TLS, anybody could join a protected cluster](bug-auth-without-tls.md) | fixed in part | `TestWithoutTLSAStrangerCannotJoinAProtectedCluster`; `TestWithoutTLSAProtectedNodeTakesNoStrangerForAPeer`, marked |
 | [Behind a deep queue, requests fail although the traffic fits the link](bug-deep-queue.md) | fixed in part | `TestScansBehindADeepQueueFailNoRequest`; `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [The failover of many groups fed on itself when processors were short](bug-election-storm.md) | fixed in part | `TestElectionsTakeNoLongerThanTheirWork`; `TestEveryKeyIsServedInTimeWhenANodeWithThousandsOfGroupsFails`, marked |
-| [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed | `TestLeasesEndInTimeBesideARevocationThatCannotFinish` |
+| [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed in part | `TestLeasesEndInTimeBesideARevocationThatCannotFinish`; `TestALeaseGrantedBetweenSlowPollsEndsInTime`, marked |
+| [Leases end late while sites are down](bug-dead-sites-turns.md) | open | `TestLeasesEndInTimeWhileTwoOfFiveSitesAreDown`, marked |
 | [A second cluster served after a restart, or at a new address](bug-second-cluster-serves-on.md) | fixed | `TestASecondClusterAtNewAddressesRefusesEvenAfterARestart` |
 | [A lab could not be resumed once a node had been removed](bug-lab-resume.md) | fixed | `TestALabResumesWithoutANodeThatHasBeenRemoved` |
 | [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterAReboot`, marked; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
