@@ -50,7 +50,7 @@ func TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead(t *testing.T) {
 			s.gain, s.clusterTime = gain, func() time.Duration {
 				lost := max(time.Since(began)-time.Minute, 0) / clock.Slowing
 				if lost > 0 {
-					s.lead = time.Hour - lost
+					s.lead.Store(int64(time.Hour - lost))
 				}
 				return time.Since(began) - lost
 			}

@@ -32,7 +32,7 @@ type testStore struct {
 	origin, gain time.Duration
 	// clusterTime, if set, moves the revisions on.
 	clusterTime func() time.Duration
-	lead        time.Duration
+	lead        atomic.Int64
 }
 
 func newStore(t *testing.T) *testStore {
@@ -115,7 +115,7 @@ func (n *testNode) Now() clock.Instant {
 	return clock.Instant(n.origin + time.Since(n.began)*(100+n.gain)/100)
 }
 
-func (s *testStore) Lead() time.Duration { return s.lead }
+func (s *testStore) Lead() time.Duration { return time.Duration(s.lead.Load()) }
 
 func (n *testNode) Sleep(d time.Duration) bool {
 	time.Sleep(d)
