@@ -152,6 +152,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [thirteenth-audit](thirteenth-audit.md) | 140 of a longer list of 191, before most of the fixes since 74f1ac49. Thirty-three were broken. |
 | [fourteenth-audit](fourteenth-audit.md) | 168 of those, after the first fixes. Eleven were broken. |
 | [fifteenth-audit](fifteenth-audit.md) | 189 of those, after more fixes. Ten were broken. |
+| [sixteenth-audit](sixteenth-audit.md) | 165 of those, after more. Fourteen were broken. |
 | [backup-leads](backup-leads.md) | What became of each suspected bug in backups and restores. |
 | [lease-leads](lease-leads.md) | The same for leases, locks and clients. |
 | [contradictions](contradictions.md) | Seventeen places where the documents of 74f1ac49 disagreed, and what became of each. |

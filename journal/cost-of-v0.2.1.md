@@ -61,6 +61,18 @@ The morning was slower in two pairs of three, which was not traced. These are al
 | d7c60b98 | 8.6 | 11.5 | 125 | 19.8 | 34.8 | 342 | 2,102 | 190 | 70 |
 | 39cdb93e | 7.7 | 11.2 | 114 | 39.7 | 34.8 | 346 | 2,253 | 193 | 22 |
 
+From 4579a0be to ea5e8b10, locks gained an interval tree, reads an allowance of locks, and requests a bound for deep buffers. No cost shows.
+These are all the runs, in order, with `--seed 1001 --time-scale 0.4 --rows-scale 0.5`. No request failed.
+
+| build | day | closure | night | morning | whole run | p99 | slowest | CPU, µs | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4579a0be | 17.4 | 12.1 | 113 | 18.6 | 34.8 | 305 | 1,489 | 197 | 104 |
+| ea5e8b10 | 8.1 | 11.2 | 92 | 18.4 | 27.8 | 208 | 1,154 | 195 | 26 |
+| 4579a0be | 8.6 | 10.7 | 86 | 17.6 | 26.3 | 200 | 1,151 | 194 | 15 |
+| ea5e8b10 | 7.7 | 10.6 | 87 | 17.2 | 26.2 | 202 | 1,148 | 195 | 7 |
+| 4579a0be | 7.9 | 10.3 | 89 | 17.4 | 26.6 | 202 | 1,145 | 194 | 6 |
+| ea5e8b10 | 7.8 | 10.6 | 88 | 17.3 | 26.3 | 202 | 1,209 | 195 | 6 |
+
 ## Other costs
 
 Those are in each bug's file. The main ones are that `recover` can take 32 s when it rebuilds nothing, and a confined prefix with too few survivors takes no writes.

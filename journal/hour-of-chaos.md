@@ -1,6 +1,6 @@
 # Another hour of chaos
 
-**Summary.** An hour of `shapeshift chaos` on 614ea296 lost one write, after a `recover`, and broke the 2 s bound 1,359 times. 1,314 of those
+**Summary.** [The latest hour](#an-hour-that-kept-every-promise) kept every promise. An hour of `shapeshift chaos` on 614ea296 lost one write, after a `recover`, and broke the 2 s bound 1,359 times. 1,314 of those
 came while the machine was out of memory. The other 45 were for contended keys, were all answered, and were at most 2.84 s late; 38 of them fell in a refill.
 So did six pins that took up to 14.9 s. **Those delays are not fixed.** [long-runs](long-runs.md) has the earlier hours, and three later runs are [at the end](#the-hour-after-the-last-fixes).
 
@@ -219,7 +219,7 @@ Recoveries announced the loss of up to 16,030 writes. The recorder never stalled
 Every other row was kept. The longest change took 14.0 s, which the checker allowed. The bound around faults was kept, but with half as many cores again, so that says little about the fix.
 
 **The minority's requests** are a new failure. The cut-off nodes refused requests at first, and then held all of them until the cut ended. It is put down to [a wait for the system group after a recovery](bug-screen-waits-in-a-cut.md),
-which a fix to leases had just added. No hour has been run since.
+which a fix to leases had just added.
 
 **The twelve late requests** were sent in the first second of the load. Every request that took over 2 s then went to one node, which had joined the new cluster and begun to serve 0.1 s before the load.
 Plain gets were among them, and all ended within 0.3 s of each other, so they are unlike a chain of locks. Four pins were splitting and moving the first group. **This was not traced.**
@@ -234,3 +234,9 @@ It failed, so there is no test.
 - The simulation founded 43 such clusters, with nodes that started up to 3 s apart. Each at once had four random pins, and 600 gets and puts in 3 s. The slowest took 0.54 s.
 
 Nodes of a new cluster all begin to serve as its founding ends, which is just before the load. So that does not set the slow node apart.
+
+## An hour that kept every promise
+
+It ran once, on 4579a0be, with seed 1, unchanged limits, twelve cores and **its data in memory**. **It exited with 0.** No hour has been run on later fixes.
+There were 230 faults, and 1,498,518 requests were answered, 82,432 not applied and 182,758 unknown. The checker excused 15,505 writes for the losses that recoveries announced.
+The longest delay was 1.87 s in a switch and 1.42 s around a fault. A minority's last answer came 1.22 s after its cut.

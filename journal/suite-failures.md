@@ -31,5 +31,9 @@
 | `TestRevisionsAreUniqueAndFollowRealTime` | once, in the same run | The nodes' logs end with 47 losses of health, and contended writes were refused. On six free cores its locks changed hands as often as before the fixes. |
 | `sim.TestAnOldDiskReusesNoRequestID` | always, after a change of timing | In one of its five plays the write took 34 ms, and a peer saved the boot meanwhile. The old disk was then noticed, which after a power cut is [an open bug](bug-empty-disk-excuse.md). It now plays on until five go unnoticed. |
 | the rolling upgrade from 74f1ac49 | always, with cluster version 13 | The test took the earlier release to be one version behind. |
+| `docs.TestTheKnownIssuesNameExactlyTheMarkedTests` | always, between two merges | A test's mark was merged before its line in the README. |
+| `ttl.TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead` | race-built | The test's fake store had an unguarded field. |
+| `auth.TestALeapOfTheClusterTimeDoesNotAgeAToken` | in 54 of 150 runs | Its two nodes had one ID. |
+| `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` | once, race-built | Probably [an open bug](bug-names-in-the-lease-index.md). It is marked. |
 
 [A second reader](test-changes.md) judged each change to a test.

@@ -799,7 +799,6 @@ A model that made none of the changes read every one since d7c60b98. The verdict
 | `TestFiveRegionsAreUpgradedOneNodeAtATimeUnderLoad` | With `-previous`, it reads the old version, where it assumed the last or this one. | As strict. Its checks and its other runs are unchanged. |
 | Seven planted bugs, fixtures, and tests that moved | They follow the code. | As strict. No existing model changed. |
 | `TestAnOldDiskReusesNoRequestID` | A run whose old disk is noticed has only its answers checked, and does not count. Five must go unnoticed, of up to ten delays that begin with the old five. | As strict. The test was wrong: a noticed disk gets another node ID, so it cannot reuse a request's. Five runs still have every check and limit. That a peer had saved the boot is inferred, and not checked. |
-| `eraseAName`, again | It waited for the name to go, for fear of a failure that was never seen. | **Looser, and so undone.** The node now logs `erased the barred keys` only once the name has gone, and the test stops it there, as before. The case of a stopped coordinator waited for the two log lines in turn, which was as strict. It has [changed since](#with-cluster-version-14). |
 | `eraseAName`, again | It waited for the name to go, for fear of a failure that was never seen. | **Looser, and so undone.** The node now logs `erased the barred keys` only once the name has gone, and the test stops it there, as before. The case of a stopped coordinator waits for the two log lines in turn. A second reader found it **as strict as before it was eased.** All three cases stop the node at its first `erased the barred keys`, and search every file once. The stopped coordinator's is stricter: it fails if that line comes while the name is still there. |
 | `ttl`'s two tests that call `DeleteOrphans` | They call it on a `Screen`. | As strict. They follow the code, and a new test counts the scans. |
 | `TestALanesOwnQueueIsNotTakenForALongerRoute` | It needs 90% of the link's rate, for 70%. | Stricter. The queue's limit is the same. |
@@ -817,7 +816,7 @@ A model that made none of the changes read every one since 4579a0be. The verdict
 | `ttl`'s two tests of a locked row (`meets`) | The fake lock lets by a read that has `PassesLocks`, and the fake doubt one that has `Salvage`. One test is unmarked. | The fake is looser, with reason: the store does the same. No limit changed. `TestLeasesEndInTimeBesideARevocationThatCannotFinish` has a real lock. |
 | `TestABarredKeysNameLeavesOnceItsCoordinatorIsBack` | It waits for either line about an erasure. | Looser, with reason: the names may now go in the first. It still searches every file. `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` always reaches the second. |
 | The same | The coordinator writes 20 times on its return. | That showed [another bug](bug-names-in-a-saved-state.md). Those writes have the record forgotten, so `TestABarredKeysNameLeavesOnceItsCoordinatorIsBackAndIdle` tests a coordinator that returns idle. |
-| `TestALeapOfTheClusterTimeDoesNotAgeAToken` | Its second node has an ID of its own. | With one ID, either node's list of tokens replaced the other's, and it failed 54 of 150 runs. The checks are the same. |
+| `TestALeapOfTheClusterTimeDoesNotAgeAToken` | Its second node has an ID of its own. | With one ID, either node's list of tokens replaced the other's, and it failed 54 of 150 runs. The checks are the same. This has had no second reader. |
 | `backup/forgotten_test.go` | One test is unmarked, and its restore must also fail. The backup no longer keeps an hour's history. | Stricter. The old tests still compact at the same point. |
 | `serve/testdata/overload` | A write whose forward has not left is twice said to be pending. | As strict. That is [the fix](bug-excess-waits.md). Every sending and answer is the same. |
 | `TestWritesThatExceedALinkWaitOnlyThreeSeconds` | Unmarked, and through each of three nodes. | Stricter, with the same 3.5 s. The new test of a leader that moves allows 5 s, which is more than is promised. |
@@ -825,7 +824,8 @@ A model that made none of the changes read every one since 4579a0be. The verdict
 | `TestALeaderNeedsACeilingFromTheVotersInItsTail` | Five more runs must reach its case. | Stricter. The old run stays. |
 | The tests of a nearly full disk, of slow disks and of a stranger's node; `outbox/testdata/calls`, `upkeep/testdata/size` | They have more steps or checks. | Stricter. None was removed. |
 | The stories of `group/parties_test.go` | An orphan that has no list is forgotten without a round of resolves. | As strict. Leaders do that, and the checks are the same. |
-| `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves`, `serve/testdata/overload` | The two are marked, with the same limits. The script is as it was before 57c204d6. | [Their fix was undone](bug-excess-waits.md). |
+| `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves`, `serve/testdata/overload` | The two are marked, with the same limits. The script is as it was before 57c204d6. | [Their fix was undone](bug-excess-waits.md), and with it two rows above. This has had no second reader. |
+| `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` | Marked as one that may fail. | Looser, for [an open bug](bug-names-in-the-lease-index.md). It no longer guards its own fix. This has had no second reader. |
 | The lab's start | It goes on without a node that stops because it was removed. | Looser, with [reason](bug-lab-resume.md). Any other exit still fails it, and `WaitReady` excuses none. |
 | `spec/rewrite.pml` | A client may create and delete the absent key. A restore may leave a key out if history went unread. | Stricter on safety, with two more rules. Looser on completeness, with reason: the restore then [fails, and undoes no deletion](bug-restore-rewrites-deleted-key.md). Without any one of its eight rules it fails. |
 | `spec/orphans.pml`, `spec/doubt.pml`, `spec/check` | They add a restore, and records that have only an outcome. | Stricter. No assertion, rule or bound was removed. |

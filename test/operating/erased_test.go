@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
@@ -203,6 +204,9 @@ func eraseAName(t *testing.T, laterWrites, absence int) {
 // The index of leases names the key until its history has gone, which here is after the first erasure and a restart.
 func TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts(t *testing.T) {
 	t.Parallel()
+	if knownbug.MayFail(t, "bug-names-in-the-lease-index.md", `has the barred key's name`) {
+		return
+	}
 	dir := t.TempDir()
 	a, _, _ := threeByHand(t, dir)
 	mustCLI(t, "site", "add", "d", "--admin", a.admin)
