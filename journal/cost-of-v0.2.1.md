@@ -1,6 +1,21 @@
 # What the fixes since 74f1ac49 cost
 
-**Summary.** At the full rate the benchmark shows no cost. By day and while a port is closed the means are the same. At night 74f1ac49 failed requests in two runs of three, and f6170a8e in none.
+**Summary.** At the full rate the whole run shows no cost. The morning is about 0.5 ms slower in the two quiet pairs, and an operation takes about 1% more CPU.
+
+These are all the latest runs, in order, with `--seed 1101` and the method below. No request failed, and no answer was wrong. 972e20c9 has [one arena for malloc](bug-malloc-arenas.md).
+
+| build | day | closure | night | morning | **whole run** | slowest | CPU, µs | switches | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 74f1ac49 | 33.1 (872) | 10.1 (198) | 106 (354) | 18.3 (226) | **36.9** (375) | 1,535 | 197 | 169 | 299 |
+| 972e20c9 | 7.0 (157) | 9.4 (198) | 87 (245) | 16.1 (187) | **25.3** (200) | 993 | 197 | 126 | 5 |
+| 74f1ac49 | 8.0 (155) | 9.4 (198) | 91 (313) | 15.6 (185) | **26.4** (208) | 1,058 | 196 | 136 | 4 |
+| 972e20c9 | 7.1 (157) | 9.3 (198) | 126 (586) | 16.0 (189) | **33.3** (350) | 2,102 | 198 | 155 | 5 |
+| 74f1ac49 | 7.2 (157) | 9.2 (198) | 104 (358) | 15.6 (183) | **28.7** (259) | 1,484 | 195 | 139 | 9 |
+| 972e20c9 | 7.2 (157) | 9.4 (198) | 98 (342) | 16.1 (200) | **27.6** (241) | 1,203 | 197 | 134 | 3 |
+
+## An earlier comparison
+
+At night 74f1ac49 failed requests in two runs of three, and f6170a8e in none.
 
 `shapeshift bench workloads/harbourline.yaml --seed 801`, alternately, on a virtual machine of 32 cores that ran nothing else. These are all the runs, in order. No answer was wrong.
 Latencies are means in ms, with the p99 in brackets, and a failure counts as 10 s. "Withheld" is the time for which the machine's CPUs waited for its host's.
