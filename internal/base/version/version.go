@@ -32,12 +32,14 @@ const (
 	// Stranded lets a group forget the other keys of a transaction whose coordinator is down, and a revocation
 	// count on shorter leases of the rules.
 	Stranded Version = 14
+	// RowChecksums has a checksum in each row, and the other formats that CHANGELOG.md lists for it.
+	RowChecksums Version = 15
 )
 
 // This build runs in a cluster whose active version is from Oldest to Latest.
 const (
 	Oldest = Rolling
-	Latest = Stranded
+	Latest = RowChecksums
 )
 
 // diskOffset is how far the numbers of disk formats are behind those of wire formats.
