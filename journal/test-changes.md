@@ -831,6 +831,17 @@ A model that made none of the changes read every one since 4579a0be. The verdict
 | `spec/orphans.pml`, `spec/doubt.pml`, `spec/check` | They add a restore, and records that have only an outcome. | Stricter. No assertion, rule or bound was removed. |
 | The planted bug `read-ignores-locks`, and fixtures | They follow the code. | As strict. That bug still ignores every lock. |
 
+## When live upgrades from before version 14 were dropped
+
+No node of a build before version 14 can now run beside this one. The tests below played such a node.
+
+| removed | what it checked | what stands in its place | second reader |
+| --- | --- | --- | --- |
+| `TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry` (marked), `TestNoCleanUpTakesTheFirstKeyAmongOtherReleases` | A lock beside a node of v0.2.0. | `TestANodeWaitsBesideAnOlderClusterAndChangesNothing` shows that the two never run together. `TestACallThatCannotGiveUpItsPlaceSaysSoAndKeepsTrying` has the same outage with one release. | |
+| `TestARevocationOutlastsTheWritesOfAnEarlierRelease` (marked), `TestARevocationOutlastsTheLeaseOfAnEarlierRelease` | A revocation beside a node of v0.2.0, or one with a term of 3 s. | The same test of waiting. The other tests of revocations are unchanged. | |
+| `TestAnEarlierReleasesTokenLastsWhileItIsUsed` | The one lasting token of each user, which was issued before version 13. | Such a token is refused, which the changelog says. | |
+| `TestARepairWaitsForNoNodeOfAnEarlierRelease` | A repair of leases beside nodes of version 11. | The same test of waiting. | |
+
 ## Strict versions of tests that were eased since 376ec710
 
 | eased | state |

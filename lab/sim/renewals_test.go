@@ -111,7 +111,7 @@ func TestANearlyFullDiskRefusesNoWriteThatEndsSomething(t *testing.T) {
 	do("a withdrawal", func() error {
 		found, err := n.Do(&kv.Txn{Then: []kv.Op{{Span: keys.Point(waiter.Key)}}})
 		if waiter.Revision = found.Revision; err == nil {
-			_, err = waiter.Withdraw(n, true)
+			_, err = waiter.Withdraw(n)
 		}
 		return err
 	})

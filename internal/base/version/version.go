@@ -38,7 +38,7 @@ const (
 
 // This build runs in a cluster whose active version is from Oldest to Latest.
 const (
-	Oldest = Rolling
+	Oldest = Stranded
 	Latest = RowChecksums
 )
 
@@ -86,10 +86,10 @@ type Cluster struct{ active, target Version }
 func At(v Version) Cluster { return Cluster{v, v} }
 
 // Active returns the newest version that may be used.
-func (c Cluster) Active() Version { return max(c.active, Rolling) }
+func (c Cluster) Active() Version { return max(c.active, Oldest) }
 
 // Target returns the floor that every member is to have. It is above Active while an upgrade is being finalized.
-func (c Cluster) Target() Version { return max(c.target, Rolling) }
+func (c Cluster) Target() Version { return max(c.target, Oldest) }
 
 // Towards returns c with its target raised to v.
 func (c Cluster) Towards(v Version) Cluster { return c.Merge(Cluster{target: v}) }

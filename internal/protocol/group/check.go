@@ -17,7 +17,7 @@ type (
 	Check struct {
 		Leader plan.NodeID
 		At     kv.Revision // a reading of the leader's clock
-		// From, if set, has the checksum cover all that reads at that revision or above can see. It needs version.Repairs.
+		// From, if set, has the checksum cover all that reads at that revision or above can see.
 		From kv.Revision
 	}
 	// Compare ends a check.
@@ -192,7 +192,7 @@ func (s *State) Replicated() []byte {
 	shared := *s
 	shared.GCThreshold, shared.Collected, shared.Forfeited, shared.Islands = 0, 0, 0, nil
 	shared.Diverged, shared.Secondhand, shared.Sources = false, false, nil
-	shared.Losses = nil // an older release drops these
+	shared.Losses = nil // in a store from an old disk format, only some replicas have these
 	shared.Undone, shared.txns.ties = nil, Ties{}
 	return codec.Marshal(&shared)
 }

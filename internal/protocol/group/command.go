@@ -127,7 +127,7 @@ type (
 	}
 
 	// Forget drops the prepare record of a committed transaction that all its groups have resolved. If the request is still
-	// open, it drops only the other groups' keys. That needs version.Stranded.
+	// open, it drops only the other groups' keys.
 	Forget struct{ Request RequestID }
 	// Dismiss closes every request of a node that has been removed, which will never close its own.
 	Dismiss struct{ Node plan.NodeID }

@@ -239,7 +239,7 @@ func (t *Table) Doubt(boot uint32) {
 	t.ceilings.doubtful, t.ceilings.boot = true, boot
 }
 
-// Doubtful implements View: Reassure has yet to follow Doubt.
+// Doubtful reports whether this node may have forgotten a ceiling that it granted: Reassure has yet to follow Doubt.
 func (t *Table) Doubtful() bool { return t.ceilings.doubtful }
 
 // HearHighest must follow every heartbeat, which is from the sender's boot with that nonce.

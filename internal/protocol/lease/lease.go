@@ -108,8 +108,6 @@ type View interface {
 	// The session is of the holder's boot with that nonce, and lost tells the voters that will never answer.
 	// resumed is the boots whose replicas of the group have resumed after a warm restart.
 	Revoked(holder wire.Holder, boot uint32, voters plan.Nodes, lost func(plan.NodeID) bool, resumed ...uint32) (kv.Revision, bool)
-	// Doubtful reports whether this node may have forgotten a ceiling that it granted.
-	Doubtful() bool
 	// Sure reports whether the ceiling on this node's disk covers all that it has ever granted to one boot of a holder,
 	// for a group with these voters.
 	Sure(holder plan.NodeID, boot uint32, voters plan.Nodes) bool

@@ -176,8 +176,6 @@ func (n *node) Ended(id plan.NodeID, session plan.Session, _ plan.Nodes) bool {
 	return session <= n.cluster.nodes[id-1].ended
 }
 
-func (n *node) Doubtful() bool { return false }
-
 func (n *node) Sure(plan.NodeID, uint32, plan.Nodes) bool { return true }
 
 func (n *node) Closer() plan.Session { return n.ended + 1 }

@@ -101,7 +101,7 @@ func (c *consensus) rejoinedBy(leader plan.NodeID, rejects bool) wire.Rejoin {
 	switch {
 	case c.check.Resumed() && (c.state.Applied.Term < c.Term() || c.state.Closer.Nonce != c.node.Peers.Nonce(leader)):
 		return wire.Resumed
-	case !c.check.Asking() && (rejects || c.node.Leases.Doubtful()): // a leader before version.Safeguards needs the second
+	case !c.check.Asking() && rejects:
 		return wire.Checked
 	}
 	return 0

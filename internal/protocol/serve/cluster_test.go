@@ -345,8 +345,6 @@ func (n *node) RTT(id plan.NodeID) time.Duration {
 	return time.Duration(id)
 }
 
-func (n *node) Doubtful() bool { return false }
-
 func (n *node) Sure(plan.NodeID, uint32, plan.Nodes) bool { return true }
 
 func (n *node) Lineage(plan.NodeID) wire.Lineage { return 0 }

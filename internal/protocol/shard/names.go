@@ -6,7 +6,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
@@ -14,7 +13,7 @@ import (
 // coordinators are not there to have them forgotten.
 func (sh *Shard) strandedNames(state *group.State) (records []*group.PrepareRecord) {
 	members := sh.view.Peers.Membership()
-	if !members.Policies.Confines() || !members.Active(version.Stranded) {
+	if !members.Policies.Confines() {
 		return nil
 	}
 	for record := range state.PrepareRecords() {

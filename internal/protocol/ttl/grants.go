@@ -15,7 +15,7 @@ type Saved struct {
 	Ending bool `json:"ending,omitempty"`
 }
 
-// endingMark follows the TTL in the header of such a lease. Earlier releases ignore it.
+// endingMark follows the TTL in the header of such a lease.
 const endingMark = 'e'
 
 func savedOf(header *kv.Record) Saved {

@@ -174,7 +174,7 @@ type entry struct {
 	origin
 }
 
-// An origin follows the span in a row's value. Earlier releases ignore it.
+// An origin follows the span in a row's value.
 type origin struct{ restored bool }
 
 // Code implements codec.Value.

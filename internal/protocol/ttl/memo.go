@@ -75,14 +75,14 @@ type Put struct {
 }
 
 // Withdraw records that nobody relies on a put. It deletes the key if that put was its last and it is not first in its queue,
-// or, if evenFirst is set, once all its puts have been withdrawn. It reports whether the key that was put is gone.
-func (p Put) Withdraw(s Store, evenFirst bool) (gone bool, err error) {
+// or once all its puts have been withdrawn. It reports whether the key that was put is gone.
+func (p Put) Withdraw(s Store) (gone bool, err error) {
 	for {
 		result, err := s.Do(&kv.Txn{Then: []kv.Op{p.get()}})
 		if err != nil || len(result.Ops[0].Records) == 0 {
 			return err == nil, err
 		}
-		write, err := p.withdrawal(s, result.Ops[0].Records[0], evenFirst)
+		write, err := p.withdrawal(s, result.Ops[0].Records[0])
 		if err == nil {
 			result, err = Ending(s).Do(write)
 		}
@@ -98,7 +98,7 @@ func (p Put) get() kv.Op {
 }
 
 // withdrawal returns the write of Withdraw, which fails if the key or its memo has changed.
-func (p Put) withdrawal(s Store, key kv.Record, evenFirst bool) (*kv.Txn, error) {
+func (p Put) withdrawal(s Store, key kv.Record) (*kv.Txn, error) {
 	first := kv.Compare{Span: p.Queue, Target: kv.TargetCreated, Relation: kv.Greater, Number: int64(key.Created) - 1}
 	stays := &kv.Txn{If: []kv.Compare{first}, Else: []kv.Op{remove(keys.Point(p.Key))}}
 	unchanged, all := []kv.Compare{modifiedAt(keys.Point(p.Key), key.Modified)}, key.Version == 1
@@ -121,7 +121,7 @@ func (p Put) withdrawal(s Store, key kv.Record, evenFirst bool) (*kv.Txn, error)
 			stays.Else = append(stays.Else, putMemo(p.Lease, row, memo{void: true}))
 		}
 	}
-	if all && evenFirst {
+	if all {
 		stays = &kv.Txn{Then: stays.Else}
 	} else if key.Modified != p.Revision {
 		stays = &kv.Txn{Then: stays.Then}

@@ -16,7 +16,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 const (
@@ -132,14 +131,14 @@ func repair(n Node) {
 	var screen Screen
 	for owedSince := n.Now(); n.Sleep(turn); {
 		view := n.Membership()
-		duties := dutiesOf(repairers(view, n.Self()), n.Self(), n.Failing)
+		duties := dutiesOf(view, n.Self(), n.Failing)
 		if !leadsTeam(duties) {
 			continue
 		}
 		switch p, _, err := readProgress(n, view); {
 		case err != nil:
 		case p.covers(view) && !p.partial:
-			// An earlier release records no suspects, and every node would keep asking for them.
+			// A repair from before disk format 9 recorded no suspects, and every node would keep asking for them.
 			if owedSince = n.Now(); !screen.Clear(view) && (suspects{after: goalOf(view)}).record(n) == nil {
 				_ = screen.Refresh(n, n.Now())
 			}
@@ -147,14 +146,6 @@ func repair(n Node) {
 			repairAll(n, goalOf(view))
 		}
 	}
-}
-
-// repairers returns a view without the members of a release that records no progress.
-func repairers(view *membership.View, self plan.NodeID) *membership.View {
-	earlier := func(m membership.Member) bool {
-		return m.ID != self && m.Versions.Latest != 0 && m.Versions.Latest < version.Safeguards
-	}
-	return &membership.View{Members: slices.DeleteFunc(slices.Clone(view.Members), earlier)}
 }
 
 // repairAll tries groups that are down, and keys in doubt, again and again. It gives up if the node is stopping, or another

@@ -8,10 +8,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 // A recovery has lost two leases, and the timer of a third.
@@ -148,17 +146,6 @@ func TestASoundLeaseEndsThoughAnotherRepairerListedIt(t *testing.T) {
 		s.reap(10 * time.Second)
 		s.expect(keys.Point(keys.User("a")), 0)
 		s.expect(unsoundRow(2), 1)
-	})
-}
-
-func TestARepairWaitsForNoNodeOfAnEarlierRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, old := newStore(t), version.Range{Floor: version.Pledges, Latest: version.Pledges}
-		s.view.Fenced, s.view.Members[0].Site = plan.Nodes{9}, "c"
-		s.view.Members = append(s.view.Members,
-			membership.Member{ID: 2, Site: "a", Versions: old}, membership.Member{ID: 3, Site: "b", Versions: old})
-		s.reap(5 * time.Second)
-		s.must(CheckRepaired(s))
 	})
 }
 

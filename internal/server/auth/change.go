@@ -15,7 +15,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 // Unsettled reports a change that has been made, but whose caller could not wait for it to be in force everywhere.
@@ -132,17 +131,13 @@ func (g *Guard) settle(ctx context.Context) error {
 		return kv.ErrUnknown
 	}
 	began, enablingSeen, removed := moment{now, x.revision}, g.lease.Load().enablingSeen, g.removals.note(view, g.node.Now())
-	term := formerTerm
-	if view.Active(version.Stranded) {
-		term = guardedTerm
-	}
 	lapses := make(map[membership.Member]moment)
 	for _, m := range view.Members {
 		lastAsked := began // when the member can last have asked for a lease on the old rules
 		if at, found := removed[m.ID]; found {
 			lastAsked = earlier(began, at)
 		}
-		lapses[m] = lastAsked.lapse(term)
+		lapses[m] = lastAsked.lapse(guardedTerm)
 		if x.enabling != "" {
 			lapses[m] = later(lapses[m], earlier(lastAsked, enablingSeen).lapse(openTerm))
 		}
@@ -234,7 +229,7 @@ func (g *Guard) await(ctx context.Context, m membership.Member, lapse moment) (l
 			return 0
 		}
 		if strings.Contains(err.Error(), errWriting.Error()) { // only its text is sent
-			lapse.at = max(lapse.at, g.node.Now().Add(formerTerm))
+			lapse.at = max(lapse.at, g.node.Now().Add(guardedTerm))
 		}
 		select {
 		case <-time.After(min(retryPause, g.timeTo(ctx, lapse))):

@@ -29,14 +29,13 @@ import (
 
 // A loneNode is the only member of its cluster.
 type loneNode struct {
-	mu        sync.Mutex
-	records   kvtest.Memory
-	revision  kv.Revision
-	moved     int // bytes of records, written or read
-	disk      []byte
-	upgrading atomic.Bool
-	slow      bool         // its cluster time runs as slowly as any may
-	leapt     atomic.Int64 // by how long that has
+	mu       sync.Mutex
+	records  kvtest.Memory
+	revision kv.Revision
+	moved    int // bytes of records, written or read
+	disk     []byte
+	slow     bool         // its cluster time runs as slowly as any may
+	leapt    atomic.Int64 // by how long that has
 }
 
 func (*loneNode) Self() plan.NodeID { return 1 }
@@ -50,11 +49,7 @@ func (*loneNode) CopyAfter(context.Context, membership.Member, uint64) ([]byte, 
 }
 
 func (n *loneNode) Membership() *membership.View {
-	view := &membership.View{Members: []membership.Member{{ID: 1}}}
-	if !n.upgrading.Load() {
-		view.Version = version.At(version.Latest)
-	}
-	return view
+	return &membership.View{Members: []membership.Member{{ID: 1}}, Version: version.At(version.Latest)}
 }
 
 func (n *loneNode) CurrentMembership(context.Context) (*membership.View, error) {

@@ -16,8 +16,6 @@ const (
 	// guardedTerm, with Auth on, outlasts the 2 s in which the system group replaces a failed leader. Yet a change
 	// that has to wait it out returns within 3.2 s. See journal/bug-slow-revocation.md.
 	guardedTerm = 2800 * time.Millisecond
-	// formerTerm is that of builds from before version.Stranded.
-	formerTerm = 3 * time.Second
 	// openTerm, with Auth off, always has 30 s left: as long as data groups serve without the system group.
 	openTerm = 36 * time.Second
 	// A lease is renewed this often.
@@ -166,7 +164,7 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 		if x.enabling != old.enabling || next.enablingSeen.at == 0 {
 			next.enablingSeen = moment{g.node.Now(), x.revision}
 		}
-		g.tokens.noteLease(asked, asOf, g.node)
+		g.tokens.noteLease(asked, asOf)
 		g.lease.Store(next)
 		if old.until == 0 && g.writes.restarted {
 			g.writes.inherit(asOf, x)

@@ -49,10 +49,9 @@ func (n farNode) CurrentMembership(ctx context.Context) (*membership.View, error
 	return view, err
 }
 
-func timeARevocation(t *testing.T, upgrading bool, failover time.Duration) (took time.Duration) {
+func timeARevocation(t *testing.T, failover time.Duration) (took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		n := farNode{besideSilent{new(loneNode)}, new(atomic.Int64)}
-		n.upgrading.Store(upgrading)
 		revoker := rig{NewGuard(n, nil, start(t, n.loneNode, nil).protect().logger), t}
 		var running sync.WaitGroup
 		running.Go(func() { revoker.Run(t.Context()) })
@@ -67,13 +66,7 @@ func timeARevocation(t *testing.T, upgrading bool, failover time.Duration) (took
 }
 
 func TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised(t *testing.T) {
-	if took := timeARevocation(t, false, 0); took > 3200*time.Millisecond || took < outlast(guardedTerm) {
-		t.Errorf("it took %v", took)
-	}
-}
-
-func TestARevocationOutlastsTheLeaseOfAnEarlierRelease(t *testing.T) {
-	if took := timeARevocation(t, true, 0); took < 200*time.Millisecond+outlast(3*time.Second) {
+	if took := timeARevocation(t, 0); took > 3200*time.Millisecond || took < outlast(guardedTerm) {
 		t.Errorf("it took %v", took)
 	}
 }
@@ -82,7 +75,7 @@ func TestARevocationDuringAFailoverTakesNoLongerThanWasPromised(t *testing.T) {
 	if knownbug.Fails(t, "bug-slow-revocation.md", "it took") {
 		return
 	}
-	if took := timeARevocation(t, false, 700*time.Millisecond); took > 3200*time.Millisecond {
+	if took := timeARevocation(t, 700*time.Millisecond); took > 3200*time.Millisecond {
 		t.Errorf("it took %v", took)
 	}
 }

@@ -16,15 +16,11 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 // As in etcd, each login has a token of its own, which expires once it has been idle for tokenLife. A token is
 // its user's name, a dot, and a signed record of when it was issued. So no node has to be told of a login, and a token still
 // names its user after it has ended.
-//
-// Earlier releases know only one token for each user, which has its secret after the dot. That is issued until version.Repairs,
-// and then expires like any other.
 const (
 	tokenLife = 5 * time.Minute
 	// maxTokens bounds those that a node remembers, besides those of open streams.
@@ -37,9 +33,7 @@ var tokenEncoding = base64.RawURLEncoding
 
 func (a *account) tokenPrefix() string { return tokenEncoding.EncodeToString([]byte(a.name)) }
 
-func (a *account) lastingToken() string { return a.tokenPrefix() + "." + a.secret }
-
-// signedToken has the password's hash in its key, since a lasting token shows the secret.
+// signedToken has the password's hash in its key, since the tokens of stores from before disk format 9 showed the secret.
 func (a *account) signedToken(record []byte) string {
 	mac := hmac.New(sha256.New, append([]byte(a.secret), a.Hash...))
 	mac.Write(record)
@@ -50,8 +44,6 @@ func (a *account) signedToken(record []byte) string {
 type tokens struct {
 	began             time.Time
 	present           atomic.Pointer[reading]
-	expiring          atomic.Bool  // version.Repairs is active
-	lastingAt         atomic.Int64 // when that was last seen not to be
 	lists             atomic.Pointer[lists]
 	doubted, unlisted atomic.Bool // those should be read, and the node's own written
 	known             sync.Map    // of *sighting, by the part of a token after its dot
@@ -83,10 +75,7 @@ type sighting struct {
 }
 
 // noteLease follows each read of the rules.
-func (t *tokens) noteLease(asked time.Time, asOf kv.Revision, node Node) {
-	if t.expiring.Store(node.Membership().Active(version.Repairs)); !t.expiring.Load() {
-		t.lastingAt.Store(int64(asOf))
-	}
+func (t *tokens) noteLease(asked time.Time, asOf kv.Revision) {
 	last := t.present.Load()
 	leaps := last.leaps
 	for len(leaps) > 0 && t.now()-leaps[0].at > int64(tokenLife/time.Second) {
@@ -107,9 +96,6 @@ func (s *sighting) idle(now int64) bool {
 }
 
 func (t *tokens) issue(a *account) string {
-	if !t.expiring.Load() {
-		return a.lastingToken()
-	}
 	record, last := make([]byte, recordBytes), t.present.Load()
 	rand.Read(record)
 	binary.BigEndian.PutUint64(record, uint64(last.revision+clock.Revisions(time.Since(last.at))))
@@ -126,28 +112,20 @@ func (t *tokens) holds(token string, a *account) bool {
 		}
 		return true
 	}
-	issued, lasting := kv.Revision(t.lastingAt.Load()), hmac.Equal([]byte(token), []byte(a.lastingToken()))
 	_, rest, _ := strings.Cut(token, ".")
-	if !lasting {
-		record, _ := tokenEncoding.DecodeString(rest)
-		if len(record) < recordBytes || !hmac.Equal([]byte(token), []byte(a.signedToken(record[:recordBytes]))) {
-			return false
-		}
-		issued = kv.Revision(binary.BigEndian.Uint64(record))
+	record, _ := tokenEncoding.DecodeString(rest)
+	if len(record) < recordBytes || !hmac.Equal([]byte(token), []byte(a.signedToken(record[:recordBytes]))) {
+		return false
 	}
+	issued := kv.Revision(binary.BigEndian.Uint64(record))
 	if !t.present.Load().leased { // so its age is only a guess, and only the calls for outages can pass
-		return lasting || t.age(issued) <= tokenLife
+		return t.age(issued) <= tokenLife
 	}
 	if used := t.latest(use{at: issued}, t.lists.Load().used[tokenID(rest)]); used.at == 0 || t.since(used) > tokenLife {
 		t.doubted.Store(true)
-		return lasting && !t.expiring.Load()
+		return false
 	}
-	if lasting {
-		t.remember(token, a, listAfter)
-		t.unlisted.Store(true)
-	} else {
-		t.remember(token, a, t.age(issued))
-	}
+	t.remember(token, a, t.age(issued))
 	return true
 }
 

@@ -89,26 +89,6 @@ func TestATokenCannotBeAltered(t *testing.T) {
 	g.change(SetPassword("ann", root.Hash)).expectOf("the token of an old password", Caller{Token: token}, ErrBadToken)
 }
 
-func TestAnEarlierReleasesTokenLastsWhileItIsUsed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := new(loneNode)
-		n.upgrading.Store(true)
-		g := start(t, n, nil).protect()
-		idle, busy := g.token(Root), g.token("ann")
-		time.Sleep(2 * tokenLife)
-		g.expectOf("before finalize, an idle token", busy, nil)
-		time.Sleep(2 * time.Second)
-		n.upgrading.Store(false)
-		g = start(t, n, nil)
-		g.expectOf("after finalize and a restart, the token in use", busy, nil)
-		for range 2 {
-			time.Sleep(tokenLife - time.Second)
-			g.expectOf("the token in use", busy, nil)
-		}
-		g.expectOf("the idle token", idle, ErrBadToken)
-	})
-}
-
 func TestAFloodOfLoginsIsBoundedAndEndsNoOtherUsersToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := start(t, new(loneNode), nil).protect()

@@ -193,7 +193,7 @@ func (w *writes) inherit(asOf kv.Revision, x *index) {
 	if x.Enabled {
 		t := &tally{count: 1}
 		w.revoke(t)
-		w.abandon(t, asOf+clock.Revisions(formerTerm))
+		w.abandon(t, asOf+clock.Revisions(guardedTerm))
 	}
 	if !x.Enabled || x.enabling != "" {
 		w.open.Add(1)

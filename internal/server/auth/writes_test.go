@@ -11,7 +11,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestAChangeWaitsForTheWritesThatItForbidsAndNoOthers(t *testing.T) {
@@ -177,35 +176,4 @@ func TestALeaderLogsASlowWriteAfterChangesThatTakeNoRightAway(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A besideEarlier has a second member that confirms as v0.2.0 does: once it has read and saved the rules.
-type besideEarlier struct {
-	besideSilent
-	earlier *Guard
-}
-
-func (n besideEarlier) Confirm(ctx context.Context, _ membership.Member) error {
-	if err := n.earlier.Refresh(ctx); err != nil {
-		return err
-	}
-	return n.earlier.save()
-}
-
-func TestARevocationOutlastsTheWritesOfAnEarlierRelease(t *testing.T) {
-	if knownbug.Fails(t, "bug-write-after-revocation.md", "her write was still under way") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		n := new(loneNode)
-		n.upgrading.Store(true)
-		old := start(t, n, nil).protect().change(many(1))
-		revoker := old.beside(besideEarlier{besideSilent{n}, old.Guard})
-		const takes = 5 * time.Second
-		began := time.Now()
-		time.AfterFunc(takes, old.BeginWrite(func() Caller { return ann }).End)
-		if revoker.change(DeleteUser("ann")); time.Since(began) < takes {
-			t.Errorf("her write was still under way when the revocation returned, after %v", time.Since(began))
-		}
-	})
 }

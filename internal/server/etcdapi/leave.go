@@ -5,11 +5,9 @@ package etcdapi
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 )
 
@@ -18,7 +16,7 @@ import (
 func (s *queueService) leave(ctx context.Context, p *place) bool {
 	for {
 		gone, err := s.tryLeaving(ctx, p)
-		mends := passing(err) || errors.Is(err, kv.ErrInDoubt) || errors.Is(err, kv.ErrNoSpace) // an earlier release may lead
+		mends := passing(err) || errors.Is(err, kv.ErrInDoubt) || errors.Is(err, kv.ErrNoSpace)
 		if !mends || s.pause(ctx) != nil {
 			return gone
 		}
@@ -33,18 +31,7 @@ func (s *queueService) tryLeaving(ctx context.Context, p *place) (gone bool, err
 		}
 	}
 	put := ttl.Put{Lease: p.lease, Key: p.span().Start, Queue: spanOf(queueKeys(p.name)), Revision: p.written}
-	return put.Withdraw(store, !p.mixed && !s.releasesDiffer(ctx))
-}
-
-// releasesDiffer reports whether an upgrade is under way, as far as the members have recorded it.
-func (s *queueService) releasesDiffer(ctx context.Context) bool {
-	var releases []string
-	for _, m := range s.leaseStore(ctx).Membership().Members {
-		if m.Standing != membership.Removed {
-			releases = append(releases, m.Release)
-		}
-	}
-	return len(slices.Compact(releases)) > 1
+	return put.Withdraw(store)
 }
 
 // spentReceipts are those whose writes were answered. The next call with the same lease deletes one, in its own write.

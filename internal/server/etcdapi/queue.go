@@ -10,8 +10,6 @@ package etcdapi
 //   - A call that fails deletes the key if every write since its creation was by a call that has failed,
 //   - or if its own write was the last, and the key is not first. Otherwise another call may have been granted.
 //   - A call whose write has no answer first finds out by a receipt whether that was made, and keeps it from being made later.
-//
-// A node of an earlier release may grant a call without writing the key. So among other releases a key that is first stays.
 
 import (
 	"context"
@@ -73,7 +71,6 @@ type place struct {
 	receipt          ttl.Receipt // of that write
 	ahead            string      // a key that must go first, or none
 	seen             kv.Revision // when that was so
-	mixed            bool        // the members' releases differed as it was written
 }
 
 // acquire returns once a bid is first in its queue. After an error that says "not applied", the bid has no place there.
@@ -159,7 +156,7 @@ func (s *queueService) join(ctx context.Context, b bid) (*place, error) {
 	var result kv.Result
 	txn, rules := q.txn(), s.opts.Auth.Version()
 	err := s.writing(ctx, auth.ToRun(txn), func(ctx context.Context) (err error) {
-		p = &place{bid: b, receipt: ttl.Receipt{Lease: b.lease, Nonce: rand.Uint64()}, mixed: s.releasesDiffer(ctx)}
+		p = &place{bid: b, receipt: ttl.Receipt{Lease: b.lease, Nonce: rand.Uint64()}}
 		receipts := append(s.spent.discard(b.lease), p.receipt.Issue())
 		txn.Then, txn.Else = slices.Concat(txn.Then, receipts), slices.Concat(txn.Else, receipts)
 		if !b.keepsValue {

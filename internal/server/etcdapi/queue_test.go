@@ -17,12 +17,10 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A groupedNode knows of some groups.
@@ -259,57 +257,6 @@ func TestACallThatCannotGiveUpItsPlaceSaysSoAndKeepsTrying(t *testing.T) {
 		if q.expectKey("q/2", false); q.waiters.Load() != 0 {
 			t.Errorf("%d waiters are still counted", q.waiters.Load())
 		}
-	})
-}
-
-// An upgradingNode is one of two members. The other has an earlier release from one time until another.
-type upgradingNode struct {
-	groupedNode
-	from, until time.Time
-}
-
-func (n upgradingNode) Membership() *membership.View {
-	members := []membership.Member{{Release: "new"}, {Release: "new"}, {Release: "oldest", Standing: membership.Removed}}
-	if now := time.Now(); !now.Before(n.from) && now.Before(n.until) {
-		members[1].Release = "old"
-	}
-	return &membership.View{Leases: true, Members: members}
-}
-
-// A node of an earlier release may have granted a retry during the outage, and left no trace of that.
-func TestNoCleanUpTakesTheFirstKeyAmongOtherReleases(t *testing.T) {
-	for _, mixed := range [][2]time.Duration{{0, time.Hour}, {0, time.Millisecond}, {time.Millisecond, time.Hour}, {0, 0}} {
-		for _, first := range []bool{true, false} {
-			forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
-				node := groupedNode{leasingNode: leasingNode{backend: q.store}}
-				q.opts.Leases = lessor.New(upgradingNode{node, time.Now().Add(mixed[0]), time.Now().Add(mixed[1])})
-				q.expectOutcome(ask(1, nil), nil)
-				call := ask(2, q.unlessCutOff)
-				if time.Sleep(time.Second); first {
-					q.unlock("q/1")
-				}
-				q.store.cutOff.Store(true)
-				q.expectOutcome(call, rpctypes.ErrGRPCTimeout)
-				time.Sleep(time.Minute)
-				q.store.cutOff.Store(false)
-				time.Sleep(time.Second)
-				q.expectKey("q/2", first && mixed[1] > 0)
-			})
-		}
-	}
-}
-
-// A node of v0.2.0 gives up a place by a plain deletion, which is the very transaction of an Unlock.
-func TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry(t *testing.T) {
-	if knownbug.Fails(t, "bug-two-holders.md", "that q/1 is there should be true") {
-		return
-	}
-	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
-		q.expectOutcome(ask(1, nil), nil)
-		if _, err := q.store.Do(t.Context(), single(kv.Op{Kind: kv.OpDelete, Span: keys.Point(keys.User("q/1"))})); err != nil {
-			t.Fatal(err)
-		}
-		q.expectKey("q/1", true)
 	})
 }
 

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
@@ -40,7 +39,7 @@ func restores(ctx context.Context, r proto.Message, most int) bool {
 // JSON list. That would let a client pass others in a lock's queue, so it needs the role root.
 const CreatedKey = "shapeshift-created"
 
-var errBadCreated = status.Error(codes.InvalidArgument, CreatedKey+" needs a revision for each operation, and a finalized upgrade")
+var errBadCreated = status.Error(codes.InvalidArgument, CreatedKey+" needs a revision for each operation")
 
 // txnMaker returns what makes a request's transaction, with any such revisions.
 func (s *service) txnMaker(ctx context.Context, r *pb.TxnRequest) (func() *kv.Txn, error) {
@@ -49,8 +48,7 @@ func (s *service) txnMaker(ctx context.Context, r *pb.TxnRequest) (func() *kv.Tx
 		if err := s.permit(ctx, auth.AsRoot); err != nil {
 			return nil, readError(err)
 		}
-		if json.Unmarshal([]byte(given[0]), &created) != nil || len(created) != len(r.Success) ||
-			!s.leaseStore(ctx).Membership().Active(version.Safeguards) {
+		if json.Unmarshal([]byte(given[0]), &created) != nil || len(created) != len(r.Success) {
 			return nil, errBadCreated
 		}
 	}

@@ -314,8 +314,8 @@ var bugs = []bug{
 	},
 	{
 		"lock-leaves-the-first", "protocol/ttl/memo.go",
-		"if all && evenFirst {",
-		"if all || evenFirst {",
+		"\tif all {\n\t\tstays = ",
+		"\tif true {\n\t\tstays = ",
 	},
 	{
 		"lock-writes-too-late", "protocol/ttl/memo.go",
