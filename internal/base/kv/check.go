@@ -25,11 +25,15 @@ const (
 func Check(r Reader, t *Txn, at Revision) (Verdicts, error) { return check(r, t, at, math.MaxInt) }
 
 // CheckEntry is Check for a transaction in a log. If that exceeds the budget, it gives verdicts that make
-// the transaction fail with TooCostly in every group, whatever verdicts they are combined with.
+// the transaction fail with TooCostly in every group, whatever verdicts they are combined with. If it meets a damaged
+// record, it gives verdicts that are Damaged.
 func CheckEntry(r Reader, t *Txn, at Revision) (Verdicts, error) {
 	verdicts, err := check(r, t, at, entryBudget)
-	if errors.Is(err, ErrTooCostly) {
+	switch {
+	case errors.Is(err, ErrTooCostly):
 		return Verdicts{byte(tooCostly)}, nil
+	case errors.Is(err, ErrDamaged):
+		return Verdicts{byte(damaged)}, nil
 	}
 	return verdicts, err
 }

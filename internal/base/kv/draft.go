@@ -2,6 +2,7 @@ package kv
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 
@@ -9,10 +10,16 @@ import (
 )
 
 // Apply makes, at rev, the writes of the branches that the combined verdicts choose. It reads only
-// below rev, so it can be repeated on a store that already holds rev and later versions.
+// below rev, so it can be repeated on a store that already holds rev and later versions. If the key or the lease
+// of a put does not match its sum, it fails with ErrDamaged and writes nothing.
 func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
 	if op := t.lonePut(); op != nil && len(v) == 0 {
-		_, err := w.Update(Record{Key: op.Span.Start, Value: op.Value, Created: createdAt(op.Created, rev), Modified: rev, Version: 1, Lease: op.Lease})
+		r := op.record()
+		if !r.HeadIntact() {
+			return ErrDamaged
+		}
+		r.Created, r.Modified, r.Version = createdAt(op.Created, rev), rev, 1
+		_, err := w.Update(r)
 		return err
 	}
 	if !Decide(t, v).Writes {
@@ -20,6 +27,9 @@ func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
 	}
 	d := draft{snapshot: w, at: rev - 1, rev: rev, puts: make([]put, 0, len(t.Then))}
 	follow(t, v, d.add)
+	if d.damaged {
+		return ErrDamaged
+	}
 	for _, span := range d.deleted {
 		if err := w.Delete(span, rev); err != nil {
 			return err
@@ -59,7 +69,9 @@ func (d *draft) write(w Writer, p put) error {
 		return err
 	}
 	record, err := d.resolve(p, true)
-	if err != nil {
+	if errors.Is(err, ErrDamaged) {
+		record.Sum = record.Spoil()
+	} else if err != nil {
 		return err
 	}
 	return w.Put(record)
@@ -72,6 +84,7 @@ type draft struct {
 	at, rev  Revision
 	deleted  keys.Set
 	puts     []put // in key order, one for each key
+	damaged  bool  // the key or the lease of some put does not match its sum, so no key can be read
 }
 
 // A put is resolved against the snapshot only when somebody needs the record.
@@ -80,15 +93,16 @@ type put struct {
 	rev       Revision
 	created   Revision // as in Op
 	value     []byte
+	sum       Sum // of the operation that gave the value
 	lease     int64
 	keepValue bool  // the value is the snapshot's
 	keepLease bool  // likewise
 	times     int64 // how many operations put the key
 }
 
-// record returns what the put would make of a key that is new.
+// record returns what the put would make of a key that is new, but with the sum of its operation.
 func (p put) record() Record {
-	return Record{Key: p.key, Value: p.value, Created: createdAt(p.created, p.rev), Modified: p.rev, Version: p.times, Lease: p.lease}
+	return Record{Key: p.key, Value: p.value, Created: createdAt(p.created, p.rev), Modified: p.rev, Version: p.times, Lease: p.lease, Sum: p.sum}
 }
 
 func (d *draft) add(s step) {
@@ -99,9 +113,10 @@ func (d *draft) add(s step) {
 		if !again {
 			d.puts = slices.Insert(d.puts, i, put{key: s.Span.Start, rev: d.rev, created: s.Created, keepValue: true, keepLease: true})
 		}
+		d.damaged = d.damaged || !s.headIntact()
 		d.puts[i].times++
 		if !s.IgnoreValue {
-			d.puts[i].value, d.puts[i].keepValue = s.Value, false
+			d.puts[i].value, d.puts[i].sum, d.puts[i].keepValue = s.Value, s.Sum, false
 		}
 		if !s.MustExist {
 			d.puts[i].lease, d.puts[i].keepLease = s.Lease, false
@@ -135,7 +150,7 @@ func (d *draft) resolve(p put, value bool) (Record, error) {
 	old, exists, err := lookUp(d.snapshot, p.key, min(d.at, p.rev-1), p.keepValue && value)
 	record := p.record()
 	if p.keepValue {
-		record.Value = old.Value
+		record.Value, record.Sum = old.Value, old.Sum
 	}
 	if p.keepLease {
 		record.Lease = old.Lease
@@ -144,13 +159,26 @@ func (d *draft) resolve(p put, value bool) (Record, error) {
 		record.Created = old.Created
 		record.Version += old.Version
 	}
+	record.Sum = record.Resum()
+	return record, err
+}
+
+// read is resolve for a record that is to be shown. The put may have lain in a prepare record for long, so its value is checked.
+func (d *draft) read(p put, value bool) (Record, error) {
+	record, err := d.resolve(p, value)
+	if err == nil && value && !record.Sum.Fits(record.Value) {
+		return Record{}, ErrDamaged
+	}
 	return record, err
 }
 
 // get returns one record. Unless value is set, it may come without its value.
 func (d *draft) get(key string, value bool) (Record, bool, error) {
+	if d.damaged {
+		return Record{}, false, ErrDamaged
+	}
 	if i, found := d.search(key); found {
-		record, err := d.resolve(d.puts[i], value)
+		record, err := d.read(d.puts[i], value)
 		return record, true, err
 	}
 	if d.hides(key) {
@@ -164,6 +192,9 @@ type visitor func(r Record, value func() ([]byte, error)) error
 
 // scan visits the records of a span that is not empty, in key order, until there is an error.
 func (d draft) scan(span keys.Span, visit visitor) error {
+	if d.damaged {
+		return ErrDamaged
+	}
 	from, to := d.within(span)
 	puts := d.puts[from:to]
 	var failed error
@@ -192,7 +223,7 @@ func (d *draft) visitPut(p put, visit visitor) error {
 	}
 	record.Value = nil
 	return visit(record, func() ([]byte, error) {
-		whole, err := d.resolve(p, true)
+		whole, err := d.read(p, true)
 		return whole.Value, err
 	})
 }

@@ -230,7 +230,7 @@ func (op *Op) clip(to keys.Span) {
 	if op.touchesKeys() && cuts(to, op.Span) {
 		op.Span, op.Partial = op.Span.Intersect(to), true
 		if op.Span.Empty() {
-			op.Value = nil
+			op.Value, op.Sum = nil, 0
 		}
 	}
 }

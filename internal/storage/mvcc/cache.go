@@ -31,16 +31,17 @@ type stripe struct {
 	// expected has the hashes of the keys that wait for a prefetch or are in one: false once a key has been written.
 	// Of keys with the same hash only one is prefetched at a time, and a write of any of them cancels that.
 	expected     map[uint64]bool
+	damaged      *damagedKeys
 	hits, misses int64
 	_            [64]byte // keeps the next stripe's lock off this one's cache lines
 }
 
-func newCache(t tuning, first *overlay) cache {
+func newCache(t tuning, first *overlay, damaged *damagedKeys) cache {
 	n := int64(1) << (bits.Len64(uint64(min(max(t.newestBytes/leastStripeBytes, 1), maxStripes))) - 1)
 	c := make(cache, n)
 	for i := range c {
-		c[i].newests, c[i].values = newRing(t.newestBytes/n, 80), newCircle(t.valueBytes/n)
-		c[i].overlay, c[i].expected = first, make(map[uint64]bool)
+		c[i].newests, c[i].values = newRing(t.newestBytes/n, 88), newCircle(t.valueBytes/n)
+		c[i].overlay, c[i].expected, c[i].damaged = first, make(map[uint64]bool), damaged
 	}
 	return c
 }
@@ -88,12 +89,12 @@ func (c *stripe) catchUp(o *overlay) {
 
 // A cached is a key's newest version, or the zero version if it has none, and where its value is:
 //
-//	revision (8), created (8), number (8), lease (8), the kind (1), the value's position (8) and length (2)
+//	revision (8), created (8), number (8), lease (8), sum (8), the kind (1), the value's position (8) and length (2)
 //
 // The position is zero if the value was not cached. A cached may be used only while its stripe is locked.
 type cached []byte
 
-const cachedBytes = 43
+const cachedBytes = 51
 
 // tooLong stands for the position of a value that the cache does not take.
 const tooLong = firstPosition - 1
@@ -101,24 +102,25 @@ const tooLong = firstPosition - 1
 func (e cached) version() version {
 	word := func(i int) int64 { return int64(binary.LittleEndian.Uint64(e[8*i:])) }
 	return version{
-		rev: kv.Revision(word(0)), created: kv.Revision(word(1)), number: word(2), lease: word(3), put: e[32] == kindPut,
+		rev: kv.Revision(word(0)), created: kv.Revision(word(1)), number: word(2), lease: word(3), sum: kv.Sum(word(4)),
+		put: e[40] == kindPut || word(4) != 0, // as in parseSuffix
 	}
 }
 
 func (e cached) setVersion(v version) {
-	for i, word := range [...]int64{int64(v.rev), int64(v.created), v.number, v.lease} {
+	for i, word := range [...]int64{int64(v.rev), int64(v.created), v.number, v.lease, int64(v.sum)} {
 		binary.LittleEndian.PutUint64(e[8*i:], uint64(word))
 	}
-	e[32] = v.kind()
+	e[40] = v.kind()
 }
 
 func (e cached) place() (position uint64, length int) {
-	return binary.LittleEndian.Uint64(e[33:]), int(binary.LittleEndian.Uint16(e[41:]))
+	return binary.LittleEndian.Uint64(e[41:]), int(binary.LittleEndian.Uint16(e[49:]))
 }
 
 func (e cached) setPlace(position uint64, length int) {
-	binary.LittleEndian.PutUint64(e[33:], position)
-	binary.LittleEndian.PutUint16(e[41:], uint16(length))
+	binary.LittleEndian.PutUint64(e[41:], position)
+	binary.LittleEndian.PutUint16(e[49:], uint16(length))
 }
 
 // value returns the value of a cached version, if that is cached too. It lasts until the stripe is next used.
@@ -153,7 +155,7 @@ func (c *stripe) appendValue(e cached, value []byte) []byte {
 }
 
 // read returns a key's newest version, and unless that is above at, whether the key exists at at. If value is not nil, the
-// key's value is appended to it. known is false if the cache lacks any of that.
+// key's value is appended to it. known is false if the cache lacks any of that, or what it has is damaged.
 func (s *Store) read(k hashedKey, at kv.Revision, value *[]byte) (newest version, exists, known bool) {
 	c := s.lock(k)
 	defer c.mu.Unlock()
@@ -161,14 +163,19 @@ func (s *Store) read(k hashedKey, at kv.Revision, value *[]byte) (newest version
 }
 
 func (c *stripe) read(k hashedKey, e cached, at kv.Revision, value *[]byte) (newest version, exists, known bool) {
-	if known = e != nil; known {
+	if e != nil {
 		newest = e.version()
+		known = c.damaged.checkHead(k.key, newest) == nil
+	}
+	if known {
 		exists = newest.rev <= at && newest.put && !c.overlay.deletions.hides(k.key, newest.rev, at)
 	}
 	if exists && value != nil {
 		var held []byte
 		held, known = c.value(e)
+		start := len(*value)
 		*value = append(*value, held...)
+		known = known && c.damaged.checkValue(k.key, newest, (*value)[start:]) == nil
 	}
 	if known && newest.rev <= at {
 		c.hits++

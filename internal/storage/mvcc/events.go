@@ -99,12 +99,12 @@ func (v *View) Events(changes []kv.Change, previous bool, limit int) (events []k
 }
 
 func (r reader) event(c *cursor, at kv.Change, previous bool) (e kv.Event, happened bool, err error) {
-	switch now, err := c.find(at.Key, at.Revision); {
+	switch now, err := r.findChecked(c, at.Key, at.Revision); {
 	case err != nil:
 		return e, false, err
 	case now.put && now.rev == at.Revision:
 		e.Record = now.record(at.Key)
-		if e.Value, err = c.value(); err != nil || !previous || now.created == at.Revision {
+		if e.Value, err = r.checkedValue(c, at.Key, now); err != nil || !previous || now.created == at.Revision {
 			return e, true, err
 		}
 	case r.exists(at.Key, now, at.Revision):
@@ -112,13 +112,13 @@ func (r reader) event(c *cursor, at kv.Change, previous bool) (e kv.Event, happe
 	default:
 		e.Record = kv.Record{Key: at.Key, Modified: at.Revision}
 	}
-	old, err := c.find(at.Key, at.Revision-1)
+	old, err := r.findChecked(c, at.Key, at.Revision-1)
 	if err != nil || !r.exists(at.Key, old, at.Revision-1) {
 		return e, !e.Deleted(), err
 	}
 	if previous {
 		e.Previous = new(old.record(at.Key))
-		e.Previous.Value, err = c.value()
+		e.Previous.Value, err = r.checkedValue(c, at.Key, old)
 	}
 	return e, true, err
 }

@@ -29,7 +29,7 @@ func (v exported) appendRow(buf []byte) []byte {
 }
 
 // itemBytes is the most that a version or a deletion adds to a chunk besides its keys and value.
-const itemBytes = 51
+const itemBytes = 62
 
 func (k *chunk) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &k.number)
@@ -49,6 +49,7 @@ func (k *chunk) Code(c *codec.Coder) {
 			codec.Int(c, 5, &v.Version)
 			codec.Bytes(c, 6, &v.Value)
 			codec.Int(c, 7, &v.Lease)
+			codec.Uint(c, 8, &v.Sum)
 		}
 	})
 }

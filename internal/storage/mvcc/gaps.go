@@ -151,7 +151,7 @@ func (s *Store) learnGap(span keys.Span, at kv.Revision) error {
 			return gap{}, err
 		}
 		w := walker{reader: s.present(), at: at, searching: true, patient: true}
-		w.gaps = s.gaps.snapshot()
+		w.gaps, w.unchecked = s.gaps.snapshot(), true
 		w.visit = func(r kv.Record, _ func() ([]byte, error)) bool {
 			span.End = r.Key
 			return false

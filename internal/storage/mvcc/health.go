@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
 )
 
@@ -24,10 +25,10 @@ type health struct {
 	users   sync.RWMutex // read-locked by each operation in progress
 }
 
-// fail stops the store if err is not nil, and then returns the first reason why it stopped.
+// fail stops the store if err is not nil, and then returns the first reason why it stopped. A damaged row is no such reason.
 func (h *health) fail(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, kv.ErrDamaged) {
+		return err
 	}
 	h.stop(explain(h.dir, err))
 	return h.err()

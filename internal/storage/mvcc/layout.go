@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"strings"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -16,14 +17,24 @@ import (
 // A Pebble key is a prefix, and for a version also a suffix:
 //
 //	prefix  table (1), the key with each 00 written as 00 ff, then 00 00
-//	suffix  the revision's complement (8), the kind (1), created (8), number (8), the lease (8) if there is one,
-//	        then the suffix's length (1)
+//	suffix  the revision's complement (8), the kind (1), created (8), number (8), the tail, the suffix's length (1)
+//	tail    of a version with a sum: a set of fields (1), and then those fields (8 each) in the order of their bits
+//	        of any other: its lease (8), if it has one
 //
 // No prefix begins another, so plain byte order sorts by key and then newest first, and the last
-// byte tells whether there is a suffix. A later release may add fields before that byte, which this one
-// ignores. A Pebble value is the version's value and nothing else, so that it can lie in a blob file which
+// byte tells whether there is a suffix. The two kinds of tail are told apart by their lengths, since only the
+// first is odd. A later release may add fields with the spare bits, such as the place of a value that is kept
+// elsewhere. A Pebble value is the version's value and nothing else, so that it can lie in a blob file which
 // Head and Collect never open.
-const suffixBytes, leasedSuffixBytes = 26, 34
+const suffixBytes = 26 // with an empty tail
+
+const tailStart = suffixBytes - 1
+
+// The fields of a tail.
+const (
+	fieldLease = 1 << 0
+	fieldSum   = 1 << 7
+)
 
 // The kinds of version. A put hides a tombstone of its own revision, whichever was written first.
 const (
@@ -84,15 +95,16 @@ type version struct {
 	created kv.Revision
 	number  int64 // kv.Record.Version
 	lease   int64
+	sum     kv.Sum
 	put     bool
 }
 
 func versionOf(r kv.Record) version {
-	return version{rev: r.Modified, created: r.Created, number: r.Version, lease: r.Lease, put: true}
+	return version{rev: r.Modified, created: r.Created, number: r.Version, lease: r.Lease, sum: r.Sum, put: true}
 }
 
 func (v version) record(key string) kv.Record {
-	return kv.Record{Key: key, Created: v.created, Modified: v.rev, Version: v.number, Lease: v.lease}
+	return kv.Record{Key: key, Created: v.created, Modified: v.rev, Version: v.number, Lease: v.lease, Sum: v.sum}
 }
 
 // seekTo returns the version whose suffix sorts before all those at or below rev, and after the rest.
@@ -109,10 +121,20 @@ func appendSuffix(buf []byte, v version) []byte {
 	buf = append(binary.BigEndian.AppendUint64(buf, ^uint64(v.rev)), v.kind())
 	buf = binary.BigEndian.AppendUint64(buf, uint64(v.created))
 	buf = binary.BigEndian.AppendUint64(buf, uint64(v.number))
-	if v.lease != 0 {
-		return append(binary.BigEndian.AppendUint64(buf, uint64(v.lease)), leasedSuffixBytes)
+	tail := len(buf)
+	switch {
+	case v.sum != 0 && v.lease != 0:
+		buf = append(buf, fieldLease|fieldSum)
+	case v.sum != 0:
+		buf = append(buf, fieldSum)
 	}
-	return append(buf, suffixBytes)
+	if v.lease != 0 {
+		buf = binary.BigEndian.AppendUint64(buf, uint64(v.lease))
+	}
+	if v.sum != 0 {
+		buf = binary.BigEndian.AppendUint64(buf, uint64(v.sum))
+	}
+	return append(buf, byte(suffixBytes+len(buf)-tail))
 }
 
 func appendRow(buf []byte, key string, v version) []byte {
@@ -124,6 +146,12 @@ func keyOf(prefix []byte) string {
 	return strings.ReplaceAll(string(prefix[1:len(prefix)-2]), "\x00\xff", "\x00")
 }
 
+// borrowKey is keyOf for a key that is needed only while the prefix lasts. It seldom allocates.
+func borrowKey(prefix []byte) string {
+	key := prefix[1 : len(prefix)-2]
+	return strings.ReplaceAll(unsafe.String(unsafe.SliceData(key), len(key)), "\x00\xff", "\x00")
+}
+
 func parseSuffix(suffix []byte) version {
 	v := version{
 		rev:     kv.Revision(^binary.BigEndian.Uint64(suffix)),
@@ -131,8 +159,16 @@ func parseSuffix(suffix []byte) version {
 		created: kv.Revision(binary.BigEndian.Uint64(suffix[9:])),
 		number:  int64(binary.BigEndian.Uint64(suffix[17:])),
 	}
-	if len(suffix) >= leasedSuffixBytes {
-		v.lease = int64(binary.BigEndian.Uint64(suffix[25:]))
+	switch tail := suffix[tailStart : len(suffix)-1]; {
+	case len(tail) < 8:
+	case len(tail)%2 == 0:
+		v.lease = int64(binary.BigEndian.Uint64(tail))
+	default: // the lease is the first field, and the sum is the last
+		if tail[0]&fieldLease != 0 {
+			v.lease = int64(binary.BigEndian.Uint64(tail[1:]))
+		}
+		v.sum = kv.Sum(binary.BigEndian.Uint64(tail[len(tail)-8:]))
+		v.put = true // only a put has a sum, so no damage to its kind can delete the key
 	}
 	return v
 }

@@ -99,14 +99,10 @@ func (s *Store) fetch(k hashedKey, at kv.Revision, withValue bool) (kv.Record, b
 func (r reader) look(
 	c *cursor, k hashedKey, at kv.Revision, withValue bool,
 ) (record kv.Record, exists bool, found finding, err error) {
-	newest, err := c.find(k.key, latest)
-	v := newest
-	if err == nil && v.rev > at {
-		v, err = c.find(k.key, at)
-	}
+	newest, v, err := r.findNewestFirst(c, k.key, at)
 	if exists = r.exists(k.key, v, at); exists && err == nil {
 		if record = v.record(k.key); withValue {
-			record.Value, err = c.value()
+			record.Value, err = r.checkedValue(c, k.key, v)
 		}
 	}
 	found = finding{key: k, newest: newest, value: record.Value, hasValue: exists && withValue && v == newest}
@@ -149,10 +145,12 @@ func (s *Store) Update(r kv.Record) (kv.Record, error) {
 	c := s.lock(k)
 	e := c.newests.get(k)
 	old, exists, known := c.read(k, e, below, nil)
+	damaged := false
 	if !known || old.rev > below {
 		c.mu.Unlock()
 		head, found, err := s.Head(r.Key, below)
-		if err != nil {
+		damaged = errors.Is(err, kv.ErrDamaged)
+		if err != nil && !damaged {
 			return r, err
 		}
 		c = s.lock(k)
@@ -160,6 +158,10 @@ func (s *Store) Update(r kv.Record) (kv.Record, error) {
 	}
 	if exists {
 		r.Created, r.Version = old.created, r.Version+old.number
+	}
+	r.Sum = r.Resum()
+	if damaged {
+		r.Sum = r.Spoil()
 	}
 	err := s.writeAndUnlock(c, k, e, versionOf(r), r.Value)
 	s.gaps.forgetKey(r.Key)
@@ -188,7 +190,8 @@ func (s *Store) Delete(span keys.Span, rev kv.Revision) error {
 		return s.health.err()
 	}
 	if span.IsPoint() {
-		if _, found, err := s.Head(span.Start, rev-1); !found || err != nil {
+		_, found, err := s.Head(span.Start, rev-1)
+		if !found && !errors.Is(err, kv.ErrDamaged) {
 			return err
 		}
 		return s.health.fail(s.write(span.Start, version{rev: rev}, nil))
@@ -199,12 +202,14 @@ func (s *Store) Delete(span keys.Span, rev kv.Revision) error {
 // deleteSpan gives a few keys tombstones of their own, and otherwise records the deletion itself, if that is worth
 // its memory. No reader can tell which was done, so replicas need not agree.
 func (s *Store) deleteSpan(d deletion) error {
-	found, all, err := s.live().few(d.span, d.rev-1)
+	r := s.live()
+	r.unchecked = true
+	found, all, err := r.few(d.span, d.rev-1)
 	if err != nil {
 		return err
 	}
 	if !all {
-		return s.deleteMany(d)
+		return s.deleteMany(r, d)
 	}
 	for _, key := range found {
 		err = cmp.Or(err, s.write(key, version{rev: d.rev}, nil))
@@ -212,8 +217,8 @@ func (s *Store) deleteSpan(d deletion) error {
 	return err
 }
 
-func (s *Store) deleteMany(d deletion) (err error) {
-	r, cheap := s.live(), false
+func (s *Store) deleteMany(r reader, d deletion) (err error) {
+	cheap := false
 	if steps := s.worth(d, r.deletions.memory()); steps > 0 {
 		if cheap, err = r.within(steps, d.span, d.rev-1); err != nil {
 			return err

@@ -194,6 +194,9 @@ func (w *world) put() {
 		want.Created, want.Version = previous.Created, previous.Version+1
 	}
 	want.Lease = -int64(want.Modified % 3)
+	if want.Modified%5 > 1 {
+		want.Sum = want.MakeSum()
+	}
 	w.model.add(exported{Record: want})
 	w.write(func() {
 		if want.Modified%2 == 0 {

@@ -21,6 +21,7 @@ type reader struct {
 	deletions *deletions
 	gaps      gaps
 	current   bool   // it is the keys' owner's, so none is put while it is in use
+	unchecked bool   // its scans pass damaged rows, since they reveal nothing
 	meter     *meter // nil if nothing limits the reads
 }
 
@@ -118,13 +119,13 @@ func (r reader) get(key string, at kv.Revision, withValue bool) (kv.Record, bool
 	if err != nil {
 		return kv.Record{}, false, err
 	}
-	v, err := c.find(key, at)
+	_, v, err := r.findNewestFirst(&c, key, at)
 	if err != nil || !r.exists(key, v, at) {
 		return kv.Record{}, false, c.close(err)
 	}
 	record := v.record(key)
 	if withValue {
-		record.Value, err = c.value()
+		record.Value, err = r.checkedValue(&c, key, v)
 	}
 	return record, true, c.close(err)
 }

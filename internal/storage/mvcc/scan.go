@@ -151,6 +151,9 @@ func (w *walker) walkPart(span keys.Span, floor kv.Revision) (ending, error) {
 	var valueErr error // ends the scan, whatever visit makes of it
 	value := func() ([]byte, error) {
 		value, err := c.value()
+		if prefix, v := c.row(); err == nil && !v.sum.Fits(value) {
+			err = w.store.damaged.note(keyOf(prefix))
+		}
 		w.meter.read(len(value))
 		valueErr = cmp.Or(valueErr, err)
 		return value, err
@@ -166,6 +169,8 @@ func (w *walker) walkPart(span keys.Span, floor kv.Revision) (ending, error) {
 		switch {
 		case !w.meter.step(len(prefix)):
 			return stopped, c.close(nil)
+		case w.isDamaged(prefix, v, floor):
+			return stopped, w.meter.close(&c, kv.ErrDamaged)
 		case v.put && v.rev >= floor && (v.rev <= w.at || w.searching):
 			if !w.found(v.record(keyOf(prefix)), value) || valueErr != nil {
 				return stopped, w.meter.close(&c, valueErr)
@@ -186,6 +191,14 @@ func (w *walker) walkPart(span keys.Span, floor kv.Revision) (ending, error) {
 		return stopped, err
 	}
 	return finished, nil
+}
+
+// isDamaged checks the head of a row, even one that is too new for the walk: damage may have raised its revision.
+func (w *walker) isDamaged(prefix []byte, v version, floor kv.Revision) bool {
+	if w.unchecked || v.sum == 0 || v.rev < floor {
+		return false
+	}
+	return w.store.damaged.checkHead(borrowKey(prefix), v) != nil
 }
 
 func (w *walker) found(r kv.Record, value func() ([]byte, error)) (more bool) {

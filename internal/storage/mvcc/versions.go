@@ -15,7 +15,8 @@ type Version struct {
 
 // Versions visits all in span that a read at some revision from one to another can see, by key and then newest first, until
 // visit returns false. That owes nothing to how deletions are stored, or to what has been collected at or below from.
-// If below is not zero, it goes on after the version that span's first key has at that revision.
+// If below is not zero, it goes on after the version that span's first key has at that revision. It gives
+// damaged versions as they are.
 func (v *View) Versions(span keys.Span, below, from, upTo kv.Revision, visit func(*Version) bool) error {
 	return v.store.health.do(func() error {
 		c, err := v.reader.open(span)

@@ -83,6 +83,7 @@ func Update(w kv.Writer, r kv.Record) (kv.Record, error) {
 	if exists {
 		r.Created, r.Version = old.Created, r.Version+old.Version
 	}
+	r.Sum = r.Resum()
 	return r, w.Put(r)
 }
 
