@@ -115,6 +115,27 @@ func (x *Index[T]) Overlapping(set Set) iter.Seq[T] {
 	return func(yield func(T) bool) { x.each(set, yield) } // small enough to inline, so that a loop over it allocates nothing
 }
 
+// Distinct is Overlapping, but yields each item once. It is for callers that go through an item's keys. Overlapping yields
+// an item for each key that it shares with set, so they would take quadratic time.
+func (x *Index[T]) Distinct(set Set) iter.Seq[T] {
+	return func(yield func(T) bool) { x.eachOnce(set, yield) } // it too inlines
+}
+
+func (x *Index[T]) eachOnce(set Set, yield func(T) bool) {
+	if len(set) == 1 && set[0].IsPoint() {
+		x.each(set, yield)
+		return
+	}
+	seen := make(map[T]bool) // while it is small, it is on the stack
+	x.each(set, func(item T) bool {
+		if seen[item] {
+			return true
+		}
+		seen[item] = true
+		return yield(item)
+	})
+}
+
 func (x *Index[T]) each(set Set, yield func(T) bool) {
 	if !x.rangeTree.each(set, func(span Span) bool { return x.ranges[span].each(yield) }) || len(x.points) == 0 {
 		return

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -44,6 +45,9 @@ func TestALargeIndexFindsJustTheSetsThatOverlap(t *testing.T) {
 			if set.Overlaps(wanted) {
 				overlap[item] = true
 			}
+		}
+		if distinct := slices.Sorted(x.Distinct(wanted)); !slices.Equal(distinct, slices.Sorted(maps.Keys(overlap))) {
+			t.Fatalf("at step %d, %q gave the distinct items %v, want %v", step, wanted, distinct, overlap)
 		}
 		if searches[x.pointTree != nil]++; !maps.Equal(found, overlap) {
 			t.Fatalf("at step %d, %q gave %v, want %v", step, wanted, found, overlap)

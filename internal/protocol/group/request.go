@@ -216,23 +216,23 @@ func Conflict(a, b kv.Footprint) bool {
 	return a.Writes.Overlaps(b.Used()) || b.Writes.Overlaps(a.Used())
 }
 
-// LocksAgainst returns the locks that conflict with f, in no order and perhaps more than once. Every
+// LocksAgainst returns the locks that conflict with f, in no order and perhaps twice. Every
 // read and write must honour them, because a prepared transaction may already have been acknowledged.
 func (s *State) LocksAgainst(f kv.Footprint) []*PrepareRecord {
 	if len(s.txns.locks) == 0 {
 		return nil
 	}
 	var locks []*PrepareRecord
-	for lock := range s.txns.writing.Overlapping(f.Used()) {
+	for lock := range s.txns.writing.Distinct(f.Used()) {
 		locks = append(locks, lock)
 	}
-	for lock := range s.txns.using.Overlapping(f.Writes) {
+	for lock := range s.txns.using.Distinct(f.Writes) {
 		locks = append(locks, lock)
 	}
 	return locks
 }
 
-// CountLocksAgainst returns how many LocksAgainst would for a read, but stops at a limit.
+// CountLocksAgainst returns the work of LocksAgainst for a read, in locked keys that it meets, but stops at a limit.
 func (s *State) CountLocksAgainst(read kv.Footprint, limit int) (n int) {
 	if len(s.txns.locks) == 0 {
 		return 0

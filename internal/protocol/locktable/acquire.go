@@ -74,7 +74,7 @@ func (t *Table[T]) Acquire(w *Waiter[T]) (d Decision) {
 
 // olderWriters counts the queued writers that are older than w and conflict with it.
 func (t *Table[T]) olderWriters(w *Waiter[T]) (count int, longest time.Duration) {
-	for other := range t.writers.Overlapping(w.Footprint.All) {
+	for other := range t.writers.Distinct(w.Footprint.All) {
 		if other.Age.Compare(w.Age) >= 0 || !group.Conflict(other.Footprint, w.Footprint) {
 			continue
 		}
@@ -123,7 +123,7 @@ func (t *Table[T]) mayWait(w *Waiter[T]) (Result, clock.Instant) {
 // then have the lock's transaction finished.
 func (t *Table[T]) Wounds(lock *group.PrepareRecord) bool {
 	held := lock.Held()
-	for w := range t.writers.Overlapping(lock.Keys) {
+	for w := range t.writers.Distinct(lock.Keys) {
 		older := w.Age.Compare(lock.Age) < 0
 		waited := t.clock.Now().Sub(w.Arrived) > t.knobs.WoundAfter
 		pressed := w.Mode == Prepare || t.clock.Age(w.Age.Born) >= writeWoundsAfter

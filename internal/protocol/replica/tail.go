@@ -91,12 +91,12 @@ func (t *Tail) PreparingAgainst(f kv.Footprint) iter.Seq[*Entry] {
 }
 
 func (x *tailIndex) eachAgainst(f kv.Footprint, yield func(*Entry) bool) {
-	for e := range x.changing.Overlapping(f.All) {
+	for e := range x.changing.Distinct(f.All) {
 		if !yield(e) {
 			return
 		}
 	}
-	x.using.Overlapping(f.Writes)(yield)
+	x.using.Distinct(f.Writes)(yield)
 }
 
 // Splits yields the splits, in order.

@@ -35,3 +35,17 @@ func TestAWriterDoesNotMeetThePreparesThatOnlyCompareWhatItDoes(t *testing.T) {
 		t.Errorf("%d prepares will lock the key that all %d compare", len(met), prepares)
 	}
 }
+
+// The leader goes through all the keys of each entry that it is given, so one for each shared key would take quadratic time.
+func TestALargePrepareIsFoundOnceByAWriteOfTheSameKeys(t *testing.T) {
+	var set keys.Set
+	for i := range 1000 {
+		set = append(set, keys.Point(fmt.Sprintf("k%04d", i)))
+	}
+	var tail Tail
+	f := kv.Footprint{All: set, Writes: set}
+	tail.push(&Entry{Position: group.Position{Index: 1}, Entry: group.Entry{Command: new(group.Prepare)}, Footprint: f})
+	if found := slices.Collect(tail.PreparingAgainst(f)); len(found) != 1 {
+		t.Errorf("it was found %d times", len(found))
+	}
+}

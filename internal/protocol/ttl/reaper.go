@@ -142,3 +142,8 @@ func (c *crew) reapersFor(d duty, old []*reaper) (reapers []*reaper) {
 	}
 	return reapers
 }
+
+// lapse returns the write for a lease whose timer has run out. It does nothing if the lease has been renewed since.
+func (w *watched) lapse(timer kv.Revision) kv.Op {
+	return seal(w.id, modifiedAt(rowOf(w.id, timerRow), timer))
+}

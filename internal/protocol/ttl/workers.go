@@ -85,7 +85,7 @@ func work(s Store, jobs []job, polling bool) error {
 	var sealed []int64
 	for _, j := range jobs {
 		if w, timer := j.lease, j.timer; timer != 0 {
-			seals = append(seals, seal(w.id, modifiedAt(rowOf(w.id, timerRow), timer)))
+			seals = append(seals, w.lapse(timer))
 		}
 		if j.timer == 0 || polling {
 			sealed = append(sealed, j.lease.id)
