@@ -3,6 +3,7 @@ package backup_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -96,4 +97,43 @@ func TestUsersAndRolesSurviveARestore(t *testing.T) {
 	protected.does(protected.as("root", "new").kv.UserDelete(ctx, "ann"))
 	protected.succeeds("restore", path, "--user", "root:new")
 	isProtected(protected, "new")
+}
+
+func TestAMomentBetweenBackupsHasItsOwnUsersAndRoles(t *testing.T) {
+	t.Parallel()
+	source, target, dir, ctx := start(t, "a"), start(t, "a"), t.TempDir(), t.Context()
+	for _, name := range []string{"deleted", "demoted", "narrowed", "rekeyed", "later"} {
+		source.does(source.kv.RoleAdd(ctx, name))
+		source.does(source.kv.RoleGrantPermission(ctx, name, "secret", "", clientv3.PermissionType(clientv3.PermRead)))
+		source.does(source.kv.UserAdd(ctx, name, "old"))
+		source.does(source.kv.UserGrantRole(ctx, name, name))
+	}
+	source.protect("pw")
+	source = source.as("root", "pw")
+	source.saveTo(dir, false, quiet)
+	source.does(source.kv.UserDelete(ctx, "deleted"))
+	source.does(source.kv.RoleDelete(ctx, "deleted"))
+	source.does(source.kv.UserRevokeRole(ctx, "demoted", "demoted"))
+	source.does(source.kv.RoleRevokePermission(ctx, "narrowed", "secret", ""))
+	source.does(source.kv.UserChangePassword(ctx, "rekeyed", "new"))
+	moment := source.put("secret", "written after the revocations")
+	source.does(source.kv.UserDelete(ctx, "later"))
+	source.does(source.kv.UserAdd(ctx, "deleted", "old"))
+	source.saveTo(dir, true, quiet)
+
+	target.succeeds("restore", "--from", dir, "--as-of", fmt.Sprint(moment), "--user", "root:pw")
+	root := target.as("root", "pw")
+	users, usersErr := root.kv.UserList(ctx)
+	roles, rolesErr := root.kv.RoleList(ctx)
+	must(t, errors.Join(usersErr, rolesErr))
+	if got := fmt.Sprint(users.Users, roles.Roles); got != "[demoted later narrowed rekeyed root] [demoted later narrowed rekeyed]" {
+		t.Errorf("the users and roles are %s", got)
+	}
+	target.as("demoted", "old").getGives("secret", rpctypes.ErrPermissionDenied)
+	target.as("narrowed", "old").getGives("secret", rpctypes.ErrPermissionDenied)
+	target.as("later", "old").getGives("secret", nil)
+	if _, err := target.kv.Authenticate(ctx, "rekeyed", "old"); !errors.Is(err, rpctypes.ErrAuthFailed) {
+		t.Errorf("the old password gave %v", err)
+	}
+	target.as("rekeyed", "new").getGives("secret", nil)
 }

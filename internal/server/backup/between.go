@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
@@ -11,17 +12,15 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
 // between describes a revision that lies between an incremental backup and its parent. nearest is the last backup of any
 // kind at or before it.
-//
-// Users and roles are known only as of each backup. They are the nearest one's, unless only the later has Auth on: that may
-// have come before the moment, and keys have been written that rely on it.
 func (d destination) between(ctx context.Context, parent, nearest, later *Stored, revision int64) (s Summary, err error) {
-	s.Cluster, s.Revision, s.Auth = later.Cluster, revision, nearest.Auth
-	if later.Auth != nil && later.Auth.Enabled && (s.Auth == nil || !s.Auth.Enabled) {
-		s.Auth = later.Auth
+	s.Cluster, s.Revision = later.Cluster, revision
+	if err := d.findRules(ctx, &s, nearest, later); err != nil {
+		return s, err
 	}
 	if s.Leases, err = d.leasesAt(ctx, later, parent.Leases, revision); err != nil {
 		return s, err
@@ -36,6 +35,26 @@ func (d destination) between(ctx context.Context, parent, nearest, later *Stored
 		}
 	}
 	return s, s.confine(later.Policies, exact)
+}
+
+// findRules sets the users and roles of a moment between two backups. If the later has no history of them, a revocation
+// between the two may have come before the moment, and so counts as if it had.
+//
+// If only the later backup has Auth on, its rules are taken: they protect keys that the moment has too.
+func (d destination) findRules(ctx context.Context, s *Summary, nearest, later *Stored) (err error) {
+	if _, exact := later.History[rulesTable]; exact {
+		s.Auth, err = d.rulesAt(ctx, later, s.Revision)
+	} else if nearest.Auth != nil {
+		s.Auth = nearest.Auth.Surviving(cmp.Or(later.Auth, new(auth.Rules)))
+		if lost := s.Auth.Since(nearest.Auth); len(lost.Users)+len(lost.Roles) > 0 {
+			s.Doubts = append(s.Doubts, fmt.Sprintf("backup %s does not say when the users %.40q and the roles %.40q changed, "+
+				"so they lack whatever they had lost by then", later.ID, slices.Sorted(maps.Keys(lost.Users)), slices.Sorted(maps.Keys(lost.Roles))))
+		}
+	}
+	if isOn := func(r *auth.Rules) bool { return r != nil && r.Enabled }; isOn(later.Auth) && !isOn(s.Auth) {
+		s.Auth = later.Auth
+	}
+	return err
 }
 
 // confine gives each prefix the policy that it has in a later backup, if that permits only some of its sites, own or

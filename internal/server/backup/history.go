@@ -20,26 +20,39 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
-// A manifest lists the leases and policies at its own revision. An incremental backup also has their history since its
-// parent's, so that they are known at every moment that it covers.
+// A manifest lists the leases, policies, users and roles at its own revision. An incremental backup also has their history
+// since its parent's, so that they are known at every moment that it covers.
 
 // A table is a kind of record whose history is saved.
 type table string
 
-const leaseTable, policyTable table = "leases", "policies"
+const leaseTable, policyTable, rulesTable table = "leases", "policies", "rules"
+
+var tables = []table{policyTable, rulesTable, leaseTable}
 
 // An edit is one change to a table. A piece of a history is a list of them, in order, as JSON.
 type edit struct {
 	Revision int64         `json:"revision"`
 	Lease    *ttl.Saved    `json:"lease,omitempty"`  // with no TTL if it ended
 	Policy   *admin.Policy `json:"policy,omitempty"` // with only its prefix if it was removed
+	// Rules is a change of the users and roles. The first in each piece starts from none, and so has them all.
+	Rules *auth.Difference `json:"rules,omitempty"`
+}
+
+// isOf reports whether an edit is of one table, and of no other.
+func (e edit) isOf(t table) bool {
+	return (e.Lease != nil) == (t == leaseTable) && (e.Policy != nil) == (t == policyTable) && (e.Rules != nil) == (t == rulesTable)
 }
 
 // edits is a node's part: it returns the first piece of a table's history, which is nil if it would be empty.
 func (e export) edits(ctx context.Context, n local, span keys.Span) (data []byte, rest *export, err error) {
+	if e.Table == rulesTable && e.After != 0 {
+		return e.editsOfRules(ctx, n)
+	}
 	if span = span.Intersect(ttl.Rows()); e.Table == policyTable {
 		span = registry.PolicyRecords()
 	}
@@ -81,6 +94,38 @@ func (e export) edits(ctx context.Context, n local, span keys.Span) (data []byte
 	return data, rest, err
 }
 
+// editsOfRules is edits for the users and roles. It reads them at each revision at which they changed.
+func (e export) editsOfRules(ctx context.Context, n local) (data []byte, rest *export, err error) {
+	changed := []kv.Revision{e.After}
+	unseen, err := n.remainingEvents(ctx, auth.Head(), e.After, e.Revision, func(event *kv.Event) {
+		if event.Modified <= e.Revision {
+			changed = append(changed, event.Modified)
+		}
+	})
+	if err != nil {
+		return nil, nil, err
+	} else if unseen != 0 {
+		return nil, nil, kv.ErrCompacted
+	}
+	var edits []edit
+	before, began := new(auth.Rules), time.Now()
+	for i, revision := range changed {
+		if i > 1 && time.Since(began) > pieceTime {
+			rest = &export{Range: e.Range, After: changed[i-1], Revision: e.Revision, Table: e.Table}
+			break
+		}
+		rules, err := auth.RulesAt(revision, func(t *kv.Txn) (kv.Result, error) { return n.do(ctx, t) })
+		if err != nil {
+			return nil, nil, err
+		}
+		edits, before = append(edits, edit{Revision: int64(revision), Rules: rules.Since(before)}), rules
+	}
+	if len(edits) > 1 || !before.Empty() {
+		data, err = json.Marshal(edits)
+	}
+	return data, rest, err
+}
+
 // exportHistory has the nodes write each table's history after a revision. The changes to the keys cannot be replaced, so
 // a table whose history cannot be had is left out, and a restore then says what it has had to guess.
 func (v view) exportHistory(ctx context.Context, d destination, s *Stored, sites policy.Table, after kv.Revision) error {
@@ -92,14 +137,16 @@ func (v view) exportHistory(ctx context.Context, d destination, s *Stored, sites
 		}
 	}
 	s.History = make(map[table][]piece)
-	for _, t := range []table{policyTable, leaseTable} {
+	for _, t := range tables {
 		spans := leases
-		if t == policyTable {
-			if v.systemDown {
-				continue
-			}
-			spans = []keys.Span{ttl.Rows()} // any that a node of the last release refuses
-		} else if !slices.Equal(keys.NewSet(slices.Clone(leases)...), keys.Set{ttl.Rows()}) {
+		switch {
+		case t != leaseTable && v.systemDown:
+			continue
+		case t == policyTable:
+			spans = []keys.Span{ttl.Rows()} // the records are the system group's, so this only chooses a node
+		case t == rulesTable:
+			spans = []keys.Span{ttl.Notes} // a node that does not know this table refuses the span, which has no lease's rows
+		case !slices.Equal(keys.NewSet(slices.Clone(leases)...), keys.Set{ttl.Rows()}):
 			spans = []keys.Span{ttl.Rows()} // the groups were listed in the middle of a split or merge
 		}
 		var mu sync.Mutex
@@ -140,9 +187,7 @@ func (d destination) replay(ctx context.Context, s *Stored, t table, upTo int64,
 			return err
 		}
 		var edits []edit
-		foreign := func(e edit) bool {
-			return (e.Lease != nil) != (t == leaseTable) || (e.Policy != nil) != (t == policyTable)
-		}
+		foreign := func(e edit) bool { return !e.isOf(t) }
 		if json.Unmarshal(data, &edits) != nil || slices.ContainsFunc(edits, foreign) {
 			return d.damaged(s.ID+"/"+p.Name, "is not a history of "+string(t))
 		}
@@ -158,7 +203,7 @@ func (d destination) replay(ctx context.Context, s *Stored, t table, upTo int64,
 // checkHistories reads the histories of a chain, which only the moments between its backups need.
 func (d destination) checkHistories(ctx context.Context, chain []*Stored) (err error) {
 	for _, s := range chain {
-		for _, t := range []table{leaseTable, policyTable} {
+		for _, t := range tables {
 			if err == nil {
 				err = d.replay(ctx, s, t, 0, nil)
 			}
@@ -186,6 +231,16 @@ func (d destination) policiesAt(ctx context.Context, s *Stored, earlier []admin.
 	all := slices.Clone(earlier)
 	err := d.replay(ctx, s, policyTable, revision, func(e edit) { all = withPolicy(all, *e.Policy) })
 	return all, err
+}
+
+// rulesAt returns the users and roles at a revision that an incremental backup covers, or nil if there were none.
+func (d destination) rulesAt(ctx context.Context, s *Stored, revision int64) (*auth.Rules, error) {
+	rules := new(auth.Rules)
+	err := d.replay(ctx, s, rulesTable, revision, func(e edit) { rules.Apply(e.Rules) })
+	if err != nil || rules.Empty() {
+		return nil, err
+	}
+	return rules, nil
 }
 
 // maxGuessesShown bounds the leases that a summary names.

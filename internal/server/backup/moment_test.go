@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -148,10 +149,35 @@ func TestAMomentAfterAPartialBackupHasItsUsers(t *testing.T) {
 	full, partial := storedAt(0, 0, ""), storedAt(30, 30, "")
 	full.Auth = &auth.Rules{Users: map[string]auth.User{"ann": {}, "eve": {}}}
 	partial.Auth, partial.Omissions = &auth.Rules{Users: map[string]auth.User{"ann": {}}}, []Omission{{rangeOf(keys.Clients), "down"}}
-	d := destinationWith(t, full, partial, storedAt(60, 60, full.ID))
+	next := storedAt(60, 60, full.ID)
+	next.Auth = full.Auth
+	d := destinationWith(t, full, partial, next)
 	for revision, want := range map[int64]int{partial.Revision - 1: 2, partial.Revision + 1: 1} {
 		if _, s, err := d.chain(t.Context(), Moment{Revision: revision}); err != nil || len(s.Auth.Users) != want {
 			t.Errorf("the rules are %+v (%v), want %d users", s.Auth, err, want)
 		}
+	}
+}
+
+func TestAMomentBetweenOldBackupsHasNothingThatMayHaveBeenRevoked(t *testing.T) {
+	a, b := auth.Permission{Key: []byte("a")}, auth.Permission{Key: []byte("b")}
+	root := auth.User{Roles: []string{auth.Root}}
+	full := storedAt(0, 0, "")
+	next := storedAt(60, 60, full.ID)
+	full.Auth = &auth.Rules{
+		Enabled: true, Roles: map[string][]auth.Permission{"gone": {a}, "kept": {a, b}},
+		Users: map[string]auth.User{auth.Root: root, "eve": {}, "ann": {Hash: []byte("old"), Roles: []string{"gone", "kept"}}},
+	}
+	next.Auth = &auth.Rules{
+		Roles: map[string][]auth.Permission{"kept": {b}, "new": {a}},
+		Users: map[string]auth.User{"bob": {}, "ann": {Hash: []byte("new"), Roles: []string{"kept", "new"}}},
+	}
+	want := &auth.Rules{
+		Enabled: true, Roles: map[string][]auth.Permission{"kept": {b}},
+		Users: map[string]auth.User{auth.Root: root, "ann": {Hash: []byte("new"), Roles: []string{"kept"}}},
+	}
+	_, s, err := destinationWith(t, full, next).chain(t.Context(), Moment{Revision: full.Revision + 1})
+	if err != nil || !reflect.DeepEqual(s.Auth, want) || len(s.Doubts) != 1 || !strings.Contains(s.Doubts[0], `"eve"`) {
+		t.Errorf("the rules are %+v, with the doubts %q (%v)", s.Auth, s.Doubts, err)
 	}
 }
