@@ -215,7 +215,7 @@ func (e export) difference(ctx context.Context, n local, span keys.Span) (p page
 		if len(after) > 0 && (old.key == nil || bytes.Equal(after[0].key, old.key)) {
 			r, after, ch.deleted = after[0], after[1:], false
 		}
-		if r.change = ch; ch.deleted || old.key == nil || r.lease != old.lease || r.created != old.created || !bytes.Equal(r.value, old.value) {
+		if r.change = ch; ch.deleted || r.modified != old.modified {
 			p = append(p, r)
 		}
 	}

@@ -35,18 +35,17 @@ func (n local) readClock(ctx context.Context) (*clockReading, error) {
 
 // clocks relates the cluster time to the nodes' wall clocks, and those to this machine's.
 type clocks struct {
-	known bool // false if the node was of an earlier release
-	lead  time.Duration
-	skew  time.Duration // the least by which the nodes' clocks can be ahead of this machine's, or if negative behind
+	lead time.Duration
+	skew time.Duration // the least by which the nodes' clocks can be ahead of this machine's, or if negative behind
 }
 
 func (c *cluster) readClocks(ctx context.Context) (found clocks, err error) {
 	err = c.call(ctx, func(ctx context.Context, n node) error {
 		sent := time.Now()
-		o, err := c.inquire(ctx, n, task{Clock: true})
+		o, err := n.inquire(ctx, task{Clock: true})
 		if o.Clock != nil {
 			wall := clock.Time(o.Clock.Revision).Add(-o.Clock.Lead)
-			found = clocks{true, o.Clock.Lead, max(time.Until(wall), 0) + min(wall.Sub(sent), 0)}
+			found = clocks{o.Clock.Lead, max(time.Until(wall), 0) + min(wall.Sub(sent), 0)}
 		}
 		return err
 	})
@@ -55,9 +54,7 @@ func (c *cluster) readClocks(ctx context.Context) (found clocks, err error) {
 
 // date sets the time of a manifest from its revision, which has just been taken.
 func (c clocks) date(m *Manifest) {
-	if c.known {
-		m.Time, m.Skew = clock.Time(kv.Revision(m.Revision)).Add(-c.lead-c.skew), &c.skew
-	}
+	m.Time, m.Skew = clock.Time(kv.Revision(m.Revision)).Add(-c.lead-c.skew), &c.skew
 }
 
 // A fix says when a cluster was at a revision.

@@ -22,6 +22,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
@@ -58,6 +59,9 @@ func connect(ctx context.Context, named admin.Client) (*cluster, error) {
 	named, members, err := c.enter(ctx, named)
 	if err != nil {
 		return nil, err
+	}
+	if c.status.Version.Active < version.Oldest {
+		return nil, errors.New("the cluster is of an earlier release, or awaits `shapeshift finalize`; run the command of its release")
 	}
 	members = slices.DeleteFunc(members, func(m admin.Node) bool { return m.Standing == admin.Removed })
 	distance := func(m admin.Node) int {

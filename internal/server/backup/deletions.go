@@ -22,7 +22,7 @@ import (
 // later runs fail too, when the history has gone. If it cannot tell, it sets r.lacking. It returns a finding's Fleeting.
 func (r *restore) checkDeletions(ctx context.Context, n node, nth int) ([]digest, error) {
 	span := keys.Span{Start: pointOf(r.pages[nth].First).Start, End: pointOf(r.pages[nth].Last).End}
-	o, err := r.cluster.inquire(ctx, n, task{Deletions: &deletions{rangeOf(span), kv.Revision(r.claim.created), r.order.base != 0}})
+	o, err := n.inquire(ctx, task{Deletions: &deletions{rangeOf(span), kv.Revision(r.claim.created), r.order.base != 0}})
 	if err == nil && int64(o.Unseen) > r.claim.intact {
 		r.lacking.Store(true)
 	}

@@ -105,7 +105,7 @@ func (d destination) unwritable(err error) error {
 }
 
 func recordOf(r *kv.Record) record {
-	return record{key: []byte(keys.Bare(r.Key)), value: r.Value, lease: r.Lease, created: int64(r.Created)}.writtenAt(int64(r.Modified))
+	return record{key: []byte(keys.Bare(r.Key)), value: r.Value, lease: r.Lease, created: int64(r.Created), modified: int64(r.Modified)}
 }
 
 func (e export) snapshot(ctx context.Context, n local, span keys.Span) (p page, rest *export, err error) {

@@ -97,17 +97,9 @@ func (s *Size) add(p page) {
 type record struct {
 	key, value []byte
 	lease      int64
-	created    int64   // its create_revision. Earlier releases did not save it
-	attached   int64   // likewise its mod_revision, if it has a lease
+	created    int64   // its create_revision, or zero if the release that made the backup did not save that
+	modified   int64   // likewise its mod_revision, which some releases saved only for a key with a lease
 	change     *change // nil, except in an incremental backup
-}
-
-// writtenAt returns a record with its mod_revision, if that is to be saved.
-func (r record) writtenAt(revision int64) record {
-	if r.lease != 0 {
-		r.attached = revision
-	}
-	return r
 }
 
 type change struct {
@@ -155,7 +147,7 @@ func (p *page) Code(c *codec.Coder) {
 		codec.Int(c, 3, &r.lease)
 		codec.Optional(c, 4, &r.change)
 		codec.Int(c, 5, &r.created)
-		codec.Int(c, 6, &r.attached)
+		codec.Int(c, 6, &r.modified)
 	})
 }
 

@@ -38,7 +38,7 @@ func (n local) graves(ctx context.Context, of burials) (ttl.Graves, error) {
 func (c *cluster) graves(ctx context.Context, of burials) (ttl.Graves, error) {
 	var o outcome
 	err := c.call(ctx, func(ctx context.Context, n node) (err error) {
-		o, err = c.inquire(ctx, n, task{Burials: &of})
+		o, err = n.inquire(ctx, task{Burials: &of})
 		return err
 	})
 	return o.Graves, err

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 // Locks, elections and queues are ordered by create_revision, and keys are restored in parallel batches. So each put names
@@ -141,8 +140,6 @@ func (p page) inferCreations() {
 // chooseBase is given the revision that a whole restore advances the cluster to.
 func (r *restore) chooseBase(advanced kv.Revision) int64 {
 	switch {
-	case r.cluster.status.Version.Active < version.Safeguards:
-		return 0
 	case len(r.prefix) > 0:
 		return r.claim.created
 	}

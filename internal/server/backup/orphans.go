@@ -33,7 +33,7 @@ func (t tombstones) add(others tombstones, upTo int64) {
 
 // orphans reports whether a record's lease has ended since it was written.
 func (t tombstones) orphans(r record) bool {
-	return r.attached != 0 && slices.ContainsFunc(t[r.lease], func(ended int64) bool { return ended > r.attached })
+	return r.modified != 0 && slices.ContainsFunc(t[r.lease], func(ended int64) bool { return ended > r.modified })
 }
 
 // endings is an inquiry about the tombstones in a range at a revision, and unless After is zero, at any since that.
@@ -80,7 +80,7 @@ func (v view) tombstones(ctx context.Context, after kv.Revision, revision int64)
 	found := make(tombstones)
 	v.spans = []keys.Span{ttl.Tombstones()}
 	err := v.eachSpan(ctx, func(ctx context.Context, n node, part keys.Span) error {
-		o, err := v.cluster.inquire(ctx, n, task{Endings: &endings{rangeOf(part), after, kv.Revision(revision)}})
+		o, err := n.inquire(ctx, task{Endings: &endings{rangeOf(part), after, kv.Revision(revision)}})
 		if found.add(o.Tombstones, revision); o.Compacted {
 			return rpctypes.ErrGRPCCompacted
 		}

@@ -88,7 +88,7 @@ func TestAMomentHasAnOrphanOnlyBeforeItsLeaseEnded(t *testing.T) {
 		}
 	}
 	const full, incremental = "20270101T000000Z-AAAAAAAA", "20270101T000001Z-AAAAAAAA"
-	save(full, "", 10, nil, page{record{key: []byte("key"), lease: 1}.writtenAt(5)})
+	save(full, "", 10, nil, page{{key: []byte("key"), lease: 1, modified: 5}})
 	save(incremental, full, 40, tombstones{1: {20}}, page{{key: []byte("key"), change: &change{revision: 30, deleted: true}}})
 	for revision, want := range map[int64]int64{10: 1, 19: 1, 20: 0, 29: 0, 40: 0} {
 		if count, leases := selected(t, RestoreOptions{From: at, AsOf: Moment{Revision: revision}}); count != want || len(leases) != int(want) {

@@ -17,7 +17,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
@@ -185,7 +184,7 @@ func (c *cluster) keepNodesThatTake(need *demand) error {
 func (c *cluster) keepNodesThatRestore() error {
 	answered := slices.ContainsFunc(c.nodes, func(n node) bool { return n.limits.MaxRequestBytes != 0 })
 	upgraded := slices.ContainsFunc(c.nodes, func(n node) bool { return n.limits.Restores })
-	if !upgraded && (answered || c.status.Version.Active < version.Pledges) {
+	if !upgraded && answered {
 		return errors.New("the nodes run an earlier release; upgrade them first")
 	}
 	c.dropNodes(func(l admin.Limits) bool { return !l.Restores })

@@ -19,7 +19,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
@@ -311,9 +310,6 @@ func (r *restore) moveFence(ctx context.Context) error {
 
 // place makes the groups while they are empty, and so cost nothing to move. Each starts where a page does.
 func (r *restore) place(ctx context.Context) error {
-	if r.cluster.status.Version.Active < version.Pledges { // some nodes may lack the call
-		return nil
-	}
 	pages := slices.SortedFunc(maps.Values(r.pages), func(a, b contents) int { return bytes.Compare(a.First, b.First) })
 	most := min(max(r.total.Bytes/int64(tasksPerNode*len(r.cluster.nodes)), minGroupBytes), maxGroupBytes)
 	var cuts []admin.Key

@@ -70,7 +70,7 @@ func (v view) revision(ctx context.Context) (int64, time.Time, error) {
 func (v view) raiseToLeases(ctx context.Context, m *Manifest) error {
 	v.spans = []keys.Span{ttl.Rows()}
 	return v.eachSpan(ctx, func(ctx context.Context, n node, part keys.Span) error {
-		o, err := v.cluster.inquire(ctx, n, task{Probe: new(rangeOf(part))})
+		o, err := n.inquire(ctx, task{Probe: new(rangeOf(part))})
 		if int64(o.Probed) > m.Revision {
 			m.Revision, m.Time = int64(o.Probed), time.Now().UTC()
 		}

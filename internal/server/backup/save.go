@@ -224,7 +224,7 @@ func (r *reach) readPages(ctx context.Context, s keys.Span, revision int64, each
 		}
 		p := make(page, len(response.Kvs))
 		for i, found := range response.Kvs {
-			p[i] = record{key: found.Key, value: found.Value, lease: found.Lease, created: found.CreateRevision}.writtenAt(found.ModRevision)
+			p[i] = record{key: found.Key, value: found.Value, lease: found.Lease, created: found.CreateRevision, modified: found.ModRevision}
 		}
 		if err := each(p); err != nil {
 			return err

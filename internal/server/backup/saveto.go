@@ -17,7 +17,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 )
@@ -47,9 +46,6 @@ func SaveTo(ctx context.Context, named admin.Client, o SaveOptions, progress Pro
 		return s, err
 	}
 	defer c.close()
-	if c.status.Version.Active < version.Pledges {
-		return s, errNotFinalized
-	}
 	if err := o.To.Create(); err != nil {
 		return s, err
 	}

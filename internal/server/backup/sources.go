@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 )
 
@@ -161,9 +160,6 @@ func (c *chainSource) parts() (parts [][]int) {
 
 // check also finds each piece's superseded records. It reads a piece that has some again, without them.
 func (c *chainSource) check(ctx context.Context, found func(int, contents)) error {
-	if c.cluster != nil && c.cluster.status.Version.Active < version.Pledges {
-		return errNotFinalized
-	}
 	if c.cluster == nil { // only moments between the backups need these
 		if err := c.from.checkHistories(ctx, c.chain); err != nil {
 			return err

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
@@ -63,9 +62,6 @@ type final struct{ error }
 func (f final) Unwrap() error              { return f.error }
 func (f final) GRPCStatus() *status.Status { return status.New(codes.Aborted, f.Error()) }
 
-var errNotFinalized = errors.New("directories and S3 stores need every node upgraded, and then `shapeshift finalize`; " +
-	"until then use a backup FILE")
-
 // run has a node do a task.
 func (n node) run(ctx context.Context, t task) (o outcome, err error) {
 	if t.Export != nil {
@@ -90,11 +86,9 @@ func (n node) run(ctx context.Context, t task) (o outcome, err error) {
 	return o, nil
 }
 
-// inquire has a node answer an inquiry. One of an earlier release gives an outcome without the answer.
-func (c *cluster) inquire(ctx context.Context, n node, t task) (o outcome, err error) {
-	if c.status.Version.Active >= version.Pledges { // or else it may lack the call
-		err = n.admin.Exchange(ctx, "/api/backup-task", t, &o)
-	}
+// inquire has a node do a task that needs no destination.
+func (n node) inquire(ctx context.Context, t task) (o outcome, err error) {
+	err = n.admin.Exchange(ctx, "/api/backup-task", t, &o)
 	return o, err
 }
 
@@ -127,9 +121,6 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 	case err == nil && t.Restore == nil && t.Export != nil && validID.MatchString(t.Backup):
 	default:
 		return outcome{Refusal: "that is not a task of a backup; run the command of the nodes' release"}, nil
-	}
-	if !l.Membership().Active(version.Pledges) {
-		return nil, errNotFinalized // it may be about to hear otherwise
 	}
 	if err := w.turns.Acquire(ctx, 1); err != nil {
 		return nil, err
