@@ -1,4 +1,4 @@
-// Package oracle makes a benchmark's values and judges every answer, in 8 bytes of memory a row.
+// Package oracle makes a benchmark's values and judges every answer, in 8 bytes of memory for each row and each write.
 //
 // A row's floor is its newest write that has been acknowledged or read. A client notes the floor before
 // it sends a request, and these rules must hold for the answer:
@@ -72,7 +72,7 @@ type Oracle struct {
 // New makes an oracle. alone says that this process loads every row and is the only writer. Otherwise
 // it accepts any well-formed value of another process under rules 1 and 2.
 func New(tables []*workload.Table, alone bool) *Oracle {
-	o := &Oracle{alone: alone, writeLog: newWriteLog(recentWrites)}
+	o := &Oracle{alone: alone, writeLog: newWriteLog()}
 	for _, t := range tables {
 		name := fnv.New64a()
 		name.Write([]byte(t.Name))
@@ -156,8 +156,6 @@ func (t *Table) checkOrigin(row workload.Row, id WriteID, revision int64) error 
 		return nil
 	case refused, unsent:
 		return t.Wrong(NeverWritten, row, "the value is from a write that was not applied")
-	case forgotten:
-		return t.Wrong(Stale, row, "an old value came back at revision %d", revision)
 	default:
 		return t.Wrong(Stale, row, "the value of revision %d came back at revision %d", fate, revision)
 	}
@@ -169,7 +167,7 @@ func (t *Table) Acknowledged(row workload.Row, before Floor, id WriteID, revisio
 	if revision <= before.revision() || revision > maxRevision {
 		return t.Wrong(BadRevision, row, "wrote revision %d after %d was known", revision, before.revision())
 	}
-	if fate := t.oracle.writeLog.decide(id, revision); fate != revision && fate != forgotten {
+	if fate := t.oracle.writeLog.decide(id, revision); fate != revision {
 		return t.Wrong(BadRevision, row, "a write acknowledged at %d was read at %d", revision, fate)
 	}
 	t.written[row/64].Or(1 << (row % 64))

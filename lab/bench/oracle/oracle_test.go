@@ -4,22 +4,27 @@ import (
 	"bytes"
 	"compress/flate"
 	"errors"
-	"sync/atomic"
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
-// oneRow is a table whose oracle remembers only its last four writes.
-func oneRow(t *testing.T, alone bool) (*Oracle, *Table) {
+func threeRows(t *testing.T, alone bool) (*Oracle, *Table) {
 	text := "{name: t, topology: three-coasts.yaml, tables: {t: {rows: 3, bytes: 37}}, " +
 		"phases: [{name: p, seconds: 1, streams: []}]}"
 	w, err := workload.Parse([]byte(text), "../../../topologies", workload.Scale{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	o := &Oracle{alone: alone, writeLog: newWriteLog(4)}
-	return o, &Table{Table: w.Tables[0], oracle: o, floors: make([]atomic.Uint64, 1), written: make([]atomic.Uint64, 1)}
+	o := New(w.Tables, alone)
+	return o, o.Table(w.Tables[0])
+}
+
+// longAfter begins as many writes as two minutes of Harbourline's night do.
+func longAfter(o *Oracle) {
+	for range 4_400_000 {
+		o.Begin()
+	}
 }
 
 func read(table *Table, before Floor, id WriteID, revision int64) error {
@@ -39,7 +44,7 @@ func expect(t *testing.T, err error, want Kind) {
 }
 
 func TestOnlyAnOverlappingReadMayBeOld(t *testing.T) {
-	o, table := oneRow(t, true)
+	o, table := threeRows(t, true)
 	first, second := o.Begin(), o.Begin()
 	expect(t, table.Acknowledged(0, 0, first, 10, 0), "")
 	early := table.Floor(0)
@@ -51,19 +56,49 @@ func TestOnlyAnOverlappingReadMayBeOld(t *testing.T) {
 }
 
 func TestAnUnknownWriteMayLandMuchLaterButOnce(t *testing.T) {
-	o, table := oneRow(t, true)
+	o, table := threeRows(t, true)
 	unknown, old := o.Begin(), o.Begin()
 	expect(t, table.Acknowledged(0, 0, old, 1, 0), "")
 	for revision := range int64(10) {
 		expect(t, table.Acknowledged(0, table.Floor(0), o.Begin(), revision+2, 0), "")
 	}
+	longAfter(o)
 	expect(t, read(table, table.Floor(0), old, 50), Stale)
 	expect(t, read(table, table.Floor(0), unknown, 50), "")
 	expect(t, read(table, table.Floor(0), unknown, 60), Stale)
 }
 
+func TestEachRowOfAnUnansweredWriteMayFirstBeReadMuchLater(t *testing.T) {
+	o, table := threeRows(t, true)
+	unanswered := o.Begin()
+	readRow := func(row workload.Row, revision int64) error {
+		_, err := table.Read(row, 0, table.AppendValue(nil, row, unanswered, 5), revision)
+		return err
+	}
+	expect(t, readRow(0, 7), "")
+	longAfter(o)
+	expect(t, readRow(1, 7), "")
+	expect(t, readRow(2, 8), Stale)
+}
+
+func TestAPausedReadMayReturnAWriteThatItOverlapped(t *testing.T) {
+	o, table := threeRows(t, true)
+	early, write := table.Floor(0), o.Begin()
+	expect(t, table.Acknowledged(0, early, write, 10, 0), "")
+	longAfter(o)
+	expect(t, read(table, early, write, 10), "")
+}
+
+func TestAPausedAcknowledgementMustAgreeWithTheReads(t *testing.T) {
+	o, table := threeRows(t, true)
+	write := o.Begin()
+	expect(t, read(table, 0, write, 10), "")
+	longAfter(o)
+	expect(t, table.Acknowledged(0, 0, write, 11, 0), BadRevision)
+}
+
 func TestARefusedWriteMustNeverBeSeen(t *testing.T) {
-	o, table := oneRow(t, true)
+	o, table := threeRows(t, true)
 	refusedFirst, readFirst := o.Begin(), o.Begin()
 	expect(t, o.Refused(refusedFirst, nil), "")
 	expect(t, read(table, 0, refusedFirst, 5), NeverWritten)
@@ -73,7 +108,7 @@ func TestARefusedWriteMustNeverBeSeen(t *testing.T) {
 }
 
 func TestTwoWritesCannotWinOneComparison(t *testing.T) {
-	o, table := oneRow(t, true)
+	o, table := threeRows(t, true)
 	expect(t, table.Acknowledged(0, 0, o.Begin(), 10, 0), "")
 	before := table.Floor(0)
 	expect(t, table.Acknowledged(0, before, o.Begin(), 11, 10), "")
@@ -82,7 +117,7 @@ func TestTwoWritesCannotWinOneComparison(t *testing.T) {
 
 func TestValuesOfOtherProcesses(t *testing.T) {
 	for alone, want := range map[bool]Kind{true: NeverWritten, false: ""} {
-		o, table := oneRow(t, alone)
+		o, table := threeRows(t, alone)
 		foreign := o.Begin() ^ 1<<63
 		expect(t, read(table, 0, foreign, 9), want)
 		if !alone {
@@ -106,7 +141,7 @@ func TestEveryBitOfAValueIsChecked(t *testing.T) {
 }
 
 func TestValuesDoNotCompress(t *testing.T) {
-	_, table := oneRow(t, true)
+	_, table := threeRows(t, true)
 	var values []byte
 	for i := range 3000 {
 		values = table.AppendValue(values, workload.Row(i), WriteID(i/100), OpeningBalance)

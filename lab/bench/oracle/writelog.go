@@ -18,40 +18,30 @@ func (id WriteID) sequence() uint64 { return uint64(id) & (1<<sequenceBits - 1) 
 const (
 	undecided int64 = 0  // in flight, or its outcome is unknown
 	refused   int64 = -1 // the store said that it was not applied
-	forgotten int64 = -2 // decided so long ago that no read in flight can have overlapped it
-	unsent    int64 = -3
+	unsent    int64 = -2
 )
 
-// recentWrites must exceed the writes that can start during one read: 10 s at 400,000 a second.
-const recentWrites = 1 << 22
+// blockWrites is how many fates are allocated at a time, so that the log grows without being copied.
+const blockWrites = 1 << 16
 
-// writeLog remembers the fate of this process's writes.
+// writeLog remembers the fate of every write of this process. None may be forgotten: a row of a write that got no
+// answer can be read for the first time at any later moment, and a paused read can return any write that it overlapped.
 type writeLog struct {
 	writer uint64
 
-	mu     sync.Mutex
-	next   uint64           // the next sequence number
-	recent []int64          // fates of the last len(recent) writes, by sequence modulo that
-	doubts map[uint64]int64 // older writes that were still undecided; these may land at any time
+	mu    sync.Mutex
+	next  uint64                // the next sequence number
+	fates []*[blockWrites]int64 // by sequence number
 }
 
-func newWriteLog(size int) *writeLog {
-	return &writeLog{
-		writer: rand.Uint64() >> sequenceBits,
-		recent: make([]int64, size),
-		doubts: map[uint64]int64{},
-	}
-}
+func newWriteLog() *writeLog { return &writeLog{writer: rand.Uint64() >> sequenceBits} }
 
 func (l *writeLog) begin() WriteID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	size := uint64(len(l.recent))
-	slot := &l.recent[l.next%size]
-	if l.next >= size && *slot == undecided {
-		l.doubts[l.next-size] = undecided
+	if l.next%blockWrites == 0 {
+		l.fates = append(l.fates, new([blockWrites]int64))
 	}
-	*slot = undecided
 	l.next++
 	return WriteID(l.writer<<sequenceBits | (l.next - 1))
 }
@@ -60,23 +50,13 @@ func (l *writeLog) begin() WriteID {
 func (l *writeLog) decide(id WriteID, fate int64) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	sequence, size := id.sequence(), uint64(len(l.recent))
+	sequence := id.sequence()
 	if sequence >= l.next {
 		return unsent
 	}
-	if l.next-sequence <= size {
-		slot := &l.recent[sequence%size]
-		if *slot == undecided {
-			*slot = fate
-		}
-		return *slot
+	slot := &l.fates[sequence/blockWrites][sequence%blockWrites]
+	if *slot == undecided {
+		*slot = fate
 	}
-	known, ok := l.doubts[sequence]
-	if !ok {
-		return forgotten
-	}
-	if known == undecided {
-		l.doubts[sequence] = fate
-	}
-	return l.doubts[sequence]
+	return *slot
 }
