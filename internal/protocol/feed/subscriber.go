@@ -28,8 +28,7 @@ type Subscriber struct {
 	node   *env.Node
 	out    *outbox.Outbox
 	router *route.Router
-	// revealed returns the revision of the newest write that the node has told any client of.
-	revealed func() kv.Revision
+	read   Reader
 
 	sessions []*subscriberSession
 	names    sessionNames
@@ -70,8 +69,8 @@ type Delivery struct {
 func (d Delivery) Make() { d.to(d.batch) }
 
 // NewSubscriber returns a subscriber with no feeds.
-func NewSubscriber(node *env.Node, out *outbox.Outbox, router *route.Router, revealed func() kv.Revision) *Subscriber {
-	return &Subscriber{node: node, out: out, router: router, revealed: revealed, holding: make(map[*Feed]bool)}
+func NewSubscriber(node *env.Node, out *outbox.Outbox, router *route.Router, read Reader) *Subscriber {
+	return &Subscriber{node: node, out: out, router: router, read: read, holding: make(map[*Feed]bool)}
 }
 
 // Present returns the highest revision whose commit wait is over. No feed is resolved beyond it. Every write that this

@@ -144,7 +144,9 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs, Later: h.complete,
 	})
 	h.coordinator = txn.New(h.router, config.Rand)
-	h.subscriber = feed.NewSubscriber(&n.View, n.Out, h.router, h.revealed)
+	h.subscriber = feed.NewSubscriber(&n.View, n.Out, h.router, func(t *kv.Txn, done func(kv.Result, error)) {
+		h.Submit(nil, t, done)
+	})
 	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: &h.router.Directory}
 	h.shard = shard.New(shard.Config{
 		View: shard.View{

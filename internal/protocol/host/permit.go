@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/permit"
 )
@@ -38,9 +37,6 @@ func (h *Host) publish() {
 		Line: n.Heartbeater.Pledges.Promised(),
 	})
 }
-
-// revealed returns the revision of the newest write that any answer has acknowledged or shown.
-func (h *Host) revealed() kv.Revision { return max(h.coordinator.Revealed(), h.permits.Revealed()) }
 
 // listNeighbours publishes which keys have readers on the site's other nodes, if that may have changed.
 func (h *Host) listNeighbours() {

@@ -150,14 +150,11 @@ func (t *Ticket) Read(at kv.Revision, a *Answer) Outcome {
 	return OK
 }
 
-// Reveal reports whether an answer's commit wait is over, and if so notes that its client is being given it.
+// Reveal reports whether an answer's commit wait is over.
 func (p *Pass) Reveal(a *Answer) Outcome {
-	c, revealed := &p.node.Clock, &p.table.revealed
+	c := &p.node.Clock
 	if c.CommitWait(a.Reveals, a.Revision) > c.Earliest() {
 		return CommitWait
-	}
-	for last := revealed.Load(); last < int64(a.Reveals) && !revealed.CompareAndSwap(last, int64(a.Reveals)); {
-		last = revealed.Load()
 	}
 	return OK
 }

@@ -140,12 +140,12 @@ func (f *fixture) lead(stampsAbove, ceiling kv.Revision) {
 func TestTheLoopLearnsWhatAGetHasShown(t *testing.T) {
 	f := newFixture(t)
 	a, _ := f.get()
-	if !a.Found || a.Revision != ms(10) || f.table.Exchange(ms(0)) != ms(10) || f.table.Revealed() != ms(-1000) {
-		t.Errorf("after %+v, the reading is %d, and %d is revealed", a, f.table.Exchange(0), f.table.Revealed())
+	if !a.Found || a.Revision != ms(10) || f.table.Exchange(ms(0)) != ms(10) || a.Reveals != ms(-1000) {
+		t.Errorf("after %+v, the reading is %d", a, f.table.Exchange(0))
 	}
 	f.node.ReadLag = time.Minute
 	f.deleteAll(ms(-20))
-	if a, outcome := f.get(); outcome != OK || a.Found || a.Revision != ms(-20) || f.table.Revealed() != ms(-20) {
+	if a, outcome := f.get(); outcome != OK || a.Found || a.Revision != ms(-20) || a.Reveals != ms(-20) {
 		t.Errorf("a get from before a deletion is %v: %+v", outcome, a)
 	}
 	f.state.LastWrite = ms(-10)

@@ -26,7 +26,6 @@ type Table struct {
 	permits    atomic.Pointer[[]Place[*Permit]]
 	neighbours atomic.Pointer[[]Place[plan.NodeID]]
 
-	revealed atomic.Int64 // the newest version that a get has shown
 	pending  [slots]atomic.Int32
 	released []uint32 // slots that are about to be counted down
 	bases    map[plan.NodeID]*atomic.Int64
@@ -130,6 +129,3 @@ func (t *Table) SetNeighbours(places []Place[plan.NodeID]) { t.neighbours.Store(
 
 // Fetch waits for the disk, so that the next get of a key is not likely to be Uncached.
 func (t *Table) Fetch(key string) { t.store.Fetch(key) }
-
-// Revealed returns the revision of the newest write that a get has shown.
-func (t *Table) Revealed() kv.Revision { return kv.Revision(t.revealed.Load()) }

@@ -48,7 +48,7 @@ func (d *dispatcher) receive(from plan.NodeID, request *wire.Request, late time.
 			sh.out.Reply(from, request.ID, reply)
 		}
 	case *wire.FeedStart:
-		sh.out.Reply(from, request.ID, sh.feed.Start(body.Keys))
+		sh.out.Reply(from, request.ID, wire.Reply{})
 	default:
 		d.admit(serve.NewRequest(from, request, sh.view.Clock.Now()), late)
 	}

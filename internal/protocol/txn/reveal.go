@@ -23,7 +23,6 @@ type heldAnswer struct {
 
 // reveal ends an operation, after its commit wait.
 func (c *Coordinator) reveal(op *operation, result kv.Result, err error) {
-	c.revealed = max(c.revealed, op.reveals)
 	until := c.Clock.CommitWait(op.reveals, result.Revision)
 	if until <= c.Clock.Earliest() {
 		c.end(op, result, err)
@@ -32,9 +31,6 @@ func (c *Coordinator) reveal(op *operation, result kv.Result, err error) {
 	i := sort.Search(len(c.held), func(i int) bool { return c.held[i].until > until })
 	c.held = slices.Insert(c.held, i, heldAnswer{until, c.Clock.Now(), op, result, err})
 }
-
-// Revealed returns the revision of the newest write that any answer has acknowledged or shown.
-func (c *Coordinator) Revealed() kv.Revision { return c.revealed }
 
 // Release gives the answers whose commit waits are over. It must be called in each iteration.
 func (c *Coordinator) Release() {

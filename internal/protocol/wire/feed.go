@@ -53,8 +53,8 @@ type (
 	}
 )
 
-// FeedStart is the body of a request for a recent closed revision, above which the replica knows of no write to Keys. The
-// reply has that as the revision of its Outcome, or zero if there is none.
+// FeedStart is the body of a request that only nodes of cluster version 14 send, for a revision at which to start a feed.
+// The reply is empty, which has them start from their own clocks.
 type FeedStart struct{ Keys keys.Set }
 
 // Footprint implements Body.
