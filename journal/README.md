@@ -45,6 +45,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which it pins against garbage collection. |
 | [parallel-backups](parallel-backups.md) | Nodes write and ingest pieces of a backup, as repeatable tasks made of ordinary reads, feeds and transactions. |
 | [restore-protocol](restore-protocol.md) | A restore stakes a claim first, only creates keys, and leaves a receipt for each batch. |
+| [bug-late-unlock](bug-late-unlock.md) | An `Unlock` deletes only the write that it read while its caller was waiting. |
 
 ## Choosing plans
 
@@ -128,6 +129,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 
 | file | what it holds |
 | --- | --- |
+| [exact-oracle](exact-oracle.md) | The benchmark remembers every write, since forgetting one made it report stale reads that had not happened. |
 | [model-check](model-check.md) | The holes that the Spin models found in the design. |
 | [simulation](simulation.md) | How the production code runs on virtual time, and what that cannot see; links with capacity, and the collapse reproduced. |
 | [test-time](test-time.md) | Why CI took 30 minutes: waiting, long tests that ended last, and a leak. Huge pages and profile-guided builds did not help. |

@@ -27,7 +27,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A refill of small replicas keeps rewriting the store](bug-refill-compactions.md) | open | `TestARefillOfSmallReplicasDoesNotKeepRewritingTheStore`, marked |
 | [A flood of unread `RangeStream` calls takes a node past its memory limit](bug-stream-flood-memory.md) | fixed in part | `TestEveryUnreadMessageOfARangeStreamIsCounted`, `TestEveryUnreadFragmentOfAWatchIsCounted` |
 | [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked; `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, marked |
-| [The header of a watch's creation can be below an acknowledged write](bug-watch-creation-header.md) | open | `TestAFeedOfThePresentStartsAfterWhatAnotherNodeHasAnswered`, marked |
+| [The header of a watch's creation can be below an acknowledged write](bug-watch-creation-header.md) | fixed | `TestAFeedOfThePresentStartsAfterWhatAnotherNodeHasAnswered` |
+| [A late Unlock ends the next grant](bug-late-unlock.md) | fixed | `TestALateReleaseLeavesTheNextGrant` |
 | [A write with a very large answer was applied, and answered as unknown](bug-answer-of-a-write.md) | fixed in part | `TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused`; `TestAWriteThatWaitsLongForMemoryIsAnsweredOrRefused`, marked |
 | [Without TLS, anybody could join a protected cluster](bug-auth-without-tls.md) | fixed in part | `TestWithoutTLSAStrangerCannotJoinAProtectedCluster`; `TestWithoutTLSAProtectedNodeTakesNoStrangerForAPeer`, marked |
 | [Behind a deep queue, requests fail although the traffic fits the link](bug-deep-queue.md) | fixed in part | `TestScansBehindADeepQueueFailNoRequest`; `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |

@@ -856,3 +856,11 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | A large write holds back the next for 2 s at most | **Not back.** A script with 1 MiB behind 100 KB/s held up no write for over 44 ms. It was not shown to reach the throttle, and so was not kept. |
 | Keys in doubt may be refused | **Not back.** An answer would show a torn transaction. |
 | 50 writes past a paused reader; one `check` after an upgrade; the gateway's five rounds | The first shows only that its script reaches its case, and a horizon has room for 25. The second still needs a check with every replica. The third has five rounds in the plain build. |
+
+## Since 1b7a7205: the oracle, and a watch's start
+
+| test | change | second reader |
+| --- | --- | --- |
+| The oracle's tests | They used a log of four writes, to make it forget. It now forgets nothing, so they use the real one, and `TestAnUnknownWriteMayLandMuchLaterButOnce` lets 4.4 million writes pass. | |
+| `TestAFeedOfThePresentMissesNoLaterWriteThoughItsClockIsAhead` | It has the same fault. It required a start within 5 ms from a node that could tell nobody, which only the shortcut gave. It now puts every 5 ms until the start is known, and each put that begins after that must be above it. | |
+| `TestTheLoopLearnsWhatAGetHasShown` | The table no longer keeps the newest revealed version, so the test looks at the answer's. | |

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 )
 
@@ -78,11 +79,11 @@ func (s *queueService) Lock(ctx context.Context, r *lockpb.LockRequest) (*lockpb
 }
 
 func (s *queueService) Unlock(ctx context.Context, r *lockpb.UnlockRequest) (*lockpb.UnlockResponse, error) {
-	deleted, err := s.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: r.Key})
+	header, err := s.release(ctx, r.Key, func(kv.Revision) bool { return true })
 	if err != nil {
 		return nil, queueError(err)
 	}
-	return &lockpb.UnlockResponse{Header: deleted.Header}, nil
+	return &lockpb.UnlockResponse{Header: header}, nil
 }
 
 func (s *queueService) Campaign(ctx context.Context, r *electionpb.CampaignRequest) (*electionpb.CampaignResponse, error) {
@@ -102,10 +103,11 @@ func (s *queueService) Proclaim(ctx context.Context, r *electionpb.ProclaimReque
 	if err != nil {
 		return nil, queueError(err)
 	}
-	put := &pb.PutRequest{Key: r.Leader.Key, Value: r.Value, Lease: lease}
-	done, err := s.asLeader(ctx, r.Leader, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+	same := &pb.Compare{Key: r.Leader.Key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: r.Leader.Rev}}
+	put := &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: r.Leader.Key, Value: r.Value, Lease: lease}}
+	done, err := s.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{same}, Success: []*pb.RequestOp{{Request: put}}})
 	if err != nil {
-		return nil, err
+		return nil, queueError(err)
 	}
 	if !done.Succeeded {
 		return nil, concurrency.ErrElectionNotLeader
@@ -117,17 +119,9 @@ func (s *queueService) Resign(ctx context.Context, r *electionpb.ResignRequest) 
 	if r.Leader == nil {
 		return nil, v3election.ErrMissingLeaderKey
 	}
-	remove := &pb.DeleteRangeRequest{Key: r.Leader.Key}
-	done, err := s.asLeader(ctx, r.Leader, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove}})
+	header, err := s.release(ctx, r.Leader.Key, func(created kv.Revision) bool { return int64(created) == r.Leader.Rev })
 	if err != nil {
-		return nil, err
+		return nil, queueError(err)
 	}
-	return &electionpb.ResignResponse{Header: done.Header}, nil
-}
-
-// asLeader runs an operation if a leader's key is still the one that was elected.
-func (s *queueService) asLeader(ctx context.Context, leader *electionpb.LeaderKey, op *pb.RequestOp) (*pb.TxnResponse, error) {
-	same := &pb.Compare{Key: leader.Key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: leader.Rev}}
-	done, err := s.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{same}, Success: []*pb.RequestOp{op}})
-	return done, queueError(err)
+	return &electionpb.ResignResponse{Header: header}, nil
 }

@@ -10,6 +10,7 @@ package etcdapi
 //   - A call that fails deletes the key if every write since its creation was by a call that has failed,
 //   - or if its own write was the last, and the key is not first. Otherwise another call may have been granted.
 //   - A call whose write has no answer first finds out by a receipt whether that was made, and keeps it from being made later.
+//   - Unlock and Resign delete the key only if it has not been written since they read it, while their caller was waiting.
 
 import (
 	"context"

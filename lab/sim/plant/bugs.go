@@ -5,14 +5,17 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
-	"lock-leaves-any-write":   "TestACallThatIsGivenUpLeavesItsRetryWaiting",
-	"lock-writes-too-late":    "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
-	"lock-leaves-the-first":   "TestACallThatItsRetryOvertakesLeavesTheKey",
-	"ttl-trusts-the-unsound":  "TestNoLeaseEndsBeforeItsIndexIsRepaired",
-	"ttl-ignores-turns":       "TestPutsOfAllowedKeysStarveNoRestrictedUser",
-	"ttl-ignores-claims":      "TestAPutSeesAForbiddenKeyWhicheverStepThatOvertakes",
-	"ttl-revokes-unvetted":    "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
-	"ttl-tells-before-finish": "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
+	"lock-leaves-any-write":    "TestACallThatIsGivenUpLeavesItsRetryWaiting",
+	"unlock-any-grant":         "TestALateReleaseLeavesTheNextGrant",
+	"unlock-without-caller":    "TestALateReleaseLeavesTheNextGrant",
+	"feed-starts-at-the-clock": "TestAFeedOfThePresentStartsAfterAWriteThoughItsClockIsBehind",
+	"lock-writes-too-late":     "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
+	"lock-leaves-the-first":    "TestACallThatItsRetryOvertakesLeavesTheKey",
+	"ttl-trusts-the-unsound":   "TestNoLeaseEndsBeforeItsIndexIsRepaired",
+	"ttl-ignores-turns":        "TestPutsOfAllowedKeysStarveNoRestrictedUser",
+	"ttl-ignores-claims":       "TestAPutSeesAForbiddenKeyWhicheverStepThatOvertakes",
+	"ttl-revokes-unvetted":     "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
+	"ttl-tells-before-finish":  "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
 	"restore-task-unfenced":  "TestALateTaskOfARestoreUndoesNothing",
 	"restore-batch-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
@@ -124,6 +127,8 @@ var scripts = map[string]string{
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
 	"feed-over-a-loss":        "./internal/protocol/feed",
+	"unlock-any-grant":        "./internal/server/etcdapi",
+	"unlock-without-caller":   "./internal/server/etcdapi",
 	"lock-writes-too-late":    "./internal/server/etcdapi",
 	"ttl-ignores-turns":       "./internal/server/etcdapi",
 	"lock-leaves-any-write":   "./internal/server/etcdapi",
@@ -306,7 +311,22 @@ var bugs = []bug{
 		"len(state.Doubt.Keys) > 0",
 		"false",
 	},
+	{
+		"feed-starts-at-the-clock", "protocol/feed/start.go",
+		"done(result.Revision, true)",
+		"done(min(result.Revision, s.Present()), true)",
+	},
 	// etcd's leases and locks.
+	{
+		"unlock-any-grant", "server/etcdapi/release.go",
+		"If: []kv.Compare{same}, ",
+		"If: []kv.Compare{same}[:0], ",
+	},
+	{
+		"unlock-without-caller", "server/etcdapi/release.go",
+		"err := ctx.Err(); err != nil",
+		"err := ctx.Err(); false",
+	},
 	{
 		"lock-leaves-any-write", "protocol/ttl/memo.go",
 		"key.Modified != p.Revision",
