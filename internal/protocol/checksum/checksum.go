@@ -41,9 +41,9 @@ type Contents struct {
 //
 // After a crash the store can be ahead of the state, which replays its log. Later writes are above the
 // state's revision, and so out of sight, except those of transactions that hold locks now. So the keys that
-// are locked for writing are left out.
+// are locked for writing are left out, and for the same reason those that are cordoned.
 func Of(state *group.State, store *mvcc.View, from kv.Revision) Contents {
-	var locked []keys.Span
+	locked := state.Cordons.Keys()
 	for _, lock := range state.Locks() {
 		locked = append(locked, lock.Writes()...)
 	}

@@ -40,8 +40,12 @@ func appliedTo(r Replica, wanted kv.Revision) kv.Revision {
 	return closed
 }
 
-// belowLocks lowers a revision until no lock on some keys could be resolved into a write at or below it.
+// belowLocks lowers a revision until no lock on some keys could be resolved into a write at or below it, and no
+// cordon on them could be given a record there.
 func belowLocks(state *group.State, set keys.Set, revision kv.Revision) kv.Revision {
+	if part, cordoned := state.Cordons.On(set); cordoned {
+		revision = min(revision, part.From)
+	}
 	locks := state.Locks()
 	if len(set) == 1 && set[0].IsPoint() {
 		locks = state.LocksAgainst(kv.Footprint{All: set})
@@ -121,7 +125,13 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 	if state.InDoubt(keys.Set{part}) {
 		v.failure = kv.InDoubt
 	}
-	var start kv.Revision // the feed would have had to start here or later
+	if cordon, found := state.Cordons.On(keys.Set{part}); found {
+		amid := sub.named && sub.resolved > cordon.From
+		if amid || s.Node.Clock.Age(cordon.From) >= group.CordonPatience {
+			v.failure = kv.Cordoned
+		}
+	}
+	start := afterCordons(sub, state, part) // the feed would have had to start here or later
 	// An event needs the snapshot just below it: a tombstone at the threshold itself may have been collected.
 	if first <= min(state.GCThreshold, state.LastWrite) && !s.unchanged(part, first, state.GCThreshold) {
 		if !state.Whole() || !state.Plan.Votes(s.Node.Self) { // a lean snapshot may have left out what the voters have
@@ -131,7 +141,7 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 		if !sub.named && state.GCThreshold > max(state.Collected, state.Forfeited) && s.Node.Clock.Age(first) < upkeep.MinHistory {
 			return false
 		}
-		start = state.GCThreshold + 1
+		start = max(start, state.GCThreshold+1)
 	}
 	// What a recovery has lost or rolled back has no events, so whoever follows these keys must read them afresh.
 	for _, losses := range [...][]group.Loss{state.Losses, state.Undone} {
@@ -145,6 +155,26 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 		v.failure, v.compacted = cmp.Or(v.failure, kv.Compacted), max(v.compacted, start, state.Compacted)
 	}
 	return true
+}
+
+// afterCordons returns the revision at which a subscription would have had to start, because of the cordons that have ended
+// on some keys, or else zero. One from before a cordon has its records as events, unless they were wiped. One that a client
+// starts amid them would have only some.
+func afterCordons(sub *subscription, state *group.State, part keys.Span) (start kv.Revision) {
+	if sub.resolved >= state.Cordons.LastEnd() {
+		return 0
+	}
+	if sub.resolved < state.Cordons.Forgotten {
+		start = state.Cordons.Forgotten + 1
+	}
+	for _, cordon := range state.Cordons.Ended {
+		wiped := cordon.Stage == group.Wiped && cordon.Loaded && sub.resolved < cordon.Ended
+		amid := sub.named && cordon.Hides(sub.resolved)
+		if (wiped || amid) && cordon.Keys.Touches(part) {
+			start = max(start, cordon.Ended+1)
+		}
+	}
+	return start
 }
 
 // unchanged reports whether a span is one key, which had no change from one revision to another. Its record shows that

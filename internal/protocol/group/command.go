@@ -203,6 +203,9 @@ func Size(request Request) int {
 	if txn := TxnOf(request); txn != nil {
 		return txn.Size()
 	}
+	if load, ok := request.(*Load); ok {
+		return load.Size()
+	}
 	return 0
 }
 
@@ -230,6 +233,11 @@ func Closes(command Command) kv.Revision {
 		return c.Revision
 	case *Merge:
 		return c.Closed
+	case *CordonStep:
+		return c.Cordon.ID.Began
+	case *Load:
+		_, highest := c.Revisions()
+		return highest
 	}
 	return 0
 }
@@ -305,6 +313,8 @@ var Commands = codec.NewUnion(map[codec.Number]Command{
 	16: &Compare{},
 	17: &Lead{},
 	70: &Accept{},
+	80: &CordonStep{},
+	81: &Load{},
 })
 
 // Code implements codec.Value.

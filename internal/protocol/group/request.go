@@ -67,6 +67,9 @@ func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
 	if !s.Holds(on) {
 		return Outcome{}, false // the records of the other keys left with them
 	}
+	if _, ok := request.(CordonRequest); ok {
+		return Outcome{}, false // it has an Answer instead
+	}
 	if compact, ok := request.(*Compact); ok {
 		if s.CompactedBy == compact.Request {
 			return Outcome{Status: Done}, true
@@ -103,6 +106,10 @@ func (s *State) applyRequest(store kv.Writer, request Request, e Entry, f kv.Foo
 		return s.resolve(store, r)
 	case *Accept:
 		s.accept(r, e.Stamp)
+	case *CordonStep:
+		return s.takeStep(store, r, e)
+	case *Load:
+		return s.load(store, r, e)
 	case *Compact:
 		s.Compacted, s.CompactedBy = r.Revision, r.Request
 		s.Closed = max(s.Closed, r.Revision)
@@ -122,10 +129,10 @@ func (s *State) check(store kv.Reader, txn *kv.Txn, e Entry) (kv.Verdicts, error
 
 // write runs a transaction at its entry's stamp. If it meets a lock it does nothing, and has no outcome. The leader's
 // handler sees that when it applies the entry, and has the request wait for the lock and be proposed again.
-// A key in doubt stops it in the same way, and the handler then refuses it.
+// A key that is in doubt or cordoned stops it in the same way, and the handler then refuses it.
 func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error {
 	s.txns.note(w.Ticket)
-	if len(s.LocksAgainst(f)) > 0 || s.UsesDoubted(f) {
+	if len(s.LocksAgainst(f)) > 0 || s.UsesDoubted(f) || s.Cordons.Bars(f) {
 		return nil
 	}
 	verdicts, err := s.check(store, w.Txn, e)
@@ -149,7 +156,7 @@ func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) er
 		s.txns.refuse(p.ID(), f.All)
 		return nil
 	}
-	if len(s.LocksAgainst(f)) > 0 || s.UsesDoubted(f) {
+	if len(s.LocksAgainst(f)) > 0 || s.UsesDoubted(f) || s.Cordons.Bars(f) {
 		return nil
 	}
 	verdicts, err := s.check(store, p.Txn, e)
@@ -286,6 +293,9 @@ func (s *State) QueryStatus(id RequestID, on keys.Set) (record Outcome, known bo
 // Doomed reports whether a prepare that has no Outcome yet can never succeed, whatever
 // locks are held now and whatever entries come first.
 func (s *State) Doomed(store kv.Reader, p *Prepare) bool {
+	if len(s.Cordons.Standing) > 0 && s.Cordons.Bars(p.Footprint()) {
+		return false // what has been loaded may yet be wiped
+	}
 	return len(p.Txn.If) > 0 && p.Txn.ElseOnlyReads() && kv.Outdated(store, p.Txn, s.Closed)
 }
 

@@ -10,7 +10,8 @@
 //
 // Invariants:
 //   - The closed revision rises to each entry's stamp, and LastWrite is never above it. A write takes a revision above
-//     it, unless it is part of a prepared transaction, which commits at or above the revision of its prepare record.
+//     it, unless it is part of a prepared transaction, which commits at or above the revision of its prepare record,
+//     or is a load, whose records are above the revision of their cordon.
 //   - A request takes effect at most once, and each of its keys is in at most one prepare record, for ever.
 //   - A frozen state does not change, except by Thaw and in its Closer, so every replica merges the same one.
 package group
@@ -81,6 +82,7 @@ type State struct {
 	Undone    []Loss      // where an Accept has given up transactions that reads may have shown; never modified
 	Exhausted *Exhaustion // nil unless a recovery is under way
 	Doubt     Doubt
+	Cordons   Cordons
 
 	txns txnTable
 }
@@ -198,6 +200,7 @@ func (s *State) Split(split *Split, stamp kv.Revision) *State {
 	right.Span.Start, s.Span.End = split.Key, split.Key
 	right.txns, s.txns = s.txns.within(whole, right.Span), s.txns.within(whole, s.Span)
 	right.Doubt, s.Doubt = s.Doubt.Within(right.Span), s.Doubt.Within(s.Span)
+	right.Cordons, s.Cordons = s.Cordons.within(right.Span), s.Cordons.within(s.Span)
 	s.Right, s.Declined, s.SplitAt = right.ID, 0, s.Applied
 	s.Remember()
 	right.Remember()
@@ -222,6 +225,7 @@ func (s *State) Absorb(right *State, stamp kv.Revision) {
 	s.Remember(right.Losses...)
 	s.Undone = s.relevant(s.Undone, right.Undone)
 	s.Hold(right.Doubt.Keys, right.Doubt.Withheld...)
+	s.Cordons.absorb(right.Cordons)
 	s.Exhausted = s.Exhausted.merged(right.Exhausted)
 }
 
@@ -255,5 +259,6 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Int(c, 51, &s.Forfeited)
 	codec.Struct(c, 70, &s.Doubt)
 	s.codeTies(c, 71)
+	codec.Struct(c, 80, &s.Cordons)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
 }

@@ -147,7 +147,7 @@ func (p *Pool[R]) tryCheck(txn *kv.Txn, at kv.Revision) kv.Verdicts {
 }
 
 func (p *Pool[R]) isChecked(r R, e *replica.Entry, state *group.State) bool {
-	txn, c := group.TxnOf(e.Command), &p.checks
+	txn, c := group.ChecksOf(e.Command), &p.checks
 	if txn == nil || e.Checked != nil || !p.running || !txn.MayBeCostly() {
 		return true
 	}
@@ -181,7 +181,7 @@ func (p *Pool[R]) startChecks() {
 
 // startCheck relies on the entry being stable and next, so that the state cannot change but by applying it.
 func (p *Pool[R]) startCheck(c check[R]) {
-	view, txn, at := p.Store.View(), group.TxnOf(c.entry.Command), c.state.Closed
+	view, txn, at := p.Store.View(), group.ChecksOf(c.entry.Command), c.state.Closed
 	var verdicts kv.Verdicts
 	var err error
 	p.checks.running++

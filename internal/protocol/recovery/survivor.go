@@ -185,6 +185,7 @@ func Rebuild(
 			witness(state, owed.Resolve(owed.Request, nil))
 		}
 		state.Hold(part.InDoubt)
+		state.Cordons.Spoil()
 		state.Exhausted = nil
 		state.Remember(part.Losses...)
 		restart(state, order, part, self)

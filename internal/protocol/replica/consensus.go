@@ -184,6 +184,9 @@ func (c *consensus) hasRoomFor(m *wire.Raft) bool {
 			return false
 		}
 		entry, err := decode(e)
+		if _, loads := entry.Command.(*group.Load); loads {
+			return true
+		}
 		txn := group.TxnOf(entry.Command)
 		return err == nil && txn != nil && txn.Has(kv.OpPut)
 	})

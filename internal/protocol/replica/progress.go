@@ -32,7 +32,7 @@ func (v flowView) Committed() *plan.Plan       { return v.committedPlan() }
 
 func (v flowView) KeysOf(logged *raftpb.Entry) keys.Set {
 	e, _ := decode(logged) // it was decoded when it was appended
-	if request, ok := e.Command.(group.Request); ok && group.TxnOf(request) != nil {
+	if _, loads := e.Command.(*group.Load); loads || group.TxnOf(e.Command) != nil {
 		return e.Footprint.All
 	}
 	return nil

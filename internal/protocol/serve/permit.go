@@ -14,7 +14,7 @@ func (h *Handler) Terms() permit.Terms {
 	if !gate.Open(h.table.node.Clock.Latest()) || h.reads.founding() || state.Frozen() {
 		return permit.Terms{}
 	}
-	if h.table.inDispute() || len(state.Doubt.Keys) > 0 {
+	if h.table.inDispute() || len(state.Doubt.Keys) > 0 || len(state.Cordons.Standing) > 0 {
 		return permit.Terms{}
 	}
 	terms := permit.Terms{Span: state.Span, Gate: gate, Floor: presentFloor(state)}

@@ -89,7 +89,7 @@ func (req *Request) OpensWork() bool {
 	switch req.Message.Body.(type) {
 	case *wire.Read, *wire.Ping:
 	default:
-		if !req.Writes() {
+		if !req.Writes() && !req.loads() {
 			return false
 		}
 	}

@@ -68,7 +68,10 @@ func (r *readPath) advance(req *Request) {
 		r.answer(req, wire.Reply{Failure: kv.InDoubt})
 		return
 	}
-	if !r.retained(req) || !r.closed(req) || !r.applied(req) || !r.affordsLocks(req) {
+	if !r.retained(req) || !r.closed(req) || !r.applied(req) {
+		return
+	}
+	if !r.passesCordons(req) || !r.affordsLocks(req) {
 		return
 	}
 	commits, known := r.settleLocks(req)
@@ -103,7 +106,9 @@ func (r *readPath) retained(req *Request) bool {
 }
 
 // presentFloor returns the lowest revision at which the present may be read.
-func presentFloor(state *group.State) kv.Revision { return max(state.Compacted, state.GCThreshold) }
+func presentFloor(state *group.State) kv.Revision {
+	return max(state.Compacted, state.GCThreshold, state.Cordons.LastEnd())
+}
 
 // A closingWait is a read that waits for its revision to be closed.
 type closingWait struct {

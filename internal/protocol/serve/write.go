@@ -50,10 +50,16 @@ func (w *writePath) write(req *Request, command group.Request) {
 	case w.replica.Steering().Stopped(): // until the group is thawed or merged
 	case w.inLog(req):
 		req.sent++
+	case req.loads():
+		if w.admitLoad(req) {
+			w.propose(req, command)
+		}
 	case !req.Writes(): // it only ends a transaction or compacts, so nothing may hold it back
 		w.propose(req, command)
 	case w.replica.State().UsesDoubted(req.Footprint):
 		w.refuse(req)
+	case w.replica.State().Cordons.Bars(req.Footprint):
+		w.stopAtCordon(req)
 	case w.admitWrite(req) && w.acquire(req) && w.admitCostly(req):
 		w.propose(req, command)
 	}
@@ -84,6 +90,8 @@ func (w *writePath) answerIfDecided(req *Request) bool {
 	case outcome.Status != group.Refused:
 	case req.Writes() && state.UsesDoubted(req.Footprint):
 		reply.Failure = kv.InDoubt
+	case req.Writes() && state.Cordons.Bars(req.Footprint):
+		reply.Failure = kv.Cordoned
 	case w.locks.MeetsStaleLock(&req.Waiter):
 		reply.Failure = kv.Locked
 	}
@@ -206,6 +214,10 @@ func (w *writePath) applied(e *replica.Entry) {
 	w.appliedAt = w.node.Clock.Now()
 	command, ok := e.Command.(group.Request)
 	if !ok {
+		return
+	}
+	if _, ok := command.(group.CordonRequest); ok {
+		w.appliedForCordon(e, command.ID())
 		return
 	}
 	for _, req := range w.about(command.ID()) {

@@ -46,7 +46,7 @@ func (rep *localReplica) report() wire.ReplicaStatus {
 	s.GroupStatus = wire.GroupStatus{
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Decided: r.Decided(), Leader: r.Leader(),
 		Switching: !state.Plan.Reached(state.Plan.Goal.Leader), Usage: rep.size.Usage(), Blocker: rep.blocker(),
-		Held: state.Doubt.Keys,
+		Held: state.Doubt.Keys, Cordons: state.Cordons.Standing,
 	}
 	return s
 }

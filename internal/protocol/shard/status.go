@@ -117,7 +117,7 @@ func (rep *localReplica) status(order wire.Inspect) *wire.GroupStatus {
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: rep.shard.view.Self, Live: rep.replica.Leadership().Live(),
 		Switching: rep.replica.Steering().Switching() || rebuilding, InForce: rep.replica.Steering().InForce() && !rebuilding,
 		Usage: rep.size.Usage(), Comparison: state.Comparison, Blocker: rep.blocker(),
-		Held: state.Doubt.Keys,
+		Held: state.Doubt.Keys, Cordons: state.Cordons.Standing,
 	}
 	status.Heard, status.Decided = rep.replica.Leadership().Heard(), rep.replica.Decided()
 	if newest := rep.replica.Newest(); newest != state.Plan {

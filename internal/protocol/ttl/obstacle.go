@@ -21,7 +21,9 @@ const (
 )
 
 // IsObstacle reports whether an error comes of single keys, so that a transaction without them would succeed.
-func IsObstacle(err error) bool { return errors.Is(err, kv.ErrLocked) || errors.Is(err, kv.ErrInDoubt) }
+func IsObstacle(err error) bool {
+	return errors.Is(err, kv.ErrLocked) || errors.Is(err, kv.ErrInDoubt) || errors.Is(err, kv.ErrCordoned)
+}
 
 // passing reads keys even if they are locked or in doubt. It is for reads alone.
 type passing struct{ Store }

@@ -59,6 +59,10 @@ const scansPerSave = 64
 func (s *Size) Applied(e *replica.Entry, locks int) (save bool) {
 	s.grow(int64(e.Size))
 	s.inflow.bytes += e.Size
+	if step, ok := e.Command.(*group.CordonStep); ok {
+		s.deleted = s.deleted || step.Action == group.Wipe
+		return true // or a restart would check that its keys are empty by stepping over all that have been loaded since
+	}
 	txn := group.TxnOf(e.Command)
 	if txn == nil {
 		return false

@@ -25,7 +25,7 @@ func (m *Request) OpensWork() bool {
 	case *Read:
 	case *Propose:
 		switch body.Request.(type) {
-		case *group.Write, *group.Prepare:
+		case *group.Write, *group.Prepare, *group.Load:
 		default:
 			return false
 		}

@@ -202,10 +202,11 @@ type GroupStatus struct {
 	Latencies   Latencies
 	Comparison  group.Comparison
 	Blocker     plan.Blocker
-	Explanation []byte          // an encoded advice.Explanation, if it was asked for
-	Partner     []byte          // an encoded decide.Partner, likewise
-	Withheld    *group.Withheld // if it was asked for
-	Held        keys.Set        // the keys that a recovery has left in doubt
+	Explanation []byte             // an encoded advice.Explanation, if it was asked for
+	Partner     []byte             // an encoded decide.Partner, likewise
+	Withheld    *group.Withheld    // if it was asked for
+	Held        keys.Set           // the keys that a recovery has left in doubt
+	Cordons     []group.CordonPart // those that stand
 }
 
 // Electing returns the plan by which votes are counted. A change of voters takes effect once it is committed, and a group

@@ -65,6 +65,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Bytes(c, 19, &s.Partner)
 	codec.Struct(c, 70, &s.Held)
 	codec.Optional(c, 71, &s.Withheld)
+	codec.Values(c, 80, &s.Cordons)
 }
 
 // Code implements codec.Value.

@@ -25,6 +25,7 @@ var refusals = []struct{ ours, etcds error }{
 	{kv.ErrOverloaded, rpctypes.ErrGRPCRequestTooManyRequests},
 	{kv.ErrUnavailable, rpctypes.ErrGRPCNoLeader},
 	{kv.ErrInDoubt, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrInDoubt.Error())},
+	{kv.ErrCordoned, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrCordoned.Error())},
 	{kv.ErrLocked, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrLocked.Error())},
 	{kv.ErrTooWide, status.Error(codes.InvalidArgument, "shapeshift: "+kv.ErrTooWide.Error())},
 	{kv.ErrTooLarge, errTooLarge},

@@ -16,7 +16,7 @@ import (
 func (s *queueService) leave(ctx context.Context, p *place) bool {
 	for {
 		gone, err := s.tryLeaving(ctx, p)
-		mends := passing(err) || errors.Is(err, kv.ErrInDoubt) || errors.Is(err, kv.ErrNoSpace)
+		mends := passing(err) || errors.Is(err, kv.ErrInDoubt) || errors.Is(err, kv.ErrCordoned) || errors.Is(err, kv.ErrNoSpace)
 		if !mends || s.pause(ctx) != nil {
 			return gone
 		}

@@ -68,7 +68,7 @@ func outcomeOf(err error) outcome {
 		return noSpace
 	case errors.Is(err, kv.ErrOverloaded):
 		return overloaded
-	case errors.Is(err, kv.ErrUnavailable), errors.Is(err, kv.ErrLocked), errors.Is(err, kv.ErrInDoubt):
+	case errors.Is(err, kv.ErrUnavailable), errors.Is(err, kv.ErrLocked), errors.Is(err, kv.ErrInDoubt), errors.Is(err, kv.ErrCordoned):
 		return unavailable
 	case errors.Is(err, kv.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return unknown

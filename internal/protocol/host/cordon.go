@@ -1,0 +1,24 @@
+package host
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+)
+
+// These are a restore's requests. txn/cordon.go describes them.
+
+// Cordon keeps everybody away from some empty keys, and passes done the cordon with its Base.
+func (h *Host) Cordon(c group.Cordon, done func(group.Cordon, error)) { h.coordinator.Cordon(c, done) }
+
+// Load adds records, which must be in order of key, to a cordon's keys.
+func (h *Host) Load(c group.Cordon, records []kv.Record, done func(error)) {
+	h.coordinator.Load(c, records, done)
+}
+
+// Open ends a cordon whose loads have all succeeded.
+func (h *Host) Open(c group.Cordon, done func(kv.Revision, error)) {
+	h.coordinator.OpenCordon(c, done)
+}
+
+// Abandon wipes a cordon's keys, and ends it.
+func (h *Host) Abandon(c group.Cordon, done func(error)) { h.coordinator.Abandon(c, done) }

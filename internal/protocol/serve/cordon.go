@@ -1,0 +1,92 @@
+package serve
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file has what the two paths do about cordons. See group/cordon.go.
+
+// worthWaitingFor reports whether a cordon is so young that its restore may be a short one.
+func (t *table) worthWaitingFor(part group.CordonPart) bool {
+	return t.node.Clock.Age(part.From) < group.CordonPatience
+}
+
+// passesCordons reports whether a read may see its keys at its revision. If not, it holds or answers the read. Every entry
+// that concerns that snapshot must have been applied.
+func (r *readPath) passesCordons(req *Request) bool {
+	cordons := &r.replica.State().Cordons
+	part, cordoned := cordons.On(req.Footprint.All)
+	read, _ := req.Message.Body.(*wire.Read)
+	ofPresent := read != nil && read.Mode == wire.Latest
+	switch {
+	case cordons.Hide(req.Footprint.All, req.at):
+		r.answer(req, wire.Reply{Failure: kv.Compacted})
+	case !cordoned || req.at <= part.From && !ofPresent:
+		return true
+	case r.worthWaitingFor(part):
+		req.held = true
+	default:
+		r.answer(req, wire.Reply{Failure: kv.Cordoned})
+	}
+	return false
+}
+
+// stopAtCordon holds or refuses a write or a prepare whose keys are cordoned. A prepare never waits, since its other parts
+// would keep their locks on keys that are not.
+func (w *writePath) stopAtCordon(req *Request) {
+	part, _ := w.replica.State().Cordons.On(req.Footprint.Used())
+	if req.Mode == locktable.Write && w.worthWaitingFor(part) {
+		req.held = true
+	} else {
+		w.refuse(req)
+	}
+}
+
+// loads reports whether a request is a restore's load.
+func (req *Request) loads() bool {
+	_, loads := req.command().(*group.Load)
+	return loads
+}
+
+// admitLoad is admitWrite for a load. If a disk is tight, it also needs the room to be copied from the log to the store.
+func (w *writePath) admitLoad(req *Request) bool {
+	if w.inDispute() {
+		return w.admit(req, admission.Hold)
+	}
+	if !w.admitWrite(req) {
+		return false
+	}
+	room, share, tight := w.replica.Leadership().RoomForCopies()
+	if !tight {
+		return true
+	}
+	req.copies = req.Message.Size()
+	if !w.mayCopy(req, room) {
+		return false
+	}
+	w.gate.ChargeCopies(req.copies, share)
+	return true
+}
+
+// appliedForCordon answers the requests that an entry has carried out. A leader proposes again those that it has not,
+// because the group was frozen or had split.
+func (w *writePath) appliedForCordon(e *replica.Entry, id group.RequestID) {
+	state := w.replica.State()
+	tookEffect := !state.Frozen() && state.Holds(e.Footprint.All)
+	for _, req := range w.about(id) {
+		command, ok := req.command().(group.CordonRequest)
+		switch {
+		case !ok || !w.has(req):
+		case tookEffect && len(req.Footprint.All.Without(e.Footprint.All)) == 0:
+			outcome, failure := command.Answer(state)
+			w.answer(req, wire.Reply{Outcome: outcome, Failure: failure})
+		case w.replica.Leads():
+			w.start(req)
+		}
+	}
+}
