@@ -69,7 +69,10 @@ func (m *Load) Valid() bool {
 func (s *State) Takes(m *Load) bool {
 	parts, rest := s.Cordons.of(m.Cordon, m.Keys)
 	refuses := func(p CordonPart) bool { return p.Stage != Loading || p.From > m.Base }
-	return !s.Frozen() && len(rest) == 0 && !slices.ContainsFunc(parts, refuses)
+	if s.Frozen() || len(rest) > 0 || slices.ContainsFunc(parts, refuses) {
+		return false
+	}
+	return m.Valid()
 }
 
 func (s *State) load(store kv.Writer, m *Load, e Entry) error {
@@ -103,5 +106,5 @@ func (m *Load) Code(c *codec.Coder) {
 	codec.Int(c, 3, &m.Base)
 	codec.Struct(c, 4, &m.Keys)
 	codec.Values(c, 5, &m.Records)
-	c.Require(!c.Decoding() || m.Valid())
+	c.Require(len(m.Keys) > 0)
 }
