@@ -42,16 +42,26 @@ func (c *Coordinator) Cordon(cordon group.Cordon, done func(group.Cordon, error)
 }
 
 // Load adds records to a cordon's keys. They must be in order of key, with revisions above its Base that the cluster time
-// has reached. They must not be modified until done is called.
+// has reached. One that has no checksum is given one. Their values must not be modified afterwards.
 func (c *Coordinator) Load(cordon group.Cordon, records []kv.Record, done func(error)) {
+	answer := func(_ kv.Result, err error) { done(err) }
 	if len(records) == 0 {
-		c.answerTo(func(_ kv.Result, err error) { done(err) }, kv.Result{}, nil)
+		c.answerTo(answer, kv.Result{}, nil)
 		return
+	}
+	records = slices.Clone(records)
+	for i := range records {
+		if records[i].Sum == 0 {
+			records[i].Sum = records[i].MakeSum()
+		} else if !records[i].Intact() {
+			c.answerTo(answer, kv.Result{}, kv.ErrDamaged)
+			return
+		}
 	}
 	bounds := keys.Span{Start: records[0].Key, End: keys.Point(records[len(records)-1].Key).End}
 	whole := group.Load{Cordon: cordon.ID, Base: cordon.Base, Keys: cordon.Keys.Within(bounds), Records: records}
 	_, highest := whole.Revisions()
-	c.forCordon(cordon, highest, func(_ kv.Result, err error) { done(err) }, func(op *operation) {
+	c.forCordon(cordon, highest, answer, func(op *operation) {
 		if !whole.Valid() || len(records) > 1 && whole.Size() > group.MaxLoadBytes {
 			c.fail(op, fmt.Errorf("%w: its records are out of order, out of range or too large", ErrBadCordon))
 			return
