@@ -336,7 +336,7 @@ func (l *loss) excuses(o *operation) bool {
 func (l *loss) undone() [][]kv.Revision {
 	w, undone := l.clients.witness, make([][]kv.Revision, len(l.keys))
 	for id, b := range w.ballots {
-		if !b.committed {
+		if !b.committed || w.prepared[id] == 0 { // or it is not on the workload's keys
 			continue
 		}
 		o := l.operation(w.prepared[id])

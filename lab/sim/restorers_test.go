@@ -1,0 +1,5 @@
+package sim
+
+import "testing"
+
+func TestRestores(t *testing.T) { playSeeds(t, RunRestores, share()/7) }
