@@ -2,20 +2,16 @@ package upgrade
 
 import (
 	"archive/zip"
-	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -31,7 +27,7 @@ import (
 
 const (
 	storeName, backupName = "store.zip", "backup"
-	destinationName       = "destination"   // a full backup and an incremental one, from version.Pledges on
+	destinationName       = "destination"   // a full backup and an incremental one, from disk format 7 on
 	manifestName          = "manifest.json" // in the archive, beside the nodes' directories
 	dataPrefix            = "data/"
 )
@@ -90,25 +86,19 @@ func TestWhatEachReleaseWroteOpensWhole(t *testing.T) {
 			s.checkPolicies(m)
 			s.checkRestored(m.Snapshots[len(m.Snapshots)-1])
 
-			must(t, s.Wipe(cluster.All))
-			for _, n := range s.Nodes() {
-				disk, err := fs.Sub(archive, n.Name)
-				must(t, err)
-				must(t, os.CopyFS(n.Data, disk))
-				must(t, os.RemoveAll(n.Data+".state")) // which names the cluster that was restored into
-			}
-			before, floor := s.identities()
-			if floor == version.Unversioned {
-				s.checkWaitsForUnversionedPeer()
-			}
+			s.takeDisks(archive)
+			before, _ := s.identities()
 			must(t, s.Start(cluster.All))
 			must(t, s.WaitReady(s.context(), cluster.All))
 			s.checkPolicies(m)
 			s.checkHistory(m)
 			s.checkPairs(m)
 			s.checkReplicas()
+			s.run("finalize")
+			s.checkHistory(m)
+			s.checkReplicas()
 			must(t, s.Kill(cluster.All))
-			if after, floor := s.identities(); !slices.Equal(after, before) || floor == version.Unversioned {
+			if after, floor := s.identities(); !slices.Equal(after, before) || floor != version.Latest {
 				t.Errorf("the nodes %v are now %v, and their lowest floor is %d", before, after, floor)
 			}
 		})
@@ -138,6 +128,17 @@ func openRelease(t *testing.T, dir string) (store fs.FS, m manifest) {
 	must(t, err)
 	must(t, json.Unmarshal(text, &m))
 	return archive, m
+}
+
+// takeDisks stops every node, and gives it its directory from a release's store.
+func (s *store) takeDisks(archive fs.FS) {
+	must(s.t, s.Wipe(cluster.All))
+	for _, n := range s.Nodes() {
+		disk, err := fs.Sub(archive, n.Name)
+		must(s.t, err)
+		must(s.t, os.CopyFS(n.Data, disk))
+		must(s.t, os.RemoveAll(n.Data+".state")) // which names the cluster that the lab founded
+	}
 }
 
 // identities reads the directories of nodes that are down, and also returns the lowest floor.
@@ -218,52 +219,4 @@ func (s *store) checkPairs(m manifest) {
 	if len(found) > 0 || len(inFlight) < 2 {
 		s.t.Errorf("wanted some of each, and no keys but theirs; the others are %v", found)
 	}
-}
-
-// checkWaitsForUnversionedPeer upgrades one node, while another's address answers handshakes as wire format 9 does.
-func (s *store) checkWaitsForUnversionedPeer() {
-	upgraded, other := s.Nodes()[0], s.Nodes()[1]
-	listener, err := net.Listen("tcp", other.Peer)
-	must(s.t, err)
-	defer listener.Close()
-	go func() {
-		for c, err := listener.Accept(); err == nil; c, err = listener.Accept() {
-			go func() {
-				defer c.Close()
-				io.WriteString(c, "SHFT\x00\x00\x00\x09")
-				io.Copy(io.Discard, c)
-			}()
-		}
-	}()
-	s.expectWait(upgraded, other)
-}
-
-// expectWait starts a node with this build, which must wait for another to be stopped, and leave its own disk alone.
-func (s *store) expectWait(upgraded, other cluster.Node) {
-	must(s.t, s.Stop(upgraded.Name))
-	before := contents(s.t, upgraded.Data)
-	s.swap(upgraded.Name, labtest.Binary(s.t))
-	labtest.Eventually(s.t, patience, "the node says why it waits", func() bool {
-		why := fmt.Sprint(admin.Client{Addr: upgraded.Admin}.Get(s.t.Context(), "/readyz", nil))
-		return strings.Contains(why, other.Name) && strings.Contains(why, "stop every node")
-	})
-	if !bytes.Equal(before, contents(s.t, upgraded.Data)) {
-		s.t.Error("the node has changed its data directory, so its old binary may refuse it")
-	}
-}
-
-// This has the real binary in place of that stand-in, so it runs only when given one.
-func TestAnUnversionedReleaseIsUpgradedAllAtOnce(t *testing.T) {
-	if *binaryFlag == "" {
-		t.Skip("it needs the binary of 376ec710 as -binary")
-	}
-	s := start(t, cluster.Options{Binary: *binaryFlag})
-	first := s.Nodes()[0]
-	s.expectWait(first, s.Nodes()[1])
-	s.restart(first.Name, *binaryFlag)
-	for _, n := range s.Nodes() { // as an operator would who waits for nothing
-		s.swap(n.Name, labtest.Binary(t))
-	}
-	must(t, s.WaitReady(s.context(), cluster.All))
-	s.expectRefusal(first.Name, *binaryFlag, "has format 6")
 }

@@ -19,26 +19,21 @@ type Version uint32
 
 // The versions. docs/developing.md says how to add one.
 const (
-	// Unversioned is the last release that had no cluster version. Its directories open, but its nodes are refused.
+	// Unversioned is the last release that had no cluster version. Its directories are the oldest that open.
 	Unversioned Version = 9
-	// Rolling is the first version from which a cluster can be upgraded one node at a time.
-	Rolling Version = 10
-	// Pledges lets a reader's pledge stand in for its acknowledgement. CHANGELOG.md lists all that waits for it.
-	Pledges Version = 11
-	// Safeguards has the formats and rules that fixes to restarts, restores and leases need. CHANGELOG.md lists them.
-	Safeguards Version = 12
-	// Repairs has the formats and rules that later fixes need. CHANGELOG.md lists them.
-	Repairs Version = 13
-	// Stranded lets a group forget the other keys of a transaction whose coordinator is down, and a revocation
-	// count on shorter leases of the rules.
-	Stranded Version = 14
+	// Ranges is the first version whose handshake has a range of versions.
+	Ranges Version = 10
+	// PartialForget has the log entry by which a group forgets only the other groups' keys of a transaction.
+	PartialForget Version = 14
 	// RowChecksums has a checksum in each row, and the other formats that CHANGELOG.md lists for it.
 	RowChecksums Version = 15
 )
 
-// This build runs in a cluster whose active version is from Oldest to Latest.
+// This build runs in a cluster whose active version is from Oldest to Latest. An older cluster is upgraded with all its
+// nodes stopped, and then counts as being at Oldest, whatever its system group has recorded. That keeps the invariant:
+// a node raises its floor to Oldest before it sends or stores anything, and so does each node before it takes its packets.
 const (
-	Oldest = Stranded
+	Oldest = PartialForget
 	Latest = RowChecksums
 )
 
@@ -79,7 +74,7 @@ func (r *Range) Code(c *codec.Coder) {
 	codec.Uint(c, 2, &r.Latest)
 }
 
-// Cluster is a cluster's version. It is zero in one that an Unversioned node founded, until its first finalization.
+// Cluster is a cluster's version. As recorded it may be below Oldest, or zero, until this build has finalized it.
 type Cluster struct{ active, target Version }
 
 // At returns the version of a cluster that uses v and is not being finalized.

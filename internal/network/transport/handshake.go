@@ -14,10 +14,10 @@ import (
 )
 
 // Each side opens with magic, greetingFormat and one frame: a hello from the dialler, then a helloReply from the
-// listener. Each frame has its sender's range of versions, and the two must overlap. Releases before version.Rolling
+// listener. Each frame has its sender's range of versions, and the two must overlap. Releases before version.Ranges
 // have no range: they send their one wire format in place of greetingFormat, and refuse any other.
 const (
-	greetingFormat = uint32(version.Rolling)
+	greetingFormat = uint32(version.Ranges)
 	magic          = "SHFT"
 	maxGreeting    = 4 << 10
 )

@@ -8,7 +8,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -209,7 +208,7 @@ func (c *Checker) start(r Replica) *group.Check {
 // historyFrom returns the revision from which every replica is thought to have the history, or zero to compare none.
 func (c *Checker) historyFrom(r Replica) kv.Revision {
 	switch n := c.notesOn(r); {
-	case n.restarts >= maxRestarts || !c.node.Peers.Membership().Active(version.Repairs):
+	case n.restarts >= maxRestarts:
 		return 0
 	case n.restarts > 0:
 		return max(r.State().GCThreshold, n.from)

@@ -6,7 +6,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -21,7 +20,7 @@ type memo struct {
 	Lineage    wire.Lineage
 	Assurance  wire.Assurance // about Ceiling
 
-	// The rest is written from version.Safeguards on. See liveness.MemberLease.Vouch.
+	// Disk formats before 8 lack the rest. See liveness.MemberLease.Vouch.
 	Rolls []wire.Roll
 	// Whole says that the disk was whole in the system group's generation WholeIn: no copy had left any record on it false.
 	Whole   bool
@@ -65,14 +64,14 @@ func (h *Heartbeater) takeLineage(remembered memo) {
 // saveMemo has the log synced with a new memo.
 func (h *Heartbeater) saveMemo() {
 	check, rejoined := &h.Peers.Rollback, h.rejoined
-	safeguards := h.Peers.Membership().Active(version.Safeguards)
 	// A boot that has not been vouched for makes its disk whole by dropping all that it has only inherited.
-	whole := safeguards && (!check.Warm() || check.Vouched() || rejoined)
+	whole := !check.Warm() || check.Vouched() || rejoined
 	inherit := !whole && !h.checkedInFull && (h.Leases.Doubtful() || !check.Relearned())
 	refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
 	next := memo{
 		SyncCounts: check.SyncCounts(inherit), Refusals: refusals, Reading: h.config.Clock.Reading(), Ceiling: ceiling,
 		Expired: h.Expired, Lineage: h.Peers.Lineage(h.config.Self), Assurance: wire.Assurance{All: true},
+		Rolls: h.Peers.Lease.Rolls(),
 	}
 	if !whole {
 		next.Assurance = h.Leases.Assurance(inherit)
@@ -81,9 +80,6 @@ func (h *Heartbeater) saveMemo() {
 		next.Whole, next.WholeIn, next.Lacked = true, since, keys.NewSet(slices.Concat(h.lackedBefore, h.lacked)...)
 	} else if system := h.Peers.Lease.System(); whole && len(system.Voters) > 0 {
 		next.Whole, next.WholeIn, next.Lacked = true, system.Generation, h.lacked
-	}
-	if safeguards {
-		next.Rolls = h.Peers.Lease.Rolls()
 	}
 	h.config.Log.SetMemo(codec.Marshal(&next))
 	forgotten := check.Forgotten()

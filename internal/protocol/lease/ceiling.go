@@ -140,7 +140,7 @@ func (t *Table) Revoked(
 
 // sureOfGroup reports whether a revocation holds for any session in a group. A disk from before its node joined that
 // group does not name the voters, so the node may have heard from all its peers and yet from none of those.
-// An older release does not say whom it has heard from, and is believed.
+// A table that was never in doubt has had to consult nobody.
 func sureOfGroup(r wire.Revocation, voters plan.Nodes, lost func(plan.NodeID) bool) bool {
 	unheard := func(id plan.NodeID) bool { return !r.Consulted.Has(id) && !lost(id) }
 	return !r.Doubtful && (len(r.Consulted) == 0 || !slices.ContainsFunc(voters, unheard))

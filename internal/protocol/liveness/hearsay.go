@@ -6,7 +6,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -76,9 +75,7 @@ func (l *MemberLease) askAgainSoon() {
 	}
 }
 
-func (l *MemberLease) listens() bool {
-	return l.firstAt != 0 && l.peers.members.Active(version.Repairs)
-}
+func (l *MemberLease) listens() bool { return l.firstAt != 0 }
 
 // inquire returns the nodes that a query should be about, and those to ask even if no renewal is due. Any node may become a
 // voter, so each keeps up with the voters' lineages. A voter needs everybody's.

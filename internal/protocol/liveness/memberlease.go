@@ -92,7 +92,7 @@ func (l *MemberLease) System() wire.System { return l.system }
 // Learn takes in what the system group has committed. The caller must add its fences to the membership.
 func (l *MemberLease) Learn(s wire.System) {
 	fenced := plan.NewNodes(slices.Concat(l.system.Fenced, s.Fenced)...)
-	generation := max(l.system.Generation, s.Generation) // an older release reports none
+	generation := max(l.system.Generation, s.Generation)
 	sameVoters := slices.Equal(s.Voters, l.system.Voters) && slices.Equal(s.Outgoing, l.system.Outgoing)
 	if s.Epoch > l.system.Epoch && !sameVoters || generation > l.system.Generation {
 		l.votersKnownBy = max(l.peers.clock.Now(), l.queriedAt+1)
@@ -119,7 +119,7 @@ func (l *MemberLease) Hear(from plan.NodeID, report *wire.MemberReport) {
 	l.answers[from] = a
 	l.peers.NoteAnswer(from, report.Query.Sent)
 	askedAt := reached(l, func(q wire.MemberQuery) clock.Instant { return q.Sent })
-	// While a node runs a release that echoes no lineage, none is learned by hearsay.
+	// A first lease needs the query's lineage, if it has one, to have been announced. See hearsay.go.
 	if askedAt > l.askedAt && (l.firstAt != 0 || report.Query.Lineage == 0 || l.announcedBy(askedAt)) {
 		l.askedAt, l.until, l.firstAt = askedAt, askedAt.Add(MemberLeaseTerm), cmp.Or(l.firstAt, a.heardAt)
 		l.askedWall = reached(l, func(q wire.MemberQuery) kv.Revision { return q.Wall })

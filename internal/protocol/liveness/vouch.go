@@ -126,7 +126,7 @@ func (l *MemberLease) Address(query wire.MemberQuery, to plan.NodeID) *wire.Memb
 // last forgot one of that node's. The disk must have done so too before the query is answered.
 func (l *MemberLease) HearQuery(from plan.NodeID, q *wire.MemberQuery) (forgotten int) {
 	check := &l.peers.Rollback
-	if q.Lineage != 0 && from != l.peers.self { // an older release sends none
+	if from != l.peers.self {
 		check.hearLineage(from, q.Lineage, !q.Unconfirmed, q.Echo, q.EchoNonce)
 		check.noteWhole(wire.LineageRecord{Node: from, Lineage: q.Lineage, WholeIn: q.WholeIn})
 	}

@@ -58,7 +58,7 @@ func (n *Node) Tick() liveness.Changes {
 	n.events.Tick(n.Clock.Now())
 	n.Record(n.Admission.Report()...)
 	n.Record(n.Heartbeater.Time.Report()...)
-	n.Record(n.Heartbeater.Pledges.Tick(n.Peers.Membership())...)
+	n.Record(n.Heartbeater.Pledges.Tick()...)
 	changes := n.Peers.Tick()
 	n.Record(changes.Events...)
 	return changes

@@ -7,9 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -19,7 +17,6 @@ const ms = time.Millisecond
 type node struct {
 	*Table
 	clock            clock.Clock
-	members          membership.View
 	skew             time.Duration // of its wall clock
 	outvoted, offset time.Duration // as it has measured
 }
@@ -40,7 +37,7 @@ var reader = plan.Reader{Node: 1, Session: 11}
 func newPair(sender, receiver Config) *pair {
 	p := &pair{now: time.Hour}
 	for n, config := range map[*node]Config{&p.sender: sender, &p.receiver: receiver} {
-		n.Table, n.members.Version = New(config, &n.clock, n), version.At(version.Pledges)
+		n.Table = New(config, &n.clock, n)
 	}
 	return p
 }
@@ -62,8 +59,8 @@ func (p *pair) beat(d time.Duration) {
 		p.receiver.Describe(&back)
 		p.receiver.HearSample(1, &there)
 		p.sender.HearSample(2, &back)
-		p.sender.Tick(&p.sender.members)
-		p.receiver.Tick(&p.receiver.members)
+		p.sender.Tick()
+		p.receiver.Tick()
 	}
 }
 
@@ -154,7 +151,6 @@ func TestWhyANodeFallsBack(t *testing.T) {
 		want   Standing
 		change func(*pair)
 	}{
-		"an old cluster version":       {Unfinalized, func(p *pair) { p.sender.members.Version = version.At(version.Pledges - 1) }},
 		"no check of its clock":        {Unchecked, func(p *pair) { p.sender.clock.SetAdrift(true, false) }},
 		"no time service":              {Unsynchronised, unsynchronised(0, 0)},
 		"none, and another kernel":     {Unsynchronised, unsynchronised(7, 8)},

@@ -3,9 +3,7 @@ package pledge
 import (
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -32,15 +30,18 @@ type Standing uint8
 const (
 	Off            Standing = iota // it has been given no bound
 	On                             // it makes and counts them
-	Unfinalized                    // the cluster's version is too old
+	_                              // retired, and heartbeats carry these numbers
 	Unchecked                      // its clock has yet to be compared with its peers'
 	Unsynchronised                 // its kernel says that nothing keeps its clock right
 	Disagrees                      // its clock is further than the bound from most of its peers'
-	Standings
+	endOfStandings
 )
 
+// Standings lists them all.
+var Standings = []Standing{Off, On, Unchecked, Unsynchronised, Disagrees}
+
 func (s Standing) String() string {
-	return [Standings]string{"off", "on", "not-finalized", "clock-unchecked", "clock-unsynchronised", "clock-disagrees"}[s]
+	return [endOfStandings]string{"off", "on", "retired", "clock-unchecked", "clock-unsynchronised", "clock-disagrees"}[s]
 }
 
 // A Timekeeper compares this node's wall clock with others'. It is a clustertime.Keeper.
@@ -62,7 +63,7 @@ func (t *Table) Describe(s *wire.ClockSample) {
 // HearSample takes in that of a peer. A peer that has been given no bound is ignored, so its clock may be anything.
 func (t *Table) HearSample(from plan.NodeID, s *wire.ClockSample) {
 	p, standing := t.peers[from], Standing(s.Standing)
-	if standing == Off || standing >= Standings {
+	if standing == Off || standing >= endOfStandings {
 		delete(t.peers, from)
 		return
 	}
@@ -84,12 +85,12 @@ func (t *Table) StandingOf(id plan.NodeID) Standing {
 func (t *Table) outvoted() bool { return t.time.Offset().Abs() > t.config.ClockError }
 
 // Tick compares the clocks, and returns an event if the node has fallen back for them or has begun to pledge.
-func (t *Table) Tick(members *membership.View) []event.Event {
+func (t *Table) Tick() []event.Event {
 	if t.standing == Off || t.clock.Since(t.reviewedAt) < reviewEvery {
 		return nil
 	}
 	before := t.standing
-	t.reviewedAt, t.standing = t.clock.Now(), t.review(members)
+	t.reviewedAt, t.standing = t.clock.Now(), t.review()
 	switch t.standing {
 	case before:
 	case On:
@@ -100,7 +101,7 @@ func (t *Table) Tick(members *membership.View) []event.Event {
 	return nil
 }
 
-func (t *Table) review(members *membership.View) Standing {
+func (t *Table) review() Standing {
 	compared, shared := 0, t.config.Kernel != 0
 	t.disagreeing = 0
 	for id, p := range t.peers {
@@ -120,8 +121,6 @@ func (t *Table) review(members *membership.View) Standing {
 		t.doubtedAt = t.clock.Now()
 	}
 	switch {
-	case !members.Active(version.Pledges):
-		return Unfinalized
 	case t.unsynchronised && !shared: // one clock cannot differ from itself
 		return Unsynchronised
 	case t.doubtedAt != 0 && t.clock.Since(t.doubtedAt) < doubtFor:

@@ -29,7 +29,7 @@ type (
 		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
 		Echo      clock.Instant
 		EchoNonce uint32
-		// Membership, in a vote, is the revision of the sender's, if that confines any keys. An older release ignores it.
+		// Membership, in a vote, is the revision of the sender's, if that confines any keys.
 		Membership kv.Revision
 	}
 	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.
@@ -102,7 +102,7 @@ type (
 		Voters, Outgoing, Gone plan.Nodes
 
 		Witness *Witness
-		Asked   clock.Instant // the query's Sent; an older release leaves it out
+		Asked   clock.Instant // the query's Sent
 	}
 
 	// DelegateSnapshot asks a replica to send a snapshot in its leader's place. With no

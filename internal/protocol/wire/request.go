@@ -46,7 +46,7 @@ type (
 	// Propose asks for the outcome of a command.
 	Propose struct {
 		Request group.Request
-		// Until, if set, is the last stamp that its entry may have. It is not logged. Earlier releases ignore it.
+		// Until, if set, is the last stamp that its entry may have. It is not logged.
 		Until kv.Revision
 		// Rules, if set, numbers the users and roles that permit it. See env.Node.Extend.
 		Rules uint64

@@ -42,7 +42,7 @@ func (u Unavailable) Error() string { return string(u) }
 
 // Get fills answer from a read, such as "/api/groups". With a nil answer it only checks the status.
 func (c Client) Get(ctx context.Context, path string, answer any) error {
-	return c.call(ctx, http.MethodGet, path, nil, answer)
+	return c.send(ctx, http.MethodGet, path, nil, answer)
 }
 
 // Post makes a change, and returns once it is done.
@@ -56,7 +56,7 @@ func (c Client) Exchange(ctx context.Context, path string, request, answer any) 
 	if err != nil {
 		return err
 	}
-	return c.call(ctx, http.MethodPost, path, body, answer)
+	return c.send(ctx, http.MethodPost, path, body, answer)
 }
 
 // Merge merges the group that holds a key into the one before it. A merge waits out a short outage, so meanwhile
@@ -82,19 +82,6 @@ func (c Client) Merge(ctx context.Context, key Key, waiting func(Waiting)) error
 		}
 	})
 	return c.Post(ctx, "/api/merge", KeyRequest{Key: key})
-}
-
-func (c Client) call(ctx context.Context, method, path string, body []byte, answer any) error {
-	if c.Cluster != "" { // a node of an earlier release ignores the header
-		var status Status
-		if err := c.send(ctx, http.MethodGet, "/api/status", nil, &status); err != nil {
-			return err
-		}
-		if status.Cluster != c.Cluster {
-			return OtherCluster{c.Addr, status.Cluster, c.Cluster}
-		}
-	}
-	return c.send(ctx, method, path, body, answer)
 }
 
 func (c Client) send(ctx context.Context, method, path string, body []byte, answer any) error {

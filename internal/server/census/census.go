@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
@@ -41,8 +40,6 @@ type Node struct {
 	Cluster uint64
 	// Call gets the Answer of the node at a peer address.
 	Call func(ctx context.Context, address string, request []byte) ([]byte, error)
-	// MembershipAt returns that of the node at a peer address, or nil.
-	MembershipAt func(ctx context.Context, address string) *membership.View
 }
 
 // A Group is a group as its leader has it or, if it has none, as its newest reachable replica does.

@@ -1,7 +1,6 @@
 package census
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 
@@ -23,13 +22,4 @@ func TestAMemberAnswersOnlyOnceItHasTheAskersMembership(t *testing.T) {
 			t.Errorf("one that catches up answered at revision %d, with %v", own.Revision, err)
 		}
 	})
-}
-
-func TestAMemberOfAnEarlierReleaseIsAskedWhatItHasHeard(t *testing.T) {
-	own := &membership.View{Revision: 2, Members: []membership.Member{{ID: 1, Peer: "current"}, {ID: 2, Peer: "behind"}, {ID: 3}}}
-	views := map[string]*membership.View{"current": own, "behind": {Revision: 1}}
-	n := Node{MembershipAt: func(_ context.Context, address string) *membership.View { return views[address] }}
-	if got := n.withEarlierReleases(t.Context(), own, nil); len(got) != 2 || got.Has(1) {
-		t.Errorf("the uninformed members are %v, want 2 and 3", got)
-	}
 }

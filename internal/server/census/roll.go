@@ -76,11 +76,11 @@ type question struct {
 	Cluster uint64
 	Node    plan.NodeID
 	Span    keys.Span
-	Paged   bool // the asker goes on from a report's Rest, as an older version would not
+	Paged   bool // the asker goes on from a report's Rest
 	Led     bool // only the replicas that lead are wanted, and only their GroupStatus
-	// Membership is the revision of one that the member must have heard of before it answers. An older version ignores it.
+	// Membership is the revision of one that the member must have heard of before it answers.
 	Membership kv.Revision
-	// Touch has a key of each group that the member is to write to. An older version ignores it.
+	// Touch has a key of each group that the member is to write to.
 	Touch []string
 }
 

@@ -88,10 +88,7 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 }
 
 func (l *incarnation) census(running *loop.Loop) census.Node {
-	membershipAt := func(ctx context.Context, address string) *membership.View {
-		return l.caller(aboutMembership).Inquire(ctx, l.clusterID(), []string{address}).Membership
-	}
-	return census.Node{Loop: running, Cluster: l.clusterID(), Call: l.caller(aboutCensus), MembershipAt: membershipAt}
+	return census.Node{Loop: running, Cluster: l.clusterID(), Call: l.caller(aboutCensus)}
 }
 
 // A nodeReportRequest asks a node of a cluster for its part of an overview.

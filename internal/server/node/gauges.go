@@ -151,7 +151,7 @@ func (s scrape) clocks(t clustertime.Status) {
 }
 
 func (s scrape) pledges(p pledge.Status) {
-	for standing := range pledge.Standings {
+	for _, standing := range pledge.Standings {
 		is := 0.0
 		if standing == p.Standing {
 			is = 1

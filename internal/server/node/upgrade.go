@@ -63,17 +63,18 @@ func errOutdated(needed version.Version) error {
 		needed, version.Latest)
 }
 
-// awaitOldNodes waits while any member runs a release that this one cannot talk to. The directory is not marked until
-// then, so an operator who has upgraded one node by mistake can put its old binary back.
+// awaitOldNodes waits while any member runs with a floor below version.Oldest. Its release is too old to talk to, or has
+// not been finalized, and would lose its way back by taking this node's packets. The directory is not marked until then,
+// so an operator who has upgraded one node by mistake can put its old binary back.
 func (l *incarnation) awaitOldNodes(ctx context.Context, known *membership.View) error {
 	defer l.heldUp.Store(nil)
 	for said := ""; ; time.Sleep(inquiryPause) {
-		old := l.probe(ctx, known).Where(func(v version.Range) bool { return v.Latest != 0 && v.Latest < version.Oldest })
+		old := l.probe(ctx, known).Where(func(v version.Range) bool { return v.Latest != 0 && v.Floor < version.Oldest })
 		if len(old) == 0 || ctx.Err() != nil {
 			return ctx.Err()
 		}
-		why := fmt.Sprintf("this release cannot run beside the older one on %s; stop every node and upgrade them all, "+
-			"or put the old binary back on this one, whose data is unchanged", strings.Join(old, ", "))
+		why := fmt.Sprintf("this release cannot run beside %s, whose cluster version is below %d; stop every node and upgrade "+
+			"them all, or put the old binary back on this one, whose data is unchanged", strings.Join(old, ", "), version.Oldest)
 		if why != said {
 			l.Logger.Warn("waiting to start", "because", why)
 			l.heldUp.Store(&why)

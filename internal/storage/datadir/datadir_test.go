@@ -139,8 +139,8 @@ func TestWrongDirectories(t *testing.T) {
 	}{
 		"another name": {name: "b", want: "give --name a"},
 		"another site": {site: "newark", want: "give --site genoa"},
-		"newer format": {spoil: edit(fmt.Sprint(`"format": `, version.Rolling.DiskFormat()), `"format": 99`), want: "run a newer shapeshift"},
-		"older format": {spoil: edit(fmt.Sprint(`"format": `, version.Rolling.DiskFormat()), `"format": 1`), want: "restore"},
+		"newer format": {spoil: edit(fmt.Sprint(`"format": `, version.Oldest.DiskFormat()), `"format": 99`), want: "run a newer shapeshift"},
+		"older format": {spoil: edit(fmt.Sprint(`"format": `, version.Oldest.DiskFormat()), `"format": 1`), want: "restore"},
 		"changed ID":   {spoil: edit(`"id": 1`, `"id": 3`), want: "damaged"},
 		"not JSON":     {spoil: edit(`{`, `[`), want: "damaged"},
 		"no identity": {

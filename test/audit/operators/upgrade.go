@@ -159,9 +159,7 @@ func upgradeMixed(t *T) {
 			}
 		}
 	}
-	a.comesTo("not-finalized")
 	dir := t.path("upgraded.backup")
-	t.expect(strings.Contains(a.show("backup", "--to", dir).err, "finalize"), "P76", "a backup in the new format does not wait for finalize")
 	o.serve(c.inUse(), func() { t.expect(a.show("finalize").rc == 0, "P76", "finalize fails"); sleep(4) })
 	a.comesTo("on")
 	t.expect(a.show("backup", "--to", dir).rc == 0, "P120", "no backup after finalize")

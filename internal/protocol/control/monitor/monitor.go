@@ -14,7 +14,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
@@ -137,9 +136,6 @@ func (m *Monitor) UpdateWorld() {
 	}
 	backlogged, pledging := m.gauge.Backlogged, m.World.Pledging
 	m.gauge.Update(m.Clock.Now(), !m.DistancesOnly)
-	if !m.Membership.Active(version.Pledges) {
-		m.World.Pledging = 0
-	}
 	if m.gauge.Backlogged != backlogged || m.World.Pledging != pledging {
 		m.Version++
 	}

@@ -201,7 +201,7 @@ func (c *Check) announced(node *env.Node, k Known) bool {
 	c.latest = k
 	since, announced := node.Peers.AnnouncedAt(c.votersKnownBy, k.Voters, k.Outgoing, k.Gone)
 	c.reports = slices.DeleteFunc(slices.Clone(c.reports), func(r report) bool {
-		early := r.Asked != 0 && (r.Asked < since || !announced && node.Peers.Health(r.from) == liveness.Down)
+		early := r.Asked < since || !announced && node.Peers.Health(r.from) == liveness.Down
 		if early {
 			c.asked = c.asked.Without(r.from)
 		}
