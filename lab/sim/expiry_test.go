@@ -33,7 +33,7 @@ func TestLeasesEndInTimeBesideARevocationThatCannotFinish(t *testing.T) {
 		running.stop()
 	}()
 	for _, m := range s.machines {
-		ttl.Reap(taskNode{&running, m.process, &stopped})
+		taskNode{&running, m.process, &stopped}.reap()
 	}
 	n := taskNode{&running, s.byID[1].process, &stopped}
 	do := func(step func() error) {
@@ -56,7 +56,7 @@ func TestLeasesEndInTimeBesideARevocationThatCannotFinish(t *testing.T) {
 	do(func() error { return grant(ttl.Lease{ID: renewed, TTL: 5}, up.Start) })
 	running.start(func() {
 		for n.Sleep(time.Second) {
-			_, _, _ = ttl.Renew(n, []*ttl.Lease{{ID: renewed}}) // its key shows whether enough succeeded
+			_, _ = n.renew(renewed) // its key shows whether enough succeeded
 		}
 	})
 	release := s.drop(requestsFor(func(body any) bool {

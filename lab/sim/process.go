@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
@@ -42,6 +43,8 @@ type process struct {
 	log     *wal.Log
 	logs    *host.Recovery // what the host keeps of that file
 	knobs   knobs.Knobs    // of this iteration
+
+	keeper *ttl.Keeper // once a task has needed it
 
 	clusterID uint64 // its disk's, when it booted
 

@@ -26,7 +26,7 @@ func TestANearlyFullDiskRefusesGrantsButNoRenewal(t *testing.T) {
 		waiting := errors.New("they have not ended")
 		running.start(func() {
 			_, _, grant = ttl.Grant(n, ttl.Lease{ID: id, TTL: 5})
-			_, _, renewal = ttl.Renew(n, []*ttl.Lease{{ID: 1}})
+			_, renewal = n.renew(1)
 			waiting = nil
 		})
 		s.expect(bound, func() error { return waiting })
@@ -126,7 +126,7 @@ func TestANearlyFullDiskRefusesNoWriteThatEndsSomething(t *testing.T) {
 		}
 		return err
 	})
-	ttl.Reap(n)
+	n.reap()
 	s.sleep(2 * time.Second)
 	do("saving the leases' ages", func() error {
 		found, err := n.Do(&kv.Txn{Then: []kv.Op{{Span: keys.Point(keys.Leases.Start + "a")}}})
@@ -161,7 +161,7 @@ func TestAFloodThatFillsTheLinksHoldsUpNoRenewals(t *testing.T) {
 					_, _, err := ttl.Grant(n, lease)
 					for err == nil && s.now < end && n.Sleep(200*time.Millisecond) {
 						began := s.now
-						if _, _, err = ttl.Renew(n, []*ttl.Lease{{ID: lease.ID}}); s.now-began > bound {
+						if _, err = n.renew(lease.ID); s.now-began > bound {
 							err = fmt.Errorf("a renewal took %v, %v before the end", s.now-began, end-began)
 						}
 					}

@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 )
 
 // tasks runs code that blocks, as coroutines on virtual time.
@@ -130,4 +131,15 @@ func (n taskNode) Follow(span keys.Span, after kv.Revision, each func([]kv.Event
 	})
 }
 
-func (n taskNode) Lead() time.Duration { return n.p.host.Status().Time.Lead }
+func (n taskNode) Serves() bool { return true }
+
+func (n taskNode) keeper() *ttl.Keeper {
+	if n.p.keeper == nil {
+		n.p.keeper = ttl.NewKeeper(n.Self, n.Now)
+	}
+	return n.p.keeper
+}
+
+func (n taskNode) reap() { ttl.Reap(n, n.keeper()) }
+
+func (n taskNode) renew(id int64) (ttl.Renewal, error) { return n.keeper().Renew(n, id) }

@@ -80,7 +80,7 @@ func (ts *tenants) startReapers() {
 	for _, m := range ts.machines {
 		if p := m.process; p != nil && !ts.reaping[p] {
 			ts.reaping[p] = true
-			ttl.Reap(taskNode{&ts.tasks, p, &ts.stopped})
+			taskNode{&ts.tasks, p, &ts.stopped}.reap()
 		}
 	}
 	if !ts.stopped {
@@ -165,8 +165,8 @@ func (ts *tenants) attach(n taskNode, l *tenancy, key string) {
 }
 
 func (ts *tenants) renew(n taskNode, l *tenancy) {
-	sent, guess := ts.now, &ttl.Lease{ID: l.ID, TTL: pick[int64](ts.dice, 0, 2, 3)}
-	if _, _, err := ttl.Renew(n, []*ttl.Lease{guess}); err == nil && guess.TTL == 0 {
+	sent := ts.now
+	if renewal, err := n.renew(l.ID); err == nil && renewal.TTL == 0 {
 		ts.ended(l)
 	} else if err == nil {
 		ts.counts["lease renewed"]++

@@ -31,7 +31,7 @@ func TestALeaseEndsWhileAGroupOfOtherLeasesIsDown(t *testing.T) {
 				running.stop()
 			}()
 			for _, m := range s.machines {
-				ttl.Reap(taskNode{&running, m.process, &stopped})
+				taskNode{&running, m.process, &stopped}.reap()
 			}
 			s.sleep(2 * time.Second)
 			id := int64(1)
@@ -64,7 +64,7 @@ func TestALeaseEndsWhileAGroupOfOtherLeasesIsDown(t *testing.T) {
 	}
 }
 
-// A node renews all its clients' leases in one write, which must not wait for each connection of a flood to have done as much.
+// The renewals of a node's clients must not wait for each connection of a flood to have done as much.
 func TestAFloodOnManyConnectionsHoldsUpNoRenewals(t *testing.T) {
 	t.Parallel()
 	const connections, leases = 300, 1000
@@ -74,10 +74,8 @@ func TestAFloodOnManyConnectionsHoldsUpNoRenewals(t *testing.T) {
 	running, stopped := tasks{all: make(map[*task]bool)}, false
 	defer running.stop()
 	n, held := taskNode{&running, s.byID[1].process, &stopped}, make([]ttl.Lease, leases)
-	var batch []*ttl.Lease
 	for i := range held {
 		held[i] = ttl.Lease{ID: int64(i + 1), TTL: 5}
-		batch = append(batch, &ttl.Lease{ID: held[i].ID})
 	}
 	within := func(limit time.Duration, do func() error) {
 		t.Helper()
@@ -102,8 +100,18 @@ func TestAFloodOnManyConnectionsHoldsUpNoRenewals(t *testing.T) {
 	if s.sleep(3 * time.Second); n.p.host.NotStarted() == 0 {
 		t.Fatal("nothing has had to wait")
 	}
-	within(bound, func() error {
-		_, _, err := ttl.Renew(n, batch)
-		return err
+	renewed := 0
+	for _, l := range held {
+		running.start(func() {
+			if r, err := n.renew(l.ID); err == nil && r.Lease == l {
+				renewed++
+			}
+		})
+	}
+	s.expect(bound, func() error {
+		if renewed < leases {
+			return fmt.Errorf("%d of %d leases have been renewed", renewed, leases)
+		}
+		return nil
 	})
 }

@@ -73,6 +73,7 @@ func (q *Query) Code(c *codec.Coder) {
 	codec.Int(c, 10, &q.MinCreated)
 	codec.Int(c, 11, &q.MaxCreated)
 	codec.Bool(c, 170, &q.Leased)
+	codec.String(c, 171, &q.Leases)
 	c.Require(q.Limit >= 0 && q.SortBy <= TargetValue)
 }
 

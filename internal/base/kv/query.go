@@ -30,7 +30,7 @@ func (q *Query) Pages() bool { return q != nil && q.Limit > 0 && q.inKeyOrder() 
 
 // Filters reports whether q leaves out records by their revisions or leases.
 func (q *Query) Filters() bool {
-	return q.Leased || q.MinModified|q.MaxModified|q.MinCreated|q.MaxCreated != 0
+	return q.Leased || q.Leases != "" || q.MinModified|q.MaxModified|q.MinCreated|q.MaxCreated != 0
 }
 
 func (q *Query) inKeyOrder() bool { return q.SortBy == TargetKey && !q.Descending }
@@ -39,9 +39,16 @@ func (q *Query) inKeyOrder() bool { return q.SortBy == TargetKey && !q.Descendin
 func (q *Query) needsValues() bool { return !q.CountOnly && (!q.KeysOnly || q.SortBy == TargetValue) }
 
 func (q *Query) admits(r *Record) bool {
-	return !q.CountOnly && (!q.Leased || r.Lease != 0) &&
+	return !q.CountOnly && q.admitsLease(r.Lease) &&
 		between(r.Modified, q.MinModified, q.MaxModified) &&
 		between(r.Created, q.MinCreated, q.MaxCreated)
+}
+
+func (q *Query) admitsLease(id int64) bool {
+	if q.Leases != "" {
+		return q.Leases.Has(id)
+	}
+	return !q.Leased || id != 0
 }
 
 func between(rev, least, most Revision) bool { return least <= rev && (most == 0 || rev <= most) }

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
 // A reaper that has just started must not give each lease its whole TTL again, or restarts could keep one for ever. Nor may
@@ -93,8 +94,12 @@ func (m marks) save(n Node, wanted bool) marks {
 
 // Ages are a node's latest marks. The zero value has none.
 type Ages struct {
-	now   func() clock.Instant
-	marks atomic.Pointer[marks]
+	// AskKeeper, unless it is nil, returns what Keeper.Quiet does at some node, or zero if that does not answer.
+	AskKeeper func(keeper plan.NodeID, id int64) time.Duration
+
+	now      func() clock.Instant // the clock of the marks, which leaves out the downtime
+	downtime func(last time.Duration) time.Duration
+	marks    atomic.Pointer[marks]
 }
 
 // of estimates the age of a timer at the present revision. Revisions tell that, unless the wall clocks have leapt. But the
@@ -112,12 +117,26 @@ func (a *Ages) of(timer, present kv.Revision) time.Duration {
 	if next > 0 {
 		before = min(before, m[next].by.Sub(m[next-1].by))
 	}
-	return min(age, now.Sub(m[next].by)+before+slack)
+	return min(age, now.Sub(m[next].by)+before+slack+a.downtime(age))
+}
+
+// sinceRenewal estimates how long ago the lease of a timer was renewed. Only its keeper, if it has one, knows of the
+// renewals since that was written.
+func (a *Ages) sinceRenewal(row kv.Record, present kv.Revision) time.Duration {
+	age, keeper := a.of(row.Modified, present), decodeTimer(row.Value).keeper
+	if keeper == 0 || a.AskKeeper == nil {
+		return age
+	}
+	if quiet := a.AskKeeper(keeper, idOf(row.Key)); quiet > 0 {
+		return min(age, quiet)
+	}
+	return age
 }
 
 // saveMarks keeps the node's marks. Those in the row have stood still since it was written, so only a node's own are exact.
 // One node of each team therefore adds one every second, and they store them in turn. After a start all do, and more often.
-func (c *crew) saveMarks() {
+// They are on a clock that stands still in an outage, so a reaper that starts after one does not count it either.
+func (c *crew) saveMarks(uptime Node) {
 	var known marks
 	for began, round, wait := c.Now(), 0, time.Second/2; c.Sleep(wait); round++ {
 		view, running := c.Membership(), c.Now().Sub(began)
@@ -125,7 +144,7 @@ func (c *crew) saveMarks() {
 		if wait = time.Duration(view.Size()) * time.Second; leadsTeam(duties) {
 			wait, stores = time.Second, stores || round%duties[0].teams == duties[0].team
 		}
-		known, wait = known.save(c, stores), max(min(running/4, wait), time.Second/2)
+		known, wait = known.save(uptime, stores), max(min(running/4, wait), time.Second/2)
 		c.ages.marks.Store(new(known))
 	}
 }

@@ -24,7 +24,7 @@ func TestALeapOfTheClocksAgesNoTimer(t *testing.T) {
 		for d := time.Second; d < now; d += time.Second {
 			m = m.merged(marks{{revisionAt(d), clock.Instant(d)}}, clock.Instant(d))
 		}
-		ages := Ages{now: func() clock.Instant { return clock.Instant(now) }}
+		ages := Ages{now: func() clock.Instant { return clock.Instant(now) }, downtime: func(time.Duration) time.Duration { return 0 }}
 		ages.marks.Store(&m)
 		for written := time.Second / 2; written < now; written += time.Second {
 			got, want := ages.of(revisionAt(written), revisionAt(now)), now-written
@@ -43,7 +43,7 @@ func TestTheStoredMarksOfManyNodesTellAgesToASecondOrTwo(t *testing.T) {
 		}
 		s.grant(Lease{1, 1000})
 		n := &testNode{testStore: s, began: time.Now(), lasts: time.Minute}
-		for n.Go((&crew{Node: n}).saveMarks); n.Sleep(time.Second / 2); {
+		for n.Go(func() { (&crew{Node: n}).saveMarks(n) }); n.Sleep(time.Second / 2); {
 			s.attach(1, "a")
 		}
 		n.Wait()

@@ -115,21 +115,25 @@ func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
 		r.leases[id] = w
 	}
 	switch kind := kindOf(row.Key); {
+	case kind == timerRow:
+		r.noteTimer(w, row, written, now)
+	case r.onlooker:
 	case kind == headerRow:
 		w.header = present
 	case kind == gateRow:
 		w.gate = present
-	case present:
-		w.timer, w.expires = row.Modified, expiry(written, duration(decodeTTL(row.Value)))
-	default:
-		w.timer = 0
 	}
+	r.schedule(w, now)
+}
+
+// schedule puts a lease in the queue for its next step, if it has one. It needs the lock.
+func (r *reaper) schedule(w *watched, now clock.Instant) {
 	if w.queue != nil {
 		heap.Remove(w.queue, w.place)
 	}
-	switch wait := time.Duration(r.duty.rank(id)) * turn; {
+	switch wait := time.Duration(r.duty.rank(w.id)) * turn; {
 	case w.timer != 0:
-		w.due = later(w.expires, wait)
+		w.due = r.dueAt(w, now, wait)
 		heap.Push(&r.toSeal, w)
 	case w.gate: // a restore holds it
 	case w.header:
@@ -139,6 +143,6 @@ func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
 		w.due = now.Add(wait)
 		heap.Push(&r.toFinish, w)
 	default:
-		delete(r.leases, id)
+		delete(r.leases, w.id)
 	}
 }

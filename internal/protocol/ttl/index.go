@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 )
 
 // An index row's value is a span in which its lease may have keys. Only a key's record says whether it is attached now,
@@ -195,8 +196,8 @@ type finder struct {
 	// restored, unless it is nil, is told of each key whose row a restore wrote, just before that is visited.
 	restored func(key string)
 	allowed  keys.Set // keys that a scan may pass over
-	// putOff, unless it is nil, is told of each span that a lease needs scanned, in place of the scan.
-	putOff func(id int64, span keys.Span)
+	// putOff, unless it is nil, is told of each span that a lease needs scanned, and of its row's revision, in place of the scan.
+	putOff func(span keys.Span, attached kv.Revision)
 }
 
 func (f *finder) search(index keys.Span) error {
@@ -254,7 +255,7 @@ func (f *finder) follow(rows []kv.Record) error {
 		case e.span.IsPoint():
 			points = append(points, e)
 		case f.putOff != nil:
-			f.putOff(e.id, e.span)
+			f.putOff(e.span, row.Modified)
 		default:
 			if leasesIn[e.span] = append(leasesIn[e.span], e.id); len(leasesIn[e.span]) == 1 {
 				spans = append(spans, e.span)
@@ -281,7 +282,7 @@ func (f *finder) follow(rows []kv.Record) error {
 	return err
 }
 
-// scan visits the keys that some leases have in a span. It goes through every leased key there, so it does so once for all.
+// scan visits the keys that some leases have in a span. Its group goes through every key there, so it does so once for all.
 func (f *finder) scan(span keys.Span, ids []int64) error {
 	if f.covered == nil {
 		f.covered = make(map[int64]keys.Set)
@@ -294,8 +295,7 @@ func (f *finder) scan(span keys.Span, ids []int64) error {
 			f.covered[id], all = keys.NewSet(append(slices.Clone(f.covered[id]), span)...), append(all, fresh[id]...)
 		}
 	}
-	skipped := f.allowed.Within(span)
-	return f.eachLeased(keys.NewSet(all...).Without(skipped[:min(len(skipped), mostRanges)]), func(r kv.Record) error {
+	return f.eachLeased(f.unallowed(span, keys.NewSet(all...)), ids, func(r kv.Record) error {
 		if fresh[r.Lease].Contains(r.Key) {
 			return f.visit(r.Key)
 		}
@@ -303,10 +303,22 @@ func (f *finder) scan(span keys.Span, ids []int64) error {
 	})
 }
 
-// eachLeased visits the leased keys of a few spans, which share each page.
-func (f *finder) eachLeased(spans []keys.Span, visit func(kv.Record) error) error {
+// unallowed returns some parts of a span, without the first few ranges of allowed keys.
+func (f *finder) unallowed(span keys.Span, parts keys.Set) keys.Set {
+	skipped := f.allowed.Within(span)
+	return parts.Without(skipped[:min(len(skipped), mostRanges)])
+}
+
+// eachLeased visits the keys that some leases have in a few spans, which share each page. Until the cluster is finalized it
+// visits those of other leases too, and so takes a round trip for each page of them.
+func (f *finder) eachLeased(spans []keys.Span, ids []int64, visit func(kv.Record) error) error {
+	filter := kv.Query{Leased: true, KeysOnly: true, Uncounted: true}
+	if f.Membership().Active(version.RowChecksums) {
+		filter.Leases = kv.NewLeaseSet(ids)
+	}
 	for len(spans) > 0 {
-		t, query := &kv.Txn{If: f.with}, kv.Query{Leased: true, KeysOnly: true, Uncounted: true, Limit: int64(max(pageRows/len(spans), 1))}
+		t, query := &kv.Txn{If: f.with}, filter
+		query.Limit = int64(max(pageRows/len(spans), 1))
 		for _, span := range spans {
 			t.Then = append(t.Then, kv.Op{Span: span, Query: &query})
 		}

@@ -1,7 +1,6 @@
 package ttl
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -59,103 +58,6 @@ func Grant(s Store, l Lease) (Lease, kv.Revision, error) {
 	return l, result.Revision, err
 }
 
-// Renew is RenewTimers, but gives a lease that is held its TTL, which is yet to start. It returns the leases that still need
-// Finish. It waits for the end of any that is being finished.
-func Renew(s Store, leases []*Lease) (rev kv.Revision, sealed []int64, err error) {
-	for len(leases) > 0 {
-		if rev, err = RenewTimers(s, leases); err != nil {
-			return 0, nil, err
-		}
-		timerless, read := withoutTTL(leases), &kv.Txn{Urgent: true}
-		if leases = nil; len(timerless) == 0 {
-			break
-		}
-		for _, l := range timerless {
-			read.Then = append(read.Then, get(rowsOf(l.ID)))
-		}
-		result, err := s.Do(read)
-		if err != nil {
-			return 0, nil, err
-		}
-		for i, l := range timerless {
-			if rows := result.Ops[i].Records; ttlIn(rows, timerRow) != 0 {
-				leases = append(leases, l) // it has just been granted, or started
-			} else if ttlIn(rows, headerRow) != 0 {
-				if l.TTL = ttlIn(rows, gateRow); l.TTL == 0 {
-					sealed = append(sealed, l.ID)
-				}
-			}
-		}
-		rev = max(rev, result.Revision)
-	}
-	return rev, sealed, nil
-}
-
-// RenewTimers starts the TTLs of some leases afresh, in one write. It sets each TTL, to zero if the lease has no timer. One
-// that is not zero beforehand is a guess, which saves a read if it is right. It touches no other row.
-//
-// It waits in no queue. A batch stands for many clients, whose leases would expire on one client's share.
-func RenewTimers(s Store, leases []*Lease) (rev kv.Revision, err error) {
-	for s = Renewing(s); len(leases) > 0; {
-		if unknown := withoutTTL(leases); len(unknown) > 0 {
-			read := new(kv.Txn)
-			for _, l := range unknown {
-				read.Then = append(read.Then, get(rowOf(l.ID, timerRow)))
-			}
-			result, err := s.Do(read)
-			if err != nil {
-				return 0, err
-			}
-			for i, l := range unknown {
-				l.TTL = ttlIn(result.Ops[i].Records, timerRow)
-			}
-			rev = max(rev, result.Revision)
-		}
-		running := slices.DeleteFunc(slices.Clone(leases), func(l *Lease) bool { return l.TTL == 0 })
-		if len(running) == 0 {
-			break
-		}
-		if rev, leases, err = rewriteTimers(s, running); err != nil {
-			return 0, err
-		}
-	}
-	return rev, nil
-}
-
-// Scout makes a read and a write as RenewTimers would, but of the row next to a lease's timer. It changes nothing.
-func Scout(s Store, id int64) error {
-	nobody := &Lease{ID: (positionOf(id) ^ 1).id(), TTL: -1}
-	_, err := Renewing(s).Do(&kv.Txn{Then: []kv.Op{get(rowOf(nobody.ID, timerRow))}})
-	if err == nil {
-		_, _, err = rewriteTimers(Renewing(s), []*Lease{nobody})
-	}
-	return err
-}
-
-func withoutTTL(leases []*Lease) []*Lease {
-	return slices.DeleteFunc(slices.Clone(leases), func(l *Lease) bool { return l.TTL != 0 })
-}
-
-// rewriteTimers returns the leases that have no timer of their TTL, which it sets to zero.
-func rewriteTimers(s Store, leases []*Lease) (rev kv.Revision, missed []*Lease, err error) {
-	slices.SortFunc(leases, func(a, b *Lease) int { return cmp.Compare(positionOf(a.ID), positionOf(b.ID)) }) // cheaper to apply
-	write := &kv.Txn{Then: make([]kv.Op, len(leases))}
-	for i, l := range leases {
-		timer := l.put(timerRow)
-		write.Then[i] = when(kv.Compare{Span: timer.Span, Target: kv.TargetValue, Value: timer.Value}, timer)
-	}
-	result, err := s.Do(write)
-	if err != nil {
-		return 0, nil, err
-	}
-	for i, l := range leases {
-		if !result.Ops[i].Txn.Succeeded {
-			l.TTL, missed = 0, append(missed, l)
-		}
-	}
-	return result.Revision, missed, nil
-}
-
 // TimeToLive returns a lease's TTL, or zero if it is not there, and the whole seconds that it has left. Those are
 // an estimate, and do not decide when it ends.
 func TimeToLive(s Store, ages *Ages, id int64) (granted, left int64, rev kv.Revision, err error) {
@@ -166,8 +68,8 @@ func TimeToLive(s Store, ages *Ages, id int64) (granted, left int64, rev kv.Revi
 	for _, header := range result.Ops[0].Records {
 		granted = decodeTTL(header.Value)
 	}
-	for _, timer := range result.Ops[1].Records {
-		age := ages.of(timer.Modified, result.Revision)
+	for _, row := range result.Ops[1].Records {
+		age := ages.sinceRenewal(row, result.Revision)
 		left = int64(max(duration(granted)-age, 0) / time.Second)
 	}
 	return granted, left, result.Revision, nil

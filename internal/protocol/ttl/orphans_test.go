@@ -29,7 +29,7 @@ func recoverBesideAnOutage(t *testing.T, seconds int64) wholeNode {
 	s.view.Fenced = plan.Nodes{2}
 	s.refuseUntil(20*time.Second, downKeys, kv.ErrUnavailable)
 	n := wholeNode{&testNode{testStore: s, began: time.Now(), lasts: 30 * time.Second}}
-	Reap(n)
+	Reap(n, NewKeeper(n.Self, n.Now))
 	t.Cleanup(n.Wait)
 	return n
 }

@@ -42,7 +42,7 @@ func lapseInAnOutage(t *testing.T, within time.Duration) {
 		}
 		n := dividedNode{&testNode{testStore: s, began: time.Now(), lasts: within + 20*time.Second}}
 		defer n.Wait()
-		Reap(n)
+		Reap(n, NewKeeper(n.Self, n.Now))
 		time.Sleep(within)
 		s.expect(keys.Prefix(keys.User("sound/")), 0)
 		n.Wait()

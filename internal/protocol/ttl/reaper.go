@@ -1,7 +1,6 @@
 package ttl
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,8 +20,8 @@ type Node interface {
 	Failing(plan.NodeID) bool
 	// Now reads a monotonic clock.
 	Now() clock.Instant
-	// Lead returns how far the cluster time is ahead of the wall clocks, which it runs slow to meet.
-	Lead() time.Duration
+	// Serves reports false while the node refuses clients though it may reach the store, as when it cannot read the rules of Auth.
+	Serves() bool
 	// Sleep reports false if the node is stopping.
 	Sleep(time.Duration) bool
 	// Go runs a task concurrently.
@@ -32,35 +31,27 @@ type Node interface {
 	Follow(span keys.Span, after kv.Revision, each func([]kv.Event) bool)
 }
 
-// expiry returns when a lease may be sealed. The margin is for the answer's way to the client, and for what the clock may gain.
-func expiry(renewed clock.Instant, ttl time.Duration) clock.Instant {
-	return later(later(renewed, ttl), 100*time.Millisecond+min(ttl/20, mostGain))
-}
-
-// later is Add that stops at the last instant. The greatest TTL alone nearly fills the clock's range.
-func later(t clock.Instant, d time.Duration) clock.Instant {
-	if sum := t.Add(d); sum >= t {
-		return sum
-	}
-	return math.MaxInt64
-}
-
 // A reaper ends the leases of its node's duty whose rows are in one group. A feed stands still while any of its groups is down,
 // and fails if any of its keys is in doubt, so each group has its own. A group may begin among one lease's rows. The
 // reaper of the header alone then keeps trying to finish that lease, which does nothing until it is sealed.
 type reaper struct {
 	Node
-	duty  duty
-	span  keys.Span
-	known marks // when it began
-	busy  attempts
-	ended atomic.Bool
+	keeper *Keeper
+	duty   duty
+	// onlooker is set if the span is outside the node's duties. It then attends only to timers that name this node as keeper.
+	onlooker bool
+	span     keys.Span
+	known    marks // when it began
+	busy     attempts
+	ended    atomic.Bool
 	// pollers is above zero while polls stand in for the feed.
 	pollers atomic.Int32
 
-	mu     sync.Mutex
-	leases map[int64]*watched
-	source int // the latest poll or feed, which alone may change them
+	mu      sync.Mutex
+	leases  map[int64]*watched
+	keepers map[plan.NodeID]int // how many of their timers name each node
+	silent  plan.Nodes          // the keepers that are to be dismissed
+	source  int                 // the latest poll or feed, which alone may change them
 	// A lease whose keys are in a group that is down holds a worker for long, again and again, so it must not delay the others.
 	toSeal, toFinish, toRetry queue
 }
@@ -68,6 +59,7 @@ type reaper struct {
 // A crew is a node's reapers.
 type crew struct {
 	Node
+	keeper  *Keeper
 	ages    Ages
 	mu      sync.Mutex
 	reapers []*reaper // replaced, and never modified
@@ -84,7 +76,7 @@ type watched struct {
 	id           int64
 	header, gate bool
 	timer        kv.Revision // zero if there is none
-	expires      clock.Instant
+	countdown                // of that
 	attempts     int
 
 	due   clock.Instant
@@ -93,25 +85,35 @@ type watched struct {
 }
 
 // Reap starts the tasks that end leases and look after their rows. They run until the node stops.
-func Reap(n Node) *Ages {
-	steady := newSteadyNode(n)
-	c := &crew{Node: steady, ages: Ages{now: steady.Now}}
+func Reap(n Node, k *Keeper) *Ages {
+	uptime := &uptimeNode{Node: n, outages: &k.outages, counted: n.Now()}
+	c := &crew{Node: n, keeper: k, ages: Ages{now: uptime.Now, downtime: k.downtime}}
 	n.Go(c.divide)
 	n.Go(c.dispatch)
-	n.Go(c.saveMarks)
+	n.Go(c.suspectKeepers)
+	n.Go(func() { c.saveMarks(uptime) })
+	n.Go(func() { k.outages.watch(n) })
 	n.Go(func() { tidy(n) })
 	n.Go(func() { repair(n) })
-	n.Go(steady.keepComparing)
+	n.Go(func() {
+		for n.Sleep(longestKept) {
+			k.forgetIdle()
+		}
+	})
 	return &c.ages
 }
 
-// divide keeps one reaper for each group that is believed to hold some of the node's duties.
+// divide keeps one reaper for each group that is believed to hold some of the node's duties, and onlookers for the other leases.
 func (c *crew) divide() {
 	for ok := true; ok; ok = c.Sleep(turn) {
 		var next []*reaper
-		old := c.all()
+		old, others := c.all(), keys.Set{everyLease.of(leaseTable)}
 		for _, d := range dutiesOf(c.Membership(), c.Self(), c.Failing) {
-			next = append(next, c.reapersFor(d, old)...)
+			next = append(next, c.reapersFor(d.of(leaseTable), d, false, old)...)
+			others = others.Without(keys.Set{d.of(leaseTable)})
+		}
+		for _, span := range others {
+			next = append(next, c.reapersFor(span, everyLease, true, old)...)
 		}
 		for _, r := range old {
 			if !slices.Contains(next, r) {
@@ -124,26 +126,34 @@ func (c *crew) divide() {
 	}
 }
 
-// reapersFor returns a duty's reapers, and starts those that are not among the old ones.
-func (c *crew) reapersFor(d duty, old []*reaper) (reapers []*reaper) {
-	for rest := d.of(leaseTable); !rest.Empty(); {
-		span := rest
-		if group := c.Group(rest.Start); group.Contains(rest.Start) { // or else the node learns it as the reaper reads
-			span = span.Intersect(group)
-		}
+// everyLease is the duty of onlookers, which wait for no other reaper.
+var everyLease = duty{teams: 1, members: 1}
+
+// reapersFor returns the reapers of some rows, and starts those that are not among the old ones.
+func (c *crew) reapersFor(rows keys.Span, d duty, onlooker bool, old []*reaper) (reapers []*reaper) {
+	for _, span := range groupsOf(c, rows) {
 		if i := slices.IndexFunc(old, func(r *reaper) bool { return r.span == span && r.duty == d && !r.ended.Load() }); i >= 0 {
 			reapers = append(reapers, old[i])
-		} else {
-			r := &reaper{Node: c.Node, duty: d, span: span, leases: make(map[int64]*watched)}
-			reapers = append(reapers, r)
-			c.Go(r.watch)
+			continue
 		}
-		rest.Start = span.End
+		r := &reaper{
+			Node: c.Node, keeper: c.keeper, duty: d, onlooker: onlooker, span: span,
+			leases: make(map[int64]*watched), keepers: make(map[plan.NodeID]int),
+		}
+		reapers = append(reapers, r)
+		c.Go(r.watch)
 	}
 	return reapers
 }
 
-// lapse returns the write for a lease whose timer has run out. It does nothing if the lease has been renewed since.
-func (w *watched) lapse(timer kv.Revision) kv.Op {
-	return seal(w.id, modifiedAt(rowOf(w.id, timerRow), timer))
+// groupsOf cuts a span where its groups are believed to end. The node learns of any others as it reads.
+func groupsOf(s Store, rest keys.Span) (parts []keys.Span) {
+	for !rest.Empty() {
+		part := rest
+		if group := s.Group(rest.Start); group.Contains(rest.Start) {
+			part = part.Intersect(group)
+		}
+		parts, rest.Start = append(parts, part), part.End
+	}
+	return parts
 }

@@ -62,7 +62,7 @@ func TestNoLeaseEndsBeforeItsIndexIsRepaired(t *testing.T) {
 				s.refuseUntil(10500*time.Millisecond, obstacle.span, obstacle.err)
 				n := &testNode{testStore: s, began: time.Now(), lasts: 30 * time.Second}
 				defer n.Wait()
-				for Reap(n); n.Sleep(70 * time.Millisecond); {
+				for Reap(n, NewKeeper(n.Self, n.Now)); n.Sleep(70 * time.Millisecond); {
 					if seconds > 2 {
 						_, _ = Revoke(s, 1)
 					}
@@ -169,7 +169,7 @@ func TestARepairGoesOnBeyondAConfinedGroupThatNobodyKnows(t *testing.T) {
 		s.view.Fenced, s.view.Policies = plan.Nodes{2}, policy.Table{{Prefix: "eu/", Sites: []plan.Site{"b"}}}
 		s.refuseUntil(time.Hour, downKeys, kv.ErrUnavailable)
 		n := forgetfulNode{&testNode{testStore: s, began: time.Now(), lasts: 10 * time.Second}}
-		Reap(n)
+		Reap(n, NewKeeper(n.Self, n.Now))
 		n.Wait()
 		s.expect(indexOf(1), 1)
 	})

@@ -5,7 +5,7 @@
 //	row      is there                        and is
 //	header   until the keys are deleted      marked if they go in several steps
 //	gate     until the lease is sealed       compared by each put that attaches a key
-//	timer    until the lease is sealed       rewritten by each renewal
+//	timer    until the lease is sealed       rewritten by each renewal that is not at its keeper
 //	index    for each key that was attached  written with that key
 //
 // The gate and the timer are apart so that renewals and puts never wait for each other's locks. A lease ends in two steps.
@@ -17,6 +17,7 @@
 //   - A key whose record names a lease is in the span of one of that lease's index rows. A recovery can break this, so
 //     no lease is finished until that has been repaired.
 //   - A lease is sealed for expiry only if its timer is unchanged since at least its TTL ago, by monotonic clocks.
+//     If the timer names a keeper, that node alone seals it, a TTL after the last renewal. keeper.go has those rules.
 //
 // The functions block on their Store, and use no goroutine or clock of their own, so the simulation runs them too.
 package ttl
@@ -66,7 +67,7 @@ var (
 	agesRow    = keys.Point(keys.Leases.Start + "a")
 )
 
-// The last bytes of the keys of a lease's rows in leaseTable. The value of each is the TTL.
+// The last bytes of the keys of a lease's rows in leaseTable. The value of each begins with the TTL.
 const headerRow, gateRow, timerRow = 'h', 'g', keys.LeaseTimer
 
 // A position is an ID multiplied by an odd number, which spreads consecutive IDs evenly over a table.

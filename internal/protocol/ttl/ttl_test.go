@@ -32,7 +32,6 @@ type testStore struct {
 	origin, gain time.Duration
 	// clusterTime, if set, moves the revisions on.
 	clusterTime func() time.Duration
-	lead        atomic.Int64
 }
 
 func newStore(t *testing.T) *testStore {
@@ -95,7 +94,7 @@ func numbered(prefix string, n int) (names []string) {
 // reap runs a reaper, whose clock starts afresh, for some time.
 func (s *testStore) reap(d time.Duration) {
 	n := &testNode{testStore: s, began: time.Now(), lasts: d}
-	Reap(n)
+	Reap(n, NewKeeper(n.Self, n.Now))
 	n.Wait()
 }
 
@@ -115,7 +114,7 @@ func (n *testNode) Now() clock.Instant {
 	return clock.Instant(n.origin + time.Since(n.began)*(100+n.gain)/100)
 }
 
-func (s *testStore) Lead() time.Duration { return time.Duration(s.lead.Load()) }
+func (n *testNode) Serves() bool { return true }
 
 func (n *testNode) Sleep(d time.Duration) bool {
 	time.Sleep(d)
@@ -367,11 +366,9 @@ func TestLeasesThatLapseTogetherShareWrites(t *testing.T) {
 func TestARenewalFindsAHeldLeaseAlive(t *testing.T) {
 	s, held := newStore(t), Lease{1, 10}
 	s.must(doAll(s, []kv.Op{held.put(headerRow), held.put(gateRow)}))
-	for _, guess := range []int64{0, 10} {
-		l := Lease{1, guess}
-		if _, sealed, err := Renew(s, []*Lease{&l}); err != nil || l != held || len(sealed) > 0 {
-			t.Errorf("the renewal gave %v, %v, %v", l, sealed, err)
-		}
+	n := &testNode{testStore: s}
+	if r, err := NewKeeper(n.Self, n.Now).Renew(s, 1); err != nil || r.Lease != held || r.Sealed {
+		t.Errorf("the renewal gave %+v, %v", r, err)
 	}
 	s.expect(rowOf(1, timerRow), 0)
 }

@@ -1,7 +1,6 @@
 package ttl
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -31,17 +30,39 @@ func Vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, vi
 	return vet(s, ids, allowed, wanted, visit, nil)
 }
 
-// VetUnconfined is Vet without the scans for confined keys, whose groups may be down. It returns the leases that still need
-// Vet, each with the bounds of what that would scan.
-func VetUnconfined(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (map[int64]keys.Span, error) {
-	left := make(map[int64]keys.Span)
-	_, err := vet(s, ids, allowed, wanted, visit, func(id int64, span keys.Span) {
-		left[id] = keys.NewSet(cmp.Or(left[id], span), span).Bounds()
+// Confined says where a lease may have keys that its index does not name.
+type Confined struct {
+	Spans keys.Set
+	// Attached is the last revision that attached such a key. What a later scan finds holds until this changes.
+	Attached kv.Revision
+}
+
+// VetUnconfined is Vet without the scans for confined keys, whose groups may be down. It returns what is left for FindForbidden.
+func VetUnconfined(s Store, id int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (left Confined, _ error) {
+	_, err := vet(s, []int64{id}, allowed, wanted, visit, func(span keys.Span, attached kv.Revision) {
+		left = Confined{keys.NewSet(append(left.Spans, span)...), max(left.Attached, attached)}
 	})
 	return left, err
 }
 
-func vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(string) error, putOff func(int64, keys.Span)) (c Clearance, _ error) {
+// FindForbidden scans some spans once, and returns a key that is not allowed for each of some leases that has one there.
+func FindForbidden(s Store, ids []int64, spans, allowed keys.Set) (map[int64]string, error) {
+	forbidden, f := make(map[int64]string), finder{Store: s, allowed: allowed}
+	for _, span := range spans {
+		err := f.eachLeased(f.unallowed(span, keys.Set{span}), ids, func(r kv.Record) error {
+			if !allowed.Contains(r.Key) {
+				forbidden[r.Lease] = r.Key
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return forbidden, nil
+}
+
+func vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(string) error, putOff func(keys.Span, kv.Revision)) (c Clearance, _ error) {
 	const leases = 256 // most have few keys, so one read has the indexes of many
 	read := namesOutside(allowed[:min(len(allowed), mostUnread)])
 	compared := namesOutside(allowed[:min(len(allowed), mostRanges, mostInAll/max(len(ids), 1))])

@@ -30,7 +30,7 @@ func TestAFullDiskStopsNoRepair(t *testing.T) {
 		s.view.Fenced = plan.Nodes{2}
 		s.fillDisk()
 		n := wholeNode{&testNode{testStore: s, began: time.Now(), lasts: 10 * time.Second}}
-		Reap(n)
+		Reap(n, NewKeeper(n.Self, n.Now))
 		n.Wait()
 		for _, id := range []int64{1, 2} {
 			_, err := Revoke(n, id)

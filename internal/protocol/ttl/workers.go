@@ -60,6 +60,7 @@ func (c *crew) dispatch() {
 type job struct {
 	lease *watched
 	timer kv.Revision
+	lapse kv.Op // if it has one
 }
 
 func (r *reaper) staff(q *queue) {
@@ -84,14 +85,14 @@ func work(s Store, jobs []job, polling bool) error {
 	var seals []kv.Op
 	var sealed []int64
 	for _, j := range jobs {
-		if w, timer := j.lease, j.timer; timer != 0 {
-			seals = append(seals, w.lapse(timer))
+		if j.timer != 0 {
+			seals = append(seals, j.lapse)
 		}
 		if j.timer == 0 || polling {
 			sealed = append(sealed, j.lease.id)
 		}
 	}
-	err := doAll(s, seals)
+	err := doAll(Ending(s), seals)
 	if len(sealed) > 1 && err == nil {
 		sealed, err = finishSmall(s, sealed)
 	}
@@ -114,7 +115,9 @@ func (r *reaper) take(q *queue) (jobs []job) {
 	}
 	for len(jobs) < most && q.Len() > 0 && q.leases[0].due <= r.Now() {
 		w := heap.Pop(q).(*watched)
-		jobs = append(jobs, job{w, w.timer})
+		if w.timer == 0 || r.ripe(w) {
+			jobs = append(jobs, job{w, w.timer, w.lapse()})
+		}
 	}
 	if len(jobs) > 0 {
 		q.workers++

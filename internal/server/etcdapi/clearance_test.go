@@ -18,6 +18,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
@@ -26,8 +27,10 @@ import (
 // A confiningNode has policies that confine some of Bob's keys, and some others.
 type confiningNode struct{ groupedNode }
 
+func (confiningNode) Self() plan.NodeID { return 1 }
+
 func (confiningNode) Membership() *membership.View {
-	return &membership.View{Leases: true, Policies: policy.Table{{Prefix: "bob/eu/", Sites: []plan.Site{"a"}}, {Prefix: "eu/", Sites: []plan.Site{"a"}}}}
+	return &membership.View{Leases: true, Version: version.At(version.Latest), Policies: policy.Table{{Prefix: "bob/eu/", Sites: []plan.Site{"a"}}, {Prefix: "eu/", Sites: []plan.Site{"a"}}}}
 }
 
 func TestPutsOfAllowedKeysStarveNoRestrictedUser(t *testing.T) {

@@ -39,13 +39,10 @@ type keepAliveCall struct {
 	failure  error             // of the first renewal that failed
 	failedAt time.Time
 
-	mu       sync.Mutex                  // guards the outcomes, and what follows
-	unvetted map[int64][]*pendingRenewal // by lease
-	lanes    map[vettingRoute][]int64    // the leases whose check has yet to begin; each has a goroutine
+	mu sync.Mutex // guards the outcomes
 }
 
 type pendingRenewal struct {
-	id      int64
 	began   time.Time
 	done    bool
 	outcome lessor.Renewed
@@ -56,10 +53,7 @@ type pendingRenewal struct {
 //
 // When the node stops, a stream answers what it has taken. One that has just been opened still takes its first request.
 func (s *leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err error) {
-	c := &keepAliveCall{
-		leaseService: s, unvetted: make(map[int64][]*pendingRenewal), lanes: make(map[vettingRoute][]int64),
-		grpc: stream, wake: make(chan struct{}, 1), broken: make(chan error, 1),
-	}
+	c := &keepAliveCall{leaseService: s, grpc: stream, wake: make(chan struct{}, 1), broken: make(chan error, 1)}
 	s.keepToken(stream.Context())
 	requests := make(chan int64, leastWindow)
 	go c.receive(requests)
@@ -128,20 +122,24 @@ func (c *keepAliveCall) receive(requests chan<- int64) {
 }
 
 func (c *keepAliveCall) renew(ids []int64) {
-	now, trusted := time.Now(), c.opts.Auth.Open() || c.opts.Auth.Allows(callerOf(c.grpc.Context()), auth.ToWrite(keys.Clients))
+	ctx, now := c.grpc.Context(), time.Now()
+	trusted := c.opts.Auth.Open() || c.opts.Auth.Allows(callerOf(ctx), auth.ToWrite(keys.Clients))
 	for _, id := range ids {
-		p := &pendingRenewal{id: id, began: now}
-		if c.pending = append(c.pending, p); trusted {
-			c.write(p)
-		} else {
-			c.vetThenWrite(p)
+		p := &pendingRenewal{began: now}
+		c.pending = append(c.pending, p)
+		var permitted func() error
+		if !trusted {
+			permitted = func() error { return c.mayRenew(ctx, id) }
 		}
-	}
-}
-
-func (c *keepAliveCall) write(p *pendingRenewal) {
-	if err := c.opts.Leases.Renew(p.id, func(outcome lessor.Renewed) { c.conclude(p, outcome) }); err != nil {
-		c.end(writeError(err))
+		err := c.opts.Leases.Renew(id, permitted, func(outcome lessor.Renewed) {
+			if !trusted && outcome.Err == nil && outcome.TTL == 0 {
+				c.forget(ctx, id)
+			}
+			c.conclude(p, outcome)
+		})
+		if err != nil {
+			c.end(writeError(err))
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
 )
@@ -21,6 +22,8 @@ type stuckNode struct {
 	lessor.Node
 	test context.Context
 }
+
+func (stuckNode) Membership() *membership.View { return new(membership.View) }
 
 func (stuckNode) Groups(context.Context, keys.Span) []keys.Span { return nil }
 

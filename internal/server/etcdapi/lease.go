@@ -22,7 +22,7 @@ type leaseService struct {
 	service
 	pb.UnimplementedLeaseServer
 	unanswered atomic.Int64 // renewals, on all streams
-	vettings   vettings     // batches of those, whose keys are being checked
+	vettings   vettings     // of those by restricted users
 }
 
 // leaseStore returns the store for a request's work on leases, which waits in the lines of its own connection.
@@ -44,21 +44,13 @@ func (s *service) doubts(ctx context.Context, right func(keys.Span) auth.Right) 
 
 // vet fails unless the caller may write every key of some leases.
 func (s *service) vet(ctx context.Context, store ttl.Store, ids ...int64) (ttl.Clearance, error) {
-	return vetWith(ctx, s, store, ids, ttl.Vet)
-}
-
-// A leaseCheck is ttl.Vet or ttl.VetUnconfined.
-type leaseCheck[T any] func(ttl.Store, []int64, keys.Set, func(keys.Span) bool, func(key string) error) (T, error)
-
-// vetWith runs a check against the caller's rights.
-func vetWith[T any](ctx context.Context, s *service, store ttl.Store, ids []int64, check leaseCheck[T]) (none T, _ error) {
 	doubtful, err := s.doubts(ctx, auth.ToWrite)
 	if doubtful == nil {
-		return none, err
+		return ttl.Clearance{}, err
 	}
 	allowed := s.opts.Auth.Writable(callerOf(ctx).Name())
-	return pastCompactions(func() (T, error) {
-		return check(store, ids, allowed, doubtful, func(key string) error { return s.permit(ctx, auth.ToWrite(keys.Point(key))) })
+	return pastCompactions(func() (ttl.Clearance, error) {
+		return ttl.Vet(store, ids, allowed, doubtful, func(key string) error { return s.permit(ctx, auth.ToWrite(keys.Point(key))) })
 	})
 }
 

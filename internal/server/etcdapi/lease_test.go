@@ -23,6 +23,7 @@ import (
 func (q queueTest) asBob(route callRoute) (*kvService, *leaseService, context.Context) {
 	hash, _ := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)
 	s := q.service
+	q.renewals.Store(&route)
 	s.opts.Auth = guardWith(q.t, auth.AddUser(auth.Root, hash), auth.GrantRole(auth.Root, auth.Root), auth.AddUser("bob", hash), auth.AddRole("bob"),
 		auth.Grant("bob", auth.Permission{Access: auth.Write, Key: []byte("bob/"), End: []byte("bob0")}), auth.GrantRole("bob", "bob"), auth.Enable)
 	token, err := s.opts.Auth.Login(q.t.Context(), auth.Caller{}, "bob", "secret")
@@ -243,8 +244,8 @@ func TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup(t *testing.T) {
 		q := newQueueTest(t)
 		_, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
 			if time.Sleep(time.Millisecond); txn.Footprint().All.Touches(keys.Prefix(ttl.IndexKey(1))) {
-				<-ctx.Done()
-				return kv.Result{}, ctx.Err()
+				<-t.Context().Done()
+				return kv.Result{}, kv.ErrLocked
 			}
 			return q.store.Store.Do(ctx, txn)
 		})

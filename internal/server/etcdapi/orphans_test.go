@@ -35,7 +35,7 @@ func (recoveredNode) Self() plan.NodeID { return 1 }
 
 func (recoveredNode) CutOff() bool { return false }
 
-func (recoveredNode) Lead() time.Duration { return 0 }
+func (recoveredNode) Serves() bool { return true }
 
 func (recoveredNode) Membership() *membership.View {
 	return &membership.View{Leases: true, Fenced: plan.Nodes{2}, Members: []membership.Member{{ID: 1, Site: "a"}}}
@@ -105,7 +105,7 @@ var endings = map[string]func(context.Context, *leaseService) bool{
 	},
 	"KeepAlive": func(_ context.Context, s *leaseService) bool {
 		ended := make(chan bool, 1)
-		return s.opts.Leases.Renew(1, func(r lessor.Renewed) { ended <- r.Err == nil && r.TTL == 0 }) == nil && <-ended
+		return s.opts.Leases.Renew(1, nil, func(r lessor.Renewed) { ended <- r.Err == nil && r.TTL == 0 }) == nil && <-ended
 	},
 	"Put": func(ctx context.Context, s *leaseService) bool {
 		_, err := (&kvService{service: s.service}).Put(ctx, &pb.PutRequest{Key: []byte("z"), Lease: 1})

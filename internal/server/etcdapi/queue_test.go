@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,6 +44,8 @@ type queueTest struct {
 	t     *testing.T
 	store *fakeBackend
 	stop  func() // as a clean stop begins
+	// renewals is the route of the transactions that renewals share, which belong to no one call.
+	renewals *atomic.Pointer[callRoute]
 }
 
 // A callRoute takes each of one call's transactions to the store.
@@ -51,10 +54,13 @@ type callRoute func(ctx context.Context, t *kv.Txn) (kv.Result, error)
 type routeKey struct{}
 
 func newQueueTest(t *testing.T, groups ...keys.Span) queueTest {
-	store := newBackend()
+	store, renewals := newBackend(), new(atomic.Pointer[callRoute])
 	store.do = func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
 		if route, _ := ctx.Value(routeKey{}).(callRoute); route != nil {
 			return route(ctx, txn)
+		}
+		if route := renewals.Load(); route != nil && *route != nil && txn.Waives(kv.SkipsQueues) {
+			return (*route)(ctx, txn)
 		}
 		return store.Store.Do(ctx, txn)
 	}
@@ -66,7 +72,7 @@ func newQueueTest(t *testing.T, groups ...keys.Span) queueTest {
 	})
 	running, stop := context.WithCancel(t.Context())
 	go s.opts.Watches.Run(running)
-	q := queueTest{&queueService{kvService: s, leases: &leaseService{service: s.service}}, t, store, stop}
+	q := queueTest{&queueService{kvService: s, leases: &leaseService{service: s.service}}, t, store, stop, renewals}
 	for id := range int64(3) {
 		if _, err := q.leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id + 1, TTL: 600}); err != nil {
 			t.Fatal(err)

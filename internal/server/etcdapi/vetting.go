@@ -1,263 +1,220 @@
 package etcdapi
 
-// A user may renew a lease only if it may write all its keys. One lease's check may wait for long, on a lock or a group that
-// is down, and that must not cost the stream its other leases. So a first check reads no confined keys. Leases that may have
-// some are checked again, beside only those that need the same groups.
+// A user may renew a lease only if it may write all its keys. So each renewal by a restricted user has a check, which reads the
+// lease's index. Keys that a policy confines are not named there, so a scan looks for those, but only if one has been attached
+// since the last.
 //
-// A key may be attached between the check and the write. The renewal then counts as having come before it.
+// A check may be slow, or fail, because of a lock or a group that is down. That must not end the lease. So if the user has
+// passed the lease's last check, with the rights that it has now, the renewal goes ahead, and the check ends in the background.
+// Such a renewal counts as having come before any key that was attached meanwhile.
 
 import (
+	"cmp"
+	"context"
 	"errors"
-	"slices"
+	"fmt"
+	"maps"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
-	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 const (
-	// Up to vetBatch leases are checked together. If that fails, or takes divideAfter, they are divided into vetParts.
-	vetBatch, vetParts, divideAfter = 512, 8, 500 * time.Millisecond
-	// Beyond maxVettings at a node, the parts of a batch take turns.
-	maxVettings = 4096
-	// Any check skips admission while under sharedUrgent do. So that no client can take all those places, each connection may
-	// also have ownUrgent first attempts for each route, up to maxUrgent in all.
-	sharedUrgent, ownUrgent, maxUrgent = 64, 8, 2048
+	// vetPatience is how long such a renewal waits for its check, and how long a scan keeps the next one waiting.
+	vetPatience = 500 * time.Millisecond
+	// A node may forget a check that is vetMemory old.
+	vetMemory = 2 * time.Minute
 )
 
-// A vettingRoute is what the leases of a batch have in common.
-type vettingRoute struct {
-	index    string    // the group of their index
-	confined keys.Span // the bounds of their confined keys, or zero in a first check
-}
-
-func (r vettingRoute) scans() bool { return r.confined != keys.Span{} }
-
-// A vettingLane is a connection's checks on one route.
-type vettingLane struct {
-	conn  *memory.Connection
-	route vettingRoute
-}
-
-// vettings counts a node's checks.
+// vettings are a node's checks. The zero value is ready for use.
 type vettings struct {
-	running atomic.Int64
-
-	mu     sync.Mutex
-	urgent int
-	firsts map[vettingLane]int // the first attempts among those
+	mu      sync.Mutex
+	latest  map[vetKey]*vetting
+	tidyAt  int // the number of those at which old ones are next forgotten
+	scanner *lessor.Batcher[scanKey, *confinedScan]
 }
 
-// enter counts a check until leave is called, and reports whether it skips admission.
-func (v *vettings) enter(lane vettingLane, first bool) (urgent bool, leave func()) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.firsts == nil {
-		v.firsts = make(map[vettingLane]int)
-	}
-	urgent = v.urgent < sharedUrgent || first && v.firsts[lane] < ownUrgent && v.urgent < maxUrgent
-	count := func(by int) {
-		if v.running.Add(int64(by)); !urgent {
-			return
-		}
-		if v.urgent += by; !first {
-			return
-		}
-		if v.firsts[lane] += by; v.firsts[lane] == 0 {
-			delete(v.firsts, lane)
-		}
-	}
-	count(1)
-	return urgent, func() {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		count(-1)
-	}
+type vetKey struct {
+	lease int64
+	who   ttl.Claimant
 }
 
-// vetThenWrite begins a renewal. If its lease is being checked already it first waits for that, and so holds up no other batch.
-func (c *keepAliveCall) vetThenWrite(p *pendingRenewal) {
-	group := c.opts.Leases.IndexGroup(p.id)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.unvetted[p.id] = append(c.unvetted[p.id], p); len(c.unvetted[p.id]) > 1 {
-		return
-	}
-	c.enqueue(vettingRoute{index: group}, p.id)
-}
-
-// enqueue needs the lock.
-func (c *keepAliveCall) enqueue(route vettingRoute, id int64) {
-	waiting, running := c.lanes[route]
-	if c.lanes[route] = append(waiting, id); !running {
-		go c.drainLane(route)
-	}
-}
-
-func (c *keepAliveCall) drainLane(route vettingRoute) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for ids := c.lanes[route]; len(ids) > 0; ids = c.lanes[route] {
-		n := min(len(ids), vetBatch)
-		c.lanes[route] = ids[n:]
-		c.mu.Unlock()
-		if route.scans() && c.vettings.running.Load() < maxVettings {
-			waitAtMost(divideAfter, func() { c.vetOrDivide(route, ids[:n], nil) })
-		} else {
-			c.vetOrDivide(route, ids[:n], nil)
-		}
-		c.mu.Lock()
-	}
-	delete(c.lanes, route)
-}
-
-// waitAtMost leaves some work running if it takes longer than d.
-func waitAtMost(d time.Duration, work func()) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		work()
-	}()
-	select {
-	case <-done:
-	case <-time.After(d):
-	}
-}
-
-// A progressStore restarts a check's timer after each read. So a long scan is divided only if it stalls, since each part
-// would repeat all of it.
-type progressStore struct {
-	ttl.Store
-	slow *time.Timer
-}
-
-func (s progressStore) Do(t *kv.Txn) (kv.Result, error) {
-	defer s.slow.Reset(divideAfter)
-	return s.Store.Do(t)
-}
-
-// A vetting is one attempt to check some leases.
+// A vetting is one check.
 type vetting struct {
-	ids   []int64
-	whole *vetting // that this is a part of, or nil
-	began time.Time
-	done  chan struct{}
-	// Once it is done:
-	err  error
-	left map[int64]keys.Span // as from ttl.VetUnconfined
+	began  time.Time
+	before vetOutcome // of the check before it
+	done   chan struct{}
+	after  vetOutcome // once it is done, as is err
+	err    error
 }
 
-// last reports whether this is the last attempt at a lease, which is for that alone.
-func (v *vetting) last() bool { return v.whole != nil && len(v.ids) == 1 }
+// A vetOutcome is what the last check that came to a verdict found.
+type vetOutcome struct {
+	passed  bool
+	scanned kv.Revision // the ttl.Confined.Attached that it passed with
+}
 
-// outdone waits for the attempts that this is a part of, and reports whether one has succeeded.
-func (v *vetting) outdone() bool {
-	for w := v.whole; w != nil; w = w.whole {
-		if <-w.done; w.err == nil {
-			return true
+func (v *vetting) ended() bool {
+	select {
+	case <-v.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// mayRenew returns nil if the caller may renew a lease.
+func (s *leaseService) mayRenew(ctx context.Context, id int64) error {
+	err := s.vetRenewal(ctx, id)
+	if errors.Is(err, errNewRights) {
+		err = s.vetRenewal(ctx, id)
+	}
+	return err
+}
+
+// errNewRights means that a check has found the node's copy of the rules to lack a grant, and has brought it up to date.
+var errNewRights = fmt.Errorf("the user's rights keep changing: %w", kv.ErrContended)
+
+func (s *leaseService) vetRenewal(ctx context.Context, id int64) error {
+	doubtful, err := s.doubts(ctx, auth.ToWrite)
+	if doubtful == nil {
+		return err
+	}
+	user := callerOf(ctx).Name()
+	allowed := s.opts.Auth.Writable(user)
+	check := leaseCheck{s, context.WithoutCancel(ctx), vetKey{id, ttl.NewClaimant(user, allowed)}, allowed, doubtful}
+	v, mine := s.vettings.join(check)
+	deadline := v.began.Add(vetPatience)
+	if !mine { // it began before this renewal, so only the next can give the verdict
+		if ended, err := v.await(ctx, deadline); !ended {
+			return err
 		}
+		v, _ = s.vettings.join(check)
 	}
-	return false
+	if ended, err := v.await(ctx, deadline); !ended || v.after.passed {
+		return err
+	}
+	return v.err
 }
 
-// vetOrDivide checks some leases of a lane. An attempt that is slow goes on beside its parts, since its group may only be busy.
-// They would then be no quicker, and may be too many to skip admission.
-func (c *keepAliveCall) vetOrDivide(route vettingRoute, ids []int64, whole *vetting) {
-	ctx := c.grpc.Context()
-	if ctx.Err() != nil {
-		return
+// await waits for the check to end. If the one before it was passed, it waits only until a deadline.
+func (v *vetting) await(ctx context.Context, deadline time.Time) (ended bool, _ error) {
+	var impatient <-chan time.Time
+	if v.before.passed {
+		impatient = time.After(time.Until(deadline))
 	}
-	v := &vetting{ids: ids, whole: whole, began: time.Now(), done: make(chan struct{})}
-	store, timer := c.leaseStore(ctx), time.NewTimer(divideAfter)
-	if route.scans() {
-		store = progressStore{store, timer}
+	select {
+	case <-v.done:
+		return true, nil
+	case <-impatient:
+		return false, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
 	}
-	urgent, leave := c.vettings.enter(vettingLane{memory.ConnectionOf(ctx), route}, whole == nil)
-	if urgent {
-		store = ttl.Renewing(store)
+}
+
+// join starts a check, unless the same one is running.
+func (all *vettings) join(check leaseCheck) (v *vetting, started bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.latest == nil {
+		all.latest = make(map[vetKey]*vetting)
+		all.scanner = &lessor.Batcher[scanKey, *confinedScan]{Patience: vetPatience, Run: check.leaseService.scanTogether}
 	}
-	slow := timer.C
-	if v.last() {
-		slow = nil
+	last := all.latest[check.vetKey]
+	if last != nil && !last.ended() {
+		return last, false
+	}
+	v = &vetting{began: time.Now(), done: make(chan struct{})}
+	if last != nil {
+		v.before = last.after
+	}
+	all.latest[check.vetKey] = v
+	if len(all.latest) > all.tidyAt {
+		maps.DeleteFunc(all.latest, func(_ vetKey, old *vetting) bool { return old.ended() && time.Since(old.began) > vetMemory })
+		all.tidyAt = 2 * len(all.latest)
 	}
 	go func() {
 		defer close(v.done)
-		defer leave()
-		if !route.scans() {
-			v.left, v.err = vetWith(ctx, &c.service, store, ids, ttl.VetUnconfined)
-		} else {
-			_, v.err = c.vet(ctx, store, ids...)
+		scanned, err := check.run(v.before.scanned)
+		switch v.err = err; {
+		case err == nil:
+			v.after = vetOutcome{true, scanned}
+		case !auth.IsRefusal(err):
+			v.after = v.before
 		}
 	}()
-	select {
-	case <-v.done:
-		overloaded := errors.Is(v.err, kv.ErrOverloaded)
-		switch {
-		case overloaded && v.outdone():
-		case v.err == nil, v.last(), overloaded, auth.IsRefusal(v.err) && !errors.Is(v.err, auth.ErrDenied):
-			c.vetted(route, v)
-		default:
-			c.divide(route, v)
-		}
-	case <-slow:
-		go func() {
-			if <-v.done; v.err == nil {
-				c.vetted(route, v)
-			}
-		}()
-		c.divide(route, v)
-	}
+	return v, true
 }
 
-// divide starts the parts of an attempt, without the leases that another has seen to.
-func (c *keepAliveCall) divide(route vettingRoute, v *vetting) {
-	c.mu.Lock()
-	ids := slices.DeleteFunc(slices.Clone(v.ids), func(id int64) bool { return !c.awaits(id, v.began) })
-	c.mu.Unlock()
-	for part := range slices.Chunk(ids, (len(v.ids)+vetParts-1)/vetParts) {
-		if c.vettings.running.Load() < maxVettings {
-			go c.vetOrDivide(route, part, v)
-		} else {
-			c.vetOrDivide(route, part, v)
-		}
-	}
+// forget drops the checks of a lease that has ended, so that renewals of made-up IDs take no memory.
+func (s *leaseService) forget(ctx context.Context, id int64) {
+	user := callerOf(ctx).Name()
+	key := vetKey{id, ttl.NewClaimant(user, s.opts.Auth.Writable(user))}
+	s.vettings.mu.Lock()
+	defer s.vettings.mu.Unlock()
+	delete(s.vettings.latest, key)
 }
 
-// awaits reports whether a renewal still waits that a check which began at some time would do for. It needs the lock.
-func (c *keepAliveCall) awaits(id int64, began time.Time) bool {
-	return slices.ContainsFunc(c.unvetted[id], func(p *pendingRenewal) bool { return !p.began.After(began) })
+// A leaseCheck is what a vetting runs.
+type leaseCheck struct {
+	*leaseService
+	ctx context.Context
+	vetKey
+	allowed  keys.Set
+	doubtful func(keys.Span) bool
 }
 
-// vetted gives a verdict to the renewals that arrived before its check began. Later ones are checked again, and so are
-// the leases that it has left.
-func (c *keepAliveCall) vetted(route vettingRoute, v *vetting) {
-	var renewals []*pendingRenewal
-	began, verdict := v.began, v.err
-	c.mu.Lock()
-	for _, id := range v.ids {
-		switch confined, left := v.left[id]; {
-		case !c.awaits(id, began):
-		case left && verdict == nil:
-			c.enqueue(vettingRoute{route.index, confined}, id)
-		default:
-			renewals = append(renewals, c.unvetted[id]...)
-			delete(c.unvetted, id)
-		}
+func (c leaseCheck) permitKey(key string) error {
+	return c.permit(c.ctx, auth.ToWrite(keys.Point(key)))
+}
+
+// run takes and returns vetOutcome.scanned.
+func (c leaseCheck) run(scanned kv.Revision) (kv.Revision, error) {
+	left, err := pastCompactions(func() (ttl.Confined, error) {
+		return ttl.VetUnconfined(c.opts.Leases.RenewalStore(), c.lease, c.allowed, c.doubtful, c.permitKey)
+	})
+	if err != nil || len(left.Spans) == 0 || left.Attached == scanned {
+		return left.Attached, err
 	}
-	c.mu.Unlock()
-	for _, p := range renewals {
-		if p.began.After(began) {
-			c.vetThenWrite(p)
-		} else if verdict == nil {
-			c.write(p)
-		} else {
-			c.conclude(p, lessor.Renewed{Err: verdict})
-		}
+	scan := &confinedScan{lease: c.lease, spans: left.Spans, allowed: c.allowed, done: make(chan struct{})}
+	c.vettings.scanner.Add(scanKey{c.who, string(codec.Marshal(&left.Spans))}, scan)
+	<-scan.done
+	if scan.forbidden != "" {
+		return 0, cmp.Or(c.permitKey(scan.forbidden), errNewRights)
+	}
+	return left.Attached, scan.err
+}
+
+// The leases of a scanKey share scans. They all need the same groups, so none delays another.
+type scanKey struct {
+	who   ttl.Claimant
+	spans string
+}
+
+// A confinedScan is one lease's part in a scan.
+type confinedScan struct {
+	lease          int64
+	spans, allowed keys.Set
+	done           chan struct{}
+	forbidden      string // a key that it has found
+	err            error
+}
+
+func (s *leaseService) scanTogether(_ scanKey, scans []*confinedScan) {
+	ids := make([]int64, len(scans))
+	for i, scan := range scans {
+		ids[i] = scan.lease
+	}
+	forbidden, err := ttl.FindForbidden(s.opts.Leases.RenewalStore(), ids, scans[0].spans, scans[0].allowed)
+	for _, scan := range scans {
+		scan.forbidden, scan.err = forbidden[scan.lease], err
+		close(scan.done)
 	}
 }

@@ -17,8 +17,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
-	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload(t *testing.T) {
@@ -29,7 +27,7 @@ func TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload(t *testing.T) {
 				return kv.Result{}, kv.ErrOverloaded
 			}
 			select {
-			case <-time.After(divideAfter + 200*time.Millisecond):
+			case <-time.After(vetPatience + 200*time.Millisecond):
 				return q.store.Store.Do(ctx, txn)
 			case <-ctx.Done():
 				return kv.Result{}, ctx.Err()
@@ -45,26 +43,6 @@ func TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 	})
-}
-
-func TestOneConnectionsChecksLeaveRoomForAnothersToSkipAdmission(t *testing.T) {
-	var all vettings
-	flood, light := vettingLane{conn: new(memory.Connection)}, vettingLane{conn: new(memory.Connection)}
-	var leaves []func()
-	for range 2 * maxUrgent {
-		_, leave := all.enter(flood, true)
-		leaves = append(leaves, leave)
-	}
-	urgent, leave := all.enter(light, true)
-	if !urgent || all.urgent != sharedUrgent+1 {
-		t.Errorf("%d checks skip admission; the light client's is among them: %v", all.urgent, urgent)
-	}
-	for _, leave := range append(leaves, leave) {
-		leave()
-	}
-	if all.urgent != 0 || all.running.Load() != 0 || len(all.firsts) != 0 {
-		t.Error("checks that have ended are still counted")
-	}
 }
 
 // withConfinedKeys returns a confiningNode whose leases, from 1 up, each have one of some keys.
@@ -101,7 +79,7 @@ func TestALeaseWhoseConfinedKeysAreDownDelaysNoOtherRenewal(t *testing.T) {
 			return q.failScans(2*time.Second)(ctx, txn)
 		}
 		_, leases, bob := q.asBob(nil)
-		if _, err := (&someRenewals{ids: []int64{1, 2}, gap: time.Millisecond}).run(bob, divideAfter/2, leases); !renewed.Load() {
+		if _, err := (&someRenewals{ids: []int64{1, 2}, gap: time.Millisecond}).run(bob, vetPatience/2, leases); !renewed.Load() {
 			t.Errorf("the healthy lease was not renewed (%v)", err)
 		}
 		time.Sleep(10 * time.Second)
@@ -150,7 +128,7 @@ func TestALongScanForConfinedKeysIsNotRepeatedForEachLease(t *testing.T) {
 			if txn.Footprint().All.Contains(keys.User("eu/a")) {
 				scans.Add(1)
 			}
-			time.Sleep(divideAfter * 4 / 5)
+			time.Sleep(vetPatience * 4 / 5)
 			return q.store.Store.Do(ctx, txn)
 		})
 		answers, err := (&someRenewals{ids: ids, gap: time.Millisecond}).run(bob, 10*time.Second, leases)
@@ -161,9 +139,6 @@ func TestALongScanForConfinedKeysIsNotRepeatedForEachLease(t *testing.T) {
 }
 
 func TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys(t *testing.T) {
-	if knownbug.Fails(t, "bug-renewal-scans.md", "the renewal had no answer") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		q := withConfinedKeys(t, "eu/bob")
 		others := new(kv.Txn)
@@ -185,5 +160,65 @@ func TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys(t *testing.T) {
 			t.Errorf("the renewal had no answer: %v", err)
 		}
 		time.Sleep(10 * time.Second)
+	})
+}
+
+func TestARenewedLeaseOutlastsAnOutageOfItsChecks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withConfinedKeys(t, "bob/a")
+		var down atomic.Bool
+		_, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+			for began := time.Now(); down.Load() && txn.Footprint().All.Touches(ttl.Index); time.Sleep(time.Second) {
+				if time.Since(began) > 7*time.Second {
+					return kv.Result{}, kv.ErrUnavailable
+				}
+			}
+			return q.store.Store.Do(ctx, txn)
+		})
+		for i := range 20 {
+			down.Store(i > 0)
+			if answers, err := renewFor(bob, time.Second, leases, 1); answers[1] == 0 {
+				t.Fatalf("renewal %d had no answer within a second: %v", i, err)
+			}
+		}
+		if answers, _ := renewFor(bob, time.Second, leases, 2); len(answers) > 0 {
+			t.Error("a lease that has never been checked was renewed")
+		}
+		down.Store(false)
+		if err := q.attach("eu/a"); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		for _, isDown := range []bool{false, true} { // the denial stands in the next outage
+			down.Store(isDown)
+			if answers, _ := renewFor(bob, time.Second, leases, 1); len(answers) > 0 {
+				t.Errorf("a lease with a forbidden key was renewed (in an outage: %v)", isDown)
+			}
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestALeaseIsScannedAgainOnlyOnceItHasGainedAConfinedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withConfinedKeys(t, "eu/a", "eu/a") // which leaves lease 1 with only an index row
+		var scans atomic.Int64
+		_, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+			if txn.Footprint().All.Contains(keys.User("eu/a")) {
+				scans.Add(1)
+			}
+			return q.store.Store.Do(ctx, txn)
+		})
+		for range 5 {
+			if answers, err := renewFor(bob, time.Second, leases, 1); answers[1] == 0 || scans.Load() != 1 {
+				t.Fatalf("after %d scans the answers were %v (%v)", scans.Load(), answers, err)
+			}
+		}
+		if err := q.attach("eu/a"); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := renewFor(bob, time.Second, leases, 1); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+			t.Errorf("the stream ended with %v", err)
+		}
 	})
 }

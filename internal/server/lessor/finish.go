@@ -10,7 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 )
 
-// maxFinishing bounds the renewals that wait for their leases' keys to be deleted. Each has a goroutine.
+// maxFinishing bounds the renewals that wait for their leases' keys to be deleted.
 const maxFinishing = 4096
 
 // AwaitRepair is ttl.CheckRepaired, but gives a repair as long as a request would wait for a leader.
@@ -57,18 +57,4 @@ func (l *Lessor) finish(ctx context.Context, id int64) (kv.Revision, error) {
 		return rev.(kv.Revision), err
 	}
 	return ttl.Finish(l.Store(ctx), id) // the other's may have been of an earlier lease with this ID
-}
-
-// answerSealed answers a renewal that came too late, once its lease is finished. That must not hold up its lane.
-func (l *Lessor) answerSealed(r renewal, mayBeLost bool) {
-	if l.finishing.Add(1) > maxFinishing {
-		l.finishing.Add(-1)
-		l.answer(r, 0, kv.ErrOverloaded)
-		return
-	}
-	go func() {
-		defer l.finishing.Add(-1)
-		rev, err := l.confirmEnd(context.Background(), r.ID, mayBeLost)
-		l.answer(r, rev, err)
-	}()
 }

@@ -1,4 +1,4 @@
-// Package lessor runs package ttl, which implements etcd's leases, on a node's goroutines. It also batches renewals.
+// Package lessor runs package ttl, which implements etcd's leases, on a node's goroutines. Renewals share transactions here.
 package lessor
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/permit"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/monotonic"
 )
@@ -32,8 +33,10 @@ type Node interface {
 	Groups(ctx context.Context, span keys.Span) []keys.Span
 	// Failing is that of ttl.Node.
 	Failing(ctx context.Context, id plan.NodeID) bool
-	// Lead is that of ttl.Node.
-	Lead() time.Duration
+	// Serves is that of ttl.Node.
+	Serves() bool
+	// AskKeeper calls Quiet at another node. It returns nil if that does not answer.
+	AskKeeper(ctx context.Context, keeper plan.NodeID, ids []int64) []time.Duration
 	// CutOff reports whether the node refuses clients for want of a majority.
 	CutOff() bool
 	// UseFeeds calls use on the goroutine that owns the feeds.
@@ -44,10 +47,19 @@ type Node interface {
 
 // A Lessor serves one node's part in leases. It is safe for concurrent use.
 type Lessor struct {
+	// GetHere, which may be set before any call, reads a row without the event loop, or reports that it cannot.
+	GetHere func(key string) (permit.Answer, bool)
+
 	node     Node
 	firstUse singleflight.Group
 	ages     atomic.Pointer[ttl.Ages] // once it runs
-	renewer
+
+	keeper  *ttl.Keeper
+	waiting atomic.Int64 // the renewals that have had no answer
+	steps   Batcher[route, step]
+	groups  leaseGroups
+
+	questions Batcher[plan.NodeID, question]
 
 	finishes  singleflight.Group // by ID
 	finishing atomic.Int64       // the renewals that wait for those
@@ -58,7 +70,10 @@ type Lessor struct {
 
 // New returns a lessor. No lease expires by its doing until it is run.
 func New(node Node) *Lessor {
-	return &Lessor{node: node, renewer: renewer{lanes: make(map[laneKey]*lane), guesses: make(map[int64]guess)}}
+	l := &Lessor{node: node, keeper: ttl.NewKeeper(func() plan.NodeID { return node.Self() }, monotonic.Now)}
+	l.steps.Patience, l.steps.Run = shareWithin, l.runSteps
+	l.questions.Patience, l.questions.Run = askWithin/10, l.askTogether
+	return l
 }
 
 // Store returns the store, for the functions of package ttl.
@@ -118,7 +133,9 @@ func (l *Lessor) Run(ctx context.Context, logger *slog.Logger) {
 			return
 		}
 	}
-	l.ages.Store(ttl.Reap(r))
+	ages := ttl.Reap(r, l.keeper)
+	ages.AskKeeper = l.askKeeper
+	l.ages.Store(ages)
 	r.Go(func() { ttl.StartAbandoned(r) })
 	r.Go(func() { l.keepScreenFresh(r) })
 	r.Go(func() { r.logRepairs(logger) })

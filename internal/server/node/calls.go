@@ -60,6 +60,8 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 		return reception.Answer(ctx, call[1:])
 	case len(call) > 0 && (call[0] == aboutAuth || call[0] == aboutRules):
 		return l.answerAuth(ctx, call[0], call[1:])
+	case len(call) > 0 && call[0] == aboutLease:
+		return l.answerAsKeeper(call[1:])
 	case len(call) > 0 && call[0] == aboutOverview:
 		return l.answerOverview(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutCensus:

@@ -368,19 +368,19 @@ var bugs = []bug{
 		"i < 0 &&",
 	},
 	{
-		"ttl-seals-any-timer", "protocol/ttl/reaper.go",
-		"modifiedAt(rowOf(w.id, timerRow), timer))",
-		"exists(rowOf(w.id, timerRow)))",
+		"ttl-seals-any-timer", "protocol/ttl/lapse.go",
+		"return seal(w.id, unchanged)",
+		"return seal(w.id, exists(unchanged.Span))",
 	},
 	{
-		"ttl-ends-early", "protocol/ttl/reaper.go",
+		"ttl-ends-early", "protocol/ttl/lapse.go",
 		"later(renewed, ttl)",
 		"later(renewed, ttl-600*time.Millisecond)",
 	},
 	{
-		"ttl-renews-the-sealed", "protocol/ttl/lease.go",
-		"if !result.Ops[i].Txn.Succeeded {",
-		"if i < 0 {",
+		"ttl-renews-the-sealed", "protocol/ttl/keeper.go",
+		"renewal.TTL = ttlIn(rows, gateRow)",
+		"renewal.TTL = ttlIn(rows, headerRow)",
 	},
 	{
 		"ttl-attaches-to-sealed", "protocol/ttl/index.go",

@@ -2,6 +2,7 @@ package lessor
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 )
 
@@ -26,12 +29,21 @@ type lockingNode struct {
 	calls    atomic.Int64
 }
 
-func (n *lockingNode) Membership() *membership.View { return new(membership.View) }
+func (n *lockingNode) Membership() *membership.View { return &membership.View{Leases: true} }
+func (n *lockingNode) Self() plan.NodeID            { return 1 }
+func (n *lockingNode) Serves() bool                 { return true }
+
+func (n *lockingNode) UseFeeds(context.Context, func(*feed.Subscriber)) error {
+	return kv.ErrUnavailable
+}
 
 func (n *lockingNode) Groups(context.Context, keys.Span) []keys.Span { return []keys.Span{keys.Users} }
 
 func (n *lockingNode) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
-	if n.calls.Add(1); slices.ContainsFunc(t.Footprint().All, n.locked.Touches) {
+	if t.Waives(kv.SkipsQueues) && !t.Waives(kv.PassesLocks) {
+		n.calls.Add(1)
+	}
+	if slices.ContainsFunc(t.Footprint().All, n.locked.Touches) {
 		time.Sleep(max(8*time.Second-time.Since(n.lockedAt), time.Second))
 		return kv.Result{}, kv.ErrLocked
 	}
@@ -60,7 +72,7 @@ func keepRenewing(t *testing.T, l *Lessor, leases int64, rounds int, check func(
 		began := time.Now()
 		for id := range leases {
 			answers.Add(1)
-			if err := l.Renew(id+1, func(r Renewed) { check(r, time.Since(began)); answers.Done() }); err != nil {
+			if err := l.Renew(id+1, nil, func(r Renewed) { check(r, time.Since(began)); answers.Done() }); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -102,19 +114,20 @@ func TestALockedRowHoldsUpNoOtherLeasesRenewal(t *testing.T) {
 						t.Errorf("%+v after %v", r, took)
 					}
 				})
-				if len(l.lanes) > 0 {
-					t.Errorf("%d lanes are left", len(l.lanes))
-				}
 			})
 		})
 	}
 }
 
-func TestASlowGroupsBatchesAreNotDivided(t *testing.T) {
+func TestRenewalsStillShareTransactionsInASlowGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const leases, rounds = 80, 10
 		node, l := newLockingNode(t, leases)
 		node.delay = 2 * time.Second
+		running, stop := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute)
+		defer stop()
+		go l.Run(running, slog.New(slog.DiscardHandler))
 		keepRenewing(t, l, leases, rounds, func(r Renewed, _ time.Duration) {
 			if r.Err != nil || r.TTL != 10 {
 				t.Errorf("%+v", r)
