@@ -40,12 +40,8 @@ func appliedTo(r Replica, wanted kv.Revision) kv.Revision {
 	return closed
 }
 
-// belowLocks lowers a revision until no lock on some keys could be resolved into a write at or below it, and no
-// cordon on them could be given a record there.
+// belowLocks lowers a revision until no lock on some keys could be resolved into a write at or below it.
 func belowLocks(state *group.State, set keys.Set, revision kv.Revision) kv.Revision {
-	if part, cordoned := state.Cordons.On(set); cordoned {
-		revision = min(revision, part.From)
-	}
 	locks := state.Locks()
 	if len(set) == 1 && set[0].IsPoint() {
 		locks = state.LocksAgainst(kv.Footprint{All: set})
@@ -125,11 +121,8 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 	if state.InDoubt(keys.Set{part}) {
 		v.failure = kv.InDoubt
 	}
-	if cordon, found := state.Cordons.On(keys.Set{part}); found {
-		amid := sub.named && sub.resolved > cordon.From
-		if amid || s.Node.Clock.Age(cordon.From) >= group.CordonPatience {
-			v.failure = kv.Cordoned
-		}
+	if _, cordoned := state.Cordons.On(keys.Set{part}); cordoned {
+		v.failure = kv.Cordoned
 	}
 	start := afterCordons(sub, state, part) // the feed would have had to start here or later
 	// An event needs the snapshot just below it: a tombstone at the threshold itself may have been collected.

@@ -2,7 +2,6 @@ package group
 
 import (
 	"slices"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -23,8 +22,6 @@ import (
 //  5. A recovery may have lost loads, so it voids each part that has not voted.
 
 const (
-	// CordonPatience is the age up to which a cordon makes clients wait. After that they are refused at once.
-	CordonPatience = 5 * time.Second
 	// MaxCordonNote bounds a Cordon's Note.
 	MaxCordonNote = 4 << 10
 	// A group takes no more cordons while maxStanding stand in it, and remembers the ended ones up to maxEndedBytes.

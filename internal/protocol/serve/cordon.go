@@ -4,19 +4,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // This file has what the two paths do about cordons. See group/cordon.go.
 
-// worthWaitingFor reports whether a cordon is so young that its restore may be a short one.
-func (t *table) worthWaitingFor(part group.CordonPart) bool {
-	return t.node.Clock.Age(part.From) < group.CordonPatience
-}
-
-// passesCordons reports whether a read may see its keys at its revision. If not, it holds or answers the read. Every entry
+// passesCordons reports whether a read may see its keys at its revision. If not, it answers the read. Every entry
 // that concerns that snapshot must have been applied.
 func (r *readPath) passesCordons(req *Request) bool {
 	cordons := &r.replica.State().Cordons
@@ -28,23 +22,10 @@ func (r *readPath) passesCordons(req *Request) bool {
 		r.answer(req, wire.Reply{Failure: kv.Compacted})
 	case !cordoned || req.at <= part.From && !ofPresent:
 		return true
-	case r.worthWaitingFor(part):
-		req.held = true
 	default:
 		r.answer(req, wire.Reply{Failure: kv.Cordoned})
 	}
 	return false
-}
-
-// stopAtCordon holds or refuses a write or a prepare whose keys are cordoned. A prepare never waits, since its other parts
-// would keep their locks on keys that are not.
-func (w *writePath) stopAtCordon(req *Request) {
-	part, _ := w.replica.State().Cordons.On(req.Footprint.Used())
-	if req.Mode == locktable.Write && w.worthWaitingFor(part) {
-		req.held = true
-	} else {
-		w.refuse(req)
-	}
 }
 
 // loads reports whether a request is a restore's load.

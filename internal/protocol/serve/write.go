@@ -56,10 +56,8 @@ func (w *writePath) write(req *Request, command group.Request) {
 		}
 	case !req.Writes(): // it only ends a transaction or compacts, so nothing may hold it back
 		w.propose(req, command)
-	case w.replica.State().UsesDoubted(req.Footprint):
+	case w.replica.State().UsesDoubted(req.Footprint), w.replica.State().Cordons.Bars(req.Footprint):
 		w.refuse(req)
-	case w.replica.State().Cordons.Bars(req.Footprint):
-		w.stopAtCordon(req)
 	case w.admitWrite(req) && w.acquire(req) && w.admitCostly(req):
 		w.propose(req, command)
 	}
