@@ -80,6 +80,7 @@ func startRestorers(o *operator, seed uint64) *restorers {
 		return nil
 	}
 	rs := &restorers{operator: o, dice: &world{Rand: rand.New(rand.NewPCG(seed, restored))}, leasing: seed&leased != 0}
+	rs.tuning.knobs.IngestBytes = pick(rs.dice, 0, 0, 150, 1<<20)
 	rs.tasks.all = make(map[*task]bool)
 	for _, prefix := range []string{keys.User("R0/"), keys.User("R1/")} {
 		z := &zone{prefix: prefix, span: keys.Prefix(prefix)}

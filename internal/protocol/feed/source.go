@@ -147,7 +147,7 @@ func (t *tap) Delete(span keys.Span, rev kv.Revision) error {
 	case span.IsPoint():
 		t.source.noteKey(kv.Event{Record: kv.Record{Key: span.Start, Modified: rev}})
 	default:
-		t.source.noteSpan(span, rev)
+		t.source.NoteSpan(span, rev, rev)
 	}
 	return t.Store.Delete(span, rev)
 }
@@ -173,11 +173,13 @@ func (s *Source) noteKey(e kv.Event) {
 	})
 }
 
-func (s *Source) noteSpan(span keys.Span, rev kv.Revision) {
+// NoteSpan tells the subscriptions that any key of a span may have changed, at the revisions from one to another. It is for
+// a replica that has written past the tap.
+func (s *Source) NoteSpan(span keys.Span, from, to kv.Revision) {
 	s.tapping.Lock()
 	defer s.tapping.Unlock()
 	for _, sub := range s.index.overlapping(span) {
-		if sub.backlog.noteRegion(sub.keys.Within(span), rev, rev); len(sub.backlog.regions) > maxRegions {
+		if sub.backlog.noteRegion(sub.keys.Within(span), from, to); len(sub.backlog.regions) > maxRegions {
 			s.collapse(sub)
 		}
 		s.wake(sub)

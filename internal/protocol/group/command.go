@@ -266,6 +266,8 @@ type Entry struct {
 	// Checked is not in the log. A replica may set it to what kv.CheckEntry gives for the command's
 	// transaction in the state just before this entry, so that Apply need not scan.
 	Checked kv.Verdicts
+	// Stored is not in the log either. A replica sets it if it has put the records of a Load already.
+	Stored bool
 }
 
 // Code implements codec.Value.

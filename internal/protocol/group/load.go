@@ -83,8 +83,8 @@ func (s *State) load(store kv.Writer, m *Load, e Entry) error {
 	s.Closed = max(s.Closed, e.Stamp, highest)
 	s.LastWrite = s.Closed
 	s.Cordons.edit(m.Cordon, m.Keys, func(p *CordonPart) { p.Loaded = true })
-	for _, r := range m.Records {
-		if err := store.Put(r); err != nil {
+	for i := 0; i < len(m.Records) && !e.Stored; i++ {
+		if err := store.Put(m.Records[i]); err != nil {
 			return err
 		}
 	}

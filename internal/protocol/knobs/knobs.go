@@ -87,6 +87,8 @@ type Knobs struct {
 
 	// An entry whose comparisons take more than CheckSteps is costly, and is checked off the loop.
 	CheckSteps int
+	// A load of at least IngestBytes goes into the store as a table, off the loop. A smaller one is put key by key.
+	IngestBytes int
 	// A read that takes more than ShortReadSteps is long, and starts again in a queue of its own.
 	ShortReadSteps int
 
@@ -168,6 +170,7 @@ func Default() Knobs {
 		MaxRecent:          1024,
 
 		CheckSteps:     1 << 12,
+		IngestBytes:    256 << 10,
 		ShortReadSteps: 1 << 13,
 
 		ApplyBudget:        256,

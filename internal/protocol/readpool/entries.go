@@ -24,7 +24,7 @@ const (
 // Ready reports whether a replica's next stable entry can be applied to its state without holding up the loop. If not,
 // the replica will be in the output's Resume when it is time to ask again. Only that replica waits meanwhile.
 func (p *Pool[R]) Ready(r R, e *replica.Entry, state *group.State) bool {
-	return p.hasKeys(r, e, state) && p.hasValues(r, e, state) && p.isChecked(r, e, state)
+	return p.hasKeys(r, e, state) && p.hasValues(r, e, state) && p.isChecked(r, e, state) && p.isStored(r, e, state)
 }
 
 // prefetches is the replicas whose next entry waits for its keys to be cached.

@@ -2,12 +2,13 @@
 //
 // A read runs on the loop if it is known to be quick, and otherwise becomes a Job, which the host runs on a worker.
 // A job reads the store as it was when the read was asked for, so where a read runs never changes its result. There
-// are four kinds of job, each with workers of its own, so that none waits behind another:
+// are five kinds of job, each with workers of its own, so that none waits behind another:
 //
 //   - scans, for the requests that may be large (scans.go);
 //   - lookups, for the small ones that miss the store's cache (lookups.go);
 //   - prefetches of the keys that log entries will use (entries.go);
-//   - checks of the log entries whose comparisons must scan (entries.go).
+//   - checks of the log entries whose comparisons must scan (entries.go);
+//   - loads, which put a restore's records in the store, and are the only jobs that write (loads.go).
 //
 // Work is counted in the store's steps, of about 0.2 µs each. A Pool is a pure state machine. R is whatever the host
 // calls a replica: the pool only hands it back.
@@ -49,7 +50,7 @@ type Config struct {
 	}
 }
 
-// A Pool runs the reads of all of a node's replicas. Evaluate, Expect, Ready, Cheap and ValueLength may be called for
+// A Pool runs the reads of all of a node's replicas. Evaluate, Expect, Ready, Overtake, Cheap and ValueLength may be called for
 // different replicas at once. The other methods need the pool to themselves.
 type Pool[R comparable] struct {
 	Config
@@ -58,12 +59,13 @@ type Pool[R comparable] struct {
 	running   bool // false while the node boots, when it applies all that is stable however long that takes
 	stepsLeft atomic.Int64
 
-	mu         sync.Mutex // held by those five methods while they change the queues or the jobs
+	mu         sync.Mutex // held by those six methods while they change the queues or the jobs
 	failed     sync.Once
 	scans      scans[R]
 	lookups    lookups[R]
 	prefetches prefetches[R]
 	checks     checks[R]
+	loads      loads[R]
 }
 
 // An Output is what a pool wants done. The host takes the slices, and leaves them nil.
@@ -92,6 +94,7 @@ func New[R comparable](config Config) *Pool[R] {
 	p := &Pool[R]{Config: config}
 	p.lookups.lines = make(map[client][]lookup[R])
 	p.prefetches.listed, p.checks.listed = make(map[R]bool), make(map[*replica.Entry]bool)
+	p.loads.listed = make(map[*replica.Entry]*load[R])
 	return p
 }
 

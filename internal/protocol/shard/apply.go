@@ -80,6 +80,9 @@ func (rep *localReplica) apply(e *replica.Entry) (bool, error) {
 	if merge, ok := e.Command.(*group.Merge); ok {
 		return rep.applyMerge(e, merge)
 	}
+	if load, ok := e.Command.(*group.Load); ok {
+		rep.beforeLoad(e, load)
+	}
 	born, err := rep.replica.Apply(e, nil)
 	if err != nil {
 		return false, err
@@ -91,6 +94,15 @@ func (rep *localReplica) apply(e *replica.Entry) (bool, error) {
 	}
 	rep.applied(e)
 	return err == nil, err
+}
+
+// beforeLoad takes account of a worker that has put a load's records in the store, or may be about to.
+func (rep *localReplica) beforeLoad(e *replica.Entry, load *group.Load) {
+	rep.shard.reads.Overtake(e)
+	if e.Stored {
+		lowest, highest := load.Revisions()
+		rep.shard.feed.NoteSpan(load.Keys.Bounds(), lowest, highest)
+	}
 }
 
 // openRight opens the right half of a split, and saves both halves together.

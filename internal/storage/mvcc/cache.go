@@ -212,15 +212,17 @@ func (c *stripe) keep(f finding) {
 }
 
 // A moment counts the changes that Pebble is sure to have had, for whatever is read from it afterwards.
-type moment struct{ drained, generation uint64 }
+type moment struct{ drained, generation, loads uint64 }
 
-func (s *Store) now() moment { return moment{s.backlog.drained.Load(), s.overlay.Load().generation} }
+func (s *Store) now() moment {
+	return moment{s.backlog.drained.Load(), s.overlay.Load().generation, s.loads.ended.Load()}
+}
 
 // keep caches what was found in Pebble after a moment, if it is sure to be the newest still.
 func (s *Store) keep(f finding, asOf moment) {
 	c := s.lock(f.key)
 	defer c.mu.Unlock()
-	if c.overlay.generation == asOf.generation && s.backlog.lastWith(f.key) <= asOf.drained {
+	if c.overlay.generation == asOf.generation && s.backlog.lastWith(f.key) <= asOf.drained && s.loads.ended.Load() == asOf.loads {
 		c.keep(f)
 	}
 }

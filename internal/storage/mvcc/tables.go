@@ -23,6 +23,8 @@ type tableSet struct {
 	store *Store
 	paths []string
 	row   []byte // scratch space
+	// smallValues says that no compaction would move the values out, so the usual blocks will do.
+	smallValues bool
 
 	open      *sstable.Writer // may be nil
 	openBytes int
@@ -47,7 +49,9 @@ func (t *tableSet) start() error {
 	// Writing back as it goes keeps one huge sync from holding up the log's small ones.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: t.store.options.BytesPerSync})
 	options := t.store.options.MakeWriterOptions(0, t.store.db.TableFormat())
-	options.BlockSize = importBlockBytes
+	if !t.smallValues {
+		options.BlockSize = importBlockBytes
+	}
 	t.open, t.openBytes = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), 0
 	return nil
 }
