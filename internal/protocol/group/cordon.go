@@ -46,13 +46,14 @@ type Cordon struct {
 // A Stage is how far one part of a cordon has come.
 type Stage uint8
 
-// The stages. A part stands during the first three, and has ended in the other two.
+// The stages. A part stands during the first three, and has ended in the others.
 const (
 	Loading Stage = iota + 1 // it takes loads
 	Full                     // it has all its records, and has voted to open
 	Void                     // it has voted to be wiped
 	Opened
 	Wiped
+	Doubted // it has been opened without having been Full, so its keys have been put in doubt
 )
 
 // A CordonPart is the keys of a cordon that one group has cordoned with one entry, less any that have been split off.

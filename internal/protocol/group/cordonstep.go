@@ -141,6 +141,7 @@ func (s *State) endCordon(store kv.Writer, m *CordonStep, rev kv.Revision) error
 		if m.Action == Wipe {
 			stage = Wiped
 		} else if m.Action == OpenInDoubt || p.Stage != Full {
+			stage = Doubted
 			s.Hold(p.Keys)
 		}
 		for j := 0; stage == Wiped && p.Loaded && j < len(p.Keys); j++ {
@@ -156,7 +157,7 @@ func (s *State) endCordon(store kv.Writer, m *CordonStep, rev kv.Revision) error
 }
 
 // Answer implements CordonRequest. After a Raise, the outcome's Revision is the highest at which any of the keys was
-// cordoned. After a vote, its Verdicts are the Votes.
+// cordoned. After any other step, its Verdicts are the Votes.
 func (m *CordonStep) Answer(s *State) (Outcome, kv.Failure) {
 	parts, rest := s.Cordons.of(m.Cordon.ID, m.Keys)
 	if m.Action != Raise {
@@ -194,7 +195,7 @@ func votesOf(parts []CordonPart, rest keys.Set) (votes Votes) {
 	return votes
 }
 
-// VotesIn returns those in the answer to a vote.
+// VotesIn returns those in the answer to a step.
 func VotesIn(o Outcome) Votes {
 	if len(o.Verdicts) != 1 {
 		return 1 << unremembered
@@ -209,14 +210,23 @@ func (v Votes) has(stage Stage) bool { return v&(1<<stage) != 0 }
 func (v Votes) Tally() (end Action, torn bool) {
 	against := v.has(Void) || v.has(Wiped)
 	switch {
-	case v.has(Opened): // so every part was once Full
-		return Open, against
+	case v.has(Opened) || v.has(Doubted): // so every part was once Full
+		return Open, against || v.has(Doubted)
 	case against:
 		return Wipe, false
 	case v.has(unremembered):
 		return OpenInDoubt, true
 	}
 	return Open, false
+}
+
+// Contradict reports whether some part has not ended as it was told to. A recovery may have lost the vote on which somebody
+// else had ended it the other way.
+func (v Votes) Contradict(end Action) bool {
+	if end == Wipe {
+		return v.has(Opened) || v.has(Doubted)
+	}
+	return v != 1<<Opened
 }
 
 // Code implements codec.Value.

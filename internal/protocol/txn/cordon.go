@@ -115,8 +115,9 @@ func (c *Coordinator) endCordon(cordon group.Cordon, vote group.Action, done fun
 				return
 			}
 			end, torn := votes.Tally()
-			c.step(op, cordon, end, func(group.Outcome) {}, func(err error) {
-				if err == nil && torn {
+			var endings group.Votes
+			c.step(op, cordon, end, func(o group.Outcome) { endings |= group.VotesIn(o) }, func(err error) {
+				if err == nil && (torn || endings.Contradict(end)) {
 					err = kv.ErrCordonTorn
 				}
 				c.reveal(op, kv.Result{Revision: op.reveals, Succeeded: end != group.Wipe}, err)
