@@ -13,7 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// A fixture is a replica that has had keys put, overwritten and deleted, and in which key 0 is locked.
+// A fixture is a replica that has had keys put, overwritten and deleted, and in which key 0 is locked and a prefix is cordoned.
 type fixture struct {
 	testing.TB
 	*mvcc.Store
@@ -45,6 +45,9 @@ func newFixture(t testing.TB, count, valueBytes int) fixture {
 	prepare := &group.Prepare{Txn: &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(key(0))}}}}
 	prepare.Ticket.Node = 1
 	f.must(f.state.Apply(f, group.Entry{Command: prepare}, prepare.Footprint()))
+	raise := &group.CordonStep{Action: group.Raise, Keys: keys.Set{keys.Prefix(keys.User("cordoned"))}}
+	raise.Cordon.ID.Began = 1
+	f.must(f.state.Apply(f, group.Entry{Command: raise}, raise.Footprint()))
 	f.state.Closed = 10
 	return f
 }
@@ -75,6 +78,7 @@ func TestOnlyWhatMustBeTheSameIsHashed(t *testing.T) {
 		}, false},
 		"a write that is yet to be replayed":  {put(kv.Record{Key: key(1), Modified: 11}), false},
 		"a commit that is yet to be replayed": {put(kv.Record{Key: key(0), Modified: 4}), false},
+		"a load that is yet to be replayed":   {put(kv.Record{Key: keys.User("cordoned"), Modified: 6}), false},
 		"another group's key":                 {put(kv.Record{Key: keys.System.Start, Modified: 4}), false},
 
 		"a value":         {put(kv.Record{Key: key(999), Value: []byte{1}, Created: 1, Modified: 2}), true},
