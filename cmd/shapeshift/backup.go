@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -74,17 +75,29 @@ func backupCommand() *cobra.Command {
 
 func restoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore {FILE | --from DESTINATION}",
+		Use:   "restore {FILE | --from DESTINATION | --abandon}",
 		Short: "Load a backup into a new cluster, or one prefix into a live one",
 		Long: "Load a backup into a new, empty cluster. The whole file is checked before anything\n" +
-			"changes. Keep clients away until it is done. Every key gets version 1, and a new\n" +
-			"revision above the backup's, whatever the new cluster's clocks say. It is above the old\n" +
-			"cluster's later ones too, if the machines that run both commands have correct clocks.\n\n" +
+			"changes. Clients cannot use the keys until all are loaded. Every key gets version 1, and\n" +
+			"new revisions in the order of its old ones. They are above the backup's, whatever the new\n" +
+			"cluster's clocks say, and above the old cluster's later ones too, if the machines that\n" +
+			"run both commands have correct clocks.\n\n" +
 			"If the backup is partial, the keys that it lacks are named, and the exit status is 3.\n\n" +
 			"With --prefix only that must be empty, and the other keys stay in use. If a restore is\n" +
-			"interrupted, the same command resumes it.\n\n" +
+			"interrupted, the same command resumes it. Its keys stay closed until then, or until\n" +
+			"--abandon, with the same --prefix, gives it up.\n\n" +
 			"With --from the nodes read the backup themselves, in parallel. " + destinationHelp,
-		Args: fileOr("from", "as-of", "s3-endpoint"),
+	}
+	// This is an action, and not a setting: it takes the place of a backup to restore. See journal/restore-into-a-cordon.md.
+	abandon := command.Flags().Bool("abandon", false, "give up the unfinished restore of --prefix, and delete the keys that it has loaded")
+	command.Args = func(command *cobra.Command, args []string) error {
+		if !*abandon {
+			return fileOr("from", "as-of", "s3-endpoint")(command, args)
+		}
+		if len(args) > 0 || slices.ContainsFunc([]string{"from", "as-of", "s3-endpoint", "check", "no-policies"}, command.Flags().Changed) {
+			return errors.New("--abandon takes no backup; give only the --prefix of the restore, if it had one")
+		}
+		return nil
 	}
 	from, locate := command.Flags().String("from", "", "the `DESTINATION` that holds the backups"), withS3(command)
 	var options backup.RestoreOptions
@@ -104,6 +117,9 @@ func restoreCommand() *cobra.Command {
 	// policies first. See journal/bug-keys-in-barred-sites.md.
 	command.Flags().BoolVar(&options.NoPolicies, "no-policies", false, "leave out the policies and pins")
 	return withClient(command, func(ctx context.Context, client admin.Client, args []string) (err error) {
+		if *abandon {
+			return abandonRestore(ctx, command.OutOrStdout(), client, options.Prefix)
+		}
 		name := "the backup"
 		if len(args) > 0 {
 			file, err := os.Open(args[0])

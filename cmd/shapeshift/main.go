@@ -57,7 +57,8 @@ func rootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	section("Try it:", demoCommand(), labCommand(), benchCommand(), chaosCommand())
-	section("Run it:", nodeCommand(), initCommand(), certsCommand(), backupCommand(), backupsCommand(), restoreCommand())
+	section("Run it:", nodeCommand(), initCommand(), certsCommand(), backupCommand(), backupsCommand(), restoreCommand(),
+		restoresCommand())
 	section("Look at a cluster:", lookingCommands()...)
 	section("Change a cluster:", changingCommands()...)
 	return root

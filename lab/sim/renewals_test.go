@@ -119,7 +119,7 @@ func TestANearlyFullDiskRefusesNoWriteThatEndsSomething(t *testing.T) {
 	do("taking a turn", func() error { _, err := ttl.TakeTurn(n, id); return err })
 	do("a restore's start of a lease", func() error { _, err := ttl.Restart(underClaim{n}, held[:1]); return err })
 	do("releasing a held lease", func() error {
-		_, err := ttl.Release(n, 0, false)
+		_, err := ttl.Release(n, 0)
 		found, readErr := n.Do(&kv.Txn{Then: []kv.Op{{Span: keys.Point(ttl.TimerKey(3))}}})
 		if err = errors.Join(err, readErr); err == nil && len(found.Ops[0].Records) == 0 {
 			return errors.New("it has no timer")

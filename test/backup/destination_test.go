@@ -157,7 +157,7 @@ func TestAPrefixIsRestoredIntoALiveClusterAsOfAnyMoment(t *testing.T) {
 	s.does(s.kv.RoleGet(ctx, "tracking"))
 }
 
-func TestAnInterruptedRestoreResumesAndOverwritesNoClient(t *testing.T) {
+func TestAnInterruptedRestoreResumes(t *testing.T) {
 	t.Parallel()
 	s, network := startBehindRelay(t)
 	through, dir := network.relayAdmin(s), t.TempDir()
@@ -196,13 +196,6 @@ func TestAnInterruptedRestoreResumesAndOverwritesNoClient(t *testing.T) {
 		s.refuses("is unfinished", "restore", "--from", dir, "--prefix", "key/", "--as-of", full.ID)
 		s.succeeds("restore", "--from", dir, "--prefix", "key/")
 		s.has(want)
-	}
-	for _, key := range []string{"key/4/4", "key/new"} {
-		interrupt(0)
-		s.put(key, "a client's")
-		if s.refuses("another client wrote", "restore", "--from", dir, "--prefix", "key/"); s.contents(0)[key] != "a client's" {
-			t.Errorf("%s was overwritten", key)
-		}
 	}
 }
 

@@ -9,9 +9,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // These tests are of leases that end during a restore, or between two.
@@ -19,6 +23,46 @@ import (
 func (s store) compact() {
 	s.t.Helper()
 	s.does(s.kv.Compact(s.t.Context(), s.put("compacted", ""), clientv3.WithCompactPhysical()))
+}
+
+// revokeAmid ends a lease during a restore. If the restore has loaded any of its keys, the outcome is unknown until it ends.
+func (s store) revokeAmid(id clientv3.LeaseID) {
+	_, err := pb.NewLeaseClient(s.kv.ActiveConnection()).LeaseRevoke(context.Background(), &pb.LeaseRevokeRequest{ID: int64(id)})
+	if code := status.Code(err); code != codes.OK && code != codes.Unavailable && code != codes.NotFound {
+		s.t.Errorf("the revocation gave %v", err)
+	}
+}
+
+// revokeAll does that for every lease.
+func (s store) revokeAll() {
+	all, err := s.kv.Leases(context.Background())
+	if err != nil {
+		s.t.Error(err)
+		return
+	}
+	for _, lease := range all.Leases {
+		s.revokeAmid(lease.ID)
+	}
+}
+
+// settles waits until the leases that have ended have lost their keys, and checks that some are left.
+func (s store) settles(leases int, want map[string]string) {
+	s.t.Helper()
+	labtest.Eventually(s.t, timeout, "the leases that ended are gone", func() bool {
+		all, err := s.kv.Leases(s.t.Context())
+		return err == nil && len(all.Leases) == leases
+	})
+	s.has(want)
+}
+
+// isLoad reports whether a request of a restore loads keys.
+func isLoad(request []byte) bool {
+	return bytes.Contains(request, []byte(`"ingest"`)) || bytes.Contains(request, []byte(`"parcel"`))
+}
+
+// isLeasedLoad reports whether it loads keys that have leases.
+func isLeasedLoad(request []byte) bool {
+	return isLoad(request) && bytes.Contains(request, []byte(`"Leases":{`))
 }
 
 func TestASecondPrefixFromAnotherClusterRevivesNoLease(t *testing.T) {
@@ -37,43 +81,6 @@ func TestASecondPrefixFromAnotherClusterRevivesNoLease(t *testing.T) {
 	}
 	if lease := target.timeToLive(7); lease.TTL != -1 {
 		t.Errorf("the revoked lease is back, with %d s", lease.TTL)
-	}
-}
-
-func TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds(t *testing.T) {
-	t.Parallel()
-	s, dir, ctx := start(t, "a"), t.TempDir(), t.Context()
-	s.does(s.kv.Put(ctx, "p/key", "saved", s.grantAs(7, 1000)))
-	s.saveTo(dir, false, quiet)
-	s.clear("p/")
-	s.interrupt(fromDirectory(dir, "p/", ""))
-	s.does(s.kv.Delete(ctx, "p/key"))
-	s.does(s.kv.Revoke(ctx, 7))
-	if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); s.records("p/", 0)["p/key"] != nil {
-		t.Errorf("the deleted key is back, and the restore ended with %v", err)
-	}
-}
-
-func TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory(t *testing.T) {
-	t.Parallel()
-	s, ctx := start(t, "a b c"), t.Context()
-	s.succeeds("split", "q")
-	lease := s.grantAs(7, 1000)
-	s.does(s.kv.Put(ctx, "p/a", "saved", lease))
-	s.does(s.kv.Put(ctx, "p/key", "saved", lease))
-	o := backup.RestoreOptions{File: s.save(), Prefix: "p/"}
-	s.clear("p/")
-	s.interrupt(o)
-	s.compact()
-	s.does(s.kv.Delete(ctx, "p/key"))
-	s.does(s.kv.Revoke(ctx, 7))
-	for range 2 {
-		s.does(o.File.Seek(0, 0))
-		_, err := backup.Restore(ctx, s.admin, o, quiet)
-		if back := s.records("p/", 0)["p/key"]; back != nil || err == nil || !strings.Contains(err.Error(), "it deleted") {
-			t.Fatalf("the deleted key is %v, and the restore ended with %v", back, err)
-		}
-		s.compact()
 	}
 }
 
@@ -100,45 +107,24 @@ func TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys(t *testing.T) {
 	s.does(s.kv.Put(t.Context(), "p/leased", "saved", s.grantAs(7, 1000)))
 	s.put("p/plain", "saved")
 	s.saveTo(dir, false, quiet)
-	revokingBefore := func(step string) error {
+	revoking := func(times int64) error {
 		s.clear("")
 		var revoked atomic.Int64
 		network.setMeddle(func(_ string, request []byte, send func() error) error {
-			if bytes.Contains(request, []byte(step)) && revoked.Add(1) <= 5 {
-				found, err := s.kv.Get(context.Background(), "p/leased")
-				if err == nil && found.Count > 0 {
-					_, err = s.kv.Revoke(context.Background(), clientv3.LeaseID(found.Kvs[0].Lease))
-				}
-				if err != nil {
-					t.Error(err)
-				}
+			if isLeasedLoad(request) && revoked.Add(1) <= times {
+				defer s.revokeAll()
 			}
 			return send()
 		})
 		_, err := backup.Restore(t.Context(), through, fromDirectory(dir, "p/", ""), quiet)
 		return err
 	}
-	must(t, revokingBefore(`"granted"`)) // the first look at the leases after each count
-	s.has(map[string]string{"p/leased": "saved", "p/plain": "saved"})
-	if err := revokingBefore(`"restart"`); !errors.Is(err, backup.ErrLeasesEnded) {
+	must(t, revoking(2))
+	s.settles(1, map[string]string{"p/leased": "saved", "p/plain": "saved"})
+	if err := revoking(3); !errors.Is(err, backup.ErrLeasesEnded) {
 		t.Errorf("a restore that lost a key ended with %v", err)
 	}
-	s.has(map[string]string{"p/plain": "saved"})
-}
-
-func TestARestoreUndoesNoDeletionWhoseHistoryHasGone(t *testing.T) {
-	t.Parallel()
-	s, dir, ctx := start(t, "a"), t.TempDir(), t.Context()
-	s.does(s.kv.Put(ctx, "p/key", "saved", s.grantAs(7, 1000)))
-	s.saveTo(dir, false, quiet)
-	s.clear("p/")
-	s.interrupt(fromDirectory(dir, "p/", ""))
-	s.does(s.kv.Delete(ctx, "p/key"))
-	s.does(s.kv.Revoke(ctx, 7))
-	s.compact()
-	if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); s.records("p/", 0)["p/key"] != nil {
-		t.Errorf("the deleted key is back, and the restore ended with %v", err)
-	}
+	s.settles(0, map[string]string{"p/plain": "saved"})
 }
 
 // interruptAt runs a restore until it asks for a step, which is not taken.
@@ -158,7 +144,7 @@ func interruptAt(s store, network *relay, step string, o backup.RestoreOptions) 
 	}
 }
 
-func TestARestoreThatLeavesKeysOutEndsAndSaysSo(t *testing.T) {
+func TestARestoreThatLosesKeysAtItsLastStepEndsAndSaysSo(t *testing.T) {
 	t.Parallel()
 	s, network := startBehindRelay(t)
 	dir, ctx := t.TempDir(), t.Context()
@@ -168,14 +154,13 @@ func TestARestoreThatLeavesKeysOutEndsAndSaysSo(t *testing.T) {
 	s.saveTo(dir, false, quiet)
 	s.clear("p/")
 	o := fromDirectory(dir, "p/", "")
-	s.interrupt(o)
-	s.does(s.kv.Delete(ctx, "p/ended")) // so that it gets no grave
-	s.does(s.kv.Revoke(ctx, 7))
+	interruptAt(s, network, `"open"`, o)
+	s.revokeAmid(7)
 	s.compact()
-	interruptAt(s, network, `"restart"`, o)
 	if _, err := backup.Restore(ctx, s.admin, o, quiet); !errors.Is(err, backup.ErrLeasesEnded) {
 		t.Errorf("the restore ended with %v", err)
 	}
+	labtest.Eventually(t, timeout, "the key has gone with its lease", func() bool { return len(s.contents(0)) == 3 })
 	s.has(map[string]string{"compacted": "", "p/leased": "saved", "p/plain": "saved"})
 }
 
@@ -186,32 +171,12 @@ func TestTheHistoryThatARestoreHidesCostsItNoKey(t *testing.T) {
 	s.does(s.kv.Put(ctx, "leased", "saved", s.grantAs(7, 1000)))
 	s.saveTo(dir, false, quiet)
 	o := fromDirectory(dir, "", "")
-	for _, interrupt := range []func(){func() { s.interrupt(o) }, func() { interruptAt(s, network, `"restart"`, o) }} {
+	for _, interrupt := range []func(){func() { interruptAt(s, network, `"ingest"`, o) }, func() { s.interrupt(o) }} {
 		s.clear("")
 		interrupt()
-		s.does(s.kv.Revoke(ctx, 7))
+		s.revokeAll()
 		s.does(backup.Restore(ctx, s.admin, o, quiet))
-		s.has(map[string]string{"leased": "saved"})
-	}
-}
-
-func TestARestoreBringsBackNoValueThatAClientReplaced(t *testing.T) {
-	t.Parallel()
-	s, ctx := start(t, "a"), t.Context()
-	for _, lease := range []clientv3.LeaseID{0, 7} {
-		dir := t.TempDir()
-		s.does(s.kv.Put(ctx, "p/key", "saved", s.grantAs(7, 1000)))
-		s.saveTo(dir, false, quiet)
-		s.clear("p/")
-		s.interrupt(fromDirectory(dir, "p/", ""))
-		if s.does(s.kv.Put(ctx, "p/key", "new", clientv3.WithLease(lease))); lease == 0 {
-			s.does(s.kv.Delete(ctx, "p/key"))
-		}
-		s.does(s.kv.Revoke(ctx, 7))
-		if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); err == nil || s.records("p/", 0)["p/key"] != nil {
-			t.Errorf("after a put with the lease %d, the restore ended with %v, and left %v", lease, err, s.contents(0))
-		}
-		s.clear("p/")
+		s.settles(1, map[string]string{"leased": "saved"})
 	}
 }
 
@@ -236,32 +201,6 @@ func TestAMomentAmidTheEndOfALargeLeaseDoesNotReviveIt(t *testing.T) {
 	}
 }
 
-func TestARestoreUndoesNoDeletionOfAKeyThatWasMadeAnew(t *testing.T) {
-	t.Parallel()
-	s, ctx := start(t, "a"), t.Context()
-	for _, compacts := range []bool{false, true} {
-		for _, lease := range []clientv3.LeaseID{0, 7} {
-			dir := t.TempDir()
-			s.put("p/a", "") // so that the page's guard is before the range that is deleted
-			s.does(s.kv.Put(ctx, "p/z", "saved", s.grantAs(7, 1000)))
-			s.saveTo(dir, false, quiet)
-			s.clear("p/")
-			s.interrupt(fromDirectory(dir, "p/", ""))
-			anew := clientv3.OpPut("p/z", "new", clientv3.WithLease(lease))
-			if s.does(s.kv.Txn(ctx).Then(clientv3.OpDelete("p/z", clientv3.WithFromKey()), anew).Commit()); lease == 0 {
-				s.does(s.kv.Delete(ctx, "p/z"))
-			}
-			if s.does(s.kv.Revoke(ctx, 7)); compacts {
-				s.compact()
-			}
-			if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); err == nil || s.records("p/", 0)["p/z"] != nil {
-				t.Errorf("after a put with the lease %d, the restore ended with %v, and left %v", lease, err, s.contents(0))
-			}
-			s.clear("p/")
-		}
-	}
-}
-
 func TestARestoreResumesWithAllItsKeysAfterItsHistoryHasGone(t *testing.T) {
 	t.Parallel()
 	s, ctx := start(t, "a"), t.Context()
@@ -280,53 +219,11 @@ func TestARestoreResumesWithAllItsKeysAfterItsHistoryHasGone(t *testing.T) {
 			if s.interrupt(o); fromFile {
 				s.does(o.File.Seek(0, 0))
 			}
-			written := s.records("p/", 0)["p/a"]
-			if written == nil {
-				t.Fatal("the key was not written again")
-			}
-			s.does(s.kv.Revoke(ctx, clientv3.LeaseID(written.Lease)))
+			s.revokeAll()
 			s.compact()
 		}
 		s.does(backup.Restore(ctx, s.admin, o, quiet))
-		s.has(want)
-		s.clear("p/")
-	}
-}
-
-func TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion(t *testing.T) {
-	t.Parallel()
-	s, dir, ctx := start(t, "a"), t.TempDir(), t.Context()
-	s.does(s.kv.Put(ctx, "p/key", "saved", s.grantAs(7, 1000)))
-	s.saveTo(dir, false, quiet)
-	s.clear("p/")
-	s.interrupt(fromDirectory(dir, "p/", ""))
-	s.does(s.kv.Revoke(ctx, 7))
-	s.interrupt(fromDirectory(dir, "p/", ""))
-	second := clientv3.LeaseID(s.records("p/", 0)["p/key"].Lease)
-	s.does(s.kv.Delete(ctx, "p/key"))
-	s.does(s.kv.Revoke(ctx, second))
-	s.compact()
-	if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); err == nil || s.records("p/", 0)["p/key"] != nil {
-		t.Errorf("the restore ended with %v, and left %v", err, s.contents(0))
-	}
-}
-
-func TestAKeyThatAClientCreatesAndDeletesIsNotWrittenAgain(t *testing.T) {
-	t.Parallel()
-	s, ctx := start(t, "a"), t.Context()
-	for key, inBackup := range map[string]bool{"p/a": true, "p/own": false} {
-		dir, lease := t.TempDir(), s.grantAs(7, 1000)
-		s.does(s.kv.Put(ctx, "p/a", "saved", lease))
-		s.does(s.kv.Put(ctx, "p/z", "saved", lease))
-		s.saveTo(dir, false, quiet)
-		s.clear("p/")
-		s.interrupt(fromDirectory(dir, "p/", ""))
-		s.does(s.kv.Revoke(ctx, 7))
-		s.put(key, "new")
-		s.does(s.kv.Delete(ctx, key))
-		if _, err := s.cli("restore", "--from", dir, "--prefix", "p/"); (err != nil) != inBackup || s.records("p/", 0)[key] != nil {
-			t.Errorf("after %s was deleted, the restore ended with %v, and left %v", key, err, s.contents(0))
-		}
-		s.clear("p/")
+		s.settles(1, want)
+		s.revokeAll()
 	}
 }

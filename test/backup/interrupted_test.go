@@ -9,10 +9,12 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -128,18 +130,23 @@ func (tr *trial) write() int64 {
 	return response.Header.Revision
 }
 
-// asClient uses the keys that are being restored. It either writes them or revokes their leases, since a key whose lease
-// has ended is written again.
-func (tr *trial) asClient() error {
+// asClient uses the keys that are being restored. It either writes them or revokes their leases.
+func (tr *trial) asClient(request []byte) error {
 	ctx, key, value := context.Background(), tr.key(), tr.value()
-	found, err := tr.kv.Get(ctx, key)
-	switch {
-	case err != nil:
-	case tr.written == nil:
-		if found.Count > 0 && found.Kvs[0].Lease != 0 && tr.meddlings > 0 {
-			tr.meddlings--
-			_, err = tr.kv.Revoke(ctx, clientv3.LeaseID(found.Kvs[0].Lease))
+	if tr.written == nil {
+		// A lease that ends after the last look at it has ended after the restore. One that ends in each round wins too.
+		if isLoad(request) && tr.meddlings > 0 && tr.IntN(2) == 0 && len(tr.leases) > 0 {
+			tr.revokeAmid(tr.leases[0])
+			tr.leases, tr.meddlings = tr.leases[1:], tr.meddlings-1
 		}
+		return nil
+	}
+	glance, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	found, err := tr.kv.Get(glance, key)
+	switch {
+	case err != nil: // the keys are closed
+		return nil
 	case tr.meddlings == 0:
 	case found.Count > 0 && tr.IntN(2) == 0:
 		tr.written[key], tr.meddlings = nil, tr.meddlings-1
@@ -154,22 +161,17 @@ func (tr *trial) asClient() error {
 	return err
 }
 
+var dropsClaim = regexp.MustCompile(`"claim [0-9a-f]+":null`)
+
 func (tr *trial) meddle(_ string, request []byte, send func() error) error {
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
-	if tr.interrupt == nil || bytes.Contains(request, []byte(stakeText)) { // a restore never sends that twice
+	if tr.interrupt == nil {
 		return send()
 	}
-	// A lease that ends after the last look at it might as well have ended after the restore.
-	ends := bytes.Contains(request, []byte(`"end":true`))
-	starts := bytes.Contains(request, []byte(`"restart"`))
-	if starts && tr.written == nil { // a restore starts its leases only three times, so the third must find none revoked
-		tr.meddlings = min(tr.meddlings, 1)
-	}
-	if !ends && !starts {
-		if err := tr.asClient(); err != nil {
-			tr.t.Error(err)
-		}
+	ends := dropsClaim.Match(request)
+	if err := tr.asClient(request); err != nil {
+		tr.t.Error(err)
 	}
 	if tr.late = append(tr.late, send); tr.IntN(4) == 0 {
 		_ = tr.late[tr.IntN(len(tr.late))]()
@@ -258,7 +260,6 @@ func (tr *trial) run(through admin.Client) {
 	for key, found := range got {
 		saved := want[key]
 		switch {
-		case err != nil && strings.Contains(key, "shapeshift-restore-"):
 		case saved == nil || !bytes.Equal(found.Value, saved.Value) || found.Version != 1 || (found.Lease == 0) != (saved.Lease == 0):
 			t.Errorf("%s is not as it was at revision %d", key, revision)
 		case found.Lease != 0 && err == nil:
@@ -281,7 +282,7 @@ func TestRandomRestoresAgreeWithTheHistory(t *testing.T) {
 			for seed := 10 * part; seed < 10*part+10; seed++ {
 				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 					tr := &trial{store: s, prefix: fmt.Sprintf("%02d/", seed), ttls: map[int64]int64{}, Rand: rand.New(rand.NewPCG(seed, 0)), faults: 8}
-					tr.meddlings = 8
+					tr.meddlings = 2
 					if tr.t = t; seed%2 == 1 {
 						tr.written, tr.meddlings = map[string]*string{}, 3
 					}

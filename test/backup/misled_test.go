@@ -34,14 +34,13 @@ import (
 )
 
 // A relay stands at the client address that a node advertises. It passes each connection's calls to the store that it
-// led to when that was made, and keeps the writes so that they can be sent again.
+// led to when that was made.
 type relay struct {
 	net.Listener
-	mu     sync.Mutex
-	to     store
-	conns  map[string]store // by the caller's address
-	open   []net.Conn
-	writes []func() error
+	mu    sync.Mutex
+	to    store
+	conns map[string]store // by the caller's address
+	open  []net.Conn
 	// meddle, if not nil, makes each call or does not, and returns the error that its caller gets.
 	meddle func(method string, request []byte, send func() error) error
 }
@@ -122,12 +121,6 @@ func (r *relay) pass(_ any, stream grpc.ServerStream) error {
 	if err := meddle(method, request.ProtoReflect().GetUnknown(), call); err != nil {
 		return err
 	}
-	if (method == pb.KV_Txn_FullMethodName || method == pb.KV_Put_FullMethodName) &&
-		bytes.Contains(request.ProtoReflect().GetUnknown(), []byte("saved")) {
-		r.mu.Lock()
-		r.writes = append(r.writes, func() error { return send(new(emptypb.Empty)) })
-		r.mu.Unlock()
-	}
 	return stream.SendMsg(answer)
 }
 
@@ -158,19 +151,28 @@ func TestNoBackupIsOfAnotherStore(t *testing.T) {
 	}
 }
 
+// misleading returns a way to the admin API of one store, which leads some requests to another.
+func misleading(t *testing.T, to, other store, strays func(*http.Request) bool) admin.Client {
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", to.admin.Addr
+		if strays(r.In) {
+			r.Out.URL.Host = other.admin.Addr
+		}
+	}})
+	t.Cleanup(proxy.Close)
+	return admin.Client{Addr: proxy.URL}
+}
+
 func TestARestoreWritesNothingToAnotherStore(t *testing.T) {
 	t.Parallel()
 	source, other := start(t, "a"), start(t, "a")
 	for i := range 20 { // more than are written at once
 		source.fill(fmt.Sprint(i, "/"), "value")
 	}
-	target, address := startBehindRelay(t)
-	move := sync.OnceFunc(func() { address.leadTo(other) })
-	_, err := backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: source.save()}, func(stage string, _, _ backup.Size) {
-		if stage == "restoring" {
-			move()
-		}
-	})
+	target := start(t, "a")
+	var moved atomic.Bool
+	_, err := backup.Restore(t.Context(), misleading(t, target, other, func(*http.Request) bool { return moved.Load() }),
+		backup.RestoreOptions{File: source.save()}, at("restoring", func() { moved.Store(true) }))
 	if n := len(other.contents(0)); n > 0 || !errors.As(err, new(admin.OtherCluster)) {
 		t.Errorf("the other store has %d keys, and the restore ended with %v", n, err)
 	}
@@ -182,15 +184,11 @@ func TestARestoreChangesNoPolicyOfAnotherStore(t *testing.T) {
 	source, target, other := start(t, "a"), start(t, "a"), start(t, "a")
 	source.succeeds("policy", "set", "--prefix", "key/", "--protocols", "quorum")
 	var moved atomic.Bool
-	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
-		r.Out.URL.Scheme, r.Out.URL.Host = "http", target.admin.Addr
-		if r.In.Method == http.MethodPost || moved.Load() {
-			moved.Store(true)
-			r.Out.URL.Host = other.admin.Addr
-		}
-	}})
-	defer proxy.Close()
-	_, err := backup.Restore(t.Context(), admin.Client{Addr: proxy.URL}, backup.RestoreOptions{File: source.save()}, quiet)
+	through := misleading(t, target, other, func(r *http.Request) bool {
+		moved.CompareAndSwap(false, r.Method == http.MethodPost)
+		return moved.Load()
+	})
+	_, err := backup.Restore(t.Context(), through, backup.RestoreOptions{File: source.save()}, quiet)
 	if got := other.policies(); len(got) > 0 || !errors.As(err, new(admin.OtherCluster)) {
 		t.Errorf("the other store has the policies %+v, and the restore ended with %v", got, err)
 	}
@@ -204,7 +202,8 @@ func TestALateWriteOfARestoreUndoesNothing(t *testing.T) {
 	source.put("b", "saved")
 	source.put("large", "saved"+strings.Repeat("v", 1536<<10-len("largesaved")-6)) // the very most that a put may hold
 	target, network := startBehindRelay(t)
-	_, err := backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: source.save()}, quiet)
+	replay := network.replayed(t)
+	_, err := backup.Restore(t.Context(), network.relayAdmin(target), backup.RestoreOptions{File: source.save()}, quiet)
 	must(t, err)
 	if !maps.Equal(target.contents(0), source.contents(0)) {
 		t.Fatal("the clusters differ")
@@ -214,26 +213,18 @@ func TestALateWriteOfARestoreUndoesNothing(t *testing.T) {
 	must(t, err)
 	target.put("b", "newer")
 	target.put("large", "newer")
-	network.mu.Lock()
-	writes := network.writes
-	network.mu.Unlock()
-	for _, again := range writes {
-		must(t, again())
-	}
-	if got, want := target.contents(0), (map[string]string{"b": "newer", "large": "newer"}); len(writes) < 2 || !maps.Equal(got, want) {
-		t.Errorf("after %d late writes the store has %.10q, want %q", len(writes), got, want)
-	}
+	replay(func() { target.has(map[string]string{"b": "newer", "large": "newer"}) })
 }
 
-// A batch and its guard may be in different groups. While one of those is down, an earlier attempt keeps its locks.
+// While a group is down, its transactions keep keys locked in others.
 func TestABackupAndARestoreWaitForLockedKeys(t *testing.T) {
 	t.Parallel()
 	locked := status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrLocked.Error())
 	source := start(t, "a")
 	source.fill("key/", "saved")
 	target, network := startBehindRelay(t)
-	writes := network.failOnce(pb.KV_Txn_FullMethodName, "saved", false, locked)
-	_, err := backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: source.save()}, quiet)
+	writes := network.failOnce("/api/backup-task", `"parcel"`, false, locked)
+	_, err := backup.Restore(t.Context(), network.relayAdmin(target), backup.RestoreOptions{File: source.save()}, quiet)
 	must(t, err)
 	reads := network.failOnce(pb.KV_Range_FullMethodName, "", false, locked)
 	summary, err := backup.Save(t.Context(), target.admin, new(bytes.Buffer), quiet)
@@ -243,22 +234,26 @@ func TestABackupAndARestoreWaitForLockedKeys(t *testing.T) {
 	}
 }
 
-// A second put could arrive after the guard was dropped, and let a late batch take effect.
-func TestAGuardThatIsInDoubtIsNotPutAgain(t *testing.T) {
+func TestAStakeThatIsInDoubtIsRepeatedAndCannotComeBack(t *testing.T) {
 	t.Parallel()
 	source := start(t, "a")
 	source.put("key", "saved")
 	target, network := startBehindRelay(t)
 	for _, applied := range []bool{false, true} {
-		puts := network.failOnce(pb.KV_Txn_FullMethodName, stakeText, applied, rpctypes.ErrGRPCTimeout)
-		_, err := backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: source.save()}, quiet)
-		want := map[string]string{}
-		if applied {
-			want = source.contents(0)
-		}
-		if got := target.contents(0); (err == nil) != applied || puts.Load() != 1 || !maps.Equal(got, want) {
-			t.Errorf("applied %v: after %d puts the store has %q, and the restore ended with %v", applied, puts.Load(), got, err)
-		}
+		var late atomic.Pointer[func() error]
+		network.setMeddle(func(_ string, request []byte, send func() error) error {
+			if !bytes.Contains(request, []byte(stakeText)) || !late.CompareAndSwap(nil, &send) {
+				return send()
+			} else if applied {
+				_ = send()
+			}
+			return rpctypes.ErrGRPCTimeout
+		})
+		target.does(backup.Restore(t.Context(), network.relayAdmin(target), backup.RestoreOptions{File: source.save()}, quiet))
+		target.has(source.contents(0))
+		must(t, (*late.Load())())
+		target.refuses("no restore", "restore", "--abandon")
+		target.clear("")
 	}
 }
 
@@ -268,8 +263,8 @@ func TestARestoreOutlastsADiskThatIsFullForAMoment(t *testing.T) {
 	source := start(t, "a")
 	source.fill("key/", "saved")
 	target, network := startBehindRelay(t)
-	writes := network.failOnce(pb.KV_Txn_FullMethodName, "saved", false, rpctypes.ErrGRPCNoSpace)
-	_, err := backup.Restore(t.Context(), target.admin, backup.RestoreOptions{File: source.save()}, quiet)
+	writes := network.failOnce("/api/backup-task", `"parcel"`, false, rpctypes.ErrGRPCNoSpace)
+	_, err := backup.Restore(t.Context(), network.relayAdmin(target), backup.RestoreOptions{File: source.save()}, quiet)
 	must(t, err)
 	if got := target.contents(0); !maps.Equal(got, source.contents(0)) || writes.Load() < 2 {
 		t.Errorf("%d keys were restored, in %d writes", len(got), writes.Load())

@@ -1,12 +1,15 @@
 package backup_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +17,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
-	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
@@ -54,50 +56,66 @@ func TestAnIncrementalBackupHasATransactionOfAnySize(t *testing.T) {
 // smallest changes names a lease for each.
 func TestALateTaskOfARestoreUndoesNothing(t *testing.T) {
 	t.Parallel()
-	s, dir := start(t, "a"), t.TempDir()
-	s.put("key", "saved")
-	full := s.saveTo(dir, false, quiet)
+	s, network := startBehindRelay(t)
+	dir := t.TempDir()
+	s.does(s.kv.Put(t.Context(), "key", "saved", s.grantAs(7, 1000)))
+	s.saveTo(dir, false, quiet)
 	s.clear("key")
-	leases := make(map[int64][2]int64)
-	for id := int64(1 << 62); len(leases) < 1<<18 && !labtest.Race(); id++ { // which takes 15 s to read them
-		leases[id] = [2]int64{id, full.Revision}
-	}
-	ingest := func(guard int64) error {
-		return s.admin.Post(t.Context(), "/api/backup-task", map[string]any{"at": bucket.Location{Path: dir}, "restore": map[string]any{
-			"backup": full.ID, "piece": full.Pieces[0],
-			"ingest": map[string]any{"Guard": map[string]any{"Key": []byte("guard"), "Revision": guard}, "AsOf": 1, "Leases": leases},
-		}})
-	}
-	earlier, later := s.put("guard", ""), s.put("guard", "")
-	if err := ingest(earlier); err == nil || !strings.Contains(err.Error(), "a later attempt") {
-		t.Errorf("an attempt whose guard was put anew ended with %v", err)
-	}
-	s.has(map[string]string{"guard": ""})
-	must(t, ingest(later))
-	s.has(map[string]string{"guard": "", fmt.Sprint("guard", later, "-0"): "0 1 1", "key": "saved"})
+	var task atomic.Pointer[[]byte]
+	network.setMeddle(func(_ string, request []byte, send func() error) error {
+		if isLoad(request) {
+			task.Store(&request)
+		}
+		return send()
+	})
+	s.does(backup.Restore(t.Context(), network.relayAdmin(s), fromDirectory(dir, "key", ""), quiet))
+	s.has(map[string]string{"key": "saved"})
 	s.clear("")
-	_ = ingest(later)
+	leases := []byte(`"Leases":{`)
+	for id := int64(1 << 62); id < 1<<62+1<<18 && !labtest.Race(); id++ { // which takes 15 s to read them
+		leases = fmt.Appendf(leases, `"%d":[%d,%d],`, id, id, id)
+	}
+	var answer struct{ Refusal string }
+	late := json.RawMessage(bytes.Replace(*task.Load(), []byte(`"Leases":{`), leases, 1))
+	if must(t, s.admin.Exchange(t.Context(), "/api/backup-task", late, &answer)); !strings.Contains(answer.Refusal, "has ended") {
+		t.Errorf("the task was answered with %q", answer.Refusal)
+	}
 	s.has(nil)
 }
 
-func TestNoGuardIsRaisedAfterItsRestore(t *testing.T) {
+// replayed returns a function that sends again, in order, every request that has passed through a relay since this call.
+func (r *relay) replayed(t *testing.T) func(afterEach func()) {
+	var mu sync.Mutex
+	var sent []func() error
+	r.setMeddle(func(_ string, _ []byte, send func() error) error {
+		mu.Lock()
+		sent = append(sent, send)
+		mu.Unlock()
+		return send()
+	})
+	return func(afterEach func()) {
+		mu.Lock()
+		defer mu.Unlock()
+		if len(sent) < 5 {
+			t.Fatalf("only %d requests were sent", len(sent))
+		}
+		for _, again := range sent {
+			_ = again() // it may well be refused
+			afterEach()
+		}
+	}
+}
+
+func TestNoLateRequestClosesOrLoadsKeysAfterItsRestore(t *testing.T) {
 	t.Parallel()
 	s, network := startBehindRelay(t)
 	s.put("saved", "")
 	file := s.save()
 	s.clear("")
-	_, err := backup.Restore(t.Context(), s.admin, backup.RestoreOptions{File: file}, quiet)
-	must(t, err)
+	replay := network.replayed(t)
+	s.does(backup.Restore(t.Context(), network.relayAdmin(s), backup.RestoreOptions{File: file}, quiet))
 	s.clear("")
-	network.mu.Lock()
-	defer network.mu.Unlock()
-	for _, again := range network.writes {
-		must(t, again())
-		s.has(nil) // after each, since the last deletes any guard
-	}
-	if len(network.writes) < 2 {
-		t.Error("the guard and the batch were not both sent again")
-	}
+	replay(func() { s.has(nil) })
 }
 
 // The backups do not say when, between them, keys came to be protected.

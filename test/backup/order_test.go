@@ -1,22 +1,19 @@
 package backup_test
 
 import (
-	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
-	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // queue lists the keys with a prefix in the order of their creation, and marks those that tie with the one before.
@@ -68,25 +65,8 @@ func TestRestoredKeysKeepTheOrderOfTheirCreation(t *testing.T) {
 	}
 }
 
-func TestOnlyRootMayNameACreateRevision(t *testing.T) {
-	t.Parallel()
-	s, ctx := start(t, "a"), t.Context()
-	s.does(s.kv.RoleAdd(ctx, "ann"))
-	s.does(s.kv.RoleGrantPermission(ctx, "ann", "key", "", clientv3.PermissionType(clientv3.PermWrite)))
-	s.does(s.kv.UserAdd(ctx, "ann", "pw"))
-	s.does(s.kv.UserGrantRole(ctx, "ann", "ann"))
-	s.protect("pw")
-	_, err := s.as("ann", "pw").kv.Txn(metadata.AppendToOutgoingContext(ctx, etcdapi.CreatedKey, "[1]")).Then(clientv3.OpPut("key", "")).Commit()
-	if !errors.Is(err, rpctypes.ErrPermissionDenied) {
-		t.Errorf("the put gave %v", err)
-	}
-}
-
 func TestRestoredKeysKeepTheOrderOfTheirLastWrites(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-restore-loses-order.md", `is no longer the later`) {
-		return
-	}
 	s := start(t, "a")
 	s.put("b", "")
 	s.put("a", "")
@@ -98,11 +78,54 @@ func TestRestoredKeysKeepTheOrderOfTheirLastWrites(t *testing.T) {
 	}
 }
 
+func TestRestoredKeysKeepEveryOrderAndTieOfTheirRevisions(t *testing.T) {
+	t.Parallel()
+	source, target, dir, ctx := start(t, "a"), start(t, "a b c"), t.TempDir(), t.Context()
+	source.succeeds("split", "q/20")
+	target.succeeds("split", "q/10")
+	rng, leases := rand.New(rand.NewPCG(1, 0)), []clientv3.LeaseID{0, source.newLease(1000)}
+	for i := range 100 {
+		var puts []clientv3.Op
+		for _, n := range rng.Perm(60)[:1+rng.IntN(3)] {
+			puts = append(puts, clientv3.OpPut(fmt.Sprintf("q/%02d", n), "", clientv3.WithLease(leases[rng.IntN(2)])))
+		}
+		if source.does(source.kv.Txn(ctx).Then(puts...).Commit()); i == 70 {
+			source.saveTo(dir, false, quiet)
+		}
+	}
+	source.saveTo(dir, true, quiet)
+	ranks := func(s store) (all []int64) {
+		records := s.records("q/", 0)
+		for _, key := range slices.Sorted(maps.Keys(records)) {
+			all = append(all, records[key].CreateRevision, records[key].ModRevision)
+		}
+		different := slices.Compact(slices.Sorted(slices.Values(all)))
+		for i, revision := range all {
+			all[i] = int64(slices.Index(different, revision))
+		}
+		return all
+	}
+	for i, o := range []backup.RestoreOptions{fromDirectory(dir, "q/", ""), fromDirectory(dir, "", ""), {File: source.save()}} {
+		if target.clear(""); o.File == nil {
+			target.interrupt(o)
+		}
+		if i == 1 { // so that all are loaded a second time
+			interruptAt(target, new(relay), `"Leases":{`, o)
+			target.revokeAll()
+		}
+		summary, err := backup.Restore(ctx, target.admin, o, quiet)
+		must(t, err)
+		if got, want := ranks(target), ranks(source); !slices.Equal(got, want) || strings.Contains(fmt.Sprint(summary.Doubts), "order") {
+			t.Errorf("restore %d gives the ranks %v, want %v; its doubts are %q", i, got, want, summary.Doubts)
+		}
+	}
+}
+
 // 74f1ac49 wrote this backup, which has no revisions. The lease 9 held lock/, with 7 and 8 waiting, and 6 held alone/.
 func TestALockFromAnOldBackupGetsNoSecondHolder(t *testing.T) {
 	t.Parallel()
 	s := start(t, "a")
-	s.succeeds("restore", "testdata/locks.backup")
+	s.says("did not save the mod_revision of 4 keys", "restore", "testdata/locks.backup")
 	queue, _ := s.queue("lock/")
 	if len(queue) != 3 {
 		t.Fatalf("the queue is %v", queue)

@@ -1,11 +1,9 @@
 package backup_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"reflect"
 	"slices"
@@ -25,20 +23,28 @@ import (
 
 // These tests are of how a restore tells what is its own from what is a client's, or another restore's.
 
-// stakeText is only in the request that stakes a claim. It ends the range of the claims on a prefix, which that compares.
-const stakeText = "shapeshift-restore."
+// stakeText is only in the request that stakes a claim.
+const stakeText = `"note":"stakes"`
 
 func fromDirectory(dir, prefix, id string) backup.RestoreOptions {
 	return backup.RestoreOptions{From: bucket.Location{Path: dir}, Prefix: prefix, AsOf: backup.Moment{ID: id}}
 }
 
-// interrupt stops a restore once it has written a page.
+// interrupt stops a restore once it has loaded a page.
 func (s store) interrupt(o backup.RestoreOptions) {
 	s.t.Helper()
 	ctx, cancel := context.WithCancel(s.t.Context())
 	defer cancel()
 	if _, err := backup.Restore(ctx, s.admin, o, at("restoring", cancel)); !errors.Is(err, context.Canceled) {
 		s.t.Fatal(err)
+	}
+}
+
+// abandon gives up the restore of a prefix.
+func (s store) abandon(prefix string) {
+	s.t.Helper()
+	if opened, err := backup.Abandon(s.t.Context(), s.admin, prefix); opened || err != nil {
+		s.t.Fatalf("the keys were opened: %v (%v)", opened, err)
 	}
 }
 
@@ -71,42 +77,6 @@ func TestAChainThatMisstatesWhatItReplacedIsRestored(t *testing.T) {
 	}
 }
 
-func TestARestoreKeepsAClientsPutOfAnEarlierValue(t *testing.T) {
-	t.Parallel()
-	s, dir := start(t, "a"), t.TempDir()
-	s.put("p/flag", "on")
-	s.put("p/member", "up")
-	s.put("p/same", "")
-	s.saveTo(dir, false, quiet)
-	s.put("p/flag", "off")
-	s.clear("p/member")
-	s.saveTo(dir, true, quiet)
-	s.clear("p/")
-	_, err := backup.Restore(t.Context(), s.admin, fromDirectory(dir, "p/", ""), at("restoring", func() {
-		s.clear("p/flag") // so that it has version 1, as a restored key does
-		s.put("p/flag", "on")
-		s.put("p/member", "up")
-	}))
-	if got := s.contents(0); got["p/flag"] != "on" || got["p/member"] != "up" || err == nil || !strings.Contains(err.Error(), "another client wrote") {
-		t.Errorf("the keys are %q, and the restore ended with %v", got, err)
-	}
-}
-
-func TestARestoreUndoesNoClientsDeletion(t *testing.T) {
-	t.Parallel()
-	s, dir := start(t, "a"), t.TempDir()
-	s.put("p/only", "saved")
-	s.saveTo(dir, false, quiet)
-	for _, how := range [][]clientv3.OpOption{nil, {clientv3.WithPrefix()}} { // the latter takes the receipt too
-		s.clear("p/")
-		s.interrupt(fromDirectory(dir, "p/", ""))
-		s.does(s.kv.Delete(t.Context(), "p/only", how...))
-		if s.refuses("another client wrote", "restore", "--from", dir, "--prefix", "p/"); s.records("p/", 0)["p/only"] != nil {
-			t.Error("the deleted key is back")
-		}
-	}
-}
-
 // Each of these found its prefix empty, before the other had written anything.
 func TestOfTwoRestoresThatOverlapOnlyOneGoesAhead(t *testing.T) {
 	t.Parallel()
@@ -123,18 +93,21 @@ func TestOfTwoRestoresThatOverlapOnlyOneGoesAhead(t *testing.T) {
 		ends        bool
 	}{{"p/", "p/", true}, {"p/", "p/", false}, {"p/x/", "p/", false}, {"p/", "p/y/", false}, {"p/", "", true}} {
 		s.clear("")
-		var left map[string]string
+		first := fromDirectory(dir, c.first, full.ID)
 		_, err := backup.Restore(t.Context(), s.admin, fromDirectory(dir, c.late, ""), at("checking", func() {
 			if c.ends {
-				s.succeeds("restore", "--from", dir, "--prefix", c.first, "--as-of", full.ID)
+				s.does(backup.Restore(t.Context(), s.admin, first, quiet))
 			} else {
-				s.interrupt(fromDirectory(dir, c.first, full.ID))
+				s.interrupt(first)
 			}
-			left = s.contents(0)
 		}))
-		if got := s.contents(0); err == nil || !strings.Contains(err.Error(), "not empty") || !maps.Equal(got, left) {
-			t.Errorf("%+v: the late one changed %q to %q, and ended with %v", c, left, got, err)
+		if err == nil || !strings.Contains(err.Error(), "not empty") {
+			t.Errorf("%+v: the late one ended with %v", c, err)
 		}
+		if !c.ends {
+			s.does(backup.Restore(t.Context(), s.admin, first, quiet))
+		}
+		s.has(map[string]string{"p/x/deleted": "1", "p/x/changed": "1"})
 	}
 	s.contents(full.Revision) // nor has it compacted
 }
@@ -183,8 +156,8 @@ func TestARestoreThatIsGivenUpLeavesNothingToTheNext(t *testing.T) {
 	target.admin.User, target.admin.Password = "root", "pw"
 	target.interrupt(fromDirectory(dir, "", wrong.ID))
 	target = target.as("root", "pw")
-	target.refuses("delete its keys", "restore", "--from", dir, "--user", "root:pw")
-	target.clear("")
+	target.refuses("--abandon", "restore", "--from", dir, "--user", "root:pw")
+	target.abandon("")
 	target.succeeds("restore", "--from", dir, "--user", "root:pw")
 
 	users, usersErr := target.kv.UserList(ctx)
@@ -210,9 +183,10 @@ func TestTheLeasesOfARestoreThatIsGivenUpAreStarted(t *testing.T) {
 	s.saveTo(dir, false, quiet)
 	s.does(s.kv.Revoke(t.Context(), 7))
 	s.interrupt(fromDirectory(dir, "p/", ""))
-	lease := s.records("p/", 0)["p/lock"].Lease
-	s.clear("p/shapeshift-restore-")
-	labtest.Eventually(t, timeout, "the lease is running", func() bool { return s.timeToLive(lease).TTL > 0 })
+	s.abandon("p/")
+	held, err := s.kv.Leases(t.Context())
+	must(t, err)
+	labtest.Eventually(t, timeout, "the lease is running", func() bool { return s.timeToLive(int64(held.Leases[0].ID)).TTL > 0 })
 }
 
 func TestAPrefixRevivesNoLeaseAndRestartsALiveOne(t *testing.T) {
@@ -244,32 +218,32 @@ func TestAPrefixRevivesNoLeaseAndRestartsALiveOne(t *testing.T) {
 }
 
 // A lease that was started before an interruption may expire. To revoke it is quicker.
-func TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile(t *testing.T) {
+func TestARestoreThatResumesAfterItsKeysWereOpenedSucceedsOnlyWithThem(t *testing.T) {
 	t.Parallel()
 	s, network := startBehindRelay(t)
-	through, dir := network.relayAdmin(s), t.TempDir()
+	dir := t.TempDir()
 	s.does(s.kv.Put(t.Context(), "p/leased", "saved", s.grantAs(7, 1000)))
 	s.put("p/plain", "saved")
 	s.saveTo(dir, false, quiet)
 	want := s.contents(0)
 	for _, prefix := range []string{"p/", ""} {
-		s.clear("")
-		ctx, cancel := context.WithCancel(t.Context())
-		network.setMeddle(func(method string, request []byte, send func() error) error {
-			if strings.HasSuffix(method, "/start") || bytes.Contains(request, []byte(`"restart"`)) {
-				defer cancel()
-				return errors.Join(send(), context.Canceled)
-			}
-			return send()
-		})
-		if _, err := backup.Restore(ctx, through, fromDirectory(dir, prefix, ""), quiet); !errors.Is(err, context.Canceled) {
-			t.Fatal(err)
+		interrupt := func() {
+			s.clear("")
+			interruptAt(s, network, `"restart"`, fromDirectory(dir, prefix, ""))
 		}
-		s.does(s.kv.Revoke(t.Context(), 7))
+		interrupt()
 		s.succeeds("restore", "--from", dir, "--prefix", prefix)
 		if s.has(want); s.timeToLive(s.records("", 0)["p/leased"].Lease).TTL < 500 {
 			t.Errorf("with the prefix %q, the lease was not started", prefix)
 		}
+		interrupt()
+		s.revokeAll()
+		s.refuses("not empty", "restore", "--from", dir, "--prefix", prefix)
+		s.has(map[string]string{"p/plain": "saved"})
+		interrupt()
+		s.clear("")
+		s.succeeds("restore", "--from", dir, "--prefix", prefix)
+		s.has(want)
 	}
 }
 
@@ -286,7 +260,7 @@ func TestARestoreOutlastsALeaseThatEndsAsItsKeysAreWritten(t *testing.T) {
 		s.clear("")
 		revoke := sync.OnceValue(func() error { _, err := s.kv.Revoke(t.Context(), 7); return err })
 		network.setMeddle(func(_ string, request []byte, send func() error) error {
-			if (bytes.Contains(request, []byte("saved")) || bytes.Contains(request, []byte(`"ingest"`))) && revoke() != nil {
+			if isLoad(request) && revoke() != nil {
 				t.Error(revoke())
 			}
 			return send()
@@ -301,24 +275,25 @@ func TestARestoreOutlastsALeaseThatEndsAsItsKeysAreWritten(t *testing.T) {
 func TestABackupDuringARestoreNeitherStopsItNorPassesForWhole(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, "a"), t.TempDir()
-	s.succeeds("split", "p/m") // so that the claim is in another piece than the keys
 	s.put("p/a/key", "saved")
+	s.put("q/key", "saved")
 	s.saveTo(dir, false, quiet)
 	want := s.contents(0)
 	s.clear("p/")
 	s.interrupt(fromDirectory(dir, "p/", ""))
-	during := s.saveTo(dir, true, quiet)
+	s.refuses("closed by an unfinished restore", "backup", "--to", dir, "--incremental")
+	during := s.saveTo(dir, false, quiet)
 	s.succeeds("restore", "--from", dir, "--prefix", "p/")
 	s.has(want)
 	s.saveTo(dir, true, quiet)
 	for _, prefix := range []string{"p", "p/", "p/a/"} {
 		s.clear("p/")
-		s.refuses("were being restored then", "restore", "--from", dir, "--prefix", prefix, "--as-of", during.ID)
-		s.has(want)
+		s.refuses("closed by an unfinished restore", "restore", "--from", dir, "--prefix", prefix, "--as-of", during.ID)
 	}
-	s.refuses("were being restored then", "restore", "--from", dir, "--check", "--as-of", during.ID)
-	s.succeeds("restore", "--from", dir, "--check", "--as-of", during.ID, "--prefix", "q/")
-	s.succeeds("restore", "--from", dir, "--check")
+	s.refuses("closed by an unfinished restore", "restore", "--from", dir, "--check", "--as-of", during.ID)
+	s.clear("")
+	s.succeeds("restore", "--from", dir)
+	s.has(want)
 }
 
 func TestARestorePermitsNoSiteThatTheClusterBars(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -36,36 +35,6 @@ func (s store) hasSites(want string) {
 	}
 }
 
-// An expired lease's keys are deleted a moment after it has ended. A key with no lease stands in for one in that moment.
-func TestARestoreDoesNotCountOnTheKeysOfAnEndedLease(t *testing.T) {
-	t.Parallel()
-	s, network := startBehindRelay(t)
-	through, dir, ctx := network.relayAdmin(s), t.TempDir(), t.Context()
-	s.does(s.kv.Put(ctx, "p/leased", "saved", s.grantAs(7, 1000)))
-	s.saveTo(dir, false, quiet)
-	s.clear("")
-	var ended, reaped atomic.Bool
-	network.setMeddle(func(method string, request []byte, send func() error) error {
-		var revoked, written error
-		if bytes.Contains(request, []byte(`"restart"`)) {
-			if !ended.Swap(true) {
-				_, revoked = s.kv.Revoke(ctx, 7)
-				_, written = s.kv.Put(ctx, "p/stand-in", "saved")
-			}
-		} else if method == "/api/restore" && ended.Load() && !reaped.Swap(true) {
-			_, written = s.kv.Delete(ctx, "p/stand-in")
-		}
-		if err := errors.Join(revoked, written); err != nil {
-			t.Error(err)
-		}
-		return send()
-	})
-	s.does(backup.Restore(ctx, through, fromDirectory(dir, "p/", ""), quiet))
-	if s.has(map[string]string{"p/leased": "saved"}); !reaped.Load() {
-		t.Error("the lease never ended")
-	}
-}
-
 func TestAPrefixKeepsItsInheritedSitesUnderAWiderPolicy(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, "a b c d"), t.TempDir()
@@ -88,7 +57,7 @@ func TestNoSitesAreWidenedAfterARestoreIsGivenUp(t *testing.T) {
 	s.clear("eu/")
 	s.succeeds("policy", "set", "--prefix", "eu/", "--sites", "")
 	s.interrupt(fromDirectory(dir, "eu/", ""))
-	s.clear("eu/")
+	s.abandon("eu/")
 	s.succeeds("policy", "set", "--prefix", "eu/", "--sites", "a,b,c")
 	s.says("keeps the sites [a b c]", "restore", "--from", dir, "--as-of", older.ID)
 	s.hasSites("eu/[a b c]")
@@ -125,7 +94,7 @@ func TestAPrefixIsClosedToTheDeletedUsersOfARestoreThatWasGivenUp(t *testing.T) 
 	source.put("p/key", "later")
 	source.saveTo(dir, true, quiet)
 	target.interrupt(fromDirectory(dir, "", wrong.ID))
-	target.clear("")
+	target.abandon("")
 	target.says(`"eve"`, "restore", "--from", dir, "--prefix", "p/")
 	users, err := target.kv.UserList(ctx)
 	if must(t, err); !slices.Equal(users.Users, []string{"ann", "other"}) {
@@ -141,8 +110,8 @@ func TestAResumedRestoreTakesTheNewestBackupOrNamesIt(t *testing.T) {
 	source.saveTo(dir, false, quiet)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	network.setMeddle(func(method string, _ []byte, send func() error) error {
-		if method == "/api/restore" { // the first step after the claim is staked
+	network.setMeddle(func(method string, request []byte, send func() error) error {
+		if method == "/api/restore" && !bytes.Contains(request, []byte(stakeText)) { // the first step after the claim is staked
 			cancel()
 			return context.Canceled
 		}
@@ -219,7 +188,7 @@ func TestAPrefixIsClosedToTheRolesOfARestoreThatWasGivenUp(t *testing.T) {
 	target := start(t, "a")
 	for _, givenUp := range []string{"p/x/", "p", ""} {
 		target.interrupt(fromDirectory(dir, givenUp, wrong.ID))
-		target.clear("")
+		target.abandon(givenUp)
 		target.succeeds("restore", "--from", dir, "--prefix", "p/")
 		roles, listErr := target.kv.RoleList(ctx)
 		role, getErr := target.kv.RoleGet(ctx, "narrowed")
@@ -231,21 +200,24 @@ func TestAPrefixIsClosedToTheRolesOfARestoreThatWasGivenUp(t *testing.T) {
 	}
 }
 
-func TestAKeyThatIsNamedLikeAGuardIsRestored(t *testing.T) {
+// Before cluster version 15, a restore kept a marker and scratch keys among those that it wrote.
+func TestABackupOfAnEarlierReleasesUnfinishedRestoreIsPartial(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, "a"), t.TempDir()
-	s.put("p/key\x00shapeshift-restore-17-9f86d081884c7d65-0/", "")
-	s.put("p/key\x00shapeshift-restore-17-9f86d081884c7d65-0/99-0", "0 1 1")
-	s.saveTo(dir, false, quiet)
+	s.succeeds("split", "p/m") // so that the marker is in another piece than the keys
+	s.put("p/a/key\x00shapeshift-restore-17-9f86d081884c7d65-0/", "a client's")
+	s.put("p/a/key\x00shapeshift-restore-17-9f86d081884c7d65-0/99-0", "0 1 1")
 	want := s.contents(0)
-	s.clear("")
-	s.interrupt(fromDirectory(dir, "p/", ""))
-	during := s.save() // which has real guards too
-	s.succeeds("restore", "--from", dir, "--prefix", "p/")
-	s.has(want)
-	s.clear("")
-	s.does(backup.Restore(t.Context(), s.admin, backup.RestoreOptions{File: during, Prefix: "p/"}, quiet))
-	s.has(want)
+	s.put("p/shapeshift-restore-18-9f86d081884c7d65", "1 0 true false 0 false "+strings.Repeat("A", 26))
+	s.put("p/a/key\x00shapeshift-restore-18-9f86d081884c7d65-0/", "")
+	s.saveTo(dir, false, quiet)
+	for _, prefix := range []string{"p", "p/", "p/a/"} {
+		s.clear("")
+		s.refuses("were being restored then", "restore", "--from", dir, "--prefix", prefix)
+		s.has(want)
+	}
+	s.refuses("were being restored then", "restore", "--from", dir, "--check")
+	s.succeeds("restore", "--from", dir, "--check", "--prefix", "q/")
 }
 
 func TestAResumedRestoreAddsAgainTheRolesThatAnotherTookBack(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -93,7 +92,7 @@ func finishSmall(store Store, ids []int64) (large []int64, err error) {
 	if err != nil {
 		return nil, err
 	}
-	bytes, buries := 0, sync.OnceValue(func() bool { return restoring(s) })
+	bytes := 0
 	for i, id := range ids {
 		found := result.Ops[i].Txn
 		if !found.Succeeded || len(found.Ops[0].Records) == 0 {
@@ -104,9 +103,8 @@ func finishSmall(store Store, ids []int64) (large []int64, err error) {
 			e, err := entryOf(row)
 			bytes += len(e.span.Start)
 			small = small && err == nil && bytes <= atomicBytes/8
-			if end.Then = append(end.Then, remove(keys.Point(row.Key))); e.span.IsPoint() && e.restored && buries() {
-				end.Then = append(end.Then, bury(e.span.Start, id))
-			} else if e.span.IsPoint() {
+			end.Then = append(end.Then, remove(keys.Point(row.Key)))
+			if e.span.IsPoint() {
 				end.Then = append(end.Then, removeAttached(e.span.Start, id))
 			} else if !e.span.Empty() {
 				small = false
@@ -136,9 +134,8 @@ func Finish(s Store, id int64) (kv.Revision, error) {
 		if err != nil {
 			return 0, err
 		}
-		f := finisher{Store: s, id: id, header: result.Ops[0].Records[0], keys: make(map[string]bool), restored: make(map[string]bool)}
+		f := finisher{Store: s, id: id, header: result.Ops[0].Records[0], keys: make(map[string]bool)}
 		find := finder{Store: s, with: stillSealed(f.header), wanted: Anywhere, visit: f.add}
-		find.restored = func(key string) { f.restored[key] = true }
 		if err = find.search(indexOf(id)); err == nil {
 			err = f.flush(append([]kv.Op{remove(indexOf(id))}, s.removeHeader(f.header)...)...)
 		}
@@ -154,7 +151,6 @@ type finisher struct {
 	id       int64
 	header   kv.Record
 	keys     map[string]bool
-	restored map[string]bool // those that a restore wrote
 	bytes    int
 	revision kv.Revision // of its last transaction
 }
@@ -176,11 +172,7 @@ func (f *finisher) flush(last ...kv.Op) error {
 	gathered := slices.Sorted(maps.Keys(f.keys))
 	clear(f.keys)
 	f.bytes = 0
-	err := f.delete(gathered, last)
-	for _, key := range gathered {
-		delete(f.restored, key)
-	}
-	return err
+	return f.delete(gathered, last)
 }
 
 // delete deletes those of some keys that are still attached, and runs the last operations with the last of them. It takes
@@ -188,13 +180,8 @@ func (f *finisher) flush(last ...kv.Op) error {
 // with only some of its keys marks the header, so every finisher starts again.
 func (f *finisher) delete(attached []string, last []kv.Op) error {
 	ops := make([]kv.Op, 0, len(attached)+len(last))
-	buries := len(f.restored) > 0 && restoring(f)
 	for _, key := range attached {
-		if buries && f.restored[key] {
-			ops = append(ops, bury(key, f.id))
-		} else {
-			ops = append(ops, removeAttached(key, f.id))
-		}
+		ops = append(ops, removeAttached(key, f.id))
 	}
 	marks := len(last) == 0 && !savedOf(&f.header).Ending
 	if marks {

@@ -1,7 +1,6 @@
 package ttl
 
 import (
-	"errors"
 	"math"
 	"slices"
 
@@ -9,7 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
-// A restore holds its leases while it writes their keys. A held lease has no timer: it takes keys, but does not expire.
+// A restore holds its leases until it has opened their keys. A held lease has no timer: it takes keys, but does not expire.
 
 // Notes is the rows in which restores record what they have added to the cluster. No client can reach them.
 var Notes = keys.Prefix(keys.Leases.Start + "n")
@@ -41,7 +40,7 @@ func Start(s Store, leases []Lease) error {
 
 // A Binding says which of the store's leases may take the keys of a backup's.
 type Binding struct {
-	// Staked is the revision that created the restore's claim. It decides each lease's spare ID, which its keys get if they
+	// Staked is the revision at which the restore began. It decides each lease's spare ID, which its keys get if they
 	// cannot have their own.
 	Staked kv.Revision `json:"staked"`
 	// Known is set if the store has had the backup's leases. One that it lacks has then ended, and must stay so.
@@ -65,17 +64,19 @@ func (b Binding) spare(id int64) int64 {
 
 // Bind returns the lease that takes the keys of each of a backup's. That is its spare, if an earlier call has made that, or
 // else the lease itself, if that is alive. Otherwise it holds a new one.
+//
+// A sealed lease may have keys that the restore has cordoned, and then cannot be finished. So its ID counts as taken.
 func (b Binding) Bind(s Store, saved []Lease) ([]Bound, error) {
-	bound, left := make([]Bound, len(saved)), make([]int, len(saved))
+	bound, spares, left := make([]Bound, len(saved)), make([]int64, len(saved)), make([]int, len(saved))
 	for i := range left {
-		left[i] = i
+		left[i], spares[i] = i, b.spare(saved[i].ID)
 	}
 	for len(left) > 0 {
 		var ids []int64
 		for _, i := range left {
-			ids = append(ids, saved[i].ID, b.spare(saved[i].ID))
+			ids = append(ids, saved[i].ID, spares[i])
 		}
-		found, err := findOpen(s, ids)
+		found, err := findLeases(s, ids)
 		if err != nil {
 			return nil, err
 		}
@@ -90,6 +91,8 @@ func (b Binding) Bind(s Store, saved []Lease) ([]Bound, error) {
 				b.Known, b.GrantedBy = true, restored[n]
 			}
 			switch own, spare := found[2*n], found[2*n+1]; {
+			case spare.isSealed():
+				spares[i] = b.spare(spares[i])
 			case spare.Granted != 0:
 				bound[i] = spare
 			case own.Lease == saved[i] && (b.GrantedBy == 0 || own.Granted <= b.GrantedBy):
@@ -97,7 +100,7 @@ func (b Binding) Bind(s Store, saved []Lease) ([]Bound, error) {
 			case own.Granted == 0 && !b.Known:
 				lacking = append(lacking, saved[i])
 			default:
-				lacking = append(lacking, Lease{b.spare(saved[i].ID), saved[i].TTL})
+				lacking = append(lacking, Lease{spares[i], saved[i].TTL})
 			}
 		}
 		if err := Hold(s, lacking); err != nil {
@@ -137,29 +140,91 @@ func (b Binding) remember(s Store, saved []Lease, bound []Bound) error {
 	return doAll(s, ops)
 }
 
-// findOpen returns the lease with each of some IDs, or zero. It finishes those that are sealed, so that one which it does
-// not return has no keys.
-func findOpen(s Store, ids []int64) (found []Bound, err error) {
+// findLeases returns the lease with each of some IDs, or zero. One that is sealed has no TTL.
+func findLeases(s Store, ids []int64) (found []Bound, err error) {
 	for some := range slices.Chunk(ids, pageRows) {
 		read := new(kv.Txn)
 		for _, id := range some {
 			read.Then = append(read.Then, get(rowOf(id, headerRow)), get(rowOf(id, gateRow)))
 		}
 		result, err := s.Do(read)
-		for i := 0; i < len(some) && err == nil; i++ {
-			var open Bound
-			if header, gate := result.Ops[2*i].Records, result.Ops[2*i+1].Records; len(header) > 0 && len(gate) > 0 {
-				open = Bound{Lease{some[i], decodeTTL(header[0].Value)}, header[0].Modified}
-			} else if len(header) > 0 {
-				_, err = Finish(s, some[i])
-			}
-			found = append(found, open)
-		}
 		if err != nil {
 			return nil, err
 		}
+		for i, id := range some {
+			var lease Bound
+			for _, header := range result.Ops[2*i].Records {
+				lease = Bound{Lease{id, ttlIn(result.Ops[2*i+1].Records, gateRow)}, header.Modified}
+			}
+			found = append(found, lease)
+		}
 	}
 	return found, nil
+}
+
+func (l Bound) isSealed() bool { return l.Granted != 0 && l.TTL == 0 }
+
+// Attach writes the index rows of some records that a restore is about to load, given the revision that granted each of their
+// leases. It takes over the records, and returns those whose leases were open. Such a lease is finished only with its keys.
+func Attach(s Store, records []kv.Record, granted map[int64]kv.Revision) ([]kv.Record, error) {
+	ended := make(map[int64]bool)
+	for some := range slices.Chunk(records, pageRows) {
+		var ids []int64
+		rows := make(map[int64][]kv.Op)
+		for _, r := range some {
+			row, err := indexPut(s, r.Lease, r.Key)
+			if err != nil {
+				return nil, err
+			}
+			if rows[r.Lease] == nil { // the users who have joined its claim may not be allowed to write the key
+				ids, rows[r.Lease] = append(ids, r.Lease), []kv.Op{remove(claimOf(r.Lease))}
+			}
+			if !slices.ContainsFunc(rows[r.Lease], func(op kv.Op) bool { return op.Span == row.Span }) {
+				rows[r.Lease] = append(rows[r.Lease], row)
+			}
+		}
+		write := &kv.Txn{AnyWidth: true}
+		for _, id := range ids {
+			write.Then = append(write.Then, whenOpen(id, granted[id], rows[id]...))
+		}
+		result, err := s.Do(write)
+		if err != nil {
+			return nil, err
+		}
+		for i, id := range ids {
+			ended[id] = ended[id] || !result.Ops[i].Txn.Succeeded
+		}
+	}
+	return slices.DeleteFunc(records, func(r kv.Record) bool { return ended[r.Lease] }), nil
+}
+
+// Detach deletes the index rows that name only keys of a span, among a page of the rows from one on. The span must be cordoned
+// and empty. Those rows are then left over from keys that were deleted, and would keep their leases from being finished. It
+// returns the row to go on from, or nothing after the last page.
+func Detach(s Store, span keys.Span, from string) (next string, err error) {
+	rest := keys.Span{Start: max(from, Index.Start), End: Index.End}
+	result, err := s.Do(&kv.Txn{Then: []kv.Op{{Span: rest, Query: &kv.Query{Limit: 10 * pageRows, Uncounted: true}}}})
+	if err != nil {
+		return "", err
+	}
+	var ops []kv.Op
+	for _, row := range result.Ops[0].Records {
+		e, err := entryOf(row)
+		if err == nil && !e.span.Empty() && span.Covers(e.span) {
+			ops = append(ops, remove(keys.Point(row.Key)))
+		}
+		if result.Ops[0].More {
+			next = keys.Point(row.Key).End
+		}
+	}
+	return next, doAll(s, ops)
+}
+
+// whenOpen runs some operations if the lease that a revision granted has not been sealed.
+func whenOpen(id int64, granted kv.Revision, then ...kv.Op) kv.Op {
+	op := when(modifiedAt(rowOf(id, headerRow), granted), then...)
+	op.Txn.If = append(op.Txn.If, exists(rowOf(id, gateRow)))
+	return op
 }
 
 // Restart gives each of some leases its whole TTL from now, whether it was held or running. It returns how many have ended.
@@ -175,9 +240,7 @@ func Prolong(s Store, leases []Bound) (ended int, err error) {
 func whileOpen(s Store, leases []Bound, do func(Lease) kv.Op) (ended int, err error) {
 	write := new(kv.Txn)
 	for _, l := range leases {
-		op := when(modifiedAt(rowOf(l.ID, headerRow), l.Granted), do(l.Lease))
-		op.Txn.If = append(op.Txn.If, exists(rowOf(l.ID, gateRow)))
-		write.Then = append(write.Then, op)
+		write.Then = append(write.Then, whenOpen(l.ID, l.Granted, do(l.Lease)))
 	}
 	result, err := s.Do(write)
 	for _, op := range result.Ops {
@@ -186,28 +249,4 @@ func whileOpen(s Store, leases []Bound, do func(Lease) kv.Op) (ended int, err er
 		}
 	}
 	return ended, err
-}
-
-// WasEnding reports whether some keys of a lease that a revision deleted went because the lease had ended. Otherwise a
-// client deleted them. It fails with kv.ErrCompacted if that can no longer be told.
-func WasEnding(s Store, id int64, deleted kv.Revision) (bool, error) {
-	result, err := (&snapshot{s, deleted}).Do(&kv.Txn{Then: []kv.Op{get(rowsOf(id))}})
-	if err != nil {
-		return false, err
-	}
-	if rows := result.Ops[0].Records; len(rows) == 0 || ttlIn(rows, gateRow) != 0 {
-		return len(rows) == 0, nil
-	}
-	// It was sealed. Only a lease that is too large for one transaction loses keys before its header.
-	count, bytes, errLarge := 0, 0, errors.New("the lease is large")
-	err = (&finder{Store: &snapshot{s, deleted - 1}, wanted: Anywhere, visit: func(key string) error {
-		if count, bytes = count+1, bytes+len(key); count > atomicKeys || bytes > atomicBytes {
-			return errLarge
-		}
-		return nil
-	}}).search(indexOf(id))
-	if errors.Is(err, errLarge) {
-		return true, nil
-	}
-	return false, err
 }

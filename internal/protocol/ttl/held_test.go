@@ -2,6 +2,7 @@ package ttl
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 )
 
+// Before cluster version 15, a restore had a key of its own for as long as it was unfinished.
 func TestHeldLeasesStartOnceNoClaimIsLeft(t *testing.T) {
 	s := newStore(t)
 	s.view.Policies = policy.Table{{Prefix: "eu/", Sites: []plan.Site{"a"}}}
@@ -59,37 +61,62 @@ func TestALeaseThatIsSealedIsNeitherBoundNorRestarted(t *testing.T) {
 	}
 	isOver()
 	again, err := Binding{}.Bind(s, saved)
-	if s.must(err); again[0].Lease != saved[0] || again[0].Granted <= alive[0].Granted {
+	if s.must(err); again[0].ID == 7 || again[0].TTL != 10 || again[0].Granted <= alive[0].Granted {
 		t.Errorf("after %+v, it is bound to %+v", alive, again)
 	}
-	s.expect(keys.Clients, 0)
 	isOver()
+	s.must(doAll(s, []kv.Op{seal(again[0].ID, exists(rowOf(7, headerRow)))}))
+	third, err := Binding{}.Bind(s, saved)
+	if s.must(err); third[0].ID == 7 || third[0].ID == again[0].ID || third[0].TTL != 10 {
+		t.Errorf("once its spare %+v is sealed, it is bound to %+v", again, third)
+	}
 }
 
-func TestAClientsDeletionIsToldFromALeasesEnd(t *testing.T) {
-	s := newStore(t)
-	names := make([]string, atomicBytes/4000+1)
-	for i := range names {
-		names[i] = fmt.Sprintf("%04000d", i)
+// A cordonedStore refuses reads of one key.
+type cordonedStore struct {
+	Store
+	key string
+}
+
+func (s cordonedStore) Do(t *kv.Txn) (kv.Result, error) {
+	if len(t.Then) > 0 && t.Then[0].Span.Contains(s.key) {
+		return kv.Result{}, kv.ErrCordoned
 	}
-	s.grant(Lease{7, 10}, "open", "sealed", "left")
-	s.grant(Lease{8, 10}, names...)
-	check := func(when string, id int64, deleted kv.Revision, want bool) {
-		t.Helper()
-		if got, err := WasEnding(s, id, deleted); got != want || err != nil {
-			t.Errorf("%s, the lease was ending: %v, %v", when, got, err)
-		}
+	return s.Store.Do(t)
+}
+
+func TestHeldLeasesStartOnceTheirKeysAreNotCordoned(t *testing.T) {
+	s, key := newStore(t), keys.User("p/")
+	s.must(Enlist(s, key, 1))
+	s.must(Hold(s, []Lease{{7, 10}}))
+	s.must(doAll(s, []kv.Op{put(keys.Point(graveTable+"left by an earlier release"), nil)}))
+	if err := startAbandoned(cordonedStore{s, key}); !errors.Is(err, kv.ErrCordoned) {
+		t.Errorf("the look gave %v", err)
 	}
-	deletes := func(key string) kv.Revision {
-		result, err := s.Do(&kv.Txn{Then: []kv.Op{remove(keys.Point(keys.User(key)))}})
-		s.must(err)
-		return result.Revision
+	s.expect(rowOf(7, timerRow), 0)
+	s.must(startAbandoned(s))
+	s.expect(rowOf(7, timerRow), 1)
+	s.must(startAbandoned(s))
+	s.expect(keys.Prefix(graveTable), 0)
+}
+
+func TestOnlyALeaseThatIsOpenTakesARestoresKeys(t *testing.T) {
+	const open, sealed, regranted = 1, 2, 3
+	s, granted := newStore(t), make(map[int64]kv.Revision)
+	var records []kv.Record
+	for _, id := range []int64{open, sealed, regranted} {
+		s.grant(Lease{id, 10})
+		granted[id] = s.read(rowOf(id, headerRow))[0].Modified
+		records = append(records, kv.Record{Key: keys.User(fmt.Sprint(id)), Lease: id})
 	}
-	check("while it was open", 7, deletes("open"), false)
-	s.must(doAll(s, []kv.Op{seal(7, exists(rowOf(7, gateRow))), seal(8, exists(rowOf(8, gateRow)))}))
-	check("while it was sealed", 7, deletes("sealed"), false)
-	check("with too many keys for one transaction", 8, deletes(names[0]), true)
-	finished, err := Finish(s, 7)
+	s.must(doAll(s, []kv.Op{seal(sealed, exists(rowOf(sealed, gateRow)))}))
+	_, err := Revoke(s, regranted)
 	s.must(err)
-	check("as it was finished", 7, finished, true)
+	s.grant(Lease{regranted, 10})
+	taken, err := Attach(s, records, granted)
+	if s.must(err); len(taken) != 1 || taken[0].Lease != open {
+		t.Errorf("the records to load are %v", taken)
+	}
+	s.expect(Index, 1)
+	s.expect(indexOf(open), 1)
 }

@@ -1,7 +1,6 @@
 package ttl
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"slices"
 	"strings"
@@ -124,9 +123,6 @@ func wrapPuts(t *kv.Txn, wrap func(put kv.Op) (kv.Op, error)) (_ *kv.Txn, err er
 
 func attaching(s Store, put kv.Op) (kv.Op, error) {
 	index, err := indexPut(s, put.Lease, put.Span.Start)
-	if put.Created != 0 {
-		index.Value = append(index.Value, codec.Marshal(&origin{restored: true})...)
-	}
 	check := when(exists(rowOf(put.Lease, gateRow)), index)
 	check.Txn.Else = []kv.Op{noSuchLease}
 	return kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{Then: []kv.Op{check, put}}}, err
@@ -172,18 +168,12 @@ func Anywhere(keys.Span) bool { return true }
 type entry struct {
 	id   int64
 	span keys.Span
-	origin
 }
 
-// An origin follows the span in a row's value.
-type origin struct{ restored bool }
-
-// Code implements codec.Value.
-func (o *origin) Code(c *codec.Coder) { codec.Bool(c, 30, &o.restored) }
-
 func entryOf(row kv.Record) (e entry, err error) {
-	e.id, err = idOf(row.Key), codec.Unmarshal(row.Value, &e.span)
-	return e, cmp.Or(err, codec.Unmarshal(row.Value, &e.origin))
+	e.id = idOf(row.Key)
+	err = codec.Unmarshal(row.Value, &e.span)
+	return e, err
 }
 
 // A finder goes from index rows to the keys that are attached now.
@@ -193,9 +183,7 @@ type finder struct {
 	wanted  func(keys.Span) bool
 	visit   func(key string) error
 	covered map[int64]keys.Set // by lease, the spans of more than one key that have been scanned
-	// restored, unless it is nil, is told of each key whose row a restore wrote, just before that is visited.
-	restored func(key string)
-	allowed  keys.Set // keys that a scan may pass over
+	allowed keys.Set           // keys that a scan may pass over
 	// putOff, unless it is nil, is told of each span that a lease needs scanned, and of its row's revision, in place of the scan.
 	putOff func(span keys.Span, attached kv.Revision)
 }
@@ -272,9 +260,6 @@ func (f *finder) follow(rows []kv.Record) error {
 	}
 	current, err := areCurrent(f, f.with, points)
 	for i := 0; i < len(points) && err == nil; i++ {
-		if current[i] && points[i].restored && f.restored != nil {
-			f.restored(points[i].span.Start)
-		}
 		if current[i] {
 			err = f.visit(points[i].span.Start)
 		}

@@ -53,18 +53,13 @@ func TestAFullDiskStopsNoTidying(t *testing.T) {
 }
 
 func TestAFullDiskStopsNoEndOfARestoresLease(t *testing.T) {
-	h := &testHistory{testStore: newStore(t)}
-	h.must(Enlist(h, keys.User("claim"), 1))
-	h.must(Hold(h, []Lease{{1, 1000}}))
-	restored, err := Attaching(h, &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User("a")), Lease: 1, Created: 1}}})
-	h.must(err)
-	h.must(doAll(h, restored.Then))
-	h.fillDisk()
-	_, err = Release(h, 0, true)
-	h.must(err)
-	_, err = Finish(h, 1)
-	h.must(err)
-	h.must(TendGraves(h))
-	h.expect(keys.Clients, 0)
-	h.expect(tendedRow, 1)
+	s := newStore(t)
+	s.must(Hold(s, []Lease{{1, 1000}}))
+	_, err := Attach(s, []kv.Record{{Key: keys.User("a"), Lease: 1}}, map[int64]kv.Revision{1: s.read(rowOf(1, headerRow))[0].Modified})
+	s.must(err)
+	s.expect(Index, 1)
+	s.fillDisk()
+	_, err = Discard(s, 0)
+	s.must(err)
+	s.expect(keys.Leases, 0)
 }

@@ -120,6 +120,8 @@ type Group struct {
 	Uninformed bool `json:"uninformed,omitempty"`
 	// InDoubt is the keys that are locked by transactions whose outcome depends on a group that is down.
 	InDoubt []Range `json:"in_doubt,omitempty"`
+	// Restores has the unfinished ones that keep some of its keys closed.
+	Restores []Restore `json:"restores,omitempty"`
 	// Held is the keys that a recovery has left in doubt, until `shapeshift doubt accept`.
 	Held    []Range  `json:"held,omitempty"`
 	Waiting *Waiting `json:"waiting,omitempty"`

@@ -91,8 +91,8 @@ func bodyLimit(r *http.Request) int64 {
 	if r.URL.Path == "/api/auth" || r.URL.Path == "/api/restore" {
 		return 6 * auth.MaxBytes
 	}
-	if r.URL.Path == "/api/backup-task" { // which may list a lease for each record of a piece
-		return 18 * maxBodyBytes
+	if r.URL.Path == "/api/backup-task" { // which may have the largest value, or a lease for each record of a piece
+		return 24 * maxBodyBytes
 	}
 	return maxBodyBytes
 }

@@ -92,6 +92,7 @@ func describe(g wire.GroupStatus, r *membership.View) Group {
 		Waiting:    describeBlocker(g.Blocker, r),
 		Checked:    describeChecks(g, r),
 		Held:       Ranges(g.Held),
+		Restores:   describeCordons(g.Cordons),
 	}
 	group.System = g.Descriptor.Span.Start < keys.Users.Start
 	votes := &g.Plan

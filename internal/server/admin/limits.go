@@ -13,14 +13,11 @@ import (
 // Limits is what one node can take.
 type Limits struct {
 	MaxRequestBytes int    `json:"max_request_bytes"`
-	RoomBytes       *int64 `json:"room_bytes,omitempty"`      // of data, before it refuses puts; left out if that is not known
-	Restores        bool   `json:"fenced_restores,omitempty"` // whether it takes every RestoreStep, as those of earlier releases do not
+	RoomBytes       *int64 `json:"room_bytes,omitempty"` // of data, before it refuses puts; left out if that is not known
 }
 
 func (s *server) limits(_ context.Context, l *loop.Loop) (Limits, error) {
-	limits := s.Limits(l)
-	limits.Restores = true
-	return limits, nil
+	return s.Limits(l), nil
 }
 
 // checkPolicies returns the refusal that setting some policies, whole and in order, would meet.

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -14,12 +15,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
-// A restore changes all but the clients' keys by one call, which does nothing unless the caller still has its claim.
+// A restore changes all but the keys themselves by one call, which does nothing unless the caller still has its claim.
 // Package backup describes the protocol.
 
-// A Claim is a client's key, and the value that it has for as long as one run of a restore may go on.
+// A Claim is the name of a note, and the value that it has for as long as one run of a restore may go on. With no value, it
+// stands for as long as there is no such note.
 type Claim struct {
-	Key   []byte `json:"key"`
+	Note  string `json:"note"`
 	Value []byte `json:"value"`
 }
 
@@ -28,36 +30,43 @@ type RestoreStep struct {
 	Claim Claim `json:"claim"`
 
 	// The claim is compared in each transaction of these.
-	Notes   *NotesStep   `json:"notes,omitempty"`
-	Bind    *BindStep    `json:"bind,omitempty"`
-	Restart []ttl.Bound  `json:"restart,omitempty"`
-	Prolong []ttl.Bound  `json:"prolong,omitempty"`
-	Release *ReleaseStep `json:"release,omitempty"`
+	Notes   map[string][]byte `json:"notes,omitempty"` // to be written, by their names; those that are empty are deleted
+	Bind    *BindStep         `json:"bind,omitempty"`
+	Restart []ttl.Bound       `json:"restart,omitempty"`
+	Prolong []ttl.Bound       `json:"prolong,omitempty"`
+	Discard *DiscardStep      `json:"discard,omitempty"`
+	Detach  *DetachStep       `json:"detach,omitempty"`
 
 	// The first two of these are done under the fence, which the third moves.
 	Policy *Policy    `json:"policy,omitempty"` // which replaces that of its prefix, whole
 	Rules  *RulesStep `json:"rules,omitempty"`
 	Fence  bool       `json:"fence,omitempty"`
 
-	// This gives up only history from before the claim was last compared, and so does no harm by being late.
+	// The groups remember a cordon that has ended, so these do no harm by being late.
+	Cordon  *CordonStep `json:"cordon,omitempty"`
+	Open    *CordonStep `json:"open,omitempty"`
+	Abandon *CordonStep `json:"abandon,omitempty"`
+
+	// Nor does this, which gives up only history from before the claim was last compared.
 	Advance kv.Revision `json:"advance,omitempty"`
 }
 
 // The parts of a RestoreStep.
 type (
-	// A NotesStep writes some notes, by their names, and deletes those that are empty. With End it drops the claim too.
-	NotesStep struct {
-		Put map[string][]byte `json:"put"`
-		End bool              `json:"end,omitempty"`
-	}
-	// A BindStep is a call of ttl.Binding.Bind.
+	// A BindStep is a call of ttl.Binding.Bind, for the restore of a prefix.
 	BindStep struct {
 		ttl.Binding
+		Prefix []byte      `json:"prefix"`
 		Leases []ttl.Lease `json:"leases"`
 	}
-	// A ReleaseStep ends a page of the leases that are held.
-	ReleaseStep struct {
+	// A DiscardStep is a call of ttl.Discard.
+	DiscardStep struct {
 		After int64 `json:"after,string"`
+	}
+	// A DetachStep is a call of ttl.Detach, for the keys with a prefix.
+	DetachStep struct {
+		Prefix []byte `json:"prefix"`
+		From   []byte `json:"from"`
 	}
 	// A RulesStep deletes some users and roles, and adds a backup's, in one change.
 	RulesStep struct {
@@ -69,10 +78,13 @@ type (
 
 // A RestoreAnswer is the outcome of a RestoreStep.
 type RestoreAnswer struct {
-	Displaced bool        `json:"displaced,omitempty"` // the claim does not stand
-	Bound     []ttl.Bound `json:"bound,omitempty"`
-	Ended     int         `json:"ended,omitempty"` // of the leases to be restarted
-	Next      int64       `json:"next,string"`     // the lease to release after
+	Displaced bool          `json:"displaced,omitempty"` // the claim does not stand
+	Bound     []ttl.Bound   `json:"bound,omitempty"`
+	Ended     int           `json:"ended,omitempty"` // of the leases to be restarted
+	Next      int64         `json:"next,string"`     // the lease to discard after
+	From      []byte        `json:"from,omitempty"`  // the row to detach from
+	Base      kv.Revision   `json:"base,omitempty"`  // of the cordon
+	Outcome   CordonOutcome `json:"outcome,omitempty"`
 }
 
 // Edit is the step's auth.Edit.
@@ -174,14 +186,17 @@ func (s *server) take(ctx context.Context, l *loop.Loop, caller auth.Caller, ste
 	if err := step.check(); err != nil {
 		return answer, err
 	}
-	claim := kv.Compare{Span: keys.Point(keys.User(string(step.Claim.Key))), Target: kv.TargetValue, Value: step.Claim.Value}
-	store := claimed{s.Leases(l).Store(ctx), claim}
+	store := claimed{s.Leases(l).Store(ctx), step.Claim.compare()}
 	switch {
 	case step.Notes != nil:
-		_, err = store.Do(step.Notes.txn(claim.Span))
+		_, err = store.Do(putNotes(step.Notes))
+	case step.Cordon != nil, step.Open != nil, step.Abandon != nil:
+		if err = store.stands(); err == nil {
+			return step.atCordon(ctx, l)
+		}
 	case step.Bind != nil:
 		if err = s.Leases(l).Use(ctx); err == nil {
-			err = ttl.Enlist(store, claim.Span.Start, step.Bind.Staked)
+			err = ttl.Enlist(store, keys.User(string(step.Bind.Prefix)), step.Bind.Staked)
 		}
 		if err == nil {
 			answer.Bound, err = step.Bind.Bind(store, step.Bind.Leases)
@@ -190,8 +205,12 @@ func (s *server) take(ctx context.Context, l *loop.Loop, caller auth.Caller, ste
 		answer.Ended, err = ttl.Restart(store, step.Restart)
 	case step.Prolong != nil:
 		answer.Ended, err = ttl.Prolong(store, step.Prolong)
-	case step.Release != nil:
-		answer.Next, err = ttl.Release(store, step.Release.After, true)
+	case step.Discard != nil:
+		answer.Next, err = ttl.Discard(store, step.Discard.After)
+	case step.Detach != nil:
+		var from string
+		from, err = ttl.Detach(store, keys.Prefix(keys.User(string(step.Detach.Prefix))), string(step.Detach.From))
+		answer.From = []byte(from)
 	case step.Fence:
 		err = moveFence(store.Store)
 	case step.Policy != nil:
@@ -206,8 +225,10 @@ func (s *server) take(ctx context.Context, l *loop.Loop, caller auth.Caller, ste
 }
 
 func (step RestoreStep) check() error {
-	if n := len(step.Claim.Key); n == 0 || n > keys.MaxBytes {
-		return bad("claim: give a key of 1 to %d bytes", keys.MaxBytes)
+	for _, name := range append(slices.Collect(maps.Keys(step.Notes)), step.Claim.Note) {
+		if name == "" || len(name) > maxNoteName {
+			return bad("a note's name must have from 1 to %d bytes", maxNoteName)
+		}
 	}
 	var leases []ttl.Lease
 	if step.Bind != nil {
@@ -219,29 +240,29 @@ func (step RestoreStep) check() error {
 	if len(leases) > LeasePage {
 		return bad("give at most %d leases", LeasePage)
 	}
-	if step.Notes != nil {
-		for name := range step.Notes.Put {
-			if len(name) > maxNoteName {
-				return bad("a note's name may have at most %d bytes", maxNoteName)
-			}
-		}
-	}
 	return checkLeases(leases)
 }
 
 const maxNoteName = 64
 
-func (step *NotesStep) txn(claim keys.Span) *kv.Txn {
-	t := new(kv.Txn)
-	for name, note := range step.Put {
-		op := kv.Op{Kind: kv.OpPut, Span: keys.Point(ttl.Notes.Start + name), Value: note}
+func noteRow(name string) keys.Span { return keys.Point(ttl.Notes.Start + name) }
+
+func (c Claim) compare() kv.Compare {
+	if len(c.Value) == 0 {
+		return kv.Compare{Span: noteRow(c.Note), Target: kv.TargetModified}
+	}
+	return kv.Compare{Span: noteRow(c.Note), Target: kv.TargetValue, Value: c.Value}
+}
+
+// putNotes may use the disk's reserve, so that a restore which has filled a disk can still be ended or given up.
+func putNotes(notes map[string][]byte) *kv.Txn {
+	t := &kv.Txn{Waivers: kv.UsesReserve}
+	for name, note := range notes {
+		op := kv.Op{Kind: kv.OpPut, Span: noteRow(name), Value: note}
 		if len(note) == 0 {
 			op.Kind = kv.OpDelete
 		}
 		t.Then = append(t.Then, op)
-	}
-	if step.End {
-		t.Then, t.Waivers = append(t.Then, kv.Op{Kind: kv.OpDelete, Span: claim}), kv.UsesReserve
 	}
 	return t
 }

@@ -112,13 +112,12 @@ func (n *fullNode) Do(t *kv.Txn) (kv.Result, error) {
 }
 
 func TestAFullDiskDoesNotRefuseARestoresLastStep(t *testing.T) {
-	n, claim := &fullNode{data: kvtest.NewStore(1)}, kv.Op{Kind: kv.OpPut, Span: keys.Point(keys.User("claim")), Value: []byte("1")}
-	if _, err := n.data.Do(t.Context(), &kv.Txn{Then: []kv.Op{claim}}); err != nil {
+	n := &fullNode{data: kvtest.NewStore(1)}
+	if _, err := n.data.Do(t.Context(), putNotes(map[string][]byte{"claim": []byte("1")})); err != nil {
 		t.Fatal(err)
 	}
-	store := claimed{n, kv.Compare{Span: claim.Span, Target: kv.TargetValue, Value: claim.Value}}
-	last := NotesStep{Put: map[string][]byte{"ended": []byte("now")}, End: true}
-	if _, err := store.Do(last.txn(claim.Span)); err != nil || !errors.Is(store.stands(), errDisplaced) {
+	store := claimed{n, Claim{"claim", []byte("1")}.compare()}
+	if _, err := store.Do(putNotes(map[string][]byte{"claim": nil, "origin": []byte("1")})); err != nil || !errors.Is(store.stands(), errDisplaced) {
 		t.Errorf("the claim was not dropped (%v)", err)
 	}
 }

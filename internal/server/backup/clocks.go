@@ -35,8 +35,9 @@ func (n local) readClock(ctx context.Context) (*clockReading, error) {
 
 // clocks relates the cluster time to the nodes' wall clocks, and those to this machine's.
 type clocks struct {
-	lead time.Duration
-	skew time.Duration // the least by which the nodes' clocks can be ahead of this machine's, or if negative behind
+	revision kv.Revision // the cluster time, when they were read
+	lead     time.Duration
+	skew     time.Duration // the least by which the nodes' clocks can be ahead of this machine's, or if negative behind
 }
 
 func (c *cluster) readClocks(ctx context.Context) (found clocks, err error) {
@@ -45,7 +46,7 @@ func (c *cluster) readClocks(ctx context.Context) (found clocks, err error) {
 		o, err := n.inquire(ctx, task{Clock: true})
 		if o.Clock != nil {
 			wall := clock.Time(o.Clock.Revision).Add(-o.Clock.Lead)
-			found = clocks{o.Clock.Lead, max(time.Until(wall), 0) + min(wall.Sub(sent), 0)}
+			found = clocks{o.Clock.Revision, o.Clock.Lead, max(time.Until(wall), 0) + min(wall.Sub(sent), 0)}
 		}
 		return err
 	})

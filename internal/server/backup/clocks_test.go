@@ -30,7 +30,7 @@ func TestNoClockGivesATimeTooHighARevision(t *testing.T) {
 		revision := func(i int) kv.Revision { return clock.FromTime(afterNoon(30 * i).Add(c.leads[i])) }
 		fixAt := func(i int) fix {
 			m := Manifest{Revision: int64(revision(i))}
-			clocks{c.leads[i], c.skew}.date(&m)
+			clocks{0, c.leads[i], c.skew}.date(&m)
 			return m.fix()
 		}
 		got, err := revisionAt(afterNoon(30), fixAt(0), fixAt(2))

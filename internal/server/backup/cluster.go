@@ -213,22 +213,6 @@ func (c *cluster) post(ctx context.Context, path string, request any) error {
 	return c.call(ctx, func(ctx context.Context, n node) error { return n.admin.Post(ctx, path, request) })
 }
 
-func (c *cluster) read(ctx context.Context, r *pb.RangeRequest) (response *pb.RangeResponse, err error) {
-	err = c.call(ctx, func(ctx context.Context, n node) (err error) {
-		response, err = n.kv.Range(ctx, r)
-		return err
-	})
-	return response, err
-}
-
-func (c *cluster) txn(ctx context.Context, r *pb.TxnRequest) (response *pb.TxnResponse, err error) {
-	err = c.call(ctx, func(ctx context.Context, n node) (err error) {
-		response, err = n.kv.Txn(ctx, r)
-		return err
-	})
-	return response, err
-}
-
 // bounds writes a span of users' keys as etcd's API does.
 func bounds(s keys.Span) (key, end []byte) {
 	const unbounded = "\x00" // both the first key and, as an end, none

@@ -2,11 +2,11 @@
 //
 // The command that runs a backup or restore is a client of the store: it uses the admin API and etcd's. All of a file
 // passes through it. A destination (catalog.go) is written and read by the nodes, and the command only gives out their
-// tasks (worker.go). Those are made of ordinary reads, feeds and transactions, so they need no group to stay as it is.
+// tasks (worker.go). Those are made of reads, feeds and loads of ranges of keys, so they need no group to stay as it is.
 //
 // A backup is the keys and values at one revision, which is at or above that of every write that
 // was acknowledged before it began, together with the policies, users, roles and leases. It keeps no history,
-// and no key's own revision or version. A restored cluster's revisions are above the old one's.
+// and of each key's revisions only their order comes back. A restored cluster's revisions are above the old one's.
 //
 // While groups are down a backup is partial. It lists the ranges of keys that it lacks, and is that
 // same snapshot of all the others.

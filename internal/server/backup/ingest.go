@@ -1,143 +1,117 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
+
+// This file is a node's part in loading a page.
 
 const (
-	batchBytes     = 256 << 10
-	batchesPerPage = 16 // in flight
+	batchBytes     = 1 << 20 // with recordBytes more for each record
+	batchesPerPage = 4       // in flight
 )
 
-// A target is the cluster that is being restored.
-type target interface {
-	// batchRecords returns the most that one batch may have.
-	batchRecords() int
-	// create writes a batch and its receipt, if the guard stands and none of their keys exists. It reports whether it did.
-	// It may fail with errTooLarge, or with kv.ErrNoSuchLease.
-	create(ctx context.Context, g guard, receipt record, batch page) (bool, error)
-	// lookUp returns, as of one moment, when each of some keys was last written, or zero if it does not exist.
-	lookUp(ctx context.Context, some page) ([]int64, error)
-	// graves says when restored keys went with their leases.
-	graves(ctx context.Context, of burials) (ttl.Graves, error)
-}
-
-// An ingest is one attempt at writing a page.
+// An ingest says how to load a page. It can be repeated at any time, since only its cordon takes the records.
 type ingest struct {
-	Guard guard
-	Done  []receipt // of the attempts before
-	AsOf  int64     // for its own
-	// Leases has, for each that the page names, the ID of the lease that takes its keys and the revision of that one's grant.
+	Prefix []byte
+	Cordon admin.Cordon
+	Floor  int64
+	Ranks  revisions // of the page's revisions
+	// Leases is nil if the records with no lease are to be loaded. Otherwise the others are, and it has, for each lease that
+	// they name, the ID of the one that takes its keys and the revision of that one's grant.
 	Leases map[int64][2]int64
-	Order  pageOrder
-	// BuriedAfter, unless it is zero, is the revision of the claim. A record is then written again only if it has a grave.
-	BuriedAfter int64
-	// Fleeting has some keys that are not written again, because clients have deleted them.
-	Fleeting []digest
 }
 
-var (
-	errFenced   = errors.New("a later attempt has taken this one's place")
-	errTooLarge = errors.New("the batch is too large for one request")
-)
-
-func errWritten(key []byte) error {
-	return final{fmt.Errorf("another client wrote %.100q during the restore, and that was kept; %s", key, startAgain)}
+// A parcel is some records of a FILE, which no node can read for itself. They have their new revisions already.
+type parcel struct {
+	Ingest  ingest // with no ranks
+	Records []byte // a page
 }
 
-// write takes over the page, and writes the records that no receipt covers.
-func (in ingest) write(ctx context.Context, to target, p page) (err error) {
-	if err := in.Order.apply(p); err != nil {
-		return err
+// prepare takes over the selected records of a page, and returns those to be loaded, with their new revisions.
+func (in ingest) prepare(p page) (page, error) {
+	if err := p.renumber(in.Floor, in.Ranks); err != nil {
+		return nil, err
 	}
-	writtenAsOf := make([]int64, len(p))
-	for _, rc := range in.Done {
-		for i := max(rc.First, 0); i < min(rc.End, len(p)); i++ {
-			writtenAsOf[i] = max(writtenAsOf[i], rc.AsOf)
+	return slices.DeleteFunc(p, func(r record) bool { return (r.lease != 0) != (in.Leases != nil) }), nil
+}
+
+// batches divides a page into parts of about so many bytes.
+func (p page) batches(most int) (parts []page) {
+	first, size := 0, 0
+	for i := range p {
+		length := recordBytes + p[i:i+1].bytes()
+		if i > first && size+length > most {
+			parts, first, size = append(parts, p[first:i]), i, 0
+		}
+		size += length
+	}
+	if first < len(p) {
+		parts = append(parts, p[first:])
+	}
+	return parts
+}
+
+func (pc parcel) load(ctx context.Context, n local) error {
+	var p page
+	if codec.Unmarshal(pc.Records, &p) != nil {
+		return final{errors.New("that is not a page of keys")}
+	}
+	return pc.Ingest.load(ctx, n, p)
+}
+
+// load loads what prepare returned.
+func (in ingest) load(ctx context.Context, n local, p page) error {
+	loads, loading := errgroup.WithContext(ctx)
+	loads.SetLimit(batchesPerPage)
+	for _, batch := range p.batches(batchBytes) {
+		loads.Go(func() error { return in.loadBatch(loading, n, batch) })
+	}
+	return loads.Wait()
+}
+
+// loadBatch leaves out the keys of a lease that has ended, since nothing would ever delete them.
+func (in ingest) loadBatch(ctx context.Context, n local, batch page) (err error) {
+	records, granted := make([]kv.Record, len(batch)), make(map[int64]kv.Revision)
+	for i, r := range batch {
+		lease := in.Leases[r.lease]
+		granted[lease[0]] = kv.Revision(lease[1])
+		records[i] = kv.Record{
+			Key: keys.User(string(r.key)), Value: r.value, Lease: lease[0],
+			Created: kv.Revision(r.created), Modified: kv.Revision(r.modified), Version: 1,
 		}
 	}
-	var graves ttl.Graves
-	if in.BuriedAfter != 0 && len(in.Leases) > 0 && len(p) > 0 {
-		if graves, err = to.graves(ctx, burials{p[0].key, p[len(p)-1].key, in.BuriedAfter}); err != nil {
+	if in.Leases != nil {
+		if records, err = ttl.Attach(patientStore{n.store, ctx}, records, granted); err != nil {
 			return err
 		}
 	}
-	var starts bitmap // of batches
-	if in.Order.Base == 0 {
-		starts = followers(p)
-	}
-	due, places := p[:0], make([]int, 0, len(p))
-	for i, r := range p {
-		if r.lease != 0 && writtenAsOf[i] != 0 && len(in.Fleeting) > 0 && slices.Contains(in.Fleeting, digestOf(r.key)) {
-			continue
-		}
-		if in.BuriedAfter != 0 && writtenAsOf[i] != 0 && int64(graves.Of(pointOf(r.key).Start)) <= writtenAsOf[i] {
-			continue
-		}
-		if lease := in.Leases[r.lease]; writtenAsOf[i] < max(lease[1], 1) {
-			r.lease = cmp.Or(lease[0], r.lease)
-			due, places = append(due, r), append(places, i)
-		}
-	}
-	writes, writing := errgroup.WithContext(ctx)
-	writes.SetLimit(batchesPerPage)
-	for len(due) > 0 && writing.Err() == nil {
-		n := due.firstBatch(to.batchRecords())
-		if next := slices.IndexFunc(places[1:n], starts.has); next >= 0 {
-			n = next + 1
-		}
-		batch, at := due[:n], places[:n]
-		due, places = due[n:], places[n:]
-		writes.Go(func() error { return in.writeBatch(writing, to, batch, at) })
-	}
-	return cmp.Or(writes.Wait(), ctx.Err())
-}
-
-// firstBatch returns how many records it has.
-func (p page) firstBatch(most int) int {
-	n, size := 1, p[:1].bytes()
-	for ; n < min(len(p), most); n++ {
-		if size += p[n : n+1].bytes(); size > batchBytes {
-			break
-		}
-	}
-	return n
-}
-
-// writeBatch creates some records, given their places in the page. One that exists already, with no receipt, is a client's,
-// and ends the restore.
-func (in ingest) writeBatch(ctx context.Context, to target, batch page, places []int) error {
-	proof := in.Guard.recordOf(receipt{places[0], places[len(places)-1] + 1, in.AsOf})
-	done, err := to.create(ctx, in.Guard, proof, batch)
-	switch half := len(batch) / 2; {
-	case errors.Is(err, errTooLarge) && half == 0:
-		return final{fmt.Errorf("%.100q is too large; give the nodes the old cluster's --max-request-bytes", batch[0].key)}
-	case errors.Is(err, errTooLarge): // the first half's receipt has the same key as the whole's, and so fences it
-		if err := in.writeBatch(ctx, to, batch[:half], places[:half]); err != nil {
+	cordon := in.Cordon.On(in.Prefix)
+	for ; len(records) > 0 && ctx.Err() == nil; time.Sleep(retryPause) {
+		err := n.loop.Do(ctx, func(h *host.Host, done func(error)) { h.Load(cordon, records, done) })
+		if !errors.Is(err, kv.ErrFuture) && !errors.Is(err, kv.ErrOverloaded) { // the cluster's time will soon pass the revisions
 			return err
 		}
-		return in.writeBatch(ctx, to, batch[half:], places[half:])
-	case done || err != nil:
-		return err
 	}
-	modified, err := to.lookUp(ctx, append(page{{key: in.Guard.Key}, proof}, batch...))
-	if err != nil {
-		return err
-	}
-	if modified[0] == in.Guard.Revision && modified[1] == 0 {
-		for i, r := range batch {
-			if modified[2+i] != 0 {
-				return errWritten(r.key)
-			}
-		}
-	}
-	return errFenced // or it was sent twice, and the next attempt will find its receipt
+	return ctx.Err()
 }
+
+// A patientStore waits out refusals for overload.
+type patientStore struct {
+	ttl.Store
+	ctx context.Context
+}
+
+func (s patientStore) Do(t *kv.Txn) (kv.Result, error) { return local{store: s.Store}.do(s.ctx, t) }

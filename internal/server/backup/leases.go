@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
@@ -59,20 +61,33 @@ func (r *restore) chooseLeases() {
 	}
 }
 
-// releaseLeases ends those that restores which were given up have left held. The cluster must have no keys.
-func (r *restore) releaseLeases(ctx context.Context) error {
-	for step := (admin.ReleaseStep{}); ; {
-		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Release: &step})
+// discardLeases deletes those that restores which were given up have left held. The cluster must have no keys.
+func (r *restore) discardLeases(ctx context.Context) error {
+	for step := (admin.DiscardStep{}); ; {
+		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Discard: &step})
 		if step.After = answer.Next; err != nil || step.After == 0 {
 			return err
 		}
 	}
 }
 
-// binding says what the cluster has had of the backup's leases. A whole restore brings them all back, whatever it has had.
+// detachLeases lets the leases that once had keys with the prefix end while that is cordoned. No key may have been loaded.
+func (r *restore) detachLeases(ctx context.Context) error {
+	for step := (admin.DetachStep{Prefix: r.prefix}); ; {
+		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Detach: &step})
+		if err != nil || len(answer.From) == 0 {
+			return err
+		}
+		step.From = answer.From
+	}
+}
+
+// binding says what the cluster has had of the backup's leases. A whole restore brings them all back, whatever it has had,
+// unless clients may already have used them.
 func (r *restore) binding() ttl.Binding {
-	b := ttl.Binding{Staked: kv.Revision(r.claim.created)}
+	b := ttl.Binding{Staked: r.claim.Cordon.ID.Began}
 	if len(r.prefix) == 0 {
+		b.Known = r.claim.Stage == opening
 		return b
 	}
 	if status := r.cluster.status; r.Cluster == status.Cluster || slices.Contains(status.Former, r.Cluster) {
@@ -104,28 +119,51 @@ func (r *restore) bindSteps() (steps []admin.BindStep) {
 	}
 	for b, leases := range by {
 		for some := range slices.Chunk(leases, admin.LeasePage) {
-			steps = append(steps, admin.BindStep{Binding: b, Leases: some})
+			steps = append(steps, admin.BindStep{Binding: b, Prefix: r.prefix, Leases: some})
 		}
 	}
 	return steps
 }
 
-// bindLeases finds or makes the lease that takes the keys of each of the backup's. It reports whether any is another than
-// at the last call.
-func (r *restore) bindLeases(ctx context.Context) (changed bool, err error) {
+// bindLeases finds or makes the lease that takes the keys of each of the backup's.
+func (r *restore) bindLeases(ctx context.Context) error {
 	var mu sync.Mutex
-	err = forEach(ctx, r.bindSteps(), readers, func(ctx context.Context, step admin.BindStep) error {
-		some := step.Leases
+	return forEach(ctx, r.bindSteps(), readers, func(ctx context.Context, step admin.BindStep) error {
 		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Bind: &step})
 		mu.Lock()
 		defer mu.Unlock()
 		for i, bound := range answer.Bound {
-			changed = changed || r.bound[some[i].ID] != bound
-			r.bound[some[i].ID], r.asOf = bound, max(r.asOf, int64(bound.Granted))
+			r.bound[step.Leases[i].ID] = bound
 		}
 		return err
 	})
-	return changed, err
+}
+
+// grantedBy returns a revision by which those had all been granted.
+func (r *restore) grantedBy() (revision int64) {
+	for _, bound := range r.bound {
+		revision = max(revision, int64(bound.Granted))
+	}
+	return revision
+}
+
+// withKeys returns those that take some keys, by the IDs in the backup.
+func (r *restore) withKeys() map[int64]ttl.Bound {
+	used := make(map[int64]ttl.Bound)
+	for _, page := range r.pages {
+		for _, id := range page.Leases {
+			used[id] = r.bound[id]
+		}
+	}
+	return used
+}
+
+// hashOfLeases changes if any key is to have another lease. It is never zero.
+func (r *restore) hashOfLeases() (sum uint64) {
+	for id, bound := range r.withKeys() {
+		sum += xxhash.Sum64(fmt.Append(nil, id, bound.ID, bound.Granted))
+	}
+	return sum | 1
 }
 
 // leasesOf returns an ingest's Leases.
@@ -137,36 +175,27 @@ func (r *restore) leasesOf(page contents) map[int64][2]int64 {
 	return leases
 }
 
-// startLeases gives every lease its whole TTL. It reports whether it took so long that one may have expired.
-func (r *restore) startLeases(ctx context.Context) (slow bool, err error) {
-	began := time.Now()
-	err = r.atLeases(ctx, func(some []ttl.Bound) admin.RestoreStep { return admin.RestoreStep{Restart: some} })
-	took := time.Since(began).Seconds()
-	for _, bound := range r.bound {
-		slow = slow || took >= float64(bound.TTL)
-	}
-	return slow, err
+// startLeases gives every lease its whole TTL. One that has ended by now was a client's to end.
+func (r *restore) startLeases(ctx context.Context) error {
+	_, err := r.atLeases(ctx, r.bound, func(some []ttl.Bound) admin.RestoreStep { return admin.RestoreStep{Restart: some} })
+	return err
 }
 
-// prolongLeases renews those that are running, so that none is about to expire when the others are started.
-func (r *restore) prolongLeases(ctx context.Context) error {
-	return r.atLeases(ctx, func(some []ttl.Bound) admin.RestoreStep { return admin.RestoreStep{Prolong: some} })
+// prolongLeases renews those that are running and take keys, so that none is about to expire. It reports whether any has ended.
+func (r *restore) prolongLeases(ctx context.Context) (ended bool, err error) {
+	return r.atLeases(ctx, r.withKeys(), func(some []ttl.Bound) admin.RestoreStep { return admin.RestoreStep{Prolong: some} })
 }
 
-// atLeases takes a step for every lease, the shortest last. It fails with kv.ErrNoSuchLease if any had ended. No count
-// would show that, since a lease's keys are deleted later.
-func (r *restore) atLeases(ctx context.Context, step func([]ttl.Bound) admin.RestoreStep) error {
-	bound := slices.SortedFunc(maps.Values(r.bound), func(a, b ttl.Bound) int { return cmp.Compare(b.TTL, a.TTL) })
+// atLeases takes a step for each of some leases, the shortest last. It reports whether any had ended.
+func (r *restore) atLeases(ctx context.Context, leases map[int64]ttl.Bound, step func([]ttl.Bound) admin.RestoreStep) (bool, error) {
+	bound := slices.SortedFunc(maps.Values(leases), func(a, b ttl.Bound) int { return cmp.Compare(b.TTL, a.TTL) })
 	var ended atomic.Int64
 	err := forEach(ctx, slices.Collect(slices.Chunk(bound, admin.LeasePage)), readers, func(ctx context.Context, some []ttl.Bound) error {
 		answer, err := r.cluster.step(ctx, r.claim, step(some))
 		ended.Add(int64(answer.Ended))
 		return err
 	})
-	if err == nil && ended.Load() > 0 {
-		err = kv.ErrNoSuchLease
-	}
-	return err
+	return ended.Load() > 0, err
 }
 
 // remarkOnLeases tells the operator of those that have other IDs than in the backup.

@@ -2,45 +2,96 @@ package backup
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 )
 
-func TestKeysKeepTheirOrderInBoundedMemory(t *testing.T) {
-	rng, pages := rand.New(rand.NewPCG(1, 0)), make([]page, 10)
-	for i := range 500 {
-		pages[i%10] = append(pages[i%10], record{created: 1 + rng.Int64N(2000), lease: rng.Int64N(2)})
-	}
-	restored := func(most int) (all page) {
-		o := order{pages: make(map[int]births), base: 5000}
-		for _, nth := range rng.Perm(len(pages)) {
-			o.add(nth, birthsOf(pages[nth], 0), most)
+// renumbered returns the records of some pages as a restore would load them, given the order in which it checks the pages.
+func renumbered(t *testing.T, pages []page, checked []int, memory int) (all page) {
+	t.Helper()
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
 		}
-		o.rank()
-		for nth, p := range pages {
-			p = slices.Clone(p)
-			if err := o.of(nth).apply(p); err != nil || o.others > most {
-				t.Fatalf("it keeps %d revisions, and gave %v", o.others, err)
-			}
-			all = append(all, p...)
+	}
+	rk, err := newRanking()
+	must(err)
+	defer rk.close()
+	for _, nth := range checked {
+		text, err := revisionsOf(pages[nth]).MarshalText()
+		var sent revisions
+		must(errors.Join(err, sent.UnmarshalText(text)))
+		must(rk.add(nth, sent))
+	}
+	must(rk.merge(t.Context(), memory))
+	for nth, p := range pages {
+		p = slices.Clone(p)
+		ranks, err := rk.of(nth)
+		must(errors.Join(err, p.renumber(5000, ranks)))
+		all = append(all, p...)
+	}
+	return all
+}
+
+func TestKeysKeepBothOrdersInBoundedMemory(t *testing.T) {
+	rng, pages := rand.New(rand.NewPCG(1, 0)), make([]page, 6) // of which the last is empty
+	for i := range 1000 {
+		created := 1 + rng.Int64N(2000)
+		pages[i%5] = append(pages[i%5], record{created: created, modified: created + rng.Int64N(2)*rng.Int64N(500), lease: rng.Int64N(2)})
+	}
+	both := func(p page) (all []int64) {
+		for _, r := range p {
+			all = append(all, r.created, r.modified)
 		}
 		return all
 	}
-	for most, exact := range map[int]bool{500: true, 50: false} {
-		saved, got := slices.Concat(pages...), restored(most)
-		if !reflect.DeepEqual(got, restored(most)) {
-			t.Error("another run gives other revisions")
-		}
-		for i, a := range saved {
-			for j, b := range saved {
-				was, is := cmp.Compare(a.created, b.created), cmp.Compare(got[i].created, got[j].created)
-				if was != is && (exact || a.lease == b.lease && (a.lease != 0 || is != 0)) {
-					t.Fatalf("with room for %d, %+v and %+v become %+v and %+v", most, a, b, got[i], got[j])
-				}
+	saved, got := both(slices.Concat(pages...)), both(renumbered(t, pages, rng.Perm(6), 1))
+	if !slices.Equal(got, both(renumbered(t, pages, rng.Perm(6), rankingMemory))) {
+		t.Error("another run gives other revisions")
+	}
+	for i := range saved {
+		for j := range saved {
+			if cmp.Compare(saved[i], saved[j]) != cmp.Compare(got[i], got[j]) {
+				t.Fatalf("%d and %d become %d and %d", saved[i], saved[j], got[i], got[j])
 			}
 		}
+	}
+	if different := slices.Compact(slices.Sorted(slices.Values(saved))); slices.Min(got) != 5001 || slices.Max(got) != 5000+int64(len(different)) {
+		t.Errorf("%d revisions span from %d to %d", len(different), slices.Min(got), slices.Max(got))
+	}
+}
+
+// BenchmarkRanking ranks so many different revisions, which are dealt to pages as far apart as can be. Give -benchtime 1x.
+func BenchmarkRanking(b *testing.B) {
+	const count = 80_000_000
+	for _, pages := range []int{400, 20_000} {
+		b.Run(fmt.Sprint(pages, " pages"), func(b *testing.B) {
+			for b.Loop() {
+				rk, err := newRanking()
+				list := make(revisions, count/pages)
+				for nth := 0; nth < pages && err == nil; nth++ {
+					for i := range list {
+						list[i] = 1<<53 + 1000*int64(i*pages+nth)
+					}
+					err = rk.add(nth, list)
+				}
+				if err = cmp.Or(err, rk.merge(b.Context(), rankingMemory)); err != nil {
+					b.Fatal(err)
+				}
+				for nth := range pages {
+					ranks, err := rk.of(nth)
+					for i, rank := range ranks {
+						if err != nil || rank != int64(i*pages+nth+1) {
+							b.Fatalf("revision %d of page %d has the rank %d (%v)", i, nth, rank, err)
+						}
+					}
+				}
+				rk.close()
+			}
+		})
 	}
 }
 
@@ -58,19 +109,9 @@ func TestAnOldIncrementalBackupShowsWhenItsKeysWereCreated(t *testing.T) {
 
 func TestTheKeysOfAnOldBackupTieOnlyWithinALease(t *testing.T) {
 	pages := []page{{{lease: 7}, {lease: 8}, {}}, {{lease: 9}}}
-	o := order{pages: make(map[int]births), base: 5000}
-	for nth, p := range pages {
-		o.add(nth, birthsOf(p, 0), maxBirths)
-	}
-	o.rank()
 	var created []int64
-	for nth, p := range pages {
-		if err := o.of(nth).apply(p); err != nil {
-			t.Fatal(err)
-		}
-		for _, r := range p {
-			created = append(created, r.created)
-		}
+	for _, r := range renumbered(t, pages, []int{0, 1}, 1) {
+		created = append(created, r.created)
 	}
 	if !slices.Equal(created, []int64{5001, 5002, 5004, 5003}) {
 		t.Errorf("they are created at %v", created)

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -32,23 +31,25 @@ const (
 // contents describes the selected part of a page.
 type contents struct {
 	First      []byte // its least key, or nil if it has none
-	Last       []byte // its greatest that has a lease
-	Size       Size   // of what is to be written
+	Size       Size   // of what is to be loaded
+	Leased     Size   // of that part which has leases
 	Stored     int64  // the estimated bytes on disk
 	LargestPut int    // as --max-request-bytes measures it
 	LargestKey []byte
-	Leases     []int64  // those that it names
-	Claims     [][]byte // see selection.of
-	Births     births
+	Leases     []int64   // those that it names
+	Markers    [][]byte  // see selection.of
+	Revisions  revisions // those by which its records are ranked
+	Unordered  unordered
 	Bids       []bid
 }
 
 // contentsOf takes over a page's last records.
 func (s selection) contentsOf(last page) (c contents) {
 	var p page
-	p, c.Claims = s.of(last)
+	p, c.Markers = s.of(last)
 	c.Size.add(p)
-	c.Births, c.Bids = birthsOf(p, 0), bidsOf(p)
+	c.Unordered.add(p)
+	c.Revisions, c.Bids = revisionsOf(p), bidsOf(p)
 	var block, compressed []byte
 	var sampled, sampledTo, passed int64
 	for i, r := range p {
@@ -56,7 +57,8 @@ func (s selection) contentsOf(last page) (c contents) {
 			c.First = slices.Clone(r.key)
 		}
 		if r.lease != 0 {
-			c.Leases, c.Last = append(c.Leases, r.lease), r.key
+			c.Leases = append(c.Leases, r.lease)
+			c.Leased.add(p[i : i+1])
 		}
 		if len(r.key)+len(r.value)+putOverhead > c.LargestPut {
 			if size := proto.Size(&pb.PutRequest{Key: r.key, Value: r.value, Lease: r.lease}); size > c.LargestPut {
@@ -74,24 +76,17 @@ func (s selection) contentsOf(last page) (c contents) {
 		}
 	}
 	slices.Sort(c.Leases)
-	c.Leases, c.Last = slices.Clone(slices.Compact(c.Leases)), slices.Clone(c.Last)
+	c.Leases = slices.Clone(slices.Compact(c.Leases))
 	c.Stored = c.Size.Bytes*sampledTo/max(sampled, 1) + versionBytes*c.Size.Keys
 	return c
 }
 
 // preflight reads the whole backup. It changes nothing, and fails if the restore could not finish.
-func (r *restore) preflight(ctx context.Context) (err error) {
+func (r *restore) preflight(ctx context.Context) error {
 	c := r.cluster
 	c.askLimits(ctx)
-	all := slices.Clone(c.nodes)
-	if err := c.keepNodesThatRestore(); err != nil {
-		return err
-	}
-	if r.notes, err = c.notes(ctx); err != nil {
-		return err
-	}
 	if r.claim.value == nil {
-		if err := r.checkVacant(ctx, r.notes, 0); err != nil {
+		if err := r.checkEmpty(ctx); err != nil {
 			return err
 		}
 	}
@@ -114,13 +109,16 @@ func (r *restore) preflight(ctx context.Context) (err error) {
 		need.add(page)
 	}
 	groups, err := c.groups(ctx)
-	if err == nil && r.claim.stage < writing { // or else some of the room has been taken by the backup itself
-		err = need.checkRoom(all, groups)
+	if err == nil && r.claim.Stage == preparing { // or else some of the room has been taken by the backup itself
+		err = need.checkRoom(c.nodes, groups)
 	}
 	if err != nil {
 		return err
 	}
-	return c.keepNodesThatTake(&need)
+	if err := need.checkLargest(c.nodes); err != nil {
+		return err
+	}
+	return r.ranking.merge(ctx, rankingMemory)
 }
 
 func rewind(in io.Seeker) error {
@@ -166,40 +164,17 @@ func (c *cluster) askLimits(ctx context.Context) {
 	calls.Wait()
 }
 
-// keepNodesThatTake stops using the nodes that would refuse the largest put, and fails if no other is known to take it.
-func (c *cluster) keepNodesThatTake(need *demand) error {
+// checkLargest fails if no node is known to take the largest put. No client could then write that key as it is.
+func (d *demand) checkLargest(nodes []node) error {
 	most := 0
-	for _, n := range c.nodes {
+	for _, n := range nodes {
 		most = max(most, n.limits.MaxRequestBytes)
 	}
-	if most != 0 && most < need.largestPut {
+	if most != 0 && most < d.largestPut {
 		return fmt.Errorf("%.100q is too large for nodes that take %d bytes; restart them with --max-request-bytes %d or more",
-			need.largestKey, most, need.largestPut)
+			d.largestKey, most, d.largestPut)
 	}
-	c.dropNodes(func(l admin.Limits) bool { return l.MaxRequestBytes < need.largestPut })
 	return nil
-}
-
-// keepNodesThatRestore stops using the nodes of an earlier release, and fails if it knows of no others.
-func (c *cluster) keepNodesThatRestore() error {
-	answered := slices.ContainsFunc(c.nodes, func(n node) bool { return n.limits.MaxRequestBytes != 0 })
-	upgraded := slices.ContainsFunc(c.nodes, func(n node) bool { return n.limits.Restores })
-	if !upgraded && answered {
-		return errors.New("the nodes run an earlier release; upgrade them first")
-	}
-	c.dropNodes(func(l admin.Limits) bool { return !l.Restores })
-	return nil
-}
-
-// dropNodes stops using those whose limits are known, and unfit.
-func (c *cluster) dropNodes(unfit func(admin.Limits) bool) {
-	c.nodes = slices.DeleteFunc(c.nodes, func(n node) bool {
-		drop := n.limits.MaxRequestBytes != 0 && unfit(n.limits)
-		if drop {
-			n.conn.close()
-		}
-		return drop
-	})
 }
 
 // checkRoom fails if the nodes of some site have too little disk between them.

@@ -91,8 +91,8 @@ type outage struct {
 	why  string
 }
 
-// outages lists the keys of groups that are down, those that their transactions keep locked elsewhere, and those in doubt.
-// A group in dispute counts as down: its log goes on, but it answers no read.
+// outages lists the keys of groups that are down, those that their transactions keep locked elsewhere, those in doubt, and
+// those that are being restored. A group in dispute counts as down: its log goes on, but it answers no read.
 func (r *reach) outages(ctx context.Context) (groups []admin.Group, outages []outage, err error) {
 	if groups, err = r.cluster.groups(ctx); err != nil {
 		return nil, nil, err
@@ -109,6 +109,9 @@ func (r *reach) outages(ctx context.Context) (groups []admin.Group, outages []ou
 			continue
 		}
 		add(g.Held, "in doubt since a recovery; see `shapeshift doubt`")
+		for _, part := range g.Restores {
+			add(part.Keys, "closed by an unfinished restore; see `shapeshift restores`")
+		}
 		add(g.InDoubt, "locked by a transaction that involves a group which is down")
 	}
 	return groups, outages, err

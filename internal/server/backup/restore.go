@@ -8,62 +8,55 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 )
 
-// A restore may be interrupted anywhere, run twice at once, or be given up. Its requests may arrive late, and clients may
-// use its keys. It is kept right by these rules, which spec/restore.pml checks.
+// A restore may be interrupted anywhere, run twice at once, or be given up, and its requests may arrive late. It is kept
+// right by these rules.
 //
-//  1. Its first change is to stake a claim on the prefix, and its last is to drop that. Every change between is
-//     conditional on the claim, or on a guard that was raised under it. A run that resumes takes the claim over (claim.go).
-//     Policies and users change under a fence, which it moves before it looks at them and after it has set them (package admin).
-//  2. It goes on only if, with its claim staked, it finds no other key with the prefix, and no claim on a shorter one.
-//  3. It notes each policy, user and role before it adds that. The next restore takes back what one that never ended
-//     has noted (notes.go, settings.go), and the nodes start that one's leases (package ttl).
-//  4. It writes only the last version of each key (selection.go), and only where there is no such key. So it never
-//     replaces or deletes one, and need not know whose that is.
-//  5. Each batch leaves a receipt, and is not written again, so no client's deletion is undone (guard.go). But if a lease
-//     ends before the restore does, another takes its place, and the keys of that lease are written again (leases.go),
-//     if the history or their graves show that no client deleted one first (deletions.go).
-//  6. The run that drops the claim has counted the keys, and has then given every lease its whole TTL.
-//  7. Keys keep the order of their creation, whichever run writes them (order.go).
+//  1. Its first change is to stake a claim on the prefix, and its last is to drop that. Every step between is conditional
+//     on the claim, and a run that resumes takes the claim over (claim.go). Policies and users change under a fence, which
+//     it moves before it looks at them and after it has set them (package admin).
+//  2. It cordons the prefix, which the groups do only if that is empty. Until it opens the keys, no client and no lease's
+//     end can read or change them, and afterwards no load can (package group).
+//  3. It notes each policy, user and role before it adds that. The next restore takes back what one that was given up has
+//     noted (notes.go, settings.go), and the nodes start that one's leases (package ttl).
+//  4. It loads only the last version of each key (selection.go), at revisions that keep the keys' order (order.go), and
+//     loads a key that has a lease only once that lease's index names it (load.go, ingest.go).
+//  5. It opens the keys only after its claim says that all have been loaded. The leases start after that.
 
 const (
 	// clockSlack covers how far ahead of its clock the old cluster may have stamped a write.
 	clockSlack = 2 * clock.MaxLead
-	// maxPrefix leaves room in a key for the name of a claim or guard.
+	// maxPrefix bounds what each group keeps of a cordon.
 	maxPrefix = keys.MaxBytes / 2
 	// A restore makes groups of between these sizes: tasksPerNode for each node, if it can.
 	minGroupBytes, maxGroupBytes = 8 << 20, 128 << 20
-	// maxStarts bounds how often a run starts the leases. So many short ones may always lose the first before the last.
-	maxStarts = 3
-
-	startAgain = "keep clients away, delete the keys, and restore again"
 )
 
 // ErrNotEmpty refuses a restore into a cluster that has keys.
-var ErrNotEmpty = errors.New("the cluster is not empty; restore into a new one, or give a --prefix that has no keys")
-
-// ErrLeasesEnded is returned by a restore that has ended without some leased keys.
-var ErrLeasesEnded = errors.New("the restore has ended, but some keys are gone: their leases ended")
+var ErrNotEmpty = errors.New("the cluster is not empty; restore into a new one, give a --prefix that has no keys, or delete its keys")
 
 var (
-	errKeptEnding = fmt.Errorf("%w each of the %d times that it started them; to try again, delete the keys first", ErrLeasesEnded, maxStarts)
-	errLeftOut    = fmt.Errorf("%w, and the history no longer shows whether a client had deleted them first; "+
-		"to have them back, delete the keys and restore again", ErrLeasesEnded)
+	errOverlap = final{errors.New("it is not empty: a restore of some of those keys is unfinished; see `shapeshift restores`")}
+	errWiped   = final{errors.New("it was abandoned, or a recovery lost some of its keys; the same command starts it afresh")}
 )
 
 // RestoreOptions says what to restore.
@@ -86,28 +79,23 @@ type restore struct {
 	pages  map[int]contents // those that have selected keys, by their numbers
 	leases []ttl.Lease      // to be restored
 
-	order       order
-	savedClaims [][]byte           // the keys of those that the backup has
-	orphaned    map[int]tombstones // by page
+	ranking  *ranking           // nil if the backup is only checked
+	markers  [][]byte           // see legacy.go
+	orphaned map[int]tombstones // by page
 
 	cluster *cluster // nil if the backup is only checked
 	claim   *claim
 	notes   notes
 	sites   policy.Table
 	bound   map[int64]ttl.Bound // by the IDs in the backup
-	asOf    int64               // a revision by which those had all been granted
-	lacking atomic.Bool         // as the claim is to say at the end of this writing
-	short   bool                // of keys, at the last count
 
-	mu          sync.Mutex // for all that visits of pages change
+	mu          sync.Mutex // for all that visits of pages change, the claim included
 	done, total Size
+	noted       time.Time // when the claim last recorded the pages that have been loaded
 }
 
 func newRestore(ctx context.Context, o RestoreOptions, progress Progress) (r *restore, err error) {
-	r = &restore{
-		prefix: []byte(o.Prefix), noPolicies: o.NoPolicies, progress: progress,
-		bound: make(map[int64]ttl.Bound), asOf: 1,
-	}
+	r = &restore{prefix: []byte(o.Prefix), noPolicies: o.NoPolicies, progress: progress, bound: make(map[int64]ttl.Bound)}
 	switch {
 	case len(o.Prefix) > maxPrefix:
 		err = fmt.Errorf("--prefix may have at most %d bytes", maxPrefix)
@@ -121,35 +109,46 @@ func newRestore(ctx context.Context, o RestoreOptions, progress Progress) (r *re
 
 func (r *restore) span() keys.Span { return keys.Prefix(keys.User(string(r.prefix))) }
 
-// survey checks every page, and notes what they hold. It does that again if it finds claims, without their guards,
+// survey checks every page, and notes what they hold. It does that again if it finds markers, without their scratch keys,
 // or leases that had ended, without their orphans.
-func (r *restore) survey(ctx context.Context) error {
-	var claims [][]byte
-	r.pages, r.total, r.order = make(map[int]contents), Size{}, order{pages: make(map[int]births)}
-	err := r.source.check(ctx, func(nth int, c contents) {
+func (r *restore) survey(ctx context.Context) (err error) {
+	r.pages, r.total = make(map[int]contents), Size{}
+	if r.cluster != nil {
+		r.ranking.close()
+		if r.ranking, err = newRanking(); err != nil {
+			return err
+		}
+	}
+	var markers [][]byte
+	var unranked error
+	err = r.source.check(ctx, func(nth int, c contents) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if c.First != nil {
-			r.order.add(nth, c.Births, maxBirths)
-			c.Births = births{}
+			if r.ranking != nil && unranked == nil {
+				unranked = r.ranking.add(nth, c.Revisions)
+			}
+			c.Revisions = nil
 			r.pages[nth] = c
 		}
-		claims, r.total = append(claims, c.Claims...), r.total.plus(c.Size)
+		markers, r.total = append(markers, c.Markers...), r.total.plus(c.Size)
 		r.progress("checking", r.total, Size{})
 	})
 	if err == nil && r.orphaned == nil {
-		if r.savedClaims, r.orphaned = claims, r.findOrphaned(); len(claims)+len(r.orphaned) > 0 {
+		r.markers, r.orphaned = markers, r.findOrphaned()
+		if len(markers)+len(r.orphaned) > 0 {
 			return r.survey(ctx)
 		}
 	}
-	for _, key := range claims {
+	for _, key := range markers {
 		prefix, _, _ := parseOwn(key)
 		r.Omissions = append(r.Omissions, Omission{rangeOf(keys.Prefix(keys.User(string(prefix))).Intersect(r.span())),
 			"these keys were being restored then, so some may be absent; use an earlier backup or --as-of"})
 	}
 	r.Size = r.total
 	r.chooseLeases()
-	return err
+	r.remarkOnOrder()
+	return cmp.Or(err, unranked)
 }
 
 // Check reads all that a restore would, and fails unless it is just as it was written.
@@ -161,9 +160,8 @@ func Check(ctx context.Context, o RestoreOptions, progress Progress) (Summary, e
 	return r.Summary, err
 }
 
-// Restore loads a backup into the cluster that a node belongs to, which must have no keys with the prefix but those of
-// an interrupted run of the same restore. It changes nothing unless the backup is sound, and fits. No client should use
-// those keys until it has returned.
+// Restore loads a backup into the cluster that a node belongs to, which must have no keys with the prefix. It changes nothing
+// unless the backup is sound, and fits. Clients cannot use those keys until it has loaded them all, or has been abandoned.
 func Restore(ctx context.Context, named admin.Client, o RestoreOptions, progress Progress) (Summary, error) {
 	r, err := newRestore(ctx, o, progress)
 	if err != nil {
@@ -174,102 +172,100 @@ func Restore(ctx context.Context, named admin.Client, o RestoreOptions, progress
 		return Summary{}, err
 	}
 	defer c.close()
-	if r, err = r.join(ctx, c, o); err == nil {
+	if c.status.Version.Active < version.RowChecksums {
+		return Summary{}, errors.New("nothing was restored: a restore needs every node upgraded to this release, and then " +
+			"`shapeshift finalize`; or restore into a new cluster")
+	}
+	r, err = r.join(ctx, c, o)
+	defer func() { r.ranking.close() }()
+	if err == nil {
 		err = r.preflight(ctx)
 	}
 	if err != nil {
 		return r.Summary, fmt.Errorf("nothing was restored: %w", err)
 	}
-	if r.claim.value == nil {
-		err = c.stake(ctx, r.prefix, r.claim)
-	} else {
-		err = c.takeOver(ctx, r.prefix, r.claim)
-	}
-	if err == nil {
-		err = r.prepare(ctx)
-	}
-	if err == nil {
-		err = r.makeRoomForOrder(ctx)
-	}
-	if err == nil {
-		err = r.load(ctx)
-	}
+	err = r.run(ctx)
 	switch {
-	case errors.Is(err, ErrLeasesEnded):
-	case err != nil && r.claim.stage == staked:
+	case err == nil, errors.Is(err, ErrLeasesEnded):
+	case r.claim.value == nil, r.claim.Stage == abandoning, errors.Is(err, errWiped):
 		return r.Summary, fmt.Errorf("no key was restored: %w", err)
-	case err != nil:
-		return r.Summary, fmt.Errorf("the restore is unfinished, and the same command resumes it: %w", err)
+	default:
+		return r.Summary, fmt.Errorf("the restore is unfinished; the same command resumes it, and `shapeshift restore --abandon` "+
+			"gives it up: %w", err)
 	}
 	if len(r.prefix) > 0 {
 		r.Auth = nil // its users were not restored
 	}
 	r.remarkOnLeases()
-	r.remarkOnOrder()
 	return r.Summary, err
 }
 
-// join returns the restore that a command is to run in a cluster, with its claim. That is r, unless the same command was
-// interrupted when another backup was the newest.
-func (r *restore) join(ctx context.Context, c *cluster, o RestoreOptions) (*restore, error) {
-	found, err := c.findClaim(ctx, r.prefix)
-	if err != nil {
-		return r, err
-	}
-	newest := o.File == nil && o.AsOf == Moment{}
-	r.cluster = c
-	refusal := r.adopt(found, newest)
-	if refusal == nil || !newest || !found.newest {
-		return r, refusal
-	}
-	all, err := List(ctx, o.From)
-	for _, l := range all {
-		if claimName(l.Revision, l.Cluster+l.ID) != found.name {
-			continue
-		}
-		// One that has written no key is given up, unless the newer backup is of this cluster, and so lacks the keys.
-		if found.stage == staked && r.Cluster != c.status.Cluster {
-			if err := c.under(ctx, found, deleteOp(found.key, nil)); err != nil && !errors.Is(err, errDisplaced) {
-				return r, err
-			}
-			return r.join(ctx, c, o)
-		}
-		remark := fmt.Sprintf("this resumed an unfinished restore, and there is a newer backup, at revision %d", r.Revision)
-		o.AsOf.ID = l.ID
-		if r, err = newRestore(ctx, o, r.progress); err != nil {
-			return r, err
-		}
-		r.Doubts = append(r.Doubts, remark)
-		return r.join(ctx, c, o)
-	}
-	return r, cmp.Or(err, refusal)
-}
-
-// prepare does all that must come before the first key.
-func (r *restore) prepare(ctx context.Context) (err error) {
-	c := r.cluster
-	if r.claim.stage != staked {
-		if err = r.checkSkipped(); err == nil { // the claim may have changed since the preflight
-			err = r.moveFence(ctx)
-		}
-		if err == nil {
-			r.sites, err = c.awaitSites(ctx, r.span())
-		}
-		if err == nil {
-			r.notes, err = c.notes(ctx)
-			r.order.base = r.notes.unfinished[noteName(unfinishedNote, r.prefix)].Base
-		}
-		if err == nil {
-			err = r.regainRoles(ctx)
-		}
+// run takes the claim, and brings the restore from whatever stage that has to its end.
+func (r *restore) run(ctx context.Context) error {
+	c, cl := r.cluster, r.claim
+	if err := r.takeClaim(ctx); err != nil {
 		return err
 	}
+	switch cl.Stage {
+	case abandoning:
+		return errDisplaced
+	case opening:
+		return r.resumeOpening(ctx)
+	}
+	if err := r.cordon(ctx); err != nil {
+		return err
+	}
+	prepare := r.prepare
+	if cl.Stage == loading {
+		prepare = r.prepareAgain
+	}
+	if err := prepare(ctx); err != nil {
+		return err
+	}
+	loss := r.load(ctx)
+	if loss != nil && !errors.Is(loss, ErrLeasesEnded) {
+		return loss
+	}
+	cl.Stage, cl.Keys, cl.GrantedBy = opening, r.Keys, r.grantedBy()
+	if err := c.renew(ctx, cl); err != nil {
+		return err
+	}
+	return cmp.Or(r.open(ctx), loss)
+}
+
+// takeClaim stakes the restore's claim, or takes it over from an earlier run.
+func (r *restore) takeClaim(ctx context.Context) error {
+	c, cl := r.cluster, r.claim
+	if cl.value != nil {
+		return c.takeOver(ctx, r.prefix, cl)
+	}
+	clocks, err := c.readClocks(ctx)
+	if err != nil {
+		return err
+	}
+	cl.Cordon.ID = admin.CordonID{Began: clocks.revision, Nonce: rand.Uint64()}
+	return c.stake(ctx, cl)
+}
+
+// resumeOpening is open for a run that has loaded nothing itself. No key can be given another lease any more, since an
+// earlier run's request to open them may yet arrive.
+func (r *restore) resumeOpening(ctx context.Context) error {
+	if err := r.bindLeases(ctx); err != nil {
+		return err
+	}
+	var loss error
+	if r.hashOfLeases() != r.claim.Leases {
+		loss = errEndedOpening
+	}
+	return cmp.Or(r.open(ctx), loss)
+}
+
+// prepare does all that must come between the cordon and the first key.
+func (r *restore) prepare(ctx context.Context) (err error) {
+	c, cl := r.cluster, r.claim
 	// The old cluster went on giving out revisions after the backup, at the pace of its clock. If both clusters' clocks are
 	// right, this one reaches that by itself. A jump would leave its nodes' times apart.
 	old, reached := kv.Revision(r.Revision)+clock.Revisions(max(time.Since(r.Time), 0)+clockSlack), time.After(clockSlack)
-	if err := r.occupy(ctx); err != nil {
-		return err
-	}
 	if err := r.moveFence(ctx); err != nil {
 		return err
 	}
@@ -277,29 +273,50 @@ func (r *restore) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	s, err := r.settle(ctx)
-	if err == nil {
-		err = r.settleRules(ctx, &s)
-	}
-	if err == nil {
-		r.order.base = r.chooseBase(old)
-		s.note.Base = r.order.base
-		err = r.apply(ctx, s)
-	}
-	if err == nil && len(r.prefix) == 0 { // a cluster that is in use keeps its clock and its history
-		<-reached
-		r.claim.intact, err = int64(old), r.advance(ctx, old)
-	}
-	if err == nil {
-		err = r.place(ctx)
-	}
 	if err != nil {
 		return err
 	}
-	r.claim.noPolicies = r.noPolicies
-	if err := c.renew(ctx, r.claim, prepared, 0); err != nil {
+	if err := r.settleRules(ctx, &s); err != nil {
+		return err
+	}
+	if err := r.apply(ctx, s); err != nil {
+		return err
+	}
+	if err := r.place(ctx); err != nil {
+		return err
+	}
+	floor := cl.Cordon.Base
+	// A client may still hold a revision from the old cluster. It must be told that this is compacted, and not that its keys
+	// did not exist. A cluster that is in use keeps its clock and its history.
+	if len(r.prefix) == 0 {
+		<-reached
+		floor = max(floor, old)
+		if _, err := c.step(ctx, cl, admin.RestoreStep{Advance: floor}); err != nil {
+			return err
+		}
+	}
+	cl.NoPolicies = r.noPolicies
+	if err := r.startRound(ctx, int64(floor)); err != nil {
 		return err
 	}
 	return r.moveFence(ctx)
+}
+
+// prepareAgain is prepare for a restore whose settings an earlier run has made.
+func (r *restore) prepareAgain(ctx context.Context) (err error) {
+	if err := r.checkSkipped(); err != nil { // the claim may have changed since the preflight
+		return err
+	}
+	if err := r.moveFence(ctx); err != nil {
+		return err
+	}
+	if r.sites, err = r.cluster.awaitSites(ctx, r.span()); err != nil {
+		return err
+	}
+	if r.notes, err = r.cluster.notes(ctx); err != nil {
+		return err
+	}
+	return r.regainRoles(ctx)
 }
 
 // moveFence stops every change of a policy or the users that was asked for under a claim which no longer stands.
@@ -331,171 +348,8 @@ func (r *restore) place(ctx context.Context) error {
 	return nil
 }
 
-var errMiscounted = errors.New("another client wrote during the restore, and that was kept; " + startAgain)
-
-// isLoss reports whether the end of a lease could have caused an error.
-func isLoss(err error) bool {
-	return errors.Is(err, errMiscounted) || errors.Is(err, kv.ErrNoSuchLease)
-}
-
-// load writes and counts the keys, and starts their leases. It does that again if a lease has ended meanwhile. Held leases
-// do not expire, so each that the cluster had can cause that only once.
-func (r *restore) load(ctx context.Context) error {
-	var loss error
-	for starts := 0; ; {
-		changed, err := r.bindLeases(ctx)
-		if err != nil || loss != nil && !changed {
-			return cmp.Or(err, loss)
-		}
-		if err = r.write(ctx); err == nil {
-			err = r.checkIntact(ctx)
-		}
-		if err == nil {
-			err = r.prolongLeases(ctx)
-		}
-		if err == nil {
-			starts++
-			err = r.finish(ctx, starts == maxStarts)
-		}
-		if loss = err; !isLoss(err) {
-			return err
-		}
-	}
-}
-
-// isDue reports whether a page has selected keys for which the claim is no receipt.
-func (r *restore) isDue(nth int) bool {
-	page, selected := r.pages[nth]
-	return selected && (r.claim.asOf == 0 || r.hasNewLease(page, r.claim.asOf))
-}
-
-// hasNewLease reports whether some keys of a page are to have a lease that was granted after a revision.
-func (r *restore) hasNewLease(page contents, asOf int64) bool {
-	return slices.ContainsFunc(page.Leases, func(id int64) bool { return int64(r.bound[id].Granted) > asOf })
-}
-
-// write leaves no page due, no guard, and none that may yet be laid or raised.
-func (r *restore) write(ctx context.Context) error {
-	c, cl := r.cluster, r.claim
-	if cl.stage != writing {
-		if err := r.layGuards(ctx); err != nil {
-			return err
-		}
-		if err := c.renew(ctx, cl, writing, cl.asOf); err != nil {
-			return err
-		}
-	}
-	r.done = Size{}
-	r.lacking.Store(cl.lacking || r.lacking.Load())
-	if err := r.source.ingest(ctx); err != nil {
-		return err
-	}
-	cl.lacking = r.lacking.Load()
-	if err := c.renew(ctx, cl, written, max(r.asOf, cl.asOf)); err != nil {
-		return err
-	}
-	if err := r.sweepGuards(ctx); err != nil {
-		return err
-	}
-	return c.renew(ctx, cl, written, cl.asOf) // so that no late sweep deletes a guard that is laid again
-}
-
-// writePage makes attempts at the nth page, each under its guard raised anew, until one succeeds.
-func (r *restore) writePage(ctx context.Context, via *cluster, nth int, attempt func(context.Context, node, ingest) error) error {
-	page := r.pages[nth]
-	err := via.call(ctx, func(ctx context.Context, n node) error {
-		g, done, err := r.raise(ctx, n, nth)
-		if err != nil {
-			return err
-		}
-		done = append(done, receipt{End: int(page.Size.Keys), AsOf: r.claim.asOf})
-		in := ingest{Guard: g, Done: done, AsOf: r.asOf, Leases: r.leasesOf(page), Order: r.order.of(nth)}
-		if slices.ContainsFunc(done, func(rc receipt) bool { return rc.AsOf != 0 && r.hasNewLease(page, rc.AsOf) }) {
-			if in.Fleeting, err = r.checkDeletions(ctx, n, nth); err != nil {
-				return err
-			}
-		}
-		if r.lacking.Load() {
-			in.BuriedAfter = r.claim.created
-		}
-		return attempt(ctx, n, in)
-	})
-	if err == nil {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.done = r.done.plus(page.Size)
-		r.progress("restoring", r.done, r.total)
-	}
-	return err
-}
-
-// checkIntact counts the keys, and records in the claim that the history before that is no longer needed.
-//
-// A whole restore then has reads of that history refused. A client may still hold one of its revisions from the old
-// cluster, and would otherwise be told that its keys did not exist.
-func (r *restore) checkIntact(ctx context.Context) (err error) {
-	c, cl := r.cluster, r.claim
-	before := cl.renewed
-	if len(r.prefix) == 0 {
-		before, err = c.newest(ctx)
-	}
-	if err == nil {
-		err = r.checkCount(ctx)
-	}
-	if err == nil && len(r.leases) > 0 {
-		cl.intact = before
-		err = c.renew(ctx, cl, written, cl.asOf)
-	}
-	if err == nil && len(r.prefix) == 0 {
-		err = r.advance(ctx, kv.Revision(before))
-	}
-	return err
-}
-
-func (r *restore) checkCount(ctx context.Context) error {
-	want := r.Keys + 1 // with the claim
-	found, err := r.cluster.count(ctx, r.span(), want)
-	if r.short = found < want; errors.Is(err, ErrNotEmpty) || err == nil && r.short && !r.claim.lacking {
-		return cmp.Or(r.cluster.under(ctx, r.claim, getOp(r.claim.key, nil)), errMiscounted) // unless it was another run
-	}
-	return err
-}
-
-// finish ends a restore whose keys have been counted. If a lease has ended since, it fails. On its last chance it
-// ends all the same, or the keys that are left could never be used.
-func (r *restore) finish(ctx context.Context, lastChance bool) error {
-	slow, err := r.startLeases(ctx)
-	if err == nil && slow {
-		err = r.checkCount(ctx)
-	}
-	switch {
-	case lastChance && isLoss(err):
-		return cmp.Or(r.end(ctx), errKeptEnding)
-	case err != nil:
-		return err
-	case r.short:
-		return cmp.Or(r.end(ctx), errLeftOut)
-	}
-	return r.end(ctx)
-}
-
-// advance has all later writes take revisions above rev, and reads below it refused.
-func (r *restore) advance(ctx context.Context, rev kv.Revision) error {
-	_, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Advance: rev})
-	return err
-}
-
-// newest returns a revision at or above every acknowledged write to the clients' keys.
-func (c *cluster) newest(ctx context.Context) (int64, error) {
-	spans, _, err := c.spans(ctx)
-	if err != nil {
-		return 0, err
-	}
-	newest, _, err := view{reach: &reach{cluster: c}, spans: spans}.revision(ctx)
-	return newest, err
-}
-
-// count returns the number of keys in a span, or ErrNotEmpty as soon as it has found more than most.
+// count returns the number of keys in a span, or ErrNotEmpty as soon as it has found more than most. It fails
+// with errOverlap if a restore has cordoned any.
 func (c *cluster) count(ctx context.Context, within keys.Span, most int64) (int64, error) {
 	spans, _, err := c.spans(ctx)
 	if err != nil {
@@ -507,11 +361,31 @@ func (c *cluster) count(ctx context.Context, within keys.Span, most int64) (int6
 			return nil
 		}
 		key, end := bounds(s)
-		response, err := c.read(ctx, &pb.RangeRequest{Key: key, RangeEnd: end, CountOnly: true})
-		if found.Add(response.GetCount()) > most {
-			return ErrNotEmpty
-		}
-		return err
+		return c.call(ctx, func(ctx context.Context, n node) error {
+			response, err := n.kv.Range(ctx, &pb.RangeRequest{Key: key, RangeEnd: end, CountOnly: true})
+			if strings.HasSuffix(status.Convert(err).Message(), kv.ErrCordoned.Error()) {
+				return errOverlap
+			} else if found.Add(response.GetCount()) > most {
+				return final{ErrNotEmpty}
+			}
+			return err
+		})
 	})
 	return found.Load(), err
+}
+
+// checkEmpty fails if the prefix has keys. The cordon would find that too, but would disturb their clients.
+func (r *restore) checkEmpty(ctx context.Context) error {
+	_, err := r.cluster.count(ctx, r.span(), 0)
+	if errors.Is(err, ErrNotEmpty) {
+		return r.errNotEmpty()
+	}
+	return err
+}
+
+func (r *restore) errNotEmpty() error {
+	if len(r.prefix) > 0 {
+		return final{fmt.Errorf("the prefix %q is not empty; delete its keys first, or restore into another cluster", r.prefix)}
+	}
+	return final{ErrNotEmpty}
 }

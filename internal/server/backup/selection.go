@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A restore writes each key once, as it was at the moment restored. So of all the records that a chain of backups has
+// A restore loads each key once, as it was at the moment restored. So of all the records that a chain of backups has
 // for a key, only the last is selected. That is found from the keys alone. What a change says that it replaced is not used,
 // and in the backups of earlier releases may be wrong.
 
@@ -16,30 +16,18 @@ type selection struct {
 	Revision int64
 	// Superseded has those of the page's last records whose keys a later page has too.
 	Superseded bitmap
-	// Claims has the keys of those that stood at the moment restored. Any other key that is named like a guard is a client's.
-	Claims [][]byte
+	// Markers has those that stood at the moment restored (legacy.go). Any other key that is named like a scratch key is a client's.
+	Markers [][]byte
 	// Tombstones has those of the page's leases, as of the moment restored.
 	Tombstones tombstones `json:",omitempty"`
 }
 
-// isGuard reports whether a key is a guard or receipt of one of the claims.
-func (s selection) isGuard(key []byte) bool {
-	return slices.ContainsFunc(s.Claims, func(claim []byte) bool {
-		before, isOwn, isClaim := parseOwn(key)
-		if !isOwn || isClaim {
-			return false
-		}
-		on, _, _ := parseOwn(claim)
-		return bytes.HasPrefix(before, on) && bytes.HasPrefix(key[len(before):], claim[len(on):])
-	})
-}
-
-// last returns the last record of each key that has the prefix, up to the revision, in key order. Any claim that covers the
+// last returns the last record of each key that has the prefix, up to the revision, in key order. Any marker that covers the
 // prefix is among them. It takes over the page.
 func (s selection) last(p page) page {
 	p = slices.DeleteFunc(p, func(r record) bool {
-		on, _, isClaim := parseOwn(r.key)
-		wanted := bytes.HasPrefix(r.key, s.Prefix) || isClaim && (bytes.HasPrefix(on, s.Prefix) || bytes.HasPrefix(s.Prefix, on))
+		on, _, isMarker := parseOwn(r.key)
+		wanted := bytes.HasPrefix(r.key, s.Prefix) || isMarker && (bytes.HasPrefix(on, s.Prefix) || bytes.HasPrefix(s.Prefix, on))
 		return !wanted || r.change != nil && r.change.revision > s.Revision
 	})
 	slices.SortStableFunc(p, func(a, b record) int { return bytes.Compare(a.key, b.key) })
@@ -53,21 +41,21 @@ func (s selection) last(p page) page {
 	return last
 }
 
-// of takes over a page's last records, and returns those to be written. It also returns the keys of the claims that
+// of takes over a page's last records, and returns those to be loaded. It also returns the keys of the markers that
 // stood at the moment restored, whose prefixes thus had only some of their keys.
-func (s selection) of(last page) (selected page, claims [][]byte) {
+func (s selection) of(last page) (selected page, markers [][]byte) {
 	selected = last[:0]
 	for i, r := range last {
 		if r.deletes() || s.Superseded.has(i) || s.Tombstones.orphans(r) {
 			continue
 		}
-		if _, _, isClaim := parseOwn(r.key); isClaim && claimValue.Match(r.value) {
-			claims = append(claims, slices.Clone(r.key))
-		} else if bytes.HasPrefix(r.key, s.Prefix) && !s.isGuard(r.key) {
+		if _, _, isMarker := parseOwn(r.key); isMarker && markerValue.Match(r.value) {
+			markers = append(markers, slices.Clone(r.key))
+		} else if bytes.HasPrefix(r.key, s.Prefix) && !isScratch(r.key, s.Markers) {
 			selected = append(selected, r)
 		}
 	}
-	return selected, claims
+	return selected, markers
 }
 
 // A bitmap is a set of small numbers.

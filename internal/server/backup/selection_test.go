@@ -70,32 +70,32 @@ func TestOnlyTheLastVersionOfEachKeyIsSelected(t *testing.T) {
 }
 
 func TestAClientsKeyIsNotTakenForARestores(t *testing.T) {
-	name := claimName(17, "source")
+	name := mark + "17-9f86d081884c7d65"
 	for key, want := range map[string][2]bool{
 		"p/" + name: {true, true}, "p/key\x00" + name + "-3": {true}, "p/key\x00" + name + "-3/": {true}, "p/key\x00" + name + "-3/99-0": {true},
 		mark + "notes": {}, name + "/notes": {}, mark + "17": {},
 	} {
-		if _, isOwn, isClaim := parseOwn([]byte(key)); want != [2]bool{isOwn, isClaim} {
-			t.Errorf("%q is a restore's: %v, and a claim: %v", key, isOwn, isClaim)
+		if _, isOwn, isMarker := parseOwn([]byte(key)); want != [2]bool{isOwn, isMarker} {
+			t.Errorf("%q is a restore's: %v, and a marker: %v", key, isOwn, isMarker)
 		}
 	}
 }
 
 func TestAClientsKeyThatIsNamedLikeARestoresIsSelected(t *testing.T) {
-	name, s := claimName(17, "source"), selection{Prefix: []byte("p/")}
-	s.Claims = [][]byte{[]byte("p/c/" + name)}
-	selected, claimed := s.of(s.last(page{
+	name, s := mark+"17-9f86d081884c7d65", selection{Prefix: []byte("p/")}
+	s.Markers = [][]byte{[]byte("p/c/" + name)}
+	selected, markers := s.of(s.last(page{
 		{key: []byte(name), value: []byte("outside the prefix")},
 		{key: []byte("p/a/" + name), value: []byte("done")},
 		{key: []byte("p/b/" + name + "-1")},
-		{key: []byte("p/c/" + name), value: new(claim).valueAt(staked, 0)},
+		{key: []byte("p/c/" + name), value: []byte("-1 0 false false 0 false ABCDEFGHIJKLMNOPQRSTUVWXYZ")},
 		{key: []byte("p/c/key\x00" + name + "-1/")},
 	}))
 	var got []string
 	for _, r := range selected {
 		got = append(got, string(r.key))
 	}
-	if !slices.Equal(got, []string{"p/a/" + name, "p/b/" + name + "-1"}) || fmt.Sprintf("%s", claimed) != "[p/c/"+name+"]" {
-		t.Errorf("the keys are %q, and the claims are on %q", got, claimed)
+	if !slices.Equal(got, []string{"p/a/" + name, "p/b/" + name + "-1"}) || fmt.Sprintf("%s", markers) != "[p/c/"+name+"]" {
+		t.Errorf("the keys are %q, and the markers are %q", got, markers)
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
-// settings is what a restore changes before it writes a key: it takes back what restores that were given up have added,
+// settings is what a restore changes before it loads a key: it takes back what restores that were given up have added,
 // and adds the backup's policies, users and roles.
 type settings struct {
 	note      note
@@ -24,10 +24,10 @@ type settings struct {
 	remarks  []string // for the operator
 }
 
-// checkSkipped fails if this run is to restore policies that an earlier one has left out. Keys may have been written since.
+// checkSkipped fails if this run is to restore policies that an earlier one has left out. Keys may have been loaded since.
 func (r *restore) checkSkipped() error {
-	if r.claim.noPolicies && !r.noPolicies && len(r.Policies) > 0 {
-		return errors.New("the unfinished restore began with --no-policies; give that again, or delete its keys")
+	if r.claim.NoPolicies && !r.noPolicies && len(r.Policies) > 0 {
+		return errors.New("the unfinished restore began with --no-policies; give that again, or give it up with --abandon")
 	}
 	return nil
 }
@@ -42,10 +42,10 @@ func (r *restore) settle(ctx context.Context) (s settings, err error) {
 	if err := c.get(ctx, "/api/policies", &policies); err != nil {
 		return s, err
 	}
-	if s.table, err = tableOf(policies); err != nil || r.claim.stage != staked { // an earlier run has made them
+	if s.table, err = tableOf(policies); err != nil || r.claim.Stage != preparing { // an earlier run has made them
 		return s, err
 	}
-	s.note, s.inherited = r.notes.inherit(r.prefix, r.claim.name)
+	s.note, s.inherited = r.notes.inherit(r.prefix)
 	if !r.noPolicies {
 		if err := s.addPolicies(string(r.prefix), r.Policies); err != nil {
 			return s, fmt.Errorf("give --no-policies, or mend this: %w", err)
@@ -61,7 +61,7 @@ func (r *restore) settleRules(ctx context.Context, s *settings) error {
 	for _, n := range r.notes.unfinished {
 		added = append(added, n.Rules...)
 	}
-	if r.claim.stage != staked || r.Auth == nil && len(added) == 0 {
+	if r.claim.Stage != preparing || r.Auth == nil && len(added) == 0 {
 		return nil
 	}
 	var own auth.Rules
@@ -94,14 +94,15 @@ func (r *restore) apply(ctx context.Context, s settings) (err error) {
 			return err
 		}
 	}
-	if r.Doubts = append(r.Doubts, s.remarks...); len(r.prefix) == 0 {
-		return r.releaseLeases(ctx)
+	r.Doubts = append(r.Doubts, s.remarks...)
+	if len(r.prefix) == 0 {
+		return r.discardLeases(ctx)
 	}
-	return nil
+	return r.detachLeases(ctx)
 }
 
 // regainRoles adds again, with no users, the roles that an earlier run added for a prefix and that have gone. A restore of
-// another prefix cannot tell this one from one that was given up, and may have taken them back.
+// another prefix does not tell this one from one that was given up, and may have taken them back.
 func (r *restore) regainRoles(ctx context.Context) error {
 	added := r.notes.unfinished[noteName(unfinishedNote, r.prefix)].Rules
 	if len(r.prefix) == 0 || len(added) == 0 || r.Auth == nil {
@@ -126,7 +127,7 @@ func (r *restore) regainRoles(ctx context.Context) error {
 	if _, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Rules: &admin.RulesStep{Add: auth.Rules{Roles: gone}}}); err != nil {
 		return err
 	}
-	if err := r.cluster.renew(ctx, r.claim, r.claim.stage, r.claim.asOf); err != nil {
+	if err := r.cluster.renew(ctx, r.claim); err != nil {
 		return err
 	}
 	return r.moveFence(ctx)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 )
@@ -23,8 +24,8 @@ type source interface {
 	name() string
 	// check reads every page. It may call found from several goroutines.
 	check(ctx context.Context, found func(nth int, c contents)) error
-	// ingest calls writePage for each page that is due.
-	ingest(ctx context.Context) error
+	// ingest calls loadPage for each page that is due, for its keys with leases or for the others.
+	ingest(ctx context.Context, leased bool) error
 }
 
 type fileSource struct {
@@ -41,7 +42,7 @@ func (r *restore) openFile(in io.ReadSeeker) (err error) {
 func (fileSource) name() string { return "" }
 
 func (f fileSource) selection(nth int) selection {
-	return selection{Prefix: f.prefix, Claims: f.savedClaims, Tombstones: f.orphaned[nth]}
+	return selection{Prefix: f.prefix, Markers: f.markers, Tombstones: f.orphaned[nth]}
 }
 
 // each visits the last records of each page.
@@ -63,24 +64,33 @@ func (f fileSource) check(ctx context.Context, found func(int, contents)) error 
 	return err
 }
 
-func (f fileSource) ingest(ctx context.Context) error {
-	writes, ctx := errgroup.WithContext(ctx)
-	writes.SetLimit(readers)
+func (f fileSource) ingest(ctx context.Context, leased bool) error {
+	due := f.due(leased)
+	if len(due) == 0 {
+		return nil
+	}
+	loads, ctx := errgroup.WithContext(ctx)
+	loads.SetLimit(readers)
 	_, err := f.each(ctx, func(nth int, last page) {
-		p, _ := f.selection(nth).of(last)
-		// Each batch is retried by itself, for as long as any request is.
-		attempt := func(_ context.Context, _ node, in ingest) error {
-			err := in.write(ctx, f.cluster, slices.Clone(p))
-			if err != nil && !errors.Is(err, errFenced) {
-				return final{err}
-			}
-			return err
-		}
-		if f.isDue(nth) {
-			writes.Go(func() error { return f.writePage(ctx, f.cluster, nth, attempt) })
+		if due[nth] {
+			p, _ := f.selection(nth).of(last)
+			loads.Go(func() error { return f.loadPage(ctx, nth, leased, func(in ingest) error { return f.send(ctx, in, p) }) })
 		}
 	})
-	return cmp.Or(writes.Wait(), err)
+	return cmp.Or(loads.Wait(), err)
+}
+
+// send takes over the selected records of a page, and has a node load them.
+func (f fileSource) send(ctx context.Context, in ingest, p page) error {
+	p, err := in.prepare(p)
+	in.Ranks = nil
+	for _, some := range p.batches(batchesPerPage * batchBytes) {
+		t := task{Parcel: &parcel{in, codec.Marshal(&some)}}
+		if err := f.cluster.call(ctx, func(ctx context.Context, n node) error { _, err := n.run(ctx, t); return err }); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // A chainSource is a full backup in a destination, and the incremental ones after it.
@@ -108,7 +118,7 @@ func (r *restore) openChain(ctx context.Context, at bucket.Location, m Moment) e
 	}
 	spans := []keys.Span{r.span()}
 	for i := range r.prefix {
-		spans = append(spans, claimsOn(r.prefix[:i]))
+		spans = append(spans, markersOn(r.prefix[:i]))
 	}
 	wanted := keys.NewSet(spans...)
 	c := &chainSource{restore: r, from: d, chain: chain}
@@ -166,7 +176,7 @@ func (c *chainSource) check(ctx context.Context, found func(int, contents)) erro
 		}
 	}
 	for i := range c.pieces {
-		c.pieces[i].Selection.Claims, c.pieces[i].Selection.Tombstones = c.savedClaims, c.orphaned[i]
+		c.pieces[i].Selection.Markers, c.pieces[i].Selection.Tombstones = c.markers, c.orphaned[i]
 	}
 	for _, part := range c.parts() {
 		var mu sync.Mutex
@@ -228,7 +238,11 @@ func (c *chainSource) read(ctx context.Context, numbers []int, found func(nth in
 }
 
 // ingest gives each piece to the leader of its keys, so that they cross each link only once.
-func (c *chainSource) ingest(ctx context.Context) error {
+func (c *chainSource) ingest(ctx context.Context, leased bool) error {
+	due := c.due(leased)
+	if len(due) == 0 {
+		return nil
+	}
 	groups, err := c.cluster.groups(ctx)
 	if err != nil {
 		return err
@@ -237,17 +251,19 @@ func (c *chainSource) ingest(ctx context.Context) error {
 	var numbers []int
 	var spans []keys.Span
 	for nth, p := range c.pieces {
-		if c.isDue(nth) {
+		if due[nth] {
 			p.span.Start = keys.User(string(c.pages[nth].First))
 			numbers, spans = append(numbers, nth), append(spans, p.span.Intersect(c.span()))
 		}
 	}
 	return c.cluster.spread(ctx, spans, c.sites, leader, func(ctx context.Context, via *cluster, i int) error {
-		return c.writePage(ctx, via, numbers[i], func(ctx context.Context, n node, in ingest) error {
+		return c.loadPage(ctx, numbers[i], leased, func(in ingest) error {
 			t := c.pieces[numbers[i]].pieceTask
 			t.Ingest = &in
-			_, err := n.run(ctx, task{At: c.from.at, Restore: &t})
-			return err
+			return via.call(ctx, func(ctx context.Context, n node) error {
+				_, err := n.run(ctx, task{At: c.from.at, Restore: &t})
+				return err
+			})
 		})
 	})
 }
@@ -270,9 +286,13 @@ func (t pieceTask) do(ctx context.Context, n local, d destination) (o outcome, e
 		}
 		return o, err
 	}
-	if p = t.Selection.last(p); t.Ingest != nil {
+	p = t.Selection.last(p)
+	if t.Ingest != nil {
 		p, _ = t.Selection.of(p)
-		return o, t.Ingest.write(ctx, n, p)
+		if p, err = t.Ingest.prepare(p); err != nil {
+			return o, err
+		}
+		return o, t.Ingest.load(ctx, n, p)
 	}
 	if t.Digests {
 		o.Digests = p.digests()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -30,30 +31,26 @@ type task struct {
 	Backup string  `json:"backup,omitempty"`
 	Export *export `json:"export,omitempty"`
 	Piece  piece   `json:"piece"` // only the name
-	// A restore's task has this. It names no Backup, so a node of an earlier release refuses it.
+	// A restore's task has one of these: for a piece of a destination, or for a part of a FILE.
 	Restore *pieceTask `json:"restore,omitempty"`
+	Parcel  *parcel    `json:"parcel,omitempty"`
 	// These are inquiries, which need nothing else.
-	Clock bool         `json:"clock,omitempty"` // for the node's clock
-	Probe *admin.Range `json:"probe,omitempty"` // for a revision at or above every acknowledged write to some leases' rows
-
-	Deletions *deletions `json:"deletions,omitempty"`
-	Burials   *burials   `json:"burials,omitempty"`
-	Endings   *endings   `json:"endings,omitempty"`
+	Clock   bool         `json:"clock,omitempty"` // for the node's clock
+	Probe   *admin.Range `json:"probe,omitempty"` // for a revision at or above every acknowledged write to some leases' rows
+	Endings *endings     `json:"endings,omitempty"`
 }
 
 type outcome struct {
-	Clock  *clockReading `json:"clock,omitempty"`
-	Probed kv.Revision   `json:"probed,omitempty"`
-	finding
-	Graves     ttl.Graves `json:"graves,omitempty"`
-	Tombstones tombstones `json:"tombstones,omitempty"`
+	Clock      *clockReading `json:"clock,omitempty"`
+	Probed     kv.Revision   `json:"probed,omitempty"`
+	Tombstones tombstones    `json:"tombstones,omitempty"`
 
-	Exported   exported `json:"exported"`
-	Contents   contents `json:"contents"`
-	Digests    []byte   `json:"digests,omitempty"`
-	LeaseEnded bool     `json:"lease_ended,omitempty"`
-	Compacted  bool     `json:"compacted,omitempty"`
-	Refusal    string   `json:"refusal,omitempty"` // a final error
+	Exported  exported `json:"exported"`
+	Contents  contents `json:"contents"`
+	Digests   []byte   `json:"digests,omitempty"`
+	NoSpace   bool     `json:"no_space,omitempty"`
+	Compacted bool     `json:"compacted,omitempty"`
+	Refusal   string   `json:"refusal,omitempty"` // a final error
 }
 
 // A final error is one that no retry would mend.
@@ -67,7 +64,7 @@ func (n node) run(ctx context.Context, t task) (o outcome, err error) {
 	if t.Export != nil {
 		t.Piece.Name = rand.Text()
 		t.At, err = t.At.Lend(ctx, t.Backup+"/"+t.Piece.Name, t.Backup+begunSuffix)
-	} else {
+	} else if t.Restore != nil {
 		t.At, err = t.At.Lend(ctx, "", t.Restore.Backup+"/"+t.Restore.Piece.Name)
 	}
 	if err != nil {
@@ -78,8 +75,8 @@ func (n node) run(ctx context.Context, t task) (o outcome, err error) {
 		return o, err
 	case o.Compacted:
 		return o, rpctypes.ErrGRPCCompacted
-	case o.LeaseEnded:
-		return o, final{kv.ErrNoSuchLease}
+	case o.NoSpace:
+		return o, rpctypes.ErrGRPCNoSpace
 	case o.Refusal != "":
 		return o, final{fmt.Errorf("%s: %s", n.name, o.Refusal)}
 	}
@@ -109,14 +106,10 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 	case err == nil && t.Probe != nil:
 		o.Probed, err = local{l, store}.probe(ctx, *t.Probe)
 		return o, err
-	case err == nil && t.Deletions != nil:
-		o.finding, err = t.Deletions.byClient(ctx, local{l, store})
-		return o, err
-	case err == nil && t.Burials != nil:
-		o.Graves, err = local{l, store}.graves(ctx, *t.Burials)
-		return o, err
 	case err == nil && t.Endings != nil:
 		return t.Endings.find(ctx, local{l, store})
+	case err == nil && t.Parcel != nil: // which is in memory already, and so takes no turn
+		return conclude(o, t.Parcel.load(ctx, local{l, store}))
 	case err == nil && t.Restore != nil && validID.MatchString(t.Restore.Backup):
 	case err == nil && t.Restore == nil && t.Export != nil && validID.MatchString(t.Backup):
 	default:
@@ -126,12 +119,17 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 		return nil, err
 	}
 	defer w.turns.Release(1)
-	switch o, err := t.do(ctx, local{l, store}); {
+	return conclude(t.do(ctx, local{l, store}))
+}
+
+// conclude puts into an outcome those errors that the caller must tell from others.
+func conclude(o outcome, err error) (outcome, error) {
+	switch {
 	case errors.Is(err, kv.ErrCompacted):
 		return outcome{Compacted: true}, nil
-	case errors.Is(err, kv.ErrNoSuchLease):
-		return outcome{LeaseEnded: true}, nil
-	case errors.As(err, new(final)):
+	case errors.Is(err, kv.ErrNoSpace):
+		return outcome{NoSpace: true}, nil
+	case errors.As(err, new(final)), errors.Is(err, kv.ErrCordonEnded), errors.Is(err, txn.ErrBadCordon):
 		return outcome{Refusal: err.Error()}, nil
 	default:
 		return o, err

@@ -88,8 +88,7 @@ func (s *service) plainTxn(stream *rpc.Stream, request any) (txn *kv.Txn) {
 			txn = single(deleteOp(r))
 		}
 	case *pb.TxnRequest:
-		_, restores := stream.Header(CreatedKey)
-		if _, err := s.opts.checkTxn(r); err == nil && !restores {
+		if _, err := s.opts.checkTxn(r); err == nil {
 			txn = txnOf(r)
 		}
 	}

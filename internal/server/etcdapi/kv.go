@@ -28,7 +28,7 @@ func (s *kvService) read(ctx context.Context, txn func() *kv.Txn) (kv.Result, *m
 }
 
 func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.Txn) (kv.Result, *memory.Allocation, error) {
-	if most := s.opts.maxRequestBytes(); proto.Size(r) > most && !restores(ctx, r, most) {
+	if proto.Size(r) > s.opts.maxRequestBytes() {
 		return kv.Result{}, nil, rpctypes.ErrGRPCRequestTooLarge
 	}
 	result, allocation, err := s.run(ctx, query{txn: txn, writes: true})
@@ -84,10 +84,7 @@ func (s *kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse,
 	if err != nil {
 		return nil, err
 	}
-	txn, err := s.txnMaker(ctx, r)
-	if err != nil {
-		return nil, err
-	}
+	txn := func() *kv.Txn { return txnOf(r) }
 	var result kv.Result
 	var allocation *memory.Allocation
 	if tree.writes > 0 {

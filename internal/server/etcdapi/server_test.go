@@ -17,7 +17,6 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/metadata"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -255,30 +254,6 @@ func TestALongStreamIsOneSnapshot(t *testing.T) {
 		if !errors.Is(err, io.EOF) || !proto.Equal(got, want) {
 			t.Errorf("limit %d: got %d of %d records, %v; want %d of %d",
 				limit, len(got.Kvs), got.Count, err, len(want.Kvs), want.Count)
-		}
-	}
-}
-
-// Any client can say that it restores. No value that it writes may be too large for a real restore.
-func TestARestoreHasExtraRoomOnlyForItsConditions(t *testing.T) {
-	const most = 1000
-	s := serviceOf(newBackend())
-	s.opts.MaxRequestBytes = most
-	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(RestoreKey, "true"))
-	put := func(size int) *pb.PutRequest { return &pb.PutRequest{Key: []byte("a"), Value: make([]byte, size-6)} }
-	guarded := func(then proto.Message, otherwise ...proto.Message) *pb.TxnRequest {
-		r := txnWith(then)
-		r.Compare, r.Failure = []*pb.Compare{{Key: make([]byte, most)}}, txnWith(otherwise...).Success
-		return r
-	}
-	if _, err := s.Txn(ctx, guarded(put(most))); err != nil {
-		t.Errorf("the largest put gave %v", err)
-	}
-	for name, r := range map[string]*pb.TxnRequest{
-		"then": guarded(put(most + 1)), "else": guarded(put(10), put(most+1)), "nested": guarded(txnWith(put(most + 1))),
-	} {
-		if _, err := s.Txn(ctx, r); !errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) {
-			t.Errorf("%s: too large a put gave %v", name, err)
 		}
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
-	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
 	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
@@ -144,7 +143,6 @@ func (b backend) Conclude(t *kv.Txn, err error, took time.Duration) error {
 
 func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error) {
 	began := time.Now()
-	backup.BeforeCompact(ctx, b.loop.Loop, b.incarnation.leases.Store)
 	now, err := askAsClient(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.CompactFor(ctx, rev, done) })
 	b.incarnation.metrics.noteRequest(opCompact, err, time.Since(began))
 	return now, err

@@ -17,23 +17,12 @@ var scripts = map[string]string{
 	"ttl-revokes-unvetted":     "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish":  "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
-	"restore-task-unfenced":  "TestALateTaskOfARestoreUndoesNothing",
-	"restore-batch-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
-	"restore-guard-unfenced": "TestNoGuardIsRaisedAfterItsRestore",
-
 	"replica-in-barred-site":  "TestWideningAPolicyCopiesNoKeyThatAnotherConfines",
 	"barred-keys-in-log":      "TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit",
 	"erased-despite-a-visit":  "TestKeysThatCameAndWentNoLongerCountAsErased",
 	"restore-step-unfenced":   "TestNoLateStepOfARestoreChangesANote",
-	"restore-overwrites":      "TestAnInterruptedRestoreResumesAndOverwritesNoClient",
-	"restore-ignores-receipt": "TestARestoreUndoesNoClientsDeletion",
-	"restore-trusts-receipt":  "TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile",
-	"restore-ignores-ended":   "TestARestoreDoesNotCountOnTheKeysOfAnEndedLease",
-	"restore-looks-once":      "TestOfTwoRestoresThatOverlapOnlyOneGoesAhead",
 	"restore-notes-no-user":   "TestARestoreThatIsGivenUpLeavesNothingToTheNext",
 	"restore-revives-lease":   "TestAPrefixRevivesNoLeaseAndRestartsALiveOne",
-	"restore-ignores-history": "TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds",
-	"restore-ignores-order":   "TestRestoredKeysKeepTheOrderOfTheirCreation",
 	"leader-ignores-warrant":  "TestAWriteThatIsHeldUpPastItsWarrantIsAppliedOnlyIfThatIsRenewed",
 	"revoking-passes-writes":  "TestAChangeWaitsForTheWritesThatItForbidsAndNoOthers",
 	"restore-forgets-lease":   "TestASecondPrefixFromAnotherClusterRevivesNoLease",
@@ -138,20 +127,9 @@ var packages = map[string]string{
 	"ttl-revokes-unvetted":    "./internal/server/etcdapi",
 	"ttl-tells-before-finish": "./internal/server/etcdapi",
 
-	"restore-task-unfenced":  "./test/backup",
-	"restore-batch-unfenced": "./test/backup",
-	"restore-guard-unfenced": "./test/backup",
-
 	"restore-step-unfenced":   "./test/backup",
-	"restore-overwrites":      "./test/backup",
-	"restore-ignores-receipt": "./test/backup",
-	"restore-trusts-receipt":  "./test/backup",
-	"restore-ignores-ended":   "./test/backup",
-	"restore-looks-once":      "./test/backup",
 	"restore-notes-no-user":   "./test/backup",
 	"restore-revives-lease":   "./test/backup",
-	"restore-ignores-history": "./test/backup",
-	"restore-ignores-order":   "./test/backup",
 	"revoking-passes-writes":  "./internal/server/auth",
 	"restore-forgets-lease":   "./test/backup",
 	"restore-ignores-fence":   "./internal/server/admin",
@@ -1247,49 +1225,9 @@ var bugs = []bug{
 		"s.forgetErased(nil)",
 	},
 	{
-		"restore-task-unfenced", "server/backup/targets.go",
-		"n.doAttaching(ctx, t)",
-		"n.doAttaching(ctx, &kv.Txn{If: t.If[1:], Then: t.Then})",
-	},
-	{
-		"restore-batch-unfenced", "server/backup/targets.go",
-		"{modifiedAt(g.Key, g.Revision)}",
-		"{}",
-	},
-	{
-		"restore-guard-unfenced", "server/backup/claim.go",
-		"[]*pb.Compare{stands}, Success: ops}",
-		"[]*pb.Compare{stands}[:0], Success: ops}",
-	},
-	{
 		"restore-step-unfenced", "server/admin/restores.go",
 		"If: []kv.Compare{s.claim}, ",
 		"",
-	},
-	{
-		"restore-overwrites", "server/backup/targets.go",
-		"\t\tt.If = append(t.If, kv.Compare{Span: span, Target: kv.TargetModified})\n",
-		"",
-	},
-	{
-		"restore-ignores-receipt", "server/backup/guard.go",
-		"\t\tdone = append(done, rc)\n",
-		"",
-	},
-	{
-		"restore-trusts-receipt", "server/backup/ingest.go",
-		"max(lease[1], 1)",
-		"1",
-	},
-	{
-		"restore-ignores-ended", "server/backup/leases.go",
-		"ended.Load() > 0",
-		"ended.Load() < 0",
-	},
-	{
-		"restore-ignores-history", "server/backup/deletions.go",
-		"o.Deleted == nil",
-		"len(o.Deleted) >= 0",
 	},
 	{
 		"restore-forgets-lease", "server/backup/leases.go",
@@ -1317,11 +1255,6 @@ var bugs = []bug{
 		"first = first[:0]",
 	},
 	{
-		"restore-ignores-order", "server/backup/order.go",
-		"po.Base + 1 + int64(po.Ranks[at])",
-		"0 * int64(at)",
-	},
-	{
 		"revoking-passes-writes", "server/auth/writes.go",
 		"w.revoked > 0 ||",
 		"w.revoked < 0 ||",
@@ -1330,11 +1263,6 @@ var bugs = []bug{
 		"leader-ignores-warrant", "protocol/replica/leadership.go",
 		"until != 0 && stamp > until",
 		"until < 0",
-	},
-	{
-		"restore-looks-once", "server/backup/notes.go",
-		"\terr = r.checkVacant(ctx, all, 1)\n",
-		"",
 	},
 	{
 		"restore-notes-no-user", "server/backup/auth.go",

@@ -4,11 +4,11 @@ package main
 func init() {
 	const ttl, admin, backup = "./internal/protocol/ttl", "./internal/server/admin", "./test/backup"
 	const (
-		orphans = "TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown"
-		remade  = "TestARestoreUndoesNoDeletionOfAKeyThatWasMadeAnew"
-		tended  = "TestAGraveCountsOnlyIfAllTheHistorySinceShowsNoDeletion"
-		oldLock = "TestALockFromAnOldBackupGetsNoSecondHolder"
-		voters  = "TestAGroupIsNotConfinedUntilMostOfItsVotersHaveThePolicy"
+		orphans    = "TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown"
+		bothOrders = "TestRestoredKeysKeepEveryOrderAndTieOfTheirRevisions"
+		keptEnding = "TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys"
+		oldLock    = "TestALockFromAnOldBackupGetsNoSecondHolder"
+		voters     = "TestAGroupIsNotConfinedUntilMostOfItsVotersHaveThePolicy"
 	)
 	for _, b := range []struct {
 		in, script string
@@ -29,27 +29,35 @@ func init() {
 		{"./internal/server/backup", "TestARestoreLeavesOutTheKeysThatHadOutlastedTheirLeases", bug{
 			"restore-revives-orphans", "server/backup/selection.go", " || s.Tombstones.orphans(r)", "",
 		}},
-		{backup, "TestARestoreBringsBackNoValueThatAClientReplaced", bug{
-			"restore-ignores-versions", "server/backup/deletions.go", "r.Version > 1", "r.Version < 1",
-		}},
-		{backup, remade, bug{"restore-ignores-remaking", "server/backup/deletions.go", "r.Created == r.Modified", "r.Created == 0"}},
-		{backup, "TestARestoreUndoesNoDeletionWhoseHistoryHasGone", bug{
-			"restore-trusts-no-history", "server/backup/deletions.go", "r.lacking.Store(true)", "r.lacking.Store(false)",
-		}},
-		{backup, remade, bug{"restore-buries-any-key", "protocol/ttl/index.go", "put.Created != 0", "put.Created >= 0"}},
-		{backup, "TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion", bug{
-			"restore-takes-old-grave", "server/backup/ingest.go", "<= writtenAsOf[i] {", "== 0 {",
-		}},
-		{ttl, tended, bug{"ttl-grave-ignores-deletion", "protocol/ttl/graves.go", "at > known[row]", "at < 0"}},
-		{ttl, tended, bug{"ttl-grave-needs-no-history", "protocol/ttl/graves.go", "unseen > upTo", "unseen < -upTo"}},
 		{backup, "TestAMomentAmidTheEndOfALargeLeaseDoesNotReviveIt", bug{
 			"restore-revives-ending", "server/backup/leases.go", "= lease.Ending", "= false",
 		}},
+		{backup, "TestRestoredKeysKeepTheOrderOfTheirCreation", bug{
+			"restore-ignores-order", "server/backup/order.go", "floor + ranks[at]", "floor + ranks[0*at]",
+		}},
+		{backup, bothOrders, bug{"backup-omits-mod-revision", "server/backup/save.go", ", modified: found.ModRevision", ""}},
+		{backup, bothOrders, bug{"restore-breaks-ties", "server/backup/ranking.go", "c.revision != last {", "c.revision >= last {"}},
+		{backup, keptEnding, bug{"restore-ignores-ended", "server/backup/leases.go", "ended.Load() > 0", "ended.Load() < 0"}},
+		{backup, "TestARestoreResumesWithItsConfinedKeysWithoutTheHistory", bug{
+			"restore-reuses-revisions", "server/backup/load.go", "r.startRound(ctx, cl.Floor+r.ranking.highest)", "r.startRound(ctx, cl.Floor)",
+		}},
+		{ttl, "TestOnlyALeaseThatIsOpenTakesARestoresKeys", bug{
+			"restore-loads-orphans", "protocol/ttl/held.go", "{ return ended[r.Lease] }", "{ return false }",
+		}},
+		{backup, "TestAStakeThatIsInDoubtIsRepeatedAndCannotComeBack", bug{
+			"restore-stakes-late", "server/backup/claim.go", "{under.note: []byte(cl.Nonce)}", "{}",
+		}},
+		{backup, "TestARestoreThatResumesAfterItsKeysWereOpenedSucceedsOnlyWithThem", bug{
+			"restore-vouches-for-lost-keys", "server/backup/unfinished.go", "count != cl.Keys ||", "count < 0 ||",
+		}},
+		{backup, "TestAnUnfinishedRestoreDelaysNoLeaseThatOnceHadItsKeys", bug{
+			"restore-detaches-nothing", "server/backup/settings.go", "r.detachLeases(ctx)", "nil",
+		}},
+		{backup, "TestAMomentBetweenBackupsHasItsOwnUsersAndRoles", bug{
+			"restore-revives-users", "server/backup/between.go", "d.rulesAt(ctx, later, s.Revision)", "nearest.Auth, nil",
+		}},
 		{backup, oldLock, bug{"restore-revives-rivals", "server/backup/leases.go", "b.Known || rivals", "b.Known && rivals"}},
 		{backup, oldLock, bug{"restore-ties-old-keys", "server/backup/order.go", "r.lease | math.MinInt64", "math.MinInt64"}},
-		{"./internal/server/backup", "TestWithoutAnOrderNoTwoKeysOfALockShareABatch", bug{
-			"restore-batches-a-queue", "server/backup/ingest.go", "in.Order.Base == 0", "in.Order.Base < 0",
-		}},
 		{backup, "TestAResumedRestoreAddsAgainTheRolesThatAnotherTookBack", bug{
 			"restore-regains-no-role", "server/backup/settings.go", "len(gone) == 0", "len(gone) >= 0",
 		}},
