@@ -331,7 +331,7 @@ func restoreBadly(t *T) {
 
 	begun := func(n *Node) {
 		for range 2000 {
-			if r, err := n.raw.Range(within(5), &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, CountOnly: true}); err == nil && r.Count > 0 {
+			if n.isRestoring("\x00", "\x00")() {
 				return
 			}
 			sleep(0.005)

@@ -48,11 +48,11 @@ func filesIn(dir string) (paths []string) {
 	return paths
 }
 
-// hasRestored says whether a restore has written any of the backup's own keys in that range.
-func (n *Node) hasRestored(from, to string) func() bool {
+// isRestoring says whether a restore has closed that range, or has opened it with keys.
+func (n *Node) isRestoring(from, to string) func() bool {
 	return func() bool {
-		r, _ := n.raw.Range(within(5), &pb.RangeRequest{Key: []byte(from), RangeEnd: []byte(to), KeysOnly: true, Limit: 100})
-		return slices.ContainsFunc(r.GetKvs(), func(kv *KV) bool { return !bytes.Contains(kv.Key, []byte("shapeshift-restore-")) })
+		r, err := n.raw.Range(within(5), &pb.RangeRequest{Key: []byte(from), RangeEnd: []byte(to), KeysOnly: true, Limit: 1})
+		return len(r.GetKvs()) > 0 || strings.Contains(fmt.Sprint(err), "being restored")
 	}
 }
 
@@ -106,7 +106,7 @@ func backupDirectory(t *T) {
 	deleted, err := a.kv.Txn(within(20), &pb.TxnRequest{Success: []*pb.RequestOp{opDelete("y/", "y0"), opPut(receipt("t/"), nil)}})
 	t.must(err)
 	leader := c.n(a.groupOf("y/k").LeaderNode)
-	o := a.interrupt(a.hasRestored("y/", "y0"), func(*exec.Cmd) { c.fault(leader, 0, 3) }, restore(moment, "--prefix", "y/")...)
+	o := a.interrupt(a.isRestoring("y/", "y0"), func(*exec.Cmd) { c.fault(leader, 0, 3) }, restore(moment, "--prefix", "y/")...)
 	t.expect(o.rc == 0, "P122", "restoring a prefix: %v", o)
 	prefix, err := a.stream(y, false, nil)
 	t.must(err)
@@ -148,8 +148,8 @@ func backupDirectory(t *T) {
 			n = t.single()
 			o = n.try(restore(b, "--no-policies")...)
 		} else if n = t.cluster("a,b,c", 1).nodes[0]; i > 0 { // another node is killed, and then the one that it was given
-			o = n.interrupt(n.hasRestored("\x00", "\x00"), func(*exec.Cmd) { n.c.fault(n.c.nodes[i/6%2], 0, 3) }, restore(b)...)
-		} else if o = n.interrupt(n.hasRestored("\x00", "\x00"), func(cmd *exec.Cmd) { cmd.Process.Kill() }, restore(b)...); o.rc != 0 {
+			o = n.interrupt(n.isRestoring("\x00", "\x00"), func(*exec.Cmd) { n.c.fault(n.c.nodes[i/6%2], 0, 3) }, restore(b)...)
+		} else if o = n.interrupt(n.isRestoring("\x00", "\x00"), func(cmd *exec.Cmd) { cmd.Process.Kill() }, restore(b)...); o.rc != 0 {
 			o = n.show(restore(b)...)
 		}
 		if t.expect(o.rc == 0, "P121", "restoring as of %d: %v", b.rev, o) {
