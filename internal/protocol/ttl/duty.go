@@ -17,12 +17,9 @@ type duty struct {
 	member, members int // of that team
 }
 
-// dutiesOf returns a node's own duty, and those of the members after it in its team, up to the next that is working.
-//
-// Each site is a team. With too few sites to survive the loss of one, the nodes are dealt into five.
-func dutiesOf(view *membership.View, self plan.NodeID, failing func(plan.NodeID) bool) (duties []duty) {
+// teamsOf returns the teams. Each site is one. With too few sites to survive the loss of one, the nodes are dealt into five.
+func teamsOf(view *membership.View) (teams [][]plan.NodeID) {
 	sites := view.Sites()
-	var teams [][]plan.NodeID
 	present := slices.DeleteFunc(slices.Clone(view.Members), func(m membership.Member) bool { return m.Standing == membership.Removed })
 	for i, m := range present {
 		team := i % 5
@@ -34,6 +31,26 @@ func dutiesOf(view *membership.View, self plan.NodeID, failing func(plan.NodeID)
 		}
 		teams[team] = append(teams[team], m.ID)
 	}
+	return teams
+}
+
+// teamsDown returns the teams that have no working member. It asks about few nodes, since asking costs heartbeats.
+func teamsDown(view *membership.View, self plan.NodeID, failing func(plan.NodeID) bool) (down []int) {
+	for i, team := range teamsOf(view) {
+		if slices.Contains(team, self) {
+			continue
+		}
+		first := int(self) % max(len(team), 1) // so that the nodes do not all ask about one
+		if !slices.ContainsFunc(slices.Concat(team[first:], team[:first]), func(id plan.NodeID) bool { return !failing(id) }) {
+			down = append(down, i)
+		}
+	}
+	return down
+}
+
+// dutiesOf returns a node's own duty, and those of the members after it in its team, up to the next that is working.
+func dutiesOf(view *membership.View, self plan.NodeID, failing func(plan.NodeID) bool) (duties []duty) {
+	teams := teamsOf(view)
 	for i, team := range teams {
 		for member := slices.Index(team, self); member >= 0; {
 			duties = append(duties, duty{i, len(teams), member, len(team)})
@@ -61,3 +78,14 @@ func (d duty) of(table string) keys.Span {
 
 // rank returns how many of a lease's reapers have their turn before this one. Each team is first for an equal share.
 func (d duty) rank(id int64) int { return (int(positionOf(id)>>16&0xffff) + d.team) % d.teams }
+
+// rankAmong is rank, but does not count some other teams.
+func (d duty) rankAmong(id int64, without []int) int {
+	rank := d.rank(id)
+	for _, team := range without {
+		if (duty{team: team, teams: d.teams}).rank(id) < d.rank(id) && team < d.teams {
+			rank--
+		}
+	}
+	return rank
+}

@@ -1,7 +1,6 @@
 package ttl
 
 import (
-	"container/heap"
 	"maps"
 	"slices"
 	"time"
@@ -50,7 +49,6 @@ func (r *reaper) follow() {
 		return
 	}
 	r.Follow(r.span, rev, func(events []kv.Event) bool {
-		defer r.staff(&r.toFinish)
 		return r.update(source, func(now clock.Instant) {
 			for i := range events {
 				r.note(&events[i].Record, now, now)
@@ -123,26 +121,8 @@ func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
 	case kind == gateRow:
 		w.gate = present
 	}
+	if !present {
+		r.noteHeadway(w, now)
+	}
 	r.schedule(w, now)
-}
-
-// schedule puts a lease in the queue for its next step, if it has one. It needs the lock.
-func (r *reaper) schedule(w *watched, now clock.Instant) {
-	if w.queue != nil {
-		heap.Remove(w.queue, w.place)
-	}
-	switch wait := time.Duration(r.duty.rank(w.id)) * turn; {
-	case w.timer != 0:
-		w.due = r.dueAt(w, now, wait)
-		heap.Push(&r.toSeal, w)
-	case w.gate: // a restore holds it
-	case w.header:
-		if now < w.expires { // it has been revoked, and whoever did that has the first turn
-			wait += turn
-		}
-		w.due = now.Add(wait)
-		heap.Push(&r.toFinish, w)
-	default:
-		delete(r.leases, w.id)
-	}
 }

@@ -72,6 +72,9 @@ func (p *peer) Serves() bool               { return !p.refusing.Load() }
 func (p *peer) Sleep(d time.Duration) bool { return p.testNode.Sleep(d) && !p.dead.Load() }
 
 func (p *peer) Failing(id plan.NodeID) bool {
+	if int(id) >= len(p.trio.nodes) { // a member that never runs
+		return true
+	}
 	other := p.trio.node(int(id))
 	return other == nil || other.dead.Load() || other.suspected.Load()
 }

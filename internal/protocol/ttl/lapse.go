@@ -55,21 +55,22 @@ func (r *reaper) noteTimer(w *watched, row *kv.Record, written, now clock.Instan
 	}
 }
 
-// dueAt returns when to look at a lease that has a timer, given how long this reaper leaves to others. It needs the lock.
-func (r *reaper) dueAt(w *watched, now clock.Instant, wait time.Duration) clock.Instant {
+// dueAt returns when to look at a lease that has a timer. It needs the lock.
+func (r *reaper) dueAt(w *watched, now clock.Instant) clock.Instant {
 	switch {
 	case w.value.keeper == 0:
-		return later(w.expires, wait)
-	case w.asksKeeper:
+		return w.expires
+	case w.asksKeeper, r.silent.Has(w.value.keeper):
 		return now
-	case r.silent.Has(w.value.keeper):
-		return now.Add(wait)
 	}
-	return later(w.expires, keepersTerm+wait)
+	return later(w.expires, keepersTerm)
 }
 
 // ripe reports whether a lease that has come due needs its write now. If not, it is queued again. It needs the lock.
 func (r *reaper) ripe(w *watched) bool {
+	if w.timer == 0 {
+		return true
+	}
 	now := r.Now()
 	if w.asksKeeper {
 		var v verdict
@@ -82,7 +83,8 @@ func (r *reaper) ripe(w *watched) bool {
 	if w.due <= now && !w.asksKeeper {
 		return true
 	}
-	heap.Push(&r.toSeal, w)
+	w.ready = false
+	heap.Push(&r.waiting, w)
 	return false
 }
 

@@ -78,9 +78,6 @@ func TestAPollOfHundredsOfLeasesTakesOneRoundTrip(t *testing.T) {
 }
 
 func TestLeasesEndInTimeWhileTwoOfFiveSitesAreDown(t *testing.T) {
-	if knownbug.Fails(t, "bug-dead-sites-turns.md", `outlived its lease`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		s := newStore(t)
 		for id := plan.NodeID(2); id <= 5; id++ {

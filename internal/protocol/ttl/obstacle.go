@@ -56,13 +56,11 @@ func (r *reaper) pollUntil(over *atomic.Bool) {
 		if !overtaken {
 			continue
 		}
-		r.pollers.Add(1)
 		for more := true; more; {
 			began := r.Now()
 			_, _ = r.load(passing{r}, r.newSource(), kv.Query{Limit: pollRows}) // the next may succeed
 			more = lasts(max(leastRest, restRatio*r.Now().Sub(began)))
 		}
-		r.pollers.Add(-1)
 		r.follow()
 		return
 	}

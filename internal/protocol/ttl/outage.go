@@ -18,7 +18,7 @@ const stuckAfter = time.Second
 // errPassedOver means that a transaction was not tried, because another is stuck on its groups.
 var errPassedOver = errors.New("a group of the lease's keys seems to be down")
 
-// attempts are the transactions on clients' keys that a reaper's workers are waiting for.
+// attempts are the transactions on clients' keys that a node's workers are waiting for.
 type attempts struct {
 	mu  sync.Mutex
 	all []*attempt
@@ -72,6 +72,12 @@ func (l *attempts) begin(mine *attempt, touched keys.Set) bool {
 	}
 	l.all = append(l.all, mine)
 	return true
+}
+
+func (l *attempts) anyStuck() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.all, func(a *attempt) bool { return a.stuck })
 }
 
 // review finds the attempts that have become stuck.

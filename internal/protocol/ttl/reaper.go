@@ -42,18 +42,19 @@ type reaper struct {
 	onlooker bool
 	span     keys.Span
 	known    marks // when it began
-	busy     attempts
+	traffic  *traffic
 	ended    atomic.Bool
-	// pollers is above zero while polls stand in for the feed.
-	pollers atomic.Int32
 
 	mu      sync.Mutex
 	leases  map[int64]*watched
 	keepers map[plan.NodeID]int // how many of their timers name each node
 	silent  plan.Nodes          // the keepers that are to be dismissed
 	source  int                 // the latest poll or feed, which alone may change them
-	// A lease whose keys are in a group that is down holds a worker for long, again and again, so it must not delay the others.
-	toSeal, toFinish, toRetry queue
+	// A lease is waiting until it is this reaper's to end. It then goes to the workers of alone or crowd. One whose keys are in a
+	// group that is down holds a worker for long, again and again, so those of toRetry are apart.
+	waiting, alone, crowd, toRetry queue
+	teamsDown                      []int
+	headway                        headway
 }
 
 // A crew is a node's reapers.
@@ -61,6 +62,7 @@ type crew struct {
 	Node
 	keeper  *Keeper
 	ages    Ages
+	traffic traffic
 	mu      sync.Mutex
 	reapers []*reaper // replaced, and never modified
 }
@@ -77,7 +79,12 @@ type watched struct {
 	header, gate bool
 	timer        kv.Revision // zero if there is none
 	countdown                // of that
-	attempts     int
+
+	ready      bool          // it needs its next step, from some reaper
+	since      clock.Instant // when it became so
+	working    int           // how many workers have it
+	attempts   int
+	passedOver bool // at the last of those
 
 	due   clock.Instant
 	queue *queue // nil if it is in none
@@ -120,6 +127,10 @@ func (c *crew) divide() {
 				r.ended.Store(true)
 			}
 		}
+		down := teamsDown(c.Membership(), c.Self(), c.Failing)
+		for _, r := range next {
+			r.heed(down)
+		}
 		c.mu.Lock()
 		c.reapers = next
 		c.mu.Unlock()
@@ -137,7 +148,7 @@ func (c *crew) reapersFor(rows keys.Span, d duty, onlooker bool, old []*reaper) 
 			continue
 		}
 		r := &reaper{
-			Node: c.Node, keeper: c.keeper, duty: d, onlooker: onlooker, span: span,
+			Node: c.Node, keeper: c.keeper, duty: d, onlooker: onlooker, span: span, traffic: &c.traffic,
 			leases: make(map[int64]*watched), keepers: make(map[plan.NodeID]int),
 		}
 		reapers = append(reapers, r)

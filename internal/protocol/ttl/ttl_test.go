@@ -131,7 +131,8 @@ func (n *testNode) Follow(span keys.Span, after kv.Revision, each func([]kv.Even
 		n.must(err)
 		var events []kv.Event
 		for _, old := range result.Ops[0].Records {
-			if !slices.ContainsFunc(result.Ops[1].Records, func(r kv.Record) bool { return r.Key == old.Key }) {
+			_, kept := slices.BinarySearchFunc(result.Ops[1].Records, old.Key, func(r kv.Record, key string) int { return strings.Compare(r.Key, key) })
+			if !kept {
 				events = append(events, kv.Event{Record: kv.Record{Key: old.Key}})
 			}
 		}

@@ -166,12 +166,13 @@ func (r *runner) Now() clock.Instant { return monotonic.Now() }
 
 func (r *runner) Failing(id plan.NodeID) bool { return r.Node.Failing(r.ctx, id) }
 
-func (r *runner) Sleep(d time.Duration) bool {
+// Sleep reports false if the store's caller has given up, or the node is stopping.
+func (s store) Sleep(d time.Duration) bool {
 	select {
 	case <-time.After(d):
-	case <-r.ctx.Done():
+	case <-s.ctx.Done():
 	}
-	return r.ctx.Err() == nil
+	return s.ctx.Err() == nil
 }
 
 func (r *runner) Follow(span keys.Span, after kv.Revision, each func([]kv.Event) bool) {

@@ -2,7 +2,6 @@
 package kvtest
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -14,6 +13,7 @@ type Memory struct {
 	Reads, ValuesRead int
 
 	versions map[string][]kv.Record // oldest first; Version is zero for a deletion
+	sorted   []string               // the keys of those
 }
 
 func (m *Memory) find(key string, at kv.Revision) (kv.Record, bool) {
@@ -63,8 +63,10 @@ func (m *Memory) Scan(span keys.Span, at kv.Revision, visit func(kv.Record, func
 
 // Records returns what span held at a revision.
 func (m *Memory) Records(span keys.Span, at kv.Revision) (records []kv.Record) {
-	for _, key := range slices.Sorted(maps.Keys(m.versions)) {
-		if r, found := m.find(key, at); found && span.Contains(key) {
+	from, _ := slices.BinarySearch(m.sorted, span.Start)
+	to, _ := slices.BinarySearch(m.sorted, span.End)
+	for _, key := range m.sorted[from:max(from, to)] {
+		if r, found := m.find(key, at); found {
 			records = append(records, r)
 		}
 	}
@@ -93,6 +95,10 @@ func (m *Memory) Put(r kv.Record) error {
 		m.versions = make(map[string][]kv.Record)
 	}
 	versions := m.versions[r.Key]
+	if len(versions) == 0 {
+		place, _ := slices.BinarySearch(m.sorted, r.Key)
+		m.sorted = slices.Insert(m.sorted, place, r.Key)
+	}
 	i, again := slices.BinarySearchFunc(versions, r.Modified, func(v kv.Record, rev kv.Revision) int {
 		return int(v.Modified - rev)
 	})
