@@ -99,6 +99,9 @@ func (t *Txn) Intact() bool {
 	return intact
 }
 
+// Intact reports whether the event's records match their sums.
+func (e *Event) Intact() bool { return e.Record.Intact() && (e.Previous == nil || e.Previous.Intact()) }
+
 // Intact reports whether each record of some answers matches its sum. Many reads leave the values out, so an empty value
 // is not checked.
 func (a Answers) Intact() bool {

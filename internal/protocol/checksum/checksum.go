@@ -3,7 +3,8 @@
 //
 // It is the replicated state, with its plan, locks and transaction records, and each version that a client
 // could read from some revision on. Earlier ones are left out, because each replica collects them in its own
-// time. So is the way in which the store lays out keys and deletions, which depends on a replica's history.
+// time. So is the way in which the store lays out keys and deletions, which depends on a replica's history. Of a
+// row's own sum it has only whether the row matches it, so a row hashes the same with and without one.
 package checksum
 
 import (
@@ -76,6 +77,7 @@ type Hasher struct {
 	below    kv.Revision // but for the versions of its first key from this one on
 	hash     hash.Hash
 	buf      []byte
+	damaged  bool
 }
 
 // Hasher returns a hasher that has taken in the state, and none of the keys.
@@ -90,8 +92,14 @@ func (h *Hasher) Step(budget int) (cost int, err error) {
 	set, below := h.rest, h.below
 	h.rest = nil
 	err = h.contents.scan(set, below, func(v *mvcc.Version) bool {
-		if h.buf = codec.Append(h.buf[:0], &v.Record); v.Until != 0 {
+		intact := v.Intact()
+		v.Sum = 0
+		h.buf = codec.Append(h.buf[:0], &v.Record)
+		if v.Until != 0 {
 			h.buf = binary.BigEndian.AppendUint64(h.buf, uint64(v.Until))
+		}
+		if !intact {
+			h.buf, h.damaged = append(h.buf, "damaged"...), true
 		}
 		h.hash.Write(h.buf)
 		if cost += len(h.buf) + recordCost; cost >= budget {
@@ -106,6 +114,9 @@ func (h *Hasher) Step(budget int) (cost int, err error) {
 func (h *Hasher) Sum() (sum uint64, done bool) {
 	return binary.BigEndian.Uint64(h.hash.Sum(nil)), len(h.rest) == 0
 }
+
+// Damaged reports whether some row that has been hashed does not match its own sum.
+func (h *Hasher) Damaged() bool { return h.damaged }
 
 // Dump writes the contents as lines of JSON: the state, and then each version in order. Two replicas' dumps of
 // the same entry differ in just the lines in which the replicas do.
@@ -122,12 +133,13 @@ func (c Contents) Dump(w io.Writer) error {
 		Value    []byte      `json:"value"`
 		Lease    int64       `json:"lease,omitempty"`
 		Until    kv.Revision `json:"until,omitempty"`
+		Damaged  bool        `json:"damaged,omitempty"`
 	}
 	encoder := json.NewEncoder(w)
 	failed := encoder.Encode(header{fmt.Sprintf("%d of term %d", c.applied.Index, c.applied.Term), c.state})
 	err := c.scan(c.keys, 0, func(r *mvcc.Version) bool {
 		key := keys.Quote(keys.Bare(r.Key))
-		failed = cmp.Or(failed, encoder.Encode(line{key, r.Created, r.Modified, r.Version, r.Value, r.Lease, r.Until}))
+		failed = cmp.Or(failed, encoder.Encode(line{key, r.Created, r.Modified, r.Version, r.Value, r.Lease, r.Until, !r.Intact()}))
 		return failed == nil
 	})
 	return cmp.Or(err, failed)

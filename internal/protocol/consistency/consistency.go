@@ -6,7 +6,7 @@
 //
 // A replica that is outvoted has diverged. It serves nothing, its contents are written out as evidence, and then
 // a snapshot replaces them (divergence.go). Package checksum says what is hashed, and package replica keeps
-// a diverged replica from voting.
+// a diverged replica from voting. A replica in which a read has met a damaged row asks for a check at once (damage.go).
 package consistency
 
 import (
@@ -59,7 +59,8 @@ type Checker struct {
 	notes    map[plan.GroupID]*notes
 	schedule schedule
 	hashes   hashQueue
-	dumping  bool // a replica's contents are being written out
+	suspects []Replica // see damage.go
+	dumping  bool      // a replica's contents are being written out
 }
 
 // notes is what the checker remembers of one local replica.
@@ -70,6 +71,11 @@ type notes struct {
 
 	from     kv.Revision // that of the last Check, or the least that the next may have
 	restarts int         // how many checks in a row it has given up, since a replica lacked their history
+
+	suspectedAt kv.Revision   // when a read met damage; zero once it has taken part in a later check
+	askedAt     clock.Instant // when it last asked for that
+	comparedAt  clock.Instant // when it last took part in a check
+	keepsDamage bool          // that check found it damaged, and did not have it rebuilt
 
 	divergedAt   clock.Instant // zero unless it has diverged
 	evidenceKept bool          // or that has failed; until then its contents must not be replaced
@@ -88,6 +94,7 @@ func (c *Checker) notesOn(r Replica) *notes {
 
 // Remove forgets a replica that has left the node, or that a snapshot is replacing.
 func (c *Checker) Remove(id plan.GroupID) {
+	c.acquit(id)
 	delete(c.notes, id)
 	if round := c.schedule.roundOf(id); round != nil {
 		round.leader = nil
@@ -109,7 +116,11 @@ func (c *Checker) Applied(r Replica, command group.Command, replaying bool) {
 		}
 	case *group.Compare:
 		c.hashes.cancel(r.State().ID)
-		if command.Mismatch() && r.State().Heeds(command) && !replaying {
+		if !r.State().Heeds(command) {
+			return
+		}
+		c.noteDamage(r, command)
+		if command.Mismatch() && !replaying {
 			c.reportMismatch(r, command)
 		}
 	}

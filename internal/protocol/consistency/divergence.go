@@ -24,6 +24,7 @@ func (c *Checker) NewlyDiverged(r Replica) bool {
 		return false
 	}
 	c.notesOn(r).divergedAt = c.node.Clock.Now()
+	c.acquit(state.ID)
 	details := []any{"start", keys.Bare(state.Span.Start), "entry", state.Applied.Index}
 	c.Effects.Report(event.Event{Kind: event.Diverged, Group: state.ID, Details: details})
 	return true

@@ -131,7 +131,7 @@ func (c *Checker) stepped(job *hashJob, cost int) {
 	c.Hashed += cost
 	job.report.Bytes += int64(cost)
 	if sum, done := job.hasher.Sum(); done {
-		job.report.Sum, job.over = sum, true
+		job.report.Sum, job.report.Damaged, job.over = sum, job.hasher.Damaged(), true
 		c.report(job, wire.Hashed)
 	}
 	q.jobs = append(q.jobs[1:], job)

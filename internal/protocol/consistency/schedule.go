@@ -230,7 +230,7 @@ func (c *Checker) Receive(from plan.NodeID, m *wire.Checksum) {
 		round.awaited[i].heardAt, round.small = c.node.Clock.Now(), false
 		return
 	case m.Progress == wire.Hashed:
-		round.compare.Sums = append(round.compare.Sums, group.Sum{Node: from, Value: m.Sum, Secondhand: m.Secondhand})
+		round.compare.Sums = append(round.compare.Sums, group.Sum{Node: from, Value: m.Sum, Secondhand: m.Secondhand, Damaged: m.Damaged})
 		round.bytes, round.sources[from] = round.bytes+m.Bytes, m.Sources
 	}
 	round.awaited, round.kept = slices.Delete(round.awaited, i, i+1), max(round.kept, m.Keeps)
@@ -273,6 +273,7 @@ func (c *Checker) conclude(round *round) group.Command {
 		result = incomplete
 	}
 	compare.DiscountCopies(round.sources)
+	ignoreDamageIfPartyAbsent(compare, round.leader.State().Comparison.Disputed)
 	c.Effects.Report(event.Event{Kind: event.Check, Group: round.group, Reason: result})
 	return compare
 }

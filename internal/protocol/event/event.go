@@ -73,6 +73,8 @@ const (
 	PledgesOn
 	PledgesOff
 	Recovered
+	DamageMet
+	DamageKept
 
 	numKinds
 )
@@ -131,6 +133,10 @@ var kinds = [numKinds]struct {
 	PledgesOff: {"", slog.LevelWarn,
 		"this node cannot rely on --clock-error, so writes wait for its acknowledgements; check its time service"},
 	Recovered: {"", slog.LevelWarn, "rebuilt a group with this node as its only voter"},
+	DamageMet: {"damaged_reads", slog.LevelError, "a row does not match its checksum, so it was not used, and its " +
+		"group's replicas will be compared; check this machine's memory"},
+	DamageKept: {"", slog.LevelError, "a row does not match its checksum, and no replica that was compared is " +
+		"sound; requests that need it fail until it is put again or deleted"},
 }
 
 // Kinds yields every kind.

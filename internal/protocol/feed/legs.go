@@ -45,6 +45,7 @@ type leg struct {
 	reviewAt clock.Instant
 
 	avoid   plan.Nodes // have failed it since it last made progress
+	damaged plan.Nodes // have met damage since then
 	rest    time.Duration
 	retryAt clock.Instant
 }
@@ -60,7 +61,7 @@ func (s *Subscriber) schedule(l *leg, pause time.Duration) {
 
 // branch moves some of a leg's keys to a new one. The events that it holds of them stay where they are.
 func (l *leg) branch(set keys.Set) *leg {
-	other := &leg{feed: l.feed, keys: set, resolved: l.resolved, avoid: l.avoid, rest: l.rest}
+	other := &leg{feed: l.feed, keys: set, resolved: l.resolved, avoid: l.avoid, damaged: l.damaged, rest: l.rest}
 	l.feed.legs = append(l.feed.legs, other)
 	return other
 }
@@ -99,6 +100,10 @@ func (s *Subscriber) placeSome() {
 }
 
 func (s *Subscriber) place(l *leg, to plan.NodeID) {
+	if to == 0 && s.damagedEverywhere(l) {
+		s.fail(l.feed, kv.ErrDamaged, 0)
+		return
+	}
 	if to == 0 {
 		l.avoid, l.rest = nil, min(max(2*l.rest, minRest), maxRest)
 		s.router.Locate(l.keys[0].Start)
@@ -111,6 +116,13 @@ func (s *Subscriber) place(l *leg, to plan.NodeID) {
 	l.session.legs[l.id], l.reviewAt = l, s.node.Clock.Now().Add(progressEvery)
 	s.order(l, wire.FeedOrder{Keys: l.keys, After: l.resolved, Previous: f.Previous, Named: f.Named && l.resolved == f.After})
 	s.stir(f)
+}
+
+// damagedEverywhere reports whether every replica of a leg's first keys has met damage. While one is only down, the leg waits.
+func (s *Subscriber) damagedEverywhere(l *leg) bool {
+	group, _ := s.router.Nearest(l.keys[0].Start, nil)
+	untried := func(id plan.NodeID) bool { return !l.damaged.Has(id) }
+	return len(group.Replicas) > 0 && !slices.ContainsFunc(group.Replicas, untried)
 }
 
 func (s *Subscriber) sessionWith(peer plan.NodeID) *subscriberSession {
@@ -182,6 +194,9 @@ func (s *Subscriber) abandon(c *subscriberSession, avoid plan.Nodes) {
 
 func (s *Subscriber) update(l *leg, u *wire.FeedUpdate) {
 	switch {
+	case u.Failure == kv.Damaged || !intact(u.Events):
+		l.damaged = l.damaged.With(l.session.peer)
+		s.move(l, l.keys, l.avoid.With(l.session.peer))
 	case u.Failure != 0:
 		s.fail(l.feed, u.Failure.Err(), u.Compacted)
 	case len(u.Declined) > 0:
@@ -196,10 +211,19 @@ func (s *Subscriber) update(l *leg, u *wire.FeedUpdate) {
 		s.hold(l, kv.EventsSize(u.Events))
 		s.stir(l.feed)
 		if s.node.Clock.Age(l.resolved) < staleAfter {
-			l.avoid, l.rest = nil, 0
+			l.avoid, l.damaged, l.rest = nil, nil, 0
 			s.review(l)
 		}
 	}
+}
+
+func intact(events []kv.Event) bool {
+	for i := range events {
+		if !events[i].Intact() {
+			return false
+		}
+	}
+	return true
 }
 
 // review undoes, now and then, what failures and moves have done to a leg that is up to date. It brings keys back from

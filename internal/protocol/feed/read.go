@@ -1,10 +1,12 @@
 package feed
 
 import (
+	"errors"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
@@ -50,7 +52,8 @@ type read struct {
 	events   []kv.Event
 	fetched  int // how many of the changes
 
-	done bool // false if its job ran out of room first
+	done    bool // false if its job ran out of room first
+	damaged bool // it has met a damaged row, and has no result
 }
 
 // A job is some reads that share a worker, a view of the store and a bound on their results.
@@ -159,22 +162,32 @@ func (s *Source) startJob(kind readKind) {
 }
 
 // run touches no subscription, since the loop goes on using those.
-func (j *job) run(store *mvcc.Store, room int) (err error) {
+func (j *job) run(store *mvcc.Store, room int) error {
 	view := store.View()
 	defer view.Close()
-	for i := 0; i < len(j.reads) && room > 0 && err == nil; i++ {
+	for i := 0; i < len(j.reads) && room > 0; i++ {
 		r := j.reads[i]
-		if r.done = true; r.parts == nil {
-			err = r.fetch(view, room)
-			room -= kv.EventsSize(r.events)
-			continue
+		size, err := r.run(view, room)
+		r.done, r.damaged = true, errors.Is(err, kv.ErrDamaged)
+		if err != nil && !r.damaged {
+			return err
 		}
-		r.changes, r.next, err = view.ListChanges(r.whole.keys, r.whole.from, r.whole.upTo, room)
-		for _, c := range r.changes {
-			room -= c.Size()
-		}
+		room -= size
 	}
-	return err
+	return nil
+}
+
+// run makes a read within some room, and returns the size of its result.
+func (r *read) run(view *mvcc.View, room int) (size int, err error) {
+	if r.parts == nil {
+		err = r.fetch(view, room)
+		return kv.EventsSize(r.events), err
+	}
+	r.changes, r.next, err = view.ListChanges(r.whole.keys, r.whole.from, r.whole.upTo, room)
+	for _, c := range r.changes {
+		size += c.Size()
+	}
+	return size, err
 }
 
 // finish takes in a read. Its view was taken at some instant since it began, so it counts only if the keys have not been
@@ -185,7 +198,12 @@ func (s *Source) finish(r *read) {
 		return
 	}
 	sub.read = nil
-	if _, intact := s.verify(sub); intact {
+	switch _, intact := s.verify(sub); {
+	case !intact:
+	case r.damaged:
+		s.send(sub, wire.FeedUpdate{Failure: kv.Damaged})
+		s.end(sub)
+	default:
 		s.conclude(r)
 	}
 }

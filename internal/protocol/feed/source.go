@@ -156,6 +156,7 @@ func (s *Source) noteKey(e kv.Event) {
 	s.tapping.Lock()
 	defer s.tapping.Unlock()
 	var put *kv.Record // shared by the subscriptions
+	intact := true
 	s.index.containing(e.Key, func(sub *subscription) {
 		if !sub.keys.Contains(e.Key) {
 			return
@@ -165,8 +166,11 @@ func (s *Source) noteKey(e kv.Event) {
 			if put == nil {
 				put = new(e.Record)
 				put.Value = append([]byte(nil), e.Value...) // which would otherwise keep its whole entry in memory
+				intact = put.Intact()
 			}
-			n.put = put
+			if intact { // if not, it is read from the store, which notes the damage
+				n.put = put
+			}
 		}
 		s.edit(sub, func(b *backlog) { b.note(n, s.nodes) })
 		s.wake(sub)

@@ -37,6 +37,8 @@ type Sum struct {
 	// Secondhand says that the replica came from a snapshot during a dispute, or is an unchecked copy of another whose
 	// sum counts. It agrees with the snapshot's sender whether that is right or wrong, so it counts towards no majority.
 	Secondhand bool
+	// Damaged says that some row of the replica does not match its own sum, so the replica is known to be wrong.
+	Damaged bool
 }
 
 // A Comparison is what the checks so far have found. A replica stays in Outvoted or Disputed until a later
@@ -57,7 +59,8 @@ func (c *Compare) Mismatch() bool {
 }
 
 // Judge returns what this check alone shows. It takes a majority of all the replicas to outvote one, and not
-// of those that answered. Learners count, as their data is as good as a voter's.
+// of those that answered. Learners count, as their data is as good as a voter's. But a replica that is Damaged is outvoted
+// by any number that are not, if those agree.
 func (c *Compare) Judge() Comparison {
 	result := Comparison{At: c.At, Compared: c.nodes(func(Sum) bool { return true })}
 	if right, known := c.rightSum(); known {
@@ -68,10 +71,26 @@ func (c *Compare) Judge() Comparison {
 	return result
 }
 
+// onlySoundSum returns the checksum of the replicas that are not Damaged, if they agree and some other is Damaged.
+func (c *Compare) onlySoundSum() (value uint64, known bool) {
+	sound := slices.DeleteFunc(slices.Clone(c.Sums), func(s Sum) bool { return s.Damaged })
+	firsthand := slices.IndexFunc(sound, func(s Sum) bool { return !s.Secondhand })
+	if len(sound) == len(c.Sums) || firsthand < 0 {
+		return 0, false
+	}
+	value = sound[firsthand].Value
+	return value, !slices.ContainsFunc(sound, func(s Sum) bool { return s.Value != value })
+}
+
 func (c *Compare) rightSum() (value uint64, known bool) {
+	if value, known := c.onlySoundSum(); known {
+		return value, true
+	}
+	anySound := slices.ContainsFunc(c.Sums, func(s Sum) bool { return !s.Damaged })
 	for _, candidate := range c.Sums {
 		agreeing := c.nodes(func(s Sum) bool { return s.Value == candidate.Value && !s.Secondhand })
-		if len(agreeing) >= plan.MajorityOf(c.Replicas).Size() {
+		eligible := !candidate.Damaged || !anySound
+		if eligible && len(agreeing) >= plan.MajorityOf(c.Replicas).Size() {
 			return candidate.Value, true
 		}
 		if candidate.Node == c.Trusted {
@@ -213,6 +232,7 @@ func (c *Compare) Code(coder *codec.Coder) {
 		codec.Uint(coder, 1, &s.Node)
 		codec.Uint(coder, 2, &s.Value)
 		codec.Bool(coder, 3, &s.Secondhand)
+		codec.Bool(coder, 4, &s.Damaged)
 	})
 	codec.Uint(coder, 5, &c.Trusted)
 }

@@ -12,6 +12,7 @@ import (
 
 // compareOf reads one checksum for each replica, from node 1 on. A dash is a replica that did not answer.
 // A capital is the same checksum from a secondhand replica, and a ! follows the one that is trusted.
+// A * follows one that is damaged.
 func compareOf(sums string) *Compare {
 	c := &Compare{Span: keys.Users}
 	for _, sum := range sums {
@@ -20,9 +21,13 @@ func compareOf(sums string) *Compare {
 			c.Trusted = last
 			continue
 		}
+		if sum == '*' {
+			c.Sums[len(c.Sums)-1].Damaged = true
+			continue
+		}
 		c.Replicas = c.Replicas.With(last + 1)
 		if sum != '-' {
-			c.Sums = append(c.Sums, Sum{last + 1, uint64(unicode.ToLower(sum)), unicode.IsUpper(sum)})
+			c.Sums = append(c.Sums, Sum{Node: last + 1, Value: uint64(unicode.ToLower(sum)), Secondhand: unicode.IsUpper(sum)})
 		}
 	}
 	return c
@@ -55,6 +60,15 @@ func TestWhatChecksumsShow(t *testing.T) {
 		{[]string{"ab-", "a-A"}, "[] [1 2]"}, // a copy clears nobody
 		{[]string{"ab-", "aAA"}, "[] [1 2]"},
 		{[]string{"ab-", "a!AA"}, "[] []"},
+		{[]string{"ab*"}, "[2] []"},
+		{[]string{"ab*-"}, "[2] []"},
+		{[]string{"ab*c*"}, "[2 3] []"},
+		{[]string{"ab*b*"}, "[2 3] []"}, // a majority that is known to be wrong outvotes nobody
+		{[]string{"acb*b*b*"}, "[] [1 2 3 4 5]"},
+		{[]string{"acb*"}, "[] [1 2 3]"},
+		{[]string{"Ab*-"}, "[] [1 2]"},
+		{[]string{"b*b*b*"}, "[] []"},
+		{[]string{"b*c*-", "b*c*a"}, "[1 2] []"},
 	} {
 		s := New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
 		for _, sums := range c.checks {

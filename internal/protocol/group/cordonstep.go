@@ -98,8 +98,8 @@ func (s *State) raiseCordon(store kv.Writer, m *CordonStep, e Entry, rev kv.Revi
 	if len(rest) == 0 || s.obstacle(m.Cordon.ID, rest) != 0 {
 		return nil
 	}
-	verdicts, err := s.check(store, m.emptiness(), e)
-	if err != nil || !kv.Decide(m.emptiness(), verdicts).Succeeded {
+	verdicts, known, err := s.check(store, m.emptiness(), e)
+	if !known || !kv.Decide(m.emptiness(), verdicts).Succeeded {
 		return err
 	}
 	part := CordonPart{ID: m.Cordon.ID, Keys: rest, Stage: Loading, From: rev, Whole: m.Cordon.Keys, Note: slices.Clone(m.Cordon.Note)}

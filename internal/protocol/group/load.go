@@ -83,6 +83,9 @@ func (s *State) load(store kv.Writer, m *Load, e Entry) error {
 	s.Closed = max(s.Closed, e.Stamp, highest)
 	s.LastWrite = s.Closed
 	s.Cordons.edit(m.Cordon, m.Keys, func(p *CordonPart) { p.Loaded = true })
+	for i := range m.Records { // the other replicas may have put a damaged one under another key
+		s.Diverged = s.Diverged || !m.Records[i].HeadIntact()
+	}
 	for i := 0; i < len(m.Records) && !e.Stored; i++ {
 		if err := store.Put(m.Records[i]); err != nil {
 			return err

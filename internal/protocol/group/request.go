@@ -1,6 +1,7 @@
 package group
 
 import (
+	"errors"
 	"iter"
 	"slices"
 
@@ -119,12 +120,18 @@ func (s *State) applyRequest(store kv.Writer, request Request, e Entry, f kv.Foo
 	return nil
 }
 
-// check returns the verdicts on an entry's transaction.
-func (s *State) check(store kv.Reader, txn *kv.Txn, e Entry) (kv.Verdicts, error) {
-	if e.Checked != nil {
-		return e.Checked, nil
+// check returns the verdicts on an entry's transaction. If they need a row that is damaged, this replica cannot know what
+// the entry does at the others. It has then diverged, and the request gets no outcome here.
+func (s *State) check(store kv.Reader, txn *kv.Txn, e Entry) (verdicts kv.Verdicts, known bool, err error) {
+	verdicts = e.Checked
+	if verdicts == nil {
+		verdicts, err = kv.CheckEntry(store, txn, s.Closed)
 	}
-	return kv.CheckEntry(store, txn, s.Closed)
+	if verdicts.Damaged() {
+		s.Diverged = true
+		return nil, false, nil
+	}
+	return verdicts, err == nil, err
 }
 
 // write runs a transaction at its entry's stamp. If it meets a lock it does nothing, and has no outcome. The leader's
@@ -135,8 +142,8 @@ func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error 
 	if len(s.LocksAgainst(f)) > 0 || s.UsesDoubted(f) || s.Cordons.Bars(f) {
 		return nil
 	}
-	verdicts, err := s.check(store, w.Txn, e)
-	if err != nil {
+	verdicts, known, err := s.check(store, w.Txn, e)
+	if !known {
 		return err
 	}
 	rev := max(e.Stamp, s.Closed+1)
@@ -159,10 +166,11 @@ func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) er
 	if len(s.LocksAgainst(f)) > 0 || s.UsesDoubted(f) || s.Cordons.Bars(f) {
 		return nil
 	}
-	verdicts, err := s.check(store, p.Txn, e)
-	if err != nil {
+	verdicts, known, err := s.check(store, p.Txn, e)
+	if !known {
 		return err
 	}
+	s.Diverged = s.Diverged || !p.Txn.HeadsIntact() // it may be about to lock the wrong keys
 	record := newRecord(p.ID(), f.All)
 	if verdicts.Refutes(p.Txn) && p.Txn.ElseOnlyReads() {
 		// Taking no lock for a transaction that has already lost keeps hot keys moving.
@@ -215,7 +223,12 @@ func (s *State) commit(store kv.Writer, txn *kv.Txn, verdicts kv.Verdicts, rev k
 		return nil
 	}
 	s.LastWrite = max(s.LastWrite, rev)
-	return kv.Apply(store, txn, verdicts, rev)
+	err := kv.Apply(store, txn, verdicts, rev)
+	if errors.Is(err, kv.ErrDamaged) { // the other replicas have written keys that this one cannot name
+		s.Diverged = true
+		return nil
+	}
+	return err
 }
 
 // Conflict reports whether one of two footprints may change a key that the other uses.

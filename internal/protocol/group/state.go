@@ -64,7 +64,7 @@ type State struct {
 	Collected   kv.Revision // a collector has found the revisions below it expired; at most GCThreshold
 	Forfeited   kv.Revision // a recovery has given up those below it; at most GCThreshold
 	Islands     []Interval  // readable revisions below a gap, which only disk format 5 wrote; they last until it closes
-	Diverged    bool        // a majority had another checksum; only a snapshot clears this
+	Diverged    bool        // it was outvoted by checksums, or damage kept it from applying an entry; only a snapshot clears this
 	Secondhand  bool        // it came from a snapshot during a dispute, which has not been settled since
 	Sources     plan.Nodes  // whose replicas it is a copy of, by snapshots since it last passed a check
 

@@ -62,6 +62,9 @@ func (p *Pool[R]) startFetch(r R, e *replica.Entry, state *group.State) {
 		defer lookup.Close()
 		for i := 0; i < len(points) && err == nil; i++ {
 			_, _, err = lookup.Head(points[i].Start, at)
+			if errors.Is(err, kv.ErrDamaged) {
+				err = nil // the entry meets that again, if it needs the row
+			}
 		}
 		if err == nil && txn != nil && !txn.MayBeCostly() {
 			verdicts, err = kv.CheckEntry(view, txn, at)

@@ -27,8 +27,9 @@ const (
 	Active Status = iota
 	// Checking is that of a replica that has restarted, perhaps from an old disk. See package rollback.
 	Checking
-	// Diverged is that of a replica that has applied a comparison of checksums in which it was outvoted. To the rest of
-	// its group it is as if it had crashed. Only its applied state is in doubt. Its term, its vote and its log are what
+	// Diverged is that of a replica that has applied a comparison of checksums in which it was outvoted, or an entry whose
+	// effect depends on a damaged row. To the rest of its group it is as if it had crashed. Only its applied state is in doubt.
+	// Its term, its vote and its log are what
 	// it has promised to others, and it keeps them all, so that a snapshot can replace the state with no change of
 	// voters. Whatever comes of its splits and merges has diverged too.
 	Diverged

@@ -123,11 +123,11 @@ func readCounted(txn *kv.Txn, i int, old count, at kv.Revision) Work {
 		}
 		before, err := countKeys(store, slices.Concat(passed, written), old.at)
 		if err != nil {
-			return wire.Reply{}, err
+			return answered(wire.Reply{}, err)
 		}
 		now, err := countKeys(store, written, at)
 		reply.Answers[i].Count = old.keys - before + now
-		return reply, err
+		return answered(reply, err)
 	}
 }
 

@@ -89,6 +89,8 @@ func (r *readPath) evaluated(e *Evaluation, reply wire.Reply) {
 	r.counts.learn(e.counting, &reply)
 	reply.Reveals = e.reveals
 	switch {
+	case reply.Failure == kv.Damaged:
+		r.readElsewhere(req)
 	case !e.outgrown && outgrows(req.Message, &reply):
 		if req.outgrown = true; r.has(req) { // if not, its sender will ask again
 			r.start(req)
@@ -105,7 +107,7 @@ func read(txn *kv.Txn, at kv.Revision) Work {
 	return func(store kv.Reader) (wire.Reply, error) {
 		verdicts, err := kv.Check(store, txn, at)
 		if err != nil {
-			return wire.Reply{}, err
+			return answered(wire.Reply{}, err)
 		}
 		answers, err := kv.EvaluateAll(store, txn, at)
 		outcome := group.Outcome{Status: group.Done, Revision: at, Verdicts: verdicts}
@@ -134,10 +136,13 @@ func outgrows(request *wire.Request, reply *wire.Reply) bool {
 	return logged && reply.Failure == kv.TooLarge && body.Changed
 }
 
-// answered turns an answer that is too large into a reply. Any other error is the disk's.
+// answered turns an answer that is too large, or has met damage, into a reply. Any other error is the disk's.
 func answered(reply wire.Reply, err error) (wire.Reply, error) {
-	if errors.Is(err, kv.ErrTooLarge) {
+	switch {
+	case errors.Is(err, kv.ErrTooLarge):
 		return wire.Reply{Failure: kv.TooLarge}, nil
+	case errors.Is(err, kv.ErrDamaged):
+		return wire.Reply{Failure: kv.Damaged}, nil
 	}
 	return reply, err
 }

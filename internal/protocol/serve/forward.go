@@ -52,6 +52,7 @@ type fanOut struct {
 	reply     *wire.Reply // that is held until the replicas have applied a compaction
 
 	retained bool // the search is for a revision that is promised an answer
+	damaged  bool // some replica has met damage, so the search is for a sound copy
 }
 
 func (f *fanOut) asking() bool { return len(f.questions) > 0 }

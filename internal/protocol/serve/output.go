@@ -37,6 +37,8 @@ type Output struct {
 	Watch []plan.NodeID
 	// Errors are to be logged. The handler carries on.
 	Errors []error
+	// Damaged is the first key of a read that has met damage, if one has.
+	Damaged string
 	// ClosingWaits has the reads that have stopped waiting for a closing. It is nothing to do, and outlasts a Reset.
 	ClosingWaits clock.Waits
 }
@@ -59,7 +61,7 @@ func (o *Output) reply(req *Request, served bool, reply wire.Reply) {
 // Empty reports whether there is nothing to do.
 func (o *Output) Empty() bool {
 	return len(o.Evaluations)+len(o.Orders)+len(o.Calls)+len(o.Cancelled)+len(o.Chased)+len(o.Replies)+len(o.Pending)+
-		len(o.Redispatch)+len(o.Resolutions)+len(o.Inquiries)+len(o.Recover)+len(o.Watch)+len(o.Errors) == 0
+		len(o.Redispatch)+len(o.Resolutions)+len(o.Inquiries)+len(o.Recover)+len(o.Watch)+len(o.Errors)+len(o.Damaged) == 0
 }
 
 // Reset empties the output, and keeps its memory.
@@ -77,6 +79,7 @@ func (o *Output) Reset() {
 	reset(&o.Recover)
 	reset(&o.Watch)
 	reset(&o.Errors)
+	o.Damaged = ""
 }
 
 func reset[T any](s *[]T) {

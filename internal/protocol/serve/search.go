@@ -14,7 +14,7 @@ import (
 // A revision that has expired may still be on one of those that are up. One that is in this replica's gap is on every
 // voter, and the read waits until some replica answers it, or knows it to have expired.
 func (r *readPath) search(req *Request, at kv.Revision) {
-	retained, peers := !r.replica.State().Expired(at), r.node.Peers
+	retained := !r.replica.State().Expired(at)
 	if isForOneReplica(req.Message) {
 		if retained {
 			r.answer(req, wire.Reply{Disposition: wire.Later})
@@ -26,8 +26,14 @@ func (r *readPath) search(req *Request, at kv.Revision) {
 	if req.retained = retained; retained {
 		r.neverRetry(req)
 	}
+	r.askOthers(req)
+}
+
+// askOthers has each of the other replicas answer a read from its own state, if it can.
+func (r *readPath) askOthers(req *Request) {
+	peers := r.node.Peers
 	for _, id := range r.replica.State().Plan.Replicas.Without(r.node.Self) {
-		if !peers.Membership().Removed(id) && (retained || peers.Health(id) != liveness.Down) {
+		if !peers.Membership().Removed(id) && (req.retained || peers.Health(id) != liveness.Down) {
 			req.awaited++
 			r.ask(req, id, toSearch, forOneReplica(*req.Message))
 		}
@@ -41,8 +47,10 @@ func (r *readPath) search(req *Request, at kv.Revision) {
 // their history: it or this one may only be behind on a split, a merge or a move.
 func (r *readPath) searched(req *Request, reply *wire.Reply) {
 	later := func(d plan.Descriptor) bool { return d.Epoch > r.replica.State().Plan.Epoch }
+	req.damaged = req.damaged || reply.Failure == kv.Damaged
+	lacks := reply.Failure == kv.Damaged || reply.Failure == kv.Compacted && !req.retained
 	switch {
-	case reply.Disposition == wire.Served && (reply.Failure != kv.Compacted || req.retained):
+	case reply.Disposition == wire.Served && !lacks:
 		r.answer(req, *reply)
 	case reply.Disposition == wire.Moved && slices.ContainsFunc(reply.Groups, later):
 		r.answer(req, *reply) // this replica is the one behind, so the router must cut the read afresh
@@ -55,9 +63,12 @@ func (r *readPath) searched(req *Request, reply *wire.Reply) {
 
 // searchedAll ends a search that no replica could answer.
 func (r *readPath) searchedAll(req *Request) {
-	if req.retained {
+	switch {
+	case req.retained:
 		r.retrySoon(req)
-	} else {
+	case req.damaged:
+		r.answer(req, wire.Reply{Failure: kv.Damaged})
+	default:
 		r.answer(req, wire.Reply{Failure: kv.Compacted})
 	}
 }

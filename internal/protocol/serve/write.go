@@ -20,6 +20,7 @@ type writePath struct {
 	*table
 	admissionState
 	resolutions map[group.RequestID]*Resolution // bounded by Knobs.MaxEarlyResolutions
+	keepsDamage bool                            // see Handler.SetKeepsDamage
 }
 
 // start begins an attempt at a request that needs the leader.
@@ -163,6 +164,9 @@ func (w *writePath) refuse(req *Request) {
 // propose appends a request's command to the log.
 func (w *writePath) propose(req *Request, command group.Request) {
 	invariant.Check(w.has(req) && !req.Queued() && !req.held, "a request that is proposed waits for nothing else")
+	if !w.admitSound(req, command) {
+		return
+	}
 	if prepare, ok := command.(*group.Prepare); ok {
 		// If others wait for these keys, its lock should be as short as it can be.
 		if w.locks.Wanted(req.Footprint.All) {

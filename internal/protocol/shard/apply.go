@@ -74,7 +74,8 @@ func (rep *localReplica) applyFreeze(frozenAt group.Position) (bool, error) {
 	return true, nil
 }
 
-// apply applies the replica's next entry. It reports false if that is a merge whose neighbour is not ready.
+// apply applies the replica's next entry. It reports false if that is a merge whose neighbour is not ready,
+// or if the replica has diverged in a forked step.
 func (rep *localReplica) apply(e *replica.Entry) (bool, error) {
 	invariant.Check(len(rep.handler.Output().Evaluations) == 0, "a read is made in the state that allowed it")
 	if merge, ok := e.Command.(*group.Merge); ok {
@@ -83,9 +84,13 @@ func (rep *localReplica) apply(e *replica.Entry) (bool, error) {
 	if load, ok := e.Command.(*group.Load); ok {
 		rep.beforeLoad(e, load)
 	}
+	wasDiverged := rep.state().Diverged
 	born, err := rep.replica.Apply(e, nil)
 	if err != nil {
 		return false, err
+	}
+	if rep.state().Diverged && !wasDiverged && !rep.diverge() {
+		return false, nil
 	}
 	if save := rep.account(e); born != nil {
 		err = rep.openRight(born)
@@ -163,6 +168,9 @@ func (rep *localReplica) applied(e *replica.Entry) {
 		rep.shard.announcer.Announce(&rep.announced, rep.state().Descriptor())
 	}
 	rep.shard.checker.Applied(rep.replica, e.Command, !rep.shard.view.Begun())
+	if _, compared := e.Command.(*group.Compare); compared {
+		rep.handler.SetKeepsDamage(rep.shard.checker.KeepsDamage(rep.replica))
+	}
 	rep.stopIfDiverged() // before the handler can answer from this state
 	rep.uncounted++
 	rep.handler.Applied(e)

@@ -3,7 +3,9 @@ package shard
 import (
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/consistency"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // This file carries out the decisions of package consistency.
@@ -12,6 +14,14 @@ import (
 func (sh *Shard) SetCheckInterval(interval time.Duration) { sh.checker.SetInterval(interval) }
 
 func (sh *Shard) tickChecker() {
+	for _, key := range sh.store.TakeDamaged() {
+		for _, rep := range sh.replicas.Overlapping(keys.Point(key)) {
+			sh.checker.Suspect(rep.replica, key)
+		}
+	}
+	for _, order := range sh.checker.Orders() {
+		sh.host.Order(order, InspectTimeout, func(*wire.Reply, error) {})
+	}
 	if sh.stepChecker() && sh.checker.Hurried() {
 		sh.stepChecker()
 	}
@@ -32,6 +42,14 @@ func (sh *Shard) stepChecker() bool {
 		rep.drain()
 	}
 	return command != nil
+}
+
+// diverge follows the entry at which a replica has diverged, and reports whether it may go on in this step. Later entries
+// may now write wrong rows with sound sums, so the store must have the state that says so before it has any of those.
+func (rep *localReplica) diverge() (goesOn bool) {
+	rep.save()
+	rep.stopped = rep.shard.forked // the join saves it, and stops its use
+	return !rep.stopped
 }
 
 // stopIfDiverged stops the use of a replica that has diverged. It must follow its opening, and each entry.

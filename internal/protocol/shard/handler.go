@@ -16,6 +16,9 @@ func (rep *localReplica) drainHandler() {
 	sh.counts.ClosingWaits.Collect(&out.ClosingWaits)
 	if !out.Empty() {
 		rep.answerAtOnce(out)
+		if out.Damaged != "" && !rep.gone {
+			sh.checker.Suspect(rep.replica, out.Damaged)
+		}
 		rep.send(out)
 		rep.coordinate(out)
 		sh.dispatcher.handedBack = append(sh.dispatcher.handedBack, out.Redispatch...)

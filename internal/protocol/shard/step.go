@@ -89,6 +89,7 @@ func (sh *Shard) join(replicas []*localReplica) {
 			rep.saveDue = false
 			rep.save()
 		}
+		rep.stopIfDiverged()
 		rep.drain()
 	}
 }

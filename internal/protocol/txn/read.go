@@ -67,6 +67,9 @@ func (c *Coordinator) gathering(
 		cutter.Place(span, reply.Answers)
 		got = append(got, part{span, reply})
 		failure := reply.Failure
+		if !reply.Answers.Intact() {
+			failure = kv.Damaged // on its way from the replica
+		}
 		if failure == 0 {
 			if held += reply.Size(); !c.hold(op, reply.Size()) {
 				freed := held - got.trim(txn)

@@ -17,6 +17,7 @@ type Checksum struct {
 	Secondhand bool        // as in group.State,
 	Sources    plan.Nodes  // and so is this
 	Keeps      kv.Revision // the replica's GC threshold, if it has Skipped because that is above the Check's From
+	Damaged    bool        // as in group.Sum
 }
 
 // A CheckOrder asks a leader for a consistency check, unless one has begun Since a reading of the clock.
@@ -52,5 +53,6 @@ func (m *Checksum) Code(c *codec.Coder) {
 	codec.Bool(c, 6, &m.Secondhand)
 	codec.Uints(c, 7, &m.Sources)
 	codec.Int(c, 8, &m.Keeps)
+	codec.Bool(c, 9, &m.Damaged)
 	c.Require(m.Progress <= Skipped)
 }

@@ -48,7 +48,7 @@ type (
 		Declined keys.Set          // these keys need another replica, from the last Resolved on
 		Groups   []plan.Descriptor // where they may be
 
-		Failure   kv.Failure
+		Failure   kv.Failure  // kv.Damaged ends only the subscription, so the leg may go on at another replica
 		Compacted kv.Revision // with that failure, the first revision from which the leg could start
 	}
 )

@@ -27,6 +27,7 @@ var refusals = []struct{ ours, etcds error }{
 	{kv.ErrInDoubt, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrInDoubt.Error())},
 	{kv.ErrCordoned, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrCordoned.Error())},
 	{kv.ErrLocked, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrLocked.Error())},
+	{kv.ErrDamaged, status.Error(codes.DataLoss, "shapeshift: "+kv.ErrDamaged.Error())},
 	{kv.ErrTooWide, status.Error(codes.InvalidArgument, "shapeshift: "+kv.ErrTooWide.Error())},
 	{kv.ErrTooLarge, errTooLarge},
 	{kv.ErrTooCostly, status.Error(codes.ResourceExhausted, "shapeshift: "+kv.ErrTooCostly.Error())},

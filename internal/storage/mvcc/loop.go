@@ -100,10 +100,12 @@ func (r reader) look(
 	c *cursor, k hashedKey, at kv.Revision, withValue bool,
 ) (record kv.Record, exists bool, found finding, err error) {
 	newest, v, err := r.findNewestFirst(c, k.key, at)
-	if exists = r.exists(k.key, v, at); exists && err == nil {
-		if record = v.record(k.key); withValue {
-			record.Value, err = r.checkedValue(c, k.key, v)
-		}
+	exists = r.exists(k.key, v, at)
+	if exists {
+		record = v.record(k.key) // even if it is damaged, for a put to take what it can from
+	}
+	if exists && withValue && err == nil {
+		record.Value, err = r.checkedValue(c, k.key, v)
 	}
 	found = finding{key: k, newest: newest, value: record.Value, hasValue: exists && withValue && v == newest}
 	return record, exists, found, err
