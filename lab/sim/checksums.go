@@ -18,7 +18,7 @@ import (
 // forgery is what a forged checksum differs by, so that it can be told from a real mismatch.
 const forgery = 0x5a5a5a5a5a5a5a5a
 
-// checks is how a cluster's replicas compare checksums. No seed damages a replica, so any mismatch is a bug:
+// checks is how a cluster's replicas compare checksums. Only RunBadMemory damages a replica, so any other mismatch is a bug:
 // in the replicas if the witness has missed it, or else in the checksums.
 //
 // Some seeds forge the checksums of one machine. Its replicas then count as diverged, and are rebuilt amid all the
@@ -28,14 +28,14 @@ type checks struct {
 	framed   *machine      // nil if no checksums are forged
 	forging  bool          // only while the faults last, since a cluster cannot settle meanwhile
 	forged   map[entryID]bool
-	damaged  bool // a script has damaged a replica, so that mismatches are to be expected
+	damaged  bool // a script or a fault has damaged a replica, so that mismatches are to be expected
 }
 
 // draw uses dice of its own, so that it changes no seed's scenario.
 func (k *checks) draw(seed uint64, c *cluster) {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 2))}
 	k.interval = pick(w, 0, 0, time.Second, 3*time.Second)
-	if k.interval > 0 && c.scenario.sturdy && !c.scenario.timed && !c.scenario.unaided && w.chance(0.5) {
+	if k.interval > 0 && c.scenario.sturdy && !c.scenario.timed && !c.scenario.unaided && !c.scenario.damaging && w.chance(0.5) {
 		k.framed = pick(w, c.machines...)
 	}
 }

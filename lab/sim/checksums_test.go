@@ -62,12 +62,19 @@ func (s *script) expectValue(through plan.NodeID, want string) {
 	}
 }
 
-// damage changes the value of fragile in a node's store, and nothing else.
-func (s *script) damage(id plan.NodeID) {
+// alter changes the value of fragile in a node's store, and drops the row's sum. So only a comparison of replicas can
+// find it, as with a row from before sums, or one that a bug has made.
+func (s *script) alter(id plan.NodeID) {
+	s.t.Helper()
+	s.rewrite(id, func(r *kv.Record) { r.Value, r.Sum = fmt.Append(nil, "damaged ", id), 0 })
+}
+
+// rewrite changes the newest row of fragile in a node's store, but not in its cache.
+func (s *script) rewrite(id plan.NodeID, change func(*kv.Record)) {
 	s.t.Helper()
 	store := s.byID[id].process.store
 	record, _, err := store.Get(fragile, s.fragileReplica(id).State().Closed)
-	record.Value = fmt.Append(nil, "damaged ", id)
+	change(&record)
 	if err := errors.Join(err, store.Put(record)); err != nil {
 		s.t.Fatal(err)
 	}
@@ -122,7 +129,7 @@ func TestADamagedReplicaStopsServingAndIsRebuilt(t *testing.T) {
 	for name, victim := range map[string]plan.NodeID{"the leader": 1, "a follower": 3} {
 		t.Run(name, func(t *testing.T) {
 			s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
-			s.damage(victim)
+			s.alter(victim)
 			s.expectValue(victim, fmt.Sprint("damaged ", victim))
 			mend := s.diverge(victim)
 			s.expectValue(victim, "sound")
@@ -165,7 +172,7 @@ func (s *script) expectEvidence(damaged, sound plan.NodeID) {
 func TestADivergedReplicaDoesNotVoteAndNeedsNoLeader(t *testing.T) {
 	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
-	s.damage(3)
+	s.alter(3)
 	mend := s.diverge(3)
 	s.sleep(time.Second)
 	s.crash(s.byID[1])
@@ -185,7 +192,7 @@ func TestAVoterThatDivergesJustAfterItsVoteIsRebuilt(t *testing.T) {
 	t.Parallel()
 	all := plan.Nodes{1, 2, 3}
 	s := newCheckedScript(t, plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: all, Voters: all})
-	s.damage(3)
+	s.alter(3)
 	first, second, voter := s.fragileReplica(1), s.fragileReplica(2), s.fragileReplica(3)
 	var late *wire.Notice
 	mend := s.network.censor(func(to *machine, m wire.Message) bool {
@@ -227,7 +234,7 @@ func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
 	t.Parallel()
 	all := plan.Nodes{1, 2, 3}
 	s := newCheckedScript(t, plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: all, Voters: all})
-	s.damage(3)
+	s.alter(3)
 	// Node 3 does not hear that the comparison is stable, and node 2 gets no entry after it.
 	compared := func() bool { return s.fragileReplica(1).State().Comparison.Troubled() }
 	unaware := s.network.censor(func(to *machine, m wire.Message) bool {
@@ -267,7 +274,7 @@ func TestLearnersOutvoteADamagedSoleVoter(t *testing.T) {
 	t.Parallel()
 	one, all := plan.Nodes{1}, plan.Nodes{1, 2, 3}
 	s := newCheckedScript(t, plan.Layout{Protocol: plan.Owner, Leader: 1, Replicas: all, Voters: one, Readers: one})
-	s.damage(1)
+	s.alter(1)
 	s.diverge(1)()
 	s.expectRebuilt(1)
 }
@@ -279,7 +286,7 @@ func TestWithNoMajorityNoReplicaIsReplaced(t *testing.T) {
 	s.crash(s.byID[1])
 	s.boot(s.byID[1], false)
 	s.expect(10*time.Second, s.settled)
-	s.damage(2)
+	s.alter(2)
 	s.crash(s.byID[3])
 	s.checkPeriodically()
 	s.sleep(5 * time.Second)
@@ -302,7 +309,7 @@ func TestWithNoMajorityNoReplicaIsReplaced(t *testing.T) {
 func TestAReplicaMadeDuringADisputeDoesNotSettleIt(t *testing.T) {
 	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
-	s.damage(1)
+	s.alter(1)
 	s.crash(s.byID[3])
 	for range 10 { // more log than is kept for node 3
 		s.put(1, 0, bound)
@@ -375,8 +382,8 @@ func (s *script) trust(id plan.NodeID) {
 func TestAGroupInDisputeWaits(t *testing.T) {
 	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
-	s.damage(1)
-	s.damage(3)
+	s.alter(1)
+	s.alter(3)
 	s.checkPeriodically()
 	s.sleep(3 * time.Second)
 	s.expectWait(1, 2, 3)
@@ -408,7 +415,7 @@ func (s *script) copyToNode3() {
 func TestADamagedReplicasSnapshotDoesNotOutvoteTheSoundOne(t *testing.T) {
 	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
-	s.damage(1)
+	s.alter(1)
 	s.copyToNode3()
 	s.expectValue(3, "damaged 1")
 	s.checkPeriodically()
@@ -431,7 +438,7 @@ func TestACopyThatHasPassedACheckCountsAgain(t *testing.T) {
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.copyToNode3()
 	s.expectRebuilt(3)
-	s.damage(2)
+	s.alter(2)
 	s.diverge(2)()
 	s.expectRebuilt(2)
 }
@@ -439,8 +446,8 @@ func TestACopyThatHasPassedACheckCountsAgain(t *testing.T) {
 func TestNoReplicaIsDroppedDuringADispute(t *testing.T) {
 	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
-	s.damage(1)
-	s.damage(3)
+	s.alter(1)
+	s.alter(3)
 	s.checkPeriodically()
 	s.sleep(3 * time.Second)
 	s.aim(fragile, everyoneReads(1, 1, 3))
@@ -456,8 +463,8 @@ func TestNoReplicaIsDroppedDuringADispute(t *testing.T) {
 func TestAnOperatorSettlesADisputeThatHasLeftANeededVoterBehind(t *testing.T) {
 	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
-	s.damage(2)
-	s.damage(3)
+	s.alter(2)
+	s.alter(3)
 	s.checkPeriodically()
 	s.sleep(3 * time.Second)
 	mend := s.sever(3)
@@ -484,8 +491,8 @@ func TestAnOperatorSettlesADisputeThatHasLeftANeededVoterBehind(t *testing.T) {
 
 // dispute damages nodes 2 and 3, each in its own way, and has a check find that.
 func (s *script) dispute() {
-	s.damage(2)
-	s.damage(3)
+	s.alter(2)
+	s.alter(3)
 	s.checkPeriodically()
 	s.sleep(3 * time.Second)
 }
@@ -519,8 +526,8 @@ func TestAnOperatorSettlesADisputeWhileOnePartyIsDown(t *testing.T) {
 func TestADisputeIsSettledThoughTheTrustedReplicaIsTheLastToHear(t *testing.T) {
 	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
-	s.damage(1)
-	s.damage(3)
+	s.alter(1)
+	s.alter(3)
 	s.checkPeriodically()
 	s.sleep(3 * time.Second)
 	s.endChecks()
@@ -605,8 +612,8 @@ func loseTrustedReplica(t *testing.T, replaced bool) {
 	if !replaced {
 		s.recoverFrom(s.byID[4])
 	}
-	s.damage(1)
-	s.damage(3)
+	s.alter(1)
+	s.alter(3)
 	s.checkPeriodically()
 	s.sleep(3 * time.Second)
 	s.endChecks()

@@ -461,7 +461,7 @@ func TestADamagedSoleVoterBehindAFullLinkIsRebuilt(t *testing.T) {
 	h.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(fragile), Value: []byte("sound")})
 	h.sleep(time.Second)
 	h.expect(5*time.Second, h.settled)
-	h.damage(1)
+	h.alter(1)
 	for range 1000 { // eight seconds of the link, for another group
 		h.write(1, 1, hubValue)
 	}

@@ -86,6 +86,8 @@ func TestCrowded(t *testing.T) { playSeeds(t, RunCrowded, share()/500) }
 
 func TestUnaided(t *testing.T) { playSeeds(t, RunUnaided, share()/25) }
 
+func TestBadMemory(t *testing.T) { playSeeds(t, RunBadMemory, share()/8) }
+
 type player func(seed uint64, trace io.Writer) Report
 
 func playSeeds(t *testing.T, play player, usual uint64) {

@@ -25,21 +25,11 @@ func TestOldDisksOnAMajorityLoseNoWrite(t *testing.T) {
 	s.expectAnswer(3)
 }
 
-func TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "bug-undetectable-faults.md", `node 2 reads "damaged 2"`) {
-		return
-	}
-	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
-	s.damage(2)
-	s.expectValue(2, "sound")
-}
-
 func TestACheckFindsDamageToAnOldVersion(t *testing.T) {
 	t.Parallel()
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	then := &kv.Query{Revision: s.do(2, kv.Op{Span: keys.Prefix(fragile)}).Records[0].Modified}
-	s.damage(2)
+	s.alter(2)
 	s.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(fragile), Value: []byte("newer")})
 	if !s.checkEveryGroup(10*time.Second, 0) {
 		t.Fatal(s.failure)
@@ -61,7 +51,7 @@ func TestACheckComparesTheHistoryThatEveryReplicaHas(t *testing.T) {
 	if _, err := s.byID[3].process.store.Collect(state.Span, state.GCThreshold); err != nil {
 		t.Fatal(err)
 	}
-	s.damage(2)
+	s.alter(2)
 	put("newer")
 	if s.gcThresholdOf(3) <= s.gcThresholdOf(1) {
 		t.Fatal("node 3 has all the history")

@@ -80,7 +80,7 @@ func (w *witness) checkHistory(p *process, state *group.State) {
 			if !state.Readable(revision) || revision > state.Resolved() {
 				continue
 			}
-			record, exists, err := p.store.Get(keyName(key), revision)
+			record, exists, err := p.peek(keyName(key), revision)
 			if held, want := (version{exists: exists, record: record}), chain[at(chain, revision)]; err != nil || !held.same(want) {
 				w.fail(Diverged, "node %d has %v for key %c at %d, and not %v (%v)", p.id, held, 'a'+key, revision, want, err)
 			}
