@@ -81,6 +81,7 @@ type Sender struct {
 
 	waitlist  waitlist
 	setbacks  setbacks
+	refusals  refusals
 	last      uint64
 	pacer     pacer
 	transfers []*outgoing // those under way, or waiting to be retried
@@ -142,7 +143,7 @@ type outgoing struct {
 
 // NewSender returns a sender. firstID must be random, to tell its transfers from an earlier boot's.
 func NewSender(config Config, firstID uint64) *Sender {
-	return &Sender{Config: config, last: firstID, setbacks: make(setbacks)}
+	return &Sender{Config: config, last: firstID, setbacks: make(setbacks), refusals: make(refusals)}
 }
 
 // Wants takes in a need, and reports whether Send may start a transfer for it now. It should be called at
@@ -348,6 +349,10 @@ func (s *Sender) pump(t *outgoing) {
 		return err
 	}, func() {
 		t.reading, t.unstored, t.complete = false, append(t.unstored, chunk), chunk.Last
+		if t.exporter.Damaged() && !t.over && s.refusals.refuses(t.Group, s.Clock.Now()) {
+			t.complete = false
+			s.cancel(t, "damage")
+		}
 		invariant.Check(len(t.unstored) <= window, "a snapshot has more than a window of chunks in memory")
 		s.pump(t)
 	})
@@ -393,6 +398,7 @@ func (s *Sender) Tick() {
 	now := s.Clock.Now()
 	s.waitlist.tick(now)
 	s.setbacks.expire(now)
+	s.refusals.expire(now)
 	for _, t := range s.transfers {
 		limit := stallTimeout
 		if !t.accepted && !s.thin(t) {

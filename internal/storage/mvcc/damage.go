@@ -15,7 +15,8 @@ import (
 // the read goes to Pebble. If Pebble's does not, the read fails with kv.ErrDamaged, and the store carries on.
 //
 // No write fails for damage. A deletion needs nothing of the row that it hides, and a put that takes numbers from a damaged
-// row gets a sum that it does not match. An export copies rows and sums as they are, so damage shows in the copy too.
+// row gets a sum that it does not match. An export copies rows and sums as they are, so damage shows in the copy too,
+// and tells its caller.
 
 // maxDamaged bounds the keys that wait for TakeDamaged.
 const maxDamaged = 64

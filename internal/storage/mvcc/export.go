@@ -64,6 +64,7 @@ type Exporter struct {
 	number    uint64     // of the next chunk
 	deletions []deletion // not yet sent
 	resume    []byte     // the first row not yet dealt with
+	damaged   bool       // see Damaged
 }
 
 // Export returns an exporter of what reads of span at revisions from gcThreshold to upTo can see.
@@ -82,6 +83,9 @@ func (e *Exporter) Next(maxBytes int) (data []byte, done bool, err error) {
 	}
 	return codec.Append(make([]byte, 0, size+itemBytes), &k), k.last, nil
 }
+
+// Damaged reports whether some row of the chunks so far does not match its sum.
+func (e *Exporter) Damaged() bool { return e.damaged }
 
 func (e *Exporter) nextChunk(maxBytes int) (k chunk, size int, err error) {
 	k.number = e.number
@@ -130,6 +134,10 @@ func (e *Exporter) take(c *cursor) (out exported, wanted bool, err error) {
 	if wanted {
 		if out.Value, err = c.value(); err != nil {
 			return exported{}, false, err
+		}
+		if !out.Intact() {
+			e.damaged = true
+			_ = e.view.store.damaged.note(key)
 		}
 	}
 	if v.rev <= e.gcThreshold {
