@@ -26,6 +26,7 @@ const forgery = 0x5a5a5a5a5a5a5a5a
 type checks struct {
 	interval time.Duration // zero for none until the end, as their entries would hide faults of idle groups
 	framed   *machine      // nil if no checksums are forged
+	unsound  *machine      // nil unless its rows are damaged
 	forging  bool          // only while the faults last, since a cluster cannot settle meanwhile
 	forged   map[entryID]bool
 	damaged  bool // a script or a fault has damaged a replica, so that mismatches are to be expected

@@ -35,7 +35,7 @@ func (n *nemesis) damageRows(seed uint64) (mend func()) {
 	mended := false
 	dice := &world{Rand: rand.New(rand.NewPCG(seed, 15))}
 	victim := pick(dice, n.machines...)
-	n.checks.damaged = true
+	n.checks.damaged, n.checks.unsound = true, victim
 	var strike func()
 	strike = func() {
 		if mended {

@@ -301,6 +301,32 @@ func TestOneSoundReplicaMendsTheDamagedOnes(t *testing.T) {
 	})
 }
 
+func TestADamagedRowIsNotCopiedToAReplicaThatIsBehind(t *testing.T) {
+	t.Parallel()
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.damage(1)
+	s.copyToNode3()
+	if row, _, err := s.byID[3].process.row(fragile, s.fragileReplica(3).State().Closed); err != nil || string(row.Value) != "sound" {
+		t.Errorf("node 3 has %+v, %v", row, err)
+	}
+	s.expectMended(1)
+}
+
+func TestARowWithNoSoundCopyKeepsNoReplicaFromBeingAdded(t *testing.T) {
+	t.Parallel()
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.aim(fragile, everyoneReads(1, 1))
+	s.sleep(time.Second)
+	s.expect(5*time.Second, s.settled)
+	s.damage(1)
+	s.aim(fragile, everyoneReads(1, 1, 2, 3))
+	s.sleep(time.Second)
+	s.expect(90*time.Second, s.settled)
+	if result, err := s.attempt(3, then(kv.Op{Span: keys.Point(fragile)})); !errors.Is(err, kv.ErrDamaged) {
+		t.Errorf("node 3 answers %+v, %v", result, err)
+	}
+}
+
 func TestASoleVoterThatCannotMakeAComparisonIsRebuiltByItsLearners(t *testing.T) {
 	t.Parallel()
 	one := plan.Nodes{1}
