@@ -59,6 +59,13 @@ groups:
           summary: "{{ $value }} groups serve, but have too few voters or cannot safely change them. `shapeshift groups` names what they wait for."
           runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#something-is-waiting
 
+      - alert: RowDamaged
+        expr: increase(shapeshift_damaged_reads_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A row on {{ $labels.instance }} did not match its checksum. No client was given it, but the machine's memory may be bad."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-replica-differs
+
       - alert: ReplicaDiffered
         expr: increase(shapeshift_divergences_total[1h]) > 0 or on (instance) shapeshift_waiting_replicas{reason="rebuild"} > 0
         labels: {severity: page}

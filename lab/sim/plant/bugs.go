@@ -1166,8 +1166,8 @@ var bugs = []bug{
 	},
 	{
 		"step-loses-promise", "protocol/shard/step.go",
-		"\t\t}\n\t\trep.drain()\n",
-		"\t\t}\n\t\tif rep.replica.Output().Promised = false; true {\n\t\t\trep.drain()\n\t\t}\n",
+		"\t\trep.stopIfDiverged()\n\t\trep.drain()\n",
+		"\t\trep.stopIfDiverged()\n\t\tif rep.replica.Output().Promised = false; true {\n\t\t\trep.drain()\n\t\t}\n",
 	},
 	{
 		"step-reads-at-join", "protocol/shard/step.go",
