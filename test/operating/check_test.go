@@ -15,12 +15,19 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// alter changes a value in a stopped node's store. Pebble's own checksums cover the new value, as they would
-// one that bad memory or a bug had produced.
+// alter changes a value in a stopped node's store, and drops its row's sum. So only a comparison of replicas can find it.
 func alter(t *testing.T, data, key, value string) {
+	t.Helper()
+	rewrite(t, data, key, func(r *kv.Record) { r.Value, r.Sum = []byte(value), 0 })
+}
+
+// rewrite changes a row in a stopped node's store. Pebble's own checksums cover the new row, as they would one that bad
+// memory or a bug had produced.
+func rewrite(t *testing.T, data, key string, change func(*kv.Record)) {
 	t.Helper()
 	store, err := mvcc.Open(filepath.Join(data, "current", "store"), mvcc.Options{CacheBytes: 1 << 20})
 	must(t, err)
@@ -29,7 +36,7 @@ func alter(t *testing.T, data, key, value string) {
 	if err != nil || !found {
 		t.Fatalf("%s is not in the store: %v", key, err)
 	}
-	record.Value = []byte(value)
+	change(&record)
 	must(t, store.Put(record))
 	must(t, store.Flush())
 }
