@@ -73,6 +73,14 @@ groups:
           summary: "A replica on {{ $labels.instance }} differed from the majority, and may have given wrong answers. It is rebuilt, but the cause is not mended."
           runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-replica-differs
 
+      - alert: BarredDataSetAside
+        expr: shapeshift_barred_data_set_aside > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has set aside files that may have keys which its site is barred from. It cannot erase them without risking other data."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#barred-keys-are-not-erased
+
       - alert: ReplicasDisagree
         expr: sum(shapeshift_waiting_replicas{reason="dispute"}) > 0
         labels: {severity: page}

@@ -37,6 +37,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [new-store](new-store.md) | Survivors without the system group's majority found a new store, on new client ports. The old one serves again if its majority wakes. |
 | [recovery](recovery.md) | When a majority is gone for good, the survivors fence it, and the best replica restarts its group as the only voter. |
 | [erasing](erasing.md) | A quiet node frees what it has collected, and a barred site rewrites every file that could share the barred bytes. |
+| [erasing-everywhere](erasing-everywhere.md) | A barred site says that it has erased keys only when no file has them, and destroys no only copy to get there. |
 | [operators-faults](operators-faults.md) | Restarts, logs, settings, certificates, restores and new addresses: what went wrong for an operator, and what was chosen. |
 | [auth](auth.md) | Each node judges from a leased copy of the users and roles, and a revocation waits until every copy has it or has lapsed. |
 | [etcd-leases](etcd-leases.md) | A lease is a few rows, renewals are batched writes, and one node in each site watches for its expiry. |
@@ -89,6 +90,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [redesign](redesign.md) | Protocol packages return what happened, and are tested where they live. |
 | [formats](formats.md) | The codec numbers its fields as protobuf does, so formats change without a flag day. |
 | [cluster-version](cluster-version.md) | Two releases run side by side until the operator finalizes, which marks every disk before anything new is used. |
+| [oldest-version](oldest-version.md) | Only version 14 upgrades live. An older store counts as version 14 once all its nodes have been stopped. |
 | [front-end](front-end.md) | Our own gRPC server gives a small call no goroutine, and never waits for a client; one node beside etcd. |
 | [event-loop](event-loop.md) | One goroutine runs a node's protocol; who waits when a queue is full; how syncs are spaced. |
 | [node-and-shard](node-and-shard.md) | The replicas are in a package apart from the node; what still ties them to its thread. |

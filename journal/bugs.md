@@ -51,7 +51,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Leaders moved behind a slow link for a slight gain, and fled at the next surge](bug-slight-gain-behind-a-link.md) | fixed in part | `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [No leader was elected while every disk was slow](bug-slow-disk-elections.md) | fixed in part | `TestVotersWhoseDisksAreAllSlowElectALeader`; `TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow`, marked |
 | [A revocation beside a paused node took over 3.2 s](bug-slow-revocation.md) | fixed in part | `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised`; `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised`, marked |
-| [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed in part | `TestALateCleanUpLeavesTheKeyOfARetry`; `TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry`, marked |
+| [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed | `TestALateCleanUpLeavesTheKeyOfARetry` |
 | [A warm restart waits if a needed voter of the system group has not met it](bug-warm-strangers.md) | fixed in part | `TestAWarmRestartServesBesideADeadVoterThoughTheOtherIsNew`; `TestTwoWarmRestartsServeBesideDeadVotersThoughOneMissedTheOthersReboot`, marked |
 | [A watch from the very revision of a Compact was cancelled](bug-watch-at-compact.md) | fixed in part | `TestAFeedFromTheRevisionOfACompactIsServed`; `TestAFeedFromACompactAtALargeDeletionIsServed`, marked |
 | [A restore that was given up left its users and leases](bug-abandoned-restore.md) | fixed | `TestARestoreThatIsGivenUpLeavesNothingToTheNext` |
@@ -90,7 +90,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A damaged copy of the users and roles meant that Auth was off](bug-lost-rules.md) | fixed | `TestDamagedRulesOpenNoAdminPort` |
 | [A restart made a barred node forget its second erasure](bug-forgotten-erasure.md) | fixed in part | `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts`; `TestNoTieNamesALeasedKeyInASiteThatIsBarredFromIt`, marked |
 | [An erasure copied a name that a replica had forgotten](bug-names-in-a-saved-state.md) | fixed | `TestABarredKeysNameLeavesAStateThatWasSavedEarlier` |
-| [A barred site kept the names of leased keys](bug-names-in-the-lease-index.md) | fixed | `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` |
+| [A barred site kept the names of leased keys](bug-names-in-the-lease-index.md) | fixed in part | `TestALeasedKeysNameLeavesTheTiesAndRecordsOfOtherGroups`; `TestAnOutcomeThatIsKeptForItsCoordinatorNamesNoLeasedKey`, marked |
+| [A barred site kept values in `previous/` and `evidence/`](erasing-everywhere.md) | fixed | `TestBarredDataLeavesWhatANodeHasSetAside` |
 | [An erasure left keys' names in Pebble's manifest](bug-names-in-the-manifest.md) | fixed | `TestErasedKeysNamesAreInNoFile` |
 | [A barred site keeps the names of some keys](bug-names-in-ties.md) | fixed | `TestABarredKeysNameLeavesEveryFileOfItsSite` |
 | [A restore of a prefix into a new store could revive a revoked lease](bug-new-store-revives-lease.md) | fixed | `TestANewStoreKnowsTheLeasesOfTheOneThatItLeft` |
@@ -159,7 +160,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Widening one prefix's sites copied another's values to barred sites, where they could stay](bug-widened-policy.md) | fixed | `TestWideningAPolicyCopiesNoKeyThatAnotherConfines` |
 | [The window of requests over a thin link overshot its target](bug-window-overshoots.md) | fixed | `TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry` |
 | [A leap of the clocks made other nodes refuse a new token](bug-token-leap.md) | fixed | `TestALeapOfTheClusterTimeDoesNotAgeAToken` |
-| [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed in part | `TestARevocationOutlastsTheWritesOfASilentNode`; `TestARevocationOutlastsTheWritesOfAnEarlierRelease`, marked |
+| [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed | `TestARevocationOutlastsTheWritesOfASilentNode` |
 | [A node that booted with a slow clock was not outvoted while a site was down](bug-boot-behind.md) | fixed for one clock that is over 105 ms slow | `clustertime/testdata/boot-behind` |
 | [After most wall clocks went back, leases ended 5% late](bug-lease-late-in-a-lead.md) | fixed | `TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead` |
 | [With cgo, the cache of blocks took far more memory than its size](bug-malloc-arenas.md) | fixed | `TestANodeHasOneArena` |

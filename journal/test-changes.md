@@ -843,6 +843,7 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | `TestARepairWaitsForNoNodeOfAnEarlierRelease` | A repair of leases beside nodes of version 11. | The same test of waiting. | |
 | `TestAMemberOfAnEarlierReleaseIsAskedWhatItHasHeard` | `policy set` beside nodes that answer a roll call without waiting for the policy. | The same test of waiting. | |
 | The case "an old cluster version" of `pledge_test.go`; two checks in the audit's `upgrade-mixed` | That pledges, and backups to a directory, wait for version 11. | No cluster is below 14. | |
+| The text of the planted bug `vouch-ignores-queries`; the format that `TestWrongDirectories` spoils | | Both follow the code, and are as strict. | |
 | `TestAnUnversionedReleaseIsUpgradedAllAtOnce`, and the stand-in for 376ec710 in `TestWhatEachReleaseWroteOpensWhole` | A node waits beside a release that has no version. | `TestAnOlderReleaseIsUpgradedAllAtOnce` and the test of waiting check the same, for more releases. Each recorded store is now also finalized, and checked again. | |
 
 ## Strict versions of tests that were eased since 376ec710

@@ -12,15 +12,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A leased put also writes a row of the index, which is named by its key and which no policy confines.
 func TestNoTieNamesALeasedKeyInASiteThatIsBarredFromIt(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-names-in-the-lease-index.md", "still names the barred key") {
-		return
-	}
 	s := newScript(t, 1, 1, 1, 1)
 	s.scenario.fullSize = true // the witness is not told of these writes
 	s.systemOn(1, 2, 3)

@@ -8,14 +8,17 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
@@ -204,9 +207,6 @@ func eraseAName(t *testing.T, laterWrites, absence int) {
 // The index of leases names the key until its history has gone, which here is after the first erasure and a restart.
 func TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "bug-names-in-the-lease-index.md", `has the barred key's name`) {
-		return
-	}
 	dir := t.TempDir()
 	a, _, _ := threeByHand(t, dir)
 	mustCLI(t, "site", "add", "d", "--admin", a.admin)
@@ -274,4 +274,59 @@ func expectErased(t *testing.T, d *process, dir, name string) {
 			t.Errorf("%s has the barred key's name", path)
 		}
 	})
+}
+
+// Each transaction writes the key's row in the index of leases, and a key of a group that stays in the barred site.
+func TestALeasedKeysNameLeavesTheTiesAndRecordsOfOtherGroups(t *testing.T) {
+	t.Parallel()
+	for where, story := range map[string]struct {
+		laterWrites int
+		away        bool // the coordinator is down for long enough that only its record has the name
+	}{"a tie": {laterWrites: 20}, "a record": {}, "an outcome": {away: true}} {
+		t.Run(where, func(t *testing.T) {
+			t.Parallel()
+			dir, name := t.TempDir(), rand.Text()[:12]
+			a, d := withFourthSite(t, dir)
+			mustCLI(t, "pin", "--admin", a.admin, "--prefix", "eu/", "--protocol", "quorum")
+			mustCLI(t, "site", "add", "e", "--admin", a.admin)
+			coordinator := startMember(t, dir, "e", "--join", a.peer)
+			c := dial(t, coordinator.client, nil)
+			var lease *clientv3.LeaseGrantResponse
+			eventually(t, func() (err error) {
+				lease, err = c.Grant(t.Context(), 900)
+				return err
+			})
+			labtest.Eventually(t, timeout, "leases have a group of their own", func() bool {
+				return slices.ContainsFunc(read[[]admin.Group](t, a.admin, "/api/groups"), func(g admin.Group) bool {
+					return strings.HasPrefix(string(g.Start), keys.LeaseMark)
+				})
+			})
+			eventually(t, func() error {
+				leased := clientv3.OpPut("eu/"+name, "", clientv3.WithLease(lease.ID))
+				return errorOf(c.Txn(t.Context()).Then(leased, clientv3.OpPut("us/1", "")).Commit())
+			})
+			for range story.laterWrites {
+				c.put("us/1", "later")
+			}
+			if story.away {
+				coordinator.end(syscall.SIGKILL)
+			}
+			c = dial(t, a.client, nil)
+			mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "eu/", "--sites", "a,b,c")
+			d.logs("erased the barred values")
+			back := time.Now().Add(30 * time.Second)
+			labtest.Eventually(t, 3*timeout, "the index's history has gone", func() bool {
+				if story.away && time.Now().After(back) {
+					story.away = false
+					coordinator.again().serving()
+				}
+				if present, err := c.Get(t.Context(), "us/1"); err == nil {
+					_, _ = c.Compact(t.Context(), present.Header.Revision)
+				}
+				time.Sleep(time.Second)
+				return strings.Contains(d.log(), "erased the barred keys")
+			})
+			expectErased(t, d, dir, name)
+		})
+	}
 }

@@ -88,6 +88,9 @@ type View struct {
 	Rebuilt  kv.Revision // when a recovery last rebuilt groups, after which leases need a repair
 }
 
+// Recovered reports whether a recovery has ever given up a node, or rebuilt a group.
+func (r *View) Recovered() bool { return len(r.Fenced) > 0 || r.Rebuilt != 0 }
+
 // Active reports whether what a version adds may be sent and stored. A stale view can only say no too often.
 func (r *View) Active(v version.Version) bool { return v <= r.Version.Active() }
 

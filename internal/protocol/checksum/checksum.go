@@ -121,10 +121,6 @@ func (h *Hasher) Damaged() bool { return h.damaged }
 // Dump writes the contents as lines of JSON: the state, and then each version in order. Two replicas' dumps of
 // the same entry differ in just the lines in which the replicas do.
 func (c Contents) Dump(w io.Writer) error {
-	type header struct {
-		Entry string `json:"entry"`
-		State []byte `json:"state"`
-	}
 	type line struct {
 		Key      string      `json:"key"`
 		Created  kv.Revision `json:"create_revision"`

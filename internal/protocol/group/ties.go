@@ -20,6 +20,8 @@ const maxTies, maxTieBound = 32, 64
 //
 // Invariant: if such a transaction used a key outside the group's span, some Tie has that key, and a revision at or
 // above the transaction's. Ties may say more than that, and need not be the same on every replica.
+//
+// A tie has all of a lease's rows or none, since a row of the index is named by a key that a policy may come to confine.
 type Ties struct {
 	Others []Tie // in order, and disjoint
 	// Joint is the highest revision of any transaction that may have written more than one key.
@@ -50,7 +52,7 @@ func (t *Ties) raise(span keys.Span, revision kv.Revision) {
 	if span.Empty() || revision == 0 {
 		return
 	}
-	span = widened(span, maxTieBound)
+	span = widened(span.WholeLeases(), maxTieBound)
 	from := t.first(span)
 	if from < len(t.Others) {
 		if old := &t.Others[from]; old.Span.Covers(span) && (old.joined || old.Span == span || old.Revision >= revision) {
@@ -171,11 +173,12 @@ func (t *Ties) absorb(other Ties) {
 // Ties returns a copy of the group's.
 func (s *State) Ties() Ties { return s.txns.ties.divided(s.Span, s.Span) }
 
-// WidenTies replaces each tie's span with one that covers it, and reports whether any has changed.
+// WidenTies replaces each tie's span with one that covers it, and reports whether any has changed. It also widens to
+// whole leases the ties that were saved before disk format 11.
 func (s *State) WidenTies(widen func(keys.Span) keys.Span) (changed bool) {
 	all := slices.Clone(s.txns.ties.Others)
 	for i, tie := range all {
-		all[i].Span = widen(tie.Span)
+		all[i].Span = widen(tie.Span).WholeLeases()
 		invariant.Check(all[i].Span.Covers(tie.Span), "a tie never loses a key")
 		changed = changed || all[i].Span != tie.Span
 	}

@@ -18,7 +18,8 @@ func (h *Host) FindNames(nth, limit int, of keys.Set, before kv.Revision, found 
 	for next = nth; next < min(nth+limit, len(all)); next++ {
 		state := all[next].State()
 		for record := range state.PrepareRecords() {
-			if record.Revision < before && record.Reach().Overlaps(of) {
+			// A later record has only the bounds of those keys' groups, but still lists the rows that they had in the index of leases.
+			if record.Revision < before && record.Reach().Overlaps(of) || record.NamedByRows().Overlaps(of) {
 				found(record.Request.Node, state.Span.Start)
 			}
 		}

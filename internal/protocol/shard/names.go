@@ -19,7 +19,8 @@ func (sh *Shard) strandedNames(state *group.State) (records []*group.PrepareReco
 	for record := range state.PrepareRecords() {
 		reach := record.Reach()
 		crosses := func(p policy.Policy) bool {
-			return len(p.Sites) > 0 && reach.Touches(p.Span()) && !p.Span().Covers(reach.Bounds())
+			names := reach.Touches(p.Span()) || reach.Named().Touches(p.Span())
+			return len(p.Sites) > 0 && names && !p.Span().Covers(reach.Bounds())
 		}
 		if record.Status != group.Prepared && !sh.view.Peers.Health(record.Request.Node).Alive() &&
 			sh.view.Clock.Age(record.Age.Born) > sh.view.Knobs.OrphansEvery && slices.ContainsFunc(members.Policies, crosses) {

@@ -3,7 +3,6 @@ package ttl
 import (
 	"crypto/sha256"
 	"slices"
-	"strings"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -21,7 +20,7 @@ import (
 // The row of a single key is named by that key, after namedMark, so that the rows of a range of keys are together. A key of
 // over maxNameBytes ends in a hash there. Other rows are named by a hash alone, and so are all that earlier releases wrote.
 const (
-	namedMark    = "\xff\xff\xff\xff\xff\xff\xff\xff"
+	namedMark    = keys.NamedMark
 	maxNameBytes = 256
 )
 
@@ -59,7 +58,7 @@ var Index = keys.Prefix(indexTable)
 
 // Names reports whether an index row, or its tombstone, tells the name of one of some keys.
 func Names(row string, value []byte, set keys.Set) bool {
-	if name, named := strings.CutPrefix(row[min(len(row), len(indexOf(0).Start)):], namedMark); named {
+	if name, named := keys.NamedBy(row); named {
 		return set.Contains(name)
 	}
 	var span keys.Span

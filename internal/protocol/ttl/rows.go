@@ -63,7 +63,7 @@ func (s *snapshot) Do(t *kv.Txn) (kv.Result, error) {
 // The tables. In the first two, a row's key goes on with its lease's position.
 var (
 	leaseTable = keys.LeaseTable
-	indexTable = keys.Leases.Start + "i"
+	indexTable = keys.LeaseIndex
 	agesRow    = keys.Point(keys.Leases.Start + "a")
 )
 

@@ -48,6 +48,11 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.add("answer_memory_bytes", "Memory held for answers that clients have yet to take.", float64(held), nil)
 	s.add("request_memory_bytes", "Memory held for clients' open requests.", float64(l.answers.RequestBytes()), nil)
 	s.add("answers_waiting", "Requests that wait for memory for a large answer.", float64(waiting), nil)
+	aside := 0.0
+	if l.barredAside.Load() {
+		aside = 1
+	}
+	s.add("barred_data_set_aside", "Whether previous/ or evidence/ may have barred keys that this node cannot erase.", aside, nil)
 	s.host(running.Status(), running.Membership())
 	s.link("in", running.Status().Link.In)
 	s.link("out", running.Status().Link.Out)

@@ -62,6 +62,7 @@ func (l *incarnation) eraseBarred(running *loop.Loop) {
 	var barredBy kv.Revision // the unwanted keys were
 	named := false           // a prepare record has had their names since they were erased
 	valuesGone := false      // the last erasure has succeeded
+	aside := asideErasure{due: l.dir.HasSetAside()}
 	for nth := 0; err == nil && sleep(ctx, eraseInterval); before = unwanted {
 		nth = hideNames(ctx, running, nth) // in every site, since snapshots carry ties
 		if unwanted, err = l.unwantedKeys(ctx, running); err != nil {
@@ -85,16 +86,27 @@ func (l *incarnation) eraseBarred(running *loop.Loop) {
 		awaitsNames := stillNamed && valuesGone && len(due.Without(l.store.LastErased())) == 0
 		if len(due) > 0 && slices.Equal(unwanted, before) && !awaitsNames {
 			// An erasure that leaves names is not recorded, so no restart forgets that another must follow.
-			if valuesGone = l.erase(ctx, running, due, stillNamed); valuesGone && !stillNamed {
+			valuesGone, aside = l.erase(ctx, running, due), asideErasure{due: true}
+			if valuesGone && !stillNamed {
 				err = errors.Join(err, l.store.NoteErased(), l.store.FlushGently())
 			}
+		}
+		switch left := unwanted.Without(l.store.Erased()); {
+		case len(unwanted) == 0:
+			l.barredAside.Store(false)
+		case !aside.due:
+		case len(left) == 0 && !stillNamed:
+			l.eraseAside(ctx, running, &aside, unwanted, "erased the barred keys")
+		case valuesGone && len(left.Without(l.store.LastErased())) == 0:
+			l.eraseAside(ctx, running, &aside, unwanted,
+				"erased the barred values, and will erase again once no transaction or lease names their keys")
 		}
 		named = stillNamed && len(l.store.Erased()) > 0
 	}
 }
 
-func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Set, stillNamed bool) bool {
-	began := time.Now()
+// erase rids the store and the log of some keys, and reports whether it has.
+func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Set) bool {
 	l.Logger.Info("erasing keys that a policy bars from this site", "ranges", len(set))
 	for nth := hideNames(ctx, running, 0); nth != 0; {
 		nth = hideNames(ctx, running, nth)
@@ -103,15 +115,7 @@ func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Se
 		h.SaveStates() // a state in the store may have records that its replica has since forgotten
 		done(nil)
 	})
-	if unsaved != nil || l.store.Erase(ctx, set, ttl.Index) != nil || l.scrubLog(ctx, running) != nil {
-		return false
-	}
-	done := "erased the barred keys"
-	if stillNamed {
-		done = "erased the barred values, and will erase again once no transaction or lease names their keys"
-	}
-	l.Logger.Info(done, "ranges", len(set), "took", time.Since(began).Round(time.Second))
-	return true
+	return unsaved == nil && l.store.Erase(ctx, set, ttl.Index) == nil && l.scrubLog(ctx, running) == nil
 }
 
 // unwantedKeys returns those that are barred from the node's site, and of which it has no replica.

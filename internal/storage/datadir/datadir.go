@@ -4,6 +4,7 @@
 //	current/    identity.json, roster (the membership), auth, auth.spare, log/ and store/ of the node's present ID
 //	next/       a new current/ being made
 //	previous/   the current/ of the ID before, kept for an operator
+//	discarded/  a previous/ being deleted
 //	evidence/   the contents of replicas whose checksums differed, likewise
 //	ballast     room for the next start, on a disk that may fill
 //
@@ -52,7 +53,8 @@ type Dir struct {
 	lock   io.Closer
 	locked fs.FileInfo // of the lock's file
 
-	raising sync.Mutex // held by RaiseFloor
+	raising  sync.Mutex // held by RaiseFloor
+	evidence sync.Mutex // held while a file of evidence is written
 
 	ballast      atomic.Int64
 	ballastTried atomic.Bool
@@ -143,9 +145,6 @@ func (d *Dir) Size(dir string) (total int64) {
 
 // Paths returns where the present identity's log and store are.
 func (d *Dir) Paths() Paths { return pathsIn(d.at(currentName)) }
-
-// Previous returns where Begin puts the files of the identity that it replaces.
-func (d *Dir) Previous() string { return d.at(previousName) }
 
 func (d *Dir) at(names ...string) string {
 	return filepath.Join(d.path, filepath.Join(names...))

@@ -12,6 +12,7 @@ import (
 
 const (
 	evidenceName = "evidence"
+	partialName  = "partial"
 	// maxEvidenceBytes bounds all the files together, as one bug could make every replica on the node differ.
 	maxEvidenceBytes = 4 << 30
 )
@@ -19,34 +20,87 @@ const (
 // KeepEvidence saves what write produces in evidence/, durably, and returns the file's path. A file of that
 // name is left as it is. None is ever deleted, so when they have used up their room, no more are kept.
 func (d *Dir) KeepEvidence(name string, write func(io.Writer) error) (path string, err error) {
+	d.evidence.Lock()
+	defer d.evidence.Unlock()
 	if path = d.at(evidenceName, name); d.exists(path) {
 		return path, nil
 	}
 	if err := durable.MkdirAll(d.files, d.at(evidenceName)); err != nil {
 		return "", err
 	}
-	partial := d.at(evidenceName, "partial")
+	return path, d.writeEvidence(path, d.evidenceRoom(), write)
+}
+
+// writeEvidence replaces a file durably and atomically, with one of at most so many bytes.
+func (d *Dir) writeEvidence(path string, room int64, write func(io.Writer) error) error {
+	partial := d.at(evidenceName, partialName)
 	file, err := d.files.openFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
-		return "", err
+		return err
 	}
-	buffered := bufio.NewWriterSize(&boundedWriter{file, d.evidenceRoom()}, 1<<20)
+	buffered := bufio.NewWriterSize(&boundedWriter{file, room}, 1<<20)
 	if err = write(buffered); err == nil {
 		err = errors.Join(buffered.Flush(), file.Sync())
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		return "", errors.Join(err, d.files.Remove(partial))
+		return errors.Join(err, d.files.Remove(partial))
 	}
-	return path, d.rename(partial, path)
+	return d.rename(partial, path)
 }
 
-// evidenceRoom returns how large the next file may be. It leaves most of a disk's free space to the store.
-func (d *Dir) evidenceRoom() int64 {
-	room := maxEvidenceBytes - d.Size(d.at(evidenceName))
-	if usage, err := d.files.GetDiskUsage(d.path); err == nil {
-		room = min(room, int64(usage.AvailBytes/4))
+// A Redactor copies a file of evidence, less what it must not have, and reports whether there was any of that.
+type Redactor func(w io.Writer, r io.Reader) (redacted bool, err error)
+
+// RedactEvidence replaces each file of evidence that has something to redact. A file that fails stays as it is.
+func (d *Dir) RedactEvidence(redact Redactor) error {
+	d.evidence.Lock()
+	defer d.evidence.Unlock()
+	if !d.exists(d.at(evidenceName)) {
+		return nil
 	}
-	return room
+	if err := d.files.RemoveAll(d.at(evidenceName, partialName)); err != nil { // left by a crash
+		return err
+	}
+	names, err := d.files.List(d.at(evidenceName))
+	for _, name := range names {
+		path := d.at(evidenceName, name)
+		if failure := d.redactFile(path, redact); failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", path, failure))
+		}
+	}
+	return err
+}
+
+func (d *Dir) redactFile(path string, redact Redactor) error {
+	file, err := d.files.openFile(path, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if needed, err := redact(io.Discard, file); err != nil || !needed {
+		return err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return d.writeEvidence(path, d.spareRoom(), func(w io.Writer) error {
+		_, err := redact(w, file)
+		return err
+	})
+}
+
+// evidenceRoom returns how large the next file may be.
+func (d *Dir) evidenceRoom() int64 {
+	return min(maxEvidenceBytes-d.Size(d.at(evidenceName)), d.spareRoom())
+}
+
+// spareRoom returns how large any one file may be. It leaves most of a disk's free space to the store.
+func (d *Dir) spareRoom() int64 {
+	usage, err := d.files.GetDiskUsage(d.path)
+	if err != nil {
+		return maxEvidenceBytes
+	}
+	return int64(usage.AvailBytes / 4)
 }
 
 type boundedWriter struct {

@@ -83,8 +83,10 @@ func (d *Dir) Identity(name string, site plan.Site) (Identity, error) {
 	return Identity{}, err
 }
 
-func (d *Dir) readIdentity() (file identityFile, err error) {
-	path := d.at(currentName, identityName)
+func (d *Dir) readIdentity() (identityFile, error) { return d.readIdentityIn(currentName) }
+
+func (d *Dir) readIdentityIn(dir string) (file identityFile, err error) {
+	path := d.at(dir, identityName)
 	text, err := d.files.readFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return file, fmt.Errorf("%w; run the node as the user who owns %s", err, d.path)

@@ -21,12 +21,12 @@ type erasures struct {
 // erasedRow is how the record is stored.
 type erasedRow struct {
 	keys    keys.Set
-	tracked bool // false if an older release wrote it, which could overlook a replica that came and went
+	tracked bool // false before disk format 11, whose erasures could leave some of the keys' names
 }
 
 func (r *erasedRow) Code(c *codec.Coder) {
 	r.keys.Code(c)
-	codec.Bool(c, 2, &r.tracked)
+	codec.Bool(c, 3, &r.tracked) // 2 is retired
 }
 
 func (s *Store) loadErased() error {
