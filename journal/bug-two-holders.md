@@ -41,11 +41,11 @@ No fix is possible for a grant that is lost on its way, or whose node dies: the 
 The clean-up now leaves a note, and the retry joins again, though at the back: `TestARetryJoinsAgainIfALateCallTakesItsPlaceAway`. Sparing the key instead would keep the place of a call whose node has died.
 A late `Campaign` also replaced the leader's value. It now replaces another value only if it has read since that was written, which a cancelled call does not: `TestACampaignThatWasGivenUpReplacesNoLaterValue`.
 
-**During an upgrade.** A node of v0.2.0 adopts a key without writing it, so a new node cannot tell that it has a holder. At first a new node repeated its clean-up through any outage, which gave two holders after long cuts.
+**During an upgrade.** This and the next paragraph describe code and tests that went when [v0.2.0 ceased to run beside new nodes](oldest-version.md). A node of v0.2.0 adopts a key without writing it, so a new node cannot tell that it has a holder. At first a new node repeated its clean-up through any outage, which gave two holders after long cuts.
 Then it tried once, which left the short cuts. Now it never deletes a key that is first while the members' recorded releases differ: `TestNoCleanUpTakesTheFirstKeyAmongOtherReleases`.
 That key may then stay until its lease ends. Builds that know no commit are told apart only by `sourceRelease`.
 
-**Still open.** A call that was given up at a node of v0.2.0 can delete the key of a holder. It sends the same transaction as an `Unlock`, or a client's own deletion, so the other nodes cannot refuse it.
+**Open until then.** A call that was given up at a node of v0.2.0 can delete the key of a holder. It sends the same transaction as an `Unlock`, or a client's own deletion, so the other nodes cannot refuse it.
 No fix is possible but to upgrade that node. `TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry` is marked as failing.
 
 **Tests.** `etcdapi/queue_test.go`. Three of its tests failed on the old code. `TestALateCleanUpLeavesTheKeyOfARetry`, `TestACallThatItsRetryOvertakesLeavesTheKey` and

@@ -1,6 +1,6 @@
 # A write was applied after its revocation had returned
 
-**Fixed,** except [during an upgrade](#during-an-upgrade). Found by a model listing the store's assumptions.
+**Fixed.** The case [during an upgrade](#during-an-upgrade), and its test, went when [v0.2.0 ceased to run beside new nodes](oldest-version.md). Found by a model listing the store's assumptions.
 
 **How it showed.** A user had 100 contending transactions under way, and was deleted. 87 took effect after the deletion had returned. On etcd none would.
 
@@ -40,7 +40,7 @@ A renewal is checked only on arrival, as in etcd.
 
 ## During an upgrade
 
-**Open.** A model testing Auth saw a put take effect 1.1 s after its revocation had returned, in 1 of 78 revocations. Three of five nodes ran v0.2.0, and a cut was one-way. That run was not traced.
+A model testing Auth saw a put take effect 1.1 s after its revocation had returned, in 1 of 78 revocations. Three of five nodes ran v0.2.0, and a cut was one-way. That run was not traced.
 
 v0.2.0 confirms a change without waiting for its writes, names no last revision in its requests, and ignores that of others. No change to this release makes it do so, and none was tried.
 

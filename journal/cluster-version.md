@@ -1,5 +1,7 @@
 # Upgrading without stopping
 
+The guards for versions before 14 [have been deleted](oldest-version.md).
+
 **The problem.** The handshake demanded one wire format, and the directory one disk format. So a change of the first stopped all five regions, and one of the second needed a backup and a restore.
 Nor did anything enforce `codec`'s rule that a field is not used until every node knows it: eb287c6 opened the files of 376ec710, and then refused writes.
 
