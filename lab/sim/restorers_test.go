@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
@@ -171,4 +172,24 @@ func TestKeysThatAreAboutToBeWrittenAreNotCordoned(t *testing.T) {
 	r.call(1, kv.ErrNotEmpty, r.raising)
 	r.call(1, nil, r.abandoning)
 	r.expectKeys(2, 2)
+}
+
+func TestAWatchThatBeginsAfterARestoreIsNotRefusedByAReplicaThatLags(t *testing.T) {
+	t.Parallel()
+	r := newScriptedRestore(t)
+	watching := func(h *host.Host, done func(error)) {
+		h.Feeds().Open(feed.Request{Span: r.Keys[0], After: r.ID.Began, Named: true}, func(b feed.Batch) {
+			if b.Err != nil || len(b.Events()) > 0 {
+				done(b.Err)
+			}
+		})
+	}
+	r.call(1, nil, r.raising)
+	r.call(1, nil, r.loading(restoredKeys...))
+	r.sleep(time.Second)
+	r.call(3, kv.ErrCordoned, watching)
+	release := r.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 3 && is[*wire.Raft](m) })
+	r.call(1, nil, r.opening)
+	r.after(500*time.Millisecond, release)
+	r.call(3, nil, watching)
 }

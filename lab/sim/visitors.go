@@ -28,7 +28,7 @@ type visitorPut struct {
 func (rs *restorers) visit(z *zone) {
 	for n, found := rs.node(); found && !rs.settling && rs.pause(300*time.Millisecond); n, found = rs.node() {
 		first, at := rs.dice.IntN(keysPerZone), n.p.host.Reading()-clock.Revisions(rs.dice.between(0, 4*time.Second))
-		span := pick(rs.dice, z.span, z.span, keys.Point(z.key(first)), keys.Span{Start: z.key(first), End: z.span.End})
+		span := pick(rs.dice, z.span, z.span, keys.Point(z.key(first)), keys.Point(z.key(0)), keys.Span{Start: z.key(first), End: z.span.End})
 		if last := len(z.restores) - 1; last >= 0 && len(z.restores[last].records) > 0 && rs.dice.chance(0.5) {
 			at = pick(rs.dice, z.restores[last].records...).Modified
 		}
@@ -73,7 +73,16 @@ func (rs *restorers) intrude(n taskNode, z *zone, key string) {
 // read reads and judges some of a zone's keys, at a revision or else at the present.
 func (rs *restorers) read(n taskNode, z *zone, span keys.Span, at kv.Revision) (kv.Result, error) {
 	began := rs.now
-	result, err := n.Do(&kv.Txn{Then: []kv.Op{{Span: span, Query: &kv.Query{Revision: at}}}})
+	txn, result, err := &kv.Txn{Then: []kv.Op{{Span: span}}}, kv.Result{}, kv.ErrUnknown
+	if at != 0 {
+		txn.Then[0].Query = &kv.Query{Revision: at}
+	}
+	n.onLoop(func(done func()) {
+		n.p.submit(txn, 0, func() {}, func(r kv.Result, e error) { // a get may then be answered off the loop
+			result, err = r, e
+			done()
+		})
+	})
 	if errors.Is(err, kv.ErrCordoned) {
 		rs.counts["read refused by a cordon"]++
 	}

@@ -73,7 +73,7 @@ func (s *Source) survey(sub *subscription) survey {
 				v.declined = append(v.declined, part)
 			} else {
 				applied := appliedTo(r, now)
-				resolved := belowLocks(r.State(), sub.keys, applied)
+				resolved := min(belowLocks(r.State(), sub.keys, applied), v.belowCordons(sub, r.State(), part, applied))
 				if resolved <= sub.resolved && s.Node.Clock.Age(applied) > staleAfter {
 					v.declined = append(v.declined, part)
 				} else if resolved < v.resolved {
@@ -85,6 +85,19 @@ func (s *Source) survey(sub *subscription) survey {
 		}
 	}
 	return v
+}
+
+// belowCordons lowers a revision until no cordon on some keys could be given a record at or below it. A cordon fails the
+// subscription, but only if it is known to have stood after that began: a replica that lags may have yet to see it opened.
+func (v *survey) belowCordons(sub *subscription, state *group.State, part keys.Span, applied kv.Revision) kv.Revision {
+	cordon, found := state.Cordons.On(keys.Set{part})
+	if !found {
+		return applied
+	}
+	if applied >= sub.began {
+		v.failure = kv.Cordoned
+	}
+	return min(applied, cordon.From)
 }
 
 // heldBack reports whether a subscription can make no progress, because the replica that was slowest at its last survey
@@ -120,9 +133,6 @@ func (s *Source) firstPart(span keys.Span) (Replica, keys.Span) {
 func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, part keys.Span, first kv.Revision) bool {
 	if state.InDoubt(keys.Set{part}) {
 		v.failure = kv.InDoubt
-	}
-	if _, cordoned := state.Cordons.On(keys.Set{part}); cordoned {
-		v.failure = kv.Cordoned
 	}
 	start := afterCordons(sub, state, part) // the feed would have had to start here or later
 	// An event needs the snapshot just below it: a tombstone at the threshold itself may have been collected.

@@ -93,8 +93,9 @@ type subscription struct {
 	session  *sourceSession
 	leg      uint64
 	serial   uint64
-	bounds   keys.Span // of the keys that it began with
-	keys     keys.Set  // empty once it has ended
+	bounds   keys.Span   // of the keys that it began with
+	keys     keys.Set    // empty once it has ended
+	began    kv.Revision // the cluster time when it was opened
 	previous bool
 	named    bool // see wire.FeedOrder; only until the first survey
 
@@ -265,7 +266,7 @@ func (sub *subscription) waiting() bool {
 func (s *Source) open(c *sourceSession, order *wire.FeedOrder) {
 	s.serial++
 	sub := &subscription{
-		session: c, leg: order.Leg, serial: s.serial, bounds: order.Keys.Bounds(), keys: order.Keys,
+		session: c, leg: order.Leg, serial: s.serial, bounds: order.Keys.Bounds(), keys: order.Keys, began: s.Node.Clock.Reading(),
 		previous: order.Previous, named: order.Named, resolved: order.After, credit: true,
 		backlog: backlog{next: kv.Change{Revision: order.After + 1}}, progressAt: s.Node.Clock.Now().Add(progressEvery),
 	}

@@ -66,6 +66,8 @@ func (c *Coordinator) Load(cordon group.Cordon, records []kv.Record, done func(e
 			c.fail(op, fmt.Errorf("%w: its records are out of order, out of range or too large", ErrBadCordon))
 			return
 		}
+		op.size = whole.Size() // so that admission counts its memory
+		c.openBytes += op.size
 		part := func(id group.RequestID, set keys.Set) group.Request {
 			load := whole
 			load.Request, load.Keys, load.Records = id, set, recordsWithin(records, set.Bounds())

@@ -13,7 +13,7 @@ func init() {
 		{"", "", bug{"cordon-over-keys", steps, "!kv.Decide(m.emptiness(), verdicts).Succeeded", "len(verdicts) == 0"}},
 		{"", "", bug{"cordon-lets-writes-in", state, "_, found := c.On(f.Used())\n\treturn found", "return false"}},
 		{"", "", bug{"cordon-lets-reads-in", "protocol/serve/cordon.go", "case !cordoned ||", "case true, !cordoned ||"}},
-		{"", "", bug{"cordon-lets-feeds-in", "protocol/feed/resolved.go", "v.failure = kv.Cordoned", "v.failure += 0"}},
+		{"", "", bug{"cordon-lets-feeds-in", "protocol/feed/resolved.go", "if !found {\n\t\treturn applied", "if !found || found {\n\t\treturn applied"}},
 		{"", "", bug{"cordon-shows-the-load", state, "return p.Loaded && p.From < at", "return false && p.From < at"}},
 		{"", "", bug{"cordon-shows-the-wipe", "protocol/feed/resolved.go", "if (wiped || amid) &&", "if (wiped && false || amid) &&"}},
 		{"", "", bug{"cordon-takes-late-load", loads, "p.Stage != Loading || p.From", "p.From"}},
@@ -27,6 +27,9 @@ func init() {
 		}},
 		{"", "TestARunFromBeforeARecoveryOpensNoCordonFromAfterIt", bug{
 			"cordon-ignores-base", steps, "m.Cordon.Base == 0 ||", "m.Cordon.Base >= 0 ||",
+		}},
+		{"", "TestAWatchThatBeginsAfterARestoreIsNotRefusedByAReplicaThatLags", bug{
+			"cordon-lingers-for-feeds", "protocol/feed/resolved.go", "applied >= sub.began", "applied >= 0",
 		}},
 		{group, "TestATornCordonIsSaidToBe", bug{"cordon-opens-void", steps, " || p.Stage != Full {", " {"}},
 		{group, "TestAGroupForgetsOldCordonsAndRaisesNoneOfThemAgain", bug{
