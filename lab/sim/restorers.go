@@ -213,7 +213,11 @@ func (rs *restorers) restoreOnce(z *zone) {
 	if err == nil && rs.dice.chance(0.8) {
 		end, r.trusted = rs.opening(r), rs.struck()
 	}
-	rs.counts[fmt.Sprintf("restore: %.30v, then %.30v", err, rs.insistOn(end))]++
+	outcome := rs.insistOn(end)
+	if outcome == kv.ErrCordonTorn && !rs.struck() {
+		rs.fail(WrongRestore, "restore %v is torn, though nothing has been lost", r.ID)
+	}
+	rs.counts[fmt.Sprintf("restore: %.30v, then %.30v", err, outcome)]++
 	rs.pause(2 * time.Second)
 }
 

@@ -193,3 +193,11 @@ func TestAWatchThatBeginsAfterARestoreIsNotRefusedByAReplicaThatLags(t *testing.
 	r.after(500*time.Millisecond, release)
 	r.call(3, nil, watching)
 }
+
+func TestACordonThatArrivesAfterItsRestoreWasAbandonedIsRefused(t *testing.T) {
+	t.Parallel()
+	r := newScriptedRestore(t)
+	r.call(1, nil, r.abandoning)
+	r.call(2, kv.ErrCordonEnded, r.raising)
+	r.call(3, nil, putting(restoredKeys...))
+}

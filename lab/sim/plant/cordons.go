@@ -18,7 +18,9 @@ func init() {
 		{"", "", bug{"cordon-shows-the-wipe", "protocol/feed/resolved.go", "if (wiped || amid) &&", "if (wiped && false || amid) &&"}},
 		{"", "", bug{"cordon-takes-late-load", loads, "p.Stage != Loading || p.From", "p.From"}},
 		{"", "", bug{"cordon-wipes-nothing", steps, "stage == Wiped && p.Loaded &&", "stage == Wiped && false &&"}},
-		{"", "", bug{"cordon-leaves-no-vote", steps, "len(rest) > 0 && s.Cordons.Forgotten < id.Began", "len(rest) < 0"}},
+		{"", "TestACordonThatArrivesAfterItsRestoreWasAbandonedIsRefused", bug{
+			"cordon-leaves-no-vote", steps, "len(rest) > 0 && s.Cordons.Forgotten < id.Began", "len(rest) < 0",
+		}},
 		{"", "", bug{"cordon-lost-in-split", "protocol/group/state.go", "= s.Cordons.within(right.Span),", "= Cordons{},"}},
 		{"", "", bug{"cordon-lost-in-merge", "protocol/group/state.go", "s.Cordons.absorb(right.Cordons)", "s.Cordons.absorb(Cordons{})"}},
 		{"", "TestKeysThatAreAboutToBeWrittenAreNotCordoned", bug{"cordon-over-locks", steps, "Writes: set})) > 0:", "Writes: set})) < 0:"}},
