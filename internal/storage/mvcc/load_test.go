@@ -2,9 +2,7 @@ package mvcc
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,22 +10,22 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
-func loadedRecords(first, count int, value []byte) (records []kv.Record) {
+func loadedRecords(count int) (records []kv.Record) {
 	for i := range count {
-		r := kv.Record{Key: keys.User(fmt.Sprintf("loaded/%012d", first+i)), Value: value, Created: 7, Modified: kv.Revision(9 + i), Version: 3}
+		r := kv.Record{Key: keys.User(fmt.Sprintf("loaded/%012d", i)), Value: []byte("v"), Created: 7, Modified: kv.Revision(9 + i), Version: 3}
 		r.Sum = r.MakeSum()
 		records = append(records, r)
 	}
 	return records
 }
 
-func openForLoads(t testing.TB, dir string, o Options) (*Store, func(error)) {
+func openForLoads(t *testing.T, o Options) (*Store, func(error)) {
 	must := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	s, err := Open(dir, o)
+	s, err := Open("store", o)
 	must(err)
 	t.Cleanup(func() { s.Close() })
 	return s, must
@@ -35,8 +33,8 @@ func openForLoads(t testing.TB, dir string, o Options) (*Store, func(error)) {
 
 // The keys have been deleted and read, so the cache has them as absent, a scan has left a gap, and a lookup is under way.
 func TestALoadIsSeenThroughEveryCache(t *testing.T) {
-	s, must := openForLoads(t, "store", Options{FS: vfs.NewMem(), Small: true, CacheBytes: 8 << 20})
-	records := loadedRecords(0, 500, []byte("v"))
+	s, must := openForLoads(t, Options{FS: vfs.NewMem(), Small: true, CacheBytes: 8 << 20})
+	records := loadedRecords(500)
 	for _, r := range records {
 		must(s.Put(kv.Record{Key: r.Key, Created: 1, Modified: 1, Version: 1}))
 		must(s.Delete(keys.Point(r.Key), 2))
@@ -46,7 +44,7 @@ func TestALoadIsSeenThroughEveryCache(t *testing.T) {
 		return n
 	}
 	count()
-	records = loadedRecords(0, 501, []byte("v"))
+	records = loadedRecords(501)
 	lookup := s.Lookup([]keys.Span{keys.Point(records[500].Key)})
 	_, _, err := lookup.Get(records[500].Key, 3)
 	must(err)
@@ -66,8 +64,8 @@ func TestALoadIsSeenThroughEveryCache(t *testing.T) {
 }
 
 func TestALoadLeavesNothingInKeysThatHaveBeenCleared(t *testing.T) {
-	s, must := openForLoads(t, "store", Options{FS: vfs.NewMem(), Small: true})
-	load := s.Load(loadedRecords(0, 10, nil))
+	s, must := openForLoads(t, Options{FS: vfs.NewMem(), Small: true})
+	load := s.Load(loadedRecords(10))
 	must(s.Save(Change{Clear: []keys.Span{keys.Clients}}))
 	stored, err := load.Run()
 	must(err)
@@ -75,43 +73,5 @@ func TestALoadLeavesNothingInKeysThatHaveBeenCleared(t *testing.T) {
 	must(err)
 	if left, _ := s.options.FS.List(s.importDir()); stored || has || len(left) > 0 {
 		t.Errorf("stored %v, has versions %v, files left %v", stored, has, left)
-	}
-}
-
-// BenchmarkLoad gives a store 2 MiB of sorted records at a time, for 16 spans in turn, and counts the final flush. Run it
-// with -benchtime 500x. "written" is what flushes and compactions have written, for each byte that was loaded.
-func BenchmarkLoad(b *testing.B) {
-	for _, valueBytes := range []int{64, 1 << 10} {
-		for _, way := range []string{"memtable", "tables"} {
-			b.Run(fmt.Sprint(valueBytes, "B/", way), func(b *testing.B) {
-				s, must := openForLoads(b, b.TempDir(), Options{})
-				const spans, bytes = 16, 2 << 20
-				count, noise := bytes/(valueBytes+68), make([]byte, bytes)
-				_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
-				var busy time.Duration
-				for i := range b.N {
-					records := loadedRecords(i%spans*1e10+i/spans*count, count, nil)
-					for j := range records {
-						records[j].Value = noise[j*valueBytes:][:valueBytes]
-					}
-					began := time.Now()
-					if way == "tables" {
-						_, err := s.Load(records).Run()
-						must(err)
-					}
-					for j := 0; way == "memtable" && j < len(records); j++ {
-						must(s.Put(records[j]))
-					}
-					if i == b.N-1 {
-						must(s.Flush())
-					}
-					busy += time.Since(began)
-				}
-				m := s.Metrics()
-				b.ReportMetric(float64(b.N*count)/busy.Seconds(), "keys/s")
-				b.ReportMetric(float64(m.WrittenBytes)/float64(b.N*bytes), "written")
-				b.ReportMetric(float64(m.CompactionDebtBytes)/float64(b.N*bytes), "debt")
-			})
-		}
 	}
 }
