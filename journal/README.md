@@ -45,6 +45,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [gateway](gateway.md) | etcd's generated JSON handlers call the services in the process, as the HTTP client. |
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which it pins against garbage collection. |
 | [parallel-backups](parallel-backups.md) | Nodes write and ingest pieces of a backup, as repeatable tasks made of ordinary reads, feeds and transactions. |
+| [cordons](cordons.md) | A restore loads into keys that a log entry has cordoned, as tables, and opens or wipes them by a vote. |
 | [restore-protocol](restore-protocol.md) | A restore stakes a claim first, only creates keys, and leaves a receipt for each batch. |
 | [bug-late-unlock](bug-late-unlock.md) | An `Unlock` deletes only the write that it read while its caller was waiting. |
 

@@ -868,3 +868,11 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | The oracle's tests | They used a log of four writes, to make it forget. It now forgets nothing, so they use the real one, and `TestAnUnknownWriteMayLandMuchLaterButOnce` lets 4.4 million writes pass. | |
 | `TestAFeedOfThePresentMissesNoLaterWriteThoughItsClockIsAhead` | It has the same fault. It required a start within 5 ms from a node that could tell nobody, which only the shortcut gave. It now puts every 5 ms until the start is known, and each put that begins after that must be above it. | |
 | `TestTheLoopLearnsWhatAGetHasShown` | The table no longer keeps the newest revealed version, so the test looks at the answer's. | |
+
+## Since 1b7a7205: cordons
+
+| test | change | second reader |
+| --- | --- | --- |
+| `spec/restore.pml` and `spec/rewrite.pml` | Removed with the guards, receipts and graves that they modelled. `spec/cordon.pml` keeps their overlapping runs, late requests, and clients' puts and deletions, and adds a recovery. It has no users or leases: the rules on notes and on the users' fence now have only tests and planted bugs. | |
+| `loss.undone` in `lab/sim` | It skips a transaction that is not the workload's, such as one on a restorer's keys. It crashed on those, and no earlier seed with a disaster had any. | |
+| `TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit` | Its story is unchanged, and is now played with a load too. | |

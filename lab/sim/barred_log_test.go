@@ -14,8 +14,26 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// Node 4 is dropped while it is down, and is added to the left half of a split before it has heard of that.
 func TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit(t *testing.T) {
+	addAgainAfterSplit(t, func(s *script) []byte {
+		s.write(1, 2, 300)
+		s.expect(bound, s.clients.idle)
+		return s.lastOperation().then[0].value
+	})
+}
+
+func TestAReplicaThatIsAddedAgainIsSentNoBarredLoad(t *testing.T) {
+	addAgainAfterSplit(t, func(s *script) []byte {
+		r := s.restoreOf(keys.Prefix(keyName(2) + "/"))
+		r.call(1, nil, r.raising)
+		r.call(1, nil, r.loading(keyName(2)+"/key"))
+		return []byte("restored")
+	})
+}
+
+// Node 4 is dropped while it is down, and is added to the left half of a split before it has heard of that. Meanwhile write
+// stores a value that is barred from its site, and returns that.
+func addAgainAfterSplit(t *testing.T, write func(*script) []byte) {
 	t.Parallel()
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
@@ -36,9 +54,7 @@ func TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit(t *testing.T)
 	}
 	keepOn(1, 2, 3, 5)
 	s.govern(policy.Policy{Prefix: keys.Bare(keyName(2)), Sites: []plan.Site{"A", "B", "C", "E"}})
-	s.write(1, 2, 300)
-	s.expect(bound, s.clients.idle)
-	barred := s.lastOperation().then[0].value
+	barred := write(s)
 	s.cutAt(2)
 
 	s.onRaft(func(to plan.NodeID, _ raftpb.MessageType, m *wire.Raft) {

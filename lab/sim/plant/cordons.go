@@ -33,6 +33,9 @@ func init() {
 		{"", "TestAWatchThatBeginsAfterARestoreIsNotRefusedByAReplicaThatLags", bug{
 			"cordon-lingers-for-feeds", "protocol/feed/resolved.go", "applied >= sub.began", "applied >= 0",
 		}},
+		{"", "TestAReplicaThatIsAddedAgainIsSentNoBarredLoad", bug{
+			"load-in-barred-log", "protocol/replica/progress.go", "loads || group.TxnOf", "loads && false || group.TxnOf",
+		}},
 		{group, "TestATornCordonIsSaidToBe", bug{"cordon-opens-void", steps, " || p.Stage != Full {", " {"}},
 		{group, "TestAGroupForgetsOldCordonsAndRaisesNoneOfThemAgain", bug{
 			"cordon-raised-again", steps, "s.Cordons.Forgotten >= id.Began || ", "",
