@@ -9,6 +9,10 @@
  *
  * No group may serve its keys without the transaction, if another serves them with it, or if any read has shown it.
  * No transaction that was refused is applied.
+ *
+ * A lost group may be left with the prepare at the end of a log, unconfirmed, whatever its true log did. If the transaction
+ * has been shown, each part that a survivor had is applied or withheld. An operator may have the withheld parts applied
+ * only if every group has one. withheld.pml has the entries of a log that are no part of such a transaction.
  */
 
 #include "rules.pml"
@@ -25,6 +29,9 @@ mtype = {
 	hold_lost_votes,          /* A rebuilt group then holds the keys that have no record, */
 	answer_in_doubt,          /* and gives that outcome to whoever asks. */
 	hold_doubted_locks,       /* A group that resolves a lock with it holds the keys. */
+	doubt_unconfirmed_parts,  /* An unconfirmed prepare counts as a lock in all this, but never as a vote. */
+	withhold_parts,           /* Its group withholds it, unless the transaction cannot have committed. */
+	apply_only_whole,         /* The outcome says that the parts may be applied only if none is missing. */
 	cover_stands_for_list,    /* If the list is lost, any group in the cover may have lost a record, */
 	relist_every_record       /* and the list that the home is given has all those that still have one. */
 }
@@ -49,12 +56,15 @@ byte listed;         /* it took them for the transaction's groups */
 byte list[3] = EVERY_GROUP; /* that a group's record has, if it has one */
 byte listing = (HOME -> 1 : EVERY_GROUP); /* their records have a list */
 byte relisted;       /* theirs was made by a survey */
+byte unconfirmed;    /* a surviving log of theirs ends with the prepare */
+byte withheld;       /* they keep their part for the operator */
 byte bare;           /* they have forgotten all but the outcome, which the coordinator may yet ask for */
 
 bool shown;          /* a read has shown the transaction */
 bool remembered;     /* some replica has that in memory */
 bool refused;        /* its client may have been told so */
 bool surveyed, list_lost;
+bool whole;          /* a survey has found that the withheld parts may be applied */
 
 #define with(r)  ((record[0] == r) | (record[1] == r) << 1 | (record[2] == r) << 2)
 #define working  (EVERY_GROUP & ~down)
@@ -74,7 +84,7 @@ bool surveyed, list_lost;
 inline give(r) {
 	if
 	:: record[g] == PREPARED && r == DONE -> add_me(applied); add_me(past); shown = true
-	:: record[g] == PREPARED && r == IN_DOUBT && keeps(hold_doubted_locks) -> add_me(held)
+	:: record[g] == PREPARED && r == IN_DOUBT && keeps(hold_doubted_locks) -> add_me(held); add_me(withheld)
 	:: else
 	fi;
 	record[g] = r
@@ -113,10 +123,11 @@ proctype group(byte g) {
 			:: has(prepared, g) ->
 				record[g] = PREPARED; remove_me(applied); remove_me(tied); remove_me(bare);
 				if :: add_me(past) :: remove_me(past) fi
-			:: record[g] = NO_RECORD; remove_me(applied); remove_me(tied); remove_me(bare); remove_me(past)
+			:: record[g] = NO_RECORD; remove_me(applied); remove_me(tied); remove_me(bare); remove_me(past);
+				if :: add_me(unconfirmed) :: skip fi
 			fi;
 			/* A transaction of which no survivor has a trace is lost like any other write. */
-			shown = shown && (applied | locked) != 0;
+			shown = shown && (applied | locked | unconfirmed) != 0;
 			remembered = remembered && working != 0
 		fi
 	}
@@ -126,17 +137,19 @@ proctype group(byte g) {
 		:: outcome == IN_DOUBT && keeps(answer_in_doubt) && has(listed, g) -> concede(IN_DOUBT)
 		:: else
 		fi;
-		held = held | lacking & only(g);
+		withheld = (outcome != NO_RECORD && keeps(withhold_parts) -> withheld | unconfirmed & only(g) : withheld);
+		held = held | (lacking | withheld) & only(g);
 		remove_me(down)
 	}
 	od
 }
 
-#define recorded   (locked | with(DONE) | with(IN_DOUBT))
+#define pending    (keeps(doubt_unconfirmed_parts) -> unconfirmed & down : 0)
+#define recorded   (locked | pending | with(DONE) | with(IN_DOUBT))
 #define may_lack   (with(DONE) != 0 -> down & ~past : down)
 #define new_list   (1 | (keeps(relist_every_record) -> recorded : 0) | (keeps(cover_stands_for_list) -> may_lack : 0))
 #define missing    (listed & ~locked)
-#define undecided  (locked != 0 && missing != 0 && !says(REFUSED))
+#define undecided  ((locked | pending) != 0 && missing != 0 && !says(REFUSED))
 #define votes_lost ((missing & working) == 0 && keeps(doubt_lost_votes))
 
 proctype recovery() {
@@ -154,6 +167,7 @@ proctype recovery() {
 		:: with(DONE) == 0 && (with(IN_DOUBT) != 0 && keeps(doubt_is_final) ||
 		   undecided && (tied != 0 && keeps(doubt_tied_locks) || votes_lost)) ->
 			outcome = IN_DOUBT;
+			whole = whole || with(IN_DOUBT) == 0 && !list_lost && ((missing & ~pending) == 0 || !keeps(apply_only_whole));
 			lacking = (keeps(hold_lost_votes) -> lacking | down & missing : lacking)
 		:: else
 		fi
@@ -161,6 +175,8 @@ proctype recovery() {
 	:: remembered = false /* a restart */
 	:: assert(served_without == 0 || (applied & working & ~held) == 0 && !shown)
 	:: assert(!refused || applied == 0)
+	:: assert(!shown || (unconfirmed & working & ~withheld) == 0)
+	:: assert(!whole || (locked | applied | unconfirmed & down | withheld) == EVERY_GROUP)
 	od
 }
 
