@@ -43,7 +43,7 @@ func (n *nemesis) disaster() {
 	n.sleep(n.between(0, 3*time.Second))
 
 	options := n.givingUp()
-	options.AllowEmpty, options.ApplyUnconfirmed = true, n.loss.applyUnconfirmed
+	options.AllowEmpty = true
 	n.troubleSurvivors(n.now + pick(n.world, 0, 12*time.Second, 16*time.Second))
 	n.recoverAsOperators(options, pick(n.world, 1, 1, 2))
 	n.await(3*time.Minute, n.over)
@@ -240,7 +240,8 @@ func (s *session) Call(calls []*recovery.Call) {
 
 func (s *session) deliver(call *recovery.Call, end func(*recovery.Report, error)) {
 	request, p := recode(&call.Request), s.byID[call.To.ID].process
-	changes := request.Leave != nil || request.Fence != nil || len(request.Seal)+len(request.Exhaust)+len(request.Force) > 0
+	orders := len(request.Seal) + len(request.Exhaust) + len(request.Force)
+	changes := request.Leave != nil || request.Fence != nil || orders > 0
 	if changes && !s.applying {
 		s.fail(Unannounced, "showing the plan sent %+v", request)
 	}

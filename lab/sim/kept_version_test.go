@@ -18,11 +18,9 @@ import (
 // has that prepare, unconfirmed. The put is either unconfirmed there too, or was logged by a later leader.
 func TestAKeptTransactionIsNotServedWithAnotherVersion(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ deposed, applyUnconfirmed bool }{
-		"dropped put": {}, "unseen put": {deposed: true}, "unseen put, and nothing is dropped": {true, true},
-	} {
+	for name, deposed := range map[string]bool{"withheld put": false, "unseen put": true} {
 		t.Run(name, func(t *testing.T) {
-			s, deposed := newScript(t, 1, 1, 1, 1, 1), test.deposed
+			s := newScript(t, 1, 1, 1, 1, 1)
 			s.quorum(1, 2, 3)
 			s.cutAt(2)
 			healthy := plan.Nodes{1, 4, 5}
@@ -64,7 +62,6 @@ func TestAKeptTransactionIsNotServedWithAnotherVersion(t *testing.T) {
 			mend()
 
 			options := s.givingUp()
-			options.ApplyUnconfirmed, s.loss.applyUnconfirmed = test.applyUnconfirmed, test.applyUnconfirmed
 			for _, options.Apply = range []bool{false, true, true} { // the plan, the recovery, and a later run
 				if result := s.runWith(options, nil); !slices.Equal(result.InDoubt, keys.Set{keys.Point(keyName(0))}) {
 					t.Errorf("%v is in doubt, after %+v", result.InDoubt, result.Transactions)

@@ -16,8 +16,8 @@ import (
 // A recovery may lose writes, so the witness's versions must be cut back to what each new group holds.
 // This file does that, and checks that the loss is no more than it had to be, or than was announced:
 //
-//   - No version is lost that a survivor had, applied or in its log, unless it was listed as dropped.
-//   - Nothing is applied that was refused, unless the operator has asked for unconfirmed entries.
+//   - No version is lost that a survivor had, applied or in its log, unless it is withheld (withheld.go).
+//   - Nothing is applied that was refused.
 //   - Each one that is lost is above the revision announced for its key, or its transaction was named.
 //     The run that finishes says so too, whichever run lost it.
 //   - Every key that lacks its part of a transaction was refused to clients until the operator accepted it, if another
@@ -29,8 +29,7 @@ import (
 
 // A loss is what a run's recoveries have said and done.
 type loss struct {
-	clients          *clients
-	applyUnconfirmed bool // the operators ask for that
+	clients *clients
 
 	spans []recovery.Span
 	final *recovery.Result      // what the last run to finish has shown its operator
@@ -39,13 +38,14 @@ type loss struct {
 
 	rebuilt []keys.Span
 	aborted []recovery.Transaction // those that were announced as in doubt
-	windows []group.Loss           // around them, where reads of the past are refused
+	listed  []group.Change         // the writes that were announced as unconfirmed, or may have been
+	windows []group.Loss           // around all those, where reads of the past are refused
 	refused []*operation           // reads of retained revisions of those keys, which were told that those are compacted
 
 	keys      []keyLoss
 	unlogged  map[plan.NodeID][]version // the writes that each node may have applied outside the protocol
 	recorded  map[int]bool              // the operations that a survivor knew to have committed, when it was forced
-	revived   map[int]bool              // those with an entry that no replica had applied before the recovery did
+	prepares  map[int][]truePrepare     // of each operation
 	lastEpoch []plan.Epoch              // of each key, before the recovery
 }
 
@@ -54,6 +54,7 @@ type keyLoss struct {
 	forcedAt time.Duration
 	held     bool // it was in doubt
 	lost     []version
+	withheld version       // the newest of those that a new group has withheld
 	since    time.Duration // when the first write was sent that was lost, or was applied only by the recovery
 }
 
@@ -61,12 +62,15 @@ func newLoss(c *clients) *loss {
 	return &loss{
 		clients: c, named: make(map[int]recovery.Fate), keys: make([]keyLoss, c.scenario.keys),
 		unlogged: make(map[plan.NodeID][]version), recorded: make(map[int]bool),
-		revived: make(map[int]bool), whole: make(map[int]bool), lastEpoch: make([]plan.Epoch, c.scenario.keys),
+		prepares: make(map[int][]truePrepare), whole: make(map[int]bool), lastEpoch: make([]plan.Epoch, c.scenario.keys),
 	}
 }
 
 func (l *loss) announced(result *recovery.Result) {
 	l.spans = append(l.spans, result.Spans...)
+	for _, span := range result.Spans {
+		l.listed = append(l.listed, span.Dropped...)
+	}
 	for _, t := range result.Transactions {
 		if id := l.clients.witness.prepared[t.ID]; t.Fate != recovery.Committed {
 			l.named[id] = t.Fate
@@ -74,7 +78,9 @@ func (l *loss) announced(result *recovery.Result) {
 			l.whole[id] = true
 		}
 		if t.Fate == recovery.InDoubt {
-			l.aborted = append(l.aborted, t)
+			l.aborted, l.listed = append(l.aborted, t), append(l.listed, group.Change{Revision: t.Revision, Keys: t.Without})
+		} else { // a prepare that is kept is withheld too, if it follows a write that is
+			l.listed = append(l.listed, group.Change{Revision: t.Revision, Keys: t.Keys})
 		}
 		l.clients.counts["transaction settled as "+string(t.Fate)]++
 	}
@@ -90,9 +96,9 @@ func (l *loss) announced(result *recovery.Result) {
 // accepted takes in the windows of a state that has just applied an Accept.
 func (l *loss) accepted(state *group.State) {
 	for _, w := range state.Undone {
-		if !slices.ContainsFunc(l.aborted, func(t recovery.Transaction) bool { return t.Revision <= w.From }) ||
-			!slices.ContainsFunc(l.aborted, func(t recovery.Transaction) bool { return t.Without.Touches(w.Span) }) {
-			l.clients.fail(Unannounced, "reads are refused in %+v, where nothing is rolled back: %+v", w, l.aborted)
+		if !slices.ContainsFunc(l.listed, func(c group.Change) bool { return c.Revision <= w.From }) ||
+			!slices.ContainsFunc(l.listed, func(c group.Change) bool { return c.Keys.Touches(w.Span) }) {
+			l.clients.fail(Unannounced, "reads are refused in %+v, where nothing is rolled back: %+v", w, l.listed)
 		}
 		l.windows = append(l.windows, w)
 	}
@@ -113,9 +119,6 @@ func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool
 	case e.Index == 0 && e.Command == nil:
 		l.forced(p, state)
 	case e.Index == 0 || sealed:
-		if txn := group.TxnOf(e.Command); txn != nil && p.witness.digests[entryID{state.ID, e.Index}].term != e.Term {
-			l.revived[operationOf(txn)] = true
-		}
 		if prepare, ok := e.Command.(*group.Prepare); ok {
 			p.witness.clips[prepare.ID()] = prepare.Txn // the new group may resolve it
 		}
@@ -123,6 +126,7 @@ func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool
 			l.unlogged[p.id] = append(l.unlogged[p.id], version{writer: writer, revision: revision})
 		}
 	default:
+		l.notePrepare(state, e)
 		if is[*group.Accept](e.Command) {
 			l.accepted(state)
 		}
@@ -156,7 +160,7 @@ func (l *loss) forced(p *process, state *group.State) {
 				kept = append(kept, v)
 				continue
 			}
-			l.checkNotHeld(key, v)
+			l.checkNotDropped(state, key, v)
 			k.lost = append(k.lost, v)
 			l.disturb(k, v)
 		}
@@ -202,29 +206,6 @@ func madeAt(p *process, key int, revision kv.Revision) (v version, made bool) {
 		p.fail(Crashed, "node %d: %v", p.id, err)
 	}
 	return v, !v.same(before)
-}
-
-func (l *loss) checkNotHeld(key int, v version) {
-	for p, r := range l.clients.replicas() {
-		state := r.State()
-		if !state.Span.Contains(keyName(key)) || state.Diverged {
-			continue
-		}
-		held, made := madeAt(p, key, v.revision)
-		applied := made && v.exists && held.same(v)
-		if applied || state.ID == v.group && r.Log().At(v.entry.Index) == v.entry && !l.dropped(key, v) {
-			p.fail(Unannounced, "key %c has lost %v, which node %d has in %s", 'a'+key, v, p.id, describeReplica(r))
-		}
-	}
-}
-
-// dropped reports whether a version has been listed as an unconfirmed write that is left out.
-func (l *loss) dropped(key int, v version) bool {
-	return !l.applyUnconfirmed && slices.ContainsFunc(l.spans, func(s recovery.Span) bool {
-		return slices.ContainsFunc(s.Dropped, func(c group.Change) bool {
-			return c.Revision == v.revision && c.Keys.Touches(keys.Point(keyName(key)))
-		})
-	})
 }
 
 func (l *loss) operation(id int) *operation {
@@ -303,9 +284,6 @@ func (l *loss) check() *Failure {
 	}
 	undone := l.undone()
 	for _, o := range l.clients.history {
-		if l.applyUnconfirmed && l.revived[o.id] && o.err != nil && !o.unknown() {
-			o.err, o.end = kv.ErrUnknown, never // it was refused in a part of the log that is lost
-		}
 		if o.excused = (o.answered() || o.unknown()) && (l.excuses(o) || l.sawUndone(o, undone)); o.excused {
 			l.clients.counts["operation caught in the loss"]++
 			if failed := l.checkExcused(o); failed != nil {

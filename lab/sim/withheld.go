@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+)
+
+// This file checks that a recovery drops no write that a survivor has. If a new group lacks a version whose entry is in
+// any surviving log, or whose prepare is, then its key is in doubt and the group withholds that very write.
+
+// A truePrepare is where a group's true log has the prepare of an operation.
+type truePrepare struct {
+	request group.RequestID
+	group   plan.GroupID
+	entry   group.Position
+	writes  keys.Set
+}
+
+// notePrepare follows each entry that is applied as part of a group's true history.
+func (l *loss) notePrepare(state *group.State, e *replica.Entry) {
+	prepare, ok := e.Command.(*group.Prepare)
+	if !ok {
+		return
+	}
+	outcome, _ := state.Outcome(prepare, e.Footprint.All)
+	op, same := operationOf(prepare.Txn), func(p truePrepare) bool { return p.request == prepare.ID() && p.group == state.ID }
+	if (outcome.Status == group.Prepared || outcome.Status == group.Done) && !slices.ContainsFunc(l.prepares[op], same) {
+		l.prepares[op] = append(l.prepares[op], truePrepare{prepare.ID(), state.ID, e.Position, e.Footprint.Writes})
+	}
+}
+
+// checkNotDropped judges a version that a new group lacks.
+func (l *loss) checkNotDropped(rebuilt *group.State, key int, v version) {
+	name := keyName(key)
+	withheld := rebuilt.InDoubt(keys.Set{keys.Point(name)}) &&
+		slices.ContainsFunc(rebuilt.Doubt.Withheld, func(w group.Withheld) bool { return makes(w.Txn, name, v) })
+	locked := slices.ContainsFunc(rebuilt.Locks(), func(lock *group.PrepareRecord) bool {
+		return l.clients.witness.prepared[lock.Request] == v.writer && lock.Writes().Contains(name)
+	})
+	if withheld {
+		l.clients.counts["version withheld"]++
+		l.keys[key].withheld = v
+	}
+	for p, r := range l.clients.replicas() {
+		if !r.State().Span.Contains(name) || r.State().Diverged {
+			continue
+		}
+		held, made := madeAt(p, key, v.revision)
+		applied := made && v.exists && held.same(v)
+		if applied || l.logs(r, name, v) && !withheld && !locked {
+			p.fail(Unannounced, "key %c has lost %v, which node %d has in %s", 'a'+key, v, p.id, describeReplica(r))
+		}
+	}
+}
+
+// logs reports whether a replica's log has the entry that made a version of a key, or the prepare that led to it.
+func (l *loss) logs(r *replica.Replica, key string, v version) bool {
+	has := func(id plan.GroupID, entry group.Position) bool {
+		return r.State().ID == id && r.Log().At(entry.Index) == entry
+	}
+	return has(v.group, v.entry) || slices.ContainsFunc(l.prepares[v.writer], func(p truePrepare) bool {
+		ballot := l.clients.witness.ballots[p.request]
+		return has(p.group, p.entry) && p.writes.Contains(key) && ballot != nil && ballot.committed
+	})
+}
+
+// makes reports whether a branch of a transaction writes a version of a key.
+func makes(t *kv.Txn, key string, v version) bool {
+	return slices.ContainsFunc(slices.Concat(t.Then, t.Else), func(op kv.Op) bool {
+		if v.exists {
+			return op.Kind == kv.OpPut && op.Span.Contains(key) && bytes.Equal(op.Value, v.record.Value)
+		}
+		return op.Kind == kv.OpDelete && op.Span.Contains(key)
+	})
+}
