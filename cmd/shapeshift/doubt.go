@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +14,7 @@ import (
 
 func doubtCommand() *cobra.Command {
 	command := parentCommand("doubt", "List, export and accept the keys that a recovery has left in doubt")
-	command.Long = "After `shapeshift recover`, a key is in doubt if it may lack its part of a transaction. Clients can neither\n" +
+	command.Long = "After `shapeshift recover`, a key is in doubt if it may lack a write that was acknowledged. Clients can neither\n" +
 		"read nor write it, and backups leave it out. Export such keys, accept them, and then mend them as any client would."
 
 	list := &cobra.Command{Use: "list", Short: "List the keys in doubt"}
@@ -24,28 +26,57 @@ func doubtCommand() *cobra.Command {
 	}
 	accept := &cobra.Command{
 		Use:   "accept",
-		Short: "Serve them again as they are; this cannot be undone",
-		Long: "Serve keys in doubt again, with the values that they have. Clients may then see a transaction in part.\n" +
-			"The writes that are withheld from them are given up, so export them first. If it fails, run it again.",
-		Example: "  shapeshift doubt accept --prefix accounts/\n  shapeshift doubt accept --prefix \"\"     # all of them",
+		Short: "Serve them again, with or without the withheld writes; this cannot be undone",
+		Long: "Serve keys in doubt again. Export them first, since this cannot be undone. If it fails, run it again.\n\n" +
+			"Nobody can tell whether a withheld write was acknowledged or refused, so you choose:\n\n" +
+			"With --apply, those writes are made, at a new revision. No acknowledged one is lost, but a refused one may\n" +
+			"take effect. Keys whose transaction has survived only in part stay in doubt, and it then exits with 3.\n\n" +
+			"Without it, they are given up, and the keys keep the values that they have. Clients may then see a\n" +
+			"transaction in part.",
+		Example: "  shapeshift doubt accept --prefix \"\" --apply     # all of them, with their writes\n" +
+			"  shapeshift doubt accept --prefix accounts/      # these as they are",
 	}
+	// This keeps the last writes before a loss, of which 11 to 20 had been acknowledged in each run of journal/withheld-writes.md.
+	// It is off because some may have been refused, and would then take effect. Turn it on if losing a write is worse than that.
+	apply := accept.Flags().Bool("apply", false, "first make the withheld writes, though some may have been refused")
 	command.AddCommand(
 		withDoubted(list, func(_ context.Context, _ admin.Client, found []admin.Doubted) error { return show(found) }),
 		withDoubted(export, func(ctx context.Context, client admin.Client, found []admin.Doubted) error {
 			return client.Export(ctx, found, export.OutOrStdout())
 		}),
 		withDoubted(accept, func(ctx context.Context, client admin.Client, found []admin.Doubted) error {
+			if *apply {
+				return applyWithheld(ctx, client, found, accept.OutOrStdout())
+			}
 			if err := client.Accept(ctx, found); err != nil {
 				return err
 			}
 			if len(found) > 0 {
-				fmt.Fprintln(accept.OutOrStdout(), "These are served again:")
+				fmt.Fprintln(accept.OutOrStdout(), "These are served again, without any withheld write:")
 			}
 			return admin.PrintDoubted(accept.OutOrStdout(), found)
 		}),
 	)
 	accept.MarkFlagsOneRequired("prefix", "key")
 	return command
+}
+
+func applyWithheld(ctx context.Context, client admin.Client, found []admin.Doubted, out io.Writer) error {
+	served, left, err := client.Apply(ctx, found)
+	if err != nil {
+		return err
+	}
+	if len(served) > 0 {
+		fmt.Fprintln(out, "These are served again, with any withheld writes:")
+	}
+	if len(served) > 0 || len(left) == 0 {
+		err = admin.PrintDoubted(out, served)
+	}
+	if err != nil || len(left) == 0 {
+		return err
+	}
+	fmt.Fprintln(out, "These stay in doubt:")
+	return cmp.Or(admin.PrintDoubted(out, left), errStillInDoubt)
 }
 
 // withDoubted gives a command the flags that choose some keys, and runs it on those of them that are in doubt.

@@ -24,6 +24,10 @@ var errPartial = errors.New("a PARTIAL backup")
 // errInDoubt has the same status, for a recovery that has finished.
 var errInDoubt = errors.New("the recovery has finished, but some keys are IN DOUBT, and unavailable; see `shapeshift doubt`")
 
+// So has errStillInDoubt, for an accept that has done what it could.
+var errStillInDoubt = errors.New("some keys are still IN DOUBT, since only a part of a transaction on them has survived; " +
+	"export them, accept them without --apply, and then mend them")
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)
@@ -34,7 +38,7 @@ func main() {
 	if !errors.Is(err, errLogged) {
 		fmt.Fprintln(os.Stderr, "shapeshift:", err)
 	}
-	if errors.Is(err, errPartial) || errors.Is(err, errInDoubt) {
+	if errors.Is(err, errPartial) || errors.Is(err, errInDoubt) || errors.Is(err, errStillInDoubt) {
 		os.Exit(3)
 	}
 	os.Exit(1)

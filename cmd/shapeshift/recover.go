@@ -41,11 +41,6 @@ func recoverCommand() *cobra.Command {
 	// their data is then given up. Turn it on when no disk with them will return. See
 	// journal/bug-given-up-nodes-serve.md.
 	flags.BoolVar(&request.AllowEmpty, "allow-empty", false, "bring back empty the keys that no survivor has")
-	// This keeps the last writes, which may have been acknowledged; how many was not measured. It is off because some
-	// may have been refused, and would then take effect. Turn it on if losing a write is worse than that, after reading
-	// the list. See journal/bug-recover-torn-transactions.md.
-	flags.BoolVar(&request.ApplyUnconfirmed, "apply-unconfirmed", false,
-		"keep the writes that no survivor knows to be committed, though some may have been refused")
 	// This saves the question, and there is no other gain to measure. It is off because a recovery can lose writes. Turn
 	// it on where nobody can answer, once the plan has been read. See journal/recovery.md.
 	flags.BoolVar(&request.Apply, "yes", false, "go ahead without asking")

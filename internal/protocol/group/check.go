@@ -213,6 +213,7 @@ func (s *State) Replicated() []byte {
 	shared.Diverged, shared.Secondhand, shared.Sources = false, false, nil
 	shared.Losses = nil // in a store from an old disk format, only some replicas have these
 	shared.Undone, shared.txns.ties = nil, Ties{}
+	shared.Doubt = s.Doubt.replicated()
 	return codec.Marshal(&shared)
 }
 

@@ -118,6 +118,7 @@ type (
 		Revision kv.Revision
 		Verdicts kv.Verdicts
 		InDoubt  bool // it aborts, and puts the keys that it would have written in doubt
+		Whole    bool // as in an Outcome that is InDoubt
 	}
 	// Compact gives up the history below Revision.
 	Compact struct {
@@ -362,6 +363,7 @@ func (r *Resolve) Code(c *codec.Coder) {
 	packed := r.Verdicts.CodePlain(c, 4)
 	codec.Bool(c, 70, &r.InDoubt)
 	r.Verdicts.CodePacked(c, 150, packed)
+	codec.Bool(c, 180, &r.Whole)
 }
 
 // Code implements codec.Value.

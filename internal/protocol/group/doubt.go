@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -11,34 +12,71 @@ import (
 // These bound the bytes of a group's keys in doubt, and of the spans that one Accept adds to State.Undone.
 const maxDoubtBytes, maxUndoneBytes = 64 << 10, 4 << 10
 
-// A Doubt is the keys of a group that may lack their part of a transaction, since a recovery. No client reads or writes
-// them until an operator accepts them as they are. Its slices are never modified.
+// A Doubt is the keys of a group that may lack a write, or their part of a transaction, since a recovery. No client reads
+// or writes them until an operator accepts them. Its slices are never modified.
 type Doubt struct {
 	Keys       keys.Set
 	Withheld   []Withheld // each writes some of Keys
 	AcceptedBy RequestID  // of the last Accept
 }
 
-// Withheld is the group's part of a transaction whose outcome was lost. It is never applied, and is kept for export.
+// Withheld is a write that may have been acknowledged, or the group's part of a transaction that may have been. It is
+// kept for export, and takes effect only if an operator asks for that.
 type Withheld struct {
 	Revision kv.Revision // the least that it could have committed at
 	Txn      *kv.Txn
+	// Whole says that every part of it has survived, and that Txn is just the puts and deletes of the branches that it
+	// took. No entry's effect depends on this, since a release of version 14 drops it.
+	Whole bool
+}
+
+// withhold returns what is kept of a transaction that has an outcome, and is not to be applied.
+func (o Outcome) withhold(revision kv.Revision, txn *kv.Txn) Withheld {
+	if o.Status == Done || o.Whole {
+		return Withheld{Revision: revision, Txn: txn.Taken(o.Verdicts), Whole: true}
+	}
+	return Withheld{Revision: revision, Txn: txn}
 }
 
 // Writes returns the keys that either of its branches writes.
 func (w Withheld) Writes() keys.Set { return w.Txn.Footprint().Writes }
 
-// Accept ends the doubt about some keys, and leaves them as they are.
+// on returns the writes of a withheld transaction to some keys. It has none unless that is without comparisons.
+func (w Withheld) on(set keys.Set) (ops []kv.Op) {
+	if len(w.Txn.If) > 0 {
+		return nil
+	}
+	for _, op := range w.Txn.Then {
+		for _, span := range set.Within(op.Span) {
+			if op.Kind == kv.OpPut || op.Kind == kv.OpDelete {
+				part := op
+				part.Span, part.Skipped = span, 0
+				ops = append(ops, part)
+			}
+		}
+	}
+	return ops
+}
+
+// Accept ends the doubt about some keys.
 type Accept struct {
 	Request RequestID
 	Keys    keys.Set
+	// Apply first makes the writes that are withheld from those keys, which must all be Whole. Otherwise they are given
+	// up. It needs version.RowChecksums.
+	Apply bool
 }
 
 // ID implements Request.
 func (a *Accept) ID() RequestID { return a.Request }
 
 // Footprint implements Request.
-func (a *Accept) Footprint() kv.Footprint { return kv.Footprint{All: a.Keys} }
+func (a *Accept) Footprint() kv.Footprint {
+	if a.Apply {
+		return kv.Footprint{All: a.Keys, Writes: a.Keys}
+	}
+	return kv.Footprint{All: a.Keys}
+}
 
 // InDoubt reports whether any of some keys is in doubt.
 func (s *State) InDoubt(set keys.Set) bool {
@@ -56,13 +94,60 @@ func (s *State) Hold(set keys.Set, withheld ...Withheld) {
 	}
 }
 
-// accept carries out an Accept. Reads may have shown the transactions that it gives up, so the revisions up to its stamp
-// can no longer be read on their keys.
-func (s *State) accept(a *Accept, stamp kv.Revision) {
+// Unappliable returns the keys in doubt that an Accept must not be asked to apply. A part of a transaction that is not
+// Whole is withheld from them, or may be once their lock has been resolved.
+func (s *State) Unappliable() keys.Set {
+	var all keys.Set
+	for _, w := range s.Doubt.Withheld {
+		if !w.Whole {
+			all = append(all, w.Writes()...)
+		}
+	}
+	for _, lock := range s.Locks() {
+		all = append(all, lock.guards...)
+	}
+	return s.Doubt.Keys.Without(s.Doubt.Keys.Without(keys.NewSet(all...)))
+}
+
+// ForgetAccepted takes out of the Whole writes the keys that have been accepted. If those came to be in doubt again,
+// an old write could otherwise be applied over newer ones.
+func (s *State) ForgetAccepted() {
+	all := slices.Clone(s.Doubt.Withheld)
+	for i, w := range all {
+		if w.Whole {
+			all[i].Txn = &kv.Txn{Then: w.on(s.Doubt.Keys)}
+		}
+	}
+	s.Doubt.Withheld = all
+}
+
+// applyWithheld makes the writes that are withheld from some keys at one new revision, in the order of their old ones.
+func (s *State) applyWithheld(store kv.Writer, set keys.Set, stamp kv.Revision) error {
+	set = set.Without(set.Without(s.Doubt.Keys)) // the others may have been accepted, and written since
+	byAge := func(a, b Withheld) int { return cmp.Compare(a.Revision, b.Revision) }
+	all := new(kv.Txn)
+	for _, w := range slices.SortedStableFunc(slices.Values(s.Doubt.Withheld), byAge) {
+		all.Then = append(all.Then, w.on(set)...)
+	}
+	revision := max(stamp, s.Closed+1)
+	if len(all.Then) > 1 {
+		s.txns.ties.Joint = revision
+	}
+	return s.commit(store, all, all.AllFound(), revision)
+}
+
+// accept carries out an Accept. Reads may have shown the withheld transactions at their old revisions, so those up to its
+// stamp can no longer be read on their keys.
+func (s *State) accept(store kv.Writer, a *Accept, stamp kv.Revision) error {
+	if a.Apply {
+		if err := s.applyWithheld(store, a.Keys, stamp); err != nil {
+			return err
+		}
+	}
 	var undone keys.Set
 	from := stamp
 	for _, w := range s.Doubt.Withheld {
-		if writes := w.Writes(); writes.Overlaps(a.Keys) {
+		if writes := w.Writes(); a.Keys.Overlaps(writes) {
 			undone, from = append(undone, writes...), min(from, w.Revision)
 		}
 	}
@@ -73,17 +158,27 @@ func (s *State) accept(a *Accept, stamp kv.Revision) {
 	s.Undone = s.relevant(s.Undone, windows)
 	s.Doubt.Keys, s.Doubt.AcceptedBy = s.Doubt.Keys.Without(a.Keys), a.Request
 	s.Doubt = s.Doubt.Within(s.Span)
+	return nil
 }
 
 // Within returns the doubt about the keys of a span.
 func (d Doubt) Within(span keys.Span) Doubt {
 	part := Doubt{Keys: d.Keys.Within(span), AcceptedBy: d.AcceptedBy}
 	for _, w := range d.Withheld {
-		if w.Writes().Overlaps(part.Keys) {
-			part.Withheld = append(part.Withheld, Withheld{w.Revision, w.Txn.Clip(span)})
+		if part.Keys.Overlaps(w.Writes()) {
+			part.Withheld = append(part.Withheld, Withheld{w.Revision, w.Txn.Clip(span), w.Whole})
 		}
 	}
 	return part
+}
+
+// replicated returns what must be the same on every replica.
+func (d Doubt) replicated() Doubt {
+	d.Withheld = slices.Clone(d.Withheld)
+	for i := range d.Withheld {
+		d.Withheld[i].Whole = false
+	}
+	return d
 }
 
 // coarsened joins neighbouring spans of a set, until it has at most so many bytes or only one span.
@@ -109,10 +204,12 @@ func (d *Doubt) Code(c *codec.Coder) {
 func (w *Withheld) Code(c *codec.Coder) {
 	codec.Int(c, 1, &w.Revision)
 	codec.Required(c, 2, &w.Txn)
+	codec.Bool(c, 180, &w.Whole)
 }
 
 // Code implements codec.Value.
 func (a *Accept) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &a.Request)
 	codec.Struct(c, 2, &a.Keys)
+	codec.Bool(c, 180, &a.Apply)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
 // This file has the changes that a recovery makes to a state, outside any log. Only the one replica
@@ -57,4 +58,9 @@ func (s *State) Concede(store kv.Writer, given *PrepareRecord) error {
 	sender.dropRecords(len(sender.records), func(v *PrepareRecord) bool { return v.Request == id })
 	s.txns.add(given)
 	return nil
+}
+
+// Aborted returns a lock as a write to be withheld, since an entry that is not known to be committed aborts it.
+func (p *PrepareRecord) Aborted(in plan.GroupID, entry Position) Logged {
+	return Logged{Group: in, Entry: entry, Request: p.Request, Txn: p.txn, Outcome: p.Outcome, Aborted: true, Keys: p.Keys}
 }

@@ -29,6 +29,9 @@ type Outcome struct {
 	Status   Status
 	Revision kv.Revision // Done: the one that it took. Prepared or InDoubt: the least that it may take
 	Verdicts kv.Verdicts
+	// Whole, with InDoubt, says that every group's part has survived, and that Verdicts are those of them all. It needs
+	// version.RowChecksums.
+	Whole bool
 }
 
 // A Finding is what some groups have said when asked for a transaction's prepare records, without forcing any.
@@ -52,6 +55,9 @@ func (o Outcome) Resolve(id RequestID, on keys.Set) *Resolve {
 	if o.Status == Done {
 		return &Resolve{Request: id, Keys: on, Revision: o.Revision, Verdicts: o.Verdicts}
 	}
+	if o.Whole {
+		return &Resolve{Request: id, Keys: on, Verdicts: o.Verdicts, InDoubt: true, Whole: true}
+	}
 	return &Resolve{Request: id, Keys: on, InDoubt: o.Status == InDoubt}
 }
 
@@ -60,6 +66,7 @@ func (o *Outcome) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &o.Status)
 	codec.Int(c, 2, &o.Revision)
 	o.Verdicts.CodePacked(c, 150, o.Verdicts.CodePlain(c, 3))
+	codec.Bool(c, 180, &o.Whole)
 }
 
 // Outcome returns the answer to a request on the given keys, if the entries so far have decided it.
@@ -106,7 +113,7 @@ func (s *State) applyRequest(store kv.Writer, request Request, e Entry, f kv.Foo
 	case *Resolve:
 		return s.resolve(store, r)
 	case *Accept:
-		s.accept(r, e.Stamp)
+		return s.accept(store, r, e.Stamp)
 	case *CordonStep:
 		return s.takeStep(store, r, e)
 	case *Load:
@@ -196,8 +203,9 @@ func (s *State) resolve(store kv.Writer, r *Resolve) error {
 		}
 		txn := record.txn
 		if r.InDoubt {
-			s.Hold(record.writes, Withheld{record.Revision, txn})
-			s.txns.unlock(record, Outcome{Status: InDoubt, Revision: record.Revision})
+			outcome := Outcome{Status: InDoubt, Revision: record.Revision, Verdicts: r.Verdicts, Whole: r.Whole}
+			s.Hold(record.writes, outcome.withhold(record.Revision, txn))
+			s.txns.unlock(record, outcome)
 			continue
 		}
 		if r.Revision == 0 {

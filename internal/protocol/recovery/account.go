@@ -103,6 +103,7 @@ func (a *account) Code(c *codec.Coder) {
 	codec.Int(c, 8, &a.Omitted)
 	codec.Values(c, 9, &a.Dropped)
 	codec.Int(c, 50, &a.CompactedBelow)
+	codec.Values(c, 180, &a.Unconfirmed)
 }
 
 // Code implements codec.Value.

@@ -27,8 +27,9 @@ type piece struct {
 	left     bool // it has no replica, and may not come back empty
 	complete bool // the survivors have every write that was acknowledged
 
-	drops      *remains // its source's group, if that is to leave out the writes that are not known to be committed
-	distrusted *remains // the same, if the end of that log may be wrong, whether or not it is dropped
+	// distrusted is its source's group, if the true log may differ from the end of the source's.
+	distrusted *remains
+	others     []*Replica // see otherLogs
 	// logged is the prepares that a working group's source has yet to apply, from the log that its next leader may have.
 	logged []PrepareRecord
 }
@@ -128,9 +129,7 @@ func (s *survey) judge(p, left *piece, won keys.Set) {
 	if !p.complete && s.distrusts(p.source) {
 		p.distrusted = g
 	}
-	if !p.complete && s.drops(p.source) {
-		p.drops = g
-	}
+	p.others = s.otherLogs(p)
 }
 
 // mayBeMerged reports whether a group's keys may have passed to its left neighbour, in a part of that

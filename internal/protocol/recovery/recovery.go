@@ -8,7 +8,8 @@
 //     every group carries on, Run waits until their leases have run out, and their transactions have ended.
 //     If every group does, it waits for the leases before it returns.
 //  2. Seal. The survivors leave each group that cannot carry on, so that their logs stand still.
-//  3. Exhaust. The best replica applies its log, less any writes that the lost voters may have refused.
+//  3. Exhaust. The best replica applies its log, but withholds any writes that the lost voters may have refused. It
+//     is then given those of the other survivors' logs.
 //  4. Force. That replica becomes the only voter of a group in a new era, with the outcomes of the
 //     transactions that it had missed, and its keys in doubt. The other survivors are sent its snapshot, as learners.
 //
@@ -17,7 +18,7 @@
 //
 // The package does no I/O: Run reaches the world through a Cluster, so the simulation runs it too.
 // survey.go and layout.go choose the replicas, settle.go the transactions' fates, and steps.go the next step.
-// unconfirmed.go decides which entries count, and account.go keeps what was lost for later runs to repeat.
+// unconfirmed.go decides which entries count and which are withheld, and account.go keeps what was lost for later runs to repeat.
 // rules.go keeps the users and roles. survivor.go is the other end: what a node reports, and how it carries out a Force.
 package recovery
 
@@ -33,6 +34,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
@@ -87,10 +89,8 @@ type Options struct {
 	OnlyNamed  bool     // no other is lost, even if none is named
 	TheyAreOff bool     // the operator's word that the named nodes are off, and not merely cut off
 	AllowEmpty bool     // keys that no survivor has may come back empty
-	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
-	ApplyUnconfirmed bool
-	Apply            bool   // otherwise nothing is changed
-	Nonce            uint64 // random, so that no other run draws the same ID for a new store
+	Apply      bool     // otherwise nothing is changed
+	Nonce      uint64   // random, so that no other run draws the same ID for a new store
 	// Admit, if it is set, has the newest copy of the users and roles before anything is changed, unless every survivor has
 	// that one. It returns an error if the operator may not recover under those.
 	Admit func(rules []byte) error
@@ -120,12 +120,16 @@ type Span struct {
 	// Unless Complete, the writes to these keys that have a revision above Revision may be lost.
 	Complete bool
 	Revision kv.Revision
-	Resumed  kv.Revision    // every write since it was rebuilt is above this, and none of those is lost
-	Left     bool           // it has no replica, and is left down
-	Earlier  bool           // another run has rebuilt it
-	Confined bool           // a policy's sites have too few survivors, so it takes no write until an operator acts
-	Dropped  []group.Change // unconfirmed writes that the replica had, and that are left out
-	Omitted  int            // how many of those, or of an earlier run's transactions, there was no room to list
+	Resumed  kv.Revision // every write since it was rebuilt is above this, and none of those is lost
+	Left     bool        // it has no replica, and is left down
+	Earlier  bool        // another run has rebuilt it
+	Confined bool        // a policy's sites have too few survivors, so it takes no write until an operator acts
+	// Unconfirmed is the writes that survivors had logged, and did not know to be committed. They are withheld, or in the
+	// system group applied.
+	Unconfirmed []group.Change
+	// Dropped is those that are neither: the system group's from any log but the best, and all if version 14 rebuilt it.
+	Dropped []group.Change
+	Omitted int // how many of these, or of an earlier run's transactions, there was no room to list
 	// CompactedBelow is set if that replica lacked retained history: the revisions below it can no longer be read.
 	CompactedBelow kv.Revision
 }
@@ -160,8 +164,11 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 	}
 	r.known.learn(s)
 	d := decide(s, r.AllowEmpty)
+	if err := r.checkReleases(d); err != nil {
+		return nil, err
+	}
 	if !r.Apply || len(r.Lost)+len(d.forced) == 0 && !r.NewStore && !s.unfinished() {
-		r.record(d, d.pieces, settle(d.pieces, r.known, s.reading))
+		r.record(d, d.pieces, r.settle(d, s.reading))
 		r.recall(d)
 		return &r.Result, r.outlastLeases(s)
 	}
@@ -218,6 +225,9 @@ func (r *run) step(s *survey) error {
 	if len(d.forced) == 0 {
 		return r.conclude(d)
 	}
+	if err := r.checkReleases(d); err != nil {
+		return err
+	}
 	if seals := d.seals(); len(seals) > 0 {
 		if r.agreed < confirmations {
 			return errors.New("the groups are still changing")
@@ -231,12 +241,23 @@ func (r *run) step(s *survey) error {
 		r.waited++
 		return fmt.Errorf("group %d has not settled", p.id)
 	}
+	if err := r.gather(d); err != nil {
+		return err
+	}
 	if !systemWorks {
 		if err := r.shareRules(s); err != nil {
 			return err
 		}
 	}
 	return cmp.Or(r.force(d), errProgress)
+}
+
+func (r *run) settle(d *decision, since kv.Revision) *settlement {
+	s := settle(d.pieces, r.known, since)
+	if !r.Membership.Active(version.RowChecksums) {
+		s.withoutVerdicts()
+	}
+	return s
 }
 
 func (r *run) findStuck(s *survey) {
@@ -262,7 +283,7 @@ func (r *run) conclude(d *decision) error {
 	if slices.ContainsFunc(d.reports, r.inLossWindow) && r.agreed < longestWait {
 		return errors.New("the clock has yet to reach the revisions at which the groups resume")
 	}
-	s := settle(d.pieces, r.known, r.since)
+	s := r.settle(d, r.since)
 	if len(s.locked) > 0 && r.agreed < longestWait {
 		return errors.New("some transactions in doubt still hold locks")
 	}
@@ -285,7 +306,7 @@ func (r *run) seal(seals []Seal) error {
 }
 
 func (r *run) force(d *decision) error {
-	s := settle(d.pieces, r.known, r.since)
+	s := r.settle(d, r.since)
 	r.record(d, d.forced, s)
 	r.Announce(&r.Result)
 	orders := make(map[plan.NodeID][]Force)
@@ -313,7 +334,7 @@ func (r *run) record(d *decision, pieces []*piece, s *settlement) {
 	r.Spans = append(slices.DeleteFunc(r.Spans, superseded), spans...)
 	r.sortSpans()
 	r.list(s.caught)
-	r.InDoubt = s.inDoubt(d.pieces)
+	r.InDoubt = s.inDoubt(d.pieces, r.known)
 }
 
 func (r *run) sortSpans() {
@@ -339,7 +360,15 @@ func (r *run) describe(d *decision, p *piece, s *settlement) Span {
 	if from := p.source; from != nil {
 		span.From, span.Voter, span.Damaged = from.Node, from.Plans[from.InForce].Votes(from.Node), from.Diverged || from.Disputed
 		span.CompactedBelow = from.GapBelow
-		span.Dropped, span.Omitted = p.dropped(r.known)
+		var all []Unconfirmed
+		all, span.Omitted = p.unconfirmed(r.known, s)
+		for _, u := range all {
+			if u.Foreign {
+				span.Dropped = append(span.Dropped, u.Change)
+			} else {
+				span.Unconfirmed = append(span.Unconfirmed, u.Change)
+			}
+		}
 	}
 	return span
 }

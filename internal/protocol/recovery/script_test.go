@@ -88,7 +88,8 @@ func (n *survivor) applyAll(r *local, order recovery.Exhaust) {
 	exhauster, err := recovery.NewExhauster(order, r.unapplied, n.Store)
 	n.Must(err)
 	for _, e := range r.unapplied {
-		e = exhauster.Take(r.State(), e)
+		e, err := exhauster.Take(r.State(), e)
+		n.Must(err)
 		n.Must(r.State().Apply(n.Store, e.Entry, e.Footprint))
 		r.State().Applied = e.Position
 	}

@@ -21,6 +21,9 @@ import (
 //  3. If nothing is left of it but versions, the groups that have those have a group.Tie to its other keys. A key is in
 //     doubt if a tie to it is above the revision that its group has kept.
 //  4. If no survivor has the list of its keys (see group.Home), it may have had any lost key in its cover.
+//  5. A prepare that is not known to be committed counts as a lock in all this, but never as a vote. Its group withholds it,
+//     unless the transaction cannot have committed. If no part is missing, the outcome has the verdicts of them all, so
+//     that an operator can have the transaction applied.
 
 // A Fate is what becomes of a transaction across groups.
 type Fate string
@@ -76,6 +79,11 @@ type tally struct {
 	earliest      kv.Revision // of its locks
 	refused       bool        // a piece that has lost nothing has refused it
 	doubted       keys.Set    // those that have been given the outcome InDoubt already
+
+	unconfirmed keys.Set       // those with prepares that are withheld, or are going to be
+	unchecked   bool           // some of those or of the locks are yet to be applied, and so have no verdicts
+	verdicts    kv.Verdicts    // of those and of the locks
+	whole       *group.Outcome // that an earlier run has given, if it found no part missing
 }
 
 // tallies goes through the prepare records that the pieces will have.
@@ -89,15 +97,18 @@ func tallies(pieces []*piece, known commits) map[group.RequestID]*tally {
 			continue
 		}
 		for _, record := range slices.Concat(p.source.PrepareRecords, p.logged) {
-			if own := record.Keys.Within(p.span); len(own) > 0 && !p.willDrop(record.Index, record.Request, known) {
-				if all[record.Request] == nil {
-					all[record.Request] = &tally{PrepareRecord: PrepareRecord{Request: record.Request}}
-				}
-				all[record.Request].add(record, own, p.complete)
+			own := record.Keys.Within(p.span)
+			if len(own) == 0 {
+				continue
 			}
+			if all[record.Request] == nil {
+				all[record.Request] = &tally{PrepareRecord: PrepareRecord{Request: record.Request}}
+			}
+			record.Withheld = record.Withheld || p.willWithhold(record.Index, record.Request, known)
+			all[record.Request].add(record, own, p.complete)
 		}
 	}
-	for _, p := range pieces { // a prepare that is to be dropped has the right list all the same
+	for _, p := range pieces { // a record for keys that some other replica provides has the right list all the same
 		for i := 0; p.source != nil && i < len(p.source.PrepareRecords); i++ {
 			if record := p.source.PrepareRecords[i]; all[record.Request] != nil {
 				all[record.Request].learnKeys(record)
@@ -109,7 +120,7 @@ func tallies(pieces []*piece, known commits) map[group.RequestID]*tally {
 
 // relist replaces a transaction's lost list by its home, the keys that have records, and those that may have lost them.
 func (t *tally) relist(pieces []*piece) {
-	list := slices.Concat(t.Home.Keys(), t.locked, t.done, t.doubted)
+	list := slices.Concat(t.Home.Keys(), t.locked, t.done, t.doubted, t.unconfirmed)
 	for _, p := range overlapping(pieces, t.Home.Cover) {
 		if !p.working && !p.complete && (t.Status != group.Done || t.Revision > p.revision()) {
 			list = append(list, t.Home.Cover.Within(p.span)...)
@@ -132,16 +143,42 @@ func (t *tally) add(record PrepareRecord, own keys.Set, complete bool) {
 		t.Born = record.Born
 	}
 	switch {
+	case record.Withheld && t.Status == group.Done:
+		t.unconfirmed = keys.NewSet(slices.Concat(t.unconfirmed, own)...)
+	case record.Withheld:
+		t.unconfirmed = keys.NewSet(slices.Concat(t.unconfirmed, own)...)
+		t.addVote(record)
 	case record.Status == group.Done:
 		t.done = keys.NewSet(slices.Concat(t.done, own)...)
 	case record.Status == group.Prepared && (t.Status != group.Done || record.Revision <= t.Revision):
 		t.locked = keys.NewSet(slices.Concat(t.locked, own)...)
-		t.Revision, t.earliest = max(t.Revision, record.Revision), min(cmp.Or(t.earliest, record.Revision), record.Revision)
+		t.addVote(record)
 	case record.Status == group.Refused || record.Status == group.Refuted:
 		t.refused = t.refused || complete
 	case record.Status == group.InDoubt:
 		t.doubted, t.earliest = keys.NewSet(slices.Concat(t.doubted, own)...), min(cmp.Or(t.earliest, record.Revision), record.Revision)
+		if record.Whole {
+			t.whole = &record.Outcome
+		}
 	}
+}
+
+func (t *tally) addVote(record PrepareRecord) {
+	t.Revision, t.earliest = max(t.Revision, record.Revision), min(cmp.Or(t.earliest, record.Revision), record.Revision)
+	t.verdicts, t.unchecked = t.verdicts.Combine(record.Verdicts), t.unchecked || record.Index > 0
+}
+
+// lostOutcome returns the outcome of a transaction that is in doubt.
+func (t *tally) lostOutcome() group.Outcome {
+	outcome := group.Outcome{Status: group.InDoubt, Revision: max(t.Revision, t.earliest)}
+	missing := t.Everywhere.Without(t.locked).Without(t.unconfirmed)
+	switch {
+	case t.whole != nil:
+		outcome.Whole, outcome.Verdicts = true, t.whole.Verdicts
+	case len(missing)+len(t.doubted) == 0 && t.Home == nil && !t.unchecked:
+		outcome.Whole, outcome.Verdicts = true, t.verdicts
+	}
+	return outcome
 }
 
 // A settlement is what becomes of the transactions that the loss has caught.
@@ -150,12 +187,18 @@ type settlement struct {
 	owed   map[*piece][]PrepareRecord // the outcomes that each new group is given
 	lacks  map[*piece]keys.Set        // the keys that it puts in doubt, in no order
 	locked keys.Set                   // those of the locks that have yet to be resolved as InDoubt, in no order
+
+	fates   map[*piece][]PrepareRecord // the outcomes of the prepares that each withholds
+	refused map[group.RequestID]bool   // those of them that cannot have committed
 }
 
 // settle decides that. A transaction that was sent after since cannot have had a prepare record from a lost node.
 func settle(pieces []*piece, known commits, since kv.Revision) *settlement {
 	all, ties := tallies(pieces, known), tiesOf(pieces)
-	s := &settlement{owed: make(map[*piece][]PrepareRecord), lacks: make(map[*piece]keys.Set)}
+	s := &settlement{
+		owed: make(map[*piece][]PrepareRecord), lacks: make(map[*piece]keys.Set),
+		fates: make(map[*piece][]PrepareRecord), refused: make(map[group.RequestID]bool),
+	}
 	for _, p := range pieces {
 		if !p.complete {
 			s.lacks[p] = ties.Above(p.revision(), keys.Set{p.span})
@@ -178,10 +221,12 @@ func settle(pieces []*piece, known commits, since kv.Revision) *settlement {
 		missing := t.Everywhere.Without(t.locked).Without(t.doubted)
 		lost := missing.Without(missing.Without(lossy))
 		// Each record that is missing may have been lost, or else a group may have applied the transaction and forgotten it.
-		mayHaveCommitted := len(missing.Without(lost)) == 0 || len(ties.Above(t.Revision-1, t.locked)) > 0
-		undecided := len(t.locked) > 0 && !t.refused && t.Born <= since && len(lossy) > 0
+		prepared := keys.NewSet(slices.Concat(t.locked, t.unconfirmed)...)
+		mayHaveCommitted := len(missing.Without(lost)) == 0 || len(ties.Above(t.Revision-1, prepared)) > 0
+		undecided := len(prepared) > 0 && !t.refused && t.Born <= since && len(lossy) > 0
 		switch {
 		case t.Status == group.Done:
+			s.tell(t, forced, t.Outcome)
 			if found.Without = s.concede(t, forced); len(found.Without) > 0 {
 				found.Fate = Partial
 			} else if len(t.locked) == 0 || len(forced) == 0 {
@@ -191,9 +236,10 @@ func settle(pieces []*piece, known commits, since kv.Revision) *settlement {
 			s.locked = append(s.locked, t.locked...)
 			continue
 		case len(t.doubted) > 0, undecided && len(missing) > 0 && mayHaveCommitted:
-			found.Fate, found.Revision, found.Without = InDoubt, t.earliest, keys.NewSet(slices.Concat(t.locked, t.doubted)...)
+			found.Fate, found.Revision, found.Without = InDoubt, t.earliest, keys.NewSet(slices.Concat(prepared, t.doubted)...)
 			s.doubt(t, forced, lost)
 		case !undecided, len(missing) > 0: // the loss has not touched it, or it never committed
+			s.tell(t, forced, group.Outcome{Status: group.Refused})
 			continue
 		}
 		s.caught = append(s.caught, found)
@@ -222,11 +268,33 @@ func (s *settlement) concede(t *tally, forced []*piece) (lost keys.Set) {
 
 // doubt notes that a transaction's outcome is lost, with its prepare records for some keys.
 func (s *settlement) doubt(t *tally, forced []*piece, lost keys.Set) {
-	outcome := group.Outcome{Status: group.InDoubt, Revision: max(t.Revision, t.earliest)}
+	outcome := t.lostOutcome()
+	s.tell(t, forced, outcome)
 	for _, p := range forced {
 		s.owed[p], s.lacks[p] = append(s.owed[p], t.owedTo(p, outcome)), append(s.lacks[p], lost.Within(p.span)...)
 	}
 	s.locked = append(s.locked, t.locked...)
+}
+
+// tell notes the outcome of a transaction for the pieces that withhold a prepare of it.
+func (s *settlement) tell(t *tally, forced []*piece, outcome group.Outcome) {
+	for _, p := range forced {
+		if t.unconfirmed.Touches(p.span) {
+			s.fates[p] = append(s.fates[p], PrepareRecord{Request: t.Request, Outcome: outcome})
+			s.refused[t.Request] = outcome.Status == group.Refused
+		}
+	}
+}
+
+// withoutVerdicts leaves no outcome Whole, since a group with a replica of version 14 would diverge on one.
+func (s *settlement) withoutVerdicts() {
+	for _, records := range slices.Concat(slices.Collect(maps.Values(s.owed)), slices.Collect(maps.Values(s.fates))) {
+		for i := range records {
+			if records[i].Whole {
+				records[i].Whole, records[i].Verdicts = false, nil
+			}
+		}
+	}
 }
 
 // keptUpTo returns the revision up to which a piece keeps every write. Its closed revision passes its open locks, and
@@ -242,11 +310,17 @@ func (s *settlement) keptUpTo(p *piece) kv.Revision {
 }
 
 // inDoubt returns the keys that are in doubt, or may be once the settlement has been carried out.
-func (s *settlement) inDoubt(pieces []*piece) keys.Set {
+func (s *settlement) inDoubt(pieces []*piece, known commits) keys.Set {
 	all := slices.Clone(s.locked)
 	for _, p := range pieces {
 		if p.source != nil {
 			all = append(all, p.source.InDoubt.Within(p.span)...)
+		}
+		if p.source != nil && p.span != keys.System {
+			withheld, _ := p.unconfirmed(known, s)
+			for _, u := range withheld {
+				all = append(all, u.Keys.Within(p.span)...)
+			}
 		}
 		if !p.left {
 			all = append(all, s.lacks[p]...)

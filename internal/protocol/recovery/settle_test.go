@@ -62,7 +62,7 @@ func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
 		if len(settled.caught) > 0 {
 			got = settled.caught[0].Fate
 		}
-		if inDoubt := settled.inDoubt(pieces); got != test.want || len(settled.owed) > 0 != test.conceded || !slices.Equal(inDoubt, test.inDoubt) {
+		if inDoubt := settled.inDoubt(pieces, nil); got != test.want || len(settled.owed) > 0 != test.conceded || !slices.Equal(inDoubt, test.inDoubt) {
 			t.Errorf("%s: got %+v, with %v in doubt, and the outcomes %v to concede", name, settled.caught, inDoubt, settled.owed)
 		}
 	}
@@ -80,7 +80,7 @@ func TestAPrepareInTheBestLogOfAWorkingGroupCounts(t *testing.T) {
 		Keys: keys.Set{a}, Outcome: group.Outcome{Status: group.Prepared, Revision: 150}, Everywhere: keys.Set{a, n}, Index: last.Index,
 	}}
 	pieces := newSurvey(reportsOf(applied, logged, surviving(1, 7, "m-", 2))).layOut()
-	if inDoubt := settle(pieces, nil, 1000).inDoubt(pieces); !pieces[1].working || !slices.Equal(inDoubt, keys.Set{a, n}) {
+	if inDoubt := settle(pieces, nil, 1000).inDoubt(pieces, nil); !pieces[1].working || !slices.Equal(inDoubt, keys.Set{a, n}) {
 		t.Errorf("%v is in doubt, beside %+v", inDoubt, *pieces[1])
 	}
 }

@@ -96,10 +96,9 @@ func (d *decision) exhausts(known commits) map[plan.NodeID][]Exhaust {
 			r = p.source
 		}
 		order := Exhaust{Group: r.Group, Last: r.Last(), Committed: g.committedOn(r), Lossy: !p.complete}
-		order.Drop, order.Confirmed = order.Lossy && d.drops(r), g.confirmedOn(r, known)
-		distrusted := order.Lossy && d.distrusts(r)
+		order.Withhold, order.Confirmed = order.Lossy && d.distrusts(r), g.confirmedOn(r, known)
 		for _, record := range r.PrepareRecords {
-			if _, committed := known[record.Request]; committed && distrusted && record.Index > order.Committed {
+			if _, committed := known[record.Request]; committed && order.Withhold && record.Index > order.Committed {
 				order.Keep = append(order.Keep, record.Request)
 			}
 		}
@@ -172,7 +171,7 @@ func (d *decision) forcings(s *settlement, losses func(*piece) []group.Loss) (al
 		}
 		f.Parts = append(f.Parts, Part{
 			Group: p.id, Right: p.right, Span: p.span, Learners: d.learners(p), Outcomes: s.owed[p],
-			InDoubt: keys.NewSet(s.lacks[p]...), Losses: losses(p),
+			Fates: s.fates[p], InDoubt: keys.NewSet(s.lacks[p]...), Losses: losses(p),
 		})
 	}
 	age := func(f *forcing) plan.Epoch {
@@ -197,7 +196,7 @@ func (d *decision) newForcing(p *piece) *forcing {
 	if p.source == nil {
 		f.Applied.Term = d.group(p.id).terms[f.node]
 	} else {
-		f.Source, f.Applied = p.source.Group, p.source.Applied
+		f.Source, f.Applied, f.Logged = p.source.Group, p.source.Applied, p.source.Logged
 	}
 	return f
 }

@@ -20,8 +20,7 @@ type survey struct {
 	survivors plan.Nodes
 	groups    map[plan.GroupID]*remains
 
-	applyUnconfirmed bool             // as the operator has asked
-	members          *membership.View // as it is once the lost nodes are fenced
+	members *membership.View // as it is once the lost nodes are fenced
 
 	// The highest of each that any survivor knows of.
 	term, index uint64

@@ -62,10 +62,10 @@ func (r *Report) Describe(local Local) bool {
 		GapBelow: state.GapBelow(),
 		Term:     local.Term(), Applied: state.Applied, Committed: log.At(max(log.Header().Commit, state.Applied.Index)),
 		Plans: []plan.Plan{*state.Plan}, Revision: state.Closed, Closed: state.Closed, Losses: state.Losses,
-		Ties: state.Ties(), InDoubt: state.Doubt.Keys,
+		Ties: state.Ties(), InDoubt: state.Doubt.Keys, Withholds: true,
 	}
 	if state.Exhausted != nil {
-		described.Exhausted, described.Revision = state.Exhausted, state.Exhausted.Closed
+		described.noteExhaustion(*state.Exhausted)
 	}
 	for v := range state.PrepareRecords() {
 		described.PrepareRecords = append(described.PrepareRecords, PrepareRecord{
@@ -149,6 +149,9 @@ func Source[R reconfig.Replica](
 	default:
 		return nil, ErrChanged
 	}
+	if order.Logged > 0 && (source.Exhausted == nil || len(source.Exhausted.Logged) < order.Logged) {
+		return nil, ErrChanged
+	}
 	for _, part := range order.Parts {
 		taken := part.Group != order.Source && replicas.Has(part.Group)
 		if taken || !source.Span.Covers(part.Span) || logs.Header(part.Group).Term >= order.Start.Term {
@@ -175,6 +178,7 @@ func Rebuild(
 	change := mvcc.Change{States: make(map[plan.GroupID][]byte)}
 	for _, part := range order.Parts {
 		state := source.Within(part.Span)
+		state.ForgetAccepted()
 		for _, owed := range part.Outcomes {
 			record := &group.PrepareRecord{
 				Request: owed.Request, Keys: owed.Keys, Outcome: owed.Outcome, Everywhere: owed.Everywhere, Home: owed.Home,
@@ -186,6 +190,7 @@ func Rebuild(
 		}
 		state.Hold(part.InDoubt)
 		state.Cordons.Spoil()
+		withhold(state, part.Fates)
 		state.Exhausted = nil
 		state.Remember(part.Losses...)
 		restart(state, order, part, self)

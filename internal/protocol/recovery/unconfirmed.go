@@ -13,17 +13,18 @@ import (
 )
 
 // The end of a surviving log may have been committed by the lost voters, and acknowledged. Or it may be a deposed
-// leader's, whose requests they went on to refuse. No survivor can tell which. The loss of a write is announced, and the
-// appearance of a refused one cannot be, so such writes are dropped unless the operator asks for them.
+// leader's, whose requests they went on to refuse. No survivor can tell which, so such a write is neither applied nor
+// dropped. It is withheld: its keys are in doubt, and the group keeps it for the operator (group.Doubt). spec/withheld.pml
+// checks which entries those are. This file finds them, exhaust.go withholds them, and gather.go adds those of other logs.
 //
 // A prepare among them is kept if its transaction is known to have committed. But the true log may have had other writes to
 // its keys before it. A put takes its version, its create revision and perhaps its value from those, so the keys are in doubt.
+//
+// The system group's keys cannot be in doubt, so its best log is applied to the end. Nodes and operators repeat such a
+// write until it succeeds, so one that was refused does less harm than a revocation that is lost.
 
-// maxDropped bounds the bytes of a replica's list of those.
-const maxDropped = maxAccount / 2
-
-// drops reports whether a replica's unconfirmed writes are to be left out.
-func (s *survey) drops(r *Replica) bool { return !s.applyUnconfirmed && s.distrusts(r) }
+// maxListed bounds the bytes of a replica's list of its unconfirmed writes. That is only for the operator's report.
+const maxListed = maxAccount / 2
 
 // distrusts reports whether the true log may differ from the end of a replica's. It cannot if every majority of the voters
 // has a survivor: the best log then has each committed entry, and nothing that it holds can have been refused.
@@ -32,7 +33,7 @@ func (s *survey) distrusts(r *Replica) bool {
 	outvotes := func(voters plan.Nodes) bool {
 		return len(voters) == 0 || len(voters)-len(slices.DeleteFunc(s.among(voters), g.dropped.Has)) >= plan.MajorityOf(voters).Size()
 	}
-	begun := r.Exhausted != nil && len(r.Exhausted.Dropped)+r.Exhausted.Omitted > 0
+	begun := r.Logged > 0
 	return begun || r != g.replicas[0] ||
 		slices.ContainsFunc(r.Plans[r.InForce:], func(p plan.Plan) bool { return outvotes(p.Voters) && outvotes(p.Outgoing) })
 }
@@ -45,7 +46,7 @@ func (g *remains) committedOn(r *Replica) uint64 {
 	return r.Committed.Index
 }
 
-// confirmedOn returns the index up to which no entry of a replica's log is dropped, because of what any survivor has: a commit
+// confirmedOn returns the index up to which no entry of a replica's log is withheld, because of what any survivor has: a commit
 // index, or versions in its store. Those of a transaction that is known to have committed say nothing of its prepare.
 func (g *remains) confirmedOn(r *Replica, known commits) uint64 {
 	confirmed := g.committedOn(r)
@@ -72,26 +73,39 @@ func (g *remains) confirmedOn(r *Replica, known commits) uint64 {
 	return confirmed
 }
 
-// willDrop reports whether a piece's source is to leave out a request's entry, as far as a survey can tell.
-func (p *piece) willDrop(index uint64, id group.RequestID, known commits) bool {
+// willWithhold reports whether a piece's source is to leave out a request's entry, as far as a survey can tell.
+func (p *piece) willWithhold(index uint64, id group.RequestID, known commits) bool {
 	_, committed := known[id]
-	return p.drops != nil && !committed && index > p.drops.confirmedOn(p.source, known)
+	return p.distrusted != nil && !committed && index > p.distrusted.confirmedOn(p.source, known)
 }
 
-// dropped returns the writes to a piece that its source has left out or is going to, and how many more there are.
-func (p *piece) dropped(known commits) (changes []group.Change, omitted int) {
-	if e := p.source.Exhausted; e != nil {
-		changes, omitted = slices.Clone(e.Dropped), e.Omitted
-	}
-	if p.drops != nil && p.drops.confirmedOn(p.source, known) < p.source.Last().Index {
-		omitted += p.source.Unlisted // at most
+// unconfirmed returns the writes to a piece that its source has left out or is going to, and how many more there are.
+func (p *piece) unconfirmed(known commits, s *settlement) (all []Unconfirmed, omitted int) {
+	if p.source.Logged > 0 || p.distrusted != nil && p.distrusted.confirmedOn(p.source, known) < p.source.Last().Index {
+		omitted = p.source.Unlisted // at most
 	}
 	for _, u := range p.source.Unconfirmed {
-		if p.willDrop(u.Index, u.Request, known) {
-			changes = append(changes, u.Change)
+		leftOut := u.Index == 0 || p.willWithhold(u.Index, u.Request, known)
+		if leftOut && u.Keys.Touches(p.span) && !s.refused[u.Request] {
+			all = append(all, u)
 		}
 	}
-	return slices.DeleteFunc(changes, func(c group.Change) bool { return !c.Keys.Touches(p.span) }), omitted
+	if p.distrusted == nil || p.distrusted.sealedOn() > 0 {
+		return all, omitted
+	}
+	listed := make(map[group.RequestID]bool) // in a plan, the other logs have yet to be gathered
+	for _, u := range all {
+		listed[u.Request] = true
+	}
+	for _, other := range p.others {
+		for _, u := range other.Unconfirmed {
+			if !listed[u.Request] && u.Keys.Touches(p.span) && p.willWithhold(u.Index, u.Request, known) {
+				u.Foreign = p.span == keys.System
+				all, listed[u.Request] = append(all, u), true
+			}
+		}
+	}
+	return all, omitted
 }
 
 // unproven returns the keys of a piece that are written by unconfirmed prepares which its source has kept, or is going to.
@@ -114,8 +128,8 @@ func (p *piece) unproven(known commits) keys.Set {
 	return keys.NewSet(all...).Within(p.span)
 }
 
-// changeOf returns what an entry is to write, if it is one that a recovery may drop.
-func changeOf(e *replica.Entry) (id group.RequestID, change group.Change, droppable bool) {
+// changeOf returns what an entry is to write, if it is one that a recovery may leave out.
+func changeOf(e *replica.Entry) (id group.RequestID, change group.Change, writes bool) {
 	change = group.Change{Revision: e.Stamp, Keys: e.Footprint.Writes}
 	switch command := e.Command.(type) {
 	case *group.Write:
@@ -132,12 +146,36 @@ func changeOf(e *replica.Entry) (id group.RequestID, change group.Change, droppa
 }
 
 func (r *Replica) noteUnconfirmed(e *replica.Entry) {
-	switch id, change, droppable := changeOf(e); {
-	case !droppable || len(change.Keys) == 0 || e.Index <= r.Committed.Index:
-	case r.listed >= maxDropped:
+	if id, change, _ := changeOf(e); e.Index > r.Committed.Index {
+		r.list(Unconfirmed{Index: e.Index, Request: id, Change: change})
+	}
+}
+
+// noteExhaustion reports a replica's mark, without the values of the writes that it withholds.
+func (r *Replica) noteExhaustion(mark group.Exhaustion) {
+	for _, l := range mark.Logged {
+		if !l.Made || r.Group == plan.SystemGroup {
+			r.list(Unconfirmed{Request: l.Request, Change: l.Change(), Foreign: !l.Made && r.Group == plan.SystemGroup})
+		}
+		if l.Status == group.Prepared && !l.Aborted {
+			r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{
+				Request: l.Request, Keys: l.Keys, Outcome: l.Outcome, Everywhere: l.Everywhere, Home: l.Home, Born: l.Born,
+				Withheld: true,
+			})
+		}
+	}
+	r.Logged, r.Revision = len(mark.Logged), mark.Closed
+	mark.Logged, mark.Arriving = nil, nil
+	r.Exhausted = &mark
+}
+
+func (r *Replica) list(u Unconfirmed) {
+	switch {
+	case len(u.Keys) == 0:
+	case r.listed >= maxListed:
 		r.Unlisted++
 	default:
-		r.Unconfirmed, r.listed = append(r.Unconfirmed, Unconfirmed{e.Index, id, change}), r.listed+len(codec.Marshal(&change))
+		r.Unconfirmed, r.listed = append(r.Unconfirmed, u), r.listed+len(codec.Marshal(&u.Change))
 	}
 }
 
@@ -150,13 +188,13 @@ func findStored(unapplied []*replica.Entry, after uint64, store *mvcc.Store) (al
 		if e.Index <= after {
 			break
 		}
-		id, change, droppable := changeOf(e)
+		id, change, writes := changeOf(e)
 		stored := false
 		found := func(keys.Span, kv.Revision) bool {
 			stored = true
 			return false
 		}
-		for i := 0; droppable && !stored && i < len(change.Keys); i++ {
+		for i := 0; writes && !stored && i < len(change.Keys); i++ {
 			if err := view.Changes(change.Keys[i], change.Revision-1, change.Revision, found); err != nil {
 				return nil, err
 			}
@@ -180,82 +218,4 @@ func (r *Report) DescribeStored(local Local, store *mvcc.Store) (err error) {
 		r.size += len(last.Stored)
 	}
 	return err
-}
-
-// An Exhauster carries out an Exhaust on a survivor.
-type Exhauster struct {
-	order  Exhaust
-	whole  uint64 // no entry up to this index is dropped
-	listed int    // bytes, of those that are
-}
-
-// NewExhauster looks at the entries that a replica has yet to apply. It is too late to drop one whose writes are in the
-// store already, or any before it.
-func NewExhauster(order Exhaust, unapplied []*replica.Entry, store *mvcc.Store) (*Exhauster, error) {
-	x := &Exhauster{order: order, whole: order.Last.Index}
-	if !order.Drop {
-		return x, nil
-	}
-	x.whole = max(order.Committed, order.Confirmed)
-	all, err := findStored(unapplied, x.whole, store)
-	for _, stored := range all {
-		if !slices.Contains(order.Keep, stored.Request) {
-			x.whole = max(x.whole, stored.Index)
-		}
-	}
-	return x, err
-}
-
-// Take returns what a state is to apply for its next entry, and notes in it what that loses.
-func (x *Exhauster) Take(state *group.State, e *replica.Entry) *replica.Entry {
-	if _, thaws := e.Command.(*group.Thaw); state.Frozen() && !thaws {
-		return e // it changes nothing, and a neighbour that works may yet merge this state on every node
-	}
-	if e.Index > x.order.Committed && x.order.Lossy && state.Exhausted == nil {
-		state.Exhausted = &group.Exhaustion{Committed: state.Applied, Closed: state.Closed}
-	}
-	if abort, ok := e.Command.(*group.Resolve); ok && abort.Revision == 0 && state.Exhausted != nil {
-		distrustAbort(state, abort.Request)
-	}
-	id, change, droppable := changeOf(e)
-	if e.Index > max(x.order.Committed, x.order.Confirmed) && slices.Contains(x.order.Keep, id) {
-		mark := *state.Exhausted
-		mark.Unproven = keys.NewSet(slices.Concat(mark.Unproven, change.Keys)...)
-		state.Exhausted = &mark
-	}
-	if e.Index <= x.whole || !x.order.Lossy {
-		return e
-	}
-	taken := *e
-	taken.Checked = nil // that was for a state which has the dropped writes
-	switch prepare, _ := e.Command.(*group.Prepare); {
-	case !droppable:
-	case prepare != nil && slices.Contains(x.order.Keep, id):
-		undecided := *prepare // its comparisons may come out otherwise now, so it waits to be told the outcome
-		undecided.Others, taken.Command = nil, &undecided
-	default:
-		taken.Command, taken.Footprint = nil, kv.Footprint{} // its stamp stays, as the lost nodes may have given that out
-		if len(change.Keys) > 0 {
-			mark := *state.Exhausted
-			if x.listed += len(codec.Marshal(&change)); x.listed <= maxDropped {
-				mark.Dropped = append(slices.Clip(mark.Dropped), change)
-			} else {
-				mark.Omitted++
-			}
-			state.Exhausted = &mark
-		}
-	}
-	return &taken
-}
-
-// distrustAbort counts a transaction's writes among those that may be lost, since its abort is not known to be committed. A
-// deposed leader logs one for a transaction that has committed, if it asks a group that has forgotten it.
-func distrustAbort(state *group.State, id group.RequestID) {
-	mark := *state.Exhausted
-	for _, lock := range state.Locks() {
-		if lock.Request == id {
-			mark.Closed = min(mark.Closed, lock.Revision-1)
-		}
-	}
-	state.Exhausted = &mark
 }

@@ -16,7 +16,7 @@ import (
 func TestWhatKeepsAnUnconfirmedWrite(t *testing.T) {
 	for name, test := range map[string]struct {
 		stored bool          // the put of b was applied before a crash
-		want   []kv.Revision // are dropped
+		want   []kv.Revision // are withheld
 	}{
 		"nothing":   {false, []kv.Revision{20, 30}},
 		"the store": {true, []kv.Revision{30}},
@@ -25,6 +25,7 @@ func TestWhatKeepsAnUnconfirmedWrite(t *testing.T) {
 		var log []*replica.Entry
 		for i, key := range []string{"a", "b", "c"} {
 			put := &group.Write{Txn: &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User(key))}}}}
+			put.Ticket.Seq = uint64(i)
 			log = append(log, &replica.Entry{
 				Position: at(2, uint64(i+1)), Entry: group.Entry{Stamp: kv.Revision(10 * (i + 1)), Command: put}, Footprint: put.Footprint(),
 			})
@@ -32,20 +33,21 @@ func TestWhatKeepsAnUnconfirmedWrite(t *testing.T) {
 		if test.stored {
 			h.Must(h.Store.Put(kv.Record{Key: keys.User("b"), Created: 20, Modified: 20, Version: 1}))
 		}
-		x, err := NewExhauster(Exhaust{Last: at(2, 3), Committed: 1, Lossy: true, Drop: true}, log, h.Store)
+		x, err := NewExhauster(Exhaust{Last: at(2, 3), Committed: 1, Lossy: true, Withhold: true}, log, h.Store)
 		h.Must(err)
 		state := group.New(2, keys.Users, plan.Quorum, 1)
 		var emptied, listed []kv.Revision
 		for _, e := range log {
-			if x.Take(state, e).Command == nil {
+			taken, err := x.Take(state, e)
+			if h.Must(err); taken.Command == nil {
 				emptied = append(emptied, e.Stamp)
 			}
 		}
-		for _, change := range state.Exhausted.Dropped {
+		for _, change := range state.Exhausted.Logged {
 			listed = append(listed, change.Revision)
 		}
 		if !slices.Equal(emptied, test.want) || !slices.Equal(listed, test.want) {
-			t.Errorf("%s: %v are dropped, and %v listed", name, emptied, listed)
+			t.Errorf("%s: %v are left out, and %v withheld", name, emptied, listed)
 		}
 	}
 }
@@ -57,7 +59,7 @@ func TestThePlanCountsTheWritesThatItHasNoRoomToList(t *testing.T) {
 		put := &group.Write{Txn: &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User("key"))}}}}
 		r.addEntry(&replica.Entry{Position: at(2, 11+i), Entry: group.Entry{Stamp: 200, Command: put}, Footprint: put.Footprint()})
 	}
-	if listed, omitted := newSurvey(reportsOf(r)).layOut()[1].dropped(nil); omitted == 0 || len(listed)+omitted != writes {
+	if listed, omitted := newSurvey(reportsOf(r)).layOut()[1].unconfirmed(nil, new(settlement)); omitted == 0 || len(listed)+omitted != writes {
 		t.Errorf("of %d writes, %d are listed and %d counted", writes, len(listed), omitted)
 	}
 }

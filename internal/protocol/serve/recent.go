@@ -49,7 +49,7 @@ func (r *recent) note(state *group.State, e *replica.Entry) {
 		}
 	}
 	switch command := e.Command.(type) {
-	case *group.Write, group.CordonRequest:
+	case *group.Write, *group.Accept, group.CordonRequest:
 		if state.LastWrite == state.Closed {
 			r.add(e.Footprint.Writes, state.LastWrite, state.LastWrite)
 		}

@@ -73,7 +73,7 @@ func (w *writePath) resolveIfDecided(id group.RequestID) {
 		return
 	case r.others.Status == group.Refused || r.others.Status == group.Refuted: // abort
 	case r.others.Status == group.InDoubt:
-		resolve.InDoubt = true
+		resolve = r.others.Resolve(id, r.own)
 	case own.Status == 0: // it has yet to prepare here
 		return
 	default:

@@ -46,7 +46,11 @@ func (rep *localReplica) applyAll(order recovery.Exhaust) error {
 		return err
 	}
 	for e := rep.replica.NextForced(committed); e != nil; e = rep.replica.NextForced(committed) {
-		applied, err := rep.apply(exhauster.Take(rep.state(), e))
+		taken, err := exhauster.Take(rep.state(), e)
+		if err != nil {
+			return err
+		}
+		applied, err := rep.apply(taken)
 		if err != nil {
 			return err
 		}

@@ -29,6 +29,7 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		rep.shard.checker.Request(rep.replica, order.Check)
 		status := rep.status(*order)
 		if order.Withheld > 0 {
+			status.Unappliable = state.Unappliable().Within(keys.Span{Start: order.Key, End: order.End})
 			if all := state.Doubt.Within(keys.Span{Start: order.Key, End: order.End}).Withheld; order.Withheld <= len(all) {
 				status.Withheld = &all[order.Withheld-1]
 			}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -66,6 +67,19 @@ func (sh *Shard) Exhaust(orders []recovery.Exhaust) error {
 		}
 	}
 	return nil
+}
+
+// Transfer answers a request that has a Fetch or a Give.
+func (sh *Shard) Transfer(request *recovery.Request) (*recovery.Transfer, error) {
+	order := cmp.Or(request.Fetch, request.Give)
+	switch rep := sh.replicas.Get(order.Group); {
+	case rep == nil || !rep.sealed:
+		return nil, recovery.ErrChanged
+	case request.Fetch != nil:
+		return recovery.Fetch(*order, flatReplica{rep.replica}, sh.store)
+	default:
+		return recovery.Give(*order, rep.state())
+	}
 }
 
 // Force replaces replicas with new groups in the way that a snapshot would: the store is made durable

@@ -207,6 +207,7 @@ type GroupStatus struct {
 	Withheld    *group.Withheld    // if it was asked for
 	Held        keys.Set           // the keys that a recovery has left in doubt
 	Cordons     []group.CordonPart // those that stand
+	Unappliable keys.Set           // as in group.State, if Withheld was asked for
 }
 
 // Electing returns the plan by which votes are counted. A change of voters takes effect once it is committed, and a group

@@ -66,6 +66,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Struct(c, 70, &s.Held)
 	codec.Optional(c, 71, &s.Withheld)
 	codec.Values(c, 80, &s.Cordons)
+	codec.Struct(c, 180, &s.Unappliable)
 }
 
 // Code implements codec.Value.

@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 // This file lists, exports and accepts the keys that a recovery has left in doubt.
@@ -34,7 +35,7 @@ type Doubted struct {
 // Exported is one line of an export.
 type Exported struct {
 	// Kind is in-doubt for a range of keys, and stored for the value that one of them has. It is withheld-put or
-	// withheld-delete for a write that has not been made, of a transaction that may have committed. A put with
+	// withheld-delete for a write that has not been made, and that may have been acknowledged. A put with
 	// ignore_value, which would have left the value as it is, is withheld-touch.
 	Kind string `json:"kind"`
 	KeyRange
@@ -44,6 +45,8 @@ type Exported struct {
 
 	Lease       int64 `json:"lease,omitempty,string"` // that the key has, or that a withheld write would have given it
 	IgnoreLease bool  `json:"ignore_lease,omitempty"` // the withheld write would have left the lease as it is
+	// Partial says that `doubt accept --apply` does not make a withheld write, since not all of its transaction has survived.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // An exportRequest asks for the next page about some keys of one group. The withheld transactions come first, one a page.
@@ -70,7 +73,11 @@ func exportDoubted(ctx context.Context, l *loop.Loop, request exportRequest) (ex
 		return exportPage{}, bad("%v: not in doubt in one group; after a split or an accept, export again", request.Range)
 	case g.Withheld != nil:
 		request.Withheld++
-		return exportPage{withheldWrites(g.Withheld.Txn, g.Withheld.Revision, ""), &request}, nil
+		lines := withheldWrites(g.Withheld.Txn, g.Withheld.Revision, "")
+		for i := range lines {
+			lines[i].Partial = !g.Withheld.Whole
+		}
+		return exportPage{lines, &request}, nil
 	}
 	return exportStored(ctx, l, span, exportRecords)
 }
@@ -114,7 +121,10 @@ func withheldWrites(txn *kv.Txn, revision kv.Revision, within string) (lines []E
 				kind = "withheld-put"
 			}
 			if kind != "" && !op.Span.Empty() {
-				lines = append(lines, Exported{kind, keyRanges(keys.Set{op.Span})[0], op.Value, revision, branch, op.Lease, op.MustExist})
+				lines = append(lines, Exported{
+					Kind: kind, KeyRange: keyRanges(keys.Set{op.Span})[0], Value: op.Value, Revision: revision, Branch: branch,
+					Lease: op.Lease, IgnoreLease: op.MustExist,
+				})
 			}
 		}
 	}
@@ -129,6 +139,23 @@ func acceptDoubted(ctx context.Context, l *loop.Loop, request Doubted) error {
 		return err
 	}
 	return l.Do(ctx, func(h *host.Host, done func(error)) { h.Accept(set, done) })
+}
+
+// applyDoubted answers with the keys that it has left in doubt.
+func applyDoubted(ctx context.Context, l *loop.Loop, request Doubted) (Doubted, error) {
+	set, err := setOf(request.Keys)
+	if err != nil {
+		return Doubted{}, err
+	}
+	left, err := loop.Ask(ctx, l, func(h *host.Host, done func(keys.Set, error)) { h.ApplyWithheld(set, done) })
+	if errors.Is(err, host.ErrNotFinalized) {
+		return Doubted{}, registry.Refusal(err.Error())
+	}
+	// A key may now name a lease whose rows were given up, or have ended since. Even a failure may have applied some.
+	if l.Membership().Leases {
+		err = errors.Join(err, registry.Registry{Node: l}.NoteRebuilding(ctx))
+	}
+	return Doubted{request.Group, Ranges(left)}, err
 }
 
 // setOf is the inverse of Ranges.
@@ -174,6 +201,34 @@ func (c Client) Accept(ctx context.Context, all []Doubted) error {
 		calls.Go(func() error { return c.Post(ctx, "/api/doubt/accept", d) })
 	}
 	return calls.Wait()
+}
+
+// Apply is Accept, but first makes the withheld writes. It returns the keys that are served again, and those that stay in
+// doubt because what is withheld from them is only a part of a transaction.
+func (c Client) Apply(ctx context.Context, all []Doubted) (served, left []Doubted, err error) {
+	answers := make([]Doubted, len(all))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(doubtCalls)
+	for i, d := range all {
+		calls.Go(func() error { return c.Exchange(ctx, "/api/doubt/apply", d, &answers[i]) })
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, nil, err
+	}
+	for i, d := range all {
+		asked, askedErr := setOf(d.Keys)
+		kept, keptErr := setOf(answers[i].Keys)
+		if err := errors.Join(askedErr, keptErr); err != nil {
+			return nil, nil, err
+		}
+		if rest := asked.Without(kept); len(rest) > 0 {
+			served = append(served, Doubted{d.Group, Ranges(rest)})
+		}
+		if len(kept) > 0 {
+			left = append(left, answers[i])
+		}
+	}
+	return served, left, nil
 }
 
 // Export writes all that survives of some keys in doubt, as lines of JSON in no order.

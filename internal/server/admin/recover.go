@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
@@ -22,9 +23,7 @@ type RecoverRequest struct {
 	NoneLost   bool     `json:"none_lost,omitempty"`    // an empty Lost means that every member must answer
 	TheyAreOff bool     `json:"they_are_off,omitempty"` // needed, with Lost, if the plan says MustBeOff
 	AllowEmpty bool     `json:"allow_empty,omitempty"`
-	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
-	ApplyUnconfirmed bool `json:"apply_unconfirmed,omitempty"`
-	Apply            bool `json:"apply,omitempty"`
+	Apply      bool     `json:"apply,omitempty"`
 }
 
 // Confirming returns the request that carries out a plan. It gives up no node that the operator has not seen in that.
@@ -65,13 +64,17 @@ type RecoveredSpan struct {
 	Role    string       `json:"role,omitempty"`    // of that replica: voter or learner
 	Damaged bool         `json:"damaged,omitempty"` // it had failed a check of checksums
 	// If MayLose, writes to these keys with a revision above KeptUpTo may be lost.
-	MayLose   bool          `json:"may_lose"`
-	KeptUpTo  kv.Revision   `json:"kept_up_to"`
-	LeftDown  bool          `json:"left_down,omitempty"` // it has no replica, and may not come back empty
-	ResumedAt kv.Revision   `json:"resumed_at"`          // no write with a higher revision is lost
-	Earlier   bool          `json:"earlier,omitempty"`   // another run has rebuilt it, within the last week
-	Dropped   []ListedWrite `json:"dropped,omitempty"`   // they were in its log, but not known to be committed
-	Omitted   int           `json:"omitted,omitempty"`   // how many of those, or of an earlier run's transactions, are not listed
+	MayLose   bool        `json:"may_lose"`
+	KeptUpTo  kv.Revision `json:"kept_up_to"`
+	LeftDown  bool        `json:"left_down,omitempty"` // it has no replica, and may not come back empty
+	ResumedAt kv.Revision `json:"resumed_at"`          // no write with a higher revision is lost
+	Earlier   bool        `json:"earlier,omitempty"`   // another run has rebuilt it, within the last week
+	// Unconfirmed is the writes that survivors had logged, and did not know to be committed. They are withheld, or in the
+	// system group applied.
+	Unconfirmed []ListedWrite `json:"unconfirmed,omitempty"`
+	// Dropped is those that are neither: the system group's from any log but the best, and all if an older release rebuilt it.
+	Dropped []ListedWrite `json:"dropped,omitempty"`
+	Omitted int           `json:"omitted,omitempty"` // how many of these, or of an earlier run's transactions, are not listed
 	// Confined is set if its policy's sites have too few survivors. It takes no write until it has more, or other sites.
 	Confined bool `json:"confined,omitempty"`
 	// CompactedBelow is set if the replica lacked retained history, which can no longer be read.
@@ -97,7 +100,7 @@ type KeyRange struct {
 func (s *server) recover(ctx context.Context, request RecoverRequest, admit func(rules []byte) error) (Recovery, error) {
 	options := recovery.Options{
 		Named: request.Lost, TheyAreOff: request.TheyAreOff, AllowEmpty: request.AllowEmpty, Apply: request.Apply,
-		ApplyUnconfirmed: request.ApplyUnconfirmed, OnlyNamed: request.NoneLost, Admit: admit,
+		OnlyNamed: request.NoneLost, Admit: admit,
 	}
 	result, err := s.Recover(ctx, options)
 	if errors.As(err, new(recovery.Refusal)) {
@@ -144,10 +147,7 @@ func recoveredSpan(span recovery.Span, from string) RecoveredSpan {
 		Group: span.Group, System: span.Keys == keys.System, Start: Bound(span.Keys.Start), End: Bound(span.Keys.End),
 		MayLose: !span.Complete, KeptUpTo: span.Revision, LeftDown: span.Left, Damaged: span.Damaged,
 		ResumedAt: span.Resumed, Earlier: span.Earlier, Omitted: span.Omitted, CompactedBelow: span.CompactedBelow,
-		Confined: span.Confined,
-	}
-	for _, w := range span.Dropped {
-		described.Dropped = append(described.Dropped, ListedWrite{w.Revision, keyRanges(w.Keys)})
+		Confined: span.Confined, Unconfirmed: listedWrites(span.Unconfirmed), Dropped: listedWrites(span.Dropped),
 	}
 	switch {
 	case span.Voter:
@@ -156,6 +156,13 @@ func recoveredSpan(span recovery.Span, from string) RecoveredSpan {
 		described.From, described.Role = from, "learner"
 	}
 	return described
+}
+
+func listedWrites(changes []group.Change) (all []ListedWrite) {
+	for _, w := range changes {
+		all = append(all, ListedWrite{w.Revision, keyRanges(w.Keys)})
+	}
+	return all
 }
 
 func keyRanges(set keys.Set) []KeyRange {
@@ -208,7 +215,7 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 	}
 	return errors.Join(
 		printSpans(w, rebuilt, now), printSpans(w, "These groups were rebuilt earlier:", earlier),
-		printDropped(w, r), printCaught(w, r.Transactions), printInDoubt(w, r),
+		printUnconfirmed(w, r), printCaught(w, r.Transactions), printInDoubt(w, r),
 	)
 }
 
@@ -233,7 +240,7 @@ func printSpans(w io.Writer, title string, spans []RecoveredSpan) error {
 			loss += fmt.Sprintf(", up to revision %d", span.ResumedAt)
 		}
 		if span.Omitted > 0 {
-			loss += fmt.Sprintf("; %d dropped writes or transactions are not listed below", span.Omitted)
+			loss += fmt.Sprintf("; %d unconfirmed writes or transactions are not listed below", span.Omitted)
 		}
 		t.row(span.Group, start, span.End, from, loss)
 	}
@@ -273,32 +280,50 @@ func (s RecoveredSpan) loss() string {
 // mostRows bounds a table of single writes. The JSON has them all.
 const mostRows = 20
 
-func printDropped(w io.Writer, r Recovery) error {
-	var dropped []ListedWrite
+func printUnconfirmed(w io.Writer, r Recovery) error {
+	var withheld, applied, dropped []ListedWrite
 	for _, span := range r.Spans {
-		for _, write := range span.Dropped {
-			if span.System && len(write.Keys) > 0 { // its keys are spelled as a user's would be
-				write.Keys = slices.Clone(write.Keys)
-				write.Keys[0].Start = "(system) " + write.Keys[0].Start
-			}
-			dropped = append(dropped, write)
+		if span.System {
+			applied, dropped = append(applied, ofSystem(span.Unconfirmed)...), append(dropped, ofSystem(span.Dropped)...)
+		} else {
+			withheld, dropped = append(withheld, span.Unconfirmed...), append(dropped, span.Dropped...)
 		}
 	}
-	if len(dropped) == 0 {
+	const either = "that a survivor has logged, and that may have been either acknowledged or refused"
+	are := "would be"
+	if r.Applied || r.Idle() {
+		are = "were"
+	}
+	return errors.Join(
+		printWrites(w, "Writes "+either, "They "+are+" withheld, and their keys put in doubt.", withheld),
+		printWrites(w, "Changes to the cluster's own records "+either, "They "+are+" applied, since those cannot be in doubt. "+
+			"Members and policies are as the survivors last knew them.", applied),
+		printWrites(w, "Other writes "+either, "They "+are+" DROPPED.", dropped),
+	)
+}
+
+// ofSystem marks some of the system group's writes, since its keys are spelled as a user's would be.
+func ofSystem(writes []ListedWrite) (marked []ListedWrite) {
+	for _, write := range writes {
+		if write.Keys = slices.Clone(write.Keys); len(write.Keys) > 0 {
+			write.Keys[0].Start = "(system) " + write.Keys[0].Start
+		}
+		marked = append(marked, write)
+	}
+	return marked
+}
+
+func printWrites(w io.Writer, title, fate string, writes []ListedWrite) error {
+	if len(writes) == 0 {
 		return nil
 	}
-	fmt.Fprintf(w, "\nWrites that a survivor has logged, but that may have been either acknowledged or refused: %d.\n", len(dropped))
-	if r.Applied {
-		fmt.Fprintln(w, "They are dropped.")
-	} else {
-		fmt.Fprintln(w, "They would be dropped. --apply-unconfirmed keeps them, and so may apply one that was refused.")
-	}
+	fmt.Fprintf(w, "\n%s: %d.\n%s\n", title, len(writes), fate)
 	t := newTable(w, "REVISION", "KEYS")
-	for _, write := range dropped[:min(len(dropped), mostRows)] {
+	for _, write := range writes[:min(len(writes), mostRows)] {
 		t.row(write.Revision, someKeys(write.Keys))
 	}
-	if len(dropped) > mostRows {
-		t.row("...", fmt.Sprintf("and %d more, which --json lists", len(dropped)-mostRows))
+	if len(writes) > mostRows {
+		t.row("...", fmt.Sprintf("and %d more, which --json lists", len(writes)-mostRows))
 	}
 	return t.Flush()
 }
@@ -311,8 +336,8 @@ func printInDoubt(w io.Writer, r Recovery) error {
 	if r.Applied || r.Idle() {
 		verb = "stay"
 	}
-	_, err := fmt.Fprintf(w, "\nKeys IN DOUBT: %s\nEach may lack its part of a transaction, so they %s unavailable until you accept them. "+
-		"See `shapeshift doubt`.\n", someKeys(r.InDoubt), verb)
+	_, err := fmt.Fprintf(w, "\nKeys IN DOUBT: %s\nEach may lack a write, so they %s unavailable until you accept them.\n"+
+		"Save what survives with `shapeshift doubt export`, and then see `shapeshift doubt accept --help`.\n", someKeys(r.InDoubt), verb)
 	return err
 }
 

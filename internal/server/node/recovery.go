@@ -194,7 +194,7 @@ func (s survivors) Announce(result *recovery.Result) {
 	for _, span := range result.Spans {
 		s.Logger.Warn("recovering a group", "group", span.Group, "span", span.Keys,
 			"from", result.Membership.Names(plan.Nodes{span.From}), "may_lose", !span.Complete, "kept_up_to", span.Revision,
-			"dropped", len(span.Dropped)+span.Omitted)
+			"unconfirmed", len(span.Unconfirmed)+span.Omitted, "dropped", len(span.Dropped))
 	}
 	for _, t := range result.Transactions {
 		if t.Fate != recovery.Committed {
