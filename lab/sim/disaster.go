@@ -241,7 +241,7 @@ func (s *session) Call(calls []*recovery.Call) {
 func (s *session) deliver(call *recovery.Call, end func(*recovery.Report, error)) {
 	request, p := recode(&call.Request), s.byID[call.To.ID].process
 	orders := len(request.Seal) + len(request.Exhaust) + len(request.Force)
-	changes := request.Leave != nil || request.Fence != nil || orders > 0
+	changes := request.Leave != nil || request.Fence != nil || request.Give != nil || orders > 0
 	if changes && !s.applying {
 		s.fail(Unannounced, "showing the plan sent %+v", request)
 	}

@@ -8,9 +8,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 )
 
 // acceptDoubt finds out as a client which keys a recovery has left in doubt, for loss.check, and then accepts them all.
+// Some operators first have the withheld writes applied.
 func (n *nemesis) acceptDoubt() {
 	n.tuning.restore()
 	n.await(recoverWithin, n.doubtSettled)
@@ -27,6 +29,17 @@ func (n *nemesis) acceptDoubt() {
 		n.loss.keys[key].held = true
 		n.counts["key in doubt"]++
 	}
+	if n.loss.applies {
+		n.loss.noteWithheld()
+		n.insistOn(doubted, func(h *host.Host, done func(error)) {
+			h.ApplyWithheld(doubted, func(_ keys.Set, err error) { done(err) })
+		})
+	}
+	n.insistOn(doubted, func(h *host.Host, done func(error)) { h.Accept(doubted, done) })
+}
+
+// insistOn asks survivors to accept some keys, until one has.
+func (n *nemesis) insistOn(doubted keys.Set, accept func(*host.Host, func(error))) {
 	var asked *process
 	outcome := errors.New("nobody has been asked")
 	n.await(recoverWithin, func() error {
@@ -35,7 +48,7 @@ func (n *nemesis) acceptDoubt() {
 		}
 		if p := pick(n.world, n.survivors()...).process; p != nil && (asked == nil || asked.machine.process != asked) {
 			asked = p
-			p.input(func() { p.host.Accept(doubted, func(err error) { asked, outcome = nil, err }) })
+			p.input(func() { accept(p.host, func(err error) { asked, outcome = nil, err }) })
 		}
 		return fmt.Errorf("the keys in doubt have not been accepted: %w", outcome)
 	})

@@ -30,6 +30,7 @@ import (
 // A loss is what a run's recoveries have said and done.
 type loss struct {
 	clients *clients
+	applies bool // the operators have the withheld writes applied
 
 	spans []recovery.Span
 	final *recovery.Result      // what the last run to finish has shown its operator
@@ -54,8 +55,10 @@ type keyLoss struct {
 	forcedAt time.Duration
 	held     bool // it was in doubt
 	lost     []version
-	withheld version       // the newest of those that a new group has withheld
-	since    time.Duration // when the first write was sent that was lost, or was applied only by the recovery
+	withheld version        // the newest of those that a new group has withheld
+	newest   group.Withheld // the newest write that is withheld from it, whether it was refused or not
+	applied  bool           // the operator has had its withheld writes applied
+	since    time.Duration  // when the first write was sent that was lost, or was applied only by the recovery
 }
 
 func newLoss(c *clients) *loss {
@@ -69,7 +72,7 @@ func newLoss(c *clients) *loss {
 func (l *loss) announced(result *recovery.Result) {
 	l.spans = append(l.spans, result.Spans...)
 	for _, span := range result.Spans {
-		l.listed = append(l.listed, span.Dropped...)
+		l.listed = append(l.listed, span.Unconfirmed...)
 	}
 	for _, t := range result.Transactions {
 		if id := l.clients.witness.prepared[t.ID]; t.Fate != recovery.Committed {
@@ -127,7 +130,10 @@ func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool
 		}
 	default:
 		l.notePrepare(state, e)
-		if is[*group.Accept](e.Command) {
+		if accept, ok := e.Command.(*group.Accept); ok {
+			if accept.Apply {
+				l.applying(p, state, e)
+			}
 			l.accepted(state)
 		}
 		for key := range l.keys {

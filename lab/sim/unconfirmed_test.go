@@ -38,7 +38,7 @@ func TestAWriteThatAnySurvivorHasAppliedIsKept(t *testing.T) {
 			s.destroy(1, 2, 3)
 			mend()
 			s.boot(s.byID[applier], false)
-			if result := s.runRecovery(nil); len(s.loss.keys[0].lost) > 0 || len(result.Spans[1].Dropped) > 0 {
+			if result := s.runRecovery(nil); len(s.loss.keys[0].lost) > 0 || len(result.Spans[1].Unconfirmed) > 0 {
 				t.Errorf("%v is lost, and the recovery said %+v", s.loss.keys[0].lost, result.Spans)
 			}
 		})
@@ -76,7 +76,7 @@ func TestAWriteThatAnotherSurvivorKnowsToBeCommittedIsKept(t *testing.T) {
 	s.boot(s.byID[5], false)
 	result := s.runRecovery(nil)
 	apart()
-	if spans := result.Spans; len(spans) != 3 || spans[2].From != 5 || len(spans[1].Dropped) != 1 || len(s.loss.keys[3].lost) > 0 {
+	if spans := result.Spans; len(spans) != 3 || spans[2].From != 5 || len(spans[1].Unconfirmed) != 1 || len(s.loss.keys[3].lost) > 0 {
 		t.Errorf("%v is lost, and the recovery said %+v", s.loss.keys[3].lost, spans)
 	}
 }

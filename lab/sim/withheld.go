@@ -12,7 +12,8 @@ import (
 )
 
 // This file checks that a recovery drops no write that a survivor has. If a new group lacks a version whose entry is in
-// any surviving log, or whose prepare is, then its key is in doubt and the group withholds that very write.
+// any surviving log, or whose prepare is, then its key is in doubt and the group withholds that very write. If the
+// operator has the withheld writes applied, each key gets the newest of them.
 
 // A truePrepare is where a group's true log has the prepare of an operation.
 type truePrepare struct {
@@ -78,4 +79,49 @@ func makes(t *kv.Txn, key string, v version) bool {
 		}
 		return op.Kind == kv.OpDelete && op.Span.Contains(key)
 	})
+}
+
+// applying makes an operation of an Accept that applies withheld writes, when the first replica has applied that.
+func (l *loss) applying(p *process, state *group.State, e *replica.Entry) {
+	if _, seen := p.witness.digests[entryID{state.ID, e.Index}]; seen || state.Frozen() {
+		return
+	}
+	o := l.clients.workload.blank()
+	l.clients.moments++
+	o.start, o.end, o.sentAt, o.endedAt, o.err = l.clients.moments, never, p.now, p.now, kv.ErrUnknown
+	for key := range l.keys {
+		k, name := &l.keys[key], keyName(key)
+		if !e.Footprint.Writes.Contains(name) || !state.Holds(e.Footprint.All) || k.applied {
+			continue
+		}
+		now, made := madeAt(p, key, state.Closed)
+		if k.applied = true; made && now.exists {
+			o.then = append(o.then, step{kind: kv.OpPut, from: key, to: key + 1, value: now.record.Value})
+		} else if made {
+			o.then = append(o.then, step{kind: kv.OpDelete, from: key, to: key + 1})
+		}
+		if k.newest.Txn == nil && made || k.newest.Txn != nil && !makes(k.newest.Txn, name, now) {
+			p.fail(WrongWrite, "key %c is %v, once its withheld writes have been applied: %+v", 'a'+key, now, k.newest)
+		}
+		// The newest may be a refused write. If not, the key is as clients last saw it.
+		if same := now.exists == k.withheld.exists && bytes.Equal(now.record.Value, k.withheld.record.Value); !same &&
+			k.withheld.revision >= max(k.newest.Revision, 1) {
+			p.fail(WrongWrite, "key %c was %v, and is %v once that has been applied", 'a'+key, k.withheld, now)
+		}
+	}
+	p.counts["version from an accept"] += len(o.then)
+	p.witness.accepting, l.clients.history = o.id, append(l.clients.history, o)
+}
+
+// noteWithheld finds the newest write that any survivor withholds from each key.
+func (l *loss) noteWithheld() {
+	for p, r := range l.clients.replicas() {
+		for _, w := range r.State().Doubt.Withheld {
+			for key := range l.keys {
+				if k := &l.keys[key]; !p.machine.disk.lost && w.Writes().Contains(keyName(key)) && w.Revision >= k.newest.Revision {
+					k.newest = w
+				}
+			}
+		}
+	}
 }
