@@ -75,16 +75,28 @@ func creditsInThreeSites(t *testing.T) (s *story, lost []string, third string, h
 	return s, lost, third, here
 }
 
+// An exportedLine is one of `shapeshift doubt export`.
+type exportedLine struct {
+	Kind, Start string
+	Value       []byte
+	Partial     bool
+}
+
+func (s *story) exportedLines(through cluster.Node) (all []exportedLine) {
+	for text := range strings.Lines(s.command(through, 0, "doubt", "export")) {
+		var line exportedLine
+		must(s.T, json.Unmarshal([]byte(text), &line))
+		all = append(all, line)
+	}
+	return all
+}
+
 // exported returns the keys and values of one kind of line in an export.
 func (s *story) exported(through cluster.Node, kind string) map[string]string {
 	values := make(map[string]string)
-	for line := range strings.Lines(s.command(through, 0, "doubt", "export")) {
-		var record struct {
-			Kind, Start string
-			Value       []byte
-		}
-		if must(s.T, json.Unmarshal([]byte(line), &record)); record.Kind == kind {
-			values[record.Start] = string(record.Value)
+	for _, line := range s.exportedLines(through) {
+		if line.Kind == kind {
+			values[line.Start] = string(line.Value)
 		}
 	}
 	return values
