@@ -95,10 +95,9 @@ func (l *loss) applying(p *process, state *group.State, e *replica.Entry) {
 			continue
 		}
 		now, made := madeAt(p, key, state.Closed)
-		if k.applied = true; made && now.exists {
-			o.then = append(o.then, step{kind: kv.OpPut, from: key, to: key + 1, value: now.record.Value})
-		} else if made {
-			o.then = append(o.then, step{kind: kv.OpDelete, from: key, to: key + 1})
+		if k.applied = true; made {
+			chain := p.witness.versions[key]
+			o.then = append(o.then, stepsBetween(key, chain[len(chain)-1], now)...)
 		}
 		if k.newest.Txn == nil && made || k.newest.Txn != nil && !makes(k.newest.Txn, name, now) {
 			p.fail(WrongWrite, "key %c is %v, once its withheld writes have been applied: %+v", 'a'+key, now, k.newest)
@@ -109,8 +108,22 @@ func (l *loss) applying(p *process, state *group.State, e *replica.Entry) {
 			p.fail(WrongWrite, "key %c was %v, and is %v once that has been applied", 'a'+key, k.withheld, now)
 		}
 	}
-	p.counts["version from an accept"] += len(o.then)
+	p.counts["withheld write applied"] += len(o.then)
 	p.witness.accepting, l.clients.history = o.id, append(l.clients.history, o)
+}
+
+// stepsBetween returns writes that take a key from one version to the next. Each withheld put counts in its Version.
+func stepsBetween(key int, before, after version) (steps []step) {
+	puts := after.record.Version
+	if after.exists && after.record.Created == before.record.Created {
+		puts -= before.record.Version
+	} else {
+		steps = append(steps, step{kind: kv.OpDelete, from: key, to: key + 1})
+	}
+	for range puts {
+		steps = append(steps, step{kind: kv.OpPut, from: key, to: key + 1, value: after.record.Value})
+	}
+	return steps
 }
 
 // noteWithheld finds the newest write that any survivor withholds from each key.
