@@ -81,7 +81,9 @@ func TestRecoverDropsNoWriteThatASurvivorHasLogged(t *testing.T) {
 
 	s.command(here, 0, "policy", "remove", "--prefix", "credit/")
 	must(t, s.await("the lease is revoked", 2*timeout, func() error {
-		_, err := client.Revoke(t.Context(), lease.ID)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		_, err := client.Revoke(ctx, lease.ID)
 		return err
 	}))
 	credits, err = client.Get(t.Context(), "credit/", clientv3.WithPrefix())
