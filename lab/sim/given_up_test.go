@@ -149,6 +149,7 @@ func TestGivenUp(t *testing.T) {
 				s.after(w.between(0, pick(w, 0, 3*time.Second)), f)
 			}
 			s.expectSilence(lost, 10*time.Second)
+			newNemesis(s.operator, s.clients).acceptDoubt() // the first put may be withheld
 			s.put(last.disk.id, 0, 2*bound)
 			if len(survivors) > 1 { // or it would be the system group's only disk
 				s.crash(last)
