@@ -105,7 +105,10 @@ func TestTheWritesAfterAMergeThatIsLeftOutGoToTheNeighbour(t *testing.T) {
 		h.Must(left.Apply(h.Store, taken.Entry, taken.Footprint))
 	}
 
-	exhausted := func(r *Replica) { r.Term, r.Applied = group.NextEra(2), left.Applied; r.noteExhaustion(*left.Exhausted) }
+	exhausted := func(r *Replica) {
+		r.Term, r.Applied = group.NextEra(2), left.Applied
+		r.noteExhaustion(*left.Exhausted)
+	}
 	frozen := func(r *Replica) { r.FrozenIn = 2 }
 	pieces := newSurvey(reportsOf(surviving(1, 2, "-m", 2, before(7), exhausted), surviving(2, 7, "m-", 2, frozen))).layOut()
 	right := pieces[2]
