@@ -1149,8 +1149,8 @@ var bugs = []bug{
 	},
 	{
 		"vouch-ignores-queries", "protocol/liveness/vouch.go",
-		"q.Lineage != 0 && from",
-		"check.known(from).lineage == 0 && from",
+		"if from != l.peers.self {",
+		"if check.known(from).lineage == 0 && from != l.peers.self {",
 	},
 	{
 		"vouch-forgets-in-memory", "protocol/liveness/vouch.go",
