@@ -8,8 +8,10 @@ package ttl
 //  2. Until the repair is complete, a lease that may have lost a row leaves a tombstone when it ends.
 //  3. A node deletes the orphans among a request's suspect keys before it runs that request. The repair deletes the rest.
 //  4. A backup saves the tombstones, and a restore leaves out the orphans that it has.
+//  5. No client reads or watches a past revision that has one: see history.go.
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,30 +47,52 @@ func LeaseOfTombstone(row string) int64 { return idOf(row) }
 type suspects struct {
 	after progress // says only which recoveries they follow
 	keys  keys.Set // whole groups, so that no confined key is named
+
+	// No orphan has been outside ever, nor at a revision below since. The row's writer fills these in.
+	ever  keys.Set
+	since kv.Revision
 }
 
 // Code implements codec.Value.
 func (s *suspects) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &s.after)
 	codec.Struct(c, 2, &s.keys)
+	codec.Struct(c, 3, &s.ever)
+	codec.Int(c, 4, &s.since)
 }
 
-func readSuspects(s Store) (found suspects, modified kv.Revision, err error) {
+// A reading is the row of suspects, as a node has read it.
+type reading struct {
+	suspects
+	modified, revision kv.Revision // of the row, and of the read
+	asked              clock.Instant
+}
+
+func readSuspects(s Store) (found reading, err error) {
 	result, err := s.Do(&kv.Txn{Then: []kv.Op{get(suspectsRow)}, Urgent: true})
+	found.revision = result.Revision
 	if err != nil || len(result.Ops[0].Records) == 0 {
-		return found, 0, err
+		return found, err
 	}
 	row := result.Ops[0].Records[0]
-	err = codec.Unmarshal(row.Value, &found)
-	return found, row.Modified, err
+	err = codec.Unmarshal(row.Value, &found.suspects)
+	found.modified, found.ever = row.Modified, union(found.ever, found.keys) // an earlier release wrote only keys
+	return found, err
+}
+
+func union(a, b keys.Set) keys.Set { return keys.NewSet(slices.Concat(a, b)...) }
+
+func bounded(set keys.Set) keys.Set {
+	if len(codec.Marshal(&set)) > maxSuspectBytes {
+		return keys.Set{set.Bounds()}
+	}
+	return set
 }
 
 // record fails if the row has been written after a later recovery.
 func (next suspects) record(s Store) error {
-	if len(codec.Marshal(&next)) > maxSuspectBytes {
-		next.keys = keys.Set{next.keys.Bounds()}
-	}
-	old, modified, err := readSuspects(s)
+	next.keys = bounded(next.keys)
+	old, err := readSuspects(s)
 	switch {
 	case err != nil:
 		return err
@@ -77,7 +101,11 @@ func (next suspects) record(s Store) error {
 	case old.after.includes(next.after) && len(old.keys.Without(next.keys)) == 0: // each repairer's are enough
 		return nil
 	}
-	result, err := s.Do(when(modifiedAt(suspectsRow, modified), put(suspectsRow, codec.Marshal(&next))).Txn)
+	next.ever, next.since = bounded(union(old.ever, next.keys)), old.since
+	if len(old.ever) == 0 {
+		next.since = old.revision
+	}
+	result, err := s.Do(when(modifiedAt(suspectsRow, old.modified), put(suspectsRow, codec.Marshal(&next))).Txn)
 	if err == nil && !result.Succeeded {
 		return next.record(s)
 	}
@@ -88,6 +116,7 @@ func (next suspects) record(s Store) error {
 type Screen struct {
 	last  atomic.Pointer[reading]
 	swept atomic.Pointer[sweep]
+	sound atomic.Pointer[soundSnapshot]
 }
 
 // A sweep has deleted the orphans among some keys whose leases had ended by a revision.
@@ -96,14 +125,12 @@ type sweep struct {
 	upTo kv.Revision
 }
 
-type reading struct {
-	suspects
-	asked clock.Instant
-}
+// NeverRecovered reports whether no key has ever been an orphan, because the store has had no recovery, or no lease.
+func NeverRecovered(view *membership.View) bool { return !view.Leases || (progress{}).covers(view) }
 
 // Clear reports whether no key is an orphan, nor will be before another recovery.
 func (c *Screen) Clear(view *membership.View) bool {
-	if !view.Leases || (progress{}).covers(view) {
+	if NeverRecovered(view) {
 		return true
 	}
 	last := c.last.Load()
@@ -116,14 +143,19 @@ func (c *Screen) Suspects(view *membership.View, at clock.Instant) (keys.Set, bo
 	if last == nil {
 		return nil, false
 	}
-	return last.keys, last.after.covers(view) || at.Sub(last.asked) < SuspectsTerm
+	return last.keys, last.trusted(view, at)
+}
+
+func (r *reading) trusted(view *membership.View, at clock.Instant) bool {
+	return r.after.covers(view) || at.Sub(r.asked) < SuspectsTerm
 }
 
 // Refresh reads the suspects.
 func (c *Screen) Refresh(s Store, now clock.Instant) error {
-	found, _, err := readSuspects(s)
+	found, err := readSuspects(s)
 	if err == nil {
-		c.last.Store(&reading{found, now})
+		found.asked = now
+		c.last.Store(&found)
 	}
 	return err
 }
@@ -138,7 +170,7 @@ func (c *Screen) DeleteOrphans(s Store, among keys.Set) error {
 		return err
 	}
 	// A scan may cost far more than the request, so it is made only if a lease has ended since the last.
-	next := &sweep{suspects: suspects{goalOf(s.Membership()), among}}
+	next := &sweep{suspects: suspects{after: goalOf(s.Membership()), keys: among}}
 	if last := c.swept.Load(); last != nil && last.after.includes(next.after) && len(among.Without(last.keys)) == 0 {
 		next.upTo = last.upTo
 	}

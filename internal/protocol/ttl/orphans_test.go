@@ -8,7 +8,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A wholeNode has a system group too.
@@ -78,26 +77,6 @@ func TestTheRepairDeletesOrphansAndNoKeyOfALaterLease(t *testing.T) {
 	})
 }
 
-// Watches, and reads of the past, go by the history.
-func TestTheHistoryHasNoKeyAfterItsLeaseHasEnded(t *testing.T) {
-	if knownbug.Fails(t, "bug-revoke-before-repair.md", `2 keys are deleted only later`) {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		n := recoverBesideAnOutage(t, 1000)
-		ended, err := Revoke(n, 1)
-		for err != nil && n.Sleep(time.Second) {
-			ended, err = Revoke(n, 1)
-		}
-		n.must(err)
-		n.Wait()
-		result, err := (&snapshot{n, ended}).Do(&kv.Txn{Then: []kv.Op{get(keys.Clients)}})
-		if n.must(err); len(result.Ops[0].Records) > 0 {
-			t.Errorf("the lease ended at revision %d, and %d keys are deleted only later", ended, len(result.Ops[0].Records))
-		}
-	})
-}
-
 func TestLeasesThatAreGrantedAfterARepairLeaveNoTombstones(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := recoverBesideAnOutage(t, 1000)
@@ -111,9 +90,9 @@ func TestLeasesThatAreGrantedAfterARepairLeaveNoTombstones(t *testing.T) {
 
 func TestALateRepairerClearsNoSuspectsOfALaterRecovery(t *testing.T) {
 	s := wholeNode{&testNode{testStore: newStore(t)}}
-	s.must(suspects{progress{rebuilt: 2}, keys.Set{downKeys}}.record(s))
+	s.must(suspects{after: progress{rebuilt: 2}, keys: keys.Set{downKeys}}.record(s))
 	_ = suspects{after: progress{rebuilt: 1}}.record(s)
-	if found, _, err := readSuspects(s); !found.keys.Covers(downKeys) {
+	if found, err := readSuspects(s); !found.keys.Covers(downKeys) {
 		t.Errorf("the suspects are %v (%v)", found.keys, err)
 	}
 }

@@ -278,7 +278,7 @@ func (r *repairer) warn(p progress) error {
 	for _, page := range r.broken {
 		spans = append(spans, page.group)
 	}
-	if err := (suspects{p, keys.NewSet(spans...)}).record(r); err != nil || len(spans) == 0 || r.heard {
+	if err := (suspects{after: p, keys: keys.NewSet(spans...)}).record(r); err != nil || len(spans) == 0 || r.heard {
 		return err
 	}
 	if r.heard = r.sleep(SuspectsTerm + SuspectsTerm/16); !r.heard {

@@ -77,7 +77,7 @@ func (s *service) plainTxn(stream *rpc.Stream, request any) (txn *kv.Txn) {
 	switch r := request.(type) {
 	case *pb.RangeRequest:
 		if checkRange(r) == nil && !isPage(r) {
-			return single(rangeOp(r))
+			return s.unlessScreened(single(rangeOp(r)))
 		}
 	case *pb.PutRequest:
 		if checkPut(r) == nil {
@@ -94,6 +94,16 @@ func (s *service) plainTxn(stream *rpc.Stream, request any) (txn *kv.Txn) {
 	}
 	if txn == nil || txn.Rehearsal() != nil || namesLease(txn) {
 		return nil
+	}
+	return s.unlessScreened(txn)
+}
+
+// unlessScreened returns nil for a transaction whose reads of the past must be screened.
+func (s *service) unlessScreened(txn *kv.Txn) *kv.Txn {
+	for _, read := range txn.Historic() {
+		if at := read.Query.Revision; s.opts.Leases.ScreensPast(read.Span, at, at) {
+			return nil
+		}
 	}
 	return txn
 }

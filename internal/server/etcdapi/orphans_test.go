@@ -76,7 +76,8 @@ func TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown(t *testing.T) {
 	for tries := 0; tries < 10 && repairing.AwaitRepair(ctx, 1) != nil; tries++ {
 	}
 	does(ttl.Revoke(repairing.Store(ctx), 1))
-	does(ttl.Revoke(repairing.Store(ctx), 2))
+	ended, err := ttl.Revoke(repairing.Store(ctx), 2)
+	does(nil, err)
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	does(nil, err)
@@ -94,6 +95,11 @@ func TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown(t *testing.T) {
 	}
 	if got, err := client.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("deleted")}); err != nil || got.Deleted != 0 {
 		t.Errorf("a deletion gave %v (%v)", got, err)
+	}
+	for key, want := range map[string]error{"deleted": rpctypes.ErrCompacted, "live": nil} {
+		if got, err := client.Range(ctx, &pb.RangeRequest{Key: []byte(key), Revision: int64(ended)}); rpctypes.Error(err) != want {
+			t.Errorf("a read of %s, as it was when the lease ended, gave %v (%v)", key, got, err)
+		}
 	}
 }
 

@@ -52,10 +52,9 @@ type clientsBackend struct {
 }
 
 func (b clientsBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
-	if ctx = named(ctx); b.leases.Screens() {
-		if err := b.leases.Screen(ctx, txn); err != nil {
-			return kv.Result{}, err
-		}
+	ctx = named(ctx)
+	if err := b.leases.Screen(ctx, txn); err != nil {
+		return kv.Result{}, err
 	}
 	return b.Backend.Do(ctx, txn)
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/feed"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/monotonic"
 )
@@ -14,7 +16,7 @@ import (
 // A read of the system group goes on in a cut, but whoever waits for one looks every cutOffCheck, and is then refused.
 const cutOffCheck = 200 * time.Millisecond
 
-// Screens reports whether a client's transaction needs Screen. That is so only between a recovery and the end of its repair.
+// Screens reports whether a client's transaction on the present needs Screen. That is so only between a recovery and the end of its repair.
 // The lessor may be nil.
 func (l *Lessor) Screens() bool { return l != nil && !l.screen.Clear(l.node.Membership()) }
 
@@ -27,16 +29,27 @@ func (l *Lessor) ScreensKey(key []byte) bool {
 	return !known || suspects.Contains(keys.User(string(key)))
 }
 
-// Screen deletes those of a transaction's keys that have outlived their leases. None of its errors means that the caller's
-// own write may have been applied.
-func (l *Lessor) Screen(ctx context.Context, t *kv.Txn) error {
-	if len(t.If) == 0 && len(t.Then) == 1 && t.Then[0].Query != nil && t.Then[0].Query.Revision > 0 {
-		return nil // no deletion changes the past
+// ScreensPast reports whether the history of a span, from one revision to another, needs Screen or ScreenBatch. The lessor may
+// be nil.
+func (l *Lessor) ScreensPast(span keys.Span, from, to kv.Revision) bool {
+	if l == nil {
+		return false
 	}
-	suspects, err := l.suspects(ctx)
-	used := t.Footprint().All
-	if among := used.Without(used.Without(suspects)); len(among) > 0 {
-		err = l.screen.DeleteOrphans(l.Store(ctx), among)
+	among, known := l.screen.PastSuspects(l.node.Membership(), monotonic.Now(), span, from, to)
+	return !known || len(among) > 0
+}
+
+// Screen must come before a client's transaction. It deletes those of its keys that have outlived their leases. It fails with
+// kv.ErrCompacted if that reads a past revision at which one had. None of its errors means that the caller's own write may have
+// been applied. The lessor may be nil.
+func (l *Lessor) Screen(ctx context.Context, t *kv.Txn) error {
+	if l == nil || ttl.NeverRecovered(l.node.Membership()) {
+		return nil
+	}
+	err := l.screenPast(ctx, t)
+	onlyPast := len(t.If) == 0 && len(t.Then) == 1 && len(t.Historic()) == 1
+	if err == nil && !onlyPast && l.Screens() { // no deletion changes the past
+		err = l.deleteOrphans(ctx, t.Footprint().All)
 	}
 	if errors.Is(err, kv.ErrUnknown) {
 		return kv.ErrUnavailable
@@ -44,9 +57,61 @@ func (l *Lessor) Screen(ctx context.Context, t *kv.Txn) error {
 	return err
 }
 
-func (l *Lessor) suspects(ctx context.Context) (keys.Set, error) {
+func (l *Lessor) screenPast(ctx context.Context, t *kv.Txn) error {
+	if t.Committed != 0 { // it was screened when it first ran
+		return nil
+	}
+	for _, read := range t.Historic() {
+		at := read.Query.Revision
+		among, err := l.pastSuspects(ctx, read.Span, at, at)
+		if len(among) > 0 {
+			err = l.screen.CheckSnapshot(l.Store(ctx), among, at)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ScreenBatch must come before a watch of a span is given a batch, which follows some revision. follows says that the watch has
+// had the one before. If a key had outlived its lease in that time, it returns a batch that ends the watch as if by a compaction.
+func (l *Lessor) ScreenBatch(ctx context.Context, span keys.Span, after kv.Revision, follows bool, b feed.Batch) (feed.Batch, error) {
+	among, err := l.pastSuspects(ctx, span, after, b.Resolved)
+	if len(among) > 0 {
+		err = l.screen.CheckStretch(l.Store(ctx), among, ttl.Stretch{After: after, UpTo: b.Resolved, Events: b.Events(), Follows: follows})
+	}
+	if !errors.Is(err, kv.ErrCompacted) {
+		return b, err
+	}
+	// A client may resume at the revision that it is told, so the key must be gone by then.
+	if err := l.screen.DeleteOrphans(l.Store(ctx), among); err != nil {
+		return b, err
+	}
+	present, err := l.Store(ctx).Do(&kv.Txn{Else: []kv.Op{{Span: span, Query: &kv.Query{Limit: 1, KeysOnly: true, Uncounted: true}}}})
+	return feed.Batch{Err: kv.ErrCompacted, Compacted: max(present.Revision, b.Resolved) + 1}, err
+}
+
+func (l *Lessor) deleteOrphans(ctx context.Context, used keys.Set) error {
+	suspects, err := l.refreshed(ctx, func(arrived clock.Instant) (keys.Set, bool) {
+		return l.screen.Suspects(l.node.Membership(), arrived)
+	})
+	if among := used.Without(used.Without(suspects)); len(among) > 0 {
+		return l.screen.DeleteOrphans(l.Store(ctx), among)
+	}
+	return err
+}
+
+func (l *Lessor) pastSuspects(ctx context.Context, span keys.Span, from, to kv.Revision) (keys.Set, error) {
+	return l.refreshed(ctx, func(arrived clock.Instant) (keys.Set, bool) {
+		return l.screen.PastSuspects(l.node.Membership(), arrived, span, from, to)
+	})
+}
+
+// refreshed refreshes the screen until it can answer a question.
+func (l *Lessor) refreshed(ctx context.Context, ask func(arrived clock.Instant) (keys.Set, bool)) (keys.Set, error) {
 	for arrived := monotonic.Now(); ; {
-		if suspects, known := l.screen.Suspects(l.node.Membership(), arrived); known {
+		if suspects, known := ask(arrived); known {
 			return suspects, nil
 		}
 		if err := l.refreshScreen(ctx); err != nil {

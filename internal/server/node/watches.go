@@ -8,13 +8,14 @@ import (
 )
 
 // startWatches returns the hub of the node's watches. Once ctx ends so do their streams, and clients resume elsewhere.
-func startWatches(ctx context.Context, running clientLoop, bytes int) *watch.Hub {
+func startWatches(ctx context.Context, running clientLoop, bytes int, screen watch.Screen) *watch.Hub {
 	hub := watch.NewHub(bytes, func(ctx context.Context, use func(watch.Feeds)) error {
 		return running.Do(ctx, func(h *host.Host, done func(error)) {
 			use(h.Feeds())
 			done(nil)
 		})
 	})
+	hub.Screen = screen
 	go hub.Run(ctx)
 	return hub
 }

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -43,6 +45,10 @@ type Loop func(ctx context.Context, use func(Feeds)) error
 
 // A Hub has all the watches of one node. It is safe for concurrent use.
 type Hub struct {
+	// Screen, unless it is nil, passes each batch before any watch gets it. It is set before Run.
+	Screen     Screen
+	screenings *semaphore.Weighted
+
 	loop Loop
 	wake chan struct{}
 	done chan struct{}
@@ -69,8 +75,9 @@ type Stats struct {
 }
 
 type arrival struct {
-	topic *topic
-	batch feed.Batch
+	topic    *topic
+	batch    feed.Batch
+	screened bool // it stands for the first that its topic holds
 }
 
 type subjectKey struct {
@@ -87,7 +94,8 @@ type subject struct {
 
 type topic struct {
 	subject *subject
-	feed    *feed.Feed // used only on the loop
+	feed    *feed.Feed   // used only on the loop
+	held    []feed.Batch // those that wait for the screen, which is at work on the first; used only by Run
 	watches map[*watch]bool
 	unread  int // the watches that have yet to reach the end of the log
 
@@ -108,7 +116,7 @@ type topic struct {
 // NewHub returns a hub that takes at most so many bytes. It does nothing until it is run.
 func NewHub(bytes int, loop Loop) *Hub {
 	return &Hub{
-		loop: loop, wake: make(chan struct{}, 1), done: make(chan struct{}),
+		loop: loop, wake: make(chan struct{}, 1), done: make(chan struct{}), screenings: semaphore.NewWeighted(maxScreenings),
 		maxLogBytes: bytes / 4, maxWatchBytes: bytes / 4 * 3, subjects: make(map[subjectKey]*subject),
 	}
 }
@@ -126,8 +134,8 @@ func (h *Hub) Run(ctx context.Context) {
 		inbox := h.inbox
 		h.inbox = nil
 		h.inboxMu.Unlock()
-		for i := range inbox {
-			h.publish(inbox[i].topic, &inbox[i].batch)
+		for _, a := range inbox {
+			h.arrive(ctx, a)
 		}
 
 		h.mu.Lock()
@@ -194,13 +202,21 @@ func signal(c chan struct{}) {
 	}
 }
 
+// deliver passes a batch to Run.
+func (h *Hub) deliver(a arrival) {
+	h.inboxMu.Lock()
+	h.inbox = append(h.inbox, a)
+	h.inboxMu.Unlock()
+	signal(h.wake)
+}
+
 // publish adds a batch to its topic, and readies the watches that it concerns.
 func (h *Hub) publish(t *topic, batch *feed.Batch) {
 	events := batch.Events()
 	size := kv.EventsSize(events)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(t.watches) == 0 {
+	if len(t.watches) == 0 || t.err != nil {
 		return
 	}
 	awaited := len(events) > 0 || batch.Err != nil || t.want > t.resolved
@@ -307,12 +323,7 @@ func (h *Hub) open(s *subject, request feed.Request) *topic {
 	s.topics++
 	h.stats.Feeds++
 	h.command(func(feeds Feeds) {
-		t.feed = feeds.Open(request, func(batch feed.Batch) {
-			h.inboxMu.Lock()
-			h.inbox = append(h.inbox, arrival{t, batch})
-			h.inboxMu.Unlock()
-			signal(h.wake)
-		})
+		t.feed = feeds.Open(request, func(batch feed.Batch) { h.deliver(arrival{topic: t, batch: batch}) })
 	})
 	return t
 }
