@@ -161,13 +161,14 @@ func (c *Screen) Refresh(s Store, now clock.Instant) error {
 }
 
 // DeleteOrphans deletes those among some keys. It needs the leases' groups only if one of the keys has a lease.
-func (c *Screen) DeleteOrphans(s Store, among keys.Set) error {
+// It returns a revision after which the end of a lease may make more, or zero if none can.
+func (c *Screen) DeleteOrphans(s Store, among keys.Set) (kv.Revision, error) {
 	unleased := new(kv.Txn)
 	for _, span := range among {
 		unleased.If = append(unleased.If, kv.Compare{Span: span, Target: kv.TargetLease})
 	}
 	if result, err := s.Do(unleased); err != nil || result.Succeeded {
-		return err
+		return 0, err
 	}
 	// A scan may cost far more than the request, so it is made only if a lease has ended since the last.
 	next := &sweep{suspects: suspects{after: goalOf(s.Membership()), keys: among}}
@@ -176,18 +177,18 @@ func (c *Screen) DeleteOrphans(s Store, among keys.Set) error {
 	}
 	result, err := salvaging{s}.Do(&kv.Txn{If: []kv.Compare{unchangedSince(keys.Prefix(tombstoneTable), next.upTo)}})
 	if err != nil || result.Succeeded {
-		return err
+		return result.Revision, err
 	}
 	for _, span := range among {
 		leased := scan{span: span, query: kv.Query{Leased: true, KeysOnly: true}}
 		if _, err := leased.each(s, func(page []kv.Record) error { return deleteOrphans(s, page) }); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	if next.upTo = result.Revision; !among.Bounds().IsPoint() {
 		c.swept.Store(next)
 	}
-	return nil
+	return result.Revision, nil
 }
 
 // deleteOrphans writes nothing unless it finds one.

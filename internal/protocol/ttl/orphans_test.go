@@ -47,7 +47,8 @@ func TestARevocationLeavesNoKeyInAGroupThatTheRepairFoundDown(t *testing.T) {
 					n.must(screen.Refresh(n, n.Now()))
 				}
 				if suspects, _ := screen.Suspects(n.view, n.Now()); !screen.Clear(n.view) {
-					n.must(screen.DeleteOrphans(reader, suspects))
+					_, err := screen.DeleteOrphans(reader, suspects)
+					n.must(err)
 				}
 				if ended {
 					n.expect(keys.Clients, 0)
@@ -65,7 +66,8 @@ func TestTheRepairDeletesOrphansAndNoKeyOfALaterLease(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		writer.data = n.data
 		writer.grant(Lease{1, 1000}, "eu/b", "eu/c")
-		n.must(new(Screen).DeleteOrphans(writer, keys.Set{keys.Point(keys.User("eu/b"))}))
+		_, err := new(Screen).DeleteOrphans(writer, keys.Set{keys.Point(keys.User("eu/b"))})
+		n.must(err)
 		n.Wait()
 		n.expect(keys.Point(keys.User("eu/a")), 0)
 		n.expect(keys.Clients, 2)
@@ -117,7 +119,8 @@ func TestSuspectKeysAreScannedOnlyAfterALeaseHasEnded(t *testing.T) {
 	s := &scanCounter{Store: store}
 	for ended := range 3 {
 		for range 5 {
-			store.must(screen.DeleteOrphans(s, keys.Set{downKeys}))
+			_, err := screen.DeleteOrphans(s, keys.Set{downKeys})
+			store.must(err)
 		}
 		if store.expect(keys.Clients, 2-ended); s.scans != ended {
 			t.Errorf("after %d leases have ended, there have been %d scans", ended, s.scans)

@@ -65,7 +65,7 @@ func TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown(t *testing.T) {
 	}
 	node := groupedNode{leasingNode{backend: store}, []keys.Span{keys.Users}}
 	repairing, serving := lessor.New(recoveredNode{node, keys.Clients}), lessor.New(recoveredNode{groupedNode: node})
-	for key, id := range map[string]int64{"counted": 1, "deleted": 2, "live": 3} { // with no index rows
+	for key, id := range map[string]int64{"counted": 1, "deleted": 2, "live": 3, "raced": 4} { // with no index rows
 		_, _, err := serving.Grant(ctx, ttl.Lease{ID: id, TTL: 1000})
 		does(nil, err)
 		does(store.Do(ctx, single(kv.Op{Kind: kv.OpPut, Span: keys.Point(keys.User(key)), Lease: id})))
@@ -78,6 +78,15 @@ func TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown(t *testing.T) {
 	does(ttl.Revoke(repairing.Store(ctx), 1))
 	ended, err := ttl.Revoke(repairing.Store(ctx), 2)
 	does(nil, err)
+
+	var revoking sync.Once
+	raced, err := serving.Screen(ctx, single(kv.Op{Span: keys.Point(keys.User("raced"))}), func(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+		revoking.Do(func() { does(ttl.Revoke(repairing.Store(ctx), 4)) })
+		return store.Do(ctx, t)
+	})
+	if does(nil, err); len(raced.Ops[0].Records) > 0 {
+		t.Errorf("a read that the end of a lease had overtaken gave %+v", raced)
+	}
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	does(nil, err)

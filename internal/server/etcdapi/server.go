@@ -52,11 +52,7 @@ type clientsBackend struct {
 }
 
 func (b clientsBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
-	ctx = named(ctx)
-	if err := b.leases.Screen(ctx, txn); err != nil {
-		return kv.Result{}, err
-	}
-	return b.Backend.Do(ctx, txn)
+	return b.leases.Screen(named(ctx), txn, b.Backend.Do)
 }
 
 // named returns a request's context as a txn.Client, if it has a connection.

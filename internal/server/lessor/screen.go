@@ -16,6 +16,9 @@ import (
 // A read of the system group goes on in a cut, but whoever waits for one looks every cutOffCheck, and is then refused.
 const cutOffCheck = 200 * time.Millisecond
 
+// A read is made at most mostRereads times while leases keep ending without its keys.
+const mostRereads = 8
+
 // Screens reports whether a client's transaction on the present needs Screen. That is so only between a recovery and the end of its repair.
 // The lessor may be nil.
 func (l *Lessor) Screens() bool { return l != nil && !l.screen.Clear(l.node.Membership()) }
@@ -39,18 +42,43 @@ func (l *Lessor) ScreensPast(span keys.Span, from, to kv.Revision) bool {
 	return !known || len(among) > 0
 }
 
-// Screen must come before a client's transaction. It deletes those of its keys that have outlived their leases. It fails with
-// kv.ErrCompacted if that reads a past revision at which one had. None of its errors means that the caller's own write may have
-// been applied. The lessor may be nil.
-func (l *Lessor) Screen(ctx context.Context, t *kv.Txn) error {
+// Screen has run carry out a client's transaction, which must see no key that has outlived its lease. It first deletes those.
+// It fails with kv.ErrCompacted if the transaction reads a past revision that had one. The lessor may be nil.
+func (l *Lessor) Screen(ctx context.Context, t *kv.Txn, run func(context.Context, *kv.Txn) (kv.Result, error)) (kv.Result, error) {
 	if l == nil || ttl.NeverRecovered(l.node.Membership()) {
-		return nil
+		return run(ctx, t)
 	}
-	err := l.screenPast(ctx, t)
-	onlyPast := len(t.If) == 0 && len(t.Then) == 1 && len(t.Historic()) == 1
-	if err == nil && !onlyPast && l.Screens() { // no deletion changes the past
-		err = l.deleteOrphans(ctx, t.Footprint().All)
+	if err := l.screenPast(ctx, t); err != nil {
+		return kv.Result{}, unapplied(err)
 	}
+	onlyPast := len(t.If) == 0 && len(t.Then) == 1 && t.Then[0].Query != nil && t.Then[0].Query.Revision > 0
+	if onlyPast || !l.Screens() { // no deletion changes the past
+		return run(ctx, t)
+	}
+	footprint := t.Footprint()
+	for range mostRereads {
+		among, swept, err := l.deleteOrphans(ctx, footprint.All)
+		if err != nil {
+			return kv.Result{}, unapplied(err)
+		}
+		if swept == 0 || len(footprint.Writes) > 0 {
+			return run(ctx, t)
+		}
+		result, err := run(ctx, t.Copy())
+		if err != nil || result.Revision <= swept {
+			return result, err
+		}
+		// A lease may have ended meanwhile, and the read would then show some of its keys without the others.
+		err = l.screen.CheckStretch(l.Store(ctx), among, ttl.Stretch{After: swept, UpTo: result.Revision, Follows: true})
+		if !errors.Is(err, kv.ErrCompacted) {
+			return result, unapplied(err)
+		}
+	}
+	return kv.Result{}, kv.ErrUnavailable
+}
+
+// unapplied returns the error of a step that is not the caller's own write.
+func unapplied(err error) error {
 	if errors.Is(err, kv.ErrUnknown) {
 		return kv.ErrUnavailable
 	}
@@ -85,21 +113,23 @@ func (l *Lessor) ScreenBatch(ctx context.Context, span keys.Span, after kv.Revis
 		return b, err
 	}
 	// A client may resume at the revision that it is told, so the key must be gone by then.
-	if err := l.screen.DeleteOrphans(l.Store(ctx), among); err != nil {
+	if _, err := l.screen.DeleteOrphans(l.Store(ctx), among); err != nil {
 		return b, err
 	}
 	present, err := l.Store(ctx).Do(&kv.Txn{Else: []kv.Op{{Span: span, Query: &kv.Query{Limit: 1, KeysOnly: true, Uncounted: true}}}})
 	return feed.Batch{Err: kv.ErrCompacted, Compacted: max(present.Revision, b.Resolved) + 1}, err
 }
 
-func (l *Lessor) deleteOrphans(ctx context.Context, used keys.Set) error {
+// deleteOrphans is that of the screen, for the suspects among some keys.
+func (l *Lessor) deleteOrphans(ctx context.Context, used keys.Set) (among keys.Set, swept kv.Revision, err error) {
 	suspects, err := l.refreshed(ctx, func(arrived clock.Instant) (keys.Set, bool) {
 		return l.screen.Suspects(l.node.Membership(), arrived)
 	})
-	if among := used.Without(used.Without(suspects)); len(among) > 0 {
-		return l.screen.DeleteOrphans(l.Store(ctx), among)
+	among = used.Without(used.Without(suspects))
+	if len(among) > 0 {
+		swept, err = l.screen.DeleteOrphans(l.Store(ctx), among)
 	}
-	return err
+	return among, swept, err
 }
 
 func (l *Lessor) pastSuspects(ctx context.Context, span keys.Span, from, to kv.Revision) (keys.Set, error) {

@@ -34,7 +34,7 @@ func TestANodeThatIsCutOffAfterARecoveryRefusesAtOnce(t *testing.T) {
 	for _, after := range []time.Duration{0, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			node := cutOffNode{knowsAt: time.Now().Add(after)}
-			err := New(node).Screen(t.Context(), &kv.Txn{Then: []kv.Op{{Span: keys.Point(keys.User("k"))}}})
+			_, err := New(node).Screen(t.Context(), &kv.Txn{Then: []kv.Op{{Span: keys.Point(keys.User("k"))}}}, node.Txn)
 			if late := time.Since(node.knowsAt); !errors.Is(err, kv.ErrUnavailable) || late > 250*time.Millisecond {
 				t.Errorf("%v after the node knew of the cut, the request ended with %v", late, err)
 			}
