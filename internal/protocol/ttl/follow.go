@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
@@ -45,10 +46,14 @@ func (r *reaper) follow() {
 	for IsObstacle(err) && r.rest(probeEvery) && r.update(source, func(clock.Instant) {}) {
 		rev, err = r.load(r, source, kv.Query{})
 	}
-	if err != nil {
-		return
+	if err == nil {
+		r.followSpan(r.span, source, rev)
 	}
-	r.Follow(r.span, rev, func(events []kv.Event) bool {
+}
+
+// followSpan notes the changes to some rows after a revision, until their feed fails or the source is replaced.
+func (r *reaper) followSpan(span keys.Span, source int, after kv.Revision) {
+	r.Follow(span, after, func(events []kv.Event) bool {
 		return r.update(source, func(now clock.Instant) {
 			for i := range events {
 				r.note(&events[i].Record, now, now)
@@ -113,6 +118,8 @@ func (r *reaper) note(row *kv.Record, written, now clock.Instant) {
 		r.leases[id] = w
 	}
 	switch kind := kindOf(row.Key); {
+	case kind == timerRow && row.Modified == w.timer && present: // both a poll and a feed may bring it
+		return
 	case kind == timerRow:
 		r.noteTimer(w, row, written, now)
 	case r.onlooker:

@@ -28,7 +28,7 @@ func (s *testStore) lockFirstLease(onPage func(keys.Span)) {
 }
 
 // keysLeftBySlowPolls grants a lease of 3 s after some time, and counts its keys later. Polls end after about 7 s and 27 s.
-func keysLeftBySlowPolls(t *testing.T, grantAfter, countAfter time.Duration) int {
+func keysLeftBySlowPolls(t *testing.T, id int64, grantAfter, countAfter time.Duration) int {
 	s := newStore(t)
 	s.grant(Lease{1, 1000})
 	s.lockFirstLease(func(keys.Span) { time.Sleep(5 * time.Second) })
@@ -36,25 +36,33 @@ func keysLeftBySlowPolls(t *testing.T, grantAfter, countAfter time.Duration) int
 	defer reaping.Wait()
 	reaping.Go(func() { s.reap(30 * time.Second) })
 	time.Sleep(grantAfter)
-	s.grant(Lease{2, 3}, "key")
+	s.grant(Lease{id, 3}, "key")
 	time.Sleep(countAfter)
 	return len(s.read(keys.Clients))
 }
 
 func TestASealedLeaseDoesNotWaitForTheNextPoll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if keysLeftBySlowPolls(t, 6*time.Second, 6*time.Second) > 0 {
+		if keysLeftBySlowPolls(t, 2, 6*time.Second, 6*time.Second) > 0 {
 			t.Error("a key has outlived its lease by 3 s")
 		}
 	})
 }
 
 func TestALeaseGrantedBetweenSlowPollsEndsInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if keysLeftBySlowPolls(t, 2, 9*time.Second, 6*time.Second) > 0 {
+			t.Error("a key has outlived its lease by 3 s")
+		}
+	})
+}
+
+func TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow(t *testing.T) {
 	if knownbug.Fails(t, "bug-expiry-stalls.md", `outlived its lease`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
-		if keysLeftBySlowPolls(t, 9*time.Second, 6*time.Second) > 0 {
+		if keysLeftBySlowPolls(t, (positionOf(1)+1).id(), 9*time.Second, 6*time.Second) > 0 {
 			t.Error("a key has outlived its lease by 3 s")
 		}
 	})

@@ -1,16 +1,23 @@
 package ttl
 
 import (
+	"encoding/binary"
 	"errors"
+	"math"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
 // A row that is in doubt, or locked by a transaction that cannot finish, stops every feed and ordinary read of a span that
 // has it. Meanwhile a reaper polls its span with reads that pass such rows. Those may miss a write, as a late feed does.
 // That is safe, since each step of a lease's end compares the rows that it rests on.
+//
+// Polls of many leases are slow, and so are far apart. The reaper then also follows its span in many parts, each with a feed of
+// its own, of which an obstacle stops only one.
 const (
 	// probeEvery is how often a reaper looks for such a row, since its feed only falls silent.
 	probeEvery = time.Second
@@ -18,6 +25,8 @@ const (
 	leastRest, restRatio = 500 * time.Millisecond, 3
 	// pollRows is the size of a poll's pages. With small ones, nearly all its time is round trips.
 	pollRows = 16 * pageRows
+	// feedParts is how many those parts are.
+	feedParts = 64
 )
 
 // IsObstacle reports whether an error comes of single keys, so that a transaction without them would succeed.
@@ -56,12 +65,46 @@ func (r *reaper) pollUntil(over *atomic.Bool) {
 		if !overtaken {
 			continue
 		}
+		source, followed := r.newSource(), new([feedParts]atomic.Bool)
 		for more := true; more; {
 			began := r.Now()
-			_, _ = r.load(passing{r}, r.newSource(), kv.Query{Limit: pollRows}) // the next may succeed
-			more = lasts(max(leastRest, restRatio*r.Now().Sub(began)))
+			rev, err := r.load(passing{r}, source, kv.Query{Limit: pollRows}) // after a failure, the next may succeed
+			rest := restRatio * r.Now().Sub(began)
+			if err == nil && rest > leastRest {
+				r.followParts(followed, source, rev)
+			}
+			more = lasts(max(leastRest, rest))
 		}
 		r.follow()
 		return
 	}
+}
+
+// followParts starts a feed after a revision for each part of the span that has none.
+func (r *reaper) followParts(followed *[feedParts]atomic.Bool, source int, after kv.Revision) {
+	first, last := positionAt(r.span.Start), positionAt(r.span.End)
+	part := keys.Span{End: r.span.Start}
+	for i := range followed {
+		part = keys.Span{Start: part.End, End: max(part.End, (first + (last-first)/feedParts*position(i+1)).in(leaseTable))}
+		if i == feedParts-1 {
+			part.End = r.span.End
+		}
+		if span := part.Intersect(r.span); !span.Empty() && !followed[i].Swap(true) {
+			r.Go(func() {
+				defer followed[i].Store(false)
+				r.followSpan(span, source, after)
+			})
+		}
+	}
+}
+
+// positionAt returns the position at which a span of leaseTable starts or ends.
+func positionAt(bound string) position {
+	rest, inTable := strings.CutPrefix(bound, leaseTable)
+	if !inTable {
+		return math.MaxUint64
+	}
+	var bytes [8]byte
+	copy(bytes[:], rest)
+	return position(binary.BigEndian.Uint64(bytes[:]))
 }
