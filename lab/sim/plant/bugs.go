@@ -12,6 +12,10 @@ var scripts = map[string]string{
 	"lock-writes-too-late":     "TestWritesWithNoAnswerLeaveAKeyOnlyIfARetryIsGranted",
 	"lock-leaves-the-first":    "TestACallThatItsRetryOvertakesLeavesTheKey",
 	"ttl-trusts-the-unsound":   "TestNoLeaseEndsBeforeItsIndexIsRepaired",
+	"ttl-drops-rows-early":     "TestALargeLeaseIsFinishedWhereverItsFinisherStopped",
+	"ttl-forgets-suspects":     "TestNoHistoryShowsAKeyBeyondItsLease",
+	"ttl-screens-no-events":    "TestNoHistoryShowsAKeyBeyondItsLease",
+	"watch-skips-the-screen":   "TestAWatchGetsOnlyWhatTheScreenHasPassed",
 	"ttl-ignores-turns":        "TestPutsOfAllowedKeysStarveNoRestrictedUser",
 	"ttl-ignores-claims":       "TestAPutSeesAForbiddenKeyWhicheverStepThatOvertakes",
 	"ttl-revokes-unvetted":     "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
@@ -123,6 +127,8 @@ var scripts = map[string]string{
 
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
+	"ttl-drops-rows-early":    "./internal/protocol/ttl",
+	"watch-skips-the-screen":  "./internal/server/watch",
 	"feed-over-a-loss":        "./internal/protocol/feed",
 	"unlock-any-grant":        "./internal/server/etcdapi",
 	"unlock-without-caller":   "./internal/server/etcdapi",
@@ -332,6 +338,26 @@ var bugs = []bug{
 		"ttl-trusts-the-unsound", "protocol/ttl/repair.go",
 		"case p.partial && listed:",
 		"case !p.partial && listed:",
+	},
+	{
+		"ttl-drops-rows-early", "protocol/ttl/finish.go",
+		"pieces == 1 && !f.followed.Empty()",
+		"!f.followed.Empty()",
+	},
+	{
+		"ttl-forgets-suspects", "protocol/ttl/history.go",
+		"last.ever.Within(span)",
+		"last.keys.Within(span)",
+	},
+	{
+		"ttl-screens-no-events", "protocol/ttl/history.go",
+		"if among.Contains(e.Key) {",
+		"if !among.Contains(e.Key) {",
+	},
+	{
+		"watch-skips-the-screen", "server/watch/screen.go",
+		"len(t.held) > 0 && !h.screens(t, &t.held[0])",
+		"len(t.held) > 0 && a.screened",
 	},
 	{
 		"ttl-ignores-turns", "protocol/ttl/turn.go",

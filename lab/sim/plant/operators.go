@@ -21,7 +21,7 @@ func init() {
 			"ttl-revives-for-orphan", "protocol/ttl/repair.go", "append(ops, either)", "append(ops, mend)",
 		}},
 		{"./internal/server/etcdapi", "TestNoRequestSeesAKeyWhoseLeaseEndedWhileItsGroupWasDown", bug{
-			"ttl-shows-orphans", "server/lessor/screen.go", "len(among) > 0", "len(among) < 0",
+			"ttl-shows-orphans", "server/lessor/screen.go", "len(among) > 0 {\n\t\tswept", "len(among) < 0 {\n\t\tswept",
 		}},
 		{"./internal/server/etcdapi", "TestALostLeaseComesBackOnlyIfNobodyWasToldOfItsEnd", bug{
 			"ttl-disowns-nothing", "protocol/ttl/lost.go", "if !p.partial {", "if p.partial {",
