@@ -12,13 +12,7 @@ import (
 
 // A recoveryReport is what `shapeshift recover` says that it may have lost.
 type recoveryReport struct {
-	Spans []struct {
-		System     bool
-		Start, End string
-		MayLose    bool  `json:"may_lose"`
-		KeptUpTo   int64 `json:"kept_up_to"`
-		ResumedAt  int64 `json:"resumed_at"`
-	}
+	Spans   []rebuiltSpan
 	InDoubt []listedKeys `json:"in_doubt"`
 	// acceptedBy is above the revision at which the keys in doubt were accepted, if there were any.
 	acceptedBy   int64
@@ -27,6 +21,39 @@ type recoveryReport struct {
 		Revision        int64
 		WithoutEffectOn []listedKeys `json:"without_effect_on"`
 	}
+}
+
+type rebuiltSpan struct {
+	System     bool
+	Start, End string
+	MayLose    bool  `json:"may_lose"`
+	KeptUpTo   int64 `json:"kept_up_to"`
+	ResumedAt  int64 `json:"resumed_at"`
+
+	Unconfirmed, Dropped []listedWrite
+	Omitted              int
+}
+
+// name is the same in each report that repeats the span.
+func (s rebuiltSpan) name() string { return fmt.Sprintf("%q %q %d", s.Start, s.End, s.ResumedAt) }
+
+// unconfirmed returns the clients' keys in the span that each unconfirmed write names, from its revision on.
+func (s rebuiltSpan) unconfirmed() (tails []history.Tail) {
+	own := Group{Start: s.Start, End: s.End}.keys()
+	for _, write := range s.Unconfirmed {
+		for _, keys := range write.Keys {
+			part := history.Span{Start: max(keys.span().Start, own.Start), End: min(keys.span().End, own.End)}
+			if part.Start < part.End && !strings.HasPrefix(keys.Start, `\leases/`) {
+				tails = append(tails, history.Tail{Span: part, Above: write.Revision - 1})
+			}
+		}
+	}
+	return tails
+}
+
+type listedWrite struct {
+	Revision int64
+	Keys     []listedKeys
 }
 
 type listedKeys struct {
@@ -50,7 +77,7 @@ func (r *recoveryReport) tails(seen map[string]bool) (tails []history.Tail) {
 		return !seen[name]
 	}
 	for _, s := range r.Spans {
-		if s.MayLose && !s.System && fresh(fmt.Sprintf("%q %q %d", s.Start, s.End, s.ResumedAt)) {
+		if s.MayLose && !s.System && fresh(s.name()) {
 			tails = append(tails, history.Tail{Span: Group{Start: s.Start, End: s.End}.keys(), Above: s.KeptUpTo})
 		}
 	}
@@ -81,7 +108,7 @@ func (r *recoveryReport) refused(seen map[string]bool) (windows []history.Window
 			aborted.Transactions = append(aborted.Transactions, t)
 		}
 	}
-	undone := aborted.tails(maps.Clone(seen))
+	undone := append(aborted.tails(maps.Clone(seen)), r.withheld(seen)...)
 	if len(undone) == 0 {
 		return windows
 	}
@@ -90,6 +117,39 @@ func (r *recoveryReport) refused(seen map[string]bool) (windows []history.Window
 		all.Start, all.End, all.Above = min(all.Start, t.Start), max(all.End, t.End), min(all.Above, t.Above)
 	}
 	return append(windows, history.Window{Tail: all, Below: max(resumed, r.acceptedBy)})
+}
+
+// withheld returns where this recovery has withheld writes that it found at the ends of logs.
+func (r *recoveryReport) withheld(seen map[string]bool) (tails []history.Tail) {
+	for _, s := range r.Spans {
+		if s.System || seen[s.name()] {
+			continue
+		}
+		tails = append(tails, s.unconfirmed()...)
+		if s.Omitted > 0 {
+			tails = append(tails, history.Tail{Span: Group{Start: s.Start, End: s.End}.keys(), Above: s.KeptUpTo})
+		}
+	}
+	return tails
+}
+
+// checkWithheld returns an error if this recovery knows of a client's write that it has neither applied nor put in doubt.
+func (r *recoveryReport) checkWithheld(seen map[string]bool) error {
+	for _, s := range r.Spans {
+		if s.System || seen[s.name()] {
+			continue
+		}
+		if len(s.Dropped) > 0 {
+			return fmt.Errorf("recover has dropped writes that a survivor had: %+v", s.Dropped)
+		}
+		for _, write := range s.unconfirmed() {
+			holds := func(k listedKeys) bool { return k.span().Start <= write.Start && write.End <= k.span().End }
+			if !slices.ContainsFunc(r.InDoubt, holds) {
+				return fmt.Errorf("recover has left out a write, and serves its keys: %+v", write)
+			}
+		}
+	}
+	return nil
 }
 
 // acceptDoubt accepts every key that is in doubt, and records which those were and when that ended.
@@ -151,6 +211,9 @@ func (in *injector) recoverFrom(ctx context.Context, f history.Fault, g ownedGro
 			order := newOrder("recover", map[string]any{"lost": lost, "they_are_off": true, "apply": true})
 			order.answer = &report
 			err := in.insist(ctx, in.adminOutside(in.lostSites(o)), order)
+			if err == nil {
+				err = report.checkWithheld(in.reported)
+			}
 			if err == nil && len(report.InDoubt) > 0 {
 				err = in.acceptDoubt(ctx, in.adminOutside(in.lostSites(o)), &report, f.Loss)
 			}

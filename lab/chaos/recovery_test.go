@@ -28,3 +28,25 @@ func TestOnlyTransactionsThatAreUndoneAnnounceRefusals(t *testing.T) {
 		t.Errorf("reads may be refused in %+v, and not just in %+v", got, want)
 	}
 }
+
+func TestAWriteThatIsLeftOutMustBeInDoubt(t *testing.T) {
+	const span = `"start": "a", "end": "m", "may_lose": true, "kept_up_to": 10, "resumed_at": 90`
+	const write = `[{"revision": 20, "keys": [{"start": "b"}]}]`
+	for text, sound := range map[string]bool{
+		`{"spans": [{` + span + `, "unconfirmed": ` + write + `}], "in_doubt": [{"start": "b"}]}`: true,
+		`{"spans": [{` + span + `, "unconfirmed": ` + write + `}], "in_doubt": [{"start": "c"}]}`: false,
+		`{"spans": [{` + span + `, "dropped": ` + write + `}], "in_doubt": [{"start": "b"}]}`:     false,
+	} {
+		report := recoveryReport{acceptedBy: 95}
+		if err := json.Unmarshal([]byte(text), &report); err != nil {
+			t.Fatal(err)
+		}
+		if err := report.checkWithheld(nil); (err == nil) != sound {
+			t.Errorf("%s: %v", text, err)
+		}
+		want := history.Window{Tail: history.Tail{Span: only("b"), Above: 19}, Below: 95}
+		if got := report.refused(map[string]bool{}); sound && (len(got) != 2 || got[1] != want) {
+			t.Errorf("reads may be refused in %+v, and not in %+v", got, want)
+		}
+	}
+}

@@ -63,6 +63,7 @@ type Span struct {
 	System     bool
 	MayLose    bool  `json:"may_lose"`
 	KeptUpTo   int64 `json:"kept_up_to"`
+	Dropped    []struct{ Revision int64 }
 }
 
 func (s Span) has(k string) bool { return !s.System && s.Start <= k && (s.End == "" || k < s.End) }
@@ -110,6 +111,9 @@ func (t *T) announcement(o Output) (said Announcement) {
 	os.WriteFile(t.path(fmt.Sprintf("recover-%d.json", serial.Add(1))), []byte(o.out), 0o644) // for whoever reads a failure
 	json.Unmarshal([]byte(o.out), &said)
 	t.expect(!finished(o) || len(said.InDoubt) > 0 == (o.rc == 3), "P56", "the status does not match the list: %v", o)
+	for _, s := range said.Spans {
+		t.expect(s.System || len(s.Dropped) == 0, "P56", "it has dropped writes that a survivor had: %+v", s)
+	}
 	return said
 }
 
