@@ -57,7 +57,7 @@ func recoverCommand() *cobra.Command {
 			if answer.Applied && answer.LeftDown() > 0 {
 				return errors.New("keys that no survivor has are still down; --allow-empty brings them back empty")
 			}
-			if answer.Applied && len(answer.InDoubt) > 0 {
+			if (answer.Applied || answer.Idle()) && len(answer.InDoubt) > 0 {
 				return errInDoubt
 			}
 			if answer.Applied || answer.Idle() || !confirmRecovery(ctx, command, request, answer) {

@@ -138,3 +138,19 @@ func TestNoUnconfirmedWriteIsLeftToASurvivorThatWouldDropIt(t *testing.T) {
 		}
 	}
 }
+
+// damaged is a store whose every row fails its checksum.
+type damaged struct{ kv.Reader }
+
+func (damaged) Head(string, kv.Revision) (kv.Record, bool, error) {
+	return kv.Record{}, false, kv.ErrDamaged
+}
+
+func TestAWriteWhoseComparisonMeetsDamageIsWithheldForExport(t *testing.T) {
+	write := putOf("k", []byte("v"))
+	write.Txn.If = []kv.Compare{{Span: keys.Point(keys.User("k")), Target: kv.TargetVersion}}
+	all, err := rehearse(group.New(2, keys.Users, plan.Quorum, 1), entriesOf(write), damaged{})
+	if err != nil || len(all) != 1 || all[0].Withheld().Whole || all[0].Withheld().Txn != write.Txn {
+		t.Errorf("%+v is withheld: %v", all, err)
+	}
+}

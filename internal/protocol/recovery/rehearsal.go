@@ -25,6 +25,7 @@ type rehearsal struct {
 // applied. It changes neither the state nor the store.
 func rehearse(state *group.State, entries []*replica.Entry, store kv.Reader) ([]group.Logged, error) {
 	r := &rehearsal{state: state.Within(state.Span), store: newScratch(store, state.Closed), parts: make(map[group.RequestID]int)}
+	r.state.Diverged = false // so that it tells whether a comparison has met a damaged row
 	for _, e := range entries {
 		if err := r.take(e); err != nil {
 			return nil, err
@@ -58,14 +59,14 @@ func (r *rehearsal) apply(e *replica.Entry) error {
 
 func (r *rehearsal) write(request group.Request, e *replica.Entry) error {
 	l := group.Logged{Group: r.state.ID, Entry: e.Position, Request: request.ID(), Txn: group.TxnOf(request)}
-	if r.merged && !r.state.Holds(e.Footprint.All) {
-		l.Outcome = group.Outcome{Status: group.InDoubt, Revision: e.Stamp}
-		r.logged = append(r.logged, l)
-		return nil
-	}
 	_, repeated := r.state.Outcome(request, e.Footprint.All)
 	if err := r.apply(e); err != nil || repeated {
 		return err
+	}
+	if r.state.Diverged || r.merged && !r.state.Holds(e.Footprint.All) {
+		l.Outcome = group.Outcome{Status: group.InDoubt, Revision: e.Stamp}
+		r.logged = append(r.logged, l)
+		return nil
 	}
 	outcome, decided := r.state.Outcome(request, e.Footprint.All)
 	if !decided || outcome.Status != group.Done && outcome.Status != group.Prepared {

@@ -296,8 +296,7 @@ func printUnconfirmed(w io.Writer, r Recovery) error {
 	}
 	return errors.Join(
 		printWrites(w, "Writes "+either, "They "+are+" withheld, and their keys put in doubt.", withheld),
-		printWrites(w, "Changes to the cluster's own records "+either, "They "+are+" applied, since those cannot be in doubt. "+
-			"Members and policies are as the survivors last knew them.", applied),
+		printWrites(w, "Changes to the cluster's own records "+either, "They "+are+" applied, since those cannot be in doubt.", applied),
 		printWrites(w, "Other writes "+either, "They "+are+" DROPPED.", dropped),
 	)
 }
