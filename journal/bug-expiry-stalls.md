@@ -19,7 +19,10 @@ Deleting the header in a write of its own would leave no lock on it. But a lease
 **The first polls were too slow,** as a model testing leases found. With 50,000 leases under `quorum`, and sites 60 ms apart, others ended up to 29 s late. A poll read 1,000 rows in each round trip, and a second poll had to see the seal.
 A page now has 16,000 rows, and a reaper that polls finishes a lease straight after sealing it. In one run of the same case the latest was 4.9 s late, where [the two dead sites](bug-dead-sites-turns.md) alone cost 4.7 s.
 
-**What is left.** A new lease is seen only by the next poll. With many more leases, or a slow link, a short one can be late by four times a poll's length. `TestALeaseGrantedBetweenSlowPollsEndsInTime` is marked.
+**A new lease was seen only by the next poll.** With many more leases, or a slow link, a short one could be late by four times a poll's length.
+When polls are that slow, the reaper now also follows each 64th of its span with a feed of its own. It need not find the row, since that stops only its own feed. `TestALeaseGrantedBetweenSlowPollsEndsInTime` failed before.
+
+**What is left.** A new lease in the same 64th as such a row still waits for a poll. `TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow` is marked. A feed that passed locks would mend that, but it would give changes out of order.
 
 **Cost.** Each reaper makes a small read every second. Polls read all its leases, for at most a quarter of the time. Larger pages make them more frequent, so they use more of a link. A lease that is due just as the obstacle comes can end about 2 s later than it would.
 Replicas of v0.2.0 ignore the waiver. `LeaseLeases` still fails while any lease's row cannot be read.

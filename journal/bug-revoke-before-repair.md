@@ -1,6 +1,6 @@
 # Just after a recovery, a revocation left a key
 
-**Fixed in part.** No lease is revoked or finished until the repair that follows a recovery has been through every key that it can read. A key that it could not read is deleted before any request uses it.
+**Fixed.** No lease is revoked or finished until the repair that follows a recovery has been through every key that it can read. A key that it could not read is deleted before any request uses it.
 `spec/repair.pml` and `spec/orphans.pml` have the rules.
 
 **Who found it.** A model testing the operators' tools.
@@ -61,10 +61,8 @@ On seven real nodes, with the key's group killed after a recovery and started af
 A model testing it found that each range over suspect keys scanned all their leased ones, whatever its limit. With 60,000, a range of one key took 2 to 9 s after a recovery. Also, no get skipped the loop while any key was suspect.
 
 A node now scans only if some lease has left a tombstone since its last scan of those keys, and never for a read of the past. Only gets of suspect keys go through the loop.
-While older leases keep ending, each such range still takes a scan, until the repair has passed its group. Watches are not screened. The test is `ttl.TestSuspectKeysAreScannedOnlyAfterALeaseHasEnded`.
+While older leases keep ending, each such range still takes a scan, until the repair has passed its group. The test is `ttl.TestSuspectKeysAreScannedOnlyAfterALeaseHasEnded`.
 
-## What is left
+## The history
 
-The history has such a key from its lease's end until a request or the repair deletes it. So a watch hears late, and a read of those revisions shows it. `TestTheHistoryHasNoKeyAfterItsLeaseHasEnded` is marked.
-
-Only the group that is down knows of the key. To delete it at the lease's own revision, every older lease would have to wait for that group, which was built and undone. Or the group would have to change its past when it returns.
+The history had such a key from its lease's end until a request or the repair deleted it, so a watch heard late, and a read of those revisions showed it. [Those are now refused](orphans-in-history.md).

@@ -33,15 +33,16 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Without TLS, anybody could join a protected cluster](bug-auth-without-tls.md) | fixed in part | `TestWithoutTLSAStrangerCannotJoinAProtectedCluster`; `TestWithoutTLSAProtectedNodeTakesNoStrangerForAPeer`, marked |
 | [Behind a deep queue, requests fail although the traffic fits the link](bug-deep-queue.md) | fixed in part | `TestScansBehindADeepQueueFailNoRequest`; `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [The failover of many groups fed on itself when processors were short](bug-election-storm.md) | fixed in part | `TestElectionsTakeNoLongerThanTheirWork`; `TestEveryKeyIsServedInTimeWhenANodeWithThousandsOfGroupsFails`, marked |
-| [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed in part | `TestLeasesEndInTimeBesideARevocationThatCannotFinish`; `TestALeaseGrantedBetweenSlowPollsEndsInTime`, marked |
-| [Leases end late while sites are down](bug-dead-sites-turns.md) | open | `TestLeasesEndInTimeWhileTwoOfFiveSitesAreDown`, marked |
+| [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed in part | `TestLeasesEndInTimeBesideARevocationThatCannotFinish`; `TestALeaseGrantedBetweenSlowPollsEndsInTime`; `TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow`, marked |
+| [Leases end late while sites are down](bug-dead-sites-turns.md) | fixed | `TestLeasesEndInTimeWhileTwoOfFiveSitesAreDown` |
+| [The end of a lease of 200,000 keys stalled every node, and ended renewed leases](ending-leases.md) | fixed | `TestALargePrepareIsFoundOnceByAWriteOfTheSameKeys`, `TestOneReaperDeletesALargeLeaseInPieces` |
 | [A second cluster served after a restart, or at a new address](bug-second-cluster-serves-on.md) | fixed | `TestASecondClusterAtNewAddressesRefusesEvenAfterARestart` |
 | [A lab could not be resumed once a node had been removed](bug-lab-resume.md) | fixed | `TestALabResumesWithoutANodeThatHasBeenRemoved` |
 | [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md) | fixed in part | `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`; `TestAClustersOnlyMemberServesUnaidedAfterAReboot`, marked; `TestAClustersOnlyMemberServesUnaidedAfterARestart`, marked |
 | [Leases in a group that was down cost a client its healthy ones](bug-renewals-beside-outage.md) | fixed | `TestALeaseWhoseConfinedKeysAreDownDelaysNoOtherRenewal` |
 | [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed | `TestVettingMeetsNoLockOfAnAllowedKey`, `TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload` |
 | [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestGuessersThatKeepReconnectingTryFewerPasswordsThanOnEtcd`; `TestAThousandNewGuessersRefuseNoLogin`, marked; `TestGuessersThatKeepReconnectingRefuseNoLogin`, marked |
-| [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed in part | `TestLeasesThatLapseTogetherShareWrites`; `TestLeasesThatLapseTogetherAllEndInTime`, marked |
+| [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed, up to a limit | `TestACrowdOfLeasesDelaysNoOther`; `TestLeasesThatLapseTogetherAllEndInTime`, marked |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus`, marked |
 | [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
 | [A restore gave a held lock to its waiters](bug-restore-loses-order.md) | fixed in part | `TestRestoredKeysKeepTheOrderOfTheirCreation`; `TestRestoredKeysKeepTheOrderOfTheirLastWrites`, marked |
@@ -126,7 +127,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A restore overrode the cluster's own sites](bug-restore-widens-sites.md) | fixed | `TestARestorePermitsNoSiteThatTheClusterBars` |
 | [A restore lost leased keys, and revived revoked leases](bug-restored-leases.md) | fixed | `TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile` |
 | [A resumed restore set no policies](bug-resumed-without-policies.md) | fixed | `TestARestoreThatSkippedItsPoliciesResumesOnlyWithoutThem` |
-| [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed in part | `TestARevocationJustAfterARecoveryLeavesNoKey`; `TestTheHistoryHasNoKeyAfterItsLeaseHasEnded`, marked |
+| [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed | `TestARevocationJustAfterARecoveryLeavesNoKey`, `TestNoHistoryShowsAKeyBeyondItsLease` |
 | [After a recovery, a lease was said to be gone, and then came back](bug-lost-lease-comes-back.md) | fixed | `TestALostLeaseComesBackOnlyIfNobodyWasToldOfItsEnd` |
 | [After a recovery, a restore brought back an ended lease and its key](bug-restore-revives-orphan.md) | fixed | `TestARestoreLeavesOutTheKeysThatHadOutlastedTheirLeases` |
 | [A revocation deleted a key that its user could not write](bug-revoke-unchecked.md) | fixed | `TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo` |

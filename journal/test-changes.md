@@ -876,3 +876,12 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | `spec/restore.pml` and `spec/rewrite.pml` | Removed with the guards, receipts and graves that they modelled. `spec/cordon.pml` keeps their overlapping runs, late requests, and clients' puts and deletions, and adds a recovery. It has no users or leases: the rules on notes and on the users' fence now have only tests and planted bugs. | |
 | `loss.undone` in `lab/sim` | It skips a transaction that is not the workload's, such as one on a restorer's keys. It crashed on those, and no earlier seed with a disaster had any. | |
 | `TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit` | Its story is unchanged, and is now played with a load too. | |
+
+## Since 1b7a7205: the ends of leases
+
+| test | change | second reader |
+| --- | --- | --- |
+| `TestTheHistoryHasNoKeyAfterItsLeaseHasEnded` | It has the same fault, and no mark. It read the bare store, whose past cannot change. It now reads as a client does, through the screen, and must be refused at the lease's end, and answered just before that and after the repair. | |
+| `TestLeasesEndInTimeWhileTwoOfFiveSitesAreDown`, `TestALeaseGrantedBetweenSlowPollsEndsInTime` | Only their marks are gone. What is left of the second has a new marked test, `TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow`. | |
+| `kvtest.Memory`, and the feed of package `ttl`'s tests | They search sorted keys, where they went through all, so that a test can have 28,000. Their answers are the same. | |
+| `peer.Failing` in `ttl/keeper_test.go` | A member that the test never starts is failing. No reaper used to ask about it. | |
