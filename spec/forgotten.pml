@@ -4,6 +4,9 @@
  *
  * A ceiling is one bit. Voter 0 is the holder, and the session is of its first boot. Its request can be granted at any
  * later time. A refusal is never forgotten: peers give those back. No clock appears.
+ *
+ * AWAY=1 adds a design that is not built yet (see away.pml). The holder logs a Lead that notes the last voter as away, and
+ * then one that has it back. That voter runs on, and its grants keep arriving. The successor has either or neither entry.
  */
 
 #include "rules.pml"
@@ -16,10 +19,21 @@ mtype = {
 	hear_them_twice,     /* after every peer has answered once, */
 	peers_are_voters,    /* and the successor finds all the voters among those peers. An old disk may name none. */
 	doubtful_need_all,   /* Otherwise it takes the word of every voter, */
-	silent_within_slack  /* but for some that are no majority with the old disks. They may be running, and one may be the holder. */
+	silent_within_slack, /* but for some that are no majority with the old disks. They may be running, and one may be the holder. */
+
+	note_is_in_the_lead, /* It also does without a voter that the last Lead in its log notes as away. No other note will do. */
+	note_above_closed,   /* That entry is stamped above all that the holder has closed. */
+	stop_at_the_note,    /* The holder counts none of that voter's grants from when it appends the entry, */
+	resume_at_commit,    /* until a Lead that has the voter back is committed. */
+
+	never_does_without   /* This is no rule. Without it, a run must be found in which a note is what gives the successor a bound. */
 }
 
 /* Bounds: NODES, OLD (how many of them may have old disks), and RESTARTS (in all). */
+
+#ifndef AWAY
+#define AWAY 0
+#endif
 
 #define ALL      ((1 << NODES) - 1)
 #define size(s)  (count(s) + has(s, 4))
@@ -33,8 +47,25 @@ byte refused, doubtful, met;
 byte once[NODES], twice[NODES]; /* who has answered each voter's boot */
 byte said_low, sure_low;
 
+/* The holder's Leads are numbered: 0 counts every voter, NOTE leaves one out, and RETURN counts it again. */
+#define NOTE   1
+#define RETURN 2
+#define ABSENT only(NODES - 1)
+
+byte appended, decided; /* the last Lead that the holder has appended, and that is committed */
+bit  stamped_high;      /* the note */
+bool elected;
+byte inherited;         /* the last Lead in the successor's log */
+
+#define left_out (appended == NOTE && (keeps(stop_at_the_note) || decided == NOTE) || \
+	appended == RETURN && decided < RETURN && keeps(resume_at_commit))
+#define counted  (left_out -> grants & ~ABSENT : grants)
+/* A successor that has a note with a high stamp takes no low bound, whoever reports. */
+#define excused  (elected && (inherited == NOTE || !keeps(note_is_in_the_lead)) && !(inherited >= NOTE && stamped_high))
+#define spoken   (excused -> said_low | ABSENT : said_low)
+
 /* Any voter that has not spoken may have been found with an empty disk, which may be sound and only unmounted, or be silent. */
-#define spared       (2 * (NODES - size(said_low) + OLD - !keeps(silent_within_slack)) <= NODES)
+#define spared       (2 * (NODES - size(spoken) + OLD - !keeps(silent_within_slack)) <= NODES)
 #define bound_is_low (2 * size(sure_low) >= NODES || (keeps(doubtful_need_all) -> spared : 2 * size(said_low) >= NODES))
 
 inline hear(p) {
@@ -104,9 +135,36 @@ active [NODES] proctype Voter() {
 active proctype Holder() {
 	d_step { FIRST; asked = 1; printf("the holder asks for a high ceiling\n") }
 	d_step {
-		FIRST && 2 * size(grants) > NODES;
+		FIRST && 2 * size(counted) > NODES;
 		closed = 1;
 		printf("the holder closes a high revision\n");
 		assert(!bound_is_low)
 	}
 }
+
+#if AWAY
+inline elect(last) {
+	d_step {
+		!elected && decided <= last && last <= appended;
+		elected = true; inherited = last;
+		printf("a successor is elected, with Lead %d\n", last);
+		assert(!(closed && bound_is_low));
+		assert(keeps(never_does_without) || !(bound_is_low && sure_low == 0 && (said_low & ABSENT) == 0))
+	}
+}
+
+active proctype Log() {
+	do
+	:: d_step {
+		FIRST && appended == decided && appended < RETURN;
+		appended++;
+		stamped_high = (appended == NOTE -> closed && keeps(note_above_closed) : stamped_high);
+		printf("the holder appends Lead %d\n", appended)
+	}
+	:: d_step { FIRST && !elected && decided < appended; decided++; printf("Lead %d is committed\n", decided) }
+	:: elect(0)
+	:: elect(NOTE)
+	:: elect(RETURN)
+	od
+}
+#endif
