@@ -3,7 +3,8 @@
  * the lease does not wait for it.
  *
  * It checks that no request which begins after the lease has ended sees the key, and that the lease is not made again, by
- * the repair or by a restore of any moment. Each d_step is a transaction.
+ * the repair or by a restore of any moment. Nor is a client shown a past revision, by a read or a watch, at which the key had
+ * outlived its lease. Each d_step is a transaction.
  */
 
 #include "rules.pml"
@@ -14,14 +15,20 @@ mtype = {
 	leave_tombstone,  /* Until it is complete, a lease that ends leaves a tombstone. */
 	screen_requests,  /* A key with a tombstone is deleted before a request uses it, */
 	repair_deletes,   /* and by the repair, */
-	restore_omits     /* and a restore leaves it out. */
+	restore_omits,    /* and a restore leaves it out. */
+	screen_history,   /* A past revision is refused if it has a key with a tombstone, */
+	tombstone_of_then, /* as the tombstones were at that revision, */
+	remember_suspects, /* among all the keys that were suspect then or later. */
+	screen_events     /* A watch checks what each event replaced, besides the last revision of its batch. */
 }
 
 /* Bounds: REPAIRERS. */
 
-bool down, indexed, attached = true, ended, tombstone;
+bool down, overwriting, indexed, attached = true, ended, tombstone;
 bool recorded, suspect;  /* the row in the system group */
 bool published, partial; /* the repair's progress */
+bool ever;               /* that row says that the key has been suspect */
+bool read_ever;
 bool trusted, read_recorded, read_suspect; /* the node's reading */
 
 active proctype World() {
@@ -29,7 +36,9 @@ end:
 	do
 	:: down = !down
 	:: d_step { trusted && !read_recorded; trusted = false }
-	:: d_step { trusted = true; read_recorded = recorded; read_suspect = suspect }
+	:: d_step { trusted = true; read_recorded = recorded; read_suspect = suspect; read_ever = ever }
+	:: d_step { !down && !ended && attached && !indexed; overwriting = true } /* a write that was screened in time, */
+	:: d_step { !down && overwriting && attached; attached = false }          /* and is applied at any later one */
 	:: d_step {
 		published && !ended && implies(indexed, !down);
 		ended = true; attached = attached && !indexed; tombstone = partial && keeps(leave_tombstone)
@@ -48,7 +57,7 @@ active [REPAIRERS] proctype Repairer() {
 			:: else -> assert(!(ended && attached)); indexed = true; unread = false
 			fi
 		};
-		d_step { suspect = unread && keeps(record_suspects) && implies(recorded, suspect); recorded = true };
+		d_step { suspect = unread && keeps(record_suspects) && implies(recorded, suspect); recorded = true; ever = ever || suspect };
 		implies(unread && keeps(outlast_readings), !trusted || read_recorded);
 		d_step { published = true; partial = unread; tombstone = tombstone && unread }
 	:: else -> break
@@ -67,4 +76,23 @@ end:
 
 active proctype Restore() {
 	assert(!(ended && attached && !(tombstone && keeps(restore_omits))))
+}
+
+/* It notes two revisions, which may be the same, and later shows those from one to the other. */
+active proctype Historian() {
+	bool first_has, first_tombstone, first_wrong, last_has, last_tombstone, last_wrong, refused;
+	d_step { first_has = attached; first_tombstone = tombstone; first_wrong = ended && attached };
+	d_step { last_has = attached; last_tombstone = tombstone; last_wrong = ended && attached };
+end:
+	d_step {
+		trusted && !down;
+		if
+		:: !keeps(tombstone_of_then) -> first_tombstone = tombstone; last_tombstone = tombstone
+		:: else
+		fi;
+		/* The first stands for the revision just below the event that removes the key, if there is one. */
+		refused = last_has && last_tombstone || keeps(screen_events) && !last_has && first_has && first_tombstone;
+		refused = refused && keeps(screen_history) && (read_suspect || read_ever && keeps(remember_suspects));
+		assert(refused || !(first_wrong || last_wrong))
+	}
 }
