@@ -4,7 +4,7 @@
  * It checks that a request which begins after a change has returned is not judged by older rules,
  * and that no answer is given by rules older than a revocation that had returned when the keys were
  * read. The node may be cut off or paused at any step, restart from any old disk, join late and be
- * removed. The system group is one linearizable register.
+ * removed. The system group is one linearizable register; polls.pml has its voters, and the shorter wait that they allow.
  *
  * Version 0 has Auth off, and a long lease. Version 1 turns it on, and later ones grant or revoke.
  * A change's caller may give up at any step. Every time is kept as the ticks left until it.
@@ -16,12 +16,11 @@ mtype = {
 	permit_under_lease,   /* A node permits only under a lease, */
 	lease_from_ask,       /* which counts from when it asked for the read, */
 	either_clock,         /* ends by either of its clocks, */
-	boot_without_lease,   /* does not outlive a restart, */
-	members_only,         /* and is not given to a node that has been removed. */
+	boot_without_lease,   /* and does not outlive a restart. */
 	read_before_refusing, /* It reads the rules again before it refuses, */
 	check_after_reading,  /* and checks its lease again before it answers. */
 	list_after_commit,    /* A revocation lists the members once it has committed, */
-	await_the_removed,    /* with those whose removal is less than a lease old, */
+	await_the_removed,    /* with those that have been removed, */
 	confirm_by_new_read,  /* and waits until each has begun and finished a read, */
 	outlast_with_margin,  /* or else for a lease and a margin for drift. */
 	outlast_open_lease    /* That is the long lease, until some change has waited for it. */
@@ -48,12 +47,12 @@ byte ask_age;      /* on its own clock */
 bool called, fresh, confirmed;
 
 /* The node that makes the changes. */
-byte commit_age, removal_age;
+byte commit_age;
 
 inline run_down(timer) { timer = (timer > 0 -> timer - 1 : 0) }
 inline grow(age)       { age = (age <= LONG -> age + 1 : age) }
 inline node_ticks()    { run_down(lease_left); grow(ask_age) }
-inline others_tick()   { grow(commit_age); grow(removal_age); run_down(steady_left) }
+inline others_tick()   { grow(commit_age); run_down(steady_left) }
 
 active proctype Time() {
 	do
@@ -66,13 +65,13 @@ active proctype Time() {
 
 active proctype Operator() {
 	standing = MEMBER;
-	d_step { standing = REMOVED; removal_age = 0 }
+	standing = REMOVED
 }
 
 active proctype Node() {
 	do
 	:: d_step { standing != NEW; step = 1; ask_age = 0; fresh = called }
-	:: d_step { step == 1 && implies(keeps(members_only), standing == MEMBER); step = 2; answer = version }
+	:: d_step { step == 1; step = 2; answer = version }
 	:: d_step {
 		step == 2;
 		ask_age = (keeps(lease_from_ask) -> ask_age : 0);
@@ -111,7 +110,7 @@ end:
 	   atomic {
 		if
 		:: confirmed || commit_age >= WAIT || listed == NEW ||
-		   listed == REMOVED && implies(keeps(await_the_removed), removal_age >= WAIT) ->
+		   listed == REMOVED && !keeps(await_the_removed) ->
 			changed = version; revoked = version; enabling = false
 		:: true /* the caller gives up */
 		fi;
