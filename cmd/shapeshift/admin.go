@@ -58,7 +58,7 @@ func withClient(
 	flags.StringVar(&client.Addr, "admin", node.DefaultAdmin, "any node's admin address (SHAPESHIFT_ADMIN)")
 	flags.StringVar(&dir, "certs", "", "use TLS, with certificates from this directory (SHAPESHIFT_CERTS)")
 	flags.StringVar(&holder, "as", "admin", "the name of the certificate to use (SHAPESHIFT_AS)")
-	flags.StringVar(&user, "user", "", "NAME:PASSWORD of a root user, if Auth is on and there is no TLS (SHAPESHIFT_USER)")
+	flags.StringVar(&user, "user", "", "NAME:PASSWORD of a root user, or :SECRET in an outage, if Auth is on and there is no TLS (SHAPESHIFT_USER)")
 	command.Flags().AddFlagSet(flags)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if err := setFromEnvironment(flags); err != nil {

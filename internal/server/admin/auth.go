@@ -20,9 +20,12 @@ func (s *server) rootOnly(next http.Handler) http.Handler {
 		case err == nil:
 			next.ServeHTTP(w, r)
 		case auth.IsRefusal(err):
+			advice := "Auth is on, so give --user NAME:PASSWORD of a user with the role root"
+			if errors.Is(err, auth.ErrUnconfirmed) {
+				advice = s.askForSecret(w)
+			}
 			w.Header().Set("WWW-Authenticate", `Basic realm="shapeshift", charset="UTF-8"`)
-			http.Error(w, err.Error()+"; Auth is on, so give --user NAME:PASSWORD of a user with the role root",
-				http.StatusUnauthorized)
+			http.Error(w, err.Error()+"; "+advice, http.StatusUnauthorized)
 		default:
 			respond(w, nil, err)
 		}
@@ -51,12 +54,11 @@ func (s *server) checkRoot(r *http.Request) error {
 	if guard.Open() {
 		return nil
 	}
-	login, check := guard.Login, guard.Check
+	caller, login, check := callerOf(r), guard.Login, guard.Check
 	if forOutages(r) {
-		login, check = guard.LoginLastKnown, guard.CheckLastKnown
+		caller.Operator, login, check = s.showsSecret(r), guard.LoginLastKnown, guard.CheckLastKnown
 	}
-	caller := callerOf(r)
-	if name, password, given := r.BasicAuth(); given {
+	if name, password, _ := r.BasicAuth(); name != "" {
 		var err error
 		if caller.Token, err = login(r.Context(), caller, name, password); err != nil && !errors.Is(err, auth.ErrNotEnabled) {
 			return err

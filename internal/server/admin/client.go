@@ -21,8 +21,10 @@ type Client struct {
 	TLS  *tls.Config // nil for none
 	// Cluster, if not empty, is the ID of the only cluster that may be called, as its status has it.
 	Cluster string
-	// User and Password are for a node that has Auth on, and no TLS.
+	// User and Password are for a node that has Auth on, and no TLS. With no User, the Password is the node's secret.
+	// With one, the client adds that secret if the node asks for it and this process can read it.
 	User, Password string
+	secret         string
 }
 
 // clusterHeader names the cluster that a request is meant for, and in a refusal the one that it reached.
@@ -100,8 +102,11 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, answ
 	if c.Cluster != "" {
 		request.Header.Set(clusterHeader, c.Cluster)
 	}
-	if c.User != "" {
+	if c.User != "" || c.Password != "" {
 		request.SetBasicAuth(c.User, c.Password)
+	}
+	if c.secret != "" {
+		request.Header.Set(secretHeader, c.secret)
 	}
 	client := http.Client{
 		Timeout:   timeout + 10*time.Second,
@@ -121,6 +126,12 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, answ
 	defer response.Body.Close()
 	if found := response.Header.Get(clusterHeader); response.StatusCode == http.StatusMisdirectedRequest && found != "" {
 		return OtherCluster{c.Addr, found, c.Cluster}
+	}
+	if response.StatusCode == http.StatusUnauthorized && c.User != "" && c.secret == "" {
+		c.secret = localSecret(response)
+		if c.secret != "" {
+			return c.send(ctx, method, path, body, answer)
+		}
 	}
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 4096))

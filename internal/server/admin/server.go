@@ -46,6 +46,8 @@ type Config struct {
 	Live func() error
 	// Auth returns the node's access control, which is nil until it has a loop.
 	Auth func() *auth.Guard
+	// Secret returns what an operator must show during an outage, with Auth on and no TLS, and the file that holds it.
+	Secret func() (path, secret string, err error)
 	// Ready returns why the node does not serve clients, or nil if it does.
 	Ready func() error
 	// Counts is Ready, but also returns an error until the node's replicas count as voters after its start.

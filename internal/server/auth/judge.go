@@ -31,7 +31,7 @@ const (
 type Caller struct {
 	Token       string
 	Certificate string // the common name of a certificate that has been verified
-	Operator    bool   // that is an admin's or a node's, which counts as root
+	Operator    bool   // that is an admin's or a node's, or the caller has shown the node's secret; it counts as root
 
 	Address net.Addr // of its connection; may be nil
 	Call    string   // for the log

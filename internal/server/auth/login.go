@@ -25,7 +25,7 @@ func (g *Guard) Login(ctx context.Context, caller Caller, name, password string)
 
 // LoginLastKnown is to Login as CheckLastKnown is to Check. The token is worth nothing if the password has changed.
 func (g *Guard) LoginLastKnown(ctx context.Context, caller Caller, name, password string) (string, error) {
-	x, err := g.passingLastKnown(ctx, func(x *index) error { return x.mayLogIn(name) })
+	x, err := g.passingLastKnown(ctx, caller, func(x *index) error { return x.mayLogIn(name) })
 	return g.finishLogin(ctx, caller, x, err, name, password)
 }
 

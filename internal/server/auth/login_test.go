@@ -208,9 +208,6 @@ func TestALongPasswordMatchesAsItDoesForBcrypt(t *testing.T) {
 }
 
 func TestANodeThatMissedARevocationShowsThatUserNoStatus(t *testing.T) {
-	if knownbug.Fails(t, "bug-old-rules.md", "the deleted user may see") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		n := new(loneNode)
 		g := start(t, n, nil).change(AddUser("eve", nil), GrantRole("eve", Root)).protect()
@@ -218,6 +215,28 @@ func TestANodeThatMissedARevocationShowsThatUserNoStatus(t *testing.T) {
 		g.change(DeleteUser("eve"))
 		if NewIdleGuard(disk, g.logger).CheckLastKnown(t.Context(), Caller{Certificate: "eve"}, AsRoot) == nil {
 			t.Error("the deleted user may see the node's status")
+		}
+		if err := NewIdleGuard(disk, g.logger).CheckLastKnown(t.Context(), operator, AsRoot); err != nil {
+			t.Errorf("an operator got %v", err)
+		}
+	})
+}
+
+func TestACutOffNodeObeysAPasswordOnlyWhileItHasALease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := new(cuttableNode)
+		g := start(t, &n.loneNode, nil).protect().beside(n)
+		root := g.token(Root)
+		for _, want := range []error{nil, ErrUnconfirmed, nil} {
+			n.cut.Store(want != nil)
+			time.Sleep(guardedTerm)
+			_, loginErr := g.LoginLastKnown(t.Context(), Caller{}, Root, "right")
+			if err := g.CheckLastKnown(t.Context(), root, AsRoot); err != want || loginErr != want {
+				t.Errorf("a token gave %v and a password %v, want %v", err, loginErr, want)
+			}
+			if err := g.CheckLastKnown(t.Context(), operator, AsRoot); err != nil {
+				t.Errorf("an operator got %v", err)
+			}
 		}
 	})
 }

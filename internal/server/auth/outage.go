@@ -8,10 +8,15 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 )
 
-// Operators must be able to see and mend an outage, when no node can get a lease on the rules. Their calls go by the newest copy
-// that any member within reach has. So a revocation is missed only by a node that reaches nobody who knows of it.
+// Operators must be able to see and mend an outage, when no node can get a lease on the rules. But a node without one may have
+// missed a revocation. So with Auth on it then obeys only a Caller.Operator, whose standing no change of the rules can end.
+// Whether Auth is on, and any password that an operator gives besides, go by the newest copy that a member within reach has.
+
+// ErrUnconfirmed refuses a caller whom only the present rules could vouch for.
+const ErrUnconfirmed Refusal = "this node cannot reach the system group, so it cannot tell whether a password still holds"
+
 const (
-	// A survey of those copies counts for surveyLasts from its beginning, which is less than a revocation waits for the node.
+	// A survey of those copies counts for surveyLasts from its beginning, which is less than a lease would.
 	surveyLasts = guardedTerm - guardedRenewal
 	// Calls wait for the first surveyWait of it. They wait for less if Auth seems to be off, as it is for good in most clusters.
 	surveyWait, openSurveyWait = time.Second, 250 * time.Millisecond
@@ -25,13 +30,17 @@ type survey struct {
 
 // CheckLastKnown is Check for the calls by which operators see and mend an outage.
 func (g *Guard) CheckLastKnown(ctx context.Context, caller Caller, right Right) error {
-	_, err := g.passingLastKnown(ctx, func(x *index) error { return x.judge(&g.tokens, caller, right) })
+	_, err := g.passingLastKnown(ctx, caller, func(x *index) error { return x.judge(&g.tokens, caller, right) })
 	return g.logRefusal(caller, err)
 }
 
-func (g *Guard) passingLastKnown(ctx context.Context, test func(*index) error) (*index, error) {
-	if g.node != nil && !g.lease.Load().valid(g.node) {
+func (g *Guard) passingLastKnown(ctx context.Context, caller Caller, test func(*index) error) (*index, error) {
+	needsLease := func() bool { return !caller.Operator && g.newest().Enabled }
+	if g.node != nil && !g.leased() && !needsLease() {
 		g.consultMembers(ctx)
+	}
+	if needsLease() {
+		return g.passingLeased(ctx, test)
 	}
 	if x := g.newest(); x == lostRules || test(x) != nil {
 		_, _ = g.refresh(ctx) // if it fails, the refusal stands
@@ -40,7 +49,32 @@ func (g *Guard) passingLastKnown(ctx context.Context, test func(*index) error) (
 	if x == lostRules {
 		return nil, ErrLostCopy
 	}
+	if needsLease() { // the read has shown that Auth is on
+		return g.passingLeased(ctx, test)
+	}
 	return x, test(x)
+}
+
+// leased reports whether the node has a lease on the newest copy that it knows of.
+func (g *Guard) leased() bool {
+	l := g.lease.Load()
+	return l.valid(g.node) && l.index == g.newest()
+}
+
+// passingLeased is passing, but waits only briefly for a lease.
+func (g *Guard) passingLeased(ctx context.Context, test func(*index) error) (*index, error) {
+	if !g.leased() {
+		brief, cancel := context.WithTimeout(ctx, surveyWait)
+		defer cancel()
+		if g.Refresh(brief) != nil {
+			return nil, ErrUnconfirmed
+		}
+	}
+	x, err := g.passing(ctx, test)
+	if err != nil && !IsRefusal(err) {
+		return nil, ErrUnconfirmed
+	}
+	return x, err
 }
 
 func (g *Guard) consultMembers(ctx context.Context) {

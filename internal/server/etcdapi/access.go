@@ -148,7 +148,7 @@ func blind(txn *kv.Txn) bool {
 	return len(txn.If) == 0
 }
 
-// status describes the node to a caller who has a right. It shows no key, and works during an outage.
+// status describes the node to a caller who has a right. It shows no key, and works for an operator during an outage.
 func (s *service) status(ctx context.Context, right auth.Right) (Status, error) {
 	if !s.opts.Auth.Open() {
 		if err := s.opts.Auth.CheckLastKnown(ctx, callerOf(ctx), right); err != nil {
@@ -164,6 +164,7 @@ var authErrors = []struct{ ours, etcds error }{
 	{auth.ErrBadToken, rpctypes.ErrGRPCInvalidAuthToken},
 	{auth.ErrDenied, rpctypes.ErrGRPCPermissionDenied},
 	{auth.ErrOldRules, rpctypes.ErrGRPCAuthOldRevision},
+	{auth.ErrUnconfirmed, rpctypes.ErrGRPCNoLeader},
 	{auth.ErrStranger, rpctypes.ErrGRPCUserNotFound},
 	{auth.ErrWrongPassword, rpctypes.ErrGRPCAuthFailed},
 	{auth.ErrNoPassword, status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")},

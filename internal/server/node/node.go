@@ -254,6 +254,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Limits:  p.limits,
 			Live:    p.alive,
 			Auth:    p.adminGuard.Load,
+			Secret:  p.dir.Secret,
 			Ready:   func() error { return p.incarnation.Load().ready() },
 			Counts:  func() error { return p.incarnation.Load().counts() },
 			Cluster: func() uint64 { return p.incarnation.Load().clusterID() },
