@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
 )
@@ -48,6 +49,12 @@ func (h *Host) Assume(rev kv.Revision) {
 
 // Reading returns the cluster's clock, as this node has it.
 func (h *Host) Reading() kv.Revision { return h.permits.Exchange(h.node.Clock.Reading()) }
+
+// AskVoters puts a question about the users and roles to the system group's voters, and calls done once.
+func (h *Host) AskVoters(question liveness.RulesQuestion, done func(liveness.RulesAnswer, error)) {
+	h.node.Peers.Lease.AskRules(question, done)
+	h.node.PollSystem(h.shard)
+}
 
 // Leave has the node stop reading and hand over the groups that it leads, before a shutdown.
 func (h *Host) Leave() {

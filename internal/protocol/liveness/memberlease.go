@@ -42,6 +42,7 @@ type MemberLease struct {
 
 	vouching
 	hearsay
+	rulesPolls
 
 	pollingSince clock.Instant // zero unless a renewal is due
 	polledAt     clock.Instant
@@ -93,12 +94,12 @@ func (l *MemberLease) System() wire.System { return l.system }
 func (l *MemberLease) Learn(s wire.System) {
 	fenced := plan.NewNodes(slices.Concat(l.system.Fenced, s.Fenced)...)
 	generation := max(l.system.Generation, s.Generation)
-	sameVoters := slices.Equal(s.Voters, l.system.Voters) && slices.Equal(s.Outgoing, l.system.Outgoing)
-	if s.Epoch > l.system.Epoch && !sameVoters || generation > l.system.Generation {
+	unchanged := slices.Equal(s.Voters, l.system.Voters) && slices.Equal(s.Outgoing, l.system.Outgoing)
+	if s.Epoch > l.system.Epoch && !unchanged || generation > l.system.Generation {
 		l.votersKnownBy = max(l.peers.clock.Now(), l.queriedAt+1)
 	}
 	if s.Epoch > l.system.Epoch {
-		l.system, l.polledAt = s, 0
+		l.system, l.polledAt, l.rulesPolledAt = s, 0, 0
 	}
 	if l.system.Fenced, l.system.Generation = fenced, generation; fenced.Has(l.peers.self) {
 		l.until = 0
@@ -127,6 +128,7 @@ func (l *MemberLease) Hear(from plan.NodeID, report *wire.MemberReport) {
 		l.askAgainSoon()
 	}
 	l.hearRecords(from, report)
+	l.hearRules(from, report)
 }
 
 // reached returns the latest time, by one of the clocks, since which a majority of the voters has sent Current reports,
@@ -165,7 +167,7 @@ func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 	about, informants := l.inquire()
 	asked := append(l.strangers(renewing), informants...)
 	if renewing {
-		asked = append(asked, l.grantors()...)
+		asked = append(asked, l.grantors(l.pollingSince)...)
 	}
 	if len(asked) == 0 && !renewing {
 		return nil, nil
@@ -175,10 +177,10 @@ func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 	return query, slices.DeleteFunc(plan.NewNodes(asked...), p.members.Ignores)
 }
 
-// grantors returns the nodes to ask for a renewal.
-func (l *MemberLease) grantors() plan.Nodes {
+// grantors returns the nodes to ask for a renewal that has been due since some time.
+func (l *MemberLease) grantors(since clock.Instant) plan.Nodes {
 	p := l.peers
-	asked, overdue := l.voters(), p.clock.Since(l.pollingSince) > pollTakes
+	asked, overdue := l.voters(), p.clock.Since(since) > pollTakes
 	if overdue {
 		for _, id := range l.unheard() {
 			p.Watchlist.seekDetour(id)

@@ -138,7 +138,7 @@ func (l *MemberLease) HearQuery(from plan.NodeID, q *wire.MemberQuery) (forgotte
 func (l *MemberLease) Testify(to plan.NodeID, report *wire.MemberReport, resumed bool) {
 	p := l.peers
 	first, _ := l.findRoll(report.Query.RollsFrom)
-	report.Sent, report.Rolls = p.clock.Now(), l.rolls[first:]
+	report.Sent, report.Reading, report.Rolls = p.clock.Now(), max(p.clock.Earliest(), 1), l.rolls[first:]
 	report.Knows = p.Lineage(to) == report.Query.Lineage && (resumed || !p.Inherited(to))
 	if report.Knows {
 		report.WholeIn = p.Rollback.known(to).wholeIn

@@ -24,6 +24,9 @@ var (
 	fenceKeys   = keys.Prefix(fencePrefix)
 )
 
+// RulesKey is the record that every change of the users and roles rewrites.
+var RulesKey = keys.System.Start + "auth/"
+
 // Replicas is what the node reads of its replica of the system group.
 type Replicas interface {
 	// Applied returns how far a group's replica has applied its log, and its plan there. That is nil if none is in service.
@@ -70,7 +73,12 @@ func (n *Node) consultSystem(replicas Replicas) bool {
 			n.Fail(fmt.Errorf("the system group's fences: %w", err))
 			return false
 		}
-		n.systemConsulted = applied
+		rules, _, err := n.Store.Get(RulesKey, math.MaxInt64)
+		if err != nil {
+			n.Fail(fmt.Errorf("the users and roles: %w", err))
+			return false
+		}
+		n.systemConsulted, n.rulesApplied = applied, rules.Modified
 		n.Peers.Lease.Learn(s)
 		n.Peers.Lease.LearnRolls(wire.Roll{Generation: p.Generation, Voters: p.Incumbents()})
 		if len(p.Outgoing) > 0 {
@@ -93,7 +101,11 @@ func (n *Node) adoptFence(fenced plan.Nodes) {
 // PollSystem sends the queries that are due.
 func (n *Node) PollSystem(replicas Replicas) {
 	n.consultSystem(replicas)
-	query, nodes := n.Peers.Lease.Poll()
+	n.sendQuery(n.Peers.Lease.Poll())
+	n.sendQuery(n.Peers.Lease.PollRules())
+}
+
+func (n *Node) sendQuery(query *wire.MemberQuery, nodes plan.Nodes) {
 	for _, id := range nodes {
 		n.Out.Send(id, wire.Control, n.Peers.Lease.Address(*query, id))
 	}
@@ -108,10 +120,25 @@ func (n *Node) AnswerMemberQuery(replicas Replicas, from plan.NodeID, query *wir
 			report.Awaits = slices.DeleteFunc(b.Nodes, func(id plan.NodeID) bool { return peers.Health(id) != liveness.Down })
 		}
 	}
+	if report.Current && query.Word.Reading != 0 {
+		n.answerRules(replicas, from, report)
+	}
 	if report.System = peers.Lease.System(); len(report.Voters) > 0 {
 		peers.Lease.Testify(from, report, replicas.Resumed(plan.SystemGroup))
 		n.Out.Send(from, wire.Control, report)
 	}
+}
+
+// answerRules adds to a Current report what it says of the users and roles.
+func (n *Node) answerRules(replicas Replicas, from plan.NodeID, report *wire.MemberReport) {
+	applied, _ := replicas.Standing(plan.SystemGroup, keys.Set{keys.Point(RulesKey)})
+	n.rulesCaughtUp = n.rulesCaughtUp || applied
+	if !n.rulesCaughtUp { // an earlier boot may have reported a change that this one has yet to apply again
+		report.Current = false
+		return
+	}
+	report.Rules, report.RulesPending = n.rulesApplied, !applied
+	n.Peers.Lease.AnswerRules(from, report)
 }
 
 // HearMemberReport takes in an answer, and reports whether the replicas should wake because the node has gained its lease.

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -23,6 +25,11 @@ type (
 		RollsFrom   uint64     // the first generation whose voters the sender wants to be told
 		WholeIn     uint64     // as in a LineageRecord, of the sender
 		About       plan.Nodes // those whose lineages it wants to be told
+
+		// A query that has a Word may give its sender a lease on the users and roles. See liveness/rules.go.
+		Word    RulesWord
+		Asked   kv.Revision // the cluster time from which that lease would count
+		Missing plan.Nodes  // those whose last such queries it wants to be told of
 	}
 	// A MemberReport answers a MemberQuery. Any node may send one, to say where the system group is.
 	MemberReport struct {
@@ -39,6 +46,26 @@ type (
 
 		WholeIn uint64          // as in a LineageRecord, of the lineage that it Knows
 		Records []LineageRecord // those that it has of the query's About, in order
+
+		Reading kv.Revision // a cluster time that the sender has reached
+		// These answer a query that has a Word.
+		Rules        kv.Revision // of the last change to the users and roles that the sender has applied
+		RulesPending bool        // its log may have a later one
+		LastPolls    []LastPoll  // one for each of the query's Missing, in order
+	}
+	// A RulesWord is what a node says of itself, for the sake of whoever waits for a revocation to be in force.
+	RulesWord struct {
+		// Changes numbers some users and roles. The node has those or later ones on its disk, and goes by no earlier ones.
+		// Any write of its clients that they forbid has been answered, or cannot have a revision above LastWrite.
+		Changes   uint64
+		LastWrite kv.Revision
+		Reading   kv.Revision // a cluster time that it has reached
+	}
+	// A LastPoll is what a voter knows of one node's queries for a lease on the users and roles.
+	LastPoll struct {
+		Ago     time.Duration // it has answered none for so long
+		Highest kv.Revision   // none that it has answered had a later Asked
+		Word    RulesWord     // the most that they said
 	}
 	// System is a committed plan of the system group, and fences that it has committed, including all before that plan.
 	System struct {
@@ -61,6 +88,9 @@ func (m *MemberQuery) Code(c *codec.Coder) {
 	codec.Uint(c, 8, &m.RollsFrom)
 	codec.Uint(c, 9, &m.WholeIn)
 	codec.Struct(c, 10, &m.About)
+	codec.Struct(c, 11, &m.Word)
+	codec.Struct(c, 12, &m.Missing)
+	codec.Int(c, 13, &m.Asked)
 }
 
 // Code implements codec.Value.
@@ -78,4 +108,27 @@ func (m *MemberReport) Code(c *codec.Coder) {
 	codec.Values(c, 11, &m.Rolls)
 	codec.Uint(c, 12, &m.WholeIn)
 	codec.Values(c, 13, &m.Records)
+	codec.Int(c, 14, &m.Rules)
+	codec.Bool(c, 15, &m.RulesPending)
+	codec.Int(c, 16, &m.Reading)
+	codec.Values(c, 17, &m.LastPolls)
+}
+
+// Code implements codec.Value.
+func (w *RulesWord) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &w.Changes)
+	codec.Int(c, 2, &w.LastWrite)
+	codec.Int(c, 3, &w.Reading)
+}
+
+// Merge returns all that two words of one node say.
+func (w RulesWord) Merge(other RulesWord) RulesWord {
+	return RulesWord{max(w.Changes, other.Changes), max(w.LastWrite, other.LastWrite), max(w.Reading, other.Reading)}
+}
+
+// Code implements codec.Value.
+func (p *LastPoll) Code(c *codec.Coder) {
+	codec.Int(c, 1, &p.Ago)
+	codec.Int(c, 2, &p.Highest)
+	codec.Struct(c, 3, &p.Word)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
@@ -42,6 +43,11 @@ func (n *pausedNode) Do(t *kv.Txn) (kv.Result, error) { return n.Txn(context.Bac
 func (*pausedNode) Now() clock.Instant { return clock.Instant(time.Now().UnixNano()) }
 
 func (n *pausedNode) Present(context.Context) kv.Revision { return clock.Revisions(n.Now().Sub(0)) }
+
+func (n *pausedNode) AskVoters(ctx context.Context, _ liveness.RulesQuestion) (liveness.RulesAnswer, error) {
+	now := n.Present(ctx)
+	return liveness.RulesAnswer{Pending: true, Asked: now, Reached: now, Present: now}, nil
+}
 
 func (n *pausedNode) Txn(_ context.Context, t *kv.Txn) (kv.Result, error) {
 	if slices.ContainsFunc(t.Then, func(op kv.Op) bool { return op.Kind == kv.OpPut }) && n.meanwhile != nil {

@@ -5,7 +5,7 @@
 // change has returned is judged by that change, on every node:
 //
 //   - A node permits a request only while it holds a lease on its copy (lease.go).
-//   - A change that takes a right away returns only once every member has read it, or lost its lease (change.go).
+//   - A change that takes a right away returns only once every member has read it, or lost its lease (settle.go).
 //   - A node reads the records again before it refuses, so a change that only gives rights waits for nobody.
 //
 // spec/auth.pml checks those three. Nor does a write that it forbids take effect after a change has returned (writes.go).
@@ -25,6 +25,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // A Node is the running node that a Guard works through. Its methods are called concurrently.
@@ -36,6 +38,8 @@ type Node interface {
 	Present(context.Context) kv.Revision
 	// Txn runs a linearizable transaction.
 	Txn(context.Context, *kv.Txn) (kv.Result, error)
+	// AskVoters puts a question to the system group's voters, which needs no leader.
+	AskVoters(context.Context, liveness.RulesQuestion) (liveness.RulesAnswer, error)
 	// CutOff reports whether the node is refusing all its clients, for want of a majority.
 	CutOff() bool
 	// MemberKey returns the key of this node's membership.Member in the system group.
@@ -43,8 +47,8 @@ type Node interface {
 	// Membership returns the node's view, which may be stale. CurrentMembership reads it from the system group.
 	Membership() *membership.View
 	CurrentMembership(context.Context) (*membership.View, error)
-	// Confirm has another member call Guard.Confirm.
-	Confirm(context.Context, membership.Member) error
+	// Confirm has another member call Guard.Confirm. One that runs an earlier release gives the zero word.
+	Confirm(_ context.Context, _ membership.Member, fence kv.Revision) (wire.RulesWord, error)
 	// CopyAfter has another member call Guard.CopyAfter.
 	CopyAfter(_ context.Context, _ membership.Member, changes uint64) ([]byte, error)
 	// Save keeps data on the node's disk, for the next NewGuard.
@@ -62,7 +66,6 @@ type Guard struct {
 
 	changing turns[struct{}] // this node's changes go one at a time, or they would only make each other start again
 	replaced *index          // by the last of those; belongs to their turn
-	removals removals
 	writes   writes
 	logins   *logins
 	tokens   tokens
@@ -70,7 +73,7 @@ type Guard struct {
 	refusals refusalLog
 
 	saving  sync.Mutex
-	saved   *index
+	saved   atomic.Pointer[index] // stored under saving
 	adopted atomic.Pointer[index] // stored under saving
 }
 
@@ -84,8 +87,9 @@ func NewGuard(node Node, saved []byte, logger *slog.Logger) *Guard {
 	g.tokens.began = time.Now()
 	g.tokens.lists.Store(new(lists))
 	g.tokens.present.Store(&reading{revision: clock.FromTime(g.tokens.began), at: g.tokens.began})
-	g.saved = g.load(saved)
-	g.lease.Store(&lease{index: g.saved})
+	x := g.load(saved)
+	g.saved.Store(x)
+	g.lease.Store(&lease{index: x})
 	g.next.Store(newRound())
 	return g
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // Verdicts are compared with etcd's in test/etcd, and leases are tried through faults by lab/sim's TestRevocations.
@@ -34,6 +37,7 @@ type loneNode struct {
 	revision kv.Revision
 	moved    int // bytes of records, written or read
 	disk     []byte
+	silentAt moment
 	slow     bool         // its cluster time runs as slowly as any may
 	leapt    atomic.Int64 // by how long that has
 }
@@ -42,7 +46,30 @@ func (*loneNode) Self() plan.NodeID { return 1 }
 func (*loneNode) CutOff() bool      { return false }
 func (*loneNode) MemberKey() string { return keys.System.Start + "member" }
 
-func (*loneNode) Confirm(context.Context, membership.Member) error { panic("there is no other member") }
+func (*loneNode) Confirm(context.Context, membership.Member, kv.Revision) (wire.RulesWord, error) {
+	panic("there is no other member")
+}
+
+// AskVoters takes any other member to have polled until it fell silent, or else until now.
+func (n *loneNode) AskVoters(ctx context.Context, q liveness.RulesQuestion) (liveness.RulesAnswer, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := n.Present(ctx)
+	head, _, err := n.records.Get(headKey, clock.MaxReading)
+	answer := liveness.RulesAnswer{Rules: head.Modified, Asked: now, Reached: now, Present: now}
+	last := wire.LastPoll{Highest: now, Word: wire.RulesWord{Reading: now}}
+	if n.silentAt.at != 0 {
+		last = wire.LastPoll{Ago: n.Now().Sub(n.silentAt.at), Highest: n.silentAt.revision}
+	}
+	answer.LastPolls = slices.Repeat([]wire.LastPoll{last}, len(q.Missing))
+	return answer, err
+}
+
+func (n *loneNode) fallSilent() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.silentAt = moment{n.Now(), n.Present(context.Background())}
+}
 
 func (*loneNode) CopyAfter(context.Context, membership.Member, uint64) ([]byte, error) {
 	panic("there is no other member")

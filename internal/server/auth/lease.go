@@ -1,20 +1,25 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A node may use its copy of the rules for a term after it began the read that showed them to be current. A change
-// waits that long for a node that it cannot reach, and a node stops serving that long after the system group does.
-// See journal/auth.md for the trade.
+// A node may use its copy of the rules for a term after it began the poll that showed them to be current. A change
+// waits that long from the last poll of a node that it cannot reach, and a node stops serving that long after the system
+// group does. See journal/auth.md for the trade.
 const (
-	// guardedTerm, with Auth on, outlasts the 2 s in which the system group replaces a failed leader. Yet a change
-	// that has to wait it out returns within 3.2 s. See journal/bug-slow-revocation.md.
+	// guardedTerm, with Auth on, outlasts voters that are slow, and a failover that holds up a change of the rules. Yet a
+	// change that has to wait it out returns within 3.2 s. See journal/revocations.md.
 	guardedTerm = 2800 * time.Millisecond
 	// openTerm, with Auth off, always has 30 s left: as long as data groups serve without the system group.
 	openTerm = 36 * time.Second
@@ -67,7 +72,7 @@ func (l *lease) valid(node Node) bool {
 	return now.Before(l.wallUntil) && (now.Before(l.surely) || node.Now() < l.until)
 }
 
-// A round is one read of the records, shared by all who asked for one before it began.
+// A round is one renewal of the lease, shared by all who asked for one before it began.
 type round struct {
 	done  chan struct{}
 	index *index
@@ -111,21 +116,25 @@ func (g *Guard) want() {
 
 // keepLeased runs the rounds, one at a time, so that the node's copy never goes back.
 func (g *Guard) keepLeased(ctx context.Context) {
-	for ctx.Err() == nil {
+	var word wire.RulesWord
+	for wanted := true; ctx.Err() == nil; {
 		r, pause := g.next.Swap(newRound()), retryPause
 		began := time.Now()
-		switch r.index, r.err = g.renew(ctx); {
+		r.index, r.err = g.renew(ctx, word, wanted)
+		switch {
 		case r.err == nil:
 			pause = r.index.renewal() - time.Since(began)
+			word, _ = g.word(r.index, g.tokens.present.Load().revision)
 		case !errors.Is(r.err, kv.ErrOverloaded):
 			g.logger.Debug("cannot read the users and roles", "err", r.err)
 			r.err = kv.ErrUnavailable // whatever became of the read, the requests that waited for it were not applied
 		}
 		close(r.done)
-		g.removals.note(g.node.Membership(), g.node.Now())
 		select {
 		case <-g.wanted:
+			wanted = true
 		case <-time.After(pause):
+			wanted = false
 		case <-ctx.Done():
 		}
 	}
@@ -139,7 +148,8 @@ func (g *Guard) endRounds() {
 	close(last.done)
 }
 
-func (g *Guard) renew(ctx context.Context) (*index, error) {
+// renew takes a new lease. It tells the voters the node's word, and expects a change of the rules if somebody has wanted it.
+func (g *Guard) renew(ctx context.Context, word wire.RulesWord, wanted bool) (*index, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	old := g.lease.Load()
@@ -149,11 +159,11 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 	}
 	for {
 		asked, steady := time.Now(), g.node.Now()
-		x, asOf, err := g.fetch(ctx, known)
+		x, answer, err := g.consult(ctx, known, word, wanted || old.until == 0 || !g.finalized())
 		if err != nil {
 			return nil, err
 		}
-		if kept := g.newest(); x.Changes < kept.Changes {
+		if kept := g.newest(); x.lacks(kept) {
 			if err := g.writeBack(ctx, kept, x); err != nil {
 				return nil, err
 			}
@@ -162,15 +172,43 @@ func (g *Guard) renew(ctx context.Context) (*index, error) {
 		next := newLease(x, asked, steady)
 		next.enablingSeen = old.enablingSeen
 		if x.enabling != old.enabling || next.enablingSeen.at == 0 {
-			next.enablingSeen = moment{g.node.Now(), x.revision}
+			next.enablingSeen, err = g.momentAfter(ctx, x)
 		}
-		g.tokens.noteLease(asked, asOf)
+		if err != nil {
+			return nil, err
+		}
+		g.tokens.noteLease(asked, answer.Present)
 		g.lease.Store(next)
 		if old.until == 0 && g.writes.restarted {
-			g.writes.inherit(asOf, x)
+			g.writes.inherit(answer.Present, x)
 		}
 		g.writes.noteChange(old.index, x)
-		g.writes.warrant(asOf, x)
+		g.writes.warrant(answer.Asked, x)
 		return x, g.readLists(ctx)
 	}
+}
+
+// finalized reports whether every node takes its lease by a poll, and gives its word when it confirms.
+func (g *Guard) finalized() bool { return g.node.Membership().Active(version.RowChecksums) }
+
+// consult returns rules that were current at some moment of the call, and no older than any that the voters have reported.
+// It reads the records only if the voters know of a change, or if eager is set, and then it reads while it waits for them.
+func (g *Guard) consult(ctx context.Context, known *index, word wire.RulesWord, eager bool) (*index, liveness.RulesAnswer, error) {
+	x, readAt := known, clock.MaxReading
+	var reading sync.WaitGroup
+	var readErr error
+	if eager {
+		reading.Go(func() { x, readAt, readErr = g.fetch(ctx, known) })
+	}
+	answer, err := g.node.AskVoters(ctx, liveness.RulesQuestion{Word: word, Timeout: readTimeout})
+	reading.Wait()
+	if err := cmp.Or(readErr, err); err != nil {
+		return nil, answer, err
+	}
+	inDoubt := answer.Pending || answer.Rules != x.revision
+	if answer.Rules > x.revision || inDoubt && !eager {
+		x, readAt, err = g.fetch(ctx, x)
+	}
+	answer.Asked = min(answer.Asked, readAt) // a change by an earlier release counts on that
+	return x, answer, err
 }

@@ -9,8 +9,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 )
 
 func TestAChangeOutlastsALeaseWhileBothClocksAreSlewedAsFarAsLinuxAllows(t *testing.T) {
@@ -43,10 +42,14 @@ func (n farNode) Txn(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
 	return n.loneNode.Txn(ctx, txn)
 }
 
-func (n farNode) CurrentMembership(ctx context.Context) (*membership.View, error) {
-	view, err := n.besideSilent.CurrentMembership(ctx)
-	view.Version = n.Membership().Version
-	return view, err
+func (n farNode) AskVoters(ctx context.Context, q liveness.RulesQuestion) (liveness.RulesAnswer, error) {
+	time.Sleep(100 * time.Millisecond)
+	answer, err := n.loneNode.AskVoters(ctx, q)
+	select {
+	case <-time.After(100 * time.Millisecond):
+	case <-ctx.Done():
+	}
+	return answer, err
 }
 
 func timeARevocation(t *testing.T, failover time.Duration) (took time.Duration) {
@@ -58,6 +61,7 @@ func timeARevocation(t *testing.T, failover time.Duration) (took time.Duration) 
 		t.Cleanup(running.Wait)
 		time.Sleep(time.Second)
 		n.failover.Store(int64(failover))
+		n.fallSilent()
 		began := time.Now()
 		revoker.change(DeleteUser("ann"))
 		took = time.Since(began)
@@ -72,9 +76,6 @@ func TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised(t *testin
 }
 
 func TestARevocationDuringAFailoverTakesNoLongerThanWasPromised(t *testing.T) {
-	if knownbug.Fails(t, "bug-slow-revocation.md", "it took") {
-		return
-	}
 	if took := timeARevocation(t, 700*time.Millisecond); took > 3200*time.Millisecond {
 		t.Errorf("it took %v", took)
 	}
@@ -93,6 +94,13 @@ func (n *cuttableNode) Txn(ctx context.Context, txn *kv.Txn) (kv.Result, error) 
 		time.Sleep(retryPause)
 	}
 	return n.loneNode.Txn(ctx, txn)
+}
+
+func (n *cuttableNode) AskVoters(ctx context.Context, q liveness.RulesQuestion) (liveness.RulesAnswer, error) {
+	for n.cut.Load() && ctx.Err() == nil {
+		time.Sleep(retryPause)
+	}
+	return n.loneNode.AskVoters(ctx, q)
 }
 
 // beside starts another guard, on a node that wraps the rig's.

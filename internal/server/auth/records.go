@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/node"
 )
 
 // The rules are stored as a head and a fixed number of buckets. Each user, role and permission is an entry, in the
@@ -27,7 +28,7 @@ const (
 )
 
 var (
-	headKey = keys.System.Start + "auth/" // a bucket's key is this and one byte
+	headKey = node.RulesKey // a bucket's key is this and one byte
 
 	// ErrTooMany refuses a change that would take the rules past MaxBytes.
 	ErrTooMany = fmt.Errorf("users, roles and permissions may take at most %d MiB together", MaxBytes>>20)
@@ -152,7 +153,8 @@ func (s *records) decode() (*Rules, error) {
 }
 
 // fetch returns the present rules, in one linearizable read if it can, and the revision of that. It transfers only the buckets that have changed
-// since known, and returns known itself if none of the records has. It fails if this node has been removed.
+// since known, and returns known itself if none of the records has. It fails if this node has been removed, which
+// a change by version 14 counts on.
 func (g *Guard) fetch(ctx context.Context, known *index) (*index, kv.Revision, error) {
 	result, err := g.node.Txn(ctx, &kv.Txn{Then: []kv.Op{
 		{Kind: kv.OpRange, Span: keys.Point(g.node.MemberKey())},

@@ -102,13 +102,13 @@ func (g *Guard) save() error {
 	g.saving.Lock()
 	defer g.saving.Unlock()
 	x := g.newest()
-	if x == g.saved {
+	if x == g.saved.Load() {
 		return nil
 	}
 	if err := g.node.Save(codec.Marshal(&x.records)); err != nil {
 		return err
 	}
-	g.saved = x
+	g.saved.Store(x)
 	return nil
 }
 
@@ -127,9 +127,19 @@ func (g *Guard) keepSaved(ctx context.Context) {
 	}
 }
 
+// lacks reports whether a recovery has left x without a change that a node has kept. It may have a rival in its place, which a
+// deposed leader had logged and the recovery has applied.
+func (x *index) lacks(kept *index) bool {
+	if x == kept || kept == lostRules || x.Changes != kept.Changes {
+		return x.Changes < kept.Changes
+	}
+	return x.Enabled != kept.Enabled || x.sum() != kept.sum()
+}
+
 // writeBack replaces records that a recovery has set back, unless another node just has.
 func (g *Guard) writeBack(ctx context.Context, kept, recorded *index) error {
 	rules := kept.clone()
+	rules.Changes = max(kept.Changes, recorded.Changes+1)
 	if rules.Enabled && (!recorded.Enabled || recorded.enabling != "") {
 		rules.enabling = rand.Text()
 	}
@@ -137,7 +147,7 @@ func (g *Guard) writeBack(ctx context.Context, kept, recorded *index) error {
 	done, err := g.store(ctx, &recorded.records, &next)
 	if done {
 		g.logger.Warn("the system group had lost changes to the users and roles; put back this node's copy",
-			"changes", kept.Changes-recorded.Changes)
+			"changes", rules.Changes-recorded.Changes)
 	}
 	return err
 }

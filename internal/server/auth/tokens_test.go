@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 )
 
 func (r rig) token(user string) Caller {
@@ -134,9 +134,9 @@ type pausingNode struct {
 	pause atomic.Int64
 }
 
-func (n *pausingNode) Txn(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+func (n *pausingNode) AskVoters(ctx context.Context, q liveness.RulesQuestion) (liveness.RulesAnswer, error) {
 	defer time.Sleep(time.Duration(n.pause.Swap(0)))
-	return n.loneNode.Txn(ctx, txn)
+	return n.loneNode.AskVoters(ctx, q)
 }
 
 func TestAPauseIsNotTakenForALeap(t *testing.T) {

@@ -1,39 +1,31 @@
 package auth
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 )
 
-// A write takes effect some time after it is permitted. These rules, which spec/warrant.pml checks, keep that from being after
-// a revocation has returned:
+// A write takes effect some time after it is permitted. These rules, which spec/warrant.pml checks, give a revocation the last
+// revision that any write by the old rules can have (settle.go):
 //
-//   - Each request names the last revision at which it may be logged. That is at most a term after its node last read rules
-//     that permit it. So a change outlasts a silent node's writes by waiting for that term, in cluster time too.
+//   - Each request names the last revision at which it may be logged. That is at most a term after its node last asked for a
+//     lease on rules that permit it, which bounds the writes of a node that is silent.
 //   - A node counts the writes that each user has under way, and does not confirm rules that take a right from that user
 //     until those have ended. Other users' writes are not waited for.
-//   - A write whose outcome is unknown is counted until its last revision has passed.
+//   - A write whose outcome is unknown is counted until the node's cluster time has passed its last revision. The node tells
+//     that revision when it confirms, since other nodes may be behind it.
 //   - A leader may log a request that has been slow, within its own node's lease, if that node knows that no right has
 //     been taken away since the request's rules. That node then counts it as one whose outcome is unknown.
 
-const (
-	// drainWait is how long Confirm waits for them before it says so.
-	drainWait = 500 * time.Millisecond
-	drainPoll = 5 * time.Millisecond
-	// longestWarrant is how far ahead a request's last revision may be, however long the term.
-	longestWarrant = knobs.DefaultTimeout
-)
-
-var errWriting = errors.New("writes that the old rules permitted are still under way")
+// longestWarrant is how far ahead a request's last revision may be, however long the term.
+const longestWarrant = knobs.DefaultTimeout
 
 // ErrOldRules means that a write was not applied, because its user lost a right while it was held up.
 var ErrOldRules = errors.New("the rules that permitted the write have changed")
@@ -72,6 +64,7 @@ type writes struct {
 	byUser    map[string]*tally      // since each last lost a right
 	revoked   int                    // the tallies from before that
 	abandoned map[*tally]kv.Revision // each counts as one more write, until that revision has passed
+	lastWrite kv.Revision            // the highest of those revisions that has
 }
 
 // BeginWrite is Pending.Begin for a new one.
@@ -215,28 +208,28 @@ func (w *writes) revoke(t *tally) {
 	w.revoked++
 }
 
-// warrant lets writes take effect for a term after the revision at which the rules were read. It must follow noteChange.
+// warrant lets writes take effect for a term after the cluster time at which the lease was asked for. It must follow noteChange.
 func (w *writes) warrant(asOf kv.Revision, x *index) {
 	next := &warrant{rules: x.Changes + 1, until: asOf + clock.Revisions(x.term()), index: x, since: x.Changes + 1}
 	if old := w.latest.Load(); old.index == x || old.index != nil && x.onlyAddsTo(old.index.Rules) {
 		next.since = old.since
 	}
 	w.latest.Store(next)
-	w.forget(asOf - clock.Revisions(time.Second))
 }
 
-// forget stops counting the abandoned writes whose last revisions have passed. It reports whether any write is left that
-// began while Auth was off, or whose user has since lost a right.
-func (w *writes) forget(passed kv.Revision) (doubtful bool) {
+// forget stops counting the abandoned writes whose last revisions have passed. It returns the highest of those ever, and
+// reports whether any write is left that began while Auth was off, or whose user has since lost a right.
+func (w *writes) forget(passed kv.Revision) (lastWrite kv.Revision, doubtful bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for t, until := range w.abandoned {
 		if until <= passed {
 			delete(w.abandoned, t)
 			w.uncount(t)
+			w.lastWrite = max(w.lastWrite, until)
 		}
 	}
-	return w.revoked > 0 || w.open.Load() > 0
+	return w.lastWrite, w.revoked > 0 || w.open.Load() > 0
 }
 
 // noteChange must follow the replacement of the node's copy, so that every write which the old one permits is counted.
@@ -276,14 +269,4 @@ func (a *account) includes(old *account) bool {
 		}
 	}
 	return true
-}
-
-// drain returns once no write is under way that some rules, which the node has, may forbid. Otherwise it returns errWriting.
-func (g *Guard) drain(ctx context.Context, x *index) error {
-	for began := time.Now(); ctx.Err() == nil && time.Since(began) < drainWait; time.Sleep(drainPoll) {
-		if !x.Enabled || !g.writes.forget(g.passed(ctx)) {
-			return nil
-		}
-	}
-	return errWriting
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 func TestAChangeWaitsForTheWritesThatItForbidsAndNoOthers(t *testing.T) {
@@ -44,10 +46,12 @@ func TestAChangeWaitsForTheWritesThatItForbidsAndNoOthers(t *testing.T) {
 // A besideSilent has a second member, which never answers.
 type besideSilent struct{ *loneNode }
 
-func (besideSilent) Confirm(context.Context, membership.Member) error { return kv.ErrUnavailable }
+func (besideSilent) Confirm(context.Context, membership.Member, kv.Revision) (wire.RulesWord, error) {
+	return wire.RulesWord{}, kv.ErrUnavailable
+}
 
 func (besideSilent) CurrentMembership(context.Context) (*membership.View, error) {
-	return &membership.View{Members: []membership.Member{{ID: 1}, {ID: 2}}}, nil
+	return &membership.View{Members: []membership.Member{{ID: 1}, {ID: 2}}, Version: version.At(version.Latest)}, nil
 }
 
 // keepSending has a node send a write again and again, as its coordinator would. It returns the highest revision named.

@@ -24,6 +24,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
@@ -50,6 +51,11 @@ func (*rulesNode) CurrentMembership(context.Context) (*membership.View, error) {
 func (*rulesNode) Now() clock.Instant { return clock.Instant(time.Now().UnixNano()) }
 
 func (n *rulesNode) Present(context.Context) kv.Revision { return clock.Revisions(n.Now().Sub(0)) }
+
+func (n *rulesNode) AskVoters(ctx context.Context, _ liveness.RulesQuestion) (liveness.RulesAnswer, error) {
+	now := n.Present(ctx)
+	return liveness.RulesAnswer{Pending: true, Asked: now, Reached: now, Present: now}, nil
+}
 
 func (n *rulesNode) Txn(_ context.Context, txn *kv.Txn) (kv.Result, error) {
 	n.mu.Lock()

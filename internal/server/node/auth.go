@@ -11,6 +11,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/monotonic"
@@ -43,22 +45,37 @@ func (g guarded) CurrentMembership(ctx context.Context) (*membership.View, error
 	return registry.Registry{Node: g.Loop}.Refresh(ctx)
 }
 
-func (g guarded) Save(data []byte) error { return g.incarnation.dir.SaveAuth(data) }
+func (g guarded) Save(data []byte) error {
+	if g.incarnation.credentials == nil {
+		_, _, _ = g.incarnation.dir.Secret() // while the disk has room; the admin port tries again, and reports a failure
+	}
+	return g.incarnation.dir.SaveAuth(data)
+}
 
-func (g guarded) Confirm(ctx context.Context, m membership.Member) error {
-	_, err := g.incarnation.caller(aboutAuth)(ctx, m.Peer, codec.Marshal(&rulesCall{Cluster: g.incarnation.clusterID(), To: m.ID}))
-	return err
+func (g guarded) AskVoters(ctx context.Context, question liveness.RulesQuestion) (liveness.RulesAnswer, error) {
+	return loop.Ask(ctx, g.Loop, func(h *host.Host, done func(liveness.RulesAnswer, error)) { h.AskVoters(question, done) })
+}
+
+func (g guarded) Confirm(ctx context.Context, m membership.Member, fence kv.Revision) (word wire.RulesWord, err error) {
+	call := rulesCall{Cluster: g.incarnation.clusterID(), To: m.ID, Fence: fence}
+	answer, err := g.incarnation.caller(aboutAuth)(ctx, m.Peer, codec.Marshal(&call))
+	if err != nil {
+		return word, err
+	}
+	err = codec.Unmarshal(answer, &word)
+	return word, err
 }
 
 func (g guarded) CopyAfter(ctx context.Context, m membership.Member, changes uint64) ([]byte, error) {
-	return g.incarnation.caller(aboutRules)(ctx, m.Peer, codec.Marshal(&rulesCall{g.incarnation.clusterID(), m.ID, changes}))
+	return g.incarnation.caller(aboutRules)(ctx, m.Peer, codec.Marshal(&rulesCall{Cluster: g.incarnation.clusterID(), To: m.ID, Changes: changes}))
 }
 
 // A rulesCall is about a node's copy of the users and roles. It names the node, since another may have its address by now.
 type rulesCall struct {
 	Cluster uint64
 	To      plan.NodeID
-	Changes uint64 // for CopyAfter
+	Changes uint64      // for CopyAfter
+	Fence   kv.Revision // for Confirm
 }
 
 // Code implements codec.Value.
@@ -66,6 +83,7 @@ func (r *rulesCall) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &r.Cluster)
 	codec.Uint(c, 2, &r.To)
 	codec.Uint(c, 3, &r.Changes)
+	codec.Int(c, 4, &r.Fence)
 }
 
 func (l *incarnation) answerAuth(ctx context.Context, topic byte, data []byte) ([]byte, error) {
@@ -81,7 +99,8 @@ func (l *incarnation) answerAuth(ctx context.Context, topic byte, data []byte) (
 	case topic == aboutRules:
 		return l.guard.CopyAfter(call.Changes)
 	}
-	return nil, l.guard.Confirm(ctx)
+	word, err := l.guard.Confirm(ctx, call.Fence)
+	return codec.Marshal(&word), err
 }
 
 // vouch is registry.Reception.Vouch. Under TLS the applicant has shown a node's certificate, which counts as root.
