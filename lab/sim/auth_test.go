@@ -19,13 +19,17 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	versions "github.com/shapeshift-kv/shapeshift/internal/base/version"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/node"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
-// Package auth is outside the host, so its seeds have a world of their own: real guards on virtual time, over a
-// system group that is one linearizable store. A cut-off node stops judging only because of its lease on the rules,
-// with none of the host's own reasons to stop serving. Goroutines that wake at one instant may run in any order, so a
-// seed fixes the faults, and not every step.
+// Package auth is outside the host, so its seeds have a world of their own: real guards and real polls on virtual time. The
+// system group is one linearizable store, with three voters that hear of its changes late. A cut-off node stops judging only
+// because of its lease on the rules, with none of the host's own reasons to stop serving. Cluster times run slow and leap, and
+// only messages bring them together. Goroutines that wake at one instant may run in any order, so a seed fixes the faults,
+// and not every step.
 type authWorld struct {
 	ctx     context.Context
 	running sync.WaitGroup
@@ -34,19 +38,31 @@ type authWorld struct {
 	delays   *rand.Rand
 	records  kvtest.Memory
 	revision kv.Revision
+	leaderAt time.Time // when the system group has a leader again
 	view     *membership.View
 	nodes    []*authNode // by ID, from 1
+	voters   [3]*authVoter
+	data     annsGroup
 }
 
 type authNode struct {
 	*authWorld
-	id    plan.NodeID
+	id   plan.NodeID
+	boot *authBoot
+	slow bool // its cluster time runs as slowly as any may
+	// A node that is cut reaches nobody, one that is deaf gets no answers, and one that is aloof reaches only the system group.
+	cut, deaf, aloof bool
+	stall            time.Duration // of the next answer from the system group, after which the node is cut off
+	disks            [][]byte      // all that it has saved
+	known            *membership.View
+}
+
+type authBoot struct {
+	*authNode
+	poller
 	guard *auth.Guard
 	stop  context.CancelFunc
-	cut   bool
-	stall time.Duration // of the next answer from the system group, after which the node is cut off
-	disks [][]byte      // all that it has saved
-	known *membership.View
+	ctx   context.Context
 }
 
 func (w *authWorld) locked(f func()) {
@@ -57,19 +73,27 @@ func (w *authWorld) locked(f func()) {
 
 func (n *authNode) Self() plan.NodeID { return n.id }
 
-func (*authNode) Now() clock.Instant { return clock.Instant(time.Now().UnixNano()) }
+func (*authNode) Now() clock.Instant { return virtualNow() }
 
-func (n *authNode) Present(context.Context) kv.Revision { return clock.Revisions(n.Now().Sub(0)) }
+func (b *authBoot) Present(context.Context) (reading kv.Revision) {
+	b.locked(func() { reading = b.reading(b.slow) })
+	return reading
+}
 
 func (*authNode) CutOff() bool { return false }
 
 func (n *authNode) MemberKey() string { return fmt.Sprint(keys.System.Start, "member/", n.id) }
 
+// trip waits for as long as a message takes one way.
+func (w *authWorld) trip() {
+	var delay time.Duration
+	w.locked(func() { delay = time.Duration(1+w.delays.IntN(50_000)) * time.Microsecond })
+	time.Sleep(delay)
+}
+
 // reach takes a one-way trip, and then does something unless the node is cut off.
 func (n *authNode) reach(do func()) (err error) {
-	var delay time.Duration
-	n.locked(func() { delay = time.Duration(1+n.delays.IntN(50_000)) * time.Microsecond })
-	time.Sleep(delay)
+	n.trip()
 	n.locked(func() {
 		if err = kv.ErrUnavailable; !n.cut {
 			err = nil
@@ -79,20 +103,47 @@ func (n *authNode) reach(do func()) (err error) {
 	return err
 }
 
-func (w *authWorld) run(txn *kv.Txn) kv.Result {
-	w.revision++
+// run has a majority of the voters take part in a transaction, for a node with some clock. It is called with the lock held.
+func (w *authWorld) run(txn *kv.Txn, from *poller) kv.Result {
+	late := w.voters[w.delays.IntN(len(w.voters))]
+	w.revision = max(w.revision+1, from.clock.Reading())
+	for _, v := range w.voters {
+		if v != late {
+			w.revision = max(w.revision, v.reading(v.slow))
+		}
+	}
 	result, _, err := kvtest.Run(&w.records, txn, []keys.Span{keys.System}, w.revision)
 	if err != nil {
 		panic(err)
 	}
+	from.clock.Hear(w.revision)
+	head, _, _ := w.records.Get(node.RulesKey, clock.MaxReading)
+	for _, v := range w.voters {
+		v.replicate(w, head.Modified, v == late)
+	}
 	return result
 }
 
-func (n *authNode) Txn(_ context.Context, txn *kv.Txn) (result kv.Result, err error) {
+func (b *authBoot) Txn(_ context.Context, txn *kv.Txn) (result kv.Result, err error) {
 	var stall time.Duration
-	err = n.reach(func() { result, stall, n.cut, n.stall = n.run(txn), n.stall, n.stall > 0, 0 })
+	b.locked(func() { stall = time.Until(b.leaderAt) })
 	time.Sleep(stall)
+	var deaf bool
+	err = b.reach(func() {
+		b.reading(b.slow)
+		result, stall, deaf = b.run(txn, &b.poller), b.takeStall(), b.deaf
+	})
+	time.Sleep(stall)
+	if deaf {
+		return kv.Result{}, kv.ErrUnknown
+	}
 	return result, err
+}
+
+func (n *authNode) takeStall() (stall time.Duration) {
+	stall, n.stall = n.stall, 0
+	n.cut = n.cut || stall > 0
+	return stall
 }
 
 func (n *authNode) Membership() (view *membership.View) {
@@ -100,21 +151,28 @@ func (n *authNode) Membership() (view *membership.View) {
 	return view
 }
 
-func (n *authNode) CurrentMembership(context.Context) (*membership.View, error) {
-	err := n.reach(func() { n.known = n.view })
-	return n.Membership(), err
+func (b *authBoot) CurrentMembership(context.Context) (*membership.View, error) {
+	err := b.reach(func() {
+		b.reading(b.slow)
+		b.run(new(kv.Txn), &b.poller)
+		b.known = b.view
+	})
+	return b.Membership(), err
 }
 
-func (n *authNode) Confirm(ctx context.Context, m membership.Member) error {
-	var other *authNode
+func (n *authNode) Confirm(ctx context.Context, m membership.Member, fence kv.Revision) (wire.RulesWord, error) {
 	var guard *auth.Guard
-	if err := n.reach(func() { other = n.nodes[m.ID-1] }); err != nil {
-		return err
+	err := n.reach(func() {
+		other := n.nodes[m.ID-1]
+		if !slices.Contains([]bool{n.aloof, other.aloof, other.cut, other.deaf}, true) {
+			guard = other.boot.guard
+		}
+	})
+	if err != nil || guard == nil {
+		return wire.RulesWord{}, kv.ErrUnavailable
 	}
-	if err := other.reach(func() { guard = other.guard }); err != nil {
-		return err
-	}
-	return guard.Confirm(ctx)
+	defer n.trip()
+	return guard.Confirm(ctx, fence)
 }
 
 func (*authNode) CopyAfter(context.Context, membership.Member, uint64) ([]byte, error) {
@@ -128,66 +186,92 @@ func (n *authNode) Save(data []byte) error {
 
 // The next three are called with the lock held.
 
-func (n *authNode) boot(disk []byte) {
-	n.stop()
-	ctx, stop := context.WithCancel(n.ctx)
-	guard := auth.NewGuard(n, disk, slog.New(slog.DiscardHandler))
-	n.guard, n.stop = guard, stop
-	n.running.Go(func() { guard.Run(ctx) })
+func (n *authNode) start(disk []byte) {
+	b := &authBoot{authNode: n}
+	b.begin(n.id, n.delays.Uint32(), time.Minute)
+	b.ctx, b.stop = context.WithCancel(n.authWorld.ctx)
+	b.guard = auth.NewGuard(b, disk, slog.New(slog.DiscardHandler))
+	if n.boot != nil {
+		n.boot.stop()
+		b.guard.NoteRestart()
+	}
+	n.boot = b
+	n.running.Go(func() { b.guard.Run(b.ctx) })
+	n.running.Go(b.keepWriting)
 }
 
 func (n *authNode) record(standing membership.Standing) {
 	m, members := membership.Member{ID: n.id, Standing: standing}, n.view.Members
-	n.view = &membership.View{Members: slices.Concat(members[:n.id-1], []membership.Member{m}, members[min(int(n.id), len(members)):])}
-	n.run(&kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(n.MemberKey()), Value: codec.Marshal(&m)}}})
+	members = slices.Concat(members[:n.id-1], []membership.Member{m}, members[min(int(n.id), len(members)):])
+	n.view = &membership.View{Members: members, Version: versions.At(versions.Latest)}
+	n.run(&kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(n.MemberKey()), Value: codec.Marshal(&m)}}}, &n.voters[0].poller)
 }
 
 func (w *authWorld) join() {
-	n := &authNode{authWorld: w, id: plan.NodeID(len(w.nodes) + 1), stop: func() {}, disks: [][]byte{nil}}
+	n := &authNode{authWorld: w, id: plan.NodeID(len(w.nodes) + 1), slow: w.delays.IntN(2) == 0, disks: [][]byte{nil}}
 	w.nodes = append(w.nodes, n)
 	n.record(membership.Active)
 	n.known = w.view
-	n.boot(nil)
+	n.start(nil)
 }
 
 func (w *authWorld) fault(rng *rand.Rand) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch n := w.nodes[rng.IntN(len(w.nodes))]; rng.IntN(12) {
-	case 0, 1:
+	upTo := func(most time.Duration) time.Duration { return time.Duration(1 + rng.Int64N(int64(most))) }
+	switch n, v := w.nodes[rng.IntN(len(w.nodes))], w.voters[rng.IntN(len(w.voters))]; rng.IntN(24) {
+	case 0, 1, 2:
 		n.cut = true
-	case 2:
-		n.stall = time.Duration(1+rng.IntN(3000)) * time.Millisecond
 	case 3:
-		n.boot(n.disks[rng.IntN(len(n.disks))])
+		n.deaf = true
 	case 4:
+		n.aloof = true
+	case 5, 6:
+		n.stall = upTo(3 * time.Second)
+	case 7:
+		n.start(n.disks[rng.IntN(len(n.disks))])
+	case 8:
 		if len(w.nodes) < 8 {
 			w.join()
 		}
-	case 5:
+	case 9:
 		if w.view.Size() > 2 {
 			n.record(membership.Removed)
 		}
+	case 10:
+		n.boot.clock.Hear(n.boot.reading(n.slow) + clock.Revisions(upTo([]time.Duration{5 * time.Second, 10 * time.Minute}[rng.IntN(2)])))
+	case 11:
+		v.restart()
+	case 12:
+		w.leaderAt = time.Now().Add(upTo(2 * time.Second))
 	default:
-		n.cut = false
+		n.cut, n.deaf, n.aloof = false, false, false
 	}
 }
 
 // playAuth has root turn Auth on and off, and grant and revoke ann's one role, through nodes that fail. Once a change
-// has returned, each node must judge ann by it, or not at all.
-func playAuth(t *testing.T, seed uint64) (verdicts int) {
+// has returned, each node must judge ann by it, or not at all. If it has shut her out, no write of hers may appear after a read.
+func playAuth(t *testing.T, seed uint64) (verdicts, writes int) {
 	ctx, stop := context.WithCancel(t.Context())
 	rng := rand.New(rand.NewPCG(seed, 0))
 	w := &authWorld{ctx: ctx, delays: rand.New(rand.NewPCG(seed, 1)), view: new(membership.View)}
 	defer w.running.Wait()
 	defer stop()
+	for i := range w.voters {
+		w.voters[i] = newAuthVoter(authVoters.Voters[i], rng.IntN(2) == 0)
+	}
 	for range 3 {
 		w.locked(w.join)
 	}
 	try := func(edit auth.Edit) error {
 		ctx, cancel := context.WithTimeout(ctx, []time.Duration{time.Second, 5 * time.Second, time.Minute}[rng.IntN(3)])
 		defer cancel()
-		return w.nodes[rng.IntN(len(w.nodes))].guard.Change(ctx, auth.Caller{Operator: true}, edit)
+		var guard *auth.Guard
+		w.locked(func() { guard = w.nodes[rng.IntN(len(w.nodes))].boot.guard })
+		faulting := rand.New(rand.NewPCG(rng.Uint64(), 0))
+		meanwhile := time.AfterFunc(time.Duration(rng.IntN(6000))*time.Millisecond, func() { w.fault(faulting) })
+		defer meanwhile.Stop()
+		return guard.Change(ctx, auth.Caller{Operator: true}, edit)
 	}
 	change := func(edit auth.Edit) {
 		for {
@@ -213,11 +297,26 @@ func playAuth(t *testing.T, seed uint64) (verdicts int) {
 			change(map[bool]auth.Edit{true: auth.GrantRole("ann", auth.Root), false: auth.RevokeRole("ann", auth.Root)}[granted])
 		}
 		var checks sync.WaitGroup
-		errs := make([]error, len(w.nodes))
-		for i, n := range w.nodes {
-			checks.Go(func() { errs[i] = n.guard.Check(ctx, auth.Caller{Certificate: "ann"}, auth.AsRoot) })
+		var boots []*authBoot
+		w.locked(func() {
+			if enabled && !granted {
+				w.data.revocations++
+			}
+			for _, n := range w.nodes {
+				boots = append(boots, n.boot)
+			}
+		})
+		errs := make([]error, len(boots))
+		for i, b := range boots {
+			checks.Go(b.read)
+			checks.Go(func() { errs[i] = b.guard.Check(ctx, annsCaller, auth.AsRoot) })
 		}
 		checks.Wait()
+		var late string
+		w.locked(func() { late = w.data.late })
+		if late != "" {
+			t.Fatalf("seed %d: %s, at %v", seed, late, time.Since(began))
+		}
 		for i, err := range errs {
 			if err != nil && !auth.IsRefusal(err) {
 				continue
@@ -227,7 +326,8 @@ func playAuth(t *testing.T, seed uint64) (verdicts int) {
 			}
 		}
 	}
-	return verdicts
+	w.locked(func() { writes = w.data.logged })
+	return verdicts, writes
 }
 
 func TestRevocations(t *testing.T) {
@@ -238,8 +338,8 @@ func TestRevocations(t *testing.T) {
 	}
 	for seed := first; seed < first+seeds; seed++ {
 		synctest.Test(t, func(t *testing.T) {
-			if verdicts := playAuth(t, seed); verdicts < 20 {
-				t.Errorf("seed %d reached only %d verdicts", seed, verdicts)
+			if verdicts, writes := playAuth(t, seed); verdicts < 20 || writes < 20 {
+				t.Errorf("seed %d reached only %d verdicts and %d writes", seed, verdicts, writes)
 			}
 		})
 	}

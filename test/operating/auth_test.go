@@ -1,13 +1,18 @@
 package operating_test
 
 import (
+	"errors"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
@@ -113,4 +118,46 @@ func TestARecoveryGoesByTheNewestRulesOfAnySurvivor(t *testing.T) {
 	admin := startNodeThatMissedAPassword(t)
 	refusedCLI(t, "give --user", "recover", "--lost", "a", "--they-are-off", "--yes", "--admin", admin, "--user", "root:secret")
 	mustCLI(t, "recover", "--lost", "a", "--admin", admin, "--user", "root:changed")
+}
+
+// The node missed the change of a password. Its holder must gain nothing by that, and an operator must lose nothing.
+func TestInAnOutageANodeObeysOnlyThoseWhoCanReadItsSecret(t *testing.T) {
+	t.Parallel()
+	f, a, b, c := foundFleet(t)
+	settled(t, a.admin, "a", "b", "c")
+	enableAuth(t, c)
+	root, err := clientv3.New(clientv3.Config{Endpoints: []string{c.client}, Username: "root", Password: "secret"})
+	must(t, err)
+	defer root.Close()
+	b.end(syscall.SIGTERM)
+	must(t, errorOf(root.UserChangePassword(t.Context(), "root", "changed")))
+	a.end(syscall.SIGKILL)
+	c.end(syscall.SIGKILL)
+	admin := labtest.Address(t)
+	startNode(t, f.dir, "b", "--join", f.peers["a"], "--listen-peer", f.peers["b"], "--listen-admin", admin).logs("msg=started")
+
+	path := filepath.Join(f.dir, "b", datadir.SecretName)
+	for _, call := range []string{"GET status", "GET nodes", "POST init", "POST listen", "POST recover"} {
+		method, name, _ := strings.Cut(call, " ")
+		request, err := http.NewRequestWithContext(t.Context(), method, "http://"+admin+"/api/"+name, strings.NewReader("{}"))
+		must(t, err)
+		request.Header.Set("Content-Type", "application/json")
+		request.SetBasicAuth("root", "secret")
+		response, err := http.DefaultClient.Do(request)
+		must(t, err)
+		text, err := io.ReadAll(response.Body)
+		must(t, errors.Join(err, response.Body.Close()))
+		if response.StatusCode != http.StatusUnauthorized || !strings.Contains(string(text), path) {
+			t.Errorf("%s with the old password alone gave %s: %s", call, response.Status, text)
+		}
+	}
+	refusedCLI(t, "give --user :SECRET", "nodes", "--admin", admin)
+	refusedCLI(t, "give --user :SECRET", "nodes", "--admin", admin, "--user", ":guess")
+	mustCLI(t, "nodes", "--admin", admin, "--user", "root:secret") // the command reads the file
+	data, err := os.ReadFile(path)
+	must(t, err)
+	secret := ":" + strings.TrimSpace(string(data))
+	mustCLI(t, "recover", "--lost", "a,c", "--admin", admin, "--user", secret)
+	must(t, os.Remove(path))
+	refusedCLI(t, "give --user :SECRET", "nodes", "--admin", admin, "--user", secret)
 }

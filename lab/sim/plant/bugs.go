@@ -435,16 +435,16 @@ var bugs = []bug{
 	},
 	{
 		"auth-lease-from-disk", "server/auth/guard.go",
-		"&lease{index: g.saved}",
-		"&lease{index: g.saved, until: node.Now().Add(g.saved.term()), wallUntil: clock.Time(clock.MaxReading)}",
+		"&lease{index: x}",
+		"&lease{index: x, until: node.Now().Add(x.term()), wallUntil: clock.Time(clock.MaxReading)}",
 	},
 	{
-		"auth-removed-renews", "server/auth/records.go",
-		"self.Standing == membership.Removed",
-		"false",
+		"auth-removed-not-awaited", "server/auth/settle.go",
+		"\tif p.reading >= fence {",
+		"\tif p.Standing == membership.Removed {\n\t\treturn 0, true\n\t}\n\tif p.reading >= fence {",
 	},
 	{
-		"auth-open-lease-forgotten", "server/auth/change.go",
+		"auth-open-lease-forgotten", "server/auth/settle.go",
 		"if x.enabling != \"\" {",
 		"if false {",
 	},
