@@ -1,5 +1,7 @@
 # Auth: a leased copy of the rules on each node
 
+The lease is now [taken by a poll](revocations.md), in place of the quorum read described here.
+
 Any client could delete any other's keys, and no log named it. etcd judges a write as it applies it, from the same log that holds the
 permissions. Here they are in another log than the keys, so replicas could disagree on a verdict (as etcd's once did, in
 etcd-io/etcd#11651). So the client's node judges, before it proposes. It must do that from a local copy, or no get would be local.

@@ -22,8 +22,19 @@ These went by the node's own copy, however old, even if the node beside it had a
 **The fix.** A node that has no lease on the rules first asks every member for a newer copy, and adopts that (`auth/outage.go`). It asks again after 2.5 s.
 While a member is silent, such a call can wait 1 s for that, or 0.25 s with Auth off.
 
-**What cannot be fixed.** A node may reach nobody who knows of a revocation. It then sees just what it would if there had been none, and all the others were down.
-In that case it must show its operator the outage, and let them mend it. So it must answer in both. It shows no values. Under TLS the admin port goes by certificates, and not by these rules.
+**A node that reaches nobody who knows.** It sees just what it would if there had been no revocation, and all the others were down. This entry once concluded that it must answer in both.
+That was wrong: it must answer an operator, who need not be known by the rules. So with Auth on and no lease, a node obeys only an admin's certificate, or a secret in its data directory.
+Whoever can read that can read the data too.
+
+| how the operator shows the secret | what became of it |
+| --- | --- |
+| Only by a new flag | Every runbook and script would fail in the middle of an outage. |
+| The command reads it whenever it can | `recover` with no password would then succeed on the node's machine, which it never did. |
+| **It reads it if it was given `--user`; or else it is the password of the user with no name** | Chosen. The password is still checked, by the newest rules within reach. The second form works from a browser. |
+
+The node's refusal names the file. The command reads only a regular file of that one name, so a server cannot ask it for another.
+
+**What is left.** A node that missed `auth enable` itself takes Auth to be off. To mend that, every cluster without TLS would need the secret in each outage, and for `init`.
 
 **Tests.** `operating.TestARecoveryGoesByTheNewestRulesOfAnySurvivor`, `operating.TestStatusGoesByTheNewestRulesWithinReach`, `recovery.TestEverySurvivorHasTheNewestRulesBeforeTheSystemGroupIsRebuilt` and `auth.TestANodeThatHasAdoptedARevocationNeverServesWithoutIt`.
-`auth.TestANodeThatMissedARevocationShowsThatUserNoStatus` is marked.
+`auth.TestANodeThatMissedARevocationShowsThatUserNoStatus` and `operating.TestInAnOutageANodeObeysOnlyThoseWhoCanReadItsSecret`.

@@ -1,6 +1,6 @@
 # A revocation beside a paused node took over 3.2 s
 
-**Fixed in part,** from cluster version 14. Found by a model checking [the promises](fifteenth-audit.md).
+**Fixed,** from cluster version 15, by [a later design](revocations.md) that replaced the reads described here. Found by a model checking [the promises](fifteenth-audit.md).
 
 **How it showed.** It took 3.3 to 3.9 s, where 3.2 are promised.
 
@@ -22,8 +22,8 @@ A revocation just after a change through another node makes one write in vain.
 **What the fix broke.** Only the read had asked whether the node was cut off. A model testing the fix sent a revocation to a node 2.0 to 2.3 s into a cut, while its lease was still valid.
 It timed out after 8 s, and took effect at the heal. A node that is cut off now reads first, and so says `no leader` in 0.2 s (`TestACutOffNodeRefusesARevocationThoughItsLeaseIsValid`).
 
-**What is left.** If the silent node led the system group, the change first waits for the failover. That may take 2 s, so only a lease of about 1 s would keep the bound.
+**What was left.** If the silent node led the system group, the change first waits for the failover. That may take 2 s, so only a lease of about 1 s would keep the bound.
 But the lease must outlast that same failover, or every request of every node would wait for it. That is the worse fault, so the last row was not kept.
 A revocation also has to read first if its node has yet to see the last change, which takes up to a second.
 
-**Tests.** `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised` and `TestARevocationOutlastsTheLeaseOfAnEarlierRelease`. `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised` is marked.
+**Tests.** `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised` and `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised`.

@@ -33,7 +33,7 @@ Any change of the rules still had such a write sent again. [Now a grant does not
 A revocation can wait 3 s after a write was abandoned or a node restarted, and `auth enable` 7 s.
 When the cluster time leaps by more than a term, writes wait for their node to read the rules again, even with Auth off.
 
-**Limits.** Earlier releases ignore the field, so every node must have been upgraded. The leader's cluster time must be within 0.1 s of the others'.
+**Limits.** Earlier releases ignore the field, so every node must have been upgraded. The leader's cluster time had to be within 0.1 s of the others', [which is no longer so](revocations.md).
 A renewal is checked only on arrival, as in etcd.
 
 **Tests.** `TestARevocationOutlastsTheWritesOfASilentNode`, and the others in `auth/writes_test.go`, `sim/warrant_test.go` and `operating/revoked_writes_test.go`.
