@@ -756,7 +756,7 @@ var bugs = []bug{
 	{
 		"tombstones-not-counted", "protocol/serve/recent.go",
 		"if state.LastWrite == state.Closed {",
-		"if state.LastWrite == state.Closed && (len(command.Txn.Then) != 1 || command.Txn.Then[0].Kind != kv.OpDelete) {",
+		"if txn := group.TxnOf(command); state.LastWrite == state.Closed && (txn == nil || len(txn.Then) != 1 || txn.Then[0].Kind != kv.OpDelete) {",
 	},
 	{
 		"no-second-round", "protocol/txn/read.go",
