@@ -37,24 +37,35 @@ func (r *Record) Resum() Sum {
 // Spoil returns a sum that r does not match. It is for a record that has taken part of its head from a damaged one.
 func (r *Record) Spoil() Sum { return r.sumWith(uint32(r.Sum)) ^ spoiledBit }
 
-// sumWith hashes the head with XXH64, since the standard CRC would move its buffer to the heap.
 func (r *Record) sumWith(valueCRC uint32) Sum {
+	return sumOf(r.Key, r.Created, r.Modified, r.Version, r.Lease, valueCRC)
+}
+
+// sumOf hashes the head with XXH64, since the standard CRC would move its buffer to the heap.
+func sumOf(key string, created, modified Revision, version, lease int64, valueCRC uint32) Sum {
 	var head [44]byte
 	order := binary.LittleEndian
-	order.PutUint64(head[0:], xxhash.Sum64String(r.Key))
-	order.PutUint64(head[8:], uint64(r.Created))
-	order.PutUint64(head[16:], uint64(r.Modified))
-	order.PutUint64(head[24:], uint64(r.Version))
-	order.PutUint64(head[32:], uint64(r.Lease))
+	order.PutUint64(head[0:], xxhash.Sum64String(key))
+	order.PutUint64(head[8:], uint64(created))
+	order.PutUint64(head[16:], uint64(modified))
+	order.PutUint64(head[24:], uint64(version))
+	order.PutUint64(head[32:], uint64(lease))
 	order.PutUint32(head[40:], valueCRC)
 	return Sum(xxhash.Sum64(head[:]))<<32 | summedBit | Sum(valueCRC)
 }
 
 // HeadIntact reports whether all of r but its value matches its sum. A record without a sum passes.
-func (r *Record) HeadIntact() bool { return r.Sum == r.Resum() }
+func (r *Record) HeadIntact() bool {
+	return r.Sum.FitsHead(r.Key, r.Created, r.Modified, r.Version, r.Lease)
+}
 
 // Intact reports whether all of r matches its sum. A record without a sum passes.
 func (r *Record) Intact() bool { return r.HeadIntact() && r.Sum.Fits(r.Value) }
+
+// FitsHead is HeadIntact for a caller that has no Record. Making one would cost more than the check.
+func (s Sum) FitsHead(key string, created, modified Revision, version, lease int64) bool {
+	return s == 0 || s == sumOf(key, created, modified, version, lease, uint32(s))
+}
 
 // Fits reports whether s is the sum of a record with this value. Any value fits the zero sum.
 func (s Sum) Fits(value []byte) bool {

@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
@@ -72,7 +73,7 @@ type node struct {
 }
 
 func (c *cluster) start(sites []string, config host.Config) {
-	c.members, c.config = &membership.View{Revision: 1}, config
+	c.members, c.config = &membership.View{Revision: 1, Version: version.At(version.Latest)}, config
 	for i, site := range sites {
 		id := plan.NodeID(i + 1)
 		c.members.Members = append(c.members.Members, membership.Member{

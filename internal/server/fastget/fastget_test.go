@@ -20,6 +20,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/permit"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -57,7 +58,7 @@ func frozen(t testing.TB) fastget.Config {
 	must(host.Found(store, 1))
 	l, err := loop.Start(loop.Config{
 		Host: host.Config{
-			Self: 1, Membership: &membership.View{Revision: 1, Members: []membership.Member{{ID: 1, Site: "genoa", Slot: 1}}},
+			Self: 1, Membership: &membership.View{Revision: 1, Version: version.At(version.Latest), Members: []membership.Member{{ID: 1, Site: "genoa", Slot: 1}}},
 			Store: store, Recovery: new(host.Recovery), Rand: rand.New(rand.NewPCG(1, 2)),
 			Logger: slog.New(slog.DiscardHandler), Retention: time.Minute,
 		},

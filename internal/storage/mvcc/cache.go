@@ -165,7 +165,7 @@ func (s *Store) read(k hashedKey, at kv.Revision, value *[]byte) (newest version
 func (c *stripe) read(k hashedKey, e cached, at kv.Revision, value *[]byte) (newest version, exists, known bool) {
 	if e != nil {
 		newest = e.version()
-		known = c.damaged.checkHead(k.key, newest) == nil
+		known = c.damaged.checkHead(k.key, &newest) == nil
 	}
 	if known {
 		exists = newest.rev <= at && newest.put && !c.overlay.deletions.hides(k.key, newest.rev, at)
@@ -175,7 +175,7 @@ func (c *stripe) read(k hashedKey, e cached, at kv.Revision, value *[]byte) (new
 		held, known = c.value(e)
 		start := len(*value)
 		*value = append(*value, held...)
-		known = known && c.damaged.checkValue(k.key, newest, (*value)[start:]) == nil
+		known = known && c.damaged.checkValue(k.key, newest.sum, (*value)[start:]) == nil
 	}
 	if known && newest.rev <= at {
 		c.hits++

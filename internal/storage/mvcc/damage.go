@@ -48,16 +48,16 @@ func (s *Store) TakeDamaged() []string {
 }
 
 // checkHead returns kv.ErrDamaged unless a version of a key matches its sum, as far as that can be told without its value.
-func (d *damagedKeys) checkHead(key string, v version) error {
-	if r := v.record(key); !r.HeadIntact() {
+func (d *damagedKeys) checkHead(key string, v *version) error {
+	if !v.sum.FitsHead(key, v.created, v.rev, v.number, v.lease) {
 		return d.note(key)
 	}
 	return nil
 }
 
-// checkValue returns kv.ErrDamaged unless a value is the one that a version's sum was made of.
-func (d *damagedKeys) checkValue(key string, v version, value []byte) error {
-	if !v.sum.Fits(value) {
+// checkValue returns kv.ErrDamaged unless a value is the one that a sum was made of.
+func (d *damagedKeys) checkValue(key string, sum kv.Sum, value []byte) error {
+	if !sum.Fits(value) {
 		return d.note(key)
 	}
 	return nil
@@ -69,7 +69,7 @@ func (r reader) findChecked(c *cursor, key string, at kv.Revision) (version, err
 	if err != nil {
 		return v, err
 	}
-	return v, r.store.damaged.checkHead(key, v)
+	return v, r.store.damaged.checkHead(key, &v)
 }
 
 // findNewestFirst returns a key's newest version, and its newest at or below a revision. It checks both, because a row
@@ -89,5 +89,5 @@ func (r reader) checkedValue(c *cursor, key string, v version) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return value, r.store.damaged.checkValue(key, v, value)
+	return value, r.store.damaged.checkValue(key, v.sum, value)
 }

@@ -148,14 +148,18 @@ func (w *walker) walkPart(span keys.Span, floor kv.Revision) (ending, error) {
 	if err != nil {
 		return stopped, err
 	}
-	var valueErr error // ends the scan, whatever visit makes of it
+	var inHand struct { // one allocation
+		sum kv.Sum // of the row that is being visited
+		err error  // of its value; it ends the scan, whatever visit makes of it
+	}
 	value := func() ([]byte, error) {
 		value, err := c.value()
-		if prefix, v := c.row(); err == nil && !v.sum.Fits(value) {
+		if err == nil && !inHand.sum.Fits(value) {
+			prefix, _ := c.row()
 			err = w.store.damaged.note(keyOf(prefix))
 		}
 		w.meter.read(len(value))
-		valueErr = cmp.Or(valueErr, err)
+		inHand.err = cmp.Or(inHand.err, err)
 		return value, err
 	}
 	w.run.since = max(w.run.since, floor)
@@ -169,11 +173,12 @@ func (w *walker) walkPart(span keys.Span, floor kv.Revision) (ending, error) {
 		switch {
 		case !w.meter.step(len(prefix)):
 			return stopped, c.close(nil)
-		case w.isDamaged(prefix, v, floor):
+		case w.isDamaged(prefix, &v, floor):
 			return stopped, w.meter.close(&c, kv.ErrDamaged)
 		case v.put && v.rev >= floor && (v.rev <= w.at || w.searching):
-			if !w.found(v.record(keyOf(prefix)), value) || valueErr != nil {
-				return stopped, w.meter.close(&c, valueErr)
+			inHand.sum = v.sum
+			if !w.found(v.record(keyOf(prefix)), value) || inHand.err != nil {
+				return stopped, w.meter.close(&c, inHand.err)
 			}
 		case w.pass(1):
 			return weary, c.close(nil)
@@ -194,7 +199,7 @@ func (w *walker) walkPart(span keys.Span, floor kv.Revision) (ending, error) {
 }
 
 // isDamaged checks the head of a row, even one that is too new for the walk: damage may have raised its revision.
-func (w *walker) isDamaged(prefix []byte, v version, floor kv.Revision) bool {
+func (w *walker) isDamaged(prefix []byte, v *version, floor kv.Revision) bool {
 	if w.unchecked || v.sum == 0 || v.rev < floor {
 		return false
 	}

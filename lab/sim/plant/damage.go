@@ -8,12 +8,12 @@ func init() {
 		in, script string // with no script, seeds catch it
 		bug
 	}{
-		{sim, "", bug{"sum-unchecked-in-scan", "storage/mvcc/scan.go", "err == nil && !v.sum.Fits(value) {", "err == nil && !v.sum.Fits(value) && false {"}},
-		{sim, "", bug{"sum-unchecked-in-get", "storage/mvcc/damage.go", "return value, r.store.damaged.checkValue(key, v, value)", "return value, nil"}},
+		{sim, "", bug{"sum-unchecked-in-scan", "storage/mvcc/scan.go", "err == nil && !inHand.sum.Fits(value) {", "err == nil && !inHand.sum.Fits(value) && false {"}},
+		{sim, "", bug{"sum-unchecked-in-get", "storage/mvcc/damage.go", "return value, r.store.damaged.checkValue(key, v.sum, value)", "return value, nil"}},
 		{sim, "", bug{"sum-compare-goes-on", "protocol/group/request.go", "if verdicts.Damaged() {", "if verdicts.Damaged() && false {"}},
 		{sim, everyUse, bug{"sum-never-made", "protocol/txn/coordinator.go", "txn.AddSums()", "txn.Size()"}},
 		{sim, everyUse, bug{"sum-asks-for-no-check", "protocol/consistency/damage.go", "c.suspects = append(c.suspects, r)", "c.suspects = nil"}},
-		{mvcc, everyRead, bug{"sum-head-unchecked", "storage/mvcc/damage.go", "!r.HeadIntact() {", "!r.HeadIntact() && false {"}},
+		{mvcc, everyRead, bug{"sum-head-unchecked", "storage/mvcc/damage.go", "v.number, v.lease) {", "v.number, v.lease) && false {"}},
 		{sim, "TestAValueThatIsDamagedInOneReplicasLogIsNeverShown",
 			bug{"sum-unchecked-in-cache", "storage/mvcc/cache.go", "known = known && c.damaged.checkValue(", "known = known || c.damaged.checkValue("}},
 		{sim, "TestAPutOverADamagedHeadDoesNotHideTheDamage", bug{"sum-remade-over-damage", "storage/mvcc/loop.go", "r.Sum = r.Spoil()", "r.Sum = r.Resum()"}},
