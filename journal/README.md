@@ -32,6 +32,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [founding](founding.md) | Only `init` founds a cluster, once every node that it can find says it has none; an operator must add each new site. |
 | [outages](outages.md) | Replicas say what they wait for, and listings and backups go on without the groups that are down. |
 | [checksums](checksums.md) | Replicas compare checksums through their log, and one that has diverged has its state replaced but keeps its log. |
+| [row-checksums](row-checksums.md) | A sum goes with each row from its coordinator to each read; what a replica does on a mismatch, and why damage must not be copied. |
 | [changing-voters](changing-voters.md) | One rule bounds every change of voters and replicas, so a wrong goal or an unmounted disk costs only a wait. |
 | [keys-in-doubt](keys-in-doubt.md) | After a recovery, the keys that may lack their part of a transaction are held until an operator accepts them. No commit waits for that. |
 | [new-store](new-store.md) | Survivors without the system group's majority found a new store, on new client ports. The old one serves again if its majority wakes. |

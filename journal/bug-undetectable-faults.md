@@ -25,11 +25,11 @@ The membership lease misses a wall clock's step back that is followed by a freez
 ## Silent damage
 
 If bad memory or a bug changes a value before its checksum is made, the replica holds what it would hold had a client written that value. A replica that answers alone must then give it.
-Only comparing every answer with another replica's rules that out, and local reads would then be gone. `sim.TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked` is marked.
+Only comparing every answer with another replica's rules that out, and local reads would then be gone.
 
-The exposure could be made smaller, and none of this has been tried:
+This entry first took that to cover all damage, which was wrong. [A checksum now goes with each row](row-checksums.md) from the node that takes the write, so only damage before then is of this kind.
+What those checksums do not cover could be found sooner, and none of this has been tried:
 
-- A checksum could go with each value from the node that takes the write to the one that answers. That is a new format of rows.
 - Comparisons could cover locked keys and caches, as they now do [old versions](bug-unchecked-old-versions.md). The danger is a false alarm, which stops a sound replica or its group.
   After a crash a store can be ahead of its state.
 - `recover` could be told which side of [a dispute](bug-disputes.md) to keep.

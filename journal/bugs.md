@@ -26,7 +26,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A leader's pin to a site behind a deep buffer did not finish while writes filled the link](bug-pin-behind-deep-buffer.md) | fixed in part | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`; `TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill`, marked |
 | [A refill of small replicas keeps rewriting the store](bug-refill-compactions.md) | open | `TestARefillOfSmallReplicasDoesNotKeepRewritingTheStore`, marked |
 | [A flood of unread `RangeStream` calls takes a node past its memory limit](bug-stream-flood-memory.md) | fixed in part | `TestEveryUnreadMessageOfARangeStreamIsCounted`, `TestEveryUnreadFragmentOfAWatchIsCounted` |
-| [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked; `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, marked |
+| [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked |
+| [A damaged replica answered wrongly](row-checksums.md) | fixed | `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, `TestBadMemory` |
 | [The header of a watch's creation can be below an acknowledged write](bug-watch-creation-header.md) | fixed | `TestAFeedOfThePresentStartsAfterWhatAnotherNodeHasAnswered` |
 | [A late Unlock ends the next grant](bug-late-unlock.md) | fixed | `TestALateReleaseLeavesTheNextGrant` |
 | [A write with a very large answer was applied, and answered as unknown](bug-answer-of-a-write.md) | fixed in part | `TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused`; `TestAWriteThatWaitsLongForMemoryIsAnsweredOrRefused`, marked |

@@ -885,3 +885,12 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | `TestLeasesEndInTimeWhileTwoOfFiveSitesAreDown`, `TestALeaseGrantedBetweenSlowPollsEndsInTime` | Only their marks are gone. What is left of the second has a new marked test, `TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow`. | |
 | `kvtest.Memory`, and the feed of package `ttl`'s tests | They search sorted keys, where they went through all, so that a test can have 28,000. Their answers are the same. | |
 | `peer.Failing` in `ttl/keeper_test.go` | A member that the test never starts is failing. No reaper used to ask about it. | |
+
+## Since 1b7a7205: a checksum for each row
+
+| test | change | second reader |
+| --- | --- | --- |
+| `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked` | It has lost its mark, and moved to `damage_test.go`. Its fault now also empties the cache. | |
+| The scripts of `lab/sim/checksums_test.go`, three others that used its `damage`, and `test/operating/check_test.go` | They changed a row's value, which its sum would now show at the first read. They now also drop that sum, so the comparison of replicas is still all that can find it. Their assertions are the same. | |
+| The simulation's witness | It compares records without their sums. Where rows are damaged on purpose, it reads a value as it was before, and ignores a replica that has diverged. | |
+| `TestBadMemory`, which is new | After its first run, the machine with bad memory was counted as lost when a seed decides whether it may destroy a disk, as one with forged checksums is. Two of its three failures had such a loss. The store was changed for all three too. | |

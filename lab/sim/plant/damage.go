@@ -8,8 +8,8 @@ func init() {
 		in, script string // with no script, seeds catch it
 		bug
 	}{
-		{sim, "", bug{"sum-unchecked-in-scan", "storage/mvcc/scan.go", "err == nil && !inHand.sum.Fits(value) {", "err == nil && !inHand.sum.Fits(value) && false {"}},
-		{sim, "", bug{"sum-unchecked-in-get", "storage/mvcc/damage.go", "return value, r.store.damaged.checkValue(key, v.sum, value)", "return value, nil"}},
+		{mvcc, everyRead, bug{"sum-unchecked-in-scan", "storage/mvcc/scan.go", "err == nil && !inHand.sum.Fits(value) {", "err == nil && !inHand.sum.Fits(value) && false {"}},
+		{sim, everyUse, bug{"sum-unchecked-in-get", "storage/mvcc/damage.go", "return value, r.store.damaged.checkValue(key, v.sum, value)", "return value, nil"}},
 		{sim, "", bug{"sum-compare-goes-on", "protocol/group/request.go", "if verdicts.Damaged() {", "if verdicts.Damaged() && false {"}},
 		{sim, everyUse, bug{"sum-never-made", "protocol/txn/coordinator.go", "txn.AddSums()", "txn.Size()"}},
 		{sim, everyUse, bug{"sum-asks-for-no-check", "protocol/consistency/damage.go", "c.suspects = append(c.suspects, r)", "c.suspects = nil"}},
