@@ -97,28 +97,36 @@ func (w *watched) lapse() kv.Op {
 	return seal(w.id, unchanged)
 }
 
-// suspectKeepers has the reapers dismiss each keeper that seems to be failing twice in a row. A node that has exchanged no
-// heartbeats with this one seems so the first time.
+// A keeper is dismissed once it has seemed to be failing for silentAfter. A node in a flood often seems so for less, and its
+// renewals would then have to write just when that is slowest.
+const silentAfter = 1500 * time.Millisecond
+
+// suspectKeepers tells the reapers which keepers are silent, until the node stops.
 func (c *crew) suspectKeepers() {
-	var doubted plan.Nodes
-	for c.Sleep(downAfter / 2) {
+	var failingSince map[plan.NodeID]clock.Instant
+	for c.Sleep(silentAfter / 5) {
 		named := make(map[plan.NodeID]int)
 		for _, r := range c.all() {
 			r.mu.Lock()
 			maps.Copy(named, r.keepers)
 			r.mu.Unlock()
 		}
-		var failing, silent plan.Nodes
+		var silent plan.Nodes
+		failing := make(map[plan.NodeID]clock.Instant)
 		for _, id := range slices.Sorted(maps.Keys(named)) {
 			if id == c.Self() || c.isWell(id) {
 				continue
 			}
-			failing = append(failing, id)
-			if doubted.Has(id) {
+			since, known := failingSince[id]
+			if !known {
+				since = c.Now()
+			}
+			failing[id] = since
+			if c.Now().Sub(since) >= silentAfter {
 				silent = append(silent, id)
 			}
 		}
-		doubted = failing
+		failingSince = failing
 		for _, r := range c.all() {
 			r.suspect(silent)
 		}

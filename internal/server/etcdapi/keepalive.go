@@ -132,8 +132,8 @@ func (c *keepAliveCall) renew(ids []int64) {
 			permitted = func() error { return c.mayRenew(ctx, id) }
 		}
 		err := c.opts.Leases.Renew(id, permitted, func(outcome lessor.Renewed) {
-			if !trusted && outcome.Err == nil && outcome.TTL == 0 {
-				c.forget(ctx, id)
+			if !trusted && outcome.Err == nil {
+				c.noteRenewal(ctx, outcome.Lease)
 			}
 			c.conclude(p, outcome)
 		})

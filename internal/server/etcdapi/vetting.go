@@ -26,7 +26,8 @@ import (
 )
 
 const (
-	// vetPatience is how long such a renewal waits for its check, and how long a scan keeps the next one waiting.
+	// vetPatience is the longest that such a renewal waits for its check, and that a scan keeps the next one waiting.
+	// The renewal of a short lease waits for only a twentieth of its TTL.
 	vetPatience = 500 * time.Millisecond
 	// A node may forget a check that is vetMemory old.
 	vetMemory = 2 * time.Minute
@@ -47,11 +48,12 @@ type vetKey struct {
 
 // A vetting is one check.
 type vetting struct {
-	began  time.Time
-	before vetOutcome // of the check before it
-	done   chan struct{}
-	after  vetOutcome // once it is done, as is err
-	err    error
+	began    time.Time
+	patience time.Duration // of the lease's renewals; it needs the lock
+	before   vetOutcome    // of the check before it
+	done     chan struct{}
+	after    vetOutcome // once it is done, as is err
+	err      error
 }
 
 // A vetOutcome is what the last check that came to a verdict found.
@@ -89,13 +91,12 @@ func (s *leaseService) vetRenewal(ctx context.Context, id int64) error {
 	user := callerOf(ctx).Name()
 	allowed := s.opts.Auth.Writable(user)
 	check := leaseCheck{s, context.WithoutCancel(ctx), vetKey{id, ttl.NewClaimant(user, allowed)}, allowed, doubtful}
-	v, mine := s.vettings.join(check)
-	deadline := v.began.Add(vetPatience)
+	v, mine, deadline := s.vettings.join(check)
 	if !mine { // it began before this renewal, so only the next can give the verdict
 		if ended, err := v.await(ctx, deadline); !ended {
 			return err
 		}
-		v, _ = s.vettings.join(check)
+		v, _, _ = s.vettings.join(check)
 	}
 	if ended, err := v.await(ctx, deadline); !ended || v.after.passed {
 		return err
@@ -119,8 +120,8 @@ func (v *vetting) await(ctx context.Context, deadline time.Time) (ended bool, _ 
 	}
 }
 
-// join starts a check, unless the same one is running.
-func (all *vettings) join(check leaseCheck) (v *vetting, started bool) {
+// join starts a check, unless the same one is running. It also returns the deadline for await.
+func (all *vettings) join(check leaseCheck) (v *vetting, started bool, deadline time.Time) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.latest == nil {
@@ -129,11 +130,11 @@ func (all *vettings) join(check leaseCheck) (v *vetting, started bool) {
 	}
 	last := all.latest[check.vetKey]
 	if last != nil && !last.ended() {
-		return last, false
+		return last, false, last.began.Add(last.patience)
 	}
-	v = &vetting{began: time.Now(), done: make(chan struct{})}
+	v = &vetting{began: time.Now(), patience: vetPatience, done: make(chan struct{})}
 	if last != nil {
-		v.before = last.after
+		v.before, v.patience = last.after, last.patience
 	}
 	all.latest[check.vetKey] = v
 	if len(all.latest) > all.tidyAt {
@@ -150,16 +151,20 @@ func (all *vettings) join(check leaseCheck) (v *vetting, started bool) {
 			v.after = v.before
 		}
 	}()
-	return v, true
+	return v, true, v.began.Add(v.patience)
 }
 
-// forget drops the checks of a lease that has ended, so that renewals of made-up IDs take no memory.
-func (s *leaseService) forget(ctx context.Context, id int64) {
+// noteRenewal tells the next checks of a lease its TTL. It forgets one that has ended, so that made-up IDs take no memory.
+func (s *leaseService) noteRenewal(ctx context.Context, l ttl.Lease) {
 	user := callerOf(ctx).Name()
-	key := vetKey{id, ttl.NewClaimant(user, s.opts.Auth.Writable(user))}
+	key := vetKey{l.ID, ttl.NewClaimant(user, s.opts.Auth.Writable(user))}
 	s.vettings.mu.Lock()
 	defer s.vettings.mu.Unlock()
-	delete(s.vettings.latest, key)
+	if v := s.vettings.latest[key]; v != nil && l.TTL != 0 {
+		v.patience = min(time.Duration(l.TTL)*time.Second/20, vetPatience)
+	} else {
+		delete(s.vettings.latest, key)
+	}
 }
 
 // A leaseCheck is what a vetting runs.

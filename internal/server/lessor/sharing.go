@@ -24,7 +24,7 @@ const (
 	aloneAfter = 600 * time.Millisecond
 )
 
-// A route is what the steps of a shared transaction have in common. None crosses groups, so none takes a lock.
+// A route is what the steps of a shared transaction have in common. So it takes no locks, unless its group has just split.
 type route struct {
 	group  string // its first key
 	writes bool
