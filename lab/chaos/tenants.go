@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,14 +19,17 @@ import (
 const (
 	tenants  = 6 // half contend for a lock, and half in an election
 	leaseTTL = 3 * time.Second
-	// A tenant renews its lease, or else looks whether it has ended, about so often. Each call goes to any node.
+	// A tenant renews its lease, or else looks whether it has ended, about so often. Each call goes to any node,
+	// but most tenants renew at one until that fails, as etcd's client does. That node is then the lease's keeper.
 	renewEvery, lookEvery = time.Second, 200 * time.Millisecond
 )
 
 // A tenancy is one lease, with which a client contends by etcd's Mutex or Election, as the nodes' services run them.
 type tenancy struct {
 	*Load
-	mu sync.Mutex
+	mu     sync.Mutex
+	roams  bool                            // each renewal goes to any node
+	keeper atomic.Pointer[grpc.ClientConn] // otherwise to this one, if it is set
 	history.Tenancy
 }
 
@@ -33,7 +37,7 @@ type tenancy struct {
 func (l *Load) rent(loading, finally context.Context, following *sync.WaitGroup, seed uint64, tenant int) {
 	dice := rand.New(rand.NewPCG(seed, 4000+uint64(tenant)))
 	for sleep(loading, lookEvery) {
-		t := &tenancy{Load: l, Tenancy: history.Tenancy{Lock: l.Keys.lock(tenant % 2), Start: l.recorder.Now()}}
+		t := &tenancy{Load: l, roams: tenant < 2, Tenancy: history.Tenancy{Lock: l.Keys.lock(tenant % 2), Start: l.recorder.Now()}}
 		ctx, cancel := context.WithTimeout(loading, requestTimeout)
 		granted, err := pb.NewLeaseClient(t.anyNode()).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(leaseTTL.Seconds())})
 		if err != nil {
@@ -83,12 +87,17 @@ func (t *tenancy) contend(ctx context.Context, mutex bool) (err error) {
 
 func (t *tenancy) renew(ctx context.Context) {
 	sent, renewed := t.recorder.Now(), new(pb.LeaseKeepAliveResponse)
+	node := t.keeper.Swap(nil) // so the next renewal goes elsewhere, unless this one has succeeded by then
+	if node == nil || t.roams {
+		node = t.anyNode()
+	}
 	// A stream of one request and one answer is the same on the wire as a plain call.
-	switch err := t.anyNode().Invoke(ctx, pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveRequest{ID: t.Lease}, renewed); {
+	switch err := node.Invoke(ctx, pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveRequest{ID: t.Lease}, renewed); {
 	case err != nil:
 	case renewed.TTL <= 0:
 		t.ended()
 	default:
+		t.keeper.Store(node)
 		t.note(func() { t.Until = max(t.Until, sent.Add(leaseTTL)) })
 	}
 }

@@ -142,7 +142,7 @@ func (ts *tenants) rent() {
 		case choice <= 2:
 			ts.contend(n, l)
 		default:
-			ts.renew(n, l)
+			ts.keepAlive(n, l)
 			ts.sleep(pick(ts.dice, time.Second, time.Duration(l.TTL+1)*time.Second)) // so that some race with their expiry
 		}
 	}
@@ -160,6 +160,43 @@ func (ts *tenants) attach(n taskNode, l *tenancy, key string) {
 	if err == nil {
 		l.keys, l.attached = append(l.keys, keys.User(key)), append(l.attached, ts.now)
 	} else if errors.Is(err, kv.ErrNoSuchLease) {
+		ts.ended(l)
+	}
+}
+
+// keepAlive renews a lease a few times at one node, which thus becomes its keeper. Some renewals are sent again, there or
+// elsewhere, before they have an answer. Some are a restricted user's.
+func (ts *tenants) keepAlive(n taskNode, l *tenancy) {
+	for range pick(ts.dice, 0, 0, 2, 5) {
+		if ts.dice.chance(0.2) {
+			ts.vet(n, l)
+		}
+		ts.tasks.start(func() { ts.renew(n, l) })
+		if other, found := ts.node(); found && ts.dice.chance(0.2) {
+			ts.tasks.start(func() { ts.renew(pick(ts.dice, n, other), l) })
+		}
+		ts.sleep(1500 * time.Millisecond)
+	}
+	ts.renew(n, l)
+}
+
+// vet checks a lease for a user who may write only the lock's keys. While the lease lasts, it must find any other.
+func (ts *tenants) vet(n taskNode, l *tenancy) {
+	allowed, forbidden := keys.Set{lockKeys}, false
+	has := slices.ContainsFunc(l.keys, func(key string) bool { return !lockKeys.Contains(key) })
+	left, err := ttl.VetUnconfined(ttl.Renewing(n), l.ID, allowed, ttl.Anywhere, func(key string) error {
+		forbidden = forbidden || !lockKeys.Contains(key)
+		return nil
+	})
+	if err != nil || len(left.Spans) > 0 {
+		return
+	}
+	scanned, err := ttl.FindForbidden(ttl.Renewing(n), []int64{l.ID}, keys.Set{tenantKeys}, allowed)
+	if err != nil || !has {
+		return
+	}
+	ts.counts["lease vetted"]++
+	if !forbidden || scanned[l.ID] == "" {
 		ts.ended(l)
 	}
 }
@@ -184,7 +221,7 @@ func (ts *tenants) contend(n taskNode, l *tenancy) {
 }
 
 func (ts *tenants) confirm(l *tenancy, sent time.Duration) {
-	l.until = sent + time.Duration(l.TTL)*time.Second
+	l.until = max(l.until, sent+time.Duration(l.TTL)*time.Second)
 	ts.judge(l)
 }
 

@@ -28,7 +28,12 @@ import (
 
 // The tests named here flood a node and give a bystander one second, so they get the machine to themselves.
 func TestMain(m *testing.M) {
+	if os.Getenv(floodVariable) != "" {
+		floodWithBatches(os.Args[1], os.Args[2:])
+		return
+	}
 	labtest.Main(m,
+		"TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore",
 		"TestAFloodOfBroadRequestsHoldsUpNoOtherClientsBroadOne",
 		"TestAFloodOfCompactionsHoldsUpNobody",
 		"TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody",

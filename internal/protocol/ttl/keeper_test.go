@@ -243,6 +243,20 @@ func TestNoRenewalSucceedsAfterARevocation(t *testing.T) {
 	})
 }
 
+func TestARenewalDoesNotBringBackATimerThatWasRevokedAfterItsRead(t *testing.T) {
+	withTrio(t, "abc", 10, func(c *trio) {
+		c.node(1).around.Store(new(func(write func()) error {
+			_, err := Revoke(c, 1)
+			write()
+			return err
+		}))
+		if c.renew(1) {
+			t.Error("the lease was renewed")
+		}
+		c.expect(rowsOf(1), 0)
+	})
+}
+
 // Whether a lease has a keeper or not, its client has the rest of the TTL after an outage, and no more.
 func TestAnOutageDoesNotCountAgainstALease(t *testing.T) {
 	for _, seconds := range []int64{30, 90} {
