@@ -94,6 +94,7 @@ func TestTheKnownIssuesNameExactlyTheMarkedTests(t *testing.T) {
 		}
 	}
 	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	issues += read(t, "docs/limits.md")
 	for _, issue := range strings.Split(issues, "\n- ")[1:] {
 		names := testName.FindAllString(issue, -1)
 		if named = append(named, names...); len(names) == 0 && !strings.Contains(issue, "; no test.") {
@@ -102,12 +103,12 @@ func TestTheKnownIssuesNameExactlyTheMarkedTests(t *testing.T) {
 	}
 	for _, name := range marked {
 		if !slices.Contains(named, name) {
-			t.Errorf("%s is marked, and no known issue names it", name)
+			t.Errorf("%s is marked, and no known issue or limit names it", name)
 		}
 	}
 	for _, name := range named {
 		if !slices.Contains(marked, name) {
-			t.Errorf("a known issue names %s, which is not a marked test", name)
+			t.Errorf("a known issue or limit names %s, which is not a marked test", name)
 		}
 	}
 }
