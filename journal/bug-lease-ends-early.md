@@ -1,5 +1,7 @@
 # Long leases could end early
 
+**Superseded:** the steadied clock was deleted when [renewals became reads](lease-keepers.md). Every lease now has a margin of 5%, so what was left is fixed.
+
 **Fixed in part.** There were two causes.
 
 **A fast clock.** A model reading the design found that the margin for a clock that is 5% fast stopped at a second. So a lease of 300 s could end after 287 s, and its lock have a second holder.

@@ -1,5 +1,7 @@
 # After most wall clocks went back, leases ended 5% late
 
+**Superseded:** the steadied clock was deleted when [renewals became reads](lease-keepers.md). Every lease may now end 5% late.
+
 **Who found it.** A model testing wrong clocks.
 
 **How it showed.** Two of three sites' clocks stepped back by 10 s. A lease of 100 s then ended 6.1 s late, and 1.3 s with no step. No release had this.

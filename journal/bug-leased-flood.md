@@ -1,5 +1,7 @@
 # A restricted user's flood of leased puts ended others' leases
 
+**Superseded in part:** the divided checks of renewals were deleted when [renewals became reads](lease-keepers.md).
+
 **Fixed.** Found by a model testing clients under overload.
 
 **How it showed.** 18,000 workers of one restricted user put small keys, a third of them with one lease. Renewals on other connections took up to 28 s, and all 90 of their leases ended. As root, none did.

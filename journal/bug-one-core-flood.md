@@ -1,5 +1,7 @@
 # A flood of batches delays a light client of a node with one core
 
+**Superseded in part:** the delay remains, but has ended no leases since [renewals became reads](lease-keepers.md).
+
 **Open.** Found by [the twelfth audit](twelfth-audit.md#what-was-broken), whose scenario `overload` keeps 16,000 batches open at such a node, and later kills another.
 
 These runs of it were on four cores that other work shared, in this order.

@@ -1,6 +1,8 @@
 # Scans for confined keys end a restricted user's renewed leases
 
-**Open,** beside very many leased keys that the user may not write. The case that was found is fixed. Found by a model testing leases.
+**Superseded:** what was left was fixed when [renewals became reads](lease-keepers.md), by a filter in queries.
+
+**It was left open** beside very many leased keys that the user may not write. The case that was found is fixed. Found by a model testing leases.
 
 **How it showed.** Under Auth, a restricted user renewed 3,000 leases of 10 s, each with one key that `--sites` confines. With no fault, nearly all ended.
 

@@ -1,5 +1,7 @@
 # Leases in a group that was down cost a client its healthy ones
 
+**Superseded:** the divided checks were deleted when [renewals became reads](lease-keepers.md).
+
 **Fixed.** Found by a model testing leases.
 
 **How it showed.** Under Auth, one client of a restricted user had 300 leases on confined keys whose group was down, and 300 of 5 s on keys that were served. Of the latter, 112 to 179 ended.

@@ -1,5 +1,7 @@
 # One locked lease ended the others that its node renewed
 
+**Superseded:** the lanes, scouts and divided batches were deleted when [renewals became reads](lease-keepers.md).
+
 **Fixed.**
 
 **Who found it.** A model testing clients.

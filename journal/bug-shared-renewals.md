@@ -1,5 +1,7 @@
 # One lease's trouble ended the other renewals of its stream
 
+**Superseded in part:** the lanes were deleted when [renewals became reads](lease-keepers.md).
+
 **Fixed.** etcd's client renews all its leases on one stream. In etcd they fail together, but here each has its own groups.
 
 **Who found it.** Models reading the code, for the first three. One checking the record of requests then lost 10 of 10 healthy leases to the first.

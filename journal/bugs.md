@@ -16,12 +16,13 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | bug | state | test |
 | --- | --- | --- |
 | [A group's failure makes keys unavailable that have lost nothing](bug-bystanders.md) | open | `TestAKeyIsNotHeldByATransactionWithAGroupThatIsDown`, marked; `TestARecoveryPutsNoKeyInDoubtThatNoTransactionUsed`, marked |
-| [Scans for confined keys end a restricted user's renewed leases](bug-renewal-scans.md) | open | `TestVettingScansOnceForManyLeasesAndPassesOverAllowedKeys`; `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys`, marked |
+| [Scans for confined keys end a restricted user's renewed leases](bug-renewal-scans.md) | fixed | `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys`, `TestARenewedLeaseOutlastsAnOutageOfItsChecks` |
+| [An outage ended leases that were being renewed](lease-keepers.md) | fixed | `TestAnOutageDoesNotCountAgainstALease`, `TestRenewedLeasesLastThroughFaults` |
 | [The client's own Mutex and Election can have two holders](bug-client-recipes.md) | open | `TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers`, marked |
 | [Writes that exceed a slow link can wait 4 to 8 s, where 3 are promised](bug-excess-waits.md) | open | `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, marked; `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves`, marked |
 | [On slow disks a replica fell seconds behind its own log, and writes were refused](bug-prefetch-convoy.md) | fixed | `TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused` |
 | [Waits for locks add up along chains of transactions](bug-lock-backlog.md) | open | `TestWaitsForLocksDoNotAddUpWhileALinkIsCut`, marked |
-| [A flood of batches delays a light client of a node with one core](bug-one-core-flood.md) | open | `TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore`, marked |
+| [A flood of batches delays a light client of a node with one core](bug-one-core-flood.md) | open, but it ends no leases | `TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore`; `TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore`, marked |
 | [Packet loss costs a lightly used link over 1.7 times the bytes](bug-parity-on-a-light-link.md) | open | `TestLossCostsALightLinkNoMoreThanABusyOne`, marked |
 | [A leader's pin to a site behind a deep buffer did not finish while writes filled the link](bug-pin-behind-deep-buffer.md) | fixed in part | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`; `TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill`, marked |
 | [A refill of small replicas keeps rewriting the store](bug-refill-compactions.md) | open | `TestARefillOfSmallReplicasDoesNotKeepRewritingTheStore`, marked |
@@ -86,7 +87,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Groups with little traffic switched a minute after their neighbours](bug-late-neighbours.md) | fixed | `TestGroupsWithLittleTrafficSwitchWithTheirNeighbours` |
 | [A paused node could make a restore's change after its end](bug-late-restore-step.md) | fixed | `TestAPausedNodeChangesNoSettingAfterItsRestore` |
 | [A moment between two backups had the wrong leases](bug-lease-between-backups.md) | fixed | `TestAMomentBetweenBackupsHasItsOwnLeases` |
-| [Long leases could end early](bug-lease-ends-early.md) | fixed in part | `TestALongLeaseLastsItsTTLByAFastClock`; `TestALongLeaseLastsItsTTLThoughAllClocksRunFast`, marked |
+| [Long leases could end early](bug-lease-ends-early.md) | fixed | `TestALongLeaseLastsItsTTLByAFastClock`, `TestALongLeaseLastsItsTTLThoughAllClocksRunFast` |
 | [Lists of leases, and of their keys, were of no one moment](bug-lease-snapshots.md) | fixed | `TestWhatIsSaidOfLeasesIsOneSnapshot` |
 | [A lone node on an unmounted volume served an empty store](bug-lone-node-unmounted.md) | fixed | `TestALoneNodeServesOnlyTheStoreThatItHasNoted` |
 | [A damaged copy of the users and roles meant that Auth was off](bug-lost-rules.md) | fixed | `TestDamagedRulesOpenNoAdminPort` |
@@ -164,7 +165,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A leap of the clocks made other nodes refuse a new token](bug-token-leap.md) | fixed | `TestALeapOfTheClusterTimeDoesNotAgeAToken` |
 | [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed | `TestARevocationOutlastsTheWritesOfASilentNode` |
 | [A node that booted with a slow clock was not outvoted while a site was down](bug-boot-behind.md) | fixed for one clock that is over 105 ms slow | `clustertime/testdata/boot-behind` |
-| [After most wall clocks went back, leases ended 5% late](bug-lease-late-in-a-lead.md) | fixed | `TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead` |
+| [After most wall clocks went back, leases ended 5% late](bug-lease-late-in-a-lead.md) | now allowed, for every lease | `TestALongLeaseEndsWithinFivePercentAfterItsTTL` |
 | [With cgo, the cache of blocks took far more memory than its size](bug-malloc-arenas.md) | fixed | `TestANodeHasOneArena` |
 
 ## One file each

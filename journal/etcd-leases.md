@@ -1,5 +1,7 @@
 # etcd's leases: rows, and ordinary transactions
 
+**Superseded in part:** what it says of renewals is from before [renewals became reads](lease-keepers.md).
+
 A user could not take a lock or let a quote expire, and Kubernetes could not run. etcd keeps leases in its one leader's memory. Here there is no such node, leaders move by design, and a lease's keys
 are in any groups. etcd's own faults set the tests: a deposed leader that revokes a renewed lease (etcd-io/etcd#15247), a TTL that each new leader starts again (#9888), a revocation that is not retried (#9935),
 and a lock given to a waiter whose lease has ended (#11456). Package `ttl` has the rules, and `spec/ttl.pml` the model. Unless a figure is given, an option was ruled out by reasoning.

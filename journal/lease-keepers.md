@@ -41,18 +41,39 @@ restarts would keep a lease for ever. Time in which a node cannot read the rules
 share a transaction, below the code that renews one lease. A shared read that is overtaken by the node's own read of its group must be behind a lock, and each of its steps is then tried alone.
 
 **Auth.** The plan checked a user's right only when the keeper was named, and then in the background. A renewal would then succeed just after a forbidden key was attached, where etcd refuses it. So each renewal still has a check.
-It waits half a second at most if the last check passed. A scan for confined keys is repeated only when one has been attached, and the group filters it by lease, so it takes one trip.
+If the last check passed, it waits for a twentieth of the TTL, and half a second at most. A scan for confined keys is repeated only when one has been attached, and the group filters it by lease, so it takes one trip.
 
 **`TimeToLive`** was to become an estimate. At another node than the keeper it could only have said that a healthy lease had no time left. It asks the keeper instead, and falls back on the timer's age.
 
 ## Measured
 
-MEASURED
+Three nodes, 20 to 150 ms apart, shared four cores with their clients, on a machine that other work kept busy. `leasebench -hold 100000 -ttl 30s` renews 10,000 leases a second. There was one run of each.
+
+| | 1b7a7205 | with keepers |
+| --- | --- | --- |
+| a renewal: median, p99, slowest | 139, 943, 1,233 ms | under 1, 393, 589 ms |
+| written to disk, by all nodes | 22.6 MB/s | 4.4 MB/s |
+| processor time of all nodes | 1.23 cores | 1.65 cores |
+
+We expected less processor time, and it rose. A profile puts over half in system calls and in waking threads: each answer now goes at once, where a batch's answers shared one write to the socket. The p99 includes each lease's first renewal.
+
+Two nodes of three, killed for 12 s, cost 0 of 30 leases in each of six runs.
+
+**The flood** took three more changes. `TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore` has 90 leases of 2 s under Auth. No node ended one that was being renewed, as far as we saw, but etcd's client gave some up when answers took over a second.
+
+| code | leases that the client gave up, by run |
+| --- | --- |
+| keepers alone, with the flood in the test's own process | 10, 6, 6; in the last two, all in the flood's first 1.2 s |
+| the flood in its own process, and a twentieth of the TTL for a check | 52, 14, 0, 0, 30, 2 |
+| the get waits for no closing, and a keeper is dismissed after 1.5 s of silence, not 0.5 | 0, 0, 0, 0 |
+
+We first blamed the test's process, which also carries the network between the nodes. That was not the whole cause. In a traced run, 178 of 191 gets that missed the fast path did so because the overloaded group had not closed the present.
+A renewal needs only the timer's latest version, and no snapshot. The slowest answer of each of the last four runs still took 1.2 to 1.6 s, at the flood's start, when readers lose their leases. So the margin at 2 s is thin.
 
 ## What is left
 
 - A renewal at a node that is cut off from a working majority cannot count, in any store.
 - An outage that is longer than the TTL ends no lease here, but etcd's Go client has given it up by then, and stops renewing it.
-- A renewal that must write still waits for a write: the first at a node, any of a lease of over a minute, and all before `finalize`. Outages are found by reads, so one that stops only writes counts against such a lease.
+- A renewal that must write still waits for a write: the first at a node, any of a lease of over a minute, and all before `finalize`, which now also read first. Outages are found by reads, so one that stops only writes counts against such a lease.
 - A restricted user's first renewal at a node waits for its whole check.
 - A node that suspects a keeper dismisses it for all its leases, which costs two writes for each.

@@ -894,3 +894,18 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | The scripts of `lab/sim/checksums_test.go`, three others that used its `damage`, and `test/operating/check_test.go` | They changed a row's value, which its sum would now show at the first read. They now also drop that sum, so the comparison of replicas is still all that can find it. Their assertions are the same. | |
 | The simulation's witness | It compares records without their sums. Where rows are damaged on purpose, it reads a value as it was before, and ignores a replica that has diverged. | |
 | `TestBadMemory`, which is new | After its first run, the machine with bad memory was counted as lost when a seed decides whether it may destroy a disk, as one with forged checksums is. Two of its three failures had such a loss. The store was changed for all three too. | |
+
+## Since 1b7a7205: a renewal is a read
+
+| test | change | second reader |
+| --- | --- | --- |
+| `TestALongLeaseEndsWithinSecondsOfItsTTL`, `TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead` | **Eased on purpose.** Both are now `TestALongLeaseEndsWithinFivePercentAfterItsTTL`, with the same clocks. A lease must still last its TTL, but may end 5% later. | |
+| `TestALeaseKeepsItsAgeWhenAnObstacleComesAndGoes` | Likewise, its lease of 40 s has 1.5 s more. The reads that watch for outages do not count as polls. | |
+| `TestALongLeaseLastsItsTTLThoughAllClocksRunFast`, `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys` | No longer marked. The second's cluster is now finalized, since the filter needs that. | |
+| `TestRenewalsShareWritesAndPassAGroupThatIsDown` | **Eased:** 200 renewals may take 12 transactions, where it was 4, since each reads before it writes. Its limits of time are the same. | |
+| `TestASlowGroupsBatchesAreNotDivided` | Now `TestRenewalsStillShareTransactionsInASlowGroup`, with the same fault and bound. Its lessor runs, so it counts only the renewals' transactions. | |
+| `TestALockedRowHoldsUpNoOtherLeasesRenewal` | It no longer looks for lanes that are left. | |
+| `TestOneConnectionsChecksLeaveRoomForAnothersToSkipAdmission` | **Removed** with the counter that it tested. Every check now skips admission, which `TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload` requires. | |
+| `TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup` | Its lock lasts until the test ends, since a check now outlives its stream. | |
+| `TestAFloodOnManyConnectionsHoldsUpNoRenewals` | Its 1,000 renewals are separate calls, within the same limit. | |
+| The tenants of the seeds and of `chaos` | They renew several times at one node, so `TestTenants` plays other histories from the same seeds. Overlapping renewals promise the latest of their times. | |
