@@ -145,8 +145,8 @@ func TestAPrefixIsRestoredIntoALiveClusterAsOfAnyMoment(t *testing.T) {
 	s.refuses("covers that moment", "restore", "--from", dir, "--prefix", "none/", "--as-of", fmt.Sprint(past-1))
 	s.refuses("with its zone", "restore", "--from", dir, "--as-of", "2027-01-31 14:05:00")
 
-	if events := (<-watch).Events; len(events) == 0 || string(events[0].Kv.Value) != "old" || s.contents(past)["other"] != "old" {
-		t.Errorf("a watcher got %v, or the history has changed", events)
+	if got := <-watch; len(got.Events) == 0 || string(got.Events[0].Kv.Value) != "old" || s.contents(past)["other"] != "old" {
+		t.Errorf("a watcher got %v and %v, or the history has changed", got.Events, got.Err())
 	}
 	leases, err := s.kv.Leases(ctx)
 	must(t, err)

@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -94,6 +95,7 @@ func TestWhatEachReleaseWroteOpensWhole(t *testing.T) {
 			s.checkHistory(m)
 			s.checkPairs(m)
 			s.checkReplicas()
+			s.expectNoRestoring(filepath.Join(dir, backupName))
 			s.run("finalize")
 			s.checkHistory(m)
 			s.checkReplicas()
@@ -218,5 +220,16 @@ func (s *store) checkPairs(m manifest) {
 	s.t.Logf("of %d transactions, %d in flight were committed and %d aborted", len(m.Pairs), inFlight[true], inFlight[false])
 	if len(found) > 0 || len(inFlight) < 2 {
 		s.t.Errorf("wanted some of each, and no keys but theirs; the others are %v", found)
+	}
+}
+
+// expectNoRestoring checks that a cluster whose upgrade has not been finalized refuses a restore, and says what to do.
+func (s *store) expectNoRestoring(file string) {
+	s.t.Helper()
+	if strings.Contains(s.run("status"), fmt.Sprint("the cluster is at version ", version.Latest)) {
+		return
+	}
+	if output, err := s.try("restore", file, "--prefix", "none/"); err == nil || !strings.Contains(output, "`shapeshift finalize`") {
+		s.t.Errorf("before finalize, a restore ended with %v: %s", err, output)
 	}
 }

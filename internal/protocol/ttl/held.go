@@ -1,6 +1,7 @@
 package ttl
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -169,33 +170,41 @@ func (l Bound) isSealed() bool { return l.Granted != 0 && l.TTL == 0 }
 func Attach(s Store, records []kv.Record, granted map[int64]kv.Revision) ([]kv.Record, error) {
 	ended := make(map[int64]bool)
 	for some := range slices.Chunk(records, pageRows) {
-		var ids []int64
-		rows := make(map[int64][]kv.Op)
-		for _, r := range some {
-			row, err := indexPut(s, r.Lease, r.Key)
-			if err != nil {
-				return nil, err
-			}
-			if rows[r.Lease] == nil { // the users who have joined its claim may not be allowed to write the key
-				ids, rows[r.Lease] = append(ids, r.Lease), []kv.Op{remove(claimOf(r.Lease))}
-			}
-			if !slices.ContainsFunc(rows[r.Lease], func(op kv.Op) bool { return op.Span == row.Span }) {
-				rows[r.Lease] = append(rows[r.Lease], row)
-			}
-		}
-		write := &kv.Txn{AnyWidth: true}
-		for _, id := range ids {
-			write.Then = append(write.Then, whenOpen(id, granted[id], rows[id]...))
-		}
-		result, err := s.Do(write)
-		if err != nil {
+		if err := attachSome(s, some, granted, ended); err != nil {
 			return nil, err
-		}
-		for i, id := range ids {
-			ended[id] = ended[id] || !result.Ops[i].Txn.Succeeded
 		}
 	}
 	return slices.DeleteFunc(records, func(r kv.Record) bool { return ended[r.Lease] }), nil
+}
+
+// attachSome takes one transaction, unless that is too large to send to all its groups. It adds to ended.
+func attachSome(s Store, records []kv.Record, granted map[int64]kv.Revision, ended map[int64]bool) error {
+	var ids []int64
+	rows, seen := make(map[int64][]kv.Op), make(map[keys.Span]bool) // confined keys share rows
+	for _, r := range records {
+		row, err := indexPut(s, r.Lease, r.Key)
+		if err != nil {
+			return err
+		}
+		if rows[r.Lease] == nil {
+			ids = append(ids, r.Lease)
+		}
+		if !seen[row.Span] {
+			rows[r.Lease], seen[row.Span] = append(rows[r.Lease], row), true
+		}
+	}
+	write := &kv.Txn{AnyWidth: true}
+	for _, id := range ids {
+		write.Then = append(write.Then, whenOpen(id, granted[id], rows[id]...))
+	}
+	result, err := s.Do(write)
+	if half := len(records) / 2; errors.Is(err, kv.ErrTooWide) && half > 0 {
+		return errors.Join(attachSome(s, records[:half], granted, ended), attachSome(s, records[half:], granted, ended))
+	}
+	for i, op := range result.Ops {
+		ended[ids[i]] = ended[ids[i]] || !op.Txn.Succeeded
+	}
+	return err
 }
 
 // Detach deletes the index rows that name only keys of a span, among a page of the rows from one on. The span must be cordoned
@@ -229,18 +238,21 @@ func whenOpen(id int64, granted kv.Revision, then ...kv.Op) kv.Op {
 
 // Restart gives each of some leases its whole TTL from now, whether it was held or running. It returns how many have ended.
 func Restart(s Store, leases []Bound) (ended int, err error) {
-	return whileOpen(s, leases, func(l Lease) kv.Op { return l.put(timerRow) })
+	return whileOpen(s, leases, func(l Lease) []kv.Op { return []kv.Op{l.put(timerRow)} })
 }
 
-// Prolong is Restart, but leaves those that are held as they are.
+// Prolong is Restart, but leaves those that are held as they are. It also deletes their claims, whose users may not be
+// allowed to write the keys that Attach has added. So a restore calls it between its last Attach and the opening of its keys.
 func Prolong(s Store, leases []Bound) (ended int, err error) {
-	return whileOpen(s, leases, func(l Lease) kv.Op { return when(exists(rowOf(l.ID, timerRow)), l.put(timerRow)) })
+	return whileOpen(s, leases, func(l Lease) []kv.Op {
+		return []kv.Op{when(exists(rowOf(l.ID, timerRow)), l.put(timerRow)), remove(claimOf(l.ID))}
+	})
 }
 
-func whileOpen(s Store, leases []Bound, do func(Lease) kv.Op) (ended int, err error) {
+func whileOpen(s Store, leases []Bound, do func(Lease) []kv.Op) (ended int, err error) {
 	write := new(kv.Txn)
 	for _, l := range leases {
-		write.Then = append(write.Then, whenOpen(l.ID, l.Granted, do(l.Lease)))
+		write.Then = append(write.Then, whenOpen(l.ID, l.Granted, do(l.Lease)...))
 	}
 	result, err := s.Do(write)
 	for _, op := range result.Ops {

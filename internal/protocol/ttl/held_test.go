@@ -120,3 +120,16 @@ func TestOnlyALeaseThatIsOpenTakesARestoresKeys(t *testing.T) {
 	s.expect(Index, 1)
 	s.expect(indexOf(open), 1)
 }
+
+func TestARestoreEndsTheClaimsOnItsLeases(t *testing.T) {
+	s, who := newStore(t), NewClaimant("ann", keys.Set{keys.Point(keys.User("hers"))})
+	s.grant(Lease{7, 10})
+	bound, err := Binding{}.Bind(s, []Lease{{7, 10}})
+	s.must(err)
+	_, err = who.Join(s, []int64{7})
+	s.must(err)
+	s.expect(claimOf(7), 2)
+	_, err = Prolong(s, bound)
+	s.must(err)
+	s.expect(claimOf(7), 0)
+}

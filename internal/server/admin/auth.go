@@ -94,7 +94,7 @@ func bodyLimit(r *http.Request) int64 {
 		return 6 * auth.MaxBytes
 	}
 	if r.URL.Path == "/api/backup-task" { // which may have the largest value, or a lease for each record of a piece
-		return 24 * maxBodyBytes
+		return 18 * maxBodyBytes
 	}
 	return maxBodyBytes
 }

@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -14,8 +17,28 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
-func (s *server) backupTask(ctx context.Context, l *loop.Loop, task json.RawMessage) (any, error) {
-	return s.BackupTask(ctx, l, s.Leases(l).Store(ctx), task)
+// BackupTask has the node do its part of a backup or restore. Any records follow the task's JSON, within which they would
+// take far longer to read.
+func (c Client) BackupTask(ctx context.Context, task any, records []byte, answer any) error {
+	body, err := json.Marshal(task)
+	if err != nil {
+		return err
+	}
+	return c.send(ctx, http.MethodPost, "/api/backup-task", append(body, records...), answer)
+}
+
+func (s *server) backupTask(w http.ResponseWriter, r *http.Request) {
+	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), bodyLimit(r))+bytes.MinRead))
+	_, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, bodyLimit(r)))
+	var task json.RawMessage
+	decoder := json.NewDecoder(bytes.NewReader(body.Bytes()))
+	if err := cmp.Or(err, decoder.Decode(&task)); err != nil {
+		http.Error(w, "the body is not the JSON that this call takes: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) {
+		return s.BackupTask(ctx, l, s.Leases(l).Store(ctx), task, body.Bytes()[decoder.InputOffset():])
+	})
 }
 
 // gcPin keeps a revision readable while a backup is made of it.

@@ -68,8 +68,8 @@ type Config struct {
 	Census func(*loop.Loop) census.Node
 	// Leases returns the means to save and restore leases through the node's loop.
 	Leases func(*loop.Loop) *lessor.Lessor
-	// BackupTask does the node's part of a backup or restore.
-	BackupTask func(context.Context, *loop.Loop, ttl.Store, json.RawMessage) (any, error)
+	// BackupTask does the node's part of a backup or restore, given a task and the bytes that follow it.
+	BackupTask func(context.Context, *loop.Loop, ttl.Store, json.RawMessage, []byte) (any, error)
 	// Listen gives a client port to a node of a new store.
 	Listen func(port uint16) (Listening, error)
 	// Recover runs a recovery from this node.
@@ -108,7 +108,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("GET /api/limits", get(s, s.limits))
 	api.Handle("POST /api/policies/remove", exchange(s, removePolicy))
 	api.Handle("POST /api/gc-pin", post(s, gcPin))
-	api.Handle("POST /api/backup-task", exchange(s, s.backupTask))
+	api.HandleFunc("POST /api/backup-task", s.backupTask)
 	api.Handle("POST /api/advance", post(s, advance))
 	api.Handle("POST /api/leases/list", exchange(s, s.listLeases))
 	api.Handle("GET /api/restore", get(s, s.restoreNotes))

@@ -14,6 +14,7 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -274,13 +275,14 @@ func (r *reader) block() ([]byte, error) {
 	return data, nil
 }
 
-// take allocates only as the bytes turn out to exist.
+// take allocates more than a usual page needs only as the bytes turn out to exist.
 func (r *reader) take(n int) ([]byte, error) {
-	data, err := io.ReadAll(io.LimitReader(r.in, int64(n)))
-	if err == nil && len(data) < n {
+	data := bytes.NewBuffer(make([]byte, 0, min(n, 2*pageBytes)+bytes.MinRead))
+	_, err := data.ReadFrom(io.LimitReader(r.in, int64(n)))
+	if err == nil && data.Len() < n {
 		err = r.damaged("it ends too soon")
 	}
-	return data, err
+	return data.Bytes(), err
 }
 
 func (r *reader) end() error {

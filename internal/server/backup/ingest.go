@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
@@ -19,8 +20,8 @@ import (
 // This file is a node's part in loading a page.
 
 const (
-	batchBytes     = 1 << 20 // with recordBytes more for each record
-	batchesPerPage = 4       // in flight
+	batchBytes     = group.MaxLoadBytes // with recordBytes more for each record
+	batchesPerPage = 4                  // in flight
 )
 
 // An ingest says how to load a page. It can be repeated at any time, since only its cordon takes the records.
@@ -32,12 +33,6 @@ type ingest struct {
 	// Leases is nil if the records with no lease are to be loaded. Otherwise the others are, and it has, for each lease that
 	// they name, the ID of the one that takes its keys and the revision of that one's grant.
 	Leases map[int64][2]int64
-}
-
-// A parcel is some records of a FILE, which no node can read for itself. They have their new revisions already.
-type parcel struct {
-	Ingest  ingest // with no ranks
-	Records []byte // a page
 }
 
 // prepare takes over the selected records of a page, and returns those to be loaded, with their new revisions.
@@ -64,12 +59,12 @@ func (p page) batches(most int) (parts []page) {
 	return parts
 }
 
-func (pc parcel) load(ctx context.Context, n local) error {
+func (in ingest) loadParcel(ctx context.Context, n local, records []byte) error {
 	var p page
-	if codec.Unmarshal(pc.Records, &p) != nil {
+	if codec.Unmarshal(records, &p) != nil {
 		return final{errors.New("that is not a page of keys")}
 	}
-	return pc.Ingest.load(ctx, n, p)
+	return in.load(ctx, n, p)
 }
 
 // load loads what prepare returned.

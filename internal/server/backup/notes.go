@@ -19,6 +19,8 @@ const (
 	originNote     = "origin "     // and the hash of a cluster whose backup was restored whole: a revision by which its leases were granted
 	// undatedOriginNote names one such cluster. Only earlier releases wrote it.
 	undatedOriginNote = "origin"
+	// endedNote begins the names of notes that only earlier releases needed. They are deleted.
+	endedNote = "ended "
 )
 
 // A note is of the last restore of a prefix, if that has not ended.
@@ -75,6 +77,11 @@ func (r *restore) putNote(ctx context.Context, n note, replaced ...string) (err 
 	put := make(map[string][]byte)
 	for _, name := range replaced {
 		put[name] = nil
+	}
+	for name := range r.notes.rows {
+		if strings.HasPrefix(name, endedNote) {
+			put[name] = nil
+		}
 	}
 	if put[noteName(unfinishedNote, r.prefix)], err = json.Marshal(n); err == nil {
 		_, err = r.cluster.step(ctx, r.claim, admin.RestoreStep{Notes: put})

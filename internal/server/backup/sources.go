@@ -84,8 +84,8 @@ func (f fileSource) ingest(ctx context.Context, leased bool) error {
 func (f fileSource) send(ctx context.Context, in ingest, p page) error {
 	p, err := in.prepare(p)
 	in.Ranks = nil
-	for _, some := range p.batches(batchesPerPage * batchBytes) {
-		t := task{Parcel: &parcel{in, codec.Marshal(&some)}}
+	for _, some := range p.batches(batchBytes) {
+		t := task{Parcel: &in, records: codec.Append(make([]byte, 0, some.bytes()+recordBytes*len(some)), &some)}
 		if err := f.cluster.call(ctx, func(ctx context.Context, n node) error { _, err := n.run(ctx, t); return err }); err != nil {
 			return err
 		}

@@ -33,7 +33,9 @@ type task struct {
 	Piece  piece   `json:"piece"` // only the name
 	// A restore's task has one of these: for a piece of a destination, or for a part of a FILE.
 	Restore *pieceTask `json:"restore,omitempty"`
-	Parcel  *parcel    `json:"parcel,omitempty"`
+	Parcel  *ingest    `json:"parcel,omitempty"` // with no ranks
+	// records is a parcel's page, which follows the JSON. No node can read a FILE for itself. They have their new revisions already.
+	records []byte
 	// These are inquiries, which need nothing else.
 	Clock   bool         `json:"clock,omitempty"` // for the node's clock
 	Probe   *admin.Range `json:"probe,omitempty"` // for a revision at or above every acknowledged write to some leases' rows
@@ -70,7 +72,7 @@ func (n node) run(ctx context.Context, t task) (o outcome, err error) {
 	if err != nil {
 		return o, final{err}
 	}
-	switch err := n.admin.Exchange(ctx, "/api/backup-task", t, &o); {
+	switch err := n.admin.BackupTask(ctx, t, t.records, &o); {
 	case err != nil:
 		return o, err
 	case o.Compacted:
@@ -85,7 +87,7 @@ func (n node) run(ctx context.Context, t task) (o outcome, err error) {
 
 // inquire has a node do a task that needs no destination.
 func (n node) inquire(ctx context.Context, t task) (o outcome, err error) {
-	err = n.admin.Exchange(ctx, "/api/backup-task", t, &o)
+	err = n.admin.BackupTask(ctx, t, nil, &o)
 	return o, err
 }
 
@@ -96,7 +98,7 @@ type Worker struct{ turns *semaphore.Weighted }
 func NewWorker() Worker { return Worker{semaphore.NewWeighted(tasksPerNode)} }
 
 // Do does a task, which must have come from an operator.
-func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request json.RawMessage) (any, error) {
+func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request json.RawMessage, records []byte) (any, error) {
 	var t task
 	var o outcome
 	switch err := json.Unmarshal(request, &t); {
@@ -109,7 +111,7 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 	case err == nil && t.Endings != nil:
 		return t.Endings.find(ctx, local{l, store})
 	case err == nil && t.Parcel != nil: // which is in memory already, and so takes no turn
-		return conclude(o, t.Parcel.load(ctx, local{l, store}))
+		return conclude(o, t.Parcel.loadParcel(ctx, local{l, store}, records))
 	case err == nil && t.Restore != nil && validID.MatchString(t.Restore.Backup):
 	case err == nil && t.Restore == nil && t.Export != nil && validID.MatchString(t.Backup):
 	default:
