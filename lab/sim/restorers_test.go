@@ -178,7 +178,7 @@ func TestAWatchThatBeginsAfterARestoreIsNotRefusedByAReplicaThatLags(t *testing.
 	t.Parallel()
 	r := newScriptedRestore(t)
 	watching := func(h *host.Host, done func(error)) {
-		h.Feeds().Open(feed.Request{Span: r.Keys[0], After: r.ID.Began, Named: true}, func(b feed.Batch) {
+		h.Feeds().Open(feed.Request{Span: r.Keys[0], After: r.Base + 1}, func(b feed.Batch) {
 			if b.Err != nil || len(b.Events()) > 0 {
 				done(b.Err)
 			}
@@ -192,6 +192,29 @@ func TestAWatchThatBeginsAfterARestoreIsNotRefusedByAReplicaThatLags(t *testing.
 	r.call(1, nil, r.opening)
 	r.after(500*time.Millisecond, release)
 	r.call(3, nil, watching)
+}
+
+func TestAWatchFromBeforeARestoreWaitsForItsKeys(t *testing.T) {
+	t.Parallel()
+	r := newScriptedRestore(t)
+	var heard []feed.Batch
+	r.call(3, nil, func(h *host.Host, done func(error)) {
+		h.Feeds().Open(feed.Request{Span: r.Keys[0], After: r.ID.Began, Named: true}, func(b feed.Batch) {
+			if b.Err != nil || len(b.Events()) > 0 {
+				heard = append(heard, b)
+			}
+		})
+		done(nil)
+	})
+	r.call(1, nil, r.raising)
+	r.call(1, nil, r.loading(restoredKeys...))
+	if r.sleep(20 * time.Second); len(heard) > 0 { // which is within the retention
+		t.Fatalf("during the restore, the watch got %+v", heard)
+	}
+	r.call(1, nil, r.opening)
+	if r.sleep(2 * time.Second); len(heard) == 0 || heard[0].Err != nil || heard[0].Events()[0].Key != restoredKeys[0] {
+		t.Errorf("after the restore, the watch got %+v", heard)
+	}
 }
 
 func TestACordonThatArrivesAfterItsRestoreWasAbandonedIsRefused(t *testing.T) {

@@ -87,14 +87,15 @@ func (s *Source) survey(sub *subscription) survey {
 	return v
 }
 
-// belowCordons lowers a revision until no cordon on some keys could be given a record at or below it. A cordon fails the
-// subscription, but only if it is known to have stood after that began: a replica that lags may have yet to see it opened.
+// belowCordons lowers a revision until no cordon on some keys could be given a record at or below it. So a subscription
+// from before a cordon waits for its end. One from a later revision fails, but only if the cordon is known to have stood after it
+// began: a replica that lags may have yet to see the keys opened.
 func (v *survey) belowCordons(sub *subscription, state *group.State, part keys.Span, applied kv.Revision) kv.Revision {
 	cordon, found := state.Cordons.On(keys.Set{part})
 	if !found {
 		return applied
 	}
-	if applied >= sub.began {
+	if applied >= sub.began && sub.resolved > cordon.From {
 		v.failure = kv.Cordoned
 	}
 	return min(applied, cordon.From)
