@@ -43,6 +43,9 @@ func (n Need) Permits(from, to *Plan, condition func(NodeID) Condition) bool {
 		if to.Replicas.Has(id) {
 			continue
 		}
+		if from.Provisional && !from.Votes(id) && condition(id).neverFilled() {
+			continue
+		}
 		worse, _ := n.compare(from.Replicas, to.Replicas, condition)
 		if worse || to.Votes(id) || !replaced(id, to, condition) {
 			return false
@@ -50,6 +53,10 @@ func (n Need) Permits(from, to *Plan, condition func(NodeID) Condition) bool {
 	}
 	return true
 }
+
+// neverFilled reports whether a learner of a provisional plan has no data, and will be sent none. Such a one stands in for
+// nothing, and while it is in the plan its node keeps any replica from before the recovery, which may be in the way of others.
+func (c Condition) neverFilled() bool { return c.Barred && !c.Holds() }
 
 // KeptBy reports whether keys may pass from one set of voters to another, by a change of voters or a merge.
 func (n Need) KeptBy(from, to Nodes, condition func(NodeID) Condition) bool {

@@ -103,6 +103,25 @@ func TestDroppingALearner(t *testing.T) {
 	}
 }
 
+// A recovery has left one voter, and a learner in a site that will never be sent the keys.
+func TestARecoveredGroupDropsALearnerThatItMayNotFill(t *testing.T) {
+	for _, test := range []struct {
+		learner                      string
+		provisional, barred, dropped bool
+	}{{"b1?", true, true, true}, {"b1?", true, false, false}, {"b1?", false, true, false}, {"b1~", true, true, false}} {
+		c := cast{}
+		voter, learner := c.nodes("a1"), c.nodes(test.learner)[0]
+		condition := c[learner]
+		condition.Barred = test.barred
+		c[learner] = condition
+		p := &Plan{Replicas: voter.With(learner), Voters: voter, Provisional: test.provisional}
+		p.Goal = Layout{Protocol: Quorum, Leader: voter[0], Replicas: voter, Voters: voter}
+		if next := Next(p, voter[0], aNode, c.condition).Plan; (next != nil && !next.Replicas.Has(learner)) != test.dropped {
+			t.Errorf("%+v: the next plan is %+v", test, next)
+		}
+	}
+}
+
 func TestALeaderThatDoesNotKnowAVotersSiteWaits(t *testing.T) {
 	c := cast{}
 	from, to := c.nodes("a1 b1").With(99), c.nodes("a1 b1")

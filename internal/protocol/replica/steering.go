@@ -115,7 +115,7 @@ func (s *Steering) reshape(command group.Command) {
 	_, declines := command.(*group.Decline)
 	invariant.Check(declines || s.canReshape(), "a change of plan or span is proposed only when none is in flight")
 	if replan, ok := command.(*group.Replan); ok {
-		if need := s.need(); !need.Permits(s.state.Plan, replan.Plan, s.lead.memberCondition) {
+		if need := s.need(); !need.Permits(s.state.Plan, replan.Plan, s.standing) {
 			invariant.Failf("group %d, which needs %+v, may not go from %+v to %+v",
 				s.state.ID, need, *s.state.Plan, *replan.Plan)
 		}
@@ -277,10 +277,9 @@ func (s *Steering) conditions() func(plan.NodeID) plan.Condition {
 func (s *Steering) condition(id plan.NodeID) plan.Condition {
 	s.out.Watch(id)
 	l, peers, p := s.lead, s.node.Peers, s.state.Plan
-	c := l.memberCondition(id)
+	c := s.standing(id)
 	c.Quarantined, c.Thin = peers.Health(id).Impaired(), s.node.Links.ThinUplink(id)
 	c.Stays = l.flow.ShortOfHistory() && !c.Removed
-	c.Barred = !p.Replicas.Has(id) && s.barred(c.Site)
 	if !c.Quarantined && !l.readers.backedOff(id) {
 		c.Session = s.node.Leases.Session(id)
 	}
@@ -294,6 +293,14 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 		c.Session, c.Dropped = 0, true
 	}
 	c.Quarantined = c.Quarantined || l.unfitToLead(id) // it may still read
+	return c
+}
+
+// standing is the part of a node's condition by which a change of plan is judged. A node that is in the plan counts as
+// barred only while that is provisional.
+func (s *Steering) standing(id plan.NodeID) plan.Condition {
+	c, p := s.lead.memberCondition(id), s.state.Plan
+	c.Barred = (!p.Replicas.Has(id) || p.Provisional) && s.barred(c.Site)
 	return c
 }
 
