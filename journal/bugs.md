@@ -30,6 +30,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked |
 | [A damaged replica answered wrongly](row-checksums.md) | fixed | `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked`, `TestBadMemory` |
 | [The header of a watch's creation can be below an acknowledged write](bug-watch-creation-header.md) | fixed | `TestAFeedOfThePresentStartsAfterWhatAnotherNodeHasAnswered` |
+| [After `recover`, a barred learner holds up two other groups](bug-barred-learner-after-recovery.md) | fixed | `TestARecoveredGroupDropsALearnerThatItMayNotFill` |
 | [A late Unlock ends the next grant](bug-late-unlock.md) | fixed | `TestALateReleaseLeavesTheNextGrant` |
 | [A write with a very large answer was applied, and answered as unknown](bug-answer-of-a-write.md) | fixed in part | `TestAWriteWhoseAnswerGrowsAfterItsRehearsalIsAnsweredOrRefused`; `TestAWriteThatWaitsLongForMemoryIsAnsweredOrRefused`, marked |
 | [Without TLS, anybody could join a protected cluster](bug-auth-without-tls.md) | fixed in part | `TestWithoutTLSAStrangerCannotJoinAProtectedCluster`; `TestWithoutTLSAProtectedNodeTakesNoStrangerForAPeer`, marked |

@@ -23,7 +23,7 @@ Each race had been mended by itself, the package `backup` had grown from 3,447 t
 | History | Compact all of it at the opening | This was the first plan. Every incremental backup and every watch would have to start afresh after the restore of one prefix. |
 | | **Hide only the revisions during the load** | Earlier reads stay true. A watch from before gets the records as events. After a wipe it is told `compacted`. |
 | A client meets a cordon | Wait while that is under 5 s old | Built, and taken out in "serve, feed: refuse cordoned keys at once". In seed 35 a waiting get kept its node from stopping for 4 s. |
-| | **Refuse at once** | |
+| | **Refuse at once** | But a watch from before the cordon waits, with all its keys. Cancelling it was tried, and etcd's Go client showed that only as a closed channel. |
 | Wiping | Clear the span in the store | It would take the earlier history too, and cannot be replayed. Not built. |
 | | **Delete at the entry's revision** | The rows take disk space until they are collected, like those of any deletion. |
 
@@ -59,6 +59,8 @@ The code was written before the model, and the model then found two ways for `Op
 2. A part that the recovery has voided is opened by a request from before. Its keys were put in doubt, but it then counted as opened. It now has a stage of its own.
 
 Reading found a third fault: a replica that lagged cancelled a watch which had begun after the opening.
+
+500 seeds of `TestRestores` found no fault in cordons, and [one in recoveries](bug-barred-learner-after-recovery.md). Five more failed by a mistake in the family, which had given tenants to seeds with a disaster.
 
 ## Limits
 

@@ -874,6 +874,7 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | test | change | second reader |
 | --- | --- | --- |
 | `spec/restore.pml` and `spec/rewrite.pml` | Removed with the guards, receipts and graves that they modelled. `spec/cordon.pml` keeps their overlapping runs, late requests, and clients' puts and deletions, and adds a recovery. It has no users or leases: the rules on notes and on the users' fence now have only tests and planted bugs. | |
+| The new `TestRestores` | As first landed it gave tenants to warm seeds, of which one in eight has a disaster. Five of 500 failed the tenants' check, which allows for no lost lease; all five were of that kind, and the one that was traced had lost every copy of its leases. Tenants now join the lagging seeds instead. | |
 | `loss.undone` in `lab/sim` | It skips a transaction that is not the workload's, such as one on a restorer's keys. It crashed on those, and no earlier seed with a disaster had any. | |
 | `TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit` | Its story is unchanged, and is now played with a load too. | |
 

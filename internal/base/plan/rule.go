@@ -43,10 +43,10 @@ func (n Need) Permits(from, to *Plan, condition func(NodeID) Condition) bool {
 		if to.Replicas.Has(id) {
 			continue
 		}
-		if from.Provisional && !from.Votes(id) && condition(id).neverFilled() {
-			continue
-		}
 		worse, _ := n.compare(from.Replicas, to.Replicas, condition)
+		if from.Provisional && condition(id).neverFilled() {
+			worse = false
+		}
 		if worse || to.Votes(id) || !replaced(id, to, condition) {
 			return false
 		}
