@@ -208,7 +208,7 @@ func TestAWatchFromBeforeARestoreWaitsForItsKeys(t *testing.T) {
 	})
 	r.call(1, nil, r.raising)
 	r.call(1, nil, r.loading(restoredKeys...))
-	if r.sleep(20 * time.Second); len(heard) > 0 { // which is within the retention
+	if r.sleep(retention / 2); len(heard) > 0 { // beyond the retention, it would be told of a compaction
 		t.Fatalf("during the restore, the watch got %+v", heard)
 	}
 	r.call(1, nil, r.opening)
