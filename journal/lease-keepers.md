@@ -57,7 +57,7 @@ Three nodes, 20 to 150 ms apart, shared four cores with their clients, on a mach
 
 We expected less processor time, and it rose. A profile puts over half in system calls and in waking threads: each answer now goes at once, where a batch's answers shared one write to the socket. The p99 includes each lease's first renewal.
 
-Two nodes of three, killed for 12 s, cost 0 of 30 leases in each of six runs.
+Two nodes of three, killed for 12 s, cost 0 of 30 leases in each of six runs. Twelve leases of 5 s lasted through an upgrade from 1b7a7205 node by node, a step back, and `finalize`.
 
 **The flood** took three more changes. `TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore` has 90 leases of 2 s under Auth. No node ended one that was being renewed, as far as we saw, but etcd's client gave some up when answers took over a second.
 

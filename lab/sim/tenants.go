@@ -28,6 +28,14 @@ func RunLeased(seed uint64, trace io.Writer) Report {
 	return report
 }
 
+// RunLeasedDisaster is RunDisaster with tenants. A recovery may lose renewals and keys, and lost machines may return as another
+// store. So a lease need not last between their loss and their replacement. But all must end, though their keepers are gone.
+func RunLeasedDisaster(seed uint64, trace io.Writer) Report {
+	report := RunDisaster(seed|leased, trace)
+	report.Seed = seed
+	return report
+}
+
 // The tenants' keys come before those of the other clients. The lock's queue is under the first prefix.
 var tenantKeys, lockKeys = keys.Prefix(keys.User("L")), keys.Prefix(keys.User("L0"))
 
@@ -40,6 +48,8 @@ type tenants struct {
 	reaping map[*process]bool
 	leases  []*tenancy
 	active  int // tenants
+	// lossUntil is a time by which the machines that a disaster destroyed had been replaced, or zero.
+	lossUntil time.Duration
 
 	settling, stopped bool
 }
@@ -47,6 +57,7 @@ type tenants struct {
 // A tenancy is what a tenant has been told of its lease.
 type tenancy struct {
 	ttl.Lease
+	asked    time.Duration
 	until    time.Duration   // it lasts until then, unless it is revoked
 	endedBy  time.Duration   // when it was first seen to have ended, or zero
 	attached []time.Duration // when the put of each key was acknowledged
@@ -76,7 +87,10 @@ func startTenants(o *operator, seed uint64) *tenants {
 	return ts
 }
 
+const lookForReapers = 50 * time.Millisecond
+
 func (ts *tenants) startReapers() {
+	ts.noteLoss()
 	for _, m := range ts.machines {
 		if p := m.process; p != nil && !ts.reaping[p] {
 			ts.reaping[p] = true
@@ -84,7 +98,7 @@ func (ts *tenants) startReapers() {
 		}
 	}
 	if !ts.stopped {
-		ts.after(50*time.Millisecond, ts.startReapers)
+		ts.after(lookForReapers, ts.startReapers)
 	}
 }
 
@@ -127,6 +141,7 @@ func (ts *tenants) rent() {
 	if _, _, err := ttl.Grant(n, l.Lease); err != nil {
 		return
 	}
+	l.asked = sent
 	ts.leases = append(ts.leases, l)
 	ts.confirm(l, sent)
 	for step := range 2 + ts.dice.IntN(12) {
@@ -233,11 +248,26 @@ func (ts *tenants) ended(l *tenancy) {
 	}
 }
 
+// excused reports whether a lease was asked for before the machines that a disaster has destroyed were replaced.
+func (ts *tenants) excused(l *tenancy) bool {
+	ts.noteLoss()
+	return l.asked < ts.lossUntil
+}
+
+func (ts *tenants) noteLoss() {
+	if ts.scenario.disaster && slices.ContainsFunc(ts.machines, func(m *machine) bool { return m.disk.lost }) {
+		ts.lossUntil = ts.now + lookForReapers
+	}
+}
+
 func (ts *tenants) judge(l *tenancy) {
+	if ts.excused(l) {
+		return
+	}
 	if !l.revoked && l.endedBy != 0 && l.endedBy < l.until {
 		ts.fail(WrongLease, "lease %x was to last until %v, and had ended by %v", l.ID, l.until, l.endedBy)
 	}
-	holds := func(l *tenancy) bool { return l.holds && !l.revoked && ts.now < l.until }
+	holds := func(l *tenancy) bool { return l.holds && !l.revoked && ts.now < l.until && !ts.excused(l) }
 	for _, other := range ts.leases {
 		if other != l && holds(l) && holds(other) {
 			ts.fail(WrongLease, "leases %x and %x both hold the lock", l.ID, other.ID)
@@ -252,6 +282,9 @@ func (ts *tenants) observe() {
 		ts.tasks.start(func() {
 			result, err := n.Do(&kv.Txn{Then: []kv.Op{{Span: tenantKeys}}})
 			for _, l := range ts.leases {
+				if ts.excused(l) {
+					continue
+				}
 				for i := 0; err == nil && i < len(l.keys) && l.attached[i] < began; i++ {
 					records := result.Ops[0].Records
 					if slices.ContainsFunc(records, func(r kv.Record) bool { return r.Key == l.keys[i] && r.Lease == l.ID }) {
@@ -286,7 +319,11 @@ func (ts *tenants) finish(o *operator) {
 			}
 		}
 	})
-	ts.await(recoverWithin, func() error { return left })
+	within := recoverWithin
+	if ts.scenario.disaster {
+		within += 2 * ttl.LostTTL * time.Second // for the leases that the repair has made again
+	}
+	ts.await(within, func() error { return left })
 	ts.stopped = true
 	ts.tasks.stop()
 }

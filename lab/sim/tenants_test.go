@@ -13,6 +13,8 @@ import (
 
 func TestTenants(t *testing.T) { playSeeds(t, RunLeased, share()/12) }
 
+func TestTenantsInDisasters(t *testing.T) { playSeeds(t, RunLeasedDisaster, share()/50) }
+
 // The rows are split after the reapers have begun to follow them, and while there is no lease.
 func TestALeaseEndsWhileAGroupOfOtherLeasesIsDown(t *testing.T) {
 	t.Parallel()
