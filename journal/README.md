@@ -50,7 +50,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which it pins against garbage collection. |
 | [parallel-backups](parallel-backups.md) | Nodes write and ingest pieces of a backup, as repeatable tasks made of ordinary reads, feeds and transactions. |
 | [cordons](cordons.md) | A restore loads into keys that a log entry has cordoned, as tables, and opens or wipes them by a vote. |
-| [restore-protocol](restore-protocol.md) | A restore stakes a claim first, only creates keys, and leaves a receipt for each batch. |
+| [restore-into-a-cordon](restore-into-a-cordon.md) | A restore ranks both revisions on disk, loads leased keys last, and has the users of its moment. |
+| [restore-protocol](restore-protocol.md) | Superseded. A restore stakes a claim first, only creates keys, and leaves a receipt for each batch. |
 | [bug-barred-learner-after-recovery](bug-barred-learner-after-recovery.md) | A recovered group drops a learner that it may never fill. |
 | [bug-late-unlock](bug-late-unlock.md) | An `Unlock` deletes only the write that it read while its caller was waiting. |
 

@@ -1,5 +1,7 @@
 # A backup during a restore stopped it from resuming, and passed for whole
 
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
 **Fixed.** Found by a model testing restores.
 
 **How it showed.** After a scheduled backup, the same command was refused. Begun anew, it exited with 0 with half the keys, and left the first restore's claim and guards for good.

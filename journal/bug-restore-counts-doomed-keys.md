@@ -1,5 +1,7 @@
 # A restore counted keys whose lease had ended
 
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
 **Fixed.** Found by a model testing backups and restores.
 
 **How it showed.** `restore --prefix` said "restored 9 keys", and one was gone 3 s later. Its lease had expired near the end of the restore.

@@ -1,6 +1,8 @@
 # A restore gave a held lock to its waiters
 
-**Fixed for `create_revision`.** Found by a model checking clients' records against the promises.
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
+**Fixed,** at first only for `create_revision`. Found by a model checking clients' records against the promises.
 
 **How it showed.** A lock had a holder and two waiters during a backup. After the restore, all three were told that they held it.
 

@@ -1,5 +1,7 @@
 # A restore wrote a deleted key again if its lease ended
 
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
 **Fixed.** Found by a model redesigning restores.
 
 **How it showed.** A client deleted a restored key, and revoked its lease, before the restore had ended. The key came back under a new lease.

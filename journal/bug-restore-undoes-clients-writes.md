@@ -1,5 +1,7 @@
 # A restore replaced a client's put, or undid its deletion
 
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
 **Fixed.** A model testing restores found the first. The second was a known exception to the promise.
 
 **How it showed.** During a restore a client put a value that the key had in an earlier backup. The restore overwrote or deleted the key, and exited with 0. A resumed restore wrote a key again that a client had deleted.

@@ -1,5 +1,7 @@
 # A restore lost leased keys, and revived revoked leases
 
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
 **Fixed.** Found by two models testing backups and restores.
 
 **How it showed.** A resumed restore printed "restored 2000 keys" when half had expired. One of a prefix could not resume once a live lease had expired. It left a live lease with its last few seconds, and brought a revoked one back under its old ID.

@@ -1,5 +1,7 @@
 # Two restores that began together both went ahead
 
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
 **Fixed.** Found by a model testing restores.
 
 **How it showed.** Both exited with 0, and the second changed the keys that the first had reported as restored. A late one also compacted a cluster that was in use.

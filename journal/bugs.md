@@ -48,8 +48,6 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed, up to a limit | `TestACrowdOfLeasesDelaysNoOther`; `TestLeasesThatLapseTogetherAllEndInTime`, marked |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus`, marked |
 | [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
-| [A restore gave a held lock to its waiters](bug-restore-loses-order.md) | fixed in part | `TestRestoredKeysKeepTheOrderOfTheirCreation`; `TestRestoredKeysKeepTheOrderOfTheirLastWrites`, marked |
-| [A restore wrote a deleted key again if its lease ended](bug-restore-rewrites-deleted-key.md) | fixed in part | `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`; `TestAKeyThatAClientCreatesAndDeletesStaysAwayWithoutTheHistory`; `TestARestoreResumesWithItsConfinedKeysWithoutTheHistory`, marked |
 | [An overloaded cluster served almost no client with a short timeout](bug-short-timeouts.md) | fixed in part | `TestClientsWithShortTimeoutsAreServedInAnOverload`; `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, marked; `TestClientsWithShortTimeoutsAreServedOnOtherSeeds`, marked |
 | [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAGoodClockIsSlewedAway`, marked |
 | [Leaders moved behind a slow link for a slight gain, and fled at the next surge](bug-slight-gain-behind-a-link.md) | fixed in part | `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
@@ -120,15 +118,18 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [One key in doubt kept other keys from expiring](bug-repair-stops-at-doubt.md) | fixed | `TestAKeyInDoubtKeepsNoOtherLeaseFromExpiring` |
 | [Rebuilding a lost node's replicas can fill its neighbours' disks](bug-repairs-fill-disks.md) | fixed | `TestRebuildingALostNodesReplicasFillsNoDiskWhileOthersHaveRoom` |
 | [A restore revives a large lease that was half deleted](bug-restore-amid-a-leases-end.md) | fixed | `TestAMomentAmidTheEndOfALargeLeaseDoesNotReviveIt` |
-| [A restore counted keys whose lease had ended](bug-restore-counts-doomed-keys.md) | fixed | `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease` |
+| [A restore counted keys whose lease had ended](bug-restore-counts-doomed-keys.md) | fixed | `TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys` |
 | [A restored prefix lost the sites that it inherited](bug-restore-drops-inherited-sites.md) | fixed | `TestAPrefixKeepsItsInheritedSitesUnderAWiderPolicy` |
 | [A restore dropped a client's key that was named like its own](bug-restore-drops-lookalike.md) | fixed | `TestAClientsKeyThatIsNamedLikeARestoresIsSelected` |
+| [A restore gave a held lock to its waiters](bug-restore-loses-order.md) | fixed | `TestRestoredKeysKeepTheOrderOfTheirCreation`; `TestRestoredKeysKeepTheOrderOfTheirLastWrites` |
+| [A restore wrote a deleted key again if its lease ended](bug-restore-rewrites-deleted-key.md) | fixed | `TestNoClientUsesTheKeysOfAnUnfinishedRestore`; `TestARestoreResumesWithItsConfinedKeysWithoutTheHistory` |
+| [`restore --as-of` brought back revoked users](restore-into-a-cordon.md#users-and-roles-between-backups) | fixed | `TestAMomentBetweenBackupsHasItsOwnUsersAndRoles` |
 | [A restore silently took an older backup than the newest](bug-restore-of-stale-newest.md) | fixed | `TestAResumedRestoreTakesTheNewestBackupOrNamesIt` |
 | [A restore removed the operator's sites](bug-restore-takes-back-sites.md) | fixed | `TestNoSitesAreWidenedAfterARestoreIsGivenUp` |
 | [A chain could not be restored, or brought deleted keys back](bug-restore-trusts-its-chain.md) | fixed | `TestAChainThatMisstatesWhatItReplacedIsRestored` |
-| [A restore replaced a client's put, or undid its deletion](bug-restore-undoes-clients-writes.md) | fixed | `TestARestoreKeepsAClientsPutOfAnEarlierValue` |
+| [A restore replaced a client's put, or undid its deletion](bug-restore-undoes-clients-writes.md) | fixed | `TestNoClientUsesTheKeysOfAnUnfinishedRestore` |
 | [A restore overrode the cluster's own sites](bug-restore-widens-sites.md) | fixed | `TestARestorePermitsNoSiteThatTheClusterBars` |
-| [A restore lost leased keys, and revived revoked leases](bug-restored-leases.md) | fixed | `TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile` |
+| [A restore lost leased keys, and revived revoked leases](bug-restored-leases.md) | fixed | `TestARestoreThatResumesAfterItsKeysWereOpenedSucceedsOnlyWithThem` |
 | [A resumed restore set no policies](bug-resumed-without-policies.md) | fixed | `TestARestoreThatSkippedItsPoliciesResumesOnlyWithoutThem` |
 | [Just after a recovery, a revocation left a key](bug-revoke-before-repair.md) | fixed | `TestARevocationJustAfterARecoveryLeavesNoKey`, `TestNoHistoryShowsAKeyBeyondItsLease` |
 | [After a recovery, a lease was said to be gone, and then came back](bug-lost-lease-comes-back.md) | fixed | `TestALostLeaseComesBackOnlyIfNobodyWasToldOfItsEnd` |

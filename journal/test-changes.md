@@ -910,3 +910,23 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | `TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup` | Its lock lasts until the test ends, since a check now outlives its stream. | |
 | `TestAFloodOnManyConnectionsHoldsUpNoRenewals` | Its 1,000 renewals are separate calls, within the same limit. | |
 | The tenants of the seeds and of `chaos` | They renew several times at one node, so `TestTenants` plays other histories from the same seeds. Overlapping renewals promise the latest of their times. | |
+
+## Since 1b7a7205: restores on cordons
+
+| test | its fault | what replaces it | second reader |
+| --- | --- | --- | --- |
+| `TestARestoreUndoesNoClientsDeletion`, `TestARestoreKeepsAClientsPutOfAnEarlierValue`, `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`, `…WhoseHistoryHasGone`, `…OfAKeyThatWasMadeAnew`, `TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory`, `TestARestoreBringsBackNoValueThatAClientReplaced`, `TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion`, both of `TestAKeyThatAClientCreatesAndDeletes…`, and the second half of `TestAnInterruptedRestoreResumesAndOverwritesNoClient` | A client puts, deletes or remakes a key during a restore, and perhaps its lease ends and the history goes. | `TestNoClientUsesTheKeysOfAnUnfinishedRestore`: each such request is refused. The lease then ends, the history goes, and the resumed restore must have every key. | |
+| `TestRandomRestoresAgreeWithTheHistory` | Lost, late and interrupted requests, beside a client. | The same seeds and checks. Its client writes only when it can read, and revokes at most two live leases, during loads. It revoked up to eight, spares included. | |
+| `TestARestoreThatLeavesKeysOutEndsAndSaysSo` | A restore lacks a leased key. | `TestARestoreThatLosesKeysAtItsLastStepEndsAndSaysSo`, the one interruption that can still cause that. | |
+| `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease`; `TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys` | Leases end after their keys are written. | The latter, with a revocation after each load. Two must cost no key, and three must be reported. It used to survive five that came before the leases were started. | |
+| `TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile`; the last case of `TestTheHistoryThatARestoreHidesCostsItNoKey` | A lease ends after the restore has started it. | The keys are open by then, so the end stands. `TestARestoreThatResumesAfterItsKeysWereOpenedSucceedsOnlyWithThem`: the command must not report success. | |
+| `TestNoGuardIsRaisedAfterItsRestore`, `TestALateWriteOfARestoreUndoesNothing`, `TestALateTaskOfARestoreUndoesNothing` | Writes arrive again after the end. | `TestNoLateRequestClosesOrLoadsKeysAfterItsRestore` and the other two, which send the new requests again. | |
+| `TestAGuardThatIsInDoubtIsNotPutAgain` | The stake's outcome is unknown. | `TestAStakeThatIsInDoubtIsRepeatedAndCannotComeBack`. | |
+| `TestABackupDuringARestoreNeitherStopsItNorPassesForWhole`, `TestAKeyThatIsNamedLikeAGuardIsRestored` | A backup is made during a restore. | The former now needs the incremental backup to fail, and the full one to be partial. `TestABackupOfAnEarlierReleasesUnfinishedRestoreIsPartial` has the old keys. | |
+| Tests that gave up by deleting keys, or revoked a lease during a restore; `TestOfTwoRestoresThatOverlapOnlyOneGoesAhead` | Unchanged. | They abandon, allow a revocation's outcome to be unknown, and read the keys once the first restore has ended. | |
+| `TestARestoreWritesNothingToAnotherStore`, `TestABackupAndARestoreWaitForLockedKeys`, `TestARestoreOutlastsADiskThatIsFullForAMoment` | Unchanged. | The fault is now on the way to the admin API, which carries a file's records. A refusal reaches the command there as any failed request does. | |
+| `TestOnlyRootMayNameACreateRevision`, `TestARestoreHasExtraRoomOnlyForItsConditions`, `TestWithoutAnOrderNoTwoKeysOfALockShareABatch`, `TestAClientsDeletionIsToldFromALeasesEnd`, the tests of `ttl/graves.go` | Misuse or faults of the deleted mechanisms. | Nothing: etcd's API has no call for restores any more. | |
+| `TestKeysKeepTheirOrderInBoundedMemory` | It allowed ties. | `TestKeysKeepBothOrdersInBoundedMemory` allows none. | |
+| `TestALeaseThatIsSealedIsNeitherBoundNorRestarted`, `TestAFullDiskStopsNoEndOfARestoresLease`, `TestAMomentAfterAPartialBackupHasItsUsers` | Unchanged. | A sealed lease's keys get a spare; held leases are discarded; the later backup keeps its users, so that none counts as revoked. | |
+| The audit's `restore` and `backup-directory` | They struck once a key was visible. | They strike once the keys are closed, which may be before the first load. | |
+| `spec/rewrite.pml`, the old `spec/restore.pml`, and 16 planted bugs | The deleted mechanisms. | `cordon.pml`, the new `restore.pml`, and the planted bugs of cordons, rounds, ranks and stakes. | |
