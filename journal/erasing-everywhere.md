@@ -45,4 +45,5 @@ So `previous/` goes if it is of this cluster, no recovery has ever run, every me
 A barred node reads its evidence once after each start.
 
 **Tests.** `TestBarredDataLeavesWhatANodeHasSetAside`, `TestAnOldDiskThatMayHaveTheOnlyCopyIsKeptAndNotSaidToBeErased` and `TestALeasedKeysNameLeavesTheTiesAndRecordsOfOtherGroups` run real nodes.
+`TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` has lost its mark, and passed 6 runs of 6, and 6 of 6 in a race build.
 The planted bugs are in `lab/sim/plant/erasure.go`.

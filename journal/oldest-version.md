@@ -23,4 +23,5 @@ A node that reaches no old one marks its directory. If old nodes were only cut o
 but many unit tests' nodes do, and to remove them failed three tests that would have had to be changed.
 
 **How we know.** All six recorded stores open whole, are finalized, and are checked again. `TestANodeWaitsBesideAnOlderClusterAndChangesNothing` has stand-ins for three kinds of old node.
-`TestAnOlderReleaseIsUpgradedAllAtOnce` takes real binaries.
+`TestAnOlderReleaseIsUpgradedAllAtOnce` takes real binaries. It passed from v0.2.0, and from 1b7a7205 running on v0.2.0's directories without `finalize`.
+The rolling upgrade from 1b7a7205 passed twice, with 4,057 and 3,420 writes read back.
