@@ -33,6 +33,7 @@ Whoever can read that can read the data too.
 | **It reads it if it was given `--user`; or else it is the password of the user with no name** | Chosen. The password is still checked, by the newest rules within reach. The second form works from a browser. |
 
 The node's refusal names the file. The command reads only a regular file of that one name, so a server cannot ask it for another.
+At first it sent the secret itself. A model reading the change saw that a mistyped address could so be given a local node's. It now sends a keyed hash of the address that it called, which no other address accepts.
 
 **What is left.** A node that missed `auth enable` itself takes Auth to be off. To mend that, every cluster without TLS would need the secret in each outage, and for `init`.
 

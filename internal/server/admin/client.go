@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
 	"sync"
@@ -22,9 +24,9 @@ type Client struct {
 	// Cluster, if not empty, is the ID of the only cluster that may be called, as its status has it.
 	Cluster string
 	// User and Password are for a node that has Auth on, and no TLS. With no User, the Password is the node's secret.
-	// With one, the client adds that secret if the node asks for it and this process can read it.
+	// With one, the client proves that it has that secret if the node asks for it and this process can read it.
 	User, Password string
-	secret         string
+	proof          proof
 }
 
 // clusterHeader names the cluster that a request is meant for, and in a refusal the one that it reached.
@@ -105,17 +107,21 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, answ
 	if c.User != "" || c.Password != "" {
 		request.SetBasicAuth(c.User, c.Password)
 	}
-	if c.secret != "" {
-		request.Header.Set(secretHeader, c.secret)
+	transport := &http.Transport{TLSClientConfig: c.TLS, DisableKeepAlives: true}
+	if c.proof.text != "" {
+		request.Header.Set(proofHeader, c.proof.text)
+		transport.DialContext = c.proof.dial
 	}
+	var called net.Addr
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { called = got.Conn.RemoteAddr() }}
 	client := http.Client{
 		Timeout:   timeout + 10*time.Second,
-		Transport: &http.Transport{TLSClientConfig: c.TLS, DisableKeepAlives: true},
+		Transport: transport,
 	}
 	if path == "/api/recover" {
 		client.Timeout += recoverTimeout
 	}
-	response, err := client.Do(request)
+	response, err := client.Do(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	if failed := new(url.Error); errors.As(err, &failed) {
 		return fmt.Errorf("no answer from %s (%w); check --admin, and give --certs if it uses TLS",
 			c.Addr, failed.Err)
@@ -127,9 +133,9 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, answ
 	if found := response.Header.Get(clusterHeader); response.StatusCode == http.StatusMisdirectedRequest && found != "" {
 		return OtherCluster{c.Addr, found, c.Cluster}
 	}
-	if response.StatusCode == http.StatusUnauthorized && c.User != "" && c.secret == "" {
-		c.secret = localSecret(response)
-		if c.secret != "" {
+	if response.StatusCode == http.StatusUnauthorized && c.User != "" && c.proof.text == "" {
+		if secret := localSecret(response); secret != "" {
+			c.proof = prove(secret, called)
 			return c.send(ctx, method, path, body, answer)
 		}
 	}

@@ -1,9 +1,13 @@
 package admin
 
 import (
-	"crypto/subtle"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -14,22 +18,42 @@ import (
 )
 
 // With Auth on and no TLS, a node that has no lease on the users and roles obeys only those who can read a file in its data
-// directory. They give its contents as the password of the user with no name, or in a header beside a user's password.
+// directory. A person gives its contents as the password of the user with no name. A Client, which reads the file because an
+// answer names it, never sends the secret. It sends a proof that is good only at the address which it has called.
 const (
-	secretHeader     = "Shapeshift-Secret"
+	proofHeader      = "Shapeshift-Secret-Proof"
 	secretPathHeader = "Shapeshift-Secret-Path" // of a refusal
 )
 
+// A proof shows a secret to whoever listens at one address.
+type proof struct{ address, text string }
+
+func prove(secret string, to net.Addr) proof {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write([]byte(to.String()))
+	return proof{to.String(), hex.EncodeToString(mac.Sum(nil))}
+}
+
+// dial connects to the proof's address, wherever a name or a redirection would now lead.
+func (p proof) dial(ctx context.Context, network, _ string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, network, p.address)
+}
+
 func (s *server) showsSecret(r *http.Request) bool {
-	shown := r.Header.Get(secretHeader)
-	if name, password, given := r.BasicAuth(); given && name == "" {
-		shown = password
-	}
-	if shown == "" {
+	name, password, _ := r.BasicAuth()
+	shown, nameless := r.Header.Get(proofHeader), name == "" && password != ""
+	if shown == "" && !nameless {
 		return false
 	}
 	_, secret, err := s.Secret()
-	return err == nil && subtle.ConstantTimeCompare([]byte(shown), []byte(secret)) == 1
+	if err != nil {
+		return false
+	}
+	if nameless {
+		return hmac.Equal([]byte(password), []byte(secret))
+	}
+	own, known := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	return known && hmac.Equal([]byte(shown), []byte(prove(secret, own).text))
 }
 
 // askForSecret tells a Client where the secret is, and returns the same for a person.
