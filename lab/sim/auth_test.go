@@ -38,7 +38,9 @@ type authWorld struct {
 	delays   *rand.Rand
 	records  kvtest.Memory
 	revision kv.Revision
-	leaderAt time.Time // when the system group has a leader again
+	allSlow  bool        // every cluster time runs slow
+	writers  plan.NodeID // ann writes at the nodes up to this one
+	leaderAt time.Time   // when the system group has a leader again
 	view     *membership.View
 	nodes    []*authNode // by ID, from 1
 	voters   [3]*authVoter
@@ -52,8 +54,9 @@ type authNode struct {
 	slow bool // its cluster time runs as slowly as any may
 	// A node that is cut reaches nobody, one that is deaf gets no answers, and one that is aloof reaches only the system group.
 	cut, deaf, aloof bool
-	stall            time.Duration // of the next answer from the system group, after which the node is cut off
-	disks            [][]byte      // all that it has saved
+	stall            time.Duration // of the node as it next polls, after which it is cut off
+	pausedUntil      time.Time
+	disks            [][]byte // all that it has saved
 	known            *membership.View
 }
 
@@ -131,19 +134,12 @@ func (b *authBoot) Txn(_ context.Context, txn *kv.Txn) (result kv.Result, err er
 	var deaf bool
 	err = b.reach(func() {
 		b.reading(b.slow)
-		result, stall, deaf = b.run(txn, &b.poller), b.takeStall(), b.deaf
+		result, deaf = b.run(txn, &b.poller), b.deaf
 	})
-	time.Sleep(stall)
 	if deaf {
 		return kv.Result{}, kv.ErrUnknown
 	}
 	return result, err
-}
-
-func (n *authNode) takeStall() (stall time.Duration) {
-	stall, n.stall = n.stall, 0
-	n.cut = n.cut || stall > 0
-	return stall
 }
 
 func (n *authNode) Membership() (view *membership.View) {
@@ -184,7 +180,7 @@ func (n *authNode) Save(data []byte) error {
 	return nil
 }
 
-// The next three are called with the lock held.
+// The next four are called with the lock held.
 
 func (n *authNode) start(disk []byte) {
 	b := &authBoot{authNode: n}
@@ -197,7 +193,9 @@ func (n *authNode) start(disk []byte) {
 	}
 	n.boot = b
 	n.running.Go(func() { b.guard.Run(b.ctx) })
-	n.running.Go(b.keepWriting)
+	if n.id <= n.writers {
+		n.running.Go(b.keepWriting)
+	}
 }
 
 func (n *authNode) record(standing membership.Standing) {
@@ -208,11 +206,15 @@ func (n *authNode) record(standing membership.Standing) {
 }
 
 func (w *authWorld) join() {
-	n := &authNode{authWorld: w, id: plan.NodeID(len(w.nodes) + 1), slow: w.delays.IntN(2) == 0, disks: [][]byte{nil}}
+	n := &authNode{authWorld: w, id: plan.NodeID(len(w.nodes) + 1), slow: w.allSlow || w.delays.IntN(2) == 0, disks: [][]byte{nil}}
 	w.nodes = append(w.nodes, n)
 	n.record(membership.Active)
 	n.known = w.view
 	n.start(nil)
+}
+
+func (n *authNode) leap(by time.Duration) {
+	n.boot.clock.Hear(n.boot.reading(n.slow) + clock.Revisions(by))
 }
 
 func (w *authWorld) fault(rng *rand.Rand) {
@@ -235,11 +237,11 @@ func (w *authWorld) fault(rng *rand.Rand) {
 			w.join()
 		}
 	case 9:
-		if w.view.Size() > 2 {
+		if w.view.Size() > 2 && n.id != w.writers { // ann needs somewhere to write
 			n.record(membership.Removed)
 		}
 	case 10:
-		n.boot.clock.Hear(n.boot.reading(n.slow) + clock.Revisions(upTo([]time.Duration{5 * time.Second, 10 * time.Minute}[rng.IntN(2)])))
+		n.leap(upTo(10 * time.Minute))
 	case 11:
 		v.restart()
 	case 12:
@@ -255,10 +257,11 @@ func playAuth(t *testing.T, seed uint64) (verdicts, writes int) {
 	ctx, stop := context.WithCancel(t.Context())
 	rng := rand.New(rand.NewPCG(seed, 0))
 	w := &authWorld{ctx: ctx, delays: rand.New(rand.NewPCG(seed, 1)), view: new(membership.View)}
+	w.allSlow, w.writers = seed%2 == 0, []plan.NodeID{1, 2, 8}[seed%3]
 	defer w.running.Wait()
 	defer stop()
 	for i := range w.voters {
-		w.voters[i] = newAuthVoter(authVoters.Voters[i], rng.IntN(2) == 0)
+		w.voters[i] = newAuthVoter(authVoters.Voters[i], w.allSlow || rng.IntN(2) == 0)
 	}
 	for range 3 {
 		w.locked(w.join)
@@ -271,6 +274,8 @@ func playAuth(t *testing.T, seed uint64) (verdicts, writes int) {
 		faulting := rand.New(rand.NewPCG(rng.Uint64(), 0))
 		meanwhile := time.AfterFunc(time.Duration(rng.IntN(6000))*time.Millisecond, func() { w.fault(faulting) })
 		defer meanwhile.Stop()
+		leaping := time.AfterFunc(time.Duration(rng.IntN(5000))*time.Millisecond, func() { w.locked(func() { w.nodes[0].leap(time.Minute) }) })
+		defer leaping.Stop()
 		return guard.Change(ctx, auth.Caller{Operator: true}, edit)
 	}
 	change := func(edit auth.Edit) {

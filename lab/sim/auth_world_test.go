@@ -93,7 +93,14 @@ func (b *authBoot) AskVoters(ctx context.Context, question liveness.RulesQuestio
 	for {
 		b.locked(func() {
 			b.reading(b.slow)
+			if time.Now().Before(b.pausedUntil) {
+				return
+			}
 			query, _ := b.peers.Lease.PollRules()
+			if query != nil && b.stall > 0 {
+				b.pausedUntil, b.stall = time.Now().Add(b.stall), 0
+				time.AfterFunc(time.Until(b.pausedUntil), func() { b.locked(func() { b.cut = true }) })
+			}
 			for _, v := range b.voters {
 				if query != nil {
 					b.running.Go(func() { b.ask(v, *query) })
@@ -111,7 +118,7 @@ func (b *authBoot) AskVoters(ctx context.Context, question liveness.RulesQuestio
 	}
 }
 
-// ask takes a query to a voter, and its report back. Now and then either is held up for long.
+// ask takes a query to a voter, and its report back. Now and then the query is held up for long.
 func (b *authBoot) ask(v *authVoter, query wire.MemberQuery) {
 	var there, back time.Duration
 	b.locked(func() {
@@ -126,7 +133,7 @@ func (b *authBoot) ask(v *authVoter, query wire.MemberQuery) {
 		v.clock.Hear(query.Word.Reading)
 		report.Rules, report.RulesPending, report.Reading = v.applied, v.logged != v.applied, v.clock.Reading()
 		v.peers.Lease.AnswerRules(b.id, report)
-		back, lost = b.stall, b.deaf
+		back, lost = time.Until(b.pausedUntil), b.deaf
 	})
 	b.trip()
 	time.Sleep(back)
@@ -135,13 +142,12 @@ func (b *authBoot) ask(v *authVoter, query wire.MemberQuery) {
 			b.reading(b.slow)
 			b.clock.Hear(report.Reading)
 			b.peers.Lease.Hear(v.id, report)
-			b.takeStall()
 		}
 	})
 }
 
-// annsGroup is the group that has ann's keys. Its leader's cluster time is only the highest that it has heard, which is as far
-// behind as any can be. A write that it has logged commits when some read needs that, unless it has been acknowledged.
+// annsGroup is the group that has ann's keys. Its leader's cluster time may be anything from the highest that it has heard.
+// A write that it has logged commits when some read needs that, unless it has been acknowledged.
 type annsGroup struct {
 	closed   kv.Revision
 	unstable []annsWrite
@@ -185,11 +191,11 @@ func (w *authWorld) deliver(write annsWrite, sent, until kv.Revision) {
 	time.Sleep(delay)
 	w.locked(func() {
 		g := &w.data
-		write.stamp = max(g.closed+1, sent+clock.Revisions(delay)*kv.Revision(w.delays.IntN(2)))
+		write.stamp = max(g.closed+1, []kv.Revision{sent, sent + clock.Revisions(delay), until}[w.delays.IntN(3)])
 		if write.stamp > until {
 			return
 		}
-		g.closed, g.unstable = write.stamp, append(g.unstable, write)
+		g.unstable = append(g.unstable, write)
 		g.logged++
 		if write.revocations < g.readAfter {
 			g.late = "a write was logged after a read that followed its revocation"

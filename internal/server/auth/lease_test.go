@@ -127,3 +127,20 @@ func TestACutOffNodeRefusesARevocationThoughItsLeaseIsValid(t *testing.T) {
 		g.expectOf("her token, after the cut", token, nil)
 	})
 }
+
+func TestALeaseCountsFromWhenItWasAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := new(pausingNode)
+		g := start(t, &n.loneNode, nil).protect().change(many(1)).beside(n)
+		for range 2 { // the first answer is held up for most of a term, and so is the next
+			n.pause.Store(int64(guardedTerm - guardedRenewal))
+			for n.pause.Load() != 0 {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		time.Sleep(guardedRenewal + time.Millisecond)
+		if g.Allows(ann, readOf(0)) {
+			t.Error("the lease has lasted for more than a term since it was asked for")
+		}
+	})
+}

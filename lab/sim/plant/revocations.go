@@ -10,7 +10,7 @@ func init() {
 		in, script string
 		bug
 	}{
-		{"", "", bug{"auth-fence-by-own-clock", settle, "if p.reading >= fence {", "if p.reading >= 0 {"}},
+		{auth, behind, bug{"fence-by-own-clock", settle, "if p.reading >= fence {", "if p.reading >= 0 {"}},
 		{"", "", bug{"auth-last-write-untold", "server/auth/confirm.go", "LastWrite: lastWrite,", "LastWrite: 0 * lastWrite,"}},
 		{"", "", bug{"auth-silent-unfenced", settle, "m.revision + clock.Revisions(term)}", "m.revision}"}},
 		{"", "", bug{"auth-polls-unrecorded", polls, "c.Since(max(r.at, l.recordsBegan.at))", "c.Since(l.recordsBegan.at)"}},
@@ -33,4 +33,5 @@ func init() {
 			scripts[b.name], packages[b.name] = b.script, b.in
 		}
 	}
+	scripts["auth-lease-from-answer"], packages["auth-lease-from-answer"] = "TestALeaseCountsFromWhenItWasAskedFor", auth
 }
