@@ -41,6 +41,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [erasing-everywhere](erasing-everywhere.md) | A barred site says that it has erased keys only when no file has them, and destroys no only copy to get there. |
 | [operators-faults](operators-faults.md) | Restarts, logs, settings, certificates, restores and new addresses: what went wrong for an operator, and what was chosen. |
 | [auth](auth.md) | Each node judges from a leased copy of the users and roles, and a revocation waits until every copy has it or has lapsed. |
+| [revocations](revocations.md) | A revocation waits until every node has passed the last write by the old rules, whatever the clocks say, and counts from a silent node's last poll. |
 | [etcd-leases](etcd-leases.md) | A lease is a few rows, and one node in each site watches for its expiry. |
 | [lease-keepers](lease-keepers.md) | A renewal is a read at the node that the lease's timer names, and outages do not count against a lease. |
 | [ending-leases](ending-leases.md) | A large lease goes in pieces and a crowd in its own batches, by one reaper at a time. The stall was a quadratic check of locks. |

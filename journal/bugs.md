@@ -46,13 +46,13 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed | `TestVettingMeetsNoLockOfAnAllowedKey`, `TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload` |
 | [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestGuessersThatKeepReconnectingTryFewerPasswordsThanOnEtcd`; `TestAThousandNewGuessersRefuseNoLogin`, marked; `TestGuessersThatKeepReconnectingRefuseNoLogin`, marked |
 | [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed, up to a limit | `TestACrowdOfLeasesDelaysNoOther`; `TestLeasesThatLapseTogetherAllEndInTime`, marked |
-| [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus`, marked |
+| [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus` |
 | [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
 | [An overloaded cluster served almost no client with a short timeout](bug-short-timeouts.md) | fixed in part | `TestClientsWithShortTimeoutsAreServedInAnOverload`; `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, marked; `TestClientsWithShortTimeoutsAreServedOnOtherSeeds`, marked |
 | [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAGoodClockIsSlewedAway`, marked |
 | [Leaders moved behind a slow link for a slight gain, and fled at the next surge](bug-slight-gain-behind-a-link.md) | fixed in part | `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [No leader was elected while every disk was slow](bug-slow-disk-elections.md) | fixed in part | `TestVotersWhoseDisksAreAllSlowElectALeader`; `TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow`, marked |
-| [A revocation beside a paused node took over 3.2 s](bug-slow-revocation.md) | fixed in part | `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised`; `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised`, marked |
+| [A revocation beside a paused node took over 3.2 s](bug-slow-revocation.md) | fixed | `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised`; `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised` |
 | [A call that had been given up deleted a holder's key](bug-two-holders.md) | fixed | `TestALateCleanUpLeavesTheKeyOfARetry` |
 | [A warm restart waits if a needed voter of the system group has not met it](bug-warm-strangers.md) | fixed in part | `TestAWarmRestartServesBesideADeadVoterThoughTheOtherIsNew`; `TestTwoWarmRestartsServeBesideDeadVotersThoughOneMissedTheOthersReboot`, marked |
 | [A watch from the very revision of a Compact was cancelled](bug-watch-at-compact.md) | fixed in part | `TestAFeedFromTheRevisionOfACompactIsServed`; `TestAFeedFromACompactAtALargeDeletionIsServed`, marked |

@@ -930,3 +930,15 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | `TestALeaseThatIsSealedIsNeitherBoundNorRestarted`, `TestAFullDiskStopsNoEndOfARestoresLease`, `TestAMomentAfterAPartialBackupHasItsUsers` | Unchanged. | A sealed lease's keys get a spare; held leases are discarded; the later backup keeps its users, so that none counts as revoked. | |
 | The audit's `restore` and `backup-directory` | They struck once a key was visible. | They strike once the keys are closed, which may be before the first load. | |
 | `spec/rewrite.pml`, the old `spec/restore.pml`, and 16 planted bugs | The deleted mechanisms. | `cordon.pml`, the new `restore.pml`, and the planted bugs of cordons, rounds, ranks and stakes. | |
+
+## Since 1b7a7205: revocations
+
+| test | change | second reader |
+| --- | --- | --- |
+| `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised`, `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised` | The first is unmarked. Their limits and delays are the same. The stand-in voters now say that the other node fell silent as the revocation began, which is the latest that it can have. | |
+| `TestANodeThatMissedARevocationShowsThatUserNoStatus` | Unmarked. It also checks that an operator is still answered. | |
+| `TestAPauseIsNotTakenForALeap` | The pause falls after the voters' answer, and not after a read, since that is now where the cluster time is noted. | |
+| `TestRevocations` | It has the same changes, faults and verdicts, with real polls, more faults, wrong clocks and writes. A stall now holds up a poll, and not a read. One node, at which the user writes, is never removed. | |
+| The planted bug `auth-removed-renews`, and the rule `members_only` of `spec/auth.pml` | A revocation no longer counts on a removed node's being refused. It waits for that node as for a silent one, which `auth-removed-not-awaited` and `await_the_removed` check. | |
+| The planted bug `auth-lease-from-answer` | Twenty-four of the new seeds miss it, so `TestALeaseCountsFromWhenItWasAskedFor` catches it. | |
+| `spec/warrant.pml` | It had one cluster time, and checked only logging. It now has one for each node, and checks what reads see. | |
