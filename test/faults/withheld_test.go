@@ -2,12 +2,14 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"sync"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
@@ -83,8 +85,10 @@ func TestRecoverDropsNoWriteThatASurvivorHasLogged(t *testing.T) {
 	must(t, s.await("the lease is revoked", 2*timeout, func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
-		_, err := client.Revoke(ctx, lease.ID)
-		return err
+		if _, err := client.Revoke(ctx, lease.ID); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			return err
+		}
+		return nil // an earlier attempt, which got no answer, has revoked it
 	}))
 	credits, err = client.Get(t.Context(), "credit/", clientv3.WithPrefix())
 	must(t, err)
