@@ -149,6 +149,25 @@ func Bool(c *Coder, field Number, v *bool) {
 	}
 }
 
+// Fixed codes a number in eight bytes, unless it is zero. It is for hashes, whose varints would be longer, and would make
+// a message's size depend on more than the lengths of its contents.
+func Fixed[T ~uint64](c *Coder, field Number, v *T) {
+	if !c.decoding {
+		c.next(field)
+		if *v != 0 {
+			c.putTag(field, protowire.Fixed64Type)
+			c.buf = protowire.AppendFixed64(c.buf, uint64(*v))
+		}
+		return
+	}
+	*v = 0
+	if c.find(field, protowire.Fixed64Type) {
+		bits, n := protowire.ConsumeFixed64(c.buf)
+		c.advance(n)
+		*v = T(bits)
+	}
+}
+
 // Float codes a finite number.
 func Float(c *Coder, field Number, v *float64) {
 	if !c.decoding {

@@ -55,7 +55,7 @@ func (op *Op) Code(c *codec.Coder) {
 	if op.Kind == OpPut {
 		codec.Int(c, 170, &op.Lease)
 		codec.Int(c, 171, &op.Created)
-		codec.Uint(c, 172, &op.Sum)
+		codec.Fixed(c, 172, &op.Sum)
 	}
 }
 
@@ -85,7 +85,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Int(c, 4, &r.Modified)
 	codec.Int(c, 5, &r.Version)
 	codec.Int(c, 6, &r.Lease)
-	codec.Uint(c, 7, &r.Sum)
+	codec.Fixed(c, 7, &r.Sum)
 }
 
 // Code implements codec.Value.

@@ -49,7 +49,7 @@ func (k *chunk) Code(c *codec.Coder) {
 			codec.Int(c, 5, &v.Version)
 			codec.Bytes(c, 6, &v.Value)
 			codec.Int(c, 7, &v.Lease)
-			codec.Uint(c, 8, &v.Sum)
+			codec.Fixed(c, 8, &v.Sum)
 		}
 	})
 }
