@@ -52,6 +52,10 @@ I had let snapshots copy a damaged row with its sum, reasoning that the copy wou
 lacked, so nobody could rebuild anybody. In another, every replica had it. A transfer now ends at a damaged row, which also brings the check. After a minute of that the row is sent,
 or a group with no sound copy could never replace a replica. Two of the three seeds had also lost a disk, and the seeds no longer do that where it leaves only a majority that includes the bad machine.
 
+A later seed, 301, kept a replica waiting for a snapshot. The damaged leader's check had ended with no other sum, and it then asked for none for a minute. It now goes on asking until every replica has taken part.
+
+The sum was at first a varint, whose length depends on the value's bytes. A played workload then stopped replaying exactly. It now has eight bytes.
+
 A watch at first failed as soon as every replica that was up had met damage. One seed ended a watch so while the sound replicas were restarting. It now waits for them.
 
 ## The cost

@@ -291,6 +291,21 @@ func TestOneSoundReplicaMendsTheDamagedOnes(t *testing.T) {
 		s.boot(s.byID[3], false)
 		s.expectMended(2)
 	})
+	t.Run("though it misses the first check", func(t *testing.T) {
+		s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+		s.damage(1)
+		hear := s.drop(ofType[*wire.Checksum], 1)
+		s.expectValue(1, "sound")
+		s.expect(10*time.Second, func() error {
+			if s.byID[1].process.events(reported.DamageKept) == 0 {
+				return errors.New("no check has ended")
+			}
+			return nil
+		})
+		hear()
+		s.sleep(6 * time.Second)
+		s.expectMended(1)
+	})
 	t.Run("though they agree", func(t *testing.T) {
 		s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 		for _, id := range []plan.NodeID{1, 2} {

@@ -74,8 +74,8 @@ type notes struct {
 
 	suspectedAt kv.Revision   // when a read met damage; zero once it has taken part in a later check
 	askedAt     clock.Instant // when it last asked for that
-	comparedAt  clock.Instant // when it last took part in a check
-	keepsDamage bool          // that check found it damaged, and did not have it rebuilt
+	quietUntil  clock.Instant // before which it asks for none
+	keepsDamage bool          // its last check found it damaged, and did not have it rebuilt
 
 	divergedAt   clock.Instant // zero unless it has diverged
 	evidenceKept bool          // or that has failed; until then its contents must not be replaced

@@ -17,9 +17,7 @@ import (
 // Suspect takes in that a read of a replica has met damage in a key.
 func (c *Checker) Suspect(r Replica, key string) {
 	n := c.notesOn(r)
-	// Damage that a check has just left in place would only be found again.
-	lately := n.keepsDamage && c.node.Clock.Since(n.comparedAt) < recheckAfter
-	if n.suspectedAt != 0 || lately || r.State().Diverged {
+	if n.suspectedAt != 0 || c.node.Clock.Now() < n.quietUntil || r.State().Diverged {
 		return
 	}
 	n.suspectedAt, n.askedAt = c.node.Clock.Reading(), 0
@@ -52,11 +50,16 @@ func (c *Checker) noteDamage(r Replica, compare *group.Compare) {
 	if i < 0 {
 		return
 	}
-	n.keepsDamage, n.comparedAt = compare.Sums[i].Damaged && !state.Diverged, c.node.Clock.Now()
+	n.keepsDamage = compare.Sums[i].Damaged && !state.Diverged
 	if n.keepsDamage {
 		c.Effects.Report(event.Event{Kind: event.DamageKept, Group: state.ID, Details: []any{"start", keys.Bare(state.Span.Start)}})
 	}
-	if compare.At >= n.suspectedAt {
+	switch {
+	case n.keepsDamage && len(compare.Sums) < len(compare.Replicas): // one that was absent may be sound, so it goes on asking
+	case n.keepsDamage: // another check would only find the same
+		n.quietUntil = c.node.Clock.Now().Add(recheckAfter)
+		c.acquit(state.ID)
+	case compare.At >= n.suspectedAt:
 		c.acquit(state.ID)
 	}
 }
