@@ -54,6 +54,9 @@ or a group with no sound copy could never replace a replica. Two of the three se
 
 A later seed, 301, kept a replica waiting for a snapshot. The damaged leader's check had ended with no other sum, and it then asked for none for a minute. It now goes on asking until every replica has taken part.
 
+Seed 148 found an older bug. A diverged leader had committed more than it had called stable, and the only sound voter was a candidate. That voter applied entries for a rebuilding only if *all* that was committed
+was wanted, so it applied none, and its snapshot stayed one entry too old. It now applies as far as is wanted. No script pins this yet.
+
 The sum was at first a varint, whose length depends on the value's bytes. A played workload then stopped replaying exactly. It now has eight bytes.
 
 A watch at first failed as soon as every replica that was up had met damage. One seed ended a watch so while the sound replicas were restarting. It now waits for them.

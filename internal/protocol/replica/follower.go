@@ -119,7 +119,10 @@ func (f *follower) adoptCommit() {
 		replan, ok := e.Command.(*group.Replan)
 		return commit < e.Index && e.Index <= upTo && !(ok && sameMembers(f.planAfter(commit), replan.Plan))
 	})
-	if e.Standing() && !newVoters && upTo > f.wantedUpTo {
+	if e.Standing() && !newVoters {
+		upTo = min(upTo, f.wantedUpTo) // a diverged leader may have committed more than it has called stable
+	}
+	if upTo <= commit {
 		return
 	}
 	leader := e.Leader()
