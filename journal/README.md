@@ -34,6 +34,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [checksums](checksums.md) | Replicas compare checksums through their log, and one that has diverged has its state replaced but keeps its log. |
 | [row-checksums](row-checksums.md) | A sum goes with each row from its coordinator to each read; what a replica does on a mismatch, and why damage must not be copied. |
 | [changing-voters](changing-voters.md) | One rule bounds every change of voters and replicas, so a wrong goal or an unmounted disk costs only a wait. |
+| [withheld-writes](withheld-writes.md) | A recovery neither drops nor applies the writes that no survivor knows to be committed. It holds them for the operator. |
 | [keys-in-doubt](keys-in-doubt.md) | After a recovery, the keys that may lack their part of a transaction are held until an operator accepts them. No commit waits for that. |
 | [new-store](new-store.md) | Survivors without the system group's majority found a new store, on new client ports. The old one serves again if its majority wakes. |
 | [recovery](recovery.md) | When a majority is gone for good, the survivors fence it, and the best replica restarts its group as the only voter. |

@@ -1,6 +1,6 @@
 # `recover` left transactions in part without naming them, and applied one that was refused
 
-**Fixed.** The keys that may lack their part are [held in doubt](keys-in-doubt.md), and unconfirmed writes are dropped unless the operator asks for them. The first fix, below, only listed what might be in part. Its scan for suspects has been deleted.
+**Fixed, and partly superseded:** unconfirmed writes are now [withheld](withheld-writes.md), and `--apply-unconfirmed` is gone. The keys that may lack their part are [held in doubt](keys-in-doubt.md), and the second fix, below, dropped unconfirmed writes unless the operator asked for them. The first fix, below, only listed what might be in part. Its scan for suspects has been deleted.
 
 **How it showed.** With one group's surviving replica 4 s behind, 437 transactions were left in part on real processes, and 412 were not listed. In the simulation, a
 client was told that its comparison had failed, and the recovery then applied that transaction and called it committed.

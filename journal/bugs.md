@@ -15,6 +15,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 
 | bug | state | test |
 | --- | --- | --- |
+| [`recover` dropped acknowledged writes that a survivor had, and exited with 0](withheld-writes.md) | fixed | `TestRecoverDropsNoWriteThatASurvivorHasLogged`; `TestDisasters` |
 | [A group's failure makes keys unavailable that have lost nothing](bug-bystanders.md) | open | `TestAKeyIsNotHeldByATransactionWithAGroupThatIsDown`, marked; `TestARecoveryPutsNoKeyInDoubtThatNoTransactionUsed`, marked |
 | [Scans for confined keys end a restricted user's renewed leases](bug-renewal-scans.md) | fixed | `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys`, `TestARenewedLeaseOutlastsAnOutageOfItsChecks` |
 | [An outage ended leases that were being renewed](lease-keepers.md) | fixed | `TestAnOutageDoesNotCountAgainstALease`, `TestRenewedLeasesLastThroughFaults` |

@@ -5,7 +5,7 @@ edit the survivors' files offline, force an entry into their logs, or install a 
 recover` does the last, chosen by reasoning: it fences the lost nodes, and makes the best surviving replica the only
 voter. It can be interrupted or run twice. It loses nothing that a survivor's log holds, and announces what else may be
 lost. It cannot fence nodes that reach no survivor, or name transactions that all survivors have forgotten. It passed
-2,500 simulated disasters. Since then it [drops unconfirmed entries, and lists suspects](bug-recover-torn-transactions.md).
+2,500 simulated disasters. Since then it [withholds unconfirmed writes](withheld-writes.md), and [holds keys in doubt](keys-in-doubt.md).
 
 ## The problem
 

@@ -942,3 +942,13 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | The planted bug `auth-removed-renews`, and the rule `members_only` of `spec/auth.pml` | A revocation no longer counts on a removed node's being refused. It waits for that node as for a silent one, which `auth-removed-not-awaited` and `await_the_removed` check. | |
 | The planted bug `auth-lease-from-answer` | Twenty-four of the new seeds miss it, so `TestALeaseCountsFromWhenItWasAskedFor` catches it. | |
 | `spec/warrant.pml` | It had one cluster time, and checked only logging. It now has one for each node, and checks what reads see. | |
+
+## Since 1b7a7205: withheld writes
+
+| test | change | second reader |
+| --- | --- | --- |
+| The checker of `TestDisasters` | It excused a write that was listed as dropped, and in a third of the seeds a refused write that took effect. Both excuses are gone, and a prepare in a surviving log now counts too. Those seeds run `doubt accept --apply` instead. | |
+| The same checker, and `lab/chaos` | Reads of the past may be refused on the keys of an announced unconfirmed write until its accept, as on those of a transaction in doubt. In the simulation so may those of a transaction that was announced as committed, since a kept prepare can be withheld too. | |
+| `TestAnUnconfirmedWriteIsKeptOrListed` | It is now `TestAnUnconfirmedWriteIsKeptOrWithheld`, and requires the key to be in doubt. Its case for `--apply-unconfirmed` is replaced by `TestWithheldWritesAreAppliedAsClientsSawThem`. | |
+| `TestAKeptTransactionIsNotServedWithAnotherVersion` | Its third case, which was the second with `--apply-unconfirmed`, went with that flag. | |
+| `TestGivenUp` | Its first put can now be withheld. It accepts the keys in doubt before its last put, after the lost nodes have been silent as before. | |
