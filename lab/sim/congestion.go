@@ -46,6 +46,6 @@ func starveCPU(n *nemesis, victims []*machine, lasts time.Duration) {
 	for _, m := range victims {
 		m.slowdown = slowdown
 		n.clients.flood(m, n.now+lasts)
-		n.until(2*lasts, func() { m.slowdown = 1 })
+		n.until(2*lasts, m.regainSpeed)
 	}
 }

@@ -58,6 +58,16 @@ func (p *process) pay() bool {
 	return p.cpu.busyUntil > p.now
 }
 
+// regainSpeed ends a machine's slowdown. What is left of the work in hand is then done at full speed too.
+func (m *machine) regainSpeed() {
+	if p := m.process; p != nil && p.cpu.busyUntil > p.now {
+		left := p.cpu.busyUntil - p.now
+		saved := left - time.Duration(float64(left)/m.slowdown)
+		p.cpu.busyUntil, p.cpu.worked = p.cpu.busyUntil-saved, p.cpu.worked-saved
+	}
+	m.slowdown = 1
+}
+
 // workedSince returns how long the process has been at work since it last asked.
 func (p *process) workedSince() time.Duration {
 	worked := p.cpu.worked - max(p.cpu.busyUntil-p.now, 0) - p.cpu.reported

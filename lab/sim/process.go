@@ -233,12 +233,15 @@ func (p *process) wake() {
 	}
 }
 
+// iterateAt has the process go on at some time. It looks again each second, since its work may be sped up meanwhile.
+func (p *process) iterateAt(until time.Duration) { p.after(min(until-p.now, time.Second), p.iterate) }
+
 func (p *process) iterate() {
 	if p.dead {
 		return
 	}
 	if until := max(p.pause.until, p.cpu.busyUntil); p.now < until {
-		p.after(until-p.now, p.iterate)
+		p.iterateAt(until)
 		return
 	}
 	if !p.midIteration {
@@ -265,7 +268,7 @@ func (p *process) iterate() {
 			return
 		}
 		if p.midIteration = p.pay(); p.midIteration {
-			p.after(p.cpu.busyUntil-p.now, p.iterate)
+			p.iterateAt(p.cpu.busyUntil)
 			return
 		}
 	}
