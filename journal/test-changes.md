@@ -907,7 +907,7 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | `TestASlowGroupsBatchesAreNotDivided` | Now `TestRenewalsStillShareTransactionsInASlowGroup`, with the same fault and bound. Its lessor runs, so it counts only the renewals' transactions. | |
 | `TestALockedRowHoldsUpNoOtherLeasesRenewal` | It no longer looks for lanes that are left. | |
 | `TestOneConnectionsChecksLeaveRoomForAnothersToSkipAdmission` | **Removed** with the counter that it tested. Every check now skips admission, which `TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload` requires. | |
-| `TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup` | Its lock lasts until the test ends, since a check now outlives its stream. | |
+| `TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup` | Its lock lasts 8 s, as in the store, since a check now outlives its stream. | |
 | `TestAFloodOnManyConnectionsHoldsUpNoRenewals` | Its 1,000 renewals are separate calls, within the same limit. | |
 | The tenants of the seeds and of `chaos` | They renew several times at one node, so `TestTenants` plays other histories from the same seeds. Overlapping renewals promise the latest of their times. | |
 

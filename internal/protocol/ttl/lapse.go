@@ -31,8 +31,8 @@ func later(t clock.Instant, d time.Duration) clock.Instant {
 // A countdown is a version of a lease's timer, as a reaper has it.
 type countdown struct {
 	value   timer
-	expires clock.Instant // unless it has a keeper, and but for outages
-	excused clock.Instant // outages until then are allowed for in the lease's due time
+	expires clock.Instant // unless it has a keeper
+	excused clock.Instant // outages until then are allowed for in that
 	// dismisses is set if the next write is to dismiss the keeper. Otherwise it seals the lease.
 	dismisses bool
 	// asksKeeper is set while the timer names this node, which has yet to let the lease go.
@@ -77,7 +77,8 @@ func (r *reaper) ripe(w *watched) bool {
 		v, w.due = r.keeper.judge(w.id, w.timer, duration(w.value.ttl))
 		w.asksKeeper, w.dismisses = v == stillKept, v != lapsed
 	} else {
-		w.due = later(w.due, r.keeper.outages.during(rowOf(w.id, timerRow), w.excused, now))
+		down := r.keeper.outages.during(rowOf(w.id, timerRow), w.excused, now)
+		w.due, w.expires = later(w.due, down), later(w.expires, down)
 	}
 	w.excused = now
 	if w.due <= now && !w.asksKeeper {

@@ -244,7 +244,7 @@ func TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup(t *testing.T) {
 		q := newQueueTest(t)
 		_, leases, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
 			if time.Sleep(time.Millisecond); txn.Footprint().All.Touches(keys.Prefix(ttl.IndexKey(1))) {
-				<-t.Context().Done()
+				time.Sleep(8 * time.Second)
 				return kv.Result{}, kv.ErrLocked
 			}
 			return q.store.Store.Do(ctx, txn)
@@ -254,6 +254,7 @@ func TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup(t *testing.T) {
 				t.Errorf("with gaps of %v, the stream got %v and ended with %v", stream.gap, answers, err)
 			}
 		}
+		time.Sleep(time.Minute)
 	})
 }
 

@@ -93,30 +93,29 @@ func (s *leaseService) vetRenewal(ctx context.Context, id int64) error {
 	check := leaseCheck{s, context.WithoutCancel(ctx), vetKey{id, ttl.NewClaimant(user, allowed)}, allowed, doubtful}
 	v, mine, deadline := s.vettings.join(check)
 	if !mine { // it began before this renewal, so only the next can give the verdict
-		if ended, err := v.await(ctx, deadline); !ended {
-			return err
+		if !v.await(deadline) {
+			return nil
 		}
 		v, _, _ = s.vettings.join(check)
 	}
-	if ended, err := v.await(ctx, deadline); !ended || v.after.passed {
-		return err
+	if !v.await(deadline) || v.after.passed {
+		return nil
 	}
 	return v.err
 }
 
-// await waits for the check to end. If the one before it was passed, it waits only until a deadline.
-func (v *vetting) await(ctx context.Context, deadline time.Time) (ended bool, _ error) {
+// await waits for the check to end. If the one before it was passed, it reports false at a deadline. It waits even if the
+// client has left, so that the bound on a node's renewals also bounds its first checks.
+func (v *vetting) await(deadline time.Time) (ended bool) {
 	var impatient <-chan time.Time
 	if v.before.passed {
 		impatient = time.After(time.Until(deadline))
 	}
 	select {
 	case <-v.done:
-		return true, nil
+		return true
 	case <-impatient:
-		return false, nil
-	case <-ctx.Done():
-		return false, ctx.Err()
+		return false
 	}
 }
 
@@ -144,7 +143,8 @@ func (all *vettings) join(check leaseCheck) (v *vetting, started bool, deadline 
 	go func() {
 		defer close(v.done)
 		scanned, err := check.run(v.before.scanned)
-		switch v.err = err; {
+		v.err = err
+		switch {
 		case err == nil:
 			v.after = vetOutcome{true, scanned}
 		case !auth.IsRefusal(err):
