@@ -1,6 +1,6 @@
 # A flood of batches delays a light client of a node with one core
 
-**Superseded in part:** the delay remains, but has ended no leases since [renewals became reads](lease-keepers.md).
+**Superseded in part:** the delay remains. Since [renewals became reads](lease-keepers.md) a lease ends only if its client gives it up, as etcd's Go client can at a TTL of 2 s.
 
 **Open.** Found by [the twelfth audit](twelfth-audit.md#what-was-broken), whose scenario `overload` keeps 16,000 batches open at such a node, and later kills another.
 

@@ -59,16 +59,18 @@ We expected less processor time, and it rose. A profile puts over half in system
 
 Two nodes of three, killed for 12 s, cost 0 of 30 leases in each of six runs. Twelve leases of 5 s lasted through an upgrade from 1b7a7205 node by node, a step back, and `finalize`.
 
-**The flood** took three more changes. `TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore` has 90 leases of 2 s under Auth. No node ended one that was being renewed, as far as we saw, but etcd's client gave some up when answers took over a second.
+**The flood** took three more changes. `TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore` has 90 leases of 2 s under Auth, and takes up again any that its client gives up. No node ended one that was being renewed, as far as we saw, but etcd's client gave some up when answers took over a second.
 
 | code | leases that the client gave up, by run |
 | --- | --- |
 | keepers alone, with the flood in the test's own process | 10, 6, 6; in the last two, all in the flood's first 1.2 s |
 | the flood in its own process, and a twentieth of the TTL for a check | 52, 14, 0, 0, 30, 2 |
 | the get waits for no closing, and a keeper is dismissed after 1.5 s of silence, not 0.5 | 0, 0, 0, 0 |
+| the same, later, when a busier machine let half to two thirds as many batches through | 12, 0, 0, 14, 0, 0, 0, 23 |
 
 We first blamed the test's process, which also carries the network between the nodes. That was not the whole cause. In a traced run, 178 of 191 gets that missed the fast path did so because the overloaded group had not closed the present.
-A renewal needs only the timer's latest version, and no snapshot. The slowest answer of each of the last four runs still took 1.2 to 1.6 s, at the flood's start, when readers lose their leases. So the margin at 2 s is thin.
+A renewal needs only the timer's latest version, and no snapshot. But the get still misses the fast path at times, probably when a starved node has lost its read lease, and then takes up to 1.4 s.
+**So this is not fixed for etcd's Go client at 2 s,** and `TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore` is marked. To answer without the read would let a renewal succeed after a revocation.
 
 ## What is left
 

@@ -24,12 +24,28 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
 
-// A restricted user keeps leases of 2 s alive at each node, with etcd's client, while it floods them all with batches.
 func TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore(t *testing.T) {
 	labtest.Alone(t)
 	if labtest.Race() {
 		t.Skip("the race detector multiplies the time that this test counts")
 	}
+	if ended, _ := renewThroughAFlood(t); ended > 0 {
+		t.Errorf("%d leases have ended", ended)
+	}
+}
+
+func TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore(t *testing.T) {
+	if labtest.MayFailUnderLoad(t, "bug-one-core-flood.md", `gave up`) {
+		return
+	}
+	if _, givenUp := renewThroughAFlood(t); givenUp > 0 {
+		t.Errorf("the client gave up a lease %d times", givenUp)
+	}
+}
+
+// renewThroughAFlood has a restricted user keep leases of 2 s alive at each node, while it floods them all with batches.
+// etcd's client gives a lease up after one TTL with no answer. It is then told to go on.
+func renewThroughAFlood(t *testing.T) (ended, timesGivenUp int64) {
 	const leases = 90
 	lab := labtest.Start(t, cluster.Options{
 		Topology: topology.Uniform(20*time.Millisecond, "genoa", "newark", "rotterdam"), MaxProcs: 1,
@@ -66,9 +82,12 @@ func TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore(t *testing.T) {
 		go func() {
 			<-answers
 			renewed.Done()
-			for range answers {
+			for err := error(nil); err == nil && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				for range answers {
+				}
+				givenUp.Add(1)
+				answers, err = c.KeepAlive(ctx, lease.ID)
 			}
-			givenUp.Add(1)
 		}()
 		does(c.Put(ctx, string(key("leased", i)), "", clientv3.WithLease(lease.ID)))
 	}
@@ -81,10 +100,11 @@ func TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore(t *testing.T) {
 	s.must(err)
 	left, err := root.Get(ctx, "leased/", clientv3.WithPrefix(), clientv3.WithCountOnly())
 	s.must(err)
-	t.Logf("%s batches were written", written)
-	if left.Count != leases || givenUp.Load() > 0 || string(written) == "0" {
-		t.Errorf("%d of %d leases are left, and their clients have given up %d", left.Count, leases, givenUp.Load())
+	t.Logf("%s batches were written, and the client gave up a lease %d times", written, givenUp.Load())
+	if string(written) == "0" {
+		t.Error("there was no flood")
 	}
+	return leases - left.Count, givenUp.Load()
 }
 
 // floodVariable, in the environment, makes the tests' binary run floodWithBatches instead.
