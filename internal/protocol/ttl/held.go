@@ -67,6 +67,7 @@ func (b Binding) spare(id int64) int64 {
 // else the lease itself, if that is alive. Otherwise it holds a new one.
 //
 // A sealed lease may have keys that the restore has cordoned, and then cannot be finished. So its ID counts as taken.
+// So does an ID that has left a tombstone since the restore began. The keys get earlier revisions, and would pass for orphans.
 func (b Binding) Bind(s Store, saved []Lease) ([]Bound, error) {
 	bound, spares, left := make([]Bound, len(saved)), make([]int64, len(saved)), make([]int, len(saved))
 	for i := range left {
@@ -77,7 +78,7 @@ func (b Binding) Bind(s Store, saved []Lease) ([]Bound, error) {
 		for _, i := range left {
 			ids = append(ids, saved[i].ID, spares[i])
 		}
-		found, err := findLeases(s, ids)
+		found, err := b.findLeases(s, ids)
 		if err != nil {
 			return nil, err
 		}
@@ -141,12 +142,13 @@ func (b Binding) remember(s Store, saved []Lease, bound []Bound) error {
 	return doAll(s, ops)
 }
 
-// findLeases returns the lease with each of some IDs, or zero. One that is sealed has no TTL.
-func findLeases(s Store, ids []int64) (found []Bound, err error) {
+// findLeases returns the lease with each of some IDs, or zero. One that is sealed has no TTL. One that has left a
+// tombstone since the restore began counts as sealed.
+func (b Binding) findLeases(s Store, ids []int64) (found []Bound, err error) {
 	for some := range slices.Chunk(ids, pageRows) {
 		read := new(kv.Txn)
 		for _, id := range some {
-			read.Then = append(read.Then, get(rowOf(id, headerRow)), get(rowOf(id, gateRow)))
+			read.Then = append(read.Then, get(rowOf(id, headerRow)), get(rowOf(id, gateRow)), get(tombstoneRow(id)))
 		}
 		result, err := s.Do(read)
 		if err != nil {
@@ -154,8 +156,13 @@ func findLeases(s Store, ids []int64) (found []Bound, err error) {
 		}
 		for i, id := range some {
 			var lease Bound
-			for _, header := range result.Ops[2*i].Records {
-				lease = Bound{Lease{id, ttlIn(result.Ops[2*i+1].Records, gateRow)}, header.Modified}
+			for _, header := range result.Ops[3*i].Records {
+				lease = Bound{Lease{id, ttlIn(result.Ops[3*i+1].Records, gateRow)}, header.Modified}
+			}
+			for _, tombstone := range result.Ops[3*i+2].Records {
+				if tombstone.Modified > b.Staked {
+					lease = Bound{Lease{ID: id}, tombstone.Modified}
+				}
 			}
 			found = append(found, lease)
 		}

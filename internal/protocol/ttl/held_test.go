@@ -133,3 +133,19 @@ func TestARestoreEndsTheClaimsOnItsLeases(t *testing.T) {
 	s.must(err)
 	s.expect(claimOf(7), 0)
 }
+
+// A restore loads its keys at revisions from its beginning, so a later tombstone would make them look like orphans.
+func TestNoLeaseIsBoundThatHasLeftATombstoneDuringTheRestore(t *testing.T) {
+	s, saved := newStore(t), []Lease{{7, 10}, {8, 10}}
+	s.must(doAll(s, []kv.Op{put(tombstoneRow(8), nil)}))
+	b := Binding{Staked: s.read(tombstoneRow(8))[0].Modified}
+	s.must(doAll(s, []kv.Op{put(tombstoneRow(7), nil), put(tombstoneRow(b.spare(7)), nil)}))
+	bound, err := b.Bind(s, saved)
+	s.must(err)
+	if id := bound[0].ID; id == 7 || id == b.spare(7) || bound[0].TTL != 10 {
+		t.Errorf("a lease that ended during the restore is bound to %+v", bound[0])
+	}
+	if bound[1].Lease != saved[1] {
+		t.Errorf("a lease that ended before the restore is bound to %+v", bound[1])
+	}
+}
