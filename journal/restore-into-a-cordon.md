@@ -68,5 +68,5 @@ We expected to delete 1,000 lines. The commands' side shrank by under 300, since
 
 - While a restore is unfinished, a full backup is partial and an incremental one fails. After one is abandoned with keys loaded, the next backup must be full.
 - A watch that covers the prefix gets no event for any of its keys until the restore ends. Beyond `retention`, it may then be told of a compaction.
-- `--as-of` a revision in the middle of a restore's own gives only some of its keys, with no warning. Those revisions span 128 ns for each rank.
+- `--as-of` a moment during a restore lacks its keys, and says so. At first it [gave some of them, with no warning](bug-moment-amid-a-restore.md).
 - If a recovery sets the notes back but not the cordon, a resumed run may repeat a round with other leases. That was not tested, and the model has no recovery.

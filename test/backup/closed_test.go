@@ -187,3 +187,25 @@ func TestAnIncrementalBackupHasTheKeysThatARestoreLoaded(t *testing.T) {
 	s.succeeds("restore", "--from", dir)
 	s.has(want)
 }
+
+func TestAMomentAmidARestoreHasNoneOfItsKeys(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, "a"), t.TempDir()
+	s.succeeds("split", "p/b")
+	for _, key := range []string{"p/a", "p/b", "p/c", "q"} {
+		s.put(key, "saved")
+	}
+	s.saveTo(dir, false, quiet)
+	s.clear("p/")
+	s.succeeds("restore", "--from", dir, "--prefix", "p/")
+	amid, after := fmt.Sprint(s.records("p/b", 0)["p/b"].ModRevision), fmt.Sprint(s.put("q", "later"))
+	s.saveTo(dir, true, quiet)
+
+	s.clear("")
+	s.refuses("were being restored then", "restore", "--from", dir, "--as-of", amid)
+	s.has(map[string]string{"q": "saved"})
+	s.clear("")
+	s.succeeds("restore", "--from", dir, "--as-of", amid, "--prefix", "q")
+	s.succeeds("restore", "--from", dir, "--as-of", after, "--prefix", "p/")
+	s.has(map[string]string{"p/a": "saved", "p/b": "saved", "p/c": "saved", "q": "saved"})
+}

@@ -3,6 +3,7 @@ package host
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // These are a restore's requests. txn/cordon.go describes them.
@@ -22,3 +23,8 @@ func (h *Host) Open(c group.Cordon, done func(kv.Revision, error)) {
 
 // Abandon wipes a cordon's keys, and ends it.
 func (h *Host) Abandon(c group.Cordon, done func(error)) { h.coordinator.Abandon(c, done) }
+
+// Cordons is Inspect, with all that the group remembers of cordons.
+func (h *Host) Cordons(key string, done func(wire.GroupStatus, error)) {
+	h.inspect(&wire.Inspect{Key: key, Cordons: true}, done)
+}

@@ -28,6 +28,9 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 	case *wire.Inspect:
 		rep.shard.checker.Request(rep.replica, order.Check)
 		status := rep.status(*order)
+		if order.Cordons {
+			status.AllCordons = new(state.Cordons)
+		}
 		if order.Withheld > 0 {
 			status.Unappliable = state.Unappliable().Within(keys.Span{Start: order.Key, End: order.End})
 			if all := state.Doubt.Within(keys.Span{Start: order.Key, End: order.End}).Withheld; order.Withheld <= len(all) {

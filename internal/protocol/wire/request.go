@@ -98,6 +98,7 @@ type (
 		Explain bool
 		Partner bool
 		Check   CheckOrder
+		Cordons bool // for all that it remembers of them
 		Stay    bool // its right neighbour is to be merged into it, on the nodes that it has now
 		// Withheld asks for one of the transactions that are withheld from the keys between Key and End, counting from 1.
 		Withheld int
@@ -207,6 +208,7 @@ type GroupStatus struct {
 	Withheld    *group.Withheld    // if it was asked for
 	Held        keys.Set           // the keys that a recovery has left in doubt
 	Cordons     []group.CordonPart // those that stand
+	AllCordons  *group.Cordons     // if they were asked for
 	Unappliable keys.Set           // as in group.State, if Withheld was asked for
 }
 

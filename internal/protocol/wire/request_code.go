@@ -66,6 +66,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Struct(c, 70, &s.Held)
 	codec.Optional(c, 71, &s.Withheld)
 	codec.Values(c, 80, &s.Cordons)
+	codec.Optional(c, 81, &s.AllCordons)
 	codec.Struct(c, 180, &s.Unappliable)
 }
 
@@ -132,6 +133,7 @@ func (b *Inspect) Code(c *codec.Coder) {
 	codec.Bool(c, 5, &b.Stay)
 	codec.Int(c, 70, &b.Withheld)
 	codec.String(c, 71, &b.End)
+	codec.Bool(c, 80, &b.Cordons)
 }
 
 // Code implements codec.Value.

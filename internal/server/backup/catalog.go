@@ -49,6 +49,8 @@ type Stored struct {
 	Pieces      []piece       `json:"pieces"`
 	// History has the pieces of each table whose changes since the parent are known, even if there were none.
 	History map[table][]piece `json:"history,omitempty"`
+	// Closures has those since the parent.
+	Closures []closure `json:"closures,omitempty"`
 }
 
 // A piece is a file with the keys of a range, or with their changes between two revisions. The pieces of one round do

@@ -91,6 +91,9 @@ func SaveTo(ctx context.Context, named admin.Client, o SaveOptions, progress Pro
 		if o.Incremental && len(s.Omissions) > 0 {
 			return fmt.Errorf("%v cannot be read: %s; try later, or save the rest without --incremental", s.Omissions[0].Range, s.Omissions[0].Why)
 		}
+		if err := v.findClosures(ctx, &s, parent.Revision); err != nil {
+			return err
+		}
 		if len(s.Pieces) == 0 {
 			_ = d.Put(ctx, s.ID+emptySuffix, nil) // only a clue, in case the manifest is lost
 		}

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
 // A restore loads each key once, as it was at the moment restored. So of all the records that a chain of backups has
@@ -14,6 +17,8 @@ import (
 type selection struct {
 	Prefix   []byte
 	Revision int64
+	// Closed has the keys that were being restored at that revision (closures.go). None of them is selected.
+	Closed []admin.Range `json:",omitempty"`
 	// Superseded has those of the page's last records whose keys a later page has too.
 	Superseded bitmap
 	// Markers has those that stood at the moment restored (legacy.go). Any other key that is named like a scratch key is a client's.
@@ -30,6 +35,10 @@ func (s selection) last(p page) page {
 		wanted := bytes.HasPrefix(r.key, s.Prefix) || isMarker && (bytes.HasPrefix(on, s.Prefix) || bytes.HasPrefix(s.Prefix, on))
 		return !wanted || r.change != nil && r.change.revision > s.Revision
 	})
+	for _, closed := range s.Closed {
+		span, _ := closed.Span() // leaveOutClosed has made it from one
+		p = slices.DeleteFunc(p, func(r record) bool { return span.Contains(keys.User(string(r.key))) })
+	}
 	slices.SortStableFunc(p, func(a, b record) int { return bytes.Compare(a.key, b.key) })
 	p.inferCreations()
 	last := p[:0]

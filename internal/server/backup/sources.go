@@ -15,6 +15,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
 )
 
@@ -122,6 +123,10 @@ func (r *restore) openChain(ctx context.Context, at bucket.Location, m Moment) e
 	}
 	wanted := keys.NewSet(spans...)
 	c := &chainSource{restore: r, from: d, chain: chain}
+	closed, err := c.leaveOutClosed()
+	if err != nil {
+		return err
+	}
 	r.Tombstones = make(tombstones)
 	for _, stored := range chain {
 		r.Tombstones.add(stored.Tombstones, r.Revision)
@@ -133,6 +138,7 @@ func (r *restore) openChain(ctx context.Context, at bucket.Location, m Moment) e
 			}
 			if within := wanted.Within(span); len(within) > 0 {
 				t := pieceTask{Backup: stored.ID, Piece: p, Selection: selection{Prefix: r.prefix, Revision: r.Revision}}
+				t.Selection.Closed = admin.Ranges(closed.Within(span))
 				c.pieces = append(c.pieces, chained{t, stored.Parent == "", within.Bounds()})
 			}
 		}

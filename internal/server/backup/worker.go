@@ -37,15 +37,17 @@ type task struct {
 	// records is a parcel's page, which follows the JSON. No node can read a FILE for itself. They have their new revisions already.
 	records []byte
 	// These are inquiries, which need nothing else.
-	Clock   bool         `json:"clock,omitempty"` // for the node's clock
-	Probe   *admin.Range `json:"probe,omitempty"` // for a revision at or above every acknowledged write to some leases' rows
-	Endings *endings     `json:"endings,omitempty"`
+	Clock    bool         `json:"clock,omitempty"` // for the node's clock
+	Probe    *admin.Range `json:"probe,omitempty"` // for a revision at or above every acknowledged write to some leases' rows
+	Endings  *endings     `json:"endings,omitempty"`
+	Closures *closure     `json:"closures,omitempty"` // for those that overlap this one
 }
 
 type outcome struct {
 	Clock      *clockReading `json:"clock,omitempty"`
 	Probed     kv.Revision   `json:"probed,omitempty"`
 	Tombstones tombstones    `json:"tombstones,omitempty"`
+	Closures   []closure     `json:"closures,omitempty"`
 
 	Exported  exported `json:"exported"`
 	Contents  contents `json:"contents"`
@@ -110,6 +112,9 @@ func (w Worker) Do(ctx context.Context, l *loop.Loop, store ttl.Store, request j
 		return o, err
 	case err == nil && t.Endings != nil:
 		return t.Endings.find(ctx, local{l, store})
+	case err == nil && t.Closures != nil:
+		o.Closures, err = local{l, store}.closures(ctx, *t.Closures)
+		return o, err
 	case err == nil && t.Parcel != nil: // which is in memory already, and so takes no turn
 		return conclude(o, t.Parcel.loadParcel(ctx, local{l, store}, records))
 	case err == nil && t.Restore != nil && validID.MatchString(t.Restore.Backup):
