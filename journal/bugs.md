@@ -154,6 +154,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [gRPC through a proxy failed under TLS](bug-tls-proxy.md) | fixed | `TestAProxyThatOffersBothVersionsOfHTTPCanForwardGRPC` |
 | [After a recovery, one lease's keys went at different revisions](bug-torn-lease.md) | fixed | `TestARepairDeletesNoPartOfASealedLease` |
 | [Three rules that held only while other code was right](bug-trusted-peers.md) | fixed | `TestAReplyToAnotherRequestAnswersNoGet` |
+| [After a recovery, a resumed restore's leased keys were deleted as orphans](bug-restored-keys-pass-for-orphans.md) | fixed | `TestNoLeaseIsBoundThatHasLeftATombstoneDuringTheRestore` |
+| [A moment during a restore had only some of its keys](bug-moment-amid-a-restore.md) | fixed | `TestAMomentAmidARestoreHasNoneOfItsKeys` |
 | [Two restores that began together both went ahead](bug-two-restores-at-once.md) | fixed | `TestOfTwoRestoresThatOverlapOnlyOneGoesAhead` |
 | [A list of two sites left its group at two voters for good](bug-two-voters.md) | fixed | `TestAShortListLetsItsVotersFollowItsSitesNodes` |
 | [No check found damage to an old version](bug-unchecked-old-versions.md) | fixed | `TestACheckFindsDamageToAnOldVersion` |
