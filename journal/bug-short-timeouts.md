@@ -16,7 +16,17 @@ The deadline is the call's `grpc-timeout`, or the node's own 8 s if that is soon
 
 With 4,000 and 1 s, between 670 and 1,220 a second were served.
 
+**A line that stands.** That limit left a request 0.85 s to run, and the line always stood at it, so a tenth of those admitted timed out. Seed 1 passed by luck, and failed once rows had checksums.
+The queue already cut the wait in a long line that had stood for half of the node's own timeout. That rule now goes by each client's timeout too (`FairQueue.stands`), so such a request waits for an eighth of its time.
+
+| 3,500 offered, seeds 1 to 8 | served a second | mean, ms | timed out, in 8 s | timed out as the load falls (limit 100) | seeds that pass |
+| --- | --- | --- | --- | --- | --- |
+| before | 1,415 to 1,546 | 1,150 to 1,190 | 173 to 1,314 | 34 to 413 | 4 |
+| after | 1,506 to 1,602 | 920 to 1,010 | 29 to 560 | 0 to 105 | 7 |
+
+Seeds 9 to 16 all pass. We guessed that the rest came of the window's not being pressed for moments, but to remember that for each line changed no figure at all.
+
 **What is left.** The windows do not follow deadlines. Under overload an admitted request takes about 0.7 s, or 2 s and more if it [waits for disks](bug-slow-disk-collapse.md), and a client that allows less times out. Giving each request a target of a third of its timeout is the next thing to try.
 
 **Tests.** `sim.TestClientsWithShortTimeoutsAreServedInAnOverload` fails without the fix. `sim.TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded` is marked as expected to fail.
-So is `TestClientsWithShortTimeoutsAreServedOnOtherSeeds`: the first test [passes narrowly](suite-failures.md), and on other seeds too many puts time out as the load falls. That was not traced.
+So is `TestClientsWithShortTimeoutsAreServedOnOtherSeeds`: on seed 8, a few too many puts time out as the load falls.

@@ -867,6 +867,8 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | --- | --- | --- |
 | The oracle's tests | They used a log of four writes, to make it forget. It now forgets nothing, so they use the real one, and `TestAnUnknownWriteMayLandMuchLaterButOnce` lets 4.4 million writes pass. | |
 | `TestAFeedOfThePresentMissesNoLaterWriteThoughItsClockIsAhead` | It has the same fault. It required a start within 5 ms from a node that could tell nobody, which only the shortcut gave. It now puts every 5 ms until the start is known, and each put that begins after that must be above it. | |
+| `TestClientsWithShortTimeoutsAreServedOnOtherSeeds` | Seeds 2 to 7 pass now, so it goes on to seed 8, which still shows the bug. | |
+| The simulation's starved processors | Work in hand speeds up when the fault ends: [why](bug-starved-past-its-end.md). | |
 | `TestTheLoopLearnsWhatAGetHasShown` | The table no longer keeps the newest revealed version, so the test looks at the answer's. | |
 
 ## Since 1b7a7205: cordons

@@ -170,7 +170,7 @@ func TestClientsWithShortTimeoutsAreServedOnOtherSeeds(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each seed takes 10 s")
 	}
-	for seed := uint64(2); seed <= 7; seed++ {
+	for seed := uint64(2); seed <= 8; seed++ {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { overloadWithShortTimeouts(t, seed) }) {
 			t.Fatalf("the overload fails on seed %d", seed)
 		}

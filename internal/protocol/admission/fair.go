@@ -62,7 +62,7 @@ type Claim[T any] struct {
 	request T
 	line    *line[T]
 	since   clock.Instant // it has waited, or run
-	limit   time.Duration // on its wait, while the window is pressed; zero for none
+	allowed time.Duration // for its answer, from when it began to wait; zero if that is not known
 	cost    int
 	charge  int // what it takes of the window; zero while it waits, and once it has expired
 	slot    int // in FairQueue.running, while it has a charge
@@ -122,9 +122,7 @@ func (q *FairQueue[T]) Enter(claim *Claim[T], request T, d Demand) bool {
 
 // Limit says how long a waiting request has left to be answered. If a line stood for that long, it would start only
 // requests whose clients were about to leave, and serve nobody. So this one is refused unless it starts in good time.
-func (q *FairQueue[T]) Limit(c *Claim[T], left time.Duration) {
-	c.limit = max(left-2*q.window.target(), left/8, 1)
-}
+func (q *FairQueue[T]) Limit(c *Claim[T], left time.Duration) { c.allowed = max(left, 1) }
 
 // chargeFor lets no request take much over half of the window. So the largest run one at a time, beside small ones.
 func (q *FairQueue[T]) chargeFor(c *Claim[T]) int { return min(c.cost, q.window.size()/2+1) }
@@ -258,7 +256,7 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 // refuseAtLimits removes the requests that have waited past their limits, wherever they are in a line.
 func (q *FairQueue[T]) refuseAtLimits(l *line[T], refused []T) []T {
 	l.claims = slices.DeleteFunc(l.claims, func(c *Claim[T]) bool {
-		late := c.limit != 0 && q.node.clock.Since(c.since) > c.limit
+		late := c.allowed != 0 && q.node.clock.Since(c.since) > q.limit(l, c.allowed)
 		if late {
 			q.node.refuseLate()
 			l.queued, refused = l.queued-c.cost, append(refused, c.request)
@@ -271,16 +269,30 @@ func (q *FairQueue[T]) refuseAtLimits(l *line[T], refused []T) []T {
 	return refused
 }
 
-// patience returns how long a request may wait in a line. A burst gets half of the timeout, which leaves time to finish.
-// A long line that has stood for that time behind a pressed window is no burst, and waiting in it only adds latency.
-// A short one is likely to be a few workers that each await their answer, and so send no more than is served.
-func (q *FairQueue[T]) patience(l *line[T]) time.Duration {
-	const long = 128
-	burst := q.node.knobs.Timeout / 2
-	if len(l.claims) > long && q.node.clock.Since(l.since) > burst && q.window.pressed() {
-		return burst / 4
+// limit returns how long a request may wait while the window is pressed, given how long its client allows in all.
+// In a burst it must leave twice the target for running. A line that stands gains nothing from being long.
+func (q *FairQueue[T]) limit(l *line[T], allowed time.Duration) time.Duration {
+	if q.stands(l, allowed) {
+		return allowed / 8
 	}
-	return burst
+	return max(allowed-2*q.window.target(), allowed/8)
+}
+
+// patience returns how long any request may wait in a line. A burst gets half of the timeout, which leaves time to finish.
+func (q *FairQueue[T]) patience(l *line[T]) time.Duration {
+	timeout := q.node.knobs.Timeout
+	if q.stands(l, timeout) {
+		return timeout / 8
+	}
+	return timeout / 2
+}
+
+// stands reports whether a line is no burst to a request with some timeout: it is long, and has stood for half of that
+// time behind a pressed window. Waiting in it then only adds latency. A short line is likely to be a few workers that
+// each await their answer, and so send no more than is served.
+func (q *FairQueue[T]) stands(l *line[T], timeout time.Duration) bool {
+	const long = 128
+	return len(l.claims) > long && q.node.clock.Since(l.since) > timeout/2 && q.window.pressed()
 }
 
 // turns is a heap of lines, by their turns.
