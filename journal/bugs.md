@@ -19,6 +19,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A group's failure makes keys unavailable that have lost nothing](bug-bystanders.md) | open | `TestAKeyIsNotHeldByATransactionWithAGroupThatIsDown`, marked; `TestARecoveryPutsNoKeyInDoubtThatNoTransactionUsed`, marked |
 | [Scans for confined keys end a restricted user's renewed leases](bug-renewal-scans.md) | fixed | `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys`, `TestARenewedLeaseOutlastsAnOutageOfItsChecks` |
 | [An outage ended leases that were being renewed](lease-keepers.md) | fixed | `TestAnOutageDoesNotCountAgainstALease`, `TestRenewedLeasesLastThroughFaults` |
+| [After a recovery, time in doubt ended renewed leases](bug-doubt-ends-leases.md) | fixed | `TestALeaseCanStillBeRenewedWhenItsRowsHaveBeenInDoubt` |
 | [The client's own Mutex and Election can have two holders](bug-client-recipes.md) | open | `TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers`, marked |
 | [Writes that exceed a slow link can wait 4 to 8 s, where 3 are promised](bug-excess-waits.md) | open | `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, marked; `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves`, marked |
 | [On slow disks a replica fell seconds behind its own log, and writes were refused](bug-prefetch-convoy.md) | fixed | `TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused` |

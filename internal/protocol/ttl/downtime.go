@@ -38,6 +38,21 @@ type outages struct {
 	mu     sync.Mutex
 	pulses []*pulse
 	past   []outage // in the order of their ends
+	// Rows in doubt are no outage, since their group serves its other leases. A lease that runs out before doubtFades, which
+	// is longestKept after such a row was last met, starts again instead if it may have been among them.
+	doubtFades clock.Instant
+}
+
+func (o *outages) noteDoubt(now clock.Instant) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.doubtFades = now.Add(longestKept)
+}
+
+func (o *outages) doubtedLately(now clock.Instant) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return now < o.doubtFades
 }
 
 // during returns for how long, between some time and now, any of some rows was down.

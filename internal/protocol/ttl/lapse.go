@@ -33,7 +33,7 @@ type countdown struct {
 	value   timer
 	expires clock.Instant // unless it has a keeper
 	excused clock.Instant // outages until then are allowed for in that
-	// dismisses is set if the next write is to dismiss the keeper. Otherwise it seals the lease.
+	// dismisses is set if the next write is to dismiss any keeper, which starts a whole TTL. Otherwise it seals the lease.
 	dismisses bool
 	// asksKeeper is set while the timer names this node, which has yet to let the lease go.
 	asksKeeper bool
@@ -82,6 +82,7 @@ func (r *reaper) ripe(w *watched) bool {
 	}
 	w.excused = now
 	if w.due <= now && !w.asksKeeper {
+		w.dismisses = w.dismisses || r.mayHaveBeenInDoubt(w, now)
 		return true
 	}
 	w.ready = false

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
@@ -46,10 +47,24 @@ func (r *reaper) probe() {
 	for r.rest(probeEvery) {
 		var over atomic.Bool
 		r.Go(func() { r.pollUntil(&over) })
-		for IsObstacle(r.touch(r)) && r.rest(probeEvery) {
+		for r.meetsObstacle() && r.rest(probeEvery) {
 		}
 		over.Store(true)
 	}
+}
+
+func (r *reaper) meetsObstacle() bool {
+	err := r.touch(r)
+	if errors.Is(err, kv.ErrInDoubt) {
+		r.keeper.outages.noteDoubt(r.Now())
+	}
+	return IsObstacle(err)
+}
+
+// mayHaveBeenInDoubt reports whether doubt may have kept a lease's client from renewing it. A node does not learn which rows
+// are in doubt, only that some are, and that a timer which was written since the last recovery is not among them.
+func (r *reaper) mayHaveBeenInDoubt(w *watched, now clock.Instant) bool {
+	return w.timer < r.Membership().Rebuilt && r.keeper.outages.doubtedLately(now)
 }
 
 func (r *reaper) touch(s Store) error {

@@ -84,3 +84,46 @@ func TestALockedRowDelaysNoOtherLeasesEnd(t *testing.T) {
 		}
 	})
 }
+
+// The lease runs out either before its rows are accepted, or before its client's next attempt after that.
+func TestALeaseCanStillBeRenewedWhenItsRowsHaveBeenInDoubt(t *testing.T) {
+	for _, doubt := range []time.Duration{9 * time.Second, 10 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStore(t)
+			s.grant(Lease{1, 10}, "renewed")
+			s.grant(Lease{2, 10}, "abandoned")
+			s.view.Rebuilt = s.read(rowOf(2, timerRow))[0].Modified + 1
+			s.refuseUntil(doubt, keys.Leases, kv.ErrInDoubt)
+			n := &testNode{testStore: s, began: time.Now(), lasts: doubt + 30*time.Second}
+			defer n.Wait()
+			keeper := NewKeeper(n.Self, n.Now)
+			Reap(n, keeper)
+			for n.Sleep(doubt + 9*time.Second); ; {
+				if r, err := keeper.Renew(s, 1); err != nil || r.TTL != 10 {
+					t.Fatalf("after %v in doubt, a renewal gave %+v, %v", doubt, r, err)
+				}
+				if !n.Sleep(3 * time.Second) {
+					break
+				}
+			}
+			s.expect(keys.Clients, 1)
+		})
+	}
+}
+
+func TestDoubtLengthensNoLeaseThatIsNewerOrRunsOutLongAfter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.grant(Lease{1, 200}, "long")
+		s.view.Rebuilt = s.read(rowOf(1, timerRow))[0].Modified + 1
+		s.grant(Lease{2, 20}, "newer")
+		s.refuseUntil(10*time.Second, rowsOf(1), kv.ErrInDoubt)
+		var reaping sync.WaitGroup
+		defer reaping.Wait()
+		reaping.Go(func() { s.reap(220 * time.Second) })
+		time.Sleep(25 * time.Second)
+		s.expect(keys.Clients, 1)
+		reaping.Wait()
+		s.expect(keys.Clients, 0)
+	})
+}
