@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload(t *testing.T) {
@@ -194,6 +195,32 @@ func TestARenewedLeaseOutlastsAnOutageOfItsChecks(t *testing.T) {
 			if answers, _ := renewFor(bob, time.Second, leases, 1); len(answers) > 0 {
 				t.Errorf("a lease with a forbidden key was renewed (in an outage: %v)", isDown)
 			}
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsClientMoves(t *testing.T) {
+	if knownbug.Fails(t, "bug-first-check-in-an-outage.md", `the renewal at another node had no answer`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		q := withConfinedKeys(t, "eu/a", "eu/a") // which leaves lease 1 with only an index row
+		var down atomic.Bool
+		_, first, bob := q.asBob(func(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+			if down.Load() {
+				return q.failScans(2*time.Second)(ctx, txn)
+			}
+			return q.store.Store.Do(ctx, txn)
+		})
+		for _, isDown := range []bool{false, true} {
+			down.Store(isDown)
+			if answers, err := renewFor(bob, 10*time.Second, first, 1); answers[1] == 0 {
+				t.Fatalf("a renewal at the first node failed: %v", err)
+			}
+		}
+		if answers, err := renewFor(bob, 10*time.Second, &leaseService{service: first.service}, 1); answers[1] == 0 {
+			t.Errorf("the renewal at another node had no answer: %v", err)
 		}
 		time.Sleep(time.Minute)
 	})
