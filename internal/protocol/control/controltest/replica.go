@@ -45,6 +45,9 @@ func NewReplica(l modeltest.Line) *Replica {
 		layout.Protocol, layout.Voters, layout.Readers = plan.Owner, IDs(l, "owner"), plan.Nodes{layout.Leader}
 	}
 	r.Reach(layout)
+	if to := ID(l.Text("handing-to")); to != 0 { // the goal names another leader, which has yet to take over
+		r.Current.Goal.Leader = to
+	}
 	return r
 }
 
