@@ -1,5 +1,7 @@
 # `backup` saved another store's keys, and `restore` could write to one
 
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
 **Fixed.** Both commands make sure of the cluster before every call, and a restore's late write can no longer take effect.
 
 **How it showed.**

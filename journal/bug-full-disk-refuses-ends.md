@@ -1,5 +1,7 @@
 # A nearly full disk refused the writes that end a lease
 
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
 **Fixed.**
 
 **Who found it.** A model checking a record of requests against the promises.

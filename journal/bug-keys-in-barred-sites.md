@@ -1,5 +1,7 @@
 # `restore` and `merge` put keys in sites that their policy bars
 
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
 **Fixed.** A restore waits until the policies are in force, a group is not merged onto a site that is barred to any of its keys, and a transaction logs only the bounds of their groups there.
 
 **How it showed.** With `customs/` limited to three sites of five, all 500 restored values were in the logs of the other two. `merge customs/`

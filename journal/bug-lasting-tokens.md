@@ -1,5 +1,7 @@
 # Tokens never expired, and connections outlived their authority
 
+**Superseded in part:** the code that accepted the old tokens was deleted when [older releases ceased to run beside new nodes](oldest-version.md).
+
 **Fixed.** Found by a model listing the store's assumptions.
 
 **How it showed.** A token that leaked held until its user's password was set, and each login gave the same one. A connection stayed open after its authority had been taken out of `ca.crt`.

@@ -1,5 +1,7 @@
 # A write just after `policy set --sites` reached a barred site
 
+**Superseded in part:** the allowance for v0.2.0, and its test, were deleted when [older releases ceased to run beside new nodes](oldest-version.md).
+
 **Fixed.** Found by a model listing the store's assumptions.
 
 **How it showed.** The command returned, a client put a key with the prefix, and its value was in a barred site's log until that site's erasure.

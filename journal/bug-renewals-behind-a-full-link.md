@@ -1,5 +1,7 @@
 # A flood that filled the links ended other clients' leases
 
+**Superseded in part:** the batches of renewals were deleted when [renewals became reads](lease-keepers.md).
+
 **Fixed.**
 
 **Who found it.** A model testing clients.

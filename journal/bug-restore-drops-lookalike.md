@@ -1,5 +1,7 @@
 # A restore dropped a client's key that was named like its own
 
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
 **Fixed.** Found by a model testing backups and restores.
 
 **How it showed.** "saved 2 keys", then "restored 1 keys". The other was `jobs/shapeshift-restore-20270109-9f86d081884c7d65-1`.

@@ -1,5 +1,7 @@
 # A call that had been given up deleted a holder's key
 
+**Superseded in part:** the rule for an upgrade from v0.2.0, and its tests, were deleted when [older releases ceased to run beside new nodes](oldest-version.md).
+
 **Fixed.** `Lock` and `Campaign` are served by `etcdapi/queue.go`, under the rules that `spec/lock.pml` checks.
 
 **Who found it.** Three models, testing the front end, leases and etcd's clients.

@@ -1,5 +1,7 @@
 # Keys in doubt
 
+**Superseded in part:** unconfirmed writes are now [withheld](withheld-writes.md), and `--apply-unconfirmed` has been deleted.
+
 **Decision.** After `recover`, every key that may lack its part of a transaction is refused to clients until an operator accepts it. Normal running
 gains no message and no wait: each group keeps at most 32 *ties*, which sum up the transactions that it has forgotten. The main job's simulated
 latency is unchanged, to the last digit.

@@ -1,5 +1,7 @@
 # Backups that the nodes write and ingest
 
+**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+
 **Summary.** A backup passed through one client, and every batch of a restore through one group, so more nodes made neither faster. Now the
 command only gives out tasks, and each node writes, checks or ingests pieces of 16 MiB. The tasks are made of ordinary reads, feeds and
 transactions. With three nodes on three cores a backup is about twice as fast, and a restore only 1.2 times, since those cores were already full.

@@ -1,5 +1,7 @@
 # Every planted bug, and what catches it
 
+**The counts are of v0.2.1.** The bugs in a restore's guards, receipts and graves have since been deleted [with that code](restore-into-a-cordon.md).
+
 **Summary.** All 186 bugs of `lab/sim/plant` are caught: 114 by a seed, the latest by seed 174, and 72 by a script or a unit test.
 The store was that of c905e93b. Without a bug, each of those seeds and tests passes. One bug had to be repaired, and four got new tests.
 

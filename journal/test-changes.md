@@ -837,14 +837,14 @@ No node of a build before version 14 can now run beside this one. The tests belo
 
 | removed | what it checked | what stands in its place | second reader |
 | --- | --- | --- | --- |
-| `TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry` (marked), `TestNoCleanUpTakesTheFirstKeyAmongOtherReleases` | A lock beside a node of v0.2.0. | `TestANodeWaitsBesideAnOlderClusterAndChangesNothing` shows that the two never run together. `TestACallThatCannotGiveUpItsPlaceSaysSoAndKeepsTrying` has the same outage with one release. | |
-| `TestARevocationOutlastsTheWritesOfAnEarlierRelease` (marked), `TestARevocationOutlastsTheLeaseOfAnEarlierRelease` | A revocation beside a node of v0.2.0, or one with a term of 3 s. | The same test of waiting. The other tests of revocations are unchanged. | |
-| `TestAnEarlierReleasesTokenLastsWhileItIsUsed` | The one lasting token of each user, which was issued before version 13. | Such a token is refused, which the changelog says. | |
-| `TestARepairWaitsForNoNodeOfAnEarlierRelease` | A repair of leases beside nodes of version 11. | The same test of waiting. | |
-| `TestAMemberOfAnEarlierReleaseIsAskedWhatItHasHeard` | `policy set` beside nodes that answer a roll call without waiting for the policy. | The same test of waiting. | |
-| The case "an old cluster version" of `pledge_test.go`; two checks in the audit's `upgrade-mixed` | That pledges, and backups to a directory, wait for version 11. | No cluster is below 14. | |
-| The text of the planted bug `vouch-ignores-queries`; the format that `TestWrongDirectories` spoils | | Both follow the code, and are as strict. | |
-| `TestAnUnversionedReleaseIsUpgradedAllAtOnce`, and the stand-in for 376ec710 in `TestWhatEachReleaseWroteOpensWhole` | A node waits beside a release that has no version. | `TestAnOlderReleaseIsUpgradedAllAtOnce` and the test of waiting check the same, for more releases. Each recorded store is now also finalized, and checked again. | |
+| `TestALateCleanUpByAnEarlierReleaseLeavesTheKeyOfARetry` (marked), `TestNoCleanUpTakesTheFirstKeyAmongOtherReleases` | A lock beside a node of v0.2.0. | `TestANodeWaitsBesideAnOlderClusterAndChangesNothing` shows that the two never run together. `TestACallThatCannotGiveUpItsPlaceSaysSoAndKeepsTrying` has the same outage with one release. | Rightly removed: no such node can run. The promise of a live upgrade is narrower, as the changelog says. |
+| `TestARevocationOutlastsTheWritesOfAnEarlierRelease` (marked), `TestARevocationOutlastsTheLeaseOfAnEarlierRelease` | A revocation beside a node of v0.2.0, or one with a term of 3 s. | The same test of waiting. The other tests of revocations are unchanged. | Rightly removed. `TestUntilFinalizeARevocationWaitsAWholeTermForASilentNode` has a node of version 14. |
+| `TestAnEarlierReleasesTokenLastsWhileItIsUsed` | The one lasting token of each user, which was issued before version 13. | Such a token is refused, which the changelog says. | Rightly removed. |
+| `TestARepairWaitsForNoNodeOfAnEarlierRelease` | A repair of leases beside nodes of version 11. | The same test of waiting. | Rightly removed. |
+| `TestAMemberOfAnEarlierReleaseIsAskedWhatItHasHeard` | `policy set` beside nodes that answer a roll call without waiting for the policy. | The same test of waiting. | Rightly removed. |
+| The case "an old cluster version" of `pledge_test.go`; two checks in the audit's `upgrade-mixed` | That pledges, and backups to a directory, wait for version 11. | No cluster is below 14. | Those checks would now be false. But the audit was left with none that anything waits for `finalize`. |
+| The text of the planted bug `vouch-ignores-queries`; the format that `TestWrongDirectories` spoils | | Both follow the code, and are as strict. | As strict. |
+| `TestAnUnversionedReleaseIsUpgradedAllAtOnce`, and the stand-in for 376ec710 in `TestWhatEachReleaseWroteOpensWhole` | A node waits beside a release that has no version. | `TestAnOlderReleaseIsUpgradedAllAtOnce` and the test of waiting check the same, for more releases. Each recorded store is now also finalized, and checked again. | Stricter. |
 
 ## Strict versions of tests that were eased since 376ec710
 
@@ -865,93 +865,107 @@ No node of a build before version 14 can now run beside this one. The tests belo
 
 | test | change | second reader |
 | --- | --- | --- |
-| The oracle's tests | They used a log of four writes, to make it forget. It now forgets nothing, so they use the real one, and `TestAnUnknownWriteMayLandMuchLaterButOnce` lets 4.4 million writes pass. | |
-| `TestAFeedOfThePresentMissesNoLaterWriteThoughItsClockIsAhead` | It has the same fault. It required a start within 5 ms from a node that could tell nobody, which only the shortcut gave. It now puts every 5 ms until the start is known, and each put that begins after that must be above it. | |
-| `TestClientsWithShortTimeoutsAreServedOnOtherSeeds` | Seeds 2 to 7 pass now, so it goes on to seed 8, which still shows the bug. | |
-| The simulation's starved processors | Work in hand speeds up when the fault ends: [why](bug-starved-past-its-end.md). | |
-| `TestTheLoopLearnsWhatAGetHasShown` | The table no longer keeps the newest revealed version, so the test looks at the answer's. | |
+| The oracle's tests | They used a log of four writes, to make it forget. It now forgets nothing, so they use the real one, and `TestAnUnknownWriteMayLandMuchLaterButOnce` lets 4.4 million writes pass. | Stricter, and exact. Every first read and every acknowledgement is compared with the write's one revision. Nothing that is wrong and was refused now passes, and a late acknowledgement or refusal is now judged too. |
+| `TestAFeedOfThePresentMissesNoLaterWriteThoughItsClockIsAhead` | It has the same fault. It required a start within 5 ms from a node that could tell nobody, which only the shortcut gave. It now puts every 5 ms until the start is known, and each put that begins after that must be above it. | As strict on order: a start at the node's own clock still fails it, and so does no start. Looser on time, 100 puts for 5 ms, since a creation now costs a read. |
+| `TestClientsWithShortTimeoutsAreServedOnOtherSeeds` | Seeds 2 to 7 pass now, so it goes on to seed 8, which still shows the bug. | Stricter. |
+| The simulation's starved processors | Work in hand speeds up when the fault ends: [why](bug-starved-past-its-end.md). | The harness was wrong: the limit ran while the fault still did. No check, limit or seed has changed. A node can still stall for the whole of its fault, but no longer beyond it. |
+| `TestTheLoopLearnsWhatAGetHasShown` | The table no longer keeps the newest revealed version, so the test looks at the answer's. | As strict. It checks the same two values. |
 
 ## Since 1b7a7205: cordons
 
 | test | change | second reader |
 | --- | --- | --- |
-| `spec/restore.pml` and `spec/rewrite.pml` | Removed with the guards, receipts and graves that they modelled. `spec/cordon.pml` keeps their overlapping runs, late requests, and clients' puts and deletions, and adds a recovery. It has no users or leases: the rules on notes and on the users' fence now have only tests and planted bugs. | |
-| The new `TestRestores` | As first landed it gave tenants to warm seeds, of which one in eight has a disaster. Five of 500 failed the tenants' check, which allows for no lost lease; all five were of that kind, and the one that was traced had lost every copy of its leases. Tenants now join the lagging seeds instead. | |
-| `loss.undone` in `lab/sim` | It skips a transaction that is not the workload's, such as one on a restorer's keys. It crashed on those, and no earlier seed with a disaster had any. | |
-| `TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit` | Its story is unchanged, and is now played with a load too. | |
+| `spec/restore.pml` and `spec/rewrite.pml` | Removed with the guards, receipts and graves that they modelled. `spec/cordon.pml` keeps their overlapping runs, late requests, and clients' puts and deletions, and adds a recovery. It has no users or leases: the rules on notes and on the users' fence now have only tests and planted bugs. | As strict, now that the new `restore.pml` has the users, the notes and the leases again. |
+| The new `TestRestores` | As first landed it gave tenants to warm seeds, of which one in eight has a disaster. Five of 500 failed the tenants' check, which allows for no lost lease; all five were of that kind, and the one that was traced had lost every copy of its leases. Tenants now join the lagging seeds instead. | **Looser:** the seeds that failed were no longer played, so none had a restore, leases and a disaster together. |
+| `loss.undone` in `lab/sim` | It skips a transaction that is not the workload's, such as one on a restorer's keys. It crashed on those, and no earlier seed with a disaster had any. | As strict. `visitors.go` judges those keys. |
+| `TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit` | Its story is unchanged, and is now played with a load too. | Stricter. |
 
 ## Since 1b7a7205: the ends of leases
 
 | test | change | second reader |
 | --- | --- | --- |
-| `TestTheHistoryHasNoKeyAfterItsLeaseHasEnded` | It has the same fault, and no mark. It read the bare store, whose past cannot change. It now reads as a client does, through the screen, and must be refused at the lease's end, and answered just before that and after the repair. | |
-| `TestLeasesEndInTimeWhileTwoOfFiveSitesAreDown`, `TestALeaseGrantedBetweenSlowPollsEndsInTime` | Only their marks are gone. What is left of the second has a new marked test, `TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow`. | |
-| `kvtest.Memory`, and the feed of package `ttl`'s tests | They search sorted keys, where they went through all, so that a test can have 28,000. Their answers are the same. | |
-| `peer.Failing` in `ttl/keeper_test.go` | A member that the test never starts is failing. No reaper used to ask about it. | |
+| `TestTheHistoryHasNoKeyAfterItsLeaseHasEnded` | It has the same fault, and no mark. It read the bare store, whose past cannot change. It now reads as a client does, through the screen, and must be refused at the lease's end, and answered just before that and after the repair. | **Looser than the marked test,** which wanted an answer without the key. No wrong answer passes, and the refusal must be exact. |
+| `TestLeasesEndInTimeWhileTwoOfFiveSitesAreDown`, `TestALeaseGrantedBetweenSlowPollsEndsInTime` | Only their marks are gone. What is left of the second has a new marked test, `TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow`. | Stricter. |
+| `kvtest.Memory`, and the feed of package `ttl`'s tests | They search sorted keys, where they went through all, so that a test can have 28,000. Their answers are the same. | As strict. |
+| `peer.Failing` in `ttl/keeper_test.go` | A member that the test never starts is failing. No reaper used to ask about it. | As strict. |
 
 ## Since 1b7a7205: a checksum for each row
 
 | test | change | second reader |
 | --- | --- | --- |
-| `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked` | It has lost its mark, and moved to `damage_test.go`. Its fault now also empties the cache. | |
-| The scripts of `lab/sim/checksums_test.go`, three others that used its `damage`, and `test/operating/check_test.go` | They changed a row's value, which its sum would now show at the first read. They now also drop that sum, so the comparison of replicas is still all that can find it. Their assertions are the same. | |
-| The simulation's witness | It compares records without their sums. Where rows are damaged on purpose, it reads a value as it was before, and ignores a replica that has diverged. | |
-| `TestBadMemory`, which is new | After its first run, the machine with bad memory was counted as lost when a seed decides whether it may destroy a disk, as one with forged checksums is. Two of its three failures had such a loss. The store was changed for all three too. | |
+| `TestADamagedReplicaAnswersNothingWrongBeforeItIsChecked` | It has lost its mark, and moved to `damage_test.go`. Its fault now also empties the cache. | Stricter. Without emptying the cache it would not meet the damage. |
+| The scripts of `lab/sim/checksums_test.go`, three others that used its `damage`, and `test/operating/check_test.go` | They changed a row's value, which its sum would now show at the first read. They now also drop that sum, so the comparison of replicas is still all that can find it. Their assertions are the same. | As strict. |
+| The simulation's witness | It compares records without their sums. Where rows are damaged on purpose, it reads a value as it was before, and ignores a replica that has diverged. | As strict where nothing is damaged, but for the sums themselves, which every read checks. What clients see is judged as before. |
+| `TestBadMemory`, which is new | After its first run, the machine with bad memory was counted as lost when a seed decides whether it may destroy a disk, as one with forged checksums is. Two of its three failures had such a loss. The store was changed for all three too. | **Looser than first written:** a seed no longer destroys a disk if the majority that is left needs the bad machine. `TestOneSoundReplicaMendsTheDamagedOnes` has one such case. |
 
 ## Since 1b7a7205: a renewal is a read
 
 | test | change | second reader |
 | --- | --- | --- |
-| `TestALongLeaseEndsWithinSecondsOfItsTTL`, `TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead` | **Eased on purpose.** Both are now `TestALongLeaseEndsWithinFivePercentAfterItsTTL`, with the same clocks. A lease must still last its TTL, but may end 5% later. | |
-| `TestALeaseKeepsItsAgeWhenAnObstacleComesAndGoes` | Likewise, its lease of 40 s has 1.5 s more. The reads that watch for outages do not count as polls. | |
-| `TestALongLeaseLastsItsTTLThoughAllClocksRunFast`, `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys` | No longer marked. The second's cluster is now finalized, since the filter needs that. | |
-| `TestRenewalsShareWritesAndPassAGroupThatIsDown` | **Eased:** 200 renewals may take 12 transactions, where it was 4, since each reads before it writes. Its limits of time are the same. | |
-| `TestASlowGroupsBatchesAreNotDivided` | Now `TestRenewalsStillShareTransactionsInASlowGroup`, with the same fault and bound. Its lessor runs, so it counts only the renewals' transactions. | |
-| `TestALockedRowHoldsUpNoOtherLeasesRenewal` | It no longer looks for lanes that are left. | |
-| `TestOneConnectionsChecksLeaveRoomForAnothersToSkipAdmission` | **Removed** with the counter that it tested. Every check now skips admission, which `TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload` requires. | |
-| `TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup` | Its lock lasts 8 s, as in the store, since a check now outlives its stream. | |
-| `TestAFloodOnManyConnectionsHoldsUpNoRenewals` | Its 1,000 renewals are separate calls, within the same limit. | |
-| `TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore` | **Split, after it failed** in three of eight runs. It still allows no lease to end, but its client now goes on renewing one that it has given up. That it gives none up is `TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore`, which is **marked**. | |
-| The tenants of the seeds and of `chaos` | They renew several times at one node, so `TestTenants` plays other histories from the same seeds. Overlapping renewals promise the latest of their times. | |
+| `TestALongLeaseEndsWithinSecondsOfItsTTL`, `TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead` | **Eased on purpose.** Both are now `TestALongLeaseEndsWithinFivePercentAfterItsTTL`, with the same clocks. A lease must still last its TTL, but may end 5% later. | **Looser, as the promise is:** 51.5 s late for 1,000 s, where it was 1.5. One case had also gone, a fast clock together with a lead. |
+| `TestALeaseKeepsItsAgeWhenAnObstacleComesAndGoes` | Likewise, its lease of 40 s has 1.5 s more. The reads that watch for outages do not count as polls. | Looser by just the new margin. |
+| `TestALongLeaseLastsItsTTLThoughAllClocksRunFast`, `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys` | No longer marked. The second's cluster is now finalized, since the filter needs that. | Stricter. Before `finalize` the second's bug remains. |
+| `TestRenewalsShareWritesAndPassAGroupThatIsDown` | **Eased:** 200 renewals may take 12 transactions, where it was 4, since each reads before it writes. Its limits of time are the same. | **Looser.** They take 10, and a lease of over a minute does need the read. |
+| `TestASlowGroupsBatchesAreNotDivided` | Now `TestRenewalsStillShareTransactionsInASlowGroup`, with the same fault and bound. Its lessor runs, so it counts only the renewals' transactions. | As strict. |
+| `TestALockedRowHoldsUpNoOtherLeasesRenewal` | It no longer looks for lanes that are left. | As strict. |
+| `TestOneConnectionsChecksLeaveRoomForAnothersToSkipAdmission` | **Removed** with the counter that it tested. Every check now skips admission, which `TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload` requires. | As strict for a light client. No test now bounds how many checks may skip admission. |
+| `TestALockedIndexHoldsUpNoOtherLeaseOfItsGroup` | Its lock lasts 8 s, as in the store, since a check now outlives its stream. | As strict. The lock outlasts the time that each stream is given. |
+| `TestAFloodOnManyConnectionsHoldsUpNoRenewals` | Its 1,000 renewals are separate calls, within the same limit. | Stricter: each renewal's result is now checked. |
+| `TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore` | **Split, after it failed** in three of eight runs. It still allows no lease to end, but its client now goes on renewing one that it has given up. That it gives none up is `TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore`, which is **marked**. | **Looser.** Only the marked half has a client as users run it, and a lease that such a client gives up does end, with its keys. The known issue now says so. No run has yet taken a lease up again. |
+| The tenants of the seeds and of `chaos` | They renew several times at one node, so `TestTenants` plays other histories from the same seeds. Overlapping renewals promise the latest of their times. | Stricter, without a disaster. See the excuses below. |
 
 ## Since 1b7a7205: restores on cordons
 
 | test | its fault | what replaces it | second reader |
 | --- | --- | --- | --- |
-| `TestARestoreUndoesNoClientsDeletion`, `TestARestoreKeepsAClientsPutOfAnEarlierValue`, `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`, `…WhoseHistoryHasGone`, `…OfAKeyThatWasMadeAnew`, `TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory`, `TestARestoreBringsBackNoValueThatAClientReplaced`, `TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion`, both of `TestAKeyThatAClientCreatesAndDeletes…`, and the second half of `TestAnInterruptedRestoreResumesAndOverwritesNoClient` | A client puts, deletes or remakes a key during a restore, and perhaps its lease ends and the history goes. | `TestNoClientUsesTheKeysOfAnUnfinishedRestore`: each such request is refused. The lease then ends, the history goes, and the resumed restore must have every key. | |
-| `TestRandomRestoresAgreeWithTheHistory` | Lost, late and interrupted requests, beside a client. | The same seeds and checks. Its client writes only when it can read, and revokes at most two live leases, during loads. It revoked up to eight, spares included. | |
-| `TestARestoreThatLeavesKeysOutEndsAndSaysSo` | A restore lacks a leased key. | `TestARestoreThatLosesKeysAtItsLastStepEndsAndSaysSo`, the one interruption that can still cause that. | |
-| `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease`; `TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys` | Leases end after their keys are written. | The latter, with a revocation after each load. Two must cost no key, and three must be reported. It used to survive five that came before the leases were started. | |
-| `TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile`; the last case of `TestTheHistoryThatARestoreHidesCostsItNoKey` | A lease ends after the restore has started it. | The keys are open by then, so the end stands. `TestARestoreThatResumesAfterItsKeysWereOpenedSucceedsOnlyWithThem`: the command must not report success. | |
-| `TestNoGuardIsRaisedAfterItsRestore`, `TestALateWriteOfARestoreUndoesNothing`, `TestALateTaskOfARestoreUndoesNothing` | Writes arrive again after the end. | `TestNoLateRequestClosesOrLoadsKeysAfterItsRestore` and the other two, which send the new requests again. | |
-| `TestAGuardThatIsInDoubtIsNotPutAgain` | The stake's outcome is unknown. | `TestAStakeThatIsInDoubtIsRepeatedAndCannotComeBack`. | |
-| `TestABackupDuringARestoreNeitherStopsItNorPassesForWhole`, `TestAKeyThatIsNamedLikeAGuardIsRestored` | A backup is made during a restore. | The former now needs the incremental backup to fail, and the full one to be partial. `TestABackupOfAnEarlierReleasesUnfinishedRestoreIsPartial` has the old keys. | |
-| Tests that gave up by deleting keys, or revoked a lease during a restore; `TestOfTwoRestoresThatOverlapOnlyOneGoesAhead` | Unchanged. | They abandon, allow a revocation's outcome to be unknown, and read the keys once the first restore has ended. | |
-| `TestARestoreWritesNothingToAnotherStore`, `TestABackupAndARestoreWaitForLockedKeys`, `TestARestoreOutlastsADiskThatIsFullForAMoment` | Unchanged. | The fault is now on the way to the admin API, which carries a file's records. A refusal reaches the command there as any failed request does. | |
-| `TestOnlyRootMayNameACreateRevision`, `TestARestoreHasExtraRoomOnlyForItsConditions`, `TestWithoutAnOrderNoTwoKeysOfALockShareABatch`, `TestAClientsDeletionIsToldFromALeasesEnd`, the tests of `ttl/graves.go` | Misuse or faults of the deleted mechanisms. | Nothing: etcd's API has no call for restores any more. | |
-| `TestKeysKeepTheirOrderInBoundedMemory` | It allowed ties. | `TestKeysKeepBothOrdersInBoundedMemory` allows none. | |
-| `TestALeaseThatIsSealedIsNeitherBoundNorRestarted`, `TestAFullDiskStopsNoEndOfARestoresLease`, `TestAMomentAfterAPartialBackupHasItsUsers` | Unchanged. | A sealed lease's keys get a spare; held leases are discarded; the later backup keeps its users, so that none counts as revoked. | |
-| The audit's `restore` and `backup-directory` | They struck once a key was visible. | They strike once the keys are closed, which may be before the first load. | |
-| `spec/rewrite.pml`, the old `spec/restore.pml`, and 16 planted bugs | The deleted mechanisms. | `cordon.pml`, the new `restore.pml`, and the planted bugs of cordons, rounds, ranks and stakes. | |
+| `TestARestoreUndoesNoClientsDeletion`, `TestARestoreKeepsAClientsPutOfAnEarlierValue`, `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`, `…WhoseHistoryHasGone`, `…OfAKeyThatWasMadeAnew`, `TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory`, `TestARestoreBringsBackNoValueThatAClientReplaced`, `TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion`, both of `TestAKeyThatAClientCreatesAndDeletes…`, and the second half of `TestAnInterruptedRestoreResumesAndOverwritesNoClient` | A client puts, deletes or remakes a key during a restore, and perhaps its lease ends and the history goes. | `TestNoClientUsesTheKeysOfAnUnfinishedRestore`: each such request is refused. The lease then ends, the history goes, and the resumed restore must have every key. | As strict. A client that is refused has nothing to be undone, and the seeds' visitors check that through faults. |
+| `TestRandomRestoresAgreeWithTheHistory` | Lost, late and interrupted requests, beside a client. | The same seeds and checks. Its client writes only when it can read, and revokes at most two live leases, during loads. It revoked up to eight, spares included. | **Looser without need:** two revocations cannot reach the third round, and no spare was revoked. Its writers now make one or two writes in 10 of their 15 seeds, all after the opening. |
+| `TestARestoreThatLeavesKeysOutEndsAndSaysSo` | A restore lacks a leased key. | `TestARestoreThatLosesKeysAtItsLastStepEndsAndSaysSo`, the one interruption that can still cause that. | As strict. |
+| `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease`; `TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys` | Leases end after their keys are written. | The latter, with a revocation after each load. Two must cost no key, and three must be reported. It used to survive five that came before the leases were started. | **Looser, as the store is:** it must outlast two ends, where it outlasted five. |
+| `TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile`; the last case of `TestTheHistoryThatARestoreHidesCostsItNoKey` | A lease ends after the restore has started it. | The keys are open by then, so the end stands. `TestARestoreThatResumesAfterItsKeysWereOpenedSucceedsOnlyWithThem`: the command must not report success. | **Looser, as the store is.** Such a resumed restore used to succeed with the key, and now fails with "not empty". That is truthful, and the lease ended in the clients' sight. |
+| `TestNoGuardIsRaisedAfterItsRestore`, `TestALateWriteOfARestoreUndoesNothing`, `TestALateTaskOfARestoreUndoesNothing` | Writes arrive again after the end. | `TestNoLateRequestClosesOrLoadsKeysAfterItsRestore` and the other two, which send the new requests again. | Stricter. Every request is sent again, and the keys are checked after each. |
+| `TestAGuardThatIsInDoubtIsNotPutAgain` | The stake's outcome is unknown. | `TestAStakeThatIsInDoubtIsRepeatedAndCannotComeBack`. | Stricter. The restore must now succeed either way. |
+| `TestABackupDuringARestoreNeitherStopsItNorPassesForWhole`, `TestAKeyThatIsNamedLikeAGuardIsRestored` | A backup is made during a restore. | The former now needs the incremental backup to fail, and the full one to be partial. `TestABackupOfAnEarlierReleasesUnfinishedRestoreIsPartial` has the old keys. | **Looser, as the store is:** the incremental backup used to succeed, and to be whole for other prefixes. The last `--check` had gone without need. |
+| Tests that gave up by deleting keys, or revoked a lease during a restore; `TestOfTwoRestoresThatOverlapOnlyOneGoesAhead` | Unchanged. | They abandon, allow a revocation's outcome to be unknown, and read the keys once the first restore has ended. | As strict, but that a revocation may now time out until the restore ends. |
+| `TestARestoreWritesNothingToAnotherStore`, `TestABackupAndARestoreWaitForLockedKeys`, `TestARestoreOutlastsADiskThatIsFullForAMoment` | Unchanged. | The fault is now on the way to the admin API, which carries a file's records. A refusal reaches the command there as any failed request does. | The first two are as strict. **The third was looser without need:** the relay turned its refusal into a 504, but a node reports a full disk in its answer, which has a path of its own. |
+| `TestOnlyRootMayNameACreateRevision`, `TestARestoreHasExtraRoomOnlyForItsConditions`, `TestWithoutAnOrderNoTwoKeysOfALockShareABatch`, `TestAClientsDeletionIsToldFromALeasesEnd`, the tests of `ttl/graves.go` | Misuse or faults of the deleted mechanisms. | Nothing: etcd's API has no call for restores any more. | Rightly removed. |
+| `TestKeysKeepTheirOrderInBoundedMemory` | It allowed ties. | `TestKeysKeepBothOrdersInBoundedMemory` allows none. | Stricter. |
+| `TestALeaseThatIsSealedIsNeitherBoundNorRestarted`, `TestAFullDiskStopsNoEndOfARestoresLease`, `TestAMomentAfterAPartialBackupHasItsUsers` | Unchanged. | A sealed lease's keys get a spare; held leases are discarded; the later backup keeps its users, so that none counts as revoked. | As strict. |
+| The audit's `restore` and `backup-directory` | They struck once a key was visible. | They strike once the keys are closed, which may be before the first load. | Looser: a fault may now come before any key is loaded. The seeds and `test/backup` strike later. |
+| `spec/rewrite.pml`, the old `spec/restore.pml`, and 16 planted bugs | The deleted mechanisms. | `cordon.pml`, the new `restore.pml`, and the planted bugs of cordons, rounds, ranks and stakes. | As strict. Each deleted bug was in deleted code. |
 
 ## Since 1b7a7205: revocations
 
 | test | change | second reader |
 | --- | --- | --- |
-| `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised`, `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised` | The first is unmarked. Their limits and delays are the same. The stand-in voters now say that the other node fell silent as the revocation began, which is the latest that it can have. | |
-| `TestANodeThatMissedARevocationShowsThatUserNoStatus` | Unmarked. It also checks that an operator is still answered. | |
-| `TestAPauseIsNotTakenForALeap` | The pause falls after the voters' answer, and not after a read, since that is now where the cluster time is noted. | |
-| `TestRevocations` | It has the same changes, faults and verdicts, with real polls, more faults, wrong clocks and writes. A stall now holds up a poll, and not a read. One node, at which the user writes, is never removed. | |
-| The planted bug `auth-removed-renews`, and the rule `members_only` of `spec/auth.pml` | A revocation no longer counts on a removed node's being refused. It waits for that node as for a silent one, which `auth-removed-not-awaited` and `await_the_removed` check. | |
-| The planted bug `auth-lease-from-answer` | Twenty-four of the new seeds miss it, so `TestALeaseCountsFromWhenItWasAskedFor` catches it. | |
-| `spec/warrant.pml` | It had one cluster time, and checked only logging. It now has one for each node, and checks what reads see. | |
+| `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised`, `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised` | The first is unmarked. Their limits and delays are the same. The stand-in voters now say that the other node fell silent as the revocation began, which is the latest that it can have. | As strict, and the first is stricter. A node that can send but not hear is not played, and takes 3.8 s. |
+| `TestANodeThatMissedARevocationShowsThatUserNoStatus` | Unmarked. It also checks that an operator is still answered. | Stricter. |
+| `TestAPauseIsNotTakenForALeap` | The pause falls after the voters' answer, and not after a read, since that is now where the cluster time is noted. | As strict. |
+| `TestRevocations` | It has the same changes, faults and verdicts, with real polls, more faults, wrong clocks and writes. A stall now holds up a poll, and not a read. One node, at which the user writes, is never removed. | Stricter in what it checks. A restart, a join and a removal are each drawn half as often, but a fault may now strike during each change too. No seed is of a cluster before `finalize`. |
+| The planted bug `auth-removed-renews`, and the rule `members_only` of `spec/auth.pml` | A revocation no longer counts on a removed node's being refused. It waits for that node as for a silent one, which `auth-removed-not-awaited` and `await_the_removed` check. | Stricter. The model holds with one rule fewer. |
+| The planted bug `auth-lease-from-answer` | Twenty-four of the new seeds miss it, so `TestALeaseCountsFromWhenItWasAskedFor` catches it. | The seeds are weaker here, and the new test makes up for it. |
+| `spec/warrant.pml` | It had one cluster time, and checked only logging. It now has one for each node, and checks what reads see. | Stricter, but with smaller bounds: `TERM=1 TOP=4`, where they were 2 and 7. |
 
 ## Since 1b7a7205: withheld writes
 
 | test | change | second reader |
 | --- | --- | --- |
-| The checker of `TestDisasters` | It excused a write that was listed as dropped, and in a third of the seeds a refused write that took effect. Both excuses are gone, and a prepare in a surviving log now counts too. Those seeds run `doubt accept --apply` instead. | |
-| The same checker, and `lab/chaos` | Reads of the past may be refused on the keys of an announced unconfirmed write until its accept, as on those of a transaction in doubt. In the simulation so may those of a transaction that was announced as committed, since a kept prepare can be withheld too. | |
-| `TestAnUnconfirmedWriteIsKeptOrListed` | It is now `TestAnUnconfirmedWriteIsKeptOrWithheld`, and requires the key to be in doubt. Its case for `--apply-unconfirmed` is replaced by `TestWithheldWritesAreAppliedAsClientsSawThem`. | |
-| `TestAKeptTransactionIsNotServedWithAnotherVersion` | Its third case, which was the second with `--apply-unconfirmed`, went with that flag. | |
-| `TestGivenUp` | Its first put can now be withheld. It accepts the keys in doubt before its last put, after the lost nodes have been silent as before. | |
+| The checker of `TestDisasters` | It excused a write that was listed as dropped, and in a third of the seeds a refused write that took effect. Both excuses are gone, and a prepare in a surviving log now counts too. Those seeds run `doubt accept --apply` instead. | Stricter. |
+| The same checker, and `lab/chaos` | Reads of the past may be refused on the keys of an announced unconfirmed write until its accept, as on those of a transaction in doubt. In the simulation so may those of a transaction that was announced as committed, since a kept prepare can be withheld too. | **Looser:** in the simulation, refusals are excused on all keys of any announced transaction, even if none of it was withheld. No wrong answer is excused. |
+| `TestAnUnconfirmedWriteIsKeptOrListed` | It is now `TestAnUnconfirmedWriteIsKeptOrWithheld`, and requires the key to be in doubt. Its case for `--apply-unconfirmed` is replaced by `TestWithheldWritesAreAppliedAsClientsSawThem`. | Stricter. |
+| `TestAKeptTransactionIsNotServedWithAnotherVersion` | Its third case, which was the second with `--apply-unconfirmed`, went with that flag. | As strict. |
+| `TestGivenUp` | Its first put can now be withheld. It accepts the keys in doubt before its last put, after the lost nodes have been silent as before. | As strict on the lost nodes. Its last put now needs an operator first. |
+
+## Since 1b7a7205: changes that their authors had not listed
+
+A model that wrote none of the changes read them all, and gave the verdicts above. Every test that was removed is listed there.
+
+| test | change | second reader |
+| --- | --- | --- |
+| The excuses in `lab/sim/tenants.go` | With a disaster, a lease that was asked for before the lost machines were replaced may end early, lose keys, and share the lock. The last must end 120 s later than in other seeds. | No older seed had tenants and a disaster, so none is looser. But they are wider than the promise: they also cover leases that lost nothing, and those granted after the recovery had finished. |
+| `TestTheKnownIssuesNameExactlyTheMarkedTests` | A marked test may be named in `docs/limits.md`. | As strict. |
+| `TestNoTieNamesALeasedKeyInASiteThatIsBarredFromIt`, `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts`, `TestAFeedOfThePresentStartsAfterWhatAnotherNodeHasAnswered`, `TestRestoredKeysKeepTheOrderOfTheirLastWrites`, `TestARestoreResumesWithItsConfinedKeysWithoutTheHistory` | Their marks are gone. | Stricter. |
+| `TestALateTaskOfARestoreUndoesNothing` | It no longer sends the task of an attempt that another has overtaken. | As strict. Within a round such a task loads the same records, and the seeds repeat loads late. |
+| `TestARestoreResumesWithAllItsKeysAfterItsHistoryHasGone`, `TestAFullDiskDoesNotRefuseARestoresLastStep`, `TestARenewalFindsAHeldLeaseAlive`, `TestWhatKeepsAnUnconfirmedWrite`, and fixtures that now have a cluster version | They follow the code. | As strict. |
+| `spec/lock.pml`, `doubt.pml`, `orphans.pml`, `forgotten.pml` | They add a late `Unlock`, withheld parts, reads of the past, and away notes. | Stricter. Every older run is kept, with its bounds. |
+| The planted bugs whose text changed | They follow the code. | As strict. Each breaks the same rule. |
