@@ -14,3 +14,5 @@ Writing the tests showed two more faults of the same kind. A read that was pause
 - *Forget nothing.* Chosen. It is the least code, and an hour of the night at the full rate takes 1 GB.
 
 It is no less strict. A value that the old oracle refused as forgotten is still refused, unless it has its write's own revision and is above the row's floor, and such a read is right.
+
+**The check.** Six long nights ran on 32 cores at 1.5 times the rate, each with four pauses of the nodes, three at 32cf05ca and three at 7d1e37ff. Each had about 15.7 million operations, of which 5 to 15 million failed, as an overload intends. None had a wrong answer, and every row was read back. Two of the hosts were starved, with 6,576 s and 2,895 s of waiting for cores; the others waited 89 to 234 s. Both commits are from before the redesigns of leases, restores and rows.
