@@ -1,0 +1,21 @@
+# An unfinished restore holds up locks, watches and backups outside its prefix
+
+**Open.** All three came with [cordons](cordons.md). None gives a wrong answer, but the release before did not have them.
+
+**Who found it.** A model comparing the promises before and after that change.
+
+| how it shows | the cause |
+| --- | --- |
+| A lease with a loaded key keeps all its keys, and its `Revoke` times out. A lock outside the prefix is then held until the restore is resumed or abandoned. | A lease's keys go at one revision, and a cordoned key cannot be deleted. |
+| A watch that covers the prefix reports none of its other keys meanwhile. After `--abandon` it is cancelled as compacted. | Loaded records have revisions from the time of the cordon on, so a watch cannot pass that revision until it knows them. A wipe hides those revisions. |
+| An incremental backup fails during the restore. After `--abandon` it asks for a full backup. | It reads the same history as a watch. |
+
+**What was considered.** Nothing below was built.
+
+- For leases: load leased keys last, and give up by itself a restore whose command has been silent for a few seconds in that step. The wait is then as long as the load of the leased keys.
+- For history: after a wipe, serve the hidden revisions as if the cordoned keys had been absent. That is true for every client, since none could read them. It would keep watches and chains of backups whole after `--abandon`.
+- A watch cannot go on during the restore unless the records' revisions all lie ahead of it. That needs a block of revisions set aside at the opening, and an offset for each span when it is read.
+
+**What to do.** Resume or abandon an interrupted restore at once. `shapeshift restores` lists them.
+
+**Tests.** `backup.TestAnUnfinishedRestoreHoldsNoLockOutsideItsPrefix`, `TestAnUnfinishedRestoreHoldsUpNoEventOutsideItsPrefix` and `TestAnAbandonedRestoreBreaksNoChainOfBackups`, which are marked as failing.
