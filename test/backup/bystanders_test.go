@@ -22,7 +22,7 @@ func besideARestore(t *testing.T) (s store, dir string) {
 	s.does(s.kv.Put(t.Context(), "lock", "", lease))
 	s.saveTo(dir, false, quiet)
 	s.clear("p/")
-	interruptAt(s, new(relay), `"prolong"`, fromDirectory(dir, "p/", ""))
+	interruptAt(s, new(relay), `"open"`, fromDirectory(dir, "p/", ""))
 	return s, dir
 }
 
@@ -49,7 +49,7 @@ func TestAnUnfinishedRestoreHoldsUpNoEventOutsideItsPrefix(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	events := s.kv.Watch(ctx, "", clientv3.WithFromKey(), clientv3.WithRev(s.put("first", "")+1))
-	interruptAt(s, new(relay), `"prolong"`, fromDirectory(dir, "p/", ""))
+	interruptAt(s, new(relay), `"open"`, fromDirectory(dir, "p/", ""))
 	s.put("q", "live")
 	select {
 	case batch := <-events:
