@@ -68,6 +68,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [With certificates, a wrong wall clock kept a node from starting](bug-certificate-clock.md) | fixed | `TestAWrongWallClockDoesNotKeepANodeWithCertificatesFromServing` |
 | [`chaos` took a group of leases' records to hold clients' keys](bug-chaos-lease-group.md) | fixed | `TestAGroupOfLeasesHoldsNoClientsKey` |
 | [A deleted restart token made the next restart cold, with no warning](bug-deleted-token.md) | fixed | `TestARestartIsWarmThoughItsTokenWasOnceDeleted` |
+| [A lone member that was killed during a sync restarted as if its machine had rebooted](bug-lone-member-cold.md) | fixed | `TestABatchFromAfterTheOpeningDoesNotDecideWhetherALogMatches` |
 | [A disk from before its cluster grew served beside empty ones](bug-disk-from-before-growth.md) | fixed | `TestADiskFromBeforeItsClusterGrewServesNothingBesideEmptyOnes` |
 | [A disk from before its node joined a group gave wrong answers](bug-disk-older-than-its-group.md) | fixed | `TestADiskOlderThanItsGroupRenewsNoLeaseThatItEnded` |
 | [`doubt` could not name the records of leases that it listed](bug-doubt-names-leases.md) | fixed | `TestKeysInDoubtAreChosenAsTheyAreListed` |

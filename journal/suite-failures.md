@@ -37,3 +37,13 @@
 | `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts` | once, race-built | Probably [an open bug](bug-names-in-the-lease-index.md). It is marked. |
 
 [A second reader](test-changes.md) judged each change to a test.
+
+## The stage without the simulation, run again and again
+
+A fresh clone of 1b7a7205 had failed once in this stage, and the test's name was lost. `.ci/run` now ends with the names. Each run below had the simulation beside it, as in CI.
+
+| commit | what failed | the cause |
+| --- | --- | --- |
+| 1b7a7205 | nothing | |
+| 1b7a7205 | `chaos.TestCutLinks` | Only limits of time, with the recorder itself stalled for 9.6 s while other builds crowded the machine. It was not traced further. |
+| 167bf589 | `operating.TestARestartIsWarmThoughItsTokenWasOnceDeleted` | [A bug](bug-lone-member-cold.md), which 1b7a7205 has too. It may be the failure whose name was lost. |

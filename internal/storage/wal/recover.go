@@ -151,7 +151,7 @@ func (l *Log) replaySegment(s segment, replay func([]byte) error) (end int64, er
 		}
 		end += headerBytes + int64(len(batch))
 		l.next++
-		l.noteFrame(id[:])
+		l.noteFound(id)
 	}
 	if s != l.current() {
 		return end, nil // the next segment's name tells whether any batch is missing

@@ -18,20 +18,21 @@ type Token interface {
 // A frameID is a frame's header, which has its segment's random salt, its number and its batch's checksum.
 type frameID [headerBytes]byte
 
-// KeepToken reports whether the log matches a token, and from then on stores each batch there before Write returns.
-// The process may have died between a sync and that store, so the token may be one batch behind. A token that does not
-// match is cleared, so that the log which it was for no longer matches either.
+// KeepToken reports whether the log matched a token when it was opened, and from then on stores each batch there before
+// Write returns. The process may have died between a sync and that store, so the token may be one batch behind. A token
+// that does not match is cleared, so that the log which it was for no longer matches either.
 func (l *Log) KeepToken(token Token) (warm bool, err error) {
 	stored := token.Load()
 	var now frameID
-	if !bytes.Equal(stored, now[:]) && (bytes.Equal(stored, l.last[:]) || bytes.Equal(stored, l.beforeLast[:])) {
+	if !bytes.Equal(stored, now[:]) && (bytes.Equal(stored, l.found[0][:]) || bytes.Equal(stored, l.found[1][:])) {
 		now, warm = l.last, true
 	}
 	l.token = token
 	return warm, l.storeToken(now[:])
 }
 
-func (l *Log) noteFrame(header []byte) { l.beforeLast, l.last = l.last, frameID(header) }
+// noteFound takes note of a frame that the log had when it was opened.
+func (l *Log) noteFound(id frameID) { l.found, l.last = [2]frameID{l.last, id}, id }
 
 func (l *Log) storeToken(id []byte) error {
 	if l.token == nil {

@@ -48,3 +48,28 @@ func TestOnlyTheLogThatLastRanMatchesItsToken(t *testing.T) {
 	boot("a copy that lacks only a sync which nobody heard of", sibling, true, "e")
 	boot("a log of the same length, with another end", disk, false)
 }
+
+// A lone node writes a batch before it looks at its token.
+func TestABatchFromAfterTheOpeningDoesNotDecideWhetherALogMatches(t *testing.T) {
+	var token memoryToken
+	disk := vfs.NewMem()
+	boot := func(what string, wantWarm bool) *Log {
+		t.Helper()
+		l, err := Open(disk, dir, func([]byte) error { return nil })
+		must(t, err)
+		must(t, l.Write(Batch{Data: []byte("blank")}))
+		if warm, err := l.KeepToken(&token); err != nil || warm != wantWarm {
+			t.Fatalf("%s: warm is %v (%v)", what, warm, err)
+		}
+		return l
+	}
+	must(t, boot("a new log", false).Close())
+	l := boot("a crash before a cold boot had written anything more", false)
+	must(t, l.Write(Batch{Data: []byte("a")}))
+	before := token
+	must(t, l.Write(Batch{Data: []byte("b")}))
+	must(t, l.Close())
+	token = before
+	must(t, boot("a crash between a sync and its token", true).Close())
+	must(t, boot("a crash before a warm boot had written anything more", true).Close())
+}

@@ -71,8 +71,9 @@ type Log struct {
 	synced  atomic.Uint64
 	scrub   atomic.Int32
 
-	token            Token
-	last, beforeLast frameID
+	token Token
+	last  frameID
+	found [2]frameID // the last two at the opening
 
 	buf []byte
 	err error // once set, nothing more is written: after a failed sync, a good one proves nothing
@@ -147,7 +148,7 @@ func (l *Log) write(b Batch) error {
 
 func (l *Log) appendFrame(data []byte) error {
 	l.buf = appendHeader(l.buf[:0], l.current().salt, l.next, data)
-	l.noteFrame(l.buf)
+	l.last = frameID(l.buf)
 	end := l.offset + headerBytes + int64(len(data))
 	if len(data) > smallBytes {
 		if _, err := l.file.WriteAt(data, l.offset+headerBytes); err != nil {
