@@ -27,6 +27,6 @@ With no delay added, the slowest of 141,000 requests through failures and cut li
 None was kept. The fifth row was luck, as the seventh shows. With switches alone, the second to fifth rows all had more late requests than the first.
 An abort takes about as long as the link that it saves. The last row is the most that a safe version could gain, and that would need a new format.
 
-**Left to try.** Let transactions that only write a key hold it together, and order them by their revisions. That removes links from the chains, but a key's `version` and `create_revision` depend on the order.
+**Left to try.** Let transactions that only write a key hold it together, and order them by their revisions. That removes links from the chains, but a key's `version` and `create_revision` depend on the order. [shared-locks.md](shared-locks.md) has a design for that.
 
 **The test.** `sim.TestWaitsForLocksDoNotAddUpWhileALinkIsCut` is expected to fail. No key in it has more than two writers. The slowest transaction takes 0.21 s, and 2.8 s with the link between the two leaders cut.
