@@ -62,9 +62,9 @@ active [3] proctype Voter() {
 		ago[ME] = (keeps(records_begin_at_boot) -> 0 : TERM);
 		highest[ME] = (keeps(boot_hears_clocks) -> highest[ME] : 0)
 	}
-	:: d_step { /* it answers the node */
+	:: d_step { /* it answers the node, whose query says how long ago it first asked */
 		polling && !has(answered, ME) && has(caught_up, ME) ->
-		answered = answered | only(ME); ago[ME] = 0; highest[ME] = polls;
+		answered = answered | only(ME); ago[ME] = (ask_age < ago[ME] -> ask_age : ago[ME]); highest[ME] = polls;
 		saw_applied = saw_applied || has(applied, ME);
 		doubt = doubt || has(logged, ME) && keeps(pending_is_doubt)
 	}
