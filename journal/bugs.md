@@ -42,6 +42,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [The failover of many groups fed on itself when processors were short](bug-election-storm.md) | fixed in part | `TestElectionsTakeNoLongerThanTheirWork`; `TestEveryKeyIsServedInTimeWhenANodeWithThousandsOfGroupsFails`, marked |
 | [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed in part | `TestLeasesEndInTimeBesideARevocationThatCannotFinish`; `TestALeaseGrantedBetweenSlowPollsEndsInTime`; `TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow`, marked |
 | [Leases end late while sites are down](bug-dead-sites-turns.md) | fixed | `TestLeasesEndInTimeWhileTwoOfFiveSitesAreDown` |
+| [A node that could send but not hear delayed a revocation](bug-deaf-revocation.md) | fixed | `TestANodeThatHearsNoAnswerSeemsToTakeNoLaterLease`; `TestAChangeWaitsNoLongerThanWasPromisedForANodeThatCannotHear` |
 | [The end of a lease of 200,000 keys stalled every node, and ended renewed leases](ending-leases.md) | fixed | `TestALargePrepareIsFoundOnceByAWriteOfTheSameKeys`, `TestOneReaperDeletesALargeLeaseInPieces` |
 | [A second cluster served after a restart, or at a new address](bug-second-cluster-serves-on.md) | fixed | `TestASecondClusterAtNewAddressesRefusesEvenAfterARestart` |
 | [A lab could not be resumed once a node had been removed](bug-lab-resume.md) | fixed | `TestALabResumesWithoutANodeThatHasBeenRemoved` |

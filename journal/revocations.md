@@ -59,16 +59,15 @@ Before `finalize`, a revocation through an upgraded node took 3.2 to 4.1 s there
 
 ## Cost
 
-With Auth on, each node sends every voter of the system group a query every 0.3 s, where it made a quorum read of the nearest majority. A get or a put runs the same code as before.
+With Auth on, each node sends every voter of the system group a query every 0.2 s, where it made a quorum read of the nearest majority. A get or a put runs the same code as before.
 Nothing was measured on many nodes.
 
 Until `finalize`, nodes also read the records at each renewal, and a revocation waits a whole term and assumes the 0.1 s, since version 14 does not poll for its lease.
 It then waits that term for removed members too.
 
-## What is left
+## A node that can send but not hear
 
-A node that can send but not hear keeps polling, so the voters cannot say that its lease has ended. A revocation then waits a term from its commit, as before.
-If that node also led the system group, the failover comes first: 3.8 s on three nodes, against 4.1 s before `finalize`.
+At first such a node delayed a revocation for 3.8 s. [That has been fixed](bug-deaf-revocation.md).
 
 **Tests.** `sim.TestRevocations` has cluster times that run slow and leap by minutes, with cuts, pauses, restarts and writes that are repeated and held up.
 `faults.TestNoWriteOutlastsItsRevocationThroughFaults` has real nodes. The rest are in `auth/settle_test.go` and `liveness/rules_test.go`, and `plant/revocations.go` has the planted bugs.

@@ -17,9 +17,9 @@ import (
 // spec/polls.pml checks it.
 //
 // Each voter reports the last change of the rules that it has applied, and whether its log has another.
-// So a majority shows whether a node's copy is current, with no
-// leader. Each voter also remembers when it last answered each node. So a majority that has applied a change shows when a
-// silent node's lease on older rules began at the latest: some voter of that majority gave it, and has given none since.
+// So a majority shows whether a node's copy is current, with no leader. Each voter also remembers when each node last asked
+// it for a lease. So a majority that has applied a change shows when a silent node's lease on older rules began at the
+// latest: some voter of that majority gave it, and has given none since.
 
 // rulesResend is how long an unanswered question waits to be sent again.
 const rulesResend = 3 * Interval
@@ -98,7 +98,8 @@ func (l *MemberLease) PollRules() (*wire.MemberQuery, plan.Nodes) {
 	}
 	query := &wire.MemberQuery{Nonce: p.Boot().Nonce, Sent: now, Wall: p.clock.Wall(), Word: l.word, Missing: plan.NewNodes(missing...)}
 	query.Word.Reading = max(p.clock.Earliest(), 1) // which is all that a packet tells of the clock
-	query.Asked = min(l.questions[len(l.questions)-1].reading, query.Word.Reading)
+	newest := l.questions[len(l.questions)-1]
+	query.Asked, query.Waited = min(newest.reading, query.Word.Reading), now.Sub(newest.askedAt)
 	return query, slices.DeleteFunc(plan.NewNodes(l.grantors(l.questions[0].askedAt)...), p.members.Ignores)
 }
 
@@ -110,8 +111,9 @@ func (l *MemberLease) AnswerRules(from plan.NodeID, report *wire.MemberReport) {
 		l.records, l.recordsBegan = make(map[plan.NodeID]pollRecord), pollRecord{at: c.Now(), asked: c.Reading()}
 		l.recordedFor = l.system
 	}
-	old := l.records[from]
-	l.records[from] = pollRecord{c.Now(), max(old.asked, report.Query.Asked), old.word.Merge(report.Query.Word)}
+	// A node that can send but not hear repeats its query. That does not make its lease any later.
+	old, askedAt := l.records[from], c.Now().Add(-report.Query.Waited)
+	l.records[from] = pollRecord{max(old.at, askedAt), max(old.asked, report.Query.Asked), old.word.Merge(report.Query.Word)}
 	for _, id := range report.Query.Missing {
 		r := l.records[id]
 		report.LastPolls = append(report.LastPolls, wire.LastPoll{
@@ -144,7 +146,7 @@ func (l *MemberLease) hearRules(from plan.NodeID, report *wire.MemberReport) {
 }
 
 func (q *openQuestion) answeredBy(r *wire.MemberReport) bool {
-	if !r.Current || r.Query.Sent < q.askedAt || r.Rules < q.Applied {
+	if !r.Current || r.Query.Sent.Add(-r.Query.Waited) < q.askedAt || r.Rules < q.Applied {
 		return false
 	}
 	if len(q.Missing) == 0 {

@@ -20,6 +20,7 @@ func TestWhichReportsAnswerAQuestionAboutTheRules(t *testing.T) {
 		"a majority":                {func(*wire.MemberReport) {}, true},
 		"one that is not current":   {func(r *wire.MemberReport) { r.Current = false }, false},
 		"one to an earlier query":   {func(r *wire.MemberReport) { r.Query.Sent-- }, false},
+		"one to an older question":  {func(r *wire.MemberReport) { r.Query.Waited++ }, false},
 		"one that has not applied":  {func(r *wire.MemberReport) { r.Rules = 4 }, false},
 		"one about other nodes":     {func(r *wire.MemberReport) { r.Query.Missing = plan.Nodes{6} }, false},
 		"one that lacks its record": {func(r *wire.MemberReport) { r.LastPolls = nil }, false},
@@ -95,4 +96,30 @@ func TestAVoterTellsWhenItMayLastHaveAnsweredANode(t *testing.T) {
 	expect("after a poll", time.Second, asked)
 	h.Lease.Learn(jointVoters)
 	expect("with other voters", 0, h.clock.Reading())
+}
+
+func TestANodeThatHearsNoAnswerSeemsToTakeNoLaterLease(t *testing.T) {
+	deaf, voter := newLeaseholder(), newLeaseholder()
+	deaf.Lease.Learn(threeVoters)
+	voter.Lease.Learn(threeVoters)
+	ago := func() time.Duration {
+		report := &wire.MemberReport{Query: wire.MemberQuery{Missing: plan.Nodes{7}}}
+		voter.Lease.AnswerRules(8, report)
+		return report.LastPolls[0].Ago
+	}
+	ago()
+	voter.wait(time.Minute)
+	for range 2 { // a new question does ask for a later lease
+		deaf.Lease.AskRules(liveness.RulesQuestion{Timeout: time.Minute}, func(liveness.RulesAnswer, error) {})
+		for waited := time.Duration(0); waited < 2*time.Second; waited += liveness.Interval {
+			if query, _ := deaf.Lease.PollRules(); query != nil {
+				voter.Lease.AnswerRules(7, &wire.MemberReport{Query: *query})
+			}
+			if got := ago(); got != waited {
+				t.Fatalf("the voter says that it asked %v ago, want %v", got, waited)
+			}
+			deaf.wait(liveness.Interval)
+			voter.wait(liveness.Interval)
+		}
+	}
 }

@@ -28,8 +28,9 @@ type (
 
 		// A query that has a Word may give its sender a lease on the users and roles. See liveness/rules.go.
 		Word    RulesWord
-		Asked   kv.Revision // the cluster time from which that lease would count
-		Missing plan.Nodes  // those whose last such queries it wants to be told of
+		Asked   kv.Revision   // the cluster time from which that lease would count
+		Waited  time.Duration // how long before Sent that was
+		Missing plan.Nodes    // those whose last such queries it wants to be told of
 	}
 	// A MemberReport answers a MemberQuery. Any node may send one, to say where the system group is.
 	MemberReport struct {
@@ -63,7 +64,7 @@ type (
 	}
 	// A LastPoll is what a voter knows of one node's queries for a lease on the users and roles.
 	LastPoll struct {
-		Ago     time.Duration // it has answered none for so long
+		Ago     time.Duration // none that it has answered gives a lease that counts from later
 		Highest kv.Revision   // none that it has answered had a later Asked
 		Word    RulesWord     // the most that they said
 	}
@@ -91,6 +92,7 @@ func (m *MemberQuery) Code(c *codec.Coder) {
 	codec.Struct(c, 11, &m.Word)
 	codec.Struct(c, 12, &m.Missing)
 	codec.Int(c, 13, &m.Asked)
+	codec.Int(c, 14, &m.Waited)
 }
 
 // Code implements codec.Value.

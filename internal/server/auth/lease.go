@@ -23,8 +23,8 @@ const (
 	guardedTerm = 2800 * time.Millisecond
 	// openTerm, with Auth off, always has 30 s left: as long as data groups serve without the system group.
 	openTerm = 36 * time.Second
-	// A lease is renewed this often.
-	guardedRenewal, openRenewal = 300 * time.Millisecond, 6 * time.Second
+	// A lease is renewed this often. A node that can send but not hear asks once more, so a change may wait that much longer.
+	guardedRenewal, openRenewal = 200 * time.Millisecond, 6 * time.Second
 
 	retryPause = 100 * time.Millisecond
 	// readTimeout bounds a read of the records, and a request's wait for one.

@@ -29,6 +29,13 @@ func TestAChangeWaitsNoLongerThanWasPromised(t *testing.T) {
 	}
 }
 
+// Such a node last asks for a lease one renewal after it last heard an answer.
+func TestAChangeWaitsNoLongerThanWasPromisedForANodeThatCannotHear(t *testing.T) {
+	if waits := guardedRenewal + outlast(guardedTerm); waits > 3200*time.Millisecond {
+		t.Errorf("it waits %v", waits)
+	}
+}
+
 // A farNode is as far from the system group as any in five regions. It can also have to wait for a failover.
 type farNode struct {
 	besideSilent

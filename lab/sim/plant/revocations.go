@@ -25,6 +25,7 @@ func init() {
 			bug{"outage-obeys-old-rules", "server/auth/outage.go", "!caller.Operator && g.newest().Enabled", "false"},
 		},
 		{liveness, reports, bug{"unapplied-voter-counts", polls, " || r.Rules < q.Applied", ""}},
+		{liveness, reports, bug{"older-question-answers", polls, "r.Query.Sent.Add(-r.Query.Waited) <", "r.Query.Sent <"}},
 		{liveness, records, bug{"voter-forgets-earlier-boot", polls, "c.Since(max(r.at, l.recordsBegan.at))", "c.Since(r.at)"}},
 		{liveness, records, bug{"voter-forgets-earlier-voters", polls, " || !sameVoters(l.recordedFor, l.system)", ""}},
 	} {
