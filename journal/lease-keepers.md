@@ -77,5 +77,5 @@ A renewal needs only the timer's latest version, and no snapshot. But the get st
 - A renewal at a node that is cut off from a working majority cannot count, in any store.
 - An outage that is longer than the TTL ends no lease here, but etcd's Go client has given it up by then, and stops renewing it.
 - A renewal that must write still waits for a write: the first at a node, any of a lease of over a minute, and all before `finalize`, which now also read first. Outages are found by reads, so one that stops only writes counts against such a lease.
-- A restricted user's first renewal at a node waits for its whole check.
+- A restricted user's first renewal at a node waits for its whole check, unless it has [a pass](bug-first-check-in-an-outage.md).
 - A node that suspects a keeper dismisses it for all its leases, which costs two writes for each.

@@ -41,6 +41,9 @@ type claim struct {
 	created   map[string]kv.Revision // of its rows, by their rights; the head has none
 	modified  kv.Revision            // the latest of them
 	claimants []Claimant
+
+	written map[keys.Span]kv.Revision // the last write of each of its rows, and of each of the lease's passes
+	read    kv.Revision
 }
 
 const claimsHead = ""
@@ -65,12 +68,16 @@ func (c Claims) standing(id int64, who Claimant) (holds []kv.Compare) {
 func ReadClaims(s Store, ids []int64) (Claims, error) {
 	read, claims := new(kv.Txn), make(Claims)
 	for _, id := range ids {
-		read.Then = append(read.Then, get(claimOf(id)))
+		read.Then = append(read.Then, get(keys.Span{Start: claimOf(id).Start, End: passesOf(id).End}))
 	}
 	result, err := s.Do(read)
 	for i, found := range result.Ops {
-		c := claim{created: make(map[string]kv.Revision)}
+		c := claim{created: make(map[string]kv.Revision), written: make(map[keys.Span]kv.Revision), read: result.Revision}
 		for _, row := range found.Records {
+			c.written[keys.Point(row.Key)] = row.Modified
+			if passesOf(ids[i]).Contains(row.Key) {
+				continue
+			}
 			var m memo
 			if err := codec.Unmarshal(row.Value, &m); err != nil {
 				return nil, err

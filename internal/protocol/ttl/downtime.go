@@ -1,7 +1,8 @@
 package ttl
 
-// No client can renew a lease while the group of its timer is down, so that time does not count against the lease. Each node
-// finds out for itself, by reading each group of leases twice a second. To excuse too much only makes a lease end later.
+// No client can renew a lease while the group of its timer is down, and a restricted user may also need that of its index.
+// So such time does not count against the lease. Each node finds out for itself, by reading each group of leases twice a
+// second. To excuse too much only makes a lease end later.
 
 import (
 	"slices"
@@ -55,14 +56,17 @@ func (o *outages) doubtedLately(now clock.Instant) bool {
 	return now < o.doubtFades
 }
 
+// neededToRenew returns the rows whose outages do not count against a lease.
+func neededToRenew(id int64) keys.Set { return keys.NewSet(indexOf(id), rowOf(id, timerRow)) }
+
 // during returns for how long, between some time and now, any of some rows was down.
-func (o *outages) during(rows keys.Span, since, now clock.Instant) (down time.Duration) {
+func (o *outages) during(rows keys.Set, since, now clock.Instant) (down time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	uncounted := now // everything later has been counted
 	count := func(one outage) {
 		from, to := max(one.from, since), min(one.to, uncounted)
-		if from < to && one.span.Overlaps(rows) {
+		if from < to && rows.Touches(one.span) {
 			down, uncounted = down+to.Sub(from), from
 		}
 	}
@@ -91,7 +95,7 @@ func (k *Keeper) Stalled(row string, since clock.Instant) bool {
 // downtime returns for how much of a time that ends now any group of leases was down.
 func (k *Keeper) downtime(last time.Duration) time.Duration {
 	now := k.now()
-	return k.outages.during(Rows(), now.Add(-last), now)
+	return k.outages.during(keys.Set{Rows()}, now.Add(-last), now)
 }
 
 // watch runs until the node stops.
@@ -159,6 +163,6 @@ func (n *uptimeNode) Now() clock.Instant {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := n.Node.Now()
-	n.down, n.counted = n.down+n.outages.during(Rows(), n.counted, now), now
+	n.down, n.counted = n.down+n.outages.during(keys.Set{Rows()}, n.counted, now), now
 	return now.Add(-n.down)
 }

@@ -179,7 +179,7 @@ func (k *Keeper) judge(id int64, version kv.Revision, ttl time.Duration) (verdic
 	case l == nil || l.timer != version:
 		return forgotten, 0
 	}
-	if due := expiry(l.heard, ttl).Add(k.outages.during(rowOf(id, timerRow), l.heard, now)); now < due {
+	if due := expiry(l.heard, ttl).Add(k.outages.during(neededToRenew(id), l.heard, now)); now < due {
 		return stillKept, due
 	}
 	delete(k.leases, id)

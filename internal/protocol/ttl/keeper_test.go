@@ -19,6 +19,8 @@ type trio struct {
 	*testStore
 	nodes [4]atomic.Pointer[peer] // by ID
 	down  atomic.Bool             // for all of them
+	// If indexApart is set, the index has a group of its own, which is down while indexDown is.
+	indexApart, indexDown atomic.Bool
 }
 
 // A peer is one process of a node.
@@ -83,8 +85,23 @@ func (p *peer) Follow(span keys.Span, after kv.Revision, each func([]kv.Event) b
 	p.testNode.Follow(span, after, func(events []kv.Event) bool { return !p.dead.Load() && each(events) })
 }
 
+func (p *peer) Group(key string) keys.Span {
+	if !p.trio.indexApart.Load() {
+		return keys.Users
+	}
+	for _, rest := range (keys.Set{keys.Users}).Without(keys.Set{Index}) {
+		if rest.Contains(key) {
+			return rest
+		}
+	}
+	return Index
+}
+
 func (p *peer) Do(t *kv.Txn) (result kv.Result, err error) {
 	if p.dead.Load() || p.trio.down.Load() {
+		return result, kv.ErrUnavailable
+	}
+	if p.trio.indexDown.Load() && t.Footprint().All.Touches(Index) {
 		return result, kv.ErrUnavailable
 	}
 	if !t.Footprint().Writes.Contains(TimerKey(1)) {
@@ -284,6 +301,21 @@ func TestAnOutageDoesNotCountAgainstALease(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// A restricted user cannot renew a lease then, at a node that remembers no check of it.
+func TestAnOutageOfItsIndexAloneDoesNotCountAgainstALease(t *testing.T) {
+	for _, renewals := range []int{0, 5} {
+		withTrio(t, "abc", 30, func(c *trio) {
+			c.indexApart.Store(true)
+			c.keep(renewals, 1)
+			time.Sleep(10 * time.Second)
+			c.indexDown.Store(true)
+			time.Sleep(100 * time.Second)
+			c.indexDown.Store(false)
+			c.endsBetween(16*time.Second, 30*time.Second)
+		})
 	}
 }
 

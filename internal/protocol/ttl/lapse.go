@@ -77,7 +77,7 @@ func (r *reaper) ripe(w *watched) bool {
 		v, w.due = r.keeper.judge(w.id, w.timer, duration(w.value.ttl))
 		w.asksKeeper, w.dismisses = v == stillKept, v != lapsed
 	} else {
-		down := r.keeper.outages.during(rowOf(w.id, timerRow), w.excused, now)
+		down := r.keeper.outages.during(neededToRenew(w.id), w.excused, now)
 		w.due, w.expires = later(w.due, down), later(w.expires, down)
 	}
 	w.excused = now

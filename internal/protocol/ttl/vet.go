@@ -23,6 +23,7 @@ type Clearance struct {
 	hashed []kv.Compare // of the others, which may stand for any key
 	// A put compares the named rows in fewer ranges, and the others. The vague ranges may have rows of allowed keys too.
 	exact, vague []kv.Compare
+	unpassed     []int64 // the leases whose claims it relies on, and for which its user has no pass
 }
 
 // Vet is Keys for a caller who may write a set of keys, whose rows it passes over. wanted must accept no part of that set.
@@ -35,13 +36,23 @@ type Confined struct {
 	Spans keys.Set
 	// Attached is the last revision that attached such a key. What a later scan finds holds until this changes.
 	Attached kv.Revision
+
+	// StorePass needs these.
+	cleared     Clearance
+	beyondIndex bool // the check has to read some keys too
 }
 
 // VetUnconfined is Vet without the scans for confined keys, whose groups may be down. It returns what is left for FindForbidden.
 func VetUnconfined(s Store, id int64, allowed keys.Set, wanted func(keys.Span) bool, visit func(key string) error) (left Confined, _ error) {
-	_, err := vet(s, []int64{id}, allowed, wanted, visit, func(span keys.Span, attached kv.Revision) {
-		left = Confined{keys.NewSet(append(left.Spans, span)...), max(left.Attached, attached)}
+	noted := func(span keys.Span) bool {
+		isWanted := wanted(span)
+		left.beyondIndex = left.beyondIndex || isWanted
+		return isWanted
+	}
+	cleared, err := vet(s, []int64{id}, allowed, noted, visit, func(span keys.Span, attached kv.Revision) {
+		left.Spans, left.Attached = keys.NewSet(append(left.Spans, span)...), max(left.Attached, attached)
 	})
+	left.cleared = cleared
 	return left, err
 }
 
@@ -160,6 +171,9 @@ func (c Clearance) Claimed(claims Claims, who Claimant) Clearance {
 			claimed.vague = append(claimed.vague, rows)
 		} else if id != last {
 			claimed.exact, last = append(claimed.exact, stands...), id
+			if !claims.hasPass(id, who) {
+				claimed.unpassed = append(claimed.unpassed, id)
+			}
 		}
 	}
 	return claimed

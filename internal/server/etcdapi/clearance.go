@@ -98,6 +98,9 @@ func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64, claiming
 	if cleared = cleared.Claimed(claims, claimant); !s.opts.Auth.Open() { // or else nobody takes turns
 		cleared = cleared.OutsideTurns(ids)
 	}
+	if claimant != (ttl.Claimant{}) && claimant == s.claimantOf(ctx) { // or else the check may have gone by other rights
+		cleared.Pass(attaching, claimant)
+	}
 	cleared.Guard(attaching)
 	if result, err = s.write(ctx, attaching); err == nil {
 		ttl.Unwrap(txn, &result)
@@ -107,13 +110,19 @@ func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64, claiming
 
 // claim returns the claims of some leases. A caller who may not write every key joins them.
 func (s *service) claim(ctx context.Context, ids []int64) (who ttl.Claimant, claims ttl.Claims, err error) {
-	if caller := callerOf(ctx); s.opts.Auth.Version().Permits(caller, auth.ToWrite(keys.Clients)) {
+	if s.opts.Auth.Version().Permits(callerOf(ctx), auth.ToWrite(keys.Clients)) {
 		claims, err = ttl.ReadClaims(s.leaseStore(ctx), ids)
 	} else {
-		who = ttl.NewClaimant(caller.Name(), s.opts.Auth.Writable(caller.Name()))
+		who = s.claimantOf(ctx)
 		claims, err = who.Join(s.leaseStore(ctx), ids)
 	}
 	return who, claims, err
+}
+
+// claimantOf returns the caller, with the rights that it has now.
+func (s *service) claimantOf(ctx context.Context) ttl.Claimant {
+	user := callerOf(ctx).Name()
+	return ttl.NewClaimant(user, s.opts.Auth.Writable(user))
 }
 
 // allowedTo returns the keys that a claimant may write, or none if its rights have changed since it joined.

@@ -115,5 +115,6 @@ func TestARenewalDoesNotPassByACheckThatBeganBeforeIt(t *testing.T) {
 		if _, err := stream.run(bob, time.Minute, leases); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
 			t.Errorf("the stream ended with %v", err)
 		}
+		time.Sleep(time.Second) // in which the refusal looks for a pass to delete
 	})
 }

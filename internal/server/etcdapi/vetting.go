@@ -6,7 +6,8 @@ package etcdapi
 //
 // A check may be slow, or fail, because of a lock or a group that is down. That must not end the lease. So if the user has
 // passed the lease's last check, with the rights that it has now, the renewal goes ahead, and the check ends in the background.
-// Such a renewal counts as having come before any key that was attached meanwhile.
+// Such a renewal counts as having come before any key that was attached meanwhile. A node that remembers no such
+// check goes by the user's pass instead, which is stored with the lease. ttl/pass.go has those rules.
 
 import (
 	"cmp"
@@ -15,6 +16,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -54,6 +56,7 @@ type vetting struct {
 	done     chan struct{}
 	after    vetOutcome // once it is done, as is err
 	err      error
+	storing  *atomic.Bool // is set while any check with its vetKey is bringing the pass up to date
 }
 
 // A vetOutcome is what the last check that came to a verdict found.
@@ -93,30 +96,33 @@ func (s *leaseService) vetRenewal(ctx context.Context, id int64) error {
 	check := leaseCheck{s, context.WithoutCancel(ctx), vetKey{id, ttl.NewClaimant(user, allowed)}, allowed, doubtful}
 	v, mine, deadline := s.vettings.join(check)
 	if !mine { // it began before this renewal, so only the next can give the verdict
-		if !v.await(deadline) {
+		if !check.await(v, deadline) {
 			return nil
 		}
 		v, _, _ = s.vettings.join(check)
 	}
-	if !v.await(deadline) || v.after.passed {
+	if !check.await(v, deadline) || v.after.passed {
+		return nil
+	}
+	if !auth.IsRefusal(v.err) && check.hasPass() {
 		return nil
 	}
 	return v.err
 }
 
-// await waits for the check to end. If the one before it was passed, it reports false at a deadline. It waits even if the
-// client has left, so that the bound on a node's renewals also bounds its first checks.
-func (v *vetting) await(deadline time.Time) (ended bool) {
-	var impatient <-chan time.Time
-	if v.before.passed {
-		impatient = time.After(time.Until(deadline))
-	}
+// await waits for a check to end. If the one before it was passed, or the user has a pass, it reports false at a deadline.
+// It waits even if the client has left, so that the bound on a node's renewals also bounds its first checks.
+func (c leaseCheck) await(v *vetting, deadline time.Time) (ended bool) {
 	select {
 	case <-v.done:
 		return true
-	case <-impatient:
+	case <-time.After(time.Until(deadline)):
+	}
+	if v.before.passed || c.hasPass() {
 		return false
 	}
+	<-v.done
+	return true
 }
 
 // join starts a check, unless the same one is running. It also returns the deadline for await.
@@ -131,9 +137,9 @@ func (all *vettings) join(check leaseCheck) (v *vetting, started bool, deadline 
 	if last != nil && !last.ended() {
 		return last, false, last.began.Add(last.patience)
 	}
-	v = &vetting{began: time.Now(), patience: vetPatience, done: make(chan struct{})}
+	v = &vetting{began: time.Now(), patience: vetPatience, done: make(chan struct{}), storing: new(atomic.Bool)}
 	if last != nil {
-		v.before, v.patience = last.after, last.patience
+		v.before, v.patience, v.storing = last.after, last.patience, last.storing
 	}
 	all.latest[check.vetKey] = v
 	if len(all.latest) > all.tidyAt {
@@ -141,14 +147,18 @@ func (all *vettings) join(check leaseCheck) (v *vetting, started bool, deadline 
 		all.tidyAt = 2 * len(all.latest)
 	}
 	go func() {
-		defer close(v.done)
-		scanned, err := check.run(v.before.scanned)
+		checked, err := check.run(v.before.scanned)
 		v.err = err
 		switch {
 		case err == nil:
-			v.after = vetOutcome{true, scanned}
+			v.after = vetOutcome{true, checked.Attached}
 		case !auth.IsRefusal(err):
 			v.after = v.before
+		}
+		close(v.done)
+		if v.storing.CompareAndSwap(false, true) {
+			defer v.storing.Store(false)
+			check.updatePass(checked, err)
 		}
 	}()
 	return v, true, v.began.Add(v.patience)
@@ -156,8 +166,7 @@ func (all *vettings) join(check leaseCheck) (v *vetting, started bool, deadline 
 
 // noteRenewal tells the next checks of a lease its TTL. It forgets one that has ended, so that made-up IDs take no memory.
 func (s *leaseService) noteRenewal(ctx context.Context, l ttl.Lease) {
-	user := callerOf(ctx).Name()
-	key := vetKey{l.ID, ttl.NewClaimant(user, s.opts.Auth.Writable(user))}
+	key := vetKey{l.ID, s.claimantOf(ctx)}
 	s.vettings.mu.Lock()
 	defer s.vettings.mu.Unlock()
 	if v := s.vettings.latest[key]; v != nil && l.TTL != 0 {
@@ -180,21 +189,37 @@ func (c leaseCheck) permitKey(key string) error {
 	return c.permit(c.ctx, auth.ToWrite(keys.Point(key)))
 }
 
-// run takes and returns vetOutcome.scanned.
-func (c leaseCheck) run(scanned kv.Revision) (kv.Revision, error) {
+func (c leaseCheck) hasPass() bool {
+	has, _ := c.who.HasPass(c.opts.Leases.RenewalStore(), c.lease) // or else the check decides
+	return has
+}
+
+// updatePass makes the user's pass agree with what run has returned. Whatever fails is left to the next check.
+func (c leaseCheck) updatePass(checked ttl.Confined, verdict error) {
+	reads, writes := c.opts.Leases.RenewalStore(), c.leaseStore(c.ctx)
+	switch {
+	case auth.IsRefusal(verdict):
+		_ = c.who.DropPass(reads, writes, c.lease)
+	case verdict == nil && c.who == c.claimantOf(c.ctx): // or else the check may have gone by other rights
+		_ = c.who.StorePass(reads, writes, c.lease, checked)
+	}
+}
+
+// run takes vetOutcome.scanned.
+func (c leaseCheck) run(scanned kv.Revision) (ttl.Confined, error) {
 	left, err := pastCompactions(func() (ttl.Confined, error) {
 		return ttl.VetUnconfined(c.opts.Leases.RenewalStore(), c.lease, c.allowed, c.doubtful, c.permitKey)
 	})
 	if err != nil || len(left.Spans) == 0 || left.Attached == scanned {
-		return left.Attached, err
+		return left, err
 	}
 	scan := &confinedScan{lease: c.lease, spans: left.Spans, allowed: c.allowed, done: make(chan struct{})}
 	c.vettings.scanner.Add(scanKey{c.who, string(codec.Marshal(&left.Spans))}, scan)
 	<-scan.done
 	if scan.forbidden != "" {
-		return 0, cmp.Or(c.permitKey(scan.forbidden), errNewRights)
+		return left, cmp.Or(c.permitKey(scan.forbidden), errNewRights)
 	}
-	return left.Attached, scan.err
+	return left, scan.err
 }
 
 // The leases of a scanKey share scans. They all need the same groups, so none delays another.

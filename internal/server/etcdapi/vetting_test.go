@@ -17,7 +17,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload(t *testing.T) {
@@ -201,9 +200,6 @@ func TestARenewedLeaseOutlastsAnOutageOfItsChecks(t *testing.T) {
 }
 
 func TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsClientMoves(t *testing.T) {
-	if knownbug.Fails(t, "bug-first-check-in-an-outage.md", `the renewal at another node had no answer`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		q := withConfinedKeys(t, "eu/a", "eu/a") // which leaves lease 1 with only an index row
 		var down atomic.Bool

@@ -25,11 +25,11 @@ func init() {
 			"keeper-before-finalize", keeper, "Active(version.RowChecksums)", "Active(version.RowChecksums-1)",
 		}},
 		{ttl, outlasts, bug{"keeper-not-dismissed", lapse, "dismisses: value.keeper != 0", "dismisses: false"}},
-		{ttl, outage, bug{"keeper-counts-outage", keeper, "timerRow), l.heard, now)", "timerRow), now, now)"}},
-		{ttl, outage, bug{"reaper-counts-outage", lapse, "timerRow), w.excused, now)", "timerRow), now, now)"}},
+		{ttl, outage, bug{"keeper-counts-outage", keeper, "(id), l.heard, now)", "(id), now, now)"}},
+		{ttl, outage, bug{"reaper-counts-outage", lapse, "(w.id), w.excused, now)", "(w.id), now, now)"}},
 		{ttl, outage, bug{"marks-count-outage", "protocol/ttl/downtime.go", "return now.Add(-n.down)", "return now"}},
 		{etcdapi, "TestARenewedLeaseOutlastsAnOutageOfItsChecks", bug{
-			"renewal-trusts-unchecked", vetting, "if v.before.passed {", "if true {",
+			"renewal-trusts-unchecked", vetting, "v.before.passed || c.hasPass()", "true",
 		}},
 		{etcdapi, "TestALeaseIsScannedAgainOnlyOnceItHasGainedAConfinedKey", bug{
 			"renewal-trusts-old-scan", vetting, "left.Attached == scanned", "scanned != 0",

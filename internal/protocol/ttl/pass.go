@@ -1,0 +1,85 @@
+package ttl
+
+// The check of a restricted user's renewal may need a group that is down. A pass then answers for it, at any node. It is a
+// memo which says that a lease has no key beyond some rights. These rules, which spec/pass.pml checks, keep that true:
+//
+//   - A pass counts only beside its claimant's place in the lease's claim, and only if that place is no newer than the pass.
+//     So whoever attaches a forbidden key ends the pass, by deleting the claim.
+//   - A put writes its user's pass in its own transaction, which fails unless the claim has stood since before its check.
+//   - A renewal writes the pass, and joins the claim, only if the lease has gained no key that its check would look at.
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// passesOf returns rows that come just after a lease's claim. They are not in it, since a change there fails other puts.
+func passesOf(id int64) keys.Span { return keys.Prefix(memosOf(id).Start + "d") }
+
+func (who Claimant) passRow(id int64) keys.Span { return keys.Point(passesOf(id).Start + who.rights) }
+
+func (c Claims) hasPass(id int64, who Claimant) bool {
+	joined := max(c[id].created[claimsHead], c[id].created[who.rights])
+	return c.standing(id, who) != nil && c[id].written[who.passRow(id)] >= joined
+}
+
+// isAging reports whether one of the three memos that a pass rests on has had half its life.
+func (c Claims) isAging(id int64, who Claimant) bool {
+	written := c[id].written
+	oldest := min(written[claimRow(id, claimsHead)], written[claimRow(id, who.rights)], written[who.passRow(id)])
+	return clock.Duration(c[id].read-oldest) > memoLife/2
+}
+
+// HasPass reports whether a lease is known to have only keys that the claimant may write. It reads nothing but the index.
+func (who Claimant) HasPass(s Store, id int64) (bool, error) {
+	claims, err := ReadClaims(s, []int64{id})
+	return err == nil && claims.hasPass(id, who), err
+}
+
+// Pass makes what Attaching has returned also write the passes that its user lacks. The clearance must be from Claimed, and
+// its user's rights must not have changed between Join and the end of Vet.
+func (c Clearance) Pass(attaching *kv.Txn, who Claimant) {
+	for _, branch := range [...]*[]kv.Op{&attaching.Then, &attaching.Else} {
+		for _, id := range Named(&kv.Txn{Then: *branch}) {
+			if slices.Contains(c.unpassed, id) {
+				*branch = append(*branch, putMemo(id, who.passRow(id), memo{}))
+			}
+		}
+	}
+}
+
+// StorePass records that a lease has passed a check, which began with VetUnconfined and was all by the claimant's rights.
+// It writes nothing if the index alone decided that check, or if the pass is there and is not near the end of its life.
+func (who Claimant) StorePass(reads, writes Store, id int64, checked Confined) error {
+	if !checked.beyondIndex {
+		return nil
+	}
+	claims, err := ReadClaims(reads, []int64{id})
+	if err != nil {
+		return err
+	}
+	if claims.hasPass(id, who) && !claims.isAging(id, who) {
+		return nil
+	}
+	write := &kv.Txn{If: slices.Concat(checked.cleared.hashed, checked.cleared.named)}
+	write.If = append(write.If, exists(rowOf(id, gateRow)))
+	for _, row := range [...]Claimant{{rights: claimsHead}, who} {
+		write.Then = append(write.Then, put(claimRow(id, row.rights), codec.Marshal(&memo{claimants: []Claimant{row}})))
+	}
+	write.Then = append(write.Then, put(who.passRow(id), nil))
+	_, err = writes.Do(write)
+	return err
+}
+
+// DropPass deletes any pass of a claimant who has failed a check. Only a recovery, which may lose writes, can leave it one.
+func (who Claimant) DropPass(reads, writes Store, id int64) error {
+	has, err := who.HasPass(reads, id)
+	if !has {
+		return err
+	}
+	return doAll(writes, []kv.Op{remove(who.passRow(id))})
+}
