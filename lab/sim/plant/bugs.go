@@ -305,8 +305,8 @@ var bugs = []bug{
 	},
 	{
 		"feed-starts-at-the-clock", "protocol/feed/start.go",
-		"done(result.Revision, true)",
-		"done(min(result.Revision, s.Present()), true)",
+		"s.read(&kv.Txn{Else: []kv.Op{read}, Salvage: true}, func(result kv.Result, err error) {",
+		"now := s.Present(); s.read(&kv.Txn{Else: []kv.Op{read}, Salvage: true}, func(result kv.Result, err error) { result.Revision = now",
 	},
 	// etcd's leases and locks.
 	{
