@@ -969,3 +969,9 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | `TestARestoreResumesWithAllItsKeysAfterItsHistoryHasGone`, `TestAFullDiskDoesNotRefuseARestoresLastStep`, `TestARenewalFindsAHeldLeaseAlive`, `TestWhatKeepsAnUnconfirmedWrite`, and fixtures that now have a cluster version | They follow the code. | As strict. |
 | `spec/lock.pml`, `doubt.pml`, `orphans.pml`, `forgotten.pml` | They add a late `Unlock`, withheld parts, reads of the past, and away notes. | Stricter. Every older run is kept, with its bounds. |
 | The planted bugs whose text changed | They follow the code. | As strict. Each breaks the same rule. |
+
+## Since 1b7a7205: the audit
+
+| test | change | second reader |
+| --- | --- | --- |
+| The audit's `bad-memory` | It damaged one row in two replicas of three, and expected a dispute for `check --trust`. The rows' checksums now tell which replica is sound. So the same fault must now be mended with no operator, and every node must read the right value. `test/operating/check_test.go` still has a dispute. | |
