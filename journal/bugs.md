@@ -172,6 +172,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A few wide watches took the CPU that refills needed](bug-wide-watch-polls.md) | fixed | `TestAWatchThatWaitsForOneReplicaLooksAtNoOther` |
 | [Widening one prefix's sites copied another's values to barred sites, where they could stay](bug-widened-policy.md) | fixed | `TestWideningAPolicyCopiesNoKeyThatAnotherConfines` |
 | [The window of requests over a thin link overshot its target](bug-window-overshoots.md) | fixed | `TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry` |
+| [A withheld write was applied over newer ones](bug-withheld-twice.md) | fixed | `TestAnAcceptedKeyThatIsInDoubtAgainGetsNoWriteThatWasWithheldBefore` |
 | [A leap of the clocks made other nodes refuse a new token](bug-token-leap.md) | fixed | `TestALeapOfTheClusterTimeDoesNotAgeAToken` |
 | [A write was applied after its revocation had returned](bug-write-after-revocation.md) | fixed | `TestARevocationOutlastsTheWritesOfASilentNode` |
 | [A node that booted with a slow clock was not outvoted while a site was down](bug-boot-behind.md) | fixed for one clock that is over 105 ms slow | `clustertime/testdata/boot-behind` |

@@ -41,6 +41,12 @@ func (o Outcome) withhold(revision kv.Revision, txn *kv.Txn) Withheld {
 // Writes returns the keys that either of its branches writes.
 func (w Withheld) Writes() keys.Set { return w.Txn.Footprint().Writes }
 
+// branchless reports whether it is just a list of operations, as every Whole one is.
+func (w Withheld) branchless() bool {
+	nests := func(op kv.Op) bool { return op.Kind == kv.OpTxn }
+	return len(w.Txn.If)+len(w.Txn.Else) == 0 && !slices.ContainsFunc(w.Txn.Then, nests)
+}
+
 // on returns the writes of a withheld transaction to some keys. It has none unless that is without comparisons.
 func (w Withheld) on(set keys.Set) (ops []kv.Op) {
 	if len(w.Txn.If) > 0 {
@@ -86,12 +92,27 @@ func (s *State) InDoubt(set keys.Set) bool {
 // UsesDoubted reports whether a transaction reads, compares or writes a key that is in doubt. Its padding does not count.
 func (s *State) UsesDoubted(f kv.Footprint) bool { return len(s.Doubt.Keys) > 0 && s.InDoubt(f.Used()) }
 
-// Hold puts some keys in doubt.
+// Hold puts some keys in doubt, and perhaps others between them.
 func (s *State) Hold(set keys.Set, withheld ...Withheld) {
-	if len(set) > 0 {
-		s.Doubt.Keys = coarsened(keys.NewSet(slices.Concat(s.Doubt.Keys, set)...), maxDoubtBytes)
-		s.Doubt.Withheld = slices.Concat(s.Doubt.Withheld, withheld)
+	if len(set) == 0 {
+		return
 	}
+	all := coarsened(keys.NewSet(slices.Concat(s.Doubt.Keys, set)...), maxDoubtBytes)
+	s.Doubt.Withheld = slices.Concat(s.Doubt.withheldFrom(all), Doubt{Keys: set, Withheld: withheld}.withheldFrom(all))
+	s.Doubt.Keys = all
+}
+
+// withheldFrom returns the withheld writes for a doubt that widens to more keys. A write's other keys have been accepted,
+// and may have newer values by now. So it loses them if any is to be in doubt again.
+func (d Doubt) withheldFrom(wider keys.Set) []Withheld {
+	added, all := wider.Without(d.Keys), slices.Clone(d.Withheld)
+	isAdded := func(op kv.Op) bool { return added.Touches(op.Span) }
+	for i, w := range all {
+		if w.branchless() && slices.ContainsFunc(w.Txn.Then, isAdded) {
+			all[i].Txn = &kv.Txn{Then: w.on(d.Keys)}
+		}
+	}
+	return all
 }
 
 // Unappliable returns the keys in doubt that an Accept must not be asked to apply. A part of a transaction that is not
@@ -107,18 +128,6 @@ func (s *State) Unappliable() keys.Set {
 		all = append(all, lock.guards...)
 	}
 	return s.Doubt.Keys.Without(s.Doubt.Keys.Without(keys.NewSet(all...)))
-}
-
-// ForgetAccepted takes out of the Whole writes the keys that have been accepted. If those came to be in doubt again,
-// an old write could otherwise be applied over newer ones.
-func (s *State) ForgetAccepted() {
-	all := slices.Clone(s.Doubt.Withheld)
-	for i, w := range all {
-		if w.Whole {
-			all[i].Txn = &kv.Txn{Then: w.on(s.Doubt.Keys)}
-		}
-	}
-	s.Doubt.Withheld = all
 }
 
 // applyWithheld makes the writes that are withheld from some keys at one new revision, in the order of their old ones.

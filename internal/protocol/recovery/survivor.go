@@ -178,7 +178,6 @@ func Rebuild(
 	change := mvcc.Change{States: make(map[plan.GroupID][]byte)}
 	for _, part := range order.Parts {
 		state := source.Within(part.Span)
-		state.ForgetAccepted()
 		for _, owed := range part.Outcomes {
 			record := &group.PrepareRecord{
 				Request: owed.Request, Keys: owed.Keys, Outcome: owed.Outcome, Everywhere: owed.Everywhere, Home: owed.Home,

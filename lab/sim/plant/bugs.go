@@ -98,6 +98,7 @@ var scripts = map[string]string{
 	"recover-mixes-branches": "TestATransactionWhosePartsHaveAllSurvivedIsAppliedWhole",
 	"recover-rehearses-none": "TestWithheldWritesAreAppliedAsClientsSawThem",
 	"recover-applies-stale":  "TestAWithheldWriteIsNotAppliedOverALaterOneThatWasKept",
+	"doubt-keeps-accepted":   "TestAnAcceptedKeyThatIsInDoubtAgainGetsNoWriteThatWasWithheldBefore",
 	"recover-skips-system":   "TestTheSystemGroupsUnconfirmedWritesAreApplied",
 	"recover-skips-finalize": "TestWritesAreWithheldBeforeAnUpgradeIsFinal",
 	"recover-trusts-tails":   "TestAKeptTransactionIsNotServedWithAnotherVersion",
@@ -130,6 +131,7 @@ var packages = map[string]string{
 	"ttl-drops-rows-early":    "./internal/protocol/ttl",
 	"watch-skips-the-screen":  "./internal/server/watch",
 	"feed-over-a-loss":        "./internal/protocol/feed",
+	"doubt-keeps-accepted":    "./internal/protocol/group",
 	"unlock-any-grant":        "./internal/server/etcdapi",
 	"unlock-without-caller":   "./internal/server/etcdapi",
 	"lock-writes-too-late":    "./internal/server/etcdapi",
@@ -981,6 +983,11 @@ var bugs = []bug{
 		"recover-drops-writes", "protocol/recovery/survivor.go",
 		"withhold(state, part.Fates)",
 		"",
+	},
+	{
+		"doubt-keeps-accepted", "protocol/group/doubt.go",
+		"all[i].Txn = &kv.Txn{Then: w.on(d.Keys)}",
+		"all[i].Txn = w.Txn",
 	},
 	{
 		"recover-drops-prepares", "protocol/recovery/settle.go",
