@@ -24,4 +24,9 @@ The fixes for [a flood of leased puts](bug-leased-flood.md) do not help. The tes
 **What we tried.** An iteration took requests of at most 2,048 operations, and a replica applied at most 512 keys at a time. In two runs, 30 and none of those leases ended, and the slowest renewals took 2.1 and 1.3 s.
 But the batches that succeeded fell from 45,000 to 36,000 and 29,000, and a light client's slowest put rose from 1.3 s to 2.8 and 4.2 s. So we dropped it.
 
+**Where a renewal at its keeper still waits.** We traced two runs of `TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore`, in which the client gave no lease up. Of 3,625 renewals, 76 took over 0.7 s, and the slowest 1.3 s.
+Those spent 47 ms on their check, on average, and 1,040 ms on the read of their timer. No write of a timer took over 88 ms. That read missed the fast path 669 times: 528 because a pass could not begin, as when the loop is over 50 ms late,
+126 for want of a permit, and 15 for the cache. It then goes through the loop. All but one of the slow reads were at one node, within two seconds. A late loop may have been paused, so the miss is needed.
+We changed nothing. To try the fast path again while the read waits might help, but no get took it at that node in those seconds.
+
 **Test.** `limits.TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore` is marked. Its light client waited 1.04, 1.3 and 4.7 s in three runs, where 1 s is allowed, so it may pass on a quick machine. It shows the delay, and has no leases.
