@@ -186,7 +186,8 @@ func (r *View) Attainable(span keys.Span, expected []plan.Site) (plan.Need, []pl
 }
 
 // ShortOfSites reports whether a list of sites leaves some key of a span too few active members to make a write as
-// durable as Attainable asks, or to replace those of its replicas that are in barred sites.
+// durable as Attainable asks, or to replace those of its replicas that are in barred sites. Attainable leaves out the nodes
+// that are being drained, but a group gives up no voter on one of those either, until it has a replacement.
 func (r *View) ShortOfSites(span keys.Span, replicas plan.Nodes) bool {
 	nodes := r.Census()
 	for rest := span.Intersect(keys.Users); !rest.Empty(); {
@@ -198,7 +199,8 @@ func (r *View) ShortOfSites(span keys.Span, replicas plan.Nodes) bool {
 		}
 		short := voters < min(need.Voters, 2) || len(sites)/2 < need.Sites/2
 		if r.Bars(zone.Intersect(rest), replicas) {
-			short = voters < need.Voters || len(sites) < need.Sites
+			asked := r.Policies.Need(zone.Intersect(rest), nodes)
+			short = voters < min(need.Voters+r.draining(replicas), asked.Voters) || len(sites) < need.Sites
 		}
 		if confined && short {
 			return true
@@ -206,6 +208,16 @@ func (r *View) ShortOfSites(span keys.Span, replicas plan.Nodes) bool {
 		rest.Start = zone.End
 	}
 	return false
+}
+
+// draining counts those of some nodes that are being drained.
+func (r *View) draining(nodes plan.Nodes) (count int) {
+	for _, id := range nodes {
+		if m, _ := r.Member(id); m.Standing == Draining {
+			count++
+		}
+	}
+	return count
 }
 
 // Gathered reports whether a majority of the expected sites have had a member. It is true if none is expected.
