@@ -36,6 +36,8 @@ waits while every other voter has entries yet to be sent (`control/testdata/link
 
 The first guess was that admission hid the surge from the controller. It does not, and making a leader leave any crowded uplink that it mostly fills changed nothing on four seeds.
 
+**A sixth cause** was a goal that [kept naming a leader in a spared site](bug-stuck-on-a-spared-leader.md).
+
 **What is left.** The hold breaks the 2 s bound on a switch. In `sim.TestALeaderThatLeavesAFullLinkHoldsNoWriteForLong`, which is expected to fail, another site's small writes take 1.4 s
 if the leader stays behind its full link, and 3.5 s if it leaves. The target must have the whole log, and that crosses the full link.
 Two fixes were tried, and it took 3.4 s with either and without. One was to forward no write until the target is elected, which was kept for [another bug](bug-pin-behind-deep-buffer.md).

@@ -1,0 +1,19 @@
+# A recovery that is run again can leave a torn transaction out of its report
+
+**Open.** The key that lacks its part is still held in doubt, so no answer is wrong. The operator is not told which transaction it was, or its other keys.
+
+**How it showed.** In seed 100519 of `TestDisasters`, at the commit "sim, chaos, limits: renew at a keeper, through floods, outages and recoveries", a transaction wrote three keys, and every replica of one was lost. The plans of the first runs named it as partial.
+Those runs were interrupted, and the one that rebuilt the group did not name it. The seed plays differently now, and passes.
+
+**The cause.** Only the transaction's [home](one-key-list.md) listed its keys, as with any over more than 12 groups. Every group had resolved it before the loss, and the home had forgotten it. One other surviving group still had a record.
+
+1. A run gave up the lost nodes, among them the coordinator, and was interrupted before it rebuilt the group.
+2. That made the record an orphan. Within 5 s its leader asked the home, learned that every group had resolved it, and reduced the record to a [tie](keys-in-doubt.md).
+3. The next run found only the tie, which is enough to hold the key.
+
+A single run remembers each commit that any of its surveys has seen, so it takes an interruption. Had the coordinator sent that group one more write, the record would have been gone before the loss, with the same result.
+
+**Fixes that were considered, and not tried.** An orphan could be kept until every group in its cover has answered, but a cover can be thousands of groups, and the record can name keys that a policy bars from its site.
+Or the step that gives up the nodes could store the commits that the run has seen. That is a new format, and would still name only the transactions of which a record happened to be left.
+
+`sim.TestAnInterruptedRecoveryStillNamesATornTransaction` is marked.
