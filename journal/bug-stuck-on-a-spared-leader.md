@@ -16,9 +16,9 @@
 
 | the test's workload on seeds 1 to 24 | seeds that fail | operations that fail on those |
 | --- | --- | --- |
-| the last release | 8 | 713 |
-| with checksums | 2, 3, 5, 21 | 729, 788, 959, 970 |
-| with the fix | none | |
+| the last release | seed 8 | 713 |
+| with checksums | seeds 2, 3, 5, 21 | 729, 788, 959, 970 |
+| with the fix | none, nor any of 25 to 36 | |
 
 Every one of those failures ends on that goal. So the bug is older than the checksums. Whether their 11 bytes a put make it likelier cannot be told from one seed against four. On the 20 seeds that passed before the fix, the slowest request is the same with it.
 
