@@ -49,6 +49,7 @@ func (n *nemesis) disaster() {
 	n.await(3*time.Minute, n.over)
 	n.acceptDoubt()
 	n.serveFromSurvivors()
+	n.loss.served = true
 	if n.chance(0.5) {
 		n.haunt(doomed)
 	}

@@ -31,6 +31,7 @@ import (
 type loss struct {
 	clients *clients
 	applies bool // the operators have the withheld writes applied
+	served  bool // the recovery is over, and the survivors have served every key
 
 	spans []recovery.Span
 	final *recovery.Result      // what the last run to finish has shown its operator

@@ -22,13 +22,12 @@ const WrongRestore Check = "a restore was seen in part, lost a key, or undid a w
 // restored is the bit that gives a seed restorers.
 const restored = 1 << 45
 
-// RunRestores plays a seed of one of the other kinds, with restorers. Tenants join only the kinds that have no disaster, since
-// they take the loss of a lease for a failure.
+// RunRestores plays a seed of one of the other kinds, with restorers.
 func RunRestores(seed uint64, trace io.Writer) Report {
 	kinds := []struct {
 		run  func(uint64, io.Writer) Report
 		with uint64
-	}{{Run, 0}, {Run, leased}, {RunDisaster, 0}, {RunLagging, leased}, {RunWarm, 0}, {RunCutLinks, 0}, {RunDisaster, 0}}
+	}{{Run, 0}, {Run, leased}, {RunDisaster, 0}, {RunLagging, leased}, {RunWarm, leased}, {RunCutLinks, 0}, {RunDisaster, 0}}
 	kind := kinds[seed%uint64(len(kinds))]
 	report := kind.run(seed|restored|kind.with, trace)
 	report.Seed = seed

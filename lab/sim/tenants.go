@@ -28,8 +28,8 @@ func RunLeased(seed uint64, trace io.Writer) Report {
 	return report
 }
 
-// RunLeasedDisaster is RunDisaster with tenants. A recovery may lose renewals and keys, and lost machines may return as another
-// store. So a lease need not last between their loss and their replacement. But all must end, though their keepers are gone.
+// RunLeasedDisaster is RunDisaster with tenants. A recovery may lose renewals and keys, so a lease need not last through it.
+// One that is granted once the survivors serve again must last. All must end, though their keepers are gone.
 func RunLeasedDisaster(seed uint64, trace io.Writer) Report {
 	report := RunDisaster(seed|leased, trace)
 	report.Seed = seed
@@ -48,7 +48,7 @@ type tenants struct {
 	reaping map[*process]bool
 	leases  []*tenancy
 	active  int // tenants
-	// lossUntil is a time by which the machines that a disaster destroyed had been replaced, or zero.
+	// lossUntil is a time by which the survivors of a disaster were serving again, or zero.
 	lossUntil time.Duration
 
 	settling, stopped bool
@@ -124,8 +124,8 @@ func (ts *tenants) sleep(most time.Duration) bool {
 // node returns some node, once there is one.
 func (ts *tenants) node() (n taskNode, found bool) {
 	for ts.sleep(20 * time.Millisecond) {
-		if p := pick(ts.dice, ts.machines...).process; p != nil {
-			return taskNode{&ts.tasks, p, &ts.stopped}, true
+		if m := pick(ts.dice, ts.machines...); m.process != nil && !m.disk.lost {
+			return taskNode{&ts.tasks, m.process, &ts.stopped}, true
 		}
 	}
 	return n, false
@@ -142,6 +142,9 @@ func (ts *tenants) rent() {
 		return
 	}
 	l.asked = sent
+	if ts.lossUntil != 0 && !ts.excused(l) {
+		ts.counts["lease granted after a recovery"]++
+	}
 	ts.leases = append(ts.leases, l)
 	ts.confirm(l, sent)
 	for step := range 2 + ts.dice.IntN(12) {
@@ -248,14 +251,17 @@ func (ts *tenants) ended(l *tenancy) {
 	}
 }
 
-// excused reports whether a lease was asked for before the machines that a disaster has destroyed were replaced.
+// excused reports whether there has been a disaster, and a lease was asked for before its survivors were serving again.
 func (ts *tenants) excused(l *tenancy) bool {
 	ts.noteLoss()
 	return l.asked < ts.lossUntil
 }
 
 func (ts *tenants) noteLoss() {
-	if ts.scenario.disaster && slices.ContainsFunc(ts.machines, func(m *machine) bool { return m.disk.lost }) {
+	if !ts.scenario.disaster || ts.loss.served {
+		return
+	}
+	if slices.ContainsFunc(ts.machines, func(m *machine) bool { return m.disk.lost }) {
 		ts.lossUntil = ts.now + lookForReapers
 	}
 }
@@ -303,6 +309,9 @@ func (ts *tenants) observe() {
 func (ts *tenants) finish(o *operator) {
 	if ts == nil {
 		return
+	}
+	if ts.scenario.disaster {
+		o.sleep(5 * time.Second) // or few leases would be judged after the recovery
 	}
 	ts.settling = true
 	o.tuning.restore()
