@@ -3,6 +3,7 @@ package backup_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -49,12 +50,15 @@ func (r *relay) relayAdmin(s store) admin.Client {
 		if meddle == nil || in.Method != http.MethodPost {
 			meddle = func(_ string, _ []byte, send func() error) error { return send() }
 		}
-		if err := meddle(in.URL.Path, body, send); err != nil {
+		switch err := meddle(in.URL.Path, body, send); {
+		case errors.Is(err, rpctypes.ErrGRPCNoSpace): // as a node answers a task
+			io.WriteString(w, `{"no_space": true}`)
+		case err != nil:
 			http.Error(w, err.Error(), http.StatusGatewayTimeout)
-			return
+		default:
+			w.WriteHeader(code)
+			w.Write(answer)
 		}
-		w.WriteHeader(code)
-		w.Write(answer)
 	}))
 	s.t.Cleanup(server.Close)
 	return admin.Client{Addr: server.URL}
@@ -85,12 +89,16 @@ func (s store) newLease(seconds int64) clientv3.LeaseID {
 	return lease.ID
 }
 
+// revocations is how many leases a client may end during one trial.
+const revocations = 8
+
 // A trial writes a random history under a prefix, and restores a random moment of it through a network that fails.
 type trial struct {
 	store
 	prefix string
 	leases []clientv3.LeaseID
 	ttls   map[int64]int64
+	others map[clientv3.LeaseID]bool // the leases of earlier trials, and those that a client has revoked
 
 	mu sync.Mutex // held through each request of the restore
 	*rand.Rand
@@ -134,12 +142,7 @@ func (tr *trial) write() int64 {
 func (tr *trial) asClient(request []byte) error {
 	ctx, key, value := context.Background(), tr.key(), tr.value()
 	if tr.written == nil {
-		// A lease that ends after the last look at it has ended after the restore. One that ends in each round wins too.
-		if isLoad(request) && tr.meddlings > 0 && tr.IntN(2) == 0 && len(tr.leases) > 0 {
-			tr.revokeAmid(tr.leases[0])
-			tr.leases, tr.meddlings = tr.leases[1:], tr.meddlings-1
-		}
-		return nil
+		return tr.revoke(request)
 	}
 	glance, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()
@@ -159,6 +162,32 @@ func (tr *trial) asClient(request []byte) error {
 		_, err = tr.kv.Put(ctx, key, value)
 	}
 	return err
+}
+
+// revoke may end the lease of some of the keys that are being restored, even one that the restore has granted.
+// It does so only during loads: a lease that ends after the last look at it has ended after the restore.
+func (tr *trial) revoke(request []byte) error {
+	if !isLoad(request) || tr.meddlings == 0 {
+		return nil
+	}
+	all, err := tr.kv.Leases(context.Background())
+	if err != nil {
+		return err
+	}
+	var own []clientv3.LeaseID
+	for _, lease := range all.Leases {
+		if !tr.others[lease.ID] {
+			own = append(own, lease.ID)
+		}
+	}
+	if slices.Sort(own); len(own) == 0 || tr.IntN(2) == 0 {
+		return nil
+	}
+	id := own[tr.IntN(len(own))]
+	tr.revokeAmid(id)
+	tr.others[id], tr.meddlings = true, tr.meddlings-1
+	tr.leases = slices.DeleteFunc(tr.leases, func(l clientv3.LeaseID) bool { return l == id })
+	return nil
 }
 
 var dropsClaim = regexp.MustCompile(`"claim [0-9a-f]+":null`)
@@ -220,8 +249,23 @@ func (tr *trial) restore(through admin.Client, o backup.RestoreOptions) (s backu
 	return s, err
 }
 
+// mayHaveGivenUp reports whether a restore that ended so may lack its leased keys, as TestARestoreOutlastsFiveEndsOfItsLeases
+// shows. That takes three revocations. If it was then interrupted, the run that would have said so may not have returned.
+func (tr *trial) mayHaveGivenUp(err error) bool {
+	if tr.written != nil || revocations-tr.meddlings < 3 {
+		return false
+	}
+	return errors.Is(err, backup.ErrLeasesEnded) || tr.ended || strings.Contains(fmt.Sprint(err), "not empty")
+}
+
 func (tr *trial) run(through admin.Client) {
 	t, dir := tr.t, tr.t.TempDir()
+	earlier, err := tr.kv.Leases(t.Context())
+	must(t, err)
+	tr.others = make(map[clientv3.LeaseID]bool)
+	for _, lease := range earlier.Leases {
+		tr.others[lease.ID] = true
+	}
 	var moments []int64
 	for i := range 2 + tr.IntN(3) {
 		for range 12 {
@@ -244,7 +288,14 @@ func (tr *trial) run(through admin.Client) {
 
 	summary, err := tr.restore(through, o)
 	got := tr.records(tr.prefix, 0)
-	if len(tr.written) == 0 && (err != nil || summary.Keys != int64(len(want))) {
+	if tr.mayHaveGivenUp(err) {
+		err = backup.ErrLeasesEnded
+		for key, saved := range want {
+			if saved.Lease == 0 && got[key] == nil {
+				t.Errorf("%s has no lease, and was left out", key)
+			}
+		}
+	} else if len(tr.written) == 0 && (err != nil || summary.Keys != int64(len(want))) {
 		t.Fatalf("with no client, a restore of %d keys counted %d, and ended with %v", len(want), summary.Keys, err)
 	}
 	for key, value := range tr.written {
@@ -282,7 +333,7 @@ func TestRandomRestoresAgreeWithTheHistory(t *testing.T) {
 			for seed := 10 * part; seed < 10*part+10; seed++ {
 				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 					tr := &trial{store: s, prefix: fmt.Sprintf("%02d/", seed), ttls: map[int64]int64{}, Rand: rand.New(rand.NewPCG(seed, 0)), faults: 8}
-					tr.meddlings = 2
+					tr.meddlings = revocations
 					if tr.t = t; seed%2 == 1 {
 						tr.written, tr.meddlings = map[string]*string{}, 3
 					}

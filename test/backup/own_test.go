@@ -291,6 +291,7 @@ func TestABackupDuringARestoreNeitherStopsItNorPassesForWhole(t *testing.T) {
 		s.refuses("closed by an unfinished restore", "restore", "--from", dir, "--prefix", prefix, "--as-of", during.ID)
 	}
 	s.refuses("closed by an unfinished restore", "restore", "--from", dir, "--check", "--as-of", during.ID)
+	s.succeeds("restore", "--from", dir, "--check")
 	s.clear("")
 	s.succeeds("restore", "--from", dir)
 	s.has(want)

@@ -12,6 +12,7 @@ import (
 func TestALongLeaseEndsWithinFivePercentAfterItsTTL(t *testing.T) {
 	const lasts = 1000 * time.Second
 	right := func(d time.Duration) time.Duration { return d }
+	losing := func(d time.Duration) time.Duration { return d - max(d-time.Minute, 0)/clock.Slowing }
 	for name, c := range map[string]struct {
 		gain        time.Duration
 		clusterTime func(time.Duration) time.Duration
@@ -19,7 +20,8 @@ func TestALongLeaseEndsWithinFivePercentAfterItsTTL(t *testing.T) {
 		"right clocks":               {0, right},
 		"ordinary drift":             {0, func(d time.Duration) time.Duration { return d + d/5000 }},
 		"a leap":                     {0, func(d time.Duration) time.Duration { return d + min(d/time.Minute, 1)*time.Hour }},
-		"a lead that is being lost":  {0, func(d time.Duration) time.Duration { return d - max(d-time.Minute, 0)/clock.Slowing }},
+		"a lead that is being lost":  {0, losing},
+		"a fast clock, and a lead":   {5, losing},
 		"a fast clock":               {5, right},
 		"a slightly fast clock":      {1, right},
 		"a fast clock, and leaps":    {5, func(d time.Duration) time.Duration { return d + d.Truncate(3*time.Second) }},

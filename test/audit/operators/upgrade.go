@@ -159,7 +159,10 @@ func upgradeMixed(t *T) {
 			}
 		}
 	}
-	dir := t.path("upgraded.backup")
+	early, dir := t.path("unfinalized.backup"), t.path("upgraded.backup")
+	t.expect(a.show("backup", "--to", early).rc == 0, "P120", "no backup before finalize")
+	refusal := a.show("restore", "--from", early, "--prefix", "none/")
+	t.expect(refusal.rc != 0 && strings.Contains(refusal.err, "finalize"), "P76", "a restore does not wait for finalize")
 	o.serve(c.inUse(), func() { t.expect(a.show("finalize").rc == 0, "P76", "finalize fails"); sleep(4) })
 	a.comesTo("on")
 	t.expect(a.show("backup", "--to", dir).rc == 0, "P120", "no backup after finalize")
