@@ -15,7 +15,7 @@ and a second client was granted. That gave two holders in 6 of 6 rounds. After t
 
 The check of the caller is needed too: without it a slow read finds the new grant, and deletes that. `spec/lock.pml` fails without either rule. With four calls and a late `Unlock` it passed 34 million states unfinished, so that run has three.
 
-**What is left.** A request that is held up *before* the node, on a stalled connection or in a proxy, looks like a new one, and so does one whose cancellation is held up. The request has nothing that names a grant, so no store with this API can tell.
+**What is left.** A request that is held up *before* the node, on a stalled connection or in a proxy, looks like a new one, and so does one whose cancellation is held up. The request has nothing that names a grant, so no store with this API can tell. `TestAnUnlockThatIsHeldUpBeforeItsNodeLeavesTheNextGrant` is marked.
 An HTTP/2 ping after the read would flush a cancellation on a direct connection. It was not built, as it adds a trip to the client and does nothing for proxies or JSON.
 
 **Other late deletions.** A failed `Lock` already names its own write (`leave.go`). A client's own `DeleteRange` or `LeaseRevoke` that timed out has an unknown outcome, and means what it says whenever it lands.

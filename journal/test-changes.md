@@ -842,7 +842,7 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | `TestAnEarlierReleasesTokenLastsWhileItIsUsed` | The one lasting token of each user, which was issued before version 13. | Such a token is refused, which the changelog says. | Rightly removed. |
 | `TestARepairWaitsForNoNodeOfAnEarlierRelease` | A repair of leases beside nodes of version 11. | The same test of waiting. | Rightly removed. |
 | `TestAMemberOfAnEarlierReleaseIsAskedWhatItHasHeard` | `policy set` beside nodes that answer a roll call without waiting for the policy. | The same test of waiting. | Rightly removed. |
-| The case "an old cluster version" of `pledge_test.go`; two checks in the audit's `upgrade-mixed` | That pledges, and backups to a directory, wait for version 11. | No cluster is below 14. | Those checks would now be false. But the audit was left with none that anything waits for `finalize`. |
+| The case "an old cluster version" of `pledge_test.go`; two checks in the audit's `upgrade-mixed` | That pledges, and backups to a directory, wait for version 11. | No cluster is below 14. | Those checks would now be false. But the audit was left with none that anything waits for `finalize`. It now requires that of a restore, and passed from 1b7a7205. |
 | The text of the planted bug `vouch-ignores-queries`; the format that `TestWrongDirectories` spoils | | Both follow the code, and are as strict. | As strict. |
 | `TestAnUnversionedReleaseIsUpgradedAllAtOnce`, and the stand-in for 376ec710 in `TestWhatEachReleaseWroteOpensWhole` | A node waits beside a release that has no version. | `TestAnOlderReleaseIsUpgradedAllAtOnce` and the test of waiting check the same, for more releases. Each recorded store is now also finalized, and checked again. | Stricter. |
 
@@ -876,7 +876,7 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | test | change | second reader |
 | --- | --- | --- |
 | `spec/restore.pml` and `spec/rewrite.pml` | Removed with the guards, receipts and graves that they modelled. `spec/cordon.pml` keeps their overlapping runs, late requests, and clients' puts and deletions, and adds a recovery. It has no users or leases: the rules on notes and on the users' fence now have only tests and planted bugs. | As strict, now that the new `restore.pml` has the users, the notes and the leases again. |
-| The new `TestRestores` | As first landed it gave tenants to warm seeds, of which one in eight has a disaster. Five of 500 failed the tenants' check, which allows for no lost lease; all five were of that kind, and the one that was traced had lost every copy of its leases. Tenants now join the lagging seeds instead. | **Looser:** the seeds that failed were no longer played, so none had a restore, leases and a disaster together. |
+| The new `TestRestores` | As first landed it gave tenants to warm seeds, of which one in eight has a disaster. Five of 500 failed the tenants' check, which allows for no lost lease; all five were of that kind, and the one that was traced had lost every copy of its leases. Tenants now join the lagging seeds instead. | **Looser:** the seeds that failed were no longer played, so none had a restore, leases and a disaster together. **Put back,** beside the lagging ones. All nine such seeds of the first 500 pass, with the excuses below. |
 | `loss.undone` in `lab/sim` | It skips a transaction that is not the workload's, such as one on a restorer's keys. It crashed on those, and no earlier seed with a disaster had any. | As strict. `visitors.go` judges those keys. |
 | `TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit` | Its story is unchanged, and is now played with a load too. | Stricter. |
 
@@ -902,7 +902,7 @@ No node of a build before version 14 can now run beside this one. The tests belo
 
 | test | change | second reader |
 | --- | --- | --- |
-| `TestALongLeaseEndsWithinSecondsOfItsTTL`, `TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead` | **Eased on purpose.** Both are now `TestALongLeaseEndsWithinFivePercentAfterItsTTL`, with the same clocks. A lease must still last its TTL, but may end 5% later. | **Looser, as the promise is:** 51.5 s late for 1,000 s, where it was 1.5. One case had also gone, a fast clock together with a lead. |
+| `TestALongLeaseEndsWithinSecondsOfItsTTL`, `TestALongLeaseEndsOnTimeWhileTheClusterTimeHasALead` | **Eased on purpose.** Both are now `TestALongLeaseEndsWithinFivePercentAfterItsTTL`, with the same clocks. A lease must still last its TTL, but may end 5% later. | **Looser, as the promise is:** 51.5 s late for 1,000 s, where it was 1.5. One case had also gone, a fast clock together with a lead. That is **put back,** and passes. |
 | `TestALeaseKeepsItsAgeWhenAnObstacleComesAndGoes` | Likewise, its lease of 40 s has 1.5 s more. The reads that watch for outages do not count as polls. | Looser by just the new margin. |
 | `TestALongLeaseLastsItsTTLThoughAllClocksRunFast`, `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys` | No longer marked. The second's cluster is now finalized, since the filter needs that. | Stricter. Before `finalize` the second's bug remains. |
 | `TestRenewalsShareWritesAndPassAGroupThatIsDown` | **Eased:** 200 renewals may take 12 transactions, where it was 4, since each reads before it writes. Its limits of time are the same. | **Looser.** They take 10, and a lease of over a minute does need the read. |
@@ -919,15 +919,15 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | test | its fault | what replaces it | second reader |
 | --- | --- | --- | --- |
 | `TestARestoreUndoesNoClientsDeletion`, `TestARestoreKeepsAClientsPutOfAnEarlierValue`, `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`, `…WhoseHistoryHasGone`, `…OfAKeyThatWasMadeAnew`, `TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory`, `TestARestoreBringsBackNoValueThatAClientReplaced`, `TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion`, both of `TestAKeyThatAClientCreatesAndDeletes…`, and the second half of `TestAnInterruptedRestoreResumesAndOverwritesNoClient` | A client puts, deletes or remakes a key during a restore, and perhaps its lease ends and the history goes. | `TestNoClientUsesTheKeysOfAnUnfinishedRestore`: each such request is refused. The lease then ends, the history goes, and the resumed restore must have every key. | As strict. A client that is refused has nothing to be undone, and the seeds' visitors check that through faults. |
-| `TestRandomRestoresAgreeWithTheHistory` | Lost, late and interrupted requests, beside a client. | The same seeds and checks. Its client writes only when it can read, and revokes at most two live leases, during loads. It revoked up to eight, spares included. | **Looser without need:** two revocations cannot reach the third round, and no spare was revoked. Its writers now make one or two writes in 10 of their 15 seeds, all after the opening. |
+| `TestRandomRestoresAgreeWithTheHistory` | Lost, late and interrupted requests, beside a client. | The same seeds and checks. Its client writes only when it can read, and revokes at most two live leases, during loads. It revoked up to eight, spares included. | **Looser without need:** two revocations cannot reach the third round, and no spare was revoked. Its writers now make one or two writes in 10 of their 15 seeds, all after the opening. **Put back:** up to eight revocations, spares included. After three, the restore may give up on leased keys, but on no others. |
 | `TestARestoreThatLeavesKeysOutEndsAndSaysSo` | A restore lacks a leased key. | `TestARestoreThatLosesKeysAtItsLastStepEndsAndSaysSo`, the one interruption that can still cause that. | As strict. |
-| `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease`; `TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys` | Leases end after their keys are written. | The latter, with a revocation after each load. Two must cost no key, and three must be reported. It used to survive five that came before the leases were started. | **Looser, as the store is:** it must outlast two ends, where it outlasted five. |
+| `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease`; `TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys` | Leases end after their keys are written. | The latter, with a revocation after each load. Two must cost no key, and three must be reported. It used to survive five that came before the leases were started. | **Looser, as the store is:** it must outlast two ends, where it outlasted five. Five are **put back** as `TestARestoreOutlastsFiveEndsOfItsLeases`, which is marked. |
 | `TestAResumedRestoreBringsBackTheKeysOfLeasesThatEndedMeanwhile`; the last case of `TestTheHistoryThatARestoreHidesCostsItNoKey` | A lease ends after the restore has started it. | The keys are open by then, so the end stands. `TestARestoreThatResumesAfterItsKeysWereOpenedSucceedsOnlyWithThem`: the command must not report success. | **Looser, as the store is.** Such a resumed restore used to succeed with the key, and now fails with "not empty". That is truthful, and the lease ended in the clients' sight. |
 | `TestNoGuardIsRaisedAfterItsRestore`, `TestALateWriteOfARestoreUndoesNothing`, `TestALateTaskOfARestoreUndoesNothing` | Writes arrive again after the end. | `TestNoLateRequestClosesOrLoadsKeysAfterItsRestore` and the other two, which send the new requests again. | Stricter. Every request is sent again, and the keys are checked after each. |
 | `TestAGuardThatIsInDoubtIsNotPutAgain` | The stake's outcome is unknown. | `TestAStakeThatIsInDoubtIsRepeatedAndCannotComeBack`. | Stricter. The restore must now succeed either way. |
-| `TestABackupDuringARestoreNeitherStopsItNorPassesForWhole`, `TestAKeyThatIsNamedLikeAGuardIsRestored` | A backup is made during a restore. | The former now needs the incremental backup to fail, and the full one to be partial. `TestABackupOfAnEarlierReleasesUnfinishedRestoreIsPartial` has the old keys. | **Looser, as the store is:** the incremental backup used to succeed, and to be whole for other prefixes. The last `--check` had gone without need. |
+| `TestABackupDuringARestoreNeitherStopsItNorPassesForWhole`, `TestAKeyThatIsNamedLikeAGuardIsRestored` | A backup is made during a restore. | The former now needs the incremental backup to fail, and the full one to be partial. `TestABackupOfAnEarlierReleasesUnfinishedRestoreIsPartial` has the old keys. | **Looser, as the store is:** the incremental backup used to succeed, and to be whole for other prefixes. The last `--check` had gone without need, and is **put back**. |
 | Tests that gave up by deleting keys, or revoked a lease during a restore; `TestOfTwoRestoresThatOverlapOnlyOneGoesAhead` | Unchanged. | They abandon, allow a revocation's outcome to be unknown, and read the keys once the first restore has ended. | As strict, but that a revocation may now time out until the restore ends. |
-| `TestARestoreWritesNothingToAnotherStore`, `TestABackupAndARestoreWaitForLockedKeys`, `TestARestoreOutlastsADiskThatIsFullForAMoment` | Unchanged. | The fault is now on the way to the admin API, which carries a file's records. A refusal reaches the command there as any failed request does. | The first two are as strict. **The third was looser without need:** the relay turned its refusal into a 504, but a node reports a full disk in its answer, which has a path of its own. |
+| `TestARestoreWritesNothingToAnotherStore`, `TestABackupAndARestoreWaitForLockedKeys`, `TestARestoreOutlastsADiskThatIsFullForAMoment` | Unchanged. | The fault is now on the way to the admin API, which carries a file's records. A refusal reaches the command there as any failed request does. | The first two are as strict. **The third was looser without need:** the relay turned its refusal into a 504, but a node reports a full disk in its answer, which has a path of its own. **Put back:** the relay now answers as a node does. |
 | `TestOnlyRootMayNameACreateRevision`, `TestARestoreHasExtraRoomOnlyForItsConditions`, `TestWithoutAnOrderNoTwoKeysOfALockShareABatch`, `TestAClientsDeletionIsToldFromALeasesEnd`, the tests of `ttl/graves.go` | Misuse or faults of the deleted mechanisms. | Nothing: etcd's API has no call for restores any more. | Rightly removed. |
 | `TestKeysKeepTheirOrderInBoundedMemory` | It allowed ties. | `TestKeysKeepBothOrdersInBoundedMemory` allows none. | Stricter. |
 | `TestALeaseThatIsSealedIsNeitherBoundNorRestarted`, `TestAFullDiskStopsNoEndOfARestoresLease`, `TestAMomentAfterAPartialBackupHasItsUsers` | Unchanged. | A sealed lease's keys get a spare; held leases are discarded; the later backup keeps its users, so that none counts as revoked. | As strict. |
@@ -938,7 +938,7 @@ No node of a build before version 14 can now run beside this one. The tests belo
 
 | test | change | second reader |
 | --- | --- | --- |
-| `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised`, `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised` | The first is unmarked. Their limits and delays are the same. The stand-in voters now say that the other node fell silent as the revocation began, which is the latest that it can have. | As strict, and the first is stricter. A node that can send but not hear is not played, and takes 3.8 s. |
+| `TestARevocationDuringAFailoverTakesNoLongerThanWasPromised`, `TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised` | The first is unmarked. Their limits and delays are the same. The stand-in voters now say that the other node fell silent as the revocation began, which is the latest that it can have. | As strict, and the first is stricter. |
 | `TestANodeThatMissedARevocationShowsThatUserNoStatus` | Unmarked. It also checks that an operator is still answered. | Stricter. |
 | `TestAPauseIsNotTakenForALeap` | The pause falls after the voters' answer, and not after a read, since that is now where the cluster time is noted. | As strict. |
 | `TestRevocations` | It has the same changes, faults and verdicts, with real polls, more faults, wrong clocks and writes. A stall now holds up a poll, and not a read. One node, at which the user writes, is never removed. | Stricter in what it checks. A restart, a join and a removal are each drawn half as often, but a fault may now strike during each change too. No seed is of a cluster before `finalize`. |
@@ -962,12 +962,15 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 
 | test | change | second reader |
 | --- | --- | --- |
-| The excuses in `lab/sim/tenants.go` | With a disaster, a lease that was asked for before the lost machines were replaced may end early, lose keys, and share the lock. The last must end 120 s later than in other seeds. | No older seed had tenants and a disaster, so none is looser. But they are wider than the promise: they also cover leases that lost nothing, and those granted after the recovery had finished. |
+| The excuses in `lab/sim/tenants.go` | With a disaster, a lease that was asked for before the lost machines were replaced may end early, lose keys, and share the lock. The last must end 120 s later than in other seeds. | No older seed had tenants and a disaster, so none is looser. But the tenants stopped as the machines were replaced, so hardly any lease was judged after a disaster. **Narrowed:** the excuse ends once the survivors serve, and the tenants go on for 5 s more. The 20 seeds now judge 130 such leases, and pass. It still covers older leases that lost nothing. |
 | `TestTheKnownIssuesNameExactlyTheMarkedTests` | A marked test may be named in `docs/limits.md`. | As strict. |
 | `TestNoTieNamesALeasedKeyInASiteThatIsBarredFromIt`, `TestALeasedKeysNameLeavesItsBarredSiteThoughThatRestarts`, `TestAFeedOfThePresentStartsAfterWhatAnotherNodeHasAnswered`, `TestRestoredKeysKeepTheOrderOfTheirLastWrites`, `TestARestoreResumesWithItsConfinedKeysWithoutTheHistory` | Their marks are gone. | Stricter. |
 | `TestALateTaskOfARestoreUndoesNothing` | It no longer sends the task of an attempt that another has overtaken. | As strict. Within a round such a task loads the same records, and the seeds repeat loads late. |
 | `TestARestoreResumesWithAllItsKeysAfterItsHistoryHasGone`, `TestAFullDiskDoesNotRefuseARestoresLastStep`, `TestARenewalFindsAHeldLeaseAlive`, `TestWhatKeepsAnUnconfirmedWrite`, and fixtures that now have a cluster version | They follow the code. | As strict. |
 | `spec/lock.pml`, `doubt.pml`, `orphans.pml`, `forgotten.pml` | They add a late `Unlock`, withheld parts, reads of the past, and away notes. | Stricter. Every older run is kept, with its bounds. |
+| The planted bug `feed-starts-at-the-clock`, and `spec/polls.pml` | The first now takes the clock from before the read. The second follows a change to what a voter records. | As strict. No assertion has gone. |
+| `TestARenewalDoesNotPassByACheckThatBeganBeforeIt`, `TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsClientMoves` | The first waits a second after its check. The second has lost its mark. | As strict, and stricter. |
+| Seeds 100519 and 200899 of `TestDisasters` | They had failed in a longer run, and had no marked test. | The second is now `TestAGroupThatWasBeingConfinedTakesWritesAfterARecovery`, marked. The first plays differently now, and passes, so nothing shows its fault. |
 | The planted bugs whose text changed | They follow the code. | As strict. Each breaks the same rule. |
 
 ## Since 1b7a7205: the audit

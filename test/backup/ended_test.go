@@ -100,31 +100,43 @@ func TestAPrefixGivesNoKeyToALaterLeaseWithTheSameID(t *testing.T) {
 	}
 }
 
-func TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys(t *testing.T) {
-	t.Parallel()
+// restoreAmidRevocations restores p/leased and p/plain, and ends every lease after each of the first few loads of the former.
+func restoreAmidRevocations(t *testing.T, times int64) (store, error) {
 	s, network := startBehindRelay(t)
-	through, dir := network.relayAdmin(s), t.TempDir()
+	dir := t.TempDir()
 	s.does(s.kv.Put(t.Context(), "p/leased", "saved", s.grantAs(7, 1000)))
 	s.put("p/plain", "saved")
 	s.saveTo(dir, false, quiet)
-	revoking := func(times int64) error {
-		s.clear("")
-		var revoked atomic.Int64
-		network.setMeddle(func(_ string, request []byte, send func() error) error {
-			if isLeasedLoad(request) && revoked.Add(1) <= times {
-				defer s.revokeAll()
-			}
-			return send()
-		})
-		_, err := backup.Restore(t.Context(), through, fromDirectory(dir, "p/", ""), quiet)
-		return err
-	}
-	must(t, revoking(2))
+	s.clear("")
+	var revoked atomic.Int64
+	network.setMeddle(func(_ string, request []byte, send func() error) error {
+		if isLeasedLoad(request) && revoked.Add(1) <= times {
+			defer s.revokeAll()
+		}
+		return send()
+	})
+	_, err := backup.Restore(t.Context(), network.relayAdmin(s), fromDirectory(dir, "p/", ""), quiet)
+	return s, err
+}
+
+func TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys(t *testing.T) {
+	t.Parallel()
+	s, err := restoreAmidRevocations(t, 2)
+	must(t, err)
 	s.settles(1, map[string]string{"p/leased": "saved", "p/plain": "saved"})
-	if err := revoking(3); !errors.Is(err, backup.ErrLeasesEnded) {
+	if s, err = restoreAmidRevocations(t, 3); !errors.Is(err, backup.ErrLeasesEnded) {
 		t.Errorf("a restore that lost a key ended with %v", err)
 	}
 	s.settles(0, map[string]string{"p/plain": "saved"})
+}
+
+func TestARestoreOutlastsFiveEndsOfItsLeases(t *testing.T) {
+	if labtest.Fails(t, "restore-into-a-cordon.md", `their leases ended each of the`) {
+		return
+	}
+	s, err := restoreAmidRevocations(t, 5)
+	must(t, err)
+	s.settles(1, map[string]string{"p/leased": "saved", "p/plain": "saved"})
 }
 
 // interruptAt runs a restore until it asks for a step, which is not taken.

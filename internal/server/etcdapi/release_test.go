@@ -11,6 +11,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // releasing begins an Unlock or a Resign of the key q/1, whose nth transaction takes a second to arrive. The store runs
@@ -67,4 +68,17 @@ func TestAReleaseThatIsAwaitedOutlastsALateWriteOfItsKey(t *testing.T) {
 			q.expectKey("q/1", false)
 		})
 	}
+}
+
+// The client has given the Unlock up and locked again, but a proxy delivers it only now, and hides that its caller has gone.
+func TestAnUnlockThatIsHeldUpBeforeItsNodeLeavesTheNextGrant(t *testing.T) {
+	if knownbug.Fails(t, "bug-late-unlock.md", "that q/1 is there should be true") {
+		return
+	}
+	forLockAndCampaign(t, func(t *testing.T, q queueTest, ask asker) {
+		q.expectOutcome(ask(1, nil), nil)
+		q.expectOutcome(ask(1, nil), nil)
+		q.expectOutcome(q.releasing("Unlock", 0), nil)
+		q.expectKey("q/1", true)
+	})
 }
