@@ -1,6 +1,6 @@
 # A restricted user's lease ended if its client moved while its check could not be made
 
-**Fixed.** Found by a model testing leases.
+**Fixed, but for three narrower cases.** Found by a model testing leases.
 
 **How it showed.** Five sites have one node each, and `--sites` confines `/eu/` to three. A user who may write only `/eu/app/` renews five leases of 10 s, each with a key there, at one of those three. That node and another of them are killed for 20 s,
 and the client renews at a fourth. Every renewal failed. When the nodes were back, all five leases had ended, in two runs of two. With the same faults, a client that had renewed at the fourth node from the start lost none.
@@ -32,3 +32,4 @@ such check, in the background. A renewal reads the pass only once its check is l
 - a put has ended the claim for another claimant's sake, and the user has not renewed since. A node that remembers the last check still answers then.
 
 **Tests.** `TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsClientMoves`, `TestAUsersOwnPutLetsItRenewInAnOutageThatComesBeforeItsFirstRenewal`, `TestNoPassOutlastsTheAttachingOfAForbiddenKey` and `TestAnOutageOfItsIndexAloneDoesNotCountAgainstALease`.
+`TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsUserGainsARight` shows the first case that is left, and is marked as failing.
