@@ -970,11 +970,11 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | `spec/lock.pml`, `doubt.pml`, `orphans.pml`, `forgotten.pml` | They add a late `Unlock`, withheld parts, reads of the past, and away notes. | Stricter. Every older run is kept, with its bounds. |
 | The planted bug `feed-starts-at-the-clock`, and `spec/polls.pml` | The first now takes the clock from before the read. The second follows a change to what a voter records. | As strict. No assertion has gone. |
 | `TestARenewalDoesNotPassByACheckThatBeganBeforeIt`, `TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsClientMoves` | The first waits a second after its check. The second has lost its mark. | As strict, and stricter. |
-| Seeds 100519 and 200899 of `TestDisasters` | They had failed in a longer run, and had no marked test. | The second is now `TestAGroupThatWasBeingConfinedTakesWritesAfterARecovery`, marked. The first plays differently now, and passes, so nothing shows its fault. |
+| Seeds 100519 and 200899 of `TestDisasters` | They had failed in a longer run, and had no marked test. | Each now has a marked script: `TestAnInterruptedRecoveryStillNamesATornTransaction` and `TestARecoveredGroupLeavesABarredNodeThatIsBeingDrained`. |
 | The planted bugs whose text changed | They follow the code. | As strict. Each breaks the same rule. |
 
 ## Since 1b7a7205: the audit
 
 | test | change | second reader |
 | --- | --- | --- |
-| The audit's `bad-memory` | It damaged one row in two replicas of three, and expected a dispute for `check --trust`. The rows' checksums now tell which replica is sound. So the same fault must now be mended with no operator, and every node must read the right value. `test/operating/check_test.go` still has a dispute. | |
+| The audit's `bad-memory` | It damaged one row in two replicas of three, and expected a dispute for `check --trust`. The rows' checksums now tell which replica is sound. So the same fault must now be mended with no operator, and every node must read the right value. `test/operating/check_test.go` still has a dispute. | Stricter on that fault. The audit no longer tries `check --trust`. |

@@ -74,5 +74,5 @@ The merge that cannot be applied has only a unit test. The largest end of a log 
 - Disaster seed 100519 failed. Its key was held, by a tie, but its transaction was not named. A run rebuilt the system group and was interrupted, and the survivors had
   forgotten the record by the next. The checker counts a record that was there at any forcing. No withheld write is involved, and the checker was left as it is.
 - Disaster seed 200899 failed too, with nothing withheld. A prefix had been confined to two sites just before the loss. Of the two survivors, one was in a barred site and being
-  drained. The group kept both as voters, and took no write for 50 s, although the report had not called it confined. The cause was not traced further. `TestAGroupThatWasBeingConfinedTakesWritesAfterARecovery` is marked.
+  drained. The group kept both as voters, and took no write for 50 s, although the report had not called it confined. The cause was not traced further.
 - `doubt export` makes a call for each withheld transaction.

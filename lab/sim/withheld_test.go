@@ -17,7 +17,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // applyWithheld accepts all keys with their withheld writes, and returns those that stay in doubt.
@@ -334,13 +333,4 @@ func TestTheSystemGroupsUnconfirmedWritesAreApplied(t *testing.T) {
 	if len(result.Spans[0].Unconfirmed) != 1 || len(result.InDoubt) > 0 || len(s.do(3, kv.Op{Span: row}).Records) != 1 {
 		t.Errorf("the row is %v, and the recovery said %+v", s.do(3, kv.Op{Span: row}).Records, *result)
 	}
-}
-
-// Of the two survivors, one is in a site that a new policy bars. Any change of timing may make this seed pass.
-func TestAGroupThatWasBeingConfinedTakesWritesAfterARecovery(t *testing.T) {
-	t.Parallel()
-	if knownbug.MayFail(t, "withheld-writes.md", `the survivors do not serve`) {
-		return
-	}
-	summarize(t, []Report{RunDisaster(200899, nil)})
 }
