@@ -168,6 +168,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [fourteenth-audit](fourteenth-audit.md) | 168 of those, after the first fixes. Eleven were broken. |
 | [fifteenth-audit](fifteenth-audit.md) | 189 of those, after more fixes. Ten were broken. |
 | [sixteenth-audit](sixteenth-audit.md) | 165 of those, after more. Fourteen were broken. |
+| [seventeenth-audit](seventeenth-audit.md) | 61 of those, with withheld writes and the new revocations. Two were broken, and both got fixes. |
 | [backup-leads](backup-leads.md) | What became of each suspected bug in backups and restores. |
 | [lease-leads](lease-leads.md) | The same for leases, locks and clients. |
 | [contradictions](contradictions.md) | Seventeen places where the documents of 74f1ac49 disagreed, and what became of each. |
