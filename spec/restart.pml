@@ -9,6 +9,9 @@
  * its disk has made promises that others may rely on, and it reports nothing. A leader's entry may
  * say that such a voter is gone.
  *
+ * The first term's entry may be a joint plan that gives a learner a vote. Each node that holds it goes by it from
+ * when it hears that it is committed, which the new voter may be the only one to do.
+ *
  * No term may have two leaders, and every later leader must hold each committed entry.
  */
 
@@ -17,6 +20,7 @@
 mtype = {
 	hear_before_counting, /* A restarted voter neither votes nor acknowledges until it has heard enough: */
 	hear_every_voter,     /* every other voter, */
+	hear_incoming,        /* with those of a plan in the best log that no reporter knows to be committed, */
 	hear_half,            /* or half of the voters, */
 	hear_leader,          /* among them the leader of the highest term. */
 	half_are_trusted,     /* Only those that have caught up since their own restarts count towards that half. */
@@ -33,10 +37,10 @@ mtype = {
 }
 
 /* Bounds: NODES (at most 5), TERMS, and OLD: the first so many nodes restart once, each from an old
- * disk. That is an empty one, unless IMAGES is 1. Unless ANY is 1, each term has one candidate.
+ * disk. That is an empty one, unless IMAGES is 1. Unless ANY is 1, its_turn names each term's candidate.
  * The next MISSING nodes may be taken for empty at any time, and if GONE is 1 be removed.
  * If LATE is 1, a voter takes entries in while it is asking, and may acknowledge them at any time after that.
- * A check may do without any SILENT voters. */
+ * A check may do without any SILENT voters. If JOINT is 1 there are four nodes, and the plan replaces voter 2 by node 3. */
 
 #ifndef MISSING
 #define MISSING 0
@@ -47,6 +51,9 @@ mtype = {
 #ifndef SILENT
 #define SILENT 0
 #endif
+#ifndef JOINT
+#define JOINT 0
+#endif
 #ifndef LATE
 #define LATE 0
 #endif
@@ -56,11 +63,19 @@ mtype = {
 #define size(nodes)  (count(nodes) + has(nodes, 4))
 #define quorum(some) (2 * size(some) > NODES)
 
+#define VOTERS       (JOINT -> 7 : ALL)
+#define INCOMING     11
+#define has_plan(log) (JOINT && has(log, 1))
+#define votes(n)     (has(VOTERS, n) || v[n].disk.joint) /* as far as it knows */
+#define wins(some) \
+	(JOINT -> majority(some, VOTERS) && implies(me.disk.joint, majority(some, INCOMING)) : quorum(some))
+#define meets(some, all) (2 * size((some) & (all)) >= size(all))
+
 #define TRUSTED     0
 #define CATCHING_UP 1
 #define ASKING      2
 
-typedef Disk { byte term; bool voted; byte log }
+typedef Disk { byte term; bool voted; byte log; bool joint /* it knows that the plan is committed */ }
 
 typedef Voter {
 	Disk disk;
@@ -70,7 +85,7 @@ typedef Voter {
 	byte told;     /* those that it has reported to, and itself once it has restarted */
 	byte stage, floor, voted_up_to;
 	byte reported, trusted, highest, led, demanded; /* while it is asking */
-	bool told_gone;
+	bool told_gone, told_joint;
 	byte owed      /* the terms in which it has taken entries in, and has yet to acknowledge them */
 }
 
@@ -80,6 +95,7 @@ byte  restarted;
 byte  first_log[TERMS + 1]; /* of each term's leader */
 byte  committed; /* the terms whose leaders have committed their own entries */
 byte  gone;      /* the terms whose entries say that the missing voters are gone */
+bool  plan_committed;
 
 #define me        v[_pid]
 #define counts(x) implies(keeps(hear_before_counting), x.stage != ASKING)
@@ -156,32 +172,39 @@ inline ask(o) {
 		v[o].told = v[o].told | only(_pid);
 		me.trusted = me.trusted | (implies(keeps(half_are_trusted), v[o].stage == TRUSTED) -> only(o) : 0);
 		me.told_gone = me.told_gone || (v[o].disk.log & gone & (keeps(gone_is_committed) -> committed : 255)) != 0;
-		me.floor = max(me.floor, v[o].disk.log);
-		me.highest = max(me.highest, v[o].disk.term);
+		me.told_joint = me.told_joint || v[o].disk.joint;
+		me.floor = (votes(o) -> max(me.floor, v[o].disk.log) : me.floor);
+		me.highest = (votes(o) -> max(me.highest, v[o].disk.term) : me.highest);
 		me.led = (v[o].leads -> max(me.led, v[o].disk.term) : me.led)
 	}
 }
 
 #define excused (me.told_gone || implies(keeps(excuse_a_minority), !quorum(missing | only(_pid))) -> missing : 0)
+#define knows_joint (me.disk.joint || me.told_joint)
+#define witnesses   (knows_joint || keeps(hear_incoming) && has_plan(me.floor) -> ALL : VOTERS)
 #define heard_all \
-	(keeps(hear_every_voter) -> (me.reported | excused | only(_pid)) == ALL : quorum(me.reported | only(_pid)))
-#define heard_most (SILENT > 0 && NODES - 1 - size(me.reported) <= SILENT + !keeps(spare_few))
+	(keeps(hear_every_voter) -> (witnesses & ~(me.reported | excused | only(_pid))) == 0 : quorum(me.reported | only(_pid)))
+#define unheard    ((knows_joint -> ALL : VOTERS) & ~me.reported & ~only(_pid))
+#define heard_most ((SILENT > 0 || JOINT) && size(unheard) <= SILENT + !keeps(spare_few))
 #define spared     (heard_most && implies(keeps(depose_the_spared), me.demanded != 0))
 #define vouched \
-	(implies(keeps(hear_half), 2 * size(me.trusted) >= NODES) && \
+	(implies(keeps(hear_half), meets(me.trusted, VOTERS) && implies(knows_joint, meets(me.trusted, INCOMING))) && \
 	 implies(keeps(hear_leader), me.led != 0 && me.led == me.highest))
+
+/* With a joint plan, the old disk or a voter that stays may lead first, then the new voter, and then the outgoing one. */
+#define its_turn (JOINT -> (me.disk.term == 0 -> _pid < 2 : _pid == (me.disk.term == 1 -> 3 : 2)) : _pid == NODES - 1 - me.disk.term)
 
 active [NODES] proctype Node() {
 	byte i;
 	do
 	:: d_step {
-		me.stage == TRUSTED && me.disk.term < TERMS && (ANY || _pid == NODES - 1 - me.disk.term);
+		me.stage == TRUSTED && me.disk.term < TERMS && votes(_pid) && (ANY || its_turn);
 		enter(me, me.disk.term + 1);
 		me.disk.voted = true;
 		me.backers = only(_pid)
 	}
 	:: d_step {
-		!me.leads && quorum(me.backers);
+		!me.leads && wins(me.backers);
 		printf("%d leads term %d\n", _pid, me.disk.term);
 		assert(first_log[me.disk.term] == 0);
 		me.disk.log = me.disk.log | only(me.disk.term);
@@ -196,13 +219,19 @@ active [NODES] proctype Node() {
 		gone = gone | only(me.disk.term)
 	}
 	:: d_step {
-		me.leads && quorum(me.backers);
+		me.leads && wins(me.backers);
 		printf("%d commits in term %d\n", _pid, me.disk.term);
 		committed = committed | only(me.disk.term);
+		plan_committed = plan_committed || has_plan(me.disk.log);
 		for (i : 1 .. TERMS) {
 			assert(i <= me.disk.term || first_log[i] == 0 || (me.disk.log & ~first_log[i]) == 0)
 		}
 		i = 0
+	}
+	:: d_step {
+		plan_committed && has_plan(me.disk.log) && !me.disk.joint;
+		printf("%d hears that the plan is committed\n", _pid);
+		me.disk.joint = true
 	}
 	:: vote(0) :: vote(1) :: vote(2) :: vote(3) :: vote(4)
 	:: follow(0) :: follow(1) :: follow(2) :: follow(3) :: follow(4)
@@ -221,12 +250,13 @@ active [NODES] proctype Node() {
 		enter(me, i);
 		me.stage = CATCHING_UP;
 		me.voted_up_to = me.highest;
-		i = 0; me.reported = 0; me.trusted = 0; me.highest = 0; me.led = 0; me.demanded = 0; me.told_gone = false;
+		i = 0; me.reported = 0; me.trusted = 0; me.highest = 0; me.led = 0; me.demanded = 0; me.told_gone = false; me.told_joint = false;
 		catch_up()
 	}
 	:: d_step {
 		_pid < OLD && IMAGES && !has(restarted, _pid);
-		image[_pid].term = me.disk.term; image[_pid].voted = me.disk.voted; image[_pid].log = me.disk.log
+		image[_pid].term = me.disk.term; image[_pid].voted = me.disk.voted; image[_pid].log = me.disk.log;
+		image[_pid].joint = me.disk.joint
 	}
 	:: d_step {
 		_pid < OLD && !has(restarted, _pid);
@@ -240,6 +270,7 @@ active [NODES] proctype Node() {
 		}
 		i = 0;
 		me.disk.term = image[_pid].term; me.disk.voted = image[_pid].voted; me.disk.log = image[_pid].log;
+		me.disk.joint = image[_pid].joint; image[_pid].joint = false;
 		image[_pid].term = 0; image[_pid].voted = false; image[_pid].log = 0;
 		me.leads = false; me.backers = 0; me.predates = 0; me.told = only(_pid); me.stage = ASKING
 	}
