@@ -33,7 +33,7 @@ The last rule is needed without any notes too, and **the check did not have it w
 4. B takes the entry, and C commits it, counting O on both sides of the joint plan. O has passed its check without that entry.
 
 To lose the entry, B and C must then be away while O, A and the other incoming voter elect a leader. This was found while writing the model, and `spec/check --trace awayjoint hear_uncommitted` shows a run like it.
-The remedy is for a report to name the voters of the newest plan in its log as well.
+It was real, and [has been fixed](bug-unheard-incoming-voter.md).
 
 **Splits and merges** (`awayspans`). A note belongs to one group's log.
 

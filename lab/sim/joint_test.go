@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -125,6 +127,76 @@ func TestAnOutgoingVotersOldDiskLosesNoWrite(t *testing.T) {
 	s.bootAll(1)
 	s.sleep(5 * time.Second)
 	s.giveUp(3) // node 1 has found its disk old
+	s.sleep(5 * time.Second)
+	if o := s.tryGet(2); o.err != nil {
+		t.Error(o)
+	}
+	s.checkAnswers()
+}
+
+// Node 1 commits a plan that gives node 4 a vote, and hands over to it. Nodes 2 and 3 elect node 4, but do not hear that
+// the plan is committed. Node 1 acknowledges a write and forgets it, so node 4 must not go on to commit that.
+func TestAnOldDiskLosesNoWriteOfANewVoterThatLeads(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1, 1, 1, 1, 1)
+	s.systemOn(5, 6, 7)
+	layout := plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: plan.Nodes{1, 2, 3, 4}, Voters: plan.Nodes{1, 2, 3}}
+	s.aim(keyName(0), layout)
+	s.sleep(3 * time.Second)
+	s.put(4, 0, bound)
+	s.sleep(time.Second)
+
+	old := s.byID[1].disk.clone()
+	layout.Leader, layout.Voters = 4, plan.Nodes{1, 3, 4}
+	s.aim(keyName(0), layout)
+	s.sleep(time.Millisecond)
+	joint := s.usersReplica(1).Log().Last().Index
+	// Only node 4 hears of node 1's later syncs, and so could tell that its disk is old.
+	unmute := s.lose(func(from, to int) bool { return from == s.byID[1].index && to != s.byID[4].index })
+	uninformed := plan.Nodes{2, 3}
+	inform := s.network.censor(func(to *machine, m wire.Message) bool {
+		r, ok := m.(*wire.Raft)
+		later := ok && raftpb.MessageType(r.Type) == raftpb.MsgApp && r.Index >= joint
+		return uninformed.Has(to.disk.id) && (later || is[*wire.Notice](m) || is[*wire.DirectAck](m))
+	})
+	s.sleep(150 * time.Millisecond)
+	s.startPuts(4, 0)
+	s.sleep(60 * time.Millisecond)
+	if r := s.usersReplica(4); !r.Leads() || r.Log().Last().Index <= joint+1 || s.usersReplica(1).Log().Last() != r.Log().Last() {
+		t.Fatal("node 4 should lead, and node 1 should have its write")
+	}
+
+	s.crash(s.byID[1])
+	s.byID[1].disk = old
+	s.byID[1].disk.unseen = true
+	rejoin := s.sever(4)
+	allowElections := s.network.censor(func(_ *machine, m wire.Message) bool {
+		r, ok := m.(*wire.Raft)
+		return ok && raftpb.MessageType(r.Type) == raftpb.MsgPreVote
+	})
+	unmute()
+	s.bootAll(1)
+	s.sleep(2500 * time.Millisecond)
+	if s.usersReplica(1).RollbackCheck().Asking() {
+		t.Error("node 1 waits for node 4, though every old voter has reported")
+	}
+
+	mend := s.sever(1)
+	rejoin()
+	uninformed = plan.Nodes{2}
+	s.sleep(2 * time.Second)
+	s.tryGet(4) // if this shows the write, so must every later read
+	s.crash(s.byID[3])
+	s.crash(s.byID[4])
+	s.sleep(100 * time.Millisecond)
+	mend()
+	inform()
+	allowElections()
+	s.sleep(5 * time.Second)
+	s.tryGet(2)
+	s.bootAll(3, 4)
+	s.sleep(5 * time.Second)
+	s.giveUp(1) // node 4 has found its disk old
 	s.sleep(5 * time.Second)
 	if o := s.tryGet(2); o.err != nil {
 		t.Error(o)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -26,14 +28,15 @@ func (r *Replica) UncheckedVoter() bool {
 func (r *Replica) tickCheck() {
 	r.check.Tick(r.node.Clock.Now())
 	r.evaluateReports()
-	for _, id := range r.check.Voters(r.known()) {
+	witnesses := r.check.Witnesses(r.known())
+	for _, id := range witnesses {
 		r.out.Watch(id)
 		if r.node.Peers.Health(id).Alive() {
 			r.askForReport(id)
 		}
 	}
 	// The learners' reports will not end this wait. But nothing else would tell them that their group may be down.
-	if r.check.Asking() && len(r.silentWitnesses(r.check.Voters(r.known()))) > 0 {
+	if r.check.Asking() && len(r.silentWitnesses(witnesses)) > 0 {
 		for _, id := range r.state.Plan.Replicas {
 			if r.node.Peers.Health(id).Alive() {
 				r.askForReport(id)
@@ -68,6 +71,9 @@ func (r *Replica) logReport(query *wire.LogQuery) *wire.LogReport {
 		Group: r.state.ID, Nonce: query.Nonce, Term: r.Term(), Last: r.log.Last(),
 		Trusted: r.check.Trusted(), Leads: r.lead != nil, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing,
 		Gone: p.Gone, Asked: query.Sent,
+	}
+	if newest := r.Newest(); !slices.Equal(newest.Voters, p.Voters) {
+		report.Incoming = newest.Voters
 	}
 	if query.Warm {
 		report.Witness = r.witness()

@@ -100,6 +100,8 @@ type (
 		// The last plan that the sender knows to be committed.
 		Epoch                  plan.Epoch
 		Voters, Outgoing, Gone plan.Nodes
+		// Incoming is the voters of a later plan in the sender's log, if they differ. Another node may know it to be committed.
+		Incoming plan.Nodes
 
 		Witness *Witness
 		Asked   clock.Instant // the query's Sent
@@ -287,6 +289,7 @@ func (m *LogReport) Code(c *codec.Coder) {
 	codec.Struct(c, 10, &m.Gone)
 	codec.Optional(c, 160, &m.Witness)
 	codec.Int(c, 161, &m.Asked)
+	codec.Struct(c, 162, &m.Incoming)
 }
 
 // Code implements codec.Value.

@@ -5,6 +5,7 @@ func init() {
 	scripts["grant-of-any-boot"] = "TestADiskOlderThanItsGroupRenewsNoLeaseThatItEnded"
 	scripts["sure-of-any-group"] = "TestADiskOlderThanItsGroupLetsNoWriteInBelowARead"
 	scripts["ceiling-beyond-slack"] = "TestALeaderSaysWhoseWordOnCeilingsItAwaits"
+	scripts["incoming-voter-unheard"] = "TestAnOldDiskLosesNoWriteOfANewVoterThatLeads"
 	scripts["renumber-at-once"] = "TestAHigherNumberAppliesNoWriteTwice"
 }
 
@@ -13,6 +14,7 @@ var oldDiskBugs = []bug{
 	{"grant-of-any-boot", "protocol/lease/held.go", " && (session > p.metIn || p.spell.met <= by)", ""},
 	{"sure-of-any-group", "protocol/lease/ceiling.go", "len(r.Consulted) == 0 ||", "true ||"},
 	{"ceiling-beyond-slack", "protocol/replica/predecessor.go", "len(down) <= plan.Slack(", "len(down) <= 1+plan.Slack("},
+	{"incoming-voter-unheard", "protocol/replica/rollback/rollback.go", "= r.Last, r.Incoming", "= r.Last, nil"},
 	{"renumber-at-once", "protocol/txn/tickets.go", "\tcase c.Clock.Now() > op.deadline:", "\tcase op != nil:\n" +
 		"\t\tt.boot = rollback.IncarnationAbove(t.outranked, c.Clock.Reading())\n\t\treturn false\n\tcase c.Clock.Now() > op.deadline:"},
 }

@@ -97,7 +97,7 @@ func (a *Absent) check(candidate plan.NodeID, m *wire.Raft, term uint64, answer 
 	}
 	c.wantedAt = a.node.Clock.Now()
 	answer.Query = rollback.NewCheck().Query(a.node, m.Group) // it demands no term
-	answer.Ask = c.Voters(rollback.Known{}).With(candidate).Without(a.node.Self)
+	answer.Ask = c.Witnesses(rollback.Known{}).With(candidate).Without(a.node.Self)
 	c.Weigh(a.node, rollback.Known{Group: m.Group})
 	may, refusal := c.MayVote(m, term)
 	if refusal != nil {

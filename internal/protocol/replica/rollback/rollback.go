@@ -13,6 +13,11 @@
 //     highest term that any has seen. Those meet every majority, and a leader that is away has then
 //     been deposed, so it can make no use of acknowledgements that were forgotten.
 //
+// The voters are those of the latest plan that is known to be committed. But a later plan may be committed too, with only
+// a new voter knowing it, and that one may lead and hold a forgotten acknowledgement. Such a plan is in the best log of the
+// old voters. So "every other voter" includes the voters of the newest plan in that log (see Witnesses). A voter need not
+// wait for those: it can have the old voters enter a higher term instead, as below, which deposes any such leader.
+//
 // A candidate that is away may still hold a vote that was forgotten. To win it needs a voter that has reported. If that
 // had voted already, its report has the term. If not, it now ignores the request, which shows by the heartbeat that it
 // echoes that it may be from before the restart (liveness.Peers.Predates). That takes no clock.
@@ -171,6 +176,26 @@ func (c *Check) Voters(k Known) plan.Nodes {
 	return plan.NewNodes(slices.Concat(k.Voters, k.Outgoing)...)
 }
 
+// Witnesses returns the nodes that the check asks: the Voters, and those that may have become voters unknown to them.
+func (c *Check) Witnesses(k Known) plan.Nodes {
+	return plan.NewNodes(slices.Concat(c.Voters(k), c.incomingVoters(k))...)
+}
+
+// incomingVoters returns the voters of a plan that is in the best log of the Voters, and is not known to be committed.
+// One that has been elected by that plan knows it to be committed, and so becomes one of the Voters by its report.
+func (c *Check) incomingVoters(k Known) (incoming plan.Nodes) {
+	var best group.Position
+	voters := c.Voters(k)
+	for _, r := range c.reports {
+		switch order := r.Last.Compare(best); {
+		case !voters.Has(r.from):
+		case order > 0, order == 0 && len(incoming) == 0: // of two with one log, one may be of a release that names none
+			best, incoming = r.Last, r.Incoming
+		}
+	}
+	return incoming
+}
+
 // Weigh concludes what it can from the reports. The first time that they are enough, it returns the highest term in
 // which the replica can have taken part, which the replica must enter before it acknowledges anything.
 func (c *Check) Weigh(node *env.Node, k Known) (term uint64, rejoined bool) {
@@ -272,16 +297,16 @@ func (c *Check) fewSilent(node *env.Node, voters plan.Nodes, term uint64) bool {
 	return !slices.ContainsFunc(silent, running) && len(silent) <= plan.Slack(voters, node.Peers.Membership().SiteOf)
 }
 
-// Unheard returns the voters that have not reported, and are not excused.
+// Unheard returns the witnesses that have not reported, and are not excused.
 func (c *Check) Unheard(node *env.Node, k Known) plan.Nodes {
 	excused := c.excused(node, k)
-	return slices.DeleteFunc(c.Voters(k), func(id plan.NodeID) bool {
+	return slices.DeleteFunc(c.Witnesses(k), func(id plan.NodeID) bool {
 		reported := slices.ContainsFunc(c.reports, func(r report) bool { return r.from == id })
 		return reported || id == node.Self || excused.Has(id)
 	})
 }
 
-// excused returns the voters whose word the check does without.
+// excused returns the witnesses whose word the check does without.
 func (c *Check) excused(node *env.Node, k Known) plan.Nodes {
 	k = c.Latest(k)
 	witnessed := func(voters plan.Nodes) bool { // every majority of them has one that can report
@@ -290,8 +315,8 @@ func (c *Check) excused(node *env.Node, k Known) plan.Nodes {
 		})
 		return len(doubtful) < plan.MajorityOf(voters).Size()
 	}
-	spare := witnessed(k.Voters) && witnessed(k.Outgoing)
-	return slices.DeleteFunc(c.Voters(k), func(id plan.NodeID) bool {
+	spare := witnessed(k.Voters) && witnessed(k.Outgoing) && witnessed(c.incomingVoters(k))
+	return slices.DeleteFunc(c.Witnesses(k), func(id plan.NodeID) bool {
 		return !k.Gone.Has(id) && !node.Peers.DiskLost(id) && !(spare && node.Peers.DiskMissing(id))
 	})
 }

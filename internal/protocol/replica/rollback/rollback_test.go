@@ -30,7 +30,7 @@ func (s *script) run(c envtest.Command) {
 			Nonce: uint32(c.Option("boot", "1").Int()), Trusted: c.Has("trusted"), Leads: c.Has("leads"),
 			Term: c.Option("term", "3").Uint(), Last: c.Option("last", "3/5").Position(),
 			Epoch: plan.Epoch(c.Option("epoch", "").Int()), Voters: c.Option("voters", "").Nodes(),
-			Gone: c.Option("gone", "").Nodes(),
+			Gone: c.Option("gone", "").Nodes(), Incoming: c.Option("incoming", "").Nodes(),
 		})
 		fallthrough
 	case "weigh":
