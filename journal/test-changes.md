@@ -970,6 +970,7 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | `spec/lock.pml`, `doubt.pml`, `orphans.pml`, `forgotten.pml` | They add a late `Unlock`, withheld parts, reads of the past, and away notes. | Stricter. Every older run is kept, with its bounds. |
 | The planted bug `feed-starts-at-the-clock`, and `spec/polls.pml` | The first now takes the clock from before the read. The second follows a change to what a voter records. | As strict. No assertion has gone. |
 | `TestARenewalDoesNotPassByACheckThatBeganBeforeIt`, `TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsClientMoves` | The first waits a second after its check. The second has lost its mark. | As strict, and stricter. |
+| `spec/restart.pml` | It adds a joint plan, and a new voter that leads. | Stricter. With `JOINT=0` its rules are the old ones, and every older run is kept. |
 | Seeds 100519 and 200899 of `TestDisasters` | They had failed in a longer run, and had no marked test. | Each now has a marked script: `TestAnInterruptedRecoveryStillNamesATornTransaction` and `TestARecoveredGroupLeavesABarredNodeThatIsBeingDrained`. |
 | The planted bugs whose text changed | They follow the code. | As strict. Each breaks the same rule. |
 
