@@ -151,6 +151,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [knobs](knobs.md) | Each simulated run draws its own small limits and timeouts; four checks that had been weakened, and what they showed. |
 | [audit](audit.md) | Each promise checked from outside, under faults, with the results. |
 | [chaos-operators](chaos-operators.md) | `shapeshift chaos` judges changes and the keys that keep a majority, fails what it did not test, and has operators act during faults. |
+| [chaos-restores](chaos-restores.md) | `shapeshift chaos` restores a prefix amid its faults, and checks that `doubt accept --apply` loses no withheld write. |
 | [review-of-restarts](review-of-restarts.md) | Two lost writes and three endless waits, found by reading the rollback check, the policies and `init`. |
 | [review-of-limits](review-of-limits.md) | Small requests that a node multiplied past its budgets, found by reading them. |
 | [test-changes](test-changes.md) | Every change to a test since 15a2309, and whether it made the test weaker. |

@@ -56,6 +56,7 @@ func chaosCommand() *cobra.Command {
 	flags.Float64Var(&f.run.Rate, "rate", chaos.DefaultRate, "tasks a second, each of up to three requests")
 	flags.BoolVar(&f.run.Changes, "changes", true, "force switches, leader moves, splits and merges")
 	flags.BoolVar(&f.run.Leases, "leases", true, "take leases, and contend with them for a lock and in an election")
+	flags.BoolVar(&f.run.Restores, "restores", true, "back up, delete and restore a prefix, over and over (not with --cluster)")
 	flags.StringSliceVar(&f.run.Faults, "faults", chaos.FaultNames(), "the kinds of fault, or none")
 	// This leaves no kind of fault untried; one such round took 90,030 requests. It is off because the run then outlasts
 	// --duration. Turn it on for a short run that must cover them all. See journal/chaos-operators.md.

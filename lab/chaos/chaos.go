@@ -1,6 +1,6 @@
 // Package chaos puts a cluster of real processes under load, forces switches on it, breaks it, and
 // records what its clients saw, for package history to check. It knows the store only from outside:
-// through etcd's client, the admin API, signals and disks.
+// through etcd's client, the admin API, its commands, signals and disks.
 package chaos
 
 import (
@@ -30,9 +30,12 @@ type Config struct {
 	Seed      uint64  // fixes the faults, changes and tasks, but not how they interleave
 	Changes   bool    // force switches, leader moves, splits and merges
 	Leases    bool    // take leases, and contend with them for a lock and in an election
+	Restores  bool    // back up, delete and restore a prefix, over and over; only Run does
 	Faults    []string
 	EachFault bool // go on past the duration until every kind in Faults has been used
 	Logger    *slog.Logger
+
+	binary shapeshift // for the restores, if there are to be any
 }
 
 // Validate reports the first thing that is wrong with c.
@@ -54,6 +57,9 @@ func Run(ctx context.Context, lab *cluster.Lab, c Config) error {
 	if len(c.Faults) > 0 && len(lab.Sites()) < 3 {
 		return errors.New("faults need a topology of at least three sites")
 	}
+	if c.Restores {
+		c.binary = shapeshift(lab.Binary())
+	}
 	err := record(ctx, lab.Nodes(), c, false, func(s *session) error {
 		for _, client := range s.load.Clients {
 			client.lab.Store(lab)
@@ -62,7 +68,7 @@ func Run(ctx context.Context, lab *cluster.Lab, c Config) error {
 			sleep(ctx, c.Duration)
 			return nil
 		}
-		in := &injector{Rand: rand.New(rand.NewPCG(c.Seed, 2000)), session: s, lab: lab, logger: c.Logger}
+		in := &injector{Rand: rand.New(rand.NewPCG(c.Seed, 2000)), session: s, lab: lab, logger: c.Logger, applies: c.Seed%2 == 1}
 		return in.run(ctx, c)
 	})
 	if err != nil {
@@ -148,7 +154,7 @@ func record(
 	s := &session{recorder: recorder, load: load, changers: newChangers(load, c.Seed)}
 	c.Changes = c.Changes && len(load.admins) > 0
 	recorder.Plan(history.Plan{
-		Load: true, Changes: c.Changes, Faults: c.Faults, CutOff: slices.ContainsFunc(c.Faults, cutsOff),
+		Load: true, Changes: c.Changes, Restores: c.binary != "", Faults: c.Faults, CutOff: slices.ContainsFunc(c.Faults, cutsOff),
 	})
 	loading, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
@@ -169,6 +175,10 @@ func record(
 			load.rent(loading, finally, &following, c.Seed, i)
 		})
 	}
+	var unrestored error
+	if c.binary != "" {
+		following.Go(func() { unrestored = load.restoreOften(loading, finally, c) })
+	}
 	if c.Changes {
 		for _, changer := range s.changers {
 			running.Go(func() { changer.run(loading) })
@@ -188,5 +198,5 @@ func record(
 	catchUp(reading, watchers)
 	context.AfterFunc(reading, giveUp)
 	following.Wait()
-	return errors.Join(err, recorder.Close(faultsUnknown))
+	return errors.Join(err, unrestored, recorder.Close(faultsUnknown))
 }

@@ -109,6 +109,7 @@ func checkRunOn(t *testing.T, nodesPerSite int, lasts time.Duration, faults ...s
 		Seed:      1,
 		Changes:   true,
 		Leases:    true,
+		Restores:  true,
 		Faults:    faults,
 		EachFault: true,
 		Logger:    slog.New(slog.NewTextHandler(t.Output(), nil)),

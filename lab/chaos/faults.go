@@ -34,6 +34,7 @@ type injector struct {
 
 	ofOldStore map[string]bool // the nodes whose saved disks are of a store that a recovery has since replaced
 	reported   map[string]bool // the losses that recoveries have listed so far
+	applies    bool            // the next recovery that leaves keys in doubt is to end with --apply
 }
 
 type faultKind struct {

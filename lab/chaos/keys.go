@@ -33,6 +33,11 @@ type Keys struct{ Prefix string }
 // Shelf returns the prefix of a shelf's keys.
 func (k Keys) Shelf(shelf int) string { return fmt.Sprintf("%s%d/", k.Prefix, shelf) }
 
+// shelves returns the keys of all the shelves.
+func (k Keys) shelves() history.Span {
+	return history.Span{Start: k.Shelf(0), End: under(k.Shelf(Shelves - 1)).End}
+}
+
 func (k Keys) era(shelf, era int) string { return fmt.Sprintf("%s%04d/", k.Shelf(shelf), era) }
 
 func (k Keys) account(shelf, era, n int) string { return fmt.Sprintf("%sa%d", k.era(shelf, era), n) }

@@ -13,8 +13,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// The nodes are built with a bug that lets writes be acknowledged without the readers that must have them.
-func TestChaosDoesNotMissStaleReaders(t *testing.T) {
+// chaosWithBug builds the nodes with some text of a file replaced, and returns what chaos prints of them.
+func chaosWithBug(t *testing.T, file, right, wrong string, flags ...string) []byte {
 	labtest.UnderLoad(t)
 	must := func(err error) {
 		t.Helper()
@@ -29,15 +29,14 @@ func TestChaosDoesNotMissStaleReaders(t *testing.T) {
 		return command.CombinedOutput()
 	}
 	dir := t.TempDir()
-	rule := filepath.Join(labtest.Root(t), "internal/protocol/replica/stability/stability.go")
+	rule := filepath.Join(labtest.Root(t), file)
 	source, err := os.ReadFile(rule)
 	must(err)
-	const wait = "acked < index &&"
-	if !bytes.Contains(source, []byte(wait)) {
+	if !bytes.Contains(source, []byte(right)) {
 		t.Fatal("the bug could not be planted")
 	}
-	broken, overlay, planted := filepath.Join(dir, "stability.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "planted")
-	must(os.WriteFile(broken, bytes.Replace(source, []byte(wait), []byte("false && "+wait), 1), 0o600))
+	broken, overlay, planted := filepath.Join(dir, "broken.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "planted")
+	must(os.WriteFile(broken, bytes.Replace(source, []byte(right), []byte(wrong), 1), 0o600))
 	replacement, err := json.Marshal(map[string]any{"Replace": map[string]string{rule: broken}})
 	must(err)
 	must(os.WriteFile(overlay, replacement, 0o600))
@@ -45,8 +44,24 @@ func TestChaosDoesNotMissStaleReaders(t *testing.T) {
 		t.Fatalf("%v\n%s", err, output)
 	}
 
-	report, _ := run(labtest.Binary(t), "chaos", "--binary", planted, "--dir", filepath.Join(dir, "lab"),
-		"--nodes-per-site", "1", "--duration", "35s", "--faults", "none", "--seed", "7") // it exits with 1 if it notices
+	usual := []string{"chaos", "--binary", planted, "--dir", filepath.Join(dir, "lab"), "--nodes-per-site", "1", "--faults", "none", "--seed", "7"}
+	report, _ := run(labtest.Binary(t), append(usual, flags...)...) // it exits with 1 if it notices
+	return report
+}
+
+// The nodes serve reads of keys that are still being loaded.
+func TestChaosDoesNotMissAPartOfARestore(t *testing.T) {
+	report := chaosWithBug(t, "internal/protocol/serve/cordon.go", "case !cordoned ||", "case true, !cordoned ||",
+		"--duration", "1s", "--rate", "20", "--changes=false", "--leases=false", "--readers=false")
+	if !bytes.Contains(report, []byte("a part of a restore was seen")) {
+		t.Errorf("chaos did not notice:\n%s", report)
+	}
+}
+
+// The nodes let writes be acknowledged without the readers that must have them.
+func TestChaosDoesNotMissStaleReaders(t *testing.T) {
+	const wait = "acked < index &&"
+	report := chaosWithBug(t, "internal/protocol/replica/stability/stability.go", wait, "false && "+wait, "--duration", "35s", "--restores=false")
 	switch row := regexp.MustCompile(`(?m)^(2 each key is linearizable|3 no read goes back) .*`).FindAll(report, -1); {
 	case row == nil:
 		t.Errorf("there is no verdict:\n%s", report)

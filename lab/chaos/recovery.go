@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -152,13 +153,19 @@ func (r *recoveryReport) checkWithheld(seen map[string]bool) error {
 	return nil
 }
 
-// acceptDoubt accepts every key that is in doubt, and records which those were and when that ended.
+// acceptDoubt accepts every key that is in doubt, and records which those were and when that ended. Every other
+// time, it first has the withheld writes made.
 func (in *injector) acceptDoubt(ctx context.Context, via Admin, report *recoveryReport, loss *history.Loss) error {
 	for _, keys := range report.InDoubt {
 		loss.InDoubt = append(loss.InDoubt, keys.span())
 	}
+	var unapplied error
+	if in.applies {
+		loss.Applied, unapplied = in.applyWithheld(ctx, via, report)
+	}
+	in.applies = !in.applies
 	all := map[string]string{"start": "", "end": ""}
-	err := in.insist(ctx, via, newOrder("doubt/accept", map[string]any{"keys": []any{all}}))
+	err := errors.Join(unapplied, in.insist(ctx, via, newOrder("doubt/accept", map[string]any{"keys": []any{all}})))
 	if loss.Accepted = in.recorder.Now(); err != nil {
 		return err
 	}

@@ -9,6 +9,9 @@ func (r *Report) checkCoverage(h *History) {
 		plan.Load, plan.Changes = plan.Load || p.Load, plan.Changes || p.Changes
 		plan.Faults, plan.CutOff = append(plan.Faults, p.Faults...), plan.CutOff || p.CutOff
 	}
+	if slices.ContainsFunc(h.Plans, func(p Plan) bool { return p.Restores }) {
+		r.require(Restores, r.Verdicts[Restores].Checked > 0, "no backup was made to restore")
+	}
 	for _, name := range plan.Faults {
 		if r.Faults[name]+r.Changes[name] == 0 {
 			r.Unused = append(r.Unused, name)

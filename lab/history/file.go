@@ -14,14 +14,15 @@ import (
 
 // A line of a history file, which is gzipped JSON, has one of these fields.
 type line struct {
-	Op     *Op      `json:"op,omitempty"`
-	Fault  *Fault   `json:"fault,omitempty"`
-	Change *Change  `json:"change,omitempty"`
-	Watch  *Watch   `json:"watch,omitempty"`
-	Lease  *Tenancy `json:"lease,omitempty"`
-	Stall  *Stall   `json:"stall,omitempty"`
-	Plan   *Plan    `json:"plan,omitempty"`
-	End    *ending  `json:"end,omitempty"`
+	Op      *Op      `json:"op,omitempty"`
+	Fault   *Fault   `json:"fault,omitempty"`
+	Change  *Change  `json:"change,omitempty"`
+	Watch   *Watch   `json:"watch,omitempty"`
+	Lease   *Tenancy `json:"lease,omitempty"`
+	Restore *Restore `json:"restore,omitempty"`
+	Stall   *Stall   `json:"stall,omitempty"`
+	Plan    *Plan    `json:"plan,omitempty"`
+	End     *ending  `json:"end,omitempty"`
 }
 
 // An ending shows that a file is whole. Without it, writes in flight may be missing.
@@ -77,6 +78,9 @@ func (r *Recorder) Tenancy(t Tenancy) { r.lines <- line{Lease: &t} }
 
 // Watch records a watch that is over.
 func (r *Recorder) Watch(watch Watch) { r.lines <- line{Watch: &watch} }
+
+// Restore records a restore that is over, and will not be looked at again.
+func (r *Recorder) Restore(restore Restore) { r.lines <- line{Restore: &restore} }
 
 // Plan records what the run sets out to do.
 func (r *Recorder) Plan(plan Plan) { r.lines <- line{Plan: &plan} }
@@ -159,6 +163,8 @@ func (h *History) load(recorder int, path string) error {
 			h.Watches = append(h.Watches, *l.Watch)
 		case l.Lease != nil:
 			h.Leases = append(h.Leases, *l.Lease)
+		case l.Restore != nil:
+			h.Restores = append(h.Restores, *l.Restore)
 		case l.Stall != nil:
 			h.Stalls = append(h.Stalls, *l.Stall)
 		case l.Plan != nil:

@@ -245,10 +245,11 @@ func (c *Change) String() string {
 
 // A Plan is what a run set out to do. A row that it should therefore have tested, and did not, fails.
 type Plan struct {
-	Load    bool     `json:"load,omitempty"`    // every kind of request was in the mix
-	Changes bool     `json:"changes,omitempty"` // switches were to be forced
-	Faults  []string `json:"faults,omitempty"`  // the kinds of fault to choose from
-	CutOff  bool     `json:"cut_off,omitempty"` // one of those cuts off a minority
+	Load     bool     `json:"load,omitempty"`     // every kind of request was in the mix
+	Changes  bool     `json:"changes,omitempty"`  // switches were to be forced
+	Restores bool     `json:"restores,omitempty"` // a prefix was to be restored
+	Faults   []string `json:"faults,omitempty"`   // the kinds of fault to choose from
+	CutOff   bool     `json:"cut_off,omitempty"`  // one of those cuts off a minority
 }
 
 // A Stall is a time in which the recorder itself was not scheduled.
@@ -259,13 +260,14 @@ type Stall struct {
 
 // A History is everything that was recorded of one run.
 type History struct {
-	Ops     []Op
-	Faults  []Fault
-	Changes []Change
-	Watches []Watch
-	Leases  []Tenancy
-	Stalls  []Stall
-	Plans   []Plan // at most one for each recorder
+	Ops      []Op
+	Faults   []Fault
+	Changes  []Change
+	Watches  []Watch
+	Leases   []Tenancy
+	Restores []Restore
+	Stalls   []Stall
+	Plans    []Plan // at most one for each recorder
 	// Uncertainty is how far any recorder's clock may have been from the true time.
 	Uncertainty time.Duration
 	// FaultsUnknown says that there may have been faults besides Faults, so delays cannot be judged.

@@ -30,6 +30,7 @@ const (
 	Watches
 	Leases
 	Locks
+	Restores
 	promiseCount
 )
 
@@ -51,6 +52,7 @@ func (p Promise) String() string {
 		Watches:         "  a watch has each change once",
 		Leases:          "  a lease ends, and not early",
 		Locks:           "  a lock has one holder",
+		Restores:        "  a restore is all or nothing",
 	}[p]
 }
 
@@ -127,13 +129,15 @@ func Check(h *History) *Report {
 	}
 	r.Stalls = h.stallsDuring(0, never)
 
-	r.checkAnswersAcrossLosses(h)
+	remade := h.checkApplied(&r.Verdicts[Durability])
+	r.checkAnswersAcrossLosses(remade)
 	h.checkRejections(&r.Verdicts[Errors])
 	h.checkMinorities(&r.Verdicts[Minorities])
 	h.checkDelays(&r.Verdicts[SwitchDelay], &r.Verdicts[Recovery])
 	h.checkChanges(&r.Verdicts[Changes])
-	h.checkWatches(&r.Verdicts[Watches])
+	remade.checkWatches(&r.Verdicts[Watches])
 	h.checkLeases(&r.Verdicts[Leases], &r.Verdicts[Locks])
+	h.checkRestores(&r.Verdicts[Restores])
 	r.checkCoverage(h)
 	return r
 }
