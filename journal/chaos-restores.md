@@ -1,7 +1,8 @@
 # Restores and applied writes in `chaos`
 
 **Summary.** `shapeshift chaos` never restored a backup, and never ran `doubt accept --apply`. The simulation covers the
-store's half of both, but not the commands. Both are now in `chaos`. Each check caught a planted bug, and neither found a real one.
+store's half of both, but not the commands. Both are now in `chaos`. Each check caught a planted bug. Neither found a lost write or a wrong answer, but together they found
+that an unfinished restore could block `doubt export`.
 
 ## The restorer
 
@@ -29,6 +30,14 @@ The writes are those of the export, and the acknowledged ones whose keys and rev
 
 Nodes were built whose `applyWithheld` wrote nothing. After one `recover-cluster`, the export had 32 writes, and `chaos` reported 29 keys as lacking theirs.
 No other row noticed. That run is not a test, since whether anything is withheld depends on timing: at 100 tasks a second, from 0 to 13 writes were.
+
+## An export that waited for a restore
+
+In one run a recovery put a range in doubt in which a restore had closed its keys. `doubt export` then failed as a whole for 70 s, until the restore
+was run again. It reads the keys in doubt, and no read passes a cordon. It now skips closed keys, which have nothing that a client has written.
+
+This has no test, since no simple script puts closed keys in doubt. It was checked by hand, on nodes built to export any range:
+with a killed restore inside the range, the export failed before the change, and afterwards gave the keys on both sides.
 
 ## Not covered
 

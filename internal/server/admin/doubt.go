@@ -79,7 +79,22 @@ func exportDoubted(ctx context.Context, l *loop.Loop, request exportRequest) (ex
 		}
 		return exportPage{lines, &request}, nil
 	}
-	return exportStored(ctx, l, span, exportRecords)
+	// Keys that an unfinished restore has closed cannot be read, and have nothing that a client has written.
+	open := keys.Set{span}
+	for _, cordon := range g.Cordons {
+		open = open.Without(cordon.Keys)
+	}
+	if len(open) == 0 {
+		return exportPage{}, nil
+	}
+	page, err := exportStored(ctx, l, open[0], exportRecords)
+	switch {
+	case page.Next != nil:
+		page.Next.End = request.End
+	case len(open) > 1:
+		page.Next = &exportRequest{Range: Range{Bound(open[1].Start), request.End}}
+	}
+	return page, err
 }
 
 func exportStored(ctx context.Context, l *loop.Loop, span keys.Span, limit int64) (page exportPage, err error) {
