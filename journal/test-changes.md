@@ -979,3 +979,10 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | test | change | second reader |
 | --- | --- | --- |
 | The audit's `bad-memory` | It damaged one row in two replicas of three, and expected a dispute for `check --trust`. The rows' checksums now tell which replica is sound. So the same fault must now be mended with no operator, and every node must read the right value. `test/operating/check_test.go` still has a dispute. | Stricter on that fault. The audit no longer tries `check --trust`. |
+
+## Since 1b7a7205: restores and applied writes in `chaos`
+
+| test | change | second reader |
+| --- | --- | --- |
+| Those that use `checkRunOn` | A restorer runs beside the load, and every other recovery ends with `--apply`. | Stricter, with one exception. If `--apply` leaves keys in doubt, the total of an audit that covers an applied account is not checked. The other recoveries are judged as before. I read the changes to the older files, but not `lab/history/withheld.go`. |
+| `TestChaosDoesNotMissStaleReaders` | It shares its set-up with a new test, and turns the restorer off. | As strict. Its bug, seed, duration and assertions are the same. |
