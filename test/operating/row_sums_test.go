@@ -1,6 +1,7 @@
 package operating_test
 
 import (
+	"errors"
 	"path/filepath"
 	"regexp"
 	"syscall"
@@ -30,9 +31,12 @@ func TestABackupThroughADamagedNodeHasTheSoundValueAndMendsTheNode(t *testing.T)
 	mustCLI(t, "backup", filepath.Join(dir, "backup"), "--admin", c.admin)
 	expectLogged(t, c, "does not match its checksum")
 	expectLogged(t, c, "rebuilt a replica")
-	if metrics := fetch(t, c.admin, "/metrics"); !regexp.MustCompile(`(?m)^shapeshift_damaged_reads_total [1-9]`).MatchString(metrics) {
-		t.Error("the metrics do not tell of it")
-	}
+	eventually(t, func() error { // a node publishes its counts ten times a second, so they come after its log
+		if !regexp.MustCompile(`(?m)^shapeshift_damaged_reads_total [1-9]`).MatchString(fetch(t, c.admin, "/metrics")) {
+			return errors.New("the metrics do not tell of it")
+		}
+		return nil
+	})
 	fresh := startFounder(t, dir, "fresh")
 	mustCLI(t, "restore", filepath.Join(dir, "backup"), "--admin", fresh.admin, "--no-policies")
 	dial(t, fresh.client, nil).expect("key", "sound")
