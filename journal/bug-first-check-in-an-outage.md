@@ -1,6 +1,6 @@
 # A restricted user's lease ended if its client moved while its check could not be made
 
-**Fixed, but for three narrower cases.** Found by a model testing leases.
+**Fixed, as far as a store can.** Found by a model testing leases.
 
 **How it showed.** Five sites have one node each, and `--sites` confines `/eu/` to three. A user who may write only `/eu/app/` renews five leases of 10 s, each with a key there, at one of those three. That node and another of them are killed for 20 s,
 and the client renews at a fourth. Every renewal failed. When the nodes were back, all five leases had ended, in two runs of two. With the same faults, a client that had renewed at the fourth node from the start lost none.
@@ -25,11 +25,24 @@ such check, in the background. A renewal reads the pass only once its check is l
 
 **The index's own group.** With that down, no pass can be read. So its outage no longer counts against a lease, as the timer's does not. We did not make that depend on Auth, since no lease can lose its keys then anyway.
 
-**What is left.** A pass is for one set of rights. If nothing has shown, before the outage, that the lease has only keys that the user may now write, the renewal fails rather than guess. That is so when:
+## Three cases that passes left
 
-- the user's rights change during the outage, or just before it;
-- only others have attached the keys, and the user has yet to renew;
-- a put has ended the claim for another claimant's sake, and the user has not renewed since. A node that remembers the last check still answers then.
+A pass was for one set of rights, so a renewal in an outage still failed if the user's rights had changed, if only others had attached the keys, or if a put had just ended the claim.
+
+| option | |
+| --- | --- |
+| Answer a renewal whose check fails, since the outage spares the lease anyway | Not built. A user could then keep another's lease alive for as long as it can make checks fail. |
+| **A pass stores its rights, and serves whoever has at least those** | Chosen. It mends a grant during the outage. It costs the size of the rights, once for each lease that needs a pass. |
+| **The index row of a confined key has the bounds of its cell** | Chosen. A cell is the keys around it that the same roles may write. Every site has the roles, so this names no key. A user with such a role is then cleared by the index alone, with no scan and no pass, whoever put the key. |
+
+We should have found cells first: they are 30 lines, and leave passes only for rights to single keys, for rights that are newer than the put, and for rows from a restore or an earlier release.
+
+## What no store can decide
+
+A lease has one confined key, whose sites are all down. The user may write `/eu/app/`, by a right granted after the put, and has not used the lease since. In one run the key is `/eu/app/a`, and in another `/eu/b`.
+The sites that are up may not hold the name, and had no reason to record which side of that bound it is on. So they are in the same state in both runs, where one must accept the renewal and the other refuse it.
+The same holds for a right to a single key, since to record that the key is within it is to record its name. The renewal fails with an error, as it does on etcd in any outage.
 
 **Tests.** `TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsClientMoves`, `TestAUsersOwnPutLetsItRenewInAnOutageThatComesBeforeItsFirstRenewal`, `TestNoPassOutlastsTheAttachingOfAForbiddenKey` and `TestAnOutageOfItsIndexAloneDoesNotCountAgainstALease`.
-`TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsUserGainsARight` shows the first case that is left, and is marked as failing.
+`TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsUserGainsARight` and `TestARenewalNeedsNoEarlierCheckOfConfinedKeysThatItsRoleCoveredWhenTheyWerePut` cover the later cases.
+`TestALeaseIsRenewedInAnOutageByARightThatIsNewerThanItsConfinedKey` shows the limit, and is marked as failing.

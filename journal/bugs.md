@@ -24,7 +24,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Scans for confined keys end a restricted user's renewed leases](bug-renewal-scans.md) | fixed | `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys`, `TestARenewedLeaseOutlastsAnOutageOfItsChecks` |
 | [An outage ended leases that were being renewed](lease-keepers.md) | fixed | `TestAnOutageDoesNotCountAgainstALease`, `TestRenewedLeasesLastThroughFaults` |
 | [After a recovery, time in doubt ended renewed leases](bug-doubt-ends-leases.md) | fixed | `TestALeaseCanStillBeRenewedWhenItsRowsHaveBeenInDoubt` |
-| [A restricted user's lease ended if its client moved while its check could not be made](bug-first-check-in-an-outage.md) | fixed in part | `TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsClientMoves`, `TestAnOutageOfItsIndexAloneDoesNotCountAgainstALease`; `TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsUserGainsARight`, marked |
+| [A restricted user's lease ended if its client moved while its check could not be made](bug-first-check-in-an-outage.md) | fixed in part | `TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsClientMoves`, `TestAnOutageOfItsIndexAloneDoesNotCountAgainstALease`; `TestALeaseIsRenewedInAnOutageByARightThatIsNewerThanItsConfinedKey`, marked |
 | [An unfinished restore holds up locks, watches and backups outside its prefix](bug-beside-a-restore.md) | open | `TestAnUnfinishedRestoreHoldsNoLockOutsideItsPrefix`, `TestAnUnfinishedRestoreHoldsUpNoEventOutsideItsPrefix`, `TestAnAbandonedRestoreBreaksNoChainOfBackups`, marked |
 | [The client's own Mutex and Election can have two holders](bug-client-recipes.md) | open | `TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers`, marked |
 | [Writes that exceed a slow link can wait 4 to 8 s, where 3 are promised](bug-excess-waits.md) | open | `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, marked; `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves`, marked |

@@ -18,12 +18,21 @@ import (
 //   - A claimant vets the lease after it has joined, and its put fails if the claim has been deleted since.
 
 // A Claimant is a digest of the keys that a user may write, with that user. All who have the same rights count as one.
-type Claimant struct{ User, rights string }
+type Claimant struct {
+	User, rights string
+	allowed      string // those keys, encoded; a claim does not store them
+}
 
 // NewClaimant returns a user as it is while it may write just those keys.
 func NewClaimant(user string, allowed keys.Set) Claimant {
-	digest := sha256.Sum256(codec.Marshal(&allowed))
-	return Claimant{user, string(digest[:16])}
+	encoded := codec.Marshal(&allowed)
+	digest := sha256.Sum256(encoded)
+	return Claimant{user, string(digest[:16]), string(encoded)}
+}
+
+// HasRights reports whether the claimant may write just those keys.
+func (who Claimant) HasRights(allowed keys.Set) bool {
+	return NewClaimant(who.User, allowed).rights == who.rights
 }
 
 // Code implements codec.Value.
@@ -44,6 +53,7 @@ type claim struct {
 
 	written map[keys.Span]kv.Revision // the last write of each of its rows, and of each of the lease's passes
 	read    kv.Revision
+	passes  []Claimant // whose rights each pass is for
 }
 
 const claimsHead = ""
@@ -75,12 +85,13 @@ func ReadClaims(s Store, ids []int64) (Claims, error) {
 		c := claim{created: make(map[string]kv.Revision), written: make(map[keys.Span]kv.Revision), read: result.Revision}
 		for _, row := range found.Records {
 			c.written[keys.Point(row.Key)] = row.Modified
-			if passesOf(ids[i]).Contains(row.Key) {
-				continue
-			}
 			var m memo
 			if err := codec.Unmarshal(row.Value, &m); err != nil {
 				return nil, err
+			}
+			if passes := passesOf(ids[i]); passes.Contains(row.Key) {
+				c.passes = append(c.passes, Claimant{rights: row.Key[len(passes.Start):], allowed: m.allowed})
+				continue
 			}
 			rights := row.Key[len(claimOf(ids[i]).Start):]
 			if c.created[rights], c.modified = row.Created, max(c.modified, row.Modified); rights != claimsHead {
@@ -118,8 +129,8 @@ func (who Claimant) Join(s Store, ids []int64) (Claims, error) {
 }
 
 // Attaching is the function of that name for a transaction that heeds the claims. It fails with kv.ErrUnrehearsed if one has
-// changed. allowed returns keys that a claimant may surely write.
-func (c Claims) Attaching(s Store, t *kv.Txn, allowed func(Claimant) keys.Set) (*kv.Txn, error) {
+// changed. allowed returns keys that a claimant may surely write, and cell returns a key's cell, for its index row.
+func (c Claims) Attaching(s Store, t *kv.Txn, allowed func(Claimant) keys.Set, cell func(key string) keys.Span) (*kv.Txn, error) {
 	var unchanged []kv.Compare
 	rights := make(map[Claimant]keys.Set)
 	for _, id := range Named(t) {
@@ -135,7 +146,7 @@ func (c Claims) Attaching(s Store, t *kv.Txn, allowed func(Claimant) keys.Set) (
 		}
 	}
 	attaching, err := wrapPuts(t, func(put kv.Op) (kv.Op, error) {
-		op, err := attaching(s, put)
+		op, err := attaching(s, put, cell(put.Span.Start))
 		forbidden := func(who Claimant) bool { return !rights[who].Contains(put.Span.Start) }
 		if slices.ContainsFunc(c[put.Lease].claimants, forbidden) {
 			op.Txn.Then = append(op.Txn.Then, remove(claimOf(put.Lease)))

@@ -15,7 +15,8 @@ import (
 // so a write that detaches a key leaves the index alone, and costs nothing more.
 //
 // The span is the key itself, unless a policy confines that to some sites. The index may be in any site, so it then has only
-// the bounds of the key's group, which every node knows anyway, and the key is found by a scan.
+// bounds that every node knows anyway, and the key is found by a scan. Those are the bounds of the key's group, and of its
+// cell: the keys around it that the same roles may write. So the index alone shows that a user with such a role may write it.
 //
 // The row of a single key is named by that key, after namedMark, so that the rows of a range of keys are together. A key of
 // over maxNameBytes ends in a hash there. Other rows are named by a hash alone, and so are all that earlier releases wrote.
@@ -67,6 +68,10 @@ func Names(row string, value []byte, set keys.Set) bool {
 
 // indexPut returns the put of the index row for a key.
 func indexPut(s Store, id int64, key string) (kv.Op, error) {
+	return indexPutInCell(s, id, key, keys.Clients)
+}
+
+func indexPutInCell(s Store, id int64, key string, cell keys.Span) (kv.Op, error) {
 	span, hash, policies := keys.Point(key), sha256.Sum256([]byte(key)), s.Membership().Policies
 	if !mustHide(policies, key) {
 		return put(keys.Point(indexOf(id).Start+namedMark+nameOf(key)), codec.Marshal(&span)), nil
@@ -77,6 +82,9 @@ func indexPut(s Store, id int64, key string) (kv.Op, error) {
 		return kv.Op{}, err
 	}
 	span = zone.Intersect(group).Intersect(keys.Clients)
+	if narrower := span.Intersect(cell); !narrower.IsPoint() { // which would name the key
+		span = narrower
+	}
 	value := codec.Marshal(&span)
 	name := sha256.Sum256(value)
 	name[0] ^= hash[0] % 16 // so that the puts of one group's confined keys do not all queue for one row
@@ -101,7 +109,7 @@ func Named(t *kv.Txn) (ids []int64) {
 // Attaching returns a copy of a client's transaction in which each put that names a lease also writes its index row,
 // or fails the transaction with kv.ErrNoSuchLease. Pass its result to Unwrap.
 func Attaching(s Store, t *kv.Txn) (*kv.Txn, error) {
-	return wrapPuts(t, func(put kv.Op) (kv.Op, error) { return attaching(s, put) })
+	return wrapPuts(t, func(put kv.Op) (kv.Op, error) { return attaching(s, put, keys.Clients) })
 }
 
 // wrapPuts returns a copy of t in which each put that names a lease has been replaced.
@@ -120,8 +128,8 @@ func wrapPuts(t *kv.Txn, wrap func(put kv.Op) (kv.Op, error)) (_ *kv.Txn, err er
 	return &copied, err
 }
 
-func attaching(s Store, put kv.Op) (kv.Op, error) {
-	index, err := indexPut(s, put.Lease, put.Span.Start)
+func attaching(s Store, put kv.Op, cell keys.Span) (kv.Op, error) {
+	index, err := indexPutInCell(s, put.Lease, put.Span.Start, cell)
 	check := when(exists(rowOf(put.Lease, gateRow)), index)
 	check.Txn.Else = []kv.Op{noSuchLease}
 	return kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{Then: []kv.Op{check, put}}}, err

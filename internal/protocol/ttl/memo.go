@@ -15,6 +15,7 @@ type memo struct {
 	void      bool          // a Receipt was never issued, or Withdraw has deleted a key that some call may wait with
 	withdrawn []kv.Revision // for Withdraw
 	claimants []Claimant
+	allowed   string // of a pass, as in a Claimant
 }
 
 // Code implements codec.Value. A keys.Span has none of these fields.
@@ -22,6 +23,7 @@ func (m *memo) Code(c *codec.Coder) {
 	codec.Bool(c, 20, &m.void)
 	codec.Slice(c, 21, &m.withdrawn, func(c *codec.Coder, rev *kv.Revision) { codec.Int(c, 1, rev) })
 	codec.Values(c, 22, &m.claimants)
+	codec.String(c, 23, &m.allowed)
 }
 
 // A memo is dropped once a row near it is memoLife newer.

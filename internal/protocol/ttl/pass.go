@@ -1,7 +1,8 @@
 package ttl
 
 // The check of a restricted user's renewal may need a group that is down. A pass then answers for it, at any node. It is a
-// memo which says that a lease has no key beyond some rights. These rules, which spec/pass.pml checks, keep that true:
+// memo which says that a lease has no key beyond some rights, so it serves whoever has at least those.
+// These rules, which spec/pass.pml checks, keep that true:
 //
 //   - A pass counts only beside its claimant's place in the lease's claim, and only if that place is no newer than the pass.
 //     So whoever attaches a forbidden key ends the pass, by deleting the claim.
@@ -9,6 +10,7 @@ package ttl
 //   - A renewal writes the pass, and joins the claim, only if the lease has gained no key that its check would look at.
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -27,6 +29,24 @@ func (c Claims) hasPass(id int64, who Claimant) bool {
 	return c.standing(id, who) != nil && c[id].written[who.passRow(id)] >= joined
 }
 
+// passesFor returns the rows of a lease's passes that count, and whose rights a claimant has.
+func (c Claims) passesFor(id int64, who Claimant) (rows []keys.Span) {
+	for _, holder := range c[id].passes {
+		if c.hasPass(id, holder) && who.hasAllRightsOf(holder) {
+			rows = append(rows, holder.passRow(id))
+		}
+	}
+	return rows
+}
+
+func (who Claimant) hasAllRightsOf(other Claimant) bool {
+	var mine, theirs keys.Set
+	if errors.Join(codec.Unmarshal([]byte(who.allowed), &mine), codec.Unmarshal([]byte(other.allowed), &theirs)) != nil {
+		return false
+	}
+	return other.HasRights(theirs) && len(theirs.Without(mine)) == 0
+}
+
 // isAging reports whether one of the three memos that a pass rests on has had half its life.
 func (c Claims) isAging(id int64, who Claimant) bool {
 	written := c[id].written
@@ -37,7 +57,7 @@ func (c Claims) isAging(id int64, who Claimant) bool {
 // HasPass reports whether a lease is known to have only keys that the claimant may write. It reads nothing but the index.
 func (who Claimant) HasPass(s Store, id int64) (bool, error) {
 	claims, err := ReadClaims(s, []int64{id})
-	return err == nil && claims.hasPass(id, who), err
+	return err == nil && len(claims.passesFor(id, who)) > 0, err
 }
 
 // Pass makes what Attaching has returned also write the passes that its user lacks. The clearance must be from Claimed, and
@@ -46,7 +66,7 @@ func (c Clearance) Pass(attaching *kv.Txn, who Claimant) {
 	for _, branch := range [...]*[]kv.Op{&attaching.Then, &attaching.Else} {
 		for _, id := range Named(&kv.Txn{Then: *branch}) {
 			if slices.Contains(c.unpassed, id) {
-				*branch = append(*branch, putMemo(id, who.passRow(id), memo{}))
+				*branch = append(*branch, putMemo(id, who.passRow(id), memo{allowed: who.allowed}))
 			}
 		}
 	}
@@ -70,16 +90,20 @@ func (who Claimant) StorePass(reads, writes Store, id int64, checked Confined) e
 	for _, row := range [...]Claimant{{rights: claimsHead}, who} {
 		write.Then = append(write.Then, put(claimRow(id, row.rights), codec.Marshal(&memo{claimants: []Claimant{row}})))
 	}
-	write.Then = append(write.Then, put(who.passRow(id), nil))
+	write.Then = append(write.Then, put(who.passRow(id), codec.Marshal(&memo{allowed: who.allowed})))
 	_, err = writes.Do(write)
 	return err
 }
 
 // DropPass deletes any pass of a claimant who has failed a check. Only a recovery, which may lose writes, can leave it one.
 func (who Claimant) DropPass(reads, writes Store, id int64) error {
-	has, err := who.HasPass(reads, id)
-	if !has {
+	claims, err := ReadClaims(reads, []int64{id})
+	if err != nil {
 		return err
 	}
-	return doAll(writes, []kv.Op{remove(who.passRow(id))})
+	var drops []kv.Op
+	for _, row := range claims.passesFor(id, who) {
+		drops = append(drops, remove(row))
+	}
+	return doAll(writes, drops)
 }

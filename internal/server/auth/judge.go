@@ -85,6 +85,7 @@ type index struct {
 	*Rules
 	records
 	byName, byToken map[string]*account // the latter by the part before the dot
+	writeBounds     []string            // in order, the keys at which some role's right to write begins or ends
 }
 
 type account struct {
@@ -114,7 +115,14 @@ func newIndex(s records) (*index, error) {
 		}
 		roles[role] = [2]keys.Set{keys.NewSet(spans[Read]...), keys.NewSet(spans[Write]...)}
 	}
-	x := &index{rules, s, make(map[string]*account), make(map[string]*account)}
+	var bounds []string
+	for _, may := range roles {
+		for _, span := range may[Write] {
+			bounds = append(bounds, span.Start, span.End)
+		}
+	}
+	slices.Sort(bounds)
+	x := &index{rules, s, make(map[string]*account), make(map[string]*account), slices.Compact(bounds)}
 	for name, user := range rules.Users {
 		a := &account{User: user, name: name, root: slices.Contains(user.Roles, Root)}
 		for _, role := range user.Roles {
@@ -160,6 +168,25 @@ func (g *Guard) Writable(user string) keys.Set {
 		return keys.NewSet(slices.Concat(a.may[Write]...)...)
 	}
 	return nil
+}
+
+// Cell returns the widest span around a key of which each role may write all or none, by the node's copy of the rules.
+func (g *Guard) Cell(key string) keys.Span {
+	if g == nil {
+		return keys.Clients
+	}
+	cell, bounds := keys.Clients, g.lease.Load().writeBounds
+	next, isBound := slices.BinarySearch(bounds, key)
+	if isBound {
+		next++
+	}
+	if next > 0 {
+		cell.Start = bounds[next-1]
+	}
+	if next < len(bounds) {
+		cell.End = bounds[next]
+	}
+	return cell
 }
 
 // judge returns nil, or an error that wraps a Refusal.

@@ -88,7 +88,8 @@ func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64, claiming
 	if err != nil {
 		return result, err
 	}
-	attaching, err := claims.Attaching(store, txn, func(who ttl.Claimant) keys.Set { return s.allowedTo(ctx, who) })
+	allowed := func(who ttl.Claimant) keys.Set { return s.allowedTo(ctx, who) }
+	attaching, err := claims.Attaching(store, txn, allowed, s.opts.Auth.Cell)
 	if err != nil {
 		return result, err
 	}
@@ -131,7 +132,7 @@ func (s *service) allowedTo(ctx context.Context, who ttl.Claimant) keys.Set {
 		return nil
 	}
 	for fresh := false; ; fresh = true {
-		if allowed := s.opts.Auth.Writable(who.User); ttl.NewClaimant(who.User, allowed) == who {
+		if allowed := s.opts.Auth.Writable(who.User); who.HasRights(allowed) {
 			return allowed
 		}
 		if fresh || s.opts.Auth.Refresh(ctx) != nil { // its node may have had newer rules

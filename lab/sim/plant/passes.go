@@ -3,9 +3,10 @@ package main
 func init() {
 	bugs = append(bugs, passBugs...)
 	for name, test := range map[string]string{
-		"pass-of-any-claim":   "TestNoPassOutlastsTheAttachingOfAForbiddenKey",
-		"pass-ignores-index":  "TestACheckThatAForbiddenKeyOvertakesStoresNoPass",
-		"pass-outlasts-check": "TestARefusalDeletesAPassThatIsWrong",
+		"pass-of-any-claim":    "TestNoPassOutlastsTheAttachingOfAForbiddenKey",
+		"pass-ignores-index":   "TestACheckThatAForbiddenKeyOvertakesStoresNoPass",
+		"pass-outlasts-check":  "TestARefusalDeletesAPassThatIsWrong",
+		"pass-of-wider-rights": "TestAPassIsOnlyForTheRightsThatEarnedIt",
 	} {
 		scripts[name], packages[name] = test, "./internal/server/etcdapi"
 	}
@@ -17,6 +18,7 @@ func init() {
 var passBugs = []bug{
 	{"pass-of-any-claim", "protocol/ttl/pass.go", ">= joined", ">= min(joined, 1)"},
 	{"pass-ignores-index", "protocol/ttl/pass.go", "checked.cleared.hashed, ", ""},
-	{"pass-outlasts-check", "protocol/ttl/pass.go", "remove(who.passRow(id))", "remove(who.passRow(-id))"},
+	{"pass-outlasts-check", "protocol/ttl/pass.go", "remove(row)", "get(row)"},
+	{"pass-of-wider-rights", "protocol/ttl/pass.go", "theirs.Without(mine)", "mine.Without(theirs)"},
 	{"ttl-ignores-index-down", "protocol/ttl/downtime.go", "indexOf(id), ", ""},
 }
