@@ -22,7 +22,7 @@ Each race had been mended by itself, the package `backup` had grown from 3,447 t
 | | **Remember the ended parts** | Up to 64 KiB for each group. Beyond that the oldest are replaced by one revision, below which nothing is cordoned or read. |
 | History | Compact all of it at the opening | This was the first plan. Every incremental backup and every watch would have to start afresh after the restore of one prefix. |
 | | **Hide only the revisions during the load** | Earlier reads stay true. A watch from before gets the records as events. After a wipe it is told `compacted`. |
-| A client meets a cordon | Wait while that is under 5 s old | Built, and taken out in "serve, feed: refuse cordoned keys at once". In seed 35 a waiting get kept its node from stopping for 4 s. |
+| A client meets a cordon | Wait while that is under 5 s old | Built, and taken out by 1e3d3783. In seed 35 a waiting get kept its node from stopping for 4 s. |
 | | **Refuse at once** | But a watch from before the cordon waits, with all its keys. Cancelling it was tried, and etcd's Go client showed that only as a closed channel. |
 | Wiping | Clear the span in the store | It would take the earlier history too, and cannot be replayed. Not built. |
 | | **Delete at the entry's revision** | The rows take disk space until they are collected, like those of any deletion. |

@@ -47,3 +47,5 @@ A fresh clone of 1b7a7205 had failed once in this stage, and the test's name was
 | 1b7a7205 | nothing | |
 | 1b7a7205 | `chaos.TestCutLinks` | Only limits of time, with the recorder itself stalled for 9.6 s while other builds crowded the machine. It was not traced further. |
 | 167bf589 | `operating.TestARestartIsWarmThoughItsTokenWasOnceDeleted` | [A bug](bug-lone-member-cold.md), which 1b7a7205 has too. It may be the failure whose name was lost. |
+| eb3c348d | nothing | |
+| eb3c348d | `operating.TestABackupThroughADamagedNodeHasTheSoundValueAndMendsTheNode` | The test read a count within 100 ms of its event, before the node had published it. |

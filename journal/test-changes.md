@@ -918,7 +918,7 @@ No node of a build before version 14 can now run beside this one. The tests belo
 
 | test | its fault | what replaces it | second reader |
 | --- | --- | --- | --- |
-| `TestARestoreUndoesNoClientsDeletion`, `TestARestoreKeepsAClientsPutOfAnEarlierValue`, `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`, `…WhoseHistoryHasGone`, `…OfAKeyThatWasMadeAnew`, `TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory`, `TestARestoreBringsBackNoValueThatAClientReplaced`, `TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion`, both of `TestAKeyThatAClientCreatesAndDeletes…`, and the second half of `TestAnInterruptedRestoreResumesAndOverwritesNoClient` | A client puts, deletes or remakes a key during a restore, and perhaps its lease ends and the history goes. | `TestNoClientUsesTheKeysOfAnUnfinishedRestore`: each such request is refused. The lease then ends, the history goes, and the resumed restore must have every key. | As strict. A client that is refused has nothing to be undone, and the seeds' visitors check that through faults. |
+| `TestARestoreUndoesNoClientsDeletion`, `TestARestoreKeepsAClientsPutOfAnEarlierValue`, `TestARestoreUndoesNoDeletionOfAKeyWhoseLeaseEnds`, `TestARestoreUndoesNoDeletionWhoseHistoryHasGone`, `TestARestoreUndoesNoDeletionOfAKeyThatWasMadeAnew`, `TestADeletionThatARestoreHasSeenIsKeptWithoutTheHistory`, `TestARestoreBringsBackNoValueThatAClientReplaced`, `TestTheEndOfAKeysFirstLeaseExcusesNoLaterDeletion`, `TestAKeyThatAClientCreatesAndDeletesIsNotWrittenAgain`, `TestAKeyThatAClientCreatesAndDeletesStaysAwayWithoutTheHistory`, and the second half of `TestAnInterruptedRestoreResumesAndOverwritesNoClient` | A client puts, deletes or remakes a key during a restore, and perhaps its lease ends and the history goes. | `TestNoClientUsesTheKeysOfAnUnfinishedRestore`: each such request is refused. The lease then ends, the history goes, and the resumed restore must have every key. | As strict. A client that is refused has nothing to be undone, and the seeds' visitors check that through faults. |
 | `TestRandomRestoresAgreeWithTheHistory` | Lost, late and interrupted requests, beside a client. | The same seeds and checks. Its client writes only when it can read, and revokes at most two live leases, during loads. It revoked up to eight, spares included. | **Looser without need:** two revocations cannot reach the third round, and no spare was revoked. Its writers now make one or two writes in 10 of their 15 seeds, all after the opening. **Put back:** up to eight revocations, spares included. After three, the restore may give up on leased keys, but on no others. |
 | `TestARestoreThatLeavesKeysOutEndsAndSaysSo` | A restore lacks a leased key. | `TestARestoreThatLosesKeysAtItsLastStepEndsAndSaysSo`, the one interruption that can still cause that. | As strict. |
 | `TestARestoreDoesNotCountOnTheKeysOfAnEndedLease`; `TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys` | Leases end after their keys are written. | The latter, with a revocation after each load. Two must cost no key, and three must be reported. It used to survive five that came before the leases were started. | **Looser, as the store is:** it must outlast two ends, where it outlasted five. Five are **put back** as `TestARestoreOutlastsFiveEndsOfItsLeases`, which is marked. |
@@ -928,7 +928,7 @@ No node of a build before version 14 can now run beside this one. The tests belo
 | `TestABackupDuringARestoreNeitherStopsItNorPassesForWhole`, `TestAKeyThatIsNamedLikeAGuardIsRestored` | A backup is made during a restore. | The former now needs the incremental backup to fail, and the full one to be partial. `TestABackupOfAnEarlierReleasesUnfinishedRestoreIsPartial` has the old keys. | **Looser, as the store is:** the incremental backup used to succeed, and to be whole for other prefixes. The last `--check` had gone without need, and is **put back**. |
 | Tests that gave up by deleting keys, or revoked a lease during a restore; `TestOfTwoRestoresThatOverlapOnlyOneGoesAhead` | Unchanged. | They abandon, allow a revocation's outcome to be unknown, and read the keys once the first restore has ended. | As strict, but that a revocation may now time out until the restore ends. |
 | `TestARestoreWritesNothingToAnotherStore`, `TestABackupAndARestoreWaitForLockedKeys`, `TestARestoreOutlastsADiskThatIsFullForAMoment` | Unchanged. | The fault is now on the way to the admin API, which carries a file's records. A refusal reaches the command there as any failed request does. | The first two are as strict. **The third was looser without need:** the relay turned its refusal into a 504, but a node reports a full disk in its answer, which has a path of its own. **Put back:** the relay now answers as a node does. |
-| `TestOnlyRootMayNameACreateRevision`, `TestARestoreHasExtraRoomOnlyForItsConditions`, `TestWithoutAnOrderNoTwoKeysOfALockShareABatch`, `TestAClientsDeletionIsToldFromALeasesEnd`, the tests of `ttl/graves.go` | Misuse or faults of the deleted mechanisms. | Nothing: etcd's API has no call for restores any more. | Rightly removed. |
+| `TestOnlyRootMayNameACreateRevision`, `TestARestoreHasExtraRoomOnlyForItsConditions`, `TestWithoutAnOrderNoTwoKeysOfALockShareABatch`, `TestAClientsDeletionIsToldFromALeasesEnd`, `TestAGraveCountsOnlyIfAllTheHistorySinceShowsNoDeletion`, `TestANodeThatIsOvertakenVoidsNoGrave`, `TestTendingNoGravesWritesNothing` | Misuse or faults of the deleted mechanisms. | Nothing: etcd's API has no call for restores any more. | Rightly removed. |
 | `TestKeysKeepTheirOrderInBoundedMemory` | It allowed ties. | `TestKeysKeepBothOrdersInBoundedMemory` allows none. | Stricter. |
 | `TestALeaseThatIsSealedIsNeitherBoundNorRestarted`, `TestAFullDiskStopsNoEndOfARestoresLease`, `TestAMomentAfterAPartialBackupHasItsUsers` | Unchanged. | A sealed lease's keys get a spare; held leases are discarded; the later backup keeps its users, so that none counts as revoked. | As strict. |
 | The audit's `restore` and `backup-directory` | They struck once a key was visible. | They strike once the keys are closed, which may be before the first load. | Looser: a fault may now come before any key is loaded. The seeds and `test/backup` strike later. |
@@ -986,3 +986,9 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | --- | --- | --- |
 | Those that use `checkRunOn` | A restorer runs beside the load, and every other recovery ends with `--apply`. | Stricter, with one exception. If `--apply` leaves keys in doubt, the total of an audit that covers an applied account is not checked. The other recoveries are judged as before. I read the changes to the older files, but not `lab/history/withheld.go`. |
 | `TestChaosDoesNotMissStaleReaders` | It shares its set-up with a new test, and turns the restorer off. | As strict. Its bug, seed, duration and assertions are the same. |
+
+## Since 1b7a7205: a metric that comes after its log line
+
+| test | the change | second reader |
+| --- | --- | --- |
+| `TestABackupThroughADamagedNodeHasTheSoundValueAndMendsTheNode` | It waits for `damaged_reads_total`, as it does for the log. It read the metrics once, and a node publishes them every 100 ms. | |
