@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"strconv"
 	"strings"
 	"syscall"
 )
@@ -11,12 +12,21 @@ import (
 // This is in init because that runs on the first thread, whose attributes an exec keeps.
 func init() {
 	self, err := os.Executable()
-	if err != nil {
-		return
-	}
-	if stacks, arenas := keepStacks(), shareArena(); stacks || arenas {
+	if err == nil && prepareRestart() {
 		_ = syscall.Exec(self, os.Args, os.Environ()) // if that fails, this one will do
 	}
+}
+
+// prepareRestart puts the settings in the environment, and reports whether the program should start again. It says so once
+// for a process, whose ID an exec keeps, because glibc takes its settings from a setuid or setgid program at every start.
+func prepareRestart() bool {
+	const name = "_SHAPESHIFT_RESTARTED"
+	process := strconv.Itoa(os.Getpid())
+	if os.Getenv(name) == process {
+		return false
+	}
+	stacks, arenas := keepStacks(), shareArena()
+	return (stacks || arenas) && os.Setenv(name, process) == nil
 }
 
 // Go 1.26 shrinks the stack of a goroutine that waits for a mutex by walking all those behind it. With
