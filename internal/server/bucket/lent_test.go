@@ -60,7 +60,7 @@ func TestOnlyARefusalOfTheRequestItselfIsFinal(t *testing.T) {
 		status int
 		code   string
 		final  bool
-	}{{403, "AccessDenied", true}, {404, "NoSuchBucket", true}, {400, "RequestTimeout", false}, {503, "SlowDown", false}} {
+	}{{403, "AccessDenied", true}, {404, "NoSuchBucket", true}, {400, "RequestTimeout", false}, {400, "Throttling", false}, {503, "SlowDown", false}} {
 		b := lentBy(t, func(w http.ResponseWriter, _ *http.Request) {
 			w.WriteHeader(c.status)
 			fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", c.code)
@@ -79,8 +79,9 @@ func TestARegionThatAmazonsEndpointNamesIsKept(t *testing.T) {
 		t.Error("it tried to connect")
 		return nil, net.ErrClosed
 	}}
-	const endpoint = "https://s3.eu-west-1.amazonaws.com"
-	for _, region := range []string{"", "us-west-2"} {
+	const plain, dualStack = "https://s3.eu-west-1.amazonaws.com", "https://s3.dualstack.eu-west-1.amazonaws.com"
+	for _, c := range [][2]string{{plain, ""}, {plain, "us-west-2"}, {dualStack, ""}} {
+		endpoint, region := c[0], c[1]
 		l, err := Parse("s3://name", S3{Endpoint: endpoint, Region: region, AccessKey: "id", SecretKey: "hush"})
 		if err == nil {
 			l, err = l.Lend(t.Context(), "new")

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -56,7 +57,7 @@ func openS3(endpoint *url.URL, path string, access *S3) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	client.SetS3EnableDualstack(false) // which would use another of Amazon's hosts
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack.")) // or else it would use another of Amazon's hosts
 	if named != "" {
 		// This only signs. The library puts another region's host in place of one that it does not know.
 		signed, err := client.Presign(context.Background(), http.MethodGet, name, "probe", lentFor, nil)
@@ -81,13 +82,20 @@ func brief(err error) error {
 	return err
 }
 
+// passingCodes can come with the status 400, though nothing is wrong with the request. The library also retries an expired
+// token, which cannot help here, since the credentials are fixed.
+var passingCodes = []string{
+	"IncompleteBody", "BadDigest", "RequestError", "RequestTimeout", "InternalError",
+	"Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled", "SlowDown", "SlowDownRead", "SlowDownWrite",
+}
+
 // lasts reports whether a refusal is of the request itself, and not for load, a conflict or a broken transfer.
 func lasts(refusal minio.ErrorResponse) bool {
 	switch refusal.StatusCode {
 	case http.StatusMovedPermanently, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed:
 		return true
 	case http.StatusBadRequest:
-		return refusal.Code != "RequestTimeout" && refusal.Code != "IncompleteBody" && refusal.Code != "BadDigest"
+		return !slices.Contains(passingCodes, refusal.Code)
 	}
 	return false
 }
