@@ -18,7 +18,7 @@ func (d *Dir) HoldBallast(size int64) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Preallocate(0, size), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(takeRoom(file, size), file.Sync(), file.Close()); err == nil {
 		d.ballast.Store(size)
 	}
 	return err

@@ -33,6 +33,9 @@ func (f file) Preallocate(offset, length int64) error {
 	return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
 }
 
+// takeRoom makes a new file hold so much of the disk.
+func takeRoom(f vfs.File, size int64) error { return f.Preallocate(0, size) }
+
 func (f file) Prefetch(offset, length int64) error {
 	if _, _, errno := unix.Syscall(unix.SYS_READAHEAD, f.Fd(), uintptr(offset), uintptr(length)); errno != 0 {
 		return errno
