@@ -49,28 +49,6 @@ func (r Roll) CountingOn(removed plan.Nodes) (groups, stuck []plan.GroupID) {
 	return groups, stuck
 }
 
-// Replacing counts the groups that have yet to make up for some removed nodes: those that still have a replica on one, and
-// those in which their successor has yet to get its vote. It leaves out the groups that are waiting for a silent node.
-func (r Roll) Replacing(removed plan.Nodes, successor plan.NodeID) (groups int) {
-	newest := make(map[plan.GroupID]*wire.ReplicaStatus)
-	for i := range r.Replicas {
-		replica := &r.Replicas[i]
-		if other := newest[replica.Descriptor.Group]; other == nil || compareReplicas(replica, other) > 0 {
-			newest[replica.Descriptor.Group] = replica
-		}
-	}
-	for _, replica := range newest {
-		p := &replica.Plan
-		allVote := p.Goal.Protocol == plan.Rowaa || p.Goal.Protocol == plan.Quorum // a goal leaves out one that is behind
-		due := p.Goal.Voters.Has(successor) || allVote && p.Goal.Replicas.Has(successor)
-		votes := p.Voters.Has(successor) && len(p.Outgoing) == 0
-		if (due && !votes || slices.ContainsFunc(removed, p.Replicas.Has)) && !slices.ContainsFunc(replica.Blocker.Nodes, r.Silent.Has) {
-			groups++
-		}
-	}
-	return groups
-}
-
 // A question asks one member for its replicas. It names the member, whose address another may have by now.
 type question struct {
 	Cluster uint64

@@ -3,6 +3,7 @@ package census
 import (
 	"testing"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -26,10 +27,33 @@ func TestWhichGroupsHaveYetToReplaceALostDisk(t *testing.T) {
 		"voting":                          {plan: plan.Plan{Replicas: after, Voters: after, Goal: goal(plan.Quorum, after)}},
 	} {
 		var replica wire.ReplicaStatus
+		replica.Descriptor.Span = keys.Users
 		replica.Plan, replica.Blocker.Nodes = test.plan, test.awaits
 		roll := Roll{Replicas: []wire.ReplicaStatus{replica}, Silent: plan.Nodes{2}}
-		if got := roll.Replacing(plan.Nodes{3}, 4); got != test.want {
+		succession := Succession{Removed: plan.Nodes{3}, Successor: 4}
+		if got := succession.Left(roll); got != test.want {
 			t.Errorf("%s: %d groups", name, got)
+		}
+	}
+}
+
+// The two groups take turns to switch, so no roll shows both at rest.
+func TestASwitchAfterAReplacementIsNotTakenForOne(t *testing.T) {
+	all := plan.Nodes{1, 2, 4}
+	succession := Succession{Removed: plan.Nodes{3}, Successor: 4}
+	for round, want := range []int{1, 0, 0} {
+		var roll Roll
+		for i, prefix := range []string{"a", "b"} {
+			var replica wire.ReplicaStatus
+			replica.Descriptor.Group, replica.Descriptor.Span = plan.GroupID(2+i), keys.Prefix(keys.User(prefix))
+			replica.Plan = plan.Plan{Replicas: all, Voters: all, Goal: plan.Layout{Protocol: plan.Quorum, Replicas: all, Voters: all}}
+			if round%2 == i {
+				replica.Plan.Outgoing = plan.Nodes{1, 2}
+			}
+			roll.Replicas = append(roll.Replicas, replica)
+		}
+		if got := succession.Left(roll); got != want {
+			t.Errorf("roll %d leaves %d groups, and not %d", round, got, want)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
@@ -38,6 +39,7 @@ func (l *incarnation) succeed(running *loop.Loop) {
 	}
 	ctx, began := untilHalted(running), time.Now()
 	var w countWait
+	succession := census.Succession{Removed: former, Successor: l.self.ID}
 	for {
 		roll := l.census(running).RollCall(ctx)
 		groups, stuck := roll.CountingOn(former)
@@ -46,7 +48,7 @@ func (l *incarnation) succeed(running *loop.Loop) {
 			l.foundOld.Store(0)
 		}
 		local, _ := loop.Read(ctx, running, (*host.Host).Uncounted) // an error only hides progress, for one round
-		left := host.Uncounted{Groups: len(groups) + roll.Replacing(former, l.self.ID), Receiving: local.Receiving}
+		left := host.Uncounted{Groups: len(groups) + succession.Left(roll), Receiving: local.Receiving}
 		if heard && w.over(left, time.Now()) || !heard && time.Since(began) >= countPatience {
 			l.succeeding.Store(false)
 		}
