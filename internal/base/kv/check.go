@@ -39,16 +39,20 @@ func CheckEntry(r Reader, t *Txn, at Revision) (Verdicts, error) {
 }
 
 // MayBeCostly reports whether the work of checking t depends much on what is stored, because it looks
-// into a range or fetches more than a couple of values.
+// into a range or fetches more than a couple of values. It may fetch a few more for adds, whose values are tiny unless
+// the client has made a mistake.
 func (t *Txn) MayBeCostly() bool {
-	ranges, values := false, 0
+	ranges, values, numbers := false, 0, 0
 	t.visitProbes(func(p probe) {
 		ranges = ranges || p.isRange()
-		if p.values {
+		switch {
+		case p.ofAdd():
+			numbers++
+		case p.values:
 			values++
 		}
 	})
-	return ranges || values > 2
+	return ranges || values > 2 || numbers > 16
 }
 
 // KeyWeight returns how many times the work of finding a key it may take to check t against it. It is 1
@@ -74,11 +78,18 @@ type probe struct {
 
 func (p *probe) isRange() bool { return !p.span.Empty() && !p.span.IsPoint() }
 
+func (p *probe) ofAdd() bool {
+	if p.compare != nil {
+		return p.compare.Target == TargetBounds
+	}
+	return p.op.IsAdd()
+}
+
 func (t *Txn) visitProbes(visit func(probe)) {
 	position := 0
 	t.visit(func(c *Compare) {
 		if c.Elided == 0 {
-			visit(probe{span: c.Span, compare: c, values: c.Target == TargetValue, position: position})
+			visit(probe{span: c.Span, compare: c, values: c.Target.ofValue(), position: position})
 		}
 		position += c.width()
 	}, func(op *Op) {
@@ -121,6 +132,9 @@ func check(r Reader, t *Txn, at Revision, budget int) (Verdicts, error) {
 }
 
 func (c *checker) probePoint(p *probe) error {
+	if p.op != nil && p.op.IsAdd() && !p.op.Sum.Fits(p.op.Value) {
+		return ErrDamaged
+	}
 	record, exists, err := lookUp(c.reader, p.span.Start, c.at, p.values)
 	if !exists || err != nil {
 		return err
@@ -133,6 +147,9 @@ func (c *checker) probePoint(p *probe) error {
 func (c *checker) show(p *probe, record *Record) (settled bool) {
 	c.found[p.position] |= byte(present)
 	if p.compare == nil {
+		if p.op.IsAdd() {
+			c.found[p.position] |= byte(judgeAdd(p.op.Value, record.Value))
+		}
 		return true
 	}
 	c.budget -= compareCost + min(len(p.compare.Value), len(record.Value))/8

@@ -16,8 +16,8 @@ func (cmp *Compare) Code(c *codec.Coder) {
 	codec.Bool(c, 2, &cmp.Partial)
 	codec.Uint(c, 3, &cmp.Target)
 	codec.Uint(c, 4, &cmp.Relation)
-	c.Require(cmp.Target <= TargetLease && cmp.Relation <= Greater)
-	if cmp.Target == TargetValue {
+	c.Require(cmp.Target <= TargetBounds && cmp.Relation <= Greater)
+	if cmp.Target.ofValue() {
 		codec.Bytes(c, 5, &cmp.Value)
 	} else {
 		codec.Int(c, 6, &cmp.Number)

@@ -9,7 +9,10 @@ func (t *Txn) KeepsValues() (found bool) {
 	return found
 }
 
-func (op *Op) keepsValue() bool { return op.Kind == OpPut && op.IgnoreValue && !op.Span.Empty() }
+// keepsValue is false of an add, which writes only a number.
+func (op *Op) keepsValue() bool {
+	return op.Kind == OpPut && op.IgnoreValue && !op.IsAdd() && !op.Span.Empty()
+}
 
 // Copies returns the most bytes of stored values that t may copy as a log entry, given the most that each key may hold.
 func (t *Txn) Copies(length func(key string) int) (bytes int) {

@@ -42,10 +42,19 @@ type step struct {
 }
 
 func (s step) failure() Failure {
-	if s.Failure == 0 && s.needsKey() && !s.found.has(present) {
+	switch {
+	case s.Failure != 0 || !s.needsKey():
+		return s.Failure
+	case !s.found.has(present):
 		return NoSuchKey
+	case s.found.has(notNumeric):
+		return NotANumber
+	case s.found.has(overflows):
+		return Overflow
+	case s.found.has(refuted):
+		return OutOfBounds
 	}
-	return s.Failure
+	return 0
 }
 
 func (s step) changes() bool { return s.Kind == OpPut || s.Kind == OpDelete && s.found.has(present) }

@@ -64,7 +64,7 @@ func (t *Txn) lonePut() *Op {
 
 // write makes a put. One that keeps nothing of the last version has the store look its key up only once.
 func (d *draft) write(w Writer, p put) error {
-	if !p.keepValue && !p.keepLease && !d.hides(p.key) {
+	if !p.keepValue && !p.keepLease && !p.adds && !d.hides(p.key) {
 		_, err := w.Update(p.record())
 		return err
 	}
@@ -98,6 +98,8 @@ type put struct {
 	keepValue bool  // the value is the snapshot's
 	keepLease bool  // likewise
 	times     int64 // how many operations put the key
+	adds      bool  // the value is a number, to be moved
+	step      int64 // by this much
 }
 
 // record returns what the put would make of a key that is new, but with the sum of its operation.
@@ -117,6 +119,12 @@ func (d *draft) add(s step) {
 		d.puts[i].times++
 		if !s.IgnoreValue {
 			d.puts[i].value, d.puts[i].sum, d.puts[i].keepValue = s.Value, s.Sum, false
+			d.puts[i].adds, d.puts[i].step = false, 0
+		}
+		if s.IsAdd() {
+			add, _ := ParseAdd(s.Value)
+			d.puts[i].adds, d.puts[i].step = true, d.puts[i].step+add.Step
+			d.damaged = d.damaged || !s.Sum.Fits(s.Value)
 		}
 		if !s.MustExist {
 			d.puts[i].lease, d.puts[i].keepLease = s.Lease, false
@@ -147,7 +155,7 @@ func (d *draft) hides(key string) bool { return d.deleted.Contains(key) }
 
 // resolve returns the record that a put makes. Unless value is set, it may come without its value.
 func (d *draft) resolve(p put, value bool) (Record, error) {
-	old, exists, err := lookUp(d.snapshot, p.key, min(d.at, p.rev-1), p.keepValue && value)
+	old, exists, err := lookUp(d.snapshot, p.key, min(d.at, p.rev-1), p.keepValue && (value || p.adds))
 	record := p.record()
 	if p.keepValue {
 		record.Value, record.Sum = old.Value, old.Sum
@@ -160,7 +168,23 @@ func (d *draft) resolve(p put, value bool) (Record, error) {
 		record.Version += old.Version
 	}
 	record.Sum = record.Resum()
+	if p.adds && err == nil {
+		err = record.move(p.step)
+	}
 	return record, err
+}
+
+// move adds a step to the number in r, whose verdict has shown that to be possible. The new value gets a sum of its own,
+// which would hide any damage to the old one for good, so that is checked first.
+func (r *Record) move(step int64) error {
+	if !r.Sum.Fits(r.Value) {
+		return ErrDamaged
+	}
+	if from, ok := ParseNumber(r.Value); ok { // it is not only if a recovery has lost the write that the verdict saw
+		r.Value = formatNumber(from + step)
+	}
+	r.Sum = r.MakeSum()
+	return nil
 }
 
 // read is resolve for a record that is to be shown. The put may have lain in a prepare record for long, so its value is checked.

@@ -177,7 +177,10 @@ func (t *Txn) Branches() (found bool) {
 func (t *Txn) Conditions() *Txn {
 	bare, glance := t.copyTree(), &Query{CountOnly: true, Uncounted: true, Limit: 1}
 	bare.visit(nil, func(op *Op) {
-		if op.Value = nil; op.Kind == OpRange {
+		if !op.IsAdd() {
+			op.Value = nil
+		}
+		if op.Kind == OpRange {
 			op.Query = glance
 		}
 		op.Given = nil

@@ -116,11 +116,21 @@ func (d Doubt) withheldFrom(wider keys.Set) []Withheld {
 }
 
 // Unappliable returns the keys in doubt that an Accept must not be asked to apply. A part of a transaction that is not
-// Whole is withheld from them, or may be once their lock has been resolved.
-func (s *State) Unappliable() keys.Set {
+// Whole is withheld from them, or may be once their lock has been resolved. Or one that is has an add which would now fail: the
+// logs of two survivors may each have sold the last place.
+func (s *State) Unappliable(store kv.Reader) keys.Set {
 	var all keys.Set
-	for _, w := range s.Doubt.Withheld {
-		if !w.Whole {
+	withheld := s.Doubt.inOrder()
+	lists := make([][]kv.Op, len(withheld))
+	for i, w := range withheld {
+		lists[i] = w.on(s.Doubt.Keys)
+	}
+	failing, err := kv.FailingAdds(store, s.Closed, lists)
+	if err != nil { // the store's errors stop the node at the next tick
+		return s.Doubt.Keys
+	}
+	for i, w := range withheld {
+		if !w.Whole || slices.Contains(failing, i) {
 			all = append(all, w.Writes()...)
 		}
 	}
@@ -130,12 +140,16 @@ func (s *State) Unappliable() keys.Set {
 	return s.Doubt.Keys.Without(s.Doubt.Keys.Without(keys.NewSet(all...)))
 }
 
+// inOrder returns the withheld writes in the order of their revisions.
+func (d Doubt) inOrder() []Withheld {
+	return slices.SortedStableFunc(slices.Values(d.Withheld), func(a, b Withheld) int { return cmp.Compare(a.Revision, b.Revision) })
+}
+
 // applyWithheld makes the writes that are withheld from some keys at one new revision, in the order of their old ones.
 func (s *State) applyWithheld(store kv.Writer, set keys.Set, stamp kv.Revision) error {
 	set = set.Without(set.Without(s.Doubt.Keys)) // the others may have been accepted, and written since
-	byAge := func(a, b Withheld) int { return cmp.Compare(a.Revision, b.Revision) }
 	all := new(kv.Txn)
-	for _, w := range slices.SortedStableFunc(slices.Values(s.Doubt.Withheld), byAge) {
+	for _, w := range s.Doubt.inOrder() {
 		all.Then = append(all.Then, w.on(set)...)
 	}
 	revision := max(stamp, s.Closed+1)

@@ -17,8 +17,7 @@ import (
 // hasValues reports whether an entry's comparisons of a few values can be made without the disk.
 func (p *Pool[R]) hasValues(r R, e *replica.Entry, state *group.State) bool {
 	txn := group.TxnOf(e.Command)
-	ofValue := func(c kv.Compare) bool { return c.Target == kv.TargetValue }
-	if txn == nil || !slices.ContainsFunc(txn.If, ofValue) {
+	if txn == nil || !txn.NeedsValues() {
 		return true
 	}
 	if e.Checked != nil || !p.running || txn.MayBeCostly() {

@@ -30,9 +30,14 @@ func NewExhauster(order Exhaust, unapplied []*replica.Entry, store *mvcc.Store) 
 		return x, nil
 	}
 	x.confirmed = max(order.Committed, order.Confirmed)
+	for _, e := range unapplied {
+		if prepare, ok := e.Command.(*group.Prepare); ok && !mayKeep(prepare) {
+			x.order.Keep = slices.DeleteFunc(slices.Clone(x.order.Keep), func(id group.RequestID) bool { return id == prepare.ID() })
+		}
+	}
 	all, err := findStored(unapplied, x.confirmed, store)
 	for _, stored := range all {
-		if !slices.Contains(order.Keep, stored.Request) {
+		if !slices.Contains(x.order.Keep, stored.Request) {
 			x.confirmed = max(x.confirmed, stored.Index)
 		}
 	}

@@ -26,6 +26,10 @@ import (
 // maxListed bounds the bytes of a replica's list of its unconfirmed writes. That is only for the operator's report.
 const maxListed = maxAccount / 2
 
+// mayKeep reports whether an unconfirmed prepare may be kept. One with an add is withheld even if it has committed. Its
+// verdict may rest on a write that is lost, and if it were made and withheld as well, it would count twice.
+func mayKeep(p *group.Prepare) bool { return !p.Txn.Adds() }
+
 // distrusts reports whether the true log may differ from the end of a replica's. It cannot if every majority of the voters
 // has a survivor: the best log then has each committed entry, and nothing that it holds can have been refused.
 func (s *survey) distrusts(r *Replica) bool {
@@ -184,11 +188,20 @@ func (r *Replica) list(u Unconfirmed) {
 func findStored(unapplied []*replica.Entry, after uint64, store *mvcc.Store) (all []Stored, err error) {
 	view := store.View()
 	defer view.Close()
+	resolved := make(map[group.RequestID]kv.Revision)
 	for _, e := range slices.Backward(unapplied) {
 		if e.Index <= after {
 			break
 		}
 		id, change, writes := changeOf(e)
+		switch command := e.Command.(type) {
+		case *group.Resolve:
+			resolved[command.Request] = max(resolved[command.Request], command.Revision)
+		case *group.Prepare:
+			if !mayKeep(command) { // any other is kept if it has been resolved, and its rows are then written again
+				change.Revision = max(change.Revision, resolved[id])
+			}
+		}
 		stored := false
 		found := func(keys.Span, kv.Revision) bool {
 			stored = true

@@ -32,7 +32,7 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 			status.AllCordons = new(state.Cordons)
 		}
 		if order.Withheld > 0 {
-			status.Unappliable = state.Unappliable().Within(keys.Span{Start: order.Key, End: order.End})
+			status.Unappliable = state.Unappliable(rep.shard.store).Within(keys.Span{Start: order.Key, End: order.End})
 			if all := state.Doubt.Within(keys.Span{Start: order.Key, End: order.End}).Withheld; order.Withheld <= len(all) {
 				status.Withheld = &all[order.Withheld-1]
 			}

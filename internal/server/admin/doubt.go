@@ -36,7 +36,8 @@ type Doubted struct {
 type Exported struct {
 	// Kind is in-doubt for a range of keys, and stored for the value that one of them has. It is withheld-put or
 	// withheld-delete for a write that has not been made, and that may have been acknowledged. A put with
-	// ignore_value, which would have left the value as it is, is withheld-touch.
+	// ignore_value, which would have left the value as it is, is withheld-touch. An add is withheld-add, with its text
+	// as the value.
 	Kind string `json:"kind"`
 	KeyRange
 	Value    []byte      `json:"value,omitempty"`
@@ -130,6 +131,8 @@ func withheldWrites(txn *kv.Txn, revision kv.Revision, within string) (lines []E
 				lines = append(lines, withheldWrites(op.Txn, revision, branch+".")...)
 			case op.Kind == kv.OpDelete:
 				kind = "withheld-delete"
+			case op.IsAdd():
+				kind = "withheld-add"
 			case op.Kind == kv.OpPut && op.IgnoreValue:
 				kind = "withheld-touch"
 			case op.Kind == kv.OpPut:

@@ -247,7 +247,7 @@ func (a *account) checkOp(op *kv.Op) error {
 	case kv.OpRange:
 		return a.check(Read, op.Span)
 	case kv.OpPut, kv.OpDelete:
-		if err := a.check(Write, op.Span); err != nil || !op.Previous {
+		if err := a.check(Write, op.Span); err != nil || !op.Previous && !op.IsAdd() { // an add's errors reveal the value
 			return err
 		}
 		return a.check(Read, op.Span)

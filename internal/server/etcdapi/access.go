@@ -141,7 +141,7 @@ func (s *service) recheck(ctx context.Context, q query, a attempted) (kv.Result,
 // blind reports whether a transaction only writes, so that it needs no permission to read.
 func blind(txn *kv.Txn) bool {
 	for i := range txn.Then {
-		if op := &txn.Then[i]; op.Previous || op.Kind != kv.OpPut && op.Kind != kv.OpDelete {
+		if op := &txn.Then[i]; op.Previous || op.IsAdd() || op.Kind != kv.OpPut && op.Kind != kv.OpDelete {
 			return false
 		}
 	}

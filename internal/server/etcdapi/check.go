@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
 // The checks below give etcd's errors, and of several the one that etcd would give.
@@ -128,8 +130,21 @@ func checkPut(r *pb.PutRequest) error {
 	case len(r.Key) > keys.MaxBytes:
 		return errKeyTooLong
 	case r.IgnoreValue && len(r.Value) > 0:
-		return rpctypes.ErrGRPCValueProvided
+		return checkAdd(r)
 	case r.IgnoreLease && r.Lease != 0:
+		return rpctypes.ErrGRPCLeaseProvided
+	}
+	return nil
+}
+
+// checkAdd checks a put that has both a value and ignore_value, which etcd always refuses.
+func checkAdd(r *pb.PutRequest) error {
+	switch _, err := kv.ParseAdd(r.Value); {
+	case errors.Is(err, kv.ErrNotAnAdd):
+		return rpctypes.ErrGRPCValueProvided
+	case err != nil:
+		return errMalformedAdd
+	case r.Lease != 0: // the key keeps its own
 		return rpctypes.ErrGRPCLeaseProvided
 	}
 	return nil

@@ -27,6 +27,10 @@ var refusals = []struct{ ours, etcds error }{
 	{kv.ErrInDoubt, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrInDoubt.Error())},
 	{kv.ErrCordoned, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrCordoned.Error())},
 	{kv.ErrLocked, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrLocked.Error())},
+	{kv.ErrNotANumber, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrNotANumber.Error())},
+	{kv.ErrNoAddsYet, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrNoAddsYet.Error())},
+	{kv.ErrOutOfBounds, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrOutOfBounds.Error())},
+	{kv.ErrOverflow, status.Error(codes.OutOfRange, "shapeshift: "+kv.ErrOverflow.Error())},
 	{kv.ErrDamaged, status.Error(codes.DataLoss, "shapeshift: "+kv.ErrDamaged.Error())},
 	{kv.ErrTooWide, status.Error(codes.InvalidArgument, "shapeshift: "+kv.ErrTooWide.Error())},
 	{kv.ErrTooLarge, errTooLarge},
@@ -37,8 +41,9 @@ var (
 	errStreamSorted   = status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
 	errStreamFiltered = status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
 
-	errTooLarge   = status.Error(codes.ResourceExhausted, "shapeshift: "+kv.ErrTooLarge.Error())
-	errKeyTooLong = status.Errorf(codes.InvalidArgument, "shapeshift: a key may have at most %d bytes", keys.MaxBytes)
+	errTooLarge     = status.Error(codes.ResourceExhausted, "shapeshift: "+kv.ErrTooLarge.Error())
+	errMalformedAdd = status.Error(codes.InvalidArgument, "shapeshift: "+kv.ErrMalformedAdd.Error())
+	errKeyTooLong   = status.Errorf(codes.InvalidArgument, "shapeshift: a key may have at most %d bytes", keys.MaxBytes)
 	// errUnread is not Unavailable, after which some clients send a write again.
 	errUnread = status.Error(codes.Unknown, "shapeshift: the write was applied, but there was no memory for its answer; do not send it again")
 )

@@ -94,7 +94,7 @@ func putOp(r *pb.PutRequest) kv.Op {
 		Value:       r.Value,
 		Lease:       r.Lease,
 		IgnoreValue: r.IgnoreValue,
-		MustExist:   r.IgnoreLease,
+		MustExist:   r.IgnoreLease || r.IgnoreValue && len(r.Value) > 0, // an add keeps the key's lease
 		Previous:    r.PrevKv,
 	}
 }
@@ -112,6 +112,7 @@ func txnOf(r *pb.TxnRequest) *kv.Txn {
 	for i, c := range r.GetCompare() {
 		t.If[i] = compareOf(c)
 	}
+	t.CompareBounds()
 	return t
 }
 
