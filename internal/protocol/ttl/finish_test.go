@@ -178,16 +178,19 @@ func TestACrowdOfLeasesDelaysNoOther(t *testing.T) {
 	})
 }
 
+// The trips vary how long a reaper sees nothing between a round's seals and its ends.
 func TestNoReaperRepeatsTheWorkOfOneThatIsBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const crowd = 4 * crowdWorkers * maxBatch
-		s := newStore(t)
-		ops := s.grantCrowd(crowd, 400*time.Millisecond)
-		s.reapInThreeSites(5 * time.Second)()
-		if s.expect(keys.Clients, 0); ops.Load() != 2*crowd {
-			t.Errorf("%d leases took %d operations, where each needs two", crowd, ops.Load())
-		}
-	})
+	for _, trip := range []time.Duration{400 * time.Millisecond, 550 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const crowd = 4 * crowdWorkers * maxBatch
+			s := newStore(t)
+			ops := s.grantCrowd(crowd, trip)
+			s.reapInThreeSites(5 * time.Second)()
+			if s.expect(keys.Clients, 0); ops.Load() != 2*crowd {
+				t.Errorf("with trips of %v, %d leases took %d operations, where each needs two", trip, crowd, ops.Load())
+			}
+		})
+	}
 }
 
 func TestANodesReapersRunFewHeavyTransactionsAtOnce(t *testing.T) {

@@ -49,7 +49,7 @@ func (r *reaper) noteTimer(w *watched, row *kv.Record, written, now clock.Instan
 		return
 	}
 	r.countKeeper(value.keeper, 1)
-	w.timer = row.Modified
+	w.timer, w.overdue = row.Modified, false
 	w.countdown = countdown{
 		value: value, expires: expiry(written, duration(value.ttl)), excused: now, dismisses: value.keeper != 0, asksKeeper: mine,
 	}
@@ -85,7 +85,7 @@ func (r *reaper) ripe(w *watched) bool {
 		w.dismisses = w.dismisses || r.mayHaveBeenInDoubt(w, now)
 		return true
 	}
-	w.ready = false
+	w.ready, w.overdue = false, false
 	heap.Push(&r.waiting, w)
 	return false
 }

@@ -20,14 +20,14 @@ const turn = time.Second
 // A headway is a sign that some reaper is working through the leases that are due.
 type headway struct {
 	at    clock.Instant
-	since clock.Instant // that of the lease which was then sealed or finished
+	since clock.Instant // when the lease that was then sealed or finished first came due
 }
 
 // noteHeadway takes in that a lease has been sealed or finished. Of the recent ones, it remembers that which had waited
 // longest. It needs the lock.
 func (r *reaper) noteHeadway(w *watched, now clock.Instant) {
-	if w.ready && (w.since <= r.headway.since || now.Sub(r.headway.at) > turn/2) {
-		r.headway = headway{at: now, since: w.since}
+	if w.overdue && (w.overdueAt <= r.headway.since || now.Sub(r.headway.at) > turn/2) {
+		r.headway = headway{at: now, since: w.overdueAt}
 	}
 }
 
@@ -54,6 +54,9 @@ func (r *reaper) schedule(w *watched, now clock.Instant) {
 func (r *reaper) hasTurn(w *watched) bool {
 	if !w.ready {
 		w.ready, w.since = true, w.due
+	}
+	if !w.overdue {
+		w.overdue, w.overdueAt = true, w.due
 	}
 	ahead := r.duty.rankAmong(w.id, r.teamsDown)
 	switch {

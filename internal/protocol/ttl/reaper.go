@@ -82,6 +82,8 @@ type watched struct {
 
 	ready      bool          // it needs its next step, from some reaper
 	since      clock.Instant // when it became so
+	overdue    bool          // it has been ready, for this step or the one before
+	overdueAt  clock.Instant // when it first was
 	working    int           // how many workers have it
 	attempts   int
 	passedOver bool // at the last of those
