@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,7 +62,7 @@ func (r *reader) offerPostponed() {
 		r.mu.Unlock()
 		r.session.Idle()
 		r.Flush()
-		runtime.Gosched()
+		r.server.standInLine()
 		r.mu.Lock()
 	}
 	r.calls = nil

@@ -114,11 +114,22 @@ func (r *reader) pause() {
 	if r.unpaused++; vital && r.unpaused*(1+r.server.paused.Load()) < vitalReads {
 		return
 	}
-	if r.unpaused = 0; vital {
-		r.server.paused.Add(1)
-		defer r.server.paused.Add(-1)
+	if r.unpaused = 0; !vital {
+		r.server.standInLine()
+		return
 	}
+	r.server.paused.Add(1)
+	defer r.server.paused.Add(-1)
 	runtime.Gosched()
+}
+
+// standInLine is how a goroutine that reads a flood gives way. Were they all to yield at once, each would run again before the
+// node's loop did, whose share of the processors would fall with their number. So only a few are ready to run at a time.
+// With a processor to spare, nobody waits. The reader of a vital call never stands in line.
+func (s *Server) standInLine() {
+	s.yielding <- struct{}{}
+	runtime.Gosched()
+	<-s.yielding
 }
 
 const errProtocol = http2.ConnectionError(http2.ErrCodeProtocol)
@@ -209,8 +220,14 @@ func (r *reader) pace() {
 		}
 		r.mu.Unlock()
 	case r.framed() >= writeBytes, r.woken >= mostReady, r.held-r.reported > mostUnreported:
+		vital := r.vital > 0
 		r.flushAndUnlock()
-		giveWay(&r.woken)
+		if vital {
+			giveWay(&r.woken)
+		} else if r.woken >= mostReady {
+			r.woken = 0
+			r.server.standInLine()
+		}
 	default:
 		r.mu.Unlock()
 	}

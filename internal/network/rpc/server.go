@@ -82,6 +82,7 @@ type Server struct {
 	methods   map[string]*method // by their full names
 	services  map[string]grpc.ServiceInfo
 	inflating chan struct{} // has a token for each request that is being inflated
+	yielding  chan struct{} // and this for each reader that is first in line
 	readers   sync.WaitGroup
 	paused    atomic.Int64 // those of them that have vital calls, and are giving way
 
@@ -95,7 +96,8 @@ type Server struct {
 func NewServer(config Config) *Server {
 	return &Server{
 		config: config, methods: make(map[string]*method), services: make(map[string]grpc.ServiceInfo),
-		inflating: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), conns: make(map[*Conn]bool),
+		inflating: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), yielding: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		conns: make(map[*Conn]bool),
 	}
 }
 
