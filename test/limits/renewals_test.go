@@ -34,18 +34,18 @@ func TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore(t *testing.T) {
 	}
 }
 
-func TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore(t *testing.T) {
-	if labtest.MayFailUnderLoad(t, "bug-one-core-flood.md", `gave up`) {
-		return
-	}
-	if _, givenUp := renewThroughAFlood(t); givenUp > 0 {
-		t.Errorf("the client gave up a lease %d times", givenUp)
+// A machine that stalls for a second would fail this, so it is no test. The simulation has one with the same limit.
+func BenchmarkEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore(b *testing.B) {
+	for b.Loop() {
+		if ended, givenUp := renewThroughAFlood(b); ended+givenUp > 0 {
+			b.Errorf("the client gave up a lease %d times, and %d have ended", givenUp, ended)
+		}
 	}
 }
 
 // renewThroughAFlood has a restricted user keep leases of 2 s alive at each node, while it floods them all with batches.
 // etcd's client gives a lease up after one TTL with no answer. It is then told to go on.
-func renewThroughAFlood(t *testing.T) (ended, timesGivenUp int64) {
+func renewThroughAFlood(t testing.TB) (ended, timesGivenUp int64) {
 	const leases = 90
 	lab := labtest.Start(t, cluster.Options{
 		Topology: topology.Uniform(20*time.Millisecond, "genoa", "newark", "rotterdam"), MaxProcs: 1,

@@ -2,6 +2,9 @@ package clock
 
 import "time"
 
+// slewedFor bounds the time over which Later lets the two clocks part, so that no step of 5 ms passes for a slew.
+const slewedFor = 50 * time.Millisecond
+
 // Later returns the clock as an iteration would find it if one began now, for a goroutine that has a copy of it. It reports
 // false if the monotonic and wall clocks disagree on how long it has been, since only the loop can tell what that means.
 //
@@ -10,7 +13,7 @@ func (c Clock) Later(now Instant, wall time.Time) (later Clock, ok bool) {
 	later = c
 	later.Advance(now, wall)
 	passed, byWall := later.now.Sub(c.now), later.wall-c.wall
-	ok = (Duration(byWall) - passed).Abs() <= passed/Slowing+time.Millisecond
+	ok = (Duration(byWall) - passed).Abs() <= min(passed, slewedFor)/Slowing+time.Millisecond
 	if c.slowTarget {
 		byWall -= byWall / Slowing
 	}

@@ -21,9 +21,13 @@ import (
 //	                Ticket.Read   readPath.advance
 //	client's node   Pass.Reveal   Coordinator.reveal
 
-// maxAge is how long after the start of an iteration gets may go by it. The next is due within half of that. A loop
-// that is later may have been paused, and must first find out what it has missed.
-const maxAge = 2 * replica.Soon
+// usualAge is how long after the start of an iteration gets may go by it. The next is due within half of that, and the
+// closings that it has published run out by about then.
+const usualAge = 2 * replica.Soon
+
+// lateAge is the same for a get that needs no closing. Such a get rests on the leases alone, which it checks by the
+// clocks. A loop that is later still may have been paused, and must first find out what it has missed.
+const lateAge = 500 * time.Millisecond
 
 // Patience is how long a get waits for a neighbour before it takes the ordinary path.
 const Patience = 200 * time.Millisecond
@@ -57,6 +61,15 @@ type Pass struct {
 
 // Begin starts a pass. It reports false if the node may answer no get.
 func (t *Table) Begin(p *Pass, now clock.Instant, wall time.Time) bool {
+	return t.begin(p, now, wall, usualAge)
+}
+
+// BeginLate is Begin for a get that needs no closing, and must not wait for a busy loop.
+func (t *Table) BeginLate(p *Pass, now clock.Instant, wall time.Time) bool {
+	return t.begin(p, now, wall, lateAge)
+}
+
+func (t *Table) begin(p *Pass, now clock.Instant, wall time.Time, maxAge time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	last := &t.node.Clock

@@ -35,6 +35,8 @@ type fixture struct {
 	entries []*replica.Entry
 
 	passed, byWall time.Duration // when the get reads the clocks
+	lag            time.Duration // of its revision
+	begin          func(*Pass, clock.Instant, time.Time) bool
 	published      func()
 	entered        func()
 }
@@ -50,7 +52,7 @@ func newFixture(t *testing.T) *fixture {
 	c.Advance(began, clock.Time(ms(0)))
 	c.Steer(ms(0), false)
 	f.table = NewTable(store, lease.New(1, c, nil))
-	f.permit = f.table.NewPermit(2)
+	f.permit, f.begin = f.table.NewPermit(2), f.table.Begin
 	f.table.SetBase(1, ms(0))
 	f.terms = Terms{Span: keys.Span{Start: "a", End: "z"}, Gate: lease.Gate{Until: began.Add(time.Second)}, Closed: ms(100)}
 	f.put("k", ms(-1000))
@@ -81,13 +83,13 @@ func (f *fixture) get() (a Answer, outcome Outcome) {
 	f.table.SetNode(f.node)
 	f.published()
 	var pass Pass
-	if !f.table.Begin(&pass, began.Add(f.passed), clock.Time(ms(0)).Add(f.byWall)) {
+	if !f.begin(&pass, began.Add(f.passed), clock.Time(ms(0)).Add(f.byWall)) {
 		return a, NotServing
 	}
 	own, _ := pass.Find("k")
 	ticket, outcome := pass.Enter(own, "k")
 	if f.entered(); outcome == OK {
-		outcome = ticket.Read(pass.Present(), &a)
+		outcome = ticket.Read(pass.Present()-clock.Revisions(f.lag), &a)
 	}
 	if outcome == OK {
 		outcome = pass.Reveal(&a)
@@ -99,12 +101,34 @@ func writing(index int, spans ...keys.Span) *replica.Entry {
 	return &replica.Entry{Position: group.Position{Term: 1, Index: uint64(index)}, Footprint: kv.Footprint{Writes: spans}}
 }
 
+func TestALateLoopDeclinesNoGetThatNeedsNoClosing(t *testing.T) {
+	const late = 400 * time.Millisecond
+	for name, test := range map[string]struct {
+		want   Outcome
+		change func(*fixture)
+	}{
+		"nothing else":             {OK, func(*fixture) {}},
+		"a pause":                  {NotServing, func(f *fixture) { f.passed, f.byWall = 2*late, 2*late }},
+		"a step of the wall clock": {NotServing, func(f *fixture) { f.byWall += 5 * time.Millisecond }},
+		"no membership lease":      {NotServing, func(f *fixture) { f.node.Lease.Until = began.Add(late / 2) }},
+		"a lapsed lease":           {NoPermit, func(f *fixture) { f.terms.Gate.Until = began.Add(late / 2) }},
+		"an entry on the key":      {Pending, func(f *fixture) { f.entries = append(f.entries, writing(1, keys.Point("k"))) }},
+	} {
+		f := newFixture(t)
+		f.passed, f.byWall, f.begin, f.lag = late, late, f.table.BeginLate, kv.LongClosed
+		test.change(f)
+		if _, got := f.get(); got != test.want {
+			t.Errorf("with %s, a get is %v, and not %v", name, got, test.want)
+		}
+	}
+}
+
 func TestWhatDeclinesAGet(t *testing.T) {
 	for name, test := range map[string]struct {
 		want   Outcome
 		change func(*fixture)
 	}{
-		"a late loop":                   {NotServing, func(f *fixture) { f.passed, f.byWall = 2*maxAge, 2*maxAge }},
+		"a late loop":                   {NotServing, func(f *fixture) { f.passed, f.byWall = 2*usualAge, 2*usualAge }},
 		"a freeze":                      {NotServing, func(f *fixture) { f.byWall += 5 * time.Millisecond }},
 		"no membership lease":           {NotServing, func(f *fixture) { f.node.Lease.Until = began + 1 }},
 		"none by the wall clock":        {NotServing, func(f *fixture) { f.node.Lease.AskedWall = ms(5 - 30_000) }},

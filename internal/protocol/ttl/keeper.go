@@ -86,7 +86,7 @@ func (k *Keeper) Renew(s Store, id int64) (Renewal, error) {
 	defer k.end(id, l)
 	s = Renewing(s)
 	for read := rowOf(id, timerRow); ; read = rowsOf(id) {
-		result, err := s.Do(&kv.Txn{Then: []kv.Op{get(read)}})
+		result, err := s.Do(&kv.Txn{Then: []kv.Op{get(read)}, Newest: read.IsPoint()})
 		if err != nil {
 			return Renewal{Lease: Lease{ID: id}}, err
 		}

@@ -112,7 +112,11 @@ func (c *Coordinator) read(op *operation) {
 	if op.txn.DraftOnly {
 		op.conditions = op.txn.Conditions()
 	}
-	c.readRound(op, c.present(), wire.Latest)
+	at := c.present()
+	if op.txn.Newest { // it is raised to its keys' versions, like the read of a node whose clock is far behind
+		at -= clock.Revisions(kv.LongClosed)
+	}
+	c.readRound(op, at, wire.Latest)
 }
 
 func (c *Coordinator) present() kv.Revision {
@@ -153,6 +157,8 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 				c.readNarrowly(op, verdicts, highest)
 			case op.conditions != nil:
 				c.readTaken(op, verdicts, highest)
+			case op.txn.Newest:
+				c.conclude(op, verdicts, got.answers(), max(highest, c.present()))
 			default:
 				c.conclude(op, verdicts, got.answers(), highest)
 			}

@@ -28,6 +28,7 @@ const (
 type route struct {
 	group  string // its first key
 	writes bool
+	newest bool // as in kv.Txn
 }
 
 type step struct {
@@ -60,7 +61,7 @@ func (s sharingStore) Do(t *kv.Txn) (kv.Result, error) {
 		return s.Store.Do(t)
 	}
 	row, writes, mine := used.All[0].Start, len(used.Writes) > 0, step{t, make(chan stepResult, 1)}
-	s.lessor.steps.Add(route{s.lessor.groups.of(s.lessor.node, row), writes}, mine)
+	s.lessor.steps.Add(route{s.lessor.groups.of(s.lessor.node, row), writes, t.Newest}, mine)
 	for began := monotonic.Now(); ; {
 		select {
 		case shared := <-mine.done:
@@ -95,8 +96,8 @@ func (l *Lessor) getHere(t *kv.Txn) (result kv.Result, answered bool) {
 }
 
 // runSteps runs some steps as one transaction.
-func (l *Lessor) runSteps(_ route, steps []step) {
-	all := &kv.Txn{Then: make([]kv.Op, len(steps))}
+func (l *Lessor) runSteps(r route, steps []step) {
+	all := &kv.Txn{Then: make([]kv.Op, len(steps)), Newest: r.newest}
 	for i, s := range steps {
 		all.Then[i] = kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: s.txn.If, Then: s.txn.Then, Else: s.txn.Else}}
 	}
