@@ -1,6 +1,6 @@
 # A flood of batches delays a light client of a node with one core
 
-**Superseded in part:** the delay remains. Since [renewals became reads](lease-keepers.md) a lease ends only if its client gives it up, as etcd's Go client can at a TTL of 2 s.
+**Fixed in part.** A flood no longer ends a short lease at [a node that is a reader](#renewals). The light client's delay remains.
 
 **Open.** Found by [the twelfth audit](twelfth-audit.md#what-was-broken), whose scenario `overload` keeps 16,000 batches open at such a node, and later kills another.
 
@@ -24,9 +24,38 @@ The fixes for [a flood of leased puts](bug-leased-flood.md) do not help. The tes
 **What we tried.** An iteration took requests of at most 2,048 operations, and a replica applied at most 512 keys at a time. In two runs, 30 and none of those leases ended, and the slowest renewals took 2.1 and 1.3 s.
 But the batches that succeeded fell from 45,000 to 36,000 and 29,000, and a light client's slowest put rose from 1.3 s to 2.8 and 4.2 s. So we dropped it.
 
-**Where a renewal at its keeper still waits.** We traced two runs of `TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore`, in which the client gave no lease up. Of 3,625 renewals, 76 took over 0.7 s, and the slowest 1.3 s.
+**Where a renewal at its keeper waited.** We traced two runs of the flood in `test/limits/renewals_test.go`, in which the client gave no lease up. Of 3,625 renewals, 76 took over 0.7 s, and the slowest 1.3 s.
 Those spent 47 ms on their check, on average, and 1,040 ms on the read of their timer. No write of a timer took over 88 ms. That read missed the fast path 669 times: 528 because a pass could not begin, as when the loop is over 50 ms late,
-126 for want of a permit, and 15 for the cache. It then goes through the loop. All but one of the slow reads were at one node, within two seconds. A late loop may have been paused, so the miss is needed.
-We changed nothing. To try the fast path again while the read waits might help, but no get took it at that node in those seconds.
+126 for want of a permit, and 15 for the cache. It then goes through the loop. All but one of the slow reads were at one node, within two seconds. We took the miss to be needed, since a late loop may have been paused.
 
 **Test.** `limits.TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore` is marked. Its light client waited 1.04, 1.3 and 4.7 s in three runs, where 1 s is allowed, so it may pass on a quick machine. It shows the delay, and has no leases.
+
+## Renewals
+
+etcd's Go client renews a lease of 2 s up to 1.17 s after an answer, and may give it up 2 s after that answer. So a renewal has 0.83 s. Three things made its wait grow with a flood.
+
+| cause | change |
+| --- | --- |
+| A loop that was 50 ms late stopped every get off the loop. But a pause matters only after seconds, and the leases are checked by the clocks. | A renewal's get may go by a loop that is 500 ms late. The two clocks may part no further than before. |
+| On the loop, the read waited for the present to be closed, behind the group's whole backlog. | It begins a minute in the past, and is raised to its key's version, like any read by a slow clock (`kv.Txn.Newest`). |
+| Iterations of 500 ms used only 45 to 70 ms of the processor. Go has no priorities, and after each time slice the loop waited for every flooded connection's reader, and the handlers that it started. Read leases then lapsed. | Those readers stand in line, so only half as many as there are threads are ready to run. |
+
+We had blamed the size of an iteration's work, which is why smaller iterations did not help. The loop's own processor time showed the third cause.
+
+These runs had three nodes, the flood and the test on three cores, with tracing on.
+
+| code | leases that the client gave up, by run | the slowest renewal, by run |
+| --- | --- | --- |
+| before | 0 | 1.38 s |
+| the first two changes | 16, 0, 0, 1, and 85 with the loop locked to a thread for measuring | 1.8, 1.0, 1.5, 1.2, 3.2 s |
+| all three | 0, 0 | 0.49, 0.63 s |
+
+In the simulation, which has neither Go's scheduler nor this use of permits, the second change alone takes the slowest renewal from 1.38 to 0.64 s.
+
+**What is left.** Under `quorum`, or at any node that is no reader, the read needs other nodes, and so about four iterations of loops that are saturated. In the simulation that took up to 0.35 s with 300 workers, and 1.44 s with 3,000.
+Shorter iterations would cure it, and so would a group for the leases alone, which would get readers. A keeper could also answer from memory for a while, but every revocation would then have to reach it or wait for it.
+
+We also saw that a heavy request is decoded twice, once by its connection's reader and once by its handler. That was 16% of a node's time as the flood began.
+
+**Tests.** `sim.TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp`, and `TestNoFloodOfBatchesDelaysARenewalAtANodeThatIsNoReader`, which is marked; `permit.TestALateLoopDeclinesNoGetThatNeedsNoClosing`; `rpc.TestTheLoopsShareDoesNotFallWithTheNumberOfFloods`.
+With real nodes and etcd's client: `go test ./test/limits -run NONE -bench GivesUpNoShortLease`.

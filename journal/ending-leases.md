@@ -63,3 +63,9 @@ A reaper that is merely ending later leases does not count, or one that had miss
 - The lease of 200,000 keys itself took 3 s longer than with `Distinct` alone.
 - A lease of 20,000 keys is still one transaction. Other requests waited 0.1 to 0.3 s for each of those.
 - If a batch fails, as when one key's group is down, its leases are tried singly. A sound lease of that crowd is then a second or two later.
+
+## A reaper took another's progress for a stop
+
+`TestNoReaperRepeatsTheWorkOfOneThatIsBehind` failed once in CI, with 17,075 operations for 16,384. Its time is virtual, so only the order of goroutines within an instant could differ: whether a feed saw a write at once, or 200 ms later.
+The fault was the store's. A reaper waits while it sees leases end that came due no later than its own. But a lease's end counted from its seal, and so passed for a later lease's if it came over half a second after that.
+The other reapers then repeated the first one's seals, which wasted work and did no other harm. A lease now counts from when it first came due. The test has a second, slower round trip, with which the old code failed five times of five.
