@@ -992,3 +992,10 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | test | the change | second reader |
 | --- | --- | --- |
 | `TestABackupThroughADamagedNodeHasTheSoundValueAndMendsTheNode` | It waits for `damaged_reads_total`, as it does for the log. It read the metrics once, and a node publishes them every 100 ms. | |
+
+## Since 1b7a7205: renewals in a flood
+
+| test | the change | second reader |
+| --- | --- | --- |
+| `TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore`, which was marked | It is now a benchmark of that name, which fails if one lease is given up. CI does not run it, since a machine that stalls for a second would fail it. `sim.TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp` holds every renewal to the client's limit, in virtual time. It has no Auth, and no Go scheduler. | |
+| `TestNoReaperRepeatsTheWorkOfOneThatIsBehind` | It gains a second round trip, and keeps its exact count. | |
