@@ -35,11 +35,30 @@ func (h *History) unexported(a *Applied) (all []Read) {
 	return all
 }
 
+func (a *Applied) leaves(key string) bool {
+	return slices.ContainsFunc(a.Left, func(s Span) bool { return s.contains(key) })
+}
+
+// halvesOfTransfers returns those of some applied writes whose transfers had another account that was left in doubt.
+// No total over such a write's account is known any more.
+func (h *History) halvesOfTransfers(a *Applied, writes []Read) (halves []Read) {
+	for i := range h.Ops {
+		op := &h.Ops[i]
+		if !slices.ContainsFunc(op.Writes, func(w Write) bool { return isAccount(w.Value) && a.leaves(w.Key) }) {
+			continue
+		}
+		for _, w := range writes {
+			if slices.Contains(op.Writes, Write{w.Key, w.Value}) {
+				halves = append(halves, w)
+			}
+		}
+	}
+	return halves
+}
+
 // due returns those of some writes that the order has not left in doubt, oldest first.
 func (a *Applied) due(writes []Read) []Read {
-	all := slices.DeleteFunc(slices.Clone(writes), func(w Read) bool {
-		return slices.ContainsFunc(a.Left, func(s Span) bool { return s.contains(w.Key) })
-	})
+	all := slices.DeleteFunc(slices.Clone(writes), func(w Read) bool { return a.leaves(w.Key) })
 	slices.SortStableFunc(all, func(a, b Read) int { return cmp.Compare(a.Revision, b.Revision) })
 	return all
 }
@@ -121,7 +140,7 @@ func (h *History) withApplied(loss *Loss, writes []Read) *History {
 		}
 		return reads
 	}
-	rest := *h
+	rest, halves := *h, h.halvesOfTransfers(loss.Applied, writes)
 	rest.Ops, rest.Watches = slices.Clone(h.Ops), slices.Clone(h.Watches)
 	for i := range rest.Ops {
 		op := &rest.Ops[i]
@@ -129,9 +148,8 @@ func (h *History) withApplied(loss *Loss, writes []Read) *History {
 			continue
 		}
 		op.Reads, op.If = rename(op.Reads), rename(op.If)
-		// The other half of a transfer may have been left in doubt.
-		audits := func(w Read) bool { _, read := op.saw(w.Key); return read && isAccount(w.Value) }
-		if op.Kind == Audit && len(loss.Applied.Left) > 0 && slices.ContainsFunc(writes, audits) {
+		audits := func(w Read) bool { _, read := op.saw(w.Key); return read }
+		if op.Kind == Audit && slices.ContainsFunc(halves, audits) {
 			op.Kind = "scan"
 		}
 	}

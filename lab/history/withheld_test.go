@@ -38,3 +38,16 @@ func TestWithheldWritesMustBeThereOnceTheyAreApplied(t *testing.T) {
 		})
 	}
 }
+
+func TestATotalIsExcusedOnlyIfATransferWasAppliedInPart(t *testing.T) {
+	transfer := op(3, 4, put("x", "2$5", 6), put("y", "2$-5", 6))
+	exported := []Read{{Key: "x", Value: "2$5", Revision: 6}, {Key: "y", Value: "2$-5", Revision: 6}}
+	for left, excused := range map[string]bool{"y": true, "z": false} {
+		applied := &Applied{Start: ms(12), Exported: exported, Left: []Span{{left, left + "0"}}}
+		h := &History{Ops: []Op{transfer, op(20, 21, audit, saw("x", "2$5", 9))}}
+		remade := h.withApplied(&Loss{Since: ms(10), Accepted: ms(15), Applied: applied}, applied.due(exported))
+		if got := remade.Ops[1].Kind != Audit; got != excused {
+			t.Errorf("with %s left in doubt, that the total is excused is %v", left, got)
+		}
+	}
+}
