@@ -12,6 +12,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 )
 
@@ -80,7 +82,7 @@ func TestRenewalsShareWritesAndPassAGroupThatIsDown(t *testing.T) {
 			synctest.Wait()
 			return node.calls.Load() - before
 		}
-		if first, second := renewAll(), renewAll(); first > 12 || second > 12 {
+		if first, second := renewAll(), renewAll(); first > 10 || second > 10 { // each group has two reads, and three writes
 			t.Errorf("the renewals took %d transactions, and then %d", first, second)
 		}
 		for id := range int64(2) {
@@ -93,5 +95,43 @@ func TestRenewalsShareWritesAndPassAGroupThatIsDown(t *testing.T) {
 		renewAll()
 		node.upperDown.Store(true)
 		renewAll()
+	})
+}
+
+// A finalizedNode's leases get keepers.
+type finalizedNode struct{ *farNode }
+
+func (finalizedNode) Self() plan.NodeID { return 1 }
+func (finalizedNode) Membership() *membership.View {
+	return &membership.View{Version: version.At(version.RowChecksums)}
+}
+
+func TestTheLaterRenewalsOfShortLeasesTakeTwoReadsForEachGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leases = 200
+		node := finalizedNode{&farNode{data: kvtest.NewStore(1)}}
+		l := New(node)
+		for id := range int64(leases) {
+			if _, _, err := ttl.Grant(l.Store(t.Context()), ttl.Lease{ID: id + 1, TTL: 60}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for round := range 3 {
+			before := node.calls.Load()
+			for id := range int64(leases) {
+				err := l.Renew(id+1, nil, func(r Renewed) {
+					if r.Err != nil || r.TTL != 60 {
+						t.Errorf("a renewal gave %+v", r)
+					}
+				})
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(time.Second)
+			if calls := node.calls.Load() - before; round > 0 && calls > 4 {
+				t.Errorf("the renewals took %d transactions", calls)
+			}
+		}
 	})
 }
