@@ -22,7 +22,7 @@ func TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp(t *testing.T) {
 	renewThroughAFlood(t, plan.Layout{Protocol: plan.Rowaa, Leader: 1, Replicas: all, Voters: all, Readers: all})
 }
 
-func TestNoFloodOfBatchesDelaysARenewalAtANodeThatIsNoReader(t *testing.T) {
+func TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore(t *testing.T) {
 	t.Parallel()
 	if knownbug.MayFail(t, "bug-one-core-flood.md", `its client would give up`) {
 		return
