@@ -146,6 +146,8 @@ type Plan struct {
 	// Gone is the voters that have been removed from the cluster. Nothing of theirs counts from this plan on, so a
 	// majority of the others holds all that was committed before it.
 	Gone Nodes
+	// Away is the notes about voters that have been down for a while. See Note.
+	Away Notes
 	// Generation rises by one whenever a change of voters ends, which is when Outgoing is cleared.
 	Generation uint64
 
@@ -200,6 +202,7 @@ func (p *Plan) Code(c *codec.Coder) {
 	codec.Bool(c, 12, &p.Provisional)
 	codec.Strings(c, 13, &p.Expected)
 	codec.Uint(c, 160, &p.Generation)
+	codec.Values(c, 320, &p.Away)
 }
 
 // A Descriptor says where a group's keys were to be found, as of an epoch.

@@ -25,6 +25,7 @@ type Output struct {
 	Evictions []plan.Reader // the readers whose sessions the node should have ended
 	Released  plan.Epoch    // this node's reader, if added up to this epoch, must stop for good
 	Snapshots []plan.NodeID // the followers that cannot catch up from the log; repeated at each tick
+	Returned  []plan.NodeID // the voters that are away and alive, whose stays should be ended; repeated likewise
 	Events    []event.Event
 
 	// LeaderChanged says that the term has changed, or the node to which requests should go.
@@ -106,7 +107,7 @@ func (o *Output) Report(e event.Event) { o.Events = append(o.Events, e) }
 
 // Empty reports whether nothing has been asked for since the last Reset.
 func (o *Output) Empty() bool {
-	return len(o.Messages)+len(o.Waits)+len(o.Watched)+len(o.Evictions)+len(o.Snapshots)+len(o.Events) == 0 &&
+	return len(o.Messages)+len(o.Waits)+len(o.Watched)+len(o.Evictions)+len(o.Snapshots)+len(o.Returned)+len(o.Events) == 0 &&
 		o.Sync == 0 && o.Released == 0 && !o.LeaderChanged && !o.Wake
 }
 
@@ -115,5 +116,6 @@ func (o *Output) Reset() {
 	clear(o.Messages)
 	o.Messages, o.Waits, o.Watched = o.Messages[:0], o.Waits[:0], o.Watched[:0]
 	o.Evictions, o.Snapshots, o.Events = o.Evictions[:0], o.Snapshots[:0], o.Events[:0]
+	o.Returned = o.Returned[:0]
 	o.Sync, o.Released, o.Urgent, o.LeaderChanged, o.Wake = 0, 0, false, false, false
 }

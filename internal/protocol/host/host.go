@@ -103,6 +103,7 @@ type Host struct {
 	submitters  []func()     // see SubmitSoon
 	submitting  int          // the transactions that they have
 	partners    plan.Nodes   // the nodes that it shared groups with at the last watch; never modified
+	returns     returns
 	watchAt     clock.Instant
 	tickAt      clock.Instant
 }

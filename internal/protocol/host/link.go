@@ -80,6 +80,8 @@ func (h *Host) drainShard() {
 		out.DeclinedSnapshot = false
 		h.node.Peers.OwnDisk.DeclinedSnapshot()
 	}
+	h.returns.want(out.Returned)
+	out.Returned = out.Returned[:0]
 	h.node.Heartbeater.Expired = out.Expired
 	h.node.Heartbeater.SetLacked(h.shard.Lacked())
 }

@@ -43,6 +43,7 @@ type MemberLease struct {
 	vouching
 	hearsay
 	rulesPolls
+	knownStays
 
 	pollingSince clock.Instant // zero unless a renewal is due
 	polledAt     clock.Instant
@@ -57,6 +58,8 @@ type answer struct {
 	knows   bool
 	sent    clock.Instant // by the clock of
 	nonce   uint32        // this boot of it
+
+	hadEveryStay bool // one of its Current reports lacked no stay that was in its log
 
 	records      []wire.LineageRecord
 	recordsAsked clock.Instant // when the query for those was sent
@@ -108,6 +111,7 @@ func (l *MemberLease) Learn(s wire.System) {
 
 // Hear takes in a report. The caller must add its fences to the membership.
 func (l *MemberLease) Hear(from plan.NodeID, report *wire.MemberReport) {
+	l.LearnStays(report.Stays)
 	if l.Learn(report.System); report.Query.Nonce != l.peers.Boot().Nonce || l.system.Fenced.Has(l.peers.self) {
 		return
 	}
@@ -117,7 +121,9 @@ func (l *MemberLease) Hear(from plan.NodeID, report *wire.MemberReport) {
 	if a.heardAt, a.awaits = l.peers.clock.Now(), report.Awaits; report.Current && report.Query.Sent > a.current.Sent {
 		a.current = report.Query
 	}
+	a.hadEveryStay = a.hadEveryStay || report.Current && !report.StaysPending
 	l.answers[from] = a
+	l.noteStaysRead()
 	l.peers.NoteAnswer(from, report.Query.Sent)
 	askedAt := reached(l, func(q wire.MemberQuery) clock.Instant { return q.Sent })
 	// A first lease needs the query's lineage, if it has one, to have been announced. See hearsay.go.

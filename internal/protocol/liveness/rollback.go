@@ -66,7 +66,9 @@ type peerBoot struct {
 	inherited bool          // this boot has that from its disk alone
 	confirmed bool          // it has found nothing wrong with this node's boot
 	empty     bool          // its machine has been found without a usable disk, since it was last heard from
-	old       bool          // likewise, with a copy of its disk that is known to be old; or an operator has waived its word
+	old       bool          // likewise, with a copy of its disk that is known to be old
+
+	waivedUntil clock.Instant // see Waive
 
 	// See hearsay.go.
 	wholeIn      uint64       // as in a wire.LineageRecord
@@ -114,6 +116,7 @@ func (r *RollbackCheck) admit(from plan.NodeID, packet *wire.Packet) (rebooted, 
 	}
 	synced = packet.SyncCount > peer.syncCount
 	peer.syncCount, peer.empty, peer.old = max(peer.syncCount, packet.SyncCount), false, false
+	peer.waivedUntil = 0
 	return rebooted, synced, nil
 }
 
@@ -128,8 +131,14 @@ func (r *RollbackCheck) Passed() bool { return r.passed }
 // NoteEmpty records that a node's machine is running without a usable disk.
 func (r *RollbackCheck) NoteEmpty(id plan.NodeID) { r.peer(id).empty = true }
 
-// NoteOld records that no check is to wait for a node: its disk has been found old, or an operator has waived its word.
+// NoteOld records that no check is to wait for a node: its disk has been found old.
 func (r *RollbackCheck) NoteOld(id plan.NodeID) { r.peer(id).old = true }
+
+// Waive records an operator's word that no check need wait for a node. That says nothing of disks that are restored later,
+// so it lasts only for a MemberLeaseTerm, or until the node is heard from.
+func (r *RollbackCheck) Waive(id plan.NodeID) {
+	r.peer(id).waivedUntil = r.clock.Now().Add(MemberLeaseTerm)
+}
 
 // SyncCounts returns what this node must remember of the others, with or without the lineages that it has only inherited.
 func (r *RollbackCheck) SyncCounts(inherited bool) []SyncCount {

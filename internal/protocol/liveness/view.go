@@ -113,6 +113,13 @@ type View interface {
 	// DiskMissing reports whether a node cannot say what its disk holds, although that may matter: its machine is
 	// empty, or it has been removed.
 	DiskMissing(plan.NodeID) bool
+	// Waived reports whether an operator has just said that nothing is to wait for a silent node. Its disk then counts as lost.
+	Waived(plan.NodeID) bool
+
+	// Stay returns the latest of a node's stays that this one has heard of.
+	Stay(plan.NodeID) plan.Stay
+	// HasReadStays reports whether Stay includes all that the system group had committed when this node booted.
+	HasReadStays() bool
 }
 
 // AnyDown reports whether any of the nodes is Down.
@@ -241,8 +248,11 @@ func (p *Peers) Confirmed(id plan.NodeID) bool { return id == p.self || p.Rollba
 
 // DiskLost implements View.
 func (p *Peers) DiskLost(id plan.NodeID) bool {
-	return p.members.Fenced.Has(id) || p.Rollback.known(id).old
+	return p.members.Fenced.Has(id) || p.Rollback.known(id).old || p.Waived(id)
 }
+
+// Waived implements View.
+func (p *Peers) Waived(id plan.NodeID) bool { return p.clock.Now() < p.Rollback.known(id).waivedUntil }
 
 // DiskMissing implements View.
 func (p *Peers) DiskMissing(id plan.NodeID) bool {

@@ -115,6 +115,7 @@ func (l *MemberLease) Address(query wire.MemberQuery, to plan.NodeID) *wire.Memb
 	if check.lineageConfirmed {
 		query.WholeIn = l.system.Generation
 	}
+	query.LastStay = l.lastStay
 	query.Echo, query.EchoNonce = l.answers[to].sent, l.answers[to].nonce
 	if query.RollsFrom = l.since; !l.awaited && len(l.rolls) > 0 {
 		query.RollsFrom = l.rolls[len(l.rolls)-1].Generation + 1

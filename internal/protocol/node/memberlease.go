@@ -78,6 +78,12 @@ func (n *Node) consultSystem(replicas Replicas) bool {
 			n.Fail(fmt.Errorf("the users and roles: %w", err))
 			return false
 		}
+		stays, err := n.appliedStays()
+		if err != nil {
+			n.Fail(fmt.Errorf("the system group's stays: %w", err))
+			return false
+		}
+		n.Peers.Lease.LearnStays(stays)
 		n.systemConsulted, n.rulesApplied = applied, rules.Modified
 		n.Peers.Lease.Learn(s)
 		n.Peers.Lease.LearnRolls(wire.Roll{Generation: p.Generation, Voters: p.Incumbents()})
@@ -119,7 +125,10 @@ func (n *Node) AnswerMemberQuery(replicas Replicas, from plan.NodeID, query *wir
 		if report.Current, b = replicas.Standing(plan.SystemGroup, keys.Set{fenceKeys}); b.Kind == plan.DiskCheck {
 			report.Awaits = slices.DeleteFunc(b.Nodes, func(id plan.NodeID) bool { return peers.Health(id) != liveness.Down })
 		}
+		applied, _ := replicas.Standing(plan.SystemGroup, keys.Set{stayKeys})
+		report.StaysPending = report.Current && !applied
 	}
+	peers.Lease.TellStays(report)
 	if report.Current && query.Word.Reading != 0 {
 		n.answerRules(replicas, from, report)
 	}

@@ -23,6 +23,8 @@ func (r *Replica) Blocker() plan.Blocker {
 		return r.unchecked()
 	case r.lacksCheckedMajority(votes.Voters) || r.lacksCheckedMajority(votes.Outgoing):
 		return plan.Blocker{Kind: plan.DiskCheck, Nodes: r.silentWitnesses(slices.Concat(votes.Voters, votes.Outgoing))}
+	case r.lacksMajorityWithoutAway():
+		return plan.Blocker{Kind: plan.DiskCheck, Nodes: r.downAmong(slices.Concat(votes.Voters, votes.Outgoing))}
 	case r.Leader() == 0:
 		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.downAmong(slices.Concat(votes.Voters, votes.Outgoing))}
 	case l != nil && len(l.predecessor.awaited()) > 0:
@@ -72,10 +74,17 @@ func (r *Replica) lacksCheckedMajority(voters plan.Nodes) bool {
 	return !plan.MajorityOf(voters).Met(counts) && len(r.silentWitnesses(voters)) > 0
 }
 
+// lacksMajorityWithoutAway reports whether the system group needs a voter that is away, and so cannot commit its return.
+func (r *Replica) lacksMajorityWithoutAway() bool {
+	counts := func(id plan.NodeID) bool { return !r.down(id) && r.counts(id) }
+	return r.state.ID == plan.SystemGroup && r.HasNotes() && !r.committedPlan().Quorate(counts)
+}
+
 // silentWitnesses returns the voters that are down, and that no rollback check does without.
 func (r *Replica) silentWitnesses(voters plan.Nodes) plan.Nodes {
+	away := r.check.Away(r.node, r.known())
 	return slices.DeleteFunc(r.downAmong(voters), func(id plan.NodeID) bool {
-		return r.committedPlan().Gone.Has(id) || r.node.Peers.DiskLost(id)
+		return r.committedPlan().Gone.Has(id) || away.Has(id) || r.node.Peers.DiskLost(id)
 	})
 }
 

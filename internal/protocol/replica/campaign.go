@@ -113,7 +113,7 @@ func (c *consensus) notice(ask bool) *wire.Notice {
 
 // campaign does what is due at a tick with no leader.
 func (c *consensus) campaign() {
-	action := c.election.Tick(c.Status() == Active, c.committedPlan())
+	action := c.election.Tick(c.mayStand(), c.committedPlan())
 	if action != election.Wait {
 		for _, id := range c.Newest().Replicas {
 			if id != c.node.Self && !c.down(id) {
@@ -168,9 +168,12 @@ func (c *consensus) enterTerm(term uint64) {
 	}
 }
 
+// mayStand reports whether this replica may ask for votes.
+func (c *consensus) mayStand() bool { return c.Status() == Active && c.counts(c.node.Self) }
+
 // Stand has a voter stand for election at once, with no pre-vote.
 func (c *consensus) Stand() {
-	if c.Status() != Active {
+	if !c.mayStand() {
 		return
 	}
 	if c.election.Standing() {

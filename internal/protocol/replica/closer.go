@@ -115,10 +115,11 @@ func (c *closer) review(background plan.Nodes) {
 	c.publish()
 }
 
-// quorums returns the sets of voters, any of which a later leader might ask for its bound.
+// quorums returns the sets of voters, any of which a later leader might ask for its bound. That one does without a voter
+// that its last plan notes as away, whatever the stay. So such a voter's place is taken by nobody, whose grants never come.
 func (c *closer) quorums() (quorums []plan.Nodes) {
 	add := func(p *plan.Plan) {
-		for _, voters := range []plan.Nodes{p.Voters, p.Outgoing} {
+		for _, voters := range []plan.Nodes{c.withoutAway(p.Voters), c.withoutAway(p.Outgoing)} {
 			if len(voters) > 0 && !slices.ContainsFunc(quorums, func(q plan.Nodes) bool { return slices.Equal(q, voters) }) {
 				quorums = append(quorums, voters)
 			}
@@ -129,6 +130,20 @@ func (c *closer) quorums() (quorums []plan.Nodes) {
 		add(change.Plan)
 	}
 	return quorums
+}
+
+// withoutAway returns some voters, with zero for each that the applied plan or a later one notes as away.
+func (c *closer) withoutAway(voters plan.Nodes) plan.Nodes {
+	if !c.HasNotes() {
+		return voters
+	}
+	voters = slices.Clone(voters)
+	for i, id := range voters {
+		if c.state.Plan.Away.Has(id) || c.Newest().Away.Has(id) {
+			voters[i] = 0
+		}
+	}
+	return voters
 }
 
 // yield ends the closings before a leader transfer, with one that is far enough ahead for the readers to go on until

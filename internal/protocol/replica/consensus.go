@@ -103,11 +103,12 @@ func (c *consensus) countAcknowledgements() {
 			if id == c.node.Self {
 				return c.durable, true
 			}
-			return l.follower(id).Match(), true
+			return l.follower(id).Match(), c.counts(id)
 		})
 	}
 	for _, f := range l.flow.Followers() {
-		if needed > commit && f.Match() >= needed && (changing || p.Voters.Has(f.ID)) {
+		helps := needed > commit && f.Match() >= needed && (changing || p.Voters.Has(f.ID))
+		if helps && c.counts(f.ID) {
 			m := raftMessage(raftpb.MsgAppResp, c.Term())
 			m.Index = f.Match()
 			c.raft.step(f.ID, m)
@@ -144,7 +145,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			}
 		}
 	case raftpb.MsgPreVoteResp:
-		if c.election.CountsPreVote(m) {
+		if c.election.CountsPreVote(m) && (m.Reject || c.counts(from)) {
 			c.step(from, m)
 		}
 	case raftpb.MsgApp:
@@ -157,7 +158,9 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 	case raftpb.MsgVoteResp:
 		c.node.Peers.HearOfMembership(m.Membership)
 		c.election.NoteAnswer(from, m)
-		c.receiveVote(from, m)
+		if m.Reject || c.counts(from) {
+			c.receiveVote(from, m)
+		}
 	}
 }
 

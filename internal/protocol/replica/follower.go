@@ -117,7 +117,9 @@ func (f *follower) adoptCommit() {
 	e := f.election
 	newVoters := slices.ContainsFunc(f.tail.reshapes, func(e *Entry) bool {
 		replan, ok := e.Command.(*group.Replan)
-		return commit < e.Index && e.Index <= upTo && !(ok && sameMembers(f.planAfter(commit), replan.Plan))
+		before := f.planAfter(commit)
+		same := ok && sameMembers(before, replan.Plan) && slices.Equal(before.Away, replan.Plan.Away)
+		return commit < e.Index && e.Index <= upTo && !same
 	})
 	if e.Standing() && !newVoters {
 		upTo = min(upTo, f.wantedUpTo) // a diverged leader may have committed more than it has called stable

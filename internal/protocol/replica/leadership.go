@@ -275,6 +275,7 @@ func (l *Leadership) announce() {
 // tick looks after followers and readers that are late. It reports whether anything is under way.
 func (l *Leadership) tick() (busy bool) {
 	l.transfer.expire()
+	l.acknowledged = l.acknowledged || l.HasNotes() // a voter that has returned may complete a majority
 	catchingUp, replicated := l.flow.Tick()
 	l.log.Trim(replicated)
 	l.readers.excuseLate(l.transfer.exclusive)

@@ -63,7 +63,7 @@ func (p *predecessor) awaited() plan.Nodes {
 	}
 	newest := p.Newest()
 	down := slices.DeleteFunc(p.downAmong(slices.Concat(newest.Voters, newest.Outgoing)), func(id plan.NodeID) bool {
-		return newest.Gone.Has(id) || p.node.Peers.DiskLost(id)
+		return uncounted(newest).Has(id) || p.node.Peers.DiskLost(id)
 	})
 	if _, known := p.boundWithout(down); !known {
 		return nil
@@ -82,7 +82,7 @@ func (p *predecessor) boundWithout(ignored plan.Nodes) (kv.Revision, bool) {
 	// Any closing above the log's last stamp was within a ceiling from both these sets, so either will do.
 	holder, newest := wire.Holder{Node: p.Node, Session: p.Session}, p.Newest()
 	revoked := func(voters plan.Nodes) (kv.Revision, bool) {
-		excused := p.excuses(voters, newest.Gone)
+		excused := p.excuses(voters, uncounted(newest))
 		lost := func(id plan.NodeID) bool { return ignored.Has(id) || excused(id) }
 		return p.node.Leases.Revoked(holder, p.Nonce, voters, lost, p.resumed...)
 	}
@@ -92,6 +92,16 @@ func (p *predecessor) boundWithout(ignored plan.Nodes) (kv.Revision, bool) {
 		return other, true
 	}
 	return bound, known
+}
+
+// uncounted returns the voters whose grants the last closer has not used since a plan, which is stamped above all that it
+// had closed by then. That closer either logged the last plan of a log itself, or was elected with it.
+func uncounted(p *plan.Plan) plan.Nodes {
+	nodes := p.Gone
+	for _, note := range p.Away {
+		nodes = nodes.With(note.Node)
+	}
+	return nodes
 }
 
 // excuses returns the test of whether a voter need not say what it has granted. Any one of those that do say may have an

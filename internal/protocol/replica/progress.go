@@ -45,6 +45,12 @@ func (v flowView) Successor() plan.NodeID {
 	return 0
 }
 
+// Withholds keeps the system group's entries from a voter that is away. After a power cut it might otherwise have the only
+// log that the others would vote for, and could neither stand nor return.
+func (v flowView) Withholds(id plan.NodeID) bool {
+	return v.state.ID == plan.SystemGroup && !v.counts(id)
+}
+
 func (v flowView) Needs(id plan.NodeID) bool {
 	for _, p := range []*plan.Plan{v.stablePlan(), v.Newest()} {
 		if reader, reads := p.Reader(id); reads && !v.lead.readers.Excused(reader, p) {
@@ -173,8 +179,9 @@ func (l *Leadership) memberCondition(id plan.NodeID) plan.Condition {
 	_, keepsUp := l.Lag(id)
 	c := plan.Condition{Site: member.Site, Removed: member.Standing == membership.Removed || l.Newest().Gone.Has(id)}
 	c.Alive = health.Alive() && health != liveness.Leaving && !c.Removed
-	c.CaughtUp = c.Alive && keepsUp
-	c.Lagging = c.Alive && !keepsUp && f != nil && f.HasData()
+	counts := c.Alive && l.counts(id)
+	c.CaughtUp = counts && keepsUp
+	c.Lagging = counts && !keepsUp && f != nil && f.HasData()
 	c.Gap = l.HasGap(id)
 	return c
 }

@@ -289,6 +289,7 @@ func (r *Replica) Tick() time.Duration {
 	if r.unleased() {
 		return r.tickUnleased()
 	}
+	r.welcomeBack()
 	switch r.Status() {
 	case Sealed:
 		return 0

@@ -70,7 +70,7 @@ func (r *Replica) logReport(query *wire.LogQuery) *wire.LogReport {
 	report := &wire.LogReport{
 		Group: r.state.ID, Nonce: query.Nonce, Term: r.Term(), Last: r.log.Last(),
 		Trusted: r.check.Trusted(), Leads: r.lead != nil, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing,
-		Gone: p.Gone, Asked: query.Sent,
+		Gone: p.Gone, Asked: query.Sent, Away: p.Away, Returning: r.returning(),
 	}
 	if newest := r.Newest(); !slices.Equal(newest.Voters, p.Voters) {
 		report.Incoming = newest.Voters
@@ -90,12 +90,15 @@ func (r *Replica) noteAcknowledgement(from plan.NodeID, m *wire.Raft) {
 
 func (r *Replica) known() rollback.Known {
 	p := r.committedPlan()
-	return rollback.Known{Group: r.state.ID, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing, Gone: p.Gone}
+	return rollback.Known{
+		Group: r.state.ID, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing, Gone: p.Gone, Away: p.Away,
+		Returning: r.returning(),
+	}
 }
 
 func (r *Replica) evaluateReports() {
 	if r.check.Warm() {
-		if term, resumed := r.check.Resume(r.node.Self, r.logReport(&wire.LogQuery{Warm: true})); resumed {
+		if term, resumed := r.check.Resume(r.node.Self, r.logReport(&wire.LogQuery{Warm: true}), r.noted()); resumed {
 			r.rejoin(term)
 		}
 	}

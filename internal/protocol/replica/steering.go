@@ -18,8 +18,9 @@ const (
 
 	// steerEvery is how often a group that is merely being written to looks for a step to take.
 	steerEvery = 4*Soon - Soon/2
-	// A reader that is down stays in an idle group's plan for this long, in case it is only a hiccup.
-	dropIdleReaderAfter = 2 * time.Second
+	// A node that is down may only have a hiccup for this long. Then it stops being a reader even of an idle group, and is
+	// noted as away if it votes.
+	hiccupLasts = 2 * time.Second
 )
 
 // Steering changes a group's plan, span and leader. Only a leader does that, and it takes one step at a time: each is
@@ -146,7 +147,7 @@ func (s *Steering) tick(busy bool) time.Duration {
 	switch {
 	case busy:
 		return Soon
-	case !reached || p.Provisional || liveness.AnyDown(s.node.Peers, p.Replicas):
+	case !reached || p.Provisional || len(p.Away) > 0, liveness.AnyDown(s.node.Peers, p.Replicas):
 		return Seldom
 	case !s.lead.closer.pace.idle:
 		return idleAfter / 8
@@ -181,6 +182,9 @@ func (s *Steering) step() {
 	}
 	if s.held = next.Held; s.held && !s.onlyTidies(p) {
 		s.await(s.awaited(plan.VoterChange).Nodes)
+	}
+	if p == s.state.Plan {
+		next = s.withNotes(p, next)
 	}
 	switch {
 	case p.Provisional && s.mayConfirm():
@@ -287,7 +291,7 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 		c.Queueing = f.Queueing()
 	}
 	if reader, reads := p.Reader(id); reads {
-		c.Dropped = l.readers.Excused(reader, p) || peers.DownFor(id) > dropIdleReaderAfter
+		c.Dropped = l.readers.Excused(reader, p) || peers.DownFor(id) > hiccupLasts
 	}
 	if f := l.follower(id); f != nil && f.Rebuilding() {
 		c.Session, c.Dropped = 0, true

@@ -52,6 +52,8 @@ type Output struct {
 	DeclinedSnapshot bool
 	// Expired is the latest upkeep.Collector.Expired, which the node saves for Config.Expired at the next boot.
 	Expired kv.Revision
+	// Returned is that of each replica's env.Output.
+	Returned []plan.NodeID
 }
 
 // A Host is every call by which a shard changes its node at once. Each method says why it is not part of the Output.

@@ -297,6 +297,7 @@ func (rep *localReplica) updateNode(out *replica.Output) {
 			sh.output.Report(event.Event{Kind: event.Eviction, Group: rep.state().ID, Peer: reader.Node})
 		}
 	}
+	sh.output.Returned = append(sh.output.Returned, out.Returned...)
 	if out.Promised {
 		rep.promise = out.Promise
 		sh.host.Promise(rep.state().ID, out.Promise)

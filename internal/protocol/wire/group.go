@@ -100,6 +100,9 @@ type (
 		// The last plan that the sender knows to be committed.
 		Epoch                  plan.Epoch
 		Voters, Outgoing, Gone plan.Nodes
+		Away                   plan.Notes
+		// Returning is the voters whose notes a later plan in the sender's log drops.
+		Returning plan.Nodes
 		// Incoming is the voters of a later plan in the sender's log, if they differ. Another node may know it to be committed.
 		Incoming plan.Nodes
 
@@ -290,6 +293,8 @@ func (m *LogReport) Code(c *codec.Coder) {
 	codec.Optional(c, 160, &m.Witness)
 	codec.Int(c, 161, &m.Asked)
 	codec.Struct(c, 162, &m.Incoming)
+	codec.Values(c, 163, &m.Away)
+	codec.Struct(c, 164, &m.Returning)
 }
 
 // Code implements codec.Value.

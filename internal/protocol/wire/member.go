@@ -25,6 +25,7 @@ type (
 		RollsFrom   uint64     // the first generation whose voters the sender wants to be told
 		WholeIn     uint64     // as in a LineageRecord, of the sender
 		About       plan.Nodes // those whose lineages it wants to be told
+		LastStay    plan.Stay  // the highest that it knows
 
 		// A query that has a Word may give its sender a lease on the users and roles. See liveness/rules.go.
 		Word    RulesWord
@@ -47,6 +48,9 @@ type (
 
 		WholeIn uint64          // as in a LineageRecord, of the lineage that it Knows
 		Records []LineageRecord // those that it has of the query's About, in order
+
+		Stays        plan.Notes // of every node that has ever returned, unless the query shows that they are known
+		StaysPending bool       // the sender's log may have a later one
 
 		Reading kv.Revision // a cluster time that the sender has reached
 		// These answer a query that has a Word.
@@ -93,6 +97,7 @@ func (m *MemberQuery) Code(c *codec.Coder) {
 	codec.Struct(c, 12, &m.Missing)
 	codec.Int(c, 13, &m.Asked)
 	codec.Int(c, 14, &m.Waited)
+	codec.Int(c, 15, &m.LastStay)
 }
 
 // Code implements codec.Value.
@@ -114,6 +119,8 @@ func (m *MemberReport) Code(c *codec.Coder) {
 	codec.Bool(c, 15, &m.RulesPending)
 	codec.Int(c, 16, &m.Reading)
 	codec.Values(c, 17, &m.LastPolls)
+	codec.Values(c, 18, &m.Stays)
+	codec.Bool(c, 19, &m.StaysPending)
 }
 
 // Code implements codec.Value.

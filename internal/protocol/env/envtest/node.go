@@ -43,6 +43,8 @@ type peer struct {
 	unleased           bool
 	diskLost           bool
 	diskMissing        bool
+	waived             bool
+	stay               plan.Stay
 
 	thinUplink, full bool
 	capacity         int
@@ -141,6 +143,10 @@ func (n *Node) set(id plan.NodeID, key string, v Value) (known bool) {
 		p.diskLost = true
 	case "disk-missing":
 		p.diskMissing = true
+	case "waived":
+		p.waived, p.diskLost = true, true
+	case "stay":
+		p.stay = plan.Stay(v.Int())
 	case "rtt":
 		p.rtt = v.Duration()
 	case "detour":
@@ -185,6 +191,9 @@ func (n *Node) Leased() bool                             { return !n.peers[n.Sel
 func (n *Node) AwaitsLease(plan.NodeID) bool             { return false }
 func (n *Node) DiskLost(id plan.NodeID) bool             { return n.peers[id].diskLost }
 func (n *Node) DiskMissing(id plan.NodeID) bool          { return n.peers[id].diskMissing }
+func (n *Node) Waived(id plan.NodeID) bool               { return n.peers[id].waived }
+func (n *Node) Stay(id plan.NodeID) plan.Stay            { return n.peers[id].stay }
+func (n *Node) HasReadStays() bool                       { return n.Leased() }
 func (n *Node) Boot() wire.Boot                          { return wire.Boot{Nonce: n.Nonce(n.Self)} }
 func (n *Node) RecentFailure() bool                      { return n.recentFailure }
 func (n *Node) Lateness() time.Duration                  { return n.lateness }

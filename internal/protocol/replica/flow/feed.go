@@ -101,6 +101,9 @@ func (f *Follower) mayFeed() bool {
 	if successor := l.Group.Successor(); successor != 0 && successor != f.ID {
 		return false // it will get the rest from the next leader
 	}
+	if l.Group.Withholds(f.ID) {
+		return false
+	}
 	return !f.waiting() && !f.needsSnapshot() && l.Peers.Health(f.ID) != liveness.Down &&
 		l.Group.Committed().Replicas.Has(f.ID)
 }

@@ -51,6 +51,8 @@ type Group interface {
 	// Needs reports whether the group waits for a replica whatever the majority does. That is so of a reader that
 	// may still be reading, and of the next leader.
 	Needs(plan.NodeID) bool
+	// Withholds reports whether a replica is to be sent no entries for now.
+	Withholds(plan.NodeID) bool
 	// Successor returns the replica that must get the whole log before a leader transfer can begin, or zero.
 	Successor() plan.NodeID
 }

@@ -49,12 +49,13 @@ func newScript() *script {
 	return s
 }
 
-func (s *script) Proposed() uint64          { return s.log.Last().Index }
-func (s *script) Reshaping() bool           { return s.pending != nil }
-func (s *script) Newest() *plan.Plan        { return cmp.Or(s.pending, s.state.Plan) }
-func (s *script) Committed() *plan.Plan     { return s.state.Plan }
-func (s *script) Needs(id plan.NodeID) bool { return s.needed.Has(id) }
-func (s *script) Successor() plan.NodeID    { return s.successor }
+func (s *script) Proposed() uint64           { return s.log.Last().Index }
+func (s *script) Reshaping() bool            { return s.pending != nil }
+func (s *script) Newest() *plan.Plan         { return cmp.Or(s.pending, s.state.Plan) }
+func (s *script) Committed() *plan.Plan      { return s.state.Plan }
+func (s *script) Withholds(plan.NodeID) bool { return false }
+func (s *script) Needs(id plan.NodeID) bool  { return s.needed.Has(id) }
+func (s *script) Successor() plan.NodeID     { return s.successor }
 
 func (s *script) KeysOf(*raftpb.Entry) keys.Set { return nil }
 

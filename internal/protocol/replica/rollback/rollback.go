@@ -34,6 +34,8 @@
 // The disk of a voter that has been removed is only missing, until a committed plan has it as gone. A removal shows
 // that the group's present voters could do without it, and the plan that a check goes by may be an earlier one.
 //
+// Nor does anybody wait for a voter that the group has noted as away: see away.go.
+//
 // A process that restarts on a machine that stayed up needs only a majority: see warm.go.
 package rollback
 
@@ -155,6 +157,8 @@ type Known struct {
 	Group                  plan.GroupID
 	Epoch                  plan.Epoch // of the last committed plan,
 	Voters, Outgoing, Gone plan.Nodes // which has these
+	Away                   plan.Notes // and these notes,
+	Returning              plan.Nodes // but for those that the newest plan in the replica's own log drops
 }
 
 // Latest returns what is known, with the voters of a later plan if one has been reported.
@@ -165,6 +169,7 @@ func (c *Check) Latest(k Known) Known {
 	for _, r := range c.reports {
 		if r.Epoch > k.Epoch {
 			k.Epoch, k.Voters, k.Outgoing, k.Gone = r.Epoch, r.Voters, r.Outgoing, r.Gone
+			k.Away, k.Returning = r.Away, nil
 		}
 	}
 	return k
@@ -309,14 +314,18 @@ func (c *Check) Unheard(node *env.Node, k Known) plan.Nodes {
 // excused returns the witnesses whose word the check does without.
 func (c *Check) excused(node *env.Node, k Known) plan.Nodes {
 	k = c.Latest(k)
+	away := c.Away(node, k)
 	witnessed := func(voters plan.Nodes) bool { // every majority of them has one that can report
 		doubtful := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
-			return k.Gone.Has(id) || id != node.Self && !diskless(node, id)
+			return k.Gone.Has(id) || id != node.Self && !diskless(node, id) && !away.Has(id)
 		})
 		return len(doubtful) < plan.MajorityOf(voters).Size()
 	}
 	spare := witnessed(k.Voters) && witnessed(k.Outgoing) && witnessed(c.incomingVoters(k))
 	return slices.DeleteFunc(c.Witnesses(k), func(id plan.NodeID) bool {
+		if away.Has(id) {
+			return false
+		}
 		return !k.Gone.Has(id) && !node.Peers.DiskLost(id) && !(spare && node.Peers.DiskMissing(id))
 	})
 }

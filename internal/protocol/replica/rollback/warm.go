@@ -18,6 +18,7 @@ import (
 // generation, it needs a majority of those too. Each of the voters in these majorities
 //
 //   - still knows its lineage;
+//   - has no away note in this replica's log, for the copy may have been checked without it (spec/awaywarm.pml);
 //   - has no plan beyond that next generation, for the copy may have been checked by later voters; and
 //   - is trusted, or else could itself resume, from no earlier voters, in a lineage that all the rest know.
 //
@@ -58,9 +59,9 @@ func (c Check) ForSplit() Check {
 	return Check{stage: asking, counted: c.counted}
 }
 
-// Resume trusts a Warm replica if the reports allow, given the one that it would make itself. It returns the term
-// that the replica must then enter.
-func (c *Check) Resume(self plan.NodeID, own *wire.LogReport) (term uint64, resumed bool) {
+// Resume trusts a Warm replica if the reports allow, given the one that it would make itself, and the voters that a plan
+// in its log notes as away. It returns the term that the replica must then enter.
+func (c *Check) Resume(self plan.NodeID, own *wire.LogReport, away plan.Nodes) (term uint64, resumed bool) {
 	// A store that is older than its log has earlier plans than the record.
 	if !c.vouches(own, own) || own.Witness.Generation < c.counted.Generation {
 		return 0, false
@@ -69,7 +70,7 @@ func (c *Check) Resume(self plan.NodeID, own *wire.LogReport) (term uint64, resu
 	incoming := c.incoming(reports)
 	reports = slices.DeleteFunc(reports, func(r report) bool {
 		votes := c.counted.Voters.Has(r.from) || incoming.Has(r.from)
-		return !votes && r.from != self || !c.vouches(r.LogReport, own)
+		return r.from != self && (!votes || away.Has(r.from)) || !c.vouches(r.LogReport, own)
 	})
 	var sound plan.Nodes
 	best := own.Last

@@ -47,10 +47,10 @@ func (t *Tally) Held(p *plan.Plan) uint64 {
 	return held
 }
 
-// Committed is Held for the voters alone.
+// Committed is Held for the voters alone. Those with an away note do not count, even if they have returned.
 func (t *Tally) Committed(p *plan.Plan) uint64 {
 	if len(p.Outgoing) > 0 {
 		return 0
 	}
-	return plan.Reached(p.VoteQuorum(), func(id plan.NodeID) (uint64, bool) { return t.Of(id), true })
+	return plan.Reached(p.VoteQuorum(), func(id plan.NodeID) (uint64, bool) { return t.Of(id), !p.Away.Has(id) })
 }

@@ -1,0 +1,48 @@
+package rollback
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+)
+
+// This file lets a check do without a voter that is away (plan.Note). spec/away.pml, awayjoint.pml and awayspans.pml check it.
+//
+// A majority of the others committed the note, and so holds all that came before it. Nothing since has been committed with that
+// voter's help, and it has not led, unless it has returned. So the check needs a note in the latest committed plan, and
+// proof that the voter had not returned when this node booted. Whatever happens after that uses no forgotten acknowledgement
+// but that of a leader which has reported.
+
+// Away returns the voters that the check does without for being away.
+func (c *Check) Away(node *env.Node, k Known) (away plan.Nodes) {
+	latest := c.Latest(k)
+	for _, note := range latest.Away {
+		votes := latest.Voters.Has(note.Node) || latest.Outgoing.Has(note.Node)
+		if votes && note.Node != node.Self && !c.mayHaveReturned(node, latest, note) {
+			away = append(away, note.Node)
+		}
+	}
+	if k.Group == plan.SystemGroup && !(othersBlock(node, latest.Voters, away) && othersBlock(node, latest.Outgoing, away)) {
+		return nil
+	}
+	return away
+}
+
+// mayHaveReturned reports whether a note of the latest committed plan may have ended before this boot. In a data group the
+// proof is a quorum read of the stays. In the system group a return would be in some reporter's log.
+func (c *Check) mayHaveReturned(node *env.Node, latest Known, note plan.Note) bool {
+	if latest.Group != plan.SystemGroup {
+		return !node.Peers.HasReadStays() || node.Peers.Stay(note.Node) != note.Stay
+	}
+	return latest.Returning.Has(note.Node) || slices.ContainsFunc(c.reports, func(r report) bool {
+		return r.Epoch == latest.Epoch && r.Returning.Has(note.Node)
+	})
+}
+
+// othersBlock reports whether the voters that are neither away nor this node meet every majority. The system group's
+// reporters must, since they are what stops an older copy of this disk from being vouched for (package liveness).
+func othersBlock(node *env.Node, voters, away plan.Nodes) bool {
+	reports := func(id plan.NodeID) bool { return id != node.Self && !away.Has(id) }
+	return len(voters) == 0 || plan.MajorityOf(voters).Blocking().Met(reports)
+}
