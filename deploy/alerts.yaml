@@ -48,7 +48,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} nodes wait for {{ $labels.awaited }}. Start it, or see `shapeshift groups`."
+          summary: "{{ $value }} nodes wait for {{ $labels.awaited }}. Start it, or if no disk was restored from a copy, run `shapeshift recover --no-disk-was-restored`."
           runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-restarted-voter-waits
 
       - alert: VoterChangeWaiting

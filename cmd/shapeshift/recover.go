@@ -20,13 +20,16 @@ func recoverCommand() *cobra.Command {
 		Use:   "recover",
 		Short: "Bring back the groups whose majority is gone for good; may lose writes",
 		Long: "Bring back the groups whose majority is gone for good, from the best surviving replicas.\n\n" +
-			"It first shows what it would do and what may be lost. The lost nodes are removed for good.\n\n" +
+			"If groups only wait for a silent node to check a rebooted one (`disk-check`), give --no-disk-was-restored instead.\n" +
+			"That acts at once, removes nobody, and loses nothing if it is true.\n\n" +
+			"Otherwise it first shows what it would do and what may be lost. The lost nodes are removed for good.\n\n" +
 			"If the system group has lost its majority too, the survivors found a NEW STORE. That has a new cluster\n" +
 			"ID, needs new client ports (see `shapeshift listen`), and stops any old node that it reaches. The old\n" +
 			"store serves again if its majority wakes, so this goes ahead only with --lost and --they-are-off.\n" +
 			"So does a recovery in place, if the system group needs a voter that has rebooted and waits for the lost nodes.\n\n" +
 			"If it is interrupted, run it again. It exits with 3 if it has finished, and keys are in doubt: see `shapeshift doubt`.",
-		Example: "  shapeshift recover --admin genoa-1:2381\n" +
+		Example: "  shapeshift recover --admin genoa-1:2381 --no-disk-was-restored\n" +
+			"  shapeshift recover --admin genoa-1:2381\n" +
 			"  shapeshift recover --admin genoa-1:2381 --lost newark,rotterdam,singapore --they-are-off --yes",
 		Args: cobra.NoArgs,
 	}
@@ -44,8 +47,16 @@ func recoverCommand() *cobra.Command {
 	// This saves the question, and there is no other gain to measure. It is off because a recovery can lose writes. Turn
 	// it on where nobody can answer, once the plan has been read. See journal/recovery.md.
 	flags.BoolVar(&request.Apply, "yes", false, "go ahead without asking")
+	// This ends an outage in a few seconds, without giving anybody up. It is off because a node cannot tell that its disk is an old
+	// copy, and one that is could then lose acknowledged writes. Turn it on when groups wait in `disk-check`, and you know that
+	// no disk has been put back or cloned. See journal/away-notes.md.
+	flags.BoolVar(&request.NoDiskWasRestored, "no-disk-was-restored", false,
+		"no node runs on a snapshot, backup or clone of a disk, so rebooted voters need not wait for silent ones")
 	show := withOutput(command, admin.PrintRecovery)
 	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
+		if request.NoDiskWasRestored {
+			return waive(ctx, client, request, show)
+		}
 		for {
 			var answer admin.Recovery
 			if err := client.Exchange(ctx, "/api/recover", request, &answer); err != nil {
@@ -66,6 +77,25 @@ func recoverCommand() *cobra.Command {
 			request = request.Confirming(answer)
 		}
 	})
+}
+
+// waive gives the operator's word that no disk was restored. The flag is that word, so it needs no --yes.
+func waive(ctx context.Context, client admin.Client, request admin.RecoverRequest, show func(admin.Recovery) error) error {
+	request.Apply = false
+	var answer admin.Recovery
+	if err := client.Exchange(ctx, "/api/recover", request, &answer); err != nil {
+		return err
+	}
+	if answer.Waiver == nil {
+		return errors.New("that node's release does not know --no-disk-was-restored, and has changed nothing; ask an upgraded one")
+	}
+	if err := show(answer); err != nil {
+		return err
+	}
+	if len(answer.Waiver.StillDown) > 0 {
+		return errors.New("some groups have no majority; start more nodes, or if they are gone for good, run `shapeshift recover`")
+	}
+	return nil
 }
 
 // confirmRecovery asks whether to go ahead if there is a person to ask, and otherwise says how to.

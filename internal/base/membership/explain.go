@@ -40,6 +40,7 @@ func (r *View) Explain(b plan.Blocker) string {
 	}
 	text := b.Kind.Text() + "; waiting for " + strings.Join(awaited, ", ")
 	if b.Kind == plan.DiskCheck {
+		text += "; start what is down, or if no disk was restored from a copy, run `shapeshift recover --no-disk-was-restored`"
 		text += "; if a disk is lost for good, run `" + r.recovery(b.Nodes, most) + " --they-are-off`"
 	}
 	if b.Kind == plan.Provisional && len(r.Fenced) > 0 && slices.ContainsFunc(b.Sites, func(s plan.Site) bool { return len(r.In(s)) < 3 }) {

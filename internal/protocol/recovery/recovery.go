@@ -19,6 +19,7 @@
 // The package does no I/O: Run reaches the world through a Cluster, so the simulation runs it too.
 // survey.go and layout.go choose the replicas, settle.go the transactions' fates, and steps.go the next step.
 // unconfirmed.go decides which entries count and which are withheld, and account.go keeps what was lost for later runs to repeat.
+// waiver.go is the lesser operation, which only ends the wait for silent voters' word on restarted ones.
 // rules.go keeps the users and roles. survivor.go is the other end: what a node reports, and how it carries out a Force.
 package recovery
 
@@ -90,7 +91,9 @@ type Options struct {
 	TheyAreOff bool     // the operator's word that the named nodes are off, and not merely cut off
 	AllowEmpty bool     // keys that no survivor has may come back empty
 	Apply      bool     // otherwise nothing is changed
-	Nonce      uint64   // random, so that no other run draws the same ID for a new store
+	// NoDiskWasRestored is the operator's word that no node runs on a copy of a disk. It replaces all the above: see waiver.go.
+	NoDiskWasRestored bool
+	Nonce             uint64 // random, so that no other run draws the same ID for a new store
 	// Admit, if it is set, has the newest copy of the users and roles before anything is changed, unless every survivor has
 	// that one. It returns an error if the operator may not recover under those.
 	Admit func(rules []byte) error
@@ -108,6 +111,10 @@ type Result struct {
 	Transactions    []Transaction
 	// InDoubt is the keys that are unavailable until an operator accepts them. In a plan it may have too many.
 	InDoubt keys.Set
+
+	// After Options.NoDiskWasRestored: the nodes that were not waited for, and the keys that are still down.
+	Waived          plan.Nodes
+	WithoutMajority []keys.Span
 }
 
 // A Span is some keys whose group cannot carry on.
@@ -158,6 +165,9 @@ type run struct {
 // was done so far, and running it again finishes the job.
 func Run(cluster Cluster, known *membership.View, options Options) (*Result, error) {
 	r := &run{Cluster: cluster, Options: options, Result: Result{Membership: known}, known: make(commits)}
+	if r.NoDiskWasRestored {
+		return &r.Result, r.waive()
+	}
 	s, err := r.muster()
 	if err != nil {
 		return nil, err

@@ -76,7 +76,11 @@ func (s *server) startAndRecover(w http.ResponseWriter, r *http.Request) {
 	if !decode(w, r, &request) {
 		return
 	}
-	if request.Apply {
+	if err := request.Check(); err != nil {
+		respond(w, nil, err)
+		return
+	}
+	if request.Apply || request.NoDiskWasRestored {
 		ctx, cancel := context.WithTimeout(r.Context(), timeout)
 		defer cancel()
 		if err := s.StartAlone(ctx); err != nil {

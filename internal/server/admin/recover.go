@@ -24,6 +24,8 @@ type RecoverRequest struct {
 	TheyAreOff bool     `json:"they_are_off,omitempty"` // needed, with Lost, if the plan says MustBeOff
 	AllowEmpty bool     `json:"allow_empty,omitempty"`
 	Apply      bool     `json:"apply,omitempty"`
+	// NoDiskWasRestored asks for a Waiver instead, at once. It goes with no other field, so an older node only shows a plan.
+	NoDiskWasRestored bool `json:"no_disk_was_restored,omitempty"`
 }
 
 // Confirming returns the request that carries out a plan. It gives up no node that the operator has not seen in that.
@@ -46,6 +48,8 @@ type Recovery struct {
 	Spans        []RecoveredSpan     `json:"spans"`
 	Transactions []CaughtTransaction `json:"transactions"`
 	InDoubt      []KeyRange          `json:"in_doubt"` // unavailable until `shapeshift doubt accept`
+
+	Waiver *Waiver `json:"waiver,omitempty"` // set instead of the rest, if that was asked for
 }
 
 // A ListedWrite is the keys that one request writes.
@@ -100,7 +104,7 @@ type KeyRange struct {
 func (s *server) recover(ctx context.Context, request RecoverRequest, admit func(rules []byte) error) (Recovery, error) {
 	options := recovery.Options{
 		Named: request.Lost, TheyAreOff: request.TheyAreOff, AllowEmpty: request.AllowEmpty, Apply: request.Apply,
-		OnlyNamed: request.NoneLost, Admit: admit,
+		OnlyNamed: request.NoneLost, Admit: admit, NoDiskWasRestored: request.NoDiskWasRestored,
 	}
 	result, err := s.Recover(ctx, options)
 	if errors.As(err, new(recovery.Refusal)) {
@@ -108,6 +112,9 @@ func (s *server) recover(ctx context.Context, request RecoverRequest, admit func
 	}
 	if err != nil {
 		return Recovery{}, err
+	}
+	if request.NoDiskWasRestored {
+		return waived(result), nil
 	}
 	names := func(ids plan.Nodes) []string {
 		found := []string{}
@@ -187,6 +194,9 @@ func (r Recovery) LeftDown() int {
 
 // PrintRecovery prints a plan or its outcome for people.
 func PrintRecovery(w io.Writer, r Recovery) error {
+	if r.Waiver != nil {
+		return printWaiver(w, r.Waiver)
+	}
 	printNewStore(w, r)
 	if !r.NewStore && len(r.Lost)+len(r.Spans) == 0 {
 		_, err := fmt.Fprintln(w, "Every node answers and every group has a majority, so there is nothing to recover.")
