@@ -73,7 +73,7 @@ func NextAway(p *Plan, attendance func(NodeID) Attendance) (notes Notes) {
 // NextAwayInSystem is NextAway for the system group.
 //
 // There a voter returns by a plan that the others commit, so it cannot return to a group that has lost them. The absent
-// voters are therefore noted only while the rest could lose any one site too, and otherwise none is.
+// voters are therefore noted only while the rest could lose any one site and one more voter, and otherwise none is.
 func NextAwayInSystem(p *Plan, attendance func(NodeID) Attendance) (notes Notes) {
 	if !p.Quorate(func(id NodeID) bool { return attendance(id).Commits }) {
 		return p.Away
@@ -87,7 +87,8 @@ func NextAwayInSystem(p *Plan, attendance func(NodeID) Attendance) (notes Notes)
 	for _, lost := range voters {
 		site := attendance(lost).Site
 		remains := func(id NodeID) bool { return !notes.Has(id) && !p.Gone.Has(id) && attendance(id).Site != site }
-		if !p.Quorate(remains) {
+		spares := func(voters Nodes) bool { return len(voters) == 0 || MajorityOf(voters).Surplus(remains) > 0 }
+		if !spares(p.Voters) || !spares(p.Outgoing) {
 			return nil
 		}
 	}
