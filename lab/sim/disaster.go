@@ -39,6 +39,9 @@ func (n *nemesis) disaster() {
 		n.split()
 	}
 	n.storm()
+	if n.scenario.absentInDisaster {
+		n.absent()
+	}
 	doomed := n.doom()
 	n.sleep(n.between(0, 3*time.Second))
 

@@ -13,6 +13,11 @@ import (
 
 // keepReshaping splits and merges groups, and changes their protocols and voters, of which it leaves at least so many.
 func (s *script) keepReshaping(fewestVoters int) (stop func()) {
+	return s.keepReshapingOn(s.machines, fewestVoters)
+}
+
+// keepReshapingOn is keepReshaping for keys that stay on some of the machines.
+func (s *script) keepReshapingOn(machines []*machine, fewestVoters int) (stop func()) {
 	w, stopped, every := s.world, false, pick(s.world, 500*time.Millisecond, 3*time.Second)
 	var reshape func()
 	reshape = func() {
@@ -25,7 +30,7 @@ func (s *script) keepReshaping(fewestVoters int) (stop func()) {
 		case 1:
 			s.merge()
 		default:
-			nodes := nodesOf(shuffled(w, s.machines))
+			nodes := nodesOf(shuffled(w, machines))
 			nodes = nodes[:pick(w, fewestVoters, len(nodes), len(nodes))]
 			goal := plan.Layout{Protocol: plan.Quorum, Leader: nodes[0], Replicas: plan.NewNodes(nodes...)}
 			if goal.Voters = plan.NewNodes(nodes[:pick(w, fewestVoters, len(nodes))]...); w.chance(0.5) {
