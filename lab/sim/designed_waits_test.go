@@ -12,9 +12,6 @@ import (
 
 func TestAGroupServesUnaidedWhenAVoterRebootsBesideADeadOne(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "warm-restarts.md", `the keys waited for the dead voter`) {
-		return
-	}
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.systemOn(3, 4, 5)
 	s.quorum(3, 1, 2)

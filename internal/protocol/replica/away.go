@@ -50,14 +50,15 @@ func (h *history) notesAreWaived() bool {
 // or a replica that has none needs to count them.
 func (c *consensus) welcomeBack() {
 	follows := c.lead == nil && c.election.Leader() != 0
-	if follows || c.state.ID == plan.SystemGroup {
+	if follows || c.state.ID == plan.SystemGroup || !c.HasNotes() {
+		c.awaitsReturn = false
 		return
 	}
-	for _, id := range c.noted() {
-		if !c.counts(id) && c.node.Peers.Health(id).Alive() {
-			c.out.Returned = append(c.out.Returned, id)
-		}
+	awaited := slices.DeleteFunc(c.noted(), func(id plan.NodeID) bool { return c.counts(id) || !c.node.Peers.Health(id).Alive() })
+	if c.awaitsReturn && len(awaited) == 0 && c.lead == nil {
+		c.election.Hurry() // its campaigns so far have had to do without those
 	}
+	c.awaitsReturn, c.out.Returned = len(awaited) > 0, append(c.out.Returned, awaited...)
 }
 
 // withNotes returns a step towards the goal from p, with the change of away notes that is due. That waits for any change of
@@ -88,7 +89,12 @@ func (s *Steering) mayHaveNotes(p *plan.Plan) bool {
 	if len(p.Away) > 0 {
 		return true
 	}
-	return !p.Provisional && s.node.Peers.Membership().Active(version.RowChecksums) && slices.ContainsFunc(p.Replicas, s.absent)
+	if p.Provisional || !slices.ContainsFunc(p.Replicas, s.absent) {
+		return false
+	}
+	// Among three nodes a note would only delay its voter's return. One that reboots waits in the system group in any case.
+	members := s.node.Peers.Membership()
+	return members.Active(version.RowChecksums) && members.Size() > 3
 }
 
 func (s *Steering) absent(id plan.NodeID) bool { return s.node.Peers.DownFor(id) > hiccupLasts }

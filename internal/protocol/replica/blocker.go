@@ -82,9 +82,8 @@ func (r *Replica) lacksMajorityWithoutAway() bool {
 
 // silentWitnesses returns the voters that are down, and that no rollback check does without.
 func (r *Replica) silentWitnesses(voters plan.Nodes) plan.Nodes {
-	away := r.check.Away(r.node, r.known())
 	return slices.DeleteFunc(r.downAmong(voters), func(id plan.NodeID) bool {
-		return r.committedPlan().Gone.Has(id) || away.Has(id) || r.node.Peers.DiskLost(id)
+		return r.committedPlan().Gone.Has(id) || r.node.Peers.DiskLost(id)
 	})
 }
 

@@ -46,6 +46,8 @@ type consensus struct {
 	withheld *raftpb.Message // the newest acknowledgement that the check has kept back
 	// askers is when the checks of other voters last asked about the log. It serves only to say what the group waits for.
 	askers map[plan.NodeID]clock.Instant
+	// awaitsReturn says that its last tick asked for a voter's stay to be ended.
+	awaitsReturn bool
 }
 
 // step gives Raft a message. One that Raft rejects is as good as lost.

@@ -14,8 +14,8 @@ import (
 // proof that the voter had not returned when this node booted. Whatever happens after that uses no forgotten acknowledgement
 // but that of a leader which has reported.
 
-// Away returns the voters that the check does without for being away.
-func (c *Check) Away(node *env.Node, k Known) (away plan.Nodes) {
+// away returns the voters that the check does without for being away.
+func (c *Check) away(node *env.Node, k Known) (away plan.Nodes) {
 	latest := c.Latest(k)
 	for _, note := range latest.Away {
 		votes := latest.Voters.Has(note.Node) || latest.Outgoing.Has(note.Node)

@@ -314,7 +314,7 @@ func (c *Check) Unheard(node *env.Node, k Known) plan.Nodes {
 // excused returns the witnesses whose word the check does without.
 func (c *Check) excused(node *env.Node, k Known) plan.Nodes {
 	k = c.Latest(k)
-	away := c.Away(node, k)
+	away := c.away(node, k)
 	witnessed := func(voters plan.Nodes) bool { // every majority of them has one that can report
 		doubtful := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
 			return k.Gone.Has(id) || id != node.Self && !diskless(node, id) && !away.Has(id)
