@@ -76,6 +76,7 @@ func TestOperators(t *testing.T) {
 		faults       []string
 	}{
 		{1, []string{"wrong-mounts", "power-cut-empty"}},
+		{1, []string{"away-reboot", "power-cut-waiver"}},
 		{1, []string{"recover-group", "recover-cluster"}},
 		{2, []string{"change-policy", "retire-node", "remove-node", "replace-node"}},
 	} {

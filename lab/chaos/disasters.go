@@ -30,6 +30,10 @@ var disasters = []faultKind{
 		return in.withOwnedGroup(ctx, func(g ownedGroup) error { return in.rollBackUnseen(ctx, f, g) })
 	}},
 	{"power-cut-empty", (*injector).returnEmptyAndFirst},
+	{"away-reboot", func(in *injector, ctx context.Context, f history.Fault) error {
+		return in.withOwnedGroup(ctx, func(g ownedGroup) error { return in.rebootBesideAway(ctx, f, g) })
+	}},
+	{"power-cut-waiver", (*injector).waiveAfterPowerCut},
 	{"recover-group", (*injector).recoverGroup},
 	{"recover-cluster", (*injector).recoverCluster},
 }
@@ -109,6 +113,47 @@ func (in *injector) rollBackUnseen(ctx context.Context, f history.Fault, g owned
 		in.heal,
 		onEach(early, in.lab.Start),
 	), func(context.Context) error { return nil })
+}
+
+// rebootBesideAway keeps one voter off until its groups have noted it as away, and then reboots another, every other time with
+// a disk from before the notes. The first may come back while the second is still being checked.
+func (in *injector) rebootBesideAway(ctx context.Context, f history.Fault, g ownedGroup) error {
+	order, old := in.Perm(len(g.voters)), in.IntN(2) == 0
+	away, second := []string{g.voters[order[0]].Name}, []string{g.voters[order[1]].Name}
+	noted := func() error {
+		sleep(ctx, shortestHold)
+		return nil
+	}
+	steps := []func() error{onEach(away, in.lab.Reboot), noted, onEach(second, in.lab.Reboot)}
+	if old {
+		steps = slices.Concat([]func() error{onEach(second, in.saveDisk)}, steps, []func() error{onEach(second, in.lab.Rollback)})
+	}
+	return in.cutPower(ctx, f, inTurn(append(steps, onEach(second, in.lab.Start))...), func(context.Context) error { return nil })
+}
+
+// waiveAfterPowerCut cuts the power to every node, and leaves one off. The rest must serve once an operator has said that
+// no disk was restored. That excuses no lost write, and the last node must then be able to return as it was.
+func (in *injector) waiveAfterPowerCut(ctx context.Context, f history.Fault) error {
+	missing := in.node(in.aNode(f).Nodes[0])
+	var rest []string
+	for _, node := range in.lab.Nodes() {
+		if node.Name != missing.Name {
+			rest = append(rest, node.Name)
+		}
+	}
+	waive := func() error {
+		order := newOrder("recover", map[string]any{"no_disk_was_restored": true})
+		return retry(ctx, func() error {
+			if change := in.load.carryOut(ctx, in.adminOutside([]string{missing.Site}), order); change.Error != "" {
+				return errors.New(change.String())
+			}
+			waiting, cancel := context.WithTimeout(ctx, recoveryLimit/4) // a node that was still starting has missed the word
+			defer cancel()
+			return onEach(rest, func(name string) error { return in.lab.WaitReady(waiting, name) })()
+		})
+	}
+	apply := inTurn(onEach([]string{cluster.All}, in.lab.Reboot), allAtOnce(rest, in.lab.Start), waive)
+	return in.cutPower(ctx, f, apply, func(context.Context) error { return nil })
 }
 
 // returnEmptyAndFirst cuts the power to every node, and brings the one through which the cluster
