@@ -16,14 +16,16 @@ type Stay int64
 // A Note says that a voter is away in one of its stays. From the plan that has the note on, the voter counts towards no
 // majority until that stay has ended. Majorities keep their size. In the system group only a later plan ends a note.
 type Note struct {
-	Node NodeID
-	Stay Stay
+	Node  NodeID
+	Stay  Stay
+	Since Epoch // in a data group, the epoch that added it, which tells it from an earlier note for the same stay
 }
 
 // Code implements codec.Value.
 func (n *Note) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &n.Node)
 	codec.Int(c, 2, &n.Stay)
+	codec.Uint(c, 3, &n.Since)
 }
 
 // Notes has at most one note for each node, in rising order. It is never modified once made.
@@ -64,7 +66,7 @@ func NextAway(p *Plan, attendance func(NodeID) Attendance) (notes Notes) {
 		if n, noted := p.Away.Of(id); noted && n.Stay >= a.Stay {
 			notes = append(notes, n)
 		} else if a.Absent && canCommit && !p.Gone.Has(id) {
-			notes = append(notes, Note{id, a.Stay})
+			notes = append(notes, Note{Node: id, Stay: a.Stay, Since: p.Epoch + 1})
 		}
 	}
 	return notes

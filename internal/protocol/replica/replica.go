@@ -165,6 +165,9 @@ func Open(c Config) (*Replica, error) {
 	r.sender = flow.NewSender(flow.Config{Node: node, Log: l, State: state, Group: flowView{&r.consensus}}, &h.out.Output)
 	r.relay.Sender, r.follower.consensus = r.sender, &r.consensus
 	r.recallCounted(hadLog)
+	if !node.Peers.Leased() && !node.Peers.HasReadStays() { // so no data group's log has changed since the boot
+		r.check.RecallNotes(r.committedPlan().Away)
+	}
 	if inherits {
 		r.leadFirstTerm()
 	} else if first != 0 && first != node.Self {

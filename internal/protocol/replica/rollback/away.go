@@ -13,6 +13,11 @@ import (
 // voter's help, and it has not led, unless it has returned. So the check needs a note in the latest committed plan, and
 // proof that the voter had not returned when this node booted. Whatever happens after that uses no forgotten acknowledgement
 // but that of a leader which has reported.
+//
+// The reporters also forget the lineage of any other copy of this disk, which stops that from resuming warm. If they do not meet
+// every majority, that copy must know not to rely on the rest (warm.go). So the check then uses only the notes that were
+// committed on its disk at the boot, and in the system group none, whose voters vouch for a copy in every group.
+// spec/awaywarm.pml checks this.
 
 // away returns the voters that the check does without for being away.
 func (c *Check) away(node *env.Node, k Known) (away plan.Nodes) {
@@ -23,10 +28,20 @@ func (c *Check) away(node *env.Node, k Known) (away plan.Nodes) {
 			away = append(away, note.Node)
 		}
 	}
-	if k.Group == plan.SystemGroup && !(othersBlock(node, latest.Voters, away) && othersBlock(node, latest.Outgoing, away)) {
-		return nil
+	if othersBlock(node, latest.Voters, away) && othersBlock(node, latest.Outgoing, away) {
+		return away
 	}
-	return away
+	return slices.DeleteFunc(away, func(id plan.NodeID) bool {
+		note, _ := latest.Away.Of(id)
+		return k.Group == plan.SystemGroup || !slices.Contains(c.notesAtBoot, note)
+	})
+}
+
+// RecallNotes gives a check the notes of the last committed plan on the disk that its node has booted from.
+func (c *Check) RecallNotes(notes plan.Notes) {
+	if c.Asking() {
+		c.notesAtBoot = notes
+	}
 }
 
 // mayHaveReturned reports whether a note of the latest committed plan may have ended before this boot. In a data group the
@@ -40,8 +55,7 @@ func (c *Check) mayHaveReturned(node *env.Node, latest Known, note plan.Note) bo
 	})
 }
 
-// othersBlock reports whether the voters that are neither away nor this node meet every majority. The system group's
-// reporters must, since they are what stops an older copy of this disk from being vouched for (package liveness).
+// othersBlock reports whether the voters that are neither away nor this node meet every majority.
 func othersBlock(node *env.Node, voters, away plan.Nodes) bool {
 	reports := func(id plan.NodeID) bool { return id != node.Self && !away.Has(id) }
 	return len(voters) == 0 || plan.MajorityOf(voters).Blocking().Met(reports)

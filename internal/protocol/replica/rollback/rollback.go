@@ -79,6 +79,8 @@ type Check struct {
 	// votedUpTo is the highest term in which it may have voted. It outlasts the check.
 	votedUpTo uint64
 
+	notesAtBoot plan.Notes // see RecallNotes
+
 	counted raftlog.Counted // see Recall
 	resumed bool            // it outlasts the check too
 }
@@ -337,7 +339,7 @@ func diskless(node *env.Node, id plan.NodeID) bool {
 // Advance follows the replica's log, and then its applied state, up to the best log reported.
 func (c *Check) Advance(last, applied group.Position) {
 	if c.stage == catchingUp && last.Compare(c.best) >= 0 {
-		*c = Check{stage: applying, best: c.best, votedUpTo: c.votedUpTo, counted: c.counted}
+		*c = Check{stage: applying, best: c.best, votedUpTo: c.votedUpTo, counted: c.counted, notesAtBoot: c.notesAtBoot}
 	}
 	if c.stage == applying && applied.Passed(c.best) {
 		*c = Check{votedUpTo: c.votedUpTo, resumed: c.resumed}

@@ -56,7 +56,7 @@ func (c Check) ForSplit() Check {
 	if c.Passed() {
 		return Check{resumed: c.resumed}
 	}
-	return Check{stage: asking, counted: c.counted}
+	return Check{stage: asking, counted: c.counted, notesAtBoot: c.notesAtBoot}
 }
 
 // Resume trusts a Warm replica if the reports allow, given the one that it would make itself, and the voters that a plan
