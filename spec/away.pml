@@ -1,12 +1,13 @@
 /*
- * A design that is not built yet: the rollback check does without a voter that is away. This extends restart.pml, for
- * three voters. forgotten.pml has the design's rules for ceilings.
+ * The rollback check does without a voter that is away. This extends restart.pml, for
+ * three voters. forgotten.pml has the rules for ceilings.
  *
  * The voters run Raft. Each leader appends one entry, so a log is the set of its entries' terms, and the greater of two
  * such sets, as numbers, is the better log. Candidates keep the votes, and leaders the acknowledgements, that they were
  * given before the giver forgot them. Node OLD restarts once, from any earlier copy of its disk, and no peer notices.
  *
- * A leader's entry may note that node AWAY is away, at any time and wrongly: that node runs on. Quorums keep their size.
+ * A leader's entry may note that node AWAY is away, at any time and wrongly: that node runs on, and takes entries.
+ * Quorums keep their size.
  * In a data group the note names the node's stay, a number that the system group raises when the node returns.
  * In the system group (SYSTEM=1) a later entry says that it is back.
  *
@@ -20,8 +21,9 @@ mtype = {
 	same_stay,         /* for the very stay that the system group now has, */
 	read_after_boot,   /* by a quorum read that began after this boot. */
 	hear_the_rest,     /* Every voter that is not away must still report. */
-	away_is_ignored,   /* A node whose log has a note has no dealings with that voter, */
+	away_is_ignored,   /* A node whose log has a note counts neither the votes nor the acknowledgements of that voter, */
 	until_next_stay,   /* until it learns of a later stay. Hearing from the voter is not enough. */
+	away_does_not_stand, /* Nor does that voter stand for election, if its own log has the note. */
 	back_is_committed, /* In the system group, the voter is ignored until its return has been committed without it, */
 	reports_show_back, /* and a return in any reporter's log ends the excuse, even if not known to be committed. */
 
@@ -78,7 +80,7 @@ byte shown, sure; /* the notes and returns that reports have shown, and have sho
 #define ignores(x) (keeps(away_is_ignored) && (SYSTEM -> \
 	(x.disk.log & any_note) > (x.disk.log & backs & (keeps(back_is_committed) -> committed : 255)) : \
 	(x.disk.log & (x.disk.stay -> notes[1] : any_note)) != 0 && !heard))
-#define deals(o) (!(o == AWAY && ignores(me)) && !(_pid == AWAY && ignores(v[o])))
+#define counted (_pid != AWAY && ignores(me) -> me.backers & ~only(AWAY) : me.backers)
 
 #define relied (keeps(note_is_committed) -> sure : shown)
 #define excused (SYSTEM -> \
@@ -102,7 +104,7 @@ inline catch_up() {
 
 inline vote(c) {
 	d_step {
-		c != _pid && v[c].backers != 0 && !v[c].leads && !asking && deals(c) &&
+		c != _pid && v[c].backers != 0 && !v[c].leads && !asking &&
 		(v[c].disk.term > me.disk.term || v[c].disk.term == me.disk.term && !me.disk.voted) &&
 		v[c].disk.log >= me.disk.log && !(v[c].predates && me.told) &&
 		implies(_pid == OLD, v[c].disk.term > voted_up_to && v[c].disk.log >= floor);
@@ -115,7 +117,7 @@ inline vote(c) {
 
 inline follow(l) {
 	d_step {
-		l != _pid && v[l].leads && v[l].disk.term >= me.disk.term && !asking && deals(l);
+		l != _pid && v[l].leads && v[l].disk.term >= me.disk.term && !asking;
 		printf("%d acknowledges %d in term %d\n", _pid, l, v[l].disk.term);
 		enter(me, v[l].disk.term);
 		me.disk.log = v[l].disk.log;
@@ -143,13 +145,14 @@ active [3] proctype Node() {
 	byte i;
 	do
 	:: d_step {
-		implies(_pid == OLD, stage == TRUSTED) && me.disk.term < TERMS;
+		implies(_pid == OLD, stage == TRUSTED) && me.disk.term < TERMS &&
+		implies(_pid == AWAY && keeps(away_does_not_stand), !ignores(me));
 		enter(me, me.disk.term + 1);
 		me.disk.voted = true;
 		me.backers = only(_pid)
 	}
 	:: d_step {
-		!me.leads && quorum(me.backers);
+		!me.leads && quorum(counted);
 		printf("%d leads term %d\n", _pid, me.disk.term);
 		assert(first_log[me.disk.term] == 0);
 		me.disk.log = me.disk.log | only(me.disk.term);
@@ -159,10 +162,10 @@ active [3] proctype Node() {
 		assert((decided & (only(me.disk.term) - 1) & ~me.disk.log) == 0)
 	}
 	:: d_step {
-		me.leads && quorum(me.backers);
+		me.leads && quorum(counted);
 		printf("%d commits in term %d\n", _pid, me.disk.term);
 		assert(keeps(never_serves_beside_the_away) || !(restarted && _pid == OLD && !v[AWAY].told));
-		assert(keeps(never_returns_without_old) || !((committed & any_note) != 0 && has(me.backers, AWAY) && v[OLD].disk.term < me.disk.term));
+		assert(keeps(never_returns_without_old) || !((committed & any_note) != 0 && has(counted, AWAY) && v[OLD].disk.term < me.disk.term));
 		decided = decided | only(me.disk.term);
 		committed = committed | me.disk.log;
 		for (i : 1 .. TERMS) {
@@ -194,7 +197,7 @@ active [3] proctype Node() {
 		heard = true
 	}
 	:: d_step {
-		!SYSTEM && _pid != AWAY && (me.disk.stay != stay || asking && !has_read);
+		!SYSTEM && (me.disk.stay != stay || asking && !has_read);
 		printf("%d reads stay %d\n", _pid, stay);
 		me.disk.stay = stay;
 		has_read = has_read || asking

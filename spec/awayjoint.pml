@@ -1,5 +1,5 @@
 /*
- * A design that is not built yet: away notes (see away.pml), while the voters change through joint plans.
+ * Away notes (see away.pml), while the voters change through joint plans.
  *
  * There are four nodes, and any three may be the voters. The log is one sequence, with one entry in flight, since away.pml
  * has the terms and the dead branches. Any voter that has the committed entries may append the next, and the other nodes
@@ -7,7 +7,7 @@
  * that the one before is committed, and perhaps no more.
  *
  * Node OLD restarts once, with any earlier log, and a leader may go on counting what it acknowledged before. A plan may
- * note that node AWAY is away, wrongly: that node runs on. Its stay does not rise here.
+ * note that node AWAY is away, wrongly: that node runs on.
  *
  * Once node OLD has heard enough, it must know of each entry that is ever committed on the strength of its earlier boot.
  */
@@ -19,12 +19,13 @@ mtype = {
 	hear_outgoing,         /* its outgoing voters, */
 	hear_uncommitted,      /* and the voters of any later plan in a reporter's log. */
 	excuse_by_latest_plan, /* It does without a voter only if that latest committed plan has the note. */
-	note_outlasts_joint,   /* A note stays for as long as its node is among the voters or the outgoing voters. */
+	note_outlasts_joint,   /* A note stays for as long as its node is among the voters or the outgoing voters, */
+	stay_read_after_boot,  /* or until its stay has risen, which the check finds out by a read after its boot. */
 
 	never_excuses_outgoing /* This is no rule. Without it, a run must be found in which a check does without an outgoing voter. */
 }
 
-/* Bounds: ENTRIES, and NOTES (0 for a group that never has one). */
+/* Bounds: ENTRIES, and NOTES: 0 for a group that never has one, and 2 if node AWAY takes entries while it is noted, and its stay may rise. */
 
 #define OLD      0
 #define AWAY     3
@@ -44,11 +45,16 @@ bool restarted, passed;
 byte reported;
 byte floor, latest; /* the longest log shown, and the last entry shown to be committed */
 bool ever_noted;
+bool read_risen;
+
+bool risen; /* the stay of node AWAY */
 
 #define members(e)       (plan[e].voters | plan[e].outgoing)
 #define quorum(some, e)  (majority(some, plan[e].voters) && (plan[e].outgoing == 0 || majority(some, plan[e].outgoing)))
-#define ignored(n)       (n == AWAY && plan[last].noted)
-#define takes_part(n)    (!ignored(n) && !(n == OLD && restarted))
+#define ignored(n)       (n == AWAY && plan[last].noted && !risen)
+#define runs(n)          (!(n == OLD && restarted))
+#define takes_part(n)    (!ignored(n) && runs(n))
+#define counted          (ignored(AWAY) -> backers & ~only(AWAY) : backers)
 #define next             plan[last + 1]
 
 inline choose_voters(three) {
@@ -70,7 +76,7 @@ inline append(n) {
 		fi;
 		if
 		:: NOTES && n != AWAY && has(members(last), AWAY) -> next.noted = true
-		:: may_drop_note -> next.noted = false
+		:: may_drop_note || risen -> next.noted = false
 		:: true
 		fi;
 		last++; leader = n; backers = only(n); held[n] = last;
@@ -80,7 +86,7 @@ inline append(n) {
 
 inline follow(n) {
 	d_step {
-		held[n] < last && takes_part(n);
+		held[n] < last && runs(n) && (NOTES == 2 || !ignored(n));
 		printf("%d takes the entries up to %d\n", n, last);
 		held[n] = last;
 		backers = (committed < last -> backers | only(n) : 0)
@@ -90,7 +96,7 @@ inline follow(n) {
 #define wanted \
 	((keeps(hear_voters) -> plan[latest].voters : 0) | (keeps(hear_outgoing) -> plan[latest].outgoing : 0) | \
 	 (keeps(hear_uncommitted) && floor > latest -> plan[floor].voters : 0))
-#define excused ((keeps(excuse_by_latest_plan) -> plan[latest].noted : ever_noted) << AWAY)
+#define excused ((!read_risen && (keeps(excuse_by_latest_plan) -> plan[latest].noted : ever_noted)) << AWAY)
 
 inline take_in(log, known) {
 	floor = max(floor, log);
@@ -112,7 +118,7 @@ inline restart(lag) {
 	d_step {
 		held[OLD] >= lag && held[OLD] - lag <= committed;
 		printf("%d restarts with a log of %d, with %d committed\n", OLD, held[OLD], held[OLD] - lag);
-		restarted = true; reported = only(OLD);
+		restarted = true; reported = only(OLD); read_risen = risen && keeps(stay_read_after_boot);
 		take_in(held[OLD], held[OLD] - lag);
 		held[OLD] = 0
 	}
@@ -122,18 +128,19 @@ init {
 	atomic {
 		choose_voters(plan[0].voters);
 		if
-		:: plan[0].noted = NOTES
+		:: plan[0].noted = NOTES > 0
 		:: true
 		fi;
 		printf("the first voters are 0x%x, noted: %d\n", plan[0].voters, plan[0].noted)
 	}
 	do
+	:: d_step { NOTES == 2 && plan[last].noted && !risen; risen = true; printf("the stay of %d rises\n", AWAY) }
 	:: append(0) :: append(1) :: append(2) :: append(3)
 	:: follow(0) :: follow(1) :: follow(2) :: follow(3)
 	:: d_step {
-		committed < last && quorum(backers, committed) && takes_part(leader);
+		committed < last && quorum(counted, committed) && takes_part(leader);
 		printf("%d commits %d, with 0x%x\n", leader, last, backers);
-		relied = (quorum(backers & ~only(OLD), committed) -> relied : last);
+		relied = (quorum(counted & ~only(OLD), committed) -> relied : last);
 		committed = last; backers = 0; leader = 0;
 		assert(!passed || floor >= relied)
 	}

@@ -1,5 +1,5 @@
 /*
- * A design that is not built yet: away notes (see away.pml), while groups split and merge.
+ * Away notes (see away.pml), while groups split and merge.
  *
  * A left and a right group have the same three voters. The left one may merge the right, and may split off an heir, in
  * either order. Each log is one sequence, since away.pml has the terms, the stays and the late acknowledgements. Node OLD

@@ -5,8 +5,9 @@
  * A ceiling is one bit. Voter 0 is the holder, and the session is of its first boot. Its request can be granted at any
  * later time. A refusal is never forgotten: peers give those back. No clock appears.
  *
- * AWAY=1 adds a design that is not built yet (see away.pml). The holder logs a Lead that notes the last voter as away, and
- * then one that has it back. That voter runs on, and its grants keep arriving. The successor has either or neither entry.
+ * AWAY=1 adds away notes (see away.pml). The holder logs a plan that notes the last voter as away, and then one that has it
+ * back. That voter runs on, and its grants keep arriving. The successor has either or neither entry. With AWAY=2 the
+ * note is about the holder itself, as when that has returned and been elected. Each set of voters of a joint plan is judged alone.
  */
 
 #include "rules.pml"
@@ -21,10 +22,10 @@ mtype = {
 	doubtful_need_all,   /* Otherwise it takes the word of every voter, */
 	silent_within_slack, /* but for some that are no majority with the old disks. They may be running, and one may be the holder. */
 
-	note_is_in_the_lead, /* It also does without a voter that the last Lead in its log notes as away. No other note will do. */
+	note_in_last_plan,   /* It also does without a voter that the last plan in its log notes as away. No other note will do. */
 	note_above_closed,   /* That entry is stamped above all that the holder has closed. */
 	stop_at_the_note,    /* The holder counts none of that voter's grants from when it appends the entry, */
-	resume_at_commit,    /* until a Lead that has the voter back is committed. */
+	resume_at_commit,    /* until a plan that has the voter back is committed. */
 
 	never_does_without   /* This is no rule. Without it, a run must be found in which a note is what gives the successor a bound. */
 }
@@ -47,21 +48,21 @@ byte refused, doubtful, met;
 byte once[NODES], twice[NODES]; /* who has answered each voter's boot */
 byte said_low, sure_low;
 
-/* The holder's Leads are numbered: 0 counts every voter, NOTE leaves one out, and RETURN counts it again. */
+/* The holder's plans are numbered: 0 counts every voter, NOTE leaves one out, and RETURN counts it again. */
 #define NOTE   1
 #define RETURN 2
-#define ABSENT only(NODES - 1)
+#define ABSENT (AWAY == 2 -> only(0) : only(NODES - 1))
 
-byte appended, decided; /* the last Lead that the holder has appended, and that is committed */
+byte appended, decided; /* the last plan that the holder has appended, and that is committed */
 bit  stamped_high;      /* the note */
 bool elected;
-byte inherited;         /* the last Lead in the successor's log */
+byte inherited;         /* the last plan in the successor's log */
 
 #define left_out (appended == NOTE && (keeps(stop_at_the_note) || decided == NOTE) || \
 	appended == RETURN && decided < RETURN && keeps(resume_at_commit))
 #define counted  (left_out -> grants & ~ABSENT : grants)
 /* A successor that has a note with a high stamp takes no low bound, whoever reports. */
-#define excused  (elected && (inherited == NOTE || !keeps(note_is_in_the_lead)) && !(inherited >= NOTE && stamped_high))
+#define excused  (elected && (inherited == NOTE || !keeps(note_in_last_plan)) && !(inherited >= NOTE && stamped_high))
 #define spoken   (excused -> said_low | ABSENT : said_low)
 
 /* Any voter that has not spoken may have been found with an empty disk, which may be sound and only unmounted, or be silent. */
@@ -147,7 +148,7 @@ inline elect(last) {
 	d_step {
 		!elected && decided <= last && last <= appended;
 		elected = true; inherited = last;
-		printf("a successor is elected, with Lead %d\n", last);
+		printf("a successor is elected, with plan %d\n", last);
 		assert(!(closed && bound_is_low));
 		assert(keeps(never_does_without) || !(bound_is_low && sure_low == 0 && (said_low & ABSENT) == 0))
 	}
@@ -159,9 +160,9 @@ active proctype Log() {
 		FIRST && appended == decided && appended < RETURN;
 		appended++;
 		stamped_high = (appended == NOTE -> closed && keeps(note_above_closed) : stamped_high);
-		printf("the holder appends Lead %d\n", appended)
+		printf("the holder appends plan %d\n", appended)
 	}
-	:: d_step { FIRST && !elected && decided < appended; decided++; printf("Lead %d is committed\n", decided) }
+	:: d_step { FIRST && !elected && decided < appended; decided++; printf("plan %d is committed\n", decided) }
 	:: elect(0)
 	:: elect(NOTE)
 	:: elect(RETURN)
