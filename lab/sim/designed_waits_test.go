@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
@@ -20,6 +21,35 @@ func TestAGroupServesUnaidedWhenAVoterRebootsBesideADeadOne(t *testing.T) {
 	s.crash(s.byID[2])
 	s.bootAll(2)
 	s.expectServiceWithoutNode1()
+}
+
+func TestAGroupServesUnaidedWhenAVoterDiesAsAnotherReboots(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "away-notes.md", `the keys waited for the dead voter`) {
+		return
+	}
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.systemOn(3, 4, 5)
+	s.quorum(3, 1, 2)
+	s.crash(s.byID[1])
+	s.crash(s.byID[2])
+	s.bootAll(2)
+	s.expectServiceWithoutNode1()
+}
+
+func TestASiteReturnsUnaidedJustAsTwoOthersAreLost(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "away-notes.md", `the system group waited for an operator`) {
+		return
+	}
+	s, comeBack := newRegionsScript(t)
+	for _, m := range s.machines[6:12] {
+		s.crash(m)
+	}
+	comeBack()
+	if s.sleep(3 * bound); s.byID[1].process.hosted()[0].Blocker().Kind == plan.DiskCheck {
+		t.Error("the system group waited for an operator")
+	}
 }
 
 // The power is cut to the system group's voters alone.

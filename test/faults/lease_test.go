@@ -47,3 +47,30 @@ func TestANodeThatWaitsIsNotCalledDown(t *testing.T) {
 	}
 	s.expectValue("key", "value")
 }
+
+// The same wait is ended without giving Sydney up, so it comes back as it was.
+func TestTheWordThatNoDiskWasRestoredRemovesNobody(t *testing.T) {
+	t.Parallel()
+	s := newCoasts(t)
+	s.put(s.node("virginia-1"), "key", "value")
+	must(t, errors.Join(s.lab.Reboot("sydney"), s.lab.Reboot("ohio"), s.lab.Start("ohio")))
+	ohio := s.node("ohio-1")
+	must(t, s.await("Ohio names the command", timeout, func() error {
+		var status struct{ Problem string }
+		err := admin(ohio).Get(t.Context(), "status", &status)
+		if err == nil && !strings.Contains(status.Problem, "`shapeshift recover --no-disk-was-restored`") {
+			err = errors.New(status.Problem)
+		}
+		return err
+	}))
+	if _, err := s.recover(ohio, "--no-disk-was-restored", "--lost", "sydney-1"); err == nil || !strings.Contains(err.Error(), "removes nobody") {
+		t.Errorf("with --lost too, recover gave %v", err)
+	}
+	if done, err := s.recover(ohio, "--no-disk-was-restored"); err != nil || len(done.Lost)+len(done.Spans) > 0 {
+		t.Fatalf("recover gave %+v, %v", done, err)
+	}
+	s.expectValue("key", "value")
+	s.put(ohio, "key", "newer")
+	must(t, errors.Join(s.lab.Start("sydney"), s.lab.WaitReady(t.Context(), "sydney")))
+	s.expectValue("key", "newer")
+}

@@ -21,6 +21,21 @@ var scripts = map[string]string{
 	"ttl-revokes-unvetted":     "TestAKeyThatIsAttachedAfterTheCheckIsCheckedToo",
 	"ttl-tells-before-finish":  "TestALeaseIsGoneOnceAClientHearsOfItsEnd",
 
+	"away-acknowledges":     "TestAVoterThatIsAwayCommitsNoWrite",
+	"away-acks-directly":    "TestAVoterThatIsAwayCommitsNoWrite",
+	"away-votes":            "TestAVoterThatIsAwayTakesNoPartInAnElection",
+	"away-stands":           "TestAVoterThatIsAwayTakesNoPartInAnElection",
+	"away-grants-ceilings":  "TestAVoterThatIsAwayGrantsNoCeiling",
+	"away-in-any-stay":      "TestANoteExcusesNoVoterThatHasReturned",
+	"away-stays-untold":     "TestANoteExcusesNoVoterThatHasReturned",
+	"away-before-commit":    "TestANoteThatIsNotCommittedExcusesNobody",
+	"away-vouches":          "TestAVoterThatWasAwayDoesNotVouchForAMovedDisk",
+	"away-before-finalize":  "TestNobodyIsNotedBeforeTheUpgradeIsFinalized",
+	"away-despite-a-return": "TestScripts",
+	"away-unknown-at-boot":  "TestScripts",
+	"away-by-unread-stays":  "TestScripts",
+	"waiver-never-lapses":   "TestAWaiverLapses",
+
 	"replica-in-barred-site":  "TestWideningAPolicyCopiesNoKeyThatAnotherConfines",
 	"barred-keys-in-log":      "TestAReplicaThatIsAddedAgainIsSentNoBarredKeyFromBeforeASplit",
 	"erased-despite-a-visit":  "TestKeysThatCameAndWentNoLongerCountAsErased",
@@ -128,6 +143,10 @@ var scripts = map[string]string{
 
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
+	"away-despite-a-return": "./internal/protocol/replica/rollback",
+	"away-unknown-at-boot":  "./internal/protocol/replica/rollback",
+	"away-by-unread-stays":  "./internal/protocol/replica/rollback",
+
 	"ttl-drops-rows-early":    "./internal/protocol/ttl",
 	"watch-skips-the-screen":  "./internal/server/watch",
 	"feed-over-a-loss":        "./internal/protocol/feed",
@@ -1339,6 +1358,86 @@ var bugs = []bug{
 		"backup-misdates-changes", "server/backup/changes.go",
 		"{revision: int64(event.Modified),",
 		"{revision: int64(e.Revision),",
+	},
+	{
+		"away-acknowledges", "protocol/replica/consensus.go",
+		"return l.follower(id).Match(), c.counts(id)",
+		"return l.follower(id).Match(), true",
+	},
+	{
+		"away-acknowledges", "protocol/replica/consensus.go",
+		"if helps && c.counts(f.ID) {",
+		"if helps {",
+	},
+	{
+		"away-acks-directly", "protocol/replica/stability/tally.go",
+		"!p.Away.Has(id)",
+		"true",
+	},
+	{
+		"away-votes", "protocol/replica/consensus.go",
+		"if m.Reject || c.counts(from) {",
+		"if from != 0 {",
+	},
+	{
+		"away-votes", "protocol/replica/consensus.go",
+		" && (m.Reject || c.counts(from)) {",
+		" {",
+	},
+	{
+		"away-stands", "protocol/replica/campaign.go",
+		" && c.counts(c.node.Self) }",
+		" }",
+	},
+	{
+		"away-grants-ceilings", "protocol/replica/closer.go",
+		"voters[i] = 0",
+		"voters[i] = id",
+	},
+	{
+		"away-in-any-stay", "protocol/replica/rollback/away.go",
+		" || node.Peers.Stay(note.Node) != note.Stay",
+		"",
+	},
+	{
+		"away-stays-untold", "protocol/liveness/stays.go",
+		"report.Stays = l.stays",
+		"report.Stays = nil",
+	},
+	{
+		"away-before-commit", "protocol/replica/rollback.go",
+		"\t\tGone: p.Gone, Asked: query.Sent, Away: p.Away, Returning: r.returning(),\n\t}\n",
+		"\t\tGone: p.Gone, Asked: query.Sent, Away: r.Newest().Away, Returning: r.returning(),\n\t}\n\treport.Epoch = r.Newest().Epoch\n",
+	},
+	{
+		"away-despite-a-return", "protocol/replica/rollback/away.go",
+		"return r.Epoch == latest.Epoch && r.Returning.Has(note.Node)",
+		"return false",
+	},
+	{
+		"away-unknown-at-boot", "protocol/replica/rollback/away.go",
+		" || !slices.Contains(c.notesAtBoot, note)",
+		" || note.Node == 0",
+	},
+	{
+		"away-by-unread-stays", "protocol/replica/rollback/away.go",
+		"return !node.Peers.HasReadStays() || ",
+		"return ",
+	},
+	{
+		"away-vouches", "protocol/replica/rollback/warm.go",
+		"(!votes || away.Has(r.from))",
+		"!votes",
+	},
+	{
+		"away-before-finalize", "protocol/replica/away.go",
+		"members.Active(version.RowChecksums)",
+		"members.Active(version.Oldest)",
+	},
+	{
+		"waiver-never-lapses", "protocol/liveness/rollback.go",
+		"r.clock.Now().Add(MemberLeaseTerm)",
+		"r.clock.Now().Add(time.Hour)",
 	},
 	{
 		"backup-trusts-creations", "server/backup/changes.go",

@@ -24,13 +24,25 @@ func (s *script) run(c envtest.Command) {
 	switch c.Name {
 	case "plan":
 		s.known = Known{Epoch: 1, Voters: c.Option("voters", "").Nodes(), Outgoing: c.Option("outgoing", "").Nodes()}
-		s.known.Gone = c.Option("gone", "").Nodes()
+		s.known.Gone, s.known.Away, s.known.Returning = c.Option("gone", "").Nodes(), notes(c), c.Option("returning", "").Nodes()
+		if c.Has("at-boot") {
+			check.RecallNotes(s.known.Away)
+		}
+	case "away": // as if in the system group, whose checks have other conditions too
+		known := s.known
+		if c.Has("system") {
+			known.Group = plan.SystemGroup
+		}
+		c.Printf("%v", check.away(node, known))
+	case "restart":
+		s.check = NewCheck()
 	case "report":
 		check.Record(node, c.Arg(0).Node(), &wire.LogReport{
 			Nonce: uint32(c.Option("boot", "1").Int()), Trusted: c.Has("trusted"), Leads: c.Has("leads"),
 			Term: c.Option("term", "3").Uint(), Last: c.Option("last", "3/5").Position(),
 			Epoch: plan.Epoch(c.Option("epoch", "").Int()), Voters: c.Option("voters", "").Nodes(),
 			Gone: c.Option("gone", "").Nodes(), Incoming: c.Option("incoming", "").Nodes(),
+			Away: notes(c), Returning: c.Option("returning", "").Nodes(),
 		})
 		fallthrough
 	case "weigh":
@@ -55,6 +67,14 @@ func (s *script) run(c envtest.Command) {
 	default:
 		s.node.Run(c)
 	}
+}
+
+// notes returns those of a command's options away=NODES and stay=NUMBER.
+func notes(c envtest.Command) (all plan.Notes) {
+	for _, id := range c.Option("away", "").Nodes() {
+		all = append(all, plan.Note{Node: id, Stay: plan.Stay(c.Option("stay", "").Int())})
+	}
+	return all
 }
 
 func (s *script) print(c envtest.Command) {
