@@ -102,7 +102,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [formats](formats.md) | The codec numbers its fields as protobuf does, so formats change without a flag day. |
 | [cluster-version](cluster-version.md) | Two releases run side by side until the operator finalizes, which marks every disk before anything new is used. |
 | [oldest-version](oldest-version.md) | Only version 14 upgrades live. An older store counts as version 14 once all its nodes have been stopped. |
-| [away-notes](away-notes.md) | A design, modelled but not built, by which a rebooted voter need not wait for a dead one. |
+| [away-notes](away-notes.md) | Why a rebooted voter need not wait for one that was already down, and the waiver for when it must. |
 | [front-end](front-end.md) | Our own gRPC server gives a small call no goroutine, and never waits for a client; one node beside etcd. |
 | [event-loop](event-loop.md) | One goroutine runs a node's protocol; who waits when a queue is full; how syncs are spaced. |
 | [node-and-shard](node-and-shard.md) | The replicas are in a package apart from the node; what still ties them to its thread. |

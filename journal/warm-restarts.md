@@ -74,7 +74,7 @@ In the simulation, with 40 ms between sites, a put succeeds within 2 s of a warm
 
 ## What remains
 
-- **A reboot beside a dead voter** still waits, and so does a power cut that costs one of three voters its disk (P10, P17, P35). The survivors cannot tell that from an old disk. `sim.TestAGroupServesUnaidedWhenAVoterRebootsBesideADeadOne` is marked.
+- **A reboot beside a dead voter** no longer waits, given [away notes](away-notes.md). One at the same moment does, and so does a power cut that costs one of three voters its disk (P10, P17, P35). The survivors cannot tell that from an old disk. `sim.TestAGroupServesUnaidedWhenAVoterDiesAsAnotherReboots` is marked.
 - Groups that split or changed their voters meanwhile are now covered by [vouching](vouching.md), and a new voter of the system group by [hearsay](bug-warm-strangers.md).
 - **A cluster's only member** [waits after a reboot](bug-join-nodes-gone.md) (P18).
 - If copies of a *majority* have run, the first machines vouch for each other. So does one first machine with a voter of the system group [whose word `recover` waived](bug-waived-copy.md) for the copy. Each looks exactly like a kill of all beside a dead node.
