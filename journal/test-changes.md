@@ -999,3 +999,12 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | --- | --- | --- |
 | `TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore`, which was marked | It is now a benchmark of that name, which fails if one lease is given up. CI does not run it, since a machine that stalls for a second would fail it. `sim.TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp` holds every renewal to the client's limit, in virtual time. It has no Auth, and no Go scheduler. | |
 | `TestNoReaperRepeatsTheWorkOfOneThatIsBehind` | It gains a second round trip, and keeps its exact count. | |
+
+## Since 1b7a7205: away notes
+
+| test | change | second reader |
+| --- | --- | --- |
+| `TestAGroupServesUnaidedWhenAVoterRebootsBesideADeadOne` | It passes, and has lost its mark. `TestAGroupServesUnaidedWhenAVoterDiesAsAnotherReboots` is marked for the case that remains. | |
+| The model of `TestShapes`, `TestRehearsals` and the seeds of `TestWatches` that use it | It leaves out the system group's entries. It took every committed write for a client's, and nodes now write their stays there. No client can write in that group. | |
+| `spec/away.pml`, `awayjoint.pml` | A voter that is away now takes entries and gives votes, which are not counted, as in the code. `awayjoint` keeps its run, and has a new one in which the stay rises. | |
+| `spec/forgotten.pml` | `note_is_in_the_lead` is renamed `note_in_last_plan`, and a run is added. | |
