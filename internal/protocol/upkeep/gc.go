@@ -25,6 +25,9 @@ const (
 	// A sweep takes a whole core while it lasts. The collector then pauses for as long again, and for up to
 	// busiestPause times more on a node whose event loop is never idle.
 	busiestPause = 12
+	// A group is swept four times in a retention, and not once, if it has less than quickSweepBytes, or if its garbage
+	// would take more than one part in scarceShare of the room on the disk.
+	quickSweepBytes, scarceShare = 8 << 20, 32
 	// maxSamples bounds the history of revisions.
 	maxSamples = 512
 	// maxDeletedKept bounds the deleted data that a group keeps for the events at the revision of a Compact. Any one key fits.
@@ -187,10 +190,14 @@ func compactedTo(state *group.State, s *Size, full bool) kv.Revision {
 
 // worthwhile reports whether a group may have enough garbage to pay for a sweep, which reads all of it.
 func (c *Collector) worthwhile(s *Size, full bool) bool {
-	switch idle, garbage := c.node.Clock.Since(s.collectedAt), s.garbage+s.written; {
-	case full && (s.deleted || garbage > 0), garbage > s.usage.TotalBytes/16:
+	idle, garbage := c.node.Clock.Since(s.collectedAt), s.garbage+s.written
+	much, disk := garbage > s.usage.TotalBytes/16, c.node.Peers.Disk(c.node.Self).AfterCopies
+	cheap := s.Usage().TotalBytes < quickSweepBytes
+	scarce := disk.Total > 0 && garbage > (disk.Free-disk.Reserve())/scarceShare
+	switch {
+	case full && (s.deleted || garbage > 0), much && (cheap || scarce):
 		return idle > c.retention/4
-	case s.deleted:
+	case much, s.deleted:
 		return idle > c.retention
 	default:
 		return idle > 10*c.retention

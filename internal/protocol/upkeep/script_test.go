@@ -94,6 +94,8 @@ func (s *script) run(c envtest.Command) {
 		}
 	case "disk":
 		s.DiskFull = c.Has("full")
+	case "space":
+		s.DiskSpace = liveness.Space{Total: int64(c.Option("total", "").Int()), Free: int64(c.Option("free", "").Int())}
 	case "room":
 		space := liveness.Space{Total: int64(c.Option("total", "").Int()), Free: int64(c.Option("free", "").Int())}
 		untilFull := int64(c.Option("until-full", "").Int())

@@ -58,7 +58,7 @@ func (s *separation) policy() pebble.ValueSeparationPolicy {
 	p := pebble.ValueSeparationPolicy{
 		Enabled:               true,
 		MinimumSize:           separateBytes,
-		MaxBlobReferenceDepth: 100,
+		MaxBlobReferenceDepth: 1000,
 		RewriteMinimumAge:     15 * time.Second,
 		TargetGarbageRatio:    0.3,
 	}

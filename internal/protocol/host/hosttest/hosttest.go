@@ -38,7 +38,8 @@ type Host struct {
 	FS    *vfs.MemFS // that the store is on
 	Logs  *raftlog.Writer
 	// DiskFull is what the node reports of its own disk.
-	DiskFull bool
+	DiskSpace liveness.Space
+	DiskFull  bool
 
 	t    *testing.T
 	node *envtest.Node
@@ -75,6 +76,9 @@ type peers struct {
 func (p peers) Disk(id plan.NodeID) liveness.DiskReport {
 	report := p.Peers.Disk(id)
 	report.Full = id == p.host.Self && p.host.DiskFull
+	if id == p.host.Self {
+		report.AfterCopies = p.host.DiskSpace
+	}
 	return report
 }
 
