@@ -99,12 +99,19 @@ const cachedBytes = 51
 // tooLong stands for the position of a value that the cache does not take.
 const tooLong = firstPosition - 1
 
-func (e cached) version() version {
+func (e cached) version() (v version) {
+	e.readVersion(&v)
+	return v
+}
+
+// readVersion sets each field in place. To copy a version just after that would stall the processor for as long as
+// a check of its sum takes.
+func (e cached) readVersion(v *version) {
+	_ = e[cachedBytes-1]
 	word := func(i int) int64 { return int64(binary.LittleEndian.Uint64(e[8*i:])) }
-	return version{
-		rev: kv.Revision(word(0)), created: kv.Revision(word(1)), number: word(2), lease: word(3), sum: kv.Sum(word(4)),
-		put: e[40] == kindPut || word(4) != 0, // as in parseSuffix
-	}
+	v.rev, v.created, v.number = kv.Revision(word(0)), kv.Revision(word(1)), word(2)
+	v.lease, v.sum = word(3), kv.Sum(word(4))
+	v.put = e[40] == kindPut || v.sum != 0 // as in version.parse
 }
 
 func (e cached) setVersion(v version) {
@@ -154,18 +161,18 @@ func (c *stripe) appendValue(e cached, value []byte) []byte {
 	return room
 }
 
-// read returns a key's newest version, and unless that is above at, whether the key exists at at. If value is not nil, the
+// read finds a key's newest version, and unless that is above at, reports whether the key exists at at. If value is not nil, the
 // key's value is appended to it. known is false if the cache lacks any of that, or what it has is damaged.
-func (s *Store) read(k hashedKey, at kv.Revision, value *[]byte) (newest version, exists, known bool) {
+func (s *Store) read(k hashedKey, at kv.Revision, newest *version, value *[]byte) (exists, known bool) {
 	c := s.lock(k)
 	defer c.mu.Unlock()
-	return c.read(k, c.newests.get(k), at, value)
+	return c.read(k, c.newests.get(k), at, newest, value)
 }
 
-func (c *stripe) read(k hashedKey, e cached, at kv.Revision, value *[]byte) (newest version, exists, known bool) {
+func (c *stripe) read(k hashedKey, e cached, at kv.Revision, newest *version, value *[]byte) (exists, known bool) {
 	if e != nil {
-		newest = e.version()
-		known = c.damaged.checkHead(k.key, &newest) == nil
+		e.readVersion(newest)
+		known = c.damaged.checkHead(k.key, newest) == nil
 	}
 	if known {
 		exists = newest.rev <= at && newest.put && !c.overlay.deletions.hides(k.key, newest.rev, at)
@@ -182,7 +189,7 @@ func (c *stripe) read(k hashedKey, e cached, at kv.Revision, value *[]byte) (new
 	} else {
 		c.misses++
 	}
-	return newest, exists, known
+	return exists, known
 }
 
 // A finding is a key's newest version in Pebble, and its value if that was read.

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -123,7 +122,8 @@ func (s *Store) Newest(key string, hash uint64, r *kv.Record) (changed kv.Revisi
 	k, value := hashedKey{key, hash}, r.Value[:0]
 	c := s.lock(k)
 	e := cached(c.newests.get(k))
-	newest, exists, known := c.read(k, e, latest, &value)
+	var newest version
+	exists, known := c.read(k, e, latest, &newest, &value)
 	if !known {
 		err = ErrCold
 	}
@@ -137,9 +137,12 @@ func (s *Store) Newest(key string, hash uint64, r *kv.Record) (changed kv.Revisi
 	if changed = newest.rev; !exists {
 		changed, newest = deletions.covering(key, latest, deletion{rev: changed}).rev, version{}
 	}
-	*r = newest.record("")
+	newest.fill(r, "")
 	r.Value = value
-	return changed, exists, cmp.Or(s.health.err(), err)
+	if stopped := s.health.err(); stopped != nil {
+		err = stopped
+	}
+	return changed, exists, err
 }
 
 // Fetch has a key's newest version and its value cached, unless they are being changed. It may wait for the disk.

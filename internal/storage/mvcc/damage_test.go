@@ -168,8 +168,9 @@ func TestTheLayoutOfASuffixNeverChanges(t *testing.T) {
 		"81000000000000000400000000000000052b": {lease: 4, sum: 5},
 	} {
 		v.rev, v.created, v.number, v.put = 1, 2, 3, true
-		if suffix := appendSuffix(nil, v); fmt.Sprintf("%x", suffix) != start+tail || parseSuffix(suffix) != v {
-			t.Errorf("%+v is stored as %x, and read as %+v", v, suffix, parseSuffix(suffix))
+		_, parsed := parseRow(appendRow(nil, "key", v))
+		if suffix := appendSuffix(nil, v); fmt.Sprintf("%x", suffix) != start+tail || parsed != v {
+			t.Errorf("%+v is stored as %x, and read as %+v", v, suffix, parsed)
 		}
 	}
 }

@@ -103,8 +103,14 @@ func versionOf(r kv.Record) version {
 	return version{rev: r.Modified, created: r.Created, number: r.Version, lease: r.Lease, sum: r.Sum, put: true}
 }
 
-func (v version) record(key string) kv.Record {
-	return kv.Record{Key: key, Created: v.created, Modified: v.rev, Version: v.number, Lease: v.lease, Sum: v.sum}
+func (v version) record(key string) (r kv.Record) {
+	v.fill(&r, key)
+	return r
+}
+
+// fill sets all of a record but its value.
+func (v *version) fill(r *kv.Record, key string) {
+	r.Key, r.Created, r.Modified, r.Version, r.Lease, r.Sum = key, v.created, v.rev, v.number, v.lease, v.sum
 }
 
 // seekTo returns the version whose suffix sorts before all those at or below rev, and after the rest.
@@ -142,23 +148,28 @@ func appendRow(buf []byte, key string, v version) []byte {
 }
 
 // keyOf undoes appendPrefix.
-func keyOf(prefix []byte) string {
-	return strings.ReplaceAll(string(prefix[1:len(prefix)-2]), "\x00\xff", "\x00")
+func keyOf(prefix []byte) string { return unescape(string(prefix[1 : len(prefix)-2])) }
+
+func unescape(key string) string {
+	if strings.IndexByte(key, 0) < 0 {
+		return key
+	}
+	return strings.ReplaceAll(key, "\x00\xff", "\x00")
 }
 
 // borrowKey is keyOf for a key that is needed only while the prefix lasts. It seldom allocates.
 func borrowKey(prefix []byte) string {
 	key := prefix[1 : len(prefix)-2]
-	return strings.ReplaceAll(unsafe.String(unsafe.SliceData(key), len(key)), "\x00\xff", "\x00")
+	return unescape(unsafe.String(unsafe.SliceData(key), len(key)))
 }
 
-func parseSuffix(suffix []byte) version {
-	v := version{
-		rev:     kv.Revision(^binary.BigEndian.Uint64(suffix)),
-		put:     suffix[8] == kindPut,
-		created: kv.Revision(binary.BigEndian.Uint64(suffix[9:])),
-		number:  int64(binary.BigEndian.Uint64(suffix[17:])),
-	}
+// parse sets v from a row, and returns the row's prefix.
+func (v *version) parse(row []byte) (prefix []byte) {
+	split := prefixLength(row)
+	suffix := row[split:]
+	v.rev, v.put = kv.Revision(^binary.BigEndian.Uint64(suffix)), suffix[8] == kindPut
+	v.created, v.number = kv.Revision(binary.BigEndian.Uint64(suffix[9:])), int64(binary.BigEndian.Uint64(suffix[17:]))
+	v.lease, v.sum = 0, 0
 	switch tail := suffix[tailStart : len(suffix)-1]; {
 	case len(tail) < 8:
 	case len(tail)%2 == 0:
@@ -170,12 +181,12 @@ func parseSuffix(suffix []byte) version {
 		v.sum = kv.Sum(binary.BigEndian.Uint64(tail[len(tail)-8:]))
 		v.put = true // only a put has a sum, so no damage to its kind can delete the key
 	}
-	return v
+	return row[:split]
 }
 
 func parseRow(row []byte) (prefix []byte, v version) {
-	split := prefixLength(row)
-	return row[:split], parseSuffix(row[split:])
+	prefix = v.parse(row)
+	return prefix, v
 }
 
 // revisionsProperty names the range of revisions that Pebble notes for each block and table.

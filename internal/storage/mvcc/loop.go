@@ -73,9 +73,10 @@ func (s *Store) fromCache(k hashedKey, at kv.Revision, withValue bool) (record k
 	if !withValue {
 		into = nil
 	}
-	newest, found, known := s.read(k, at, into)
+	var newest version
+	found, known := s.read(k, at, &newest, into)
 	if found {
-		record = newest.record(k.key)
+		newest.fill(&record, k.key)
 		record.Value = value
 	}
 	return record, found, known && newest.rev <= at
@@ -146,7 +147,8 @@ func (s *Store) Update(r kv.Record) (kv.Record, error) {
 	k, below := s.hashed(r.Key), r.Modified-1
 	c := s.lock(k)
 	e := c.newests.get(k)
-	old, exists, known := c.read(k, e, below, nil)
+	var old version
+	exists, known := c.read(k, e, below, &old, nil)
 	damaged := false
 	if !known || old.rev > below {
 		c.mu.Unlock()

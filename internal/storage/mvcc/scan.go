@@ -168,8 +168,9 @@ func (w *walker) walkPart(span keys.Span, floor kv.Revision) (ending, error) {
 	if w.pass(seekSteps + c.Stats().ForwardStepCount[pebble.InternalIterCall]) {
 		return weary, c.close(nil)
 	}
+	var v version
 	for c.Valid() {
-		prefix, v := c.row()
+		prefix := v.parse(c.Key())
 		switch {
 		case !w.meter.step(len(prefix)):
 			return stopped, c.close(nil)
@@ -177,7 +178,7 @@ func (w *walker) walkPart(span keys.Span, floor kv.Revision) (ending, error) {
 			return stopped, w.meter.close(&c, kv.ErrDamaged)
 		case v.put && v.rev >= floor && (v.rev <= w.at || w.searching):
 			inHand.sum = v.sum
-			if !w.found(v.record(keyOf(prefix)), value) || inHand.err != nil {
+			if !w.found(keyOf(prefix), &v, value) || inHand.err != nil {
 				return stopped, w.meter.close(&c, inHand.err)
 			}
 		case w.pass(1):
@@ -206,10 +207,12 @@ func (w *walker) isDamaged(prefix []byte, v *version, floor kv.Revision) bool {
 	return w.store.damaged.checkHead(borrowKey(prefix), v) != nil
 }
 
-func (w *walker) found(r kv.Record, value func() ([]byte, error)) (more bool) {
+func (w *walker) found(key string, v *version, value func() ([]byte, error)) (more bool) {
 	if !w.searching {
-		w.run.steps, w.patient, w.visited, w.last = 0, false, true, r.Key
+		w.run.steps, w.patient, w.visited, w.last = 0, false, true, key
 	}
+	var r kv.Record
+	v.fill(&r, key)
 	return w.visit(r, value)
 }
 
