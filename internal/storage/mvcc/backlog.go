@@ -36,11 +36,11 @@ type backlog struct {
 	pacer *pacer
 	wake  chan struct{} // nil in a small store, which has no goroutine
 
-	filling sync.Mutex // guards batch, spare, number and row
+	filling sync.Mutex // guards batch, spares, number and row
 	batch   *pebble.Batch
-	spare   *pebble.Batch // an empty one, if any
-	number  uint64        // of that batch
-	row     []byte        // scratch space
+	spares  []*pebble.Batch // empty ones, which keep their memory; two take turns
+	number  uint64          // of that batch
+	row     []byte          // scratch space
 
 	draining sync.Mutex    // held while a batch is committed
 	sorted   *pebble.Batch // scratch space, under draining
@@ -60,6 +60,16 @@ func (b *backlog) newBatch() *pebble.Batch {
 	return b.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxBacklogBytes))
 }
 
+func (b *backlog) takeSpare() *pebble.Batch {
+	last := len(b.spares) - 1
+	if last < 0 {
+		return b.newBatch()
+	}
+	spare := b.spares[last]
+	b.spares = b.spares[:last]
+	return spare
+}
+
 func (b *backlog) slot(k hashedKey) *atomic.Uint64 { return &b.lastIn[k.hash%uint64(len(b.lastIn))] }
 
 // lastWith returns the last batch that may hold a version of a key.
@@ -70,9 +80,7 @@ func (b *backlog) add(k hashedKey, v version, value []byte) (size int, err error
 	b.filling.Lock()
 	defer b.filling.Unlock()
 	if b.batch == nil {
-		if b.batch, b.spare = b.spare, nil; b.batch == nil {
-			b.batch = b.newBatch()
-		}
+		b.batch = b.takeSpare()
 		b.number++
 	}
 	b.slot(k).Store(b.number)
@@ -114,7 +122,7 @@ func (b *backlog) drain() error {
 	batch.Reset()
 	b.filling.Lock()
 	defer b.filling.Unlock()
-	b.spare = batch
+	b.spares = append(b.spares, batch)
 	return err
 }
 
