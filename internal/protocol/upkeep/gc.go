@@ -25,8 +25,8 @@ const (
 	// A sweep takes a whole core while it lasts. The collector then pauses for as long again, and for up to
 	// busiestPause times more on a node whose event loop is never idle.
 	busiestPause = 12
-	// A group is swept four times in a retention, and not once, if it has less than quickSweepBytes, or if its garbage
-	// would take more than one part in scarceShare of the room on the disk.
+	// A group is swept four times in a retention, and not once, if it has less than quickSweepBytes, if it is hardly written
+	// to, or if its garbage takes more than one part in scarceShare of the room on the disk.
 	quickSweepBytes, scarceShare = 8 << 20, 32
 	// maxSamples bounds the history of revisions.
 	maxSamples = 512
@@ -192,7 +192,8 @@ func compactedTo(state *group.State, s *Size, full bool) kv.Revision {
 func (c *Collector) worthwhile(s *Size, full bool) bool {
 	idle, garbage := c.node.Clock.Since(s.collectedAt), s.garbage+s.written
 	much, disk := garbage > s.usage.TotalBytes/16, c.node.Peers.Disk(c.node.Self).AfterCopies
-	cheap := s.Usage().TotalBytes < quickSweepBytes
+	// Few sweeps are left to a group whose writes have all but ended.
+	cheap := s.Usage().TotalBytes < quickSweepBytes || s.written < s.usage.TotalBytes/64
 	scarce := disk.Total > 0 && garbage > (disk.Free-disk.Reserve())/scarceShare
 	switch {
 	case full && (s.deleted || garbage > 0), much && (cheap || scarce):
