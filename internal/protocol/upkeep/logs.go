@@ -22,6 +22,9 @@ const DefaultSegmentBytes = 128 << 20
 
 const (
 	defaultLogBytes = 192 << 20
+	// checkpointRows bounds the work of a restart, since a segment may hold millions of small puts. Each that is replayed may
+	// need a search of the store, which takes up to 20 µs.
+	checkpointRows = 200_000
 	// maxBehindHistory bounds the log that is kept outside the budget for the sake of the history in a snapshot.
 	maxBehindHistory = 128 << 20
 	// minSpared bytes of log are kept behind a snapshot that is on its way, however short memory is.
@@ -86,12 +89,14 @@ type LogKeeper struct {
 	favoured       snapshot.Delivery // whose group's log is outside the budget
 	checkpointing  bool
 	checkpointedAt clock.Instant
+	rowsThen       int64 // how many the store had been given at that time
 }
 
 // CheckpointDue reports whether the host should give the store every replica's state, and then call Checkpoint.
 func (k *LogKeeper) CheckpointDue() bool {
 	full := k.Node.Peers.Disk(k.Node.Self).Full && k.Node.Clock.Since(k.checkpointedAt) > checkpointWhileFull
-	return !k.checkpointing && (full || k.Requested || k.Logs.SegmentBytes() > cmp.Or(k.SegmentBytes, DefaultSegmentBytes))
+	long := k.Logs.SegmentBytes() > cmp.Or(k.SegmentBytes, DefaultSegmentBytes) || k.Store.RowsWritten()-k.rowsThen > checkpointRows
+	return !k.checkpointing && (full || k.Requested || long)
 }
 
 // Checkpoint lets the log file forget what has been applied. The store keeps no log of its own, so
@@ -99,7 +104,7 @@ func (k *LogKeeper) CheckpointDue() bool {
 func (k *LogKeeper) Checkpoint() {
 	invariant.Check(!k.checkpointing, "two checkpoints are under way")
 	k.checkpointing, k.checkpointedAt = true, k.Node.Clock.Now()
-	k.Requested = false
+	k.Requested, k.rowsThen = false, k.Store.RowsWritten()
 	k.Logs.Rotate()
 	k.Logs.AfterSync(func() {
 		k.Effects.Go(k.Store.FlushGently, func() {

@@ -176,6 +176,10 @@ func (s *script) keepLogs(c envtest.Command) bool {
 	switch c.Name {
 	case "append":
 		s.replica(0).Append(c.Arg(1).Int(), nil)
+	case "put-rows":
+		for i := range c.Arg(0).Int() {
+			s.Must(s.Store.Put(kv.Record{Key: keys.User("tiny"), Modified: kv.Revision(i + 1)}))
+		}
 	case "sync":
 		if batch, some := s.Logs.Next(false); some {
 			c.Printf("batch: rotate=%v retire=%v", batch.Rotate, batch.Retire)

@@ -31,6 +31,7 @@ const (
 // See journal/sorted-backlog.md.
 type backlog struct {
 	written atomic.Int64 // the bytes that it has ever given to Pebble
+	added   atomic.Int64 // the rows that it has ever been given
 
 	db    *pebble.DB
 	pacer *pacer
@@ -84,6 +85,7 @@ func (b *backlog) add(k hashedKey, v version, value []byte) (size int, err error
 		b.number++
 	}
 	b.slot(k).Store(b.number)
+	b.added.Add(1)
 	b.row = appendRow(b.row[:0], k.key, v)
 	err = b.batch.Set(b.row, value, nil)
 	return max(b.batch.Len(), int(b.batch.Count())*(backlogBytes/backlogRows)), err
@@ -158,6 +160,9 @@ func (b *backlog) commitInOrder(batch *pebble.Batch) error {
 	}
 	return b.sorted.Commit(pebble.NoSync)
 }
+
+// RowsWritten returns how many versions have been put or deleted since the store was opened.
+func (s *Store) RowsWritten() int64 { return s.backlog.added.Load() }
 
 // drainKey is drain for a reader of one key, and seldom has anything to do.
 func (b *backlog) drainKey(k hashedKey) error { return b.drainUpTo(b.lastWith(k)) }
