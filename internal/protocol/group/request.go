@@ -273,7 +273,7 @@ func (s *State) CountLocksAgainst(read kv.Footprint, limit int) (n int) {
 	return n
 }
 
-// Locks returns the prepare records that hold locks. The caller must not keep the slice.
+// Locks returns the prepare records that hold locks, in no order. The caller must not keep the slice.
 func (s *State) Locks() []*PrepareRecord { return s.txns.locks }
 
 // LockedCopies returns the most bytes of stored values that the locks may copy when they are resolved.

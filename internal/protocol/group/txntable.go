@@ -33,6 +33,7 @@ type PrepareRecord struct {
 	writes keys.Set
 	guards keys.Set // see kv.Txn.Guards; it follows from the rest
 	copies int      // its entry's Copies. That decides nothing, and is neither saved nor compared between replicas
+	slot   int      // its place in txnTable.locks, while it is Prepared
 }
 
 func (p *PrepareRecord) number() number { return number{p.Request.Boot, p.Request.Seq} }
@@ -75,7 +76,7 @@ func (id RequestID) Compare(other RequestID) int {
 type txnTable struct {
 	senders []*sender        // in order of node
 	nodes   []plan.NodeID    // of the senders, so that a search follows no pointers
-	locks   []*PrepareRecord // the senders' records that are Prepared
+	locks   []*PrepareRecord // the senders' records that are Prepared, in no order
 	copies  int              // the sum of theirs
 	// The locks by the keys that they may change, and those that guard other keys too by all that they guard.
 	writing, using keys.Index[*PrepareRecord]
@@ -294,6 +295,7 @@ func (table *txnTable) add(record *PrepareRecord) {
 
 func (table *txnTable) index(record *PrepareRecord) {
 	if record.locked() {
+		record.slot = len(table.locks)
 		table.locks = append(table.locks, record)
 		table.copies += record.copies
 		record.guards = record.txn.Guards(kv.Footprint{All: record.Keys, Writes: record.writes})
@@ -305,15 +307,24 @@ func (table *txnTable) index(record *PrepareRecord) {
 }
 
 func (table *txnTable) unlock(record *PrepareRecord, outcome Outcome) {
-	i := slices.Index(table.locks, record)
-	invariant.Check(i >= 0 && outcome.Status != Prepared, "only a lock changes its status, and it does so once")
-	table.locks = slices.Delete(table.locks, i, i+1)
+	invariant.Check(record.locked() && outcome.Status != Prepared, "only a lock changes its status, and it does so once")
+	table.unlist(record)
 	table.copies, record.copies = table.copies-record.copies, 0
 	if record.guardsMore() {
 		table.using.Remove(record.guards, record)
 	}
 	table.writing.Remove(record.writes, record)
 	record.Outcome, record.txn, record.writes, record.guards = outcome, nil, nil, nil
+}
+
+// unlist takes a record out of table.locks, and puts the last lock in its place.
+func (table *txnTable) unlist(record *PrepareRecord) {
+	invariant.Check(table.locks[record.slot] == record, "a lock knows its place")
+	last := len(table.locks) - 1
+	table.locks[last].slot = record.slot
+	table.locks[record.slot] = table.locks[last]
+	table.locks[last] = nil
+	table.locks, record.slot = table.locks[:last], 0
 }
 
 // within returns a copy of the table of a whole group for the keys of span.

@@ -2,6 +2,7 @@ package permit
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -17,7 +18,7 @@ const rangeSlot, noSlot = slots, slots + 1
 
 func slotOf(hash uint64) uint32 { return uint32(hash >> 24 % slots) }
 
-// marks is what a permit has counted in the table, for a list of entries or locks. ID tells those apart.
+// marks is what a permit has counted in the table, for a list of entries or for one lock. ID tells entries apart.
 type marks[ID comparable] struct {
 	held   []mark[ID] // in the order of the list, and at least one for each of its items
 	ranges int        // those with rangeSlot
@@ -28,26 +29,57 @@ type mark[ID comparable] struct {
 	slot uint32
 }
 
+// listMarks is what a permit has counted in the table for a list in no order, such as a group's locks.
+type listMarks[T comparable] struct {
+	items  []T
+	marks  []marks[struct{}] // of each item
+	ranges int               // the sum of theirs
+}
+
 // follow marks the keys of the items that are new in a list, and leaves the marks of those that have gone for unmark.
-// It hashes only new keys, if the list keeps its order and grows at its end.
-func follow[T comparable](t *Table, m *marks[T], list []T, writes func(T) keys.Set) {
-	kept := m.held[:0]
-	for _, old := range m.held {
+// It hashes only the keys of the items that have changed their places.
+func follow[T comparable](t *Table, m *listMarks[T], list []T, writes func(T) keys.Set) {
+	for i, item := range list {
 		switch {
-		case len(kept) > 0 && kept[len(kept)-1].id == old.id:
-		case len(list) > 0 && list[0] == old.id:
-			list = list[1:]
-		default:
-			m.release(t, old.slot)
+		case i == len(m.items):
+			m.items = append(m.items, item)
+		case m.items[i] == item:
 			continue
+		default:
+			m.vacate(t, i)
+			m.items[i] = item
 		}
-		kept = append(kept, old)
+		if i == len(m.marks) {
+			m.marks = append(m.marks, marks[struct{}]{})
+		}
+		m.marks[i].add(t, struct{}{}, writes(item))
+		m.ranges += m.marks[i].ranges
 	}
-	clear(m.held[len(kept):])
-	m.held = kept
-	for _, item := range list {
-		m.add(t, item, writes(item))
+	m.shorten(t, len(list))
+}
+
+// vacate releases the marks of one place in the list. It keeps their memory for the next item, unless they are many.
+func (m *listMarks[T]) vacate(t *Table, i int) {
+	const few = 4
+	held := m.marks[i].held
+	m.ranges -= m.marks[i].ranges
+	m.marks[i].drop(t)
+	if cap(held) <= few {
+		m.marks[i].held = held[:0]
 	}
+}
+
+// shorten releases the marks of all but the first n items.
+func (m *listMarks[T]) shorten(t *Table, n int) {
+	for i := n; i < len(m.items); i++ {
+		m.vacate(t, i)
+	}
+	m.items = slices.Delete(m.items, n, len(m.items))
+}
+
+func (m *listMarks[T]) drop(t *Table) {
+	m.shorten(t, 0)
+	*m = listMarks[T]{}
 }
 
 // followLog is follow for the tail of a log, in time that depends only on what has changed. If two logs agree at one

@@ -58,7 +58,7 @@ type Permit struct {
 
 	listed  keys.Span // where the table has it
 	entries marks[group.Position]
-	locks   marks[*group.PrepareRecord]
+	locks   listMarks[*group.PrepareRecord]
 
 	tally tally
 }

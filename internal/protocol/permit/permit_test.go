@@ -203,7 +203,7 @@ func TestGetsKeepAClockThatIsAheadRunningSlow(t *testing.T) {
 func TestMarksFollowALogAndAnyList(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	var list []*replica.Entry
-	var listed marks[*replica.Entry]
+	var listed listMarks[*replica.Entry]
 	applied := 0
 	for term := range uint64(300) {
 		for range random.IntN(6) {
