@@ -5,6 +5,9 @@
  * Anyone who meets a lock may finish that attempt. A message may arrive at any time after it was
  * sent, and more than once. Group 0 is the home, and may be the only one whose record lists the others.
  *
+ * A commit may be carried by a leader's next entry, which may never be applied, or only after a split has
+ * taken some of its keys. The leader's receipts are how a coordinator learns that every group has resolved it.
+ *
  * Every group must end an attempt the same way, the transaction must take effect at most once, and
  * the client must be told the truth.
  */
@@ -23,6 +26,8 @@ mtype = {
 	forget_below_floor,          /* and forgets a record only below the floor, */
 	forget_when_all_resolved,    /* and that of a commit only once every group has resolved, */
 	outlast_the_home,            /* which it may infer only from the home's having forgotten it. */
+	receipt_after_applying,      /* A leader gives a receipt for a commit only once it is applied, */
+	receipt_for_own_keys,        /* and only if its group still has all the keys that were named. */
 	only_the_list_proves         /* A lock and its home's record are not enough to commit it. */
 }
 
@@ -38,7 +43,8 @@ typedef Attempt {
 	mtype:record record[GROUPS];
 	byte locked;
 	byte said_prepared, said_refused; /* every reply ever sent */
-	byte committed, aborted           /* where the locks were released, and how */
+	byte committed, aborted;          /* where the locks were released, and how */
+	byte receipts                     /* every receipt for its commit ever sent */
 }
 
 Attempt attempt[ATTEMPTS];
@@ -108,6 +114,22 @@ inline resolve(outcome, effect) {
 	assert(it.committed == 0 || it.aborted == 0)
 }
 
+/* An entry applies a commit that it carries, or one of its own. The receipt may arrive at any later time. */
+inline commit() {
+	resolve(it.committed, 1);
+	add_me(it.receipts)
+}
+
+/* A leader has taken a commit in hand, for an entry that another leader's may replace. */
+inline early_receipt() {
+	d_step { !keeps(receipt_after_applying) && may_commit(a); add_me(it.receipts) }
+}
+
+/* A commit that was meant for this group and the next, when they were one, is applied after their split. */
+inline receipt_across_split() {
+	d_step { !keeps(receipt_for_own_keys) && has(it.committed, g); it.receipts = it.receipts | only((g + 1) % GROUPS) }
+}
+
 /* The floor comes with the coordinator's later requests. A restart puts it past all the attempts. */
 inline raise_floor() {
 	d_step {
@@ -124,7 +146,7 @@ inline forget() {
 	d_step {
 		it.record[g] != NO_RECORD && !has(it.locked, g) &&
 		implies(keeps(forget_below_floor), below_floor) &&
-		implies(keeps(forget_when_all_resolved) && has(it.committed, g), it.committed == EVERY_GROUP || home_has_forgotten);
+		implies(keeps(forget_when_all_resolved) && has(it.committed, g), it.receipts == EVERY_GROUP || home_has_forgotten);
 
 		it.record[g] = NO_RECORD
 	}
@@ -136,7 +158,9 @@ active [GROUPS * ATTEMPTS] proctype Participant() {
 	:: prepare()
 	:: inquire()
 	:: inquire_before_split()
-	:: d_step { (may_commit(a) || home_suffices(a)) && can_resolve -> resolve(it.committed, 1) }
+	:: d_step { (may_commit(a) || home_suffices(a)) && can_resolve -> commit() }
+	:: early_receipt()
+	:: receipt_across_split()
 	:: d_step { may_abort(a) && can_resolve -> resolve(it.aborted, 0) }
 	:: raise_floor()
 	:: forget()
