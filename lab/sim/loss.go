@@ -129,6 +129,11 @@ func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool
 		if writer, revision := p.witness.writerOf(state, e.Command); writer != 0 && revision != 0 {
 			l.unlogged[p.id] = append(l.unlogged[p.id], version{writer: writer, revision: revision})
 		}
+		for _, resolve := range e.Carried {
+			if writer := p.witness.prepared[resolve.Request]; writer != 0 {
+				l.unlogged[p.id] = append(l.unlogged[p.id], version{writer: writer, revision: resolve.Revision})
+			}
+		}
 	default:
 		l.notePrepare(state, e)
 		if accept, ok := e.Command.(*group.Accept); ok {

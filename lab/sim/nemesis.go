@@ -182,7 +182,7 @@ func (n *nemesis) siteOf(m *machine) []*machine {
 // cues are the moments at which a fault is most likely to find a gap.
 var cues = []func(any) bool{
 	is[*group.Replan], is[*group.Replan], is[*group.Split], is[*group.Freeze], is[*group.Merge],
-	is[*group.Prepare], is[*group.Resolve], is[*wire.Handover], is[*wire.Release], is[*wire.Offer],
+	is[*group.Prepare], resolves, is[*wire.Handover], is[*wire.Release], is[*wire.Offer],
 	is[*wire.Chunk], is[*wire.Receipt],
 	func(happening any) bool {
 		m, ok := happening.(*wire.Raft)

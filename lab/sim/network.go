@@ -139,7 +139,7 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 		}
 		for _, c := range n.censors {
 			received.Messages = slices.DeleteFunc(received.Messages, func(m wire.Message) bool {
-				return !c.over && c.loses(to, m)
+				return !c.over && c.loses(to, asRequest(m))
 			})
 		}
 		p.deliver(lane, func() {
