@@ -263,6 +263,8 @@ type Entry struct {
 	// of its own values if a disk is tight. It has no bearing on what the entry does: it tells each replica how much room
 	// that takes.
 	Copies int
+	// Carried has the resolves of committed transactions that ride in this entry (carry.go). It needs version.RowChecksums.
+	Carried []Resolve
 
 	// Checked is not in the log. A replica may set it to what kv.CheckEntry gives for the command's
 	// transaction in the state just before this entry, so that Apply need not scan.
@@ -277,6 +279,7 @@ func (e *Entry) Code(c *codec.Coder) {
 	codec.Uint(c, 2, &e.Direct)
 	c.Require(Commands.Code(c, commandField, &e.Command)) // skipping a command would make this replica diverge
 	codec.Int(c, copiesField, &e.Copies)
+	e.codeCarried(c, 5)
 }
 
 // CopiesOf returns the Copies of a coded Entry, without the cost of decoding it.

@@ -279,14 +279,6 @@ func (s *State) Locks() []*PrepareRecord { return s.txns.locks }
 // LockedCopies returns the most bytes of stored values that the locks may copy when they are resolved.
 func (s *State) LockedCopies() int { return s.txns.copies }
 
-// Prepared returns the keys of each of the group's prepare records for a request.
-func (s *State) Prepared(id RequestID) (sets []keys.Set) {
-	for _, record := range s.txns.recordsOn(id) {
-		sets = append(sets, record.Keys)
-	}
-	return sets
-}
-
 // LockedBy reports whether a request holds the lock on all of set.
 func (s *State) LockedBy(id RequestID, set keys.Set) bool {
 	outcome, decided := s.txns.outcome(id, set)

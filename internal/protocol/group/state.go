@@ -3,8 +3,9 @@
 // Everything here is deterministic: every replica that applies the same entries holds the same State.
 // The keys' versions live in the node's store; the rest is small, and is saved whole now and then.
 //
-// A transaction within the group is one entry, a Write, which takes effect at once. One across groups is two in each: a
-// Prepare, which leaves a PrepareRecord that locks its keys, and a Resolve. It has committed as soon as every one of its
+// A transaction within the group is one entry, a Write, which takes effect at once. One across groups has two steps in each: a
+// Prepare, which leaves a PrepareRecord that locks its keys, and a Resolve, which usually rides in another entry (carry.go).
+// It has committed as soon as every one of its
 // keys is in a record that says Prepared, so no separate decision is logged. The commands are in command.go, what they
 // do is in request.go, and txntable.go has what is remembered of them.
 //
@@ -125,6 +126,9 @@ func (s *State) Resolved() kv.Revision {
 func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 	closed := s.Closed
 	err := s.apply(store, e, footprint)
+	if err == nil {
+		err = s.applyCarried(store, e.Carried)
+	}
 	if _, froze := e.Command.(*Freeze); !s.Frozen() || froze && s.FrozenAt == s.Applied {
 		s.Closed, s.Voided = max(s.Closed, e.Stamp), 0
 	} else {

@@ -227,6 +227,9 @@ func (n *node) witness(state *group.State, e *replica.Entry) {
 	if text := describeEntry(e.Command); text != "" && state.ID != plan.SystemGroup {
 		n.applied = append(n.applied, describeSpan(state.Span)+" "+text)
 	}
+	for range e.Carried {
+		n.applied = append(n.applied, describeSpan(state.Span)+" carried resolve")
+	}
 }
 
 // These implement host.Env.

@@ -50,6 +50,8 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	switch m := message.(type) {
 	case *wire.Reply:
 		h.deliverReply(h.node.Out.Receive(from, m), m)
+	case *wire.Carried:
+		h.coordinator.Carried(from, m)
 	case *wire.Pending, *wire.Marker:
 		h.node.Out.Receive(from, m)
 	case *wire.MemberQuery:

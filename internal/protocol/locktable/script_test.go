@@ -115,7 +115,7 @@ func (l *leader) newRequest(d *datadriven.TestData) *request {
 	r.Footprint = grouptest.Txn(l.t, d).Footprint()
 	switch {
 	case d.Cmd == "read":
-		if r.Mode = locktable.Read; len(l.state.Prepared(id)) > 0 {
+		if r.Mode = locktable.Read; len(slices.Collect(l.state.Prepared(id))) > 0 {
 			r.Txn = id
 		}
 	case d.HasArg("plain"):

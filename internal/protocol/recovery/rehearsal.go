@@ -36,15 +36,15 @@ func rehearse(state *group.State, entries []*replica.Entry, store kv.Reader) ([]
 
 func (r *rehearsal) take(e *replica.Entry) error {
 	r.state.Applied = e.Position
+	for resolve := range e.Resolves() {
+		r.noteResolve(resolve, e.Position)
+	}
 	switch command := e.Command.(type) {
 	case *group.Merge:
 		r.merged = true
 	case *group.Split, *group.Replan: // a recovery leaves these out too
 	case *group.Write, *group.Prepare:
 		return r.write(command.(group.Request), e)
-	case *group.Resolve:
-		r.noteResolve(command, e.Position)
-		return r.apply(e)
 	default:
 		return r.apply(e)
 	}

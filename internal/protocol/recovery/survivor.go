@@ -125,10 +125,11 @@ func (r *Replica) addEntry(e *replica.Entry) {
 			Request: command.ID(), Keys: e.Footprint.All, Outcome: group.Outcome{Status: group.Prepared, Revision: e.Stamp},
 			Everywhere: command.Everywhere, Home: command.Home, Born: command.Age.Born, Index: e.Index,
 		})
-	case *group.Resolve:
-		if command.Revision != 0 {
-			outcome := group.Outcome{Status: group.Done, Revision: command.Revision, Verdicts: command.Verdicts}
-			r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{Request: command.Request, Outcome: outcome})
+	}
+	for resolve := range e.Resolves() {
+		if resolve.Revision != 0 {
+			outcome := group.Outcome{Status: group.Done, Revision: resolve.Revision, Verdicts: resolve.Verdicts}
+			r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{Request: resolve.Request, Outcome: outcome})
 		}
 	}
 }

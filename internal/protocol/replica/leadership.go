@@ -26,12 +26,13 @@ type Leadership struct {
 	// predecessor is set until the leader has a bound on what earlier ones have closed. It proposes nothing meanwhile.
 	predecessor *predecessor
 
-	proposals  []proposal    // in the tail, but not yet given to Raft
-	content    group.Entry   // of the one that is being encoded, which would otherwise be allocated
-	gatherTill clock.Instant // the proposals wait for more until then
-	latency    time.Duration // about that of a write
-	reshaped   bool          // every replica should hear at once of what has just been applied
-	outvotedAt uint64        // the last stable comparison of checksums that outvotes this replica
+	proposals  []proposal      // in the tail, but not yet given to Raft
+	carried    []group.Resolve // for the next proposal; see carry.go
+	content    group.Entry     // of the one that is being encoded, which would otherwise be allocated
+	gatherTill clock.Instant   // the proposals wait for more until then
+	latency    time.Duration   // about that of a write
+	reshaped   bool            // every replica should hear at once of what has just been applied
+	outvotedAt uint64          // the last stable comparison of checksums that outvotes this replica
 
 	acknowledged bool // some replica has acknowledged more since that was last counted
 
@@ -132,11 +133,15 @@ var ErrTooLate = errors.New("the command's last revision has passed")
 // ProposeCopying is ProposeFor for a command that may copy so many bytes of stored values. The rest is from its wire.Propose.
 func (l *Leadership) ProposeCopying(waiter plan.NodeID, command group.Command, copies int, until kv.Revision, rules uint64) (group.Position, error) {
 	invariant.Check(l.predecessor == nil, "a leader stamps nothing until it knows what has been closed")
+	if !group.CanCarry(command) {
+		l.ProposeCarried()
+	}
+	l.closer.floor = max(l.closer.floor, l.carriedRevision())
 	stamp, content := l.closer.stamp(command), &l.content
 	if until != 0 && stamp > until && (l.node.Extend == nil || !l.node.Extend(rules, stamp)) {
 		return group.Position{}, ErrTooLate
 	}
-	*content = group.Entry{Stamp: stamp, Command: command, Copies: copies}
+	*content = group.Entry{Stamp: stamp, Command: command, Copies: copies, Carried: l.carried}
 	f, members := l.flow.Follower(waiter), l.node.Peers.Membership()
 	if f != nil && members.SiteOf(waiter) != members.SiteOf(l.node.Self) {
 		content.Direct = waiter
@@ -154,7 +159,7 @@ func (l *Leadership) ProposeCopying(waiter plan.NodeID, command group.Command, c
 	if replan, ok := command.(*group.Replan); ok {
 		l.flow.Replan(replan.Plan.Replicas)
 	}
-	l.proposals = append(l.proposals, entry)
+	l.proposals, l.carried = append(l.proposals, entry), slices.Delete(l.carried, 0, len(l.carried))
 	decoded.Position, decoded.At = position, l.node.Clock.Now()
 	l.tail.push(decoded)
 	l.out.Wake = true
@@ -186,14 +191,15 @@ func (l *Leadership) Next() group.Position {
 // gathering reports whether proposals are being held back, to be sent with later ones. Nothing is held behind a
 // change of plan, which may end the leadership.
 func (l *Leadership) gathering() bool {
-	return l != nil && len(l.proposals) > 0 && l.node.Clock.Now() < l.gatherTill && len(l.tail.reshapes) == 0
+	return l != nil && len(l.proposals)+len(l.carried) > 0 && l.node.Clock.Now() < l.gatherTill && len(l.tail.reshapes) == 0
 }
 
 // takeProposals returns those that are due to be given to Raft, if any.
 func (l *Leadership) takeProposals() (proposals []proposal) {
-	if l == nil || len(l.proposals) == 0 || l.gathering() {
+	if l == nil || len(l.proposals)+len(l.carried) == 0 || l.gathering() {
 		return nil
 	}
+	l.ProposeCarried()
 	// All of a node's groups stop gathering at the same instants, and so share packets and syncs. The
 	// wait is to be lost in the distance, so it is kept to a small part of a round trip.
 	if gather := min(l.node.Load.BatchDelay(), (l.latency / 4).Truncate(time.Millisecond)); gather > 0 {

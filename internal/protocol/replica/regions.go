@@ -39,6 +39,7 @@ func (r *Replica) WarmStable() []*Entry {
 	}
 	for _, e := range entries {
 		prefetch.Load(e.Places[:]...)
+		prefetch.Load(prefetch.Slice(e.Carried))
 		if request, ok := e.Command.(group.Request); ok {
 			r.state.Warm(request.ID())
 		}
@@ -49,9 +50,9 @@ func (r *Replica) WarmStable() []*Entry {
 			prefetch.Load(prefetch.Slice(txn.Then[0].Value))
 		}
 	}
-	locks := make([]*group.PrepareRecord, 0, WarmAtOnce)
+	locks := make([]*group.PrepareRecord, 0, 2*WarmAtOnce)
 	for _, e := range entries {
-		if resolve, ok := e.Command.(*group.Resolve); ok {
+		for resolve := range e.Resolves() {
 			locks = r.state.AppendRecords(locks, resolve.Request)
 		}
 	}

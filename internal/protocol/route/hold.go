@@ -1,11 +1,16 @@
 package route
 
-import "github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
 
 // held is what a router has yet to send.
 type held struct {
 	on       bool
 	requests []heldRequest
+	messages []wire.Envelope
 	sought   string // the first key for which no replica was known, if any
 }
 
@@ -29,6 +34,8 @@ func (r *Router) Release() {
 	if h.sought != "" {
 		r.Locate(h.sought)
 	}
+	r.Out.Post(h.messages)
+	h.messages = slices.Delete(h.messages, 0, len(h.messages))
 	clear(h.requests)
 	h.requests, h.sought = h.requests[:0], ""
 }

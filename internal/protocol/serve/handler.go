@@ -5,8 +5,9 @@
 // answers it as soon as it applies the entry, without waiting for the leader's reply.
 //
 // A cross-group transaction takes that path twice in each of its groups. Its coordinator, in package txn, sends a
-// group.Prepare, which locks the keys, and then a group.Resolve, which commits or aborts and unlocks them. A leader
-// whose keys are wanted does not wait for the second, but finds out the outcome itself (resolve.go).
+// group.Prepare, which locks the keys, and then a group.Resolve, which commits or aborts and unlocks them. The
+// second usually rides in another entry (carry.go). A leader whose keys are wanted does not wait for it, but finds out the
+// outcome itself (resolve.go).
 //
 // A Get takes the read path (read.go). That first makes sure that the applied state includes every write acknowledged
 // so far: by the replica's own lease, by forwarding the read to a replica with one, or by asking a majority
@@ -27,6 +28,7 @@
 package serve
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -228,6 +230,7 @@ func (h *Handler) Applied(e *replica.Entry) {
 	invariant.Check(e.Position == t.replica.State().Applied, "the handler sees the state as each entry leaves it")
 	h.reads.entryApplied(e)
 	h.writes.applied(e)
+	h.writes.appliedCarried(e)
 	switch e.Command.(type) {
 	case *group.Split:
 		for req := range t.all() {
@@ -242,6 +245,7 @@ func (h *Handler) Applied(e *replica.Entry) {
 
 // LeaderChanged starts again the requests that were meant for the old leader.
 func (h *Handler) LeaderChanged() {
+	h.table.endCarries(math.MaxUint64)
 	for req := range h.table.all() {
 		switch req.Message.Body.(type) {
 		case *wire.Read, *wire.StatusQuery: // they need nothing from a leader but its closings
@@ -256,6 +260,7 @@ func (h *Handler) LeaderChanged() {
 
 // Close hands back every request. The replica is going out of service.
 func (h *Handler) Close() {
+	h.table.endCarries(math.MaxUint64)
 	h.writes.resolutions, h.reads.statuses, h.reads.unclosed = nil, nil, nil
 	for req := range h.table.all() {
 		h.table.handBack(req)

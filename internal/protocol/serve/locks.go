@@ -108,6 +108,9 @@ func (r *readPath) statusOf(lock *group.PrepareRecord) *lockStatus {
 		}
 		r.statuses[lock] = status
 	}
+	if status.outcome.Status == 0 {
+		status.outcome = r.carriedOutcome(lock.Request)
+	}
 	return status
 }
 
@@ -171,7 +174,7 @@ func (r *readPath) released(id group.RequestID) {
 	if r.locks.Len() == 0 {
 		return
 	}
-	for _, set := range r.replica.State().Prepared(id) {
+	for set := range r.replica.State().Prepared(id) {
 		r.wakeReaders(set)
 	}
 }

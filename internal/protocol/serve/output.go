@@ -24,6 +24,8 @@ type Output struct {
 	// Replies answer requests, and Pending has the requests whose senders should be told not to send them again.
 	Replies []Reply
 	Pending []*Request
+	// Receipts answer the resolves that came to be carried.
+	Receipts []wire.Envelope
 	// Redispatch has the requests whose keys are no longer all in this replica.
 	Redispatch []*Request
 
@@ -61,7 +63,7 @@ func (o *Output) reply(req *Request, served bool, reply wire.Reply) {
 // Empty reports whether there is nothing to do.
 func (o *Output) Empty() bool {
 	return len(o.Evaluations)+len(o.Orders)+len(o.Calls)+len(o.Cancelled)+len(o.Chased)+len(o.Replies)+len(o.Pending)+
-		len(o.Redispatch)+len(o.Resolutions)+len(o.Inquiries)+len(o.Recover)+len(o.Watch)+len(o.Errors)+len(o.Damaged) == 0
+		len(o.Receipts)+len(o.Redispatch)+len(o.Resolutions)+len(o.Inquiries)+len(o.Recover)+len(o.Watch)+len(o.Errors)+len(o.Damaged) == 0
 }
 
 // Reset empties the output, and keeps its memory.
@@ -73,6 +75,7 @@ func (o *Output) Reset() {
 	reset(&o.Chased)
 	reset(&o.Replies)
 	reset(&o.Pending)
+	reset(&o.Receipts)
 	reset(&o.Redispatch)
 	reset(&o.Resolutions)
 	reset(&o.Inquiries)

@@ -154,9 +154,10 @@ func (r *readPath) entryApplied(e *replica.Entry) {
 			w.then()
 		}
 	}
+	for resolve := range e.Resolves() {
+		r.released(resolve.Request)
+	}
 	switch command := e.Command.(type) {
-	case *group.Resolve:
-		r.released(command.ID())
 	case *group.Prepare:
 		if command.Others != nil {
 			r.released(command.ID())

@@ -44,7 +44,7 @@ func (c *change) overlaps(set keys.Set) bool {
 // note follows each entry that is applied.
 func (r *recent) note(state *group.State, e *replica.Entry) {
 	resolved := func(id group.RequestID, revision kv.Revision) {
-		for _, set := range state.Prepared(id) { // after a merge there may be several records
+		for set := range state.Prepared(id) {
 			r.add(set, revision, state.LastWrite)
 		}
 	}
@@ -57,12 +57,13 @@ func (r *recent) note(state *group.State, e *replica.Entry) {
 		if command.Others != nil {
 			resolved(command.ID(), state.LastWrite)
 		}
-	case *group.Resolve:
-		if command.Revision != 0 {
-			resolved(command.Request, min(command.Revision, state.LastWrite))
-		}
 	case *group.Merge:
 		*r = recent{above: state.LastWrite}
+	}
+	for resolve := range e.Resolves() {
+		if resolve.Revision != 0 {
+			resolved(resolve.Request, min(resolve.Revision, state.LastWrite))
+		}
 	}
 }
 

@@ -95,7 +95,7 @@ func (w *writePath) resolving(id group.RequestID) bool {
 			return true
 		}
 	}
-	return false
+	return w.carries(id)
 }
 
 // othersPrepared returns the combined records of a prepare's other groups if they have all prepared, or else nil.

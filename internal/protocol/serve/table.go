@@ -30,6 +30,7 @@ type table struct {
 	count    int    // those that have not
 	byTxn    map[group.RequestID]sameTxn
 	locks    *locktable.Table[*Request]
+	carrying carrying
 }
 
 // A slot is a request's place in a table. Most writes wait for one reply or entry, which comes in good time. They rest

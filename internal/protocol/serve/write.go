@@ -82,10 +82,6 @@ func (w *writePath) answerIfDecided(req *Request) bool {
 		reply.Outranked = state.Outranked(req.Txn)
 	}
 	switch {
-	case outcome.Status == group.Prepared && req.Writes():
-		if leader := w.replica.Leader(); leader != 0 && leader != w.node.Self && !w.node.Links.Full(leader) {
-			reply.Leader = leader
-		}
 	case outcome.Status != group.Refused:
 	case req.Writes() && state.UsesDoubted(req.Footprint):
 		reply.Failure = kv.InDoubt
@@ -100,12 +96,24 @@ func (w *writePath) answerIfDecided(req *Request) bool {
 
 // finish answers a request with its outcome, which this replica has applied or another has replied with.
 func (w *writePath) finish(req *Request, reply wire.Reply) {
+	if reply.Outcome.Status == group.Prepared && req.Writes() {
+		reply.Leader = w.whereToResolve()
+	}
 	_, compacts := req.command().(*group.Compact)
 	if _, accepts := req.command().(*group.Accept); (compacts || accepts) && reply.Outcome.Status == group.Done {
 		w.finishCompaction(req, reply)
 	} else {
 		w.answer(req, reply)
 	}
+}
+
+// whereToResolve returns the node to which a coordinator should send its resolve. It is zero if the usual way is better.
+func (w *writePath) whereToResolve() plan.NodeID {
+	leader := w.replica.Leader()
+	if leader != 0 && leader != w.node.Self && w.node.Links.Full(leader) {
+		return 0
+	}
+	return leader
 }
 
 // inLog reports whether an unapplied entry will decide a request, so that proposing it would be pointless.

@@ -126,6 +126,15 @@ func (d *dispatcher) reply(req *serve.Request, reply wire.Reply) {
 	d.shard.out.Reply(req.From, req.Message.ID, reply)
 }
 
+// carry gives a resolve to the replica that holds its keys, or else declines it.
+func (d *dispatcher) carry(from plan.NodeID, m *wire.Carry) {
+	if rep := d.shard.replicas.holding(m.Resolve.Keys); rep != nil {
+		d.shard.give(rep, input{from: from, carry: m})
+	} else {
+		d.shard.out.Send(from, wire.Client, &wire.Carried{Number: m.Number})
+	}
+}
+
 // withdraw stops the work for a request that its sender no longer waits for.
 func (d *dispatcher) withdraw(from plan.NodeID, m *wire.Withdraw) {
 	if rep := d.shard.replicas.holding(keys.Set{keys.Point(m.Key)}); rep != nil {

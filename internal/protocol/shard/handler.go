@@ -82,6 +82,7 @@ func (rep *localReplica) send(out *serve.Output) {
 			outbox.Reply(reply.To, reply.ID, reply.Reply)
 		}
 	}
+	outbox.Post(out.Receipts)
 	for _, req := range out.Pending {
 		outbox.Send(req.From, wire.Client, &wire.Pending{ID: req.Message.ID})
 	}

@@ -13,10 +13,11 @@ import (
 // This file gives replicas their frequent inputs. A busy node keeps those in each replica's inbox until later in the
 // iteration, so that one step can run them all. To the protocol that is only a little more delay in the network or disk.
 
-// An input is one of a message, a request, the end of a sync and a tick of the handler.
+// An input is one of a message, a request, a resolve to carry, the end of a sync and a tick of the handler.
 type input struct {
 	message wire.ToGroup
 	request *serve.Request
+	carry   *wire.Carry
 	synced  env.Ticket
 	tick    bool
 
@@ -27,9 +28,10 @@ type input struct {
 
 // An inbox is a replica's inputs that wait for RunInboxes. It is empty between iterations.
 type inbox struct {
-	inputs []input
-	taken  int
-	strays []*serve.Request // that the replica could no longer serve when their turn came
+	inputs   []input
+	taken    int
+	strays   []*serve.Request // that the replica could no longer serve when their turn came
+	declined []wire.Envelope  // the answers to such resolves
 }
 
 // give has a replica take an input in this iteration, after those that it has been given already.
@@ -56,6 +58,8 @@ func (rep *localReplica) take(in *input) {
 			rep.arrived(in.request)
 		}
 		rep.handler.Take(in.request)
+	case in.carry != nil:
+		rep.handler.Carry(in.from, in.carry)
 	case in.tick:
 		rep.handler.Tick()
 	default:
@@ -74,6 +78,7 @@ func (sh *Shard) runInboxes(beside Task) {
 	sh.step(sh.inboxes, work, (*localReplica).runInbox, beside)
 	for _, rep := range sh.inboxes {
 		sh.dispatcher.handedBack = append(sh.dispatcher.handedBack, rep.inbox.strays...)
+		sh.out.Post(rep.inbox.declined)
 		rep.inbox.reset()
 	}
 	clear(sh.inboxes)
@@ -118,6 +123,8 @@ func (rep *localReplica) runInbox() {
 			// for the word of the new boot.
 		case in.request != nil && (rep.gone || !rep.serves(in.request.Footprint.All)):
 			b.strays = append(b.strays, in.request)
+		case in.carry != nil && (rep.gone || !rep.serves(in.carry.Resolve.Keys)):
+			b.declined = append(b.declined, wire.Envelope{To: in.from, Lane: wire.Client, Message: &wire.Carried{Number: in.carry.Number}})
 		case !rep.gone:
 			if rep.take(in); !rep.settle() {
 				return

@@ -18,6 +18,8 @@ func (sh *Shard) Receive(from plan.NodeID, message wire.Message, late time.Durat
 	switch m := message.(type) {
 	case *wire.Request:
 		sh.dispatcher.receive(from, m, late)
+	case *wire.Carry:
+		sh.dispatcher.carry(from, m)
 	case *wire.Withdraw:
 		sh.dispatcher.withdraw(from, m)
 	case *wire.Depose:

@@ -35,6 +35,9 @@ type attempt struct {
 	id group.RequestID
 	// all is the keys that must have prepare records: the operation's, and any padding.
 	all keys.Set
+
+	outcome group.Outcome // once it is known
+	awaited int           // the receipts that have yet to come, while its resolves are being carried
 }
 
 // prepare starts a new attempt, over about so many groups. It sends each group a Prepare, and collects their prepare records.
@@ -46,7 +49,7 @@ func (c *Coordinator) prepare(op *operation, groups int) {
 		return
 	}
 	all, isPadded := c.padded(op.footprint.All)
-	a := &attempt{c, op, c.tickets.issue(), all}
+	a := &attempt{c: c, op: op, id: c.tickets.issue(), all: all}
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true}
 	cutter := op.txn.Cutter()
 	var home *group.Home
@@ -111,17 +114,14 @@ func (a *attempt) withdraw(why error) {
 // tried again if that is nil. The client does not wait for the locks to be released.
 func (a *attempt) decided(outcome tally, ifRefused error) {
 	c, op := a.c, a.op
-	all := a.all
 	c.tickets.outranked = max(c.tickets.outranked, outcome.outranked)
 	c.queue.Hold(op.claim)
-	c.resolve(a.id, all, outcome, func(err error) {
-		c.queue.Release(op.claim, err == nil && outcome.Status != group.Refused)
-		if err == nil {
-			c.tickets.close(a.id)
-		} else {
-			a.abandon(all)
-		}
-	})
+	a.outcome = outcome.Outcome
+	if a.mayCarry(outcome) {
+		a.carry(outcome)
+	} else {
+		c.resolve(a.id, a.all, outcome, a.resolved)
+	}
 	switch {
 	case outcome.Status == group.Done:
 		c.answer(op, a.id, outcome.Outcome)
@@ -133,6 +133,16 @@ func (a *attempt) decided(outcome tally, ifRefused error) {
 		c.fail(op, ifRefused)
 	default:
 		c.retry(op, c.writeAcross)
+	}
+}
+
+// resolved ends an attempt that every group has resolved, unless there is an error.
+func (a *attempt) resolved(err error) {
+	a.c.queue.Release(a.op.claim, err == nil && a.outcome.Status != group.Refused)
+	if err == nil {
+		a.c.tickets.close(a.id)
+	} else {
+		a.abandon(a.all)
 	}
 }
 

@@ -35,9 +35,10 @@ func newResolver(n *node) resolver {
 // A tally is what a transaction's prepare records show.
 type tally struct {
 	group.Outcome
-	reason    kv.Failure     // of a refusal, if another attempt would fare no better
-	leaders   []route.Leader // of the first few groups to answer, if they have said
-	outranked plan.Session   // as in the wire.Reply of a refusal
+	reason     kv.Failure     // of a refusal, if another attempt would fare no better
+	leaders    []route.Leader // of the first few groups to answer, if they have said
+	allLeaders bool           // it has that of every group
+	outranked  plan.Session   // as in the wire.Reply of a refusal
 }
 
 // poll sends a job's requests, whose replies are prepare records, and calls done with the outcome. That is Done if the
@@ -51,6 +52,7 @@ func (r *resolver) poll(job *route.Job, done func(tally, error)) {
 // collect adds prepare records to a sum, until they are all in or one shows the outcome by itself.
 func (r *resolver) collect(job *route.Job, sum group.Outcome, done func(tally, error)) {
 	var leaders []route.Leader
+	replies := 0
 	job.Each = func(span keys.Span, reply *wire.Reply) {
 		record := reply.Outcome
 		if record.Status != group.Prepared {
@@ -59,11 +61,12 @@ func (r *resolver) collect(job *route.Job, sum group.Outcome, done func(tally, e
 			return
 		}
 		sum = sum.With(record)
+		replies++
 		if reply.Leader != 0 && len(leaders) < maxLeaders {
 			leaders = append(slices.Grow(leaders, max(min(len(job.Keys), maxLeaders)-len(leaders), 0)), route.Leader{Span: span, Node: reply.Leader})
 		}
 	}
-	job.Done = func(err error) { done(tally{Outcome: sum, leaders: leaders}, err) }
+	job.Done = func(err error) { done(tally{Outcome: sum, leaders: leaders, allLeaders: len(leaders) == replies}, err) }
 	r.Router.Start(job)
 }
 

@@ -139,6 +139,8 @@ var messages = codec.NewUnion(map[codec.Number]Message{
 	33: &Closings{},
 	34: &Depose{},
 	35: &Deposed{},
+	40: &Carry{},
+	41: &Carried{},
 
 	60: &MemberQuery{},
 	61: &MemberReport{},
