@@ -167,7 +167,7 @@ func Default() Knobs {
 
 		ClosingInterval:    25 * time.Millisecond,
 		MinClosingInterval: 5 * time.Millisecond,
-		MaxRecent:          1024,
+		MaxRecent:          8192,
 
 		CheckSteps:     1 << 12,
 		IngestBytes:    256 << 10,
