@@ -25,6 +25,7 @@ import (
 //
 //	group [nodes=3] [readers=(1,2)]           starts afresh
 //	write, prepare, refuse, resolve, compact  commands
+//	carry txn=t keys=K rev=N                  the resolve of a commit, for the next entry to carry
 //	read [from=N] [width=N] [reveals]         a read of the present, whose coordinator's clock reads N, or else the node's
 //	read rev=N [again]                        one at a revision that its client has named, or its second round
 //	replay rev=N, status [rev=N] [whole], await, ping, order    other requests
@@ -41,7 +42,7 @@ import (
 //	knob NAME=N, refusals
 //	advance D, then D                         time passes; "then" carries on with the advance before it
 //
-// With the argument "quietly" a command prints nothing.
+// With the argument "quietly" a command prints nothing. With "and", the next comes in the same iteration.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := new(script)
@@ -50,7 +51,9 @@ func TestScripts(t *testing.T) {
 				s.repeated = make(map[string]bool)
 			}
 			s.run(t, d)
-			s.settle()
+			if !d.HasArg("and") {
+				s.settle()
+			}
 			if d.HasArg("quietly") || d.Cmd == "group" {
 				return ""
 			}
@@ -132,6 +135,10 @@ func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
 	switch d.Cmd {
 	case "withdraw":
 		n.handler.Withdraw(n.id, s.ids[s.Name(id)])
+	case "carry":
+		resolve := s.body(t, d, "resolve", id, rev).(*wire.Propose).Request.(*group.Resolve)
+		s.carried = append(s.carried, s.Name(id))
+		n.handler.Carry(id.Node, &wire.Carry{Number: uint64(len(s.carried) - 1), Resolve: *resolve})
 	case "recall":
 		n.handler.Recall(func(*serve.Request) (wire.Reply, bool) { return wire.Reply{Disposition: wire.Elsewhere}, true })
 	case "close":
@@ -168,7 +175,7 @@ func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
 		}
 	default:
 		s.lastID++
-		body := s.body(t, d, id, rev)
+		body := s.body(t, d, d.Cmd, id, rev)
 		s.names[body], s.ids[s.Name(id)] = s.Name(id), s.lastID
 		s.reveals[s.Name(id)] = d.HasArg("reveals")
 		n.receive(n.id, &wire.Request{ID: s.lastID, Origin: id.Node, Width: uint16(grouptest.Int(t, d, "width", 1)), Body: body})
@@ -188,10 +195,10 @@ func finding(t *testing.T, d *datadriven.TestData, rev kv.Revision) group.Findin
 	return found
 }
 
-func (s *script) body(t *testing.T, d *datadriven.TestData, id group.RequestID, rev kv.Revision) wire.Body {
+func (s *script) body(t *testing.T, d *datadriven.TestData, kind string, id group.RequestID, rev kv.Revision) wire.Body {
 	txn, set := grouptest.Txn(t, d), grouptest.Keys(d, "keys")
 	txn.Room = grouptest.Int(t, d, "room", 0)
-	switch d.Cmd {
+	switch kind {
 	case "read":
 		if d.HasArg("again") {
 			return &wire.Read{Txn: txn, At: rev, Mode: wire.Again}
@@ -211,7 +218,7 @@ func (s *script) body(t *testing.T, d *datadriven.TestData, id group.RequestID, 
 	case "order":
 		return &wire.Inspect{Key: keys.User("a")}
 	}
-	request := s.Request(t, d, d.Cmd, s.clock.Reading())
+	request := s.Request(t, d, kind, s.clock.Reading())
 	if resolve, ok := request.(*group.Resolve); ok && rev != 0 { // its coordinator would have had these from the record
 		record, _ := s.nodes[1].replica.State().QueryStatus(id, set)
 		resolve.Verdicts = record.Verdicts
@@ -243,6 +250,7 @@ type trace struct {
 	names    map[wire.Body]string
 	ids      map[string]uint64
 	reveals  map[string]bool // the reads for which that is printed
+	carried  []string        // the names of the transactions, by the numbers of their resolves
 	lines    []string
 	early    bool            // an advance has yet to reach its last step
 	repeated map[string]bool // lines that are printed once in a command
@@ -274,6 +282,9 @@ func (t *trace) logged(n *node, e *replica.Entry) {
 		text += fmt.Sprintf(" at %d", c.Revision)
 	case *group.Advance, *group.Lead:
 		text += fmt.Sprintf(" at %d", e.Stamp)
+	}
+	for _, resolve := range e.Carried {
+		text += ", carrying " + t.Name(resolve.Request)
 	}
 	if e.Direct != 0 {
 		text += fmt.Sprintf(", direct to n%d", e.Direct)
@@ -311,6 +322,10 @@ func (t *trace) output(n *node, out *serve.Output) {
 			t.repeated[line] = true
 			t.printf(n, "%s", line) // it is repeated at every tick
 		}
+	}
+	for _, e := range out.Receipts {
+		receipt := e.Message.(*wire.Carried)
+		t.printf(n, "receipt for %s: applied=%t", t.carried[receipt.Number], receipt.Applied)
 	}
 	for _, req := range out.Pending {
 		t.printf(n, "%s is pending", t.names[req.Message.Body])

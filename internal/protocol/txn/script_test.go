@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route/routetest"
@@ -38,9 +39,12 @@ type rig struct {
 //	await keys=(K...)
 //	inquire keys=(K...)              asks for another node's prepare records, as a read that meets a lock does
 //	confine prefix=P                 a policy keeps those keys to some sites
+//	finalize                         the cluster's version is the latest
+//	receipt n=N [declined] [from=NODE]    answers a resolve that was sent to be carried
 //	epsilon                          the cluster has several sites, so answers wait 5 ms
 //	knobs [headroom=N] [max-width=N] [max-open=N] [max-listings=N]
 //
+// A put of the key "ticket" is shown with what it lets its group forget.
 // A reply may have status=done|prepared|refused|refuted, rev=REV, reveals=REV, list=(K...), and compacted.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -98,6 +102,12 @@ func (r *rig) command(t *testing.T, d *datadriven.TestData) (handled bool) {
 		p, members := policy.Policy{Sites: []plan.Site{"here"}}, r.Membership()
 		d.ScanArgs(t, "prefix", &p.Prefix)
 		members.Policies = members.Policies.With(p)
+	case "finalize":
+		r.Membership().Version = version.At(version.Latest)
+	case "receipt":
+		sent := r.Carries[number[int](t, d, "n")-1]
+		from := cmp.Or(plan.NodeID(number[int](t, d, "from")), sent.To)
+		c.Carried(from, &wire.Carried{Number: sent.Message.(*wire.Carry).Number, Applied: !d.HasArg("declined")})
 	case "epsilon":
 		r.Router.Clock.SetSize(3, 5)
 	case "knobs":
@@ -183,6 +193,9 @@ func describe(body wire.Body) string {
 		}
 		if prepare, ok := b.Request.(*group.Prepare); ok && prepare.Home != nil {
 			detail += ", home " + routetest.Names(prepare.Home.Keys())
+		}
+		if write, ok := b.Request.(*group.Write); ok && write.Txn.Then[0].Span == keys.Point(keys.User("ticket")) {
+			detail += fmt.Sprintf(", resolved from %d to below %d", write.Ticket.ResolvedFrom, write.Ticket.LowWater)
 		}
 		if resolve, ok := b.Request.(*group.Resolve); ok && resolve.Revision != 0 {
 			detail += fmt.Sprintf(": commit at %d", resolve.Revision)

@@ -44,6 +44,8 @@ type Rig struct {
 	Serve    func(*testing.T, *datadriven.TestData, wire.Body) wire.Reply
 	// Tick and Settle, if set, follow the router's ticks and its progress.
 	Tick, Settle func()
+	// Carries has the resolves that have been sent to ride in other entries. They are numbered apart from the requests.
+	Carries []wire.Envelope
 
 	liveness.View // only the methods below are used
 	members       membership.View
@@ -237,6 +239,9 @@ func (r *Rig) Send(to plan.NodeID, _ wire.Lane, packet *wire.Packet) {
 		switch m := message.(type) {
 		case *wire.Request:
 			r.sent = append(r.sent, sending{to, m})
+		case *wire.Carry:
+			r.Carries = append(r.Carries, wire.Envelope{To: to, Message: m})
+			r.Printf("carry #%d to node %d: %s", len(r.Carries), to, r.Describe(&wire.Propose{Request: &m.Resolve}))
 		case *wire.Reply:
 			r.Printf("reply to node %d: served=%t", to, m.Disposition == wire.Served)
 		case *wire.Locate:
