@@ -631,6 +631,41 @@ var bugs = []bug{
 		"false",
 	},
 	{
+		"receipt-before-applying", "protocol/serve/carry.go",
+		"		t.answerCarry(c, resolved)\n		delete(",
+		"		t.answerCarry(c, resolved || true)\n		delete(",
+	},
+	{
+		"receipt-for-moved-keys", "protocol/serve/carry.go",
+		"Outcome(&c.Resolve, c.Resolve.Keys)",
+		"Outcome(&c.Resolve, c.Resolve.Keys.Within(t.replica.State().Span))",
+	},
+	{
+		"first-receipt-suffices", "protocol/txn/carry.go",
+		"case a.awaited == 1:",
+		"case a.awaited >= 1:",
+	},
+	{
+		"carried-when-frozen", "protocol/group/carry.go",
+		"if s.Frozen() {",
+		"if false {",
+	},
+	{
+		"carrier-stamped-below", "protocol/replica/carry.go",
+		"max(highest, l.carried[i].Revision)",
+		"min(highest, l.carried[i].Revision)",
+	},
+	{
+		"carried-not-recent", "protocol/serve/recent.go",
+		"if resolve.Revision != 0 {",
+		"if resolve.Revision != 0 && len(e.Carried) == 0 {",
+	},
+	{
+		"recover-misses-carried", "protocol/recovery/survivor.go",
+		"if resolve.Revision != 0 {",
+		"if resolve.Revision != 0 && len(e.Carried) == 0 {",
+	},
+	{
 		"abort-on-busy", "protocol/txn/commit.go",
 		"a.withdraw(harmless(err))",
 		"a.decided(tally{Outcome: group.Outcome{Status: group.Refused}}, kv.ErrOverloaded)",
