@@ -94,6 +94,12 @@ func Unmarshal(data []byte, v Value) error {
 // They are zero if the input is malformed before them.
 func Peek(data []byte) *Coder { return &Coder{buf: data, decoding: true} }
 
+// PeekInt returns one signed field of an encoded value, as Peek would read it, and allocates nothing.
+func PeekInt(data []byte, field Number) int64 {
+	c := Coder{buf: data, decoding: true}
+	return protowire.DecodeZigZag(c.takeVarint(field))
+}
+
 // Join returns a string of some decoded bytes and a suffix. Short ones share an allocation of a few hundred bytes.
 func (c *Coder) Join(bytes []byte, suffix string) string {
 	const shared = 256

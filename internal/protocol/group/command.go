@@ -282,11 +282,23 @@ func (e *Entry) Code(c *codec.Coder) {
 	e.codeCarried(c, 5)
 }
 
-// CopiesOf returns the Copies of a coded Entry, without the cost of decoding it.
-func CopiesOf(entry []byte) (bytes int) {
-	codec.Int(codec.Peek(entry), copiesField, &bytes)
-	return bytes
+// CodedSize returns about how many bytes the entry takes, and seldom too few. A buffer that had to grow would copy its values again.
+func (e *Entry) CodedSize() int {
+	const fixed, perSpan, perResolve = 96, 8, 48
+	size := fixed + perResolve*len(e.Carried)
+	if request, ok := e.Command.(Request); ok {
+		size += Size(request)
+	}
+	if prepare, ok := e.Command.(*Prepare); ok {
+		for _, span := range prepare.Everywhere {
+			size += perSpan + len(span.End)
+		}
+	}
+	return size
 }
+
+// CopiesOf returns the Copies of a coded Entry, without the cost of decoding it.
+func CopiesOf(entry []byte) int { return int(codec.PeekInt(entry, copiesField)) }
 
 // KindOf returns a command of the type that a coded Entry holds, or nil, without the cost of decoding it.
 func KindOf(entry []byte) Command { return Commands.Peek(entry, commandField) }

@@ -8,6 +8,9 @@ import "github.com/shapeshift-kv/shapeshift/internal/protocol/shard"
 // Requests that start beside one step reach the replicas in the next, and the replies from that one are taken up beside
 // the one after. So neither side has to wait for the other.
 
+// tasks has the host's methods that run beside a step. Each use of one as a value would otherwise allocate.
+type tasks struct{ continueJobs, submitWaiting func() }
+
 // SubmitSoon has submit called once in this iteration, perhaps on another thread. It should submit about so many
 // transactions, and may call only Submit, SubmitLate and NotStarted.
 func (h *Host) SubmitSoon(transactions int, submit func()) {
@@ -22,14 +25,14 @@ func (h *Host) SubmitSoon(transactions int, submit func()) {
 func (h *Host) sendEarly() (due int) {
 	h.router.Hold(h.node.Threads.Spread())
 	defer h.router.Release()
-	return h.shard.SendEarly(shard.Task{Work: h.router.Waiting(), Run: h.continueJobs})
+	return h.shard.SendEarly(shard.Task{Work: h.router.Waiting(), Run: h.tasks.continueJobs})
 }
 
 // flushReplicas is Shard.Flush, with the start of new transactions beside it.
 func (h *Host) flushReplicas() (found bool) {
 	h.router.Hold(h.node.Threads.Spread())
 	defer h.router.Release()
-	return h.shard.Flush(shard.Task{Work: h.submitting, Run: h.submitWaiting})
+	return h.shard.Flush(shard.Task{Work: h.submitting, Run: h.tasks.submitWaiting})
 }
 
 func (h *Host) continueJobs() {

@@ -104,6 +104,7 @@ type Host struct {
 	submitting  int          // the transactions that they have
 	partners    plan.Nodes   // the nodes that it shared groups with at the last watch; never modified
 	returns     returns
+	tasks       tasks
 	watchAt     clock.Instant
 	tickAt      clock.Instant
 }
@@ -144,6 +145,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Watchlist: &n.Peers.Watchlist,
 		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs, Later: h.complete,
 	})
+	h.tasks = tasks{continueJobs: h.continueJobs, submitWaiting: h.submitWaiting}
 	h.coordinator = txn.New(h.router, config.Rand)
 	h.subscriber = feed.NewSubscriber(&n.View, n.Out, h.router, func(t *kv.Txn, done func(kv.Result, error)) {
 		h.Submit(nil, t, done)

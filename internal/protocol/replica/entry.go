@@ -40,11 +40,7 @@ type proposal struct {
 
 // encode returns an entry for Raft, to follow a plan. A change of voters or learners rides in Raft's own kind.
 func encode(content *group.Entry, inForce *plan.Plan) proposal {
-	size := 96
-	if request, ok := content.Command.(group.Request); ok {
-		size += group.Size(request)
-	}
-	entry := proposal{data: codec.Append(make([]byte, 0, size), content)}
+	entry := proposal{data: codec.Append(make([]byte, 0, content.CodedSize()), content)}
 	if replan, ok := content.Command.(*group.Replan); ok {
 		if change := confChange(inForce, replan.Plan); change != nil {
 			change.Context = entry.data

@@ -18,6 +18,7 @@ type replicaSet struct {
 	clock env.Clock
 
 	scheduled []*localReplica // to be flushed in this iteration
+	spare     []*localReplica // memory for the next such list
 	deferred  []*localReplica // in the next, having used up this one's budget
 	gathering []*localReplica // leaders that hold proposals back
 	unclosed  []*localReplica // those with reads that wait for closings
@@ -163,7 +164,7 @@ func (s *replicaSet) due() (entries int) {
 func (sh *Shard) flushScheduled(beside Task) (bool, error) {
 	s := sh.replicas
 	scheduled, due := s.scheduled, s.due()
-	s.scheduled = nil
+	s.scheduled, s.spare = s.spare, nil
 	for _, rep := range scheduled {
 		rep.scheduled, rep.due = false, 0
 	}
@@ -186,6 +187,8 @@ func (sh *Shard) flushScheduled(beside Task) (bool, error) {
 			s.deferred = append(s.deferred, rep)
 		}
 	}
+	clear(scheduled)
+	s.spare = scheduled[:0]
 	return len(scheduled) > 0, nil
 }
 

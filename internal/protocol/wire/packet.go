@@ -79,6 +79,9 @@ type Boot struct {
 	Start uint64 // the sync counter that it found on its disk
 }
 
+// usualMessages is enough for nearly every packet.
+const usualMessages = 8
+
 // Code implements codec.Value.
 func (p *Packet) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &p.Boot.Nonce)
@@ -90,6 +93,9 @@ func (p *Packet) Code(c *codec.Coder) {
 	codec.Int(c, 8, &p.Hop.Sent)
 	codec.Uint(c, 9, &p.Hop.Excused)
 	c.Require(p.Hop.Lane < Lanes)
+	if c.Decoding() && p.Messages == nil {
+		p.Messages = make([]Message, 0, usualMessages)
+	}
 	messages.List(c, 10, &p.Messages)
 	codec.Int(c, 11, &p.Pledge.Revision)
 	codec.Int(c, 12, &p.Pledge.Wall)
