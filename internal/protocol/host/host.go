@@ -143,7 +143,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h := &Host{node: n, permits: permit.NewTable(n.Store, n.Leases)}
 	h.router = route.New(route.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Watchlist: &n.Peers.Watchlist,
-		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs, Later: h.complete,
+		Links: n.View.Links, Out: n.Out, Admission: n.Admission, Knobs: n.Knobs, Later: h.complete,
 	})
 	h.tasks = tasks{continueJobs: h.continueJobs, submitWaiting: h.submitWaiting}
 	h.coordinator = txn.New(h.router, config.Rand)

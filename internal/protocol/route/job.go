@@ -29,6 +29,8 @@ type Job struct {
 	OnLoop   bool   // Done may use more than the router and the job's owner, so it goes to Config.Later
 	Window   int    // bounds its parts in flight; zero for the usual
 	Caller   Caller // if it is not nil and has left, the job fails with ErrTimeout
+	// NeedsReader says that it is a small read of the present, which a replica that is no reader would pass on. See reader.go.
+	NeedsReader bool
 	// Connection is that of wire.Request.
 	Connection uint16
 	// Leaders has the nodes to try first for some spans, in place of the nearest replicas. They are in no order.

@@ -91,12 +91,16 @@ type Watchlist interface {
 	AllLate() bool
 }
 
+// Links is the part of env.Links that a router uses.
+type Links interface{ ThinUplink(plan.NodeID) bool }
+
 // Config is what a router needs of its node.
 type Config struct {
 	Self      plan.NodeID
 	Clock     *clock.Clock
 	Peers     Peers
 	Watchlist Watchlist
+	Links     Links
 	Out       *outbox.Outbox
 	Admission *admission.Controller
 	Knobs     *knobs.Knobs
@@ -244,6 +248,11 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 	if to == 0 {
 		p.history.avoid, p.retryAt = nil, r.Clock.Now().Add(pause)
 		r.Locate(p.span.Start)
+		return
+	}
+	if reader := r.readerFor(p, group, to); reader != 0 {
+		r.sendTo(p, group, reader)
+		p.retryAt = p.sentAt.Add(r.Knobs.RestartAfter) // as long as the site's replica would have waited
 		return
 	}
 	r.sendTo(p, group, to)

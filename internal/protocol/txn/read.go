@@ -128,7 +128,7 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 	body := func(part *kv.Txn) wire.Body {
 		return &wire.Read{Txn: part, At: at, Mode: mode, Salvage: op.txn.Salvage}
 	}
-	c.gather(op, txn, body, func(got parts, err error) {
+	job := c.gathering(op, txn, op.footprint.All, body, func(got parts, err error) {
 		highest, reveals := got.newest()
 		op.reveals = max(op.reveals, reveals)
 		switch {
@@ -164,6 +164,8 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 			}
 		}
 	})
+	job.NeedsReader = mode == wire.Latest && !txn.Large() && !txn.Waives(kv.SkipsQueues)
+	c.Router.Start(job)
 }
 
 // readTaken reads the answers of the branches that some verdicts choose, from the snapshot that gave them.

@@ -7,6 +7,7 @@
 //	reply N... [ARGS]     see Reply
 //	advance 100ms         time passes, in ticks
 //	health 2=down         a node's state changes
+//	thin 4                a node's site is known to have a thin link
 //	reboot 2              a node comes back with another nonce
 //	remove 2              a node is removed from the membership
 //	connected false       this node is cut off from a majority of the sites, or no longer is
@@ -51,6 +52,7 @@ type Rig struct {
 	members       membership.View
 	health        map[plan.NodeID]liveness.Health
 	nonces        map[plan.NodeID]uint32
+	thin          plan.Nodes
 	cutOff        bool
 
 	epoch   plan.Epoch
@@ -76,7 +78,7 @@ func New() *Rig {
 	out := outbox.New(outbox.Config{
 		Self: 1, Clock: c, Network: r, Links: r, Gate: control.Gate(), Header: func() wire.Packet { return wire.Packet{} },
 	})
-	r.Router = route.New(route.Config{Self: 1, Clock: c, Peers: r, Watchlist: r, Out: out, Admission: control, Knobs: k})
+	r.Router = route.New(route.Config{Self: 1, Clock: c, Peers: r, Watchlist: r, Links: r, Out: out, Admission: control, Knobs: k})
 	r.Router.Directory.Learn(plan.Descriptor{Group: plan.SystemGroup, Span: keys.System, Replicas: plan.Nodes{2}})
 	return r
 }
@@ -114,6 +116,8 @@ func (r *Rig) command(t *testing.T, d *datadriven.TestData) {
 				r.health[node(t, first.Key)] = health
 			}
 		}
+	case "thin":
+		r.thin = r.thin.With(node(t, first.Key))
 	case "remove":
 		r.members.Members[node(t, first.Key)-1].Standing = membership.Removed
 	case "reboot":
@@ -284,6 +288,7 @@ func Names(set keys.Set) string {
 
 func (r *Rig) Queued(plan.NodeID, wire.Lane) int         { return 0 }
 func (r *Rig) Full(plan.NodeID) bool                     { return false }
+func (r *Rig) ThinUplink(id plan.NodeID) bool            { return r.thin.Has(id) }
 func (r *Rig) Capacity(plan.NodeID) float64              { return 0 }
 func (r *Rig) Membership() *membership.View              { return &r.members }
 func (r *Rig) Lost(id plan.NodeID, _ clock.Instant) bool { return r.Health(id) == liveness.Down }
