@@ -76,9 +76,12 @@ func (rep *localReplica) send(out *serve.Output) {
 	rep.countServed(out.Replies)
 	for i := range out.Replies {
 		reply := &out.Replies[i]
-		if reply.Ahead {
+		switch {
+		case reply.Ahead:
 			outbox.ReplyAhead(reply.To, reply.Reply)
-		} else {
+		case reply.Unhurried:
+			outbox.Post([]wire.Envelope{{To: reply.To, Lane: wire.Client, Message: new(reply.Reply), Unhurried: true}})
+		default:
 			outbox.Reply(reply.To, reply.ID, reply.Reply)
 		}
 	}
