@@ -349,6 +349,7 @@ func (n *node) Sure(plan.NodeID, uint32, plan.Nodes) bool { return true }
 
 func (n *node) Lineage(plan.NodeID) wire.Lineage { return 0 }
 func (n *node) Inherited(plan.NodeID) bool       { return false }
+func (n *node) Leased() bool                     { return true }
 func (n *node) Inherits() bool                   { return false }
 
 func (n *node) Ceiling(plan.Session, plan.Nodes, ...uint32) kv.Revision {

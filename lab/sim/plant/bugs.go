@@ -5,6 +5,10 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
+	"receipt-for-moved-keys": "TestScripts",
+	"carrier-stamped-below":  "TestScripts",
+	"carried-not-recent":     "TestScripts",
+
 	"lock-leaves-any-write":    "TestACallThatIsGivenUpLeavesItsRetryWaiting",
 	"unlock-any-grant":         "TestALateReleaseLeavesTheNextGrant",
 	"unlock-without-caller":    "TestALateReleaseLeavesTheNextGrant",
@@ -143,6 +147,10 @@ var scripts = map[string]string{
 
 // packages names where the script is, for the bugs that a unit test catches.
 var packages = map[string]string{
+	"receipt-for-moved-keys": "./internal/protocol/serve",
+	"carrier-stamped-below":  "./internal/protocol/serve",
+	"carried-not-recent":     "./internal/protocol/serve",
+
 	"away-despite-a-return": "./internal/protocol/replica/rollback",
 	"away-unknown-at-boot":  "./internal/protocol/replica/rollback",
 	"away-by-unread-stays":  "./internal/protocol/replica/rollback",
