@@ -38,11 +38,13 @@ type loss struct {
 	named map[int]recovery.Fate // by operation
 	whole map[int]bool          // the operations that were said to commit in full
 
-	rebuilt []keys.Span
-	aborted []recovery.Transaction // those that were announced as in doubt
-	listed  []group.Change         // the writes that were announced as unconfirmed, or may have been
-	windows []group.Loss           // around all those, where reads of the past are refused
-	refused []*operation           // reads of retained revisions of those keys, which were told that those are compacted
+	rebuilt  []keys.Span
+	aborted  []recovery.Transaction // those that were announced as in doubt
+	settled  []recovery.Transaction // the others
+	withheld []group.Withheld       // by any new group
+	listed   []group.Change         // the writes that were announced as unconfirmed, or may have been
+	windows  []group.Loss           // around all those, where reads of the past are refused
+	refused  []*operation           // reads of retained revisions of those keys, which were told that those are compacted
 
 	keys      []keyLoss
 	unlogged  map[plan.NodeID][]version // the writes that each node may have applied outside the protocol
@@ -83,8 +85,8 @@ func (l *loss) announced(result *recovery.Result) {
 		}
 		if t.Fate == recovery.InDoubt {
 			l.aborted, l.listed = append(l.aborted, t), append(l.listed, group.Change{Revision: t.Revision, Keys: t.Without})
-		} else { // a prepare that is kept is withheld too, if it follows a write that is
-			l.listed = append(l.listed, group.Change{Revision: t.Revision, Keys: t.Keys})
+		} else {
+			l.settled = append(l.settled, t)
 		}
 		l.clients.counts["transaction settled as "+string(t.Fate)]++
 	}
@@ -99,13 +101,27 @@ func (l *loss) announced(result *recovery.Result) {
 
 // accepted takes in the windows of a state that has just applied an Accept.
 func (l *loss) accepted(state *group.State) {
+	listed := slices.Concat(l.listed, l.withheldParts())
 	for _, w := range state.Undone {
-		if !slices.ContainsFunc(l.listed, func(c group.Change) bool { return c.Revision <= w.From }) ||
-			!slices.ContainsFunc(l.listed, func(c group.Change) bool { return c.Keys.Touches(w.Span) }) {
-			l.clients.fail(Unannounced, "reads are refused in %+v, where nothing is rolled back: %+v", w, l.listed)
+		if !slices.ContainsFunc(listed, func(c group.Change) bool { return c.Revision <= w.From }) ||
+			!slices.ContainsFunc(listed, func(c group.Change) bool { return c.Keys.Touches(w.Span) }) {
+			l.clients.fail(Unannounced, "reads are refused in %+v, where nothing is rolled back: %+v", w, listed)
 		}
 		l.windows = append(l.windows, w)
 	}
+}
+
+// withheldParts returns what is withheld of the transactions that were not announced as in doubt. A prepare is withheld if
+// it follows a write that is.
+func (l *loss) withheldParts() (parts []group.Change) {
+	for _, t := range l.settled {
+		for _, w := range l.withheld {
+			if t.Keys.Overlaps(w.Writes()) {
+				parts = append(parts, group.Change{Revision: t.Revision, Keys: w.Writes()})
+			}
+		}
+	}
+	return parts
 }
 
 // rolledBack reports whether a read of the past is in one of the windows that have been announced so far.
@@ -156,7 +172,7 @@ func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool
 func (l *loss) forced(p *process, state *group.State) {
 	p.note("forced group", "on n%d: %s", p.id, describeState(state))
 	p.witness.losePrepareRecords(state)
-	l.rebuilt = append(l.rebuilt, state.Span)
+	l.rebuilt, l.withheld = append(l.rebuilt, state.Span), append(l.withheld, state.Doubt.Withheld...)
 	for key, chain := range p.witness.versions {
 		if !state.Span.Contains(keyName(key)) {
 			continue
