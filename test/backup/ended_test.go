@@ -124,16 +124,14 @@ func TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys(t *testing.T) {
 	s, err := restoreAmidRevocations(t, 2)
 	must(t, err)
 	s.settles(1, map[string]string{"p/leased": "saved", "p/plain": "saved"})
-	if s, err = restoreAmidRevocations(t, 3); !errors.Is(err, backup.ErrLeasesEnded) {
+	if s, err = restoreAmidRevocations(t, 10); !errors.Is(err, backup.ErrLeasesEnded) {
 		t.Errorf("a restore that lost a key ended with %v", err)
 	}
 	s.settles(0, map[string]string{"p/plain": "saved"})
 }
 
 func TestARestoreOutlastsFiveEndsOfItsLeases(t *testing.T) {
-	if labtest.Fails(t, "restore-into-a-cordon.md", `their leases ended each of the`) {
-		return
-	}
+	t.Parallel()
 	s, err := restoreAmidRevocations(t, 5)
 	must(t, err)
 	s.settles(1, map[string]string{"p/leased": "saved", "p/plain": "saved"})

@@ -249,15 +249,6 @@ func (tr *trial) restore(through admin.Client, o backup.RestoreOptions) (s backu
 	return s, err
 }
 
-// mayHaveGivenUp reports whether a restore that ended so may lack its leased keys, as TestARestoreOutlastsFiveEndsOfItsLeases
-// shows. That takes three revocations. If it was then interrupted, the run that would have said so may not have returned.
-func (tr *trial) mayHaveGivenUp(err error) bool {
-	if tr.written != nil || revocations-tr.meddlings < 3 {
-		return false
-	}
-	return errors.Is(err, backup.ErrLeasesEnded) || tr.ended || strings.Contains(fmt.Sprint(err), "not empty")
-}
-
 func (tr *trial) run(through admin.Client) {
 	t, dir := tr.t, tr.t.TempDir()
 	earlier, err := tr.kv.Leases(t.Context())
@@ -288,14 +279,7 @@ func (tr *trial) run(through admin.Client) {
 
 	summary, err := tr.restore(through, o)
 	got := tr.records(tr.prefix, 0)
-	if tr.mayHaveGivenUp(err) {
-		err = backup.ErrLeasesEnded
-		for key, saved := range want {
-			if saved.Lease == 0 && got[key] == nil {
-				t.Errorf("%s has no lease, and was left out", key)
-			}
-		}
-	} else if len(tr.written) == 0 && (err != nil || summary.Keys != int64(len(want))) {
+	if len(tr.written) == 0 && (err != nil || summary.Keys != int64(len(want))) {
 		t.Fatalf("with no client, a restore of %d keys counted %d, and ended with %v", len(want), summary.Keys, err)
 	}
 	for key, value := range tr.written {

@@ -17,8 +17,9 @@ import (
 // records. The restore starts a new round, whose revisions are all above the last one's. Only the newer records count.
 
 const (
-	// maxRounds bounds a run's rounds. In a cluster that is in use, some lease may end during every one.
-	maxRounds = 3
+	// In a cluster that is in use, some lease may end during every round. So a run has leastRounds, and more, up to mostRounds,
+	// while they come to no more than roundsBytes.
+	leastRounds, mostRounds, roundsBytes = 3, 10, 16 << 30
 	// noteEvery is how often a run records the pages that it has loaded, so that the next need not load them again.
 	noteEvery = 2 * time.Second
 )
@@ -27,7 +28,7 @@ const (
 var ErrLeasesEnded = errors.New("the restore has ended, but some keys are gone: their leases ended")
 
 var (
-	errKeptEnding   = fmt.Errorf("%w each of the %d times that it loaded them; to try again, delete the keys first", ErrLeasesEnded, maxRounds)
+	errKeptEnding   = fmt.Errorf("%w each time that it loaded them; to try again, delete the keys first", ErrLeasesEnded)
 	errEndedOpening = fmt.Errorf("%w while it was interrupted at its last step; to try again, delete the keys first", ErrLeasesEnded)
 )
 
@@ -38,10 +39,15 @@ func (r *restore) load(ctx context.Context) error {
 		err := r.loadRound(ctx)
 		if !errors.Is(err, kv.ErrNoSuchLease) {
 			return err
-		} else if round == maxRounds {
+		} else if round == roundsFor(r.total) {
 			return errKeptEnding
 		}
 	}
+}
+
+// roundsFor returns how many rounds a run may take to load so much.
+func roundsFor(total Size) int {
+	return int(max(leastRounds, min(roundsBytes/max(total.Bytes, 1), mostRounds)))
 }
 
 // loadRound completes the claim's round, or else a new one. It fails with kv.ErrNoSuchLease if a lease has ended meanwhile.
