@@ -35,7 +35,12 @@ type cpu struct {
 	worked    time.Duration // in all, until then
 	reported  time.Duration // how much of that the host has been told of
 	packets   [wire.Lanes][]func()
-	requests  []func()
+	requests  []queuedRequest
+}
+
+type queuedRequest struct {
+	work  int // see admission.Work
+	start func()
 }
 
 // costly reports whether work takes time.
@@ -99,11 +104,11 @@ func (p *process) enqueue(t *kv.Txn, waited time.Duration, begins func(), done f
 		return
 	}
 	since := p.now - waited
-	p.cpu.requests = append(p.cpu.requests, func() {
+	p.cpu.requests = append(p.cpu.requests, queuedRequest{admission.Work(len(t.Then)), func() {
 		p.spend(requestCost + time.Duration(len(t.Then))*keyCost)
 		begins()
 		p.submitSoon(t, p.now-since, done)
-	})
+	}})
 	p.wake()
 }
 
@@ -118,7 +123,10 @@ func (c *cpu) ration(inputs []func()) []func() {
 	for lane := range c.packets {
 		take(&c.packets[lane], packetsPerIteration[lane])
 	}
-	take(&c.requests, requestsPerIteration)
+	for work := 0; work < requestsPerIteration && len(c.requests) > 0; c.requests = c.requests[1:] {
+		inputs, work = append(inputs, c.requests[0].start), work+c.requests[0].work
+		c.requests[0] = queuedRequest{}
+	}
 	return inputs
 }
 

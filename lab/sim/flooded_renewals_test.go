@@ -10,11 +10,14 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // etcd's Go client renews a lease of 2 s up to 1.17 s after the last answer, and may give it up 2 s after that answer.
-const renewsAfter, givesUpAfter = 1170 * time.Millisecond, 2 * time.Second
+// A third of the time between is left for the connection, and for the check under Auth.
+const (
+	renewsAfter   = 1170 * time.Millisecond
+	renewalWithin = (2*time.Second - renewsAfter) * 2 / 3
+)
 
 func TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp(t *testing.T) {
 	t.Parallel()
@@ -22,11 +25,8 @@ func TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp(t *testing.T) {
 	renewThroughAFlood(t, plan.Layout{Protocol: plan.Rowaa, Leader: 1, Replicas: all, Voters: all, Readers: all})
 }
 
-func TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore(t *testing.T) {
+func TestNoFloodOfBatchesDelaysARenewalAtANodeThatIsNoReader(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "bug-one-core-flood.md", `its client would give up`) {
-		return
-	}
 	all := plan.Nodes{1, 2, 3}
 	renewThroughAFlood(t, plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: all, Voters: all})
 }
@@ -34,6 +34,9 @@ func TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore(t *testing.T) 
 // renewThroughAFlood sends batches to the leases' own group, at nodes that can write about 1,100 a second, as real ones with
 // one core do. The renewals all take the event loop, as they do without a permit.
 func renewThroughAFlood(t *testing.T, layout plan.Layout) {
+	if testing.Short() {
+		t.Skip("it takes half a minute")
+	}
 	const workers = 3000
 	s := newScript(t, 1, 1, 1)
 	s.scenario.fullSize = true // the witness is not told of these writes
@@ -53,12 +56,12 @@ func renewThroughAFlood(t *testing.T, layout plan.Layout) {
 		s.sleep(40 * time.Millisecond)
 	}
 	s.sleep(2 * time.Second)
-	renewals, s.scenario.cpuCost = Tally{}, 24
+	renewals, s.scenario.cpuCost = Tally{}, 4
 	written := s.floodWithBatches(workers)
-	s.sleep(8 * time.Second)
+	s.sleep(4 * time.Second)
 	t.Logf("%d batches were written, and the slowest of %d renewals took %v", *written, renewals.Operations, renewals.Longest)
-	if renewsAfter+renewals.Longest >= givesUpAfter || renewals.Operations < 120 {
-		t.Error("a renewal was so slow that its client would give up the lease")
+	if renewals.Longest > renewalWithin || renewals.Operations < 60 {
+		t.Error("a renewal was so slow that its client might give up the lease")
 	}
 	if *written < 1000 {
 		t.Error("there was no flood")
@@ -84,13 +87,13 @@ func (s *script) keepAlive(n taskNode, id int64, renewals *Tally) {
 	s.t.Errorf("lease %d: %v", id, err)
 }
 
-// floodWithBatches starts workers that each send one batch of 8 puts after another, and counts those that are written.
+// floodWithBatches starts workers that each send one batch of 64 puts after another, and counts those that are written.
 func (s *script) floodWithBatches(workers int) (written *int) {
 	written = new(int)
 	var send func(p *process)
 	send = func(p *process) {
-		batch, first := new(kv.Txn), 8*s.IntN(1000)
-		for row := range 8 {
+		batch, first := new(kv.Txn), 64*s.IntN(2)
+		for row := range 64 {
 			batch.Then = append(batch.Then, kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), "/", first+row))})
 		}
 		p.enqueue(batch, 0, func() {}, func(_ kv.Result, err error) {

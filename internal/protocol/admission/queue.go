@@ -8,6 +8,10 @@ import (
 
 const startsPerIteration = 128 // for each thread: a few milliseconds of work
 
+// Work returns how many small requests or entries one of so many keys counts as, in an iteration's limits. Otherwise large
+// batches would make iterations long, and whatever needs several of those, such as a renewal, would wait for seconds.
+func Work(keys int) int { return 1 + keys/16 }
+
 // A Queue holds the requests that would start new work at a node's replicas, in order of arrival, and lets only so
 // many start in one iteration. All other messages are handled as they arrive, so a node finishes what it has begun
 // before it begins more: under overload this is the one queue that grows, and heartbeats and entries stay on time.

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
@@ -15,8 +16,8 @@ import (
 // applyStable applies stable entries within a budget, and reports whether it has used that up.
 func (rep *localReplica) applyStable() (more bool, err error) {
 	rep.copies.flushed = 0
-	warm := 0
-	for i := range rep.shard.view.Knobs.ApplyBudget {
+	warm, spent := 0, 0
+	for i := 0; spent < rep.shard.view.Knobs.ApplyBudget; i++ {
 		if i == warm {
 			entries := rep.replica.WarmStable()
 			rep.handler.Warm(entries)
@@ -29,6 +30,7 @@ func (rep *localReplica) applyStable() (more bool, err error) {
 		if e == nil || rep.gone || !rep.mayApply(e) || !rep.shard.reads.Ready(rep, e, rep.state()) {
 			return false, nil
 		}
+		spent += admission.Work(len(e.Footprint.Writes))
 		if applied, err := rep.apply(e); !applied {
 			return false, err // a merge is tried again at the next tick
 		}

@@ -197,17 +197,21 @@ func (l *Loop) iterate() bool {
 
 // submit gives the host as many of some waiting requests as one iteration should take.
 func (l *Loop) submit(waiting int, began clock.Instant) {
-	before, most := l.host.NotStarted(), requestsPerIteration
-	for taken := range min(waiting, queuedPerIteration) {
-		// One that only joins the fair queue is little work, and thousands of those may be ahead of another client's.
-		if taken-(l.host.NotStarted()-before) >= most {
+	work, most := 0, requestsPerIteration
+	for range min(waiting, queuedPerIteration) {
+		if work >= most {
 			if most >= requestsPerIteration*l.helpers.threads || monotonic.Now().Sub(began) > longIteration {
 				return
 			}
 			most += requestsPerIteration
 		}
-		r := <-l.requests
+		r, before := <-l.requests, l.host.NotStarted()
+		own := admission.Work(len(r.txn.Then))
 		l.host.SubmitLate(r.caller, r.txn, began.Sub(r.at), r.finish)
+		// One that only joins the fair queue is little work, and thousands of those may be ahead of another client's.
+		if l.host.NotStarted() == before {
+			work += own
+		}
 	}
 }
 
