@@ -1,6 +1,6 @@
 # A flood of batches delays a light client of a node with one core
 
-**Fixed in part.** A flood no longer ends a short lease at [a node that is a reader](#renewals). The light client's delay remains.
+**Fixed in part.** A flood [no longer ends a short lease](#renewals). The light client's delay remains.
 
 **Open.** Found by [the twelfth audit](twelfth-audit.md#what-was-broken), whose scenario `overload` keeps 16,000 batches open at such a node, and later kills another.
 
@@ -48,14 +48,24 @@ These runs had three nodes, the flood and the test on three cores, with tracing 
 | --- | --- | --- |
 | before | 0 | 1.38 s |
 | the first two changes | 16, 0, 0, 1, and 85 with the loop locked to a thread for measuring | 1.8, 1.0, 1.5, 1.2, 3.2 s |
-| all three | 0, 0 | 0.49, 0.63 s |
+| all three | 0, 0, and without tracing 0, 0, 0, 0 | 0.49, 0.63 s |
 
 In the simulation, which has neither Go's scheduler nor this use of permits, the second change alone takes the slowest renewal from 1.38 to 0.64 s.
 
-**What is left.** Under `quorum`, or at any node that is no reader, the read needs other nodes, and so about four iterations of loops that are saturated. In the simulation that took up to 0.35 s with 300 workers, and 1.44 s with 3,000.
-Shorter iterations would cure it, and so would a group for the leases alone, which would get readers. A keeper could also answer from memory for a while, but every revocation would then have to reach it or wait for it.
+**At a node that is no reader,** as under `quorum`, the read needs other nodes, and so about four iterations of loops that are saturated. An iteration took 256 requests and applied 256 entries, whatever their size.
+Each now counts once more for every 16 keys (`admission.Work`), so small transactions are as before. These runs are of the simulation, with 3,000 workers for 8 s.
+
+| an iteration's requests, and entries | the slowest renewal | batches written |
+| --- | --- | --- |
+| 256, 256 | 1.44 s | 8,766 |
+| 51, 256 | 0.77 s | 9,548 |
+| **51, 51** | 0.50 s | 9,247 |
+| 28, 28 | 0.35 s | 9,179 |
+
+A group for the leases alone would get readers, but their read leases lapse in long iterations too. A keeper could answer from memory for a while, but every revocation would then have to reach it or wait for it. Neither was built.
+Few keys with large values still count as one, and so does a request that starts from the fair queue. No real node was flooded under `quorum`.
 
 We also saw that a heavy request is decoded twice, once by its connection's reader and once by its handler. That was 16% of a node's time as the flood began.
 
-**Tests.** `sim.TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp`, and `TestNoFloodOfBatchesDelaysARenewalAtANodeThatIsNoReader`, which is marked; `permit.TestALateLoopDeclinesNoGetThatNeedsNoClosing`; `rpc.TestTheLoopsShareDoesNotFallWithTheNumberOfFloods`.
+**Tests.** `sim.TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp`, and `TestNoFloodOfBatchesDelaysARenewalAtANodeThatIsNoReader`; `permit.TestALateLoopDeclinesNoGetThatNeedsNoClosing`; `rpc.TestTheLoopsShareDoesNotFallWithTheNumberOfFloods`.
 With real nodes and etcd's client: `go test ./test/limits -run NONE -bench GivesUpNoShortLease`.

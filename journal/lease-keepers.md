@@ -70,7 +70,7 @@ Two nodes of three, killed for 12 s, cost 0 of 30 leases in each of six runs. Tw
 
 We first blamed the test's process, which also carries the network between the nodes. That was not the whole cause. In a traced run, 178 of 191 gets that missed the fast path did so because the overloaded group had not closed the present.
 A renewal needs only the timer's latest version, and no snapshot. But the get still misses the fast path at times, probably when a starved node has lost its read lease, and then takes up to 1.4 s.
-[Three later changes](bug-one-core-flood.md#renewals) cured that at a reader. To answer without the read would let a renewal succeed after a revocation.
+[Later changes](bug-one-core-flood.md#renewals) cured that. To answer without the read would let a renewal succeed after a revocation.
 
 ## What is left
 

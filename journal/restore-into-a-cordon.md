@@ -32,7 +32,7 @@ A restore's own leases are held, so this concerns those that a live cluster alre
 | Abandon, and start again | The prefix would be open and empty for a moment, and watches and incremental backups would lose their history. Not built. |
 | Load only that lease's keys again, a few revisions higher | Keys of one transaction would no longer have equal revisions. Not built. |
 | Hold the live leases too | A client can still revoke one. Not built. |
-| **Load the leased keys last; if a lease still ends, load every key again above the old revisions** | The order stays exact, and no history is needed. It costs a whole load, so a run tries three times. `TestARestoreOutlastsFiveEndsOfItsLeases` is marked. |
+| **Load the leased keys last; if a lease still ends, load every key again above the old revisions** | The order stays exact, and no history is needed. It costs a whole load, so a run tries three times, and up to ten while that comes to 16 GiB at most. The release before had no bound. |
 
 A lease that has a key in a cordon cannot be finished until that ends. We had thought that this began with the leased keys' load.
 A test showed otherwise: the index still names the keys that were deleted by mistake, so revoking their lease timed out from the start. A restore of a prefix now scans the index, and deletes those rows first.

@@ -997,8 +997,14 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 
 | test | the change | second reader |
 | --- | --- | --- |
-| `TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore`, which was marked | It is now a benchmark of that name, which fails if one lease is given up. CI does not run it, since a machine that stalls for a second would fail it. `sim.TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp` holds every renewal to the client's limit, in virtual time. It has no Auth, and no Go scheduler. | |
+| `TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore`, which was marked | It is now a benchmark of that name, which fails if one lease is given up. CI does not run it, since a machine that stalls for a second would fail it. `sim.TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp` and its twin under `quorum` hold every renewal to two thirds of the client's limit, in virtual time. They have no Auth, and no Go scheduler. | |
 | `TestNoReaperRepeatsTheWorkOfOneThatIsBehind` | It gains a second round trip, and keeps its exact count. | |
+| `TestRenewalsShareWritesAndPassAGroupThatIsDown` | Its bound falls from 12 to 10. It cannot be 4: a renewal that writes must first read the TTL, to know whether to name a keeper. The new `TestTheLaterRenewalsOfShortLeasesTakeTwoReadsForEachGroup` allows 4. | |
+| The simulation's check of refused reads | A transaction that was not in doubt excuses them only on keys that a new group has withheld. | |
+| The totals of `chaos` after `--apply` | One is excused only if it covers an applied half of a transfer whose other account was left in doubt. That total is truly wrong. | |
+| `TestARestoreOutlastsFiveEndsOfItsLeases`, `TestRandomRestoresAgreeWithTheHistory` | The first is unmarked, and the second no longer lets a restore give up. `TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys` needs ten ends to see one do so, where it needed three. | |
+| `spec/warrant.pml` | Not put back. With `TERM=2 TOP=7` it found nothing in 15 million states, and had not ended after five minutes: it now has three cluster times, where it had one. | |
+| `TestBadMemory` | Not put back. If the damaged replica stops beside a lost disk, one sound voter of three is left. The store must then wait for an operator, and those seeds have none. This is from reading, and no such seed was run. | |
 
 ## Since 1b7a7205: away notes
 
