@@ -25,6 +25,7 @@ func (l *Ledger) Code(c *codec.Coder) {
 	codec.Float(c, 14, &e.peak.size)
 	codec.Float(c, 15, &e.peak.length)
 	codec.Float(c, 16, &e.peak.share)
+	codec.Float(c, 17, &l.Hysteresis.Regrets)
 }
 
 // Code implements codec.Value.

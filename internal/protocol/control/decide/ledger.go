@@ -9,7 +9,8 @@
 //     a great gain is taken in half a second, and a slight one after fifteen. The bar is lower
 //     the less the traffic resembles that for which the present plan was chosen, and is gone once the
 //     operations that the two plans treat differently are plainly not those of that time (novelty.go);
-//   - new: it is larger or longer than the recent swings, which are changes of traffic that soon reversed.
+//   - new: it is larger or longer than the recent swings, which are changes of traffic that soon reversed. Each
+//     further switch that a swing undoes raises that bar, and lengthens the time for which the swings are remembered.
 package decide
 
 import (
@@ -41,6 +42,10 @@ const (
 	swingMargin = 1.5 // how much larger or longer than a swing an account must be
 	swingMemory = 4   // swing lengths for which it is remembered
 	unlikeSwing = 0.6 // traffic that differs by this share from both its ends is something new
+
+	// Each switch that a swing undoes multiplies that memory by regretFactor, up to maxRegrets times. One such regret fades in
+	// regretMemory seconds.
+	regretFactor, maxRegrets, regretMemory = 4, 3, 600
 )
 
 // An account is one plan's record since its credit was last zero. Latencies are in milliseconds, summed
@@ -82,6 +87,7 @@ type Hysteresis struct {
 	Size, Length float64        // of the greatest swing
 	Left         float64        // seconds until it is forgotten
 	Between      [2]model.Flows // the traffic on each side of the last switch that was regretted
+	Regrets      float64        // how many switches have lately been; it outlasts the rest
 }
 
 // A Step is the traffic since the ledger was last shown any.
@@ -118,8 +124,9 @@ func (l *Ledger) Record(step Step) (Candidate, bool) {
 		l.current = step.Current
 	}
 	l.Hysteresis.Left -= step.Elapsed.Seconds()
+	l.Hysteresis.Regrets = max(l.Hysteresis.Regrets-step.Elapsed.Seconds()/regretMemory, 0)
 	if l.Hysteresis.Left <= 0 {
-		l.Hysteresis = Hysteresis{}
+		l.Hysteresis = Hysteresis{Regrets: l.Hysteresis.Regrets}
 	}
 	sites := len(step.Counts)
 	present, other := make(model.Flows, sites), make(model.Flows, sites)
@@ -303,7 +310,7 @@ func (l *Ledger) Switch(step Step, to model.Choice) {
 	winner, rates := l.accountOf(to), step.Model.Demand.Rates
 	invariant.Check(winner.credit > 0, "a group switches only to a plan that has credit")
 	if regretted := l.excursion.credit < l.excursion.highest; regretted {
-		l.Hysteresis.remember(l.excursion.peak)
+		l.Hysteresis.regret(l.excursion.peak)
 		l.Hysteresis.Between = [2]model.Flows{l.chosenFor, rates}
 	}
 	*l = Ledger{current: winner.choice, previous: l.current, excursion: winner, chosenFor: rates, Hysteresis: l.Hysteresis}
@@ -317,15 +324,29 @@ func (h *Hysteresis) covers(a *account, rates model.Flows) bool {
 	if min(rates.Distance(h.Between[0]), rates.Distance(h.Between[1])) > unlikeSwing {
 		return false
 	}
-	return !a.peak.great() && a.peak.size < swingMargin*h.Size && a.age < swingMargin*h.Length
+	margin := swingMargin * max(h.Regrets, 1)
+	return !a.peak.great() && a.peak.size < margin*h.Size && a.age < min(margin*h.Length, swingMargin*longestSwing)
+}
+
+// passing reports whether a period was too short and slight to be worth following.
+func (s swing) passing() bool { return s.length <= longestSwing && !s.great() }
+
+// regret remembers a swing that the group has followed.
+func (h *Hysteresis) regret(s swing) {
+	if s.passing() {
+		h.Regrets = min(h.Regrets+1, maxRegrets)
+	}
+	h.remember(s)
 }
 
 func (h *Hysteresis) remember(s swing) {
-	if s.length > longestSwing || s.great() {
+	if !s.passing() {
 		return
 	}
 	h.Size, h.Length = max(h.Size, s.size), max(h.Length, s.length)
 	h.renew()
 }
 
-func (h *Hysteresis) renew() { h.Left = swingMemory * max(h.Length, 2) }
+func (h *Hysteresis) renew() {
+	h.Left = swingMemory * max(h.Length, 2) * math.Pow(regretFactor, h.Regrets)
+}
