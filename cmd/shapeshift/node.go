@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 	"google.golang.org/grpc/grpclog"
 
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
 	"github.com/shapeshift-kv/shapeshift/internal/server/logging"
 	"github.com/shapeshift-kv/shapeshift/internal/server/node"
@@ -109,10 +110,11 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 		"the most by which any two nodes' wall clocks differ, such as 5ms; makes writes quicker (default: rely on no bound)")
 	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
 	f.IntVar(&c.MaxTxnOps, "max-txn-ops", etcdapi.DefaultMaxTxnOps, "the most operations in each list of a transaction")
+	f.Int64Var(&c.MaxRangeBytes, "max-range-bytes", knobs.DefaultRangeBytes, "the size of a range, which is how much of a group is copied at a time")
 	// This saves the second or two that it takes to find a boundary again after a merge; the gain to a workload was not
 	// measured. It is off because groups then only multiply, by 18 a minute in an hour of chaos. Turn it on to keep
 	// splits that were made by hand, as tests do. See journal/splitting.md.
-	f.BoolVar(&c.NoMerging, "no-merging", false, "leave idle neighbouring groups apart")
+	f.BoolVar(&c.NoMerging, "no-merging", false, "leave neighbouring groups apart, even if they are idle or alike")
 	// This shows what the model's queue terms are worth. It is off because a flood's mean latency was 253.9 and 160.8 ms
 	// with it, against 75.8 and 113.2 ms without, on machines short of CPU. Earlier, shorter runs favoured it, by 73 ms
 	// to 88 and 90. Turn it on only to repeat that comparison. See journal/model.md.

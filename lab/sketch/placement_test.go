@@ -296,6 +296,24 @@ func TestALargeGroupIsSplit(t *testing.T) {
 	}
 }
 
+// Earlier releases left a group for each range, dealt out over the nodes.
+func TestAStoreWithAGroupForEachRangeMergesItself(t *testing.T) {
+	t.Parallel()
+	const ranges = 400
+	s := newSketch(t, uniform(3), 2)
+	s.cutInto(ranges)
+	s.run(time.Minute, nil)
+	for _, g := range s.groups {
+		g.bytes = largestGroup * 2 / 3
+	}
+	s.snapshot = 0
+	s.run(coldAfter+8*time.Minute, nil)
+	t.Logf("%d groups, after %d snapshots", len(s.groups), s.snapshot)
+	if len(s.groups) > ranges*3/8 {
+		t.Errorf("%d groups are left", len(s.groups))
+	}
+}
+
 func TestASiteThatComesBackKeepsItsReplicasWhereTheyWere(t *testing.T) {
 	s := newSketch(t, fiveRegions(t), 3)
 	s.cutInto(12)

@@ -39,6 +39,7 @@ type sketch struct {
 	mail     []letter
 	sent     map[string]int // by type of message
 	snapshot int            // how many replicas have been added
+	merged   int            // how many merges have been made
 	switched int            // how many switches have been ordered
 }
 
@@ -384,7 +385,12 @@ func (n *sketchNode) query(q control.Query) {
 	if q.Kind == control.LeftNeighbour {
 		if i := slices.Index(n.groups, g); i > 0 {
 			left := n.groups[i-1]
-			n.Answer(q, wire.GroupStatus{Latencies: n.node(left.leader).Latencies(left.id)})
+			leader := n.node(left.leader)
+			status := wire.GroupStatus{
+				Descriptor: plan.Descriptor{Group: left.id, Span: left.span}, Plan: *left.plan, Switching: leader.held[left.id].Switching(),
+				Usage: leader.held[left.id].Usage(), Latencies: leader.Latencies(left.id), Profile: leader.Profile(left.id),
+			}
+			n.after(n.rtt(n.id, left.leader), func() { n.Answer(q, status) })
 		}
 		return
 	}
@@ -406,6 +412,8 @@ func (n *sketchNode) merge(key string) {
 		return
 	}
 	n.groups[i-1].span.End = right.span.End
+	n.groups[i-1].bytes += right.bytes
+	n.merged++
 	n.groups = slices.Delete(n.groups, i, i+1)
 	for _, id := range right.plan.Replicas {
 		n.node(id).remove(right)

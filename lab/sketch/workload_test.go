@@ -63,6 +63,9 @@ func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Du
 		counter.Arrive(n.id, op)
 		if sample := counter.Finish(n.id, op, latency, s.random); sample != nil {
 			sample.Describe(chosen[i], bytes)
+			if len(groups) == 1 && len(all) > 1 {
+				sample.Pair(all[1])
+			}
 		}
 		slowest = max(slowest, latency)
 		if write {
@@ -330,6 +333,7 @@ func BenchmarkWorkloads(b *testing.B) {
 					b.ReportMetric(mean, "ms/"+phase)
 				}
 				b.ReportMetric(float64(len(s.groups)), "groups")
+				b.ReportMetric(float64(s.merged), "merges")
 				b.ReportMetric(float64(s.switched-switched), "switches")
 				b.ReportMetric(float64(s.snapshot-snapshots), "moves")
 			}

@@ -33,6 +33,17 @@ func MayStartGroup(key string) bool {
 	return Bare(key) != "" && Users.Contains(key) && len(Bare(key)) <= MaxBytes && !strings.Contains(key, Fill)
 }
 
+// CutNear returns a key at which the span could be split, at or shortly before one of its own. That is short, unless the
+// span's keys have a long prefix in common.
+func (s Span) CutNear(key string) string {
+	const short = 256
+	if cut := key[:min(len(key), short)]; cut > s.Start {
+		return cut
+	}
+	cut, _, _ := strings.Cut(key, Fill)
+	return cut
+}
+
 // User returns the key under which a client's key is kept.
 func User(key string) string { return Users.Start + key }
 

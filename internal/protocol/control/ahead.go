@@ -7,7 +7,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
 )
 
 // Keys that are written in order all go to one group, and so to one node of each site. So the group at the front of such
@@ -18,7 +17,9 @@ import (
 // early, into one part for each node of a site, and those are scattered.
 const (
 	// aheadAfter is the size at which a load in order begins that. A smaller one needs no more groups.
-	aheadAfter = maxGroupBytes * 2 / 3
+	aheadAfter = 128 << 20
+	// The groups that it makes grow with the node's data, but are a fraction of the largest, so that the nodes fill evenly.
+	leastCellBytes, cellsPerGroup = 176 << 20, 4
 	// The ranges ahead are to last for aheadTime, which is a few times what a move takes.
 	aheadTime          = 10 * time.Second
 	minAhead, maxAhead = 2, 16
@@ -27,7 +28,7 @@ const (
 )
 
 // spreadLoad orders the splits and moves that a bulk load of the group needs.
-func (r *resizer) spreadLoad(balancer *rebalance.Balancer) {
+func (r *splitter) spreadLoad() {
 	growth, now := r.replica.Growth(), r.node.view.Clock.Now()
 	sampled, grown := len(growth.Trail)*growth.Spacing, r.loaded != 0 && growth.Total > r.loaded
 	r.loaded = growth.Total
@@ -39,8 +40,8 @@ func (r *resizer) spreadLoad(balancer *rebalance.Balancer) {
 	reason := "ahead"
 	turn, round := r.node.view.Places.Turn(r.replica.Plan().Goal.Replicas)
 	if !growth.Random {
-		cells = r.cellsAhead(growth, turn, max(round, 1), sampled >= aheadAfter/2 && balancer.Outweighs(sampled))
-	} else if unsplit := int64(sampled) > growth.Total*7/8; unsplit && balancer.Outweighs(sampled) {
+		cells = r.cellsAhead(growth, turn, max(round, 1), sampled >= aheadAfter/2 && r.node.balancer.Outweighs(sampled))
+	} else if unsplit := int64(sampled) > growth.Total*7/8; unsplit && r.node.balancer.Outweighs(sampled) {
 		reason = "random"
 		for i, key := range slices.Concat([]string{r.replica.Span().Start}, cut.Shares(growth, int(round))) {
 			cells = append(cells, cut.Cell{Start: key, Number: turn + uint32(i)})
@@ -57,9 +58,10 @@ func (r *resizer) spreadLoad(balancer *rebalance.Balancer) {
 
 // cellsAhead returns the ranges ahead of a load in order, numbered so that the first goes to the node after the group's.
 // If the load is most of a site's data it begins sooner, and the group takes its own turn in every site.
-func (r *resizer) cellsAhead(growth cut.Growth, turn, round uint32, mostData bool) []cut.Cell {
-	n := min(minAhead+int(growth.Rate*aheadTime.Seconds()/aheadAfter), maxAhead)
-	cells, onGrid := cut.Ahead(r.replica.Span(), growth, n)
+func (r *splitter) cellsAhead(growth cut.Growth, turn, round uint32, mostData bool) []cut.Cell {
+	scale := max(float64(r.node.largest())/cellsPerGroup/leastCellBytes, 1)
+	n := min(minAhead+int(growth.Rate*aheadTime.Seconds()/aheadAfter/scale), maxAhead)
+	cells, onGrid := cut.Ahead(r.replica.Span(), growth, n, scale*leastCellBytes)
 	if len(cells) == 0 {
 		return nil
 	}

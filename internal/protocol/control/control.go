@@ -5,7 +5,7 @@
 //
 //	observe  pool the reports into the group's traffic                          package observe
 //	model    predict the latency of every plan, for that traffic                package model, situation.go
-//	resize   split where the traffic differs, and merge when there is none      package cut, resize.go
+//	resize   split where the traffic differs, and merge where it does not       package cut, split.go, merge.go
 //	choose   keep within thin links and the policy; otherwise switch            links.go, choose.go
 //	         once another plan has earned it                                    package decide
 //	place    find nodes for the chosen sites, and make that the group's goal    package rebalance
@@ -22,6 +22,7 @@
 package control
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -38,6 +39,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -57,7 +59,7 @@ type Settings struct {
 	// journal/splitting.md. Manual keeps a layout that a test has forced, and has no gain to measure. It is off because
 	// no group would then adapt. Only tests turn it on; see journal/simulation.md.
 	NoQueueTerms bool // predict from distances alone, to show what the queue terms are worth
-	NoMerging    bool // leave cold neighbours apart
+	NoMerging    bool // leave neighbours apart, unless they were split only to be copied
 	Manual       bool // do nothing, so that goals, splits and merges are left to the host's owner
 }
 
@@ -105,17 +107,17 @@ type Config struct {
 	Lanes      Lanes
 	Traffic    *capacity.Meter // where the node notes the packets that it sends and receives
 	Settings   Settings
+	RangeBytes int64 // see knobs.Knobs; zero gives the default
 }
 
 // A Controller schedules one node's planners, and the monitor and balancer that they use. Its caller must carry out
 // and reset its Output after each Tick and Receive. What other calls add to it can wait for the next of those.
 type Controller struct {
-	peers    monitor.Peers
-	lanes    Lanes
-	traffic  *capacity.Meter
-	monitor  *monitor.Monitor
-	balancer *rebalance.Balancer
-	shared   shared
+	peers   monitor.Peers
+	lanes   Lanes
+	traffic *capacity.Meter
+	monitor *monitor.Monitor
+	shared  shared
 
 	booted    clock.Instant
 	members   map[plan.GroupID]*member
@@ -128,6 +130,7 @@ type Controller struct {
 // shared is what all the planners of a node have in common.
 type shared struct {
 	view     *monitor.View
+	balancer *rebalance.Balancer
 	out      Output
 	settings Settings
 	rand     *rand.Rand
@@ -147,7 +150,8 @@ func New(config Config) *Controller {
 	})
 	c.shared = shared{view: &c.monitor.View, settings: config.Settings, rand: config.Rand, switches: newSwitchLog()}
 	c.shared.resizing.policyBounds = fixedBounds(config.Membership)
-	c.balancer = rebalance.New(c.View(), &c.shared.out.Output)
+	c.shared.resizing.rangeBytes = cmp.Or(config.RangeBytes, knobs.DefaultRangeBytes)
+	c.shared.balancer = rebalance.New(c.View(), &c.shared.out.Output)
 	c.members, c.inherited = make(map[plan.GroupID]*member), newInheritance(c.View(), c.Output())
 	return c
 }
@@ -162,7 +166,7 @@ func (c *Controller) View() *monitor.View { return c.shared.view }
 func (c *Controller) Meter() *gauge.Meter { return c.monitor.Meter() }
 
 // SetFreeDisk notes how many more bytes the node's disk has room for, besides its reserve.
-func (c *Controller) SetFreeDisk(bytes int64) { c.balancer.SetFreeDisk(bytes) }
+func (c *Controller) SetFreeDisk(bytes int64) { c.shared.balancer.SetFreeDisk(bytes) }
 
 // SetMembership brings in new members and policies.
 func (c *Controller) SetMembership(members *membership.View) {
@@ -184,7 +188,7 @@ func (c *Controller) SetMembership(members *membership.View) {
 // Add starts to manage a replica, and returns the counter for its requests.
 func (c *Controller) Add(r Replica) *Counter {
 	c.Remove(r.Group())
-	m := &member{Replica: r, Counter: Counter{view: c.View()}}
+	m := &member{Replica: r, Counter: Counter{view: c.View()}, added: c.monitor.Clock.Now()}
 	if now := c.monitor.Clock.Now(); now != c.booted { // it has just been split off or moved, so it is not cold
 		m.used = now
 	}
@@ -192,7 +196,7 @@ func (c *Controller) Add(r Replica) *Counter {
 	share := &c.shares[r.Group()%ticksPerRound]
 	*share = append(*share, m)
 	c.shared.resizing.replicas = len(c.members)
-	c.balancer.Add(m)
+	c.shared.balancer.Add(m)
 	return &m.Counter
 }
 
@@ -203,7 +207,7 @@ func (c *Controller) Remove(group plan.GroupID) {
 		return
 	}
 	c.follow(m, m.Plan().Goal.Leader) // a leader that has moved within its site is removed before the next visit
-	c.balancer.Remove(group)
+	c.shared.balancer.Remove(group)
 	delete(c.members, group)
 	share := &c.shares[group%ticksPerRound]
 	*share = slices.DeleteFunc(*share, func(other *member) bool { return other == m })
@@ -222,7 +226,7 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	switch msg := message.(type) {
 	case *advice.LoadReport:
 		c.monitor.Hear(from, msg)
-		c.balancer.Hear(from, msg)
+		c.shared.balancer.Hear(from, msg)
 	case *advice.Traffic:
 		c.receiveTraffic(msg)
 	case *advice.Shed:
@@ -232,7 +236,7 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 			c.lead(m).relieve(from, msg)
 		}
 	case *advice.Reserve:
-		c.balancer.Grant(from, msg)
+		c.shared.balancer.Grant(from, msg)
 	case *advice.Reserved:
 		for _, reply := range msg.Replies {
 			if m := c.members[reply.Group]; m != nil && m.planner != nil && m.planner.placer.Hear(from, reply) {
@@ -272,7 +276,7 @@ func (c *Controller) Answer(q Query, status wire.GroupStatus) {
 	case q.Kind == Partner:
 		m.planner.partnership().hear(q, status)
 	case q.Kind == LeftNeighbour:
-		m.planner.resizer.hearLeft(q, status)
+		m.planner.hearLeft(q, status)
 	}
 }
 
@@ -295,7 +299,7 @@ func (c *Controller) Tick() {
 			c.visit(m)
 		}
 	}
-	c.balancer.Flush()
+	c.shared.balancer.Flush()
 	c.ticks++
 }
 
@@ -310,7 +314,7 @@ func (c *Controller) startRound() {
 	c.monitor.UpdateConditions(linked)
 	if c.ticks/ticksPerRound%roundsPerLoadReport == 0 {
 		c.sendLoadReport(linked)
-		c.balancer.Balance()
+		c.shared.balancer.Balance()
 		c.inherited.expire()
 	}
 	link := view.Link()
@@ -343,7 +347,7 @@ func (c *Controller) sendLoadReport(linked plan.Nodes) {
 		traffic.Planned = append(traffic.Planned, planned)
 	}
 	report := c.monitor.Report(linked, traffic)
-	c.balancer.Report(report, len(linked))
+	c.shared.balancer.Report(report, len(linked))
 	for _, peer := range linked {
 		if view.Alive(peer) {
 			c.Output().Send(peer, report)
@@ -363,7 +367,7 @@ func (c *Controller) visit(m *member) {
 		return
 	}
 	p := c.lead(m)
-	p.resizer.spreadLoad(c.balancer)
+	p.splitter.spreadLoad()
 	if c.shared.runs.enrol(p); p.due() && m.Steerable() {
 		spared := p.links.spared
 		if wrote := p.evaluate(); wrote {
@@ -375,7 +379,7 @@ func (c *Controller) visit(m *member) {
 // lead returns the planner of a group that this node leads, brought up to date with the group's span.
 func (c *Controller) lead(m *member) *planner {
 	if m.planner == nil {
-		m.planner = newPlanner(&c.shared, m, c.balancer.Lead(m.Group()))
+		m.planner = newPlanner(&c.shared, m, c.shared.balancer.Lead(m.Group()))
 		c.shared.planners++
 		invariant.Check(c.shared.planners <= len(c.members), "a node plans only for groups of which it has a replica")
 	}

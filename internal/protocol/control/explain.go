@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
@@ -49,6 +50,15 @@ func (c *Controller) Partner(group plan.GroupID) []byte {
 	return codec.Marshal(&decide.Partner{Group: group, Plan: choice, Preferred: cmp.Or(p.partnership().Preferred, choice)})
 }
 
+// Profile returns what a group that this node leads tells its right neighbour, as an encoded cut.Profile, or nil.
+func (c *Controller) Profile(group plan.GroupID) []byte {
+	p := c.plannerOf(group)
+	if p == nil {
+		return nil
+	}
+	return codec.Marshal(new(cut.ProfileOf(&p.traffic, c.View().World)))
+}
+
 // Latencies sums up a group that this node leads. However many dashboards ask, it is worked out no more
 // often than the group may be evaluated.
 func (c *Controller) Latencies(group plan.GroupID) wire.Latencies {
@@ -68,7 +78,7 @@ func summarize(p *planner) wire.Latencies {
 		return wire.Latencies{}
 	}
 	if p.traffic.Idle() {
-		return wire.Latencies{IdleFor: p.resizer.idleFor()}
+		return wire.Latencies{IdleFor: p.merger.idleFor()}
 	}
 	total := observe.Sum(s.recent)
 	rate := total.Finished.Sum()

@@ -20,6 +20,7 @@ type member struct {
 	Counter
 	planner *planner // nil unless this node leads
 
+	added      clock.Instant // when the node booted with it, or got it
 	staysUntil clock.Instant // see Controller.Stay
 
 	dormant bool // as of the last check

@@ -70,5 +70,5 @@ type QueryKind uint8
 // The queries.
 const (
 	Partner       QueryKind = iota // the group that holds Key; its status must include Controller.Partner
-	LeftNeighbour                  // the group that ends at Key
+	LeftNeighbour                  // the group that ends at Key; its status must include Controller.Profile
 )

@@ -44,7 +44,8 @@ type planner struct {
 	justSplit bool // the group has been split, and no plan has been chosen for it since
 
 	correction model.Mix // how much longer operations take than the model predicts
-	resizer    resizer
+	splitter   splitter
+	merger     merger
 	links      linkGuard
 	partners   partnership
 	chooser    chooser
@@ -68,7 +69,8 @@ type planner struct {
 func newPlanner(node *shared, replica *member, placer *rebalance.Placer) *planner {
 	now := node.view.Clock.Now()
 	p := &planner{node: node, replica: replica, placer: placer, since: now, span: replica.Span()}
-	p.resizer = resizer{node: node, replica: replica, traffic: &p.traffic, since: now, active: now}
+	p.splitter = splitter{node: node, replica: replica, traffic: &p.traffic}
+	p.merger = merger{node: node, replica: replica, since: now, active: now}
 	p.links = newLinkGuard(node.view, replica, &placer.Claimant)
 	p.chooser = chooser{node: node, claimant: &placer.Claimant}
 	p.lastSwitch = switchTracker{node: node, replica: replica}
@@ -99,7 +101,7 @@ func (p *planner) due() bool {
 		return true
 	case p.resting():
 		return since >= p.rest() || p.traffic.Fresh() >= min(max(2*p.node.planners, searchAfter), observe.MaxSamples/2) ||
-			since >= quietInterval && weight(p.replica.Usage()) > maxGroupBytes
+			since >= quietInterval && p.splitter.tooLarge()
 	default:
 		return p.traffic.Fresh() >= searchAfter || since >= quietInterval
 	}
@@ -133,18 +135,28 @@ func (p *planner) evaluate() (wrote bool) {
 	p.placer.Update()
 	s := p.situation()
 	if s == nil {
-		p.resizer.separate(p.span)
+		p.splitter.separate(p.span)
 		return false
 	}
 	p.trackSwitch(s, w)
 	if !p.enrolment.pooled() && p.partners.consult(s, &p.traffic, &p.node.out) {
 		p.busy = true
 	}
-	p.resizer.resize(s)
+	p.resize(s)
 	d := p.choose(s, w)
 	p.place(s, d, p.retime(s, d.Choice, w))
 	p.busy = p.busy || s.switching || p.placer.Waiting() || p.placer.Filling()
 	return w.arrived.Writes+w.arrived.Shared > 0
+}
+
+// resize splits the group if it should be, or else looks into merging it. The system group is left as it is.
+func (p *planner) resize(s *situation) {
+	if s.group.ID == plan.SystemGroup {
+		return
+	}
+	if p.splitter.consider(s); !s.splitting {
+		p.askLeft(s)
+	}
 }
 
 // A window is the group's traffic since it was last evaluated.
@@ -162,7 +174,7 @@ func (p *planner) observe() (w window) {
 		w.sites, w.elapsed = p.traffic.Step(p.evaluated, view.World)
 		w.arrived = observe.Sum(w.sites).Arrived
 		p.traffic.Keep(max(maxSamples/p.node.planners, minSamples))
-		p.resizer.active = p.evaluated
+		p.merger.active = p.evaluated
 	}
 	p.busy = w.arrived.Sum() > busyRate*w.elapsed.Seconds() && !p.resting() || p.replica.Switching()
 	return w
@@ -296,9 +308,9 @@ func (p *planner) relieve(from plan.NodeID, request *advice.Shed) {
 	}
 	switch relief := p.placer.Relieve(&s.group, s.model.Demand.Rates, from, request); {
 	case relief.Split && request.ForBytes:
-		p.busy = p.resizer.halveBytes(s, "uneven") || p.busy
+		p.busy = p.splitter.halveBytes(s, "uneven") || p.busy
 	case relief.Split:
-		p.busy = p.resizer.halve(s) || p.busy
+		p.busy = p.splitter.halve(s) || p.busy
 	case relief.Leader != 0:
 		shifted := *s.group.Plan
 		shifted.Goal.Leader, s.group.Plan = relief.Leader, &shifted

@@ -36,7 +36,7 @@ import (
 //	explain, switches    print what an operator is told of the first group
 //
 // A line of traffic is a site or "each", with its reads, writes and shared writes a second, their bytes, and the table
-// that they go to. With partners=P, run has other groups' leaders say that they have the plan P.
+// that they go to. With tied=KEY, each of the writes has that key too. With partners=P, run has other groups' leaders say that they have the plan P.
 func TestScripts(t *testing.T) {
 	modeltest.RunScripts(t, func() modeltest.Script { return new(script).run })
 }
@@ -166,13 +166,13 @@ func (s *script) requests(l modeltest.Line, n int) {
 			slices.Repeat([]observe.Op{{Write: true, Bytes: bytes}}, due(rates.Writes)),
 			slices.Repeat([]observe.Op{{Write: true, Groups: 2, Partner: keys.User("zone")}}, due(rates.Shared)),
 		) {
-			s.request(site, op, keys.User(fmt.Sprintf("%s/%06d", cmp.Or(l.Text("table"), "ships"), s.random.IntN(1e6))))
+			s.request(site, op, keys.User(fmt.Sprintf("%s/%06d", cmp.Or(l.Text("table"), "ships"), s.random.IntN(1e6))), l.Text("tied"))
 		}
 	}
 }
 
 // request counts one request, which takes just as long as the distances say.
-func (s *script) request(site int, op observe.Op, key string) {
+func (s *script) request(site int, op observe.Op, key, tied string) {
 	g, view := s.groupOf(key), s.controller.View()
 	bounds, latencies := modeltest.Bounds(), make(model.Flows, len(view.World.Names))
 	model.New(view.World, bounds, model.Demand{Rates: make(model.Flows, len(latencies))}).
@@ -192,6 +192,9 @@ func (s *script) request(site int, op observe.Op, key string) {
 	}
 	if sample != nil {
 		sample.Describe(key, op.Bytes)
+	}
+	if sample != nil && tied != "" {
+		sample.Pair(keys.User(tied))
 	}
 }
 
@@ -252,7 +255,10 @@ func (s *script) answer(q control.Query) {
 		s.controller.Answer(q, wire.GroupStatus{Partner: codec.Marshal(&decide.Partner{Group: 99, Plan: choice, Preferred: choice})})
 	} else if i := slices.Index(s.groups, s.groupOf(q.Key)); i > 0 {
 		left := s.groups[i-1]
-		s.controller.Answer(q, wire.GroupStatus{Latencies: s.controller.Latencies(left.ID), Usage: left.Usage()})
+		s.controller.Answer(q, wire.GroupStatus{
+			Descriptor: plan.Descriptor{Group: left.ID, Span: left.Keys}, Plan: *left.Current,
+			Latencies: s.controller.Latencies(left.ID), Usage: left.Usage(), Profile: s.controller.Profile(left.ID),
+		})
 	}
 }
 

@@ -74,7 +74,7 @@ func (p *planner) situation() *situation {
 	demand := model.Demand{
 		Rates:      p.traffic.Ahead(lookahead, observe.Arrivals(s.recent), 1),
 		Sizes:      observe.Sizes(s.recent),
-		Contention: p.resizer.contention,
+		Contention: p.splitter.contention,
 		Home:       view.Home,
 	}
 	if v := p.pending(); v != nil { // its own rates are too few to have shown the change yet

@@ -37,7 +37,7 @@ func (h *Host) drainController() {
 func (h *Host) query(q control.Query) {
 	request := &wire.Inspect{Key: q.Key, Partner: true}
 	if q.Kind == control.LeftNeighbour {
-		request = &wire.Inspect{Key: reconfig.KeyBefore(q.Key)}
+		request = &wire.Inspect{Key: reconfig.KeyBefore(q.Key), Profile: true}
 	}
 	h.inspect(request, func(status wire.GroupStatus, err error) {
 		if err == nil {

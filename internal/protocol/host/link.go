@@ -54,6 +54,8 @@ func (l link) Scatter(group plan.GroupID, turn uint32) bool {
 	return l.node.Controller.Scatter(group, turn)
 }
 
+func (l link) Dividing(group plan.GroupID, key string) { l.node.Controller.Dividing(group, key) }
+
 func (l link) Consult(status *wire.GroupStatus, order wire.Inspect) {
 	controller, id := l.node.Controller, status.Descriptor.Group
 	if order.Stay {
@@ -67,6 +69,9 @@ func (l link) Consult(status *wire.GroupStatus, order wire.Inspect) {
 	}
 	if order.Partner {
 		status.Partner = controller.Partner(id)
+	}
+	if order.Profile {
+		status.Profile = controller.Profile(id)
 	}
 }
 

@@ -110,6 +110,8 @@ type Knobs struct {
 	AssumeThin uint64
 	// MaxEarlyMessages bounds the messages that are kept for groups which a node does not have yet.
 	MaxEarlyMessages int
+	// RangeBytes is the size of a range, which is about the most that one snapshot carries. A larger group is copied a range at a time.
+	RangeBytes int64
 	// ChunkBytes is the size of one piece of a snapshot.
 	ChunkBytes int
 	// MinOmittedHistory is how many bytes of old versions a group must have for a snapshot over a thin link to leave them out.
@@ -132,6 +134,9 @@ type Knobs struct {
 
 // DefaultTimeout is the Timeout of production. Old versions are kept for longer than this in any case.
 const DefaultTimeout = 8 * time.Second
+
+// DefaultRangeBytes is the RangeBytes of a node without --max-range-bytes.
+const DefaultRangeBytes = 192 << 20
 
 // Default returns the values of production.
 func Default() Knobs {
@@ -177,6 +182,7 @@ func Default() Knobs {
 		MaxAppendBytes:     256 << 10,
 		MaxInflightAppends: 4096,
 		MaxEarlyMessages:   512,
+		RangeBytes:         DefaultRangeBytes,
 		ChunkBytes:         256 << 10,
 		MinOmittedHistory:  1 << 20,
 		MaxSnapshots:       6,

@@ -131,7 +131,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Node, error) {
 	}
 	n.Controller = control.New(control.Config{
 		Self: n.Self, Membership: config.Membership, Clock: n.Clock, Rand: config.Rand,
-		Peers: n.Peers, Lanes: &n.network, Traffic: &n.network.meter, Settings: config.Control,
+		Peers: n.Peers, Lanes: &n.network, Traffic: &n.network.meter, Settings: config.Control, RangeBytes: n.Knobs.RangeBytes,
 	})
 	n.network.paceTo = n.Controller.View().Pace
 	return n, nil

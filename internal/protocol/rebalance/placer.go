@@ -197,6 +197,13 @@ func (p *Placer) Deal(g *place.Group, layout plan.Layout, turn uint32, anySize b
 	return len(moves) == 0
 }
 
+// Follow starts the moves that take the group to a neighbour's nodes, so that the two can be merged.
+func (p *Placer) Follow(g *place.Group, neighbour plan.Nodes) {
+	if len(p.moves) == 0 {
+		p.startUncrowded(g, p.view.Places.Follow(g, neighbour), "neighbour")
+	}
+}
+
 func (p *Placer) startUncrowded(g *place.Group, moves place.Moves, why string) {
 	if slices.ContainsFunc(moves, func(m place.Move) bool { return g.Crowded.Has(m.To) }) {
 		p.waiting = true

@@ -20,11 +20,13 @@ package rebalance
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
@@ -75,6 +77,7 @@ type Balancer struct {
 	shedder      shedder
 	reservations reservations
 	quota        quota
+	fullest      float64             // the most bytes that a neighbour holds
 	fills        map[plan.NodeID]int // how many of the groups that it leads are getting a new replica on each node
 	placers      int                 // how many are open, which is how many groups the node leads
 }
@@ -133,6 +136,10 @@ func (b *Balancer) Balance() {
 	nodes := b.view.Places.Neighbours(b.view.Self)
 	b.out.Watch = append(b.out.Watch, nodes...)
 	around := b.shedder.neighbourhood(nodes)
+	b.fullest = 0
+	for _, n := range around.neighbours {
+		b.fullest = max(b.fullest, n.Load.Bytes)
+	}
 	b.quota.renew(&b.load, around.neighbours)
 	b.shedder.shed(around)
 }
@@ -148,6 +155,48 @@ func (b *Balancer) Outweighs(bytes int) bool {
 		sum, nodes = sum+peer.Bytes, nodes+1
 	}
 	return nodes > 1 && float64(bytes) > 1.5*sum/nodes
+}
+
+// Sized reports whether the node has measured every replica that it started with.
+func (b *Balancer) Sized() bool { return b.load.measured != 0 && b.load.unsized == 0 }
+
+// SiteBytes returns about how many bytes a node of this site holds. It is the most that this one or a neighbour does, since
+// a node that has just joined will hold as much.
+func (b *Balancer) SiteBytes() int64 { return int64(max(b.load.total.Bytes, b.fullest)) }
+
+// Bears reports whether a group that this node leads could have some traffic, and yet be far from too busy in every site.
+func (b *Balancer) Bears(rates model.Flows) bool {
+	all := rates.Total()
+	for site, mix := range rates {
+		work, limit := mix.Reads+entryWork*(all.Writes+all.Shared), tooBusyShare*b.meanWork(site)
+		if site == b.view.Home {
+			work += leadingWork * (all.Writes + all.Shared)
+		}
+		if b.load.busy > pressed { // it may soon need its threads
+			limit = min(limit, b.shedder.threadShare())
+		}
+		if b.load.weight()*work > mergeMargin*max(limit, significantWork) {
+			return false
+		}
+	}
+	return true
+}
+
+// meanWork returns that of the nodes of a site which this one hears from. It is infinite if they are fewer than two,
+// since work is then not evened out.
+func (b *Balancer) meanWork(site int) float64 {
+	var sum, nodes float64
+	for _, node := range b.view.Membership.In(b.view.Places.Sites[site]) {
+		if peer, heard := b.peers[node]; heard {
+			sum, nodes = sum+peer.Work, nodes+1
+		} else if node == b.view.Self {
+			sum, nodes = sum+b.load.total.Work, nodes+1
+		}
+	}
+	if nodes < 2 {
+		return math.Inf(1)
+	}
+	return sum / nodes
 }
 
 // Flush sends the requests for room that have gathered, in one message to each node.

@@ -19,6 +19,8 @@ const (
 	// A group is split for its load alone if it has more than this share of the work of the site's mean node,
 	// since the nodes could then not be evened out.
 	tooBusyShare = 0.75
+	// Two groups are merged only if together they have less than this share of the work for which they would be split again.
+	mergeMargin = 0.7
 
 	// A node gives replicas away once it has had too many for shedDelay, so that a passing imbalance moves nothing.
 	// It waits less when that is urgent. The anchor site waits least when it is idle, and for groups that have just
@@ -90,6 +92,12 @@ func (s *shedder) neighbourhood(nodes plan.Nodes) *neighbourhood {
 		}
 	}
 	s.moves = kept
+	// A large group is moved a range at a time, and what is left of it is another group than the one that was asked for.
+	for _, r := range s.load.replicas {
+		if r.load.Bytes > place.MoveBudget && inTransit(s.view, r.Plan()) {
+			n.budget -= int64(r.load.Bytes)
+		}
+	}
 	return n
 }
 
@@ -221,10 +229,22 @@ func (s *shedder) premature() bool {
 }
 
 // threadLimit returns the most work that one replica should have on this node. A replica runs on one thread at a time,
-// so a node that is pressed can keep its threads busy only if each has a few.
+// so a node whose work is queueing needs one for each. Any other does better with few: each append then carries more,
+// and fewer transactions span groups.
 func (s *shedder) threadLimit() float64 {
-	if threads := s.view.Threads(); threads > 1 && s.load.busy > pressed {
-		return s.load.total.Work / float64(2*threads)
+	if s.queueing() {
+		return s.threadShare()
+	}
+	return math.Inf(1)
+}
+
+// queueing reports whether work is waiting for the node's loop.
+func (s *shedder) queueing() bool { return s.load.busy > saturated || s.view.Refusing() }
+
+// threadShare returns one thread's share of the node's work, or infinity if it has only one.
+func (s *shedder) threadShare() float64 {
+	if threads := s.view.Threads(); threads > 1 {
+		return s.load.total.Work / float64(threads)
 	}
 	return math.Inf(1)
 }

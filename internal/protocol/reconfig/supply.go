@@ -180,6 +180,19 @@ func (s *Supplier) Delegated(id plan.GroupID) bool {
 	return slices.ContainsFunc(s.delegations[id], func(d delegation) bool { return d.by != s.node.Self && !s.lapsed(d) })
 }
 
+// Backlogged reports whether a node is waiting for enough snapshots of this node's groups to keep it busy.
+func (s *Supplier) Backlogged(to plan.NodeID) bool {
+	waiting := 0
+	for _, all := range s.delegations {
+		for _, d := range all {
+			if d.to == to && s.node.Clock.Since(d.askedAt) < 3*remindEvery {
+				waiting++
+			}
+		}
+	}
+	return waiting >= s.node.Knobs.MaxSnapshots
+}
+
 // Tick moves this node's own transfers along, and forgets the delegations that are no longer needed.
 func (s *Supplier) Tick() {
 	s.Sender.Tick()

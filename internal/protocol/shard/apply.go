@@ -127,6 +127,9 @@ func (rep *localReplica) openRight(born *replica.Born) error {
 		right.replica.Stand() // its keys have waited out one election already
 		right.drain()
 	}
+	if rep.size.Large(sh.view.Knobs.RangeBytes) { // its halves are better sent a range at a time
+		sh.supplier.Abandon(rep.state().ID, rep.state().Applied.Index)
+	}
 	right.size = rep.size.Split(born.State.Span.Start)
 	sh.save(mvcc.Change{}, rep, right)
 	return nil
@@ -147,7 +150,7 @@ func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool,
 		return false, err
 	}
 	rep.account(e)
-	rep.size.Merge(&right.size)
+	rep.size.Merge(&right.size, right.state().Span.Start)
 	sh.save(mvcc.Change{Forget: []plan.GroupID{merge.Right}}, rep)
 	sh.logs.Close(merge.Right, rep.state().Plan.Epoch)
 	rep.applied(e)

@@ -103,6 +103,8 @@ type Host interface {
 	Consult(*wire.GroupStatus, wire.Inspect)
 	// Scatter is control.Controller.Scatter, whose result is the answer to an order.
 	Scatter(group plan.GroupID, turn uint32) (done bool)
+	// Dividing is control.Controller.Dividing, which must come before the split is applied.
+	Dividing(group plan.GroupID, key string)
 }
 
 // A learner is the directory as the shard's parts use it: they read the view, and write through the host.

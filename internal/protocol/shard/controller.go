@@ -181,5 +181,9 @@ func (rep *localReplica) served(req *serve.Request, reply *wire.Reply) {
 			}
 		}
 	}
-	sample.Describe(spans[rep.rand.IntN(len(spans))].Start, bytes/max(values, 1))
+	i := rep.rand.IntN(len(spans))
+	sample.Describe(spans[i].Start, bytes/max(values, 1))
+	if len(spans) > 1 && sample.Other == "" {
+		sample.Pair(spans[(i+1)%len(spans)].Start) // a cut that parts any two of the keys parts two that are neighbours
+	}
 }

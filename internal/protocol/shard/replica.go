@@ -44,6 +44,7 @@ type localReplica struct {
 	effort    uint64        // the entries that it has applied, a large one counting as several
 	uncounted int           // those that the shard's Counts lack
 	copies    copies
+	division  division
 	merger    reconfig.Merger
 	freezeAt  clock.Instant // when it may next try to freeze, if it is waiting to
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
@@ -306,8 +307,7 @@ func (rep *localReplica) updateNode(out *replica.Output) {
 		sh.host.Release(rep.state().ID, out.Released)
 	}
 	for _, id := range out.Snapshots {
-		rep.replica.Leadership().SetSnapshotToLog(rep.size.SnapshotToLog())
-		sh.supplier.Supply(flatReplica{rep.replica}, &rep.size, id)
+		rep.supply(id)
 	}
 	for _, e := range out.Events {
 		e.Group = rep.state().ID

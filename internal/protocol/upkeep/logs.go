@@ -27,6 +27,8 @@ const (
 	checkpointRows = 200_000
 	// maxBehindHistory bounds the log that is kept outside the budget for the sake of the history in a snapshot.
 	maxBehindHistory = 128 << 20
+	// maxBehindData bounds it for the sake of the data. Only a group that cannot be split is sent as a larger snapshot.
+	maxBehindData = 768 << 20
 	// minSpared bytes of log are kept behind a snapshot that is on its way, however short memory is.
 	minSpared = 256 << 10
 	// A log is worth sending unless it is this many bytes more than a snapshot, or the fewer over a thin link.
@@ -179,10 +181,11 @@ func (k *LogKeeper) catchingUp(leader Replica, d snapshot.Delivery) bool {
 // maxLogBehind returns how much log a leader keeps while a full or a lean snapshot is on its way. It may be twice the
 // snapshot, because an entry takes more room in memory than its keys do there.
 func (s *Size) maxLogBehind(full bool) int64 {
+	data := min(2*s.usage.LiveBytes, maxBehindData)
 	if full {
-		return max(2*s.usage.LiveBytes, min(2*s.Usage().TotalBytes, maxBehindHistory))
+		return max(data, min(2*s.Usage().TotalBytes, maxBehindHistory))
 	}
-	return 2 * s.usage.LiveBytes
+	return data
 }
 
 // SnapshotToLog returns how many times larger a full snapshot is than the most log that is kept behind it.

@@ -157,7 +157,7 @@ func (s *script) estimate(c envtest.Command) bool {
 	case "split":
 		s.replica(1).size = s.replica(0).size.Split("")
 	case "merge":
-		s.replica(0).size.Merge(&s.replica(1).size)
+		s.replica(0).size.Merge(&s.replica(1).size, "")
 	case "scans":
 		txn := &kv.Txn{Then: []kv.Op{{Kind: kv.OpDelete, Span: keys.Users}}}
 		e := &replica.Entry{Entry: group.Entry{Command: &group.Write{Txn: txn}}, Footprint: txn.Footprint()}

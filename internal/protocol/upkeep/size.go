@@ -29,6 +29,9 @@ type Size struct {
 	measured bool
 	awaited  bool  // its next measurement does not wait out the collector's pause
 	written  int64 // since it was measured
+	// reshaped says that it has split or merged since the last Tick, and reshapedAt when a Tick last found that.
+	reshaped   bool
+	reshapedAt clock.Instant
 	// If bounded, it holds about bound bytes at most. Unlike the estimate, that stays true of either half of a split.
 	bounded bool
 	bound   int64
@@ -86,26 +89,32 @@ func (s *Size) Installed(bytes int64) { s.grow(bytes) }
 
 func (s *Size) grow(bytes int64) { s.written, s.bound = s.written+bytes, s.bound+bytes }
 
-// Split halves the estimate, and returns that of the new right half. Both are then due to be measured.
+// Split divides the estimate, and returns that of the new right half. Both are then due to be measured.
 func (s *Size) Split(at string) (right Size) {
-	u, inflow := s.usage, s.inflow
-	right.usage = mvcc.Usage{LiveBytes: u.LiveBytes / 2, LiveKeys: u.LiveKeys / 2, TotalBytes: u.TotalBytes / 2}
-	right.written, right.garbage, right.deleted, right.collectedAt = s.written/2, s.garbage/2, s.deleted, s.collectedAt
-	right.bounded, right.bound = s.bounded, s.bound
-	growth := s.Growth.part(func(key string) bool { return key >= at })
-	right.Growth = s.Growth.part(func(key string) bool { return key < at })
-	*s = right
-	s.inflow, s.Growth = inflow, growth
+	left := Size{inflow: s.inflow}
+	left.usage, right.usage = divide(s.usage, at)
+	share := 0.5
+	if len(s.usage.Marks) > 0 {
+		share = float64(left.usage.LiveBytes) / float64(s.usage.LiveBytes)
+	}
+	left.inherit(s, share, func(key string) bool { return key >= at })
+	right.inherit(s, 1-share, func(key string) bool { return key < at })
+	*s = left
 	return right
 }
 
-// Merge adds the estimate of the right neighbour. The sum is then due to be measured.
-func (s *Size) Merge(right *Size) {
-	s.usage.LiveBytes += right.usage.LiveBytes
-	s.usage.LiveKeys += right.usage.LiveKeys
-	s.usage.TotalBytes += right.usage.TotalBytes
+// inherit takes a share of what is known of a replica that has split, given which keys are in the other half.
+func (s *Size) inherit(whole *Size, share float64, elsewhere func(key string) bool) {
+	s.written, s.garbage = int64(share*float64(whole.written)), int64(share*float64(whole.garbage))
+	s.deleted, s.collectedAt, s.bounded, s.bound = whole.deleted, whole.collectedAt, whole.bounded, whole.bound
+	s.Growth, s.reshaped = whole.Growth.part(elsewhere), true
+}
+
+// Merge adds the estimate of the right neighbour, which starts at a key. The sum is then due to be measured.
+func (s *Size) Merge(right *Size, at string) {
+	s.usage = join(s.usage, right.usage, at)
 	s.written, s.garbage, s.measured = s.written+right.written, s.garbage+right.garbage, false
-	s.deleted = s.deleted || right.deleted
+	s.deleted, s.reshaped = s.deleted || right.deleted, true
 	s.bounded, s.bound = s.bounded && right.bounded, s.bound+right.bound
 }
 
@@ -140,6 +149,9 @@ func (s *Size) WriteRate() float64 { return s.inflow.rate }
 
 // Tick updates the write rate, at most once a second.
 func (s *Size) Tick(now clock.Instant) {
+	if s.reshaped {
+		s.reshaped, s.reshapedAt = false, now
+	}
 	if elapsed := now.Sub(s.inflow.since); elapsed >= time.Second {
 		s.inflow = inflow{rate: float64(s.inflow.bytes) / elapsed.Seconds(), since: now}
 		s.Growth.tick(elapsed)

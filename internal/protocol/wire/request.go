@@ -97,6 +97,7 @@ type (
 		Key     string
 		Explain bool
 		Partner bool
+		Profile bool
 		Check   CheckOrder
 		Cordons bool // for all that it remembers of them
 		Stay    bool // its right neighbour is to be merged into it, on the nodes that it has now
@@ -205,6 +206,7 @@ type GroupStatus struct {
 	Blocker     plan.Blocker
 	Explanation []byte             // an encoded advice.Explanation, if it was asked for
 	Partner     []byte             // an encoded decide.Partner, likewise
+	Profile     []byte             // an encoded cut.Profile, likewise
 	Withheld    *group.Withheld    // if it was asked for
 	Held        keys.Set           // the keys that a recovery has left in doubt
 	Cordons     []group.CordonPart // those that stand
@@ -231,6 +233,10 @@ func (s *GroupStatus) Spares(node plan.NodeID, r *membership.View) bool {
 
 // Usage is about how much a group holds.
 type Usage struct{ LiveBytes, LiveKeys, TotalBytes int64 }
+
+// Weight returns a group's size for splitting, merging and copying. A voter's snapshot carries the history too, so that
+// counts once it is most of the group.
+func (u Usage) Weight() int64 { return max(u.LiveBytes, u.TotalBytes/4) }
 
 func only(key string) kv.Footprint { return kv.Footprint{All: keys.Set{keys.Point(key)}} }
 

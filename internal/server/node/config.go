@@ -30,6 +30,9 @@ const (
 	DefaultRetention  = 5 * time.Minute
 
 	DefaultCheckInterval = 5 * time.Minute
+
+	// The log behind a larger range's snapshot would take too much memory.
+	leastRangeBytes, mostRangeBytes = 4 << 10, 1 << 30
 )
 
 // Config is a node's settings. Each field is the flag of the same name.
@@ -58,7 +61,8 @@ type Config struct {
 	CheckInterval   time.Duration
 	ClockError      time.Duration // zero if no answer may rest on the wall clock
 	MaxRequestBytes int
-	MaxTxnOps       int // zero for the default
+	MaxTxnOps       int   // zero for the default
+	MaxRangeBytes   int64 // zero for the default
 
 	NoQueueTerms, NoMerging bool
 	// ReadLag is the knob of that name. It gives up the order between unrelated keys, and is only for checking the rest.
@@ -93,6 +97,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("--max-request-bytes must be from 1 to %d", 16<<20)
 	case c.MaxTxnOps != 0 && c.MaxTxnOps < etcdapi.DefaultMaxTxnOps, c.MaxTxnOps > etcdapi.HighestMaxTxnOps: // restore needs the default
 		return fmt.Errorf("--max-txn-ops must be from %d to %d", etcdapi.DefaultMaxTxnOps, etcdapi.HighestMaxTxnOps)
+	case c.MaxRangeBytes != 0 && (c.MaxRangeBytes < leastRangeBytes || c.MaxRangeBytes > mostRangeBytes):
+		return fmt.Errorf("--max-range-bytes must be from %d to %d", leastRangeBytes, mostRangeBytes)
 	case c.AdvertisePeer != "" && c.ListenPeer == "":
 		return errors.New("--advertise-peer needs --listen-peer")
 	case strings.ContainsAny(c.Site, ", \t\n"):

@@ -3,6 +3,8 @@
 package advice
 
 import (
+	"time"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -73,8 +75,38 @@ type (
 		Partners []decide.Partner
 		Moves    place.Moves
 		Switch   *Switch // the last one
+		Boundary Boundary
 	}
 )
+
+// A Cause says why a group was split off, as far as that bears on merging it again.
+type Cause uint8
+
+// The causes.
+const (
+	ByOthers   Cause = iota // an operator, a policy or its size called for it, or nobody remembers
+	ForTraffic              // its traffic was unlike its neighbour's
+	ForLoad                 // the two were too busy together
+	ForCopying              // the keys before it were to be sent as a snapshot
+)
+
+// A Boundary is what is known of why a group starts where it does.
+type Boundary struct {
+	Cause Cause
+	// Trial is set for traffic and load. The group may be merged again once it has kept one plan for so long.
+	Trial time.Duration
+	// LastTrial is that of the last boundary that was made inside the group, and Merged says that one has since been undone.
+	LastTrial time.Duration
+	Merged    bool
+}
+
+// Code implements codec.Value.
+func (b *Boundary) Code(c *codec.Coder) {
+	codec.Int(c, 1, &b.Trial)
+	codec.Uint(c, 2, &b.Cause)
+	codec.Int(c, 3, &b.LastTrial)
+	codec.Bool(c, 4, &b.Merged)
+}
 
 // Code implements codec.Value.
 func (m *LoadReport) Code(c *codec.Coder) {
@@ -120,4 +152,5 @@ func (m *InheritedStats) Code(c *codec.Coder) {
 	codec.Values(c, 4, &m.Partners)
 	codec.Values(c, 5, &m.Moves)
 	codec.Optional(c, 6, &m.Switch)
+	codec.Struct(c, 7, &m.Boundary)
 }

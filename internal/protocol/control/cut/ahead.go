@@ -14,8 +14,6 @@ import (
 // through agree without asking each other.
 
 const (
-	// A cell of the grid is expected to hold between half of maxCellBytes and all of it.
-	maxCellBytes = 176 << 20
 	// MinTrail is the fewest keys from which an order is believed. Random keys pass for it once in a billion times.
 	MinTrail = 64
 )
@@ -49,8 +47,8 @@ type Cell struct {
 }
 
 // Ahead returns up to n cells that follow the new keys of a span. There are none unless those rise steadily. onGrid
-// reports whether the span itself starts a cell.
-func Ahead(span keys.Span, g Growth, n int) (cells []Cell, onGrid bool) {
+// reports whether the span itself starts a cell. A cell is expected to hold between half of cellBytes and all of it.
+func Ahead(span keys.Span, g Growth, n int, cellBytes float64) (cells []Cell, onGrid bool) {
 	f, stride := findCounter(g.Trail)
 	if stride == 0 { // the load may have jumped
 		f, stride = findCounter(g.Trail[len(g.Trail)*3/4:])
@@ -58,7 +56,7 @@ func Ahead(span keys.Span, g Growth, n int) (cells []Cell, onGrid bool) {
 	if stride == 0 {
 		return nil, false
 	}
-	_, exponent := math.Frexp(stride * maxCellBytes / float64(g.Spacing))
+	_, exponent := math.Frexp(stride * cellBytes / float64(g.Spacing))
 	shift := uint(max(exponent-1, 1))
 	if start, ok := f.exactly(span.Start); ok && start.Sign() > 0 {
 		onGrid = start.TrailingZeroBits() >= shift-1

@@ -37,7 +37,7 @@ func TestCellsAheadOfALoadAreOfTheRightSize(t *testing.T) {
 			row := func(c cut.Cell) int {
 				return sort.Search(1e8, func(i int) bool { return keys.User(key(i)) >= c.Start })
 			}
-			cells, onGrid := cut.Ahead(keys.Users, loadOf(random, key, 110e6/rowBytes, rowBytes, 256), 12)
+			cells, onGrid := cut.Ahead(keys.Users, loadOf(random, key, 110e6/rowBytes, rowBytes, 256), 12, 176<<20)
 			if len(cells) != 12 || onGrid {
 				t.Fatalf("%s, %d: the cells are %v, and onGrid is %v", name, rowBytes, cells, onGrid)
 			}
@@ -47,7 +47,7 @@ func TestCellsAheadOfALoadAreOfTheRightSize(t *testing.T) {
 				}
 				// Each group that the load reaches must go on with the same grid.
 				span := keys.Span{Start: cell.Start, End: cells[i+1].Start}
-				next, onGrid := cut.Ahead(span, loadOf(random, key, row(cell), rowBytes, cut.MinTrail), 2)
+				next, onGrid := cut.Ahead(span, loadOf(random, key, row(cell), rowBytes, cut.MinTrail), 2, 176<<20)
 				if !onGrid || !cut.IsCell(span) || len(next) != 2 || next[0] != cells[i+1] || next[1] != cells[i+2] {
 					t.Errorf("%s, %d: after %v come %v, and onGrid is %v", name, rowBytes, cell, next, onGrid)
 				}
@@ -68,7 +68,7 @@ func TestNothingIsAheadOfKeysThatDoNotRiseSteadily(t *testing.T) {
 		"at the end": func(i int) string { return fmt.Sprintf("%04d", min(i, 9999)) },
 	} {
 		for range 200 {
-			if cells, _ := cut.Ahead(keys.Users, loadOf(random, key, 0, 1000, cut.MinTrail), 4); cells != nil {
+			if cells, _ := cut.Ahead(keys.Users, loadOf(random, key, 0, 1000, cut.MinTrail), 4, 176<<20); cells != nil {
 				t.Fatalf("%s: the cells are %v", name, cells)
 			}
 		}

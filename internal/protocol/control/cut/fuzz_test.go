@@ -41,7 +41,7 @@ func FuzzCutsOfALoad(f *testing.F) {
 		}
 		for _, span := range []keys.Span{keys.Users, {Start: slices.Min(g.Trail), End: slices.Max(g.Trail) + "\x00"}} {
 			var starts []string
-			cells, _ := cut.Ahead(span, g, 16)
+			cells, _ := cut.Ahead(span, g, 16, 176<<20)
 			for _, cell := range cells {
 				starts = append(starts, cell.Start)
 			}

@@ -32,6 +32,7 @@ type Sample struct {
 	Write  bool
 	Bytes  uint32  // read or written, for each key
 	Weight float64 // how many operations it stands for
+	Other  string  // another key of the same write, in this group or not; empty if it has only one
 }
 
 // Code implements codec.Value.
@@ -41,6 +42,7 @@ func (s *Sample) Code(c *codec.Coder) {
 	codec.Bool(c, 3, &s.Write)
 	codec.Uint(c, 4, &s.Bytes)
 	codeAmount(c, 5, &s.Weight)
+	codec.String(c, 6, &s.Other)
 }
 
 // codeAmount codes a number that is not negative, to a thousandth.
@@ -228,15 +230,27 @@ func (t *Tally) Finish(op Op, latency time.Duration, random *rand.Rand) *Sample 
 		return nil
 	}
 	r.samples[slot] = Sample{Write: op.Write, Weight: mix.Sum()}
+	r.samples[slot].Pair(op.Partner)
 	return &r.samples[slot]
 }
 
 // Describe gives the sample one of its operation's keys, and the bytes of a value.
 func (s *Sample) Describe(key string, bytes int) {
-	if len(key) > MaxSampledKey {
-		key = strings.Clone(key[:MaxSampledKey])
+	s.Key, s.Bytes = shorten(key), uint32(bytes)
+}
+
+// Pair gives the sample of a write another of its keys. Reads take no locks, so their keys are not paired.
+func (s *Sample) Pair(other string) {
+	if s.Write {
+		s.Other = shorten(other)
 	}
-	s.Key, s.Bytes = key, uint32(bytes)
+}
+
+func shorten(key string) string {
+	if len(key) > MaxSampledKey {
+		return strings.Clone(key[:MaxSampledKey])
+	}
+	return key
 }
 
 // Close returns the report and empties the tally, if a report is due. Call it at a steady pace.

@@ -65,6 +65,18 @@ func (m *Map) Gather(g *Group) (moves Moves) {
 	return moves
 }
 
+// Follow returns the moves that take a group's replicas to the nodes of another group, at most one in each site.
+func (m *Map) Follow(g *Group, theirs plan.Nodes) (moves Moves) {
+	for _, from := range g.Plan.Goal.Replicas {
+		for _, to := range theirs {
+			if !theirs.Has(from) && m.Site(from) == m.Site(to) {
+				m.follow(&moves, g, Move{From: from, To: to})
+			}
+		}
+	}
+	return moves
+}
+
 // follow adds a move that nobody has asked for, unless its site has enough to catch up on.
 func (m *Map) follow(moves *Moves, g *Group, move Move) {
 	if g.Condition(move.From) != Behind {
