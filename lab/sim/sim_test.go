@@ -88,6 +88,8 @@ func TestUnaided(t *testing.T) { playSeeds(t, RunUnaided, share()/25) }
 
 func TestBadMemory(t *testing.T) { playSeeds(t, RunBadMemory, share()/8) }
 
+func TestRanges(t *testing.T) { playSeeds(t, RunRanges, share()/8) }
+
 type player func(seed uint64, trace io.Writer) Report
 
 func playSeeds(t *testing.T, play player, usual uint64) {

@@ -84,6 +84,10 @@ var scripts = map[string]string{
 	"check-unannounced":       "TestAVoterThatRebootsWhileACopyIsCheckedLosesNoWrite",
 	"vouch-by-newest-voters":  "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
 
+	"snapshot-of-any-size": "TestAReplicaOfALargeGroupCatchesUpARangeAtATime",
+	"pieces-stay-apart":    "TestAReplicaOfALargeGroupCatchesUpARangeAtATime",
+	"division-never-ends":  "TestALargeGroupThatNeedsItsLaggingVoterIsSentWhole",
+
 	"gap-logs-its-promotion": "TestALearnerWithAGapDoesNotLogItsPromotion",
 	"voter-merges-a-gap":     "TestAMergeGivesNoVoterAGap",
 	"spared-leader-stays":    "TestASilentLeaderGainsNothingByAForgottenAcknowledgement",
@@ -1486,6 +1490,21 @@ var bugs = []bug{
 		"backup-trusts-creations", "server/backup/changes.go",
 		"first = append(first, *r)",
 		"first = first[:0]",
+	},
+	{
+		"snapshot-of-any-size", "protocol/shard/supply.go",
+		"if !rep.divide(to) {",
+		"if true {",
+	},
+	{
+		"pieces-stay-apart", "protocol/control/merge.go",
+		"return m.boundary.Cause == advice.ForCopying",
+		"return false",
+	},
+	{
+		"division-never-ends", "protocol/shard/supply.go",
+		"return now.Sub(d.since) < divideTimeout",
+		"return true",
 	},
 	{
 		"revoking-passes-writes", "server/auth/writes.go",
