@@ -110,7 +110,8 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 		"the most by which any two nodes' wall clocks differ, such as 5ms; makes writes quicker (default: rely on no bound)")
 	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
 	f.IntVar(&c.MaxTxnOps, "max-txn-ops", etcdapi.DefaultMaxTxnOps, "the most operations in each list of a transaction")
-	f.Int64Var(&c.MaxRangeBytes, "max-range-bytes", knobs.DefaultRangeBytes, "the size of a range, which is how much of a group is copied at a time")
+	f.Int64Var(&c.MaxRangeBytes, "max-range-bytes", knobs.DefaultRangeBytes,
+		"the size of a range: larger groups are copied in pieces of this size, or of 16 MiB if that is more")
 	// This saves the second or two that it takes to find a boundary again after a merge; the gain to a workload was not
 	// measured. It is off because groups then only multiply, by 18 a minute in an hour of chaos. Turn it on to keep
 	// splits that were made by hand, as tests do. See journal/splitting.md.

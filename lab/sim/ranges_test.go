@@ -26,7 +26,7 @@ func rowKey(row int) string { return fmt.Sprintf("%s/%04d", keyName(0), row) }
 
 func withRanges(t *testing.T, sites ...int) *rangesScript {
 	s := &rangesScript{script: newScript(t, sites...)}
-	s.tuning.knobs.RangeBytes = rowsPerRange * rowBytes
+	s.tuning.knobs.RangeBytes, s.tuning.knobs.MinPieceBytes = rowsPerRange*rowBytes, 0
 	s.control()
 	s.scenario.fullSize = true // so that the checks do not visit every group in every iteration
 	s.writeRows(1)

@@ -438,6 +438,7 @@ func (c sketchReplica) Applied() uint64 { return c.g.applied + 1 }
 func (c sketchReplica) Usage() wire.Usage {
 	return wire.Usage{LiveBytes: c.g.bytes, TotalBytes: c.g.bytes}
 }
+func (c sketchReplica) Large() bool    { return c.g.bytes > 2*largestGroup }
 func (c sketchReplica) Middle() string { return c.g.span.Start + "m" }
 
 func (c sketchReplica) Growth() cut.Growth { return cut.Growth{} }

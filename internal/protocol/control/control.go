@@ -74,6 +74,7 @@ type Replica interface {
 	Unwritten() time.Duration // the time since its last write, by the cluster's clock; zero if it has had none
 	Usage() wire.Usage
 	Measured() bool // see rebalance.Replica
+	Large() bool    // likewise
 	Middle() string // a key that halves its live bytes, or "" if none is known
 	Growth() cut.Growth
 	LoadRate() float64 // see rebalance.Replica

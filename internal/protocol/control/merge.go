@@ -90,6 +90,11 @@ func (m *merger) old() bool { return m.node.view.Clock.Since(m.replica.added) >=
 // piece reports whether the group was split off only so that the keys before it could be copied.
 func (m *merger) piece() bool { return m.boundary.Cause == advice.ForCopying }
 
+// rejoining reports whether the group is a piece that is expected to be merged back soon, and so should stay where it is.
+func (m *merger) rejoining() bool {
+	return m.piece() && m.node.view.Clock.Since(m.replica.added) < mergeRetry
+}
+
 // endPiece has a piece that cannot be merged back stay, like any other group.
 func (m *merger) endPiece() {
 	if m.piece() {
@@ -169,9 +174,10 @@ func (p *planner) hearLeft(q Query, left wire.GroupStatus) {
 		return
 	}
 	together := slices.Equal(left.Plan.Replicas, s.group.Plan.Replicas)
+	cheap := own <= cheapMove && !p.replica.Large()
 	light := p.node.balancer.Bears(observe.Arrivals(s.recent).Times(lightShare))
 	switch {
-	case together || own <= min(cheapMove, limits.rangeBytes) && (light || reason == "transactions"):
+	case together || cheap && (light || reason == "transactions"):
 		p.node.out.command(Command{Kind: Merge, Group: q.Group, Key: q.Key})
 		p.node.out.report(event.Event{Kind: event.MergeChosen, Group: q.Group, Reason: reason})
 	case light && p.node.crowded() && own <= 2*theirs: // so no key is moved more than a few times

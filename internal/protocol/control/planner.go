@@ -303,7 +303,7 @@ func (p *planner) reportMove(to plan.NodeID, what, why string) {
 // relieve does what a node with too much load has asked of the group.
 func (p *planner) relieve(from plan.NodeID, request *advice.Shed) {
 	s := p.situation()
-	if s == nil {
+	if s == nil || p.merger.rejoining() {
 		return
 	}
 	switch relief := p.placer.Relieve(&s.group, s.model.Demand.Rates, from, request); {

@@ -20,7 +20,7 @@ import (
 const (
 	// A group is split for its size once it is larger than a range, and than one in groupsPerNode of all that its node holds.
 	// So the number of groups hardly grows with the data. But none exceeds maxGroupBytes, since a group is swept and checked as a whole.
-	groupsPerNode, maxGroupBytes = 4, 4 << 30
+	groupsPerNode, maxGroupBytes = 2, 4 << 30
 
 	maxSplits   = 32   // ordered at once
 	maxReplicas = 8192 // on one node; past it, groups are split only for their size and for policies

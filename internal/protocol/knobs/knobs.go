@@ -110,8 +110,11 @@ type Knobs struct {
 	AssumeThin uint64
 	// MaxEarlyMessages bounds the messages that are kept for groups which a node does not have yet.
 	MaxEarlyMessages int
-	// RangeBytes is the size of a range, which is about the most that one snapshot carries. A larger group is copied a range at a time.
+	// RangeBytes is the size of a range. No smaller group is split for its size, and a larger one is copied in pieces.
 	RangeBytes int64
+	// A piece is one range, or as many as make MinPieceBytes. Its split, its snapshot and its merge take several round
+	// trips and a flush of the store, however little it holds. See journal/ranges.md.
+	MinPieceBytes int64
 	// ChunkBytes is the size of one piece of a snapshot.
 	ChunkBytes int
 	// MinOmittedHistory is how many bytes of old versions a group must have for a snapshot over a thin link to leave them out.
@@ -137,6 +140,9 @@ const DefaultTimeout = 8 * time.Second
 
 // DefaultRangeBytes is the RangeBytes of a node without --max-range-bytes.
 const DefaultRangeBytes = 192 << 20
+
+// PieceBytes returns about how much of a large group one snapshot carries.
+func (k *Knobs) PieceBytes() int64 { return max(k.RangeBytes, k.MinPieceBytes) }
 
 // Default returns the values of production.
 func Default() Knobs {
@@ -183,6 +189,7 @@ func Default() Knobs {
 		MaxInflightAppends: 4096,
 		MaxEarlyMessages:   512,
 		RangeBytes:         DefaultRangeBytes,
+		MinPieceBytes:      16 << 20,
 		ChunkBytes:         256 << 10,
 		MinOmittedHistory:  1 << 20,
 		MaxSnapshots:       6,

@@ -45,6 +45,7 @@ type Replica interface {
 	Reads() uint64       // how many reads it has handled
 	Usage() wire.Usage
 	Measured() bool // Usage rests on a measurement; after a restart it starts from zero
+	Large() bool    // it is copied piece by piece
 	Dormant() bool  // nothing has happened to it for a long time
 	Switching() bool
 	LoadRate() float64 // what a bulk load of new keys adds to Applied in a second

@@ -92,13 +92,16 @@ func (s *shedder) neighbourhood(nodes plan.Nodes) *neighbourhood {
 		}
 	}
 	s.moves = kept
-	// A large group is moved a range at a time, and what is left of it is another group than the one that was asked for.
-	for _, r := range s.load.replicas {
-		if r.load.Bytes > place.MoveBudget && inTransit(s.view, r.Plan()) {
-			n.budget -= int64(r.load.Bytes)
-		}
+	if slices.ContainsFunc(s.load.replicas, s.inPieces) {
+		n.budget = 0
 	}
 	return n
+}
+
+// inPieces reports whether a large group is coming to this node or leaving it. Its pieces make the node seem to have too
+// many replicas, and what is left of it is another group than the one that was asked for. So nothing else is moved meanwhile.
+func (s *shedder) inPieces(r *replicaLoad) bool {
+	return !r.Dormant() && r.Large() && inTransit(s.view, r.Plan())
 }
 
 // unreported notes whether a move is done, and returns the share of its work that the receiver's reports do not

@@ -127,7 +127,7 @@ func (rep *localReplica) openRight(born *replica.Born) error {
 		right.replica.Stand() // its keys have waited out one election already
 		right.drain()
 	}
-	if rep.size.Large(sh.view.Knobs.RangeBytes) { // its halves are better sent a range at a time
+	if rep.size.Large(sh.view.Knobs.PieceBytes()) { // its halves are better sent piece by piece
 		sh.supplier.Abandon(rep.state().ID, rep.state().Applied.Index)
 	}
 	right.size = rep.size.Split(born.State.Span.Start)

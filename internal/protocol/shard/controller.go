@@ -92,6 +92,8 @@ func (c controlReplica) Plan() *plan.Plan {
 	return applied.Aim(goal, false)
 }
 
+func (c controlReplica) Large() bool { return c.size.Large(c.shard.view.Knobs.PieceBytes()) }
+
 func (c controlReplica) Middle() string { return c.size.Middle() }
 
 func (c controlReplica) LoadRate() float64 {

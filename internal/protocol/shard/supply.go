@@ -11,7 +11,7 @@ import (
 // This file has a leader bring up to date a follower that its log cannot help.
 //
 // A snapshot of a large group would take so long that the log behind it would not fit in memory, and one lost connection
-// would waste it all. So the leader splits off the group's first range, and sends that. The rest is then a group with the
+// would waste it all. So the leader splits off the group's first piece, and sends that. The rest is then a group with the
 // same need, and does likewise once the follower is ready for more. The controller merges the pieces as they arrive.
 // These are ordinary splits, snapshots and merges, so safety rests on nothing here.
 
@@ -19,7 +19,7 @@ import (
 // follower, and is then sent whole.
 const divideTimeout = 3 * time.Second
 
-// A division is a leader's attempt to split off its group's first range.
+// A division is a leader's attempt to split off its group's first piece.
 type division struct {
 	key       string        // at which it is to split
 	since, at clock.Instant // when it began, and when it was last pursued
@@ -33,16 +33,16 @@ func (rep *localReplica) supply(to plan.NodeID) {
 	}
 }
 
-// divide works towards splitting off the first range of a large group, and reports whether the snapshot should wait for that.
+// divide works towards splitting off the first piece of a large group, and reports whether the snapshot should wait for that.
 func (rep *localReplica) divide(to plan.NodeID) (wait bool) {
-	sh, state, rangeBytes := rep.shard, rep.state(), rep.shard.view.Knobs.RangeBytes
+	sh, state, pieceBytes := rep.shard, rep.state(), rep.shard.view.Knobs.PieceBytes()
 	// A dispute is settled for the whole group at once.
-	if !rep.size.Large(rangeBytes) || state.Frozen() || len(state.Comparison.Disputed) > 0 {
+	if !rep.size.Large(pieceBytes) || state.Frozen() || len(state.Comparison.Disputed) > 0 {
 		return false
 	}
 	d, now := &rep.division, sh.view.Clock.Now()
 	if !state.Span.Contains(d.key) || now.Sub(d.at) > divideTimeout {
-		key := rep.size.FirstRange(state.Span, rangeBytes)
+		key := rep.size.FirstPiece(state.Span, pieceBytes)
 		if key == "" {
 			return false
 		}

@@ -146,8 +146,8 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	threshold := thresholdAt(state, max(expired, compacted))
 	collect := threshold > state.GCThreshold && (c.worthwhile(s, full) || s.collectedAt == 0 || compacted > state.GCThreshold)
 	// Every replica needs its size once, to know what moving it would cost. The leader must keep up, to split it.
-	measure := !s.measured || leads && s.written > max(min(minGrowth, c.node.Knobs.RangeBytes), s.usage.TotalBytes/4)
-	measure = measure && !s.inFlux(c.node.Knobs.RangeBytes, c.node.Clock.Now())
+	measure := !s.measured || leads && s.written > max(min(minGrowth, c.node.Knobs.PieceBytes()), s.usage.TotalBytes/4)
+	measure = measure && !s.inFlux(c.node.Knobs.PieceBytes(), c.node.Clock.Now())
 	outlived := state.Islands != nil && state.Whole() // they must go even if the threshold cannot rise
 	if !collect && !outlived && !measure && (!full || s.reclaimed) {
 		return false
@@ -217,7 +217,7 @@ func (c *Collector) sweep(state *group.State, s *Size, sweep func() (mvcc.Usage,
 		pause := float64(c.node.Clock.Since(began)) * (1 + busiestPause*c.busy())
 		c.sweeping, c.pausedUntil = keys.Span{}, max(c.pausedUntil, c.node.Clock.Now().Add(time.Duration(pause)))
 		if state.Span == span { // or else it has split or merged meanwhile
-			s.usage, s.measured, s.awaited = keepMarks(usage, c.node.Knobs.RangeBytes), true, false
+			s.usage, s.measured, s.awaited = keepMarks(usage, c.node.Knobs.PieceBytes()), true, false
 			s.bounded, s.bound = true, usage.TotalBytes+s.written
 			s.garbage = min(s.garbage, usage.TotalBytes-usage.LiveBytes)
 		}

@@ -10,12 +10,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// This file divides a replica's keys into ranges, which are the unit of copying. A sweep leaves marks among the keys, and
-// a range ends at one of those. Each replica has its own marks. They are estimates, and no decision about safety reads them.
+// This file divides a replica's keys into the pieces in which it is copied. A sweep leaves marks among the keys, and
+// a piece ends at one of those. Each replica has its own marks. They are estimates, and no decision about safety reads them.
 
 const (
-	// A group that is larger than largeRanges is copied a range at a time.
-	largeRanges = 2
+	// A group that is larger than largePieces is copied piece by piece.
+	largePieces = 2
 	// Such a group splits or merges every few seconds while that goes on. It is not measured until it has kept its keys
 	// for settleTime, since each sweep would read all of it.
 	settleTime = 10 * time.Second
@@ -24,11 +24,11 @@ const (
 )
 
 // Large reports whether the replica is too large for one snapshot.
-func (s *Size) Large(rangeBytes int64) bool { return s.Usage().Weight() > largeRanges*rangeBytes }
+func (s *Size) Large(pieceBytes int64) bool { return s.Usage().Weight() > largePieces*pieceBytes }
 
-// FirstRange returns the key at which the first range of the replica's span ends, or "" if none is known.
-func (s *Size) FirstRange(span keys.Span, rangeBytes int64) (end string) {
-	share := float64(rangeBytes) / float64(max(s.Usage().Weight(), 1))
+// FirstPiece returns the key at which the first piece of the replica's span ends, or "" if none is known.
+func (s *Size) FirstPiece(span keys.Span, pieceBytes int64) (end string) {
+	share := float64(pieceBytes) / float64(max(s.Usage().Weight(), 1))
 	for _, mark := range s.usage.Marks {
 		if end != "" && float64(mark.LiveBytes) > share*float64(s.usage.LiveBytes) {
 			break
@@ -41,14 +41,14 @@ func (s *Size) FirstRange(span keys.Span, rangeBytes int64) (end string) {
 }
 
 // inFlux reports whether the replica is large, has only just split or merged, and can do without being measured.
-func (s *Size) inFlux(rangeBytes int64, now clock.Instant) bool {
+func (s *Size) inFlux(pieceBytes int64, now clock.Instant) bool {
 	lately := s.reshapedAt != 0 && now.Sub(s.reshapedAt) < settleTime
-	return lately && !s.awaited && len(s.usage.Marks) > 0 && s.Large(rangeBytes)
+	return lately && !s.awaited && len(s.usage.Marks) > 0 && s.Large(pieceBytes)
 }
 
 // keepMarks drops the marks of a replica that is far from needing them. A node may have thousands of those.
-func keepMarks(u mvcc.Usage, rangeBytes int64) mvcc.Usage {
-	if u.TotalBytes < rangeBytes {
+func keepMarks(u mvcc.Usage, pieceBytes int64) mvcc.Usage {
+	if u.TotalBytes < pieceBytes {
 		u.Marks = nil
 	}
 	return u

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model/modeltest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -98,6 +99,9 @@ func (r *Replica) Usage() wire.Usage {
 
 // Measured implements control.Replica.
 func (r *Replica) Measured() bool { return !r.Unmeasured }
+
+// Large implements control.Replica.
+func (r *Replica) Large() bool { return r.Usage().Weight() > 2*knobs.DefaultRangeBytes }
 
 // Middle implements control.Replica.
 func (r *Replica) Middle() string { return keys.User(r.Line.Text("middle")) }
