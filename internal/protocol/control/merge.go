@@ -119,6 +119,7 @@ func (p *planner) mayMerge(s *situation) bool {
 	if _, startsPolicy := slices.BinarySearch(p.node.resizing.policyBounds, s.span.Start); startsPolicy {
 		return false
 	}
+	thinIn, thinOut := s.view.World.Thin()
 	switch {
 	case s.switching || p.lagging || len(p.placer.Moves()) > 0: // a merge needs every replica, and holds up other changes
 		return false
@@ -128,6 +129,8 @@ func (p *planner) mayMerge(s *situation) bool {
 		return false
 	case m.idleFor() >= coldAfter:
 		return true
+	case thinIn|thinOut != 0: // a thin link is relieved group by group, and a freeze would wait for it
+		return false
 	case p.traffic.Idle():
 		return m.old() && p.node.crowded()
 	}
