@@ -25,8 +25,6 @@ import (
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 )
 
 // ErrMalformed reports input that no encoder could have produced.
@@ -43,9 +41,14 @@ type Value interface{ Code(*Coder) }
 
 // A Coder either appends the fields that it is shown to a buffer, or fills them from one.
 type Coder struct {
-	buf      []byte
-	last     Number // when encoding: the current value's latest field
-	depth    int32  // when decoding
+	buf  []byte
+	last Number // when encoding: the current value's latest field
+
+	// A decoder has always read one tag ahead (tags.go), so that it takes one comparison to find a field absent.
+	at    int // in buf, just after that tag
+	tag   tag
+	depth int32
+
 	decoding bool
 	failed   bool
 	text     strings.Builder // see Join
@@ -57,6 +60,10 @@ var coders = sync.Pool{New: func() any { return new(Coder) }}
 func newCoder(buf []byte, decoding bool) *Coder {
 	c := coders.Get().(*Coder)
 	c.buf, c.last, c.depth, c.decoding, c.failed = buf, 0, 0, decoding, false
+	c.at = 0
+	if decoding {
+		c.readTag()
+	}
 	return c
 }
 
@@ -84,7 +91,8 @@ func Unmarshal(data []byte, v Value) error {
 	c := newCoder(data, true)
 	v.Code(c)
 	c.skipRest()
-	if failed := c.failed; len(c.release()) > 0 || failed {
+	whole := !c.failed && c.tag == endOfInput
+	if c.release(); !whole {
 		return ErrMalformed
 	}
 	return nil
@@ -92,12 +100,15 @@ func Unmarshal(data []byte, v Value) error {
 
 // Peek returns a Coder from which a few of an encoded value's fields can be read, in order, without decoding the rest.
 // They are zero if the input is malformed before them.
-func Peek(data []byte) *Coder { return &Coder{buf: data, decoding: true} }
+func Peek(data []byte) *Coder {
+	c := &Coder{buf: data, decoding: true}
+	c.readTag()
+	return c
+}
 
 // PeekInt returns one signed field of an encoded value, as Peek would read it, and allocates nothing.
 func PeekInt(data []byte, field Number) int64 {
-	c := Coder{buf: data, decoding: true}
-	return protowire.DecodeZigZag(c.takeVarint(field))
+	return protowire.DecodeZigZag(Peek(data).takeVarint(field))
 }
 
 // Join returns a string of some decoded bytes and a suffix. Short ones share an allocation of a few hundred bytes.
@@ -122,7 +133,7 @@ func (c *Coder) Decoding() bool { return c.decoding }
 // Require fails a decoding whose fields break their type's invariant.
 func (c *Coder) Require(ok bool) {
 	if c.decoding && !ok {
-		c.failed, c.buf = true, nil
+		c.failed, c.at, c.tag = true, len(c.buf), endOfInput
 	}
 }
 
@@ -168,7 +179,7 @@ func Fixed[T ~uint64](c *Coder, field Number, v *T) {
 	}
 	*v = 0
 	if c.find(field, protowire.Fixed64Type) {
-		bits, n := protowire.ConsumeFixed64(c.buf)
+		bits, n := protowire.ConsumeFixed64(c.buf[c.at:])
 		c.advance(n)
 		*v = T(bits)
 	}
@@ -182,7 +193,7 @@ func Float(c *Coder, field Number, v *float64) {
 			c.buf = protowire.AppendFixed64(c.buf, math.Float64bits(*v))
 		}
 	} else if c.find(field, protowire.Fixed64Type) {
-		bits, n := protowire.ConsumeFixed64(c.buf)
+		bits, n := protowire.ConsumeFixed64(c.buf[c.at:])
 		c.advance(n)
 		*v = math.Float64frombits(bits)
 		c.Require(!math.IsNaN(*v) && !math.IsInf(*v, 0))
@@ -211,106 +222,4 @@ func Bytes[T ~[]byte](c *Coder, field Number, v *T) {
 	} else if c.find(field, protowire.BytesType) {
 		*v = c.bytes()
 	}
-}
-
-// next notes that an encoder has come to a field.
-func (c *Coder) next(field Number) {
-	invariant.Check(field > c.last, "a type lists its fields in rising order of number")
-	c.last = field
-}
-
-func (c *Coder) putTag(field Number, kind protowire.Type) {
-	if tag := protowire.EncodeTag(field, kind); tag < 0x80 {
-		c.buf = append(c.buf, byte(tag))
-	} else {
-		c.buf = protowire.AppendVarint(c.buf, tag)
-	}
-}
-
-func (c *Coder) putVarint(field Number, v uint64) {
-	if c.next(field); v != 0 {
-		c.putTag(field, protowire.VarintType)
-		c.buf = protowire.AppendVarint(c.buf, v)
-	}
-}
-
-// peek returns the next tag and its length, which is zero at the end of the input.
-func (c *Coder) peek() (Number, protowire.Type, int) {
-	switch {
-	case len(c.buf) == 0:
-		return 0, protowire.EndGroupType, 0
-	case c.buf[0] < 0x80:
-		return Number(c.buf[0] >> 3), protowire.Type(c.buf[0] & 7), 1
-	}
-	field, kind, n := protowire.ConsumeTag(c.buf)
-	if n < 0 {
-		c.Require(false)
-		return 0, protowire.EndGroupType, 0
-	}
-	return field, kind, n
-}
-
-// find skips the unknown fields that come before one. If that one is present, it consumes its tag.
-func (c *Coder) find(field Number, kind protowire.Type) bool {
-	if len(c.buf) > 0 && c.buf[0] < 0x80 { // nearly always, the next tag is short and decides it
-		switch tag := c.buf[0]; {
-		case uint64(tag) == protowire.EncodeTag(field, kind):
-			c.buf = c.buf[1:]
-			return true
-		case Number(tag>>3) > field || protowire.Type(tag&7) == protowire.EndGroupType:
-			return false
-		}
-	}
-	for {
-		found, foundKind, n := c.peek()
-		if found > field || foundKind == protowire.EndGroupType {
-			return false
-		}
-		if c.buf = c.buf[n:]; found == field {
-			c.Require(foundKind == kind)
-			return !c.failed
-		}
-		c.skip(found, foundKind)
-	}
-}
-
-// skip consumes the value of a field whose tag has been consumed.
-func (c *Coder) skip(field Number, kind protowire.Type) {
-	c.advance(protowire.ConsumeFieldValue(field, kind, c.buf))
-}
-
-// skipRest skips the unknown fields at the end of the current value.
-func (c *Coder) skipRest() {
-	for field, kind, n := c.peek(); kind != protowire.EndGroupType; field, kind, n = c.peek() {
-		c.buf = c.buf[n:]
-		c.skip(field, kind)
-	}
-}
-
-// advance consumes the n bytes that a function of protowire has read. A negative n is its error.
-func (c *Coder) advance(n int) {
-	if c.Require(n >= 0); !c.failed {
-		c.buf = c.buf[n:]
-	}
-}
-
-func (c *Coder) takeVarint(field Number) uint64 {
-	if !c.find(field, protowire.VarintType) {
-		return 0
-	}
-	return c.varint()
-}
-
-func (c *Coder) varint() uint64 {
-	v, n := protowire.ConsumeVarint(c.buf)
-	c.advance(n)
-	return v
-}
-
-func (c *Coder) bytes() []byte {
-	v, n := protowire.ConsumeBytes(c.buf)
-	if c.advance(n); len(v) == 0 {
-		return nil
-	}
-	return v[:len(v):len(v)]
 }

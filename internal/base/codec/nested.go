@@ -31,10 +31,10 @@ func Struct[T any, P pointerTo[T]](c *Coder, field Number, v *T) {
 		return
 	}
 	// An absent value is decoded from nothing, so that it still checks its invariants and makes its pointers.
-	rest := c.buf
-	c.buf = nil
+	next := c.tag
+	c.tag = endOfInput
 	if P(v).Code(c); !c.failed {
-		c.buf = rest
+		c.tag = next
 	}
 }
 
@@ -83,8 +83,9 @@ func Slice[S ~[]T, T any](c *Coder, field Number, v *S, each func(*Coder, *T)) {
 
 // Count returns how many elements Slice is about to decode from a field. It takes a pass over them.
 func Count(c *Coder, field Number) (n int) {
-	for ahead := Peek(c.buf); ahead.find(field, protowire.StartGroupType); n++ {
-		ahead.skip(field, protowire.StartGroupType)
+	ahead := Coder{buf: c.buf, at: c.at, tag: c.tag, decoding: true}
+	for ; ahead.find(field, protowire.StartGroupType); n++ {
+		ahead.skip()
 	}
 	return n
 }
@@ -162,16 +163,17 @@ func (c *Coder) enter(field Number) bool {
 	if !c.find(field, protowire.StartGroupType) {
 		return false
 	}
+	c.readTag()
 	c.depth++
 	c.Require(c.depth <= maxDepth)
 	return !c.failed
 }
 
 func (c *Coder) leave(field Number) {
-	c.skipRest()
-	ended, _, n := c.peek()
-	c.depth--
-	if c.Require(ended == field); !c.failed {
-		c.buf = c.buf[n:]
+	if !c.tag.ends() {
+		c.skipRest()
 	}
+	c.depth--
+	c.Require(c.tag.ended == field)
+	c.readTag()
 }

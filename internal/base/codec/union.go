@@ -3,8 +3,6 @@ package codec
 import (
 	"reflect"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 )
 
@@ -85,7 +83,7 @@ func (u *Union[T]) List(c *Coder, field Number, v *[]T) {
 	if !c.enter(field) {
 		return
 	}
-	for _, kind, _ := c.peek(); kind != protowire.EndGroupType; _, kind, _ = c.peek() {
+	for !c.tag.ends() {
 		var none T
 		if element, known := u.take(c, none); known {
 			*extend(v) = element
@@ -97,8 +95,7 @@ func (u *Union[T]) List(c *Coder, field Number, v *[]T) {
 // Peek returns the example of the type that a field of an encoded value holds, or nil, without decoding it.
 func (u *Union[T]) Peek(data []byte, field Number) (example T) {
 	if c := Peek(data); c.enter(field) {
-		number, _, _ := c.peek()
-		example = u.member(number).example
+		example = u.member(c.tag.field).example
 	}
 	return example
 }
@@ -125,8 +122,8 @@ func (u *Union[T]) put(c *Coder, v T) {
 
 // take decodes a value. It does so into v, if that is not nil, which must then have the type that Peek gives.
 func (u *Union[T]) take(c *Coder, v T) (_ T, known bool) {
-	number, _, _ := c.peek()
-	if c.Require(number > 0 && c.enter(number)); c.failed {
+	number := c.tag.field
+	if c.Require(number > 0 && !c.tag.ends() && c.enter(number)); c.failed {
 		return v, false
 	}
 	m := u.member(number)
