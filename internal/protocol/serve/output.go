@@ -52,16 +52,12 @@ type Reply struct {
 	// Served says that the request has been seen through by this replica, and so counts towards its traffic.
 	Served bool
 	Ahead  bool // its request skips queues
-	// Unhurried says that it is small, and may wait a few milliseconds to share a packet.
-	Unhurried bool
 	wire.Reply
 }
 
 func (o *Output) reply(req *Request, served bool, reply wire.Reply) {
 	reply.ID = req.Message.ID
-	o.Replies = append(o.Replies, Reply{
-		Request: req, To: req.From, Served: served, Ahead: req.Message.SkipsQueues(), Unhurried: req.hearsDirectly, Reply: reply,
-	})
+	o.Replies = append(o.Replies, Reply{req, req.From, served, req.Message.SkipsQueues(), reply})
 }
 
 // Empty reports whether there is nothing to do.

@@ -31,9 +31,6 @@ type Request struct {
 	addsKeys *bool         // whether it writes a new key; nil until that has been looked up
 	paced    bool          // it has been charged to the allowance of a replica that must not fall far behind
 	copies   int           // the most bytes of stored values that it may copy, when that was last worked out
-	// hearsDirectly says that its sender is a replica that gets direct acks for the entry that decides it, and so nearly always knows the
-	// outcome before the reply comes.
-	hearsDirectly bool
 
 	// For the read path.
 	snapshot

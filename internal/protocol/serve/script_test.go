@@ -23,7 +23,7 @@ import (
 // The scripts send requests to a cluster, and print what its handlers do until it is quiet. Requests are in grouptest's
 // notation, are named by txn=, and arrive at the node at=, or at node 1. Revisions count from the start.
 //
-//	group [nodes=3] [readers=(1,2)] [show-unhurried]    starts afresh
+//	group [nodes=3] [readers=(1,2)]           starts afresh
 //	write, prepare, refuse, resolve, compact  commands
 //	carry txn=t keys=K rev=N                  the resolve of a commit, for the next entry to carry
 //	read [from=N] [width=N] [reveals]         a read of the present, whose coordinator's clock reads N, or else the node's
@@ -79,7 +79,6 @@ func nodesOf(t *testing.T, d *datadriven.TestData, arg string) (nodes plan.Nodes
 func (s *script) run(t *testing.T, d *datadriven.TestData) {
 	if d.Cmd == "group" {
 		s.trace = trace{names: make(map[wire.Body]string), ids: make(map[string]uint64), reveals: make(map[string]bool)}
-		s.unhurried = d.HasArg("show-unhurried")
 		s.cluster = newCluster(t, &s.trace, grouptest.Int(t, d, "nodes", 3), nodesOf(t, d, "readers"))
 		return
 	}
@@ -248,14 +247,13 @@ func (s *script) reshape(t *testing.T, d *datadriven.TestData, n *node) {
 // A trace prints what handlers do.
 type trace struct {
 	grouptest.Script
-	names     map[wire.Body]string
-	ids       map[string]uint64
-	reveals   map[string]bool // the reads for which that is printed
-	carried   []string        // the names of the transactions, by the numbers of their resolves
-	lines     []string
-	unhurried bool            // replies are marked if they may wait for a packet
-	early     bool            // an advance has yet to reach its last step
-	repeated  map[string]bool // lines that are printed once in a command
+	names    map[wire.Body]string
+	ids      map[string]uint64
+	reveals  map[string]bool // the reads for which that is printed
+	carried  []string        // the names of the transactions, by the numbers of their resolves
+	lines    []string
+	early    bool            // an advance has yet to reach its last step
+	repeated map[string]bool // lines that are printed once in a command
 }
 
 func (t *trace) printf(n *node, format string, args ...any) {
@@ -341,9 +339,6 @@ func (t *trace) output(n *node, out *serve.Output) {
 			verb = fmt.Sprintf("reply to n%d on", reply.Request.From)
 		}
 		name, text := t.names[reply.Request.Message.Body], t.describe(&reply.Reply)
-		if reply.Unhurried && t.unhurried {
-			text += ", unhurried"
-		}
 		if t.reveals[name] {
 			text += fmt.Sprint(", reveals ", reply.Reveals)
 		}

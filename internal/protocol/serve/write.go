@@ -231,7 +231,6 @@ func (w *writePath) applied(e *replica.Entry) {
 		return
 	}
 	for _, req := range w.about(command.ID()) {
-		req.hearsDirectly = e.Direct == req.From && req.Message.Hops > 0
 		switch {
 		case !w.has(req):
 		case req.command() == nil: // an Await

@@ -76,12 +76,9 @@ func (rep *localReplica) send(out *serve.Output) {
 	rep.countServed(out.Replies)
 	for i := range out.Replies {
 		reply := &out.Replies[i]
-		switch {
-		case reply.Ahead:
+		if reply.Ahead {
 			outbox.ReplyAhead(reply.To, reply.Reply)
-		case reply.Unhurried:
-			outbox.Post([]wire.Envelope{{To: reply.To, Lane: wire.Client, Message: new(reply.Reply), Unhurried: true}})
-		default:
+		} else {
 			outbox.Reply(reply.To, reply.ID, reply.Reply)
 		}
 	}
