@@ -34,3 +34,17 @@ func TestAReportOfGroupsWithLongBoundsFitsInAnAnswer(t *testing.T) {
 		t.Errorf("a report has %d replicas in %d bytes", len(report.Replicas), size)
 	}
 }
+
+// The transaction's other records may be lost, so that only this entry shows it to have committed.
+func TestAReportHasTheCommitsThatUnappliedEntriesCarry(t *testing.T) {
+	id := group.RequestID{Node: 2, Boot: 1, Seq: 7}
+	var r Replica
+	r.addEntry(&replica.Entry{
+		Position: group.Position{Term: 1, Index: 5},
+		Entry:    group.Entry{Stamp: 30, Command: &group.Advance{}, Carried: []group.Resolve{{Request: id, Revision: 20}}},
+	})
+	known := r.PrepareRecords
+	if len(known) != 1 || known[0].Request != id || known[0].Status != group.Done || known[0].Revision != 20 {
+		t.Errorf("it has the records %+v", known)
+	}
+}

@@ -66,14 +66,15 @@ type Router struct {
 
 	Config
 
-	parts    []*part // includes some that are over, until the next sweep
-	sweep    admission.Sweep
-	progress []Progress // from taken on, it has yet to be given to the host
-	taken    int
-	learned  []plan.Descriptor
-	search   search
-	held     held
-	pairing  int // counts the spans that have been cut into parts
+	parts     []*part // includes some that are over, until the next sweep
+	sweep     admission.Sweep
+	progress  []Progress // from taken on, it has yet to be given to the host
+	taken     int
+	learned   []plan.Descriptor
+	search    search
+	held      held
+	shortcuts map[plan.GroupID]shortcut
+	pairing   int // counts the spans that have been cut into parts
 }
 
 // Peers is what requests need to know of the other nodes.
@@ -109,7 +110,9 @@ type Config struct {
 }
 
 // New returns a router with an empty directory.
-func New(config Config) *Router { return &Router{Config: config} }
+func New(config Config) *Router {
+	return &Router{Config: config, shortcuts: make(map[plan.GroupID]shortcut)}
+}
 
 // Parts returns about how many parts await a reply.
 func (r *Router) Parts() int { return len(r.parts) }
@@ -250,7 +253,7 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 		r.Locate(p.span.Start)
 		return
 	}
-	if reader := r.readerFor(p, group, to); reader != 0 {
+	if reader := r.shortcutFor(p, group, to); reader != 0 {
 		r.sendTo(p, group, reader)
 		p.retryAt = p.sentAt.Add(r.Knobs.RestartAfter) // as long as the site's replica would have waited
 		return
@@ -328,6 +331,9 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 	}
 	switch reply.Disposition {
 	case wire.Served:
+		if reply.Reader != 0 && job.NeedsReader {
+			r.noteShortcut(p, from, reply.Reader)
+		}
 		r.end(p)
 		job.inFlight--
 		r.progress = append(r.progress, Progress{job: job, span: p.span, reply: reply})
@@ -429,6 +435,7 @@ func (r *Router) Tick() {
 	if !r.sweep.Due(r.Admission, len(r.parts)) {
 		return
 	}
+	r.expireShortcuts()
 	for _, p := range r.parts {
 		if p.to != 0 && !p.over && !p.job.over {
 			r.Watchlist.Await(p.to, p.sentAt)

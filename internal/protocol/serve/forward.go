@@ -153,6 +153,17 @@ func (t *table) relay(call *Call, reply *wire.Reply) bool {
 	return true
 }
 
+// withReader returns the reply to a forward, and names in it the replica that has answered, if that was a read's first
+// try. The coordinator may then send its next reads there itself.
+func withReader(reply wire.Reply, call *Call) wire.Reply {
+	req := call.request
+	reply.Reader = 0
+	if req.readsLatest() && req.retries == 0 && req.Message.Hops == 0 {
+		reply.Reader = call.To
+	}
+	return reply
+}
+
 // forOneReplica returns a request that may go no further, so that a replica answers it from its own state.
 func forOneReplica(request wire.Request) wire.Request {
 	request.Hops = math.MaxUint8

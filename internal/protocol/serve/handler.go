@@ -158,7 +158,7 @@ func (h *Handler) Replied(call *Call, reply *wire.Reply) {
 	switch call.purpose {
 	case toForward:
 		if h.table.relay(call, reply) {
-			h.writes.finish(req, *reply)
+			h.writes.finish(req, withReader(*reply, call))
 		}
 	case toProbe:
 		h.reads.probed(req, call.To, reply)

@@ -187,6 +187,8 @@ type Reply struct {
 	Everywhere keys.Set // for a group.Refuse that WantsList
 	// Outranked comes with a refusal, if the group has had requests from the same node with a higher RequestID.Boot.
 	Outranked plan.Session
+	// Reader is the replica that a Read was passed on to, if that has answered it at the first try.
+	Reader plan.NodeID
 }
 
 // GroupStatus is a group as its leader sees it.

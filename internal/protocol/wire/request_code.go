@@ -42,6 +42,7 @@ func (m *Reply) Code(c *codec.Coder) {
 	codec.Optional(c, 16, &m.Status)
 	codec.Struct(c, 150, &m.Everywhere)
 	codec.Uint(c, 160, &m.Outranked)
+	codec.Uint(c, 165, &m.Reader)
 }
 
 // Code implements codec.Value.

@@ -8,6 +8,7 @@ var scripts = map[string]string{
 	"receipt-for-moved-keys": "TestScripts",
 	"carrier-stamped-below":  "TestScripts",
 	"carried-not-recent":     "TestScripts",
+	"recover-misses-carried": "TestAReportHasTheCommitsThatUnappliedEntriesCarry",
 
 	"lock-leaves-any-write":    "TestACallThatIsGivenUpLeavesItsRetryWaiting",
 	"unlock-any-grant":         "TestALateReleaseLeavesTheNextGrant",
@@ -154,6 +155,7 @@ var packages = map[string]string{
 	"receipt-for-moved-keys": "./internal/protocol/serve",
 	"carrier-stamped-below":  "./internal/protocol/serve",
 	"carried-not-recent":     "./internal/protocol/serve",
+	"recover-misses-carried": "./internal/protocol/recovery",
 
 	"away-despite-a-return": "./internal/protocol/replica/rollback",
 	"away-unknown-at-boot":  "./internal/protocol/replica/rollback",

@@ -134,7 +134,7 @@ var dispositions = map[string]wire.Disposition{
 }
 
 // Reply answers some requests. They are served, unless an argument names another disposition. The others are
-// no-space, leader=NODE, and groups to send back, whose single-letter starts are given as for the command.
+// no-space, leader=NODE, reader=NODE, and groups to send back, whose single-letter starts are given as for the command.
 func (r *Rig) Reply(t *testing.T, d *datadriven.TestData) {
 	for _, arg := range d.CmdArgs {
 		n, err := strconv.Atoi(arg.Key)
@@ -159,6 +159,9 @@ func (r *Rig) Reply(t *testing.T, d *datadriven.TestData) {
 		}
 		if leader, ok := d.Arg("leader"); ok {
 			reply.Leader = node(t, leader.Vals[0])
+		}
+		if reader, ok := d.Arg("reader"); ok {
+			reply.Reader = node(t, reader.Vals[0])
 		}
 		reply.ID, reply.Groups = request.ID, r.descriptors(t, d.CmdArgs)
 		r.receive(request.to, &reply)
