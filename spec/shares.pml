@@ -1,5 +1,5 @@
 /*
- * A design that is not built yet: transactions share the lock of a key that they only add to, or only overwrite.
+ * Transactions share the lock of a key that they only add to, or only overwrite.
  *
  * There is one key, in one group, and each entry of its log is one step. A transaction's level is the key's value if it
  * adds, and the key's version if it overwrites. It moves the level by a step, and has a bound on the result. The group
@@ -38,6 +38,7 @@ mtype = {
 	reads_fold_in_order,     /* in the order of revisions. */
 	share_is_no_guard,       /* A transaction's own answers wait for a closing, since its share keeps nobody out. */
 	watch_stays_below,       /* A watch goes no further than the revision below every pending share. */
+	close_before_answer,     /* A share is acknowledged only once its revision is closed, so that whatever begins later is above it. */
 
 	check_row_to_judge,      /* A replica diverges if a verdict needs a row that fails its sum, */
 	check_row_to_add,        /* or a new value does. That value is given a sum of its own. */
@@ -60,6 +61,7 @@ mtype = {
 #define overwrites 2
 #define damage     4
 #define recovery   8
+#define answers    16
 #define with(part) (((WITH) & part) != 0)
 
 #define NO_LIMIT 99
@@ -87,6 +89,7 @@ byte  damaged; /* the revisions whose rows fail their sums */
 bool  diverged;
 
 byte answered_at, answer; /* a version that a transaction was shown before that revision was closed */
+byte acknowledged;        /* the highest revision of a transaction whose client has been answered */
 bool lost, accepted;      /* the group's majority, and then its keys in doubt */
 
 /* These are zero between steps. */
@@ -260,6 +263,7 @@ inline prepare() {
 		newcomer.granted = false; newcomer.least = 0; newcomer.revision = 0; newcomer.judged_at = 0; newcomer.judged_from = 0
 	:: else ->
 		printf("  granted: %d\n", newcomer.granted);
+		assert(newcomer.revision == 0 || newcomer.revision > acknowledged);
 		diverged = keeps(check_row_to_judge) && has(damaged, row);
 		newcomer.stage = PENDING;
 		closed++; begun++
@@ -339,6 +343,15 @@ inline answer_at_once(t) {
 		answer = read_version;
 		printf("%d is shown version %d, as the one before its own\n", t, answer);
 		tidy()
+	}
+}
+
+/* A client may be answered before the resolve. The group's stamps say nothing of real time, since its clock may be slow. */
+inline acknowledge(t) {
+	d_step {
+		pending(t) && txn[t].revision > acknowledged && implies(keeps(close_before_answer), closed >= txn[t].revision);
+		acknowledged = txn[t].revision;
+		printf("%d is acknowledged\n", t)
 	}
 }
 
@@ -432,6 +445,9 @@ init {
 	:: d_step { begun < TXNS && closed < TOP && !unused(closed + 1); closed++ } /* another node's revision goes by */
 	:: d_step { !diverged && !lost; check_history(); check_replay(); tidy() }
 	:: answer_at_once(0) :: answer_at_once(1)
+#if with(answers)
+	:: acknowledge(0) :: acknowledge(1) :: acknowledge(2)
+#endif
 #if with(damage)
 	:: d_step { damaged == 0; find(TOP); value[row]++; damaged = only(row); printf("row %d is damaged\n", row); tidy() }
 #endif
