@@ -27,7 +27,8 @@ func TestALongQueueForLocksIsNoSignOfOverload(t *testing.T) {
 			return
 		}
 		o := s.clients.workload.blank()
-		o.then = []step{s.clients.workload.put(o, s.IntN(keys/2)), s.clients.workload.put(o, keys/2+s.IntN(keys/2))}
+		left, right := s.clients.workload.put(o, s.IntN(keys/2)), s.clients.workload.put(o, keys/2+s.IntN(keys/2))
+		o.then = []step{left, left, right, right} // a transaction that writes a key twice cannot share its lock
 		s.clients.send(pick(s.world, s.machines...).process, o, func() { s.after(100*time.Millisecond, write) })
 	}
 	for range 200 {

@@ -183,16 +183,19 @@ func (l *loss) forced(p *process, state *group.State) {
 			p.fail(Unannounced, "key %c had reached %v in epoch %d, and starts again at revision %d in epoch %d",
 				'a'+key, last, l.lastEpoch[key], state.Closed, state.Plan.Epoch)
 		}
-		for _, v := range chain[1:] {
+		for _, v := range slices.Concat(chain[1:], p.witness.parked[key]) {
 			if held, made := madeAt(p, key, v.revision); v.revision <= state.GCThreshold || made && held.same(v) {
 				kept = append(kept, v)
 				continue
 			}
-			l.checkNotDropped(state, key, v)
+			if !l.outlastsShares(p, state, key, v) {
+				l.checkNotDropped(state, key, v)
+			}
 			k.lost = append(k.lost, v)
 			l.disturb(k, v)
 		}
 		p.witness.versions[key] = l.withUnlogged(p, key, kept, state.GCThreshold)
+		l.forcedShares(p, state, key)
 	}
 }
 
@@ -228,8 +231,8 @@ func (l *loss) disturb(k *keyLoss, v version) {
 func madeAt(p *process, key int, revision kv.Revision) (v version, made bool) {
 	var before version
 	var err, errBefore error
-	v.record, v.exists, err = p.store.Get(keyName(key), revision)
-	before.record, before.exists, errBefore = p.store.Get(keyName(key), revision-1)
+	v.record, v.exists, err = p.peek(keyName(key), revision)
+	before.record, before.exists, errBefore = p.peek(keyName(key), revision-1)
 	if err = cmp.Or(err, errBefore); err != nil {
 		p.fail(Crashed, "node %d: %v", p.id, err)
 	}

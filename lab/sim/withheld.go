@@ -99,6 +99,12 @@ func (l *loss) applying(p *process, state *group.State, e *replica.Entry) {
 			chain := p.witness.versions[key]
 			o.then = append(o.then, stepsBetween(key, chain[len(chain)-1], now)...)
 		}
+		if chain := p.witness.versions[key]; k.newest.Shared && chain[len(chain)-1].revision > k.newest.Revision {
+			if last := chain[len(chain)-1]; !bytes.Equal(now.record.Value, last.record.Value) {
+				p.fail(WrongWrite, "key %c was %v, and is %v once an earlier share has been applied", 'a'+key, last, now)
+			}
+			continue
+		}
 		if k.newest.Txn == nil && made || k.newest.Txn != nil && !makes(k.newest.Txn, name, now) {
 			p.fail(WrongWrite, "key %c is %v, once its withheld writes have been applied: %+v", 'a'+key, now, k.newest)
 		}

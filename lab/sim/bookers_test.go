@@ -1,0 +1,7 @@
+package sim
+
+import "testing"
+
+func TestBookings(t *testing.T) { playSeeds(t, RunBookings, share()/25) }
+
+func TestBookingsInDisasters(t *testing.T) { playSeeds(t, RunBookingsDisaster, share()/50) }
