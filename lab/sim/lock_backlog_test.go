@@ -5,16 +5,12 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A cut link makes each commit a little slower than the transactions come. Each then holds one key while it waits for
 // its other, and so passes all of its own wait on to the next.
 func TestWaitsForLocksDoNotAddUpWhileALinkIsCut(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-lock-backlog.md", `with the leaders' link cut, a transaction took`) {
-		return
-	}
 	usual := slowestOfChain(t, func(*script) {})
 	if usual > bound/4 {
 		t.Fatalf("a transaction took %v with no fault", usual)
@@ -22,6 +18,7 @@ func TestWaitsForLocksDoNotAddUpWhileALinkIsCut(t *testing.T) {
 	took := slowestOfChain(t, func(s *script) {
 		s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return min(from, to) == 3 && max(from, to) == 4 })
 	})
+	t.Logf("the slowest took %v, and %v with the link cut", usual, took)
 	if took > usual+bound {
 		t.Errorf("with the leaders' link cut, a transaction took %v, and otherwise %v", took, usual)
 	}

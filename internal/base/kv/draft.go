@@ -12,8 +12,11 @@ import (
 // Apply makes, at rev, the writes of the branches that the combined verdicts choose. It reads only
 // below rev, so it can be repeated on a store that already holds rev and later versions. If the key or the lease
 // of a put does not match its sum, it fails with ErrDamaged and writes nothing.
-func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
-	if op := t.lonePut(); op != nil && len(v) == 0 {
+func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error { return ApplyExcept(w, t, v, rev, nil) }
+
+// ApplyExcept is Apply without the puts that divert takes over. That may be nil.
+func ApplyExcept(w Writer, t *Txn, v Verdicts, rev Revision, divert func(*Op, Revision) bool) error {
+	if op := t.lonePut(); op != nil && len(v) == 0 && divert == nil {
 		r := op.record()
 		if !r.HeadIntact() {
 			return ErrDamaged
@@ -26,7 +29,11 @@ func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
 		return nil
 	}
 	d := draft{snapshot: w, at: rev - 1, rev: rev, puts: make([]put, 0, len(t.Then))}
-	follow(t, v, d.add)
+	follow(t, v, func(s step) {
+		if divert == nil || s.Kind != OpPut || !divert(s.Op, rev) {
+			d.add(s)
+		}
+	})
 	if d.damaged {
 		return ErrDamaged
 	}
@@ -89,22 +96,22 @@ type draft struct {
 
 // A put is resolved against the snapshot only when somebody needs the record.
 type put struct {
-	key       string
-	rev       Revision
-	created   Revision // as in Op
-	value     []byte
-	sum       Sum // of the operation that gave the value
-	lease     int64
-	keepValue bool  // the value is the snapshot's
-	keepLease bool  // likewise
-	times     int64 // how many operations put the key
-	adds      bool  // the value is a number, to be moved
-	step      int64 // by this much
+	key        string
+	first, rev Revision // of the first operation that puts the key, and of the last. Only in an overlay can they differ
+	created    Revision // as in Op
+	value      []byte
+	sum        Sum // of the operation that gave the value
+	lease      int64
+	keepValue  bool  // the value is the snapshot's
+	keepLease  bool  // likewise
+	times      int64 // how many operations put the key
+	adds       bool  // the value is a number, to be moved
+	step       int64 // by this much
 }
 
 // record returns what the put would make of a key that is new, but with the sum of its operation.
 func (p put) record() Record {
-	return Record{Key: p.key, Value: p.value, Created: createdAt(p.created, p.rev), Modified: p.rev, Version: p.times, Lease: p.lease, Sum: p.sum}
+	return Record{Key: p.key, Value: p.value, Created: createdAt(p.created, p.first), Modified: p.rev, Version: p.times, Lease: p.lease, Sum: p.sum}
 }
 
 func (d *draft) add(s step) {
@@ -113,9 +120,10 @@ func (d *draft) add(s step) {
 	case s.Kind == OpPut:
 		i, again := d.search(s.Span.Start)
 		if !again {
-			d.puts = slices.Insert(d.puts, i, put{key: s.Span.Start, rev: d.rev, created: s.Created, keepValue: true, keepLease: true})
+			d.puts = slices.Insert(d.puts, i, put{key: s.Span.Start, first: d.rev, created: s.Created, keepValue: true, keepLease: true})
 		}
 		d.damaged = d.damaged || !s.headIntact()
+		d.puts[i].rev = d.rev
 		d.puts[i].times++
 		if !s.IgnoreValue {
 			d.puts[i].value, d.puts[i].sum, d.puts[i].keepValue = s.Value, s.Sum, false
@@ -155,7 +163,7 @@ func (d *draft) hides(key string) bool { return d.deleted.Contains(key) }
 
 // resolve returns the record that a put makes. Unless value is set, it may come without its value.
 func (d *draft) resolve(p put, value bool) (Record, error) {
-	old, exists, err := lookUp(d.snapshot, p.key, min(d.at, p.rev-1), p.keepValue && (value || p.adds))
+	old, exists, err := lookUp(d.snapshot, p.key, min(d.at, p.first-1), p.keepValue && (value || p.adds))
 	record := p.record()
 	if p.keepValue {
 		record.Value, record.Sum = old.Value, old.Sum

@@ -1,8 +1,11 @@
 package kv
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
 
@@ -13,12 +16,28 @@ type Commit struct {
 	Revision Revision
 }
 
+// Writing returns the Commit of some puts that are known to take effect.
+func Writing(rev Revision, puts ...Op) Commit {
+	t := &Txn{Then: puts}
+	for i := range puts {
+		puts[i].Skipped = 0
+	}
+	return Commit{Txn: t, Verdicts: t.AllFound(), Revision: rev}
+}
+
+// Code implements codec.Value.
+func (c *Commit) Code(coder *codec.Coder) {
+	codec.Required(coder, 1, &c.Txn)
+	codec.Bytes(coder, 2, &c.Verdicts)
+	codec.Int(coder, 3, &c.Revision)
+}
+
 // Overlay returns a store's snapshot at a revision, with the writes of some transactions that have committed at or
-// below it. No two of them may write the same key, and the store must have no later version of their keys up to that
-// revision. The result reads at that revision, whichever it is asked for.
+// below it. They must include every write to their keys from their own revisions up to that one, and several may write
+// one key only if they share it. The result reads at that revision, whichever it is asked for.
 func Overlay(store Reader, at Revision, commits []Commit) Reader {
 	o := &overlay{draft{snapshot: store, at: at}}
-	for _, c := range commits {
+	for _, c := range slices.SortedFunc(slices.Values(commits), func(a, b Commit) int { return cmp.Compare(a.Revision, b.Revision) }) {
 		if Decide(c.Txn, c.Verdicts).Writes {
 			o.rev = c.Revision
 			follow(c.Txn, c.Verdicts, o.add)

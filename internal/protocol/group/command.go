@@ -84,6 +84,7 @@ type (
 		Ticket Ticket
 		Age    Age
 		Txn    *kv.Txn
+		Shares bool // it passes the pending shares of its keys, if it can; see shares.go
 	}
 	// Prepare asks the group to lock its part of a cross-group transaction, and to record whether it could.
 	Prepare struct {
@@ -99,6 +100,8 @@ type (
 		// Padded is this part of Everywhere, if that has been padded to hide the keys (see txn/padding.go). The group's
 		// record is then for all of it, though it locks no more than it would have.
 		Padded keys.Set
+		// Shares has it share the locks of all the keys that it can; see shares.go. It needs version.RowChecksums.
+		Shares bool
 	}
 	// Refuse makes sure that a request never takes effect on Keys, unless it already has. It is two-phase commit's vote
 	// of no, and anybody may ask for it. It does nothing to keys that are already prepared, which keep their vote.
@@ -119,6 +122,9 @@ type (
 		Verdicts kv.Verdicts
 		InDoubt  bool // it aborts, and puts the keys that it would have written in doubt
 		Whole    bool // as in an Outcome that is InDoubt
+		Shared   bool // as in an Outcome
+		// Withheld is the revision that a transaction which is Whole and Shared would have taken.
+		Withheld kv.Revision
 	}
 	// Compact gives up the history below Revision.
 	Compact struct {
@@ -340,6 +346,7 @@ func (w *Write) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &w.Ticket)
 	codec.Struct(c, 2, &w.Age)
 	codec.Required(c, 3, &w.Txn)
+	codec.Bool(c, 190, &w.Shares)
 }
 
 // Code implements codec.Value.
@@ -360,6 +367,7 @@ func (p *Prepare) Code(c *codec.Coder) {
 	codec.Optional(c, 6, &p.Others)
 	codec.Struct(c, 7, &p.Padded)
 	codec.Optional(c, 150, &p.Home)
+	codec.Bool(c, 190, &p.Shares)
 }
 
 // Code implements codec.Value.
@@ -379,6 +387,8 @@ func (r *Resolve) Code(c *codec.Coder) {
 	codec.Bool(c, 70, &r.InDoubt)
 	r.Verdicts.CodePacked(c, 150, packed)
 	codec.Bool(c, 180, &r.Whole)
+	codec.Bool(c, 190, &r.Shared)
+	codec.Int(c, 191, &r.Withheld)
 }
 
 // Code implements codec.Value.

@@ -28,12 +28,14 @@ type Withheld struct {
 	// Whole says that every part of it has survived, and that Txn is just the puts and deletes of the branches that it
 	// took. No entry's effect depends on this, since a release of version 14 drops it.
 	Whole bool
+	// Shared says that it shared some lock, so later writes to its keys may have been made without it.
+	Shared bool
 }
 
 // withhold returns what is kept of a transaction that has an outcome, and is not to be applied.
 func (o Outcome) withhold(revision kv.Revision, txn *kv.Txn) Withheld {
 	if o.Status == Done || o.Whole {
-		return Withheld{Revision: revision, Txn: txn.Taken(o.Verdicts), Whole: true}
+		return Withheld{Revision: revision, Txn: txn.Taken(o.Verdicts), Whole: true, Shared: o.Shared}
 	}
 	return Withheld{Revision: revision, Txn: txn}
 }
@@ -150,13 +152,36 @@ func (s *State) applyWithheld(store kv.Writer, set keys.Set, stamp kv.Revision) 
 	set = set.Without(set.Without(s.Doubt.Keys)) // the others may have been accepted, and written since
 	all := new(kv.Txn)
 	for _, w := range s.Doubt.inOrder() {
-		all.Then = append(all.Then, w.on(set)...)
+		ops := w.on(set)
+		if err := s.spareLaterValues(store, w, ops); err != nil {
+			return err
+		}
+		all.Then = append(all.Then, ops...)
 	}
 	revision := max(stamp, s.Closed+1)
 	if len(all.Then) > 1 {
 		s.txns.ties.Joint = revision
 	}
 	return s.commit(store, all, all.AllFound(), revision)
+}
+
+// spareLaterValues changes those puts of a withheld share that have been overwritten since, so that they count only in
+// the key's version.
+func (s *State) spareLaterValues(store kv.Reader, w Withheld, ops []kv.Op) error {
+	for i := range ops {
+		op := &ops[i]
+		if !w.Shared || op.Kind != kv.OpPut || op.IgnoreValue {
+			continue
+		}
+		newest, _, err := store.Head(op.Span.Start, s.Closed)
+		if err := s.noteDamage(err); err != nil {
+			return err
+		}
+		if newest.Modified > w.Revision {
+			op.Value, op.IgnoreValue, op.MustExist = nil, true, true
+		}
+	}
+	return nil
 }
 
 // accept carries out an Accept. Reads may have shown the withheld transactions at their old revisions, so those up to its
@@ -189,7 +214,7 @@ func (d Doubt) Within(span keys.Span) Doubt {
 	part := Doubt{Keys: d.Keys.Within(span), AcceptedBy: d.AcceptedBy}
 	for _, w := range d.Withheld {
 		if part.Keys.Overlaps(w.Writes()) {
-			part.Withheld = append(part.Withheld, Withheld{w.Revision, w.Txn.Clip(span), w.Whole})
+			part.Withheld = append(part.Withheld, Withheld{w.Revision, w.Txn.Clip(span), w.Whole, w.Shared})
 		}
 	}
 	return part
@@ -228,6 +253,7 @@ func (w *Withheld) Code(c *codec.Coder) {
 	codec.Int(c, 1, &w.Revision)
 	codec.Required(c, 2, &w.Txn)
 	codec.Bool(c, 180, &w.Whole)
+	codec.Bool(c, 190, &w.Shared)
 }
 
 // Code implements codec.Value.

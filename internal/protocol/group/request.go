@@ -1,7 +1,6 @@
 package group
 
 import (
-	"errors"
 	"iter"
 	"slices"
 
@@ -32,6 +31,8 @@ type Outcome struct {
 	// Whole, with InDoubt, says that every group's part has survived, and that Verdicts are those of them all. It needs
 	// version.RowChecksums.
 	Whole bool
+	// Shared says that the transaction shares the lock of some key, in one of the groups that the outcome covers.
+	Shared bool
 }
 
 // A Finding is what some groups have said when asked for a transaction's prepare records, without forcing any.
@@ -47,13 +48,17 @@ type Finding struct {
 // the highest of their revisions. An outcome that is Done already covers them all.
 func (o Outcome) With(others Outcome) Outcome {
 	o.Revision, o.Verdicts = max(o.Revision, others.Revision), o.Verdicts.Combine(others.Verdicts)
+	o.Shared = o.Shared || others.Shared
 	return o
 }
 
 // Resolve returns the command that gives a transaction this outcome on some keys.
 func (o Outcome) Resolve(id RequestID, on keys.Set) *Resolve {
 	if o.Status == Done {
-		return &Resolve{Request: id, Keys: on, Revision: o.Revision, Verdicts: o.Verdicts}
+		return &Resolve{Request: id, Keys: on, Revision: o.Revision, Verdicts: o.Verdicts, Shared: o.Shared}
+	}
+	if o.Whole && o.Shared {
+		return &Resolve{Request: id, Keys: on, Verdicts: o.Verdicts, InDoubt: true, Whole: true, Shared: true, Withheld: o.Revision}
 	}
 	if o.Whole {
 		return &Resolve{Request: id, Keys: on, Verdicts: o.Verdicts, InDoubt: true, Whole: true}
@@ -67,6 +72,7 @@ func (o *Outcome) Code(c *codec.Coder) {
 	codec.Int(c, 2, &o.Revision)
 	o.Verdicts.CodePacked(c, 150, o.Verdicts.CodePlain(c, 3))
 	codec.Bool(c, 180, &o.Whole)
+	codec.Bool(c, 190, &o.Shared)
 }
 
 // Outcome returns the answer to a request on the given keys, if the entries so far have decided it.
@@ -141,20 +147,38 @@ func (s *State) check(store kv.Reader, txn *kv.Txn, e Entry) (verdicts kv.Verdic
 	return verdicts, err == nil, err
 }
 
+// judge returns an entry's shares and its verdicts, unless it meets a lock or a key that is closed to clients.
+func (s *State) judge(store kv.Reader, txn *kv.Txn, sharing bool, e Entry, f kv.Footprint) (j judgement, known bool, err error) {
+	if sharing {
+		j.shares = txn.Shares()
+	}
+	free, passes := s.passLocks(f, j.shares)
+	if !free || s.UsesDoubted(f) || s.Cordons.Bars(f) {
+		return j, false, nil
+	}
+	if passes {
+		store, e.Checked = atLevels{store, &s.txns.shares}, nil
+	}
+	j.verdicts, known, err = s.check(store, txn, e)
+	return j, known, err
+}
+
+type judgement struct {
+	shares   kv.Shares
+	verdicts kv.Verdicts
+}
+
 // write runs a transaction at its entry's stamp. If it meets a lock it does nothing, and has no outcome. The leader's
 // handler sees that when it applies the entry, and has the request wait for the lock and be proposed again.
 // A key that is in doubt or cordoned stops it in the same way, and the handler then refuses it.
 func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error {
 	s.txns.note(w.Ticket)
-	if len(s.LocksAgainst(f)) > 0 || s.UsesDoubted(f) || s.Cordons.Bars(f) {
-		return nil
-	}
-	verdicts, known, err := s.check(store, w.Txn, e)
+	j, known, err := s.judge(store, w.Txn, w.Shares, e, f)
 	if !known {
 		return err
 	}
-	rev := max(e.Stamp, s.Closed+1)
-	s.txns.record(w.ID(), Outcome{Status: Done, Revision: rev, Verdicts: verdicts})
+	verdicts, rev := j.verdicts, max(e.Stamp, s.Closed+1)
+	s.txns.record(w.ID(), Outcome{Status: Done, Revision: rev, Verdicts: verdicts, Shared: w.Shares})
 	if len(f.Writes) > 0 && !f.Writes.Bounds().IsPoint() {
 		s.txns.ties.Joint = rev
 	}
@@ -170,29 +194,31 @@ func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) er
 		s.txns.refuse(p.ID(), f.All)
 		return nil
 	}
-	if len(s.LocksAgainst(f)) > 0 || s.UsesDoubted(f) || s.Cordons.Bars(f) {
-		return nil
-	}
-	verdicts, known, err := s.check(store, p.Txn, e)
+	j, known, err := s.judge(store, p.Txn, p.Shares, e, f)
 	if !known {
 		return err
 	}
+	verdicts := j.verdicts
 	s.Diverged = s.Diverged || !p.Txn.HeadsIntact() // it may be about to lock the wrong keys
 	record := newRecord(p.ID(), f.All)
 	if verdicts.Refutes(p.Txn) && p.Txn.ElseOnlyReads() {
 		// Taking no lock for a transaction that has already lost keeps hot keys moving.
 		record.Outcome = Outcome{Status: Refuted, Revision: max(e.Stamp, s.Closed+1)}
 	} else {
-		record.Outcome = Outcome{Status: Prepared, Revision: max(e.Stamp, s.Closed+1), Verdicts: verdicts}
+		record.Outcome = Outcome{Status: Prepared, Revision: max(e.Stamp, s.Closed+1), Verdicts: verdicts, Shared: len(j.shares) > 0}
 		record.Everywhere, record.Home, record.Age, record.Attempt = p.Everywhere, p.Home, p.Age, p.Attempt
 		record.txn, record.writes, record.copies = p.Txn, f.Writes, e.Copies
+		record.shares = j.shares
+		if err := s.openShares(store, j.shares); err != nil {
+			return err
+		}
 	}
 	s.txns.add(record)
 	if !record.locked() || p.Others == nil {
 		return nil
 	}
 	outcome := record.With(*p.Others)
-	return s.resolve(store, &Resolve{Request: p.ID(), Revision: outcome.Revision, Verdicts: outcome.Verdicts})
+	return s.resolve(store, &Resolve{Request: p.ID(), Revision: outcome.Revision, Verdicts: outcome.Verdicts, Shared: outcome.Shared})
 }
 
 // resolve releases a transaction's locks, and applies its writes if it has committed.
@@ -203,8 +229,8 @@ func (s *State) resolve(store kv.Writer, r *Resolve) error {
 		}
 		txn := record.txn
 		if r.InDoubt {
-			outcome := Outcome{Status: InDoubt, Revision: record.Revision, Verdicts: r.Verdicts, Whole: r.Whole}
-			s.Hold(record.writes, outcome.withhold(record.Revision, txn))
+			outcome := Outcome{Status: InDoubt, Revision: max(record.Revision, r.Withheld), Verdicts: r.Verdicts, Whole: r.Whole, Shared: r.Shared}
+			s.Hold(record.writes, outcome.withhold(outcome.Revision, txn))
 			s.txns.unlock(record, outcome)
 			continue
 		}
@@ -212,7 +238,7 @@ func (s *State) resolve(store kv.Writer, r *Resolve) error {
 			s.txns.unlock(record, Outcome{Status: Refused})
 			continue
 		}
-		s.txns.unlock(record, Outcome{Status: Done, Revision: r.Revision, Verdicts: r.Verdicts})
+		s.txns.unlock(record, Outcome{Status: Done, Revision: r.Revision, Verdicts: r.Verdicts, Shared: r.Shared})
 		s.txns.ties.Joint = max(s.txns.ties.Joint, r.Revision)
 		if err := s.commit(store, txn, r.Verdicts, r.Revision); err != nil {
 			return err
@@ -221,7 +247,7 @@ func (s *State) resolve(store kv.Writer, r *Resolve) error {
 	if r.Revision == 0 {
 		s.txns.refuse(r.Request, r.Keys) // the prepare may still be on its way
 	}
-	return nil
+	return s.writeParked(store)
 }
 
 // commit writes the branch that the verdicts choose, and closes its revision.
@@ -231,12 +257,10 @@ func (s *State) commit(store kv.Writer, txn *kv.Txn, verdicts kv.Verdicts, rev k
 		return nil
 	}
 	s.LastWrite = max(s.LastWrite, rev)
-	err := kv.Apply(store, txn, verdicts, rev)
-	if errors.Is(err, kv.ErrDamaged) { // the other replicas have written keys that this one cannot name
-		s.Diverged = true
-		return nil
+	if len(s.txns.shares.keys) > 0 {
+		return s.noteDamage(kv.ApplyExcept(store, txn, verdicts, rev, s.txns.shares.park))
 	}
-	return err
+	return s.noteDamage(kv.Apply(store, txn, verdicts, rev))
 }
 
 // Conflict reports whether one of two footprints may change a key that the other uses.
@@ -258,6 +282,20 @@ func (s *State) LocksAgainst(f kv.Footprint) []*PrepareRecord {
 		locks = append(locks, lock)
 	}
 	return locks
+}
+
+// anyAgainst reports whether any lock conflicts with f.
+func (table *txnTable) anyAgainst(f kv.Footprint) bool {
+	if len(table.locks) == 0 {
+		return false
+	}
+	for range table.writing.Overlapping(f.Used()) {
+		return true
+	}
+	for range table.using.Overlapping(f.Writes) {
+		return true
+	}
+	return false
 }
 
 // CountLocksAgainst returns the work of LocksAgainst for a read, in locked keys that it meets, but stops at a limit.
@@ -288,7 +326,9 @@ func (s *State) LockedBy(id RequestID, set keys.Set) bool {
 // GuardedBy reports whether a request holds a lock that keeps other writes off all of set.
 func (s *State) GuardedBy(id RequestID, set keys.Set) bool {
 	for _, record := range s.txns.recordsOn(id) {
-		set = set.Without(record.guards)
+		if !record.Shared {
+			set = set.Without(record.guards)
+		}
 	}
 	return len(set) == 0
 }

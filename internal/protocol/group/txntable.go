@@ -34,6 +34,9 @@ type PrepareRecord struct {
 	guards keys.Set // see kv.Txn.Guards; it follows from the rest
 	copies int      // its entry's Copies. That decides nothing, and is neither saved nor compared between replicas
 	slot   int      // its place in txnTable.locks, while it is Prepared
+
+	shares kv.Shares // if it is Shared; these two follow from the rest
+	held   []heldShare
 }
 
 func (p *PrepareRecord) number() number { return number{p.Request.Boot, p.Request.Seq} }
@@ -80,6 +83,7 @@ type txnTable struct {
 	copies  int              // the sum of theirs
 	// The locks by the keys that they may change, and those that guard other keys too by all that they guard.
 	writing, using keys.Index[*PrepareRecord]
+	shares         shareTable
 	ties           Ties // what is left of the records that it has forgotten
 }
 
@@ -263,8 +267,7 @@ func (table *txnTable) outcome(id RequestID, on keys.Set) (Outcome, bool) {
 		if !record.locked() {
 			return record.Outcome, true
 		}
-		sum.Revision = max(sum.Revision, record.Revision)
-		sum.Verdicts = sum.Verdicts.Combine(record.Verdicts)
+		sum = sum.With(record.Outcome)
 		on = on.Without(record.Keys)
 	}
 	if len(on) == 0 {
@@ -303,6 +306,9 @@ func (table *txnTable) index(record *PrepareRecord) {
 			table.using.Add(record.guards, record)
 		}
 		table.writing.Add(record.writes, record)
+		if record.Shared {
+			table.shares.join(record)
+		}
 	}
 }
 
@@ -314,6 +320,7 @@ func (table *txnTable) unlock(record *PrepareRecord, outcome Outcome) {
 		table.using.Remove(record.guards, record)
 	}
 	table.writing.Remove(record.writes, record)
+	table.shares.leave(record)
 	record.Outcome, record.txn, record.writes, record.guards = outcome, nil, nil, nil
 }
 
@@ -330,6 +337,7 @@ func (table *txnTable) unlist(record *PrepareRecord) {
 // within returns a copy of the table of a whole group for the keys of span.
 func (table *txnTable) within(whole, span keys.Span) txnTable {
 	part := txnTable{ties: table.ties.divided(whole, span)}
+	part.shares.adopt(&table.shares, span)
 	for _, s := range table.senders {
 		copied := part.sender(s.node)
 		copied.boot, copied.lowWater, copied.writes = s.boot, s.lowWater, slices.Clone(s.writes)
@@ -337,7 +345,7 @@ func (table *txnTable) within(whole, span keys.Span) txnTable {
 			clipped := *record
 			clipped.Keys, clipped.writes = record.Keys.Within(span), record.writes.Within(span)
 			if record.locked() {
-				clipped.txn = record.txn.Clip(span)
+				clipped.txn, clipped.shares = record.txn.Clip(span), nil
 			}
 			if len(clipped.Keys) > 0 {
 				part.add(&clipped)
@@ -350,6 +358,7 @@ func (table *txnTable) within(whole, span keys.Span) txnTable {
 // absorb adds all that another group's table knows.
 func (table *txnTable) absorb(other *txnTable) {
 	table.ties.absorb(other.ties)
+	table.shares.adopt(&other.shares, keys.Users)
 	for _, theirs := range other.senders {
 		ours := table.sender(theirs.node)
 		ours.raise(theirs.boot, theirs.lowWater)
@@ -367,6 +376,7 @@ func (table *txnTable) absorb(other *txnTable) {
 
 func (table *txnTable) Code(c *codec.Coder) {
 	codec.Pointers(c, 1, &table.senders)
+	table.shares.code(c, 190)
 	if !c.Decoding() {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
@@ -59,8 +60,10 @@ func (t *Table[T]) Acquire(w *Waiter[T]) (d Decision) {
 	if t.takesLock(w) {
 		d.Ahead, d.Longest = t.olderWriters(w)
 	}
+	w.undecidable = t.state.Undecidable(w.Shares)
 	if d.Ahead == 0 {
-		if d.Holders = t.holders(w); len(d.Holders) == 0 {
+		d.Holders = t.holders(w)
+		if len(d.Holders) == 0 && w.undecidable == "" {
 			return d
 		}
 	}
@@ -75,7 +78,7 @@ func (t *Table[T]) Acquire(w *Waiter[T]) (d Decision) {
 // olderWriters counts the queued writers that are older than w and conflict with it.
 func (t *Table[T]) olderWriters(w *Waiter[T]) (count int, longest time.Duration) {
 	for other := range t.writers.Distinct(w.Footprint.All) {
-		if other.Age.Compare(w.Age) >= 0 || !group.Conflict(other.Footprint, w.Footprint) {
+		if other.Age.Compare(w.Age) >= 0 || !other.conflicts(w.Footprint, w.Shares) {
 			continue
 		}
 		if w.Waited > 0 {
@@ -86,10 +89,11 @@ func (t *Table[T]) olderWriters(w *Waiter[T]) (count int, longest time.Duration)
 	return count, longest
 }
 
-// holders returns the other transactions' locks that an entry would meet if it were proposed for w now.
+// holders returns the other transactions' locks that an entry would meet if it were proposed for w now. It does not
+// look at the keys that w would share, which may have thousands of holders.
 func (t *Table[T]) holders(w *Waiter[T]) []group.PrepareRecord {
-	holders := t.leader.Locking(w.Footprint)
-	for _, lock := range t.state.LocksAgainst(w.Footprint) {
+	holders := t.leader.Locking(w.Footprint.Without(w.Shares.Keys(func(s *kv.Share) bool { return t.leader.Sharing(s.Key) })))
+	for _, lock := range t.state.LocksAgainst(w.Footprint.Without(t.state.Joinable(w.Shares))) {
 		holders = append(holders, *lock)
 	}
 	holders = slices.DeleteFunc(holders, func(lock group.PrepareRecord) bool {
@@ -127,7 +131,7 @@ func (t *Table[T]) Wounds(lock *group.PrepareRecord) bool {
 		older := w.Age.Compare(lock.Age) < 0
 		waited := t.clock.Now().Sub(w.Arrived) > t.knobs.WoundAfter
 		pressed := w.Mode == Prepare || t.clock.Age(w.Age.Born) >= writeWoundsAfter
-		if older && waited && pressed && group.Conflict(w.Footprint, held) {
+		if older && waited && pressed && w.conflicts(held, lock.Shares()) {
 			return true
 		}
 	}

@@ -10,6 +10,8 @@
 // it: a younger transaction waits for an older one, while an older one waits briefly and then has the younger one
 // finished, which aborts it unless it has prepared everywhere.
 //
+// A writer that offers to share a key passes the holders and the waiters that share it in the same way (see kv.Share).
+//
 // A Table is a pure state machine. It is bounded by its caller, which has at most one Waiter for each request.
 package locktable
 
@@ -44,11 +46,23 @@ type Waiter[T any] struct {
 	Txn       group.RequestID // zero for a read that is part of no transaction
 	Age       group.Age       // zero for a read
 	Footprint kv.Footprint
+	Shares    kv.Shares // the keys whose locks a writer offers to share
 	Arrived   clock.Instant
 	Waited    time.Duration // behind other requests for its keys, not counting the present wait
 
 	since  clock.Instant // zero unless it is in a queue
 	serial uint64        // orders the waiters that are otherwise equal
+	// undecidable is a key of Shares on which it waits for pending shares to end, or "". It lets no younger share pass there.
+	undecidable string
+}
+
+// conflicts reports whether w cannot hold its locks together with another transaction.
+func (w *Waiter[T]) conflicts(other kv.Footprint, shares kv.Shares) bool {
+	if !group.Conflict(w.Footprint, other) {
+		return false
+	}
+	common := w.Shares.Keys(func(s *kv.Share) bool { return s.Key.Start != w.undecidable && shares.Has(s) })
+	return len(common) == 0 || group.Conflict(w.Footprint.Without(common), other)
 }
 
 // Queued reports whether the request is waiting in the table.
@@ -68,6 +82,8 @@ type Clock interface {
 type Leader[T any] interface {
 	// Locking returns the locks that unapplied entries will take, and that conflict with a footprint.
 	Locking(kv.Footprint) []group.PrepareRecord
+	// Sharing reports whether the first unapplied entry that will lock a key for writing offers to share its locks.
+	Sharing(key keys.Span) bool
 	// Unlocking reports whether an unapplied entry resolves a transaction.
 	Unlocking(group.RequestID) bool
 	// Last reports whether all the other parts of a prepare's transaction are known to have prepared. Its entry then
@@ -177,7 +193,7 @@ func (t *Table[T]) Wake(set keys.Set) iter.Seq[T] {
 			if !w.Queued() || !t.takesLock(w) {
 				continue
 			}
-			ahead := func(head *Waiter[T]) bool { return head.Queued() && group.Conflict(head.Footprint, w.Footprint) }
+			ahead := func(head *Waiter[T]) bool { return head.Queued() && head.conflicts(w.Footprint, w.Shares) }
 			if slices.ContainsFunc(heads, ahead) && !t.leader.Doomed(w.Owner) {
 				continue
 			}

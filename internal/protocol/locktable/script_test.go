@@ -69,6 +69,7 @@ func (l *leader) Locking(f kv.Footprint) (locks []group.PrepareRecord) {
 	return locks
 }
 
+func (l *leader) Sharing(keys.Span) bool            { return false }
 func (l *leader) Unlocking(id group.RequestID) bool { return slices.Contains(l.resolved, id) }
 func (l *leader) Last(r *request) bool              { return r.last }
 func (l *leader) Doomed(r *request) bool            { return l.state.Doomed(&l.store, r.command.(*group.Prepare)) }

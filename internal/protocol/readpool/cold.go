@@ -20,6 +20,9 @@ func (p *Pool[R]) hasValues(r R, e *replica.Entry, state *group.State) bool {
 	if txn == nil || !txn.NeedsValues() {
 		return true
 	}
+	if state.PendingShares(e.Footprint.Writes) > 0 {
+		return true // the state has the level of such a key, and its verdicts cannot be found ahead of time
+	}
 	if e.Checked != nil || !p.running || txn.MayBeCostly() {
 		return true
 	}

@@ -136,9 +136,11 @@ func withhold(state *group.State, fates []PrepareRecord) {
 	var written keys.Index[int]
 	var held []keys.Span
 	var all []group.Withheld
+	counted := make(map[group.RequestID]keys.Set)
 	for i, l := range inOrder(state.Exhausted.Logged) {
 		if outcome, settled := outcomes[l.Request]; settled && l.Status == group.Prepared {
-			if outcome.Status == group.InDoubt {
+			outcome.Shared = outcome.Shared || l.Shared
+			if outcome.Status == group.InDoubt && !outcome.Shared { // shares do not commit in the order of their prepares
 				outcome.Revision = l.Revision
 			}
 			l.Outcome = outcome
@@ -153,6 +155,9 @@ func withhold(state *group.State, fates []PrepareRecord) {
 		if l.Status == group.Refused || len(writes) == 0 {
 			continue
 		}
+		if l.Txn.Adds() && isRepeat(state, &l, writes, counted) {
+			continue
+		}
 		written.Add(writes, i)
 		// One that has been made is withheld too if it follows another, which would otherwise be applied over it.
 		if !l.Made || follows {
@@ -160,6 +165,18 @@ func withhold(state *group.State, fates []PrepareRecord) {
 		}
 	}
 	state.Hold(keys.NewSet(held...), all...)
+}
+
+// isRepeat reports whether a logged request has been applied, or counted already, and otherwise counts it. One that was sent
+// to two leaders is in both their logs.
+func isRepeat(state *group.State, l *group.Logged, writes keys.Set, counted map[group.RequestID]keys.Set) bool {
+	outcome, _ := state.QueryStatus(l.Request, writes)
+	applied := len(l.Keys) == 0 && outcome.Status == group.Done // the record of a prepare may only have been conceded
+	if applied || counted[l.Request].Overlaps(writes) {
+		return true
+	}
+	counted[l.Request] = keys.NewSet(slices.Concat(counted[l.Request], writes)...)
+	return false
 }
 
 // inOrder returns the writes of several logs in the order of their revisions.

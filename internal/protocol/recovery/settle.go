@@ -166,6 +166,7 @@ func (t *tally) add(record PrepareRecord, own keys.Set, complete bool) {
 func (t *tally) addVote(record PrepareRecord) {
 	t.Revision, t.earliest = max(t.Revision, record.Revision), min(cmp.Or(t.earliest, record.Revision), record.Revision)
 	t.verdicts, t.unchecked = t.verdicts.Combine(record.Verdicts), t.unchecked || record.Index > 0
+	t.Shared = t.Shared || record.Shared
 }
 
 // lostOutcome returns the outcome of a transaction that is in doubt.
@@ -175,8 +176,11 @@ func (t *tally) lostOutcome() group.Outcome {
 	switch {
 	case t.whole != nil:
 		outcome.Whole, outcome.Verdicts = true, t.whole.Verdicts
+		if t.whole.Shared {
+			outcome.Shared, outcome.Revision = true, t.whole.Revision
+		}
 	case len(missing)+len(t.doubted) == 0 && t.Home == nil && !t.unchecked:
-		outcome.Whole, outcome.Verdicts = true, t.verdicts
+		outcome.Whole, outcome.Verdicts, outcome.Shared = true, t.verdicts, t.Shared
 	}
 	return outcome
 }

@@ -26,9 +26,9 @@ import (
 // maxListed bounds the bytes of a replica's list of its unconfirmed writes. That is only for the operator's report.
 const maxListed = maxAccount / 2
 
-// mayKeep reports whether an unconfirmed prepare may be kept. One with an add is withheld even if it has committed. Its
-// verdict may rest on a write that is lost, and if it were made and withheld as well, it would count twice.
-func mayKeep(p *group.Prepare) bool { return !p.Txn.Adds() }
+// mayKeep reports whether an unconfirmed prepare may be kept. One with a share or an add is withheld even if it has committed.
+// Its verdict may rest on a write that is lost, and an add that was made and withheld as well would count twice.
+func mayKeep(p *group.Prepare) bool { return !p.Shares && !p.Txn.Adds() }
 
 // distrusts reports whether the true log may differ from the end of a replica's. It cannot if every majority of the voters
 // has a survivor: the best log then has each committed entry, and nothing that it holds can have been refused.

@@ -52,8 +52,8 @@ type lockStatus struct {
 	queries    []*Request // of other groups, which wait for one of those; see home.go
 }
 
-// settleLocks returns the transactions that hold locks on a read's keys and have committed. It reports false if some
-// lock that could matter is still in doubt, and the read then waits.
+// settleLocks returns the transactions that hold locks on a read's keys and have committed, and the writes that are parked
+// among them. It reports false if some lock that could matter is still in doubt, and the read then waits.
 func (r *readPath) settleLocks(req *Request) (commits []kv.Commit, known bool) {
 	req.awaitedLock = nil
 	locks := r.replica.State().LocksAgainst(req.Footprint)
@@ -67,9 +67,10 @@ func (r *readPath) settleLocks(req *Request) (commits []kv.Commit, known bool) {
 		matters = max(matters, req.freshTo)
 	}
 	slices.SortFunc(locks, locktable.CompareLocks)
+	locks = slices.Compact(locks)
 	var latest *group.PrepareRecord
-	doubted := 0
-	for _, lock := range slices.Compact(locks) {
+	var doubted []*group.PrepareRecord
+	for _, lock := range locks {
 		if lock.Revision > matters || lock.Request == req.Txn {
 			continue
 		}
@@ -77,17 +78,26 @@ func (r *readPath) settleLocks(req *Request) (commits []kv.Commit, known bool) {
 		case status.outcome.Status == group.Done:
 			commits = append(commits, lock.Commit(status.outcome))
 		case status.outcome.Status == 0 && !status.unprepared.covers(req):
-			r.inquire(req, lock, status)
-			if doubted++; latest == nil || lock.Revision > latest.Revision {
+			doubted = append(doubted, lock)
+			if latest == nil || lock.Revision > latest.Revision {
 				latest = lock
 			}
 		}
 	}
-	if known = doubted == 0; doubted > manyLocks {
+	if len(doubted) > manyLocks {
 		req.awaitedLock = latest
 	}
+	// A hot key has thousands of shares. They are resolved about as soon as an inquiry would end, so a read first waits for that.
+	patient := len(doubted) > manyLocks && req.retries == 0
+	for _, lock := range doubted {
+		if !patient || !lock.Shared {
+			r.inquire(req, lock, r.statusOf(lock))
+		}
+	}
+	known = len(doubted) == 0
 	switch {
 	case known:
+		commits = append(commits, group.Parked(locks, req.Footprint.All, matters)...)
 	case r.locks.Await(&req.Waiter) == locktable.Stuck:
 		r.answer(req, wire.Reply{Failure: kv.Locked})
 	case req.retries > 0 && req.forwarded == nil:
@@ -175,7 +185,11 @@ func (r *readPath) released(id group.RequestID) {
 		return
 	}
 	for set := range r.replica.State().Prepared(id) {
-		r.wakeReaders(set)
+		for _, w := range r.locks.Readers(set) {
+			if lock := w.Owner.awaitedLock; lock == nil || lock.Status != group.Prepared || lock.Request == id {
+				r.advance(w.Owner)
+			}
+		}
 	}
 }
 

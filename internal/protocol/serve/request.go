@@ -30,6 +30,7 @@ type Request struct {
 	costly   bool          // its comparisons have been tried, and were not cheap
 	addsKeys *bool         // whether it writes a new key; nil until that has been looked up
 	paced    bool          // it has been charged to the allowance of a replica that must not fall far behind
+	offered  bool          // its Shares have been worked out
 	copies   int           // the most bytes of stored values that it may copy, when that was last worked out
 
 	// For the read path.

@@ -78,7 +78,7 @@ func (w *writePath) resolveIfDecided(id group.RequestID) {
 		return
 	default:
 		outcome := own.With(r.others)
-		resolve.Revision, resolve.Verdicts = outcome.Revision, outcome.Verdicts
+		resolve.Revision, resolve.Verdicts, resolve.Shared = outcome.Revision, outcome.Verdicts, outcome.Shared
 	}
 	w.unlock(resolve)
 }

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -19,8 +20,9 @@ import (
 type writePath struct {
 	*table
 	admissionState
-	resolutions map[group.RequestID]*Resolution // bounded by Knobs.MaxEarlyResolutions
-	keepsDamage bool                            // see Handler.SetKeepsDamage
+	resolutions  map[group.RequestID]*Resolution // bounded by Knobs.MaxEarlyResolutions
+	keepsDamage  bool                            // see Handler.SetKeepsDamage
+	sharingUntil clock.Instant                   // until then, every prepare offers to share its locks
 }
 
 // start begins an attempt at a request that needs the leader.
@@ -130,7 +132,7 @@ func (w *writePath) inLog(req *Request) bool {
 
 // acquire reports whether the lock table lets a write or a prepare be proposed now. If not, it has been queued or ended.
 func (w *writePath) acquire(req *Request) bool {
-	decision := w.locks.Acquire(&req.Waiter)
+	decision := w.lock(req)
 	if decision.Ahead > 0 && !w.admitToQueue(req, decision) {
 		return false
 	}
@@ -181,6 +183,9 @@ func (w *writePath) propose(req *Request, command group.Request) {
 			w.resolveEarly(req.Txn, req.Footprint.All, prepare.Everywhere)
 		}
 		command = w.withOthers(prepare, req)
+	}
+	if len(req.Shares) > 0 {
+		command = sharing(command)
 	}
 	// The replica that has forwarded the request gets direct acks, and so need not wait for the leader's reply.
 	var direct plan.NodeID
@@ -247,11 +252,19 @@ func (w *writePath) applied(e *replica.Entry) {
 	}
 }
 
-// wake starts again the writers that may now be able to get some keys.
+// wake starts again the writers that may now be able to get some keys. Those that wait for a crowd of shares are left until
+// the next tick, since going through them all whenever one ends would take quadratic time.
 func (w *writePath) wake(set keys.Set) {
-	if !w.locks.Wanted(set) {
-		return
+	switch {
+	case !w.locks.Wanted(set):
+	case w.replica.State().PendingShares(set) > manyLocks:
+		w.locks.Touch(set)
+	default:
+		w.wakeNow(set)
 	}
+}
+
+func (w *writePath) wakeNow(set keys.Set) {
 	for req := range w.locks.Wake(set) {
 		w.start(req)
 	}
@@ -274,7 +287,7 @@ func (w *writePath) absorbRepeat(req *Request) bool {
 }
 
 func (w *writePath) tick(committed commitsKnown) {
-	w.wake(w.locks.Changed())
+	w.wakeNow(w.locks.Changed())
 	w.expireResolutions()
 	if w.replica.Leads() {
 		w.recoverLocks(committed)

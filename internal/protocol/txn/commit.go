@@ -124,7 +124,7 @@ func (a *attempt) decided(outcome tally, ifRefused error) {
 	}
 	switch {
 	case outcome.Status == group.Done:
-		c.answer(op, a.id, outcome.Outcome)
+		a.answerOnceClosed(outcome)
 	case outcome.Status == group.Refuted:
 		c.refuted(op, outcome.Revision)
 	case outcome.Status == group.InDoubt:

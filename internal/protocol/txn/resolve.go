@@ -39,6 +39,7 @@ type tally struct {
 	leaders    []route.Leader // of the first few groups to answer, if they have said
 	allLeaders bool           // it has that of every group
 	outranked  plan.Session   // as in the wire.Reply of a refusal
+	shared     []sharedPart
 }
 
 // poll sends a job's requests, whose replies are prepare records, and calls done with the outcome. That is Done if the
@@ -52,13 +53,20 @@ func (r *resolver) poll(job *route.Job, done func(tally, error)) {
 // collect adds prepare records to a sum, until they are all in or one shows the outcome by itself.
 func (r *resolver) collect(job *route.Job, sum group.Outcome, done func(tally, error)) {
 	var leaders []route.Leader
+	var shared []sharedPart
 	replies := 0
 	job.Each = func(span keys.Span, reply *wire.Reply) {
 		record := reply.Outcome
 		if record.Status != group.Prepared {
 			job.Cancel()
-			done(tally{Outcome: record, reason: reply.Failure, outranked: reply.Outranked}, nil)
+			if record.Shared { // it does not say where
+				shared = []sharedPart{{span: keys.Users}}
+			}
+			done(tally{Outcome: record, reason: reply.Failure, outranked: reply.Outranked, shared: shared}, nil)
 			return
+		}
+		if record.Shared {
+			shared = append(shared, sharedPart{span, record.Revision})
 		}
 		sum = sum.With(record)
 		replies++
@@ -66,7 +74,9 @@ func (r *resolver) collect(job *route.Job, sum group.Outcome, done func(tally, e
 			leaders = append(slices.Grow(leaders, max(min(len(job.Keys), maxLeaders)-len(leaders), 0)), route.Leader{Span: span, Node: reply.Leader})
 		}
 	}
-	job.Done = func(err error) { done(tally{Outcome: sum, leaders: leaders, allLeaders: len(leaders) == replies}, err) }
+	job.Done = func(err error) {
+		done(tally{Outcome: sum, leaders: leaders, allLeaders: len(leaders) == replies, shared: shared}, err)
+	}
 	r.Router.Start(job)
 }
 

@@ -1109,7 +1109,7 @@ var bugs = []bug{
 	},
 	{
 		"recover-frees-locks", "protocol/group/request.go",
-		"s.Hold(record.writes, outcome.withhold(record.Revision, txn))",
+		"s.Hold(record.writes, outcome.withhold(outcome.Revision, txn))",
 		"",
 	},
 	{
