@@ -55,6 +55,7 @@ func chaosCommand() *cobra.Command {
 	flags.Uint64Var(&f.run.Seed, "seed", 0, "chooses the faults, changes and requests (default the time)")
 	flags.Float64Var(&f.run.Rate, "rate", chaos.DefaultRate, "tasks a second, each of up to three requests")
 	flags.BoolVar(&f.run.Changes, "changes", true, "force switches, leader moves, splits and merges")
+	flags.BoolVar(&f.run.Adds, "adds", true, "sell out one count of places after another, by adds from every site")
 	flags.BoolVar(&f.run.Leases, "leases", true, "take leases, and contend with them for a lock and in an election")
 	flags.BoolVar(&f.run.Restores, "restores", true, "back up, delete and restore a prefix, over and over (not with --cluster)")
 	flags.StringSliceVar(&f.run.Faults, "faults", chaos.FaultNames(), "the kinds of fault, or none")

@@ -30,6 +30,7 @@ type Config struct {
 	Seed      uint64  // fixes the faults, changes and tasks, but not how they interleave
 	Changes   bool    // force switches, leader moves, splits and merges
 	Leases    bool    // take leases, and contend with them for a lock and in an election
+	Adds      bool    // sell out one count of places after another, by adds
 	Restores  bool    // back up, delete and restore a prefix, over and over; only Run does
 	Faults    []string
 	EachFault bool // go on past the duration until every kind in Faults has been used
@@ -174,6 +175,9 @@ func record(
 			}
 			load.rent(loading, finally, &following, c.Seed, i)
 		})
+	}
+	if c.Adds {
+		following.Go(func() { load.sellOften(loading, finally, c.Changes) })
 	}
 	var unrestored error
 	if c.binary != "" {

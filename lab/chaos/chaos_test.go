@@ -110,6 +110,7 @@ func checkRunOn(t *testing.T, nodesPerSite int, lasts time.Duration, faults ...s
 		Seed:      1,
 		Changes:   true,
 		Leases:    true,
+		Adds:      true,
 		Restores:  true,
 		Faults:    faults,
 		EachFault: true,

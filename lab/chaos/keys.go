@@ -49,6 +49,13 @@ func (k Keys) receipt(shelf, era int, value string) string { return k.era(shelf,
 // lock returns the name of the lock, or of the election. Their keys are on no shelf.
 func (k Keys) lock(n int) string { return k.Prefix + [...]string{"lock", "election"}[n] }
 
+// sailings and bookings return the prefixes of the counts of places, and of the markers of one. They too are on no shelf.
+func (k Keys) sailings() string { return k.Prefix + "sailing/" }
+
+func (k Keys) bookings(sailing int) string {
+	return fmt.Sprintf("%sreservation/%d/", k.Prefix, sailing)
+}
+
 // inside returns an unused key that is in a span and on a shelf, or "" if it finds none.
 func (k Keys) inside(s history.Span, value string) string {
 	for shelf := range Shelves {

@@ -19,6 +19,7 @@ type line struct {
 	Change  *Change  `json:"change,omitempty"`
 	Watch   *Watch   `json:"watch,omitempty"`
 	Lease   *Tenancy `json:"lease,omitempty"`
+	Sailing *Sailing `json:"sailing,omitempty"`
 	Restore *Restore `json:"restore,omitempty"`
 	Stall   *Stall   `json:"stall,omitempty"`
 	Plan    *Plan    `json:"plan,omitempty"`
@@ -75,6 +76,9 @@ func (r *Recorder) Change(change Change) { r.lines <- line{Change: &change} }
 
 // Tenancy records a lease that is over.
 func (r *Recorder) Tenancy(t Tenancy) { r.lines <- line{Lease: &t} }
+
+// Sailing records a sailing that has sold out.
+func (r *Recorder) Sailing(s Sailing) { r.lines <- line{Sailing: &s} }
 
 // Watch records a watch that is over.
 func (r *Recorder) Watch(watch Watch) { r.lines <- line{Watch: &watch} }
@@ -163,6 +167,8 @@ func (h *History) load(recorder int, path string) error {
 			h.Watches = append(h.Watches, *l.Watch)
 		case l.Lease != nil:
 			h.Leases = append(h.Leases, *l.Lease)
+		case l.Sailing != nil:
+			h.Sailings = append(h.Sailings, *l.Sailing)
 		case l.Restore != nil:
 			h.Restores = append(h.Restores, *l.Restore)
 		case l.Stall != nil:

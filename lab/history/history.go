@@ -266,6 +266,7 @@ type History struct {
 	Watches  []Watch
 	Leases   []Tenancy
 	Restores []Restore
+	Sailings []Sailing
 	Stalls   []Stall
 	Plans    []Plan // at most one for each recorder
 	// Uncertainty is how far any recorder's clock may have been from the true time.

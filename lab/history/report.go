@@ -31,6 +31,7 @@ const (
 	Leases
 	Locks
 	Restores
+	Adds
 	promiseCount
 )
 
@@ -53,6 +54,7 @@ func (p Promise) String() string {
 		Leases:          "  a lease ends, and not early",
 		Locks:           "  a lock has one holder",
 		Restores:        "  a restore is all or nothing",
+		Adds:            "  adds sell out exactly",
 	}[p]
 }
 
@@ -138,6 +140,7 @@ func Check(h *History) *Report {
 	remade.checkWatches(&r.Verdicts[Watches])
 	h.checkLeases(&r.Verdicts[Leases], &r.Verdicts[Locks])
 	h.checkRestores(&r.Verdicts[Restores])
+	h.checkSailings(&r.Verdicts[Adds])
 	r.checkCoverage(h)
 	return r
 }
