@@ -46,7 +46,7 @@ func (b *Bench) audit(v *verdict) {
 		}
 		if t.Money {
 			v.audited(t.Name, checkTotal(t, pass))
-		} else if b.cfg.AuditAll {
+		} else if b.cfg.AuditAll || t.Places > 0 {
 			_, err := pass()
 			v.audited(t.Name, err)
 		}

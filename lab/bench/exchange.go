@@ -18,8 +18,9 @@ import (
 // An exchange sends one request at a time about a set of rows, and has the oracle judge each answer.
 // It reuses its buffers: a request has been encoded by the time that the call returns.
 type exchange struct {
-	oracle *oracle.Oracle
-	site   *client.Site
+	oracle   *oracle.Oracle
+	site     *client.Site
+	siteName string // needed only for bookings
 
 	table    *oracle.Table
 	deadline time.Time
@@ -176,6 +177,8 @@ func (e *exchange) perform(op workload.Op, amount int32) (conflicts int, err err
 		return 0, e.readRange()
 	case workload.Multiget:
 		return 0, e.readTxn()
+	case workload.Book:
+		return 0, e.book()
 	case workload.Put, workload.Batch:
 		_, err := e.write(false)
 		return 0, err

@@ -158,7 +158,7 @@ func (p *play) wake(alarm *alarm, due, lastWoke time.Duration) time.Duration {
 }
 
 func (p *play) newWorker(site int) func(workload.Arrival) {
-	e := &exchange{oracle: p.oracle, site: p.clients[site]}
+	e := &exchange{oracle: p.oracle, site: p.clients[site], siteName: p.cfg.Workload.Sites[site]}
 	source := rand.NewPCG(0, 0)
 	rng := rand.New(source)
 	var rows []workload.Row

@@ -158,11 +158,38 @@ func (e *exchange) write(then func(applied bool, err error)) {
 	})
 }
 
+// book takes one place in each row, and puts a new record for the booking.
+func (e *exchange) book() {
+	id := e.oracle.Begin()
+	key := keys.User(string(e.table.AppendBookingKey(nil, e.workload.Sites[e.site], uint64(id))))
+	txn := &kv.Txn{If: []kv.Compare{missing(key)}, Then: []kv.Op{putOp(key, string(e.table.AppendRecord(nil, id)))}}
+	for _, r := range e.rows {
+		e.table.Book(r.row)
+		txn.Then = append(txn.Then, addOp(r.key, spec.TakeOnePlace))
+	}
+	txn.CompareBounds()
+	e.send(txn, 0, func(result kv.Result, err error) {
+		mayBeFull := false
+		for _, r := range e.rows {
+			if err == nil && result.Succeeded {
+				err = e.table.Booked(r.row)
+			}
+			mayBeFull = mayBeFull || e.table.MayBeFull(r.row)
+		}
+		if err == nil && !result.Succeeded && !mayBeFull {
+			err = e.table.Wrong(oracle.Undersold, e.rows[0].row, "a booking was refused while there was room")
+		}
+		e.end(err)
+	})
+}
+
 // perform carries out one of a workload's operations.
 func (e *exchange) perform(op spec.Op) {
 	switch op {
 	case spec.Get, spec.Multiget, spec.Scan:
 		e.read(op == spec.Scan, e.end)
+	case spec.Book:
+		e.book()
 	case spec.Put, spec.Batch:
 		e.write(func(_ bool, err error) { e.end(err) })
 	default:

@@ -135,7 +135,7 @@ func (s *sketch) load(w *workload.Workload) {
 
 // perform returns the latency of one of a stream's operations.
 func (s *sketch) perform(site int, stream *workload.Stream, keys []string) (latency time.Duration) {
-	if stream.Op != workload.Put && stream.Op != workload.Batch {
+	if !slices.Contains([]workload.Op{workload.Put, workload.Batch, workload.Book}, stream.Op) {
 		latency += s.request(site, false, stream.Table.Bytes, keys...)
 	}
 	if stream.Op != workload.Get && stream.Op != workload.Multiget && stream.Op != workload.Scan {

@@ -100,7 +100,7 @@ func ParseWith(text []byte, scale Scale, open func(string) (*topology.Topology, 
 func (w *Workload) addTable(name string, node *yaml.Node) error {
 	t := &Table{Name: name, Index: len(w.Tables)}
 	var rows int
-	if err := field.Decode(node, field.Targets{"rows": &rows, "bytes": &t.Bytes}, "rows", "bytes"); err != nil {
+	if err := field.Decode(node, field.Targets{"rows": &rows, "bytes": &t.Bytes, "places": &t.Places}, "rows", "bytes"); err != nil {
 		return err
 	}
 	perSite := math.Round(float64(rows)*w.Scale.Rows) / float64(len(w.Sites))
@@ -113,6 +113,11 @@ func (w *Workload) addTable(name string, node *yaml.Node) error {
 		return field.Invalid("rows", "give at most %d for each site", maxRowsPerSite)
 	case t.Bytes < 1 || t.Bytes > maxValueBytes:
 		return field.Invalid("bytes", "give a size from 1 to %d", maxValueBytes)
+	case t.Places < 0:
+		return field.Invalid("places", "give a number above 0")
+	}
+	if t.Places > 0 { // so that a row fills at the same point of a run
+		t.Places = max(int(float64(t.Places)*w.Scale.Rate*w.Scale.Time), 1)
 	}
 	t.RowsPerSite = max(int(perSite), 1)
 	for _, site := range w.Sites {
@@ -211,6 +216,10 @@ func (s *Stream) validate(sites []string) error {
 		return field.Invalid("rate", "give a number from 0 to %.0f", maxRate)
 	case !slices.Contains(allOps, s.Op):
 		return field.Invalid("op", "%q is not one of %v", s.Op, allOps)
+	case s.Op == Book && s.Table.Places == 0:
+		return field.Invalid("op", "book needs a table with places")
+	case s.Table.Places > 0 && slices.Contains([]Op{Put, Batch, Update, Transfer}, s.Op):
+		return field.Invalid("op", "only book may write %s, which has places", s.Table.Name)
 	case homes == 0:
 		return field.Invalid("home", "%q means no site; use own, other, any or one of %v", s.Home, sites)
 	case !(0 <= s.Span[0] && s.Span[0] < s.Span[1] && s.Span[1] <= 1):
@@ -227,6 +236,8 @@ func (s *Stream) validate(sites []string) error {
 		most = rows
 	case Transfer:
 		least = 2
+	case Book:
+		most = min(most, MaxTxnKeys-1)
 	}
 	if s.Keys < least || s.Keys > most {
 		return field.Invalid("keys", "%s of these %d rows a site takes at least %d and at most %d, not %d",

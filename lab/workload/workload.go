@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -37,6 +38,7 @@ type Table struct {
 	RowsPerSite int
 	Bytes       int
 	Money       bool // transfers use it, so its total must never change
+	Places      int  // if set, each row is a number that starts at this, and only bookings write it
 	prefixes    []string
 }
 
@@ -57,6 +59,14 @@ func (t *Table) AppendKey(dst []byte, row Row) []byte {
 		dst[i] += byte(n % 10)
 	}
 	return dst
+}
+
+// TakeOnePlace is the add that a booking makes to each of its rows.
+const TakeOnePlace = "add -1 min 0"
+
+// AppendBookingKey appends the key of a site's booking of the table's places, <table>-booking/<site>/<id>, to dst.
+func (t *Table) AppendBookingKey(dst []byte, site string, id uint64) []byte {
+	return fmt.Appendf(dst, "%s-booking/%s/%016x", t.Name, site, bits.Reverse64(id))
 }
 
 // Phase is a stretch of steady traffic. For its first Ramp, it blends in from the phase before.
@@ -103,9 +113,10 @@ const (
 	Update   Op = "update"
 	Transfer Op = "transfer"
 	Scan     Op = "scan"
+	Book     Op = "book"
 )
 
-var allOps = []Op{Get, Put, Multiget, Batch, Update, Transfer, Scan}
+var allOps = []Op{Get, Put, Multiget, Batch, Update, Transfer, Scan, Book}
 
 // The homes that are not the name of a site.
 const (

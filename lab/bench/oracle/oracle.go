@@ -16,6 +16,7 @@ package oracle
 import (
 	"fmt"
 	"hash/fnv"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
@@ -35,6 +36,8 @@ const (
 	BadRevision  Kind = "bad revision"
 	LostUpdate   Kind = "lost update"
 	TotalChanged Kind = "total changed"
+	Oversold     Kind = "oversold"
+	Undersold    Kind = "undersold"
 	Malformed    Kind = "malformed"
 )
 
@@ -78,7 +81,7 @@ func New(tables []*workload.Table, alone bool) *Oracle {
 		name.Write([]byte(t.Name))
 		o.tables = append(o.tables, &Table{
 			Table: t, oracle: o, salt: name.Sum64(), floors: make([]atomic.Uint64, t.Rows()),
-			written: make([]atomic.Uint64, t.Rows()/64+1),
+			written: make([]atomic.Uint64, t.Rows()/64+1), counts: make([]count, t.Rows()*min(t.Places, 1)),
 		})
 	}
 	return o
@@ -106,6 +109,7 @@ type Table struct {
 	salt    uint64
 	floors  []atomic.Uint64 // of Floor, by row; each only rises
 	written []atomic.Uint64 // a bit for each row of which this process has had a write acknowledged
+	counts  []count         // by row, if the table has places
 }
 
 // ValueBytes is the size of the table's values.
@@ -113,14 +117,30 @@ func (t *Table) ValueBytes() int { return max(t.Bytes, MinValueBytes) }
 
 // AppendValue appends the value that a write gives to a row.
 func (t *Table) AppendValue(dst []byte, row workload.Row, id WriteID, balance int32) []byte {
+	if t.Places > 0 {
+		return strconv.AppendInt(dst, int64(t.Places), 10)
+	}
 	return appendValue(dst, t.ValueBytes(), t.identity(row), id, balance)
 }
 
+// AppendRecord appends the value of a booking.
+func (t *Table) AppendRecord(dst []byte, id WriteID) []byte {
+	return appendValue(dst, t.ValueBytes(), t.salt, id, 0)
+}
+
 // Floor must be called before a request is sent, and its result kept for judging the answer.
-func (t *Table) Floor(row workload.Row) Floor { return Floor(t.floors[row].Load()) }
+func (t *Table) Floor(row workload.Row) Floor {
+	if t.Places > 0 {
+		return t.taken(row)
+	}
+	return Floor(t.floors[row].Load())
+}
 
 // Read judges a value that was read, and returns the balance in it.
 func (t *Table) Read(row workload.Row, before Floor, value []byte, revision int64) (int32, error) {
+	if t.Places > 0 {
+		return 0, t.readPlaces(row, before, value)
+	}
 	id, balance, ok := parseValue(value, t.ValueBytes(), t.identity(row))
 	if !ok {
 		return 0, t.Wrong(NeverWritten, row, "no client wrote these %d bytes to it", len(value))
@@ -195,7 +215,7 @@ func (t *Table) Wrong(kind Kind, row workload.Row, format string, args ...any) e
 // raise lifts a row's floor if the new one has a later revision, and returns the floor it found.
 func (t *Table) raise(row workload.Row, to Floor) Floor {
 	for {
-		found := t.Floor(row)
+		found := Floor(t.floors[row].Load())
 		if found.revision() >= to.revision() || t.floors[row].CompareAndSwap(uint64(found), uint64(to)) {
 			return found
 		}
