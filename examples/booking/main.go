@@ -1,5 +1,6 @@
 // Booking books a shipment with etcd's own client: in one transaction it takes space on a sailing
-// and records the shipment, or does neither. The two keys may be led from different continents.
+// and records the shipment, or does neither. The two keys may be led from different continents, and
+// any number of regions may book the same sailing at once.
 //
 //	go run ./cmd/shapeshift node &
 //	go run ./examples/booking --shipment HL-1001 --containers 40
@@ -10,16 +11,15 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"strconv"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/client/v3/clientv3util"
 )
 
 const (
-	sailing  = "berth/genoa-newark/taken"
-	capacity = 100 // containers
+	sailing  = "berth/genoa-newark/left"
+	capacity = "100" // containers
 )
 
 func main() {
@@ -37,29 +37,36 @@ func main() {
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
 
-	var outcome string
-	// STM runs the function again if another client changes a key that it has read.
-	_, err = concurrency.NewSTM(client, func(stm concurrency.STM) (err error) {
-		outcome, err = book(stm, *shipment, uint64(*containers))
-		return err
-	}, concurrency.WithAbortContext(ctx))
+	// An add needs its key to exist. A real application would create it with the sailing.
+	if _, err := client.Txn(ctx).If(clientv3util.KeyMissing(sailing)).Then(clientv3.OpPut(sailing, capacity)).Commit(); err != nil {
+		log.Fatal(err)
+	}
+	outcome, err := book(ctx, client, *shipment, *containers)
 	if err != nil {
 		log.Fatal(err)
 	}
 	fmt.Println(outcome)
 }
 
-// book is safe to run again after an error that leaves the outcome unknown: it books a shipment once.
-func book(stm concurrency.STM, shipment string, containers uint64) (outcome string, err error) {
+// book is safe to run again after an error that leaves the outcome unknown. An add that is repeated counts
+// twice, so the shipment's own key serves as a marker: the add is made only if that is missing.
+func book(ctx context.Context, client *clientv3.Client, shipment string, containers uint) (outcome string, err error) {
 	key := "ship/genoa/" + shipment
-	if stm.Get(key) != "" {
+	result, err := client.Txn(ctx).
+		If(clientv3util.KeyMissing(key)).
+		Then(
+			clientv3.OpPut(sailing, fmt.Sprintf("add -%d min 0", containers), clientv3.WithIgnoreValue()),
+			clientv3.OpPut(key, fmt.Sprintf(`{"to": "newark", "containers": %d}`, containers)),
+		).
+		Else(clientv3.OpGet(key)). // the shipment exists, or the add would have gone below its bound
+		Commit()
+	switch {
+	case err != nil:
+		return "", err
+	case result.Succeeded:
+		return "booked " + shipment, nil
+	case result.Responses[0].GetResponseRange().Count > 0:
 		return shipment + " is already booked", nil
 	}
-	taken, _ := strconv.ParseUint(stm.Get(sailing), 10, 64) // zero until the first booking
-	if containers > capacity-taken {
-		return "", fmt.Errorf("the sailing has room for only %d containers", capacity-taken)
-	}
-	stm.Put(sailing, fmt.Sprint(taken+containers))
-	stm.Put(key, fmt.Sprintf(`{"to": "newark", "containers": %d}`, containers))
-	return fmt.Sprintf("booked %s; room for %d more", shipment, capacity-taken-containers), nil
+	return "", fmt.Errorf("the sailing has no room for %d containers", containers)
 }

@@ -4,9 +4,9 @@ package recipes
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -48,37 +48,21 @@ func Load(ctx context.Context, c *clientv3.Client, puts []clientv3.Op) error {
 	return nil
 }
 
-// Increment adds one to the part of the counter that belongs to the caller's site.
-func Increment(ctx context.Context, c *clientv3.Client, site string) error {
-	key := "ship/" + site + "/count"
-	_, err := concurrency.NewSTM(c, func(stm concurrency.STM) error {
-		n, _ := strconv.Atoi(stm.Get(key)) // 0 if missing
-		stm.Put(key, strconv.Itoa(n+1))
-		return nil
-	}, concurrency.WithAbortContext(ctx))
-	return err
-}
-
-// Total adds up the parts of the counter, from one snapshot.
-func Total(ctx context.Context, c *clientv3.Client, sites []string) (total int, err error) {
-	var gets []clientv3.Op
-	for _, site := range sites {
-		gets = append(gets, clientv3.OpGet("ship/"+site+"/count"))
-	}
-	parts, err := c.Txn(ctx).Then(gets...).Commit()
-	if err != nil {
-		return 0, err
-	}
-	for _, part := range parts.Responses {
-		for _, kv := range part.GetResponseRange().Kvs {
-			n, err := strconv.Atoi(string(kv.Value))
-			if err != nil {
-				return 0, err
-			}
-			total += n
+// Take takes n places from a count, at most once for each marker key, and reports whether they have been taken.
+func Take(ctx context.Context, c *clientv3.Client, count, marker string, n int) (taken bool, err error) {
+	take := clientv3.OpPut(count, fmt.Sprintf("add %d min 0", -n), clientv3.WithIgnoreValue())
+	for {
+		result, err := c.Txn(ctx).If(clientv3util.KeyMissing(marker)).
+			Then(take, clientv3.OpPut(marker, "")).
+			Else(clientv3.OpGet(marker)).Commit()
+		switch {
+		case err == nil:
+			return result.Succeeded || result.Responses[0].GetResponseRange().Count > 0, nil
+		case !transient(err):
+			return false, err
 		}
+		time.Sleep(rand.N(time.Second))
 	}
-	return total, nil
 }
 
 // ReadRecent reads a key as it was one second ago, by the caller's clock.

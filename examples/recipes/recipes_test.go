@@ -7,6 +7,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,19 +138,27 @@ func testLoad(s store) {
 	}
 }
 
+// Each site asks for three places twice, under the same markers. There is room for twelve of the fifteen.
 func testCounter(s store) {
-	var sites []string
+	s.put(s.client("rotterdam"), "count/left", "12")
+	var taken atomic.Int64
 	var writers errgroup.Group
 	for _, n := range s.lab.Nodes {
-		sites = append(sites, n.Site)
 		c := s.client(n.Site)
-		for range 3 {
-			writers.Go(func() error { return Increment(s.ctx, c, n.Site) })
+		for i := range 6 {
+			writers.Go(func() error {
+				ok, err := Take(s.ctx, c, "count/left", fmt.Sprint("ship/", n.Site, "/taken/", i/2), 1)
+				if ok {
+					taken.Add(1)
+				}
+				return err
+			})
 		}
 	}
 	must(s.T, writers.Wait())
-	if total, err := Total(s.ctx, s.client("longbeach"), sites); err != nil || total != 15 {
-		s.Errorf("the total is %d, want 15 (%v)", total, err)
+	left, err := s.client("longbeach").Get(s.ctx, "count/left")
+	if must(s.T, err); taken.Load() != 2*12 || string(left.Kvs[0].Value) != "0" {
+		s.Errorf("%d calls had their place, and %s are left", taken.Load(), left.Kvs[0].Value)
 	}
 }
 

@@ -139,13 +139,15 @@ func (s *store) testYCSB(t *testing.T, binary string) {
 }
 
 func (s *store) testExample(t *testing.T, binary string) {
-	for i, step := range []struct{ shipment, want string }{
-		{"1", "booked 1; room for 60 more"},
-		{"1", "1 is already booked"},
-		{"2", "booked 2; room for 20 more"},
-		{"3", "the sailing has room for only 20 containers"},
+	for i, step := range []struct{ shipment, containers, want string }{
+		{"1", "40", "booked 1"},
+		{"1", "40", "1 is already booked"},
+		{"2", "40", "booked 2"},
+		{"3", "21", "the sailing has no room for 21 containers"},
+		{"3", "20", "booked 3"},
+		{"4", "1", "the sailing has no room for 1 containers"},
 	} {
-		got, _ := try(t, "", binary, "--endpoint", s.node(i).Client, "--shipment", step.shipment)
+		got, _ := try(t, "", binary, "--endpoint", s.node(i).Client, "--shipment", step.shipment, "--containers", step.containers)
 		if strings.TrimSpace(got) != step.want {
 			t.Fatalf("got %q, want %q", got, step.want)
 		}
