@@ -1,21 +1,36 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // A cut link makes each commit a little slower than the transactions come. Each then holds one key while it waits for
 // its other, and so passes all of its own wait on to the next.
 func TestWaitsForLocksDoNotAddUpWhileALinkIsCut(t *testing.T) {
 	t.Parallel()
-	usual := slowestOfChain(t, func(*script) {})
+	checkChain(t, 1)
+}
+
+// A transaction that writes a key twice cannot share its lock, just as one that compares it cannot.
+func TestWaitsForExclusiveLocksDoNotAddUpWhileALinkIsCut(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-lock-backlog.md", `with the leaders' link cut, a transaction took`) {
+		return
+	}
+	checkChain(t, 2)
+}
+
+func checkChain(t *testing.T, putsPerKey int) {
+	usual := slowestOfChain(t, putsPerKey, func(*script) {})
 	if usual > bound/4 {
 		t.Fatalf("a transaction took %v with no fault", usual)
 	}
-	took := slowestOfChain(t, func(s *script) {
+	took := slowestOfChain(t, putsPerKey, func(s *script) {
 		s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return min(from, to) == 3 && max(from, to) == 4 })
 	})
 	t.Logf("the slowest took %v, and %v with the link cut", usual, took)
@@ -26,7 +41,7 @@ func TestWaitsForLocksDoNotAddUpWhileALinkIsCut(t *testing.T) {
 
 // slowestOfChain has transactions each write a key in two groups, which are led from distant sites, and share one key with
 // the next. So no key has more than two writers. It returns the longest that one took, with some trouble after the first few.
-func slowestOfChain(t *testing.T, trouble func(*script)) (longest time.Duration) {
+func slowestOfChain(t *testing.T, putsPerKey int, trouble func(*script)) (longest time.Duration) {
 	s := startScript(t, newWorld(*firstFlag, nil), []int{1, 1, 1, 1, 1}, func(from, to int) time.Duration {
 		return fiveRegions[from][to] * time.Millisecond
 	})
@@ -40,7 +55,7 @@ func slowestOfChain(t *testing.T, trouble func(*script)) (longest time.Duration)
 	s.after(time.Second, func() { trouble(s) })
 	for i := range 2*half - 1 {
 		o := s.clients.workload.blank()
-		o.then = []step{s.clients.workload.put(o, (i+1)/2), s.clients.workload.put(o, half+i/2)}
+		o.then = slices.Repeat([]step{s.clients.workload.put(o, (i+1)/2), s.clients.workload.put(o, half+i/2)}, putsPerKey)
 		s.clients.send(s.byID[plan.NodeID(1+i%3)].process, o, func() {})
 		s.sleep(every)
 	}

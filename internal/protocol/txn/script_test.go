@@ -32,7 +32,7 @@ type rig struct {
 
 // TestScripts adds these commands to those of package routetest:
 //
-//	submit [if-absent=K] [put=(K...)] [get=(K...)] [else-get=K] [at=REV] [limit=N] [uncounted] [room=BYTES] [connection=N] [times=N]
+//	submit [if-absent=K] [put=(K...)] [add=(K...)] [get=(K...)] [else-get=K] [at=REV] [limit=N] [uncounted] [room=BYTES] [connection=N] [times=N]
 //	compact at=REV
 //	recover keys=(K...) [rev=REV]    finishes another node's transaction; with rev, it is known to have committed
 //	recover keys=(K...) home=K [rev=REV]    likewise, from a record for those keys that has no list
@@ -146,6 +146,9 @@ func parseTxn(t *testing.T, d *datadriven.TestData) *kv.Txn {
 	}
 	for _, span := range keysOf(d, "put") {
 		x.Then = append(x.Then, kv.Op{Kind: kv.OpPut, Span: span, Value: []byte("new")})
+	}
+	for _, span := range keysOf(d, "add") {
+		x.Then = append(x.Then, kv.Op{Kind: kv.OpPut, Span: span, Value: []byte("add 1"), IgnoreValue: true, MustExist: true})
 	}
 	for _, span := range keysOf(d, "get") {
 		x.Then = append(x.Then, kv.Op{Kind: kv.OpRange, Span: span, Query: &kv.Query{
