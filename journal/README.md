@@ -79,7 +79,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | file | what it decided |
 | --- | --- |
 | [contention](contention.md) | Reads across groups take no locks, and writers queue by age (wound-wait). |
-| [shared-locks](shared-locks.md) | A design, modelled but not built, by which bounded adds and overwrites share a hot key's lock. |
+| [shared-locks](shared-locks.md) | Bounded adds, and contended overwrites, share a hot key's lock. |
 | [failover](failover.md) | How a failover was cut to under 0.7 s, without suspecting anybody sooner. |
 | [bounds](bounds.md) | How the tail latency on contended keys was cut, in three passes, and what is left. |
 | [one-admission](one-admission.md) | Each request is admitted once, at its origin, by its cost, into a window that follows goodput. |

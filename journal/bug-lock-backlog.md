@@ -1,6 +1,6 @@
 # Waits for locks add up along chains of transactions
 
-**Open.** Requests for contended keys can be over 2 s late whenever commits take two or three times as long as usual.
+**Open for transactions that compare or delete their keys.** Requests for contended keys can be over 2 s late whenever commits take two or three times as long as usual.
 
 **Who found it.** `shapeshift chaos`, in [every hour](hour-of-chaos.md) that was run on six or eight cores.
 
@@ -27,6 +27,8 @@ With no delay added, the slowest of 141,000 requests through failures and cut li
 None was kept. The fifth row was luck, as the seventh shows. With switches alone, the second to fifth rows all had more late requests than the first.
 An abort takes about as long as the link that it saves. The last row is the most that a safe version could gain, and that would need a new format.
 
-**Left to try.** Let transactions that only write a key hold it together, and order them by their revisions. That removes links from the chains, but a key's `version` and `create_revision` depend on the order. [shared-locks.md](shared-locks.md) has a design for that.
+**What fixed a part of it.** Transactions that only overwrite a key now [hold it together](shared-locks.md). Once a writer has waited for half a second, all that can in its group do so.
+The hour of `chaos` has not been run again since.
 
-**The test.** `sim.TestWaitsForLocksDoNotAddUpWhileALinkIsCut` is expected to fail. No key in it has more than two writers. The slowest transaction takes 0.21 s, and 2.8 s with the link between the two leaders cut.
+**The tests.** No key in them has more than two writers, and the slowest transaction takes 0.21 s with no fault. With the link between the two leaders cut it took 2.8 s, and takes 0.84 s in
+`sim.TestWaitsForLocksDoNotAddUpWhileALinkIsCut`. `TestWaitsForExclusiveLocksDoNotAddUpWhileALinkIsCut` sends writes that cannot share, and is expected to fail.

@@ -29,7 +29,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [The client's own Mutex and Election can have two holders](bug-client-recipes.md) | open | `TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers`, marked |
 | [Writes that exceed a slow link can wait 4 to 8 s, where 3 are promised](bug-excess-waits.md) | open | `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, marked; `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves`, marked |
 | [On slow disks a replica fell seconds behind its own log, and writes were refused](bug-prefetch-convoy.md) | fixed | `TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused` |
-| [Waits for locks add up along chains of transactions](bug-lock-backlog.md) | open | `TestWaitsForLocksDoNotAddUpWhileALinkIsCut`, marked |
+| [Waits for locks add up along chains of transactions](bug-lock-backlog.md) | open for locks that cannot be shared | `TestWaitsForExclusiveLocksDoNotAddUpWhileALinkIsCut`, marked |
 | [A flood of batches delays a light client of a node with one core](bug-one-core-flood.md) | open; fixed for renewals | `TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp`, `TestNoFloodOfBatchesDelaysARenewalAtANodeThatIsNoReader`; `TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore`, marked |
 | [A reaper took another's progress for a stop, and repeated its work](ending-leases.md#a-reaper-took-anothers-progress-for-a-stop) | fixed | `TestNoReaperRepeatsTheWorkOfOneThatIsBehind` |
 | [Packet loss costs a lightly used link over 1.7 times the bytes](bug-parity-on-a-light-link.md) | open | `TestLossCostsALightLinkNoMoreThanABusyOne`, marked |

@@ -1014,3 +1014,13 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | The model of `TestShapes`, `TestRehearsals` and the seeds of `TestWatches` that use it | It leaves out the system group's entries. It took every committed write for a client's, and nodes now write their stays there. No client can write in that group. | |
 | `spec/away.pml`, `awayjoint.pml` | A voter that is away now takes entries and gives votes, which are not counted, as in the code. `awayjoint` keeps its run, and has a new one in which the stay rises. | |
 | `spec/forgotten.pml` | `note_is_in_the_lead` is renamed `note_in_last_plan`, and a run is added. | |
+
+## Since 1b7a7205: shared locks
+
+| test | the change | second reader |
+| --- | --- | --- |
+| The simulation's witness | A put to a shared key gets its version when its row is written, which a later entry may do (`parked.go`). After a recovery such a put may have a lower `version`, if a share below it is in doubt. It then counts as lost and made again, and requests on that key from before the recovery are excused, as for any lost version. | |
+| The check of `--apply` in `TestDisasters` | A withheld share that lies below a key's newest version must leave that value, where any other withheld put must replace it. | |
+| `TestALongQueueForLocksIsNoSignOfOverload` | Each transaction puts its keys twice, so that it cannot share them. With single puts there is no queue any more: none of 10,058 was refused. The assertions are the same. | |
+| `TestWaitsForLocksDoNotAddUpWhileALinkIsCut` | It passes, and has lost its mark. A marked twin sends writes that cannot share. | |
+| The recipe `counter`, and the example in `TestClientsWhileGroupsSwitch` | They book by an add, and not by STM. Both now sell out exactly. `testSTM` still covers STM. | |
