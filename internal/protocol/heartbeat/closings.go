@@ -64,12 +64,21 @@ func (h *Heartbeater) sendClosings(toAll bool) {
 			continue
 		}
 		if due := h.Closings.Due(id); toAll || due != 0 && due <= now {
-			h.sendClosing(id, wire.Control)
+			h.sendClosing(id, h.closingLane(id, toAll))
 		}
 		if due := h.Closings.Due(id); due != 0 && (h.closeAt == 0 || due < h.closeAt) {
 			h.closeAt = due
 		}
 	}
+}
+
+// closingLane returns the lane for closings. Those that need a packet of their own take along any appends that are
+// being held for one.
+func (h *Heartbeater) closingLane(to plan.NodeID, withHeartbeat bool) wire.Lane {
+	if !withHeartbeat && h.Out.HoldsAppends(to) && h.Out.Clear(to, wire.Log) {
+		return wire.Log
+	}
+	return wire.Control
 }
 
 // addClosings adds closings to the packets that are leaving for peers whose reads may be waiting for them.

@@ -94,7 +94,7 @@ func (h *Host) SetThreads(threads int) { h.node.SetThreads(threads) }
 // Due returns the instant by which the host wants an iteration, or zero if the next tick will do.
 func (h *Host) Due() clock.Instant {
 	release, closing := h.feedsDue(h.coordinator.NextRelease()), h.node.Heartbeater.NextClosing()
-	return clock.Sooner(clock.Sooner(release, closing), h.shard.PledgesDue())
+	return clock.Sooner(clock.Sooner(release, closing), clock.Sooner(h.shard.PledgesDue(), h.node.Out.Due()))
 }
 
 // work does one round of what is queued, and reports whether it found any. Requests go down from the coordinator,

@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"slices"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -8,12 +10,19 @@ import (
 // Leaving visits the lanes on which the next Flush will send a packet. A small message that is
 // added to one of those costs no packet of its own.
 func (o *Outbox) Leaving(yield func(plan.NodeID, wire.Lane) bool) {
-	for _, q := range o.used {
-		prompt := q.lane == wire.Control || q.lane == wire.Client || q.lane == wire.Log
-		if prompt && len(q.messages) > 0 && !yield(q.to, q.lane) {
-			return
+	for _, queues := range [...][]*queue{o.used, o.held} {
+		for _, q := range queues {
+			if slices.Contains(promptLanes[:], q.lane) && o.leaves(q) && !yield(q.to, q.lane) {
+				return
+			}
 		}
 	}
+}
+
+// HoldsAppends reports whether all that is queued on the Log lane to a node is waiting for another message to share a packet.
+func (o *Outbox) HoldsAppends(to plan.NodeID) bool {
+	q := o.peek(to, wire.Log)
+	return len(q.messages) > 0 && q.heldUntil != 0
 }
 
 // Clear reports whether a packet on a lane would meet no queue.

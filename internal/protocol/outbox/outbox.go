@@ -75,12 +75,14 @@ func (a address) key() uint64 { return uint64(a.to)<<8 | uint64(a.lane) }
 // A queue is one lane to one peer.
 type queue struct {
 	address
-	messages []wire.Message // of this iteration
-	bytes    int            // of the large ones among them
-	riders   []wire.Message // that wait for a packet to this peer
-	sentAt   clock.Instant  // of the last packet
-	listed   bool           // it is in Outbox.used
-	flight   flight
+	messages    []wire.Message // of the next packet
+	bytes       int            // of the large ones among them
+	heldUntil   clock.Instant  // they may all wait until then
+	riders      []wire.Message // that wait for a packet to this peer
+	ridersSlack time.Duration  // the least of theirs
+	sentAt      clock.Instant  // of the last packet
+	listed      bool           // it is in Outbox.used or Outbox.held
+	flight      flight
 	limiter
 }
 
@@ -92,6 +94,7 @@ type Outbox struct {
 
 	queues map[uint64]*queue // by the key of their address
 	used   []*queue          // those with messages
+	held   []*queue          // those whose messages the last Flush has left to wait
 	riding []*queue          // those with riders
 	paced  []*queue          // those with entries queued, or senders waiting
 	local  []wire.Message
@@ -133,9 +136,11 @@ func (o *Outbox) SendLarge(to plan.NodeID, lane wire.Lane, m wire.Message, size 
 func (o *Outbox) Post(envelopes []wire.Envelope) {
 	for _, e := range envelopes {
 		switch {
+		case e.Paced && o.mayWait(&e):
+			o.holdAppend(&e)
 		case e.Paced:
 			o.SendLimited(e.To, e.Lane, e.Message, e.Size)
-		case o.mayRide(&e):
+		case o.mayWait(&e):
 			o.holdRider(&e)
 		default:
 			o.SendLarge(e.To, e.Lane, e.Message, e.Size)
@@ -180,7 +185,7 @@ func (o *Outbox) enqueue(q *queue, m wire.Message, size int) {
 			o.queue(q.to, wire.Client).slowAt = o.now()
 		}
 	}
-	q.messages = append(q.messages, m)
+	q.messages, q.heldUntil = append(q.messages, m), 0
 	q.bytes, q.added = q.bytes+size, q.added+size
 	// Requests and replies go in smaller packets, so that a slow path is seen to move.
 	if q.bytes > maxPacket || q.lane == wire.Client && q.bytes > largeRequest {
@@ -226,6 +231,8 @@ func (o *Outbox) Flush() {
 	o.lookForBuffers()
 	o.markFlights()
 	o.boardRiders()
+	o.used, o.held = append(o.used, o.held...), o.held[:0]
+	o.setAsideHeld()
 	if len(o.used) == 0 {
 		return
 	}

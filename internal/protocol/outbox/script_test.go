@@ -23,7 +23,7 @@ import (
 //
 //	advance DURATION | flush
 //	link [thin|near] [capacity=BYTES] | queued LANE BYTES    say what the network reports
-//	send LANE [size=BYTES] [paced] | await LANE NAME | resume | lane LANE | ack-lane
+//	send LANE [size=BYTES] [paced] [slack=DURATION] | await LANE NAME | resume | lane LANE | ack-lane | due
 //	notice LANE                                          send a message that is in no hurry
 //	call read|scan|write|inspect [size=BYTES] [count=N] | cancel ID | cancel-unsent ID
 //	chase ID due=DURATION                                the time is counted from the call
@@ -106,13 +106,13 @@ func (s *script) run(c envtest.Command) {
 	case "queued":
 		s.queued[lane()] = c.Arg(1).Int()
 	case "send":
-		s.out.Post([]wire.Envelope{{To: to, Lane: lane(), Message: &wire.Chunk{}, Size: size, Paced: c.Has("paced")}})
+		s.out.Post([]wire.Envelope{{To: to, Lane: lane(), Message: &wire.Chunk{}, Size: size, Paced: c.Has("paced"), Slack: c.Option("slack", "0s").Duration()}})
 	case "reserve":
 		s.out.Reserve(to, lane(), size)
 	case "end-reservations":
 		s.out.EndReservations()
 	case "notice":
-		s.out.Post([]wire.Envelope{{To: to, Lane: lane(), Message: &wire.Notice{}, Unhurried: true}})
+		s.out.Post([]wire.Envelope{{To: to, Lane: lane(), Message: &wire.Notice{}, Slack: outbox.RideWithin}})
 	case "await":
 		s.out.Await(to, lane(), c.Arg(1).Text)
 	case "resume":
@@ -122,6 +122,10 @@ func (s *script) run(c envtest.Command) {
 		}
 	case "lane":
 		c.Printf("room=%dK share=%dK slow=%v", s.out.Room(to, lane())>>10, s.out.Share(to, lane())>>10, s.out.Slow(to, lane()))
+	case "due":
+		if due := s.out.Due(); due != 0 {
+			c.Printf("in %v", due.Sub(s.clock.Now()))
+		}
 	case "ack-lane":
 		c.Printf("%s", envtest.LaneNames[s.out.AckLane(to)])
 	case "answer":

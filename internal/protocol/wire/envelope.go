@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/shapeshift-kv/shapeshift/internal/base/plan"
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
 
 // An Envelope is a message that a state machine wants sent. It does not travel itself.
 type Envelope struct {
@@ -9,6 +13,6 @@ type Envelope struct {
 	Message Message
 	Size    int  // about how many bytes the message has, or zero if it is small
 	Paced   bool // its size counts against the lane's limit on queued log entries
-	// Unhurried says that it is small, and may wait a few milliseconds to share a packet.
-	Unhurried bool
+	// Slack is how long it may wait to share a packet.
+	Slack time.Duration
 }

@@ -29,8 +29,9 @@ const (
 	minNudge, maxNudge = 150 * time.Millisecond, 2 * time.Second
 )
 
-// Expedite has the entries up to an index sent at the next Leader.Send, even if the follower is a learner.
-func (f *Follower) Expedite(index uint64) { f.due = index }
+// Expedite has the entries up to an index sent at the next Leader.Send, even if the follower is a learner. It
+// is waiting for the others' acknowledgements too, so none of them has any slack for those entries.
+func (f *Follower) Expedite(index uint64) { f.due, f.leader.expedited = index, index }
 
 // Missing records that the follower's node has no replica of the group, or cannot take the entries.
 func (f *Follower) Missing() { f.missing, f.declined = true, true }
@@ -141,7 +142,9 @@ func (f *Follower) sendAppend() []*raftpb.Entry {
 	if f.express {
 		l.out.Send(f.ID, wire.Control, m)
 	} else {
-		l.out.SendPaced(f.ID, f.lane, m, sizeOf(m.Entries))
+		l.out.Messages = append(l.out.Messages, wire.Envelope{
+			To: f.ID, Lane: f.lane, Message: m, Size: sizeOf(m.Entries), Paced: true, Slack: f.appendSlack(),
+		})
 	}
 	return m.Entries
 }

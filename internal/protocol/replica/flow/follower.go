@@ -28,9 +28,10 @@ type Follower struct {
 	inherited uint64 // how far earlier boots had acknowledged the log
 
 	window
-	due uint64 // entries up to here are sent at once, and later ones may wait for the next tick
-	lag lag
-	gap gap
+	due   uint64        // entries up to here are sent at once, and later ones may wait for the next tick
+	slack time.Duration // see reviewSlack
+	lag   lag
+	gap   gap
 
 	route                     // that its entries take now
 	leavingAt   clock.Instant // since when it has been waiting for that to empty, so as to take another
@@ -78,10 +79,11 @@ func (f *Follower) Forgot(boot uint32, m *wire.Raft) bool {
 }
 
 // Lag returns how far the follower is behind the end of the log, its round trip included, and whether it counts as
-// caught up.
+// caught up. It leaves out the mean wait for a packet, which would end if anybody needed the follower sooner.
 func (f *Follower) Lag() (lag time.Duration, caughtUp bool) {
 	l := f.leader
 	lag = f.lagNow()
+	lag = max(lag-f.slack/2, min(lag, f.roundTrip()))
 	allowed := caughtUpWithin + max(f.roundTrip(), l.commitLag.at(l.Clock.Now()))
 	return lag, f.proven && !f.missing && !f.gap.rebuilding && lag <= allowed && l.Peers.Health(f.ID).Alive()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -26,6 +27,7 @@ type Leader struct {
 	term      uint64
 	followers []*Follower
 	commitLag lag
+	expedited uint64 // the entries up to here have no slack
 
 	background plan.Nodes // the replicas that get only the bandwidth that other traffic leaves
 	directed   bool       // the controller has chosen those, in this term
@@ -127,6 +129,7 @@ func (l *Leader) Resume(a env.Lane) {
 // Tick sends learners their entries, and recovers from losses. It returns whether some follower is still catching
 // up, and the index up to which all of them have the log and the leader has applied it.
 func (l *Leader) Tick() (busy bool, replicated uint64) {
+	l.reviewSlack()
 	replicated = l.State.Applied.Index
 	for _, f := range l.followers {
 		if l.State.Plan.Replicas.Has(f.ID) {
@@ -162,7 +165,11 @@ func (l *Leader) Announce(reshaped bool) {
 		}
 		f.told = header.Stable
 		// A reader waits for it only if one of the keys that have just been written is being read.
-		l.out.Messages = append(l.out.Messages, wire.Envelope{To: f.ID, Lane: f.ownLane(), Message: notice, Unhurried: !urgent && !dropped})
+		slack := max(outbox.RideWithin, f.slack)
+		if urgent || dropped {
+			slack = 0
+		}
+		l.out.Messages = append(l.out.Messages, wire.Envelope{To: f.ID, Lane: f.ownLane(), Message: notice, Slack: slack})
 	}
 }
 
