@@ -26,6 +26,9 @@ const (
 	requestsPerIteration = 256
 )
 
+// saturatedWait is the queueing delay of a loop that is only said to be saturated.
+const saturatedWait = 10 * time.Millisecond
+
 var packetsPerIteration = [wire.Lanes]int{wire.Control: 2048, wire.Client: 512, wire.Log: 128, wire.Bulk: 16, wire.Large: 2}
 
 // A cpu is the work that a process has done, and the inputs that wait for it.
@@ -36,6 +39,10 @@ type cpu struct {
 	reported  time.Duration // how much of that the host has been told of
 	packets   [wire.Lanes][]func()
 	requests  []queuedRequest
+
+	taken  int           // packets since the last takeWait
+	waited time.Duration // by them all
+	delay  time.Duration // what that last returned
 }
 
 type queuedRequest struct {
@@ -80,13 +87,28 @@ func (p *process) workedSince() time.Duration {
 	return worked
 }
 
+// takeWait returns the mean wait of the packets that have been taken since the last call. The real loop reports only
+// between iterations, so if one has lasted all that time, the last figure stands.
+func (c *cpu) takeWait() time.Duration {
+	if c.taken > 0 {
+		c.delay = c.waited / time.Duration(c.taken)
+	}
+	c.taken, c.waited = 0, 0
+	return c.delay
+}
+
 // deliver has an iteration call f, which takes in a packet.
 func (p *process) deliver(lane wire.Lane, f func()) {
 	if !p.costly() {
 		p.input(f)
 		return
 	}
-	p.cpu.packets[lane] = append(p.cpu.packets[lane], f)
+	arrived := p.now
+	p.cpu.packets[lane] = append(p.cpu.packets[lane], func() {
+		p.cpu.taken++
+		p.cpu.waited += p.now - arrived
+		f()
+	})
 	p.wake()
 }
 

@@ -199,12 +199,12 @@ func (p *process) tick() {
 
 func (p *process) backgroundTasks() {
 	const every = 100 * time.Millisecond
-	share := 0.1
+	share, waited := 0.1, time.Duration(0)
 	if p.costly() {
-		share = p.workedSince().Seconds() / every.Seconds()
+		share, waited = p.workedSince().Seconds()/every.Seconds(), p.cpu.takeWait()
 	}
 	if p.now < p.machine.busyTill {
-		share = 1
+		share, waited = 1, saturatedWait
 	}
 	if p.dead {
 		return
@@ -213,7 +213,7 @@ func (p *process) backgroundTasks() {
 		p.flushStore()
 	}
 	p.inbox = append(p.inbox, func() {
-		p.host.Worked(share)
+		p.host.Worked(share, waited)
 		p.host.Borrow(clock.Loan{AsOf: clock.MaxReading, Highest: clock.Slots}) // no registry runs here, so the least that any gives
 	})
 	p.after(every, p.backgroundTasks)

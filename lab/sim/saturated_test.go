@@ -97,7 +97,7 @@ func TestASaturatedLeaderDoesNotWaitForAQuietMoment(t *testing.T) {
 		}
 		leader.input(func() {
 			for range 8 { // these outweigh the simulation's own report
-				leader.host.Worked(1)
+				leader.host.Worked(1, saturatedWait)
 			}
 		})
 		s.sleep(10 * time.Millisecond)

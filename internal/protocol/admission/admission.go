@@ -27,11 +27,17 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 )
 
+// LongWait is the queueing delay from which a busy loop is saturated. That delay is the mean time that an input waits for
+// its iteration to begin. A loop with time to spare spends it on small batches, and so can be nearly always busy at half
+// of its capacity. Only the delay tells the two apart. See journal/queueing-delay.md.
+const LongWait = 2 * time.Millisecond
+
 const (
-	// A node is overloaded when its loop is saturated and a quarter of its new work starts more than tooLate late.
+	// A loop is busy when it works for this share of the time.
+	busyFrom = 0.9
+	// A node is overloaded when its loop is busy and a quarter of its new work starts more than tooLate late.
 	// Either alone is harmless: a busy loop only makes larger batches, and lateness may be the network's fault.
-	saturated = 0.9
-	tooLate   = 800 * time.Millisecond
+	tooLate = 800 * time.Millisecond
 	// Well before that it is strained: saturated, or half busy with a quarter of its new work over strainedFrom late,
 	// as when it waits for a processor. Its heartbeats say so, and windows heed that for strainLasts.
 	strainedFrom, strainLasts = 100 * time.Millisecond, 500 * time.Millisecond
@@ -48,7 +54,7 @@ const (
 
 // Load is what a replica may ask about how busy its node is.
 type Load interface {
-	// Saturated reports whether the node's loop has next to no idle time.
+	// Saturated reports whether the node's loop has next to no idle time, and work queues for it.
 	Saturated() bool
 	// BatchDelay returns how long a leader should let proposals gather before it sends them.
 	BatchDelay() time.Duration
@@ -59,11 +65,13 @@ type Controller struct {
 	clock *clock.Clock
 	knobs *knobs.Knobs
 
-	busy                       float64 // the share of time for which the loop works, smoothed
-	started                    int     // new requests since the last load report
-	startedBehind, startedLate int     // those that were over strainedFrom, and over tooLate
-	badReports                 int     // consecutive load reports that showed overload
-	refusingFor                int     // load reports until it stops refusing
+	busy                       float64       // the share of time for which the loop works, smoothed
+	waited                     time.Duration // its queueing delay, smoothed
+	behind                     bool          // at the last load report, a quarter of the new work was over strainedFrom late
+	started                    int           // new requests since the last load report
+	startedBehind, startedLate int           // those that were over strainedFrom, and over tooLate
+	badReports                 int           // consecutive load reports that showed overload
+	refusingFor                int           // load reports until it stops refusing
 
 	strained      bool          // this node, at the last load report
 	strainedUntil clock.Instant // this node or a peer
@@ -88,15 +96,18 @@ func New(c *clock.Clock, k *knobs.Knobs) *Controller {
 	return controller
 }
 
-// ReportLoad takes in a load report: the share of the last tenth of a second for which the loop was busy.
-func (c *Controller) ReportLoad(share float64) {
+// ReportLoad takes in a load report: the share of the last tenth of a second for which the loop was busy, and its
+// queueing delay in that time.
+func (c *Controller) ReportLoad(share float64, waited time.Duration) {
 	c.busy += (share - c.busy) / 4
-	if share >= saturated && 4*c.startedLate > c.started {
+	c.waited += (waited - c.waited) / 4
+	c.behind = 4*c.startedBehind > c.started
+	if share >= busyFrom && 4*c.startedLate > c.started {
 		c.badReports++
 	} else {
 		c.badReports = 0
 	}
-	c.strained = share >= saturated || share >= 0.5 && 4*c.startedBehind > c.started
+	c.strained = share >= busyFrom && waited >= LongWait || share >= 0.5 && c.behind
 	c.gate.HearStrain(c.strained)
 	c.started, c.startedBehind, c.startedLate = 0, 0, 0
 	c.refusingFor = max(c.refusingFor-1, 0)
@@ -127,7 +138,7 @@ func (c *Controller) SetThreads(threads int) { c.threads = threads }
 func (c *Controller) Overloaded() bool { return c.refusingFor > 0 }
 
 // Saturated implements Load.
-func (c *Controller) Saturated() bool { return c.busy > saturated }
+func (c *Controller) Saturated() bool { return c.busy > busyFrom && (c.waited >= LongWait || c.behind) }
 
 // BatchDelay implements Load. A message about one entry costs every replica nearly as much as one about ten, and a busy
 // node loses more time in its queues than the delay costs.
@@ -153,7 +164,7 @@ func (c *Controller) isStale(late time.Duration) bool { return c.Overloaded() &&
 // refuseLate keeps a node that is still busy refusing. The work that it does start is now punctual, so the load
 // reports alone would make the overload seem to be over.
 func (c *Controller) refuseLate() Verdict {
-	if c.busy > saturated/2 {
+	if c.busy > busyFrom/2 {
 		c.refusingFor = calmReports
 	}
 	return c.gate.refuse(Overload)

@@ -47,7 +47,7 @@ func (s *script) run(c envtest.Command) {
 	case "load":
 		for range c.Arg(0).Int() {
 			s.node.Start(c.Option("late", "").Duration(), func() bool { return true })
-			s.node.ReportLoad(float64(c.Option("busy", "").Int()) / 100)
+			s.node.ReportLoad(float64(c.Option("busy", "").Int())/100, c.Option("waited", "10ms").Duration())
 		}
 		c.Printf("saturated=%v overloaded=%v batch-delay=%v", s.node.Saturated(), s.node.Overloaded(), s.node.BatchDelay())
 	case "pop":

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -8,8 +10,9 @@ import (
 
 // This file carries out the controller's decisions.
 
-// Worked tells the host for what share of the last tenth of a second its loop was working.
-func (h *Host) Worked(share float64) { h.node.Worked(share) }
+// Worked tells the host for what share of the last tenth of a second its loop was working, and how long its inputs
+// waited for that, on average.
+func (h *Host) Worked(share float64, waited time.Duration) { h.node.Worked(share, waited) }
 
 // drainController carries out what the controller has asked for.
 func (h *Host) drainController() {

@@ -239,7 +239,7 @@ func (s *script) fault(n *node) bool {
 	case "saturate": // its loop has long been working all the time, and its clients' requests have been starting late
 		for range 50 {
 			_, _ = n.submit(&kv.Txn{Then: []kv.Op{{Span: keys.Point(keys.User("k"))}}}, time.Second)
-			n.do(func() { n.host.Worked(1) })
+			n.do(func() { n.host.Worked(1, 10*time.Millisecond) })
 		}
 	case "space":
 		n.do(func() { n.host.SetSpace(host.Space{Total: 1 << 30, Free: int64(s.Arg(1).Int())}) })

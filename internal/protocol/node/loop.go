@@ -85,11 +85,13 @@ func (n *Node) Persisted() {
 	n.persistedAt = 0
 }
 
-// Worked tells the node for what share of the last tenth of a second its loop was working.
-func (n *Node) Worked(share float64) {
-	n.Admission.ReportLoad(share)
+// Worked tells the node for what share of the last tenth of a second its loop was working, and how long its inputs
+// waited for that, on average.
+func (n *Node) Worked(share float64, waited time.Duration) {
+	n.Admission.ReportLoad(share, waited)
 	n.Admission.SetFarthest(n.Heartbeater.Farthest())
 	n.Controller.Meter().Worked(share)
+	n.Controller.Meter().Waited(waited)
 	n.Controller.Meter().Refusing(n.Admission.Overloaded())
 }
 

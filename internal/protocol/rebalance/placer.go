@@ -43,6 +43,7 @@ type Placer struct {
 	why      string        // the reason for the last of them
 	awaiting clock.Instant // since when the voters have not been the goal's
 	spilled  clock.Instant // when the group was chosen to relieve its node
+	easing   bool          // that was for its own gain, and not because the node is saturated
 
 	newcomers plan.Nodes    // where it has asked for replicas that have yet to catch up
 	filling   clock.Instant // when it asked for the last of them

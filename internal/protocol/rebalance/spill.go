@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
@@ -25,6 +26,14 @@ const (
 	spillTimeout = 2 * time.Second
 )
 
+// Long before that, a node's queue may cost its writes more than the way to another site would. It then eases its load:
+// it spills the groups that gain by that, but only easeShare of its time, and then waits until the delays show the effect.
+// Each offer is open for easeOpen. See journal/queueing-delay.md.
+const (
+	easeShare           = 0.1
+	easeEvery, easeOpen = 2 * loadWindow, time.Second
+)
+
 // Quiet groups never switch, so all of a cluster's would stay in the site that founded it. That site would take the
 // whole of the first busy night, or leave them all to be elected at once if it failed. So they are scattered.
 const (
@@ -39,8 +48,10 @@ const (
 // A quota is how much leading a node may pass to other sites before its next load report. Its groups decide one
 // by one, and without it they would all leave at once.
 type quota struct {
-	spill   float64 // a share of the node's time; negative if a large group has overdrawn it
-	scatter int     // quiet groups
+	spill   float64       // a share of the node's time; negative if a large group has overdrawn it
+	ease    float64       // the same, for groups that gain by leaving
+	easedAt clock.Instant // when that was last renewed
+	scatter int           // quiet groups
 }
 
 func (q *quota) renew(load *nodeLoad, neighbours []place.Neighbour) {
@@ -49,6 +60,12 @@ func (q *quota) renew(load *nodeLoad, neighbours []place.Neighbour) {
 	if load.view.Busy() < spillFrom || use < saturated {
 		q.spill = min(q.spill, 0)
 	}
+	switch since := load.view.Clock.Since(q.easedAt); {
+	case since >= easeEvery && load.view.Queueing():
+		q.ease, q.easedAt = easeShare, load.view.Clock.Now()
+	case since >= easeOpen:
+		q.ease = 0
+	}
 	q.scatter = min(q.scatter+scatterPerReport, int(load.total.Leaders*maxScatterShare))
 	if slices.ContainsFunc(neighbours, func(n place.Neighbour) bool { return n.Load.Leaders < manyLeaders/2 }) {
 		q.scatter = 0 // a neighbour can take them, which changes no latency
@@ -56,7 +73,9 @@ func (q *quota) renew(load *nodeLoad, neighbours []place.Neighbour) {
 }
 
 // Spilling reports whether the node wants some of its groups to spill, or this one has been chosen to.
-func (p *Placer) Spilling() bool { return p.balancer.quota.spill > 0 || p.chosenToSpill() }
+func (p *Placer) Spilling() bool {
+	return p.balancer.quota.spill > 0 || p.balancer.quota.ease > 0 || p.chosenToSpill()
+}
 
 func (p *Placer) chosenToSpill() bool {
 	return p.spilled != 0 && p.view.Clock.Since(p.spilled) < spillTimeout
@@ -71,8 +90,11 @@ func (p *Placer) Spill(m *model.Model, from model.Choice, crowded bool) (model.C
 	b := p.balancer
 	chosen := p.chosenToSpill()
 	slight := 2*p.replica.leading.Work*float64(b.placers) < b.load.leadingWork // beside the node's other groups
-	if !chosen && (b.quota.spill <= 0 || slight) {
+	if !chosen && (!p.Spilling() || slight) {
 		return from, false
+	}
+	if !chosen {
+		p.easing = b.quota.spill <= 0
 	}
 	if m.Demand.Load == 0 || p.replica.Switching() || inTransit(p.view, p.replica.Plan()) {
 		return from, false
@@ -93,6 +115,7 @@ func (p *Placer) Spill(m *model.Model, from model.Choice, crowded bool) (model.C
 		if !chosen {
 			p.spilled = p.view.Clock.Now()
 			b.quota.spill -= m.Demand.Load
+			b.quota.ease -= m.Demand.Load
 		}
 		if status == reserve.Pending {
 			break
@@ -105,8 +128,14 @@ func (p *Placer) Spill(m *model.Model, from model.Choice, crowded bool) (model.C
 
 func (p *Placer) maySpill(m *model.Model, from, to model.Choice) bool {
 	peer := p.peerIn(to.Leader)
-	return peer.at != 0 && utilization(peer.busy) < cpuLimit && slices.Contains(m.Choices(), to) &&
-		(p.view.Refusing() || m.Mean(to) <= (1+spillCost)*m.Mean(from))
+	switch {
+	case peer.at == 0 || utilization(peer.busy) >= cpuLimit || !slices.Contains(m.Choices(), to):
+		return false
+	case p.easing:
+		// A group that is larger than the difference between the nodes would only take the queue with it.
+		return m.Demand.Load < p.view.Busy()-peer.busy && m.Mean(to)-m.Mean(from) < m.QueueSaving(to.Leader)
+	}
+	return p.view.Refusing() || m.Mean(to) <= (1+spillCost)*m.Mean(from)
 }
 
 // Scatter is for a group that has never switched, and so is led here only because its ancestors were. If this node

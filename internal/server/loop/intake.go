@@ -1,6 +1,8 @@
 package loop
 
 import (
+	"time"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -15,6 +17,9 @@ const messagesPerIteration = 512
 // with its packets, and the time between ticks still tells the shard's pacer how far behind that is.
 type intake struct {
 	left [wire.Lanes]int // the packets of this round that have yet to be taken
+
+	taken  int           // packets since the last takeWait
+	waited time.Duration // by them all, for their iterations to begin
 }
 
 // collect chooses the packets that an iteration may take. Those of the Control lane wait for no round.
@@ -28,10 +33,12 @@ func (in *intake) collect(inboxes *[wire.Lanes]chan delivery) {
 }
 
 // take passes on an iteration's share of those.
-func (in *intake) take(inboxes *[wire.Lanes]chan delivery, receive func(plan.NodeID, *wire.Packet)) {
+func (in *intake) take(inboxes *[wire.Lanes]chan delivery, now time.Time, receive func(plan.NodeID, *wire.Packet)) {
 	for lane, inbox := range inboxes {
 		for messages := 0; in.left[lane] > 0 && messages < messagesPerIteration; in.left[lane]-- {
 			d := <-inbox
+			in.taken++
+			in.waited += now.Sub(d.at)
 			if wire.Lane(lane) != wire.Control {
 				messages += len(d.packet.Messages)
 			}
@@ -42,3 +49,10 @@ func (in *intake) take(inboxes *[wire.Lanes]chan delivery, receive func(plan.Nod
 
 // done reports whether the round is over.
 func (in *intake) done() bool { return in.left == [wire.Lanes]int{} }
+
+// takeWait returns the loop's queueing delay since the last call, which is the mean wait of a packet.
+func (in *intake) takeWait() time.Duration {
+	mean := in.waited / time.Duration(max(in.taken, 1))
+	in.taken, in.waited = 0, 0
+	return mean
+}

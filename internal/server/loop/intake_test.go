@@ -3,6 +3,7 @@ package loop
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -14,14 +15,14 @@ func TestHeartbeatsAreTakenDuringALongRoundOfPacketsAndTheRoundEnds(t *testing.T
 		inboxes[lane] = make(chan delivery, 16)
 	}
 	arrive := func(from plan.NodeID, lane wire.Lane, messages int) {
-		inboxes[lane] <- delivery{from, &wire.Packet{Messages: make([]wire.Message, messages)}}
+		inboxes[lane] <- delivery{from, &wire.Packet{Messages: make([]wire.Message, messages)}, time.Time{}}
 	}
 	var in intake
 	iterate := func(done bool, want ...plan.NodeID) {
 		t.Helper()
 		var got []plan.NodeID
 		in.collect(&inboxes)
-		in.take(&inboxes, func(from plan.NodeID, _ *wire.Packet) { got = append(got, from) })
+		in.take(&inboxes, time.Time{}, func(from plan.NodeID, _ *wire.Packet) { got = append(got, from) })
 		if !slices.Equal(got, want) || in.done() != done {
 			t.Fatalf("took packets %v, and done is %v; want %v and %v", got, in.done(), want, done)
 		}
@@ -39,4 +40,21 @@ func TestHeartbeatsAreTakenDuringALongRoundOfPacketsAndTheRoundEnds(t *testing.T
 	iterate(false, 6, 7, 3)
 	iterate(true, 4)
 	iterate(true, 8)
+}
+
+func TestTheQueueingDelayCountsAllTheIterationsThatAPacketWaitsFor(t *testing.T) {
+	var inboxes [wire.Lanes]chan delivery
+	inboxes[wire.Log] = make(chan delivery, 2)
+	arrived := time.Now()
+	for range 2 {
+		inboxes[wire.Log] <- delivery{2, &wire.Packet{Messages: make([]wire.Message, messagesPerIteration)}, arrived}
+	}
+	var in intake
+	for _, after := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
+		in.collect(&inboxes)
+		in.take(&inboxes, arrived.Add(after), func(plan.NodeID, *wire.Packet) {})
+	}
+	if first, next := in.takeWait(), in.takeWait(); first != 3*time.Millisecond || next != 0 {
+		t.Errorf("the delay is %v and then %v, want 3ms and then none", first, next)
+	}
 }

@@ -62,6 +62,7 @@ type Config struct {
 type delivery struct {
 	from   plan.NodeID
 	packet *wire.Packet
+	at     time.Time // when it came to the inbox
 }
 
 // A Loop is a running host. Its methods are safe for concurrent use.
@@ -165,7 +166,7 @@ func (l *Loop) iterate() bool {
 	if synced {
 		l.host.Persisted()
 	}
-	l.intake.take(&l.packets, l.host.Receive)
+	l.intake.take(&l.packets, wall, l.host.Receive)
 	for range finished {
 		l.workers.finishOne()
 	}
@@ -225,9 +226,10 @@ func (l *Loop) publish(at clock.Instant) {
 	l.status.Store(&status)
 	l.publishedAt.Store(int64(at))
 	share := l.helpers.review(l.worked, at.Sub(l.statusAt))
-	l.host.Worked(share)
+	waited := l.intake.takeWait()
+	l.host.Worked(share, waited)
 	l.host.SetThreads(l.helpers.threads)
-	l.config.Metrics.noteLoad(share, l.helpers.threads)
+	l.config.Metrics.noteLoad(share, waited, l.helpers.threads)
 	l.short.Store(l.helpers.threads == 1 && l.worked < time.Duration(l.iterations)*shortIteration)
 	l.statusAt, l.worked, l.iterations = at, 0, 0
 	l.config.Metrics.noteQueues(l)
@@ -263,15 +265,16 @@ func (l *Loop) Err() error {
 
 // Deliver hands the host some packets. It waits while the lane's inbox is full, and may run an iteration.
 func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, packets ...*wire.Packet) {
+	at := time.Now()
 	for _, p := range packets {
 		select {
-		case l.packets[lane] <- delivery{from, p}:
+		case l.packets[lane] <- delivery{from, p, at}:
 			continue
 		default:
 			l.nudge()
 		}
 		select {
-		case l.packets[lane] <- delivery{from, p}:
+		case l.packets[lane] <- delivery{from, p, at}:
 		case <-l.stopped:
 		}
 	}

@@ -11,6 +11,7 @@ import (
 type Metrics struct {
 	iterations prometheus.Histogram
 	load       prometheus.Gauge
+	delay      prometheus.Gauge
 	threads    prometheus.Gauge
 	syncs      prometheus.Histogram
 	logBytes   prometheus.Counter
@@ -28,7 +29,11 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		}),
 		load: with.NewGauge(prometheus.GaugeOpts{
 			Name: "shapeshift_loop_load",
-			Help: "The share of time that the event loop is busy, less what more of its threads would save. It is saturated at 1.",
+			Help: "The share of time that the event loop is busy, less what more of its threads would save. It can be near 1 with capacity to spare.",
+		}),
+		delay: with.NewGauge(prometheus.GaugeOpts{
+			Name: "shapeshift_loop_delay_seconds",
+			Help: "The mean time that a packet has lately waited for the event loop. A busy loop is saturated from about 2 ms.",
 		}),
 		threads: with.NewGauge(prometheus.GaugeOpts{
 			Name: "shapeshift_loop_threads",
@@ -52,7 +57,8 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 
 func (m *Metrics) noteIteration(took time.Duration) { m.iterations.Observe(took.Seconds()) }
 
-func (m *Metrics) noteLoad(share float64, threads int) {
+func (m *Metrics) noteLoad(share float64, waited time.Duration, threads int) {
+	m.delay.Set(waited.Seconds())
 	m.load.Set(share)
 	m.threads.Set(float64(threads))
 }

@@ -21,7 +21,7 @@ import (
 const (
 	unknownRTT = 100
 	// Queues shorter than these are noise, which should decide no close contest between plans.
-	linkNoise, backlogNoise, diskNoise = 4, 25, 10
+	linkNoise, backlogNoise, diskNoise, waitNoise = 4, 25, 10, 1
 
 	// A site is backlogged from when its replicas are this far behind until they have nearly caught up.
 	backloggedAbove, recoveredBelow = 400, 40
@@ -40,6 +40,7 @@ type Reading struct {
 	Paths    []Path
 	Disk     float64 // how long an entry waits to be synced
 	Busy     float64 // the share of the time that it works
+	Wait     float64 // how long an input waits for its loop
 	Refusing bool    // it has lately had to refuse work
 }
 
@@ -60,6 +61,7 @@ func (r *Reading) Code(c *codec.Coder) {
 	codec.Float(c, 2, &r.Disk)
 	codec.Float(c, 3, &r.Busy)
 	codec.Bool(c, 4, &r.Refusing)
+	codec.Float(c, 5, &r.Wait)
 }
 
 // Code implements codec.Value.
@@ -183,7 +185,7 @@ func (g *Gauge) Lasting(atLeast time.Duration) *model.World {
 	w.Queues = slices.Clone(w.Queues)
 	for site, q := range w.Queues {
 		if g.queuedFor[site] < atLeast {
-			w.Queues[site] = model.Queues{Disk: g.usualDisk, Busy: q.Busy}
+			w.Queues[site] = model.Queues{Disk: g.usualDisk, Busy: q.Busy, Wait: q.Wait}
 		}
 	}
 	return &w
@@ -230,11 +232,11 @@ func (g *Gauge) updateDistances() {
 // queues returns a site's queues, and how far behind the other sites' leaders its replicas are.
 func (g *Gauge) queues(site int) (model.Queues, float64) {
 	name := g.World.Names[site]
-	var disks, loads, links, inward, outward []float64
+	var disks, loads, waits, links, inward, outward []float64
 	for _, h := range g.heard {
 		own, toSite := h.ownBacklog(), h.pathTo(name)
 		if h.site == name {
-			disks, loads = append(disks, h.Disk), append(loads, h.Busy)
+			disks, loads, waits = append(disks, h.Disk), append(loads, h.Busy), append(waits, h.Wait)
 			outward = append(outward, own)
 		} else if toSite != nil {
 			links = append(links, toSite.Excess)
@@ -249,6 +251,7 @@ func (g *Gauge) queues(site int) (model.Queues, float64) {
 		Backlog: max(behind, median(outward)),
 		Disk:    median(disks),
 		Busy:    median(loads),
+		Wait:    max(median(waits)-waitNoise, 0),
 	}, behind
 }
 

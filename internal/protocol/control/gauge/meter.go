@@ -22,6 +22,7 @@ type Meter struct {
 	paths    []meteredPath // in the order first seen
 	disk     float64
 	busy     float64
+	wait     float64
 	threads  int
 	refusing bool
 }
@@ -63,6 +64,14 @@ func (m *Meter) Synced(took time.Duration) { m.disk += (1.5*observe.Millis(took)
 // Worked notes the share of the last moment for which the node was busy.
 func (m *Meter) Worked(share float64) { m.busy += (share - m.busy) / 8 }
 
+// Waited notes the queueing delay of the node's loop in the last moment. One stall counts for little.
+func (m *Meter) Waited(delay time.Duration) {
+	m.wait += (min(observe.Millis(delay), 2*m.wait+waitNoise) - m.wait) / 8
+}
+
+// Wait returns how long an input waits for the node's loop, in milliseconds.
+func (m *Meter) Wait() float64 { return m.wait }
+
 // SetThreads notes how many threads the node is running its replicas on.
 func (m *Meter) SetThreads(threads int) { m.threads = threads }
 
@@ -80,7 +89,7 @@ func (m *Meter) Busy() float64 { return m.busy }
 
 // Read returns a reading of what has been noted. Call it at a steady pace.
 func (m *Meter) Read() Reading {
-	r := Reading{Disk: m.disk, Busy: m.busy, Refusing: m.refusing}
+	r := Reading{Disk: m.disk, Busy: m.busy, Wait: m.wait, Refusing: m.refusing}
 	for i := range m.paths {
 		p := &m.paths[i]
 		// A queue counts once it has lasted three readings. Less is a hiccup, over before any switch.

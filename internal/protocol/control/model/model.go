@@ -63,6 +63,15 @@ func (m *Model) Mean(c Choice) float64 {
 	return m.Demand.Rates.Mean(latencies)
 }
 
+// QueueSaving returns what the group's mean latency would gain by a shorter queue at another leader. Mean leaves that out.
+func (m *Model) QueueSaving(leader int) float64 {
+	total := m.Demand.Rates.Total()
+	if m.Demand.Home < 0 || total.Sum() == 0 {
+		return 0
+	}
+	return max(m.World.queueSaving(m.Demand.Home, leader, m.Demand.Load), 0) * (total.Writes + total.Shared) / total.Sum()
+}
+
 // Readers returns the sites that read by themselves under a choice.
 func (m *Model) Readers(c Choice) Sites {
 	switch c.Protocol {
@@ -85,6 +94,10 @@ func (m *Model) write(site int, c Choice, t Timing) float64 {
 		busy += m.Demand.Load // the leader's node as it would be after the switch
 	}
 	latency := m.World.Trip(site, leader)/2 + m.stable(site, c, t) + 2*processing(busy)
+	if home := m.Demand.Home; home >= 0 && leader != home {
+		// A shorter queue earns nothing here, since all the groups of a node would leave for it at once. They spill instead.
+		latency += max(-m.World.queueSaving(home, leader, m.Demand.Load), 0)
+	}
 	if site != leader {
 		latency += m.World.Queues[site].Backlog // its value crosses the same full link as the entries do
 	}

@@ -58,6 +58,7 @@ type Queues struct {
 	Backlog float64 // for a log entry to, on top of that
 	Disk    float64 // for an entry to be synced
 	Busy    float64 // the share of the time that a node works
+	Wait    float64 // for any message to be taken up by a node
 }
 
 // NewWorld returns a world with no delays.
@@ -122,4 +123,16 @@ const (
 func processing(busy float64) float64 {
 	steady := min(busy, saturated)
 	return batchTime*steady/(2*(1-steady)) + overload*min(max(busy-1, 0), 0.25)
+}
+
+// waitsPerWrite is how many of its leader's queueing delays a write takes. It comes to that loop twice, to be proposed and to
+// be synced, and each time waits for an iteration to begin and then about as long for it to end.
+const waitsPerWrite = 4
+
+// queueSaving returns how much sooner each write is done if some load, a share of a node's time, is led from another site. It is
+// negative if the queue there would then be the longer. That grows as the idle time shrinks, and is taken at most to double.
+func (w *World) queueSaving(from, to int, load float64) float64 {
+	there := w.Queues[to]
+	idle := max(1-there.Busy*there.Busy, load, 0.01)
+	return waitsPerWrite * (w.Queues[from].Wait - there.Wait*(1+load/idle))
 }

@@ -6,9 +6,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
 )
 
@@ -37,6 +39,12 @@ type View struct {
 
 // Busy returns the share of the time that this node's loop is working.
 func (v *View) Busy() float64 { return v.meter.Busy() }
+
+// Queueing reports whether this node's loop is busy, and its inputs have waited long for it for a second or so.
+func (v *View) Queueing() bool {
+	const busy = 0.8
+	return v.meter.Busy() > busy && v.meter.Wait() >= observe.Millis(admission.LongWait)
+}
 
 // Threads returns how many threads this node is running its replicas on.
 func (v *View) Threads() int { return max(v.meter.Threads(), 1) }
