@@ -8,7 +8,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 const surgeGroups = 10
@@ -164,9 +163,6 @@ func TestClientsWithShortTimeoutsAreServedInAnOverload(t *testing.T) {
 
 func TestClientsWithShortTimeoutsAreServedOnOtherSeeds(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-short-timeouts.md", `the overload fails on seed`) {
-		return
-	}
 	if testing.Short() {
 		t.Skip("each seed takes 10 s")
 	}
@@ -186,12 +182,9 @@ func overloadWithShortTimeouts(t *testing.T, seed uint64) {
 	s.expectCalm(500)
 }
 
-// This is TestWritesThatTheDisksCannotTakeAreRefused, but the clients wait for less than an admitted write then takes.
+// This is TestWritesThatTheDisksCannotTakeAreRefused, but the clients wait for less than a write may take behind a slow disk.
 func TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-short-timeouts.md", `of 1500 a second, \d+ were served`) {
-		return
-	}
 	s := startSurge(t, 1500*time.Millisecond)
 	for _, m := range s.machines {
 		m.perKiB = time.Millisecond

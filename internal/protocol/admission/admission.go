@@ -77,6 +77,9 @@ type Controller struct {
 	strainedUntil clock.Instant // this node or a peer
 	farthest      time.Duration // the longest round trip to a peer
 
+	log             logQueue
+	backloggedUntil clock.Instant // this node's disk or a peer's
+
 	threads int // that share the next iteration
 
 	retries, copies budget
@@ -109,6 +112,7 @@ func (c *Controller) ReportLoad(share float64, waited time.Duration) {
 	}
 	c.strained = share >= busyFrom && waited >= LongWait || share >= 0.5 && c.behind
 	c.gate.HearStrain(c.strained)
+	c.gate.HearBacklog(c.gate.Backlogged())
 	c.started, c.startedBehind, c.startedLate = 0, 0, 0
 	c.refusingFor = max(c.refusingFor-1, 0)
 	if c.badReports > graceReports {

@@ -10,6 +10,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 )
 
+// longLine is the most requests that wait in a short line.
+const longLine = 128
+
 // A Demand is what a client's request asks of the cluster.
 type Demand struct {
 	Connection           uint64
@@ -80,6 +83,7 @@ type line[T any] struct {
 	queued, charged int           // their cost, and the charges of the line's running requests
 	turn            uint64        // of the first, on the scale of FairQueue.turn
 	since           clock.Instant // it has not been empty
+	standsUntil     clock.Instant // see FairQueue.stands
 	index           int           // in FairQueue.waiting
 	stranded        bool
 }
@@ -91,7 +95,7 @@ func NewFairQueue[T any](c *Controller) *FairQueue[T] {
 
 // NewBacklog returns an empty queue for writes alone, which they pass before the other. No node says that it is strained
 // when writes queue for disks, or for room in a log. So this one is pressed when writes succeed, but slowly.
-// Its target is much longer, since that slowness may also be distance or the least time for a sync.
+// Unless some disk is backlogged its target is much longer, since that slowness may also be distance or the least time for a sync.
 func NewBacklog[T any](c *Controller) *FairQueue[T] {
 	q := NewFairQueue[T](c)
 	q.window.backlog = true
@@ -238,7 +242,7 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 	}
 	for _, l := range slices.Clone(q.waiting) {
 		for len(l.claims) > 0 && now.Sub(l.claims[0].since) > q.patience(l) {
-			q.node.refuseLate()
+			q.refuseLate(l)
 			refused = append(refused, q.pop(l).request)
 		}
 		if len(l.claims) > 0 && q.window.pressed() {
@@ -253,12 +257,20 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 	return refused
 }
 
+// refuseLate counts the refusal of a request that is still in its line.
+func (q *FairQueue[T]) refuseLate(l *line[T]) {
+	q.node.refuseLate()
+	if now := q.node.clock.Now(); len(l.claims) > longLine || now < l.standsUntil {
+		l.standsUntil = now.Add(q.node.knobs.Timeout / 4)
+	}
+}
+
 // refuseAtLimits removes the requests that have waited past their limits, wherever they are in a line.
 func (q *FairQueue[T]) refuseAtLimits(l *line[T], refused []T) []T {
 	l.claims = slices.DeleteFunc(l.claims, func(c *Claim[T]) bool {
 		late := c.allowed != 0 && q.node.clock.Since(c.since) > q.limit(l, c.allowed)
 		if late {
-			q.node.refuseLate()
+			q.refuseLate(l)
 			l.queued, refused = l.queued-c.cost, append(refused, c.request)
 		}
 		return late
@@ -279,20 +291,22 @@ func (q *FairQueue[T]) limit(l *line[T], allowed time.Duration) time.Duration {
 }
 
 // patience returns how long any request may wait in a line. A burst gets half of the timeout, which leaves time to finish.
+// In a line that stands it is just enough to keep the window full.
 func (q *FairQueue[T]) patience(l *line[T]) time.Duration {
 	timeout := q.node.knobs.Timeout
 	if q.stands(l, timeout) {
-		return timeout / 8
+		return timeout / 32
 	}
 	return timeout / 2
 }
 
 // stands reports whether a line is no burst to a request with some timeout: it is long, and has stood for half of that
 // time behind a pressed window. Waiting in it then only adds latency. A short line is likely to be a few workers that
-// each await their answer, and so send no more than is served.
+// each await their answer, and so send no more than is served. But refusals shorten a long line, and may empty it, so that goes
+// on standing for as long as they go on.
 func (q *FairQueue[T]) stands(l *line[T], timeout time.Duration) bool {
-	const long = 128
-	return len(l.claims) > long && q.node.clock.Since(l.since) > timeout/2 && q.window.pressed()
+	stood := len(l.claims) > longLine && q.node.clock.Since(l.since) > timeout/2
+	return (stood || q.node.clock.Now() < l.standsUntil) && q.window.pressed()
 }
 
 // turns is a heap of lines, by their turns.

@@ -42,8 +42,11 @@ type window struct {
 	reviewedAt clock.Instant
 }
 
+// patient reports whether the window has the long target. One for writes has not while they are known to queue for a disk.
+func (w *window) patient() bool { return w.backlog && !w.node.anyBacklogged() }
+
 func (w *window) target() time.Duration {
-	if w.backlog {
+	if w.patient() {
 		return backlogTarget
 	}
 	return targetDelay + min(w.node.farthest, longestTrip)
@@ -91,7 +94,7 @@ func (w *window) due() bool { return w.node.clock.Since(w.reviewedAt) >= reviewI
 func (w *window) review(running int, age time.Duration) {
 	elapsed := w.node.clock.Since(w.reviewedAt)
 	step := float64(elapsed)
-	if w.backlog {
+	if w.patient() {
 		step /= backlogScale
 	}
 	w.goodput += (float64(w.finished)/elapsed.Seconds() - w.goodput) * min(step/float64(goodputMemory), 1)

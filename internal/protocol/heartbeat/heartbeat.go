@@ -218,6 +218,7 @@ func (h *Heartbeater) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wir
 	h.Time.Hear(from, heartbeat, answers)
 	h.Pledges.HearSample(from, &heartbeat.Clock)
 	h.config.Gate.HearStrain(heartbeat.Strained)
+	h.config.Gate.HearBacklog(heartbeat.Backlogged)
 	h.Leases.HearHighest(from, h.Peers.Nonce(from), &heartbeat.Lease, answers)
 	if members := h.Peers.Membership(); heartbeat.Membership < members.Revision && h.pushes < maxMembershipPushes {
 		h.pushes++
@@ -294,7 +295,7 @@ func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.HeartbeatFor(to)
 	heartbeat.Clock = h.Time.Sample(to)
 	h.Pledges.Describe(&heartbeat.Clock)
-	heartbeat.Strained = h.config.Gate.Strained()
+	heartbeat.Strained, heartbeat.Backlogged = h.config.Gate.Strained(), h.config.Gate.Backlogged()
 	h.Leases.Want(to, &heartbeat.Lease, h.wantedCeiling(h.Peers.RTT(to)))
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())
 	h.Out.Send(to, wire.Control, heartbeat)

@@ -72,6 +72,7 @@ func (n *Node) Persist() {
 	if batch, ok := n.Logs.Next(!n.Peers.Rollback.Passed()); ok {
 		n.persistedAt, n.lastPersistAt = n.Clock.Now(), n.Clock.Now()
 		n.Peers.OwnDisk.SyncBegan()
+		n.Admission.SyncBegan(len(batch.Data))
 		n.env.Persist(batch)
 	}
 }
@@ -81,6 +82,7 @@ func (n *Node) Persisted() {
 	invariant.Check(n.persistedAt != 0, "Persisted is called only while a batch is being written")
 	n.Logs.Synced()
 	n.Peers.OwnDisk.SyncEnded()
+	n.Admission.SyncEnded()
 	n.Controller.Meter().Synced(n.Clock.Since(n.persistedAt))
 	n.persistedAt = 0
 }
