@@ -18,6 +18,7 @@ import (
 //	load COUNT busy=PERCENT [late=DURATION]    so many load reports, each after one request that was so late
 //	start late=DURATION [exempt]               a client's request reaches the loop
 //	push [count=N] [late=DURATION] [part] | pop
+//	sync BYTES takes=DURATION
 //	sweep LENGTH                               how long until a queue of that length is searched again
 //	collect | report | server REFUSALS
 //	RULE FACT=VALUE... [count=N] [other-gate]  ask a gate so many times; see decide
@@ -50,6 +51,12 @@ func (s *script) run(c envtest.Command) {
 			s.node.ReportLoad(float64(c.Option("busy", "").Int())/100, c.Option("waited", "10ms").Duration())
 		}
 		c.Printf("saturated=%v overloaded=%v batch-delay=%v", s.node.Saturated(), s.node.Overloaded(), s.node.BatchDelay())
+	case "sync":
+		s.node.SyncBegan(c.Arg(0).Int())
+		s.advance(c.Option("takes", "").Duration())
+		meanwhile := s.gate.Backlogged()
+		s.node.SyncEnded()
+		c.Printf("backlogged=%v, and then %v", meanwhile, s.gate.Backlogged())
 	case "pop":
 		var verdicts tally
 		for verdict := admission.Admit; verdict != admission.Hold; verdicts.add(verdict) {

@@ -116,6 +116,7 @@ func (s *script) play(d time.Duration) {
 		s.log.Elapsed += capacity.Period
 		for range 16 { // as often as the loop would
 			s.monitor.Meter().Worked(s.command.Number("busy"))
+			s.monitor.Meter().Waited(s.command.Duration("waited"))
 		}
 		s.monitor.Meter().SetThreads(int(s.command.Number("threads")))
 		s.monitor.Meter().Refusing(s.command.Has("refusing"))
@@ -141,6 +142,7 @@ func (s *script) play(d time.Duration) {
 
 func (s *script) model(g *group) (*model.Model, model.Choice) {
 	demand := model.Demand{Rates: modeltest.Everywhere(model.Mix{Writes: g.Line.Number("writes")}), Load: g.placer.LeadingShare()}
+	demand.Home = s.monitor.Home
 	return model.New(s.monitor.World, modeltest.Bounds(), demand), s.monitor.Places.Choice(g.Current.Goal)
 }
 

@@ -133,7 +133,8 @@ func (p *Placer) maySpill(m *model.Model, from, to model.Choice) bool {
 		return false
 	case p.easing:
 		// A group that is larger than the difference between the nodes would only take the queue with it.
-		return m.Demand.Load < p.view.Busy()-peer.busy && m.Mean(to)-m.Mean(from) < m.QueueSaving(to.Leader)
+		fits := m.Demand.Load < p.view.Busy()-peer.busy
+		return fits && m.QueueSaving(to.Leader) > max(m.Mean(to)-m.Mean(from), 0)
 	}
 	return p.view.Refusing() || m.Mean(to) <= (1+spillCost)*m.Mean(from)
 }

@@ -136,7 +136,7 @@ func (c *Cluster) Reports(yield func(plan.NodeID, *advice.LoadReport) bool) {
 	for _, id := range c.Linked() {
 		l := c.Node(id)
 		report := &advice.LoadReport{Load: Load(l), Offer: reserve.Claim{CPU: l.Number("offer")}, Price: 1e-5}
-		report.Reading, report.Traffic.Link = gauge.Reading{Busy: l.Number("busy"), Refusing: l.Has("refusing")}, l.Link()
+		report.Reading, report.Traffic.Link = gauge.Reading{Busy: l.Number("busy"), Wait: l.Number("wait"), Refusing: l.Has("refusing")}, l.Link()
 		for site, rtt := range world.RTT[id/perSite] {
 			report.Reading.Paths = append(report.Reading.Paths, gauge.Path{To: world.Names[site], RTT: rtt, Backlog: -1})
 		}

@@ -129,10 +129,15 @@ func processing(busy float64) float64 {
 // be synced, and each time waits for an iteration to begin and then about as long for it to end.
 const waitsPerWrite = 4
 
+// maxQueueCost bounds what a queue counts for, so that it decides only between sites that are about as central. A longer
+// one means that a node is saturated, and that refuses leaders by itself.
+const maxQueueCost = 8
+
 // queueSaving returns how much sooner each write is done if some load, a share of a node's time, is led from another site. It is
 // negative if the queue there would then be the longer. That grows as the idle time shrinks, and is taken at most to double.
 func (w *World) queueSaving(from, to int, load float64) float64 {
 	there := w.Queues[to]
 	idle := max(1-there.Busy*there.Busy, load, 0.01)
-	return waitsPerWrite * (w.Queues[from].Wait - there.Wait*(1+load/idle))
+	saving := waitsPerWrite * (w.Queues[from].Wait - there.Wait*(1+load/idle))
+	return min(max(saving, -maxQueueCost), maxQueueCost)
 }

@@ -83,6 +83,9 @@ func (s *script) run(c envtest.Command) {
 		s.tick(c, 0)
 	case "propose":
 		s.append(c.Arg(0).Int(), c.Option("size", "1K").Int())
+		if waiter := c.Option("for", "0").Node(); waiter != 0 {
+			s.leader.Follower(waiter).Expedite(s.Proposed())
+		}
 	case "ack":
 		for _, id := range c.Arg(0).Nodes() {
 			s.leader.Follower(id).Acknowledged(&wire.Raft{Term: s.leader.term, Index: c.Arg(1).Uint()})
@@ -273,7 +276,8 @@ func (s *script) flush(c envtest.Command) {
 	s.relay.Send()
 	for _, m := range s.out.Messages {
 		if notice, ok := m.Message.(*wire.Notice); !ok || notice.Redirect == nil || c.Has("redirects") {
-			c.Printf("%sto %d on %s: %s", s.when, m.To, envtest.LaneNames[m.Lane], describe(m.Message))
+			slack := flag(c.Has("slack") && m.Slack > 0, fmt.Sprint("within ", m.Slack))
+			c.Printf("%sto %d on %s: %s%s", s.when, m.To, envtest.LaneNames[m.Lane], describe(m.Message), slack)
 		}
 		s.node.Take(m)
 	}
