@@ -5,7 +5,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -60,7 +59,7 @@ func (o *Output) Send(to plan.NodeID, lane wire.Lane, m wire.Message) {
 // Unhurry lets the small messages that have been queued wait to share a packet, except for the first few.
 func (o *Output) Unhurry(except int) {
 	for i := except; i < len(o.Messages); i++ {
-		o.Messages[i].Slack = outbox.RideWithin
+		o.Messages[i].Slack = wire.RideWithin
 	}
 }
 

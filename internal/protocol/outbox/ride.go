@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"slices"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -17,9 +16,6 @@ import (
 //   - Any other is a rider, which joins the next packet to its node on whichever lane. No timer ends a rider's wait,
 //     but only the first Flush after it.
 
-// RideWithin is the slack of a small message that nobody is likely to be waiting for.
-const RideWithin = 8 * time.Millisecond
-
 // promptLanes are those on which a small message is not stuck behind large ones.
 var promptLanes = [...]wire.Lane{wire.Control, wire.Client, wire.Log}
 
@@ -28,7 +24,7 @@ func (o *Outbox) mayWait(e *wire.Envelope) bool {
 	if e.Slack == 0 || e.Lane == wire.Bulk || e.To == o.config.Self {
 		return false
 	}
-	return o.config.Links.RTT(e.To) > RideWithin && !o.config.Links.Full(e.To)
+	return o.config.Links.RTT(e.To) > wire.RideWithin && !o.config.Links.Full(e.To)
 }
 
 // holdAppend queues an append, and lets its queue wait if all that is ahead of it may too.

@@ -112,7 +112,7 @@ func (s *script) run(c envtest.Command) {
 	case "end-reservations":
 		s.out.EndReservations()
 	case "notice":
-		s.out.Post([]wire.Envelope{{To: to, Lane: lane(), Message: &wire.Notice{}, Slack: outbox.RideWithin}})
+		s.out.Post([]wire.Envelope{{To: to, Lane: lane(), Message: &wire.Notice{}, Slack: wire.RideWithin}})
 	case "await":
 		s.out.Await(to, lane(), c.Arg(1).Text)
 	case "resume":

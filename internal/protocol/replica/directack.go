@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/stability"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -84,7 +83,7 @@ func (d *directAcks) standing(leader plan.NodeID) *standing {
 	const (
 		cacheFor = time.Second
 		margin   = 10 * time.Millisecond // a voter is quicker only if its way is shorter by this much
-		slack    = 2*(env.SyncSlack+outbox.RideWithin) + margin
+		slack    = 2*(env.SyncSlack+wire.RideWithin) + margin
 	)
 
 	p, n, s := d.state.Plan, d.node, &d.cached

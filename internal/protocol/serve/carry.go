@@ -103,5 +103,9 @@ func (t *table) endCarries(upTo uint64) {
 // answerCarry queues a receipt. No client waits for one that says Applied, so that may wait to share a packet.
 func (t *table) answerCarry(c carry, applied bool) {
 	receipt := &wire.Carried{Number: c.Number, Applied: applied}
-	t.out.Receipts = append(t.out.Receipts, wire.Envelope{To: c.from, Lane: wire.Client, Message: receipt, Unhurried: applied})
+	envelope := wire.Envelope{To: c.from, Lane: wire.Client, Message: receipt}
+	if applied {
+		envelope.Slack = wire.RideWithin
+	}
+	t.out.Receipts = append(t.out.Receipts, envelope)
 }

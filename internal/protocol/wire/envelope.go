@@ -6,6 +6,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
+// RideWithin is the slack of a small message that nobody is likely to be waiting for.
+const RideWithin = 8 * time.Millisecond
+
 // An Envelope is a message that a state machine wants sent. It does not travel itself.
 type Envelope struct {
 	To      plan.NodeID

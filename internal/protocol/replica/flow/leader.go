@@ -7,7 +7,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -165,7 +164,7 @@ func (l *Leader) Announce(reshaped bool) {
 		}
 		f.told = header.Stable
 		// A reader waits for it only if one of the keys that have just been written is being read.
-		slack := max(outbox.RideWithin, f.slack)
+		slack := max(wire.RideWithin, f.slack)
 		if urgent || dropped {
 			slack = 0
 		}
