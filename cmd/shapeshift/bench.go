@@ -32,7 +32,7 @@ type benchFlags struct {
 }
 
 // ownLabFlags are passed on to `lab up`.
-var ownLabFlags = []string{"protocols", "nodes-per-site", "survive", "max-procs"}
+var ownLabFlags = []string{"protocols", "nodes-per-site", "survive", "max-procs", "node-binary"}
 
 func benchCommand() *cobra.Command {
 	var f benchFlags
@@ -69,6 +69,7 @@ func benchCommand() *cobra.Command {
 	flags.Int("nodes-per-site", cluster.DefaultNodesPerSite, "own lab: nodes in each site")
 	flags.String("survive", "", "own lab: the loss to survive: node, site or two-sites (default site)")
 	flags.Int("max-procs", 0, "own lab: each node's GOMAXPROCS")
+	flags.String("node-binary", "", "own lab: the shapeshift that its nodes run, such as another release (default this one)")
 	flags.Float64Var(&f.loadCores, "load-cores", 1,
 		"own lab: limit its nodes to this share of the cores while the rows load (Linux only)")
 	flags.StringArray("node-flag", nil, "own lab: a flag for every node, as in --node-flag=--cache-mib=64")

@@ -72,6 +72,7 @@ func labUpCommand(dir *string) *cobra.Command {
 	flags.Float64Var(&opts.CapScale, "cap-scale", 1, "multiply the topology's caps by this")
 	flags.IntVar(&opts.MaxProcs, "max-procs", 0,
 		"each node's GOMAXPROCS (default its share of the cores)")
+	flags.StringVar(&opts.Binary, "node-binary", "", "the shapeshift that the nodes run (default this one)")
 	flags.StringArrayVar(&opts.NodeFlags, "node-flag", nil,
 		"a flag for every node, as in --node-flag=--cache-mib=64")
 	return up
