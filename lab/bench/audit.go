@@ -132,9 +132,9 @@ func (b *Bench) readTable(t *workload.Table, read *atomic.Int64) (tally, error) 
 func (b *Bench) readPage(page batch, reader *atomic.Int32) (*exchange, error) {
 	for {
 		turn := reader.Load()
-		e := &exchange{oracle: b.oracle, site: b.clients[b.share.Sites[turn]]}
+		e := newExchange(b.oracle, b.clients[b.share.Sites[turn]])
 		e.begin(page.table, page.rows(), time.Now().Add(report.FailedLatency))
-		err := e.readRange()
+		err := e.await(workload.Scan)
 		if err == nil || asWrong(err) != nil || int(turn) == len(b.share.Sites)-1 {
 			return e, err
 		}

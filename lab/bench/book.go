@@ -5,13 +5,12 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/shapeshift-kv/shapeshift/lab/bench/client"
 	"github.com/shapeshift-kv/shapeshift/lab/bench/oracle"
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
 // book takes one place in each row, and puts a new record for the booking, in one transaction. To find a row full is no failure.
-func (e *exchange) book() error {
+func (e *exchange) book() {
 	put := func(r *pb.PutRequest) *pb.RequestOp {
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: r}}
 	}
@@ -25,15 +24,15 @@ func (e *exchange) book() error {
 		e.table.Book(r.row)
 		txn.Success = append(txn.Success, put(&pb.PutRequest{Key: r.key, Value: []byte(workload.TakeOnePlace), IgnoreValue: true}))
 	}
-	var reply *pb.TxnResponse
-	err := e.site.Write(e.deadline, func(kv client.KV) (err error) {
-		reply, err = kv.Txn(txn)
-		return err
-	})
+	e.send(booking, pb.KV_Txn_FullMethodName, txn)
+}
+
+// judgeBooking takes the error with which a booking has ended.
+func (e *exchange) judgeBooking(err error) error {
 	switch {
 	case err != nil:
 		return err
-	case reply.Succeeded:
+	case e.txnResponse.Succeeded:
 		for i := 0; i < len(e.rows) && err == nil; i++ {
 			err = e.table.Booked(e.rows[i].row)
 		}

@@ -16,74 +16,69 @@ const (
 	maxIdle = 1 << 11
 )
 
-// crew runs one site's operations. It keeps its goroutines, because growing a new stack to the depth
-// of a call is costly, and wakes the one that worked last, whose stack is still in the cache.
+// A worker starts an operation without blocking. When that has ended, it gives itself to its crew's release.
+type worker interface{ start(workload.Arrival) }
+
+// crew runs one site's operations. It keeps its workers for their buffers, and uses the one that worked last, whose
+// memory is still in the cache.
 type crew struct {
-	newWorker func() func(workload.Arrival)
-	running   sync.WaitGroup
+	newWorker func() worker
 
 	mu      sync.Mutex
-	workers int
-	idle    []chan workload.Arrival
+	busy    int
+	idle    []worker
 	backlog []workload.Arrival // empty unless all maxWorkers are busy
-	closed  bool
+	rested  chan struct{}      // if set, it is closed once no worker is busy
 }
 
 // submit starts an operation without blocking, or reports that there is no room for it.
 func (c *crew) submit(a workload.Arrival) bool {
 	c.mu.Lock()
+	if c.busy == maxWorkers {
+		defer c.mu.Unlock()
+		fits := len(c.backlog) < maxBacklog
+		if fits {
+			c.backlog = append(c.backlog, a)
+		}
+		return fits
+	}
+	c.busy++
+	var w worker
 	if last := len(c.idle) - 1; last >= 0 {
-		inbox := c.idle[last]
-		c.idle = c.idle[:last]
-		c.mu.Unlock()
-		inbox <- a
-		return true
+		w, c.idle = c.idle[last], c.idle[:last]
+	} else {
+		w = c.newWorker()
 	}
-	defer c.mu.Unlock()
-	switch {
-	case c.workers < maxWorkers:
-		c.workers++
-		c.running.Go(func() { c.work(a) })
-	case len(c.backlog) < maxBacklog:
-		c.backlog = append(c.backlog, a)
-	default:
-		return false
-	}
+	c.mu.Unlock()
+	w.start(a)
 	return true
 }
 
-func (c *crew) work(a workload.Arrival) {
-	perform, inbox := c.newWorker(), make(chan workload.Arrival, 1)
-	for ok := true; ok; a, ok = c.next(inbox) {
-		perform(a)
-	}
-}
-
-func (c *crew) next(inbox chan workload.Arrival) (a workload.Arrival, ok bool) {
+// release takes back a worker whose operation has ended.
+func (c *crew) release(w worker) {
 	c.mu.Lock()
-	switch {
-	case len(c.backlog) > 0:
-		a, c.backlog = c.backlog[0], c.backlog[1:]
-		inbox <- a
-	case c.closed || len(c.idle) >= maxIdle:
-		c.workers--
-		close(inbox)
-	default:
-		c.idle = append(c.idle, inbox)
+	defer c.mu.Unlock()
+	if len(c.backlog) > 0 {
+		go w.start(c.backlog[0]) // not on this stack, since each of a million may end at once
+		c.backlog = c.backlog[1:]
+		return
 	}
-	c.mu.Unlock()
-	a, ok = <-inbox
-	return a, ok
+	if len(c.idle) < maxIdle {
+		c.idle = append(c.idle, w)
+	}
+	c.busy--
+	if c.busy == 0 && c.rested != nil {
+		close(c.rested)
+	}
 }
 
 // finish returns when every operation has ended. None may be submitted after it is called.
 func (c *crew) finish() {
 	c.mu.Lock()
-	c.closed = true
-	for _, inbox := range c.idle {
-		close(inbox)
-	}
-	c.idle = nil
+	busy := c.busy > 0
+	c.rested = make(chan struct{})
 	c.mu.Unlock()
-	c.running.Wait()
+	if busy {
+		<-c.rested
+	}
 }

@@ -103,12 +103,12 @@ func (b *Bench) ownBatches(site int) iter.Seq[batch] {
 // of its own, so the oracle accepts either. Only a first attempt that landed after transfers began
 // could do harm, and that would show as a changed total.
 func (b *Bench) loadBatch(site int, batch batch) error {
-	e := exchange{oracle: b.oracle, site: b.clients[site]}
+	e := newExchange(b.oracle, b.clients[site])
 	e.begin(batch.table, batch.rows(), time.Now().Add(batchTimeout))
-	_, err := e.write(false)
+	err := e.await(workload.Batch)
 	for errors.Is(err, client.ErrUnknownOutcome) && time.Now().Before(e.deadline) {
 		time.Sleep(reloadPause)
-		_, err = e.write(false)
+		err = e.await(workload.Batch)
 	}
 	if err != nil {
 		return fmt.Errorf("loading %s: %w", e.rows[0].key, err)

@@ -106,7 +106,7 @@ func (b *Bench) newPlay(ctx context.Context) (*play, error) {
 	var targets []watch.Target
 	for _, site := range b.share.Sites {
 		p.recorders[site] = newRecorder(w.Sites[site], w.Phases)
-		p.crews[site] = &crew{newWorker: func() func(workload.Arrival) { return p.newWorker(site) }}
+		p.crews[site] = &crew{newWorker: func() worker { return p.newPlayer(site) }}
 		for _, n := range b.cfg.Nodes {
 			if n.Site == w.Sites[site] && n.Admin != "" && b.share.Shard == 0 {
 				targets = append(targets, watch.Target{Name: n.Name, Site: n.Site, Admin: n.Admin})
@@ -157,24 +157,41 @@ func (p *play) wake(alarm *alarm, due, lastWoke time.Duration) time.Duration {
 	return now
 }
 
-func (p *play) newWorker(site int) func(workload.Arrival) {
-	e := &exchange{oracle: p.oracle, site: p.clients[site], siteName: p.cfg.Workload.Sites[site]}
-	source := rand.NewPCG(0, 0)
-	rng := rand.New(source)
-	var rows []workload.Row
-	return func(a workload.Arrival) {
-		o := outcome{Arrival: a, sent: p.now()}
-		if o.sent-a.Due >= report.FailedLatency {
-			p.finish(o, errNoRoom)
-			return
-		}
-		source.Seed(a.Seed, uint64(a.Due))
-		rows = a.Flow.Keys.Draw(rows, rng)
-		e.begin(a.Flow.Stream.Table, rows, p.start.Add(a.Due+report.FailedLatency))
-		var err error
-		o.conflicts, err = e.perform(a.Flow.Stream.Op, 1+rng.Int32N(maxPayment))
-		p.finish(o, err)
+// A player is the worker that carries out a play's operations.
+type player struct {
+	play     *play
+	exchange *exchange
+	source   rand.PCG
+	rng      *rand.Rand // of source
+	rows     []workload.Row
+	outcome  outcome // of the operation under way
+}
+
+func (p *play) newPlayer(site int) *player {
+	w := &player{play: p, exchange: newExchange(p.oracle, p.clients[site])}
+	w.rng, w.exchange.siteName = rand.New(&w.source), p.cfg.Workload.Sites[site]
+	w.exchange.ended = func(err error) {
+		w.outcome.conflicts = w.exchange.conflicts
+		w.end(err)
 	}
+	return w
+}
+
+func (w *player) start(a workload.Arrival) {
+	w.outcome = outcome{Arrival: a, sent: w.play.now()}
+	if w.outcome.sent-a.Due >= report.FailedLatency {
+		w.end(errNoRoom)
+		return
+	}
+	w.source.Seed(a.Seed, uint64(a.Due))
+	w.rows = a.Flow.Keys.Draw(w.rows, w.rng)
+	w.exchange.begin(a.Flow.Stream.Table, w.rows, w.play.start.Add(a.Due+report.FailedLatency))
+	w.exchange.start(a.Flow.Stream.Op, 1+w.rng.Int32N(maxPayment))
+}
+
+func (w *player) end(err error) {
+	w.play.finish(w.outcome, err)
+	w.play.crews[w.outcome.Flow.Site].release(w)
 }
 
 func (p *play) finish(o outcome, err error) {

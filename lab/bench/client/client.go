@@ -6,24 +6,14 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/lab/bench/unary"
 )
-
-// ErrUnknownOutcome marks the error of a write that may have been applied, or may yet be.
-var ErrUnknownOutcome = errors.New("outcome unknown")
-
-var errNoNode = errors.New("no node of the site is reachable")
 
 const (
 	firstBackoff = 2 * time.Millisecond
@@ -74,54 +64,6 @@ func (s *Site) Reachable() bool { return s.pick(nil) != nil }
 // Retries counts the requests that were sent again after an error.
 func (s *Site) Retries() int64 { return s.retries.Load() }
 
-// Call sends one request. It may be invoked several times, but never concurrently.
-type Call func(KV) error
-
-// Read makes a call that changes nothing.
-func (s *Site) Read(deadline time.Time, call Call) error { return s.send(deadline, call, false) }
-
-// Write makes a call that must take effect at most once.
-// An error that is not ErrUnknownOutcome means that the write was not applied.
-func (s *Site) Write(deadline time.Time, call Call) error { return s.send(deadline, call, true) }
-
-func (s *Site) send(deadline time.Time, call Call, write bool) error {
-	var last *unary.Conn
-	for backoff := time.Duration(0); ; {
-		if err := s.ctx.Err(); err != nil {
-			return err
-		}
-		err := errNoNode
-		last = s.pick(last)
-		if last != nil {
-			if err = call(KV{last, unary.Options{Deadline: deadline, ReadOnly: !write}}); err == nil {
-				return nil
-			}
-			if write && !notApplied(err) {
-				return fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
-			}
-			if hopeless(err) {
-				return err
-			}
-		}
-		if status.Code(err) != codes.ResourceExhausted {
-			backoff = min(max(2*backoff, firstBackoff), maxBackoff)
-		} else if s.busyRetries.Allow() {
-			backoff = min(max(2*backoff, firstBusyBackoff), maxBusyBackoff)
-		} else {
-			return err
-		}
-		pause := backoff/2 + rand.N(backoff/2)
-		if time.Until(deadline) <= pause {
-			return err
-		}
-		select {
-		case <-time.After(pause):
-			s.retries.Add(1)
-		case <-s.ctx.Done():
-		}
-	}
-}
-
 // pick takes the healthy nodes in turn. It uses another, or the one that just failed, only for want
 // of a better.
 func (s *Site) pick(failed *unary.Conn) (best *unary.Conn) {
@@ -140,21 +82,4 @@ func (s *Site) pick(failed *unary.Conn) (best *unary.Conn) {
 		}
 	}
 	return best
-}
-
-// notApplied reports whether an error proves that a write did not and will not take effect.
-func notApplied(err error) bool {
-	s := status.Convert(err)
-	busy := s.Code() == codes.ResourceExhausted
-	leaderless := s.Code() == codes.Unavailable && s.Message() == "etcdserver: no leader"
-	return busy || leaderless || hopeless(err) || errors.Is(err, unary.ErrNotSent)
-}
-
-// hopeless reports whether the request itself is at fault, so that sending it again cannot help.
-func hopeless(err error) bool {
-	switch status.Code(err) {
-	case codes.InvalidArgument, codes.OutOfRange, codes.NotFound, codes.FailedPrecondition, codes.Unimplemented:
-		return true
-	}
-	return false
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
@@ -23,30 +22,6 @@ const (
 	probeInterval = 200 * time.Millisecond
 	probeTimeout  = time.Second
 )
-
-// KV is etcd's key-value service on one node, for one attempt.
-type KV struct {
-	conn *unary.Conn
-	opts unary.Options
-}
-
-// Range is etcd's Range.
-func (kv KV) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
-	reply := &pb.RangeResponse{}
-	return reply, kv.conn.Invoke(pb.KV_Range_FullMethodName, request, reply, kv.opts)
-}
-
-// Put is etcd's Put.
-func (kv KV) Put(request *pb.PutRequest) (*pb.PutResponse, error) {
-	reply := &pb.PutResponse{}
-	return reply, kv.conn.Invoke(pb.KV_Put_FullMethodName, request, reply, kv.opts)
-}
-
-// Txn is etcd's Txn.
-func (kv KV) Txn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	reply := &pb.TxnResponse{}
-	return reply, kv.conn.Invoke(pb.KV_Txn_FullMethodName, request, reply, kv.opts)
-}
 
 // node is the way to one node.
 type node struct {

@@ -3,7 +3,7 @@
 // would take from the nodes that it measures; see journal/benchmark.md.
 //
 // Callers append frames to a buffer, which one goroutine writes, so calls made together share a system
-// call. Another reads. Deadlines are kept by a sweep, not by a timer for each call.
+// call. Another reads, and tells each call's owner of its end, so a call needs no goroutine. Deadlines are kept by a sweep, not by a timer for each call.
 package unary
 
 import (
@@ -15,6 +15,7 @@ import (
 	"math"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,7 +30,7 @@ import (
 const (
 	receiveWindow  = 1 << 30 // so large that answers never wait for us
 	maxUnsentBytes = 64 << 20
-	// Calls that wait for the server's window are all woken together, so there must not be thousands.
+	// Calls that wait for the server's window are all visited when it grows, so there must not be thousands.
 	maxBlocked    = 256
 	sweepInterval = 50 * time.Millisecond
 
@@ -58,20 +59,20 @@ type Conn struct {
 	closed  chan struct{}
 	running sync.WaitGroup
 
-	mu         sync.Mutex
-	windowGrew sync.Cond
-	waiting    []*call // for a stream, oldest first
-	promised   int     // streams kept for calls that have been woken
-	unsent     bytes.Buffer
-	framer     *http2.Framer // writes to unsent
-	headers    bytes.Buffer
-	encoder    *hpack.Encoder // writes to headers
-	calls      map[uint32]*call
-	nextID     uint32
-	nextSweep  time.Time // no call's deadline is earlier
-	blocked    int       // calls waiting for windowGrew
-	retiring   bool
-	answers    uint64
+	mu        sync.Mutex
+	waiting   []*Call // for a stream, oldest first
+	blocked   []*Call // that have a stream, and wait for the server's window
+	ended     *Call   // the first of those whose Done is called by unlock
+	unsent    bytes.Buffer
+	framer    *http2.Framer // writes to unsent
+	headers   bytes.Buffer
+	encoder   *hpack.Encoder    // writes to headers
+	blocks    map[string][]byte // by method: see headersFor
+	calls     map[uint32]*Call
+	nextID    uint32
+	nextSweep time.Time // no call's deadline is earlier
+	retiring  bool
+	answers   uint64
 
 	// What the server allows.
 	window, streamWindow  int
@@ -88,7 +89,7 @@ func DialTLS(ctx context.Context, address string, config *tls.Config) (*Conn, er
 		return nil, err
 	}
 	c := &Conn{
-		socket: socket.Quiet(tcp), address: address, calls: map[uint32]*call{}, nextID: 1,
+		socket: socket.Quiet(tcp), address: address, calls: map[uint32]*Call{}, blocks: map[string][]byte{}, nextID: 1,
 		flush: make(chan struct{}, 1), greeted: make(chan struct{}),
 		retired: make(chan struct{}), closed: make(chan struct{}),
 		window: initialWindow, streamWindow: initialWindow, maxFrame: initialFrameSize, maxInFlight: math.MaxInt32,
@@ -96,7 +97,6 @@ func DialTLS(ctx context.Context, address string, config *tls.Config) (*Conn, er
 	if config != nil {
 		c.socket = tls.Client(c.socket, config)
 	}
-	c.windowGrew.L = &c.mu
 	c.framer, c.encoder = http2.NewFramer(&c.unsent, nil), hpack.NewEncoder(&c.headers)
 	c.unsent.WriteString(http2.ClientPreface)
 	c.wrote(c.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow}))
@@ -136,9 +136,9 @@ func (c *Conn) Close() {
 // AbandonReads fails the calls in flight that are marked ReadOnly.
 func (c *Conn) AbandonReads() {
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer c.unlock()
 	for _, call := range c.calls {
-		if call.readOnly {
+		if call.ReadOnly {
 			c.cancel(call, errAbandoned)
 		}
 	}
@@ -146,7 +146,7 @@ func (c *Conn) AbandonReads() {
 
 func (c *Conn) fail(cause error) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer c.unlock()
 	select {
 	case <-c.closed:
 		return
@@ -169,7 +169,7 @@ func (c *Conn) sweepBy(deadline time.Time) {
 	}
 }
 
-func (c *Conn) cancel(call *call, err error) {
+func (c *Conn) cancel(call *Call, err error) {
 	c.wrote(c.framer.WriteRSTStream(call.id, http2.ErrCodeCancel))
 	c.finish(call, err)
 }
@@ -178,18 +178,34 @@ func (c *Conn) retire() {
 	if !c.retiring {
 		c.retiring = true
 		close(c.retired)
-		c.dropWaiting(func(*call) bool { return true })
+		c.dropWaiting(func(*Call) bool { return true })
 	}
 }
 
-func (c *Conn) finish(call *call, err error) {
+func (c *Conn) finish(call *Call, err error) {
 	delete(c.calls, call.id)
-	call.ended = true
-	c.sendWaiting()
-	if call.sending {
-		c.windowGrew.Broadcast()
+	if len(call.unsent) > 0 {
+		c.blocked = slices.DeleteFunc(c.blocked, func(k *Call) bool { return k == call })
 	}
-	call.result <- err // last, since the caller may then reuse the call
+	c.end(call, err)
+	c.sendWaiting()
+}
+
+func (c *Conn) end(call *Call, err error) {
+	call.err, call.next = err, c.ended
+	c.ended = call
+}
+
+// unlock releases c.mu, and then tells the owners of the calls that have ended under it.
+func (c *Conn) unlock() {
+	next := c.ended
+	c.ended = nil
+	c.mu.Unlock()
+	for next != nil {
+		call := next
+		next, call.next = call.next, nil
+		call.Done(call.err)
+	}
 }
 
 // wrote takes the result of writing a frame to memory, which fails only if the frame is malformed.
@@ -238,18 +254,18 @@ func (c *Conn) sweepLoop() {
 
 func (c *Conn) sweep(now time.Time) (drained bool) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer c.unlock()
 	if now.After(c.nextSweep) {
 		c.nextSweep = now.Add(time.Hour)
 		for _, call := range c.calls {
-			if now.After(call.deadline) {
+			if now.After(call.Deadline) {
 				c.cancel(call, errDeadline)
 			} else {
-				c.sweepBy(call.deadline)
+				c.sweepBy(call.Deadline)
 			}
 		}
 	}
-	c.dropWaiting(func(k *call) bool { return now.After(k.deadline) })
-	c.sendWaiting() // the server may have allowed more, or a promised stream gone unused
+	c.dropWaiting(func(k *Call) bool { return now.After(k.Deadline) })
+	c.sendWaiting() // the server may have allowed more
 	return c.retiring && len(c.calls) == 0
 }

@@ -52,7 +52,7 @@ func (r *reader) loop() error {
 
 func (r *reader) apply(frame http2.Frame) error {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	k := r.calls[frame.Header().StreamID] // nil if we have given up on it
 	switch f := frame.(type) {
 	case *http2.DataFrame:
@@ -62,7 +62,7 @@ func (r *reader) apply(frame http2.Frame) error {
 			r.consumed = 0
 		}
 		if k != nil {
-			k.reply = append(k.reply, f.Data()...)
+			k.answer = append(k.answer, f.Data()...)
 		}
 	case *http2.HeadersFrame:
 		r.endsStream, r.code, r.message = f.StreamEnded(), "", ""
@@ -81,7 +81,7 @@ func (r *reader) apply(frame http2.Frame) error {
 		} else if k != nil {
 			k.credit += int(f.Increment)
 		}
-		r.windowGrew.Broadcast()
+		r.sendBlocked()
 	case *http2.PingFrame:
 		if !f.IsAck() {
 			r.wrote(r.framer.WritePing(true, f.Data))
@@ -99,12 +99,12 @@ func (r *reader) apply(frame http2.Frame) error {
 	return nil
 }
 
-func (r *reader) readHeaders(k *call, fragment []byte, last bool) error {
+func (r *reader) readHeaders(k *Call, fragment []byte, last bool) error {
 	if _, err := r.decoder.Write(fragment); err != nil || !last {
 		return err
 	}
 	if k != nil && r.endsStream {
-		if k.sending { // the server has answered early, so the rest will never be sent
+		if len(k.unsent) > 0 { // the server has answered early, so the rest will never be sent
 			r.wrote(r.framer.WriteRSTStream(k.id, http2.ErrCodeCancel))
 		}
 		r.answers++
@@ -142,11 +142,12 @@ func (r *reader) readSettings(f *http2.SettingsFrame) error {
 			r.maxInFlight = int(s.Val)
 		case http2.SettingHeaderTableSize:
 			r.encoder.SetMaxDynamicTableSizeLimit(s.Val)
+			clear(r.blocks)
 		}
 		return s.Valid()
 	})
 	r.wrote(r.framer.WriteSettingsAck())
-	r.windowGrew.Broadcast()
+	r.sendBlocked()
 	if !r.settled {
 		r.settled = true
 		close(r.greeted)
