@@ -105,9 +105,10 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 		"how often each group's replicas compare checksums, if their size allows; 0 for never")
 	// This lets a write wait for one trip to its farthest reader, and not a round trip. It is off because a read could be
 	// stale if clocks broke the bound and a route were lopsided too. Turn it on where a time service keeps every node's clock,
-	// as on any cloud. See journal/pledges.md.
-	f.DurationVar(&c.ClockError, "clock-error", 0,
-		"the most by which any two nodes' wall clocks differ, such as 5ms; makes writes quicker (default: rely on no bound)")
+	// as on any cloud. See journal/pledges.md, and journal/kernel-clock-error.md for auto.
+	f.Var(clockErrorValue{&c.ClockError, &c.AutoClockError}, "clock-error",
+		"the most by which any two nodes' wall clocks differ, such as 5ms, or auto to ask the kernel; "+
+			"makes writes quicker (default: rely on no bound)")
 	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
 	f.IntVar(&c.MaxTxnOps, "max-txn-ops", etcdapi.DefaultMaxTxnOps, "the most operations in each list of a transaction")
 	f.Int64Var(&c.MaxRangeBytes, "max-range-bytes", knobs.DefaultRangeBytes,

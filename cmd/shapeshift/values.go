@@ -109,3 +109,34 @@ func canonical(kind, text string) (string, error) {
 	}
 	return text, nil
 }
+
+// clockErrorValue is --clock-error: a duration, or auto.
+type clockErrorValue struct {
+	bound *time.Duration
+	auto  *bool
+}
+
+func (v clockErrorValue) Type() string { return "duration|auto" }
+
+func (v clockErrorValue) String() string {
+	switch {
+	case *v.auto:
+		return "auto"
+	case *v.bound == 0:
+		return "0"
+	}
+	return v.bound.String()
+}
+
+func (v clockErrorValue) Set(text string) error {
+	if strings.EqualFold(text, "auto") {
+		*v.bound, *v.auto = 0, true
+		return nil
+	}
+	bound, err := time.ParseDuration(text)
+	if err != nil {
+		return errors.New("give auto, or a number and the unit, as in 5ms")
+	}
+	*v.bound, *v.auto = bound, false
+	return nil
+}

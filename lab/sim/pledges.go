@@ -126,8 +126,13 @@ func (c *cluster) pledgeConfig(m *machine) pledge.Config {
 	if c.pledging.dice != nil {
 		return pledge.Config{ClockError: c.pledging.errors[m.index]}
 	}
-	return pledge.Config{ClockError: c.scenario.clockError}
+	return pledge.Config{ClockError: c.scenario.clockError, Auto: c.scenario.autoClockError}
 }
+
+// setEstimate passes on what the machine's kernel says of its wall clock.
+func (p *process) setEstimate(e pledge.Estimate) { p.input(func() { p.host.SetClockEstimate(e) }) }
+
+func (p *process) setSynchronised(is bool) { p.setEstimate(pledge.Estimate{Synchronised: is}) }
 
 // timing returns random terms for the pledges of some readers.
 func (p *pledging) timing(readers plan.Nodes) (t plan.Timing) {
@@ -217,7 +222,7 @@ const shownEarly = "write shown before a reader had it"
 
 // checkPledges is shown each entry when it is first applied. A read that reached any other reader now must wait for it.
 func (p *process) checkPledges(state *group.State, e *replica.Entry) {
-	if p.pledgeConfig(p.machine).ClockError == 0 || p.loss != nil {
+	if p.pledgeConfig(p.machine) == (pledge.Config{}) || p.loss != nil {
 		return
 	}
 	for _, m := range p.machines {

@@ -54,8 +54,6 @@ func (p *process) learn(r *membership.View) { p.input(func() { p.host.SetMembers
 
 func (p *process) setSpace(space host.Space) { p.input(func() { p.host.SetSpace(space) }) }
 
-func (p *process) setSynchronised(is bool) { p.input(func() { p.host.SetSynchronised(is) }) }
-
 // onReplica changes a replica directly, if the node still has it, and has its owner act on the result.
 func (p *process) onReplica(r *replica.Replica, change func()) {
 	p.input(func() {

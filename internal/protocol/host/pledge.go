@@ -5,10 +5,11 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 )
 
-// SetSynchronised tells the host whether its kernel says that the wall clock is kept right.
-func (h *Host) SetSynchronised(is bool) { h.node.Heartbeater.Pledges.SetSynchronised(is) }
+// SetClockEstimate tells the host what its kernel has just said of the wall clock.
+func (h *Host) SetClockEstimate(e pledge.Estimate) { h.node.Heartbeater.Pledges.SetEstimate(e) }
 
 // Pledged returns the node's line and clock.Latest as of some readings of its clocks, for a simulation to check.
 func (h *Host) Pledged(now clock.Instant, wall time.Time) (kv.Revision, clock.Instant) {

@@ -1,7 +1,7 @@
 // Package pledge lets a reader's promise to wait stand in for its acknowledgement, so that a write waits for one trip to
 // its farthest reader and not for a round trip.
 //
-// A node that has been given a bound on its clock's error pledges its cluster time V in every packet:
+// A node that has a bound on its clock's error, from its operator or its kernel, pledges its cluster time V in every packet:
 //
 //	a read that reaches me t after I sent this waits until V + min(t, Horizon), and my reach, is closed in its group.
 //
@@ -50,8 +50,11 @@ type View interface {
 
 // Config is what a Table is made from.
 type Config struct {
-	// ClockError is the most by which this node's wall clock may differ from another's. With zero there are no pledges.
+	// ClockError is the most by which this node's wall clock may differ from another's. With zero there are no pledges,
+	// unless Auto is set.
 	ClockError time.Duration
+	// Auto takes that bound from the estimates that are given to SetEstimate.
+	Auto bool
 	// Kernel, unless it is zero, is the same for the nodes that read the very same wall clock, and for no others.
 	Kernel uint64
 	// Unsynchronised is what the kernel says of that clock at first.
@@ -64,6 +67,11 @@ type Table struct {
 	clock  *clock.Clock
 	time   Timekeeper
 
+	// clockError is this iteration's bound on the clocks. With Auto, estimated says whether the kernel bears it out.
+	clockError time.Duration
+	estimated  Standing
+	estimates  estimates
+
 	line Line
 	// This iteration's pledge, and the wall clock when it was made. Both are zero unless the node is Active.
 	revision, wall kv.Revision
@@ -72,7 +80,8 @@ type Table struct {
 
 	standing       Standing
 	unsynchronised bool
-	disagreeing    int // peers
+	oneClock       bool // every peer reads the very same wall clock as this node
+	disagreeing    int  // peers
 	reviewedAt     clock.Instant
 	doubtedAt      clock.Instant // when its clock last disagreed with its peers'
 }
@@ -91,14 +100,16 @@ type held struct {
 	boot      wire.Boot
 	syncCount uint64 // its boot's sessions are above boot.Start, and so far no higher than this
 	revision  kv.Revision
-	sentBy    kv.Revision // the latest that this node's wall clock can have read when it was made
+	wall      kv.Revision // the sender's wall clock when it was made
+	wallError kv.Revision // the sender's bound
 	heardAt   clock.Instant
 }
 
 // New returns the table of a node that has just booted.
 func New(config Config, c *clock.Clock, time Timekeeper) *Table {
 	t := &Table{config: config, clock: c, time: time, unsynchronised: config.Unsynchronised, peers: make(map[plan.NodeID]*peer)}
-	if config.ClockError > 0 {
+	t.clockError = config.ClockError
+	if config.ClockError > 0 || config.Auto {
 		t.standing = Unchecked
 	}
 	return t
@@ -107,6 +118,12 @@ func New(config Config, c *clock.Clock, time Timekeeper) *Table {
 // Advance makes this iteration's pledge. Reads off the loop must be given the new Promised before any packet carries it.
 func (t *Table) Advance() {
 	t.revision, t.wall = 0, 0
+	if t.config.Auto {
+		t.estimated, t.clockError = t.estimates.bound(t.clock.Latest())
+		if t.kernelStanding() != On { // a node that has been paused must not wait for its next review
+			return
+		}
+	}
 	if t.standing == On && !t.clock.Adrift() && !t.outvoted() {
 		t.revision, t.wall = t.clock.Earliest(), t.clock.Wall()
 		t.line.add(t.revision, t.clock.Latest())
@@ -120,7 +137,7 @@ func (t *Table) Active() bool { return t.revision != 0 }
 func (t *Table) Sign(packet *wire.Packet) {
 	if t.Active() {
 		packet.Pledge = wire.Pledge{
-			Revision: t.revision - packet.Reading, Wall: t.wall - packet.Reading, Error: clock.Revisions(t.config.ClockError) + 1,
+			Revision: t.revision - packet.Reading, Wall: t.wall - packet.Reading, Error: clock.Revisions(t.clockError) + 1,
 		}
 	}
 }
@@ -148,7 +165,7 @@ func (t *Table) Hear(from plan.NodeID, packet *wire.Packet) {
 	}
 	next := held{
 		boot: packet.Boot, syncCount: packet.SyncCount, revision: packet.Reading + pledge.Revision, heardAt: t.clock.Now(),
-		sentBy: packet.Reading + pledge.Wall + max(pledge.Error, clock.Revisions(t.config.ClockError)),
+		wall: packet.Reading + pledge.Wall, wallError: pledge.Error,
 	}
 	// A packet that has queued covers less than a quicker one before it. Of two that are about as good, the later lasts longer.
 	if next.boot != p.held.boot || t.covers(p, &next)+clock.Revisions(clock.Jitter) >= t.covers(p, &p.held) {
@@ -162,7 +179,9 @@ func (t *Table) covers(p *peer, h *held) kv.Revision {
 	if h.revision == 0 || since > Horizon {
 		return 0
 	}
-	byWalls := clock.Duration(t.clock.Wall()-h.sentBy) - clock.Jitter
+	// This is the latest that this node's wall clock can have read when the pledge was made.
+	sentBy := h.wall + max(h.wallError, clock.Revisions(t.clockError))
+	byWalls := clock.Duration(t.clock.Wall()-sentBy) - clock.Jitter
 	byRoute := (p.oneWay + since) * pacePercent / 100
 	passed := max(min(byWalls, byRoute), 0)
 	return h.revision + clock.Revisions(min(passed, Horizon))

@@ -144,7 +144,7 @@ func TestWhyANodeFallsBack(t *testing.T) {
 	unsynchronised := func(own, peers uint64) func(*pair) {
 		return func(p *pair) {
 			p.sender.config.Kernel, p.receiver.config.Kernel = own, peers
-			p.sender.SetSynchronised(false)
+			p.sender.SetEstimate(Estimate{})
 		}
 	}
 	for name, test := range map[string]struct {

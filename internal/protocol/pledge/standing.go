@@ -8,7 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file decides whether a node believes its operator's bound on clocks. One that does not falls back: it makes no
+// This file decides whether a node believes its bound on clocks. One that does not falls back: it makes no
 // pledges and counts none, so that writes wait for acknowledgements. It still keeps those that it has made.
 
 const (
@@ -31,17 +31,20 @@ const (
 	Off            Standing = iota // it has been given no bound
 	On                             // it makes and counts them
 	_                              // retired, and heartbeats carry these numbers
-	Unchecked                      // its clock has yet to be compared with its peers'
+	Unchecked                      // its clock has yet to be compared with its peers', or its kernel's estimates to be watched
 	Unsynchronised                 // its kernel says that nothing keeps its clock right
 	Disagrees                      // its clock is further than the bound from most of its peers'
+	Unbounded                      // its kernel has no estimate of its clock's error that could serve as a bound
 	endOfStandings
 )
 
 // Standings lists them all.
-var Standings = []Standing{Off, On, Unchecked, Unsynchronised, Disagrees}
+var Standings = []Standing{Off, On, Unchecked, Unsynchronised, Disagrees, Unbounded}
 
 func (s Standing) String() string {
-	return [endOfStandings]string{"off", "on", "retired", "clock-unchecked", "clock-unsynchronised", "clock-disagrees"}[s]
+	return [endOfStandings]string{
+		"off", "on", "retired", "clock-unchecked", "clock-unsynchronised", "clock-disagrees", "clock-unbounded",
+	}[s]
 }
 
 // A Timekeeper compares this node's wall clock with others'. It is a clustertime.Keeper.
@@ -51,9 +54,6 @@ type Timekeeper interface {
 	// Compare estimates how far a peer's wall clock is ahead of this node's, if that has been measured lately.
 	Compare(plan.NodeID) (offset, leastRoundTrip time.Duration, measured bool)
 }
-
-// SetSynchronised takes in what the kernel says of the wall clock.
-func (t *Table) SetSynchronised(synchronised bool) { t.unsynchronised = !synchronised }
 
 // Describe completes the clocks' part of a heartbeat.
 func (t *Table) Describe(s *wire.ClockSample) {
@@ -82,7 +82,7 @@ func (t *Table) StandingOf(id plan.NodeID) Standing {
 	return Off
 }
 
-func (t *Table) outvoted() bool { return t.time.Offset().Abs() > t.config.ClockError }
+func (t *Table) outvoted() bool { return t.time.Offset().Abs() > t.clockError }
 
 // Tick compares the clocks, and returns an event if the node has fallen back for them or has begun to pledge.
 func (t *Table) Tick() []event.Event {
@@ -95,7 +95,7 @@ func (t *Table) Tick() []event.Event {
 	case before:
 	case On:
 		return []event.Event{{Kind: event.PledgesOn}}
-	case Unsynchronised, Disagrees:
+	case Unsynchronised, Disagrees, Unbounded:
 		return []event.Event{{Kind: event.PledgesOff, Reason: t.standing.String()}}
 	}
 	return nil
@@ -110,7 +110,7 @@ func (t *Table) review() Standing {
 			delete(t.peers, id)
 			continue
 		}
-		agrees := offset.Abs() <= t.config.ClockError+max(roundTrip/lopsided, time.Millisecond)
+		agrees := offset.Abs() <= t.clockError+max(roundTrip/lopsided, time.Millisecond)
 		p.trusted, p.oneWay = agrees && t.clock.Since(p.since) >= settleFor, roundTrip/2
 		if compared++; !agrees {
 			t.disagreeing++
@@ -120,9 +120,10 @@ func (t *Table) review() Standing {
 	if !t.clock.Adrift() && (t.outvoted() || 2*t.disagreeing > compared) {
 		t.doubtedAt = t.clock.Now()
 	}
-	switch {
-	case t.unsynchronised && !shared: // one clock cannot differ from itself
-		return Unsynchronised
+	t.oneClock = shared
+	switch kernel := t.kernelStanding(); {
+	case kernel != On:
+		return kernel
 	case t.doubtedAt != 0 && t.clock.Since(t.doubtedAt) < doubtFor:
 		return Disagrees
 	case t.clock.Adrift():
@@ -136,7 +137,9 @@ type Status struct {
 	Standing Standing
 	// Disagreeing is the number of peers whose pledges do not count here, since their clocks seem too far from this one's.
 	Disagreeing int
+	// ClockError is the bound that it goes by while it is On.
+	ClockError time.Duration
 }
 
 // Status returns that as of the last Tick.
-func (t *Table) Status() Status { return Status{t.standing, t.disagreeing} }
+func (t *Table) Status() Status { return Status{t.standing, t.disagreeing, t.clockError} }

@@ -14,15 +14,17 @@ import (
 // The bounds on --clock-error. No time service does better than the first, and with the second no pledge is of use.
 const leastClockError, mostClockError = 10 * time.Microsecond, pledge.Horizon
 
+func (c *Config) makesPledges() bool { return c.ClockError != 0 || c.AutoClockError }
+
 // pledges returns the node's terms for pledges.
 //
 // Processes under one kernel read one wall clock, which needs no time service to agree with itself. Machines that were
 // cloned while running have the same boot ID too, so it names the clock only for a node whose peers reach it by loopback.
 func (c *Config) pledges() pledge.Config {
-	if c.ClockError == 0 {
+	if !c.makesPledges() {
 		return pledge.Config{}
 	}
-	config := pledge.Config{ClockError: c.ClockError, Unsynchronised: !clockSynchronised()}
+	config := pledge.Config{ClockError: c.ClockError, Auto: c.AutoClockError, Unsynchronised: !clockEstimate().Synchronised}
 	address, _ := netip.ParseAddrPort(c.ListenPeer)
 	if id := bootID(); len(id) > 0 && address.Addr().IsLoopback() {
 		hash := fnv.New64a()
@@ -34,14 +36,13 @@ func (c *Config) pledges() pledge.Config {
 
 // watchClock keeps the host told of what the kernel says of the wall clock.
 func (l *incarnation) watchClock(running *loop.Loop) {
-	if l.ClockError == 0 {
+	if !l.makesPledges() {
 		return
 	}
-	for range ticks(time.Second, running.Stopped()) {
-		synchronised := clockSynchronised()
+	for range ticks(pledge.EstimateEvery, running.Stopped()) {
 		// The only error is that the loop has stopped.
 		_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
-			h.SetSynchronised(synchronised)
+			h.SetClockEstimate(clockEstimate()) // read on the loop, or a pause could pass an old estimate off as new
 			done(nil)
 		})
 	}

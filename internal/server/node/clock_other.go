@@ -2,8 +2,10 @@
 
 package node
 
+import "github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
+
 // Only Linux is asked about its clock, so a node elsewhere makes no pledges.
 
-func clockSynchronised() bool { return false }
+func clockEstimate() pledge.Estimate { return pledge.Estimate{} }
 
 func bootID() []byte { return nil }

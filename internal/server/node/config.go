@@ -59,7 +59,8 @@ type Config struct {
 	MaxDiskMiB      int // zero for no quota
 	Retention       time.Duration
 	CheckInterval   time.Duration
-	ClockError      time.Duration // zero if no answer may rest on the wall clock
+	ClockError      time.Duration // zero if no answer may rest on the wall clock, or with AutoClockError
+	AutoClockError  bool          // the kernel gives that bound
 	MaxRequestBytes int
 	MaxTxnOps       int   // zero for the default
 	MaxRangeBytes   int64 // zero for the default
@@ -92,7 +93,7 @@ func (c *Config) check() error {
 	case c.CheckInterval != 0 && c.CheckInterval < time.Second:
 		return errors.New("--check-interval must be at least 1s, or 0 for never")
 	case c.ClockError != 0 && (c.ClockError < leastClockError || c.ClockError > mostClockError):
-		return fmt.Errorf("--clock-error must be from %v to %v, or 0 not to rely on wall clocks", leastClockError, mostClockError)
+		return fmt.Errorf("--clock-error must be from %v to %v, auto, or 0 not to rely on wall clocks", leastClockError, mostClockError)
 	case c.MaxRequestBytes < 1 || c.MaxRequestBytes > 16<<20:
 		return fmt.Errorf("--max-request-bytes must be from 1 to %d", 16<<20)
 	case c.MaxTxnOps != 0 && c.MaxTxnOps < etcdapi.DefaultMaxTxnOps, c.MaxTxnOps > etcdapi.HighestMaxTxnOps: // restore needs the default

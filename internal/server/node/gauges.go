@@ -164,6 +164,9 @@ func (s scrape) pledges(p pledge.Status) {
 		s.add("pledges", "Whether this node relies on --clock-error, or why it does not.", is, prometheus.Labels{"state": standing.String()})
 	}
 	s.add("pledges_disagreeing_peers", "Peers whose pledges it ignores, as their clocks seem too far from its own.", float64(p.Disagreeing), nil)
+	if p.Standing == pledge.On {
+		s.add("pledges_clock_error_seconds", "The bound on the wall clocks that its pledges rest on.", p.ClockError.Seconds(), nil)
+	}
 }
 
 func (s scrape) waits(w host.Waits) {

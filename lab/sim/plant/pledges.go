@@ -8,6 +8,12 @@ func init() {
 	scripts["pledge-of-the-leader"] = "TestALeadersPledgeStandsInForNothing" // no simulated packet leaves in mid-iteration
 	scripts["pledge-no-horizon"] = "TestAPausedReadersPledgesRunOut"
 	scripts["pledge-ungated-status"] = "TestAStatusQueryKeepsItsNodesPledges"
+	for _, name := range []string{"pledge-own-error-only", "pledge-low-estimate"} {
+		scripts[name], packages[name] = "TestHonestEstimatesNeverCoverTooMuch", "./internal/protocol/pledge"
+	}
+	for _, name := range []string{"pledge-old-estimate", "pledge-unsound-estimate"} {
+		scripts[name], packages[name] = "TestWhichEstimatesAreTrusted", "./internal/protocol/pledge"
+	}
 	for _, name := range []string{"pledge-covers-new-term", "pledge-covers-old-term"} {
 		scripts[name], packages[name] = "TestNoPledgeReachesAcrossTheStartOfATerm", "./internal/protocol/replica"
 	}
@@ -68,7 +74,27 @@ var pledgeBugs = []bug{
 	},
 	{
 		"pledge-ignores-error", "protocol/pledge/pledge.go",
-		" + max(pledge.Error, clock.Revisions(t.config.ClockError))",
+		" + max(h.wallError, clock.Revisions(t.clockError))",
+		"",
+	},
+	{
+		"pledge-own-error-only", "protocol/pledge/pledge.go",
+		"max(h.wallError, clock.Revisions(t.clockError))",
+		"clock.Revisions(t.clockError)",
+	},
+	{
+		"pledge-low-estimate", "protocol/pledge/kernel.go",
+		"2*max(s.highest, s.lastPeriod)",
+		"max(s.highest, s.lastPeriod)",
+	},
+	{
+		"pledge-old-estimate", "protocol/pledge/kernel.go",
+		" || now.Sub(s.latestAt) > estimateLasts",
+		"",
+	},
+	{
+		"pledge-unsound-estimate", "protocol/pledge/kernel.go",
+		" || e.Unsound",
 		"",
 	},
 	{
