@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	ratePerThread = 25_000 // operations a second, with room to catch up after a stall
+	ratePerThread = 50_000 // operations a second, with room to catch up after a stall
 
 	// Garbage may gather for a few seconds between collections, within these bounds.
 	slackPerRate       = 4 << 10
@@ -25,7 +25,7 @@ const (
 func TuneRuntime(cfg Config) (restore func()) {
 	rate, threads := int(cfg.peakRate()), runtime.GOMAXPROCS(0)
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(threads, max(2+rate/ratePerThread, 4)))
+		runtime.GOMAXPROCS(min(threads, max(1+rate/ratePerThread, 4)))
 	}
 	var ballast []byte
 	percent := debug.SetGCPercent(50)
