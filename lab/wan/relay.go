@@ -50,6 +50,7 @@ func startRelay() (*relay, error) {
 
 func (r *relay) run() {
 	defer close(r.stopped)
+	defer bePrompt()()
 	scratch := make([]byte, largestRead)
 	deadline := never
 	for {

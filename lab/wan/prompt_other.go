@@ -1,0 +1,5 @@
+//go:build !linux
+
+package wan
+
+func bePrompt() (restore func()) { return func() {} }
