@@ -109,6 +109,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [forked-steps](forked-steps.md) | A busy node runs its replicas on several threads, by fork and join, and not in loops of their own. |
 | [permits](permits.md) | A get of one key passes through no loop, here or at a neighbour; the striped cache beneath it. |
 | [pledges](pledges.md) | With `--clock-error`, a reader's promise to wait stands in for its acknowledgement. Either true clocks or even routes keep that safe. |
+| [kernel-clock-error](kernel-clock-error.md) | `--clock-error=auto` takes its bound from the kernel, and makes no pledge when that cannot be trusted. |
 | [reaches](reaches.md) | The model divides one trip between a pledged group's writes and far reads, by lags that the nodes measure. |
 | [turn-order](turn-order.md) | An iteration of the event loop syncs and sends before it applies; ten other changes were measured, and lost. |
 | [log-storage](log-storage.md) | All of a node's logs share one flat file, and not Pebble. |
