@@ -126,6 +126,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [transport](transport.md) | Our own framing over TCP, with a connection for each class of traffic, and bulk traffic yielding. |
 | [flusher](flusher.md) | One goroutine makes the small writes to all peers; what the packets are. |
 | [wake-ups](wake-ups.md) | Whoever brings an input runs a short iteration; the day's fixed costs, and what did not cut them. |
+| [day-ledger](day-ledger.md) | The measured day against the simulated one, by phase and stream; why a get was left as it is. |
 | [memory-size](memory-size.md) | A node takes half of its machine, and its cache grows as it fills. |
 | [five-large-nodes](five-large-nodes.md) | Why five nodes collapsed at 1.5 times the rate: the unforked part of the loop, and then the generator. |
 | [packet-loss](packet-loss.md) | A lossy path that is not congested gets UDP with parity, since any retransmission is too late. |

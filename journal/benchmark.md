@@ -1,5 +1,7 @@
 # The benchmark
 
+The goroutine for each operation, which the earlier sections measure, [has been deleted](#no-goroutine-for-an-operation).
+
 **Summary.** The load generator must send up to 150,000 operations a second and check every answer, on the same cores as
 the store. It could record the history and check it afterwards, keep each row's recent values, or write values that
 verify themselves. We chose the last by reasoning, since it needs 8 bytes a row. We also replaced the standard gRPC
@@ -114,3 +116,30 @@ each where it is read, and encoding headers once. One site, on three busy cores,
 
 That is about 3 µs an operation in all, or 1% of the machine. It would also have lowered the store's figures for a reason that is not the store's, so it is left out.
 It is the commit "bench: send gets with no goroutine for each".
+
+## No goroutine for an operation
+
+That trial was on three cores, which hid the cost. On 32, the generator's profile was led by channels, parking, and the first touch of each operation's memory: it had been last written on another core.
+In the closure it took five cores, and was 1.5 to 5.7 ms late on average. At night the collector took some 7% more.
+
+Now the pacer encodes each request, and a connection's reader judges the answer and sends any next request. A `Range`'s answer is decoded in place, and the headers of a call are encoded once.
+The timetable, the 200 µs step, the eight requests to a node, the bounds on retries and the oracle are as they were. The oracle's own tests and the 14 lies pass unchanged.
+
+These took turns against one lab, for 6 s each, at the full rate on 32 cores, with the data in memory. Each figure is one play. The first play of each lab is left out, since it was slow whichever came after.
+The old generator came second in the first two labs, while they were still settling, which counts against it.
+
+| | old | new, with its eight or six threads | new, with four |
+| --- | --- | --- | --- |
+| day: cores | 3.8, 4.1 | 3.1, 3.0 | 2.7 |
+| day: mean lateness, ms | 4.9, 0.49 | 0.45, 0.26 | 0.29 |
+| day: a get's median, ms | 1.35, 0.80 | 0.80, 0.73 | 0.77 |
+| closure: cores | 4.9, 5.3 | 3.7, 3.7 | 2.7 |
+| closure: mean lateness | 1.55, 2.2 | 0.39, 0.37 | 0.29 |
+| closure: mean of all operations | 11.2, 9.45 | 8.67, 8.78 | 8.68 |
+| night, where all have four threads: cores | 2.4 | | 1.7, 1.8 |
+| night: mean lateness | 0.94 | | 0.52, 0.57 |
+
+So it keeps one thread for each 50,000 operations a second and one more, and at least four. The kernel's shortest time slice for its threads gained nothing.
+
+**This is no gain of the store's,** and it costs the nodes a little: a generator that is on time sends smaller batches. On four cores their CPU rose from 32 µs an operation to 37. On 32 no change could be told from the noise.
+Compare releases with `--node-binary`, which runs another binary's nodes under this generator and network.

@@ -73,6 +73,25 @@ mean of 27.9 ms and four 26.9 (one short run each, the first on a noisier host),
 every protocol and for etcd alike. Figures from before the commit "Count a relayed write's delay from when it was sent, and run
 more relays" are that much too high.
 
+## A relay waited for a processor
+
+Beside 15 nodes at the full rate on 32 cores, a write was delivered 0.24 ms late by day, and 0.55 ms at night. A relay then spent as long waiting for a core as running.
+A real network does not compete with its nodes, so each relay now has a thread of its own, and asks the kernel to run that promptly.
+
+Mean lateness in ms, in plays of 5 or 6 s that took turns against one lab:
+
+| | 32 cores, day | 32 cores, night | 4 full cores, 0.12 of the night |
+| --- | --- | --- | --- |
+| before | 0.24, 0.23 | 0.55, 0.54 | 0.55, 0.51 |
+| a time slice of 100 µs, and timers to the microsecond | 0.19, 0.18 | 0.41 | 0.45, 0.39 |
+| a nice value of -15 alone | | | 0.25, 0.22 |
+| **both** | | | **0.20, 0.20** |
+
+The first needs no privilege, and the second is skipped without one. Both together were not run on 32 cores. The relays take about a tenth more CPU, since they nap for less. Half of what is left is the beat.
+No change in the workload's mean could be told from the noise; by arithmetic it is about 0.2 ms. **This too corrects the instrument.**
+
+We found no way to make the relays cheaper. They take 1.4 to 1.8 cores, five sixths of it in the kernel, and already sleep only once in a round.
+
 ## Caps
 
 A site's cap is a first-come, first-served link in each direction, on which a connection may book one quantum at a
