@@ -37,7 +37,7 @@ By day the nodes took 9.8 cores in user space and 8.6 in the kernel. Their loops
 
 Requests reach a node three or four at a time, and two thirds of the keys are on its two neighbours. By count, such a batch needs about five writes to sockets and four wake-ups.
 In a profile of one site that served only gets, the writes were 35% of the CPU, Go's scheduler 23% and the reads 7%. The permit and the cache were 6%, and headers and encoding 7%.
-So all the code that could be trimmed is about a fifth of a get. At night the client port's own code is about 10 µs of an operation, and the rest is again its sockets.
+So all the code that could be trimmed is about a fifth of a get. In a night's profile the client port's own code took 15 µs of an operation, and its sockets and wake-ups 25.
 
 ## Options
 
