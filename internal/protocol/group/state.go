@@ -5,9 +5,8 @@
 //
 // A transaction within the group is one entry, a Write, which takes effect at once. One across groups has two steps in each: a
 // Prepare, which leaves a PrepareRecord that locks its keys, and a Resolve, which usually rides in another entry (carry.go).
-// It has committed as soon as every one of its
-// keys is in a record that says Prepared, so no separate decision is logged. The commands are in command.go, what they
-// do is in request.go, and txntable.go has what is remembered of them.
+// It has committed as soon as every one of its keys is in a record that says Prepared, so no separate decision is logged. The
+// commands are in command.go, what they do is in request.go, and txntable.go has what is remembered of them.
 //
 // Invariants:
 //   - The closed revision rises to each entry's stamp, and LastWrite is never above it. A write takes a revision above

@@ -66,10 +66,12 @@ type node struct {
 	tasks, delayed []func()
 	delayedUntil   time.Duration
 
-	witnessing      sync.Mutex
-	applied, logged []string
-	copied          int // the sum of the Copies of the entries that it has applied
-	failure         error
+	witnessing             sync.Mutex
+	applied, logged        []string
+	copied                 int // the sum of the Copies of the entries that it has applied
+	bytesSent, bytesLogged int
+	messagesSent           int
+	failure                error
 }
 
 func (c *cluster) start(sites []string, config host.Config) {
@@ -248,12 +250,14 @@ func (n *node) Send(to plan.NodeID, _ wire.Lane, packet *wire.Packet) {
 	if peer := n.nodes[to-1]; peer.host != nil && !n.cutOff && !peer.cutOff {
 		received := new(wire.Packet)
 		n.packet = codec.Append(n.packet[:0], packet)
+		n.bytesSent, n.messagesSent = n.bytesSent+len(n.packet), n.messagesSent+len(packet.Messages)
 		n.must(codec.Unmarshal(slices.Clone(n.packet), received))
 		peer.inbox = append(peer.inbox, func() { peer.host.Receive(n.id, received) })
 	}
 }
 
 func (n *node) Persist(batch wal.Batch) {
+	n.bytesLogged += len(batch.Data)
 	if n.measured { // a file in memory is copied whole at each sync
 		batch.Data = nil
 	}

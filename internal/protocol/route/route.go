@@ -1,8 +1,8 @@
 // Package route gets requests from the node that a client called to the groups that hold their keys.
 //
 // A Job is cut into one part for each group, by a directory that may be out of date. Each part goes to the nearest
-// replica, which is normally in this site. The router sends a part again, or cuts it again, until it is answered.
-// That is safe because a command takes effect once, however often it arrives.
+// replica, which is normally in this site (but see reader.go). The router sends a part again, or cuts it again, until it is
+// answered. That is safe because a command takes effect once, however often it arrives.
 //
 // The router calls nobody back. It queues the Progress of its jobs, and the host takes that with Next.
 package route

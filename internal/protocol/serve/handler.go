@@ -4,7 +4,7 @@
 // it against admission control (admit.go) and the lock table, and proposes it. Every replica that holds the request
 // answers it as soon as it applies the entry, without waiting for the leader's reply.
 //
-// A cross-group transaction takes that path twice in each of its groups. Its coordinator, in package txn, sends a
+// A cross-group transaction has two steps in each of its groups. Its coordinator, in package txn, sends a
 // group.Prepare, which locks the keys, and then a group.Resolve, which commits or aborts and unlocks them. The
 // second usually rides in another entry (carry.go). A leader whose keys are wanted does not wait for it, but finds out the
 // outcome itself (resolve.go).

@@ -18,7 +18,7 @@ import (
 //  2. The transaction has committed exactly when every one of its keys has a stable prepare record. Its revision is
 //     the highest that any names, and its branches follow from their verdicts. Nobody decides that, so the client is
 //     answered as soon as the records are in.
-//  3. The coordinator resolves it in every group, which applies the writes and releases the locks.
+//  3. The coordinator resolves it in every group, which applies the writes and releases the locks (carry.go, resolve.go).
 //
 // Only a group can abort it, by logging a refusal or by finding it refuted (see group.Status). Not even its coordinator
 // may do so in any other way: every outcome that it resolves comes from the groups' replies, through resolver.poll.
