@@ -134,6 +134,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [cheap-write](cheap-write.md) | The Raft library stays, and is told only what it must decide on; an entry is one allocation. |
 | [night-disk](night-disk.md) | The night's swings are a shared disk's; busy nodes move fewer replicas, and flushes do not wait for the log. |
 | [night-steps](night-steps.md) | A write's excess time is waiting for cores, not for the protocol; followers do without the Raft library, and resolves go straight to leaders. |
+| [carried-resolves](carried-resolves.md) | A commit's resolve rides in the leader's next entry, which halves a batch's entries and barely moves the CPU; no scan grows with a group. |
+| [reads-past-the-site](reads-past-the-site.md) | A get goes straight to the reader that the site's replica has just used. |
 | [sorted-backlog](sorted-backlog.md) | Pebble gets rows in large, sorted batches. |
 | [cache-misses](cache-misses.md) | A replica and its entries are prefetched, since a miss that waits for another costs eight that overlap. |
 | [slack](slack.md) | Syncs and packets that no write is waiting for share later ones. |

@@ -55,7 +55,7 @@ No function of ours has over 3%. The hottest lines are each the first to read so
 
 **One entry for all the waiting writes: not built,** for the reasons in [cheap-write](cheap-write.md). It would save part of Raft's 1.2%. Each write would still be decoded, indexed, checked against locks and applied.
 
-**Resolves in batches: not built.** A node decides 400 transactions a second, over some 40 groups, so it has a resolve for one group every 35 ms. There is nothing to batch without a timer, which would hold locks longer.
+**Resolves in batches: not built.** A node decides 400 transactions a second, over some 40 groups, so it has a resolve for one group every 35 ms. There is nothing to batch without a timer, which would hold locks longer. They now [ride in the leader's other entries](carried-resolves.md).
 
 **A resolve goes straight to the leader: chosen.** A prepare's reply names it. Resolves for one node share a packet, and the site's replica no longer takes, forwards and answers each.
 That is a tenth of the night's requests at replicas, and 1 to 2% of the CPU by estimate. It was not timed by itself. The leader is tried once, and not over a full link or if it is unwell.
