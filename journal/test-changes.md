@@ -1024,3 +1024,13 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | `TestALongQueueForLocksIsNoSignOfOverload` | Each transaction puts its keys twice, so that it cannot share them. With single puts there is no queue any more: none of 10,058 was refused. The assertions are the same. | |
 | `TestWaitsForLocksDoNotAddUpWhileALinkIsCut` | It passes, and has lost its mark. A marked twin sends writes that cannot share. | |
 | The recipe `counter`, and the example in `TestClientsWhileGroupsSwitch` | They book by an add, and not by STM. Both now sell out exactly. `testSTM` still covers STM. | |
+
+## Since 1b7a7205: resolves that ride in other entries
+
+| test | change | second reader |
+| --- | --- | --- |
+| The scripts of `lab/sim` that lose or count requests to resolve | They are unchanged. A censor is now shown a `wire.Carry` as the request that it stands for, so the same resolves are lost. | |
+| The simulation's witness | It gives each version that a carried resolve has made to that transaction, at its revision, and judges the rest of the entry as before. | |
+| The nemesis's cue of a resolve | A `wire.Carry` or its receipt gives it too. | |
+| `host/testdata/txn` | It expects "carried resolve" where it expected "resolve". | |
+| `TestRequestsKeepToTheirBudgetsOfAllocations` | Every budget is lower. | |
