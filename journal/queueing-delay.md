@@ -1,0 +1,68 @@
+# Going by queueing delay
+
+**Summary.** A loop that looks full may have half of its capacity to spare, so the node now measures how long its inputs wait. Admission and the splitting of groups for threads go by that delay,
+and a node whose queue costs more than the way to another site passes some leaders there. The log has such a delay too, by which writes are held back when a disk is the limit.
+In the simulation an overload's accepted writes take 0.9 to 1.2 s, where they took 1.6 to 4.3. The spreading of leaders has not been timed on real nodes.
+
+## The problem
+
+An iteration takes whatever has gathered, so a loop with time to spare makes more and smaller iterations. Leaders' loops read 97% busy at half of the rate that they could carry.
+That one share said when a node was saturated, strained and in need of more groups. It also could not say what a queue cost: the model's formula gave at most 1.9 ms.
+
+## The loop's delay
+
+It is the mean time from a packet's arrival in the inbox until its iteration begins (`shapeshift_loop_delay_seconds`). Packets always come, if only heartbeats, so it needs no timer.
+
+| real nodes | busy | delay, ms |
+| --- | --- | --- |
+| 15 on 32 cores, by day | 24 to 31% | 0.2 |
+| 5 on five cores, a light night: the leader | 63% | 0.4 |
+| 15 on 32 cores, a night that waited for its disk: the three busiest | 82 to 90% | 2.8 to 10 |
+| there, four of the next five | 66 to 70% | 0.7 to 2.0 |
+
+The first and the last two rows are the waits of clients' requests, which we measured first. From them we took 2 ms as the point at which a busy loop is saturated.
+Evening out the nodes of one site still goes by the share, which is the better measure of how much work would move.
+
+## Spreading leaders
+
+Rotterdam and Genoa are almost equally central, and a write waits about four times its leader's delay. So 1 ms of queue outweighs the difference.
+
+- **Pricing every site's queue in the model: not built.** All of a node's groups would see the same gain, and leave together. [A charge for being busy](placement.md) lost in that way.
+- **Chosen: the model charges for a longer queue, and rewards no shorter one.** The node itself lets a tenth of its time go every 4 s, and only groups that gain (`rebalance/spill.go`).
+  The first millisecond is noise, and a queue counts for at most 8 ms.
+
+In the simulation, with 15 nodes, a tenth of the rate and one seed, the night's mean in ms for each 5 s from dusk:
+
+| `-cpu-cost` | before | after |
+| --- | --- | --- |
+| 1.4 | 123, 99, 85, 84, 84 | 103, 87, 84, 82, 84 |
+| 1.8, which is more than one node can carry | 296, 258, 431, 514; 16 failed | 1,291, 1,253, 966, 396; 1,960 failed |
+
+The loads had left the two with different groups, and a different node was overloaded in each, so neither row proves much. The second was run before the bound of 8 ms, and is why we added it:
+without one, a long queue at the best site could keep leaders in the worst.
+
+## Overload
+
+Five simulated nodes were offered two to four times what they could carry, by clients that wait for 10 s. Figures are for the steady state.
+
+| limit | change | served a second | mean | longest | timed out |
+| --- | --- | --- | --- | --- | --- |
+| disks | none | 512 | 4.3 s | 8.0 s | 416 in 12 s |
+| | a backlogged disk strains its node, as a full loop does | 694 | 3.8 | 6.4 | 0 |
+| | instead, it gives the window for writes the short target | 649 | 2.1 | 3.1 | 0 |
+| | **and a standing line is kept short** | 656 | 1.2 | 2.2 | 0 |
+| loops | none | 1,600 to 1,670 | 1.6 | 2.3 | 0 |
+| | a standing line waits for 250 ms, and not 1 s | 1,570 to 1,640 | 1.6 to 1.9 | 3.2 | 0 |
+| | **and goes on standing while it is refused** | 1,630 | 0.9 | 1.7 | 0 |
+
+**A disk is backlogged** when over 100 ms of a sync is due to its bytes (`admission/disk.go`). Holding back writes would only harm a disk that stalls, or is slow however little it writes.
+So the sync must be that much longer than a small one, and its bytes must need that long at the best rate of late. Heartbeats spread the news, and nodes of version 14 ignore it.
+
+**Strain was not enough,** because the main window forgets a request after 0.9 s, and so let in as much as the disks took. The window for writes forgets none while it is pressed.
+
+**We expected the shorter wait to do it alone.** But refusals then emptied the line, the next counted as a burst, and that may wait for 4 s. A mark on the whole queue mended the loops' case only,
+since a line of 128 or fewer never stood, and at these rates that is half a second. The mark is now on the line.
+
+**The cost.** A connection that has kept over 128 requests waiting for 4 s, behind a pressed window, is now refused those that have waited for 250 ms. Before, they waited for 1 s.
+
+**What is left.** The aim was a 99th percentile under 1 s. The window's own target is a mean of 450 ms, and the first 4 s of an overload count as a burst. None of this was timed on a real disk that was full.
