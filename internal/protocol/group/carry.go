@@ -65,9 +65,7 @@ func (s *State) Prepared(id RequestID) iter.Seq[keys.Set] {
 // codeCarried codes the resolves that an entry carries, after its command.
 func (e *Entry) codeCarried(c *codec.Coder, field codec.Number) {
 	codec.Slice(c, field, &e.Carried, func(c *codec.Coder, r *Resolve) {
-		codec.Struct(c, 1, &r.Request)
-		codec.Int(c, 2, &r.Revision)
-		r.Verdicts.CodePacked(c, 4, r.Verdicts.CodePlain(c, 3))
+		r.Code(c)
 		c.Require(r.Revision > 0 && CanCarry(e.Command))
 	})
 }

@@ -17,7 +17,9 @@ const maxCarried = 32
 func (l *Leadership) Carry(resolve *group.Resolve) uint64 {
 	invariant.Check(l.accepting() && resolve.Revision != 0, "only a leader that takes proposals carries, and only commits")
 	index := l.Next().Index
-	l.carried = append(l.carried, group.Resolve{Request: resolve.Request, Revision: resolve.Revision, Verdicts: resolve.Verdicts})
+	carried := *resolve
+	carried.Keys = nil
+	l.carried = append(l.carried, carried)
 	l.out.Wake = true
 	if len(l.carried) == maxCarried {
 		l.ProposeCarried()

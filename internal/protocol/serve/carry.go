@@ -72,7 +72,7 @@ func (t *table) carriedOutcome(id group.RequestID) group.Outcome {
 	if !found {
 		return group.Outcome{}
 	}
-	return group.Outcome{Status: group.Done, Revision: c.Resolve.Revision, Verdicts: c.Resolve.Verdicts}
+	return group.Outcome{Status: group.Done, Revision: c.Resolve.Revision, Verdicts: c.Resolve.Verdicts, Shared: c.Resolve.Shared}
 }
 
 // appliedCarried wakes the writers that an entry's carried resolves have unblocked, and answers for the resolves that

@@ -47,9 +47,7 @@ func (a *attempt) carry(outcome tally) {
 	a.awaited = len(outcome.leaders)
 	messages := make([]wire.Carry, len(outcome.leaders))
 	for i, leader := range outcome.leaders {
-		messages[i] = wire.Carry{Number: all.first + uint64(len(all.sent)), Resolve: group.Resolve{
-			Request: a.id, Keys: a.all.Within(leader.Span), Revision: outcome.Revision, Verdicts: outcome.Verdicts,
-		}}
+		messages[i] = wire.Carry{Number: all.first + uint64(len(all.sent)), Resolve: *outcome.Resolve(a.id, a.all.Within(leader.Span))}
 		all.sent = append(all.sent, sentCarry{a, c.Router.Send(leader.Node, &messages[i])})
 	}
 }

@@ -102,6 +102,8 @@ func everyEntry(t testing.TB) (entries []*group.Entry) {
 	for _, of := range group.Commands.Types() {
 		entries = append(entries, &group.Entry{Stamp: 1, Direct: 2, Command: sample[group.Command](t, of)})
 	}
+	carried := sample[*group.Resolve](t, reflect.TypeFor[group.Resolve]())
+	entries = append(entries, &group.Entry{Stamp: 1, Command: &group.Advance{}, Carried: []group.Resolve{*carried}})
 	return entries
 }
 
