@@ -62,7 +62,7 @@ type crashes struct {
 func newCrashes() (*crashes, vfs.FS) {
 	c := &crashes{fs: vfs.NewCrashableMem()}
 	rng := rand.New(rand.NewPCG(1, 2))
-	return c, errorfs.Wrap(c.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return c, errorfs.Wrap(linksAlone{c.fs, &c.mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if c.recording.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -71,6 +71,19 @@ func newCrashes() (*crashes, vfs.FS) {
 		}
 		return nil
 	}))
+}
+
+// linksAlone makes no link while a disk is being recorded. MemFS.Link takes a read lock twice, and would deadlock
+// with a CrashClone that came in between.
+type linksAlone struct {
+	*vfs.MemFS
+	mu *sync.Mutex
+}
+
+func (l linksAlone) Link(from, to string) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.MemFS.Link(from, to)
 }
 
 // each stops recording, and checks a store opened on each disk. The last is of the present moment.
