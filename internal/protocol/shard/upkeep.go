@@ -118,6 +118,7 @@ func (m *maintainer) audit() {
 // SaveStates gives the store every replica's state. Doing so and flushing the store before a shutdown
 // makes the next start quicker.
 func (sh *Shard) SaveStates() {
+	sh.maintainer.gc.Save()
 	unchanged := func(rep *localReplica) bool { return rep.saved == rep.state().Applied }
 	sh.save(mvcc.Change{}, slices.DeleteFunc(slices.Clone(sh.replicas.All()), unchanged)...)
 }

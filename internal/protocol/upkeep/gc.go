@@ -66,6 +66,9 @@ func NewCollector(node *env.Node, store *mvcc.Store, retention time.Duration, bu
 
 // Tick samples the cluster time once a second. Old samples are thinned out, which can only keep versions longer.
 func (c *Collector) Tick() {
+	if len(c.history) == 0 {
+		c.recallSamples()
+	}
 	now := c.node.Clock.Now()
 	if n := len(c.history); n > 0 && now.Sub(c.history[n-1].at) < time.Second {
 		return

@@ -92,6 +92,10 @@ func (s *script) run(c envtest.Command) {
 			s.gc.Tick()
 			s.Advance(time.Second)
 		}
+	case "restart":
+		s.gc.Save()
+		s.Advance(c.Option("down", "").Duration())
+		s.gc = upkeep.NewCollector(&s.Node, s.Store, 100*time.Second, func() float64 { return 0 })
 	case "disk":
 		s.DiskFull = c.Has("full")
 	case "space":

@@ -44,6 +44,7 @@ const (
 
 // The tables.
 const (
+	tableAges      = 'a' // at most one row: see Store.SaveAges
 	tableDeletions = 'd' // one row for each span deleted at a revision, under its start
 	tableFence     = 'f' // one empty row: see tableSet.ingest
 	tableStates    = 's' // one row for each group
