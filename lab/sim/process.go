@@ -110,6 +110,9 @@ func (p *process) open(founds bool) (err error) {
 	if p.scenario.fullSize {
 		options.FS, options.CacheBytes, keep = vfs.NewMem(), 128<<20, 5*time.Minute
 	}
+	if p.scenario.borrowing {
+		options.BorrowBytes = 64 * int64(p.scenario.segmentBytes)
+	}
 	if p.store, err = mvcc.Open("store", options); err != nil {
 		return err
 	}
@@ -122,6 +125,9 @@ func (p *process) open(founds bool) (err error) {
 	p.logs = recovery
 	if p.log, err = wal.Open(d.fs, "log", recovery.Replay); err != nil {
 		return err
+	}
+	if p.scenario.borrowing {
+		p.log.Lend(p.store.Borrower(), 0)
 	}
 	warm, err := p.log.KeepToken(&p.machine.token)
 	if err != nil {
@@ -211,6 +217,9 @@ func (p *process) backgroundTasks() {
 	}
 	if !p.scenario.fullSize && p.chance(0.003) {
 		p.flushStore()
+	}
+	if p.scenario.borrowing && p.chance(0.05) {
+		p.tidyStore()
 	}
 	p.inbox = append(p.inbox, func() {
 		p.host.Worked(share, waited)

@@ -90,6 +90,9 @@ func TestBadMemory(t *testing.T) { playSeeds(t, RunBadMemory, share()/8) }
 
 func TestRanges(t *testing.T) { playSeeds(t, RunRanges, share()/8) }
 
+// TestBorrowedSegments has the stores leave their values in the logs' segments.
+func TestBorrowedSegments(t *testing.T) { playSeeds(t, RunBorrowing, share()/8) }
+
 type player func(seed uint64, trace io.Writer) Report
 
 func playSeeds(t *testing.T, play player, usual uint64) {

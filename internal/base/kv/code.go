@@ -42,7 +42,7 @@ func (op *Op) Code(c *codec.Coder) {
 	case OpRange:
 		codec.Optional(c, 8, &op.Query)
 	case OpPut:
-		codec.Bytes(c, 9, &op.Value)
+		codec.Bytes(c, valueField, &op.Value)
 		c.Require(op.Span.IsPoint() || op.Span.Empty())
 	case OpTxn:
 		codec.Optional(c, 10, &op.Txn)
@@ -55,7 +55,7 @@ func (op *Op) Code(c *codec.Coder) {
 	if op.Kind == OpPut {
 		codec.Int(c, 170, &op.Lease)
 		codec.Int(c, 171, &op.Created)
-		codec.Fixed(c, 172, &op.Sum)
+		codec.Fixed(c, sumField, &op.Sum)
 	}
 }
 

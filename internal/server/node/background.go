@@ -30,6 +30,7 @@ func (l *incarnation) startBackgroundTasks(running *loop.Loop) *sync.WaitGroup {
 	tasks.Go(func() { l.gaugeDisk(running) })
 	tasks.Go(func() { l.watchClock(running) })
 	tasks.Go(func() { l.reclaimSpace(running) })
+	tasks.Go(func() { l.tidySegments(running) })
 	tasks.Go(func() { l.eraseBarred(running) })
 	tasks.Go(func() { l.passPartners(running) })
 	tasks.Go(func() { l.findPeers(running) })

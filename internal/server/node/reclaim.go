@@ -41,6 +41,13 @@ func (l *incarnation) reclaimSpace(running *loop.Loop) {
 	}
 }
 
+// tidySegments has the store give up the segments that it has borrowed from the log. It runs until the loop stops.
+func (l *incarnation) tidySegments(running *loop.Loop) {
+	for ctx := untilHalted(running); sleep(ctx, reclaimInterval); {
+		_ = l.store.Tidy(ctx)
+	}
+}
+
 // scrubLog returns once the log's files have only what the node's replicas have yet to save.
 func (l *incarnation) scrubLog(ctx context.Context, running *loop.Loop) (err error) {
 	for l.log.Scrub(); l.log.Scrubbing() && err == nil; sleep(ctx, time.Second) {
@@ -115,7 +122,10 @@ func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Se
 		h.SaveStates() // a state in the store may have records that its replica has since forgotten
 		done(nil)
 	})
-	return unsaved == nil && l.store.Erase(ctx, set, ttl.Index) == nil && l.scrubLog(ctx, running) == nil
+	if unsaved != nil || l.store.Erase(ctx, set, ttl.Index) != nil {
+		return false
+	}
+	return l.scrubLog(ctx, running) == nil && l.store.Vacate(ctx) == nil
 }
 
 // unwantedKeys returns those that are barred from the node's site, and of which it has no replica.

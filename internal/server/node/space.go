@@ -31,6 +31,17 @@ func segmentBytesOn(diskBytes int64) int64 {
 	return min(cmp.Or(diskBytes/64, host.DefaultSegmentBytes), host.DefaultSegmentBytes)
 }
 
+// borrowBytes returns how much of the log's segments the store may keep, so as not to write their values again. That is
+// a small part of the disk. It is also limited by the cache, which stands for the machine's memory: values in segments are in no
+// order, so a scan or a snapshot that must fetch them from the disk is slow. A few segments would gain nothing.
+func (l *incarnation) borrowBytes() int64 {
+	bytes := min(l.diskBytes()/16, 8*int64(l.CacheMiB)<<20)
+	if bytes < 16*host.DefaultSegmentBytes {
+		return 0
+	}
+	return bytes
+}
+
 // space returns how much room the node has. Writes that are yet to be flushed count as if they had been.
 func (l *incarnation) space() host.Space {
 	var used int64

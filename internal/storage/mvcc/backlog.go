@@ -33,9 +33,10 @@ type backlog struct {
 	written atomic.Int64 // the bytes that it has ever given to Pebble
 	added   atomic.Int64 // the rows that it has ever been given
 
-	db    *pebble.DB
-	pacer *pacer
-	wake  chan struct{} // nil in a small store, which has no goroutine
+	db       *pebble.DB
+	pacer    *pacer
+	borrowed *borrowed
+	wake     chan struct{} // nil in a small store, which has no goroutine
 
 	filling sync.Mutex // guards batch, spares, number and row
 	batch   *pebble.Batch
@@ -46,6 +47,7 @@ type backlog struct {
 	draining sync.Mutex    // held while a batch is committed
 	sorted   *pebble.Batch // scratch space, under draining
 	rows     []backlogRow  // likewise
+	stored   []byte        // likewise
 	drained  atomic.Uint64 // the number of the last one that was
 
 	// lastIn is, by hash of key, the last batch that may hold a version of it. It is set under filling.
@@ -54,7 +56,7 @@ type backlog struct {
 
 type backlogRow struct {
 	key, value []byte
-	place      int
+	order      int
 }
 
 func (b *backlog) newBatch() *pebble.Batch {
@@ -118,7 +120,6 @@ func (b *backlog) drain() error {
 		return nil
 	}
 	defer b.drained.Store(number)
-	b.pacer.note(batch)
 	b.written.Add(int64(batch.Len()))
 	err := b.commitInOrder(batch)
 	batch.Reset()
@@ -129,9 +130,11 @@ func (b *backlog) drain() error {
 }
 
 // commitInOrder commits a batch's rows in key order. They are committed together, so no reader or crash can tell.
+// Those whose values are in an open segment get places instead.
 func (b *backlog) commitInOrder(batch *pebble.Batch) error {
-	if batch.Count() < sortFrom {
-		return batch.Commit(pebble.NoSync)
+	placing := b.borrowed.anyOpen.Load()
+	if batch.Count() < sortFrom && !placing {
+		return b.commit(batch)
 	}
 	defer func() { b.rows = slices.Delete(b.rows, 0, len(b.rows)) }()
 	runs, last := 1, []byte(nil)
@@ -145,20 +148,40 @@ func (b *backlog) commitInOrder(batch *pebble.Batch) error {
 		}
 		b.rows, last = append(b.rows, backlogRow{key, value, len(b.rows)}), key
 	}
-	if runs*longRun <= len(b.rows) {
-		return batch.Commit(pebble.NoSync)
+	if runs*longRun <= len(b.rows) && !placing {
+		return b.commit(batch)
 	}
-	slices.SortFunc(b.rows, func(x, y backlogRow) int { return cmp.Or(bytes.Compare(x.key, y.key), x.place-y.place) })
+	slices.SortFunc(b.rows, func(x, y backlogRow) int { return cmp.Or(bytes.Compare(x.key, y.key), x.order-y.order) })
 	if b.sorted == nil {
 		b.sorted = b.newBatch()
 	}
 	defer b.sorted.Reset()
 	for _, row := range b.rows {
-		if err := b.sorted.Set(row.key, row.value, nil); err != nil {
+		if err := b.set(row, placing); err != nil {
 			return err
 		}
 	}
-	return b.sorted.Commit(pebble.NoSync)
+	return b.commit(b.sorted)
+}
+
+// set adds a row to the sorted batch.
+func (b *backlog) set(row backlogRow, placing bool) (err error) {
+	if placing {
+		p, first, found := b.borrowed.placeOf(row.key, row.value)
+		if first != nil {
+			err = b.sorted.Set(first.row(), nil, nil)
+		}
+		if found {
+			b.stored = p.appendTo(b.stored[:0])
+			row.value = b.stored
+		}
+	}
+	return cmp.Or(err, b.sorted.Set(row.key, row.value, nil))
+}
+
+func (b *backlog) commit(batch *pebble.Batch) error {
+	b.pacer.note(batch)
+	return batch.Commit(pebble.NoSync)
 }
 
 // RowsWritten returns how many versions have been put or deleted since the store was opened.

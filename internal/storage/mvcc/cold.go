@@ -71,7 +71,7 @@ func (s *Store) Lookup(points []keys.Span) *Lookup {
 				return err
 			}
 		}
-		l.asOf, l.reader = s.now(), s.present()
+		l.asOf, l.reader, l.held = s.now(), s.present(), s.borrowed.hold()
 		it, err := s.db.NewIter(pointOptions)
 		if err == nil {
 			l.pin(pinnedRows{it})
@@ -93,7 +93,7 @@ func (l *Lookup) Head(key string, at kv.Revision) (kv.Record, bool, error) {
 
 func (l *Lookup) get(key string, at kv.Revision, withValue bool) (r kv.Record, exists bool, err error) {
 	err = l.store.health.do(func() error {
-		c := cursor{Iterator: l.pinned.(pinnedRows).Iterator}
+		c := cursor{Iterator: l.pinned.(pinnedRows).Iterator, borrowed: &l.store.borrowed} // never closed
 		var found finding
 		if r, exists, found, err = l.reader.look(&c, l.store.hashed(key), at, withValue); err == nil {
 			l.found = append(l.found, found)

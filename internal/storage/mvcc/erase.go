@@ -23,7 +23,7 @@ var ErrNotCleared = errors.New("the store still has versions of the keys")
 
 // Erase returns once the store's files have nothing of some keys, which must have been cleared. It may rewrite the whole
 // store, one table at a time, and rests for half of the time. It waits while the store is frugal.
-// It also rids them of the versions that have been collected from some other spans.
+// It also rids them of the versions that have been collected from some other spans. Borrowed segments are left to Vacate.
 func (s *Store) Erase(ctx context.Context, set keys.Set, collected ...keys.Span) error {
 	s.beginErasure(set)
 	for _, span := range set {
@@ -134,15 +134,19 @@ func pause(ctx context.Context, d time.Duration) error {
 // HasVersion reports whether the store has any put or tombstone in a span, however old, that passes a test.
 func (s *Store) HasVersion(span keys.Span, test func(key string, value []byte) bool) (has bool, err error) {
 	err = s.drained(func() error {
-		lower, upper := bounds(tableVersions, span)
-		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		c, err := s.present().open(span)
 		if err != nil {
 			return err
 		}
-		for it.First(); it.Valid() && !has; it.Next() {
-			has = test(keyOf(it.Key()[:prefixLength(it.Key())]), it.Value())
+		for c.First(); c.Valid() && !has; c.Next() {
+			value, _, err := c.peek()
+			if err != nil {
+				return c.close(err)
+			}
+			prefix, _ := c.row()
+			has = test(keyOf(prefix), value)
 		}
-		return it.Close()
+		return c.close(nil)
 	})
 	return has, err
 }

@@ -158,7 +158,7 @@ func (i *Importer) commit(c Change) error {
 	for _, v := range i.held {
 		err = errors.Join(err, b.Set(v.appendRow(nil), v.Value, nil))
 	}
-	return commit(b, err)
+	return i.store.commitChange(c, b, err)
 }
 
 // Abort ends the import, and drops whatever has not been installed. It may be repeated.

@@ -23,9 +23,8 @@ import (
 //
 // No prefix begins another, so plain byte order sorts by key and then newest first, and the last
 // byte tells whether there is a suffix. The two kinds of tail are told apart by their lengths, since only the
-// first is odd. A later release may add fields with the spare bits, such as the place of a value that is kept
-// elsewhere. A Pebble value is the version's value and nothing else, so that it can lie in a blob file which
-// Head and Collect never open.
+// first is odd. A later release may add fields with the spare bits. A Pebble value is the version's value and nothing
+// else, so that it can lie in a blob file which Head and Collect never open. Or else it is that value's place (places.go).
 const suffixBytes = 26 // with an empty tail
 
 const tailStart = suffixBytes - 1
@@ -45,6 +44,7 @@ const (
 // The tables.
 const (
 	tableAges      = 'a' // at most one row: see Store.SaveAges
+	tableSegments  = 'b' // one empty row for each borrowed segment that rows may have places in, under its name
 	tableDeletions = 'd' // one row for each span deleted at a revision, under its start
 	tableFence     = 'f' // one empty row: see tableSet.ingest
 	tableStates    = 's' // one row for each group

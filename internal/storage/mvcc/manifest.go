@@ -258,5 +258,5 @@ func (s *Store) checkFiles() error {
 			return damagef("%s has %d bytes, and not %d", name, info.Size(), blob.Physical.Size)
 		}
 	}
-	return nil
+	return s.borrowed.check(db)
 }

@@ -21,11 +21,11 @@ type pattern struct {
 
 const origin = 500_000
 
-func place(n int) string { return fmt.Sprintf("q%07d", origin+n) }
+func queued(n int) string { return fmt.Sprintf("q%07d", origin+n) }
 
-func ascending(round, i int) string { return fmt.Sprintf("%s/%03d", place(round), i) }
+func ascending(round, i int) string { return fmt.Sprintf("%s/%03d", queued(round), i) }
 
-func places(from, to int) keys.Span { return keys.Span{Start: place(from), End: place(to)} }
+func places(from, to int) keys.Span { return keys.Span{Start: queued(from), End: queued(to)} }
 
 var patterns = []pattern{
 	{"queue", ascending, func(r int) keys.Span { return places(0, r+1) }},

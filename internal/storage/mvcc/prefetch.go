@@ -120,7 +120,7 @@ func (p *Prefetch) Run() {
 		if err := s.backlog.drainUpTo(p.needs); err != nil {
 			return err
 		}
-		c, err := reader{rows: s.db}.openPoints()
+		c, err := s.present().openPoints()
 		if err != nil {
 			return err
 		}

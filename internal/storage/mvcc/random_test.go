@@ -2,18 +2,22 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
 var seeds = flag.Int("seeds", 12, "how many seeds TestAgainstModel runs")
@@ -23,27 +27,38 @@ var everything = keys.Span{Start: "", End: "\xff\xff\xff\xff"}
 // TestAgainstModel does everything that can be done to a store, in random order and with crashes,
 // and compares every answer with a model's.
 func TestAgainstModel(t *testing.T) {
-	againstModel(t, tuningFor(Options{Small: true}).treeBytes)
+	againstModel(t, tuningFor(Options{Small: true}).treeBytes, false)
+}
+
+// The values are logged first, and most stay in the log's segments. Power is lost in the middle of tidying too.
+func TestAgainstModelWithBorrowedSegments(t *testing.T) {
+	againstModel(t, tuningFor(Options{Small: true}).treeBytes, true)
 }
 
 // Deletions soon become too dear to record, and cheap again as they are collected, so a replay may choose otherwise.
-func TestAgainstModelWithLittleRoomForDeletions(t *testing.T) { againstModel(t, 48) }
+func TestAgainstModelWithLittleRoomForDeletions(t *testing.T) { againstModel(t, 48, false) }
 
-func againstModel(t *testing.T, treeBytes int) {
+func againstModel(t *testing.T, treeBytes int, borrowing bool) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := &world{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), fs: vfs.NewCrashableMem()}
-			w.model, w.rev, w.treeBytes = newModel(), 1, treeBytes
+			w.model, w.rev, w.treeBytes, w.borrowing = newModel(), 1, treeBytes, borrowing
 			w.open()
 			defer func() { must(t, w.store.Close()) }()
 			for range 500 {
 				w.step()
+				if borrowing {
+					w.lend()
+				}
 				w.readCold()
 				w.probe(w.store, w.model, w.gcThreshold)
 				if w.pinned != nil {
 					w.probe(w.pinned.view, w.pinned.model, w.pinned.gcThreshold)
 				}
+			}
+			if borrowing {
+				w.vacate()
 			}
 		})
 	}
@@ -62,6 +77,10 @@ type world struct {
 	log         []func() // the writes since the last flush or clearing, which are replayed after a crash
 	pinned      *pinned
 	cold        []*coldRead
+
+	borrowing bool
+	file      *wal.Log // nil unless borrowing
+	placed    int      // the steps after which some row had a place
 }
 
 type pinned struct {
@@ -86,6 +105,9 @@ func same(t testing.TB, what string, got, want any) {
 
 func (w *world) open() {
 	o := Options{FS: w.fs, Small: true}
+	if w.borrowing {
+		o.BorrowBytes = 16 << 10 << w.rng.IntN(6)
+	}
 	tuning := tuningFor(o)
 	tuning.spillBytes, tuning.tableBytes = w.rng.IntN(2)<<20, 1+w.rng.IntN(8<<10)
 	tuning.newestBytes, tuning.valueBytes = 1<<(8+w.rng.IntN(6)), 1<<(8+w.rng.IntN(10))
@@ -96,6 +118,59 @@ func (w *world) open() {
 	var err error
 	w.store, err = open("data/store", o, tuning)
 	must(w.t, err)
+	if w.borrowing {
+		w.file = openLog(w.t, w.fs, "data/log", w.store)
+	}
+}
+
+// lend may move the log on, or have the store tidy its segments.
+func (w *world) lend() {
+	switch n := w.rng.IntN(100); {
+	case n < 15:
+		must(w.t, w.file.Write(wal.Batch{Rotate: true, Retire: w.rng.IntN(2) == 0}))
+	case n < 25:
+		w.store.SetFrugal(n == 15)
+		must(w.t, w.store.Tidy(w.t.Context()))
+		w.store.SetFrugal(false)
+	case n < 28:
+		w.crashWhileTidying()
+	}
+	if slices.ContainsFunc(w.store.borrowed.all(), func(s *segment) bool { return s.listed }) {
+		w.placed++
+	}
+}
+
+// crashWhileTidying goes on from a disk that lost its power at one of the pieces of a pass, or just after the last.
+func (w *world) crashWhileTidying() {
+	var left *vfs.MemFS
+	pieces := w.rng.IntN(12)
+	w.store.tuning.betweenPieces = func() {
+		if w.rng.IntN(4) == 0 {
+			must(w.t, w.store.Flush())
+		}
+		if pieces--; pieces == 0 {
+			left = w.fs.CrashClone(vfs.CrashCloneCfg{})
+		}
+	}
+	w.store.SetFrugal(true)
+	must(w.t, w.store.Tidy(w.t.Context()))
+	w.fs = cmp.Or(left, w.fs)
+	w.crash()
+}
+
+// vacate checks that no reader has kept a hold on the segments.
+func (w *world) vacate() {
+	if w.placed < 100 {
+		w.t.Errorf("rows had places after only %d steps", w.placed)
+	}
+	for v := range w.store.views.Range {
+		v.(*View).Close()
+	}
+	ctx, cancel := context.WithTimeout(w.t.Context(), time.Minute)
+	defer cancel()
+	must(w.t, w.store.Vacate(ctx))
+	same(w.t, "the bytes of segments", w.store.borrowed.bytes(), int64(0))
+	w.crash()
 }
 
 // key favours the bytes that the layout must escape.
@@ -196,6 +271,9 @@ func (w *world) put() {
 	want.Lease = -int64(want.Modified % 3)
 	if want.Modified%5 > 1 {
 		want.Sum = want.MakeSum()
+	}
+	if w.borrowing {
+		must(w.t, w.file.Write(logged(want)))
 	}
 	w.model.add(exported{Record: want})
 	w.write(func() {

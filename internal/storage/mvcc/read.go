@@ -39,7 +39,20 @@ type rows interface {
 // A cursor is an iterator over the table of versions.
 type cursor struct {
 	*pebble.Iterator
-	buf []byte
+	buf      []byte
+	borrowed *borrowed
+	held     *epoch
+}
+
+// openRows is the one way to open a cursor.
+func (r reader) openRows(o *pebble.IterOptions) (cursor, error) {
+	b := &r.store.borrowed
+	held := b.hold()
+	it, err := r.rows.NewIter(o)
+	if err != nil {
+		held.release()
+	}
+	return cursor{Iterator: it, borrowed: b, held: held}, err
 }
 
 // open returns a cursor that is confined to span.
@@ -55,21 +68,20 @@ func (r reader) openBetween(span keys.Span, floor, ceiling kv.Revision) (cursor,
 		filter := sstable.NewBlockIntervalFilter(revisionsProperty, uint64(floor), uint64(max(ceiling, 0))+1, nil)
 		o.PointKeyFilters = []pebble.BlockPropertyFilter{filter}
 	}
-	it, err := r.rows.NewIter(&o)
-	return cursor{Iterator: it}, err
+	return r.openRows(&o)
 }
 
 // Most keys that are written for the first time are absent, so the last level's filters pay too.
 var pointOptions = &pebble.IterOptions{UseL6Filters: true}
 
 // openPoints returns a cursor for find.
-func (r reader) openPoints() (cursor, error) {
-	it, err := r.rows.NewIter(pointOptions)
-	return cursor{Iterator: it}, err
-}
+func (r reader) openPoints() (cursor, error) { return r.openRows(pointOptions) }
 
 // close releases c, and returns err or else any error that ended its iteration.
-func (c *cursor) close(err error) error { return cmp.Or(err, c.Close()) }
+func (c *cursor) close(err error) error {
+	c.held.release()
+	return cmp.Or(err, c.Close())
+}
 
 // find moves to the newest version of key at or below at, if there is one.
 func (c *cursor) find(key string, at kv.Revision) (version, error) {
@@ -86,14 +98,30 @@ func (c *cursor) row() (prefix []byte, v version) { return parseRow(c.Key()) }
 
 // value returns a copy of the value that c is at.
 func (c *cursor) value() ([]byte, error) {
-	value, err := c.ValueAndErr()
-	return clone(value), err
+	value, own, err := c.peek()
+	if !own {
+		value = clone(value)
+	}
+	return value, err
+}
+
+// peek returns that value. Unless it is the caller's own, it lasts until c moves.
+func (c *cursor) peek() (value []byte, own bool, err error) {
+	stored, err := c.ValueAndErr()
+	p, has := parsePlace(c.Key(), stored)
+	if !has {
+		return stored, false, err
+	}
+	value, err = c.borrowed.read(p)
+	return value, true, err
 }
 
 // valueLength returns the length of that value, without fetching it.
 func (c *cursor) valueLength() int {
-	value := c.LazyValue()
-	return value.Len()
+	if p, has := c.place(); has {
+		return int(p.length)
+	}
+	return c.storedLength()
 }
 
 // skipTo moves c forward until it is at a version at or below at, and reports whether there is one.

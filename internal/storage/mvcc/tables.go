@@ -120,6 +120,8 @@ func (t *tableSet) ingest(c Change, span keys.Span, added []deletion) error {
 	if err := s.db.Set(fence, nil, pebble.NoSync); err != nil {
 		return err
 	}
+	s.dropping.RLock()
+	defer s.dropping.RUnlock()
 	return s.db.Ingest(context.Background(), t.paths)
 }
 

@@ -12,6 +12,7 @@ import (
 type View struct {
 	store  *Store
 	pinned io.Closer // the reader's rows; nil if the store had already failed
+	held   *epoch    // from before those were pinned
 	reader reader
 	meter  meter
 }
@@ -28,7 +29,7 @@ func (s *Store) View() *View {
 	if s.health.fail(s.backlog.drain()) != nil {
 		return v
 	}
-	v.reader = s.present()
+	v.reader, v.held = s.present(), s.borrowed.hold()
 	v.pin(s.db.NewSnapshot())
 	v.reader.gaps = s.gaps.snapshot() // after the rows, so that every put among those has been cut out
 	return v
@@ -51,6 +52,7 @@ func (v *View) Close() {
 func (v *View) release() {
 	if _, open := v.store.views.LoadAndDelete(v); open {
 		_ = v.pinned.Close() // it can only repeat the error of a read
+		v.held.release()
 	}
 }
 

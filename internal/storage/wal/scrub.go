@@ -19,6 +19,9 @@ func (l *Log) Scrubbing() bool { return l.scrub.Load() != notScrubbing }
 // rotate starts the next segment.
 func (l *Log) rotate() error {
 	if l.scrub.CompareAndSwap(awaitingRotate, awaitingRetire) {
+		if l.lender.borrower != nil {
+			l.lender.borrower.Scrub()
+		}
 		for ; len(l.spares) > 0; l.spares = l.spares[1:] {
 			if err := l.fs.Remove(l.pathOf(l.spares[0])); err != nil {
 				return err

@@ -28,7 +28,8 @@ import (
 const (
 	// maxSpares bounds the retired files kept for reuse. A steady log needs one.
 	maxSpares = 2
-	// A small batch that grows its file is followed by this many zeros, so that the next ones do not.
+	// A small batch that grows its file is followed by this many zeros, so that the next ones do not. That would double
+	// what is written to a segment that is on loan, since few of those are reused.
 	paddingBytes = 256 << 10
 	// A batch up to this size is small: it is cheaper to copy it than to make two system calls.
 	smallBytes = 64 << 10
@@ -70,6 +71,9 @@ type Log struct {
 	held    span // as the witness was last told
 	synced  atomic.Uint64
 	scrub   atomic.Int32
+
+	lender      lender
+	currentPath string
 
 	token Token
 	last  frameID
@@ -140,6 +144,7 @@ func (l *Log) write(b Batch) error {
 	if err := l.witness.Write(&l.held, b.Rotate || b.Retire || !l.Replicated.Load()); err != nil {
 		return err
 	}
+	l.offer(b.Data)
 	if b.Retire {
 		return l.retire()
 	}
@@ -156,7 +161,7 @@ func (l *Log) appendFrame(data []byte) error {
 		}
 	} else {
 		l.buf = append(l.buf, data...)
-		if onDisk := l.file.Fd() != vfs.InvalidFd; onDisk && end > l.size {
+		if onDisk := l.file.Fd() != vfs.InvalidFd; onDisk && end > l.size && !l.lender.lent {
 			l.buf = append(l.buf, padding[:]...)
 		}
 	}
@@ -175,11 +180,10 @@ func (l *Log) pathOf(name string) string { return l.fs.PathJoin(l.path, name) }
 // startSegment makes a new, empty segment current.
 func (l *Log) startSegment() error {
 	fresh := segment{first: l.next, salt: rand.Uint64() | 1}
-	if last := len(l.spares) - 1; last >= 0 {
-		if err := l.fs.Rename(l.pathOf(l.spares[last]), l.pathOf(fresh.name())); err != nil {
+	if spare := l.takeSpare(); spare != "" {
+		if err := l.fs.Rename(spare, l.pathOf(fresh.name())); err != nil {
 			return err
 		}
-		l.spares = l.spares[:last]
 	}
 	l.segments = append(l.segments, fresh)
 	if err := l.openCurrent(0); err != nil {
@@ -193,7 +197,8 @@ func (l *Log) openCurrent(offset int64) error {
 	if err := closeFile(&l.file); err != nil {
 		return err
 	}
-	file, err := l.fs.OpenReadWrite(l.pathOf(l.current().name()), vfs.WriteCategoryUnspecified)
+	l.currentPath = l.pathOf(l.current().name())
+	file, err := l.fs.OpenReadWrite(l.currentPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -211,9 +216,11 @@ func (l *Log) openCurrent(offset int64) error {
 func (l *Log) retire() error {
 	for ; len(l.segments) > 1; l.segments = l.segments[1:] {
 		oldest := l.segments[0]
-		var err error
+		onLoan := l.onLoan(oldest)
 		// A crash in the middle of a rename may leave both names.
-		if len(l.spares) < maxSpares && !slices.Contains(l.spares, oldest.spareName()) && l.worthKeeping(oldest) {
+		reusable := !slices.Contains(l.spares, oldest.spareName()) && l.worthKeeping(oldest)
+		var err error
+		if reusable && !onLoan && len(l.spares) < maxSpares {
 			l.spares = append(l.spares, oldest.spareName())
 			err = l.fs.Rename(l.pathOf(oldest.name()), l.pathOf(oldest.spareName()))
 		} else {
@@ -224,6 +231,9 @@ func (l *Log) retire() error {
 		}
 		if err := l.dir.Sync(); err != nil {
 			return err
+		}
+		if onLoan {
+			l.lender.borrower.Retired(l.pathOf(oldest.name()), reusable)
 		}
 	}
 	l.scrub.CompareAndSwap(awaitingRetire, notScrubbing)
