@@ -136,6 +136,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [night-steps](night-steps.md) | A write's excess time is waiting for cores, not for the protocol; followers do without the Raft library, and resolves go straight to leaders. |
 | [carried-resolves](carried-resolves.md) | A commit's resolve rides in the leader's next entry, which halves a batch's entries and barely moves the CPU; no scan grows with a group. |
 | [reads-past-the-site](reads-past-the-site.md) | A get goes straight to the reader that the site's replica has just used. |
+| [store-tuning](store-tuning.md) | Fewer sweeps and compactions take a third off a put; checkpoints count rows, and history expires across restarts. |
+| [values-in-the-log](values-in-the-log.md) | Under heavy writes the store borrows the log's segments, and a value is written once. |
 | [sorted-backlog](sorted-backlog.md) | Pebble gets rows in large, sorted batches. |
 | [cache-misses](cache-misses.md) | A replica and its entries are prefetched, since a miss that waits for another costs eight that overlap. |
 | [slack](slack.md) | Syncs and packets that no write is waiting for share later ones. |

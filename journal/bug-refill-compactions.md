@@ -18,6 +18,8 @@
 
 Neither was kept. They save 2% of the CPU, and give reads more tables to ask. With the first that was 16, and at 24 the store counts as behind.
 
+Compactions [now wait for four sublevels](store-tuning.md), which halves the test's count, to 14.
+
 **Left to try.** Make a small snapshot durable in the node's log, so that it needs no flush.
 
 **The test.** `mvcc.TestARefillOfSmallReplicasDoesNotKeepRewritingTheStore` is expected to fail: 60 empty replicas have the store rewritten 29 times. It shows this cause, and not the delay, which needs full cores.

@@ -34,6 +34,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A reaper took another's progress for a stop, and repeated its work](ending-leases.md#a-reaper-took-anothers-progress-for-a-stop) | fixed | `TestNoReaperRepeatsTheWorkOfOneThatIsBehind` |
 | [Packet loss costs a lightly used link over 1.7 times the bytes](bug-parity-on-a-light-link.md) | open | `TestLossCostsALightLinkNoMoreThanABusyOne`, marked |
 | [A leader's pin to a site behind a deep buffer did not finish while writes filled the link](bug-pin-behind-deep-buffer.md) | fixed in part | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`; `TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill`, marked |
+| [A restart after a crash took 71 s](store-tuning.md#a-restarts-work) | fixed | `upkeep`'s script `checkpoint` |
+| [History never expired on a node that restarted often](store-tuning.md#history-across-restarts) | fixed | `upkeep`'s script `restarts` |
 | [A refill of small replicas keeps rewriting the store](bug-refill-compactions.md) | open | `TestARefillOfSmallReplicasDoesNotKeepRewritingTheStore`, marked |
 | [A flood of unread `RangeStream` calls takes a node past its memory limit](bug-stream-flood-memory.md) | fixed in part | `TestEveryUnreadMessageOfARangeStreamIsCounted`, `TestEveryUnreadFragmentOfAWatchIsCounted` |
 | [Faults that no node can see](bug-undetectable-faults.md) | open | `TestOldDisksOnAMajorityLoseNoWrite`, marked |

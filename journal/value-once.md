@@ -1,5 +1,7 @@
 # Writing a large value once
 
+The heap described here was never kept. [Values now stay in the log](values-in-the-log.md).
+
 **Summary.** A large value is written to disk twice, once in the Raft log and once in the storage engine. We built the
 alternative, a heap file that both point into, and measured the two. In steady state the heap halved the bytes written
 for each byte stored, from about 2.5 to 1.25, and it saved up to a twelfth of the CPU. It is the better design for large
