@@ -214,6 +214,7 @@ func TestNoRowIsGivenAPlaceInASegmentThatIsBeingEmptied(t *testing.T) {
 	must(t, l.log.Write(wal.Batch{Rotate: true}))
 	l.put("b") // the next segment is open, so the value is still remembered
 	must(t, l.log.Write(wal.Batch{Retire: true}))
+	l.SetFrugal(true)
 	l.tuning.betweenPieces = func() {
 		must(t, l.Put(r))
 		must(t, l.backlog.drain())
