@@ -37,6 +37,7 @@ func (l *incarnation) reclaimSpace(running *loop.Loop) {
 	for ctx := untilHalted(running); sleep(ctx, reclaimInterval); {
 		if freed, _ := l.store.Reclaim(ctx); freed {
 			_ = l.scrubLog(ctx, running)
+			_ = l.store.Tidy(ctx) // it may have a link to a file that the log has just removed
 		}
 	}
 }
