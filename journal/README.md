@@ -69,6 +69,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [controller-lag](controller-lag.md) | A plan need not last if the operations that it affects are plainly new. |
 | [runs](runs.md) | Neighbouring groups with like traffic are priced as one; what else thousands of groups cost. |
 | [many-groups](many-groups.md) | Thousands of groups on busy nodes: fallbacks for a run that is refused room, spills, and restarts. |
+| [ranges](ranges.md) | Groups grow to 4 GiB and are copied in pieces; busy neighbours merge; no cut parts a counter from its rows. |
 | [splitting](splitting.md) | Groups are split where samples show that the mix of traffic changes. |
 | [bulk-loads](bulk-loads.md) | Ranges ahead of a load are split off and dealt round each site; new keys are paced by the slowest replica. |
 | [reservations](reservations.md) | A leader reserves capacity at a site before it moves there, and a leader transfer survives saturated nodes. |

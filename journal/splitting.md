@@ -1,5 +1,7 @@
 # Where groups are cut
 
+The rules here for size and for merging have been replaced by those in [ranges](ranges.md).
+
 **Summary.** Each range of keys gets its own replication plan, so ranges must be split where the traffic changes,
 although the store is told nothing about tables. Each leader samples requests, and looks for the keys at which their
 site, kind or size changes, by a likelihood ratio. A key counts once, however hot. We compared two versions of that

@@ -1034,3 +1034,11 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | The nemesis's cue of a resolve | A `wire.Carry` or its receipt gives it too. | |
 | `host/testdata/txn` | It expects "carried resolve" where it expected "resolve". | |
 | `TestRequestsKeepToTheirBudgetsOfAllocations` | Every budget is lower. | |
+
+## Since 1b7a7205: ranges
+
+| test | change | second reader |
+| --- | --- | --- |
+| `rebalance/testdata/threads` | A loop that is 95% busy was expected to split a group for its threads. One that is 90% busy must now split nothing, and one that is saturated must split it. | |
+| `control/testdata/resize`, "large together" | Two idle groups of 40 MiB stayed apart. They may now merge, so the case has two of 80 MiB. The idle merge before it comes at 60.1 s, where it came at 75.1. | |
+| The tests of `cut.Ahead` | They pass the size of a cell, which was a constant of the same value. | |

@@ -25,7 +25,7 @@ const rangeRows, rowBytes, rowsPerRange = 1024, 1000, 16
 func rowKey(row int) string { return fmt.Sprintf("%s/%04d", keyName(0), row) }
 
 func withRanges(t *testing.T, sites ...int) *rangesScript {
-	s := &rangesScript{script: newScript(t, sites...)}
+	s := &rangesScript{script: startScript(t, newWorld(*firstFlag, nil), sites, func(_, _ int) time.Duration { return 40 * time.Millisecond })}
 	s.tuning.knobs.RangeBytes, s.tuning.knobs.MinPieceBytes = rowsPerRange*rowBytes, 0
 	s.control()
 	s.scenario.fullSize = true // so that the checks do not visit every group in every iteration
@@ -140,6 +140,22 @@ func TestAReplicaOfALargeGroupCatchesUpARangeAtATime(t *testing.T) {
 	s.expectRows(3)
 	if s.mostGroups > rangeRows/rowsPerRange*2/3 {
 		t.Errorf("there were %d groups at once, so the pieces were not merged as they arrived", s.mostGroups)
+	}
+}
+
+// The link takes ten seconds to carry the rows, and a sixth of one for a range.
+func TestALargeGroupCrossesAThinLinkARangeAtATime(t *testing.T) {
+	t.Parallel()
+	s := withRanges(t, 1, 1, 1)
+	reconnect := s.leaveBehind(3)
+	s.network.capacity.limit(2, 100e3, 100e3)
+	reconnect()
+	s.sleep(time.Second)
+	s.serveUntil(3*time.Minute, s.mergedAgain)
+	s.expectSmallSnapshots()
+	s.expectRows(1)
+	if err := s.holdsAll(3); err != nil {
+		t.Error(err)
 	}
 }
 

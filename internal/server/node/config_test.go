@@ -16,6 +16,7 @@ func TestSettingsThatCannotWorkAreRefusedWithTheCause(t *testing.T) {
 		`"0.0.0.0:2379" cannot be`:    func(c *Config) { c.AdvertiseClient = "0.0.0.0:2379" },
 		`":2380" cannot be dialled`:   func(c *Config) { c.ListenPeer, c.AdvertisePeer = ":2380", ":2380" },
 		"in MiB, and not in bytes":    func(c *Config) { c.CacheMiB = 512 << 20 },
+		"--max-range-bytes must be":   func(c *Config) { c.MaxRangeBytes = -1 },
 		"--clock-error must be":       func(c *Config) { c.ClockError = -time.Millisecond },
 		"from 10µs":                   func(c *Config) { c.ClockError = 5 },
 		"to 250ms":                    func(c *Config) { c.ClockError = 5 * time.Second },
