@@ -140,7 +140,8 @@ func (p *planner) mayMerge(s *situation) bool {
 	}
 	// Traffic that has differed is likely to again, as at the next dawn, and the cut would take a second or two to find.
 	// So such a boundary goes early only if it is dear to keep.
-	early := m.boundary.Trial > 0
+	total := observe.Sum(s.recent).Arrived
+	early := m.boundary.Cause == advice.ForLoad || m.boundary.Cause == advice.ForTraffic && total.Shared > spanningShare*total.Sum()
 	return (early || m.old()) && steadyFor >= max(m.boundary.Trial, firstTrial)
 }
 
