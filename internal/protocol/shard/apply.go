@@ -30,7 +30,7 @@ func (rep *localReplica) applyStable() (more bool, err error) {
 		if e == nil || rep.gone || !rep.mayApply(e) || !rep.shard.reads.Ready(rep, e, rep.state()) {
 			return false, nil
 		}
-		spent += admission.Work(len(e.Footprint.Writes))
+		spent += admission.Work(len(e.Footprint.Writes)) + len(e.Carried)
 		if applied, err := rep.apply(e); !applied {
 			return false, err // a merge is tried again at the next tick
 		}
