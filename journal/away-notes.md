@@ -9,17 +9,20 @@ Each member has a *stay*, a number in the system group, and the note names it. T
 
 ## Results
 
-Five regions of three nodes, as real processes on a shared machine, with 40 groups under load. Each case was run once, and none lost a write. A rebooted machine is off for 5 s, which the gaps include.
+Five regions of three nodes, as real processes on a shared machine, with 40 groups under load. The first three cases were run twice, and the rest once. None lost a write. A rebooted machine is off for 5 s, which the gaps include.
 
 | what failed | before | now |
 | --- | --- | --- |
-| Keys in three regions. One is down, and a machine in another reboots. | 15% out, until `recover` | the longest gap is 8.6 s |
-| Two regions are lost, and then a machine reboots. | 17%, likewise | 8.1 s |
-| A region is down, and two others lose power. | all, likewise | 8.6 s |
+| Keys in three regions. One is down, and a machine in another reboots. | 15% out, until `recover` | the longest gap is 8.1 and 8.6 s |
+| Two regions are lost, and then a machine reboots. | 17%, likewise | 7.8 and 8.1 s |
+| A region is down, and two others lose power. | all, likewise | 8.6 and 10.4 s |
 | A region fails while a machine reboots. | `recover --lost` | served 2 s into the waiver |
 | Two regions lose power, and one returns. | likewise | 2 s |
 | A blackout, and one machine never returns. | likewise | 3 s |
 | A blackout, and two never return. | likewise | 4 s |
+
+Two cases guard the design. A region that was cut off returns just as a second is lost, with a gap of 2.4 s, and 3.2 s in an earlier build, against 2.6 s before. A region with old disks loses nothing.
+The loss of a second region once had a gap of 4.2 s, while other tests shared its cores, and then 1.3 s, against 1.2 s before.
 
 ## Where the code differs from the first design
 
