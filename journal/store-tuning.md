@@ -30,7 +30,16 @@ The backlog also dropped one of its two batches whenever no write overlapped a d
 
 Part of [their cost](row-checksums.md#the-cost) was not the sums. With its sum a version no longer fitted in registers, and each copy of one just after its fields were written stalled the processor. They are now read in place.
 
-SUMS
+Medians of nine alternating runs, with the range, on a machine that other work shared. The last column is from that entry.
+
+| | before | after | with no sums |
+| --- | --- | --- | --- |
+| a fast get, ns | 330 (312 to 518) | 294 (287 to 469) | 204 |
+| a cached get of 100 bytes, ns | 154 (148 to 159) | 114 (107 to 178) | 95 |
+| a range of 100 keys, µs | 43 (37 to 71) | 41 (35 to 62) | 31 |
+| a put, µs | 1.05 (0.78 to 1.36) | 1.18 (0.87 to 1.30) | 0.87 |
+
+So a get has won back a third, and the range and the put nothing that can be told from noise.
 
 What remains is the CRC of the value, at the speed of the processor's instruction, and two short hashes. Checking the cache's copy while it is being copied, and not the reader's, gained nothing certain and checks less, so it was not kept.
 

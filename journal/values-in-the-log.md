@@ -61,6 +61,7 @@ Keeping the segments two thirds full, and not half, took 3.5 times the live rows
 - `spec/places.pml` has eleven rules, and fails without each.
 - `TestAgainstModelWithBorrowedSegments` mixes it with everything that a store does, and cuts the power amid passes. `TestBorrowedSegments` has it in whole clusters under the usual faults. They and three scripts catch eight planted bugs.
 - A lone node on ext4 wrote 2.7 GB while its file system was shut down ten times with nothing flushed, five of them just after a segment went. Every key was right after each, and it served within 2 s. A build that freed a segment before the flush failed at the first cut.
+- Five real nodes played a tenth of that night while two were killed and restarted in turn. No answer was wrong, and every row was read at the end.
 
 ## Wrong guesses
 
