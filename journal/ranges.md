@@ -72,6 +72,15 @@ Harbourline with all its rows, on 15 real nodes that shared five cores, at 0.05 
 
 We guess that the moves are the difference, since the run is only 75 s long. That was not shown.
 
+At the default size: 10 s of the day and 40 of the night, at 0.2 of the rate and a tenth of the rows, on five real nodes with a core each. The commits before and after this change took turns.
+
+| | groups at the end | splits for load | µs an operation | the night's mean, ms | longest, s |
+| --- | --- | --- | --- | --- | --- |
+| before | 21, 29, 20 | 5, 13, 4 | 247, 213, 239 | 97, 262, 117 | 0.9, 2.4, 1.1 |
+| after | 12, 13, 14 | none | 241, 222, 221 | 100, 131, 136 | 1.2, 1.2, 1.2 |
+
+So the night has about half the groups. **A gain in CPU or latency is not shown:** the runs differ more among themselves, with the machine's other load.
+
 **At the default size the simulation got slightly worse:** 21.6 and 22.0 ms on two seeds at half the length, against 21.3 and 21.7. It has one thread, so it never made the splits that are now saved. It does pay for the moves that
 bring the accounts together at night, at twenty times their real cost, and the night's last 20 s were the same.
 
