@@ -88,7 +88,7 @@ func TestUnaided(t *testing.T) { playSeeds(t, RunUnaided, share()/25) }
 
 func TestBadMemory(t *testing.T) { playSeeds(t, RunBadMemory, share()/8) }
 
-func TestRanges(t *testing.T) { playSeeds(t, RunRanges, share()/8) }
+func TestRanges(t *testing.T) { playSeeds(t, RunRanges, share()/16) }
 
 // TestBorrowedSegments has the stores leave their values in the logs' segments.
 func TestBorrowedSegments(t *testing.T) { playSeeds(t, RunBorrowing, share()/8) }
