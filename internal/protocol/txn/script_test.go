@@ -45,7 +45,7 @@ type rig struct {
 //	knobs [headroom=N] [max-width=N] [max-open=N] [max-listings=N]
 //
 // A put of the key "ticket" is shown with what it lets its group forget.
-// A reply may have status=done|prepared|refused|refuted, rev=REV, reveals=REV, list=(K...), and compacted.
+// A reply may have status=done|prepared|refused|refuted, rev=REV, reveals=REV, list=(K...), shared, and compacted.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		r := &rig{Rig: routetest.New()}
@@ -189,6 +189,10 @@ func describe(body wire.Body) string {
 	switch b := body.(type) {
 	case *wire.Read:
 		detail = fmt.Sprintf(" at %d%s", b.At, [...]string{wire.Again: ", again", wire.Past: ", in the past"}[b.Mode])
+	case *wire.StatusQuery:
+		if b.Request == (group.RequestID{}) {
+			detail = fmt.Sprintf(", once %d is closed", b.At)
+		}
 	case *wire.Propose:
 		named = b.Request
 		if detail = fmt.Sprintf(", attempt %d", b.Request.ID().Seq); b.Request.ID().Node != 1 {
@@ -230,6 +234,7 @@ func (r *rig) serve(t *testing.T, d *datadriven.TestData, body wire.Body) wire.R
 			}
 		}
 	}
+	reply.Outcome.Shared = d.HasArg("shared")
 	if d.HasArg("compacted") {
 		reply.Failure = kv.Compacted
 	}

@@ -12,7 +12,7 @@ func init() {
 		bug
 	}{
 		{"", "", bug{"share-ignores-debits", shares, "k.level+k.down, k.level+k.up", "k.level, k.level+k.up"}},
-		{"", "", bug{"share-answered-unclosed", "protocol/txn/shares.go", "part.closed < outcome.Revision", "part.closed < 0"}},
+		{"./internal/protocol/txn", "TestScripts", bug{"share-answered-unclosed", "protocol/txn/shares.go", "part.closed < outcome.Revision", "part.closed < 0"}},
 		{"", "", bug{"share-read-skips-parked", "protocol/serve/locks.go", "req.Footprint.All, matters)...)", "req.Footprint.All, 0)...)"}},
 		{"", "", bug{"share-lost-in-split", table, "part.shares.adopt(&table.shares, span)", "part.shares.adopt(&table.shares, keys.System)"}},
 		{group, serial, bug{"share-ignores-credits", shares, "|| highest > stance.High", "|| k.level > stance.High"}},
