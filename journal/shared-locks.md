@@ -1,6 +1,6 @@
-# Shared locks for hot keys: a model before any code
+# Shared locks for hot keys
 
-**Not built.** Only the design's safety is checked, in [`spec/shares.pml`](../spec/shares.pml). No speed has been measured.
+It was modelled first, in [`spec/shares.pml`](../spec/shares.pml), and then built. [What building it changed](#what-building-it-changed) and [the figures](#figures) come last.
 
 **Summary.** Transactions that only add to a key, or only overwrite it, hold its lock together. A group gives a verdict on a bound only if it holds however
 the other holders end, and leaves theirs true. A committed write waits in the group's state until nothing can commit below it, and is then written as an ordinary row.
@@ -94,26 +94,61 @@ All were reasoned, and none was built. A name is the rule whose absence Spin sho
 | Allowances for each region | They strand places, so a region is refused while there is room. |
 | Let adds and overwrites share | An overwrite moves the value by no fixed step, so it would wait for every bounded add anyway. |
 
-## What must change
+## What building it changed
 
-It needs a new cluster version, since it changes what an entry does. Mark a shared key in the `Prepare` or `Write`, so that older entries replay as they ran.
+**The design lost writes when clocks disagree.** A lock that is held alone keeps the next writer out until the resolve, so that one takes a higher revision whatever the clocks say. A share does not.
+Say that a transaction takes its revision from a group whose clock is ahead, and is acknowledged. Its client's next put to the shared key is stamped by a slower leader, lands below the first, and is overwritten by it.
+The model had no acknowledgements, so it could not see this. We found it by reading layer B of the promises against the design.
 
-| where, in `internal` | what |
-| --- | --- |
-| `server/etcdapi/{check,request}.go`, `server/auth` | Parse an add, make its comparison, and ask for both rights. |
-| `base/kv/{txn,code,cut,check,verdict,decide}.go` | The add, the comparison of a number, their failures, and shared keys in a `Footprint`. A check takes a range of levels, and may answer "wait". |
-| `base/kv/{draft,overlay,sum,taken}.go`, `storage/mvcc/store.go` | Computed values and their sums. An overlay with several writers of a key. |
-| `protocol/group/{request,txntable,state,doubt}.go`, and a new `shares.go` | All the rules above. `Conflict`, `LocksAgainst` and `GuardedBy` learn of shares. Splits and merges move what is parked. |
-| `protocol/readpool/{cold,entries}.go` | They find verdicts ahead of time at `State.Closed`, which is wrong for a shared key. |
-| `protocol/locktable/acquire.go`, `protocol/serve/{write,resolve}.go` | A share passes its own kind, but not an older waiter. The leader counts the shares in its tail, or the last places would fill the log with entries that do nothing. |
-| `protocol/serve/{locks,snapshot,recent,evaluate}.go`, `protocol/permit` | Parked writes count as committed locks: they raise a read of the present, and keep a get off the fast path. |
-| `protocol/checksum`, `protocol/snapshot`, `protocol/shard/apply.go` | Parked writes are compared, sent, and counted in the size of the state. |
-| `protocol/recovery/{rehearsal,exhaust,settle}.go`, `server/admin/doubt.go` | A rehearsal judges shares, and keeps steps and not values. Export shows them. |
+Now the coordinator answers only once the revision is closed in each group where the transaction shares (`close_before_answer`). It asks its own site's replica, and skips a group whose own prepare gave the revision.
+The commit wait would not do, since it rests on the clocks. To wait for the resolve would cost a second round of replication. No seed of 40 catches the planted bug, so a script of the coordinator does.
+
+**Overwrites share only when they are contended.** That wait, and the parking, should not fall on the main job's batches. So the leader marks an entry, and an unmarked one locks as before.
+It marks every add, a writer that has met a lock, and one whose key is shared already.
+
+That was not enough for [chains of waits](bug-lock-backlog.md): the marked test still failed. Each transaction there waits in one group, and finds its key free in the other, where it then holds it alone.
+So once any writer has waited for 500 ms, every prepare in that group is marked for 2.5 s. The slowest of the chain went from 2.8 s to 0.84 s.
+
+| the design | what was built | why |
+| --- | --- | --- |
+| A verdict reads the row below every share. | The state keeps each shared key's level, and reads the store only for the first share. | Replay cannot go wrong, and the leader can judge with no read. |
+| The leader counts the shares in its tail. | It judges by the applied state alone. | Near a bound some entries then do nothing, and are queued. A sell-out of 27,000 places by 1,250 clients was exact, with no error. |
+| Two transactions with one revision break an invariant. | They make one row. | A broken invariant there would stop every replica, for good. |
+| A new value that needs a damaged row makes the replica diverge. | The new row is marked as damaged, as for any put that keeps its value. | The verdicts no longer need that row. |
+| A cap on each key's shares. | A cap on what a group has parked: 32,768 writes, or 8 MiB. | The coordinators bound what is pending. |
+| A comparison of `version` can be shared. | Only `<` and `>` can. | Nobody could pass an `=`, and each marker would have been parked for nothing. |
+| If a withheld add breaks its bound, all of its transaction stays in doubt. | Only its keys in that group do. | `--apply` goes group by group. |
+
+A withheld request that is in two survivors' logs is counted once. A put could be applied twice with little harm, so nothing had needed that.
+
+## Figures
+
+Five regions, one node in each, and the clients, all on three cores of a busy machine, with the hot keys in a group of their own. Each is one run of 6 to 9 s. The programs are those of the first trial, with a method for adds.
+
+| a second | before | now | p99, and of the worst region | clients in each region |
+| --- | --- | --- | --- | --- |
+| bookings on three sailings, by an add | 65, by compare-and-swap | 6,696 | 318 and 371 ms | 200 |
+| the same | | 6,672 and 6,485 | 464 and 622; 374 and 456 ms | 250 |
+| by the key's `version`, across groups | 700; etcd 2,388 | 7,257 | 319 and 377 ms | 200 |
+| settlement entries, with four adds each | 22 | 2,647 | 335 and 375 ms | 100 |
+| the same | | 2,756 | 796 and 933 ms | 200 |
+
+More clients only lengthen the queue, so the three cores are the limit. The rate no longer swings. A node spent about 60 µs on a booking, a fifth of it in applying entries, and no function stood out.
+By that, 20,000 a second needs about 1.2 cores in each region. **That rate, and 10,000 settlement entries, have not been run.** `rebooking-storm.yaml` at a tenth of its rate had a p99 of 173 ms, and nothing failed.
+
+The main job is unchanged. This is `harbourline.yaml` in the simulation, at a tenth of the rate and the rows, and 0.15 of the time. Each cell has three seeds.
+
+| | before | with shared locks |
+| --- | --- | --- |
+| mean, ms | 23.0, 22.5, 23.1 | 23.0, 22.5, 23.1 |
+| a batch at night | 110.1, 106.9, 108.3 | 109.8, 106.8, 108.3 |
+| a transfer at night | 203.2, 186.8, 193.3 | 198.7, 188.2, 197.7 |
+| the night's longest | 686, 711, 728 | 685, 711, 1,063 |
+| CPU of the whole simulation, s | 40.4, 47.9, 39.7 | 40.1, 48.4, 41.3 |
 
 ## What is left
 
-- **Cost.** 20,000 a second on three keys is about 1,300 pending shares on each. `txnTable.unlock` searches all locks, a permit is withdrawn past `maxPending`, and a read would ask about each share.
-  Keep running totals, and the tightest bound on each side, so that a verdict costs the same for any number. Let a read of many shares wait for their resolves: later ones are above its revision.
-- **Bounds on memory.** One share whose other group is down parks all that follows. Cap a key's shares by count and bytes, as part of what an entry does. Past the cap writers wait, as they all do today.
-- **Not modelled:** several keys, exclusive locks beside shares, splits and merges, the raising of a read of the present, overflow, and a recovery that meets both kinds on one key. Nor are fairness and deadlock, which stay with wound-wait.
-- `--apply` tests a bound against the present value, so it may leave in doubt an add that was sound at its own revision.
+- A read of a key with over 32 pending shares waits for their resolves, and asks about them only if it has to be retried. Each pass over them costs it time in proportion to their number.
+- Transactions that compare or delete a key still hold it alone, and their waits still add up.
+- `--apply` tests a bound against the present value, so it may leave in doubt an add that was sound at its own revision. A deposed leader's add is withheld even if a retry has taken effect, once the group has forgotten that request.
+- **Not modelled:** several keys, exclusive locks beside shares, splits and merges, the raising of a read of the present, and overflow. `TestSharesAreAsIfRunInTheOrderOfTheirRevisions` and the seeds of `TestBookings` cover those.
