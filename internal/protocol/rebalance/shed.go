@@ -242,7 +242,9 @@ func (s *shedder) threadLimit() float64 {
 }
 
 // queueing reports whether work is waiting for the node's loop.
-func (s *shedder) queueing() bool { return s.view.Queueing() || s.view.Refusing() }
+func (s *shedder) queueing() bool {
+	return s.load.busy > saturated && s.view.Queueing() || s.view.Refusing()
+}
 
 // threadShare returns one thread's share of the node's work, or infinity if it has only one.
 func (s *shedder) threadShare() float64 {

@@ -138,11 +138,12 @@ func (g *Gauge) Update(now clock.Instant, queues bool) {
 	g.updateDistances()
 	g.updateLags()
 	backlogged := g.Backlogged
-	var links, backlogs, disks []float64
+	var links, backlogs, disks, waits []float64
 	for site := range g.World.Names {
 		q, behind := g.queues(site)
 		g.World.Queues[site] = q
 		links, backlogs, disks = append(links, q.Link), append(backlogs, q.Backlog), append(disks, q.Disk)
+		waits = append(waits, q.Wait)
 		behind += q.Disk
 		if behind > backloggedAbove {
 			backlogged |= model.Only(site)
@@ -153,10 +154,12 @@ func (g *Gauge) Update(now clock.Instant, queues bool) {
 	// When every site has a queue, their differences are mostly chance too. What all have in common
 	// favours no plan, and is left to the model's correction.
 	link, backlog := linkNoise+2*median(links), backlogNoise+2*median(backlogs)
+	wait := waitNoise + 2*median(waits)
 	g.Full, g.usualDisk, g.Overloaded = 0, median(disks), g.overloaded()
 	for site := range g.World.Queues {
 		q := &g.World.Queues[site]
 		q.Link, q.Backlog = max(q.Link-link, 0), max(q.Backlog-backlog, 0)
+		q.Wait = max(q.Wait-wait, 0)
 		if q.Link > fullAbove {
 			g.Full |= model.Only(site)
 		}
@@ -251,7 +254,7 @@ func (g *Gauge) queues(site int) (model.Queues, float64) {
 		Backlog: max(behind, median(outward)),
 		Disk:    median(disks),
 		Busy:    median(loads),
-		Wait:    max(median(waits)-waitNoise, 0),
+		Wait:    median(waits),
 	}, behind
 }
 
