@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
 	"github.com/shapeshift-kv/shapeshift/internal/server/logging"
 	"github.com/shapeshift-kv/shapeshift/internal/server/node"
+	"github.com/shapeshift-kv/shapeshift/internal/server/threads"
 )
 
 func nodeCommand() *cobra.Command {
@@ -143,6 +144,7 @@ func runNode(command *cobra.Command, c node.Config, logLevel, logFormat string) 
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2) // with one thread, the loop stands still for much of each sync
 	}
+	go threads.CalmMonitor(command.Context())
 	switch err := node.Run(heedSignals(command.Context(), log), c); {
 	case err == nil:
 		return nil
