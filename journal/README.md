@@ -56,6 +56,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [restore-protocol](restore-protocol.md) | Superseded. A restore stakes a claim first, only creates keys, and leaves a receipt for each batch. |
 | [bug-barred-learner-after-recovery](bug-barred-learner-after-recovery.md) | A recovered group drops a learner that it may never fill. |
 | [bug-unheard-incoming-voter](bug-unheard-incoming-voter.md) | A rollback check hears or deposes the new voters of a plan that may be committed. |
+| [bug-carried-add-counts-twice](bug-carried-add-counts-twice.md) | A recovery finds a stored add by a carried resolve too. |
 | [bug-late-unlock](bug-late-unlock.md) | An `Unlock` deletes only the write that it read while its caller was waiting. |
 
 ## Choosing plans

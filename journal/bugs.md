@@ -20,6 +20,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A recovered group cannot leave a barred node that is being drained](bug-draining-survivor.md) | open, and now reported | `TestARecoverySaysThatABarredNodeWhichIsBeingDrainedHoldsWrites`; `TestARecoveredGroupLeavesABarredNodeThatIsBeingDrained`, marked |
 | [A recovery that is run again can leave a torn transaction out of its report](bug-unnamed-transaction.md) | open | `TestAnInterruptedRecoveryStillNamesATornTransaction`, marked |
 | [An old disk passed its check without hearing a new voter that led, and a committed write was lost](bug-unheard-incoming-voter.md) | fixed | `TestAnOldDiskLosesNoWriteOfANewVoterThatLeads` |
+| [A recovery missed an add whose resolve was carried, and `--apply` made it twice](bug-carried-add-counts-twice.md) | fixed | `TestAnUnconfirmedAddIsWithheldOnceAndNeverMade` |
 | [A group's failure makes keys unavailable that have lost nothing](bug-bystanders.md) | open | `TestAKeyIsNotHeldByATransactionWithAGroupThatIsDown`, marked; `TestARecoveryPutsNoKeyInDoubtThatNoTransactionUsed`, marked |
 | [Scans for confined keys end a restricted user's renewed leases](bug-renewal-scans.md) | fixed | `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys`, `TestARenewedLeaseOutlastsAnOutageOfItsChecks` |
 | [An outage ended leases that were being renewed](lease-keepers.md) | fixed | `TestAnOutageDoesNotCountAgainstALease`, `TestRenewedLeasesLastThroughFaults` |

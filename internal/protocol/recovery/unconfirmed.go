@@ -193,14 +193,13 @@ func findStored(unapplied []*replica.Entry, after uint64, store *mvcc.Store) (al
 		if e.Index <= after {
 			break
 		}
+		for resolve := range e.Resolves() {
+			resolved[resolve.Request] = max(resolved[resolve.Request], resolve.Revision)
+		}
 		id, change, writes := changeOf(e)
-		switch command := e.Command.(type) {
-		case *group.Resolve:
-			resolved[command.Request] = max(resolved[command.Request], command.Revision)
-		case *group.Prepare:
-			if !mayKeep(command) { // any other is kept if it has been resolved, and its rows are then written again
-				change.Revision = max(change.Revision, resolved[id])
-			}
+		// Any other prepare is kept if it has been resolved, and its rows are then written again.
+		if prepare, ok := e.Command.(*group.Prepare); ok && !mayKeep(prepare) {
+			change.Revision = max(change.Revision, resolved[id])
 		}
 		stored := false
 		found := func(keys.Span, kv.Revision) bool {
