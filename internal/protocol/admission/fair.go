@@ -291,11 +291,10 @@ func (q *FairQueue[T]) limit(l *line[T], allowed time.Duration) time.Duration {
 }
 
 // patience returns how long any request may wait in a line. A burst gets half of the timeout, which leaves time to finish.
-// In a line that stands it is just enough to keep the window full.
 func (q *FairQueue[T]) patience(l *line[T]) time.Duration {
 	timeout := q.node.knobs.Timeout
 	if q.stands(l, timeout) {
-		return timeout / 32
+		return timeout / 8
 	}
 	return timeout / 2
 }
