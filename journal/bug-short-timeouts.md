@@ -1,6 +1,6 @@
 # An overloaded cluster served almost no client with a short timeout
 
-**Mostly fixed where the loops are the limit, and open where the disks are.** Found by a model reading the admission queue, and shown in the simulation.
+**Fixed.** What this entry calls left was mended by [going by queueing delay](queueing-delay.md#overload), and its tests have lost their marks. Found by a model reading the admission queue, and shown in the simulation.
 
 **How it showed.** Five nodes that carry about 1,500 puts a second were offered 4,000, by clients that wait for 1 s. After 4 s none was served, and none was refused.
 

@@ -61,7 +61,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed, up to a limit | `TestACrowdOfLeasesDelaysNoOther`; `TestLeasesThatLapseTogetherAllEndInTime`, marked |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus` |
 | [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
-| [An overloaded cluster served almost no client with a short timeout](bug-short-timeouts.md) | fixed in part | `TestClientsWithShortTimeoutsAreServedInAnOverload`; `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, marked; `TestClientsWithShortTimeoutsAreServedOnOtherSeeds`, marked |
+| [An overloaded cluster served almost no client with a short timeout](bug-short-timeouts.md) | fixed | `TestClientsWithShortTimeoutsAreServedInAnOverload`; `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`; `TestClientsWithShortTimeoutsAreServedOnOtherSeeds` |
 | [A time service could slew the clock that times leases](bug-slewed-clock.md) | fixed in part | `TestClusterTimesAgreeSoonAfterASlew`; `TestClusterTimesAgreeWhileAGoodClockIsSlewedAway`, marked |
 | [Leaders moved behind a slow link for a slight gain, and fled at the next surge](bug-slight-gain-behind-a-link.md) | fixed in part | `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [No leader was elected while every disk was slow](bug-slow-disk-elections.md) | fixed in part | `TestVotersWhoseDisksAreAllSlowElectALeader`; `TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow`, marked |

@@ -1,7 +1,7 @@
 # Holding appends, and why the loop has no beat
 
-**Summary.** We hoped to take a third off the nodes' CPU by doing more for each wake-up. Appends for a replica that no write is waiting for now share packets. By day that saves 23% of the packets between nodes and 12% of
-the iterations, and no write takes longer. But it saves only 0 to 4% of the CPU, and nothing at night. A beat halved the iterations and saved as little, so it was not kept. **The aim of 130 µs an operation is not met by any of this.**
+**Summary.** We hoped to take a third off the nodes' CPU by doing more for each wake-up. Two things were kept, and both gain only by day. Appends for a replica that no write is waiting for share packets, which saves 23% of the packets
+between nodes and 0 to 5% of the CPU. Go's monitor thread sleeps longer, which saves 9%. A beat halved the iterations and saved next to nothing. **The aim of 130 µs an operation is not met by any of this.**
 
 ## The count
 
@@ -38,11 +38,25 @@ Settings took turns every 2 s within one run, by day. Pairs are without and with
 | 15 nodes, the full rate | 17.52, 17.49 | 43.7, 38.5 | 36.3, 28.1 | 5.5, 5.1 | 7.3, 7.4 |
 | 5 nodes on five cores, a quarter of it | 2.80, 2.69 | 9.4, 8.1 | 6.4, 4.6 | 1.6, 1.5 | 7.0, 6.7 |
 | the same, as it is now | 2.67, 2.60 | 9.9, 8.7 | 6.6, 4.9 | 1.7, 1.6 | 6.4, 6.4 |
+| 15 nodes, the full rate, as it is now | 17.18, 16.40 | 47.4, 41.3 | 36.8, 28.5 | 6.2, 5.4 | 6.7, 6.7 |
 
 In the first two rows, closings could also leave a quarter of their interval early to share any packet. That moved closings to the Log lane of a thin link before it was known to be thin,
 and `TestALeaderLeavesAnUplinkOfUnderOneMegabit` failed. They now join only appends that are held.
 
 **What it costs.** A near reader hears up to 25 ms later that a write is stable, where it was 8. Only reads of that key, and watches, wait for that. If the nearest voter stalls, a write waits up to 25 ms more for the next, until the stall is noticed.
+
+## The monitor thread
+
+By day it made a quarter of the nodes' switches between threads: each sync rouses it, and it then looks every 20 µs. Package `threads` gives that one thread 1 ms of timer slack.
+
+| settings in turn; without, with | cores | switches, thousands a second | mean, ms |
+| --- | --- | --- | --- |
+| 15 nodes, the full day | 16.40, 14.91 | 184, 159 | 6.7, 6.6 |
+| 5 nodes, a quarter of it | 2.74, 2.54 | 35, 30 | 6.8, 6.5 |
+| 15 nodes, the full night | 22.79, 22.69 | 72, 72 | too noisy |
+
+We had put the gain at 2%, from its share of a profile, and nearly left it out. It needs `CAP_SYS_NICE`, and without that a node is as it was. Setting the slack before the program starts needs none, but every thread would inherit it, and
+the scheduler's own sleeps of 3 µs would take as long. A thread that waits for the disk now keeps its processor for a millisecond or two, so a node with under four does without.
 
 ## What else was tried
 
@@ -50,19 +64,19 @@ Each took turns with the others in one run. Differences under about 3% of the CP
 
 | change | CPU | latency | kept |
 | --- | --- | --- | --- |
-| a beat of 0.5 ms, which halves the iterations | small night +2%, −2%; full day −8%, once | night +1 to +3 ms | no |
-| a beat of 1 ms | small night +5%; small day 0% | night +6 ms | no |
-| no helpers | small night +1%; full night −3% | the same | no |
+| a beat of 0.5 ms, which halves the iterations | small night +2%, −2%; full day −8%, +2%; full night 0%, −1%, −5% | small night +1 to +3 ms | no |
+| a beat of 1 ms | small night +5%; small day 0%; full night −1%, −5% | small night +6 ms | no |
+| no helpers | small night +1%; full night −3%, −3% | the same | no |
 | the loop's own goroutine writes the packets | small night −4%, +5% | −2, +1 ms | no |
 | no spacing of syncs | −2%, +4% | −1, +1 ms | no |
 | gathering for 2 ms, not 4; no lingering | +4%; +4% | +1 ms each | no |
 | syncs and riders wait for 16 ms, not 8 | full day +2% | the same | no |
 | two threads for a node, not four | full day −6% | the same median, and worse seconds | no |
-| 1 ms of timer slack for Go's monitor thread | small day −7% | the same | no: it needs a privilege, and that thread is about 1% of a busy node |
+| lingering for 0.7 ms within a site | full night 0% | | no |
 | the whole heap in huge pages | user time −5 to −8% | | no |
 
 **We expected the beat to pay,** as it does in the prototype. But a loop that made half as many iterations was busy for just as long. Its time goes on each message's first touch of a group, and a beat of a millisecond brings few messages for one group together.
-The one good figure, for the full day, was not repeated, and is the thing to measure next. The full night was limited by its disk in both of our runs, so it says nothing of latency.
+The one good figure, for the full day, did not recur. No full night of ours was calm: three were limited by their disk, and one by the cores, so they say nothing of latency.
 
 **Helpers already wake only when work queues:** a step gets one for each 48 pieces of work. That was 5,000 of the night's 90,000 switches, and none by day.
 

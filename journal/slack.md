@@ -1,5 +1,7 @@
 # Syncs and packets that nobody waits for
 
+Appends and notices have since been given more slack: see [held-appends](held-appends.md).
+
 **Summary.** By day a node's CPU goes on being woken, and not on work. A write to five readers made five syncs and twelve packets between
 sites, but it waits only for the slowest replica that it needs. We could make each sync cheaper, put everything on a timer, or let only what
 has time to spare share a later sync or packet. We chose the last. With the day's writes it saves 42% of the syncs and 12% of the nodes' CPU, and

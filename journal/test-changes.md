@@ -1042,3 +1042,11 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | `rebalance/testdata/threads` | A loop that is 95% busy was expected to split a group for its threads. One that is 90% busy must now split nothing, and one that is saturated must split it. | |
 | `control/testdata/resize`, "large together" | Two idle groups of 40 MiB stayed apart. They may now merge, so the case has two of 80 MiB. The idle merge before it comes at 60.1 s, where it came at 75.1. | |
 | The tests of `cut.Ahead` | They pass the size of a cell, which was a constant of the same value. | |
+
+## Since 1b7a7205: queueing delay
+
+| test | change | second reader |
+| --- | --- | --- |
+| `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, `TestClientsWithShortTimeoutsAreServedOnOtherSeeds` | They pass, and have lost their marks. Their loads, limits and seeds are the same. | |
+| The tests and scripts that say that a loop is saturated, in `lab/sim`, `host` and `admission` | They also report a delay of 10 ms, since being busy is no longer enough. They expect the same. | |
+| `rebalance/testdata/threads` | Its saturated loops report a delay of 3 ms. The one that only looks busy is now 97% busy, and not 90%, with a delay of 0.5 ms. It expects the same. | |
