@@ -44,7 +44,12 @@ func (l *loss) checkNotDropped(rebuilt *group.State, key int, v version) {
 	locked := slices.ContainsFunc(rebuilt.Locks(), func(lock *group.PrepareRecord) bool {
 		return l.clients.witness.prepared[lock.Request] == v.writer && lock.Writes().Contains(name)
 	})
-	if withheld {
+	// All deletions of a key look alike. A withheld one is not this version's if the key was written between the two.
+	isItsOwn := func(w group.Withheld) bool {
+		between := func(other version) bool { return w.Revision <= other.revision && other.revision < v.revision }
+		return makes(w.Txn, name, v) && (v.exists || !slices.ContainsFunc(l.clients.witness.versions[key], between))
+	}
+	if withheld && slices.ContainsFunc(rebuilt.Doubt.Withheld, isItsOwn) {
 		l.clients.counts["version withheld"]++
 		l.keys[key].withheld = v
 	}
