@@ -1012,6 +1012,7 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | --- | --- | --- |
 | `TestAGroupServesUnaidedWhenAVoterRebootsBesideADeadOne` | It passes, and has lost its mark. `TestAGroupServesUnaidedWhenAVoterDiesAsAnotherReboots` is marked for the case that remains. | |
 | The model of `TestShapes`, `TestRehearsals` and the seeds of `TestWatches` that use it | It leaves out the system group's entries. It took every committed write for a client's, and nodes now write their stays there. No client can write in that group. | |
+| The check of applied writes in the seeds with a recovery (`checkNotDropped`) | It no longer takes a withheld deletion for a later deletion of that key, with other versions between the two. That gave a false alarm in one seed of `TestAbsences`, where no survivor had the later one. What counts as dropped is unchanged. | |
 | `spec/away.pml`, `awayjoint.pml` | A voter that is away now takes entries and gives votes, which are not counted, as in the code. `awayjoint` keeps its run, and has a new one in which the stay rises. | |
 | `spec/forgotten.pml` | `note_is_in_the_lead` is renamed `note_in_last_plan`, and a run is added. | |
 
