@@ -62,6 +62,7 @@ Keeping the segments two thirds full, and not half, took 3.5 times the live rows
 - `TestAgainstModelWithBorrowedSegments` mixes it with everything that a store does, and cuts the power amid passes. `TestBorrowedSegments` has it in whole clusters under the usual faults. They and three scripts catch eight planted bugs.
 - A lone node on ext4 wrote 2.7 GB while its file system was shut down ten times with nothing flushed, five of them just after a segment went. Every key was right after each, and it served within 2 s. A build that freed a segment before the flush failed at the first cut.
 - Five real nodes played a tenth of that night while two were killed and restarted in turn. No answer was wrong, and every row was read at the end.
+- With borrowing forced on for every batch, four tests of erasing on real nodes pass. The test of a 96 MiB quota then fails, though the node does take writes again: forced so, its budget is 8 GiB. No such node borrows.
 
 ## Wrong guesses
 
@@ -73,6 +74,7 @@ Keeping the segments two thirds full, and not half, took 3.5 times the live rows
 
 - The full long night was not run. At these rates it would write about 80 GB, against a target of 75 and a floor of 45. Calm stretches took 100 to 115 ms, against a target of 88.
 - A snapshot's values are still written to tables, and then again to blob files. Moves at dusk add about 200 MB/s, just when the disk has least to spare. That is inferred from the disk's counter.
+- No test fills a disk that is large enough to have borrowed segments.
 - A pass reads every row, even in a store whose rows are mostly small or old. It takes at most a quarter of a core.
 - A scan or a snapshot of values in segments that have left the page cache reads the disk once for each. That was not measured, nor was the sync of a growing file on a file system with a journal.
 - `chaos` writes too little to have segments borrowed.
