@@ -991,63 +991,78 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 
 | test | the change | second reader |
 | --- | --- | --- |
-| `TestABackupThroughADamagedNodeHasTheSoundValueAndMendsTheNode` | It waits for `damaged_reads_total`, as it does for the log. It read the metrics once, and a node publishes them every 100 ms. | |
+| `TestABackupThroughADamagedNodeHasTheSoundValueAndMendsTheNode` | It waits for `damaged_reads_total`, as it does for the log. It read the metrics once, and a node publishes them every 100 ms. | As strict. The count must still rise, and no time was promised for it. |
 
 ## Since 1b7a7205: renewals in a flood
 
 | test | the change | second reader |
 | --- | --- | --- |
-| `TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore`, which was marked | It is now a benchmark of that name, which fails if one lease is given up. CI does not run it, since a machine that stalls for a second would fail it. `sim.TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp` and its twin under `quorum` hold every renewal to two thirds of the client's limit, in virtual time. They have no Auth, and no Go scheduler. | |
-| `TestNoReaperRepeatsTheWorkOfOneThatIsBehind` | It gains a second round trip, and keeps its exact count. | |
-| `TestRenewalsShareWritesAndPassAGroupThatIsDown` | Its bound falls from 12 to 10. It cannot be 4: a renewal that writes must first read the TTL, to know whether to name a keeper. The new `TestTheLaterRenewalsOfShortLeasesTakeTwoReadsForEachGroup` allows 4. | |
-| The simulation's check of refused reads | A transaction that was not in doubt excuses them only on keys that a new group has withheld. | |
-| The totals of `chaos` after `--apply` | One is excused only if it covers an applied half of a transfer whose other account was left in doubt. That total is truly wrong. | |
-| `TestARestoreOutlastsFiveEndsOfItsLeases`, `TestRandomRestoresAgreeWithTheHistory` | The first is unmarked, and the second no longer lets a restore give up. `TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys` needs ten ends to see one do so, where it needed three. | |
-| `spec/warrant.pml` | Not put back. With `TERM=2 TOP=7` it found nothing in 15 million states, and had not ended after five minutes: it now has three cluster times, where it had one. | |
-| `TestBadMemory` | Not put back. If the damaged replica stops beside a lost disk, one sound voter of three is left. The store must then wait for an operator, and those seeds have none. This is from reading, and no such seed was run. | |
+| `TestEtcdsClientGivesUpNoShortLeaseInAFloodOnNodesWithOneCore`, which was marked | It is now a benchmark of that name, which fails if one lease is given up. CI does not run it, since a machine that stalls for a second would fail it. `sim.TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp` and its twin under `quorum` hold every renewal to two thirds of the client's limit, in virtual time. They have no Auth, and no Go scheduler. | **Looser in reach.** The marked test could not fail CI for a lease that was given up, and the simulated ones can. But nothing in CI now holds real nodes, with Auth, to the client's limit. `TestAFloodOfBatchesEndsNoRenewedLeaseOnNodesWithOneCore` still shows that no lease ends there. |
+| `TestNoReaperRepeatsTheWorkOfOneThatIsBehind` | It gains a second round trip, and keeps its exact count. | Stricter. |
+| `TestRenewalsShareWritesAndPassAGroupThatIsDown` | Its bound falls from 12 to 10. It cannot be 4: a renewal that writes must first read the TTL, to know whether to name a keeper. The new `TestTheLaterRenewalsOfShortLeasesTakeTwoReadsForEachGroup` allows 4. | Stricter than 12. |
+| The simulation's check of refused reads | A transaction that was not in doubt excuses them only on keys that a new group has withheld. | Stricter. The excuse covered all of a transaction's keys, and now only keys that are withheld. |
+| The totals of `chaos` after `--apply` | One is excused only if it covers an applied half of a transfer whose other account was left in doubt. That total is truly wrong. | Stricter. Any key left in doubt used to excuse a total over any applied account. `TestATotalIsExcusedOnlyIfATransferWasAppliedInPart` has both cases. |
+| `TestARestoreOutlastsFiveEndsOfItsLeases`, `TestRandomRestoresAgreeWithTheHistory` | The first is unmarked, and the second no longer lets a restore give up. `TestARestoreWhoseLeasesKeepEndingSucceedsOnlyWithItsKeys` needs ten ends to see one do so, where it needed three. | Stricter. With ten ends the last test still requires the error, and the key that has no lease. |
+| `spec/warrant.pml` | Not put back. With `TERM=2 TOP=7` it found nothing in 15 million states, and had not ended after five minutes: it now has three cluster times, where it had one. | Unchanged, so its bounds are still smaller than they were. A search that did not end proves nothing. |
+| `TestBadMemory` | Not put back. If the damaged replica stops beside a lost disk, one sound voter of three is left. The store must then wait for an operator, and those seeds have none. This is from reading, and no such seed was run. | Unchanged, so **still looser than first written.** The reason is plausible, but untested. |
 
 ## Since 1b7a7205: away notes
 
 | test | change | second reader |
 | --- | --- | --- |
-| `TestAGroupServesUnaidedWhenAVoterRebootsBesideADeadOne` | It passes, and has lost its mark. `TestAGroupServesUnaidedWhenAVoterDiesAsAnotherReboots` is marked for the case that remains. | |
-| The model of `TestShapes`, `TestRehearsals` and the seeds of `TestWatches` that use it | It leaves out the system group's entries. It took every committed write for a client's, and nodes now write their stays there. No client can write in that group. | |
-| The check of applied writes in the seeds with a recovery (`checkNotDropped`) | It no longer takes a withheld deletion for a later deletion of that key, with other versions between the two. That gave a false alarm in one seed of `TestAbsences`, where no survivor had the later one. What counts as dropped is unchanged. | |
-| `spec/away.pml`, `awayjoint.pml` | A voter that is away now takes entries and gives votes, which are not counted, as in the code. `awayjoint` keeps its run, and has a new one in which the stay rises. | |
-| `spec/forgotten.pml` | `note_is_in_the_lead` is renamed `note_in_last_plan`, and a run is added. | |
+| `TestAGroupServesUnaidedWhenAVoterRebootsBesideADeadOne` | It passes, and has lost its mark. `TestAGroupServesUnaidedWhenAVoterDiesAsAnotherReboots` is marked for the case that remains. | Stricter. Its faults and its 3 s are the same, and it must now pass. |
+| The model of `TestShapes`, `TestRehearsals` and the seeds of `TestWatches` that use it | It leaves out the system group's entries. It took every committed write for a client's, and nodes now write their stays there. No client can write in that group. | As strict for clients' keys, which are all that it modelled. |
+| The check of applied writes in the seeds with a recovery (`checkNotDropped`) | It no longer takes a withheld deletion for a later deletion of that key, with other versions between the two. That gave a false alarm in one seed of `TestAbsences`, where no survivor had the later one. What counts as dropped is unchanged. | As strict. The checker was wrong: it expected `--apply` to make a deletion that no survivor had. A deletion's lock keeps other writes out, so its own record still matches. |
+| `spec/away.pml`, `awayjoint.pml` | A voter that is away now takes entries and gives votes, which are not counted, as in the code. `awayjoint` keeps its run, and has a new one in which the stay rises. | Stricter, since the voter can do more. Each older rule is still taken out in turn. Read, and not run. |
+| `spec/forgotten.pml` | `note_is_in_the_lead` is renamed `note_in_last_plan`, and a run is added. | Stricter. Read, and not run. |
 
 ## Since 1b7a7205: shared locks
 
 | test | the change | second reader |
 | --- | --- | --- |
-| The simulation's witness | A put to a shared key gets its version when its row is written, which a later entry may do (`parked.go`). After a recovery such a put may have a lower `version`, if a share below it is in doubt. It then counts as lost and made again, and requests on that key from before the recovery are excused, as for any lost version. | |
-| The check of `--apply` in `TestDisasters` | A withheld share that lies below a key's newest version must leave that value, where any other withheld put must replace it. | |
-| `TestALongQueueForLocksIsNoSignOfOverload` | Each transaction puts its keys twice, so that it cannot share them. With single puts there is no queue any more: none of 10,058 was refused. The assertions are the same. | |
-| `TestWaitsForLocksDoNotAddUpWhileALinkIsCut` | It passes, and has lost its mark. A marked twin sends writes that cannot share. | |
-| The recipe `counter`, and the example in `TestClientsWhileGroupsSwitch` | They book by an add, and not by STM. Both now sell out exactly. `testSTM` still covers STM. | |
+| The simulation's witness | A put to a shared key gets its version when its row is written, which a later entry may do (`parked.go`). After a recovery such a put may have a lower `version`, if a share below it is in doubt. It then counts as lost and made again, and requests on that key from before the recovery are excused, as for any lost version. | **Looser after a recovery, and by more than this row says.** `outlastsShares` excuses any put whose row has the right value at the right revision, without asking whether the key was shared or in doubt. So a recovery that gave a row a wrong `version` would pass. `forcedShares` also excuses requests back to the oldest pending share. Without a recovery it is as strict. |
+| The check of `--apply` in `TestDisasters` | A withheld share that lies below a key's newest version must leave that value, where any other withheld put must replace it. | As strict on the value, which is what shares change. |
+| `TestALongQueueForLocksIsNoSignOfOverload` | Each transaction puts its keys twice, so that it cannot share them. With single puts there is no queue any more: none of 10,058 was refused. The assertions are the same. | As strict. It has the queue that it had, and the same limits. |
+| `TestWaitsForLocksDoNotAddUpWhileALinkIsCut` | It passes, and has lost its mark. A marked twin sends writes that cannot share. | Stricter. Its load, fault and limit are the same. |
+| The recipe `counter`, and the example in `TestClientsWhileGroupsSwitch` | They book by an add, and not by STM. Both now sell out exactly. `testSTM` still covers STM. | As strict. Both follow the examples, and now check a repeat and the last place. The example no longer prints the room that is left, so the last three steps pin that. |
 
 ## Since 1b7a7205: resolves that ride in other entries
 
 | test | change | second reader |
 | --- | --- | --- |
-| The scripts of `lab/sim` that lose or count requests to resolve | They are unchanged. A censor is now shown a `wire.Carry` as the request that it stands for, so the same resolves are lost. | |
-| The simulation's witness | It gives each version that a carried resolve has made to that transaction, at its revision, and judges the rest of the entry as before. | |
-| The nemesis's cue of a resolve | A `wire.Carry` or its receipt gives it too. | |
-| `host/testdata/txn` | It expects "carried resolve" where it expected "resolve". | |
-| `TestRequestsKeepToTheirBudgetsOfAllocations` | Every budget is lower. | |
+| The scripts of `lab/sim` that lose or count requests to resolve | They are unchanged. A censor is now shown a `wire.Carry` as the request that it stands for, so the same resolves are lost. | As strict. |
+| The simulation's witness | It gives each version that a carried resolve has made to that transaction, at its revision, and judges the rest of the entry as before. | As strict. A change that no carried resolve explains is still charged to the entry's command. |
+| The nemesis's cue of a resolve | A `wire.Carry` or its receipt gives it too. | As strict. Without it, few faults would meet a resolve. |
+| `host/testdata/txn` | It expects "carried resolve" where it expected "resolve". | As strict. |
+| `TestRequestsKeepToTheirBudgetsOfAllocations` | Every budget is lower. | Stricter. |
 
 ## Since 1b7a7205: ranges
 
 | test | change | second reader |
 | --- | --- | --- |
-| `rebalance/testdata/threads` | A loop that is 95% busy was expected to split a group for its threads. One that is 90% busy must now split nothing, and one that is saturated must split it. | |
-| `control/testdata/resize`, "large together" | Two idle groups of 40 MiB stayed apart. They may now merge, so the case has two of 80 MiB. The idle merge before it comes at 60.1 s, where it came at 75.1. | |
-| The tests of `cut.Ahead` | They pass the size of a cell, which was a constant of the same value. | |
+| `rebalance/testdata/threads` | A loop that is 95% busy was expected to split a group for its threads. One that is 90% busy must now split nothing, and one that is saturated must split it. | As strict. It follows the rule, and has a case on each side of it. |
+| `control/testdata/resize`, "large together" | Two idle groups of 40 MiB stayed apart. They may now merge, so the case has two of 80 MiB. The idle merge before it comes at 60.1 s, where it came at 75.1. | As strict. It follows the new size for a merge, and the refusal is still tested. |
+| The tests of `cut.Ahead` | They pass the size of a cell, which was a constant of the same value. | As strict. |
 
 ## Since 1b7a7205: queueing delay
 
 | test | change | second reader |
 | --- | --- | --- |
-| `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, `TestClientsWithShortTimeoutsAreServedOnOtherSeeds` | They pass, and have lost their marks. Their loads, limits and seeds are the same. | |
-| The tests and scripts that say that a loop is saturated, in `lab/sim`, `host` and `admission` | They also report a delay of 10 ms, since being busy is no longer enough. They expect the same. | |
-| `rebalance/testdata/threads` | Its saturated loops report a delay of 3 ms. The one that only looks busy is now 97% busy, and not 90%, with a delay of 0.5 ms. It expects the same. | |
+| `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`, `TestClientsWithShortTimeoutsAreServedOnOtherSeeds` | They pass, and have lost their marks. Their loads, limits and seeds are the same. | Stricter. |
+| The tests and scripts that say that a loop is saturated, in `lab/sim`, `host` and `admission` | They also report a delay of 10 ms, since being busy is no longer enough. They expect the same. | As strict. A busy loop with no queue is another case now, which `rebalance/testdata/threads` has. |
+| `rebalance/testdata/threads` | Its saturated loops report a delay of 3 ms. The one that only looks busy is now 97% busy, and not 90%, with a delay of 0.5 ms. It expects the same. | As strict. |
+
+## Since 1b7a7205: more changes that their authors had not listed
+
+| test | the change | second reader |
+| --- | --- | --- |
+| `TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsUserGainsARight` | It passes, and has lost its mark. `TestALeaseIsRenewedInAnOutageByARightThatIsNewerThanItsConfinedKey` is marked for the case that remains. | Stricter. |
+| The simulation's loop (`cpu.go`) | It reports the wait of its packets, and counts a large batch as several requests. | As strict. It follows the real loop. |
+| The checks of `bench` (`exchange.go`) | They are rewritten to need no goroutine. | As strict. Each answer meets the same checks, against floors that are taken before its request is sent. |
+| `TestShortRun`, `TestOperators` and the others that use `checkRunOn` | Sailings are sold out beside the load. `TestOperators` has two more faults. | Stricter. |
+| `TestWhichGroupsHaveYetToReplaceALostDisk`, `TestTheLayoutOfASuffixNeverChanges`, `TestWhatDeclinesAGet`, `TestWhyANodeFallsBack`, `TestHeartbeatsAreTakenDuringALongRoundOfPacketsAndTheRoundEnds` | They follow functions that were renamed, or that take other arguments. | As strict. Their cases and limits are the same. |
+| The nodes of `lab/sketch` | A left neighbour answers with its whole status, a round trip later. | As strict. No expectation has changed. |
+| `rebalance/testdata/spill`, whose case is new | A node keeps its leaders if the others' queues are half as long as its own, where they were first as long. | It follows the rule, and is as strict. |
+| `TestRanges` and the scripts of `ranges_test.go`, which are new | The first plays half the seeds that it first did. The scripts' links now all have a delay of 40 ms. | Fewer seeds than first written, for CI's time. The scripts' assertions are the same. |
+| The planted bugs `recover-frees-locks`, `pass-outlasts-check` and `pledge-ignores-error` | They follow the code. | As strict. Each breaks the same rule. |
+| `spec/commit.pml`, `shares.pml` | A record is forgotten only once every group has given a receipt. A share may be acknowledged before its resolve. | Stricter. Read, and not run. |
