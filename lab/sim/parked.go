@@ -88,6 +88,10 @@ func parkedAt(state *group.State, key string, revision kv.Revision) (value []byt
 func (l *loss) outlastsShares(p *process, state *group.State, key int, v version) bool {
 	value, parked := parkedAt(state, keyName(key), v.revision)
 	if held, made := madeAt(p, key, v.revision); made {
+		hadRow := v.record.Modified == v.revision
+		if hadRow && (held.record.Version >= v.record.Version || !state.InDoubt(keys.Set{keys.Point(keyName(key))})) {
+			return false
+		}
 		value = held.record.Value
 	} else if !parked {
 		return false
