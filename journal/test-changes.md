@@ -1020,7 +1020,7 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 
 | test | the change | second reader |
 | --- | --- | --- |
-| The simulation's witness | A put to a shared key gets its version when its row is written, which a later entry may do (`parked.go`). After a recovery such a put may have a lower `version`, if a share below it is in doubt. It then counts as lost and made again, and requests on that key from before the recovery are excused, as for any lost version. | **Looser after a recovery, and by more than this row says.** `outlastsShares` excuses any put whose row has the right value at the right revision, without asking whether the key was shared or in doubt. So a recovery that gave a row a wrong `version` would pass. `forcedShares` also excuses requests back to the oldest pending share. Without a recovery it is as strict. |
+| The simulation's witness | A put to a shared key gets its version when its row is written, which a later entry may do (`parked.go`). After a recovery such a put may have a lower `version`, if a share below it is in doubt. It then counts as lost and made again, and requests on that key from before the recovery are excused, as for any lost version. | **Looser after a recovery.** At first `outlastsShares` excused any put whose row had the right value at the right revision, so a recovery that gave a row a wrong `version` would have passed. It was narrowed: a row may differ only by a lower `version`, and only if its key is in doubt. The seeds pass with that. `forcedShares` also excuses requests back to the oldest pending share. Without a recovery it is as strict. |
 | The check of `--apply` in `TestDisasters` | A withheld share that lies below a key's newest version must leave that value, where any other withheld put must replace it. | As strict on the value, which is what shares change. |
 | `TestALongQueueForLocksIsNoSignOfOverload` | Each transaction puts its keys twice, so that it cannot share them. With single puts there is no queue any more: none of 10,058 was refused. The assertions are the same. | As strict. It has the queue that it had, and the same limits. |
 | `TestWaitsForLocksDoNotAddUpWhileALinkIsCut` | It passes, and has lost its mark. A marked twin sends writes that cannot share. | Stricter. Its load, fault and limit are the same. |
