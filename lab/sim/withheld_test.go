@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // applyWithheld accepts all keys with their withheld writes, and returns those that stay in doubt.
@@ -180,6 +181,24 @@ func TestNoPartOfATransactionIsAppliedWithoutTheRest(t *testing.T) {
 		t.Errorf("%v is left in doubt", left)
 	}
 	s.expectInDoubt(4, 3)
+}
+
+// A transaction has committed, and its put of key 3 is kept. No survivor has logged its put of key 0.
+func TestApplyingLeavesInDoubtAKeyThatHasLostItsPart(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-lost-part-reopened.md", `key 0 is served without its part`) {
+		return
+	}
+	s, _ := readSinceLoss(t, false)
+	result := s.runRecovery(nil)
+	if len(result.Transactions) != 1 || result.Transactions[0].Fate != recovery.Partial || !slices.Equal(result.Transactions[0].Without, points(0)) {
+		t.Fatalf("the recovery said %+v", *result)
+	}
+	s.expectInDoubt(3, 0)
+	if left := s.applyWithheld(5); !left.Overlaps(points(0)) {
+		t.Fatalf("key 0 is served without its part: the keys are %s, with %v in doubt", s.contents(4), left)
+	}
+	s.expectInDoubt(3, 0)
 }
 
 // A node of version 14 could neither apply a withheld write, nor be told a transaction's verdicts without diverging.
