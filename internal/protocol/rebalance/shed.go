@@ -242,12 +242,14 @@ func (s *shedder) threadLimit() float64 {
 }
 
 // queueing reports whether work is waiting for the node's loop.
-func (s *shedder) queueing() bool { return s.load.busy > pressed }
+func (s *shedder) queueing() bool {
+	return s.load.busy > saturated && s.view.Queueing() || s.view.Refusing()
+}
 
 // threadShare returns one thread's share of the node's work, or infinity if it has only one.
 func (s *shedder) threadShare() float64 {
 	if threads := s.view.Threads(); threads > 1 {
-		return s.load.total.Work / float64(2*threads)
+		return s.load.total.Work / float64(threads)
 	}
 	return math.Inf(1)
 }
