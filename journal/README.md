@@ -140,6 +140,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [carried-resolves](carried-resolves.md) | A commit's resolve rides in the leader's next entry, which halves a batch's entries and barely moves the CPU; no scan grows with a group. |
 | [reads-past-the-site](reads-past-the-site.md) | A get goes straight to the reader that the site's replica has just used. |
 | [store-tuning](store-tuning.md) | Fewer sweeps and compactions take a third off a put; checkpoints count rows, and history expires across restarts. |
+| [night-with-few-logs](night-with-few-logs.md) | The whole benchmark against 1b7a7205: no quicker, and its night can collapse. What to try next. |
 | [values-in-the-log](values-in-the-log.md) | Under heavy writes the store borrows the log's segments, and a value is written once. |
 | [sorted-backlog](sorted-backlog.md) | Pebble gets rows in large, sorted batches. |
 | [cache-misses](cache-misses.md) | A replica and its entries are prefetched, since a miss that waits for another costs eight that overlap. |

@@ -49,3 +49,5 @@ A fresh clone of 1b7a7205 had failed once in this stage, and the test's name was
 | 167bf589 | `operating.TestARestartIsWarmThoughItsTokenWasOnceDeleted` | [A bug](bug-lone-member-cold.md), which 1b7a7205 has too. It may be the failure whose name was lost. |
 | eb3c348d | nothing | |
 | eb3c348d | `operating.TestABackupThroughADamagedNodeHasTheSoundValueAndMendsTheNode` | The test read a count within 100 ms of its event, before the node had published it. |
+| eb3c348d | `ttl.TestNoReaperRepeatsTheWorkOfOneThatIsBehind`, in the same run | A bug: a reaper took another's progress for a stop, and repeated its seals. |
+| 252689ef | nothing | |
