@@ -1,6 +1,6 @@
 # The benchmark after few logs, carried resolves and values in the log
 
-**Summary.** Each of those changes saves something by itself, but the whole day is no quicker, and its night may collapse more easily than at 1b7a7205. That is **open, and not traced**.
+**Summary.** Each of those changes saves something by itself, but the whole day is no quicker, and its night collapses more easily than at 1b7a7205. That is **open, and not traced**.
 The nodes write about a tenth fewer bytes, and use 2% less CPU. No answer was wrong in any run.
 
 ## The whole day
@@ -18,6 +18,17 @@ Latencies are means in ms, with the p99 in brackets, and a failure counts as 10 
 | 7040ab92 | 6.9 | 9.2 | 147 | 23.1 | **38.4** (395) | 0 | 197 | 117 | 144 | 49 | 5 |
 
 1b7a7205's nights were 87 to 126 ms [on an earlier day](cost-of-v0.2.1.md), so this machine was slower for both. 7040ab92 lacks three later changes: a standing line's longer wait, the narrower rule for easing leaders, and the monitor thread's slack.
+
+With those changes, at `--time-scale 0.65 --seed 2103`, it was no better. These are all the runs, in order.
+
+| build | day | closure | night | morning | **whole run** | failed | CPU, µs | written, GB | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1b7a7205 | 7.6 | 11.2 | 192 | 32.0 | **49.6** (473) | 0 | 197 | 86 | 323 |
+| 11f224c3 | 7.6 | 9.8 | 156 | 17.5 | **39.9** (420) | 0 | 191 | 82 | 70 |
+| 1b7a7205 | 7.7 | 10.7 | 139 | 19.5 | **37.0** (330) | 0 | 199 | 93 | 8 |
+| 11f224c3 | 7.0 | 9.5 | 227 | 36.9 | **56.4** (668) | 11,031 | 192 | 89 | 3 |
+| 1b7a7205 | 8.8 | 9.3 | 96 | 19.0 | **28.0** (230) | 0 | 199 | 94 | 4 |
+| 11f224c3 | 7.2 | 9.4 | 288 | 20.2 | **66.8** (831) | 40,447 | 193 | 86 | 12 |
 
 ## A guess that was wrong
 

@@ -51,3 +51,4 @@ A fresh clone of 1b7a7205 had failed once in this stage, and the test's name was
 | eb3c348d | `operating.TestABackupThroughADamagedNodeHasTheSoundValueAndMendsTheNode` | The test read a count within 100 ms of its event, before the node had published it. |
 | eb3c348d | `ttl.TestNoReaperRepeatsTheWorkOfOneThatIsBehind`, in the same run | A bug: a reaper took another's progress for a stop, and repeated its seals. |
 | 252689ef | nothing | |
+| 11f224c3 | `chaos.TestWrongDisks`, `TestShortRun`, `TestOperators` | Only limits of time. The recorder itself stalled for 11 to 14 s, and minutes later the host was taking 25 to 33% of the processors. Alone on a calm host they passed, with no stall. The host is the likely cause, but that is not proven. |
