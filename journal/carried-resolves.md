@@ -78,3 +78,5 @@ Under contention nothing changed. In `BenchmarkContention`, 200 transfers a seco
 
 In that night's profile, system calls are 23% and `futex` 4.6%. All of `txn` and `route` are 4.5%, taking requests in `serve` 5%, coding packets 5.7%, decoding entries 3%, and applying them, less the store, 3%.
 We had guessed that a fifth fewer entries would show as 3% of the CPU. It cannot while a loop that has finished early simply wakes again: see [wake-ups](wake-ups.md).
+
+**In the history.** Letting the leader's reply wait for a packet is 124ff6ab. It lost, and f208410e took it out.

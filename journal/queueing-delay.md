@@ -73,3 +73,5 @@ A client with a short timeout waits for an eighth of that, and it is those that 
 With full disks, 545 to 668 a second are served on six seeds, where next to none were.
 
 **What is left.** The aim was a 99th percentile under 1 s. The window's own target is a mean of 450 ms, a line adds 1 s, and the first 4 s of an overload count as a burst. None of this was timed on a real disk that was full.
+
+**In the history.** The short wait in a standing line came with c0102212. It lost, and 3057fe40 took it out.

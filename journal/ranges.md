@@ -118,3 +118,5 @@ The first minute is no better, since each group must regret a switch of its own.
 - Comparisons and sweeps should go range by range. The cap could then go, and one damaged row would not cost a whole replica.
 - The balancer does not prefer moves that bring neighbours together.
 - Thousands of separate logs are as slow as they were. They now come only from splits by hand, `--no-merging`, a restore, or an upgrade, until those have merged.
+
+**In the history.** Merging any neighbours as soon as their traffic is alike is 1b31dc98. It lost, and bb3a7dd7 took it out.
