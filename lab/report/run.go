@@ -91,9 +91,10 @@ type Generator struct {
 
 // Cluster is what the nodes' admin addresses told. It is empty for a store that has none.
 type Cluster struct {
-	Nodes    []Node   `json:"nodes,omitempty"`
-	Switches []Switch `json:"switches,omitempty"`
-	Census   []Census `json:"census,omitempty"`
+	Nodes     []Node     `json:"nodes,omitempty"`
+	Switches  []Switch   `json:"switches,omitempty"`
+	Census    []Census   `json:"census,omitempty"`
+	Intervals []Interval `json:"intervals,omitempty"`
 }
 
 // Node is what one node used while the phases ran.
@@ -263,6 +264,7 @@ func (r *Run) absorb(other *Run) {
 
 	// Only a site's first shard watches its nodes, so nothing is counted twice.
 	r.Cluster.Nodes = append(r.Cluster.Nodes, other.Cluster.Nodes...)
+	r.Cluster.Intervals = append(r.Cluster.Intervals, other.Cluster.Intervals...)
 	r.Cluster.Switches = append(r.Cluster.Switches, other.Cluster.Switches...)
 	if len(r.Cluster.Census) == 0 {
 		r.Cluster.Census = other.Cluster.Census

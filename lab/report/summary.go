@@ -44,6 +44,7 @@ type PhaseSummary struct {
 	Streams   []StreamSummary `json:"streams"`
 	Switching Switching       `json:"switching"`
 	Census    Census          `json:"census,omitzero"` // the last one taken in it
+	Spreads   []Spread        `json:"spreads,omitempty"`
 }
 
 // StreamSummary describes one stream in one phase.
@@ -152,6 +153,7 @@ func (r *Run) summarizePhases(all cells, names ...string) PhaseSummary {
 		Halves:    [2]Stats{in.half(1).stats(), in.half(2).stats()},
 		Switching: summarizeSwitches(r.switchesIn(named)),
 	}
+	s.Spreads = r.spreads(s.Sites, named)
 	for _, p := range r.Phases {
 		if named(p) {
 			s.Seconds += p.End - p.Start

@@ -21,6 +21,7 @@ func (r *Run) WriteText(out io.Writer) error {
 	writeAdaptation(w, s)
 	WriteRecoveries(w, r.Phases, s.Recovery)
 	writeSwitching(w, r, s)
+	writeSpreads(w, s)
 	writeFaults(w, s)
 	fmt.Fprintf(w, "\nPHASE\t%s\n", statsHeader)
 	for _, p := range s.phasesAndSwings() {
@@ -157,6 +158,16 @@ func (m ModelError) String() string {
 		return "-"
 	}
 	return fmt.Sprintf("off %.0f%%, %s ms (%d/%d close)", m.MedianPercent, Millis(m.MedianMs), m.Within, m.Count)
+}
+
+func writeSpreads(w io.Writer, s *Summary) {
+	fmt.Fprint(w, "\nPHASE\tWHERE THE TIME GOES\tmedian\t90%\tmost\tmost at\n")
+	for _, p := range s.Phases {
+		for _, row := range p.Spreads {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n",
+				p.Name, row.Name, Millis(row.Median), Millis(row.P90), Millis(row.Most), row.MostAt)
+		}
+	}
 }
 
 func writeFaults(w io.Writer, s *Summary) {

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/logging"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
+	"github.com/shapeshift-kv/shapeshift/internal/server/threads"
 )
 
 // An operation is a kind of request, as a label.
@@ -96,6 +97,7 @@ func newMetrics(current func() *incarnation) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry()}
 	m.registry.MustRegister(requests, &m.latencies, gauges(current),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(threads.Metrics()...)
 	m.loop = loop.NewMetrics(m.registry)
 	for op, opName := range operationNames {
 		for ending, endingName := range outcomeNames {

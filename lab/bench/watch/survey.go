@@ -10,8 +10,6 @@ import (
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -43,8 +41,6 @@ var measures = []measure{
 	{"sent to peers, kB/s", "shapeshift_peer_sent_bytes_total", "", 1e-3},
 }
 
-type families map[string]*dto.MetricFamily
-
 // read also reports whether the metric only ever grows.
 func (m measure) read(all families) (total float64, grows bool) {
 	wanted := func(l *dto.LabelPair) bool { return l.GetValue() == m.label }
@@ -68,8 +64,7 @@ func (o *Watcher) scrapeAll(ctx context.Context) []scrape {
 	for i, n := range o.nodes {
 		polls.Go(func() error {
 			return o.get(ctx, n, "/metrics", func(_ *node, body io.Reader) error {
-				parser := expfmt.NewTextParser(model.UTF8Validation)
-				parsed, err := parser.TextToMetricFamilies(body)
+				parsed, err := parseMetrics(body)
 				if err == nil {
 					scrapes[i] = scrape{parsed, time.Now()}
 				}

@@ -1,5 +1,5 @@
-// Package watch polls a cluster's admin addresses during a benchmark: CPU, memory, bytes between
-// sites, groups and switches. It is best effort. A node that is down, or a store that has no such
+// Package watch polls a cluster's admin addresses during a benchmark: what each node uses,
+// groups and switches. It is best effort. A node that is down, or a store that has no such
 // pages, only leaves gaps.
 package watch
 
@@ -14,9 +14,6 @@ import (
 	"sync"
 	"time"
 
-	dto "github.com/prometheus/client_model/go"
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-kv/shapeshift/lab/report"
@@ -50,30 +47,14 @@ type Watcher struct {
 
 type node struct {
 	Target
-	cpu, crossSite counter
-	peakBytes      int64
-	startedAt      float64
+	last      reading // without counts before the first
+	intervals []report.Interval
+	peakBytes int64
 }
 
 type switchID struct {
 	group uint64
 	nanos int64
-}
-
-// counter adds up the growth of a counter that starts again when its process does.
-type counter struct {
-	last, total float64
-	known       bool
-}
-
-func (c *counter) sample(value float64, restarted bool) {
-	if restarted || value < c.last {
-		c.last = 0
-	}
-	if c.known {
-		c.total += value - c.last
-	}
-	c.last, c.known = value, true
 }
 
 // New makes a watcher for a run that begins at start. Usage is counted from the first poll.
@@ -118,33 +99,6 @@ func (w *Watcher) get(ctx context.Context, n *node, path string, read func(*node
 		return fmt.Errorf("%s: %s", path, response.Status)
 	}
 	return read(n, response.Body)
-}
-
-func (w *Watcher) readMetrics(n *node, body io.Reader) error {
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(body)
-	if err != nil {
-		return err
-	}
-	// sum leaves out the series that are labelled with the node's own site.
-	sum := func(name string) (total float64) {
-		for _, m := range families[name].GetMetric() {
-			local := func(l *dto.LabelPair) bool { return l.GetName() == "site" && l.GetValue() == n.Site }
-			if !slices.ContainsFunc(m.GetLabel(), local) {
-				total += m.GetCounter().GetValue() + m.GetGauge().GetValue() + m.GetUntyped().GetValue()
-			}
-		}
-		return total
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	startedAt := sum("process_start_time_seconds")
-	restarted := startedAt > n.startedAt+1
-	n.startedAt = startedAt
-	n.cpu.sample(sum("process_cpu_seconds_total"), restarted)
-	n.crossSite.sample(sum("shapeshift_peer_sent_bytes_total"), restarted)
-	n.peakBytes = max(n.peakBytes, int64(sum("process_resident_memory_bytes")))
-	return nil
 }
 
 func (w *Watcher) readSwitches(_ *node, body io.Reader) error {
@@ -220,10 +174,8 @@ func (w *Watcher) Result() report.Cluster {
 	defer w.mu.Unlock()
 	c := report.Cluster{Census: slices.Clone(w.census)}
 	for _, n := range w.nodes {
-		if n.cpu.known {
-			c.Nodes = append(c.Nodes, report.Node{
-				Name: n.Name, CPUSeconds: n.cpu.total, PeakBytes: n.peakBytes, CrossSiteBytes: n.crossSite.total,
-			})
+		if n.last.counts != nil {
+			c.Nodes, c.Intervals = append(c.Nodes, n.total()), append(c.Intervals, n.intervals...)
 		}
 	}
 	for _, s := range w.switches {

@@ -43,6 +43,9 @@ func TestCountsAcrossARestartAndADeadNode(t *testing.T) {
 	if want := (report.Node{Name: "live", CPUSeconds: 13, PeakBytes: 9, CrossSiteBytes: 26}); c.Nodes[0] != want {
 		t.Errorf("nodes: %+v", c.Nodes)
 	}
+	if len(c.Intervals) != 2 || c.Intervals[0].Used[report.CPU] != 3 || c.Intervals[1].Used[report.Sent] != 20 {
+		t.Errorf("intervals: %+v", c.Intervals)
+	}
 	if len(c.Switches) != 1 || c.Switches[0].At != 2 || c.Switches[0].MeasuredAfter != 30 {
 		t.Errorf("switches: %+v", c.Switches)
 	}
