@@ -1,0 +1,61 @@
+# Where the time goes
+
+**Summary.** On one machine the main job's mean is **23.2 ms, which is 1.2 times the limit** of these protocols and 2.1 times that of any. Of each ms, 0.83 is distance.
+Of the 2.4 ms that the machine adds, 1.95 come at night, and 0.8 of that in the twenty seconds after dusk.
+
+To repeat a table, run `shapeshift bench workloads/harbourline.yaml`, and read "where the time goes" in [its report](../docs/bench.md#reading-the-report).
+
+## One machine
+
+5ead2c58 at the full rate, seed 3001, with 15 nodes on a quiet virtual machine of 32 cores and one disk. It is one run, and nothing failed. The nodes' metrics were read every 10 s, and `/proc` every second.
+Three figures in a cell are the median, the 90% and the last node. A phase has a fixed length, so "last" means slowest or busiest. Rows below the sites leave out each phase's ramp.
+
+| | day | closure | night | morning | whole run |
+| --- | --- | --- | --- | --- | --- |
+| **mean, ms** | **6.4** | **8.5** | **80.2** | **14.2** | **23.2** |
+| typical request; slowest 1% | 0.37; 155 | 0.44; 196 | 65; 255 | 0.34; 173 | 0.46; 196 |
+| simulated, with free CPU and disks | 6.0 | 7.9 | 70.6 | 13.4 | 20.8 |
+| measured, once settled | 5.95 | 8.4 | 82.5 | 6.0 | |
+| **limit** of these protocols, settled | **5.4** | **7.8** | **75.3** | **5.4** | **19.3** |
+| limit of any protocol, with perfect clocks | 2.9 | 3.4 | 45.9 | 2.9 | 11.1 |
+| ms of the whole run's mean, above the simulation | 0.11 | 0.24 | 1.95 | 0.10 | 2.4 |
+| mean of the median site; of the last | 6.5; 7.0 | 8.5; 8.9 | 76; 138 | 12; 22 | 22; 36 |
+| the last site | Singapore | Rotterdam | Singapore | Singapore | Singapore |
+| a node's CPU, cores | 0.73, 0.93, 1.01 | 0.94, 1.06, 1.16 | 1.20, 1.74, 1.95 | 1.04, 1.27, 1.30 | 161 µs an operation |
+| its loop is busy, % | 16, 22, 24 | 22, 27, 36 | 49, 83, 85 | 15, 22, 23 | |
+| a packet waits for the loop, ms | 0.02, 0.03, 0.03 | 0.02, 0.04, 0.05 | 0.17, 0.60, 0.73 | 0.04, 0.06, 0.06 | |
+| its log is syncing, % | 31, 45, 48 | 36, 54, 57 | 68, 77, 79 | 30, 41, 47 | |
+| one sync, ms | 0.9, 1.4, 1.5 | 0.9, 1.2, 1.2 | 2.0, 2.1, 2.2 | 0.9, 1.2, 1.3 | |
+| it writes, MB/s | 11, 15, 16 | 8, 12, 13 | 28, 38, 44 | 12, 30, 55 | |
+| it sends to other sites, MB/s | 1.8, 5.5, 5.5 | 1.5, 7.9, 9.8 | 4.4, 73, 80 | 3.1, 4.5, 5.5 | |
+| the busiest node | singapore-2 | newark-1 | rotterdam-2 | genoa-2 | |
+| the machine is computing, % | 27 | 34 | 53 | 40 | |
+| in the kernel, sending and writing, % | 14 | 18 | 16 | 15 | |
+| idle, waiting for the disk, % | 6 | 5 | 9 | 7 | |
+| idle, waiting for packets, % | 45 | 33 | 19 | 38 | |
+| withheld by its host, % | 8 | 9 | 3 | 0 | |
+| some thread waits for a core, % of the time | 5 | 12 | 26 | 5 | |
+| the disk: MB/s; flushes a second; busy, % | 248; 4,550; 82 | 227; 4,940; 89 | 524; 3,190; 95 | 387; 4,150; 78 | |
+
+**How the limits were counted.** They count only the delays between sites. The first gives each slice of keys its best plan at once, with three hops for a write. The ramps raise it from 19.3 to 19.8.
+The second solves a linear programme for each slice: a write takes at least the round trip to the nearest other site, and a write and a later read elsewhere together take at least the way between them.
+The simulation is `TestPlay` at 0.03 of the rate and rows, with one node a site. It includes the ramps, the time to adapt, and syncs. Its settled night is 77.7.
+
+**Why the last were last.**
+
+- **Singapore is last because it is far.** At night every group is led from Rotterdam, 150 ms away. The simulation gives it 123 ms, and the machine adds 15, against 7 or 8 in Rotterdam, Genoa and Newark.
+- **Rotterdam's nodes are busiest because they have more work.** They lead the night's groups, and send each entry to four sites. No store stalled, and no node was slow by itself.
+- **The slowest 1% are writes, and nearly all their time is distance.** By day a put waits for the farthest reader, 150 ms.
+- **Dusk costs 0.8 ms.** Seconds 170 to 190 have a mean of 100 ms, against 78 simulated. The first 40 s of the night have 39 switches, and 56 snapshots of 3.9 GB that move replicas between the nodes of a site.
+- **The rest of the night costs 0.9 ms:** 84.8 against 77.7. A put waits for part of one sync and all of the next, on a disk that is 95% busy, and crosses several loops.
+
+So the nodes mostly wait, and for the speed of light. Making them cheaper can gain at most 2.4 ms here, and `--clock-error` gains 4.6 in the simulation. Cheaper nodes are worth more as capacity.
+
+## What one machine cannot answer
+
+At night this machine has a fifth of its cores idle and its disk full, so it cannot play twice the rate. These questions were written before the runs.
+
+1. **Do 15 machines of 8 cores hold three times the rate,** with a night of 110 ms and nothing failed? [An earlier build](real-size.md) failed at twice. What limits a leader, and what breaks first beyond that?
+2. **Does losing Rotterdam at night,** at the full rate, fail nothing elsewhere and hold no key for 2 s?
+3. **Do 40 machines hold 16 GB each,** of values that do not compress, through a destroyed machine and a site that is cut off? That is 640 GB, and this machine has 70.
+4. **Do 380 nodes form a cluster?** This machine lacks the cores for their heartbeats.
