@@ -31,6 +31,9 @@ type benchFlags struct {
 	loadOnly, quiet             bool
 }
 
+// together is the --start-at of load processes that wait for each other.
+const together = "together"
+
 // ownLabFlags are passed on to `lab up`.
 var ownLabFlags = []string{"protocols", "nodes-per-site", "survive", "max-procs", "node-binary"}
 
@@ -80,7 +83,8 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&f.clusterFile, "cluster", "", "drive the nodes listed in this cluster.json")
 	flags.StringSliceVar(&f.config.Sites, "sites", nil, "play only these sites' clients")
 	flags.StringVar(&f.shard, "shard", "1/1", "play only part i/n of those clients")
-	flags.StringVar(&f.startAt, "start-at", "", "start the first phase at this time: RFC 3339 or Unix seconds")
+	flags.StringVar(&f.startAt, "start-at", "",
+		"start the first phase at this time: RFC 3339, Unix seconds, or \""+together+"\" for once every share has loaded")
 	// This and --skip-load let several runs or processes share one load; the time saved was not measured. They are off
 	// because a run by itself needs both steps. Turn them on with --cluster. They have no journal entry; see
 	// docs/bench.md.
@@ -139,8 +143,8 @@ func (f *benchFlags) parse(cmd *cobra.Command, path string) (err error) {
 	}
 	if seconds, err := strconv.ParseInt(f.startAt, 10, 64); err == nil {
 		cfg.StartAt = time.Unix(seconds, 0)
-	} else if cfg.StartAt, err = time.Parse(time.RFC3339, f.startAt); err != nil && f.startAt != "" {
-		return errors.New("--start-at must be Unix seconds, or a time such as 2027-01-04T09:30:00Z")
+	} else if cfg.StartAt, err = time.Parse(time.RFC3339, f.startAt); err != nil && f.startAt != "" && f.startAt != together {
+		return errors.New("--start-at must be together, Unix seconds, or a time such as 2027-01-04T09:30:00Z")
 	}
 	cfg.AuditAll = cfg.AuditAll || len(f.faults) > 0
 	if !f.quiet {
@@ -197,6 +201,11 @@ func (f *benchFlags) measure(cmd *cobra.Command) (*report.Run, error) {
 	}
 	if err := f.load(b); err != nil || f.loadOnly {
 		return nil, err
+	}
+	if f.startAt == together {
+		if err := b.Meet(cmd.Context()); err != nil {
+			return nil, err
+		}
 	}
 	return b.Play(cmd.Context())
 }

@@ -161,6 +161,39 @@ func TestSeveralProcessesMerge(t *testing.T) {
 	}
 }
 
+func TestProcessesThatMeetStartTogetherAfterTheLast(t *testing.T) {
+	cfg := config(t, everything, startEtcd(t))
+	var (
+		parts   []*Bench
+		meeting errgroup.Group
+		last    time.Time
+	)
+	for _, site := range cfg.Workload.Sites {
+		for shard := 1; shard <= 2; shard++ {
+			cfg.Sites, cfg.Shard, cfg.Shards = []string{site}, shard, 2
+			b, err := New(t.Context(), cfg)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer b.Close()
+			time.Sleep(50 * time.Millisecond)
+			parts, last = append(parts, b), time.Now().Truncate(time.Millisecond)
+			meeting.Go(func() error { return b.Meet(t.Context()) })
+		}
+	}
+	if err := meeting.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range parts {
+		if start := b.cfg.StartAt; !start.Equal(parts[0].cfg.StartAt) || start.Before(last.Add(meetingLead)) {
+			t.Errorf("one starts at %v and another at %v; the last came at %v", start, parts[0].cfg.StartAt, last)
+		}
+	}
+	if err := parts[0].Meet(t.Context()); err == nil {
+		t.Error("a share met twice with one seed")
+	}
+}
+
 type history = []*mvccpb.KeyValue
 
 func previous(h history) *mvccpb.KeyValue { return h[max(len(h)-2, 0)] }
