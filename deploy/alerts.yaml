@@ -122,8 +122,8 @@ groups:
 
       - alert: RequestsFailing
         expr: >
-          sum(rate(shapeshift_requests_total{outcome=~"overloaded|unavailable|unknown"}[5m]))
-          / sum(rate(shapeshift_requests_total[5m])) > 0.01
+          sum(rate(shapeshift_requests_total{op!="batch",outcome=~"overloaded|unavailable|unknown"}[5m]))
+          / sum(rate(shapeshift_requests_total{op!="batch"}[5m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations:
@@ -131,7 +131,7 @@ groups:
           runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#too-much-load
 
       - alert: RequestsSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(shapeshift_request_seconds_bucket[5m]))) > 1
+        expr: histogram_quantile(0.99, sum by (le) (rate(shapeshift_request_seconds_bucket{op!="batch"}[5m]))) > 1
         for: 10m
         labels: {severity: ticket}
         annotations:

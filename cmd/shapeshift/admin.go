@@ -33,6 +33,7 @@ func lookingCommands() []*cobra.Command {
 func changingCommands() []*cobra.Command {
 	return []*cobra.Command{
 		policyCommand(),
+		quotaCommand(),
 		pinCommand(),
 		prefixCommand("unpin", "Let the controller choose a prefix's plans again", "/api/unpin"),
 		keyCommand("split KEY", "Split a group, so that one starts at KEY", "/api/split"),

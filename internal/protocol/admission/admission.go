@@ -8,6 +8,8 @@
 // ([Demand]), and waits in a [FairQueue] until that fits in the node's window, which follows the rate at which requests
 // finish (window.go). So the excess of an overload waits, and is refused, where it has cost next to nothing.
 //
+// Batch work first waits in a [BatchQueue], whose pace keeps the queues of the nodes that it needs short (pace.go).
+//
 // At a replica's node, new work waits in a [Queue] behind heartbeats, entries, switches and resolves. The other rules
 // there are backstops for what one node's window cannot see: a single hot node or group, a full link or disk, and long
 // queues for locks (replica.go). The server bounds memory, and reports its refusals through [Controller.Add].
@@ -23,6 +25,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 )
@@ -67,6 +70,7 @@ type Controller struct {
 
 	busy                       float64       // the share of time for which the loop works, smoothed
 	waited                     time.Duration // its queueing delay, smoothed
+	lastWait                   time.Duration // and as last reported
 	behind                     bool          // at the last load report, a quarter of the new work was over strainedFrom late
 	started                    int           // new requests since the last load report
 	startedBehind, startedLate int           // those that were over strainedFrom, and over tooLate
@@ -76,6 +80,7 @@ type Controller struct {
 	strained      bool          // this node, at the last load report
 	strainedUntil clock.Instant // this node or a peer
 	farthest      time.Duration // the longest round trip to a peer
+	delays        map[plan.NodeID]heardDelay
 
 	log             logQueue
 	backloggedUntil clock.Instant // this node's disk or a peer's
@@ -94,7 +99,7 @@ type Controller struct {
 
 // New returns the controller of an idle node.
 func New(c *clock.Clock, k *knobs.Knobs) *Controller {
-	controller := &Controller{clock: c, knobs: k, threads: 1}
+	controller := &Controller{clock: c, knobs: k, threads: 1, delays: make(map[plan.NodeID]heardDelay)}
 	controller.gate = NewGate(controller)
 	return controller
 }
@@ -104,6 +109,7 @@ func New(c *clock.Clock, k *knobs.Knobs) *Controller {
 func (c *Controller) ReportLoad(share float64, waited time.Duration) {
 	c.busy += (share - c.busy) / 4
 	c.waited += (waited - c.waited) / 4
+	c.lastWait = waited
 	c.behind = 4*c.startedBehind > c.started
 	if share >= busyFrom && 4*c.startedLate > c.started {
 		c.badReports++

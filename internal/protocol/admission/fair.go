@@ -13,6 +13,9 @@ import (
 // longLine is the most requests that wait in a short line.
 const longLine = 128
 
+// A request costs one unit more for so many spans, or bytes.
+const spansPerUnit, bytesPerUnit = 8, 8 << 10
+
 // A Demand is what a client's request asks of the cluster.
 type Demand struct {
 	Connection           uint64
@@ -24,7 +27,6 @@ type Demand struct {
 
 // Cost returns the request's work, in units of one small request to one group.
 func (d Demand) Cost() int {
-	const spansPerUnit, bytesPerUnit = 8, 8 << 10
 	return max(d.Groups, 1) + d.Spans/spansPerUnit + d.Bytes/bytesPerUnit
 }
 
@@ -112,8 +114,8 @@ func (q *FairQueue[T]) Enter(claim *Claim[T], request T, d Demand) bool {
 		q.lines[d.line()] = l
 	}
 	*claim = Claim[T]{request: request, line: l, since: q.node.clock.Now(), cost: d.Cost()}
-	charge, size := q.chargeFor(claim), q.window.size()
-	if len(q.waiting) == 0 && q.fits(claim) || len(l.claims) == 0 && l.charged+charge <= size/(4*len(q.lines)) {
+	charge := q.chargeFor(claim)
+	if len(q.waiting) == 0 && q.fits(claim) || q.light(l, charge) {
 		q.start(claim)
 		return true
 	}
@@ -131,9 +133,23 @@ func (q *FairQueue[T]) Limit(c *Claim[T], left time.Duration) { c.allowed = max(
 // chargeFor lets no request take much over half of the window. So the largest run one at a time, beside small ones.
 func (q *FairQueue[T]) chargeFor(c *Claim[T]) int { return min(c.cost, q.window.size()/2+1) }
 
-func (q *FairQueue[T]) fits(c *Claim[T]) bool { return q.charged+q.chargeFor(c) <= q.window.size() }
+func (q *FairQueue[T]) fits(c *Claim[T]) bool {
+	if q.window.pace != nil {
+		return q.window.pace.open()
+	}
+	return q.charged+q.chargeFor(c) <= q.window.size()
+}
+
+// light reports whether a line would still have only a small share of the window, with one more charge.
+func (q *FairQueue[T]) light(l *line[T], charge int) bool {
+	return q.window.pace == nil && len(l.claims) == 0 && l.charged+charge <= q.window.size()/(4*len(q.lines))
+}
 
 func (q *FairQueue[T]) start(c *Claim[T]) {
+	if q.window.pace != nil {
+		q.window.pace.spend(c.cost) // and its claim is free for the next queue
+		return
+	}
 	c.charge, c.slot, c.holders, c.since = q.chargeFor(c), len(q.running), 1, q.node.clock.Now()
 	q.running = append(q.running, c)
 	q.charged += c.charge
@@ -226,6 +242,9 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 	if !q.window.due() {
 		return nil
 	}
+	if q.window.pace != nil {
+		q.window.pace.review()
+	}
 	now, lifetime := q.node.clock.Now(), q.window.lifetime()
 	working, ages := 0, time.Duration(0)
 	for _, c := range q.running {
@@ -259,7 +278,11 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 
 // refuseLate counts the refusal of a request that is still in its line.
 func (q *FairQueue[T]) refuseLate(l *line[T]) {
-	q.node.refuseLate()
+	if q.window.pace != nil {
+		q.node.gate.refuse(Batch)
+	} else {
+		q.node.refuseLate()
+	}
 	if now := q.node.clock.Now(); len(l.claims) > longLine || now < l.standsUntil {
 		l.standsUntil = now.Add(q.node.knobs.Timeout / 4)
 	}

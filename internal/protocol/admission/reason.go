@@ -23,6 +23,8 @@ const (
 	Backlog                  // one group's log, or one node's disk or share of the revisions
 	Contention               // the locks on some keys
 	DiskFull
+	Batch // the room that other requests leave for batch work
+	Quota // a user's rate
 
 	// Reasons is how many there are.
 	Reasons
@@ -30,6 +32,7 @@ const (
 
 var reasonNames = [Reasons]string{
 	Overload: "overload", Memory: "memory", Link: "link", Backlog: "backlog", Contention: "contention", DiskFull: "disk_full",
+	Batch: "batch", Quota: "quota",
 }
 
 // String returns the reason as it appears in logs and metrics.

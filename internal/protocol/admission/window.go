@@ -31,7 +31,8 @@ const (
 // only while requests are slower than the target and the window is pressed.
 type window struct {
 	node    *Controller
-	backlog bool // see NewBacklog
+	backlog bool  // see NewBacklog
+	pace    *pace // in a BatchQueue, which goes by this and not by the size
 
 	succeeded, slowly int           // requests since the last review, and those of them that took over half of the target
 	slowUntil         clock.Instant // most have lately done so
@@ -58,7 +59,7 @@ func (w *window) pressed() bool {
 	if w.backlog {
 		return w.node.clock.Now() < w.slowUntil
 	}
-	return w.node.anyStrained()
+	return w.pace != nil || w.node.anyStrained()
 }
 
 // succeed takes in a round of work, and the time since its request began.

@@ -40,6 +40,7 @@ type Status struct {
 	Time       clustertime.Status
 	Pledges    pledge.Status
 	Waits      Waits
+	BatchPace  float64 // the cost of the batch work that may start in a second
 	Census
 	Counts
 }
@@ -86,7 +87,7 @@ func (h *Host) Status() Status {
 	if s.Waiting = h.node.Blocker(); s.Waiting.Kind != 0 && s.Replicas == 0 {
 		s.Blocked = []Blocked{{Blocker: s.Waiting}}
 	}
-	s.Peers = n.PeerStatuses()
+	s.Peers, s.BatchPace = n.PeerStatuses(), h.coordinator.BatchPace()
 	return s
 }
 

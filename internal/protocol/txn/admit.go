@@ -41,11 +41,27 @@ func (c *Coordinator) enqueue(op *operation, groups int, first func(*Coordinator
 		Connection: op.connection(), Writes: len(op.footprint.Writes) > 0, Groups: groups, Spans: len(op.footprint.All), Bytes: op.size,
 		Stranded: c.stranded(op.footprint.All, groups),
 	}
-	if Exempt(op.txn, op.footprint) || (!op.demand.Writes || c.enter(c.backlog, &op.backlogClaim, op)) && c.enter(c.queue, op.claim, op) {
+	if Exempt(op.txn, op.footprint) || c.enterBatch(op) && c.enterOrdinary(op) {
 		first(c, op)
 		return
 	}
 	c.NotStarted++
+}
+
+// enterBatch reports whether an operation is no batch work, or passes the queue for that at once.
+func (c *Coordinator) enterBatch(op *operation) bool {
+	if !op.txn.Batch {
+		return true
+	}
+	for _, d := range c.Router.Groups(op.footprint.All, op.demand.Groups) {
+		c.batch.Need(d.Replicas)
+	}
+	return c.enter(c.batch.FairQueue, op.claim, op)
+}
+
+// enterOrdinary reports whether an operation passes the other queues at once.
+func (c *Coordinator) enterOrdinary(op *operation) bool {
+	return (!op.demand.Writes || c.enter(c.backlog, &op.backlogClaim, op)) && c.enter(c.queue, op.claim, op)
 }
 
 // enter reports whether an operation passes a queue at once.
@@ -79,6 +95,11 @@ func (c *Coordinator) stranded(set keys.Set, groups int) bool {
 
 // AdmitWaiting starts the operations for which there is now room. It must be called in each iteration.
 func (c *Coordinator) AdmitWaiting() {
+	for op, ok := c.batch.Next(); ok; op, ok = c.batch.Next() {
+		if c.enterOrdinary(op) {
+			c.startLate(op)
+		}
+	}
 	for op, ok := c.backlog.Next(); ok; op, ok = c.backlog.Next() {
 		if c.enter(c.queue, op.claim, op) {
 			c.startLate(op)
@@ -88,6 +109,9 @@ func (c *Coordinator) AdmitWaiting() {
 		c.startLate(op)
 	}
 }
+
+// BatchPace returns the cost of the batch work that may start in each second.
+func (c *Coordinator) BatchPace() float64 { return c.batch.Rate() }
 
 func (c *Coordinator) startLate(op *operation) {
 	if op.caller != nil && op.caller.Err() != nil {
@@ -101,7 +125,7 @@ func (c *Coordinator) startLate(op *operation) {
 // makeRoom refuses waiting operations until another may be opened, and reports whether that was enough.
 func (c *Coordinator) makeRoom() bool {
 	for c.queue.Full(c.open, c.openBytes) {
-		op, ok := c.queue.Evict(c.backlog)
+		op, ok := c.queue.Evict(c.backlog, c.batch.FairQueue)
 		if !ok {
 			return false
 		}

@@ -37,9 +37,10 @@ type (
 		DiskShortBy int64 // see liveness.DiskReport.ShortBy
 		StoreBehind bool  // see liveness.DiskReport.StoreBehind
 
-		Unleased   bool // the sender has no membership lease, so it takes part only in the system group
-		Strained   bool // it is short of processor time; see package admission
-		Backlogged bool // its disk has more to write than it can take; likewise
+		Unleased   bool          // the sender has no membership lease, so it takes part only in the system group
+		Strained   bool          // it is short of processor time; see package admission
+		Backlogged bool          // its disk has more to write than it can take; likewise
+		Delay      time.Duration // for which work queues there; likewise
 
 		Lineage     Lineage
 		Unconfirmed bool // the sender has restarted warm, and some of its replicas have yet to rejoin
@@ -156,6 +157,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, 225, &m.Strained)
 	codec.Bool(c, 240, &m.StoreBehind)
 	codec.Bool(c, 260, &m.Backlogged)
+	codec.Int(c, 270, &m.Delay)
 }
 
 // Code implements codec.Value.

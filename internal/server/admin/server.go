@@ -114,6 +114,8 @@ func Handler(config Config) http.Handler {
 	api.Handle("GET /api/restore", get(s, s.restoreNotes))
 	api.HandleFunc("POST /api/restore", s.restoreStep)
 	api.HandleFunc("GET /api/auth", s.exportRules)
+	api.Handle("GET /api/quotas", get(s, s.quotas))
+	api.Handle("POST /api/quotas/set", exchange(s, s.setQuota))
 	api.Handle("GET /api/nodes", get(s, s.nodes))
 	api.Handle("POST /api/nodes/drain", post(s, drain))
 	api.Handle("POST /api/nodes/undrain", post(s, undrain))

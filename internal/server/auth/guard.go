@@ -72,6 +72,8 @@ type Guard struct {
 	survey   survey
 	refusals refusalLog
 
+	allowances allowances
+
 	saving  sync.Mutex
 	saved   atomic.Pointer[index] // stored under saving
 	adopted atomic.Pointer[index] // stored under saving

@@ -86,6 +86,7 @@ type index struct {
 	records
 	byName, byToken map[string]*account // the latter by the part before the dot
 	writeBounds     []string            // in order, the keys at which some role's right to write begins or ends
+	hasQuotas       bool
 }
 
 type account struct {
@@ -122,7 +123,7 @@ func newIndex(s records) (*index, error) {
 		}
 	}
 	slices.Sort(bounds)
-	x := &index{rules, s, make(map[string]*account), make(map[string]*account), slices.Compact(bounds)}
+	x := &index{rules, s, make(map[string]*account), make(map[string]*account), slices.Compact(bounds), false}
 	for name, user := range rules.Users {
 		a := &account{User: user, name: name, root: slices.Contains(user.Roles, Root)}
 		for _, role := range user.Roles {
@@ -132,6 +133,7 @@ func newIndex(s records) (*index, error) {
 				}
 			}
 		}
+		x.hasQuotas = x.hasQuotas || user.Quota != Quota{}
 		x.byName[name], x.byToken[a.tokenPrefix()] = a, a
 	}
 	return x, nil

@@ -78,6 +78,9 @@ func (b *bucket) Code(c *codec.Coder) {
 		codec.Uint(c, 7, &e.Access)
 		codec.Bytes(c, 8, &e.Key)
 		codec.Bytes(c, 9, &e.End)
+		codec.Bool(c, 10, &e.Quota.Batch)
+		codec.Int(c, 11, &e.Quota.Operations)
+		codec.Int(c, 12, &e.Quota.WriteMiB)
 	})
 }
 

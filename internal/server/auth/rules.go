@@ -48,6 +48,7 @@ type User struct {
 	Hash       []byte   `json:"hash,omitempty"` // of the password, by bcrypt
 	NoPassword bool     `json:"no_password,omitempty"`
 	Roles      []string `json:"roles,omitempty"` // sorted
+	Quota      Quota    `json:"quota,omitzero"`
 
 	secret string // the random part of the user's token; replacing it ends the token
 }

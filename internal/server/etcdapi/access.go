@@ -101,7 +101,8 @@ func (s *service) do(ctx context.Context, q query, room int) (result kv.Result, 
 		return s.recheck(ctx, q, *first)
 	}
 	txn, rules := q.txn(), s.opts.Auth.Version()
-	if txn.Room = room; q.writes {
+	txn.Room, txn.Batch = room, q.batch
+	if q.writes {
 		err = s.writing(ctx, auth.ToRun(txn), func(ctx context.Context) (err error) {
 			result, err = s.writeAttaching(ctx, txn)
 			return err

@@ -49,7 +49,7 @@ func (d *directCall) Until(now kv.Revision) (kv.Revision, error) { return d.pend
 func (d *directCall) Rules() uint64 { return d.pending.Rules() }
 
 // begin takes a call over. The caller must then flush the session.
-func (s *session) begin(stream *rpc.Stream, request any, now time.Time) {
+func (s *session) begin(stream *rpc.Stream, request any, now time.Time, batch bool) {
 	d := &directCall{session: s, stream: stream, request: request, began: now, txn: s.plainTxn(stream, request)}
 	if _, reads := request.(*pb.RangeRequest); !reads && d.txn != nil {
 		d.pending.Begin(s.opts.Auth, func() auth.Caller { return s.callerOf(stream) })
@@ -60,7 +60,7 @@ func (s *session) begin(stream *rpc.Stream, request any, now time.Time) {
 		d.handOver(nil)
 		return
 	}
-	d.txn.Room = rooms[0]
+	d.txn.Room, d.txn.Batch = rooms[0], batch
 	if err := s.opts.Queue.Submit(d, d.txn, d.finish); err != nil {
 		d.err = err
 		d.answer()
@@ -198,6 +198,12 @@ func takeFirstAttempt(ctx context.Context) (first *attempted) {
 		first, *made = *made, nil
 	}
 	return first
+}
+
+// hasFirstAttempt reports whether takeFirstAttempt would return one.
+func hasFirstAttempt(ctx context.Context) bool {
+	made, ok := ctx.Value(firstAttemptKey{}).(**attempted)
+	return ok && *made != nil
 }
 
 // An answerer answers the calls that the event loop has finished, for some of the connections, so that the loop neither

@@ -34,6 +34,7 @@ var refusals = []struct{ ours, etcds error }{
 	{kv.ErrDamaged, status.Error(codes.DataLoss, "shapeshift: "+kv.ErrDamaged.Error())},
 	{kv.ErrTooWide, status.Error(codes.InvalidArgument, "shapeshift: "+kv.ErrTooWide.Error())},
 	{kv.ErrTooLarge, errTooLarge},
+	{errNoSuchClass, errNoSuchClass},
 	{kv.ErrTooCostly, status.Error(codes.ResourceExhausted, "shapeshift: "+kv.ErrTooCostly.Error())},
 }
 

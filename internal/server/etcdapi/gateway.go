@@ -47,7 +47,7 @@ func NewGateway(backend Backend, opts Options, logger *slog.Logger) *Gateway {
 		api: runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, boundedJSON{&runtime.JSONPb{
 			MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 			UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
-		}})),
+		}}), runtime.WithIncomingHeaderMatcher(asMetadata)),
 	}
 	ctx, conn := context.Background(), gatewayConn{newLocalConn(opts)}
 	pb.RegisterKVServer(conn, &kvService{service: g.service})
@@ -86,6 +86,14 @@ func NewGateway(backend Backend, opts Options, logger *slog.Logger) *Gateway {
 	}
 	go g.Serve(g.diverted)
 	return g
+}
+
+// asMetadata returns the name of the metadata that a header stands for, if any.
+func asMetadata(header string) (string, bool) {
+	if name := strings.ToLower(header); name == classKey || name == tagKey {
+		return name, true
+	}
+	return runtime.DefaultHeaderMatcher(header)
 }
 
 // logPanic, when deferred, keeps a handler's panic from being lost among net/http's complaints about clients.

@@ -82,7 +82,7 @@ func (s *session) Got(tag uint64, key []byte, answer *fastget.Answer) {
 	delete(g.forwarded, tag)
 	g.mu.Unlock()
 	if answer == nil || !s.answerGet(get, key, answer) {
-		s.begin(get.stream, &pb.RangeRequest{Key: bytes.Clone(key)}, time.Now())
+		s.begin(get.stream, &pb.RangeRequest{Key: bytes.Clone(key)}, time.Now(), false)
 	}
 }
 

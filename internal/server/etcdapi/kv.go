@@ -20,7 +20,7 @@ type kvService struct {
 
 // read and write return an allocation that must be attached to the response.
 func (s *kvService) read(ctx context.Context, txn func() *kv.Txn) (kv.Result, *memory.Allocation, error) {
-	result, allocation, err := s.run(ctx, query{txn: txn})
+	result, allocation, err := s.serve(ctx, query{txn: txn})
 	if err != nil {
 		return result, nil, readError(err)
 	}
@@ -31,7 +31,7 @@ func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.T
 	if proto.Size(r) > s.opts.maxRequestBytes() {
 		return kv.Result{}, nil, rpctypes.ErrGRPCRequestTooLarge
 	}
-	result, allocation, err := s.run(ctx, query{txn: txn, writes: true})
+	result, allocation, err := s.serve(ctx, query{txn: txn, writes: true})
 	if err != nil {
 		return result, nil, writeError(err)
 	}

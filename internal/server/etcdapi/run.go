@@ -30,6 +30,7 @@ const rereadWithin = mostRereadings * admission.MaxAnswerWait
 type query struct {
 	txn    func() *kv.Txn // makes it afresh, since the backend may modify it
 	writes bool
+	batch  bool
 	most   int // if not zero, the largest room to try
 }
 

@@ -63,11 +63,17 @@ func (s *session) Offer(stream *rpc.Stream, encoded []byte) rpc.Verdict {
 	if s.opts.Queue == nil || len(encoded) > s.opts.maxRequestBytes() {
 		return rpc.Declined
 	}
+	t := s.terms(stream)
+	if t.invalid || t.Limits() {
+		return rpc.Declined
+	}
 	var request any
 	switch stream.Method() {
 	case pb.KV_Range_FullMethodName:
-		if verdict := s.get(stream, encoded); verdict != rpc.Declined {
-			return verdict
+		if !t.Batch {
+			if verdict := s.get(stream, encoded); verdict != rpc.Declined {
+				return verdict
+			}
 		}
 		request = new(pb.RangeRequest)
 	case pb.KV_Put_FullMethodName:
@@ -85,7 +91,7 @@ func (s *session) Offer(stream *rpc.Stream, encoded []byte) rpc.Verdict {
 	if s.readAt.IsZero() {
 		s.readAt = time.Now()
 	}
-	s.begin(stream, request, s.readAt)
+	s.begin(stream, request, s.readAt, t.Batch)
 	return rpc.Kept
 }
 

@@ -28,7 +28,7 @@ func (s *kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 		return err
 	}
 	whole := func() *kv.Txn { return single(rangeOp(r)) }
-	result, allocation, err := s.run(stream.Context(), query{txn: whole, most: pageBytes})
+	result, allocation, err := s.serve(stream.Context(), query{txn: whole, most: pageBytes})
 	if errors.Is(err, kv.ErrTooLarge) {
 		return s.streamPages(r, stream)
 	}
@@ -59,7 +59,7 @@ func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 		if q.Limit > 1 {
 			page.most = pageBytes
 		}
-		return s.run(stream.Context(), page)
+		return s.serve(stream.Context(), page)
 	}
 	span, q := spanOf(r.Key, r.RangeEnd), queryOf(r)
 	// The header of a read of the whole span is at or above every write that the span has had.

@@ -116,6 +116,7 @@ func (s scrape) host(status *host.Status, r *membership.View) {
 	s.add("log_memory_bytes", "Log entries kept in memory.", float64(status.LogBytes), nil)
 	s.add("applied_entries_total", "Log entries that this node's replicas have applied.", float64(status.Applied), nil)
 	s.add("requests_in_flight", "Requests that this node is working on.", float64(status.Requests), nil)
+	s.add("batch_pace", "Small requests of the batch class that this node may start in a second.", status.BatchPace, nil)
 	s.add("checked_bytes_total", "About how much this node has read to work out checksums.", float64(status.Hashed), nil)
 	const upkeep = "What this node has sent to keep track of nodes and groups."
 	s.add("upkeep_sent_total", upkeep, float64(status.Heartbeats), prometheus.Labels{"kind": "heartbeat"})

@@ -24,11 +24,15 @@ const (
 	opDelete
 	opTxn
 	opCompact
+	opBatch // any of that class, which is slow or refused by design
 )
 
-var operationNames = [...]string{"range", "put", "delete", "txn", "compact"}
+var operationNames = [...]string{"range", "put", "delete", "txn", "compact", "batch"}
 
 func operationOf(t *kv.Txn) operation {
+	if t.Batch {
+		return opBatch
+	}
 	if t.DraftOnly {
 		return opRange
 	}
@@ -118,9 +122,11 @@ func (m *metrics) noteRequest(op operation, err error, took time.Duration) {
 	ending := outcomeOf(err)
 	m.requests[op][ending].Inc()
 	m.latencies.observe(op, 1, took)
-	if ending == succeeded || ending == rejected {
+	switch {
+	case op == opBatch:
+	case ending == succeeded, ending == rejected:
 		m.meter.Answered(1, took)
-	} else {
+	default:
 		m.meter.Failed()
 	}
 }

@@ -1,0 +1,138 @@
+package admission
+
+import (
+	"maps"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// This file holds back batch work, which is whatever its client or an operator has said can wait. See journal/classes.md.
+
+const (
+	// batchTarget is the queueing delay that batch work may cause at any node.
+	batchTarget = 400 * time.Microsecond
+	// A node's report of its delay counts for delayLasts.
+	delayLasts = 500 * time.Millisecond
+
+	// In each review a pace rises by up to paceGain of itself, or falls by up to mostFall times that.
+	paceInterval, paceGain, mostFall = 100 * time.Millisecond, 0.06, 3
+	// Rates are cost a second. A pace begins at firstRate, and sinks back to that by idleDecay in each review while nothing waits.
+	firstRate, idleDecay = 2000, 0.01
+	// However busy the nodes are, batch work gets leastRate, and leastShare of all that its coordinator completes.
+	leastRate, leastShare = 100, 0.05
+
+	// A pace saves up for paceBurst, which covers the time between two iterations. No request puts it over mostDebt behind.
+	paceBurst, mostDebt = 30 * time.Millisecond, time.Second
+)
+
+type heardDelay struct {
+	delay time.Duration
+	at    clock.Instant
+}
+
+// Delay returns the node's queueing delay at its last load report. A disk that is backlogged counts as a long one.
+func (g *Gate) Delay() time.Duration {
+	if g.Backlogged() {
+		return strainedFrom
+	}
+	return g.node.lastWait
+}
+
+// HearDelay takes in another node's Delay.
+func (g *Gate) HearDelay(from plan.NodeID, delay time.Duration) {
+	g.node.delays[from] = heardDelay{delay, g.node.clock.Now()}
+}
+
+// A pace is the rate at which one node starts batch work. It follows the longest queueing delay of the nodes that this
+// work needs, so the work waits here, where it holds no lock, and the queues that it shares with other requests stay short.
+type pace struct {
+	node   *Controller
+	beside *window // of all the node's requests
+
+	rate       float64
+	credit     float64 // negative after a costly request
+	creditAt   clock.Instant
+	held       bool // some request has waited since the last review
+	needed     map[plan.NodeID]clock.Instant
+	reviewedAt clock.Instant
+}
+
+// A BatchQueue is a FairQueue that starts requests at a pace, however many are running. They then pass the other queues.
+type BatchQueue[T any] struct{ *FairQueue[T] }
+
+// NewBatchQueue returns an empty queue, given the one that all the node's requests pass.
+func NewBatchQueue[T any](all *FairQueue[T]) BatchQueue[T] {
+	q := NewFairQueue[T](all.node)
+	q.window.pace = &pace{node: all.node, beside: &all.window, rate: firstRate, needed: make(map[plan.NodeID]clock.Instant)}
+	return BatchQueue[T]{q}
+}
+
+// Need says that a request which is about to enter will give work to some nodes.
+func (q BatchQueue[T]) Need(nodes plan.Nodes) {
+	for _, id := range nodes {
+		q.window.pace.needed[id] = q.node.clock.Now()
+	}
+}
+
+// Answered charges for the size of an answer, which is most of what a scan costs.
+func (q BatchQueue[T]) Answered(bytes int) { q.window.pace.spend(bytes / bytesPerUnit) }
+
+// Rate returns the cost that may start in each second.
+func (q BatchQueue[T]) Rate() float64 { return q.window.pace.rate }
+
+// open reports whether a request may start now.
+func (p *pace) open() bool {
+	now := p.node.clock.Now()
+	p.credit = min(p.credit+p.rate*now.Sub(p.creditAt).Seconds(), p.rate*paceBurst.Seconds())
+	p.creditAt = now
+	p.held = p.held || p.credit <= 0
+	return p.credit > 0
+}
+
+func (p *pace) spend(cost int) { p.credit = max(p.credit-float64(cost), -p.rate*mostDebt.Seconds()) }
+
+// longestDelay returns that of this node, and of those that are needed by any request that may still be waiting.
+func (p *pace) longestDelay() time.Duration {
+	c := p.node
+	maps.DeleteFunc(p.needed, func(_ plan.NodeID, at clock.Instant) bool { return c.clock.Since(at) > c.knobs.Timeout/2 })
+	longest := c.gate.Delay()
+	for id := range p.needed {
+		if heard := c.delays[id]; c.clock.Since(heard.at) < delayLasts {
+			longest = max(longest, heard.delay)
+		}
+	}
+	return longest
+}
+
+func (p *pace) review() {
+	if p.node.clock.Since(p.reviewedAt) < paceInterval {
+		return
+	}
+	room := max(1-float64(p.longestDelay())/float64(batchTarget), -mostFall)
+	switch {
+	case p.held, room < 0 && len(p.needed) > 0:
+		p.rate *= 1 + paceGain*room
+	default:
+		p.rate += (firstRate - p.rate) * idleDecay
+	}
+	p.rate = max(p.rate, leastRate, leastShare*p.beside.goodput)
+	p.credit = max(p.credit, -p.rate*mostDebt.Seconds())
+	p.held, p.reviewedAt = false, p.node.clock.Now()
+}
+
+// An Allowance holds one user to the rate that an operator has set. The zero value has nothing spent.
+type Allowance struct{ spent budget }
+
+// Take decides on a request that uses so much of the user's time, and whose client has so long left. If it is not refused,
+// it must wait for as long as Take says.
+func (a *Allowance) Take(now clock.Instant, cost, left time.Duration) (wait time.Duration, _ Verdict) {
+	const burst, longestWait = 100 * time.Millisecond, 4 * time.Second
+	wait = max(a.spent.debt(now)-burst, 0)
+	if wait > min(longestWait, left/2) {
+		return 0, Refuse
+	}
+	a.spent.spend(now, cost)
+	return wait, Admit
+}
