@@ -1066,3 +1066,13 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | `TestRanges` and the scripts of `ranges_test.go`, which are new | The first plays half the seeds that it first did. The scripts' links now all have a delay of 40 ms. | Fewer seeds than first written, for CI's time. The scripts' assertions are the same. |
 | The planted bugs `recover-frees-locks`, `pass-outlasts-check` and `pledge-ignores-error` | They follow the code. | As strict. Each breaks the same rule. |
 | `spec/commit.pml`, `shares.pml` | A record is forgotten only once every group has given a receipt. A share may be acknowledged before its resolve. | Stricter. Read, and not run. |
+
+## Since 1b7a7205: holds on history
+
+| test | the change | second reader |
+| --- | --- | --- |
+| `TestCompactionFailsABackup` | A backup's hold now stops a `Compact`, which `TestABackupOutlastsACompaction` checks. `TestCompactionFailsABackupWhoseHoldIsReleased` has the old check, after releasing the hold. | |
+| `TestADamagedMissingOrForeignFileIsNamed` | It releases the destination's hold before the `Compact` that is to end its chain. | |
+| The command `retains` of `upkeep`'s scripts | Its state has a span, since a hold is for some keys. No expectation has changed. | |
+| `test/layers` | Packages of `internal/server` may import the generated code in `api`. | |
+| The planted bugs `collect-early`, `gap-is-hidden`, `gap-expires-early` and `feed-at-threshold` | They follow the code. | |

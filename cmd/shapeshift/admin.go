@@ -34,6 +34,7 @@ func changingCommands() []*cobra.Command {
 	return []*cobra.Command{
 		policyCommand(),
 		quotaCommand(),
+		holdCommand(),
 		pinCommand(),
 		prefixCommand("unpin", "Let the controller choose a prefix's plans again", "/api/unpin"),
 		keyCommand("split KEY", "Split a group, so that one starts at KEY", "/api/split"),

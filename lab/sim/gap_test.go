@@ -29,7 +29,7 @@ func withLeanLearner(t *testing.T) (*script, kv.Revision) {
 	return s, first
 }
 
-func (s *script) unpinAll() { s.tell(func(next *membership.View) { next.GCPins = nil }) }
+func (s *script) unpinAll() { s.tell(func(next *membership.View) { next.Holds = nil }) }
 
 // hideGaps has every answer to an append deny a gap, as one from just before a lean snapshot would.
 func (s *script) hideGaps() {

@@ -102,7 +102,7 @@ func (o *orphanage) play() {
 	})
 	o.tell(func(next *membership.View) {
 		next.Leases, next.Rebuilt = true, n.p.host.Reading()
-		next.GCPins = []membership.GCPin{{Revision: began, Until: began + clock.Revisions(time.Hour)}}
+		next.Holds = []membership.Hold{{Revision: began, Until: began + clock.Revisions(time.Hour)}}
 	})
 	leases, deletions := o.follow(2, ttl.Rows(), began), o.follow(2, orphanedKeys, began)
 	var verdicts []orphanVerdict

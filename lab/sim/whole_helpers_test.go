@@ -17,7 +17,7 @@ import (
 func (s *script) retainAll() {
 	s.tell(func(next *membership.View) {
 		until := slices.Max(s.clients.workload.modified) + clock.Revisions(time.Hour)
-		next.GCPins = []membership.GCPin{{Revision: 1, Until: until}}
+		next.Holds = []membership.Hold{{Revision: 1, Until: until}}
 	})
 }
 

@@ -263,11 +263,36 @@ func TestRevisionsDoNotGoBackAcrossARestore(t *testing.T) {
 	}
 }
 
-func TestCompactionFailsABackup(t *testing.T) {
+// releaseHolds ends every hold on history, as an operator can.
+func (s store) releaseHolds() {
+	var holds []admin.Hold
+	err := s.admin.Get(s.t.Context(), "/api/holds", &holds)
+	for _, h := range holds {
+		err = errors.Join(err, s.admin.Post(s.t.Context(), "/api/holds/release", h))
+	}
+	if err != nil {
+		s.t.Error(err)
+	}
+}
+
+func TestABackupOutlastsACompaction(t *testing.T) {
 	t.Parallel()
 	s := start(t, "a")
 	s.fill("key/", "value")
 	_, err := backup.Save(t.Context(), s.admin, new(bytes.Buffer), func(string, backup.Size, backup.Size) {
+		if response, err := s.kv.Put(t.Context(), "later", ""); err == nil {
+			s.kv.Compact(t.Context(), response.Header.Revision)
+		}
+	})
+	must(t, err)
+}
+
+func TestCompactionFailsABackupWhoseHoldIsReleased(t *testing.T) {
+	t.Parallel()
+	s := start(t, "a")
+	s.fill("key/", "value")
+	_, err := backup.Save(t.Context(), s.admin, new(bytes.Buffer), func(string, backup.Size, backup.Size) {
+		s.releaseHolds()
 		if response, err := s.kv.Put(t.Context(), "later", ""); err == nil {
 			s.kv.Compact(t.Context(), response.Header.Revision)
 		}

@@ -225,6 +225,7 @@ func TestADamagedMissingOrForeignFileIsNamed(t *testing.T) {
 	s.has(nil)
 	s.succeeds("restore", "--from", dir, "--check")
 
+	s.releaseHolds()
 	s.does(s.kv.Compact(t.Context(), s.put("later", "")))
 	s.refuses("make a full backup", "backup", "--to", dir, "--incremental")
 	s.refuses("make one first", "backup", "--to", t.TempDir(), "--incremental")

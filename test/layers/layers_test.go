@@ -145,6 +145,9 @@ func TestImportsPointDown(t *testing.T) {
 		}
 		for _, imported := range p.Imports {
 			path, ours := strings.CutPrefix(imported, module)
+			if under(path, "api") && under(p.path(), "internal/server") {
+				continue // generated code, which imports nothing of ours
+			}
 			if layer := layerOf(path); ours && (layer < 0 || layer >= own) {
 				t.Errorf("%s imports %s, which is not in a lower layer", p.path(), path)
 			}

@@ -1,7 +1,7 @@
-// Package membership is what every node knows of the whole cluster: its members, policies and GC pins.
+// Package membership is what every node knows of the whole cluster: its members, policies and holds on history.
 //
 // The authoritative record is in the system group. Each node holds a View of it, which spreads by
-// gossip and may be stale, so no safety argument depends on it, and requests are served while that
+// gossip and may be stale, so no answer depends on it, and requests are served while that
 // group is down.
 package membership
 
@@ -58,30 +58,12 @@ func (m *Member) Code(c *codec.Coder) {
 	codec.String(c, 81, &m.Release)
 }
 
-// A GCPin asks every node to keep what reads at a revision need, however old it grows.
-type GCPin struct {
-	ID       uint64
-	Revision kv.Revision
-	Until    kv.Revision // a reading of the clock, so that the pin of a backup that dies expires
-}
-
-// ForNextBackup is set in the ID of a pin that only keeps history for an incremental backup that has yet to begin. Such a
-// pin gives way to a full disk, and to other pins.
-const ForNextBackup = 1 << 63
-
-// Code implements codec.Value.
-func (h *GCPin) Code(c *codec.Coder) {
-	codec.Uint(c, 1, &h.ID)
-	codec.Int(c, 2, &h.Revision)
-	codec.Int(c, 3, &h.Until)
-}
-
 // A View is never modified once made.
 type View struct {
 	Revision kv.Revision // of the last change that it includes
 	Members  []Member    // in order of ID, removed ones too
 	Policies policy.Table
-	GCPins   []GCPin
+	Holds    []Hold
 	Fenced   plan.Nodes // those that a recovery has given up; all are Removed
 	Version  version.Cluster
 	Leases   bool        // a client has asked for a lease at some time, so nodes must watch for those that expire
@@ -93,22 +75,6 @@ func (r *View) Recovered() bool { return len(r.Fenced) > 0 || r.Rebuilt != 0 }
 
 // Active reports whether what a version adds may be sent and stored. A stale view can only say no too often.
 func (r *View) Active(v version.Version) bool { return v <= r.Version.Active() }
-
-// LowerToPins lowers a GC threshold to the oldest revision that is pinned at a reading of the clock.
-func (r *View) LowerToPins(gcThreshold, reading kv.Revision) kv.Revision {
-	for _, h := range r.GCPins {
-		if h.Until > reading {
-			gcThreshold = min(gcThreshold, h.Revision)
-		}
-	}
-	return gcThreshold
-}
-
-// LowerToRunningBackups is LowerToPins without those that are ForNextBackup.
-func (r *View) LowerToRunningBackups(gcThreshold, reading kv.Revision) kv.Revision {
-	running := View{GCPins: slices.DeleteFunc(slices.Clone(r.GCPins), func(h GCPin) bool { return h.ID&ForNextBackup != 0 })}
-	return running.LowerToPins(gcThreshold, reading)
-}
 
 // Member returns the member with that ID.
 func (r *View) Member(id plan.NodeID) (Member, bool) {
@@ -272,7 +238,7 @@ func (r *View) Code(c *codec.Coder) {
 	codec.Int(c, 1, &r.Revision)
 	codec.Values(c, 2, &r.Members)
 	codec.Values(c, 3, &r.Policies)
-	codec.Values(c, 4, &r.GCPins)
+	codec.Values(c, 4, &r.Holds)
 	codec.Struct(c, 5, &r.Fenced)
 	codec.Struct(c, 80, &r.Version)
 	codec.Bool(c, 170, &r.Leases)

@@ -137,7 +137,8 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 	}
 	start := afterCordons(sub, state, part) // the feed would have had to start here or later
 	// An event needs the snapshot just below it: a tombstone at the threshold itself may have been collected.
-	if first <= min(state.GCThreshold, state.LastWrite) && !s.unchanged(part, first, state.GCThreshold) {
+	threshold := state.ThresholdOf(part)
+	if first <= min(threshold, state.LastWrite) && !s.unchanged(part, first, threshold) {
 		if !state.Whole() || !state.Plan.Votes(s.Node.Self) { // a lean snapshot may have left out what the voters have
 			return false
 		}
@@ -145,7 +146,7 @@ func (s *Source) checkHistory(v *survey, sub *subscription, state *group.State, 
 		if !sub.named && state.GCThreshold > max(state.Collected, state.Forfeited) && s.Node.Clock.Age(first) < upkeep.MinHistory {
 			return false
 		}
-		start = max(start, state.GCThreshold+1)
+		start = max(start, threshold+1)
 	}
 	// What a recovery has lost or rolled back has no events, so whoever follows these keys must read them afresh.
 	for _, losses := range [...][]group.Loss{state.Losses, state.Undone} {

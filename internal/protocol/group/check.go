@@ -210,7 +210,7 @@ func union(a, b plan.Nodes) plan.Nodes { return plan.NewNodes(slices.Concat(a, b
 func (s *State) Replicated() []byte {
 	shared := *s
 	shared.GCThreshold, shared.Collected, shared.Forfeited, shared.Islands = 0, 0, 0, nil
-	shared.Diverged, shared.Secondhand, shared.Sources = false, false, nil
+	shared.Diverged, shared.Secondhand, shared.Sources, shared.Kept = false, false, nil, nil
 	shared.Losses = nil // in a store from an old disk format, only some replicas have these
 	shared.Undone, shared.txns.ties = nil, Ties{}
 	shared.Doubt = s.Doubt.replicated()

@@ -59,8 +59,9 @@ type State struct {
 	Compacted   kv.Revision // reads below this are refused
 	CompactedBy RequestID
 
-	// These seven differ between replicas, and are here so that they are saved with the data.
+	// These eight differ between replicas, and are here so that they are saved with the data.
 	GCThreshold kv.Revision // this replica's store may have dropped what only reads below it could see
+	Kept        []kv.Kept   // the keys for which it has dropped less; never modified
 	Collected   kv.Revision // a collector has found the revisions below it expired; at most GCThreshold
 	Forfeited   kv.Revision // a recovery has given up those below it; at most GCThreshold
 	Islands     []Interval  // readable revisions below a gap, which only disk format 5 wrote; they last until it closes
@@ -203,6 +204,8 @@ func (s *State) Split(split *Split, stamp kv.Revision) *State {
 	right.Span.Start, s.Span.End = split.Key, split.Key
 	right.txns, s.txns = s.txns.within(whole, right.Span), s.txns.within(whole, s.Span)
 	right.Doubt, s.Doubt = s.Doubt.Within(right.Span), s.Doubt.Within(s.Span)
+	right.setThresholds(s.thresholds(right.Span))
+	s.setThresholds(s.thresholds(s.Span))
 	right.Cordons, s.Cordons = s.Cordons.within(right.Span), s.Cordons.within(s.Span)
 	s.Right, s.Declined, s.SplitAt = right.ID, 0, s.Applied
 	s.Remember()
@@ -214,11 +217,11 @@ func (s *State) Split(split *Split, stamp kv.Revision) *State {
 func (s *State) Absorb(right *State, stamp kv.Revision) {
 	invariant.Check(s.Span.End == right.Span.Start, "only neighbours are merged")
 	s.setEpoch(max(s.Plan.Epoch, right.Plan.Epoch) + 1)
+	s.absorbHistory(right)
 	s.Span.End = right.Span.End
 	s.Right, s.Declined = right.Right, right.Declined
 	s.Closed = max(s.Closed, right.Closed, stamp)
 	s.LastWrite = max(s.LastWrite, right.LastWrite)
-	s.absorbHistory(right)
 	s.Diverged, s.Secondhand = s.Diverged || right.Diverged, s.Secondhand || right.Secondhand
 	s.Comparison, s.Sources = s.Comparison.merged(right.Comparison), union(s.Sources, right.Sources)
 	if right.Compacted > s.Compacted {
@@ -260,6 +263,7 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Values(c, 27, &s.Undone)
 	codec.Int(c, 50, &s.Collected)
 	codec.Int(c, 51, &s.Forfeited)
+	codec.Values(c, 52, &s.Kept)
 	codec.Struct(c, 70, &s.Doubt)
 	s.codeTies(c, 71)
 	codec.Struct(c, 80, &s.Cordons)

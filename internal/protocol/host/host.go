@@ -62,6 +62,8 @@ type Config struct {
 	Extend func(rules uint64, stamp kv.Revision) bool
 	// Retention is how long a version stays readable after it has been replaced.
 	Retention time.Duration
+	// ConfirmsHolds says that the owner calls ConfirmHolds now and then. Otherwise it must keep the membership current.
+	ConfirmsHolds bool
 	// CheckInterval is how often the replicas of each group are compared. Zero means only on request.
 	CheckInterval time.Duration
 	// Evidence keeps the contents of replicas that have been found to differ.
@@ -165,6 +167,9 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		CheckInterval: config.CheckInterval, Evidence: config.Evidence,
 		SegmentBytes: config.SegmentBytes, LogBytes: config.LogBytes, Proposed: config.Proposed, Witness: config.Witness,
 	})
+	if config.ConfirmsHolds {
+		h.shard.ConfirmHolds(1)
+	}
 	if err := h.shard.Reopen(n.RecallStamp); err != nil {
 		return nil, err
 	}

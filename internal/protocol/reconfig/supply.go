@@ -259,7 +259,10 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 	if need.Unmeasured { // a receiver that does not know of that lets none share a place that is over a chunk
 		bytes = max(bytes, int64(s.node.Knobs.ChunkBytes)+1)
 	}
-	state.GCThreshold, state.Islands = threshold, nil
+	if need.Lean {
+		state.Lean(threshold)
+	}
+	state.Islands = nil
 	state.MarkAsCopy(s.node.Self)
 	state.Secondhand = state.Secondhand && !s.overruled(&state, order.To) // or the receiver would refuse it
 	s.Send(need, leader, r.Term(), &state, bytes)

@@ -98,7 +98,7 @@ func (r *readPath) retained(req *Request) bool {
 	case read != nil && read.Mode == wire.Past && (req.at < state.Compacted || state.Lost(req.Footprint.All, req.at)):
 		r.answer(req, wire.Reply{Failure: kv.Compacted})
 		return false
-	case !state.Readable(req.at):
+	case !state.Keeps(req.Footprint.All, req.at):
 		r.search(req, req.at)
 		return false
 	}

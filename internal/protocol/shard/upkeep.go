@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
@@ -125,3 +127,22 @@ func (sh *Shard) SaveStates() {
 
 // RequestCheckpoint has the log file soon forget what has been applied.
 func (sh *Shard) RequestCheckpoint() { sh.maintainer.logKeeper.Requested = true }
+
+// ConfirmHolds is upkeep.Collector.Confirm.
+func (sh *Shard) ConfirmHolds(at kv.Revision) { sh.maintainer.gc.Confirm(at) }
+
+// Shortfalls returns one for each hold in force that a replica has broken.
+func (sh *Shard) Shortfalls() (found []membership.Shortfall) {
+	for _, h := range sh.view.Peers.Membership().Holds {
+		if h.OfRunningBackup() || !h.InForce(sh.view.Clock.Reading()) {
+			continue
+		}
+		for _, rep := range sh.replicas.Overlapping(h.Span()) {
+			if s, broken := upkeep.Shortfall(rep.state(), h); broken && rep.inService() {
+				found = append(found, s)
+				break
+			}
+		}
+	}
+	return found
+}

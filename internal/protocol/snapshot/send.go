@@ -278,7 +278,7 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 		t.whole = bytes
 	}
 	// After a merge, a lock may be below the threshold. Its writes will build on the versions just before it.
-	t.exporter = t.view.Export(state.Span, min(state.GCThreshold, state.Resolved()), state.Closed)
+	t.exporter = t.view.Export(state.Span, min(state.GCThreshold, state.Resolved()), state.Closed, state.Kept...)
 	s.transfers = append(s.transfers, t)
 	encoded := codec.Marshal(state)
 	t.offer = len(encoded)

@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 	"time"
 
@@ -49,6 +50,7 @@ type Collector struct {
 	pausedUntil clock.Instant
 	history     []sample    // in order; the older they are, the sparser
 	expired     kv.Revision // the Expired of an earlier boot
+	confirmed   kv.Revision // see Confirm
 }
 
 // A sample is the cluster time as of an instant.
@@ -60,8 +62,7 @@ type sample struct {
 // NewCollector returns a collector that keeps each version for retention after it has been replaced. Zero gives
 // the default. busy returns the share of the time for which the event loop has lately been working.
 func NewCollector(node *env.Node, store *mvcc.Store, retention time.Duration, busy func() float64) *Collector {
-	retention = max(cmp.Or(retention, defaultRetention), MinHistory)
-	return &Collector{node: node, store: store, retention: retention, busy: busy}
+	return &Collector{node: node, store: store, retention: Retention(retention), busy: busy}
 }
 
 // Tick samples the cluster time once a second. Old samples are thinned out, which can only keep versions longer.
@@ -116,7 +117,9 @@ func (c *Collector) Threshold(state *group.State, history time.Duration) kv.Revi
 
 // Expired returns a revision that was the cluster time at least a retention ago, or zero if none is known. This node has
 // measured that on its monotonic clock, in this boot or an earlier one, so it holds whatever has jumped.
-func (c *Collector) Expired() kv.Revision { return cmp.Or(c.readingAgo(c.retention), c.expired) }
+func (c *Collector) Expired() kv.Revision {
+	return cmp.Or(c.beyondNewHolds(c.readingAgo(c.retention)), c.expired)
+}
 
 // Recall takes in the last Expired of an earlier boot.
 func (c *Collector) Recall(expired kv.Revision) { c.expired = expired }
@@ -124,8 +127,7 @@ func (c *Collector) Recall(expired kv.Revision) { c.expired = expired }
 // NoteExpired records in a state how much of the history that it lacks has expired. That closes a gap in the end.
 func (c *Collector) NoteExpired(state *group.State) {
 	if state.Collected < state.GCThreshold {
-		expired := c.node.Peers.Membership().LowerToPins(c.Expired(), c.node.Clock.Reading())
-		state.Collected = max(state.Collected, min(expired, state.GCThreshold))
+		closeGap(state, c.Expired(), c.limits(state, state.GCThreshold, false))
 	}
 }
 
@@ -141,13 +143,8 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 		return false
 	}
 	full := c.node.Peers.Disk(c.node.Self).Full
-	compacted := min(compactedTo(state, s, full), c.readingAgo(MinHistory))
-	expired := c.node.Peers.Membership().LowerToPins(c.readingAgo(c.retention), c.node.Clock.Reading())
-	if full {
-		expired = c.node.Peers.Membership().LowerToRunningBackups(c.readingAgo(c.retention), c.node.Clock.Reading())
-	}
-	threshold := thresholdAt(state, max(expired, compacted))
-	collect := threshold > state.GCThreshold && (c.worthwhile(s, full) || s.collectedAt == 0 || compacted > state.GCThreshold)
+	collect := c.raise(state, s, full)
+	threshold := min(state.GCThreshold, state.Resolved())
 	// Every replica needs its size once, to know what moving it would cost. The leader must keep up, to split it.
 	measure := !s.measured || leads && s.written > max(min(minGrowth, c.node.Knobs.PieceBytes()), s.usage.TotalBytes/4)
 	measure = measure && !s.inFlux(c.node.Knobs.PieceBytes(), c.node.Clock.Now())
@@ -158,16 +155,15 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	sweep := c.store.Collect
 	switch {
 	case collect:
-		invariant.Check(threshold <= state.Resolved(), "garbage collection would pass the resolved revision")
 		if s.collectedAt == 0 && threshold >= state.LastWrite {
 			// The disk may have been full before a crash, and no later write will have what is dropped compacted.
 			sweep = c.store.CollectAgain
 		}
-		state.GCThreshold, state.Collected, state.Islands, s.collectedAt = threshold, threshold, nil, c.node.Clock.Now()
+		s.collectedAt = c.node.Clock.Now()
 	case outlived, !s.measured && state.Islands == nil:
 		// A crash may have cut the last sweep short, or a merge have brought keys that had a lower threshold. It cannot be
 		// raised again until the group is written to.
-		threshold, sweep, state.Islands = min(state.GCThreshold, state.Resolved()), c.store.CollectAgain, nil
+		sweep, state.Islands = c.store.CollectAgain, nil
 	default:
 		threshold = 0 // which only measures
 	}
@@ -177,9 +173,42 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	}
 	s.usage.TotalBytes += s.written // or it would seem to shrink while the sweep lasts
 	s.written, s.deleted, s.reclaimed = 0, false, full
-	span := state.Span
-	c.sweep(state, s, func() (mvcc.Usage, error) { return sweep(span, threshold) })
+	span, kept := state.Span, state.Kept
+	c.sweep(state, s, func() (mvcc.Usage, error) { return sweep(span, threshold, kept...) })
 	return threshold > 0
+}
+
+// raise raises a replica's GC thresholds as far as the retention, the holds and Compact allow, if a sweep is due for that.
+// It reports whether any has risen.
+func (c *Collector) raise(state *group.State, s *Size, full bool) bool {
+	compacted := min(compactedTo(state, s, full), c.readingAgo(MinHistory))
+	expired := c.readingAgo(c.retention)
+	if !full {
+		expired = c.beyondNewHolds(expired)
+	}
+	wanted := min(max(expired, compacted), state.Resolved(), state.LastWrite)
+	if wanted <= state.GCThreshold && len(state.Kept) == 0 {
+		return false
+	}
+	asked := compacted > state.GCThreshold || slices.ContainsFunc(state.Kept, func(k kv.Kept) bool { return compacted > k.From })
+	merged := !s.measured && len(state.Kept) > 0 // or its halves' thresholds would pile up
+	if !c.worthwhile(s, full) && s.collectedAt != 0 && !asked && !merged {
+		return false
+	}
+	limits, wasWhole := c.limits(state, max(wanted, state.GCThreshold), full), state.Whole()
+	for i := range limits {
+		limits[i].From = max(limits[i].From, compacted) // only a restore's passes a hold
+	}
+	if !state.RaiseThresholds(wanted, limits) {
+		return false
+	}
+	if wasWhole {
+		state.Collected = state.GCThreshold
+	} else {
+		closeGap(state, wanted, limits)
+	}
+	state.Islands = nil
+	return true
 }
 
 // compactedTo returns the GC threshold that clients have asked for. A watch may start at the revision of a Compact, and

@@ -117,15 +117,15 @@ func (s *script) collect(c envtest.Command) bool {
 	case "visit":
 		s.visit(s.replica(0))
 	case "pin":
-		pin := membership.GCPin{Revision: s.revisions[c.Arg(0).Int()], Until: s.Time.Reading() + clock.Revisions(time.Hour)}
+		pin := membership.Hold{Revision: s.revisions[c.Arg(0).Int()], Until: s.Time.Reading() + clock.Revisions(time.Hour)}
 		if c.Has("for-next-backup") {
 			pin.ID = membership.ForNextBackup
 		}
-		s.Peers.Membership().GCPins = []membership.GCPin{pin}
+		s.Peers.Membership().Holds = []membership.Hold{pin}
 	case "compact":
 		s.replica(0).State().Compacted = s.revisions[c.Arg(1).Int()]
 	case "retains":
-		lacking := &group.State{GCThreshold: s.revisions[c.Arg(0).Int()] + 1}
+		lacking := &group.State{Span: keys.Users, GCThreshold: s.revisions[c.Arg(0).Int()] + 1}
 		s.gc.NoteExpired(lacking)
 		c.Printf("%v", !lacking.Whole())
 	default:

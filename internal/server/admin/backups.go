@@ -41,15 +41,15 @@ func (s *server) backupTask(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-// gcPin keeps a revision readable while a backup is made of it.
-func gcPin(ctx context.Context, l *loop.Loop, request GCPinRequest) error {
+// holdForBackup keeps a revision readable while a backup is made of it.
+func holdForBackup(ctx context.Context, l *loop.Loop, request GCPinRequest) error {
 	now, err := loop.Read(ctx, l, (*host.Host).Reading)
 	if err != nil {
 		return err
 	}
 	until := now + clock.Revisions(time.Duration(request.Seconds)*time.Second)
-	held := membership.GCPin{ID: request.ID, Revision: request.Revision, Until: until}
-	return registry.Registry{Node: l}.SetGCPin(ctx, held, now)
+	held := membership.Hold{ID: request.ID, Revision: request.Revision, Until: until}
+	return registry.Registry{Node: l}.SetBackupHold(ctx, held, now)
 }
 
 // FurthestAdvance returns the highest revision that a cluster may be advanced to. Its time runs on from there, and its

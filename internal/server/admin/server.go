@@ -76,6 +76,8 @@ type Config struct {
 	Recover  func(context.Context, recovery.Options) (*recovery.Result, error)
 	Metrics  prometheus.Gatherer
 	Recorder *overview.Recorder
+	// Retention is the node's, as it was given.
+	Retention time.Duration
 	// Hosts lists the names, other than localhost, by which the API may be called without TLS.
 	Hosts []string
 }
@@ -107,7 +109,10 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/policies/check", post(s, checkPolicies))
 	api.Handle("GET /api/limits", get(s, s.limits))
 	api.Handle("POST /api/policies/remove", exchange(s, removePolicy))
-	api.Handle("POST /api/gc-pin", post(s, gcPin))
+	api.Handle("GET /api/holds", get(s, holds))
+	api.Handle("POST /api/holds/set", exchange(s, s.setHold))
+	api.Handle("POST /api/holds/release", post(s, releaseHold))
+	api.Handle("POST /api/gc-pin", post(s, holdForBackup))
 	api.HandleFunc("POST /api/backup-task", s.backupTask)
 	api.Handle("POST /api/advance", post(s, advance))
 	api.Handle("POST /api/leases/list", exchange(s, s.listLeases))

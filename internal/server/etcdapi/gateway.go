@@ -61,6 +61,7 @@ func NewGateway(backend Backend, opts Options, logger *slog.Logger) *Gateway {
 		gw.RegisterAuthHandlerClient(ctx, g.api, pb.NewAuthClient(conn)),
 		lockgw.RegisterLockHandlerClient(ctx, g.api, lockpb.NewLockClient(conn)),
 		electiongw.RegisterElectionHandlerClient(ctx, g.api, electionpb.NewElectionClient(conn)),
+		g.serveHolds(conn),
 	) == nil, "etcd's handlers can be registered")
 
 	paths := http.NewServeMux()

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/protobuf/reflect/protodesc"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/shapeshift-kv/shapeshift/api/holdpb"
 )
 
 func registerReflection(server reflection.GRPCServer) {
@@ -31,6 +33,7 @@ var schema = sync.OnceValue(func() *protoregistry.Files {
 		pb.File_rpc_proto,
 		lockpb.File_v3lock_proto,
 		electionpb.File_v3election_proto,
+		holdpb.File_holdpb_hold_proto,
 		healthpb.File_grpc_health_v1_health_proto,
 		reflectionpb.File_grpc_reflection_v1_reflection_proto,
 		oldreflectionpb.File_grpc_reflection_v1alpha_reflection_proto,

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/shapeshift-kv/shapeshift/api/holdpb"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -126,6 +127,8 @@ type Options struct {
 	Serving func() bool
 	// Leases is needed for puts that name a lease. With Watches, it serves the Lease, Lock and Election services.
 	Leases *lessor.Lessor
+	// Holds, if not nil, serves the Holds service.
+	Holds HoldKeeper
 }
 
 func (o Options) count(reason admission.Reason) {
@@ -194,7 +197,7 @@ func register(server gated, s service) {
 	registerReflection(server)
 }
 
-// registerEtcd registers all of etcd's services but KV.
+// registerEtcd registers all of etcd's services but KV, and Holds.
 func registerEtcd(server grpc.ServiceRegistrar, s service) {
 	server.RegisterService(only(pb.Maintenance_ServiceDesc, noMaintenance, "Status", "Alarm"),
 		&maintenanceService{service: s})
@@ -205,6 +208,9 @@ func registerEtcd(server grpc.ServiceRegistrar, s service) {
 	}
 	if s.opts.Leases != nil && s.opts.Watches != nil {
 		registerLeases(server, s)
+	}
+	if s.opts.Holds != nil {
+		holdpb.RegisterHoldsServer(server, &holdService{service: s})
 	}
 	if s.opts.Auth != nil {
 		pb.RegisterAuthServer(server, &authService{service: s})

@@ -27,6 +27,7 @@ func (l *incarnation) startBackgroundTasks(running *loop.Loop) *sync.WaitGroup {
 	tasks.Go(func() { l.saveMemberships(running) })
 	tasks.Go(func() { l.runGuard(running) })
 	tasks.Go(func() { l.tend(running) })
+	tasks.Go(func() { l.tendHolds(running) })
 	tasks.Go(func() { l.gaugeDisk(running) })
 	tasks.Go(func() { l.watchClock(running) })
 	tasks.Go(func() { l.reclaimSpace(running) })

@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 // handshakeTimeout bounds a client's TLS handshake.
@@ -49,7 +50,7 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) cl
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
 		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard, MaxTxnOps: l.MaxTxnOps, Leases: l.leases,
-		Watches: l.watches.Load(), Gets: l.gets, Queue: store, Errands: &l.errands,
+		Watches: l.watches.Load(), Gets: l.gets, Queue: store, Errands: &l.errands, Holds: l.holdKeeper(store.loop),
 		// Clients take "no leader" to be said of the cluster. A node that leaves ends their streams with "server stopped".
 		Serving: func() bool { return l.ready() == nil || l.leaving.Load() },
 	}
@@ -143,7 +144,9 @@ func (b backend) Conclude(t *kv.Txn, err error, took time.Duration) error {
 
 func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error) {
 	began := time.Now()
-	now, err := askAsClient(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.CompactFor(ctx, rev, done) })
+	now, err := registry.Registry{Node: b.loop}.Compact(ctx, rev, func(allowed kv.Revision) (kv.Revision, error) {
+		return askAsClient(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.CompactFor(ctx, allowed, done) })
+	})
 	b.incarnation.metrics.noteRequest(opCompact, err, time.Since(began))
 	return now, err
 }

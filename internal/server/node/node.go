@@ -250,15 +250,16 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 	p.loadRules()
 	server := &http.Server{
 		Handler: admin.Handler(admin.Config{
-			Running: func() (*loop.Loop, error) { return p.incarnation.Load().running() },
-			Limits:  p.limits,
-			Live:    p.alive,
-			Auth:    p.adminGuard.Load,
-			Secret:  p.dir.Secret,
-			Ready:   func() error { return p.incarnation.Load().ready() },
-			Counts:  func() error { return p.incarnation.Load().counts() },
-			Cluster: func() uint64 { return p.incarnation.Load().clusterID() },
-			Former:  func() []uint64 { return p.incarnation.Load().origin().Left },
+			Running:   func() (*loop.Loop, error) { return p.incarnation.Load().running() },
+			Limits:    p.limits,
+			Retention: p.Retention,
+			Live:      p.alive,
+			Auth:      p.adminGuard.Load,
+			Secret:    p.dir.Secret,
+			Ready:     func() error { return p.incarnation.Load().ready() },
+			Counts:    func() error { return p.incarnation.Load().counts() },
+			Cluster:   func() uint64 { return p.incarnation.Load().clusterID() },
+			Former:    func() []uint64 { return p.incarnation.Load().origin().Left },
 			Init: func(ctx context.Context, r admin.InitRequest) (admin.Founded, error) {
 				return p.incarnation.Load().initialize(ctx, r)
 			},

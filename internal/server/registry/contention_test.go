@@ -50,7 +50,7 @@ func TestAFarNodesPolicyIsSetWhileUnrelatedOnesChange(t *testing.T) {
 }
 
 func TestAFarNodesGCPinIsSetWhilePoliciesChange(t *testing.T) {
-	if err := outpaced(t).SetGCPin(t.Context(), membership.GCPin{ID: 1, Revision: 1, Until: 3}, 2); err != nil {
+	if err := outpaced(t).SetBackupHold(t.Context(), membership.Hold{ID: 1, Revision: 1, Until: 3}, 2); err != nil {
 		t.Fatal(err)
 	}
 }

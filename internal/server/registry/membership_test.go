@@ -261,22 +261,22 @@ func TestASilentHolderIsReplaced(t *testing.T) {
 func TestGCPinsAreRenewedEndedAndForgotten(t *testing.T) {
 	n, g := found(t, policy.Policy{})
 	for _, step := range []struct {
-		pin              membership.GCPin
+		pin              membership.Hold
 		now, gcThreshold kv.Revision
 		recorded         int
 	}{
-		{membership.GCPin{ID: 1, Revision: 5, Until: 110}, 100, 5, 1},
-		{membership.GCPin{ID: 2, Revision: 7, Until: 130}, 105, 5, 2},
-		{membership.GCPin{ID: 1, Revision: 5, Until: 120}, 115, 5, 2},
-		{membership.GCPin{ID: 3, Revision: 9, Until: 140}, 125, 7, 2},
-		{membership.GCPin{ID: 2, Until: 126}, 126, 9, 1},
+		{membership.Hold{ID: 1, Revision: 5, Until: 110}, 100, 5, 1},
+		{membership.Hold{ID: 2, Revision: 7, Until: 130}, 105, 5, 2},
+		{membership.Hold{ID: 1, Revision: 5, Until: 120}, 115, 5, 2},
+		{membership.Hold{ID: 3, Revision: 9, Until: 140}, 125, 7, 2},
+		{membership.Hold{ID: 2, Until: 126}, 126, 9, 1},
 	} {
-		err := g.SetGCPin(t.Context(), step.pin, step.now)
-		if r := n.Membership(); err != nil || r.LowerToPins(50, step.now) != step.gcThreshold || len(r.GCPins) != step.recorded {
-			t.Fatalf("after %+v: %+v, %v", step, r.GCPins, err)
+		err := g.SetBackupHold(t.Context(), step.pin, step.now)
+		if r := n.Membership(); err != nil || r.LowerToHolds(50, step.now) != step.gcThreshold || len(r.Holds) != step.recorded {
+			t.Fatalf("after %+v: %+v, %v", step, r.Holds, err)
 		}
 	}
-	if n.Membership().LowerToPins(50, 140) != 50 {
+	if n.Membership().LowerToHolds(50, 140) != 50 {
 		t.Error("a hold outlasted its time")
 	}
 }

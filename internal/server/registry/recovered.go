@@ -60,8 +60,8 @@ func restoration(known, recorded *membership.View) []kv.Op {
 	for _, p := range known.Policies {
 		writes = append(writes, put(policyPrefix+p.Prefix, &p))
 	}
-	for _, h := range known.GCPins {
-		writes = append(writes, put(gcPinKey(h.ID), &h))
+	for _, h := range known.Holds {
+		writes = append(writes, put(holdKey(h), &h))
 	}
 	return writes
 }

@@ -33,7 +33,7 @@ var (
 	memberPrefix = records + "member/"
 	namePrefix   = records + "name/"
 	policyPrefix = records + "policy/"
-	gcPinPrefix  = records + "hold/"
+	holdPrefix   = records + "hold/"
 )
 
 func memberKey(id plan.NodeID) string { return fmt.Sprintf("%s%08x", memberPrefix, id) }
@@ -80,10 +80,16 @@ func Unrecorded(r *membership.View) bool { return r.Revision == founding }
 
 // Refresh brings the node's membership up to date, and returns it.
 func (g Registry) Refresh(ctx context.Context) (*membership.View, error) {
+	r, _, err := g.Confirm(ctx)
+	return r, err
+}
+
+// Confirm is Refresh, and also returns the revision at which it read the records.
+func (g Registry) Confirm(ctx context.Context) (*membership.View, kv.Revision, error) {
 	known := g.Node.Membership()
 	if Unrecorded(known) {
 		if err := g.seed(ctx, known); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 	result, err := g.Node.Txn(ctx, &kv.Txn{
@@ -91,25 +97,25 @@ func (g Registry) Refresh(ctx context.Context) (*membership.View, error) {
 		Else: []kv.Op{{Kind: kv.OpRange, Span: keys.Prefix(records)}},
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if result.Succeeded {
-		return known, nil
+		return known, result.Revision, nil
 	}
 	r, err := assemble(result.Ops[0].Records)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, 0, err
 	case ahead(known, r):
 		if _, err := g.commit(ctx, []kv.Compare{modifiedAt(stampKey, r.Revision)}, restoration(known, r)); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		return g.Refresh(ctx)
+		return g.Confirm(ctx)
 	case r.Revision == 0:
-		return nil, errors.New("the system group has no record of the members")
+		return nil, 0, errors.New("the system group has no record of the members")
 	}
 	g.Node.SetMembership(r)
-	return r, nil
+	return r, result.Revision, nil
 }
 
 // seed records a founder's first view, unless it did so before a crash.
@@ -146,10 +152,10 @@ func assemble(all []kv.Record) (*membership.View, error) {
 			var p policy.Policy
 			err = codec.Unmarshal(record.Value, &p)
 			r.Policies = append(r.Policies, p)
-		case strings.HasPrefix(record.Key, gcPinPrefix):
-			var h membership.GCPin
+		case strings.HasPrefix(record.Key, holdPrefix):
+			var h membership.Hold
 			err = codec.Unmarshal(record.Value, &h)
-			r.GCPins = append(r.GCPins, h)
+			r.Holds = append(r.Holds, h.Committed(record.Modified))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the record %q: %w", record.Key, err)

@@ -57,9 +57,10 @@ func (k *chunk) Code(c *codec.Coder) {
 // An Exporter turns a span of a view into chunks for an Importer. It needs no closing, but the view
 // must stay open while it is used.
 type Exporter struct {
-	view              *View
-	span              keys.Span
-	gcThreshold, upTo kv.Revision
+	view  *View
+	span  keys.Span
+	upTo  kv.Revision
+	parts []kv.Kept // of the span, with their GC thresholds, from the one in hand on
 
 	number    uint64     // of the next chunk
 	deletions []deletion // not yet sent
@@ -67,9 +68,13 @@ type Exporter struct {
 	damaged   bool       // see Damaged
 }
 
-// Export returns an exporter of what reads of span at revisions from gcThreshold to upTo can see.
-func (v *View) Export(span keys.Span, gcThreshold, upTo kv.Revision) *Exporter {
-	e := &Exporter{view: v, span: span, gcThreshold: min(gcThreshold, upTo), upTo: upTo}
+// Export returns an exporter of what reads of span at revisions from gcThreshold to upTo can see. The keys that are kept
+// have their own thresholds.
+func (v *View) Export(span keys.Span, gcThreshold, upTo kv.Revision, kept ...kv.Kept) *Exporter {
+	e := &Exporter{view: v, span: span, upTo: upTo}
+	for part, from := range kv.Thresholds(span, min(gcThreshold, upTo), kept) {
+		e.parts = append(e.parts, kv.Kept{Span: part, From: from})
+	}
 	e.resume, _ = bounds(tableVersions, span)
 	return e
 }
@@ -90,7 +95,9 @@ func (e *Exporter) Damaged() bool { return e.damaged }
 func (e *Exporter) nextChunk(maxBytes int) (k chunk, size int, err error) {
 	k.number = e.number
 	if e.number == 0 {
-		e.deletions = e.view.reader.deletions.within(e.span, e.gcThreshold, e.upTo)
+		for _, part := range e.parts {
+			e.deletions = append(e.deletions, e.view.reader.deletions.within(part.Span, part.From, e.upTo)...)
+		}
 	}
 	for len(e.deletions) > 0 && size < max(maxBytes, 1) {
 		d := e.deletions[0]
@@ -130,7 +137,11 @@ func (e *Exporter) take(c *cursor) (out exported, wanted bool, err error) {
 	prefix, v := c.row()
 	key := keyOf(prefix)
 	out = exported{Record: v.record(key), tombstone: !v.put}
-	wanted = v.rev > e.gcThreshold || e.view.reader.exists(key, v, e.gcThreshold)
+	for key >= e.parts[0].Span.End {
+		e.parts = e.parts[1:]
+	}
+	gcThreshold := e.parts[0].From
+	wanted = v.rev > gcThreshold || e.view.reader.exists(key, v, gcThreshold)
 	if wanted {
 		if out.Value, err = c.value(); err != nil {
 			return exported{}, false, err
@@ -140,7 +151,7 @@ func (e *Exporter) take(c *cursor) (out exported, wanted bool, err error) {
 			_ = e.view.store.damaged.note(key)
 		}
 	}
-	if v.rev <= e.gcThreshold {
+	if v.rev <= gcThreshold {
 		c.NextPrefix()
 		return out, wanted, nil
 	}

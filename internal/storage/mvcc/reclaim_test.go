@@ -22,7 +22,7 @@ func TestReclaimReportsOnceWhatASweepHasDropped(t *testing.T) {
 		putRandom(t, s, "k/", 1, 8, minReclaimBytes/4)
 		putRandom(t, s, "k/", 2, 8, 1)
 		expect("before the sweep", false)
-		if _, err := s.sweep(keys.Prefix("k/"), 2, again); err != nil {
+		if _, err := s.sweep(keys.Prefix("k/"), 2, nil, again); err != nil {
 			t.Fatal(err)
 		}
 		expect("after the sweep", true)

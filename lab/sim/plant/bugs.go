@@ -686,8 +686,8 @@ var bugs = []bug{
 	},
 	{
 		"collect-early", "protocol/upkeep/gc.go",
-		"LowerToPins(c.readingAgo(c.retention)",
-		"LowerToPins(c.readingAgo(c.retention*3/4)",
+		"expired := c.readingAgo(c.retention)",
+		"expired := c.readingAgo(c.retention * 3 / 4)",
 	},
 	{
 		"future-by-silence", "protocol/txn/future.go",
@@ -1161,8 +1161,8 @@ var bugs = []bug{
 	},
 	{
 		"gap-is-hidden", "protocol/reconfig/supply.go",
-		"state.GCThreshold, state.Islands = threshold, nil",
-		"state.GCThreshold, state.Collected = threshold, threshold",
+		"state.Lean(threshold)",
+		"state.Lean(threshold)\nstate.Collected = threshold",
 	},
 	{
 		"gap-is-promoted", "protocol/replica/gap.go",
@@ -1171,8 +1171,8 @@ var bugs = []bug{
 	},
 	{
 		"gap-expires-early", "protocol/upkeep/gc.go",
-		"LowerToPins(c.Expired(), ",
-		"LowerToPins(c.readingAgo(c.retention/8), ",
+		"closeGap(state, c.Expired(), ",
+		"closeGap(state, c.readingAgo(c.retention/8), ",
 	},
 	{
 		"gap-is-compacted", "protocol/serve/search.go",
@@ -1315,8 +1315,8 @@ var bugs = []bug{
 	},
 	{
 		"feed-at-threshold", "protocol/feed/resolved.go",
-		"if first <= min(state.GCThreshold, state.LastWrite) ",
-		"if first < min(state.GCThreshold, state.LastWrite) ",
+		"if first <= min(threshold, state.LastWrite) ",
+		"if first < min(threshold, state.LastWrite) ",
 	},
 	{
 		"feed-over-a-loss", "protocol/feed/resolved.go",

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
+)
+
+const (
+	// A node confirms its holds confirmsPerRetention times in a retention, and at least every longestUnconfirmed. History is
+	// collected that much later.
+	confirmsPerRetention, longestUnconfirmed = 32, 5 * time.Second
+	// Every node hears of each change to a hold, and saves it. So a node takes only so many a second, after a burst.
+	holdChangesPerSecond, holdChangesInBurst = 5, 64
+)
+
+// holdKeeper is an etcdapi.HoldKeeper.
+type holdKeeper struct {
+	records   registry.Registry
+	retention time.Duration
+	changes   *rate.Limiter
+}
+
+func (l *incarnation) holdKeeper(running clientLoop) holdKeeper {
+	return holdKeeper{registry.Registry{Node: running}, upkeep.Retention(l.Retention), rate.NewLimiter(holdChangesPerSecond, holdChangesInBurst)}
+}
+
+func (k holdKeeper) Set(ctx context.Context, q membership.HoldRequest) (membership.Hold, kv.Revision, error) {
+	if !k.changes.Allow() {
+		return membership.Hold{}, 0, kv.ErrOverloaded
+	}
+	return k.records.SetHold(ctx, q, k.retention)
+}
+
+func (k holdKeeper) List(ctx context.Context, who membership.Holder) ([]membership.Hold, kv.Revision, error) {
+	return k.records.Holds(ctx, who)
+}
+
+func (k holdKeeper) Release(ctx context.Context, who membership.Holder, name string) (bool, error) {
+	return k.records.ReleaseHold(ctx, who, name)
+}
+
+// tendHolds lets the node go on collecting history, and records the holds that it has broken.
+func (l *incarnation) tendHolds(running *loop.Loop) {
+	for range ticks(min(upkeep.Retention(l.Retention)/confirmsPerRetention, longestUnconfirmed), running.Stopped()) {
+		if !running.Status().Serving {
+			continue
+		}
+		if err := l.confirmHolds(running); err != nil {
+			l.Logger.Debug("cannot confirm the holds", "err", err)
+		}
+	}
+}
+
+func (l *incarnation) confirmHolds(running *loop.Loop) error {
+	ctx, cancel := context.WithTimeout(context.Background(), taskTimeout)
+	defer cancel()
+	records := registry.Registry{Node: running}
+	r, at, err := records.Confirm(ctx)
+	if err != nil {
+		return err
+	}
+	shortfalls, err := loop.Read(ctx, running, func(h *host.Host) []membership.Shortfall { return h.ConfirmHolds(r, at) })
+	if err != nil {
+		return err
+	}
+	for _, s := range shortfalls {
+		broke, err := records.BreakHold(ctx, s)
+		if err != nil {
+			return err
+		}
+		if broke {
+			l.Logger.Warn("a hold on history is broken", "hold", s.Hold.Title(), "because", s.Why.String())
+		}
+	}
+	return nil
+}
