@@ -20,6 +20,7 @@ import (
 // A cluster is the machines, and what lies between and around them.
 type cluster struct {
 	*world
+	holders   *holders
 	scenario  *scenario
 	machines  []*machine
 	byID      map[plan.NodeID]*machine // retired IDs too

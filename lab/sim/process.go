@@ -137,7 +137,7 @@ func (p *process) open(founds bool) (err error) {
 	p.knobs = p.tuning.knobs
 	p.host, err = host.New(host.Config{
 		Self: p.id, Membership: d.members, Store: p.store, Recovery: recovery, Env: p, NewID: p.machine.boots == 0,
-		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: keep, Warm: warm,
+		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: keep, Warm: warm, ConfirmsHolds: p.scenario.holds,
 		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes, Knobs: &p.knobs,
 		Control:       control.Settings{Manual: !p.scenario.controlled},
 		AnyLayout:     !p.scenario.sturdy && !p.scenario.controlled,

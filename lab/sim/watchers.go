@@ -82,6 +82,15 @@ func (ws *watchers) draw(present kv.Revision) *watcher {
 	if d.chance(0.5) {
 		w.After, w.Named = min(max(pick(d, ws.witness.versions[first]...).revision-pick[kv.Revision](d, 0, 1), 0), present), true
 	}
+	if ws.holders != nil && ws.holders.restores && w.Span == keys.Users { // the restorers watch their own keys
+		w.Span = some
+	}
+	if held := ws.holders.inForce(); len(held) > 0 && d.chance(0.7) {
+		h := pick(d, held...)
+		if span := h.Span().Intersect(keys.Span{Start: keyName(0), End: keyName(ws.scenario.keys)}); !span.Empty() {
+			w.Span, w.After, w.Named = span, min(h.Revision, present), true
+		}
+	}
 	w.resolved, ws.all = w.After, append(ws.all, w)
 	ws.counts["watcher"]++
 	return w
@@ -156,6 +165,7 @@ func (ws *watchers) take(w *watcher, batch *feed.Batch) bool {
 		expired := clock.Duration(batch.Present-w.resolved) > upkeep.MinHistory*9/10-time.Second
 		asked := w.Named && batch.Compacted <= ws.compacted
 		fair := errors.Is(batch.Err, kv.ErrCompacted) && (expired || asked) && batch.Compacted > w.resolved+1
+		fair = fair && !ws.holders.covers(w.Span, w.resolved)
 		if !fair && !ws.recovered() || errors.Is(batch.Err, feed.ErrOutOfOrder) {
 			ws.fail(WrongFeed, "%v ended at %d: %v below %d", w, batch.Present, batch.Err, batch.Compacted)
 		}

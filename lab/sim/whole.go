@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -72,12 +73,12 @@ func (w *witness) checkHistory(p *process, state *group.State) {
 		if !state.Span.Contains(keyName(key)) {
 			continue
 		}
-		revisions := []kv.Revision{state.GCThreshold}
+		revisions := []kv.Revision{state.ThresholdOf(keys.Point(keyName(key)))}
 		for _, v := range chain[1:] {
 			revisions = append(revisions, v.revision-1, v.revision)
 		}
 		for _, revision := range revisions {
-			if !state.Readable(revision) || revision > state.Resolved() {
+			if !state.Keeps(keys.Set{keys.Point(keyName(key))}, revision) || revision > state.Resolved() {
 				continue
 			}
 			record, exists, err := p.peek(keyName(key), revision)

@@ -1,0 +1,5 @@
+package sim
+
+import "testing"
+
+func TestHolds(t *testing.T) { playSeeds(t, RunHolds, share()/25) }
