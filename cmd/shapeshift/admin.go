@@ -2,11 +2,13 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"time"
 
@@ -257,14 +259,23 @@ func setPolicyCommand() *cobra.Command {
 		Long: "Change a prefix's policy. What is not given stays as it is; what is given as \"\" is\n" +
 			"inherited from the next shorter prefix again. It waits until the groups have left any\n" +
 			"barred sites, for up to two minutes. They make other moves in the background.",
-		Example: "  shapeshift policy set --prefix accounts/ --survive two-sites --protocols rowaa,quorum",
-		Args:    cobra.NoArgs,
+		Example: "  shapeshift policy set --prefix accounts/ --survive two-sites --protocols rowaa,quorum\n" +
+			"  shapeshift policy set --prefix documents/ --copies 3",
+		Args: cobra.NoArgs,
 	}
 	prefixFlag(command, &request.Prefix)
 	flags := command.Flags()
 	survive := flags.String("survive", "", "the loss to survive: node, site or two-sites")
 	protocols := flags.StringSlice("protocols", nil, "those allowed, from rowaa,quorum,owner,subset")
 	sites := flags.StringSlice("sites", nil, "those that may hold replicas")
+	flags.Func("copies", "in `N` of those, which the store chooses (default: all)", func(text string) error {
+		copies, err := strconv.ParseUint(cmp.Or(text, "0"), 10, 32)
+		if err != nil || copies == 0 && text != "" {
+			return errors.New(`give a number of sites, or "" to inherit it`)
+		}
+		request.Copies = new(uint32(copies))
+		return nil
+	})
 	return confineCommand(command, "/api/policies/set", &request.Prefix, func() any {
 		if flags.Changed("survive") {
 			request.Survive = survive

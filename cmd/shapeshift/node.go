@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/grpclog"
 
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
 	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
 	"github.com/shapeshift-kv/shapeshift/internal/server/logging"
 	"github.com/shapeshift-kv/shapeshift/internal/server/node"
@@ -114,6 +115,8 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.IntVar(&c.MaxTxnOps, "max-txn-ops", etcdapi.DefaultMaxTxnOps, "the most operations in each list of a transaction")
 	f.Int64Var(&c.MaxRangeBytes, "max-range-bytes", knobs.DefaultRangeBytes,
 		"the size of a range: larger groups are copied in pieces of this size, or of 16 MiB if that is more")
+	f.DurationVar(&c.RepairAfter, "repair-after", rebalance.DefaultRepairAfter,
+		"how long a site may be down before keys with limited --copies are copied to another")
 	// This saves the second or two that it takes to find a boundary again after a merge; the gain to a workload was not
 	// measured. It is off because groups then only multiply, by 18 a minute in an hour of chaos. Turn it on to keep
 	// splits that were made by hand, as tests do. See journal/splitting.md.

@@ -60,7 +60,7 @@ func Next(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) S
 
 // Reached reports whether a group led by leader is laid out as its goal says.
 func (p *Plan) Reached(leader NodeID) bool {
-	actual := Layout{p.Goal.Protocol, leader, p.Replicas, p.Voters, p.ReaderNodes(), p.Goal.Timing}
+	actual := Layout{p.Goal.Protocol, leader, p.Replicas, p.Voters, p.ReaderNodes(), p.Goal.Timing, p.Goal.Sites}
 	return len(p.Outgoing) == 0 && actual.Equal(p.Goal)
 }
 

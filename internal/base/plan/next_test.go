@@ -47,8 +47,8 @@ func walk(t *testing.T, p *Plan, leader NodeID, condition func(NodeID) Condition
 var five = Nodes{1, 2, 3, 4, 5}
 
 func TestAnOwnerMovesAcrossTheWorld(t *testing.T) {
-	p := settled(Layout{Owner, 1, five, Nodes{1, 2, 3}, Nodes{1}, Timing{}})
-	p.Goal = Layout{Owner, 5, five, Nodes{2, 4, 5}, Nodes{5}, Timing{}}
+	p := settled(Layout{Owner, 1, five, Nodes{1, 2, 3}, Nodes{1}, Timing{}, nil})
+	p.Goal = Layout{Owner, 5, five, Nodes{2, 4, 5}, Nodes{5}, Timing{}, nil}
 	_, _, steps := walk(t, p, 1, well)
 	want := []string{
 		"voters [2 4 5] outgoing [1 2 3] readers [1 5]",
@@ -61,7 +61,7 @@ func TestAnOwnerMovesAcrossTheWorld(t *testing.T) {
 }
 
 func TestRowaaDropsAReaderAndTakesItBack(t *testing.T) {
-	p, _, _ := walk(t, settled(Layout{Rowaa, 1, five, five, five, Timing{}}), 1, func(id NodeID) Condition {
+	p, _, _ := walk(t, settled(Layout{Rowaa, 1, five, five, five, Timing{}, nil}), 1, func(id NodeID) Condition {
 		if id == 4 {
 			return Condition{Site: "a", Dropped: true}
 		}
@@ -105,8 +105,8 @@ func TestAMoveThatIsOvertakenLeavesNoSiteWithMostOfTheReplicas(t *testing.T) {
 	condition := func(id NodeID) Condition {
 		return Condition{Site: sites[id], Alive: true, CaughtUp: true, Session: 1}
 	}
-	p := settled(Layout{Quorum, 1, Nodes{1, 2, 3, 4}, Nodes{1, 2, 3}, nil, Timing{}})
-	p.Goal = Layout{Quorum, 1, Nodes{1, 2, 5}, Nodes{1, 2, 5}, nil, Timing{}}
+	p := settled(Layout{Quorum, 1, Nodes{1, 2, 3, 4}, Nodes{1, 2, 3}, nil, Timing{}, nil})
+	p.Goal = Layout{Quorum, 1, Nodes{1, 2, 5}, Nodes{1, 2, 5}, nil, Timing{}, nil}
 	for !p.Reached(1) {
 		p = Next(p, 1, Need{}, condition).Plan
 		if len(p.Replicas) > 4 {

@@ -90,6 +90,9 @@ type Layout struct {
 	Voters   Nodes // among Replicas; the other replicas are learners
 	Readers  Nodes // among Replicas; none under Quorum, and otherwise including Leader
 	Timing   Timing
+	// Sites is set if a policy limits the group's copies. It has the sites that are to keep them, in order. Replicas names
+	// other sites only until these have caught up. No step of Next depends on it.
+	Sites []Site
 }
 
 // Valid reports whether the layout keeps the invariants beside its fields.
@@ -107,7 +110,8 @@ func (l Layout) Valid() bool {
 // Equal reports whether the layouts are the same.
 func (l Layout) Equal(other Layout) bool {
 	return l.Protocol == other.Protocol && l.Leader == other.Leader && slices.Equal(l.Replicas, other.Replicas) &&
-		slices.Equal(l.Voters, other.Voters) && slices.Equal(l.Readers, other.Readers) && l.Timing.Equal(other.Timing)
+		slices.Equal(l.Voters, other.Voters) && slices.Equal(l.Readers, other.Readers) && l.Timing.Equal(other.Timing) &&
+		slices.Equal(l.Sites, other.Sites)
 }
 
 // Code implements codec.Value.
@@ -118,6 +122,7 @@ func (l *Layout) Code(c *codec.Coder) {
 	codec.Struct(c, 4, &l.Voters)
 	codec.Struct(c, 5, &l.Readers)
 	codec.Struct(c, 215, &l.Timing)
+	codec.Strings(c, 216, &l.Sites)
 }
 
 // A Reader is a replica that may answer reads by itself, and that writes therefore wait for.

@@ -142,7 +142,7 @@ func TestNoGoalTakesAGroupBelowItsNeed(t *testing.T) {
 			}
 		}
 		voters, wanted := c.nodes("a1 b1 c1"), c.nodes(goal)
-		p := &Plan{Replicas: voters, Voters: voters, Goal: Layout{Quorum, 1, wanted, wanted, nil, Timing{}}}
+		p := &Plan{Replicas: voters, Voters: voters, Goal: Layout{Quorum, 1, wanted, wanted, nil, Timing{}, nil}}
 		for step := Next(p, 1, aSite, c.condition); step.Plan != nil; step = Next(p, 1, aSite, c.condition) {
 			sites := map[Site]bool{}
 			for _, id := range step.Plan.Voters {

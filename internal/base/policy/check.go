@@ -77,7 +77,7 @@ func (p Policy) check(nodes map[plan.Site]int) error {
 		return fmt.Errorf("survive: a cluster of two sites stops without the only node in %q: add a node there, "+
 			"or a third site", known[lone])
 	case siteCount >= need.Sites && nodeCount >= need.Voters:
-		return nil
+		return p.checkCopies(need, nodes)
 	case p.Survive == 0:
 		return fmt.Errorf("sites: %d cannot survive the loss of one: name more, or set survive to node", siteCount)
 	case p.Survive == SurviveNode:
@@ -86,6 +86,37 @@ func (p Policy) check(nodes map[plan.Site]int) error {
 		return fmt.Errorf("survive: %v needs %d sites, and %d may hold replicas: add sites, or use %v",
 			p.Survive, need.Sites, siteCount, p.Survive-1)
 	}
+}
+
+// checkCopies returns why some choice of Copies among the permitted sites would not meet a need.
+func (p Policy) checkCopies(need plan.Need, nodes map[plan.Site]int) error {
+	if p.Copies == 0 {
+		return nil
+	}
+	var sizes []int
+	for site, n := range nodes {
+		if n > 0 && p.Permits(site) {
+			sizes = append(sizes, n)
+		}
+	}
+	if int(p.Copies) > len(sizes) {
+		return fmt.Errorf("copies: %d is more than the %d sites that may hold replicas: use fewer, or add sites", p.Copies, len(sizes))
+	}
+	slices.Sort(sizes)
+	fewest := 0
+	for _, n := range sizes[:p.Copies] {
+		fewest += n
+	}
+	switch {
+	case int(p.Copies) < need.Sites && p.Survive == SurviveTwoSites:
+		return fmt.Errorf("copies: %d cannot survive the loss of two sites: use %d, or set survive to site", p.Copies, need.Sites)
+	case int(p.Copies) < need.Sites:
+		return fmt.Errorf("copies: %d cannot survive the loss of a site: use %d, or set survive to node", p.Copies, need.Sites)
+	case fewest < need.Voters:
+		return fmt.Errorf("copies: %d may leave a group only %d of the %d nodes that it needs: use more, or add nodes to the smallest sites",
+			p.Copies, fewest, need.Voters)
+	}
+	return nil
 }
 
 // Need returns what the policy asks of a group's voters, in a cluster with so many nodes in each site.

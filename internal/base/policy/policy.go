@@ -23,6 +23,7 @@ type Policy struct {
 	Survive   Survive
 	Protocols []plan.Protocol // those that the controller may choose from
 	Sites     []plan.Site     // those that may hold replicas
+	Copies    uint32          // in how many of those the store is to keep replicas; zero for all
 	Pin       plan.Protocol   // overrides Protocols
 	PinLeader plan.Site
 }
@@ -35,6 +36,7 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.Strings(c, 4, &p.Sites)
 	codec.Uint(c, 5, &p.Pin)
 	codec.String(c, 6, &p.PinLeader)
+	codec.Uint(c, 7, &p.Copies)
 }
 
 // A Table is all of a cluster's policies, in order of prefix.

@@ -56,7 +56,7 @@ func (p Policy) Permits(site plan.Site) bool {
 
 // Same reports whether the policies set the same bounds, whatever their prefixes.
 func (p Policy) Same(other Policy) bool {
-	return p.Survive == other.Survive && p.Pin == other.Pin && p.PinLeader == other.PinLeader &&
+	return p.Survive == other.Survive && p.Pin == other.Pin && p.PinLeader == other.PinLeader && p.Copies == other.Copies &&
 		slices.Equal(p.Protocols, other.Protocols) && slices.Equal(p.Sites, other.Sites)
 }
 
@@ -70,6 +70,9 @@ func (p Policy) over(outer Policy) Policy {
 	}
 	if len(p.Sites) == 0 {
 		p.Sites = outer.Sites
+	}
+	if p.Copies == 0 {
+		p.Copies = outer.Copies
 	}
 	if p.Pin == 0 && p.PinLeader == "" {
 		p.Pin, p.PinLeader = outer.Pin, outer.PinLeader

@@ -36,6 +36,8 @@ func conform(s *situation) decision {
 		reason = fmt.Sprintf("the policy does not allow %v", choice.Protocol)
 	case choice.Leader < 0 || !m.Bounds.Sites.Has(choice.Leader):
 		reason = "the leader's site may hold no replica"
+	case choice.Readers&^m.Bounds.Sites != 0 && s.group.Sites != 0:
+		reason = "it has left a site that was reading"
 	case failed && !m.Bounds.Available.Has(choice.Leader) && m.Bounds.Sites.Has(m.Demand.Home):
 		choice.Leader = m.Demand.Home
 		if choice.Protocol == plan.Subset {

@@ -61,6 +61,8 @@ type Settings struct {
 	NoQueueTerms bool // predict from distances alone, to show what the queue terms are worth
 	NoMerging    bool // leave neighbours apart, unless they were split only to be copied
 	Manual       bool // do nothing, so that goals, splits and merges are left to the host's owner
+
+	RepairAfter time.Duration // see rebalance.DefaultRepairAfter; zero gives that
 }
 
 // A Replica is what can be read of one of this node's replicas.

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -111,7 +112,24 @@ func (c *Controller) Explain(group plan.GroupID) *advice.Explanation {
 	if e.Decision = explainDecision(s, e.Last, best); p.enrolment.pooled() {
 		e.Decision += fmt.Sprintf("; it is priced together with %d like groups", p.enrolment.run.pooled-1)
 	}
+	e.Decision += explainSites(s, p.placer.Wish())
 	return e
+}
+
+// explainSites continues a decision with where the group's copies are, if its policy limits them.
+func explainSites(s *situation, wish place.SiteMove) string {
+	kept, world := s.group.Sites, s.view.World
+	if kept == 0 {
+		return ""
+	}
+	text := fmt.Sprintf("; its policy keeps it in %d sites: %s", kept.Len(), world.List(kept))
+	if leaving := s.view.Places.SitesOf(s.group.Plan.Replicas) &^ kept; leaving != 0 {
+		return text + "; it leaves " + world.List(leaving) + " once those have caught up"
+	}
+	if wish.To != 0 && wish.From|wish.To <= model.First(len(world.Names)) {
+		text += fmt.Sprintf("; its copy in %s may move to %s (%s)", world.List(wish.From), world.List(wish.To), wish.Reason)
+	}
+	return text
 }
 
 func siteTraffic(s *situation) (sites []advice.SiteTraffic) {

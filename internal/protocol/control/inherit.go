@@ -96,6 +96,7 @@ func (p *planner) followSpan(inherited *inheritance) {
 	}
 	if span.End < p.span.End {
 		p.chooser.ledger = p.chooser.ledger.Restart() // its credits were earned on other keys too
+		p.placer.ForgetUse()
 		right := p.bequest(keys.Span{Start: span.End, End: p.span.End}, made)
 		right.Traffic = p.traffic.Within(right.Span)
 		inherited.keep(inheritedStats{split: true, InheritedStats: right})

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -143,6 +144,7 @@ func (p *planner) evaluate() (wrote bool) {
 		p.busy = true
 	}
 	p.resize(s)
+	s = p.resite(s)
 	d := p.choose(s, w)
 	p.place(s, d, p.retime(s, d.Choice, w))
 	p.busy = p.busy || s.switching || p.placer.Waiting() || p.placer.Filling()
@@ -157,6 +159,14 @@ func (p *planner) resize(s *situation) {
 	if p.splitter.consider(s); !s.splitting {
 		p.askLeft(s)
 	}
+}
+
+// resite moves the group's copies between sites if it should, and returns its situation afterwards.
+func (p *planner) resite(s *situation) *situation {
+	if s.splitting || !p.placer.Resite(&s.group, cmp.Or(p.node.settings.RepairAfter, rebalance.DefaultRepairAfter)) {
+		return s
+	}
+	return p.situationOf(s.group)
 }
 
 // A window is the group's traffic since it was last evaluated.
@@ -175,6 +185,9 @@ func (p *planner) observe() (w window) {
 		w.arrived = observe.Sum(w.sites).Arrived
 		p.traffic.Keep(max(maxSamples/p.node.planners, minSamples))
 		p.merger.active = p.evaluated
+		for site, counts := range w.sites {
+			p.placer.Used(site, counts.Arrived.Sum(), counts.Bytes.Sum())
+		}
 	}
 	p.busy = w.arrived.Sum() > busyRate*w.elapsed.Seconds() && !p.resting() || p.replica.Switching()
 	return w

@@ -36,7 +36,8 @@ const (
 type runKey struct {
 	choice model.Choice
 	spared model.Sites
-	policy string // its prefix
+	policy string      // its prefix
+	sites  model.Sites // those that keep it, if that limits its copies
 }
 
 // A runSet is a node's runs. Those with one key divide the whole key space among them.
@@ -91,7 +92,10 @@ func (s *runSet) enrol(p *planner) {
 		return
 	}
 	current := p.replica.Plan()
-	key := runKey{view.Places.Choice(current.Goal), p.links.spared, view.Membership.Policies.For(p.span.Start).Prefix}
+	key := runKey{
+		choice: view.Places.Choice(current.Goal), spared: p.links.spared,
+		policy: view.Membership.Policies.For(p.span.Start).Prefix, sites: view.Places.Named(current.Goal.Sites...),
+	}
 	if e.epoch = current.Epoch; e.run != nil && e.run.key == key {
 		return
 	}

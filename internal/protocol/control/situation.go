@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
@@ -45,14 +46,26 @@ type situation struct {
 }
 
 // situation returns nil if this node's membership is too old to judge the group by.
-func (p *planner) situation() *situation {
-	view, goal := p.node.view, p.replica.Plan().Goal
+func (p *planner) situation() *situation { return p.situationOf(p.placer.Group(p.policy())) }
+
+// policy returns that of the group's first key. Until it has been split from keys with another, it gives up no site for that.
+func (p *planner) policy() policy.Policy {
+	view := p.node.view
+	rule := view.Membership.Policies.For(p.span.Start)
+	if rule.Copies > 0 && len(p.splitter.policyBounds(p.span)) > 0 {
+		rule.Copies = max(rule.Copies, uint32(view.Places.Kept(p.replica.Plan().Goal).Len()))
+	}
+	return rule
+}
+
+func (p *planner) situationOf(group place.Group) *situation {
+	view, goal := p.node.view, group.Plan.Goal
 	unknown := func(node plan.NodeID) bool { return !view.Places.Knows(node) }
 	if slices.ContainsFunc(goal.Replicas, unknown) || view.Home < 0 {
 		return nil
 	}
 	s := &situation{
-		view: view, group: p.placer.Group(view.Membership.Policies.For(p.span.Start)), span: p.span,
+		view: view, group: group, span: p.span,
 		ledFor: view.Clock.Since(p.since), recent: p.traffic.Recent(view.World),
 		choice: view.Places.Choice(goal), timing: timingOf(view, goal),
 		switching: p.replica.Switching(), fled: p.lastSwitch.fled(),

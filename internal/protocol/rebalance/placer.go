@@ -48,6 +48,8 @@ type Placer struct {
 	newcomers plan.Nodes    // where it has asked for replicas that have yet to catch up
 	filling   clock.Instant // when it asked for the last of them
 	waiting   bool          // see Waiting
+
+	siting siting
 }
 
 // Lead returns a Placer for a group whose replica has been added. Close it when the node stops leading.
@@ -149,20 +151,23 @@ func (p *Placer) Update() {
 	}
 	p.moving = cmp.Or(p.moving, now)
 	p.moves = slices.DeleteFunc(slices.Clone(p.moves), func(m place.Move) bool {
-		return !current.Goal.Replicas.Has(m.From) || !p.view.Places.Active(m.To) ||
+		left := len(current.Goal.Sites) > 0 && !slices.Contains(current.Goal.Sites, p.view.SiteOf(m.From))
+		return left || !current.Goal.Replicas.Has(m.From) || !p.view.Places.Active(m.To) ||
 			p.view.Condition(p.replica, m.To) >= place.Down || now.Sub(p.moving) > MoveTimeout
 	})
 }
 
 // Group describes the group, under a policy, to package place.
 func (p *Placer) Group(rule policy.Policy) place.Group {
-	return place.Group{
+	g := place.Group{
 		ID: p.replica.Group(), Policy: rule, Plan: p.replica.Plan(), Leader: p.view.Self, Moves: p.moves,
 		Stalled:   p.awaiting != 0 && p.view.Clock.Since(p.awaiting) > votersTimeout,
 		Crowded:   p.crowded(),
 		Burdens:   p.burdens,
 		Condition: func(node plan.NodeID) place.Condition { return p.view.Condition(p.replica, node) },
 	}
+	p.fitSites(&g)
+	return g
 }
 
 func (p *Placer) burdens(node plan.NodeID) bool {
@@ -235,7 +240,7 @@ func (p *Placer) Why(g *place.Group, node plan.NodeID) string {
 			return "lost"
 		}
 	}
-	return "missing"
+	return p.whyThere()
 }
 
 // A Relief is what a group must do, besides moving replicas, for a node that has too much load.

@@ -10,6 +10,7 @@
 // Each group that the node leads has a Placer, which
 //
 //   - turns the group's plan into a layout of nodes, and carries out the moves that it is asked for (placer.go);
+//   - chooses its sites, if its policy limits its copies (sites.go);
 //   - reserves what a change would add to other nodes, through its Claimant (claims.go);
 //   - proposes a leader in another site, when this node is saturated or leads too many groups (spill.go).
 //
@@ -35,6 +36,9 @@ import (
 
 // reportLifetime is how long a peer's load report is believed.
 const reportLifetime = time.Second
+
+// sizingDisk is what a node reports until it knows how much it holds.
+var sizingDisk = place.Disk{Known: true}
 
 // A Replica is what can be read of one of the node's replicas. Lag and Switching are asked only of one that leads.
 type Replica interface {
@@ -78,6 +82,7 @@ type Balancer struct {
 	shedder      shedder
 	reservations reservations
 	quota        quota
+	crossings    crossings
 	fullest      float64             // the most bytes that a neighbour holds
 	fills        map[plan.NodeID]int // how many of the groups that it leads are getting a new replica on each node
 	placers      int                 // how many are open, which is how many groups the node leads
@@ -127,7 +132,7 @@ func (b *Balancer) Report(r *advice.LoadReport, peers int) {
 	b.load.measure(b.shedder.moving())
 	r.Load, r.Disk, r.Price, r.Offer = b.load.total, b.load.disk, b.load.price(), b.reservations.offer(peers)
 	if b.load.sizing() { // it offers no room, or its neighbours would fill it
-		r.Disk = place.Disk{Known: true}
+		r.Disk = sizingDisk
 	}
 }
 
@@ -137,7 +142,7 @@ func (b *Balancer) Balance() {
 	nodes := b.view.Places.Neighbours(b.view.Self)
 	b.out.Watch = append(b.out.Watch, nodes...)
 	around := b.shedder.neighbourhood(nodes)
-	b.fullest = 0
+	b.fullest, b.crossings.surveyed = 0, 0
 	for _, n := range around.neighbours {
 		b.fullest = max(b.fullest, n.Load.Bytes)
 	}

@@ -200,6 +200,13 @@ func moveOnto(goal plan.Layout, replicas plan.Nodes, siteOf func(plan.NodeID) pl
 			twins[id], unvoting = candidates[i], unvoting.Without(candidates[i])
 		}
 	}
+	if len(goal.Sites) > 0 { // the neighbour may keep its copies in other sites
+		for _, id := range slices.Concat(goal.Voters, goal.Readers) {
+			if twins[id] == 0 && len(unvoting) > 0 {
+				twins[id], unvoting = unvoting[0], unvoting[1:]
+			}
+		}
+	}
 	move := func(nodes plan.Nodes) (moved plan.Nodes) {
 		for _, id := range nodes {
 			moved = moved.With(twins[id]) // zero if it has no twin, which makes the layout invalid

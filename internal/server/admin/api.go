@@ -209,6 +209,7 @@ type Policy struct {
 	Survive   string      `json:"survive,omitempty"`
 	Protocols []string    `json:"protocols,omitempty"`
 	Sites     []plan.Site `json:"sites,omitempty"`
+	Copies    uint32      `json:"copies,omitempty"`
 	Pin       string      `json:"pin,omitempty"`
 	PinLeader plan.Site   `json:"pin_leader,omitempty"`
 }
@@ -227,6 +228,7 @@ type (
 		Survive   *string      `json:"survive,omitempty"`
 		Protocols *[]string    `json:"protocols,omitempty"`
 		Sites     *[]plan.Site `json:"sites,omitempty"`
+		Copies    *uint32      `json:"copies,omitempty"`
 		// Pin, if not empty, is set in the same step, since the rest may be valid only with it. It is not waited for.
 		Pin       string    `json:"pin,omitempty"`
 		PinLeader plan.Site `json:"pin_leader,omitempty"`

@@ -29,6 +29,9 @@ func checkPolicies(ctx context.Context, l *loop.Loop, listed []Policy) error {
 		if err != nil {
 			return err
 		}
+		if err := checkVersion(ctx, l, p); err != nil {
+			return err
+		}
 		table = table.With(p)
 	}
 	if err := policy.CheckChange(r.Policies, table, r.Census(), r.Census()); err != nil {
@@ -39,7 +42,10 @@ func checkPolicies(ctx context.Context, l *loop.Loop, listed []Policy) error {
 
 // Request returns the request that sets a policy whole.
 func (p Policy) Request() PolicyRequest {
-	return PolicyRequest{Prefix: p.Prefix, Survive: &p.Survive, Protocols: &p.Protocols, Sites: &p.Sites, Pin: p.Pin, PinLeader: p.PinLeader}
+	return PolicyRequest{
+		Prefix: p.Prefix, Survive: &p.Survive, Protocols: &p.Protocols, Sites: &p.Sites, Copies: &p.Copies,
+		Pin: p.Pin, PinLeader: p.PinLeader,
+	}
 }
 
 // Parse returns the policy that is listed.

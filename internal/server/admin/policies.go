@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -47,7 +48,7 @@ func describePolicies(r *membership.View) []Policy {
 // DescribePolicy spells a policy as the API does.
 func DescribePolicy(p policy.Policy) Policy {
 	listed := Policy{
-		Prefix: Quote(p.Prefix), Survive: p.Survive.String(), Sites: p.Sites,
+		Prefix: Quote(p.Prefix), Survive: p.Survive.String(), Sites: p.Sites, Copies: p.Copies,
 		Pin: p.Pin.String(), PinLeader: p.PinLeader,
 	}
 	for _, protocol := range p.Protocols {
@@ -98,16 +99,22 @@ func (request PolicyRequest) parse() (given policy.Policy, err error) {
 	if request.Sites != nil {
 		given.Sites = slices.Compact(slices.Sorted(slices.Values(*request.Sites)))
 	}
+	if request.Copies != nil {
+		given.Copies = *request.Copies
+	}
 	given.PinLeader = request.PinLeader
 	return given, nil
 }
 
 func setPolicy(ctx context.Context, l *loop.Loop, request PolicyRequest) ([]Policy, error) {
-	if request.Survive == nil && request.Protocols == nil && request.Sites == nil {
-		return nil, bad("nothing to set; give survive, protocols or sites")
+	if request.Survive == nil && request.Protocols == nil && request.Sites == nil && request.Copies == nil {
+		return nil, bad("nothing to set; give survive, protocols, sites or copies")
 	}
 	given, err := request.parse()
 	if err != nil {
+		return nil, err
+	}
+	if err := checkVersion(ctx, l, given); err != nil {
 		return nil, err
 	}
 	return editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) {
@@ -123,7 +130,18 @@ func setPolicy(ctx context.Context, l *loop.Loop, request PolicyRequest) ([]Poli
 		if request.Sites != nil {
 			p.Sites = given.Sites
 		}
+		if request.Copies != nil {
+			p.Copies = given.Copies
+		}
 	})
+}
+
+// checkVersion refuses a limit on copies while the last release may still run. Its leaders would add the others back.
+func checkVersion(ctx context.Context, l *loop.Loop, p policy.Policy) error {
+	if p.Copies == 0 || l.Membership().Active(version.RowChecksums) || freshMembership(ctx, l).Active(version.RowChecksums) {
+		return nil
+	}
+	return registry.Refusal("copies: the upgrade has not been finalized: run `shapeshift finalize` first")
 }
 
 func removePolicy(ctx context.Context, l *loop.Loop, request PrefixRequest) ([]Policy, error) {

@@ -194,9 +194,13 @@ func PrintPolicies(w io.Writer, policies []Policy) error {
 		_, err := fmt.Fprintln(w, "No policies: any protocol, and a replica in every site.")
 		return err
 	}
-	t := newTable(w, "PREFIX", "SURVIVE", "PROTOCOLS", "SITES", "PIN", "PINNED LEADER")
+	t := newTable(w, "PREFIX", "SURVIVE", "PROTOCOLS", "SITES", "PIN", "PINNED LEADER", "COPIES")
 	for _, p := range policies {
-		t.row(cmp.Or(p.Prefix, "(all keys)"), p.Survive, commas(p.Protocols), commas(p.Sites), p.Pin, p.PinLeader)
+		copies := ""
+		if p.Copies > 0 {
+			copies = fmt.Sprint(p.Copies)
+		}
+		t.row(cmp.Or(p.Prefix, "(all keys)"), p.Survive, commas(p.Protocols), commas(p.Sites), p.Pin, p.PinLeader, copies)
 	}
 	return t.Flush()
 }

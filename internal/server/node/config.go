@@ -62,8 +62,9 @@ type Config struct {
 	ClockError      time.Duration // zero if no answer may rest on the wall clock, or with AutoClockError
 	AutoClockError  bool          // the kernel gives that bound
 	MaxRequestBytes int
-	MaxTxnOps       int   // zero for the default
-	MaxRangeBytes   int64 // zero for the default
+	MaxTxnOps       int           // zero for the default
+	MaxRangeBytes   int64         // zero for the default
+	RepairAfter     time.Duration // likewise
 
 	NoQueueTerms, NoMerging bool
 	// ReadLag is the knob of that name. It gives up the order between unrelated keys, and is only for checking the rest.
@@ -100,6 +101,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("--max-txn-ops must be from %d to %d", etcdapi.DefaultMaxTxnOps, etcdapi.HighestMaxTxnOps)
 	case c.MaxRangeBytes != 0 && (c.MaxRangeBytes < leastRangeBytes || c.MaxRangeBytes > mostRangeBytes):
 		return fmt.Errorf("--max-range-bytes must be from %d to %d", leastRangeBytes, mostRangeBytes)
+	case c.RepairAfter != 0 && c.RepairAfter < time.Second:
+		return errors.New("--repair-after must be at least 1s")
 	case c.AdvertisePeer != "" && c.ListenPeer == "":
 		return errors.New("--advertise-peer needs --listen-peer")
 	case strings.ContainsAny(c.Site, ", \t\n"):

@@ -42,18 +42,33 @@ func (m *Model) PredictTimed(c Choice, t Timing, latencies Flows) {
 	readers := m.Readers(c)
 	window := m.stable(c.Leader, c, t)
 	for site := range latencies {
-		write := m.write(site, c, t)
-		latency := Mix{Reads: m.read(site, c.Leader, readers, window), Writes: write, Shared: write}
+		entry := m.entry(site)
+		write := m.write(entry, c, t)
+		latency := Mix{Reads: m.read(entry, c.Leader, readers, window), Writes: write, Shared: write}
 		if c.Pledged {
-			latency.Reads += m.gate(site, c, t)
+			latency.Reads += m.gate(entry, c, t)
 		}
-		local := processing(m.World.Queues[site].Busy)
+		local := m.World.Trip(site, entry) + processing(m.World.Queues[site].Busy)
 		latency = latency.Plus(1, m.Demand.Extra).Plus(local, Mix{1, 1, 1})
 		latencies[site] = Mix{max(latency.Reads, 0), max(latency.Writes, 0), max(latency.Shared, 0)}
 		if m.sharing != nil {
 			latencies[site] = latencies[site].Plus(1, m.mismatch(site, latencies[site]))
 		}
 	}
+}
+
+// entry returns the site where another's requests enter the group. That is the nearest with a replica, whatever its roles.
+func (m *Model) entry(site int) int {
+	if m.Bounds.Sites.Has(site) {
+		return site
+	}
+	nearest := -1
+	for other := range m.Bounds.Live.All() {
+		if nearest < 0 || m.World.RTT[site][other] < m.World.RTT[site][nearest] {
+			nearest = other
+		}
+	}
+	return nearest
 }
 
 // Mean returns the mean latency of the group's operations, or zero if there are none.

@@ -104,6 +104,9 @@ func (m *Monitor) siteIsDown(node plan.NodeID, linked plan.Nodes) bool {
 // Alive reports whether a node is being heard from.
 func (v *View) Alive(node plan.NodeID) bool { return v.peers.Health(node).Alive() }
 
+// DownFor returns for how long a node has not been heard from, or zero if it is not down.
+func (v *View) DownFor(node plan.NodeID) time.Duration { return v.peers.DownFor(node) }
+
 // Troubled reports whether a node is down or degraded, or lately was.
 func (v *View) Troubled(node plan.NodeID) bool { return v.conditions.outages[node] != nil }
 

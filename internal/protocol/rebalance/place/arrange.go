@@ -36,6 +36,7 @@ const (
 type Group struct {
 	ID        plan.GroupID
 	Policy    policy.Policy
+	Sites     model.Sites // those that are to keep it, if the policy limits its copies; otherwise none
 	Plan      *plan.Plan
 	Leader    plan.NodeID // the node that leads it now
 	Moves     Moves
@@ -50,7 +51,8 @@ type Group struct {
 // Bounds returns what the group has to choose from. Backlogged sites answer, but cannot keep up.
 // A site can stay backlogged for long after its replica has caught up, so a pin of the leader goes by the replica alone.
 func (m *Map) Bounds(g *Group, backlogged model.Sites) model.Bounds {
-	b := model.Bounds{Sites: m.Permitted(g.Policy), Voters: 3}
+	b := model.Bounds{Voters: 3}
+	b.Sites, _ = m.holding(g)
 	for _, protocol := range plan.Protocols {
 		if g.Policy.Allows(protocol) {
 			b.Protocols = append(b.Protocols, protocol)
@@ -111,12 +113,12 @@ type arrangement struct {
 	group   *Group
 	choice  model.Choice
 	need    plan.Need
-	sites   model.Sites
+	sites   model.Sites     // those whose replicas may take roles
 	serving [][]plan.NodeID // for each site, the replicas that may take roles, best first
 	layout  plan.Layout
 }
 
-// Arrange returns the layout that carries out a choice, whose leader must be in a permitted site.
+// Arrange returns the layout that carries out a choice, whose leader must be in one of the group's Bounds.Sites.
 //
 // A replica moves in two stages. The newcomer first joins as a learner, and takes over the roles of
 // the old replica only once it has caught up. So no site is without its reader meanwhile, and no
@@ -125,12 +127,17 @@ type arrangement struct {
 // While nodes are down, the layout may have fewer voters than the policy needs. That is safe, since
 // plan.Next will not take a group there. If that holds up a move to other sites, see mend.
 func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, backlogged model.Sites) plan.Layout {
-	a := arrangement{Map: m, group: g, choice: c, need: g.Policy.Need(m.nodes), sites: m.Permitted(g.Policy)}
-	a.layout.Protocol = c.Protocol
+	a := arrangement{Map: m, group: g, choice: c, need: g.Policy.Need(m.nodes)}
+	var filling model.Sites
+	a.sites, filling = m.holding(g)
+	a.layout.Protocol, a.layout.Sites = c.Protocol, m.Names(g.Sites)
 	a.serving = make([][]plan.NodeID, len(m.Sites))
 	wanted := a.wanted()
 	for site := range a.sites.All() {
 		a.fillSite(site, wanted[site])
+	}
+	for site := range filling.All() {
+		a.fillSite(site, 1)
 	}
 	a.layout.Replicas = plan.NewNodes(a.layout.Replicas...)
 	a.layout.Leader = a.leader()
@@ -231,7 +238,7 @@ func (a *arrangement) fillSite(site, wanted int) {
 			serving[i], leaving = old, leaving[1:]
 		}
 	}
-	slices.SortStableFunc(serving, a.byMerit)
+	slices.SortStableFunc(serving, a.group.byMerit)
 	a.serving[site] = serving
 	a.layout.Replicas = slices.Concat(a.layout.Replicas, staying, serving)
 }
@@ -254,15 +261,15 @@ func (a *arrangement) held(site int) []plan.NodeID {
 		nodes = nodes.With(move.To)
 	}
 	nodes = slices.DeleteFunc(nodes, func(node plan.NodeID) bool { return a.Site(node) != site })
-	slices.SortStableFunc(nodes, a.byMerit)
+	slices.SortStableFunc(nodes, a.group.byMerit)
 	return nodes
 }
 
 // byMerit puts first the replicas that answer, and among them those that already have roles.
-func (a *arrangement) byMerit(x, y plan.NodeID) int {
-	goal := &a.group.Plan.Goal
+func (g *Group) byMerit(x, y plan.NodeID) int {
+	goal := &g.Plan.Goal
 	demerit := func(node plan.NodeID) int {
-		switch condition := a.group.Condition(node); {
+		switch condition := g.Condition(node); {
 		case condition >= Down && !goal.Voters.Has(node):
 			return 6
 		case condition >= Down:

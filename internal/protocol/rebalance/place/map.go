@@ -83,6 +83,24 @@ func (m *Map) SitesOf(nodes plan.Nodes) model.Sites {
 	return sites
 }
 
+// Names returns those of some sites, in order.
+func (m *Map) Names(sites model.Sites) (names []plan.Site) {
+	for site := range sites.All() {
+		names = append(names, m.Sites[site])
+	}
+	return names
+}
+
+// Named is the inverse of Names. It leaves out the sites that it does not know.
+func (m *Map) Named(names ...plan.Site) (sites model.Sites) {
+	for _, name := range names {
+		if site := slices.Index(m.Sites, name); site >= 0 {
+			sites |= model.Only(site)
+		}
+	}
+	return sites
+}
+
 // Active reports whether a node may be given replicas.
 func (m *Map) Active(node plan.NodeID) bool {
 	s, known := m.positions[node]

@@ -9,7 +9,7 @@ import (
 // outOfReach reports whether the group votes in a site that its policy bars, and must go on doing so because too few
 // of the layout's voters are up.
 func (a *arrangement) outOfReach() bool {
-	if a.SitesOf(a.group.Plan.Voters)&^a.sites == 0 {
+	if a.SitesOf(a.group.Plan.Voters)&^a.Permitted(a.group.Policy) == 0 {
 		return false
 	}
 	up := slices.DeleteFunc(slices.Clone(a.layout.Voters), func(node plan.NodeID) bool {
@@ -26,6 +26,7 @@ func (a *arrangement) mend() {
 		return node != a.group.Leader && (!a.member(node) || a.group.Condition(node) == Lost)
 	}
 	mended := plan.Layout{Protocol: p.Goal.Protocol, Leader: a.group.Leader, Replicas: p.Replicas, Voters: p.Voters}
+	mended.Sites = a.layout.Sites
 	for _, node := range p.Replicas {
 		if !gone(node) {
 			continue
