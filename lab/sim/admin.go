@@ -33,6 +33,12 @@ func (o *operator) setPolicy() string {
 	if sites := shuffled(o.world, o.members.Sites()); o.chance(0.7) {
 		p.Sites = slices.Sorted(slices.Values(sites[:min(len(sites), pick(o.world, 1, 2, 2, 3, 3, 3, 4))]))
 	}
+	if o.scenario.fewCopies {
+		p.Copies = pick[uint32](o.world, 0, 1, 2, 3, 3, 3, 4)
+		if o.chance(0.6) {
+			p.Sites = nil
+		}
+	}
 	if o.publish(func(next *membership.View) { next.Policies = next.Policies.With(p) }) {
 		o.note("policy", "%+v", p)
 	}

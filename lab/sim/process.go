@@ -139,7 +139,7 @@ func (p *process) open(founds bool) (err error) {
 		Self: p.id, Membership: d.members, Store: p.store, Recovery: recovery, Env: p, NewID: p.machine.boots == 0,
 		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: keep, Warm: warm, ConfirmsHolds: p.scenario.holds,
 		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes, Knobs: &p.knobs,
-		Control:       control.Settings{Manual: !p.scenario.controlled},
+		Control:       control.Settings{Manual: !p.scenario.controlled, RepairAfter: p.scenario.repairAfter},
 		AnyLayout:     !p.scenario.sturdy && !p.scenario.controlled,
 		Proposed:      p.checkChange,
 		CheckInterval: p.checks.interval, Evidence: p.machine.keepEvidence,

@@ -156,5 +156,5 @@ func (p *process) obeysPolicy(r *replica.Replica) error {
 	if has.voters < need.voters || has.sites < need.sites || slices.ContainsFunc(state.Plan.Replicas, forbidden) {
 		return fmt.Errorf("a group does not obey the policy %+v: %s", known.Policies.For(state.Span.Start), describeReplica(r))
 	}
-	return nil
+	return keepsItsCopies(r, known)
 }

@@ -90,6 +90,8 @@ func TestBadMemory(t *testing.T) { playSeeds(t, RunBadMemory, share()/8) }
 
 func TestRanges(t *testing.T) { playSeeds(t, RunRanges, share()/16) }
 
+func TestCopies(t *testing.T) { playSeeds(t, RunCopies, share()/100) }
+
 // TestBorrowedSegments has the stores leave their values in the logs' segments.
 func TestBorrowedSegments(t *testing.T) { playSeeds(t, RunBorrowing, share()/8) }
 
