@@ -108,6 +108,9 @@ func (n *nodeLoad) measure(moving bool) {
 		}
 		work := weight * (r.readRate + entryWork*r.entryRate)
 		r.load = r.leading.Plus(1, place.Load{Replicas: 1, Work: work, Bytes: bytes})
+		if r.growing() {
+			n.total.Loading++
+		}
 		n.total, n.leadingWork = n.total.Plus(1, r.load), n.leadingWork+r.leading.Work
 	}
 	if math.Abs(n.total.Work-n.steadyWork) > workChange*n.steadyWork && !moving {

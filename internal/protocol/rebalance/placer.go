@@ -161,6 +161,7 @@ func (p *Placer) Update() {
 func (p *Placer) Group(rule policy.Policy) place.Group {
 	g := place.Group{
 		ID: p.replica.Group(), Policy: rule, Plan: p.replica.Plan(), Leader: p.view.Self, Moves: p.moves,
+		Bytes:     float64(p.replica.Usage().TotalBytes),
 		Stalled:   p.awaiting != 0 && p.view.Clock.Since(p.awaiting) > votersTimeout,
 		Crowded:   p.crowded(),
 		Burdens:   p.burdens,

@@ -184,7 +184,7 @@ func (s *shedder) choose(n *neighbourhood, except []plan.GroupID) []place.Offloa
 	if unsettled && !s.inAnchorSite() && !n.urgent { // the anchor site's moves may even this one out too
 		return nil
 	}
-	if len(offloads) > 0 && offloads[0].To == 0 && (unsettled || !s.inAnchorSite()) { // or every site would split one
+	if len(offloads) > 0 && offloads[0].To == 0 && (unsettled || !s.mayHalve(offloads[0].Group)) {
 		return nil
 	}
 	if s.premature() {
@@ -206,6 +206,12 @@ func (s *shedder) delay(n *neighbourhood, offloads []place.Offload) time.Duratio
 
 func (s *shedder) inAnchorSite() bool {
 	return s.view.Home == s.view.Places.AnchorSite(model.First(len(s.view.Places.Sites)))
+}
+
+// mayHalve reports whether this node is one that asks for a group to be halved. Where the rows are alike, every site would.
+func (s *shedder) mayHalve(group plan.GroupID) bool {
+	r := s.load.byGroup[group]
+	return s.inAnchorSite() || place.Loose(r.Plan().Goal, r.load.Bytes)
 }
 
 // routine reports whether an offload evens out work and can wait. The half of a busy group cannot: it was split off
@@ -291,6 +297,7 @@ func (s *shedder) candidates(except []plan.GroupID) (candidates []place.Candidat
 		default:
 			c := place.Candidate{Group: r.Group(), Replicas: p.Replicas, Load: r.load, Leading: r.leading, Growing: r.growing()}
 			c.Load.Work, c.Leading.Work = leverage*c.Load.Work, leverage*c.Leading.Work
+			c.Loose = place.Loose(p.Goal, r.load.Bytes)
 			c.Recent = r.moved && s.view.Clock.Since(r.added) < minResidence
 			candidates = append(candidates, c)
 		}

@@ -38,6 +38,7 @@ type Group struct {
 	Policy    policy.Policy
 	Sites     model.Sites // those that are to keep it, if the policy limits its copies; otherwise none
 	Plan      *plan.Plan
+	Bytes     float64
 	Leader    plan.NodeID // the node that leads it now
 	Moves     Moves
 	Stalled   bool // it has been waiting for its goal's voters for some time

@@ -16,6 +16,7 @@ type Load struct {
 	Leaders  float64
 	Work     float64 // each second, in units of a local read
 	Bytes    float64
+	Loading  float64 // how many a bulk load is filling
 }
 
 // Idle reports whether the replicas have so little work that only their number matters.
@@ -27,6 +28,7 @@ func (l Load) Plus(times float64, other Load) Load {
 	l.Leaders += times * other.Leaders
 	l.Work += times * other.Work
 	l.Bytes += times * other.Bytes
+	l.Loading += times * other.Loading
 	return l
 }
 
@@ -36,6 +38,7 @@ func (l *Load) Code(c *codec.Coder) {
 	codec.Float(c, 2, &l.Leaders)
 	codec.Float(c, 3, &l.Work)
 	codec.Float(c, 4, &l.Bytes)
+	codec.Float(c, 5, &l.Loading)
 }
 
 // A Candidate is a replica that its node could give up.
@@ -46,6 +49,7 @@ type Candidate struct {
 	Leading  Load // the part of Load that passes with the leadership; zero unless this replica leads
 	Recent   bool // it has only just been moved here
 	Growing  bool // a bulk load is filling it, so it goes only to a node with far fewer bytes
+	Loose    bool // see the function
 }
 
 // A Donor is a node that may have too much.
@@ -224,5 +228,5 @@ func (m *Map) offload(self plan.NodeID, c Candidate, to plan.NodeID) (Offload, b
 	}
 	anchor := m.anchor(c.Replicas)
 	offload := Offload{Group: c.Group, To: to, Load: c.Load, Bytes: max(int64(c.Load.Bytes), minMoveBytes)}
-	return offload, anchor == self || m.near(anchor, to, c.Group) || !m.near(anchor, self, c.Group)
+	return offload, c.Loose || anchor == self || m.near(anchor, to, c.Group) || !m.near(anchor, self, c.Group)
 }

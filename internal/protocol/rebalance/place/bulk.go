@@ -19,6 +19,9 @@ const (
 	fewBytes, fewReplicas = 256 << 20, 3
 	// No gap in bytes is worth a move unless it is this wide, and no smaller replica is split to close one.
 	minByteGap = 64 << 20
+	// Neighbours with gigabytes are even if they differ by this share. Such gaps add up along a row, and the fullest disk
+	// decides how much a site can hold.
+	evenInBytes = 0.06
 	// A replica that does this share of its node's work may go however little that node has left.
 	hot = 1.0 / 8
 
@@ -61,9 +64,13 @@ func (s *shedding) fits(o Offload, to Neighbour) bool {
 		return true
 	}
 	after := to.Load.Plus(1, o.Load)
-	share := after.Replicas <= ceiling*s.mean.Replicas+fewReplicas && after.Bytes <= ceiling*s.mean.Bytes+fewBytes
+	narrowsGap := s.bulky() && after.Bytes < s.Load.Bytes
+	share := (after.Replicas <= ceiling*s.mean.Replicas+fewReplicas || narrowsGap) && after.Bytes <= ceiling*s.mean.Bytes+fewBytes
 	return to.Disk.After(o.Load.Bytes).roomy(after) && (share || s.Disk.cramped(s.Load))
 }
+
+// bulky reports whether the nodes hold a few large groups. Their number then says little of their bytes.
+func (s *shedding) bulky() bool { return s.mean.Bytes > s.mean.Replicas*fewBytes/2 }
 
 // pays reports whether the work that an offload takes away is worth its snapshots.
 func (s *shedding) pays(o Offload, to Load) bool {
@@ -105,7 +112,12 @@ func (s *shedding) evenBytes() {
 }
 
 // byteTolerance returns by how many bytes two nodes may differ, and be even.
-func (s *shedding) byteTolerance() float64 { return max(even*s.mean.Bytes, minByteGap) }
+func (s *shedding) byteTolerance() float64 {
+	if s.mean.Loading > 0 { // the nodes fill in turn, so smaller gaps come and go
+		return max(even*s.mean.Bytes, minByteGap)
+	}
+	return max(evenInBytes*s.mean.Bytes, min(even*s.mean.Bytes, fewBytes), minByteGap)
+}
 
 // keepsBytesEven reports whether an offload gives its receiver no reason to move an idle replica back.
 func (s *shedding) keepsBytesEven(o Offload, to Load) bool {
@@ -113,7 +125,7 @@ func (s *shedding) keepsBytesEven(o Offload, to Load) bool {
 }
 
 // levelBytes closes the smaller gaps in bytes, such as a bulk load leaves. It moves only idle replicas, which upsets
-// nothing else. An idle node whose replicas are all too large for the gap has one of them halved.
+// nothing else. A node whose replicas are all too large for the gap has one of them halved, if it is idle or they are bulky.
 func (s *shedding) levelBytes() {
 	poorest := func() (to *Neighbour, gap float64) {
 		slices.SortStableFunc(s.neighbours, func(a, b Neighbour) int { return cmp.Compare(a.Load.Bytes, b.Load.Bytes) })
@@ -142,7 +154,7 @@ func (s *shedding) levelBytes() {
 			s.give(offload, to)
 		}
 	}
-	if coarse != 0 && len(s.offloads) == 0 && !s.Shedding && s.Load.Idle() {
+	if coarse != 0 && len(s.offloads) == 0 && !s.Shedding && (s.Load.Idle() || s.bulky() && s.mean.Loading == 0) {
 		s.offloads = []Offload{{Group: coarse}}
 	}
 }

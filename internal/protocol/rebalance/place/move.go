@@ -23,6 +23,11 @@ func (moves Moves) leaves(node plan.NodeID) bool {
 	return slices.ContainsFunc(moves, func(m Move) bool { return m.From == node })
 }
 
+// Loose reports whether each of a group's replicas moves alone, and to any node of its site. Where groups keep to some sites,
+// the rows hold different groups, so a move that evens out one row would upset the others. Large groups are too few to
+// give a node many peers by that.
+func Loose(goal plan.Layout, bytes float64) bool { return len(goal.Sites) > 0 && bytes > minByteGap }
+
 // Start returns the group's moves with one more, unless its site has one already.
 //
 // When the replica that marks the group's place moves, the others follow if they would be left out of
@@ -31,7 +36,7 @@ func (moves Moves) leaves(node plan.NodeID) bool {
 func (m *Map) Start(g *Group, move Move, together bool) Moves {
 	replicas, moves := g.Plan.Goal.Replicas, slices.Clone(g.Moves)
 	valid := replicas.Has(move.From) && m.Site(move.From) == m.Site(move.To)
-	if !valid || !m.add(&moves, g, move) || move.From != m.anchor(replicas) {
+	if !valid || !m.add(&moves, g, move) || move.From != m.anchor(replicas) || Loose(g.Plan.Goal, g.Bytes) {
 		return moves
 	}
 	anchorSite, places := m.Site(move.To), m.positions[move.To].rank-m.positions[move.From].rank
