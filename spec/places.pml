@@ -4,6 +4,7 @@
  *
  * There is one segment, with the values of ROWS rows. A row is absent, has its value, or has a place in the segment. The
  * store keeps writes in order, and a crash leaves them as they were at some flush. The log would then put the rows again.
+ * The segment of an import is written in the same way, but its rows do not pass through the backlog.
  */
 
 #include "rules.pml"
@@ -19,7 +20,8 @@ mtype = {
 	copy_if_present,   /* A value is copied to a row only if that still has its place. */
 	log_keeps_off,     /* The log reuses no file to which the store has a link, */
 	store_keeps_off,   /* and the store gives the log none that it still has. */
-	closed_at_boot     /* A segment of an earlier boot is closed: it may be a copy of the log's file. */
+	closed_at_boot,    /* A segment of an earlier boot is closed: it may be a copy of the log's file. */
+	close_after_import /* No pass waits for an import, so its segment is closed only once Pebble has its rows. */
 }
 
 /* Bounds: ROWS and CRASHES. */
@@ -43,9 +45,12 @@ byte seen;                 /* the set of rows that have places for the one reade
 byte draining = NONE;      /* a row that has been given a place, and that Pebble has yet to take */
 byte moving = NONE;        /* a row whose value has been read, to be copied */
 byte phase, next, crashes; /* next is the row that the pass is at */
+bool importing;            /* that row is an import's */
 bool linked, link_synced, closed, retired, overwritten;
 hidden byte i;
 
+#define may_close implies(keeps(close_after_import), !importing)
+#define drained   (draining == NONE || importing)
 #define readable(r) (linked && !overwritten && r < written && r < copy_has)
 
 inline flush() {
@@ -65,7 +70,7 @@ inline crash(copied) {
 		:: else
 		fi
 	}
-	seen = 0; draining = NONE; moving = NONE; phase = IDLE; next = 0
+	seen = 0; draining = NONE; importing = false; moving = NONE; phase = IDLE; next = 0
 }
 
 active [ROWS] proctype Row() {
@@ -78,7 +83,8 @@ end:
 		implies(keeps(place_if_open), !closed);
 		draining = _pid
 	}
-	:: d_step { draining == _pid; row[_pid] = PLACE; draining = NONE }
+	:: d_step { draining == _pid && !closed; importing = true }
+	:: d_step { draining == _pid; row[_pid] = PLACE; draining = NONE; importing = false }
 	:: d_step { row[_pid] != ABSENT && draining != _pid; row[_pid] = ABSENT; dropped = dropped | only(_pid) }
 	:: d_step { row[_pid] == PLACE && phase != EMPTIED; seen = seen | only(_pid) }
 	:: d_step {
@@ -97,13 +103,13 @@ end:
 	:: d_step { synced < written; synced = written }
 	:: d_step { !retired && !linked && phase == IDLE; linked = true; closed = false; copy_has = ROWS }
 	:: d_step { linked != link_synced; link_synced = linked }
-	:: d_step { !retired && synced == written; retired = true; closed = true; overwritten = !linked || !keeps(log_keeps_off) }
+	:: d_step { !retired && synced == written && may_close; retired = true; closed = true; overwritten = !linked || !keeps(log_keeps_off) }
 
 	/* The store. */
 	:: d_step { flush() }
-	:: d_step { linked && !closed; closed = true }
+	:: d_step { linked && !closed && may_close; closed = true }
 	:: d_step { seen != 0; seen = 0 }
-	:: d_step { phase == IDLE && linked && closed && implies(keeps(drain_before_pass), draining == NONE); phase = COPY; next = 0 }
+	:: d_step { phase == IDLE && linked && closed && implies(keeps(drain_before_pass), drained); phase = COPY; next = 0 }
 	:: d_step { phase == COPY && moving == NONE && next < ROWS; moving = (row[next] == PLACE -> next : NONE); next++ }
 	:: d_step { phase == COPY && moving == NONE && next < ROWS; next++ } /* what is copied is a matter of policy */
 	:: d_step {

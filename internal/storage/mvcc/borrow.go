@@ -29,17 +29,19 @@ import (
 //   - A row is given a place only if the bytes there and the link are durable, and the segment is open.
 //   - A segment is given up only after a pass over all rows, begun once it was closed, has found no place in it; the store has
 //     flushed since; and the readers that began before the end of that pass have ended.
+//   - An import's segment is closed only once all its rows are in Pebble.
 //   - A file is written over only once both the log and the store have let go of it.
 
 // The states of a segment, in order.
 const (
-	segmentOpen    = iota // new rows may be given places in it
-	segmentClosed         // they may not
-	segmentEmptied        // no row has a place in it, even after a crash, but earlier readers may still see some
+	segmentImporting = iota - 1 // an import is adding the rows that have places in it, and nothing else may close it
+	segmentOpen                 // new rows may be given places in it
+	segmentClosed               // they may not
+	segmentEmptied              // no row has a place in it, even after a crash, but earlier readers may still see some
 )
 
-// A segment is one of the log's files, to which the store has a link of the same name. That name begins with its
-// number, in hexadecimal.
+// A segment is one of the log's files, to which the store has a link of the same name, or else an import's (spool.go). Its name
+// begins with its number, in hexadecimal.
 type segment struct {
 	number uint64
 	name   string
@@ -72,6 +74,9 @@ type borrowed struct {
 	epoch   atomic.Pointer[epoch]
 	// changed is a guess at the bytes that have become garbage since the last pass. It only says when to make the next.
 	changed atomic.Int64
+
+	lastSpooled atomic.Uint64 // the highest number that an import's segment has had
+	spooled     atomic.Int64  // the bytes in the spools of the imports that are under way
 
 	mu       sync.Mutex // never held while waiting for the disk
 	segments map[uint64]*segment
@@ -113,7 +118,11 @@ func (b *borrowed) init(s *Store, o Options) {
 	b.health, b.frugal = &s.health, &s.frugal
 	b.segments, b.finder.seed = make(map[uint64]*segment), maphash.MakeSeed()
 	b.epoch.Store(new(epoch))
+	b.lastSpooled.Store(firstSpooled)
 }
+
+// ample is the part of the budget within which no value is copied to make room.
+func (b *borrowed) ample() int64 { return b.budget / 4 * 3 }
 
 func (b *borrowed) path(name string) string { return b.fs.PathJoin(b.dir, name) }
 
@@ -152,6 +161,7 @@ func (b *borrowed) load() error {
 			return err
 		}
 		b.segments[number] = s
+		b.lastSpooled.Store(max(b.lastSpooled.Load(), number))
 		if err := b.closeSegment(s); err != nil {
 			return err
 		}
@@ -166,11 +176,18 @@ func (b *borrowed) closeFiles() {
 	}
 }
 
-// all returns the segments, oldest first.
+// all returns the segments of imports and then the log's, each oldest first.
 func (b *borrowed) all() []*segment {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.SortedFunc(maps.Values(b.segments), func(x, y *segment) int { return cmp.Compare(x.number, y.number) })
+	order := func(x, y *segment) int { return cmp.Compare(x.number^firstSpooled, y.number^firstSpooled) }
+	return slices.SortedFunc(maps.Values(b.segments), order)
+}
+
+func (b *borrowed) importing(s *segment) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return s.state == segmentImporting
 }
 
 func (b *borrowed) find(p place) (*segment, error) {

@@ -16,7 +16,7 @@ var ErrBadImport = errors.New("bad import")
 // any one goroutine at a time, and must end with Install or Abort.
 //
 // A small import is held in memory and written as one batch. A large one is spilled into tables,
-// which Pebble adopts as they are.
+// which Pebble adopts as they are, and a spool for its large values.
 type Importer struct {
 	store *Store
 	span  keys.Span
@@ -100,7 +100,7 @@ func (v exported) follows(previous exported) bool {
 
 func (i *Importer) spill(versions ...exported) error {
 	if i.tables == nil {
-		i.tables = &tableSet{store: i.store, rest: i.span}
+		i.tables = &tableSet{store: i.store, rest: i.span, spool: i.store.newSpool()}
 		versions, i.held = append(i.held, versions...), nil
 	}
 	for _, v := range versions {

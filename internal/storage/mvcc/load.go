@@ -107,7 +107,7 @@ func (t *tableSet) write(records []kv.Record) error {
 	err := t.start()
 	for i := 0; i < len(records) && err == nil; i++ {
 		t.row = appendRow(t.row[:0], records[i].Key, versionOf(records[i]))
-		err = t.open.Set(t.row, records[i].Value)
+		err = t.set(records[i].Value)
 	}
 	return t.finish(err)
 }

@@ -26,10 +26,30 @@ type separation struct {
 	window atomic.Pointer[window] // nil unless a table is being rewritten
 	jobs   sync.Map               // the IDs of the mixed compactions
 	frugal *atomic.Bool
+
+	mu     sync.Mutex
+	spared []uint64 // the sizes of the latest ingested tables that hold few large values
+}
+
+// spare notes a table that has nothing to separate. Pebble renames it, so it is known by its size. A mistake costs only time.
+func (s *separation) spare(size uint64) {
+	const remembered = 1024
+	if size >= minInlineBytes {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.spared = append(s.spared[max(len(s.spared)-remembered, 0):], size)
+	}
+}
+
+// holdsValues reports whether a table was ingested with large values in it.
+func (s *separation) holdsValues(t pebble.TableInfo) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return ingested(t) && !slices.Contains(s.spared, t.Size)
 }
 
 func (s *separation) compactionBegan(c pebble.CompactionInfo) {
-	if reads(c, ingested) || s.window.Load().copiesValuesOf(c) {
+	if reads(c, s.holdsValues) || s.window.Load().copiesValuesOf(c) {
 		s.jobs.Store(c.JobID, nil)
 		s.mixed.Add(1)
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
 
-// An import's tables hold their values, so with the usual blocks their indexes would take 1% of the data, and not fit
+// If an import's tables hold their values, then with the usual blocks their indexes would take 1% of the data, and not fit
 // in the cache.
 const importBlockBytes = 32 << 10
 
@@ -23,17 +23,24 @@ type tableSet struct {
 	store *Store
 	paths []string
 	row   []byte // scratch space
+	spool *spool // nil in a load
 	// smallValues says that no compaction would move the values out, so the usual blocks will do.
 	smallValues bool
 
 	open      *sstable.Writer // may be nil
 	openBytes int
+	heldBytes int // of the large values that it holds itself
 	lastKey   string
 	rest      keys.Span // what the finished tables do not cover
 }
 
 // importDir holds tables until they are ingested. Open empties it.
 func (s *Store) importDir() string { return s.options.FS.PathJoin(s.health.dir, "import") }
+
+// writtenBack has a file written back as it grows, which keeps one huge sync from holding up the log's small ones.
+func (s *Store) writtenBack(file vfs.File) vfs.File {
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.options.BytesPerSync})
+}
 
 func (t *tableSet) start() error {
 	fs := t.store.options.FS
@@ -46,13 +53,12 @@ func (t *tableSet) start() error {
 		return err
 	}
 	t.paths = append(t.paths, path)
-	// Writing back as it goes keeps one huge sync from holding up the log's small ones.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: t.store.options.BytesPerSync})
+	file = t.store.writtenBack(file)
 	options := t.store.options.MakeWriterOptions(0, t.store.db.TableFormat())
-	if !t.smallValues {
+	if spooling := t.spool != nil && t.spool.takes(separateBytes); !t.smallValues && !spooling {
 		options.BlockSize = importBlockBytes
 	}
-	t.open, t.openBytes = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), 0
+	t.open, t.openBytes, t.heldBytes = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), 0, 0
 	return nil
 }
 
@@ -61,8 +67,23 @@ func (t *tableSet) finish(err error) error {
 	if err != nil {
 		return err
 	}
-	err, t.open = t.open.Close(), nil
+	table := t.open
+	if err, t.open = table.Close(), nil; err != nil {
+		return err
+	}
+	meta, err := table.Metadata()
+	if err == nil && t.heldBytes < minInlineBytes {
+		t.store.separation.spare(meta.Size)
+	}
 	return err
+}
+
+// set adds the row that is in the scratch space.
+func (t *tableSet) set(stored []byte) error {
+	if len(stored) >= separateBytes {
+		t.heldBytes += len(stored)
+	}
+	return t.open.Set(t.row, stored)
 }
 
 // finishClearing finishes a table, which may have no versions, that covers span.
@@ -87,10 +108,14 @@ func (t *tableSet) add(v exported) error {
 			return err
 		}
 	}
+	stored, err := t.spool.add(v)
+	if err != nil {
+		return err
+	}
 	t.lastKey = v.Key
-	t.openBytes += itemBytes + len(v.Key) + len(v.Value)
+	t.openBytes += itemBytes + len(v.Key) + len(stored)
 	t.row = v.appendRow(t.row[:0])
-	return t.open.Set(t.row, v.Value)
+	return t.set(stored)
 }
 
 // ingest adds the tables to Pebble, with a change and the deletions of span. A flush must follow.
@@ -100,17 +125,25 @@ func (t *tableSet) ingest(c Change, span keys.Span, added []deletion) error {
 			return err
 		}
 	}
+	return t.spool.adopt(func(segment []byte) error { return t.ingestWith(c, added, segment) })
+}
+
+// ingestWith adds the last table, which has a spool's row if there is one, and gives them all to Pebble.
+func (t *tableSet) ingestWith(c Change, added []deletion, segment []byte) error {
 	if err := t.start(); err != nil {
 		return err
 	}
 	fence := appendPrefix(nil, tableFence, "")
-	if err := t.finish(writeChange(t.open, c, added, fence)); err != nil {
+	if err := t.finish(writeChange(t.open, c, added, segment, fence)); err != nil {
 		return err
 	}
 	// Tables that overlap a memtable are queued behind it, and become durable in their turn. Others
 	// would overtake earlier writes, and hold up later ones while Pebble syncs its manifest. The
 	// fence, being in both, makes them overlap unless all earlier writes are durable already.
 	s := t.store
+	if s.tuning.beforeIngest != nil {
+		s.tuning.beforeIngest()
+	}
 	s.ingesting.Lock()
 	defer s.ingesting.Unlock()
 	// With a long queue of memtables, Pebble would make later writes wait for all of them instead.
@@ -126,7 +159,10 @@ func (t *tableSet) ingest(c Change, span keys.Span, added []deletion) error {
 }
 
 // writeChange fills the table of everything but versions. Each kind of row must be added in order.
-func writeChange(w *sstable.Writer, c Change, added []deletion, fence []byte) (err error) {
+func writeChange(w *sstable.Writer, c Change, added []deletion, segment, fence []byte) (err error) {
+	if segment != nil {
+		err = w.Set(segment, nil)
+	}
 	for _, span := range c.cleared() {
 		err = errors.Join(err, w.DeleteRange(bounds(tableDeletions, span)))
 	}
@@ -144,8 +180,11 @@ func writeChange(w *sstable.Writer, c Change, added []deletion, fence []byte) (e
 	return err
 }
 
-// discard removes the tables that Pebble has not taken. Any that it misses go at the next Open.
+// discard removes the files that the store has not taken. Any that it misses go after the next Open.
 func (t *tableSet) discard() {
+	if t.spool != nil {
+		t.paths = append(t.paths, t.spool.end()...)
+	}
 	if t.open != nil {
 		_ = t.open.Close()
 	}

@@ -25,12 +25,12 @@ const (
 // garbage, old, or beyond the budget. It should be called every ten seconds or so, and seldom has anything to do.
 func (s *Store) Tidy(ctx context.Context) error { return s.tidy(ctx, nil) }
 
-// Vacate returns once the store has given up every segment that it has now. The keys that have been erased are then in none of
-// its files, if the log has been scrubbed first. It waits while the store is frugal.
+// Vacate returns once the store has given up every segment that it has now, but for an import that is being installed. The keys
+// that have been erased are then in none of its files, if the log has been scrubbed first. It waits while the store is frugal.
 func (s *Store) Vacate(ctx context.Context) error {
 	b := &s.borrowed
 	b.Scrub()
-	unwanted := b.all()
+	unwanted := slices.DeleteFunc(b.all(), b.importing)
 	for _, segment := range unwanted {
 		if err := s.health.do(func() error { return b.closeSegment(segment) }); err != nil {
 			return err
@@ -163,7 +163,7 @@ func (s *Store) choose(closed []*tally) bool {
 	slices.SortStableFunc(left, func(x, y *tally) int { return cmp.Compare(share(x), share(y)) })
 	takeIf(func(*tally) bool { return frugal || size > 2*live })
 	left = oldestFirst
-	takeIf(func(t *tally) bool { return t.overdue || size > s.borrowed.budget/4*3 })
+	takeIf(func(t *tally) bool { return t.overdue || size > s.borrowed.ample() })
 	if copied >= most {
 		s.borrowed.changed.Store(muchChanged)
 	}

@@ -17,6 +17,9 @@ func init() {
 			bug{"segment-closed-in-vain", "storage/mvcc/places.go", "s.state != segmentOpen", "s.state == segmentEmptied"}},
 		{mvcc, "TestARowThatIsDroppedWhileItsValueIsCopiedStaysDropped",
 			bug{"segment-copy-revives-row", "storage/mvcc/tidy.go", "if c.hasPlace(m.row, m.from) {", "if c.hasPlace(m.row, m.from) || true {"}},
+		{mvcc, "TestAnImportKeepsItsValuesThoughTheStoreIsVacated",
+			bug{"segment-closed-amid-import", "storage/mvcc/tidy.go", "slices.DeleteFunc(b.all(), b.importing)", "b.all()"}},
+		{mvcc, "TestAnImportWritesItsValuesOnce", bug{"segment-of-import-unsynced", "storage/mvcc/spool.go", ", durable.SyncDir(b.fs, b.dir)), nil", "), nil"}},
 		{mvcc, "TestAValueThatLooksLikeAPlaceIsAValue", bug{"segment-place-forged", "storage/mvcc/places.go", "!v.sum.Fits(stored)", "true"}},
 	} {
 		bugs = append(bugs, b.bug)
