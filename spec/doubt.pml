@@ -12,7 +12,7 @@
  *
  * A lost group may be left with the prepare at the end of a log, unconfirmed, whatever its true log did. If the transaction
  * has been shown, each part that a survivor had is applied or withheld. An operator may have the withheld parts applied
- * only if every group has one. withheld.pml has the entries of a log that are no part of such a transaction.
+ * only if every group has one, and that serves no group's keys without a part that they may have lost. withheld.pml has the entries of a log that are no part of such a transaction.
  */
 
 #include "rules.pml"
@@ -32,6 +32,7 @@ mtype = {
 	doubt_unconfirmed_parts,  /* An unconfirmed prepare counts as a lock in all this, but never as a vote. */
 	withhold_parts,           /* Its group withholds it, unless the transaction cannot have committed. */
 	apply_only_whole,         /* The outcome says that the parts may be applied only if none is missing. */
+	apply_keeps_lacking,      /* Applying them leaves in doubt the keys that are held for a part which is not withheld. */
 	cover_stands_for_list,    /* If the list is lost, any group in the cover may have lost a record, */
 	relist_every_record       /* and the list that the home is given has all those that still have one. */
 }
@@ -58,6 +59,7 @@ byte listing = (HOME -> 1 : EVERY_GROUP); /* their records have a list */
 byte relisted;       /* theirs was made by a survey */
 byte unconfirmed;    /* a surviving log of theirs ends with the prepare */
 byte withheld;       /* they keep their part for the operator */
+byte unmendable;     /* they hold their keys for some other reason too */
 byte bare;           /* they have forgotten all but the outcome, which the coordinator may yet ask for */
 
 bool shown;          /* a read has shown the transaction */
@@ -76,6 +78,9 @@ bool whole;          /* a survey has found that the withheld parts may be applie
 #define remove_me(set) set = set & ~only(g)
 
 #define served_without (working & ~held & ~locked & ~applied)
+
+/* The groups that would serve their keys without it, if the operator now had the withheld parts applied. */
+#define reopened_without (working & held & ~unmendable & ~locked & ~applied & ~withheld)
 
 #define list_of(g)   (has(listing, g) -> list[g] : list[0])
 #define home_is_done (has(working, 0) && (record[0] == FORGOTTEN || record[0] == REFUSED || has(bare, 0)))
@@ -139,6 +144,7 @@ proctype group(byte g) {
 		fi;
 		withheld = (outcome != NO_RECORD && keeps(withhold_parts) -> withheld | unconfirmed & only(g) : withheld);
 		held = held | (lacking | withheld) & only(g);
+		unmendable = (keeps(apply_keeps_lacking) -> unmendable | lacking & only(g) : unmendable);
 		remove_me(down)
 	}
 	od
@@ -168,12 +174,13 @@ proctype recovery() {
 		   undecided && (tied != 0 && keeps(doubt_tied_locks) || votes_lost)) ->
 			outcome = IN_DOUBT;
 			whole = whole || with(IN_DOUBT) == 0 && !list_lost && ((missing & ~pending) == 0 || !keeps(apply_only_whole));
-			lacking = (keeps(hold_lost_votes) -> lacking | down & missing : lacking)
+			lacking = (keeps(hold_lost_votes) -> lacking | down & missing & ~pending : lacking)
 		:: else
 		fi
 	}
 	:: remembered = false /* a restart */
 	:: assert(served_without == 0 || (applied & working & ~held) == 0 && !shown)
+	:: assert(reopened_without == 0 || applied == 0 && !shown)
 	:: assert(!refused || applied == 0)
 	:: assert(!shown || (unconfirmed & working & ~withheld) == 0)
 	:: assert(!whole || (locked | applied | unconfirmed & down | withheld) == EVERY_GROUP)

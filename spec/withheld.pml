@@ -7,6 +7,9 @@
  *
  * The group is rebuilt from one survivor, the source. Every committed entry that either survivor has is then applied or
  * withheld, and never both. No other entry is applied. doubt.pml has the entries that are parts of a transaction.
+ *
+ * Any entry may be an add, and a retry of one in another log. A marker or a request's ID keeps both out of one log, and no
+ * more than that. So all the adds that are applied, or that an operator may have applied, must be in one leader's log.
  */
 
 #include "rules.pml"
@@ -17,7 +20,8 @@ mtype = {
 	withhold_other_logs,   /* It also withholds the other survivor's entries, */
 	but_not_the_confirmed, /* but for those that its confirmed entries include or rule out. */
 	ends_rule_nothing_out, /* A later term at the unconfirmed end of its log rules nothing out. */
-	force_counts_withheld  /* It is rebuilt only if a restart has not lost what it was given. */
+	force_counts_withheld, /* It is rebuilt only if a restart has not lost what it was given. */
+	adds_of_one_log        /* An operator can have an add applied only if the source's log has it. */
 }
 
 /* Bounds: ENTRIES (at most 3), TERMS (at most 4). */
@@ -36,6 +40,7 @@ byte own, given;                 /* the indexes of the entries that are withheld
 #define in_source(i)       ((i) <= last[0] && logged(0, i) == logged(1, i))
 #define passes(at, i)      ((at) >= (i) || logged(0, at) > logged(1, i))
 #define ruled_out(i)       (keeps(but_not_the_confirmed) && passes((keeps(ends_rule_nothing_out) -> applied : last[0]), i))
+#define adds_given(i)      (has(given, i) && (in_source(i) || !keeps(adds_of_one_log)))
 #define source_keeps(i)    ((i) <= applied || has(own, i))
 
 inline choose(x, most) {
@@ -87,7 +92,8 @@ init {
 			assert(implies(i <= applied, is_committed(0, i)));
 			assert(implies(is_committed(0, i), source_keeps(i)));
 			assert(implies(is_committed(1, i), has(given, i) || in_source(i) && source_keeps(i)));
-			assert(!(has(given, i) && in_source(i) && i <= applied))
+			assert(!(has(given, i) && in_source(i) && i <= applied));
+			assert(implies(adds_given(i) && i <= last[0] && source_keeps(i), logged(0, i) == logged(1, i)))
 		}
 	}
 }
