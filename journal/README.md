@@ -57,7 +57,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [bug-barred-learner-after-recovery](bug-barred-learner-after-recovery.md) | A recovered group drops a learner that it may never fill. |
 | [bug-unheard-incoming-voter](bug-unheard-incoming-voter.md) | A rollback check hears or deposes the new voters of a plan that may be committed. |
 | [bug-carried-add-counts-twice](bug-carried-add-counts-twice.md) | A recovery finds a stored add by a carried resolve too. |
-| [bug-lost-part-reopened](bug-lost-part-reopened.md) | Open. `doubt accept --apply` serves a key that has lost its part of a transaction. |
+| [bug-lost-part-reopened](bug-lost-part-reopened.md) | `doubt accept --apply` serves only the keys that it can mend, and takes adds from only one log. |
 | [bug-late-unlock](bug-late-unlock.md) | An `Unlock` deletes only the write that it read while its caller was waiting. |
 
 ## Choosing plans

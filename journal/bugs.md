@@ -20,7 +20,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A recovered group cannot leave a barred node that is being drained](bug-draining-survivor.md) | open, and now reported | `TestARecoverySaysThatABarredNodeWhichIsBeingDrainedHoldsWrites`; `TestARecoveredGroupLeavesABarredNodeThatIsBeingDrained`, marked |
 | [A recovery that is run again can leave a torn transaction out of its report](bug-unnamed-transaction.md) | open | `TestAnInterruptedRecoveryStillNamesATornTransaction`, marked |
 | [An old disk passed its check without hearing a new voter that led, and a committed write was lost](bug-unheard-incoming-voter.md) | fixed | `TestAnOldDiskLosesNoWriteOfANewVoterThatLeads` |
-| [`doubt accept --apply` reopens a key that has lost its part of a transaction](bug-lost-part-reopened.md) | open | `TestApplyingLeavesInDoubtAKeyThatHasLostItsPart`, marked |
+| [`doubt accept --apply` reopens a key that has lost its part of a transaction](bug-lost-part-reopened.md) | fixed | `TestApplyingLeavesInDoubtAKeyThatHasLostItsPart` |
+| [`doubt accept --apply` counted an add beside its retry](bug-lost-part-reopened.md#an-add-counted-twice) | fixed | `TestAnAddThatMayHaveBeenRepeatedIsNotApplied` |
 | [A recovery missed an add whose resolve was carried, and `--apply` made it twice](bug-carried-add-counts-twice.md) | fixed | `TestAnUnconfirmedAddIsWithheldOnceAndNeverMade` |
 | [A group's failure makes keys unavailable that have lost nothing](bug-bystanders.md) | open | `TestAKeyIsNotHeldByATransactionWithAGroupThatIsDown`, marked; `TestARecoveryPutsNoKeyInDoubtThatNoTransactionUsed`, marked |
 | [Scans for confined keys end a restricted user's renewed leases](bug-renewal-scans.md) | fixed | `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys`, `TestARenewedLeaseOutlastsAnOutageOfItsChecks` |
@@ -303,7 +304,6 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 - [The dashboard's test once could not start its browser](bug-browser-start.md)
 - [The tests of thin links pass on an eased workload, and on chosen seeds](bug-eased-tests.md)
-- [`doubt accept --apply` reopens a key that has lost its part of a transaction](bug-lost-part-reopened.md)
 - [A pin of the leader waits for as long as writes fill its site's downlink](bug-pin-behind-full-link.md)
 - [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
 - [Watches that are catching up delay those that are current](bug-watches-catching-up.md)

@@ -150,5 +150,5 @@ The main job is unchanged. This is `harbourline.yaml` in the simulation, at a te
 
 - A read of a key with over 32 pending shares waits for their resolves, and asks about them only if it has to be retried. Each pass over them costs it time in proportion to their number.
 - Transactions that compare or delete a key still hold it alone, and their waits still add up.
-- `--apply` tests a bound against the present value, so it may leave in doubt an add that was sound at its own revision. A deposed leader's add is withheld even if a retry has taken effect, once the group has forgotten that request.
+- `--apply` tests a bound against the present value, so it may leave in doubt an add that was sound at its own revision. It makes no add that [may have been retried](bug-lost-part-reopened.md#an-add-counted-twice).
 - **Not modelled:** several keys, exclusive locks beside shares, splits and merges, the raising of a read of the present, and overflow. `TestSharesAreAsIfRunInTheOrderOfTheirRevisions` and the seeds of `TestBookings` cover those.

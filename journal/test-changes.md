@@ -448,7 +448,6 @@ No test was removed. `certs.TestANodeWhoseClockGoesBackAcceptsAPeerWithALaterCer
 `certs.TestWhoMayConnectWhere` makes its foreign and anonymous diallers another way, since a dialler now asks for its files at each handshake. Its cases are the same.
 A second model read these against 376ec710, and found them as strict.
 
-
 ## With the cheaper write
 
 No test was removed, and no limit changed. `host.BenchmarkRequest` now measures five hosts with many requests at once, and not three with one.
@@ -1076,3 +1075,16 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | The command `retains` of `upkeep`'s scripts | Its state has a span, since a hold is for some keys. No expectation has changed. | |
 | `test/layers` | Packages of `internal/server` may import the generated code in `api`. | |
 | The planted bugs `collect-early`, `gap-is-hidden`, `gap-expires-early` and `feed-at-threshold` | They follow the code. | |
+
+## Since 1b7a7205: what `--apply` serves
+
+`--apply` now [leaves more keys in doubt](bug-lost-part-reopened.md).
+
+| test | the change |
+| --- | --- |
+| `TestApplyingLeavesInDoubtAKeyThatHasLostItsPart` | It passes, and has lost its mark. |
+| `TestNoPartOfATransactionIsAppliedWithoutTheRest` | It expected the keys whose prepare is lost to be served. They must now stay in doubt too, and after a plain accept no key may have a value. |
+| `TestAWithheldWriteIsNotAppliedOverALaterOneThatWasKept` | Its key must stay in doubt, so a plain accept comes before the same check of its value. |
+| `TestRecoverDropsNoWriteThatASurvivorHasLogged` | It expected status 3 only if a write was partial. It now expects that exactly if a key is left in doubt, and still if a write was partial. Each whole put must be made, as before. |
+| The checker of the disaster seeds | A key that `--apply` serves may lack no part of a transaction. |
+| The checker of `chaos` | It excused the withheld writes of every key that `--apply` left in doubt. It now excuses only keys with writes in a second export, and requires the keys of a `partial` transaction to stay in doubt. |

@@ -29,8 +29,10 @@ func doubtCommand() *cobra.Command {
 		Short: "Serve them again, with or without the withheld writes; this cannot be undone",
 		Long: "Serve keys in doubt again. Export them first, since this cannot be undone. If it fails, run it again.\n\n" +
 			"Nobody can tell whether a withheld write was acknowledged or refused, so you choose:\n\n" +
-			"With --apply, those writes are made, at a new revision. No acknowledged one is lost, but a refused one may\n" +
-			"take effect. Keys whose transaction has survived only in part stay in doubt, and it then exits with 3.\n\n" +
+			"With --apply, those writes are made, at a new revision, so a refused one may take effect. It leaves out a\n" +
+			"transaction that has survived only in part, an add that may count twice or would break its bound, and the\n" +
+			"other writes to their keys. Those keys stay in doubt, and so do any that may have lost a write which no\n" +
+			"survivor has. It lists them, and exits with 3. An export then shows the writes that were not made.\n\n" +
 			"Without it, they are given up, and the keys keep the values that they have. Clients may then see a\n" +
 			"transaction in part.",
 		Example: "  shapeshift doubt accept --prefix \"\" --apply     # all of them, with their writes\n" +
@@ -75,7 +77,7 @@ func applyWithheld(ctx context.Context, client admin.Client, found []admin.Doubt
 	if err != nil || len(left) == 0 {
 		return err
 	}
-	fmt.Fprintln(out, "These stay in doubt:")
+	fmt.Fprintln(out, "These stay in doubt. `shapeshift doubt export` shows which of their withheld writes were not made:")
 	return cmp.Or(admin.PrintDoubted(out, left), errStillInDoubt)
 }
 

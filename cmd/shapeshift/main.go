@@ -25,7 +25,7 @@ var errPartial = errors.New("a PARTIAL backup")
 var errInDoubt = errors.New("the recovery has finished, but some keys are IN DOUBT, and unavailable; see `shapeshift doubt`")
 
 // So has errStillInDoubt, for an accept that has done what it could.
-var errStillInDoubt = errors.New("some keys are still IN DOUBT, since only a part of a transaction on them has survived; " +
+var errStillInDoubt = errors.New("some keys are still IN DOUBT, since each may lack a write; " +
 	"export them, accept them without --apply, and then mend them")
 
 func main() {

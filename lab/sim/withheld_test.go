@@ -17,7 +17,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // applyWithheld accepts all keys with their withheld writes, and returns those that stay in doubt.
@@ -31,6 +30,12 @@ func (s *script) applyWithheld(through plan.NodeID) (left keys.Set) {
 		})
 	})
 	return left
+}
+
+// acceptAll accepts the keys that are still in doubt, as they are.
+func (s *script) acceptAll(through plan.NodeID) {
+	s.t.Helper()
+	s.orderThrough(through, func(h *host.Host, done func(error)) { h.Accept(keys.Set{keys.Users}, done) })
 }
 
 // contents returns every key's value.
@@ -177,18 +182,19 @@ func TestNoPartOfATransactionIsAppliedWithoutTheRest(t *testing.T) {
 	t.Parallel()
 	s, _ := lockOnlyKeyThree(t, false)
 	s.runRecovery(nil)
-	if left := s.applyWithheld(5); !slices.Equal(left, points(2, 3)) {
+	if left := s.applyWithheld(5); !slices.Equal(left, points(0, 1, 2, 3)) {
 		t.Errorf("%v is left in doubt", left)
 	}
+	s.expectInDoubt(4, 0)
 	s.expectInDoubt(4, 3)
+	if s.acceptAll(5); s.contents(4) != "" {
+		t.Errorf("the keys are %s", s.contents(4))
+	}
 }
 
 // A transaction has committed, and its put of key 3 is kept. No survivor has logged its put of key 0.
 func TestApplyingLeavesInDoubtAKeyThatHasLostItsPart(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-lost-part-reopened.md", `key 0 is served without its part`) {
-		return
-	}
 	s, _ := readSinceLoss(t, false)
 	result := s.runRecovery(nil)
 	if len(result.Transactions) != 1 || result.Transactions[0].Fate != recovery.Partial || !slices.Equal(result.Transactions[0].Without, points(0)) {
@@ -326,7 +332,10 @@ func TestAWithheldWriteIsNotAppliedOverALaterOneThatWasKept(t *testing.T) {
 	if result := s.runRecovery(nil); !slices.Equal(result.InDoubt, points(0)) {
 		t.Fatalf("the recovery said %+v", *result)
 	}
-	if s.applyWithheld(3); s.contents(3) != seen {
+	if left := s.applyWithheld(3); !slices.Equal(left, points(0)) { // the kept put may have followed writes that are lost
+		t.Errorf("%v is left in doubt", left)
+	}
+	if s.acceptAll(3); s.contents(3) != seen {
 		t.Errorf("clients saw %s, and now %s", seen, s.contents(3))
 	}
 }

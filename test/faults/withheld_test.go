@@ -56,8 +56,9 @@ func TestRecoverDropsNoWriteThatASurvivorHasLogged(t *testing.T) {
 			partial++
 		}
 	}
-	if status := accept.ProcessState.ExitCode(); status != 3*min(partial, 1) {
-		t.Fatalf("%d withheld writes are partial, and the accept exited with %d: %s", partial, status, output)
+	left := s.exportedLines(here) // with the keys that may lack a write which no survivor has
+	if status := accept.ProcessState.ExitCode(); status != 3*min(len(left), 1) || partial > 0 && status == 0 {
+		t.Fatalf("%d withheld writes were partial, %+v is left, and the accept exited with %d: %s", partial, left, status, output)
 	}
 	s.command(here, 0, "doubt", "accept", "--prefix", "")
 	credits, err := client.Get(t.Context(), "credit/", clientv3.WithPrefix())

@@ -36,7 +36,7 @@ func withholding(span keys.Span, names ...string) *group.State {
 	state := group.New(1, span, plan.Quorum, 1)
 	for _, name := range names {
 		key := keys.Point(keys.User(name))
-		state.Hold(keys.Set{key}, group.Withheld{Revision: 1, Txn: &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: key}}}})
+		state.Withhold(keys.Set{key}, group.Withheld{Revision: 1, Txn: &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: key}}}})
 	}
 	return state
 }
@@ -45,7 +45,7 @@ func TestRedactingEvidenceLeavesAllButTheBarredKeys(t *testing.T) {
 	indexRow := func(name string) string { return keys.LeaseIndex + "12345678" + keys.NamedMark + keys.User(name) }
 	kept, before := []string{keys.User("asia/\"\x00\xff"), keys.User("us/1"), indexRow("us/1")}, withholding(keys.Users, "eu/2", "us/2")
 	after := withholding(keys.Users, "us/2")
-	after.Doubt.Keys = nil
+	after.Doubt.Keys, after.Doubt.Mendable = nil, nil
 	system := dumpOf(withholding(keys.System), keys.System.Start+"eu/1")
 	for name, test := range map[string]struct{ dump, want string }{
 		"rows":              {dumpOf(after, kept[0], keys.User("eu/1"), kept[1], indexRow("eu/1"), kept[2]), dumpOf(after, kept...)},

@@ -18,15 +18,21 @@ type Doubt struct {
 	Keys       keys.Set
 	Withheld   []Withheld // each writes some of Keys
 	AcceptedBy RequestID  // of the last Accept
+	// Mendable is those of Keys that are in doubt only for the withheld writes. The others may lack a write that nobody has.
+	// No entry's effect depends on this, since a release of version 14 drops it.
+	Mendable keys.Set
 }
+
+// Lacking returns the keys that stay in doubt even if all the withheld writes are made.
+func (d Doubt) Lacking() keys.Set { return d.Keys.Without(d.Mendable) }
 
 // Withheld is a write that may have been acknowledged, or the group's part of a transaction that may have been. It is
 // kept for export, and takes effect only if an operator asks for that.
 type Withheld struct {
 	Revision kv.Revision // the least that it could have committed at
 	Txn      *kv.Txn
-	// Whole says that every part of it has survived, and that Txn is just the puts and deletes of the branches that it
-	// took. No entry's effect depends on this, since a release of version 14 drops it.
+	// Whole says that it may be made: every part has survived, none can count an add twice, and Txn is just the puts and
+	// deletes of the branches that it took. No entry's effect depends on this, since a release of version 14 drops it.
 	Whole bool
 	// Shared says that it shared some lock, so later writes to its keys may have been made without it.
 	Shared bool
@@ -73,6 +79,8 @@ type Accept struct {
 	// Apply first makes the writes that are withheld from those keys, which must all be Whole. Otherwise they are given
 	// up. It needs version.RowChecksums.
 	Apply bool
+	// Keep, with Apply, is those of Keys that get their writes and yet stay in doubt.
+	Keep keys.Set
 }
 
 // ID implements Request.
@@ -94,14 +102,23 @@ func (s *State) InDoubt(set keys.Set) bool {
 // UsesDoubted reports whether a transaction reads, compares or writes a key that is in doubt. Its padding does not count.
 func (s *State) UsesDoubted(f kv.Footprint) bool { return len(s.Doubt.Keys) > 0 && s.InDoubt(f.Used()) }
 
-// Hold puts some keys in doubt, and perhaps others between them.
-func (s *State) Hold(set keys.Set, withheld ...Withheld) {
-	if len(set) == 0 {
+// Hold puts in doubt some keys that may lack a write which nobody has.
+func (s *State) Hold(set keys.Set) { s.addDoubt(Doubt{Keys: set}) }
+
+// Withhold puts some keys in doubt for the writes that are withheld from them.
+func (s *State) Withhold(set keys.Set, writes ...Withheld) {
+	s.addDoubt(Doubt{Keys: set, Withheld: writes, Mendable: set})
+}
+
+// addDoubt may also put in doubt some keys between those that it is given.
+func (s *State) addDoubt(more Doubt) {
+	if len(more.Keys) == 0 {
 		return
 	}
-	all := coarsened(keys.NewSet(slices.Concat(s.Doubt.Keys, set)...), maxDoubtBytes)
-	s.Doubt.Withheld = slices.Concat(s.Doubt.withheldFrom(all), Doubt{Keys: set, Withheld: withheld}.withheldFrom(all))
-	s.Doubt.Keys = all
+	all := coarsened(keys.NewSet(slices.Concat(s.Doubt.Keys, more.Keys)...), maxDoubtBytes)
+	lacking := coarsened(keys.NewSet(slices.Concat(s.Doubt.Lacking(), more.Lacking())...), maxDoubtBytes)
+	s.Doubt.Withheld = slices.Concat(s.Doubt.withheldFrom(all), more.withheldFrom(all))
+	s.Doubt.Keys, s.Doubt.Mendable = all, all.Without(lacking)
 }
 
 // withheldFrom returns the withheld writes for a doubt that widens to more keys. A write's other keys have been accepted,
@@ -204,14 +221,39 @@ func (s *State) accept(store kv.Writer, a *Accept, stamp kv.Revision) error {
 		windows = append(windows, Loss{Span: span, From: from, Resumed: stamp})
 	}
 	s.Undone = s.relevant(s.Undone, windows)
-	s.Doubt.Keys, s.Doubt.AcceptedBy = s.Doubt.Keys.Without(a.Keys), a.Request
-	s.Doubt = s.Doubt.Within(s.Span)
+	s.Doubt = s.Doubt.after(a).Within(s.Span)
 	return nil
+}
+
+// after returns the doubt that an Accept leaves. No write that it has made is still withheld, so none is made or exported again.
+func (d Doubt) after(a *Accept) Doubt {
+	served, others := a.Keys.Without(a.Keep), d.Keys.Without(a.Keys)
+	left := Doubt{Keys: d.Keys.Without(served), Mendable: d.Mendable.Without(served), AcceptedBy: a.Request}
+	for _, w := range d.Withheld {
+		if a.Apply && w.makesAny(a.Keys) {
+			w.Txn = &kv.Txn{Then: w.on(others)}
+		}
+		left.Withheld = append(left.Withheld, w)
+	}
+	return left
+}
+
+// makesAny reports whether it is a plain list of writes, with one to some keys.
+func (w Withheld) makesAny(set keys.Set) bool {
+	return len(set) > 0 && w.branchless() && len(w.on(set)) > 0
+}
+
+// accepted reports whether an Accept has been carried out on some keys.
+func (d Doubt) accepted(a *Accept, on keys.Set) bool {
+	served := on.Without(a.Keep)
+	kept := on.Without(served)
+	due := func(w Withheld) bool { return w.makesAny(kept) }
+	return d.AcceptedBy == a.Request && !d.Keys.Overlaps(served) && !slices.ContainsFunc(d.Withheld, due)
 }
 
 // Within returns the doubt about the keys of a span.
 func (d Doubt) Within(span keys.Span) Doubt {
-	part := Doubt{Keys: d.Keys.Within(span), AcceptedBy: d.AcceptedBy}
+	part := Doubt{Keys: d.Keys.Within(span), Mendable: d.Mendable.Within(span), AcceptedBy: d.AcceptedBy}
 	for _, w := range d.Withheld {
 		if part.Keys.Overlaps(w.Writes()) {
 			part.Withheld = append(part.Withheld, Withheld{w.Revision, w.Txn.Clip(span), w.Whole, w.Shared})
@@ -222,7 +264,7 @@ func (d Doubt) Within(span keys.Span) Doubt {
 
 // replicated returns what must be the same on every replica.
 func (d Doubt) replicated() Doubt {
-	d.Withheld = slices.Clone(d.Withheld)
+	d.Withheld, d.Mendable = slices.Clone(d.Withheld), nil
 	for i := range d.Withheld {
 		d.Withheld[i].Whole = false
 	}
@@ -246,6 +288,7 @@ func (d *Doubt) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &d.Keys)
 	codec.Values(c, 2, &d.Withheld)
 	codec.Struct(c, 3, &d.AcceptedBy)
+	codec.Struct(c, 180, &d.Mendable)
 }
 
 // Code implements codec.Value.
@@ -261,4 +304,5 @@ func (a *Accept) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &a.Request)
 	codec.Struct(c, 2, &a.Keys)
 	codec.Bool(c, 180, &a.Apply)
+	codec.Struct(c, 181, &a.Keep)
 }

@@ -33,6 +33,9 @@ type Logged struct {
 	Outcome
 	Made    bool // the replica has applied it all the same
 	Aborted bool // it is a lock, and the entry is an abort of that, so it says nothing of the other groups
+	// Contested says that the best log lacks it, or goes on to abort it. That log may have a retry of it in its place, under
+	// another request, or under one that the group has forgotten.
+	Contested bool
 
 	// These are a prepare's, as in its PrepareRecord.
 	Keys, Everywhere keys.Set
@@ -43,8 +46,14 @@ type Logged struct {
 // Change returns the keys that it writes, or may.
 func (l *Logged) Change() Change { return Change{l.Revision, l.Withheld().Writes()} }
 
-// Withheld returns what a group keeps of it.
-func (l *Logged) Withheld() Withheld { return l.Outcome.withhold(l.Revision, l.Txn) }
+// Withheld returns what a group keeps of it. A put may be made beside its retry, but an add would count twice.
+func (l *Logged) Withheld() Withheld {
+	w := l.Outcome.withhold(l.Revision, l.Txn)
+	if l.Contested && w.Txn.Adds() {
+		w.Whole = false
+	}
+	return w
+}
 
 // A Change is the keys that a request writes, or may write, and its revision.
 type Change struct {
@@ -93,6 +102,7 @@ func (l *Logged) Code(c *codec.Coder) {
 	codec.Optional(c, 9, &l.Home)
 	codec.Int(c, 10, &l.Born)
 	codec.Bool(c, 11, &l.Aborted)
+	codec.Bool(c, 12, &l.Contested)
 }
 
 // Code implements codec.Value.

@@ -28,7 +28,7 @@ func (s *State) ShedNames(barred keys.Set) (shed bool) {
 	}
 	if names(s.Doubt.Keys) {
 		s.Doubt.Withheld = slices.DeleteFunc(s.Doubt.Withheld, func(w Withheld) bool { return names(w.Txn.Footprint().All) })
-		s.Doubt.Keys, shed = nil, true
+		s.Doubt.Keys, s.Doubt.Mendable, shed = nil, nil, true
 	}
 	return shed
 }

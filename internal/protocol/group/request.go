@@ -91,7 +91,7 @@ func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
 		return Outcome{Status: Refused}, s.Compacted >= compact.Revision
 	}
 	if accept, ok := request.(*Accept); ok {
-		return Outcome{Status: Done, Revision: s.Closed}, s.Doubt.AcceptedBy == accept.Request && !s.InDoubt(on)
+		return Outcome{Status: Done, Revision: s.Closed}, s.Doubt.accepted(accept, on)
 	}
 	outcome, decided := s.txns.outcome(request.ID(), on)
 	if _, ok := request.(*Resolve); ok {
@@ -230,7 +230,7 @@ func (s *State) resolve(store kv.Writer, r *Resolve) error {
 		txn := record.txn
 		if r.InDoubt {
 			outcome := Outcome{Status: InDoubt, Revision: max(record.Revision, r.Withheld), Verdicts: r.Verdicts, Whole: r.Whole, Shared: r.Shared}
-			s.Hold(record.writes, outcome.withhold(outcome.Revision, txn))
+			s.Withhold(record.writes, outcome.withhold(outcome.Revision, txn))
 			s.txns.unlock(record, outcome)
 			continue
 		}

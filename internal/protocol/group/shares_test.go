@@ -279,7 +279,8 @@ func (s *sharer) inDoubt(id group.RequestID, prepared group.Outcome, revision kv
 
 func (s *sharer) applyWithheld() {
 	appliable := s.state.Doubt.Keys.Without(s.state.Unappliable(&s.store))
-	s.apply(&group.Accept{Request: s.ticket().RequestID, Keys: appliable, Apply: true})
+	keep := appliable.Without(s.state.Doubt.Mendable)
+	s.apply(&group.Accept{Request: s.ticket().RequestID, Keys: appliable, Apply: true, Keep: keep})
 }
 
 func TestAWithheldAddMovesThePresentValueIfItsBoundStillHolds(t *testing.T) {
@@ -290,7 +291,7 @@ func TestAWithheldAddMovesThePresentValueIfItsBoundStillHolds(t *testing.T) {
 		s.inDoubt(id, prepared, prepared.Revision)
 		fromAnotherLog := group.Withheld{Revision: s.state.Closed, Txn: bounded(addTo(hotKeys[0], "-5 min 0")), Whole: true}
 		fromAnotherLog.Txn.If = nil
-		s.state.Hold(fromAnotherLog.Writes(), fromAnotherLog)
+		s.state.Withhold(fromAnotherLog.Writes(), fromAnotherLog)
 		s.applyWithheld()
 		if got, left := s.value(hotKeys[0]), s.state.InDoubt(fromAnotherLog.Writes()); got != want || left != (room == 9) {
 			t.Errorf("with room for %d, the key is %s, and in doubt: %v; want %s", room, got, left, want)

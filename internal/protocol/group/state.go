@@ -230,7 +230,7 @@ func (s *State) Absorb(right *State, stamp kv.Revision) {
 	s.txns.absorb(&right.txns)
 	s.Remember(right.Losses...)
 	s.Undone = s.relevant(s.Undone, right.Undone)
-	s.Hold(right.Doubt.Keys, right.Doubt.Withheld...)
+	s.addDoubt(right.Doubt)
 	s.Cordons.absorb(right.Cordons)
 	s.Exhausted = s.Exhausted.merged(right.Exhausted)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host/hosttest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
 // The end of the log has an add within the group, which a deposed leader's log has too, and then one whose transaction
@@ -54,4 +55,78 @@ func TestAnUnconfirmedAddIsWithheldOnceAndNeverMade(t *testing.T) {
 			t.Errorf("%+v: the key is %q, want 111 (%v)", test, row.Value, err)
 		}
 	}
+}
+
+// A booking takes a place unless its marker is there. Each history has it once, so the counter must not be served with two.
+func TestAnAddThatMayHaveBeenRepeatedIsNotApplied(t *testing.T) {
+	counter, marker := keys.Point(keys.User("n")), keys.Point(keys.User("m"))
+	booking := &kv.Txn{
+		If: []kv.Compare{{Span: marker, Target: kv.TargetVersion, Relation: kv.Equal}},
+		Then: []kv.Op{
+			{Kind: kv.OpPut, Span: counter, Value: []byte("add -1"), IgnoreValue: true, MustExist: true},
+			{Kind: kv.OpPut, Span: marker},
+		},
+	}
+	ticket := func(seq, lowWater uint64) group.Ticket {
+		return group.Ticket{RequestID: group.RequestID{Node: 3, Seq: seq}, LowWater: lowWater}
+	}
+	write := func(seq uint64) group.Command { return &group.Write{Ticket: ticket(seq, 0), Txn: booking} }
+	prepare := func(seq uint64) group.Command { return &group.Prepare{Ticket: ticket(seq, 0), Txn: booking} }
+	later := &group.Write{Ticket: ticket(8, 8), Txn: putOf("z", nil).Txn}
+	abort := &group.Resolve{Request: ticket(7, 0).RequestID, Keys: booking.Footprint().All}
+	idle := new(group.Advance)
+	for name, test := range map[string]struct {
+		own, other []group.Command
+		confirmed  uint64 // how many of its own are
+		want       string
+	}{
+		"one request is in both logs":        {own: []group.Command{write(7)}, other: []group.Command{write(7)}, want: "99"},
+		"it is applied and remembered":       {own: []group.Command{write(7)}, confirmed: 1, other: []group.Command{idle, write(7)}, want: "99"},
+		"it is applied and forgotten":        {own: []group.Command{write(7), later}, confirmed: 2, other: []group.Command{idle, idle, write(7)}},
+		"the client has sent it again":       {own: []group.Command{write(8)}, other: []group.Command{write(7)}},
+		"it is aborted, and then sent again": {own: []group.Command{prepare(7), abort, write(8)}},
+	} {
+		h, state := hosttest.New(t, 1), group.New(2, keys.Users, plan.Quorum, 1)
+		h.Must(h.Store.Put(kv.Record{Key: counter.Start, Value: []byte("100"), Created: 1, Modified: 1, Version: 1}))
+		state.Applied, state.Closed = at(2, 10), 100
+		foreign, err := rehearse(state, logOf(3, test.other), h.Store)
+		h.Must(err)
+		whole := group.Outcome{Status: group.InDoubt, Whole: true}
+		whole.Verdicts, err = kv.CheckEntry(h.Store, booking, state.Closed)
+		h.Must(err)
+		log := logOf(2, test.own)
+		x, err := NewExhauster(Exhaust{Last: log[len(log)-1].Position, Committed: 10 + test.confirmed, Lossy: true, Withhold: true}, log, h.Store)
+		h.Must(err)
+		for _, e := range log {
+			taken, err := x.Take(state, e)
+			h.Must(err)
+			state.Applied = e.Position
+			h.Must(state.Apply(h.Store, taken.Entry, taken.Footprint))
+		}
+		_, err = through(&holder{state: state}).give(&Replica{Applied: state.Applied}, foreign)
+		h.Must(err)
+		withhold(state, []PrepareRecord{{Request: abort.Request, Outcome: whole}})
+
+		accept := &group.Accept{Request: group.RequestID{Node: 4}, Keys: state.Doubt.Keys.Without(state.Unappliable(h.Store)), Apply: true}
+		h.Must(state.Apply(h.Store, group.Entry{Stamp: 200, Command: accept}, accept.Footprint()))
+		row, _, err := h.Store.Get(counter.Start, 200)
+		if h.Must(err); state.InDoubt(keys.Set{counter}) {
+			row.Value = nil
+		}
+		if string(row.Value) != test.want {
+			t.Errorf("%s: the counter is served as %q, want %q", name, row.Value, test.want)
+		}
+	}
+}
+
+// logOf returns a term's entries that follow entry 10. Unlike entriesOf, it leaves their tickets alone.
+func logOf(term uint64, commands []group.Command) (log []*replica.Entry) {
+	for i, command := range commands {
+		e := &replica.Entry{Position: at(term, uint64(11+i)), Entry: group.Entry{Stamp: kv.Revision(110 + 10*i), Command: command}}
+		if request, ok := command.(group.Request); ok {
+			e.Footprint = request.Footprint()
+		}
+		log = append(log, e)
+	}
+	return log
 }

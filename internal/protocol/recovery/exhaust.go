@@ -164,7 +164,7 @@ func withhold(state *group.State, fates []PrepareRecord) {
 			held, all = append(held, writes...), append(all, w)
 		}
 	}
-	state.Hold(keys.NewSet(held...), all...)
+	state.Withhold(keys.NewSet(held...), all...)
 }
 
 // isRepeat reports whether a logged request has been applied, or counted already, and otherwise counts it. One that was sent

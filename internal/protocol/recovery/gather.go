@@ -169,13 +169,14 @@ func with(own, given []group.Logged) []group.Logged {
 		in plan.GroupID
 		at group.Position
 	}
-	all, has := slices.Clone(own), make(map[entry]bool)
+	all, has, inBestLog := slices.Clone(own), make(map[entry]bool), make(map[group.RequestID]bool)
 	for _, l := range own {
 		has[entry{l.Group, l.Entry}] = true
+		inBestLog[l.Request] = inBestLog[l.Request] || !l.Contested
 	}
 	for _, l := range given {
 		if !has[entry{l.Group, l.Entry}] {
-			l.Made = false
+			l.Made, l.Contested = false, !inBestLog[l.Request]
 			all = append(all, l)
 		}
 	}

@@ -90,6 +90,8 @@ func (r *rehearsal) noteResolve(resolve *group.Resolve, at group.Position) {
 	if i, rehearsed := r.parts[resolve.Request]; rehearsed {
 		if resolve.Revision != 0 {
 			r.logged[i].Outcome = group.Outcome{Status: group.Done, Revision: resolve.Revision, Verdicts: resolve.Verdicts}
+		} else if !resolve.InDoubt {
+			r.logged[i].Contested = true
 		}
 		return
 	}

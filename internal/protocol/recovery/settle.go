@@ -23,7 +23,7 @@ import (
 //  4. If no survivor has the list of its keys (see group.Home), it may have had any lost key in its cover.
 //  5. A prepare that is not known to be committed counts as a lock in all this, but never as a vote. Its group withholds it,
 //     unless the transaction cannot have committed. If no part is missing, the outcome has the verdicts of them all, so
-//     that an operator can have the transaction applied.
+//     that an operator can have the transaction applied. It has none if a retry may have taken its place.
 
 // A Fate is what becomes of a transaction across groups.
 type Fate string
@@ -84,6 +84,10 @@ type tally struct {
 	unchecked   bool           // some of those or of the locks are yet to be applied, and so have no verdicts
 	verdicts    kv.Verdicts    // of those and of the locks
 	whole       *group.Outcome // that an earlier run has given, if it found no part missing
+
+	// If it is in doubt: the pieces that are rebuilt with its keys, and those keys for which no prepare has survived.
+	forced []*piece
+	lost   keys.Set
 }
 
 // tallies goes through the prepare records that the pieces will have.
@@ -166,11 +170,17 @@ func (t *tally) add(record PrepareRecord, own keys.Set, complete bool) {
 func (t *tally) addVote(record PrepareRecord) {
 	t.Revision, t.earliest = max(t.Revision, record.Revision), min(cmp.Or(t.earliest, record.Revision), record.Revision)
 	t.verdicts, t.unchecked = t.verdicts.Combine(record.Verdicts), t.unchecked || record.Index > 0
-	t.Shared = t.Shared || record.Shared
+	t.Shared, t.Contested = t.Shared || record.Shared, t.Contested || record.Contested
+}
+
+// mayBeRetried reports whether a retry of the transaction may have been made, or be withheld too. One that shares its locks
+// need not have waited for this one to end. Its marker may be among the lacking keys, where a deposed leader has this one's.
+func (t *tally) mayBeRetried(lacking keys.Set) bool {
+	return t.Contested || t.Shared && lacking.Overlaps(t.unconfirmed)
 }
 
 // lostOutcome returns the outcome of a transaction that is in doubt.
-func (t *tally) lostOutcome() group.Outcome {
+func (t *tally) lostOutcome(lacking keys.Set) group.Outcome {
 	outcome := group.Outcome{Status: group.InDoubt, Revision: max(t.Revision, t.earliest)}
 	missing := t.Everywhere.Without(t.locked).Without(t.unconfirmed)
 	switch {
@@ -179,6 +189,7 @@ func (t *tally) lostOutcome() group.Outcome {
 		if t.whole.Shared {
 			outcome.Shared, outcome.Revision = true, t.whole.Revision
 		}
+	case t.mayBeRetried(lacking):
 	case len(missing)+len(t.doubted) == 0 && t.Home == nil && !t.unchecked:
 		outcome.Whole, outcome.Verdicts, outcome.Shared = true, t.verdicts, t.Shared
 	}
@@ -209,6 +220,7 @@ func settle(pieces []*piece, known commits, since kv.Revision) *settlement {
 			s.lacks[p] = append(s.lacks[p], p.unproven(known)...)
 		}
 	}
+	var doubted []*tally
 	for _, id := range slices.SortedFunc(maps.Keys(all), group.RequestID.Compare) {
 		t := all[id]
 		if t.Home != nil {
@@ -241,12 +253,16 @@ func settle(pieces []*piece, known commits, since kv.Revision) *settlement {
 			continue
 		case len(t.doubted) > 0, undecided && len(missing) > 0 && mayHaveCommitted:
 			found.Fate, found.Revision, found.Without = InDoubt, t.earliest, keys.NewSet(slices.Concat(prepared, t.doubted)...)
-			s.doubt(t, forced, lost)
+			t.forced, t.lost, doubted = forced, lost.Without(t.unconfirmed), append(doubted, t)
 		case !undecided, len(missing) > 0: // the loss has not touched it, or it never committed
 			s.tell(t, forced, group.Outcome{Status: group.Refused})
 			continue
 		}
 		s.caught = append(s.caught, found)
+	}
+	lacking := keys.NewSet(slices.Concat(slices.Collect(maps.Values(s.lacks))...)...)
+	for _, t := range doubted {
+		s.doubt(t, t.lostOutcome(lacking))
 	}
 	return s
 }
@@ -271,11 +287,10 @@ func (s *settlement) concede(t *tally, forced []*piece) (lost keys.Set) {
 }
 
 // doubt notes that a transaction's outcome is lost, with its prepare records for some keys.
-func (s *settlement) doubt(t *tally, forced []*piece, lost keys.Set) {
-	outcome := t.lostOutcome()
-	s.tell(t, forced, outcome)
-	for _, p := range forced {
-		s.owed[p], s.lacks[p] = append(s.owed[p], t.owedTo(p, outcome)), append(s.lacks[p], lost.Within(p.span)...)
+func (s *settlement) doubt(t *tally, outcome group.Outcome) {
+	s.tell(t, t.forced, outcome)
+	for _, p := range t.forced {
+		s.owed[p], s.lacks[p] = append(s.owed[p], t.owedTo(p, outcome)), append(s.lacks[p], t.lost.Within(p.span)...)
 	}
 	s.locked = append(s.locked, t.locked...)
 }

@@ -97,3 +97,29 @@ func TestNoWithheldWriteIsSaidToBeKept(t *testing.T) {
 		t.Errorf("got %+v, %v", result, err)
 	}
 }
+
+// A booking has its add locked in a group that works. The prepare of its marker is at the end of a surviving log.
+func TestATransactionThatMayHaveBeenRetriedIsNotWhole(t *testing.T) {
+	counter, marker := keys.Point(keys.User("a")), keys.Point(keys.User("n"))
+	for name, test := range map[string]struct{ shared, contested, markerTied, whole bool }{
+		"nothing says so":                    {shared: true, whole: true},
+		"the best log lacks or aborts it":    {contested: true},
+		"the marker may lack a later write":  {shared: true, markerTied: true},
+		"a later one has waited for its end": {markerTied: true, whole: true},
+	} {
+		lock := PrepareRecord{
+			Keys: keys.Set{counter}, Outcome: group.Outcome{Status: group.Prepared, Revision: 150, Shared: test.shared},
+			Everywhere: keys.Set{counter, marker},
+		}
+		logged := lock
+		logged.Keys, logged.Shared, logged.Withheld, logged.Contested = keys.Set{marker}, false, true, test.contested
+		working := surviving(1, 2, "-m", 2, under(mostLeft), voting(lock))
+		if test.markerTied {
+			working.Ties.Others = []group.Tie{{Span: marker, Revision: 160}}
+		}
+		pieces := newSurvey(reportsOf(working, surviving(1, 7, "m-", 2, voting(logged)))).layOut()
+		if fates := settle(pieces, nil, 1000).fates[pieces[2]]; len(fates) != 1 || fates[0].Whole != test.whole {
+			t.Errorf("%s: the marker's group is told %+v", name, fates)
+		}
+	}
+}

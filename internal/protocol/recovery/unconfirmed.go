@@ -164,7 +164,7 @@ func (r *Replica) noteExhaustion(mark group.Exhaustion) {
 		if l.Status == group.Prepared && !l.Aborted {
 			r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{
 				Request: l.Request, Keys: l.Keys, Outcome: l.Outcome, Everywhere: l.Everywhere, Home: l.Home, Born: l.Born,
-				Withheld: true,
+				Withheld: true, Contested: l.Contested,
 			})
 		}
 	}

@@ -32,9 +32,11 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 			status.AllCordons = new(state.Cordons)
 		}
 		if order.Withheld > 0 {
-			status.Unappliable = state.Unappliable(rep.shard.store).Within(keys.Span{Start: order.Key, End: order.End})
-			if all := state.Doubt.Within(keys.Span{Start: order.Key, End: order.End}).Withheld; order.Withheld <= len(all) {
-				status.Withheld = &all[order.Withheld-1]
+			span := keys.Span{Start: order.Key, End: order.End}
+			doubt := state.Doubt.Within(span)
+			status.Unappliable, status.Lacking = state.Unappliable(rep.shard.store).Within(span), doubt.Lacking()
+			if order.Withheld <= len(doubt.Withheld) {
+				status.Withheld = &doubt.Withheld[order.Withheld-1]
 			}
 		}
 		return wire.Reply{Status: status}

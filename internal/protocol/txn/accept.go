@@ -8,16 +8,17 @@ import (
 )
 
 // Accept ends the doubt about some keys, in each of their groups by itself. After an error, some may have been accepted.
-// apply is as in group.Accept. It has a commit wait, so that no later read is given a revision which the accept has made
+// It gives the order its Request. It has a commit wait, so that no later read is given a revision which the accept has made
 // unreadable.
-func (c *Coordinator) Accept(set keys.Set, apply bool, done func(error)) {
+func (c *Coordinator) Accept(order group.Accept, done func(error)) {
 	op := c.admit(&kv.Txn{}, func(_ kv.Result, err error) { done(err) })
 	if op == nil {
 		return
 	}
 	id := c.tickets.issue()
-	job := c.job(set, func(part keys.Set) wire.Body {
-		return &wire.Propose{Request: &group.Accept{Request: id, Keys: part, Apply: apply}}
+	job := c.job(order.Keys, func(part keys.Set) wire.Body {
+		keep := part.Without(part.Without(order.Keep))
+		return &wire.Propose{Request: &group.Accept{Request: id, Keys: part, Apply: order.Apply, Keep: keep}}
 	})
 	job.Deadline = op.deadline
 	job.Each = func(_ keys.Span, reply *wire.Reply) { op.reveals = max(op.reveals, reply.Outcome.Revision) }

@@ -214,6 +214,7 @@ type GroupStatus struct {
 	Cordons     []group.CordonPart // those that stand
 	AllCordons  *group.Cordons     // if they were asked for
 	Unappliable keys.Set           // as in group.State, if Withheld was asked for
+	Lacking     keys.Set           // as in group.Doubt, likewise
 }
 
 // Electing returns the plan by which votes are counted. A change of voters takes effect once it is committed, and a group

@@ -70,6 +70,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Values(c, 80, &s.Cordons)
 	codec.Optional(c, 81, &s.AllCordons)
 	codec.Struct(c, 180, &s.Unappliable)
+	codec.Struct(c, 185, &s.Lacking)
 }
 
 // Code implements codec.Value.

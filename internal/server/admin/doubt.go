@@ -46,7 +46,8 @@ type Exported struct {
 
 	Lease       int64 `json:"lease,omitempty,string"` // that the key has, or that a withheld write would have given it
 	IgnoreLease bool  `json:"ignore_lease,omitempty"` // the withheld write would have left the lease as it is
-	// Partial says that `doubt accept --apply` does not make a withheld write, since not all of its transaction has survived.
+	// Partial says that `doubt accept --apply` does not make a withheld write. Not all of its transaction has survived, or
+	// a retry of it may have.
 	Partial bool `json:"partial,omitempty"`
 }
 
@@ -222,7 +223,7 @@ func (c Client) Accept(ctx context.Context, all []Doubted) error {
 }
 
 // Apply is Accept, but first makes the withheld writes. It returns the keys that are served again, and those that stay in
-// doubt because what is withheld from them is only a part of a transaction.
+// doubt because they may still lack a write.
 func (c Client) Apply(ctx context.Context, all []Doubted) (served, left []Doubted, err error) {
 	answers := make([]Doubted, len(all))
 	calls, ctx := errgroup.WithContext(ctx)

@@ -1109,7 +1109,7 @@ var bugs = []bug{
 	},
 	{
 		"recover-frees-locks", "protocol/group/request.go",
-		"s.Hold(record.writes, outcome.withhold(outcome.Revision, txn))",
+		"s.Withhold(record.writes, outcome.withhold(outcome.Revision, txn))",
 		"",
 	},
 	{
