@@ -3,7 +3,9 @@ package chaos
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/shapeshift-kv/shapeshift/lab/history"
@@ -37,15 +39,55 @@ func (in *injector) applyWithheld(ctx context.Context, via Admin, report *recove
 	if err != nil {
 		return applied, err
 	}
-	var left []struct{ Keys []listedKeys }
-	err = json.Unmarshal([]byte(list), &left)
-	for _, group := range left {
-		for _, keys := range group.Keys {
-			applied.Left = append(applied.Left, keys.span())
+	if err := report.checkHeld(in.reported, list); err != nil {
+		return applied, err
+	}
+	if export, err = doubt("export"); err != nil {
+		return applied, err
+	}
+	applied.Left, err = unmadeKeys(export)
+	in.logger.Info("applied the withheld writes", "exported", len(applied.Exported), "writes not made", len(applied.Left))
+	return applied, err
+}
+
+// checkHeld returns an error if a list of the keys in doubt omits one that has lost its part of a transaction.
+func (r *recoveryReport) checkHeld(seen map[string]bool, list string) error {
+	var groups []struct{ Keys []listedKeys }
+	if err := json.Unmarshal([]byte(list), &groups); err != nil {
+		return err
+	}
+	var held []listedKeys
+	for _, group := range groups {
+		held = append(held, group.Keys...)
+	}
+	for _, t := range r.Transactions {
+		for _, keys := range t.WithoutEffectOn {
+			holds := func(k listedKeys) bool {
+				return k.span().Start <= keys.span().Start && keys.span().Start < k.span().End
+			}
+			if t.Fate == "partial" && !seen[t.ID] && !strings.HasPrefix(keys.Start, `\leases/`) && !slices.ContainsFunc(held, holds) {
+				return fmt.Errorf("--apply has served %q, which has lost its part of transaction %s", keys.Start, t.ID)
+			}
 		}
 	}
-	in.logger.Info("applied the withheld writes", "exported", len(applied.Exported), "ranges left in doubt", len(applied.Left))
-	return applied, err
+	return nil
+}
+
+// unmadeKeys returns the keys from which an export still has a write withheld.
+func unmadeKeys(export string) (spans []history.Span, err error) {
+	for decoder := json.NewDecoder(strings.NewReader(export)); decoder.More(); {
+		var line struct {
+			Kind string
+			listedKeys
+		}
+		if err := decoder.Decode(&line); err != nil {
+			return nil, err
+		}
+		if strings.HasPrefix(line.Kind, "withheld-") {
+			spans = append(spans, line.span())
+		}
+	}
+	return spans, nil
 }
 
 // exportedWrites returns the withheld writes of an export that are within some keys, and that --apply makes.

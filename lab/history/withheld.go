@@ -14,7 +14,7 @@ type Applied struct {
 	Exported []Read `json:"exported,omitempty"`
 	// Listed is the keys and revisions of the withheld writes in the recovery's own report, which has no values.
 	Listed []Read `json:"listed,omitempty"`
-	// Left is the keys that the order left in doubt, and that were then accepted without their writes.
+	// Left is the keys whose writes the order did not make, and that were then accepted without them.
 	Left []Span `json:"left,omitempty"`
 }
 

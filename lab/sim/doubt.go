@@ -32,7 +32,12 @@ func (n *nemesis) acceptDoubt() {
 	if n.loss.applies {
 		n.loss.noteWithheld()
 		n.insistOn(doubted, func(h *host.Host, done func(error)) {
-			h.ApplyWithheld(doubted, func(_ keys.Set, err error) { done(err) })
+			h.ApplyWithheld(doubted, func(left keys.Set, err error) {
+				if err == nil {
+					n.loss.mended = doubted.Without(left)
+				}
+				done(err)
+			})
 		})
 	}
 	n.insistOn(doubted, func(h *host.Host, done func(error)) { h.Accept(doubted, done) })

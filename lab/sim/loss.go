@@ -21,7 +21,7 @@ import (
 //   - Each one that is lost is above the revision announced for its key, or its transaction was named.
 //     The run that finishes says so too, whichever run lost it.
 //   - Every key that lacks its part of a transaction was refused to clients until the operator accepted it, if another
-//     key has its part, or if the key's own group lost nothing at that revision.
+//     key has its part, or if the key's own group lost nothing at that revision. Applying the withheld writes does not accept it.
 //   - Such a transaction was named, unless no survivor had any record of it. One that was said to commit in full has.
 //   - The new groups start above every revision and epoch that the old ones reached.
 //
@@ -44,6 +44,8 @@ type loss struct {
 	withheld []group.Withheld       // by any new group
 	listed   []group.Change         // the writes that were announced as unconfirmed, or may have been
 	windows  []group.Loss           // around all those, where reads of the past are refused
+	offered  []group.Withheld       // by any survivor, when the operator had them applied
+	mended   keys.Set               // the keys that this has served again
 	refused  []*operation           // reads of retained revisions of those keys, which were told that those are compacted
 
 	keys      []keyLoss
@@ -410,6 +412,9 @@ func (l *loss) checkExcused(o *operation) *Failure {
 		}
 		if len(present) > 0 && !l.keys[key].held {
 			return failure(WrongAnswer, "%v is in the keys %v, and key %c was served without it", o, present, 'a'+key)
+		}
+		if len(present) > 0 && l.mended.Contains(keyName(key)) && !l.offers(o, key) {
+			return failure(WrongAnswer, "%v is in the keys %v, and applying the withheld writes served key %c without it", o, present, 'a'+key)
 		}
 		if o.answered() && (!l.flagged(key, o.result.Revision) || l.doubted(o)) && !l.keys[key].held {
 			return failure(WrongAnswer, "%v was undone in key %c, which was served without it", o, 'a'+key)

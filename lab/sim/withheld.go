@@ -140,6 +140,9 @@ func stepsBetween(key int, before, after version) (steps []step) {
 // noteWithheld finds the newest write that any survivor withholds from each key.
 func (l *loss) noteWithheld() {
 	for p, r := range l.clients.replicas() {
+		if !p.machine.disk.lost {
+			l.offered = append(l.offered, r.State().Doubt.Withheld...)
+		}
 		for _, w := range r.State().Doubt.Withheld {
 			for key := range l.keys {
 				if k := &l.keys[key]; !p.machine.disk.lost && w.Writes().Contains(keyName(key)) && w.Revision >= k.newest.Revision {
@@ -148,4 +151,12 @@ func (l *loss) noteWithheld() {
 			}
 		}
 	}
+}
+
+// offers reports whether an operation's put of a key was among the withheld writes that could be applied.
+func (l *loss) offers(o *operation, key int) bool {
+	return slices.ContainsFunc(slices.Concat(o.then, o.els), func(s step) bool {
+		put := version{exists: true, record: kv.Record{Value: s.value}}
+		return slices.ContainsFunc(l.offered, func(w group.Withheld) bool { return w.Whole && makes(w.Txn, keyName(key), put) })
+	})
 }
