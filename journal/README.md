@@ -58,6 +58,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [bug-unheard-incoming-voter](bug-unheard-incoming-voter.md) | A rollback check hears or deposes the new voters of a plan that may be committed. |
 | [bug-carried-add-counts-twice](bug-carried-add-counts-twice.md) | A recovery finds a stored add by a carried resolve too. |
 | [bug-lost-part-reopened](bug-lost-part-reopened.md) | `doubt accept --apply` serves only the keys that it can mend, and takes adds from only one log. |
+| [bug-refused-grant](bug-refused-grant.md) | A recovery drops a grant that may have been refused, and still applies a revocation. |
 | [bug-late-unlock](bug-late-unlock.md) | An `Unlock` deletes only the write that it read while its caller was waiting. |
 
 ## Choosing plans

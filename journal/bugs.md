@@ -22,6 +22,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [An old disk passed its check without hearing a new voter that led, and a committed write was lost](bug-unheard-incoming-voter.md) | fixed | `TestAnOldDiskLosesNoWriteOfANewVoterThatLeads` |
 | [`doubt accept --apply` reopens a key that has lost its part of a transaction](bug-lost-part-reopened.md) | fixed | `TestApplyingLeavesInDoubtAKeyThatHasLostItsPart` |
 | [`doubt accept --apply` counted an add beside its retry](bug-lost-part-reopened.md#an-add-counted-twice) | fixed | `TestAnAddThatMayHaveBeenRepeatedIsNotApplied` |
+| [A recovery made a grant that had been refused](bug-refused-grant.md) | fixed | `TestARecoveryMakesNoGrantThatMayHaveBeenRefused` |
 | [A recovery missed an add whose resolve was carried, and `--apply` made it twice](bug-carried-add-counts-twice.md) | fixed | `TestAnUnconfirmedAddIsWithheldOnceAndNeverMade` |
 | [A group's failure makes keys unavailable that have lost nothing](bug-bystanders.md) | open | `TestAKeyIsNotHeldByATransactionWithAGroupThatIsDown`, marked; `TestARecoveryPutsNoKeyInDoubtThatNoTransactionUsed`, marked |
 | [Scans for confined keys end a restricted user's renewed leases](bug-renewal-scans.md) | fixed | `TestARenewalDoesNotWaitForAScanOfOtherUsersConfinedKeys`, `TestARenewedLeaseOutlastsAnOutageOfItsChecks` |

@@ -36,7 +36,7 @@ Only the last was built. The first two were the last release's.
 | An abort | The lock's writes are kept for export. A deposed leader can log an abort of a transaction that has committed. |
 | A split or a merge | It is left out, as before. Writes to the neighbour's keys after a merge that cannot be applied are handed to the neighbour's new group, for export only. |
 | Rows of leases | They are withheld like any key. After `--apply` the leases' repair runs again, since a key may now name a lease whose rows were given up. |
-| The system group's rows | They are applied. No node could serve with them in doubt. Their senders repeat a refused write anyway, and a lost revocation is the worse harm. |
+| The system group's rows | They are applied. No node could serve with them in doubt. Their senders repeat a refused write anyway, and a lost revocation is the worse harm. [A grant is dropped](bug-refused-grant.md). |
 | Another survivor's log, which differs from the best | Its writes are copied to the chosen replica before that is forced, since its snapshot then replaces them. A later leader can commit entries of a log that ends in an earlier term, as in figure 8 of the Raft paper. |
 
 **Before `finalize`.** That cannot run while a majority is lost, so withholding uses only what version 14 stores and sends. The mark that a withheld write is whole

@@ -20,7 +20,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	versions "github.com/shapeshift-kv/shapeshift/internal/base/version"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/node"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
@@ -120,7 +119,7 @@ func (w *authWorld) run(txn *kv.Txn, from *poller) kv.Result {
 		panic(err)
 	}
 	from.clock.Hear(w.revision)
-	head, _, _ := w.records.Get(node.RulesKey, clock.MaxReading)
+	head, _, _ := w.records.Get(keys.Rules, clock.MaxReading)
 	for _, v := range w.voters {
 		v.replicate(w, head.Modified, v == late)
 	}

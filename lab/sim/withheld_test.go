@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -345,13 +346,7 @@ func TestTheSystemGroupsUnconfirmedWritesAreApplied(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.sleep(3 * time.Second)
-	mend := s.network.censor(func(to *machine, m wire.Message) bool {
-		r, raft := m.(*wire.Raft)
-		if raft && to.disk.id == 3 {
-			r.Commit = 0
-		}
-		return to.disk.id == 3 && !raft && is[wire.ToGroup](m)
-	})
+	mend := s.hideAllCommits(3)
 	row := keys.Point(keys.System.Start + "revoked")
 	s.do(1, kv.Op{Kind: kv.OpPut, Span: row, Value: []byte("0")})
 	s.sleep(200 * time.Millisecond)
@@ -360,5 +355,53 @@ func TestTheSystemGroupsUnconfirmedWritesAreApplied(t *testing.T) {
 	result := s.runRecovery(nil)
 	if len(result.Spans[0].Unconfirmed) != 1 || len(result.InDoubt) > 0 || len(s.do(3, kv.Op{Span: row}).Records) != 1 {
 		t.Errorf("the row is %v, and the recovery said %+v", s.do(3, kv.Op{Span: row}).Records, *result)
+	}
+}
+
+// hideAllCommits is hideCommits for every group.
+func (s *script) hideAllCommits(id plan.NodeID) (mend func()) {
+	return s.network.censor(func(to *machine, m wire.Message) bool {
+		r, raft := m.(*wire.Raft)
+		if raft && to.disk.id == id {
+			r.Commit = 0
+		}
+		return to.disk.id == id && !raft && is[wire.ToGroup](m)
+	})
+}
+
+// The survivor cannot tell whether the last change was refused. Each earlier one was committed, since the next has read it.
+func TestARecoveryMakesNoGrantThatMayHaveBeenRefused(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		changes []string
+		want    string
+		dropped int
+	}{
+		{[]string{"revoke", "grant"}, "revoke", 1},
+		{[]string{"grant", "revoke"}, "revoke", 0},
+		{[]string{"grant 1", "grant 2"}, "grant 1", 1},
+		{[]string{"revoke", "grant", "grant that is too late"}, "revoke", 1},
+	} {
+		s := newScript(t, 1, 1, 1)
+		s.sleep(3 * time.Second)
+		mend, rules := s.hideAllCommits(3), keys.Point(keys.Rules)
+		for _, change := range test.changes {
+			writes := &kv.Txn{Then: []kv.Op{putOp(keys.Rules, change)}}
+			if strings.HasPrefix(change, "grant") {
+				writes.Then = append(writes.Then, putOp(keys.Grant, ""))
+			}
+			if strings.HasSuffix(change, "too late") {
+				writes.If = []kv.Compare{{Span: rules, Target: kv.TargetVersion, Number: 1}}
+			}
+			s.do(1, kv.Op{Kind: kv.OpTxn, Txn: writes})
+		}
+		s.sleep(200 * time.Millisecond)
+		s.destroy(1, 2)
+		mend()
+		system := s.runRecovery(nil).Spans[0]
+		got := string(s.do(3, kv.Op{Span: rules}).Records[0].Value)
+		if got != test.want || len(system.Dropped) != test.dropped || len(system.Unconfirmed) != 2-test.dropped {
+			t.Errorf("after %q the rules are %q, and the recovery said %+v", test.changes, got, system)
+		}
 	}
 }

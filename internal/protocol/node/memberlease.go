@@ -24,9 +24,6 @@ var (
 	fenceKeys   = keys.Prefix(fencePrefix)
 )
 
-// RulesKey is the record that every change of the users and roles rewrites.
-var RulesKey = keys.System.Start + "auth/"
-
 // Replicas is what the node reads of its replica of the system group.
 type Replicas interface {
 	// Applied returns how far a group's replica has applied its log, and its plan there. That is nil if none is in service.
@@ -73,7 +70,7 @@ func (n *Node) consultSystem(replicas Replicas) bool {
 			n.Fail(fmt.Errorf("the system group's fences: %w", err))
 			return false
 		}
-		rules, _, err := n.Store.Get(RulesKey, math.MaxInt64)
+		rules, _, err := n.Store.Get(keys.Rules, math.MaxInt64)
 		if err != nil {
 			n.Fail(fmt.Errorf("the users and roles: %w", err))
 			return false
@@ -140,7 +137,7 @@ func (n *Node) AnswerMemberQuery(replicas Replicas, from plan.NodeID, query *wir
 
 // answerRules adds to a Current report what it says of the users and roles.
 func (n *Node) answerRules(replicas Replicas, from plan.NodeID, report *wire.MemberReport) {
-	applied, _ := replicas.Standing(plan.SystemGroup, keys.Set{keys.Point(RulesKey)})
+	applied, _ := replicas.Standing(plan.SystemGroup, keys.Set{keys.Point(keys.Rules)})
 	n.rulesCaughtUp = n.rulesCaughtUp || applied
 	if !n.rulesCaughtUp { // an earlier boot may have reported a change that this one has yet to apply again
 		report.Current = false

@@ -99,7 +99,7 @@ type Node struct {
 	persistedAt     clock.Instant  // when the batch that is being written was given to Env.Persist, or else zero
 	lastPersistAt   clock.Instant  // likewise, but it stays when the batch is durable
 	systemConsulted group.Position // how far the system group had been applied at the last consultSystem
-	rulesApplied    kv.Revision    // of the record at RulesKey, then
+	rulesApplied    kv.Revision    // of the record at keys.Rules, then
 	rulesCaughtUp   bool           // this boot has at some time applied every change of that in its log
 }
 

@@ -62,7 +62,7 @@ func (x *Exhauster) Take(state *group.State, e *replica.Entry) (*replica.Entry, 
 	if e.Index > max(x.order.Committed, x.order.Confirmed) && slices.Contains(x.order.Keep, id) {
 		mark(state, func(m *group.Exhaustion) { m.Unproven = keys.NewSet(slices.Concat(m.Unproven, change.Keys)...) })
 	}
-	if e.Index <= x.confirmed || !x.order.Lossy || state.ID == plan.SystemGroup {
+	if e.Index <= x.confirmed || !x.order.Lossy || state.ID == plan.SystemGroup && !dropsRules(state, e) {
 		return e, nil
 	}
 	taken := *e
@@ -95,6 +95,9 @@ func (x *Exhauster) noteLogged(state *group.State, e *replica.Entry) error {
 	}
 	for i, l := range all {
 		all[i].Made = state.ID == plan.SystemGroup || slices.Contains(x.order.Keep, l.Request)
+	}
+	if state.ID == plan.SystemGroup {
+		dropLastGrant(all)
 	}
 	confirmed := state.Applied
 	if e.Index <= x.confirmed {

@@ -134,7 +134,7 @@ type Span struct {
 	// Unconfirmed is the writes that survivors had logged, and did not know to be committed. They are withheld, or in the
 	// system group applied.
 	Unconfirmed []group.Change
-	// Dropped is those that are neither: the system group's from any log but the best, and all if version 14 rebuilt it.
+	// Dropped is those that are neither: the system group's last grant and those of its lesser logs, and all if version 14 rebuilt it.
 	Dropped []group.Change
 	Omitted int // how many of these, or of an earlier run's transactions, there was no room to list
 	// CompactedBelow is set if that replica lacked retained history: the revisions below it can no longer be read.
@@ -373,7 +373,7 @@ func (r *run) describe(d *decision, p *piece, s *settlement) Span {
 		var all []Unconfirmed
 		all, span.Omitted = p.unconfirmed(r.known, s)
 		for _, u := range all {
-			if u.Foreign {
+			if u.Dropped {
 				span.Dropped = append(span.Dropped, u.Change)
 			} else {
 				span.Unconfirmed = append(span.Unconfirmed, u.Change)

@@ -21,7 +21,8 @@ import (
 // its keys before it. A put takes its version, its create revision and perhaps its value from those, so the keys are in doubt.
 //
 // The system group's keys cannot be in doubt, so its best log is applied to the end. Nodes and operators repeat such a
-// write until it succeeds, so one that was refused does less harm than a revocation that is lost.
+// write until it succeeds, so one that was refused does less harm than a revocation that is lost. A grant is the
+// exception (rules.go).
 
 // maxListed bounds the bytes of a replica's list of its unconfirmed writes. That is only for the operator's report.
 const maxListed = maxAccount / 2
@@ -104,7 +105,7 @@ func (p *piece) unconfirmed(known commits, s *settlement) (all []Unconfirmed, om
 	for _, other := range p.others {
 		for _, u := range other.Unconfirmed {
 			if !listed[u.Request] && u.Keys.Touches(p.span) && p.willWithhold(u.Index, u.Request, known) {
-				u.Foreign = p.span == keys.System
+				u.Dropped = p.span == keys.System
 				all, listed[u.Request] = append(all, u), true
 			}
 		}
@@ -151,7 +152,7 @@ func changeOf(e *replica.Entry) (id group.RequestID, change group.Change, writes
 
 func (r *Replica) noteUnconfirmed(e *replica.Entry) {
 	if id, change, _ := changeOf(e); e.Index > r.Committed.Index {
-		r.list(Unconfirmed{Index: e.Index, Request: id, Change: change})
+		r.list(Unconfirmed{Index: e.Index, Request: id, Change: change, Dropped: change.Keys.Contains(keys.Grant)})
 	}
 }
 
@@ -159,7 +160,7 @@ func (r *Replica) noteUnconfirmed(e *replica.Entry) {
 func (r *Replica) noteExhaustion(mark group.Exhaustion) {
 	for _, l := range mark.Logged {
 		if !l.Made || r.Group == plan.SystemGroup {
-			r.list(Unconfirmed{Request: l.Request, Change: l.Change(), Foreign: !l.Made && r.Group == plan.SystemGroup})
+			r.list(Unconfirmed{Request: l.Request, Change: l.Change(), Dropped: !l.Made && r.Group == plan.SystemGroup})
 		}
 		if l.Status == group.Prepared && !l.Aborted {
 			r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{

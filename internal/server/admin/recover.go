@@ -76,7 +76,7 @@ type RecoveredSpan struct {
 	// Unconfirmed is the writes that survivors had logged, and did not know to be committed. They are withheld, or in the
 	// system group applied.
 	Unconfirmed []ListedWrite `json:"unconfirmed,omitempty"`
-	// Dropped is those that are neither: the system group's from any log but the best, and all if an older release rebuilt it.
+	// Dropped is those that are neither: the system group's last grant and those of its lesser logs, and all if an older release rebuilt it.
 	Dropped []ListedWrite `json:"dropped,omitempty"`
 	Omitted int           `json:"omitted,omitempty"` // how many of these, or of an earlier run's transactions, are not listed
 	// Confined is set if its policy's sites have too few survivors. It takes no write until it has more, or other sites.
@@ -275,7 +275,7 @@ func (s RecoveredSpan) loss() string {
 	case !s.MayLose:
 		return "nothing"
 	case s.System:
-		return "changes of members and policies that no survivor has heard of"
+		return "recent changes of members, policies and users"
 	case s.LeftDown:
 		return "EVERYTHING: no survivor has it, so it stays down without --allow-empty"
 	case s.From == "":

@@ -93,7 +93,7 @@ func (g *Guard) update(
 			return err
 		}
 		g.replaced = x
-		if done, err := g.store(ctx, &x.records, &next, conditions...); done || err != nil {
+		if done, err := g.store(ctx, &x.records, &next, rules.grants(x.Rules), conditions...); done || err != nil {
 			return err
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/node"
 )
 
 // The rules are stored as a head and a fixed number of buckets. Each user, role and permission is an entry, in the
@@ -28,7 +27,7 @@ const (
 )
 
 var (
-	headKey = node.RulesKey // a bucket's key is this and one byte
+	headKey = keys.Rules // a bucket's key is this and one byte
 
 	// ErrTooMany refuses a change that would take the rules past MaxBytes.
 	ErrTooMany = fmt.Errorf("users, roles and permissions may take at most %d MiB together", MaxBytes>>20)
@@ -197,8 +196,12 @@ func headAt(rev kv.Revision) []kv.Compare {
 }
 
 // store replaces the old records with the next, and reports false if they are no longer the present ones.
-func (g *Guard) store(ctx context.Context, old, next *records, provided ...kv.Compare) (bool, error) {
+// It marks a grant, so that a recovery does not make one that may have been refused.
+func (g *Guard) store(ctx context.Context, old, next *records, grants bool, provided ...kv.Compare) (bool, error) {
 	writes := []kv.Op{{Kind: kv.OpPut, Span: keys.Point(headKey), Value: next.head}}
+	if grants {
+		writes = append(writes, kv.Op{Kind: kv.OpPut, Span: keys.Point(keys.Grant)})
+	}
 	for i, b := range next.buckets {
 		if !bytes.Equal(b, old.buckets[i]) {
 			writes = append(writes, kv.Op{Kind: kv.OpPut, Span: keys.Point(headKey + string([]byte{byte(i)})), Value: b})

@@ -113,6 +113,9 @@ func (r *Rules) onlyAddsTo(old *Rules) bool {
 	return true
 }
 
+// grants reports whether a change from old takes no right away. With Auth off, everybody has them all.
+func (r *Rules) grants(old *Rules) bool { return old.Enabled && !r.Enabled || r.onlyAddsTo(old) }
+
 func hasInOrder[T any](all, some []T, equal func(a, b T) bool) bool {
 	for _, item := range all {
 		if len(some) > 0 && equal(item, some[0]) {

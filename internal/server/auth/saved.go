@@ -144,7 +144,7 @@ func (g *Guard) writeBack(ctx context.Context, kept, recorded *index) error {
 		rules.enabling = rand.Text()
 	}
 	next := encode(rules)
-	done, err := g.store(ctx, &recorded.records, &next)
+	done, err := g.store(ctx, &recorded.records, &next, false)
 	if done {
 		g.logger.Warn("the system group had lost changes to the users and roles; put back this node's copy",
 			"changes", rules.Changes-recorded.Changes)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
@@ -165,6 +166,31 @@ func TestUntilFinalizeARevocationWaitsAWholeTermForASilentNode(t *testing.T) {
 				t.Errorf("the other node confirms: %v; it took %v", confirms, took)
 			}
 		})
+	}
+}
+
+// A recovery drops a marked change that may have been refused, so a revocation must never be marked.
+func TestOnlyAChangeThatTakesNoRightAwayIsMarkedAsAGrant(t *testing.T) {
+	n := new(loneNode)
+	r := start(t, n, nil).protect()
+	for i, test := range []struct {
+		edit   Edit
+		grants bool
+	}{
+		{many(2), true}, {many(1), false}, {RevokeRole("ann", "r"), false}, {GrantRole("ann", "r"), true},
+		{SetPassword("ann", []byte("other")), false}, {DeleteUser("ann"), false}, {Disable, true},
+	} {
+		r.change(test.edit)
+		result, err := n.Txn(t.Context(), &kv.Txn{Then: []kv.Op{{Span: keys.Point(keys.Rules)}, {Span: keys.Point(keys.Grant)}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if marked := result.Ops[0].Records[0].Modified == result.Ops[1].Records[0].Modified; marked != test.grants {
+			t.Errorf("change %d is marked: %v", i, marked)
+		}
+	}
+	if off, on := (&Rules{Changes: 1}), (&Rules{Changes: 2, Enabled: true}); on.grants(off) {
+		t.Error("turning Auth on counts as a grant")
 	}
 }
 

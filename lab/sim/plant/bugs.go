@@ -1094,7 +1094,7 @@ var bugs = []bug{
 	},
 	{
 		"recover-skips-system", "protocol/recovery/exhaust.go",
-		"!x.order.Lossy || state.ID == plan.SystemGroup {",
+		"!x.order.Lossy || state.ID == plan.SystemGroup && !dropsRules(state, e) {",
 		"!x.order.Lossy {",
 	},
 	{

@@ -1,6 +1,6 @@
 package main
 
-// These bugs have `doubt accept --apply` serve what it cannot mend. They weaken spec/doubt.pml and spec/withheld.pml.
+// These bugs have a recovery or `doubt accept --apply` make or serve too much. Most weaken spec/doubt.pml and spec/withheld.pml.
 func init() {
 	const group, recovery = "./internal/protocol/group", "./internal/protocol/recovery"
 	const (
@@ -15,6 +15,9 @@ func init() {
 	}{
 		{"", "TestApplyingLeavesInDoubtAKeyThatHasLostItsPart", bug{
 			"apply-serves-lost-parts", "protocol/host/doubt.go", "appliable.Without(g.Lacking)", "appliable",
+		}},
+		{"", "TestARecoveryMakesNoGrantThatMayHaveBeenRefused", bug{
+			"recover-makes-grants", "protocol/recovery/exhaust.go", "dropLastGrant(all)", "",
 		}},
 		{group, lacking, bug{"apply-forgets-lacking", doubt, "s.Doubt.Lacking(), more.Lacking()", "more.Lacking()"}},
 		{group, lacking, bug{"apply-withholds-again", doubt, "if a.Apply && w.makesAny(a.Keys) {", "if false {"}},
