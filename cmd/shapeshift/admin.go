@@ -27,6 +27,7 @@ func lookingCommands() []*cobra.Command {
 		readCommand("nodes", "List the nodes", "/api/nodes", admin.PrintNodes),
 		groupsCommand(),
 		explainCommand(),
+		topCommand(),
 		checkCommand(),
 		probeCommand(),
 	}

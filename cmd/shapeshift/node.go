@@ -103,6 +103,7 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 			"or %d more than --cache-mib if that is given)", node.DefaultWorkingMiB))
 	f.IntVar(&c.MaxDiskMiB, "max-disk-mib", 0, "the disk space that the node may use (default: the whole disk)")
 	f.DurationVar(&c.Retention, "retention", node.DefaultRetention, "how long old versions stay readable")
+	f.DurationVar(&c.SlowRequest, "slow-request", knobs.DefaultSlowRequest, "log the requests that take this long, one a second at most; 0 for none")
 	f.DurationVar(&c.CheckInterval, "check-interval", node.DefaultCheckInterval,
 		"how often each group's replicas compare checksums, if their size allows; 0 for never")
 	// This lets a write wait for one trip to its farthest reader, and not a round trip. It is off because a read could be

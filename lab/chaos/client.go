@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
@@ -27,6 +28,9 @@ import (
 // requestTimeout is the client's own deadline.
 const requestTimeout = 10 * time.Second
 
+// One small request in batchEvery is batch work. That is within the least rate that a node gives it, so it has no excuse to be late.
+const batchEvery = 8
+
 // A Client sends requests to one node, and records them. It is etcd's KV client on a connection of
 // its own, without the layer that retries and balances: each request is sent once, to that node.
 type Client struct {
@@ -34,6 +38,7 @@ type Client struct {
 	conn     *grpc.ClientConn
 	kv       clientv3.KV
 	recorder *history.Recorder
+	sent     atomic.Int64                // small requests
 	lab      atomic.Pointer[cluster.Lab] // if set, it has the node's present address
 }
 
@@ -97,6 +102,9 @@ func (c *Client) Do(r Request) *history.Op {
 	steps := r.steps()
 	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(r.Timeout, requestTimeout))
 	defer cancel()
+	if len(r.Scans) == 0 && c.sent.Add(1)%batchEvery == 0 {
+		ctx = metadata.AppendToOutgoingContext(ctx, "shapeshift-class", "batch")
+	}
 
 	op.Call = c.recorder.Now()
 	answer, err := c.send(ctx, r.If, steps)

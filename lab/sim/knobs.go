@@ -17,6 +17,7 @@ type tuning struct {
 	knobs    knobs.Knobs
 	refusing float64 // the share of iterations in which a node has no room for new requests
 	surges   int     // faults that make that a half for now
+	batches  bool    // half of the clients' operations are batch work
 	// dice are apart from the world's, so that a new knob changes no seed's scenario.
 	dice *world
 }
@@ -91,10 +92,13 @@ func (t *tuning) shrink(seed uint64) {
 	if seed%4 == 3 { // likewise
 		k.MaxListings = 0
 	}
+	if t.batches = seed%5 == 2; t.batches { // likewise
+		k.LeastBatchRate = 0.25
+	}
 }
 
 // restore brings back production's values.
-func (t *tuning) restore() { t.knobs, t.refusing = knobs.Default(), 0 }
+func (t *tuning) restore() { t.knobs, t.refusing, t.batches = knobs.Default(), 0, false }
 
 // forIteration returns the knobs for one iteration of a node. A refusal is injected by leaving no room
 // in the node's admission queue, so that it comes from the code that would give it in production.

@@ -18,10 +18,10 @@ const (
 
 	// In each review a pace rises by up to paceGain of itself, or falls by up to mostFall times that.
 	paceInterval, paceGain, mostFall = 100 * time.Millisecond, 0.06, 3
-	// Rates are cost a second. A pace begins at firstRate, and sinks back to that by idleDecay in each review while nothing waits.
-	firstRate, idleDecay = 2000, 0.01
-	// However busy the nodes are, batch work gets leastRate, and leastShare of all that its coordinator completes.
-	leastRate, leastShare = 100, 0.05
+	// A pace begins at firstFactor times the least, and returns to that by idleDecay in each review while nothing waits.
+	firstFactor, idleDecay = 20, 0.01
+	// However busy the nodes are, batch work gets Knobs.LeastBatchRate, and leastShare of all that its coordinator completes.
+	leastShare = 0.05
 
 	// A pace saves up for paceBurst, which covers the time between two iterations. No request puts it over mostDebt behind.
 	paceBurst, mostDebt = 30 * time.Millisecond, time.Second
@@ -51,7 +51,7 @@ type pace struct {
 	node   *Controller
 	beside *window // of all the node's requests
 
-	rate       float64
+	rate       float64 // cost a second
 	credit     float64 // negative after a costly request
 	creditAt   clock.Instant
 	held       bool // some request has waited since the last review
@@ -65,7 +65,8 @@ type BatchQueue[T any] struct{ *FairQueue[T] }
 // NewBatchQueue returns an empty queue, given the one that all the node's requests pass.
 func NewBatchQueue[T any](all *FairQueue[T]) BatchQueue[T] {
 	q := NewFairQueue[T](all.node)
-	q.window.pace = &pace{node: all.node, beside: &all.window, rate: firstRate, needed: make(map[plan.NodeID]clock.Instant)}
+	q.window.pace = &pace{node: all.node, beside: &all.window, needed: make(map[plan.NodeID]clock.Instant)}
+	q.window.pace.rate = q.window.pace.firstRate()
 	return BatchQueue[T]{q}
 }
 
@@ -81,6 +82,8 @@ func (q BatchQueue[T]) Answered(bytes int) { q.window.pace.spend(bytes / bytesPe
 
 // Rate returns the cost that may start in each second.
 func (q BatchQueue[T]) Rate() float64 { return q.window.pace.rate }
+
+func (p *pace) firstRate() float64 { return firstFactor * p.node.knobs.LeastBatchRate }
 
 // open reports whether a request may start now.
 func (p *pace) open() bool {
@@ -115,9 +118,9 @@ func (p *pace) review() {
 	case p.held, room < 0 && len(p.needed) > 0:
 		p.rate *= 1 + paceGain*room
 	default:
-		p.rate += (firstRate - p.rate) * idleDecay
+		p.rate += (p.firstRate() - p.rate) * idleDecay
 	}
-	p.rate = max(p.rate, leastRate, leastShare*p.beside.goodput)
+	p.rate = max(p.rate, p.node.knobs.LeastBatchRate, leastShare*p.beside.goodput)
 	p.credit = max(p.credit, -p.rate*mostDebt.Seconds())
 	p.held, p.reviewedAt = false, p.node.clock.Now()
 }

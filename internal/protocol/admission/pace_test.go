@@ -8,6 +8,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
+// These are the rates of production.
+const leastRate, firstRate = 100, 2000
+
 // A batchRig floods a BatchQueue with work that needs node 2.
 type batchRig struct {
 	*rig

@@ -142,6 +142,7 @@ type shared struct {
 	runs     runSet
 	switches switchLog
 	resizing resizeLimits
+	savings  Savings
 }
 
 // New returns a controller with no replicas.

@@ -164,14 +164,19 @@ func options(m *model.Model) []advice.Option {
 	}
 	var options []advice.Option
 	for _, protocol := range plan.Protocols {
-		one := *m
-		one.Bounds.Protocols = []plan.Protocol{protocol}
-		if best, mean, ok := one.Best(one.Choices()); ok {
+		if best, mean, ok := bestUnder(m, protocol); ok {
 			allowed := slices.Contains(m.Bounds.Protocols, protocol)
 			options = append(options, advice.Option{Plan: m.World.Describe(best), Predicted: mean, Allowed: allowed})
 		}
 	}
 	return options
+}
+
+// bestUnder is Model.Best among the choices of one protocol.
+func bestUnder(m *model.Model, protocol plan.Protocol) (model.Choice, float64, bool) {
+	one := *m
+	one.Bounds.Protocols = []plan.Protocol{protocol}
+	return one.Best(one.Choices())
 }
 
 func explainDecision(s *situation, last *advice.Switch, best decide.Candidate) string {

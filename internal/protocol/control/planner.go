@@ -53,6 +53,7 @@ type planner struct {
 	tuner      decide.Tuner
 	enrolment  enrolment
 	lastSwitch switchTracker
+	savings    savingsTally
 	placer     *rebalance.Placer
 
 	evaluated clock.Instant // when the group was last evaluated
@@ -140,6 +141,7 @@ func (p *planner) evaluate() (wrote bool) {
 		return false
 	}
 	p.trackSwitch(s, w)
+	p.tallySavings(s, w)
 	if !p.enrolment.pooled() && p.partners.consult(s, &p.traffic, &p.node.out) {
 		p.busy = true
 	}

@@ -53,6 +53,7 @@ const (
 	SnapshotInstalled
 
 	Overload
+	SlowRequests
 	HealthWorsened
 	HealthImproved
 
@@ -108,6 +109,7 @@ var kinds = [numKinds]struct {
 	SnapshotInstalled: {"snapshots_installed", slog.LevelInfo, "installed a snapshot"},
 
 	Overload:       {"overload_refusals", slog.LevelWarn, "refused work because of overload"},
+	SlowRequests:   {"slow_requests", slog.LevelInfo, "some requests were slow; this was the slowest"},
 	HealthWorsened: {"health_worsened", slog.LevelWarn, "a node's health has worsened"},
 	HealthImproved: {"health_improved", slog.LevelInfo, "a node's health has improved"},
 

@@ -24,7 +24,7 @@ func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, 
 		done(kv.Result{}, kv.ErrOverloaded)
 		return
 	}
-	h.Submit(caller, t, done)
+	h.coordinator.SubmitLate(caller, t, waited, done)
 }
 
 // NotStarted returns how many transactions have ever had to wait for admission.

@@ -186,6 +186,7 @@ func (h *Host) tick() {
 	h.router.Tick()
 	h.coordinator.SoleVoter = h.node.Clock.Adrift() && h.shard.VotesAlone()
 	h.coordinator.Tick()
+	h.node.Record(h.coordinator.ReportSlow()...)
 	h.tickStays()
 	h.shard.TickReplicas()
 	h.subscriber.Tick()

@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/clustertime"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
@@ -41,6 +42,7 @@ type Status struct {
 	Pledges    pledge.Status
 	Waits      Waits
 	BatchPace  float64 // the cost of the batch work that may start in a second
+	Savings    control.Savings
 	Census
 	Counts
 }
@@ -88,6 +90,7 @@ func (h *Host) Status() Status {
 		s.Blocked = []Blocked{{Blocker: s.Waiting}}
 	}
 	s.Peers, s.BatchPace = n.PeerStatuses(), h.coordinator.BatchPace()
+	s.Savings = n.Controller.Savings()
 	return s
 }
 

@@ -27,6 +27,8 @@ type Knobs struct {
 	ShedAfter  time.Duration
 	// Headroom is the cost that a node may have running beyond what its recent goodput has earned, in requests to one group.
 	Headroom int
+	// LeastBatchRate is the cost of the batch work that a node starts in a second, however busy the cluster is.
+	LeastBatchRate float64
 
 	// Threads.
 
@@ -54,6 +56,8 @@ type Knobs struct {
 
 	// Timeout is how long a transaction is tried for.
 	Timeout time.Duration
+	// One that takes SlowRequest is logged, unless that is zero.
+	SlowRequest time.Duration
 	// MaxWidth bounds the groups of a transaction that writes. Its locks last until its last group has
 	// prepared, so it asks PrepareWindow of them at once, which is all of them unless groups have just split.
 	MaxWidth, PrepareWindow int
@@ -138,6 +142,9 @@ type Knobs struct {
 // DefaultTimeout is the Timeout of production. Old versions are kept for longer than this in any case.
 const DefaultTimeout = 8 * time.Second
 
+// DefaultSlowRequest is the SlowRequest of a node without --slow-request. It is over any that waits only for distance.
+const DefaultSlowRequest = time.Second
+
 // DefaultRangeBytes is the RangeBytes of a node without --max-range-bytes.
 const DefaultRangeBytes = 192 << 20
 
@@ -154,6 +161,7 @@ func Default() Knobs {
 		ShedBehind:        32,
 		ShedAfter:         2500 * time.Millisecond,
 		Headroom:          2048,
+		LeastBatchRate:    100,
 
 		WorkPerThread: 48,
 
@@ -165,6 +173,7 @@ func Default() Knobs {
 		MaxDescriptors:  256,
 
 		Timeout:             DefaultTimeout,
+		SlowRequest:         DefaultSlowRequest,
 		MaxWidth:            5000,
 		PrepareWindow:       8192,
 		MaxListings:         12,

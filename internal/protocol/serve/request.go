@@ -31,6 +31,7 @@ type Request struct {
 	addsKeys *bool         // whether it writes a new key; nil until that has been looked up
 	paced    bool          // it has been charged to the allowance of a replica that must not fall far behind
 	offered  bool          // its Shares have been worked out
+	waits    group.Waits   // at the leader, by its entry
 	copies   int           // the most bytes of stored values that it may copy, when that was last worked out
 
 	// For the read path.

@@ -42,7 +42,7 @@ func (c *Coordinator) enqueue(op *operation, groups int, first func(*Coordinator
 		Stranded: c.stranded(op.footprint.All, groups),
 	}
 	if Exempt(op.txn, op.footprint) || c.enterBatch(op) && c.enterOrdinary(op) {
-		first(c, op)
+		c.launch(op)
 		return
 	}
 	c.NotStarted++
@@ -118,8 +118,15 @@ func (c *Coordinator) startLate(op *operation) {
 		c.fail(op, kv.ErrUnavailable)
 		return
 	}
+	op.timing.queued += c.Clock.Since(op.began)
 	op.age, op.began = c.nextAge(), c.Clock.Now() // or it might be overdue before it had begun
-	op.first(c, op)
+	c.launch(op)
+}
+
+func (c *Coordinator) launch(op *operation) {
+	first := op.first
+	op.first = nil
+	first(c, op)
 }
 
 // makeRoom refuses waiting operations until another may be opened, and reports whether that was enough.

@@ -189,6 +189,7 @@ type Reply struct {
 	Outranked plan.Session
 	// Reader is the replica that a Read was passed on to, if that has answered it at the first try.
 	Reader plan.NodeID
+	Waits  group.Waits
 }
 
 // GroupStatus is a group as its leader sees it.

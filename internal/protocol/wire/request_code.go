@@ -43,6 +43,7 @@ func (m *Reply) Code(c *codec.Coder) {
 	codec.Struct(c, 150, &m.Everywhere)
 	codec.Uint(c, 160, &m.Outranked)
 	codec.Uint(c, 165, &m.Reader)
+	m.Waits.CodeAs(c, 270)
 }
 
 // Code implements codec.Value.

@@ -18,12 +18,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/dashboard"
+	"github.com/shapeshift-kv/shapeshift/internal/server/hot"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
@@ -78,6 +80,8 @@ type Config struct {
 	Recorder *overview.Recorder
 	// Retention is the node's, as it was given.
 	Retention time.Duration
+	// Sample returns a member's busiest keys, users and tags, as this node may know them.
+	Sample func(context.Context, membership.Member) (*hot.Report, error)
 	// Hosts lists the names, other than localhost, by which the API may be called without TLS.
 	Hosts []string
 }
@@ -95,6 +99,7 @@ func Handler(config Config) http.Handler {
 	api.HandleFunc("GET /api/groups", s.groups)
 	api.Handle("GET /api/replicas", get(s, s.replicas))
 	api.Handle("GET /api/switches", get(s, switches))
+	api.Handle("GET /api/top", get(s, s.top))
 	api.HandleFunc("GET /api/explain", s.explain)
 	api.HandleFunc("POST /api/init", s.initialize)
 	api.Handle("POST /api/sites/add", post(s, addSite))

@@ -53,7 +53,7 @@ func firstValue(ctx context.Context, name string) string {
 }
 
 // serve is run, on the terms of a client's request.
-func (s *kvService) serve(ctx context.Context, q query) (kv.Result, *memory.Allocation, error) {
+func (s *kvService) serve(ctx context.Context, q query) (_ kv.Result, _ *memory.Allocation, err error) {
 	var quota auth.Quota
 	if rules := s.opts.Auth.Version(); rules.HasQuotas() {
 		quota = rules.QuotaOf(callerOf(ctx))
@@ -62,7 +62,12 @@ func (s *kvService) serve(ctx context.Context, q query) (kv.Result, *memory.Allo
 	if t.invalid {
 		return kv.Result{}, nil, errNoSuchClass
 	}
-	if t.Limits() && !hasFirstAttempt(ctx) {
+	fresh := !hasFirstAttempt(ctx) // or else its session has seen to these
+	if fresh && s.opts.Hot.On() {
+		began := time.Now()
+		defer func() { s.sample(ctx, q, err, time.Since(began)) }()
+	}
+	if fresh && t.Limits() {
 		if err := s.awaitRate(ctx, q.txn()); err != nil {
 			return kv.Result{}, nil, err
 		}

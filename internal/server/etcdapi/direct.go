@@ -241,6 +241,9 @@ func (a *answerer) answerBatch() (more bool) {
 	now := time.Now()
 	for _, d := range a.batch {
 		d.err = d.opts.Queue.Conclude(d.txn, d.err, now.Sub(d.began))
+		if d.opts.Hot.On() {
+			d.sample(d.stream, func() *kv.Txn { return d.txn }, now.Sub(d.began))
+		}
 		d.answer()
 		d.unflushed = true
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/fastget"
@@ -92,6 +93,9 @@ var spareRangeReplies = sync.Pool{New: func() any { return new(rangeReply) }}
 func (s *session) answerGet(get pendingGet, key []byte, answer *fastget.Answer) bool {
 	if !s.opts.Auth.Holds(get.rules) {
 		return false
+	}
+	if s.opts.Hot.On() {
+		s.sample(get.stream, func() *kv.Txn { return single(kv.Op{Kind: kv.OpRange, Span: spanOf(key, nil)}) }, 0)
 	}
 	r := spareRangeReplies.Get().(*rangeReply)
 	defer spareRangeReplies.Put(r)

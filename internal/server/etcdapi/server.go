@@ -27,6 +27,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 	"github.com/shapeshift-kv/shapeshift/internal/server/fastget"
+	"github.com/shapeshift-kv/shapeshift/internal/server/hot"
 	"github.com/shapeshift-kv/shapeshift/internal/server/lessor"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 	"github.com/shapeshift-kv/shapeshift/internal/server/watch"
@@ -111,6 +112,8 @@ type Options struct {
 	Auth *auth.Guard
 	// Refused, if not nil, is told of each request that the server itself refuses for overload.
 	Refused func(admission.Reason)
+	// Hot, if not nil, is shown the requests of the KV service.
+	Hot *hot.Sampler
 	// Prepare and Web are those of rpc.Config.
 	Prepare func(net.Conn) net.Conn
 	Web     http.Handler

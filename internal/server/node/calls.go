@@ -64,6 +64,8 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 		return l.answerAsKeeper(call[1:])
 	case len(call) > 0 && call[0] == aboutOverview:
 		return l.answerOverview(ctx, call[1:])
+	case len(call) > 0 && call[0] == aboutHot:
+		return l.answerHot(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutCensus:
 		running, err := l.running()
 		if err != nil {

@@ -51,6 +51,7 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) cl
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
 		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard, MaxTxnOps: l.MaxTxnOps, Leases: l.leases,
 		Watches: l.watches.Load(), Gets: l.gets, Queue: store, Errands: &l.errands, Holds: l.holdKeeper(store.loop),
+		Hot: &l.metrics.hot,
 		// Clients take "no leader" to be said of the cluster. A node that leaves ends their streams with "server stopped".
 		Serving: func() bool { return l.ready() == nil || l.leaving.Load() },
 	}

@@ -59,6 +59,7 @@ type Config struct {
 	MaxDiskMiB      int // zero for no quota
 	Retention       time.Duration
 	CheckInterval   time.Duration
+	SlowRequest     time.Duration // zero to log none
 	ClockError      time.Duration // zero if no answer may rest on the wall clock, or with AutoClockError
 	AutoClockError  bool          // the kernel gives that bound
 	MaxRequestBytes int
@@ -91,6 +92,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("--max-disk-mib must be at least %d, or 0 for the whole disk", minDiskMiB)
 	case c.Retention < time.Second:
 		return errors.New("--retention must be at least 1s")
+	case c.SlowRequest < 0:
+		return errors.New("--slow-request must be a time such as 200ms, or 0 to log no request")
 	case c.CheckInterval != 0 && c.CheckInterval < time.Second:
 		return errors.New("--check-interval must be at least 1s, or 0 for never")
 	case c.ClockError != 0 && (c.ClockError < leastClockError || c.ClockError > mostClockError):

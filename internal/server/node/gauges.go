@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/clustertime"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/consistency"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
@@ -121,6 +122,11 @@ func (s scrape) host(status *host.Status, r *membership.View) {
 	const upkeep = "What this node has sent to keep track of nodes and groups."
 	s.add("upkeep_sent_total", upkeep, float64(status.Heartbeats), prometheus.Labels{"kind": "heartbeat"})
 	s.add("upkeep_sent_total", upkeep, float64(status.Descriptors), prometheus.Labels{"kind": "descriptor"})
+	for i, protocol := range control.FixedProtocols {
+		s.add("predicted_saving_seconds", "A PREDICTION of how much longer clients would have waited under one fixed protocol. "+
+			"Sum it over the nodes: the least of those sums is what switching has saved.",
+			status.Savings[i], prometheus.Labels{"against": protocol.String()})
+	}
 	for _, protocol := range plan.Protocols {
 		s.add("groups", "Groups that this node leads; the sum over all nodes is the cluster's.",
 			float64(status.ByProtocol[protocol]), prometheus.Labels{"protocol": protocol.String()})

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/hot"
 	"github.com/shapeshift-kv/shapeshift/internal/server/logging"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
@@ -87,6 +88,7 @@ type metrics struct {
 	registry *prometheus.Registry
 	loop     *loop.Metrics
 	meter    overview.Meter // finer than the histograms, for the dashboard
+	hot      hot.Sampler
 	// Looked up once, to keep the labels' hashing off each request.
 	requests  [len(operationNames)][len(outcomeNames)]prometheus.Counter
 	latencies latencies

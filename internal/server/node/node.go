@@ -273,6 +273,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Build:      func() admin.Build { return p.incarnation.Load().build() },
 			Metrics:    p.metrics.registry,
 			Recorder:   p.newRecorder(ctx),
+			Sample:     p.sample,
 			Hosts:      hosts,
 		}),
 		ConnState: func(c net.Conn, state http.ConnState) {

@@ -10,6 +10,7 @@ import { drawModel } from "./model.js";
 import { watchOutages } from "./outages.js";
 import { drawShifts } from "./shifts.js";
 import { drawSites } from "./sites.js";
+import { sampleTop } from "./top.js";
 import { drawLatency } from "./latency.js";
 
 const maxFrames = 600;
@@ -107,6 +108,7 @@ for (;;) {
       if (view.frames.at(-1)?.time !== drawnUpTo) draw();
       explain(chosenKey ?? busiestKey);
       watchOutages(view);
+      sampleTop(sum(view.sites.map((site) => site.nodes)));
     }
   } catch (error) {
     complain(error);
