@@ -9,6 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
 )
@@ -28,8 +31,12 @@ func (b *Bench) Split(ctx context.Context, groups int) error {
 	if nodes[0].Admin == "" {
 		return errors.New("--groups needs the nodes' admin addresses; add them to the cluster file")
 	}
+	rest, err := b.placeAtHome(ctx, workload.Bounds(b.cfg.Workload.Tables, groups))
+	if err != nil {
+		return err
+	}
 	// A group makes one split at a time, so each round halves every group that there is.
-	for round := [][]admin.Key{bounds(b.cfg.Workload.Tables, groups)}; len(round) > 0; {
+	for round := [][]admin.Key{rest}; len(round) > 0; {
 		var next [][]admin.Key
 		splits, splitting := errgroup.WithContext(ctx)
 		splits.SetLimit(splitsInFlight)
@@ -72,9 +79,54 @@ func awaitSpread(ctx context.Context, node admin.Client) error {
 	return nil
 }
 
-func bounds(tables []*workload.Table, groups int) (keys []admin.Key) {
-	for _, key := range workload.Bounds(tables, groups) {
-		keys = append(keys, admin.Quote(key))
+// placeAtHome makes the groups of the rows whose policy limits their copies, each around the site that its rows belong to.
+// They would otherwise move there only once they had data. It returns the other bounds.
+func (b *Bench) placeAtHome(ctx context.Context, bounds []string) (rest []admin.Key, err error) {
+	node := admin.Client{Addr: b.cfg.Nodes[0].Admin}
+	var listed []admin.Policy
+	if err := node.Get(ctx, "/api/policies", &listed); err != nil {
+		return nil, fmt.Errorf("listing the policies: %w", err)
 	}
-	return keys
+	var policies policy.Table
+	for _, each := range listed {
+		p, err := each.Parse()
+		if err != nil {
+			return nil, err
+		}
+		policies = policies.With(p)
+	}
+	homes, placing := errgroup.WithContext(ctx)
+	for _, t := range b.cfg.Workload.Tables {
+		for site, name := range b.cfg.Workload.Sites {
+			first, last := string(t.AppendKey(nil, t.Row(site, 0))), string(t.AppendKey(nil, t.Row(site, t.RowsPerSite-1)))
+			if policies.For(keys.User(first)).Copies == 0 {
+				continue
+			}
+			all := len(bounds)
+			bounds = slices.DeleteFunc(bounds, func(key string) bool { return first <= key && key <= last })
+			// A whole number for each node of a site leaves them even.
+			nodes := max(len(b.cfg.Nodes)/len(b.cfg.Workload.Sites), 1)
+			count := min(max((all-len(bounds)+nodes/2)/nodes, 1)*nodes, t.RowsPerSite)
+			var at []admin.Key
+			for i := range count {
+				at = append(at, admin.Quote(string(t.AppendKey(nil, t.Row(site, i*t.RowsPerSite/count)))))
+			}
+			homes.Go(func() error { return scatter(placing, node, at, plan.Site(name)) })
+		}
+	}
+	for _, key := range bounds {
+		rest = append(rest, admin.Quote(key))
+	}
+	return rest, homes.Wait()
+}
+
+func scatter(ctx context.Context, node admin.Client, at []admin.Key, home plan.Site) error {
+	request := admin.ScatterRequest{Home: home}
+	for request.Keys = range slices.Chunk(at, admin.MaxScatterKeys) {
+		if err := node.Post(ctx, "/api/scatter", request); err != nil {
+			return fmt.Errorf("placing groups around %s: %w", home, err)
+		}
+		request.Turn += admin.MaxScatterKeys
+	}
+	return nil
 }

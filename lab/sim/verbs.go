@@ -35,7 +35,7 @@ func (p *process) split(key string, done func(error)) { p.input(func() { p.host.
 func (p *process) merge(key string, done func(error)) { p.input(func() { p.host.Merge(key, done) }) }
 
 func (p *process) scatter(key string, turn uint32, done func(error)) {
-	p.input(func() { p.host.Scatter(key, turn, done) })
+	p.input(func() { p.host.Scatter(key, turn, "", done) })
 }
 
 func (p *process) setStoreBehind(behind bool) { p.input(func() { p.host.SetStoreBehind(behind) }) }

@@ -82,8 +82,8 @@ func (r *splitter) cellsAhead(growth cut.Growth, turn, round uint32, mostData bo
 }
 
 // Scatter moves a group that this node leads to the nodes whose turn it is, unless it is too large to move
-// cheaply and no load is making it larger. It is repeated until it reports that no more is to be done.
-func (c *Controller) Scatter(group plan.GroupID, turn uint32) (done bool) {
+// cheaply and no load is making it larger. See host.Host.Scatter for home. It is repeated until it reports that no more is to be done.
+func (c *Controller) Scatter(group plan.GroupID, turn uint32, home plan.Site) (done bool) {
 	m := c.members[group]
 	if c.shared.settings.Manual {
 		return true
@@ -99,7 +99,15 @@ func (c *Controller) Scatter(group plan.GroupID, turn uint32) (done bool) {
 	if s == nil {
 		return false
 	}
-	done = p.placer.Deal(&s.group, p.placer.Arrange(&s.group, s.choice, s.spared), turn, m.Growth().Total > 0)
-	p.place(s, decision{Choice: s.choice}, s.timing)
-	return done
+	if p.placer.Settle(&s.group, home) {
+		s = p.situationOf(s.group)
+	}
+	d, timing := decision{Choice: s.choice}, s.timing
+	if s.group.Sites != 0 { // it may have to leave its leader's site
+		d = conform(s)
+		timing = p.retime(s, d.Choice, window{})
+	}
+	done = p.placer.Deal(&s.group, p.placer.Arrange(&s.group, d.Choice, s.spared), turn, m.Growth().Total > 0)
+	p.place(s, d, timing)
+	return done && !p.placer.Crossing()
 }

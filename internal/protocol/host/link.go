@@ -50,8 +50,8 @@ func (l link) Recover(record *group.PrepareRecord, resolved func()) {
 func (l link) Opened(r control.Replica) *control.Counter { return l.node.Controller.Add(r) }
 func (l link) Removed(id plan.GroupID)                   { l.node.Controller.Remove(id) }
 
-func (l link) Scatter(group plan.GroupID, turn uint32) bool {
-	return l.node.Controller.Scatter(group, turn)
+func (l link) Scatter(group plan.GroupID, turn uint32, home plan.Site) bool {
+	return l.node.Controller.Scatter(group, turn, home)
 }
 
 func (l link) Dividing(group plan.GroupID, key string) { l.node.Controller.Dividing(group, key) }

@@ -40,8 +40,9 @@ func (h *Host) inspect(body *wire.Inspect, done func(wire.GroupStatus, error)) {
 func (h *Host) Split(key string, done func(error)) { h.split(&wire.Split{Key: key}, done) }
 
 // Scatter is Split, but a group that is still small is then moved. Consecutive turns go round the nodes of each site.
-func (h *Host) Scatter(key string, turn uint32, done func(error)) {
-	h.split(&wire.Split{Key: key, Scatter: true, Turn: turn}, done)
+// If its policy limits its copies, it goes to a home and that site's neighbours, unless home is empty.
+func (h *Host) Scatter(key string, turn uint32, home plan.Site, done func(error)) {
+	h.split(&wire.Split{Key: key, Scatter: true, Turn: turn, Home: home}, done)
 }
 
 func (h *Host) split(order *wire.Split, done func(error)) {

@@ -201,6 +201,18 @@ func (p *Placer) Resite(g *place.Group, repairAfter time.Duration) bool {
 	return g.Sites != before
 }
 
+// Settle gives a small group the sites around a home, if it is to keep only some. It reports whether they are new to it.
+func (p *Placer) Settle(g *place.Group, home plan.Site) bool {
+	site := slices.Index(p.view.Places.Sites, home)
+	if g.Sites == 0 || site < 0 || p.replica.Usage().TotalBytes > smallGroup {
+		return false
+	}
+	s, before := p.newSiting(g), g.Sites
+	s.Home, s.Use, s.Held, s.Loading = site, nil, 0, true
+	g.Sites, p.siting.reason = s.Fit(0, before.Len()), "home"
+	return g.Sites != before
+}
+
 func (p *Placer) cross(g *place.Group, move place.SiteMove) {
 	g.Sites, p.siting.reason, p.siting.wish = move.Apply(g.Sites), move.Reason, place.SiteMove{}
 }

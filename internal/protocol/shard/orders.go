@@ -44,7 +44,7 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		if state.Span.Start != order.Key || state.Frozen() {
 			rep.replica.Steering().Split(order.Key)
 			rep.drain()
-		} else if !order.Scatter || rep.scatter(order.Turn) {
+		} else if !order.Scatter || rep.scatter(order.Turn, order.Home) {
 			return done
 		}
 	case *wire.Merge:
@@ -67,12 +67,12 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 }
 
 // scatter is Host.Scatter, once it is known whether the group is small. One that is being loaded will never be smaller.
-func (rep *localReplica) scatter(turn uint32) (done bool) {
+func (rep *localReplica) scatter(turn uint32, home plan.Site) (done bool) {
 	if !rep.size.Measured() && rep.size.Growth.Total() == 0 {
 		rep.size.Await()
 		return false
 	}
-	return rep.shard.host.Scatter(rep.state().ID, turn)
+	return rep.shard.host.Scatter(rep.state().ID, turn, home)
 }
 
 // askNeighbourToStay is repeated for as long as a merge is wanted. The group's arrival gives its left neighbour's nodes

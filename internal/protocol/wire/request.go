@@ -110,6 +110,7 @@ type (
 		Key     string
 		Scatter bool
 		Turn    uint32
+		Home    plan.Site // with Scatter, the site to keep it around, if its policy limits its copies
 	}
 	// Merge asks that no group start at Key.
 	Merge struct{ Key string }

@@ -146,6 +146,7 @@ func (b *Split) Code(c *codec.Coder) {
 	codec.String(c, 1, &b.Key)
 	codec.Bool(c, 240, &b.Scatter)
 	codec.Uint(c, 241, &b.Turn)
+	codec.String(c, 242, &b.Home)
 }
 
 // Code implements codec.Value.

@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
@@ -18,11 +20,16 @@ const MaxScatterKeys = 64
 type ScatterRequest struct {
 	Keys []Key  `json:"keys"`
 	Turn uint32 `json:"turn,omitempty"` // how many keys came before these, in other calls
+	// Home is the site to keep them around, where a policy limits their copies. They otherwise stay in the sites that they have.
+	Home plan.Site `json:"home,omitempty"`
 }
 
 func scatter(ctx context.Context, l *loop.Loop, request ScatterRequest) error {
 	if len(request.Keys) > MaxScatterKeys {
 		return bad("keys: give at most %d at a time", MaxScatterKeys)
+	}
+	if request.Home != "" && !slices.Contains(l.Membership().Sites(), request.Home) {
+		return bad("home: no node is in %q", request.Home)
 	}
 	var at []string
 	for i, quoted := range request.Keys {
@@ -43,7 +50,7 @@ func scatter(ctx context.Context, l *loop.Loop, request ScatterRequest) error {
 	var moves errgroup.Group
 	for i, key := range at {
 		moves.Go(func() error {
-			return l.Do(ctx, func(h *host.Host, done func(error)) { h.Scatter(key, request.Turn+uint32(i), done) })
+			return l.Do(ctx, func(h *host.Host, done func(error)) { h.Scatter(key, request.Turn+uint32(i), request.Home, done) })
 		})
 	}
 	return moves.Wait()

@@ -156,6 +156,11 @@ func (s *settings) addPolicies(prefix string, listed []admin.Policy) error {
 		p.Survive = saved.For(key).Survive
 		saved = saved.With(p)
 	}
+	if key := keys.User(prefix); own.For(key).Copies == 0 && saved.For(key).Copies != 0 { // and its number of copies
+		p := saved.Get(prefix)
+		p.Copies = saved.For(key).Copies
+		saved = saved.With(p)
+	}
 	var set policy.Table
 	for _, p := range saved {
 		if !strings.HasPrefix(p.Prefix, prefix) {
@@ -189,7 +194,7 @@ func (s *settings) around(set, takenBack, found policy.Table) (steps policy.Tabl
 			steps = append(steps, before)
 			continue
 		}
-		meanwhile := policy.Policy{Prefix: p.Prefix, Sites: p.Sites, Survive: found.For(keys.User(p.Prefix)).Survive}
+		meanwhile := policy.Policy{Prefix: p.Prefix, Sites: p.Sites, Survive: found.For(keys.User(p.Prefix)).Survive, Copies: p.Copies}
 		if s.note.add(meanwhile, before); !slices.ContainsFunc(set, func(q policy.Policy) bool { return q.Prefix == p.Prefix }) {
 			last = append(last, before)
 		}
@@ -208,6 +213,7 @@ func (s *settings) reconcile(saved policy.Policy, own policy.Table, whole bool) 
 	} else if p.Pin == 0 {
 		p.Pin, p.PinLeader = has.Pin, has.PinLeader
 	}
+	p.Copies = cmp.Or(has.Copies, p.Copies) // the cluster may have room for no more
 	both := slices.DeleteFunc(slices.Clone(saved.Sites), func(site plan.Site) bool { return !inForce.Permits(site) })
 	enough := policy.Policy{Survive: max(p.Survive, s.table.For(key).Survive, policy.SurviveSite)}.Need(nil).Sites
 	conflict := describeConflict(p.Prefix, saved, inForce)

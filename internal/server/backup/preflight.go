@@ -104,7 +104,7 @@ func (r *restore) preflight(ctx context.Context) error {
 	if err := r.settleRules(ctx, &s); err != nil {
 		return err
 	}
-	need := demand{sites: r.sites, stored: make(map[string]int64)}
+	need := demand{sites: r.sites, cluster: c.status.Sites, stored: make(map[string]int64)}
 	for _, page := range r.pages {
 		need.add(page)
 	}
@@ -130,7 +130,8 @@ func rewind(in io.Seeker) error {
 
 // A demand is what a backup needs of a cluster.
 type demand struct {
-	sites      policy.Table     // as they will be
+	sites      policy.Table // as they will be
+	cluster    []admin.Site
 	stored     map[string]int64 // the estimated bytes on disk, by the prefix whose policy places them
 	largestPut int              // as --max-request-bytes measures it
 	largestKey string
@@ -143,10 +144,14 @@ func (d *demand) add(c contents) {
 	d.stored[d.sites.For(keys.User(string(c.First))).Prefix] += c.Stored
 }
 
-// at returns the bytes of one copy of all that a site may hold.
+// at returns the bytes of one copy of all that a site may hold. Where a policy limits the copies, that is its share.
 func (d *demand) at(site plan.Site) (bytes int64) {
 	for prefix, stored := range d.stored {
-		if d.sites.For(keys.User(prefix)).Permits(site) {
+		p := d.sites.For(keys.User(prefix))
+		if sites := int64(len(permittedSites(p, d.cluster))); p.Copies > 0 && sites > int64(p.Copies) {
+			stored = stored * int64(p.Copies) / sites
+		}
+		if p.Permits(site) {
 			bytes += stored
 		}
 	}

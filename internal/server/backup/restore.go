@@ -333,15 +333,19 @@ func (r *restore) place(ctx context.Context) error {
 	var size int64
 	var turn uint32
 	var placed Size
+	homes := homesOf(pages, r.sites, r.cluster.status.Sites)
 	for i, page := range pages {
-		if size > 0 && size+page.Size.Bytes > most && keys.MayStartGroup(keys.User(string(page.First))) {
+		newHome := homes[i] != "" && (i == 0 || homes[i] != homes[i-1]) && len(page.First) > 0
+		if (newHome || size > 0 && size+page.Size.Bytes > most) && keys.MayStartGroup(keys.User(string(page.First))) {
 			cuts, size = append(cuts, admin.Quote(string(page.First))), 0
 		}
-		if size, placed = size+page.Size.Bytes, placed.plus(page.Size); len(cuts) == admin.MaxScatterKeys || len(cuts) > 0 && i == len(pages)-1 {
-			if err := r.cluster.post(ctx, "/api/scatter", admin.ScatterRequest{Keys: slices.Compact(cuts), Turn: turn}); err != nil {
+		size, placed = size+page.Size.Bytes, placed.plus(page.Size)
+		last := i == len(pages)-1 || homes[i+1] != homes[i]
+		if len(cuts) == admin.MaxScatterKeys || len(cuts) > 0 && last {
+			if err := r.cluster.post(ctx, "/api/scatter", admin.ScatterRequest{Keys: slices.Compact(cuts), Turn: turn, Home: homes[i]}); err != nil {
 				return err
 			}
-			cuts, turn = nil, turn+admin.MaxScatterKeys
+			cuts, turn = nil, turn+uint32(len(cuts))
 			r.progress("placing", placed, r.total)
 		}
 	}
