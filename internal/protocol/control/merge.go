@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -121,7 +122,7 @@ func (p *planner) mayMerge(s *situation) bool {
 	}
 	thinIn, thinOut := s.view.World.Thin()
 	switch {
-	case s.switching || p.lagging || len(p.placer.Moves()) > 0: // a merge needs every replica, and holds up other changes
+	case s.switching || p.lagging || len(p.placer.Moves()) > 0 || p.placer.Crossing(): // a merge needs every replica, and holds up other changes
 		return false
 	case m.piece():
 		return true
@@ -163,6 +164,10 @@ func (p *planner) hearLeft(q Query, left wire.GroupStatus) {
 	if s == nil || !p.mayMerge(s) || left.Switching || left.Descriptor.Group == plan.SystemGroup {
 		return
 	}
+	sameSites := slices.Equal(left.Plan.Goal.Sites, s.group.Plan.Goal.Sites)
+	if sameSites && rebalance.Crossing(s.view.Places, &left.Plan) { // it is still on its way to this one's sites
+		return
+	}
 	own, theirs, piece := p.replica.Usage().Weight(), left.Usage.Weight(), p.merger.piece()
 	if !p.node.fit(own+theirs, piece) {
 		p.merger.endPiece()
@@ -180,10 +185,10 @@ func (p *planner) hearLeft(q Query, left wire.GroupStatus) {
 	cheap := own <= cheapMove && !p.replica.Large()
 	light := p.node.balancer.Bears(observe.Arrivals(s.recent).Times(lightShare))
 	switch {
-	case together || cheap && (light || reason == "transactions"):
+	case together || cheap && (sameSites || reason != "quiet") && (light || reason == "transactions"):
 		p.node.out.command(Command{Kind: Merge, Group: q.Group, Key: q.Key})
 		p.node.out.report(event.Event{Kind: event.MergeChosen, Group: q.Group, Reason: reason})
-	case light && p.node.crowded() && own <= 2*theirs: // so no key is moved more than a few times
+	case light && sameSites && p.node.crowded() && own <= 2*theirs: // so no key is moved more than a few times
 		p.placer.Follow(&s.group, left.Plan.Replicas)
 		p.merger.asked, p.busy = 0, true
 	default:
