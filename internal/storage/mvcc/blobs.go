@@ -27,6 +27,8 @@ func (g blobGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return buffered(file), nil
 	case err != nil || !strings.HasSuffix(name, ".blob"):
 		return file, err
+	case category == rewriting:
+		file = g.pacer.paceRewrite(file)
 	case paces(category):
 		file = g.pacer.pace(file)
 	}

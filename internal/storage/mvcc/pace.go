@@ -15,6 +15,8 @@ const (
 	leastPace  = 16 << 20
 	paceFactor = 2
 	paceStep   = 5 * time.Millisecond
+	// Rewrites go faster by the excess of garbage in each excessTime, up to mostExcessPace.
+	excessTime, mostExcessPace = 8 * time.Second, 96 << 20
 	// With more than this unflushed, the disk itself is the limit, and pacing would only lead to a stall.
 	mostUnflushed = memtableBytes * 3 / 2
 
@@ -29,14 +31,17 @@ type pacer struct {
 	filled   atomic.Int64 // bytes given to memtables
 	flushing atomic.Int64 // filled, when the last flush began
 	flushed  atomic.Int64 // the same, for the last that ended
+	excess   atomic.Int64 // the garbage in blob files beyond their slack
 	hurries  atomic.Int32 // those who are waiting for a flush; there is no pacing while there are any
 }
 
 // paces reports whether a kind of writing keeps step with new writes. A compaction need not: it may be
 // working off a snapshot, and reads are slower until it ends.
 func paces(category vfs.DiskWriteCategory) bool {
-	return category == "pebble-memtable-flush" || category == "pebble-blob-file-rewrite"
+	return category == "pebble-memtable-flush" || category == rewriting
 }
+
+const rewriting vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
 
 // note must be told of a batch before it is committed.
 func (p *pacer) note(b *pebble.Batch) { p.filled.Add(int64(b.Len()) + rowOverhead*int64(b.Count())) }
@@ -58,13 +63,23 @@ func (p *pacer) hurry() (done func()) {
 type pacedFile struct {
 	vfs.File
 	pacer   *pacer
+	rate    float64 // bytes a second, while nothing is written
 	began   time.Time
 	filled  int64 // the pacer's count then
 	written int64
 }
 
 func (p *pacer) pace(file vfs.File) vfs.File {
-	return &pacedFile{File: file, pacer: p, began: time.Now(), filled: p.filled.Load()}
+	return p.paceAt(file, leastPace)
+}
+
+// paceRewrite is pace for a blob file that replaces one with garbage.
+func (p *pacer) paceRewrite(file vfs.File) vfs.File {
+	return p.paceAt(file, leastPace+min(float64(p.excess.Load())/excessTime.Seconds(), mostExcessPace))
+}
+
+func (p *pacer) paceAt(file vfs.File, rate float64) vfs.File {
+	return &pacedFile{File: file, pacer: p, rate: rate, began: time.Now(), filled: p.filled.Load()}
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
@@ -76,5 +91,5 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 }
 
 func (f *pacedFile) allowed() int64 {
-	return int64(leastPace*time.Since(f.began).Seconds()) + paceFactor*(f.pacer.filled.Load()-f.filled)
+	return int64(f.rate*time.Since(f.began).Seconds()) + paceFactor*(f.pacer.filled.Load()-f.filled)
 }

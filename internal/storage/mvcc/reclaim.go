@@ -120,6 +120,9 @@ func (s *Store) Reclaim(ctx context.Context) (bool, error) {
 	if err := s.health.do(s.forgetGarbage); err != nil {
 		return false, err
 	}
+	if err := s.health.do(s.reviewSlack); err != nil {
+		return false, err
+	}
 	spans, due := s.garbage.take(s.backlog.written.Load())
 	for _, span := range spans {
 		if err := s.interruptible(ctx, func(ctx context.Context) error { return s.compact(ctx, span) }); err != nil {

@@ -26,6 +26,7 @@ type separation struct {
 	window atomic.Pointer[window] // nil unless a table is being rewritten
 	jobs   sync.Map               // the IDs of the mixed compactions
 	frugal *atomic.Bool
+	slack  *slack
 
 	mu     sync.Mutex
 	spared []uint64 // the sizes of the latest ingested tables that hold few large values
@@ -80,7 +81,7 @@ func (s *separation) policy() pebble.ValueSeparationPolicy {
 		MinimumSize:           separateBytes,
 		MaxBlobReferenceDepth: 1000,
 		RewriteMinimumAge:     15 * time.Second,
-		TargetGarbageRatio:    0.3,
+		TargetGarbageRatio:    s.slack.blobShare(),
 	}
 	if s.frugal.Load() {
 		p.TargetGarbageRatio = 0.02

@@ -139,7 +139,7 @@ func (s *Store) empty(ctx context.Context, closed []*tally) error {
 }
 
 // choose marks the segments whose values should be copied, and reports whether there are any. Those that are left then have
-// no more garbage than values, and a frugal store leaves none. It leaves some for next time if there is much to copy, since a
+// no more garbage than their slack, and a frugal store leaves none. It leaves some for next time if there is much to copy, since a
 // copy takes room until its original has gone.
 func (s *Store) choose(closed []*tally) bool {
 	var size, live, copied int64
@@ -161,7 +161,7 @@ func (s *Store) choose(closed []*tally) bool {
 	oldestFirst := slices.Clone(left)
 	share := func(t *tally) float64 { return float64(t.live) / float64(max(t.size, 1)) }
 	slices.SortStableFunc(left, func(x, y *tally) int { return cmp.Compare(share(x), share(y)) })
-	takeIf(func(*tally) bool { return frugal || size > 2*live })
+	takeIf(func(*tally) bool { return frugal || size-live > s.segmentSlack(live) })
 	left = oldestFirst
 	takeIf(func(t *tally) bool { return t.overdue || size > s.borrowed.ample() })
 	if copied >= most {
