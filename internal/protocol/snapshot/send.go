@@ -27,7 +27,10 @@ import (
 )
 
 const (
-	window = 32 // chunks; about 50 MB/s across a WAN
+	window = 32 // chunks
+	// On a long and wide path chunks grow, up to widest times their usual size, until a window of them is windowGain times
+	// what is stored in a round trip. That allows one transfer about 200 MB/s across an ocean.
+	widest, windowGain = 4, 3
 	// Over a thin link chunks are as small as this, so as not to hold up what shares their lane.
 	minChunkBytes = 16 << 10
 
@@ -360,10 +363,13 @@ func (s *Sender) pump(t *outgoing) {
 
 // chunkBytes returns the size of a transfer's next chunk.
 func (s *Sender) chunkBytes(t *outgoing) int {
-	if !s.thin(t) {
-		return s.Knobs.ChunkBytes
+	usual := s.Knobs.ChunkBytes
+	if s.thin(t) {
+		return min(max(s.Out.Share(t.To, t.Lane)/2, minChunkBytes), usual)
 	}
-	return min(max(s.Out.Share(t.To, t.Lane)/2, minChunkBytes), s.Knobs.ChunkBytes)
+	trips := float64(s.Clock.Since(t.beganAt)) / float64(max(s.Peers.RTT(t.To), 1))
+	perTrip := float64(t.bytes) / max(trips-1, 1) // the offer took one
+	return min(max(int(windowGain*perTrip/window), usual), widest*usual)
 }
 
 func (s *Sender) thin(t *outgoing) bool { return t.Lane == wire.Bulk || s.Links.Full(t.To) }
