@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-kv/shapeshift/internal/server/inflight"
 	"github.com/shapeshift-kv/shapeshift/lab/bench/client"
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
 )
@@ -18,13 +19,13 @@ import (
 const (
 	batchBytes = 500_000
 
-	// A site has this many batches in flight. With a round trip of 150 ms that is 27,000 rows a second.
-	loadersPerSite = 32
-
 	// The store may be splitting groups or shedding load, so a batch gets far longer than an operation.
 	batchTimeout = 2 * time.Minute
 	reloadPause  = 100 * time.Millisecond
 )
+
+// loadBounds is for the batches that one site has in flight. The most are 160 MB/s over a round trip of 200 ms.
+var loadBounds = inflight.Bounds{Least: 32, Most: 256, Bytes: 32 << 20, Prompt: 400 * time.Millisecond}
 
 // batch is a run of consecutive rows of one site.
 type batch struct {
@@ -32,6 +33,8 @@ type batch struct {
 	first workload.Row
 	count int
 }
+
+func (b batch) bytes() int { return b.count * b.table.Bytes }
 
 func (b batch) rows() []workload.Row {
 	rows := make([]workload.Row, b.count)
@@ -71,7 +74,9 @@ func (b *Bench) Load() error {
 	var sites errgroup.Group
 	for _, site := range b.share.Sites {
 		sites.Go(func() error {
-			return inParallel(b.ownBatches(site), loadersPerSite, func(batch batch) error {
+			window := inflight.New(loadBounds)
+			return inParallel(entering(window, b.ownBatches(site)), loadBounds.Most, func(batch batch) error {
+				defer window.Leave(batch.bytes(), time.Now())
 				defer loaded.Add(int64(batch.count))
 				return b.loadBatch(site, batch)
 			})
@@ -80,6 +85,18 @@ func (b *Bench) Load() error {
 	err := sites.Wait()
 	b.loadTime = time.Since(began)
 	return err
+}
+
+// entering yields each batch once it has entered a window.
+func entering(window *inflight.Window, all iter.Seq[batch]) iter.Seq[batch] {
+	return func(yield func(batch) bool) {
+		for batch := range all {
+			window.Enter(batch.bytes())
+			if !yield(batch) {
+				return
+			}
+		}
+	}
 }
 
 // ownBatches yields this shard's part of a site's rows: one run of each table, so that shards keep apart.

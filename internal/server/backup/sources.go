@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
+	"github.com/shapeshift-kv/shapeshift/internal/server/inflight"
 )
 
 // A source is the pages of a restore, numbered the same way in every run. No key is selected in two of them.
@@ -28,6 +30,9 @@ type source interface {
 	// ingest calls loadPage for each page that is due, for its keys with leases or for the others.
 	ingest(ctx context.Context, leased bool) error
 }
+
+// parcelBounds is for the pages of a FILE that are in flight. One node has them all in memory.
+var parcelBounds = inflight.Bounds{Least: readers, Most: 8 * readers, Bytes: 128 << 20, Prompt: 600 * time.Millisecond}
 
 type fileSource struct {
 	*restore
@@ -71,11 +76,16 @@ func (f fileSource) ingest(ctx context.Context, leased bool) error {
 		return nil
 	}
 	loads, ctx := errgroup.WithContext(ctx)
-	loads.SetLimit(readers)
+	window := inflight.New(parcelBounds)
 	_, err := f.each(ctx, func(nth int, last page) {
 		if due[nth] {
 			p, _ := f.selection(nth).of(last)
-			loads.Go(func() error { return f.loadPage(ctx, nth, leased, func(in ingest) error { return f.send(ctx, in, p) }) })
+			size := p.bytes()
+			window.Enter(size)
+			loads.Go(func() error {
+				defer window.Leave(size, time.Now())
+				return f.loadPage(ctx, nth, leased, func(in ingest) error { return f.send(ctx, in, p) })
+			})
 		}
 	})
 	return cmp.Or(loads.Wait(), err)
