@@ -51,7 +51,7 @@ var folders = []struct {
 	{"network", [][]string{{"certs", "errand", "fec", "socket"}, {"rpc", "transport"}}},
 	{"server", [][]string{
 		{"monotonic"},
-		{"auth", "bucket", "fastget", "hot", "hugepages", "threads", "lessor", "logging", "machine", "memory", "watch"},
+		{"auth", "bucket", "fastget", "hot", "hugepages", "inflight", "threads", "lessor", "logging", "machine", "memory", "watch"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},
 		{"overview", "registry"},
