@@ -38,11 +38,11 @@ func (r *splitter) spreadLoad() {
 	r.nextLook = now.Add(lookInterval)
 	var cells []cut.Cell
 	reason := "ahead"
-	turn, round := r.node.view.Places.Turn(r.replica.Plan().Goal.Replicas)
 	if !growth.Random {
-		cells = r.cellsAhead(growth, turn, max(round, 1), sampled >= aheadAfter/2 && r.node.balancer.Outweighs(sampled))
+		cells = r.cellsAhead(growth, sampled >= aheadAfter/2 && r.node.balancer.Outweighs(sampled))
 	} else if unsplit := int64(sampled) > growth.Total*7/8; unsplit && r.node.balancer.Outweighs(sampled) {
 		reason = "random"
+		turn, round := r.node.view.Places.Turn(r.replica.Plan().Goal.Replicas)
 		for i, key := range slices.Concat([]string{r.replica.Span().Start}, cut.Shares(growth, int(round))) {
 			cells = append(cells, cut.Cell{Start: key, Number: turn + uint32(i)})
 		}
@@ -56,9 +56,10 @@ func (r *splitter) spreadLoad() {
 	}
 }
 
-// cellsAhead returns the ranges ahead of a load in order, numbered so that the first goes to the node after the group's.
+// cellsAhead returns the ranges ahead of a load in order. Their turns follow from their keys alone, since several groups
+// order each of them, and a cell that was sent to one node after another would be full before it had come to rest.
 // If the load is most of a site's data it begins sooner, and the group takes its own turn in every site.
-func (r *splitter) cellsAhead(growth cut.Growth, turn, round uint32, mostData bool) []cut.Cell {
+func (r *splitter) cellsAhead(growth cut.Growth, mostData bool) []cut.Cell {
 	scale := max(float64(r.node.largest())/cellsPerGroup/leastCellBytes, 1)
 	n := min(minAhead+int(growth.Rate*aheadTime.Seconds()/aheadAfter/scale), maxAhead)
 	cells, onGrid := cut.Ahead(r.replica.Span(), growth, n, scale*leastCellBytes)
@@ -71,12 +72,8 @@ func (r *splitter) cellsAhead(growth cut.Growth, turn, round uint32, mostData bo
 	if !onGrid && (small || !r.replica.Span().Contains(cells[min(1, len(cells)-1)].Start)) {
 		return nil
 	}
-	shift := (turn + 1 + round - cells[0].Number%round) % round
-	for i := range cells {
-		cells[i].Number += shift
-	}
 	if mostData && !onGrid {
-		return slices.Insert(cells, 0, cut.Cell{Start: r.replica.Span().Start, Number: turn})
+		return slices.Insert(cells, 0, cut.Cell{Start: r.replica.Span().Start, Number: cells[0].Number - 1})
 	}
 	return cells
 }

@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"hash/crc32"
 	"math"
 	"math/big"
 	"slices"
@@ -65,13 +66,14 @@ func Ahead(span keys.Span, g Growth, n int, cellBytes float64) (cells []Cell, on
 			shift = own
 		}
 	}
+	first := 1 + crc32.ChecksumIEEE([]byte(f.prefix))>>16 // so that loads of several prefixes do not go round in step
 	cell := f.value(median(g.Trail[len(g.Trail)-MinTrail/8:]))
 	for cell.Rsh(cell, shift); len(cells) < n; {
 		key, ok := f.key(new(big.Int).Lsh(cell.Add(cell, big.NewInt(1)), shift))
 		if !ok {
 			break
 		}
-		cells = append(cells, Cell{key, uint32(new(big.Int).And(cell, big.NewInt(math.MaxUint32)).Uint64())})
+		cells = append(cells, Cell{key, first + uint32(new(big.Int).And(cell, big.NewInt(math.MaxUint32)).Uint64())})
 	}
 	return cells, onGrid
 }
