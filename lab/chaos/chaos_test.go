@@ -78,6 +78,7 @@ func TestOperators(t *testing.T) {
 		{1, []string{"wrong-mounts", "power-cut-empty"}},
 		{1, []string{"away-reboot", "power-cut-waiver"}},
 		{1, []string{"recover-group", "recover-cluster"}},
+		{1, []string{"few-copies"}},
 		{2, []string{"change-policy", "retire-node", "remove-node", "replace-node"}},
 	} {
 		t.Run(strings.Join(lab.faults, ","), func(t *testing.T) {

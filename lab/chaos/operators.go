@@ -17,6 +17,7 @@ import (
 var operations = []faultKind{
 	{"change-policy", (*injector).changePolicy},
 	{"move-sites", (*injector).moveSites},
+	{"few-copies", (*injector).fewCopies},
 	{"retire-node", (*injector).retireNode},
 	{"remove-node", (*injector).removeNode},
 	{"replace-node", (*injector).replaceNode},

@@ -88,7 +88,7 @@ func TestWhatEachReleaseWroteOpensWhole(t *testing.T) {
 			s.checkRestored(m.Snapshots[len(m.Snapshots)-1])
 
 			s.takeDisks(archive)
-			before, _ := s.identities()
+			before, floor := s.identities()
 			must(t, s.Start(cluster.All))
 			must(t, s.WaitReady(s.context(), cluster.All))
 			s.checkPolicies(m)
@@ -96,6 +96,7 @@ func TestWhatEachReleaseWroteOpensWhole(t *testing.T) {
 			s.checkPairs(m)
 			s.checkReplicas()
 			s.expectNoRestoring(filepath.Join(dir, backupName))
+			s.expectNoLimitOnCopies(floor)
 			s.run("finalize")
 			s.checkHistory(m)
 			s.checkReplicas()
@@ -156,6 +157,17 @@ func (s *store) identities() (all []datadir.Identity, lowest version.Version) {
 		all, lowest = append(all, identity), min(lowest, floor)
 	}
 	return all, lowest
+}
+
+// expectNoLimitOnCopies checks that --copies waits for finalize, since an older leader would add the others back.
+func (s *store) expectNoLimitOnCopies(floor version.Version) {
+	s.t.Helper()
+	if floor >= version.RowChecksums {
+		return
+	}
+	if output, err := s.try("policy", "set", "--prefix", "few/", "--copies", "3"); err == nil || !strings.Contains(output, "shapeshift finalize") {
+		s.t.Errorf("--copies ended with %v: %s", err, output)
+	}
 }
 
 func (s *store) checkPolicies(m manifest) {

@@ -22,9 +22,12 @@ func TestUnsetFieldsAreInherited(t *testing.T) {
 		Policy{Prefix: "a/b", Pin: plan.Rowaa},
 		Policy{Survive: SurviveTwoSites},
 		Policy{Prefix: "a", Pin: plan.Owner, PinLeader: "x", Sites: []plan.Site{"x", "y"}},
+		Policy{Prefix: "c", Copies: 5},
+		Policy{Prefix: "c/d", Pin: plan.Rowaa},
 	)
 	for key, want := range map[string]Policy{
 		"b":    {Survive: SurviveTwoSites},
+		"c/d":  {Survive: SurviveTwoSites, Pin: plan.Rowaa, Copies: 5},
 		"a/a":  {Survive: SurviveTwoSites, Pin: plan.Owner, PinLeader: "x", Sites: []plan.Site{"x", "y"}},
 		"a/bc": {Survive: SurviveTwoSites, Pin: plan.Rowaa, Sites: []plan.Site{"x", "y"}},
 	} {
@@ -56,6 +59,7 @@ func TestBoundsAreWherePoliciesDiffer(t *testing.T) {
 
 func TestCheckNamesTheField(t *testing.T) {
 	three := map[plan.Site]int{"x": 1, "y": 1, "z": 3}
+	five := map[plan.Site]int{"v": 3, "w": 3, "x": 1, "y": 1, "z": 3}
 	for _, test := range []struct {
 		policy Policy
 		nodes  map[plan.Site]int
@@ -72,6 +76,14 @@ func TestCheckNamesTheField(t *testing.T) {
 		{Policy{Sites: []plan.Site{"x", "y", "w"}}, three, "sites:"},
 		{Policy{Pin: plan.Owner, PinLeader: "w"}, three, "leader:"},
 		{Policy{Survive: SurviveNode, Sites: []plan.Site{"z"}, PinLeader: "x"}, three, "leader:"},
+		{Policy{Copies: 3}, five, ""},
+		{Policy{Copies: 5, Survive: SurviveTwoSites}, five, ""},
+		{Policy{Copies: 2}, five, "copies: 2 cannot survive the loss of a site"},
+		{Policy{Copies: 4, Survive: SurviveTwoSites}, five, "copies: 4 cannot survive the loss of two sites"},
+		{Policy{Copies: 6}, five, "copies: 6 is more than the 5 sites"},
+		{Policy{Copies: 4, Sites: []plan.Site{"x", "y", "z"}}, five, "copies: 4 is more than the 3 sites"},
+		{Policy{Copies: 2, Survive: SurviveNode}, five, "copies: 2 may leave a group only 2 of the 3 nodes"},
+		{Policy{Copies: 1, Survive: SurviveNode, Sites: []plan.Site{"v", "w", "z"}}, five, ""},
 	} {
 		err := Check(table(test.policy), test.nodes)
 		if (err == nil) != (test.field == "") || err != nil && !strings.Contains(err.Error(), test.field) {

@@ -122,7 +122,8 @@ type siting struct {
 	use      []float64      // by the number of the site
 	wish     place.SiteMove // a move that can wait
 	wishedAt clock.Instant
-	reason   string // for the last move, in a word
+	waited   model.Sites // the site whose use has outlasted the wait, and must now show again
+	reason   string      // for the last move, in a word
 }
 
 // Used counts a site's operations on the group, and their bytes.
@@ -142,7 +143,7 @@ func (p *Placer) Used(site int, ops, bytes float64) {
 }
 
 // ForgetUse is for a group that has been split. Its use may have been of the other half.
-func (p *Placer) ForgetUse() { p.siting.use, p.siting.wish = nil, place.SiteMove{} }
+func (p *Placer) ForgetUse() { p.siting = siting{reason: p.siting.reason} }
 
 // Crossing reports whether the group is on its way from one site to another.
 func (p *Placer) Crossing() bool { return Crossing(p.view.Places, p.replica.Plan()) }
@@ -214,7 +215,7 @@ func (p *Placer) Settle(g *place.Group, home plan.Site) bool {
 }
 
 func (p *Placer) cross(g *place.Group, move place.SiteMove) {
-	g.Sites, p.siting.reason, p.siting.wish = move.Apply(g.Sites), move.Reason, place.SiteMove{}
+	g.Sites, p.siting = move.Apply(g.Sites), siting{use: p.siting.use, reason: move.Reason}
 }
 
 // repair returns the move that replaces a site which has been down for too long. One that has no vote yet is given up much sooner.
@@ -253,15 +254,26 @@ func (p *Placer) goHome(g *place.Group, s *place.Siting, young bool) {
 
 // drift makes one move of a large group, once that has been wanted for long enough.
 func (p *Placer) drift(g *place.Group, s *place.Siting) {
-	move := s.ForUse(g.Sites, false)
+	move, own := s.ForUse(g.Sites, false), &p.siting
+	pinned := move.To&s.Pinned != 0
+	if s.Use != nil && move.To != own.waited {
+		own.waited = 0
+	}
+	// A surge can outweigh all other use for long after it has ended. So once the wait is over, the count starts again.
+	if move.To != 0 && !pinned && s.Use != nil && own.waited == 0 {
+		if p.due(move, false) {
+			own.waited, own.use = move.To, nil
+		}
+		return
+	}
 	if move.To == 0 && p.view.Clock.Since(p.balancer.crossings.changed) >= disksSettle {
 		move = s.ForDisks(g.Sites)
 	}
-	pinned, cost := move.To&s.Pinned != 0, int64(optionalCost)
+	cost := int64(optionalCost)
 	if pinned {
 		cost = 1
 	}
-	if p.due(move, pinned) && !p.view.Overloaded() && p.balancer.mayCross(int64(s.Bytes), cost) {
+	if p.due(move, pinned || move.To == own.waited) && !p.view.Overloaded() && p.balancer.mayCross(int64(s.Bytes), cost) {
 		p.cross(g, move)
 	}
 }

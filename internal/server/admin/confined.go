@@ -17,14 +17,14 @@ import (
 
 const sitesWait, sitesPoll = 2 * time.Minute, 250 * time.Millisecond
 
-// SitesOf returns some policies with nothing but their sites. Of two for one prefix, the later counts.
+// SitesOf returns some policies with nothing but their sites and copies. Of two for one prefix, the later counts.
 func SitesOf(policies []Policy) (table policy.Table, err error) {
 	for _, p := range policies {
 		prefix, err := p.Prefix.Bytes()
 		if err != nil {
 			return nil, err
 		}
-		table = table.With(policy.Policy{Prefix: prefix, Sites: p.Sites})
+		table = table.With(policy.Policy{Prefix: prefix, Sites: p.Sites, Copies: p.Copies})
 	}
 	return table, nil
 }

@@ -101,6 +101,7 @@ func (c *Cluster) Advance(d time.Duration) { c.Clock.Advance(c.Clock.Now().Add(d
 //	draining, removed             its standing, for good
 //	busy, refusing, in, out, ...  its loop, and its site's link as modeltest.Line.Link reads that
 //	replicas, leaders, work, mib  its load
+//	free-mib                      the room on its disk
 //	offer                         the share of its loop that may be taken without asking
 func (c *Cluster) Describe(lines []modeltest.Line) (changed bool) {
 	for _, l := range lines {
@@ -137,6 +138,7 @@ func (c *Cluster) Reports(yield func(plan.NodeID, *advice.LoadReport) bool) {
 		l := c.Node(id)
 		report := &advice.LoadReport{Load: Load(l), Offer: reserve.Claim{CPU: l.Number("offer")}, Price: 1e-5}
 		report.Reading, report.Traffic.Link = gauge.Reading{Busy: l.Number("busy"), Wait: l.Number("wait"), Refusing: l.Has("refusing")}, l.Link()
+		report.Disk = place.Disk{Known: l.Has("free-mib"), Free: l.Number("free-mib") * (1 << 20)}
 		for site, rtt := range world.RTT[id/perSite] {
 			report.Reading.Paths = append(report.Reading.Paths, gauge.Path{To: world.Names[site], RTT: rtt, Backlog: -1})
 		}

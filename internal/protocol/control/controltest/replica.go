@@ -110,7 +110,7 @@ func (r *Replica) Middle() string { return keys.User(r.Line.Text("middle")) }
 func (r *Replica) Growth() cut.Growth { return cut.Growth{} }
 
 // LoadRate implements rebalance.Replica.
-func (r *Replica) LoadRate() float64 { return 0 }
+func (r *Replica) LoadRate() float64 { return r.Line.Number("loading") }
 
 // Steerable implements control.Replica.
 func (r *Replica) Steerable() bool { return r.LedBy == Self }
@@ -146,10 +146,11 @@ func Layout(l plan.Layout) string {
 	return text
 }
 
-// Policy reads the arguments prefix, survive, protocols, sites and pin-leader.
+// Policy reads the arguments prefix, survive, protocols, sites, copies and pin-leader.
 func Policy(l modeltest.Line) policy.Policy {
 	p := policy.Policy{Prefix: l.Text("prefix"), Protocols: l.Protocols(), PinLeader: plan.Site(l.Text("pin-leader"))}
 	p.Survive, _ = policy.ParseSurvive(l.Text("survive"))
+	p.Copies = uint32(l.Number("copies"))
 	for _, site := range l.List("sites") {
 		p.Sites = append(p.Sites, plan.Site(site))
 	}

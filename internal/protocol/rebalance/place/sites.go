@@ -23,6 +23,8 @@ const (
 	clearLead = 0.5
 	// A site gives groups to another once its disks are fuller by this factor.
 	fuller = 1.15
+	// Two ways round the ring are as long if they differ by so little. Jitter must not make two nodes choose differently.
+	sameShare, sameMillis = 0.07, 12
 )
 
 // Copies returns in how many sites a policy keeps a group, or zero if that is all that it permits.
@@ -87,8 +89,8 @@ func Ring(rtt [][]float64) (ring []int) {
 		best, least := 0, math.Inf(1)
 		for i, before := range ring {
 			after := ring[(i+1)%len(ring)]
-			// Jitter must not make two nodes choose differently between equal ways.
-			if added := rtt[before][site] + rtt[site][after] - rtt[before][after]; added < least-2 {
+			added := rtt[before][site] + rtt[site][after] - rtt[before][after]
+			if added < (1-sameShare)*least-sameMillis {
 				best, least = i+1, added
 			}
 		}
