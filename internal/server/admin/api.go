@@ -116,6 +116,8 @@ type Group struct {
 	Down bool `json:"down"`
 	// Incoming is the sites of the replicas that it is about to add.
 	Incoming []plan.Site `json:"incoming_replicas,omitempty"`
+	// KeptIn is the sites that are to keep it, if its policy limits its copies. Replicas has others while it is moving.
+	KeptIn []plan.Site `json:"kept_in,omitempty"`
 	// Uninformed is set, if the query has informed=true, when its leader, or too many voters, may not have heard of the latest policies.
 	Uninformed bool `json:"uninformed,omitempty"`
 	// InDoubt is the keys that are locked by transactions whose outcome depends on a group that is down.

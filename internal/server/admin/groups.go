@@ -110,6 +110,7 @@ func describe(g wire.GroupStatus, r *membership.View) Group {
 		}
 	}
 	group.Incoming, _ = members(incoming)
+	group.KeptIn = g.Plan.Goal.Sites
 	group.Pledges = describePledges(g.Plan.Goal.Timing, r)
 	return group
 }

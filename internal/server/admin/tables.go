@@ -57,7 +57,11 @@ func size(bytes int64) string {
 
 // PrintGroups prints a table for people, and under it what any of the groups are waiting for.
 func PrintGroups(w io.Writer, groups []Group) error {
-	t := newTable(w, "GROUP", "START", "END", "PROTOCOL", "LEADER", "VOTERS", "READERS", "SWITCHES", "SIZE")
+	headings := []any{"GROUP", "START", "END", "PROTOCOL", "LEADER", "VOTERS", "READERS", "SWITCHES", "SIZE"}
+	if slices.ContainsFunc(groups, func(g Group) bool { return len(g.KeptIn) > 0 }) {
+		headings = append(headings, "KEPT IN")
+	}
+	t := newTable(w, headings...)
 	for _, g := range groups {
 		some := func(sites []plan.Site) string {
 			if len(sites) > 1 && slices.Equal(sites, g.Replicas) {
@@ -82,7 +86,12 @@ func PrintGroups(w io.Writer, groups []Group) error {
 		if len(g.Outgoing) > 0 {
 			voters += " (was " + some(g.Outgoing) + ")"
 		}
-		t.row(g.ID, start, g.End, protocol, leader, voters, some(g.Readers), g.Switches, size(g.Bytes))
+		kept := commas(g.KeptIn)
+		if len(g.KeptIn) > 0 && slices.ContainsFunc(g.Replicas, func(site plan.Site) bool { return !slices.Contains(g.KeptIn, site) }) {
+			kept += " (moving)"
+		}
+		cells := []any{g.ID, start, g.End, protocol, leader, voters, some(g.Readers), g.Switches, size(g.Bytes), kept}
+		t.row(cells[:len(headings)]...)
 	}
 	if err := t.Flush(); err != nil {
 		return err

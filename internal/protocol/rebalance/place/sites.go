@@ -250,10 +250,18 @@ func (s *Siting) Fit(kept model.Sites, copies int) (sites model.Sites) {
 	return sites
 }
 
-// Replace returns the move that takes a copy from one of some sites to the best of the others that has room.
+// Replace returns the move that takes a copy from one of some sites to the best of the others that has room, and is not much fuller
+// than another.
 func (s *Siting) Replace(kept, failed model.Sites, reason string) SiteMove {
-	ranked := s.ranked()
-	from, to := firstOf(ranked, failed), cmp.Or(firstOf(ranked, s.Held&s.Up&^kept), firstOf(ranked, s.withRoom()&^kept))
+	ranked, free := s.ranked(), s.withRoom()&^kept
+	for site := range free.All() { // a whole site's copies may be looking for a place
+		for other := range free.All() {
+			if s.use(site) == 0 && !s.Pinned.Has(site) && s.Disks[site].fullness(0) > fuller*s.Disks[other].fullness(fewBytes) {
+				free &^= model.Only(site)
+			}
+		}
+	}
+	from, to := firstOf(ranked, failed), cmp.Or(firstOf(ranked, s.Held&s.Up&^kept), firstOf(ranked, free))
 	if from == 0 || to == 0 {
 		return SiteMove{}
 	}
