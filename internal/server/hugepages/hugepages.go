@@ -1,4 +1,4 @@
-// Package hugepages backs a busy process's heap with huge pages, without making it wait for them.
+// Package hugepages backs a process's code, and a busy one's heap, with huge pages, without making it wait for them.
 //
 // A node follows pointers all over a large heap, and under a hypervisor each miss of the TLB is dear:
 // huge pages take a sixth off its loop's time. But the first touch of one can take 100 ms, if the

@@ -19,17 +19,18 @@ const (
 	slowPage, mostSlowPages = 3 * time.Millisecond, 4
 )
 
-// Use applies to the next bytes by which the heap grows. Call it once, before the heap has.
+// Use applies to the program, and to the next bytes by which the heap grows. Call it once, before the heap has.
 func Use(bytes int) {
 	// Go has no setting for this, but it keeps for reuse the addresses that one large allocation maps,
 	// and fills them from the lowest.
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, bytes))))
 	debug.FreeOSMemory()
+	go useForProgram()
 	go follow(start, uintptr(bytes))
 }
 
 func follow(start, bytes uintptr) {
-	next, before := (start+pageBytes-1)&^(pageBytes-1), uintptr(0)
+	next, before := roundUp(start), uintptr(0)
 	for slow := 0; next+pageBytes <= start+bytes; {
 		time.Sleep(lookEvery)
 		held, allocated := heap()
@@ -38,7 +39,7 @@ func follow(start, bytes uintptr) {
 		for end := start + min(held+held/4, bytes); busy && next+pageBytes <= end; next += pageBytes {
 			// Neither call changes what the memory holds. Without them the process is only slower.
 			began := time.Now()
-			if !advise(next, unix.MADV_HUGEPAGE) || !advise(next, unix.MADV_POPULATE_WRITE) {
+			if advise(next, unix.MADV_HUGEPAGE) != 0 || advise(next, unix.MADV_POPULATE_WRITE) != 0 {
 				return
 			}
 			if time.Since(began) > slowPage {
@@ -51,9 +52,9 @@ func follow(start, bytes uintptr) {
 	}
 }
 
-func advise(page, advice uintptr) bool {
+func advise(page, advice uintptr) unix.Errno {
 	_, _, errno := unix.Syscall(unix.SYS_MADVISE, page, pageBytes, advice)
-	return errno == 0
+	return errno
 }
 
 // heap returns how much memory the runtime holds now, and how much has ever been allocated.
