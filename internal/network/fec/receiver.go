@@ -25,6 +25,9 @@ var errBadRecord = errors.New("a malformed record")
 // the connection, and the pieces from both ways are put in order.
 type Receiver struct {
 	net.Conn
+	// Offered, if not nil, is called by Read before that goroutine starts.
+	Offered func()
+
 	endpoint *Endpoint
 	records  *bufio.Reader
 
@@ -119,6 +122,9 @@ func (r *Receiver) accept() error {
 	var o offer
 	if _, err := io.ReadFull(r.records, o[:]); err != nil {
 		return err
+	}
+	if r.Offered != nil {
+		r.Offered()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 )
 
 // Config is what a server is made from.
@@ -136,11 +138,11 @@ func (s *Server) Serve(l net.Listener) error {
 		return nil
 	}
 	for {
-		socket, err := l.Accept()
+		raw, err := l.Accept()
 		var temporary interface{ Temporary() bool }
 		switch {
 		case err == nil:
-			go s.serve(socket)
+			go s.prepare(raw)
 		case !s.unlessStopping(func() {}):
 			return nil
 		case errors.As(err, &temporary) && temporary.Temporary(): // such as too many open files
@@ -161,19 +163,23 @@ func (s *Server) unlessStopping(do func()) (done bool) {
 	return !s.stopping
 }
 
-func (s *Server) serve(socket net.Conn) {
+func (s *Server) prepare(raw net.Conn) {
 	if s.config.Prepare != nil {
-		if socket = s.config.Prepare(socket); socket == nil {
+		if raw = s.config.Prepare(raw); raw == nil {
 			return
 		}
 	}
+	socket.Clients.Run(raw, func() { s.serve(raw) })
+}
+
+func (s *Server) serve(raw net.Conn) {
 	var c *Conn
 	if !s.unlessStopping(func() {
-		c = newConn(s, socket)
+		c = newConn(s, raw)
 		s.conns[c] = true
 		s.readers.Add(1)
 	}) {
-		_ = socket.Close()
+		_ = raw.Close()
 		return
 	}
 	defer s.readers.Done()

@@ -25,11 +25,8 @@ type Backlog struct {
 // be called while nothing uses c. It returns nil, and changes nothing, unless c is Quiet or leads to such a connection by
 // methods named NetConn.
 func NeverBlock(c net.Conn) *Backlog {
-	switch c := c.(type) {
-	case interface{ neverBlock() *Backlog }:
+	if c, ok := innermost(c).(interface{ neverBlock() *Backlog }); ok {
 		return c.neverBlock()
-	case interface{ NetConn() net.Conn }:
-		return NeverBlock(c.NetConn())
 	}
 	return nil
 }

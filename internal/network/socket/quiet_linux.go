@@ -1,11 +1,14 @@
 package socket
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,6 +36,10 @@ type quiet struct {
 	raw     syscall.RawConn
 	in, out transfer
 	backlog *Backlog // nil while writes may block
+
+	// Once a poller has the socket, Conn is closed and only gives the addresses.
+	polled      atomic.Pointer[polled]
+	handingOver sync.Mutex
 }
 
 // A transfer is the read or the write that is under way. It is reused, so that neither allocates.
@@ -48,7 +55,7 @@ func (q *quiet) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
-	n, err := q.in.run("read", q.raw.Read, p)
+	n, err := q.in.run("read", q.rawRead, p)
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -62,7 +69,7 @@ func (q *quiet) Write(p []byte) (int, error) {
 	return q.writeAll(p)
 }
 
-func (q *quiet) writeAll(p []byte) (int, error) { return q.out.run("write", q.raw.Write, p) }
+func (q *quiet) writeAll(p []byte) (int, error) { return q.out.run("write", q.rawWrite, p) }
 
 func (q *quiet) neverBlock() *Backlog {
 	once := new(transfer)
@@ -72,8 +79,66 @@ func (q *quiet) neverBlock() *Backlog {
 		}
 		return true
 	}
-	q.backlog = &Backlog{writeAll: q.writeAll, writeSome: func(p []byte) (int, error) { return once.run("write", q.raw.Write, p) }}
+	q.backlog = &Backlog{writeAll: q.writeAll, writeSome: func(p []byte) (int, error) { return once.run("write", q.rawWrite, p) }}
 	return q.backlog
+}
+
+func (q *quiet) rawRead(attempt func(fd uintptr) bool) error {
+	if s := q.polled.Load(); s != nil {
+		return s.read(&q.in)
+	}
+	return q.raw.Read(attempt)
+}
+
+func (q *quiet) rawWrite(attempt func(fd uintptr) bool) error {
+	if s := q.polled.Load(); s != nil {
+		return s.await(&s.out, attempt)
+	}
+	return q.raw.Write(attempt)
+}
+
+// handOver reports whether s has taken the socket. The runtime then stops polling it, or it would wake for every packet.
+func (q *quiet) handOver(s *polled) bool {
+	q.handingOver.Lock()
+	defer q.handingOver.Unlock()
+	var err error
+	if q.raw.Control(func(fd uintptr) { err = s.open(fd) }) != nil || err != nil {
+		return false
+	}
+	q.polled.Store(s)
+	_ = q.Conn.Close()
+	return true
+}
+
+func (q *quiet) Close() error {
+	q.handingOver.Lock()
+	defer q.handingOver.Unlock()
+	if s := q.polled.Load(); s != nil {
+		return s.close()
+	}
+	return q.Conn.Close()
+}
+
+func (q *quiet) SetReadDeadline(deadline time.Time) error {
+	s := q.polled.Load()
+	if s == nil {
+		return q.Conn.SetReadDeadline(deadline)
+	}
+	s.in.setDeadline(deadline, s.wake)
+	return nil
+}
+
+func (q *quiet) SetWriteDeadline(deadline time.Time) error {
+	s := q.polled.Load()
+	if s == nil {
+		return q.Conn.SetWriteDeadline(deadline)
+	}
+	s.out.setDeadline(deadline, s.wake)
+	return nil
+}
+
+func (q *quiet) SetDeadline(deadline time.Time) error {
+	return cmp.Or(q.SetReadDeadline(deadline), q.SetWriteDeadline(deadline))
 }
 
 func (t *transfer) run(name string, untilFinished func(func(uintptr) bool) error, p []byte) (int, error) {

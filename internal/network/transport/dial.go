@@ -24,8 +24,9 @@ const (
 // A conn is a connection, and the socket under it if it uses TLS.
 type conn struct {
 	net.Conn
-	tcp  net.Conn
-	path *fec.Path // nil unless the connection is protected from loss
+	tcp   net.Conn
+	quiet net.Conn  // takes the place of tcp
+	path  *fec.Path // nil unless the connection is protected from loss
 
 	versions version.Range   // the listener's, once it has accepted
 	offered  version.Version // the dialler's floor then, which the listener has made its own
@@ -33,10 +34,14 @@ type conn struct {
 
 // abort closes at once, and discards what the kernel has not sent, lest it arrive long after.
 func (c *conn) abort() {
+	c.resetOnClose()
+	c.quiet.Close()
+}
+
+func (c *conn) resetOnClose() {
 	if tcp, ok := c.tcp.(*net.TCPConn); ok {
 		tcp.SetLinger(0)
 	}
-	c.tcp.Close()
 }
 
 // connect dials until it succeeds. It returns nil if ctx ends, or if an attempt fails when no packet
@@ -128,7 +133,8 @@ func (t *Transport) open(
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: socket.Quiet(tcp), tcp: tcp}
+	quiet := socket.Quiet(tcp)
+	c := &conn{Conn: quiet, tcp: tcp, quiet: quiet}
 	stop := context.AfterFunc(ctx, c.abort)
 	if proxied {
 		err = tunnel(tcp, address)

@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -23,7 +24,8 @@ func (t *Transport) Duplex(to plan.NodeID, use func(net.Conn)) error {
 	}
 	defer c.abort()
 	defer context.AfterFunc(p.ctx, c.abort)()
-	use(duplex{c})
+	c.resetOnClose() // which cannot be asked for once a poller has the socket
+	socket.Clients.Run(c.quiet, func() { use(duplex{c}) })
 	return nil
 }
 

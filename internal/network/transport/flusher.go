@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/network/errand"
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 )
 
 // A flusher makes the small writes of all of a node's links, as one errand. An iteration of the event loop sends to many
@@ -15,7 +16,7 @@ import (
 type flusher struct {
 	errands *errand.List
 	errand  func() // run, which would be allocated each time that it was named
-	timer   *time.Timer
+	timer   socket.Timer
 	due     []*link // belongs to run
 
 	mu      sync.Mutex
@@ -26,9 +27,7 @@ type flusher struct {
 
 func newFlusher(errands *errand.List) *flusher {
 	f := &flusher{errands: errands}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.errand, f.timer = f.run, time.AfterFunc(0, f.expire)
+	f.errand, f.timer = f.run, socket.Peers.NewTimer(f.expire)
 	return f
 }
 

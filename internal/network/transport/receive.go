@@ -98,15 +98,18 @@ func (t *Transport) serve(tcp net.Conn) {
 	c.SetDeadline(time.Time{})
 	defer context.AfterFunc(p.ctx, hangUp)()
 	if h.Duplex {
-		t.config.Duplex(p.id, c)
+		socket.Clients.Run(tcp, func() { t.config.Duplex(p.id, c) })
 		return
 	}
 	if h.Protected {
-		c = fec.NewReceiver(c, t.endpoint)
+		receiver := fec.NewReceiver(c, t.endpoint)
+		c, receiver.Offered = receiver, func() { socket.Release(tcp) }
 		defer c.Close()
 		defer hangUp() // first, or TLS would wait to say goodbye
 	}
-	if err := t.receive(c, p, h.Lane); errors.Is(err, codec.ErrMalformed) {
+	var err error
+	socket.Peers.Run(tcp, func() { err = t.receive(c, p, h.Lane) })
+	if errors.Is(err, codec.ErrMalformed) {
 		t.warn("a peer sent a bad packet", "peer", h.From.Name, "address", address, "error", err)
 	}
 }

@@ -50,7 +50,7 @@ type Config struct {
 	// Secured, if not nil, is given each connection that uses those, before its handshake.
 	Secured func(*tls.Conn)
 
-	// Deliver is given packets in the order sent. It owns them and the slice, and decoded bytes
+	// Deliver is given packets in the order sent, usually on the thread of socket.Peers. It owns them and the slice, and decoded bytes
 	// keep no more than their own packet alive. It may block, which slows the sender, but must
 	// return once Close has been called. It is not called before SetIdentity.
 	Deliver func(from plan.NodeID, lane wire.Lane, packets []*wire.Packet)

@@ -51,9 +51,6 @@ func (l *Loop) Submit(caller route.Caller, t *kv.Txn, finish func(kv.Result, err
 	}
 }
 
-// Wake has the loop take the transactions that have been submitted.
-func (l *Loop) Wake() { l.nudge() }
-
 // Txn runs a transaction. If ctx ends first it returns ctx's error, and the outcome is unknown.
 func (l *Loop) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	reply := make(chan outcome[kv.Result], 1)

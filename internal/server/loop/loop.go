@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/network/errand"
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -69,11 +70,12 @@ type delivery struct {
 type Loop struct {
 	config Config
 
-	// The inboxes. Whoever adds to one then calls nudge or lend.
-	packets  [wire.Lanes]chan delivery
-	requests chan request
-	tasks    chan func(*host.Host)
-	wake     chan struct{}
+	// The inboxes. Whoever adds to one then calls Wake or nudge.
+	packets    [wire.Lanes]chan delivery
+	requests   chan request
+	tasks      chan func(*host.Host)
+	wake       chan struct{}
+	afterRound socket.Timer // of the poller
 
 	members atomic.Pointer[membership.View]
 	status  atomic.Pointer[host.Status]
@@ -86,7 +88,7 @@ type Loop struct {
 
 	// Owned by whoever has the turn.
 	turn       sync.Mutex
-	timer      *time.Timer
+	timer      socket.Timer
 	timerAt    clock.Instant // what that was last set for
 	host       *host.Host
 	intake     intake
@@ -113,11 +115,11 @@ func Start(config Config) (*Loop, error) {
 		wake:     make(chan struct{}, 1),
 		halted:   make(chan struct{}),
 		stopped:  make(chan struct{}),
-		timer:    time.NewTimer(host.TickInterval),
 		writer:   newWriter(config.Log, config.Metrics),
 		workers:  newWorkers(),
 		helpers:  newHelpers(runtime.GOMAXPROCS(0)),
 	}
+	l.timer, l.afterRound = socket.Peers.NewTimer(l.lend), socket.Peers.NewTimer(l.lend)
 	for lane := range l.packets {
 		l.packets[lane] = make(chan delivery, maxWaitingPackets[lane])
 	}
@@ -263,7 +265,7 @@ func (l *Loop) Err() error {
 	return nil
 }
 
-// Deliver hands the host some packets. It waits while the lane's inbox is full, and may run an iteration.
+// Deliver hands the host some packets. It waits while the lane's inbox is full.
 func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, packets ...*wire.Packet) {
 	at := time.Now()
 	for _, p := range packets {
@@ -278,7 +280,7 @@ func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, packets ...*wire.Packet
 		case <-l.stopped:
 		}
 	}
-	l.lend()
+	l.Wake()
 }
 
 func (l *Loop) adopt(r *membership.View) {

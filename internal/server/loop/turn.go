@@ -7,8 +7,8 @@ import (
 )
 
 // This file is who runs the iterations. Most are so short that waking a thread for one, and more to write what it has sent,
-// would cost as much as it does. So while they are short, whoever brings a packet, a sync or a finished job takes the turn
-// itself, and runs the errands afterwards. Otherwise the loop's own goroutine takes every turn. See journal/wake-ups.md.
+// would cost as much as it does. So while they are short, the thread that reads the peers' packets takes the turn after
+// each of its rounds, and runs the errands afterwards. Otherwise the loop's own goroutine takes every turn. See journal/pollers.md.
 
 // shortIteration is the mean length up to which iterations count as short.
 const shortIteration = 300 * time.Microsecond
@@ -22,7 +22,6 @@ func (l *Loop) run() {
 		select {
 		case <-l.wake:
 		case <-ticker.C:
-		case <-l.timer.C:
 		}
 	}
 	ticker.Stop()
@@ -40,12 +39,21 @@ func (l *Loop) nudge() {
 	}
 }
 
-// lend is nudge for a goroutine that can spare the time of an iteration.
+// Wake has the loop take its inputs, such as the transactions that have been submitted.
+func (l *Loop) Wake() {
+	if l.short.Load() {
+		l.afterRound.Reset(0)
+	} else {
+		l.nudge()
+	}
+}
+
+// lend is Wake for the poller's thread.
 func (l *Loop) lend() {
 	if !l.short.Load() {
 		l.nudge()
 	} else if l.wanted.Store(true); l.takeTurn() && l.wanted.Load() {
-		l.nudge()
+		l.Wake()
 	}
 }
 
