@@ -147,6 +147,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [cache-misses](cache-misses.md) | A replica and its entries are prefetched, since a miss that waits for another costs eight that overlap. |
 | [slack](slack.md) | Syncs and packets that no write is waiting for share later ones. |
 | [held-appends](held-appends.md) | Appends that no write waits for share packets, and Go's monitor thread sleeps longer; a beat saved next to nothing. |
+| [pollers](pollers.md) | Two threads read a node's connections as coroutines, so a packet wakes one thread and not two; a ledger of one operation. |
+| [huge-program](huge-program.md) | The program's code has huge pages too. |
 | [queueing-delay](queueing-delay.md) | Admission and the controller go by how long work waits for the loop and the disk; a shorter line failed more operations. |
 | [dashboard](dashboard.md) | Any node gathers the cluster's picture, and only while somebody watches. |
 | [kubernetes](kubernetes.md) | The binary is its own probe, and a member's note has its own volume; what was and was not tried. |
