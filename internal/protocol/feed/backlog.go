@@ -8,7 +8,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 // maxRegions bounds the regions of one backlog. Beyond it they become one.
@@ -25,8 +24,6 @@ type backlog struct {
 	listed  []kv.Change         // by scans, in order
 	regions []*region
 	bytes   int // of noted and listed
-	// sorted, if not nil, has the next changes of the regions, from where the last scan ended. See sorted.go.
-	sorted *mvcc.SortedChanges
 }
 
 // A note is a change as it was written. That of a put has its version too, which spares a read of the store, unless the
@@ -50,7 +47,6 @@ type region struct {
 	keys keys.Set
 	from kv.Change
 	upTo kv.Revision
-	open bool // it grows, in place of notes
 }
 
 func earlier(a, b kv.Change) kv.Change {
@@ -84,21 +80,8 @@ func (b *backlog) note(c note, nodes *btree.FreeListG[note]) {
 // noteRegion adds all the changes to some keys between two revisions, both included.
 func (b *backlog) noteRegion(set keys.Set, from, upTo kv.Revision) {
 	if upTo >= b.next.Revision {
-		b.regions = append(b.regions, &region{keys: set, from: later(b.next, kv.Change{Revision: from}), upTo: upTo})
+		b.regions = append(b.regions, &region{set, later(b.next, kv.Change{Revision: from}), upTo})
 	}
-}
-
-// noteLate adds a change to one of some keys, without a note of its own.
-func (b *backlog) noteLate(all keys.Set, revision kv.Revision) {
-	if revision < b.next.Revision {
-		return
-	}
-	i := slices.IndexFunc(b.regions, func(r *region) bool { return r.open })
-	if i < 0 {
-		i, b.regions = len(b.regions), append(b.regions, &region{keys: all, from: never, open: true})
-	}
-	r := b.regions[i]
-	r.from, r.upTo = earlier(r.from, later(b.next, kv.Change{Revision: revision})), max(r.upTo, revision)
 }
 
 // collapse frees the backlog's memory, by making it one region over all the subscription's keys.
@@ -204,7 +187,7 @@ func (b *backlog) due(upTo kv.Revision) (parts []*region, all region) {
 			parts, spans, all.upTo = append(parts, r), append(spans, r.keys...), max(all.upTo, r.upTo)
 		}
 	}
-	return parts, region{keys: keys.NewSet(spans...), from: b.horizon(), upTo: min(all.upTo, upTo)}
+	return parts, region{keys.NewSet(spans...), b.horizon(), min(all.upTo, upTo)}
 }
 
 // scanned takes in all the changes that some regions have before a position.

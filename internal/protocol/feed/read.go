@@ -46,8 +46,6 @@ type read struct {
 	whole   region
 	next    kv.Change
 	changes []kv.Change // the result of a scan, or the page to fetch
-	maySort bool
-	sorted  *mvcc.SortedChanges // in which the scan goes on, and afterwards what is left of that
 
 	puts     []*kv.Record // for each change of the page, its version if that was noted
 	previous bool
@@ -80,9 +78,8 @@ func (s *Source) startRead(sub *subscription, resolved kv.Revision) bool {
 	case len(r.changes) == 0:
 		r.parts, r.whole = sub.backlog.due(resolved)
 		kind, weight = longScan, maxPage
-		r.sorted, r.maySort = sub.backlog.sorted, len(s.sorted) < maxSortedFiles
 		if sub.bounds.IsPoint() || clock.Duration(r.whole.upTo-r.whole.from.Revision) < briefScan {
-			kind, weight, r.maySort = shortScan, maxPage/scansPerJob, false
+			kind, weight = shortScan, maxPage/scansPerJob
 		}
 	}
 	if s.filling[kind] == nil {
@@ -186,7 +183,7 @@ func (r *read) run(view *mvcc.View, room int) (size int, err error) {
 		err = r.fetch(view, room)
 		return kv.EventsSize(r.events), err
 	}
-	err = r.scan(view, room)
+	r.changes, r.next, err = view.ListChanges(r.whole.keys, r.whole.from, r.whole.upTo, room)
 	for _, c := range r.changes {
 		size += c.Size()
 	}
@@ -197,7 +194,6 @@ func (r *read) run(view *mvcc.View, room int) (size int, err error) {
 // replaced meanwhile, and their history is still there now.
 func (s *Source) finish(r *read) {
 	sub := r.sub
-	s.trackSorted(r)
 	if sub.read != r {
 		return
 	}
@@ -215,7 +211,6 @@ func (s *Source) finish(r *read) {
 func (s *Source) conclude(r *read) {
 	sub := r.sub
 	if r.parts != nil {
-		sub.backlog.adopt(r)
 		s.edit(sub, func(b *backlog) { b.scanned(r.parts, r.changes, r.next) })
 	} else {
 		s.edit(sub, func(b *backlog) { b.sent(r.changes[r.fetched-1]) })
