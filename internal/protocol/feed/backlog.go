@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 // maxRegions bounds the regions of one backlog. Beyond it they become one.
@@ -23,14 +24,17 @@ type backlog struct {
 	noted   *btree.BTreeG[note] // as they were written; nil while there are none
 	listed  []kv.Change         // by scans, in order
 	regions []*region
-	bytes   int // of noted and listed
+	known   []kv.Event // of some of those, in order
+	bytes   int        // of noted, listed and known
+	// sorted, if not nil, has the next changes of the regions, from where the last scan ended. See sorted.go.
+	sorted *mvcc.SortedEvents
 }
 
 // A note is a change as it was written. That of a put has its version too, which spares a read of the store, unless the
 // event needs the one before it.
 type note struct {
 	kv.Change
-	put *kv.Record
+	put *kv.Event
 }
 
 func (n note) before(other note) bool { return n.Before(other.Change) }
@@ -39,7 +43,7 @@ func (n note) size() int {
 	if n.put == nil {
 		return n.Size()
 	}
-	return n.Size() + (&kv.Event{Record: *n.put}).Size()
+	return n.Size() + n.put.Size()
 }
 
 // A region is some keys whose changes, from a position up to a revision, must be found by a scan.
@@ -47,6 +51,7 @@ type region struct {
 	keys keys.Set
 	from kv.Change
 	upTo kv.Revision
+	open bool // it grows, in place of notes
 }
 
 func earlier(a, b kv.Change) kv.Change {
@@ -80,8 +85,21 @@ func (b *backlog) note(c note, nodes *btree.FreeListG[note]) {
 // noteRegion adds all the changes to some keys between two revisions, both included.
 func (b *backlog) noteRegion(set keys.Set, from, upTo kv.Revision) {
 	if upTo >= b.next.Revision {
-		b.regions = append(b.regions, &region{set, later(b.next, kv.Change{Revision: from}), upTo})
+		b.regions = append(b.regions, &region{keys: set, from: later(b.next, kv.Change{Revision: from}), upTo: upTo})
 	}
+}
+
+// noteLate adds a change to one of some keys, without a note of its own.
+func (b *backlog) noteLate(all keys.Set, revision kv.Revision) {
+	if revision < b.next.Revision {
+		return
+	}
+	i := slices.IndexFunc(b.regions, func(r *region) bool { return r.open })
+	if i < 0 {
+		i, b.regions = len(b.regions), append(b.regions, &region{keys: all, from: never, open: true})
+	}
+	r := b.regions[i]
+	r.from, r.upTo = earlier(r.from, later(b.next, kv.Change{Revision: revision})), max(r.upTo, revision)
 }
 
 // collapse frees the backlog's memory, by making it one region over all the subscription's keys.
@@ -139,8 +157,11 @@ func (b *backlog) page(upTo kv.Revision, most int) (page []kv.Change) {
 	return page[:min(len(page), most)]
 }
 
-// put returns the version that a change has made, if that was noted.
-func (b *backlog) put(c kv.Change) *kv.Record {
+// event returns that of a change, if it was noted or a scan has found it.
+func (b *backlog) event(c kv.Change) *kv.Event {
+	if i, found := slices.BinarySearchFunc(b.known, c, func(e kv.Event, c kv.Change) int { return e.Change().Compare(c) }); found {
+		return &b.known[i]
+	}
 	if b.noted == nil {
 		return nil
 	}
@@ -166,6 +187,7 @@ func (b *backlog) sent(last kv.Change) {
 	}
 	if len(b.listed) == 0 {
 		b.listed = nil
+		b.know(nil)
 	}
 	for b.noted != nil {
 		if c, _ := b.noted.Min(); !c.Before(b.next) {
@@ -187,7 +209,7 @@ func (b *backlog) due(upTo kv.Revision) (parts []*region, all region) {
 			parts, spans, all.upTo = append(parts, r), append(spans, r.keys...), max(all.upTo, r.upTo)
 		}
 	}
-	return parts, region{keys.NewSet(spans...), b.horizon(), min(all.upTo, upTo)}
+	return parts, region{keys: keys.NewSet(spans...), from: b.horizon(), upTo: min(all.upTo, upTo)}
 }
 
 // scanned takes in all the changes that some regions have before a position.
@@ -200,6 +222,12 @@ func (b *backlog) scanned(parts []*region, changes []kv.Change, next kv.Change) 
 		b.bytes += c.Size()
 	}
 	b.shrink(parts, next)
+}
+
+// know replaces the events that a scan has found.
+func (b *backlog) know(events []kv.Event) {
+	b.bytes += kv.EventsSize(events) - kv.EventsSize(b.known)
+	b.known = events
 }
 
 // shrink has some regions begin no earlier than a position.

@@ -46,11 +46,13 @@ type read struct {
 	whole   region
 	next    kv.Change
 	changes []kv.Change // the result of a scan, or the page to fetch
+	maySort bool
+	sorted  *mvcc.SortedEvents // in which the scan goes on, and afterwards what is left of that
 
-	puts     []*kv.Record // for each change of the page, its version if that was noted
+	puts     []*kv.Event // for each change of the page, its event if the backlog has that
 	previous bool
-	events   []kv.Event
-	fetched  int // how many of the changes
+	events   []kv.Event // of the page, or of some of the changes that a scan has found
+	fetched  int        // how many of the changes
 
 	done    bool // false if its job ran out of room first
 	damaged bool // it has met a damaged row, and has no result
@@ -78,6 +80,7 @@ func (s *Source) startRead(sub *subscription, resolved kv.Revision) bool {
 	case len(r.changes) == 0:
 		r.parts, r.whole = sub.backlog.due(resolved)
 		kind, weight = longScan, maxPage
+		r.sorted, r.maySort = sub.backlog.sorted, sub.behind && len(s.sorted) < maxSortedFiles
 		if sub.bounds.IsPoint() || clock.Duration(r.whole.upTo-r.whole.from.Revision) < briefScan {
 			kind, weight = shortScan, maxPage/scansPerJob
 		}
@@ -97,15 +100,15 @@ func (s *Source) startRead(sub *subscription, resolved kv.Revision) bool {
 	return true
 }
 
-// recall finds the versions of a page that were noted, and cuts the page short once those fill it. It returns how many of
+// recall finds the events of a page that the backlog has, and cuts the page short once those fill it. It returns how many of
 // its changes must be read from the store.
 func (r *read) recall(room int) (unknown int) {
 	for i := 0; i < len(r.changes) && room > 0; i++ {
-		put := r.sub.backlog.put(r.changes[i])
+		put := r.sub.backlog.event(r.changes[i])
 		if r.puts = append(r.puts, put); put == nil {
 			unknown++
 		} else {
-			room -= len(put.Value)
+			room -= put.Size()
 		}
 	}
 	r.changes = r.changes[:len(r.puts)]
@@ -121,7 +124,7 @@ func (r *read) fetch(view *mvcc.View, room int) error {
 			end++
 		}
 		if end == r.fetched {
-			r.events, r.fetched = append(r.events, kv.Event{Record: *r.puts[end]}), end+1
+			r.events, r.fetched = append(r.events, *r.puts[end]), end+1
 		} else {
 			events, read, err := view.Events(r.changes[r.fetched:end], r.previous, room)
 			if err != nil {
@@ -168,6 +171,9 @@ func (j *job) run(store *mvcc.Store, room int) error {
 	for i := 0; i < len(j.reads) && room > 0; i++ {
 		r := j.reads[i]
 		size, err := r.run(view, room)
+		if r.sorted != nil { // a job makes one file at most
+			size = room
+		}
 		r.done, r.damaged = true, errors.Is(err, kv.ErrDamaged)
 		if err != nil && !r.damaged {
 			return err
@@ -183,17 +189,18 @@ func (r *read) run(view *mvcc.View, room int) (size int, err error) {
 		err = r.fetch(view, room)
 		return kv.EventsSize(r.events), err
 	}
-	r.changes, r.next, err = view.ListChanges(r.whole.keys, r.whole.from, r.whole.upTo, room)
+	err = r.scan(view, room)
 	for _, c := range r.changes {
 		size += c.Size()
 	}
-	return size, err
+	return size + kv.EventsSize(r.events), err
 }
 
 // finish takes in a read. Its view was taken at some instant since it began, so it counts only if the keys have not been
 // replaced meanwhile, and their history is still there now.
 func (s *Source) finish(r *read) {
 	sub := r.sub
+	s.trackSorted(r)
 	if sub.read != r {
 		return
 	}
@@ -211,7 +218,11 @@ func (s *Source) finish(r *read) {
 func (s *Source) conclude(r *read) {
 	sub := r.sub
 	if r.parts != nil {
-		s.edit(sub, func(b *backlog) { b.scanned(r.parts, r.changes, r.next) })
+		s.edit(sub, func(b *backlog) {
+			b.adopt(r)
+			b.scanned(r.parts, r.changes, r.next)
+		})
+		r.events = nil
 	} else {
 		s.edit(sub, func(b *backlog) { b.sent(r.changes[r.fetched-1]) })
 	}

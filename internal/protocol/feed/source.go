@@ -74,6 +74,7 @@ type Source struct {
 	rota    []*subscription // all, and some that have ended, in order of progressAt
 	running [readKinds]int
 	filling [readKinds]*job
+	sorted  []sortedFile
 
 	effort          int  // the replicas that it has looked at since the last poll ended
 	deferred        bool // there is reason to poll as soon as the pause is over
@@ -156,16 +157,20 @@ func (t *tap) Delete(span keys.Span, rev kv.Revision) error {
 func (s *Source) noteKey(e kv.Event) {
 	s.tapping.Lock()
 	defer s.tapping.Unlock()
-	var put *kv.Record // shared by the subscriptions
+	var put *kv.Event // shared by the subscriptions
 	intact := true
 	s.index.containing(e.Key, func(sub *subscription) {
 		if !sub.keys.Contains(e.Key) {
 			return
 		}
+		if sub.backlog.sorted != nil { // it is so far behind that the note would only be dropped
+			sub.backlog.noteLate(sub.keys, e.Modified)
+			return
+		}
 		n := note{Change: e.Change()}
 		if !e.Deleted() && (!sub.previous || e.Created == e.Modified) {
 			if put == nil {
-				put = new(e.Record)
+				put = new(e)
 				put.Value = append([]byte(nil), e.Value...) // which would otherwise keep its whole entry in memory
 				intact = put.Intact()
 			}
@@ -445,6 +450,7 @@ func (s *Source) Tick() {
 	now := s.Node.Clock.Now()
 	s.endSessions(func(c *sourceSession) bool { return now.Sub(c.heardAt) > subscriberTimeout })
 	s.stirred = len(s.sessions) > 0
+	s.closeSorted()
 	for n := 0; n < maxEffort/2 && len(s.rota) > 0 && s.rota[0].progressAt <= now; {
 		sub := s.rota[0]
 		if s.rota[0], s.rota = nil, s.rota[1:]; !sub.ended() {

@@ -17,30 +17,43 @@ func (v *View) ListChanges(
 	set keys.Set, from kv.Change, upTo kv.Revision, limit int,
 ) (changes []kv.Change, next kv.Change, err error) {
 	list := changeList{from: from, next: kv.Change{Revision: upTo + 1}, limit: limit}
+	err = v.eachChange(set, from, upTo, list.add)
+	list.trim()
+	return list.changes, list.next, err
+}
+
+// eachChange visits the changes to some keys from a position up to a revision, and perhaps some earlier ones of its revision. First
+// come those that have rows, by key. Then come those of the deletions of spans, by revision; visit returns false if it wants none that is later.
+func (v *View) eachChange(set keys.Set, from kv.Change, upTo kv.Revision, visit func(kv.Change) bool) (err error) {
 	var deleted []deletion
 	for _, span := range set {
-		err = cmp.Or(err, v.Changes(span, from.Revision-1, min(upTo, list.next.Revision), func(s keys.Span, rev kv.Revision) bool {
+		err = cmp.Or(err, v.Changes(span, from.Revision-1, upTo, func(s keys.Span, rev kv.Revision) bool {
 			if s.IsPoint() {
-				list.add(kv.Change{Revision: rev, Key: s.Start})
+				visit(kv.Change{Revision: rev, Key: s.Start})
 			} else {
 				deleted = append(deleted, deletion{s, rev})
 			}
-			return true
-		}))
+			return v.store.health.err() == nil // the store may be closing
+		}), v.store.health.err())
 	}
 	slices.SortStableFunc(deleted, func(a, b deletion) int { return cmp.Compare(a.rev, b.rev) })
+	stoppedAt := latest
 	for _, d := range deleted {
 		if d.rev == from.Revision {
 			d.span.Start = max(d.span.Start, from.Key)
 		}
-		if d.rev <= list.next.Revision {
-			err = cmp.Or(err, v.Scan(d.span, d.rev-1, func(r kv.Record, _ func() ([]byte, error)) bool {
-				return list.add(kv.Change{Revision: d.rev, Key: r.Key})
-			}))
+		if d.rev > stoppedAt {
+			break
 		}
+		err = cmp.Or(err, v.Scan(d.span, d.rev-1, func(r kv.Record, _ func() ([]byte, error)) bool {
+			more := visit(kv.Change{Revision: d.rev, Key: r.Key})
+			if !more {
+				stoppedAt = d.rev
+			}
+			return more
+		}))
 	}
-	list.trim()
-	return list.changes, list.next, err
+	return err
 }
 
 // A changeList keeps the first of the changes that it is shown in any order.
@@ -85,7 +98,7 @@ func (v *View) Events(changes []kv.Change, previous bool, limit int) (events []k
 		}
 		events = make([]kv.Event, 0, min(len(changes), 1+limit>>10))
 		for ; read < len(changes) && limit > 0; read++ {
-			e, happened, err := v.reader.event(&c, changes[read], previous)
+			e, happened, err := v.reader.event(&c, changes[read], previous, v.reader.checkedValue)
 			if err != nil {
 				return c.close(err)
 			}
@@ -98,13 +111,17 @@ func (v *View) Events(changes []kv.Change, previous bool, limit int) (events []k
 	return events, read, err
 }
 
-func (r reader) event(c *cursor, at kv.Change, previous bool) (e kv.Event, happened bool, err error) {
-	switch now, err := r.findChecked(c, at.Key, at.Revision); {
+// event returns that of a change, with the values that a function gives for the rows.
+func (r reader) event(
+	c *cursor, at kv.Change, previous bool, value func(*cursor, string, version) ([]byte, error),
+) (e kv.Event, happened bool, err error) {
+	now, err := r.findChecked(c, at.Key, at.Revision)
+	switch {
 	case err != nil:
 		return e, false, err
 	case now.put && now.rev == at.Revision:
 		e.Record = now.record(at.Key)
-		if e.Value, err = r.checkedValue(c, at.Key, now); err != nil || !previous || now.created == at.Revision {
+		if e.Value, err = value(c, at.Key, now); err != nil || !previous || now.created == at.Revision {
 			return e, true, err
 		}
 	case r.exists(at.Key, now, at.Revision):
@@ -112,13 +129,27 @@ func (r reader) event(c *cursor, at kv.Change, previous bool) (e kv.Event, happe
 	default:
 		e.Record = kv.Record{Key: at.Key, Modified: at.Revision}
 	}
-	old, err := r.findChecked(c, at.Key, at.Revision-1)
+	old, err := r.stepBelow(c, at.Key, now, at.Revision)
 	if err != nil || !r.exists(at.Key, old, at.Revision-1) {
 		return e, !e.Deleted(), err
 	}
 	if previous {
 		e.Previous = new(old.record(at.Key))
-		e.Previous.Value, err = r.checkedValue(c, at.Key, old)
+		e.Previous.Value, err = value(c, at.Key, old)
 	}
 	return e, true, err
+}
+
+// stepBelow moves a cursor, which has found some version of a key, on to the newest below a revision. That is cheaper than another seek.
+func (r reader) stepBelow(c *cursor, key string, v version, rev kv.Revision) (version, error) {
+	for v.rev >= rev {
+		if !c.Next() || !c.atKeySought() {
+			return version{}, c.Error()
+		}
+		_, v = c.row()
+		if err := r.store.damaged.checkHead(key, &v); err != nil {
+			return v, err
+		}
+	}
+	return v, nil
 }

@@ -78,3 +78,79 @@ func TestEventsComeInOrderHoweverSmallThePages(t *testing.T) {
 		same(t, fmt.Sprint("the events of seed ", seed), got, want)
 	}
 }
+
+// readSorted returns some events as a feed reads them, and how many of those came from a file.
+func readSorted(t *testing.T, view *View, set keys.Set, after, upTo kv.Revision, limit int, meanwhile func()) (got []kv.Event, sorted int) {
+	var file *SortedEvents
+	for page := (EventPage{Next: kv.Change{Revision: after + 1}}); page.Next.Revision <= upTo; {
+		var err error
+		if page.More {
+			meanwhile()
+			page, err = file.Next(limit)
+		} else {
+			page, file, err = view.SortEvents(set, page.Next, upTo, true, limit)
+		}
+		must(t, err)
+		for _, c := range page.Changes {
+			if len(page.Events) > 0 && page.Events[0].Change() == c {
+				got, page.Events, sorted = append(got, page.Events[0]), page.Events[1:], sorted+1
+				continue
+			}
+			events, _, err := view.Events([]kv.Change{c}, true, limit)
+			must(t, err)
+			got = append(got, events...)
+		}
+	}
+	return got, sorted
+}
+
+func TestSortedEventsAreTheSameHoweverSmallTheFiles(t *testing.T) {
+	for seed := range uint64(18) {
+		const last = 300
+		rng, s := rand.New(rand.NewPCG(seed, 0)), openSmall(t, vfs.NewMem())
+		s.tuning.sortedBytes = []int64{100, 4 << 10, 1 << 20}[seed%3]
+		all, threshold := makeEvents(t, s, rng, last), kv.Revision(rng.IntN(last/2))
+		_, err := s.Collect(keys.Prefix("k"), threshold)
+		must(t, err)
+		set := keys.Set{{Start: eventKey(5), End: eventKey(40)}, keys.Point(eventKey(50)), {Start: eventKey(60), End: "l"}}
+		want := slices.DeleteFunc(all, func(e kv.Event) bool { return e.Modified <= threshold || e.Modified == last || !set.Contains(e.Key) })
+		view, limit := s.View(), []int{1, 500, 1 << 20}[seed/3%3]
+		got, sorted := readSorted(t, view, set, threshold, last-1, limit, func() {})
+		view.Close()
+		same(t, fmt.Sprint("the events of seed ", seed), got, want)
+		if s.tuning.sortedBytes == 1<<20 && limit > 1 && sorted != len(want) {
+			t.Errorf("with seed %d, %d events of %d came from a file", seed, sorted, len(want))
+		}
+	}
+}
+
+func TestSortedEventsOutlastTheSegmentsOfTheirValues(t *testing.T) {
+	l := newLending(t)
+	l.tuning.sortedFrom = 1
+	for range 3 {
+		l.put(numbered(0, 20)...)
+	}
+	view := l.View()
+	want, _, err := view.Events(firstOf(view.ListChanges(keys.Set{everything}, kv.Change{Revision: 1}, l.rev, 1<<20)), true, 1<<30)
+	must(t, err)
+	got, sorted := readSorted(t, view, keys.Set{everything}, 0, l.rev, 4<<10, func() {})
+	same(t, "the events", got, want)
+	same(t, "those from a file", sorted, 60)
+
+	page, file, err := view.SortEvents(keys.Set{everything}, kv.Change{Revision: 1}, l.rev, true, 4<<10)
+	must(t, err)
+	view.Close()
+	for range 3 { // the segment is given up, and its file is filled again
+		l.put(numbered(0, 20)...)
+		l.collect()
+		l.checkpoint()
+		l.put("open")
+		must(t, l.Tidy(t.Context()))
+	}
+	rest, err := file.Next(1 << 30)
+	must(t, err)
+	same(t, "changes", len(page.Changes)+len(rest.Changes), 60)
+	same(t, "events whose values have gone", len(rest.Events), 0)
+}
+
+func firstOf(changes []kv.Change, _ kv.Change, _ error) []kv.Change { return changes }

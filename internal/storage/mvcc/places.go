@@ -27,15 +27,24 @@ func (p place) appendTo(buf []byte) []byte {
 	return order.AppendUint32(order.AppendUint32(order.AppendUint64(append(buf, placeMark...), p.segment), p.offset), p.length)
 }
 
+// decodePlace is the inverse of appendTo.
+func decodePlace(stored []byte) (p place, is bool) {
+	if len(stored) != placeBytes || string(stored[:len(placeMark)]) != placeMark {
+		return p, false
+	}
+	order := binary.BigEndian
+	return place{order.Uint64(stored[4:]), order.Uint32(stored[12:]), order.Uint32(stored[16:])}, true
+}
+
 // parsePlace reports whether what Pebble has for a row's value is a place.
 func parsePlace(row, stored []byte) (p place, is bool) {
-	if len(stored) != placeBytes || string(stored[:len(placeMark)]) != placeMark {
+	p, is = decodePlace(stored)
+	if !is {
 		return p, false
 	}
 	var v version
 	v.parse(row)
-	order := binary.BigEndian
-	return place{order.Uint64(stored[4:]), order.Uint32(stored[12:]), order.Uint32(stored[16:])}, !v.sum.Fits(stored)
+	return p, !v.sum.Fits(stored)
 }
 
 // storedLength returns the length of what Pebble has for the value of the row that c is at, without fetching that.

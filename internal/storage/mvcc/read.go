@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 
@@ -42,6 +43,7 @@ type cursor struct {
 	buf      []byte
 	borrowed *borrowed
 	held     *epoch
+	stepping bool // its finds are mostly of the next row
 }
 
 // openRows is the one way to open a cursor.
@@ -86,12 +88,34 @@ func (c *cursor) close(err error) error {
 // find moves to the newest version of key at or below at, if there is one.
 func (c *cursor) find(key string, at kv.Revision) (version, error) {
 	c.buf = appendRow(c.buf[:0], key, seekTo(at))
+	if c.stepping {
+		return c.stepTo()
+	}
 	if !c.SeekPrefixGE(c.buf) {
 		return version{}, c.Error()
 	}
 	_, v := c.row()
 	return v, nil
 }
+
+// stepTo ends a find without a seek, if the version is that of this row or the next, and is at just the revision sought.
+func (c *cursor) stepTo() (version, error) {
+	if c.Valid() && bytes.Compare(c.Key(), c.buf) < 0 {
+		c.Next()
+	}
+	sought := c.buf[:len(c.buf)-suffixBytes+9] // up to the kind
+	if !c.Valid() || !bytes.HasPrefix(c.Key(), sought) {
+		c.SeekGE(c.buf)
+	}
+	if !c.Valid() || !c.atKeySought() {
+		return version{}, c.Error()
+	}
+	_, v := c.row()
+	return v, nil
+}
+
+// atKeySought reports whether c is at some version of the key of its last find.
+func (c *cursor) atKeySought() bool { return bytes.HasPrefix(c.Key(), c.buf[:len(c.buf)-suffixBytes]) }
 
 // row returns what c is at. The prefix lasts until c moves.
 func (c *cursor) row() (prefix []byte, v version) { return parseRow(c.Key()) }
