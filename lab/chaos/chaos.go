@@ -165,6 +165,8 @@ func record(
 	for _, w := range watchers {
 		running.Go(func() { w.run(loading) })
 	}
+	holder := newHolder(load, c.Seed)
+	running.Go(func() { holder.run(loading) })
 	var following sync.WaitGroup
 	finally, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
@@ -199,7 +201,8 @@ func record(
 		sleep(reading, requestTimeout+calm) // other recorders may still be writing
 	}
 	load.ReadEverything(reading)
-	catchUp(reading, watchers)
+	catchUp(reading, append(watchers, holder.watcher))
+	holder.release(reading)
 	context.AfterFunc(reading, giveUp)
 	following.Wait()
 	return errors.Join(err, unrestored, recorder.Close(faultsUnknown))
