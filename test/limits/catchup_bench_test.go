@@ -3,7 +3,6 @@ package limits
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -14,13 +13,12 @@ import (
 
 // BenchmarkCatchingUp has a watch read the history of one node, in which every key has been written three times in a scattered order.
 func BenchmarkCatchingUp(b *testing.B) {
-	for _, size := range []struct{ rows, valueBytes int }{{100_000, 200}, {400_000, 200}, {2_000_000, 200}, {200_000, 1000}} {
+	for _, size := range []struct{ rows, valueBytes int }{{100_000, 200}, {1_000_000, 200}, {200_000, 1000}} {
 		b.Run(fmt.Sprintf("%dx%dB", size.rows, size.valueBytes), func(b *testing.B) {
 			lab := labtest.Start(b, cluster.Options{Topology: topology.Uniform(0, "genoa"), MaxProcs: 4, NodeFlags: []string{"--cache-mib=64", "--retention=1h"}})
 			s := &store{tb: b, nodes: lab.Nodes()}
 			s.KVClient = pb.NewKVClient(s.dial(0))
-			from, began := s.writeScattered(size.rows, size.valueBytes), time.Now()
-			b.Log("admin", s.nodes[0].Admin, began)
+			from := s.writeScattered(size.rows, size.valueBytes)
 			for _, previous := range []bool{false, true} {
 				b.Run(fmt.Sprint("prev_kv=", previous), func(b *testing.B) {
 					for b.Loop() {
