@@ -24,7 +24,7 @@ import (
 func lookingCommands() []*cobra.Command {
 	return []*cobra.Command{
 		readCommand("status", "Show a node, and the sites as it sees them", "/api/status", admin.PrintStatus),
-		readCommand("nodes", "List the nodes", "/api/nodes", admin.PrintNodes),
+		nodesCommand(),
 		groupsCommand(),
 		explainCommand(),
 		topCommand(),

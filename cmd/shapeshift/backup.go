@@ -187,44 +187,6 @@ func writeWhole(path *string, write func(io.Writer) error) error {
 	return dir.Sync()
 }
 
-func showProgress(out io.Writer) backup.Progress {
-	const every = 2 * time.Second
-	shown := time.Now()
-	var first progress // of the stage
-	return func(stage string, done, total backup.Size) {
-		now := progress{stage, done, total, time.Now()}
-		if stage != first.stage || done.Bytes < first.done.Bytes {
-			first = now
-		}
-		if now.at.Sub(shown) >= every {
-			shown = now.at
-			fmt.Fprintln(out, now.since(first))
-		}
-	}
-}
-
-// progress is how far a stage of a backup or a restore had got at some time.
-type progress struct {
-	stage       string
-	done, total backup.Size
-	at          time.Time
-}
-
-// since describes p, with its rate since an earlier time. A resumed restore does not start from nothing.
-func (p progress) since(first progress) string {
-	line := fmt.Sprintf("%s: %v", p.stage, p.done)
-	if p.total.Bytes == 0 || p.total.Bytes < p.done.Bytes {
-		return line
-	}
-	line += fmt.Sprintf(" (%d%%)", 100*p.done.Bytes/p.total.Bytes)
-	gained, took := float64(p.done.Bytes-first.done.Bytes), p.at.Sub(first.at)
-	if gained <= 0 || took < time.Second {
-		return line
-	}
-	left := time.Duration(float64(took) * float64(p.total.Bytes-p.done.Bytes) / gained)
-	return fmt.Sprintf("%s, %.1f MB/s, about %v left", line, gained/took.Seconds()/1e6, left.Round(time.Second))
-}
-
 // showSummary returns errPartial if the backup lacks any keys.
 func showSummary(out io.Writer, verb, path string, s backup.Summary) error {
 	fmt.Fprintf(out, "%s %v, of cluster %s at revision %d (%s)\n",

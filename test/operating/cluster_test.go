@@ -148,6 +148,22 @@ func TestDrainAndRemove(t *testing.T) {
 	}
 }
 
+func TestNodesWaitsForADrain(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	a, _, c := threeByHand(t, dir)
+	dial(t, c.client, nil).put("key", "value")
+	startMember(t, dir, "d", "--site", "c", "--join", a.peer)
+	mustCLI(t, "drain", "c", "--admin", a.admin)
+	mustCLI(t, "nodes", "--wait", "--admin", a.admin)
+	var nodes []admin.Node
+	must(t, json.Unmarshal([]byte(mustCLI(t, "nodes", "--json", "--admin", a.admin)), &nodes))
+	drained := nodes[slices.IndexFunc(nodes, func(n admin.Node) bool { return n.Name == "c" })]
+	if drained.Replicas == nil || *drained.Replicas > 0 {
+		t.Errorf("after the wait: %+v", drained)
+	}
+}
+
 func TestPinsAndPolicies(t *testing.T) {
 	t.Parallel()
 	_, nodes := threeSites(t)

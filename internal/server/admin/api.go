@@ -197,6 +197,10 @@ type Node struct {
 	// These count the system group too, and are left out if the groups cannot be listed.
 	Replicas *int `json:"replicas,omitempty"`
 	Leaders  *int `json:"leaders,omitempty"`
+	// Incoming is the replicas that it is to have and has yet to be sent. Outgoing is those that it still has, though it is
+	// down, draining or removed.
+	Incoming Copies `json:"incoming,omitzero"`
+	Outgoing Copies `json:"outgoing,omitzero"`
 	// AwaitedBy is the groups that are down, and waiting for this node.
 	AwaitedBy []plan.GroupID `json:"awaited_by,omitempty"`
 	// DiffersIn is the groups in which its replica has differed from others, and has not agreed since.

@@ -171,6 +171,7 @@ func (s *server) nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
 	for i, n := range nodes {
 		nodes[i].Replicas, nodes[i].Leaders = new(replicas[n.ID]), new(leaders[n.ID])
 		nodes[i].AwaitedBy, nodes[i].DiffersIn = awaitedBy[n.ID], differsIn[n.ID]
+		nodes[i].countCopies(groups)
 	}
 	return nodes, nil
 }

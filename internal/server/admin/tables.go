@@ -186,6 +186,9 @@ func PrintNodes(w io.Writer, nodes []Node) error {
 		if len(n.AwaitedBy) > 0 {
 			fmt.Fprintf(w, "\nDOWN, and waiting for %s: %s.\n", n.Name, nameGroups(n.AwaitedBy))
 		}
+		if n.Incoming.Replicas > 0 {
+			fmt.Fprintf(w, "\nCOPYING to %s: %v to come.\n", n.Name, n.Incoming)
+		}
 		if len(n.DiffersIn) > 0 {
 			fmt.Fprintf(w, "\nDIFFERS: when last compared, %s did not agree with the other replicas of %s.\n",
 				n.Name, nameGroups(n.DiffersIn))
