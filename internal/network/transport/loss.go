@@ -64,11 +64,12 @@ func (tx *transmitter) protect() {
 
 // excuse brings up to date how much delay is put down to loss, and returns it. Without this, both the Bulk
 // window and the learning of capacities would take TCP's waits for retransmissions for a full link.
+// Packets are also stamped with what is put down to TCP's own window.
 func (tx *transmitter) excuse() (excused time.Duration) {
 	if tx.protected != nil {
 		excused = tx.protected.Excused()
 	}
-	tx.excused.Store(uint32(excused.Milliseconds()))
+	tx.excused.Store(uint32(max(excused, tx.excuseWindow()).Milliseconds()))
 	return excused
 }
 

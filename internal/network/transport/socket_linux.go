@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"net"
 	"syscall"
 	"time"
@@ -27,14 +28,32 @@ func tuneSocket(toAnotherSite bool) func(_, _ string, _ syscall.RawConn) error {
 	}
 }
 
-func readTCPStats(c net.Conn) (stats fec.TCPStats) {
+// tcpInfo returns zeros if the kernel says nothing.
+func tcpInfo(c net.Conn) (info unix.TCPInfo) {
 	if socket, err := c.(syscall.Conn).SyscallConn(); err == nil {
 		socket.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				stats.Sent, stats.Retransmitted = info.Data_segs_out, info.Total_retrans
-				stats.RoundTrip = time.Duration(info.Rtt) * time.Microsecond
+			if read, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *read
 			}
 		})
 	}
-	return stats
+	return info
+}
+
+func microseconds[T uint32 | uint64](n T) time.Duration { return time.Duration(n) * time.Microsecond }
+
+func readTCPStats(c net.Conn) fec.TCPStats {
+	info := tcpInfo(c)
+	return fec.TCPStats{Sent: info.Data_segs_out, Retransmitted: info.Total_retrans, RoundTrip: microseconds(info.Rtt)}
+}
+
+func readTCPState(c net.Conn) tcpState {
+	info := tcpInfo(c)
+	return tcpState{
+		roundTrip: microseconds(info.Rtt), leastRoundTrip: microseconds(info.Min_rtt),
+		inFlight: int(info.Unacked) * int(info.Snd_mss), unsent: int(info.Notsent_bytes),
+		starting: info.Snd_ssthresh >= math.MaxInt32,
+		busy:     microseconds(info.Busy_time), bufferLimited: microseconds(info.Rwnd_limited + info.Sndbuf_limited),
+		retransmitted: info.Total_retrans,
+	}
 }

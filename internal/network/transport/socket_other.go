@@ -13,3 +13,5 @@ func tuneSocket(bool) func(_, _ string, _ syscall.RawConn) error { return nil }
 
 // readTCPStats knows of no loss, so datagrams are never sent.
 func readTCPStats(net.Conn) fec.TCPStats { return fec.TCPStats{} }
+
+func readTCPState(net.Conn) tcpState { return tcpState{} }

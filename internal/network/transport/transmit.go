@@ -50,6 +50,7 @@ type transmitter struct {
 	protected *fec.Sender // nil unless conn writes through it
 	confirmed int64       // bytes, by reports on datagrams; guarded by peer.mu
 	pacer     pacer
+	tcpWindow windowWatch // for the goroutine that reads acknowledgements
 }
 
 // transmit sends until the connection fails, or returns nil once it is idle.

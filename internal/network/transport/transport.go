@@ -81,6 +81,8 @@ type Transport struct {
 	flusher   *flusher
 	hedges    *hedges
 
+	adviseBuffers sync.Once
+
 	versions atomic.Pointer[version.Range] // replaced under mu
 	identity atomic.Pointer[identity]
 	peers    atomic.Pointer[map[plan.NodeID]*peer] // replaced under mu, never modified
