@@ -14,7 +14,7 @@ const (
 	// It is given leastLoadRate bytes a second besides, so that a load is never stopped.
 	leastLoadRate = 1 << 20
 	// Its credit starts full. That is a round trip's worth at firstLoadRate, or loadBurst if that is more.
-	firstLoadRate, loadBurst = 128 << 20, 4 << 20
+	firstLoadRate, loadBurst = 64 << 20, 4 << 20
 )
 
 // pacesLoad reports whether a load is charged to the follower's throttle, when its link does not set the pace.
