@@ -31,8 +31,11 @@ type source interface {
 	ingest(ctx context.Context, leased bool) error
 }
 
+// parcelBytes has a page go in one call, though it ends a little beyond pageBytes. A node takes only so many calls at once.
+const parcelBytes = 2 * batchBytes
+
 // parcelBounds is for the pages of a FILE that are in flight. One node has them all in memory.
-var parcelBounds = inflight.Bounds{Least: readers, Most: 8 * readers, Bytes: 128 << 20, Prompt: 600 * time.Millisecond}
+var parcelBounds = inflight.Bounds{Least: readers, Most: 8 * readers, Bytes: 96 << 20, Prompt: 600 * time.Millisecond}
 
 type fileSource struct {
 	*restore
@@ -95,7 +98,7 @@ func (f fileSource) ingest(ctx context.Context, leased bool) error {
 func (f fileSource) send(ctx context.Context, in ingest, p page) error {
 	p, err := in.prepare(p)
 	in.Ranks = nil
-	for _, some := range p.batches(batchBytes) {
+	for _, some := range p.batches(parcelBytes) {
 		t := task{Parcel: &in, records: codec.Append(make([]byte, 0, some.bytes()+recordBytes*len(some)), &some)}
 		if err := f.cluster.call(ctx, func(ctx context.Context, n node) error { _, err := n.run(ctx, t); return err }); err != nil {
 			return err
