@@ -13,7 +13,8 @@ const (
 	promptShare, timelyShare = 2, 1.125
 	// It is given leastLoadRate bytes a second besides, so that a load is never stopped.
 	leastLoadRate = 1 << 20
-	// Its credit starts full. That is a round trip's worth at firstLoadRate, or loadBurst if that is more.
+	// Its credit starts full. That is a round trip's worth at firstLoadRate, or loadBurst if that is more. Acknowledgements
+	// come in bursts, so the bound must rise with the bytes in flight, or most of what they earn would be lost.
 	firstLoadRate, loadBurst = 64 << 20, 4 << 20
 )
 
@@ -47,7 +48,7 @@ func (f *Follower) refillForLoad() *throttle {
 }
 
 func (f *Follower) fullLoadCredit() float64 {
-	return max(firstLoadRate*f.roundTrip().Seconds(), loadBurst)
+	return max(firstLoadRate*f.roundTrip().Seconds(), loadBurst) + float64(f.throttle.shown)
 }
 
 // storeBehind reports whether the follower's store, or the leader's, does not keep up with its log.
@@ -64,8 +65,11 @@ func (f *Follower) earnForLoad(bytes int) {
 		return
 	case late < lateAfter/4:
 		share = promptShare
+		f.throttle.shown = max(f.throttle.shown, f.bytes+bytes)
 	case late < lateAfter:
 		share = timelyShare
+	default:
+		f.throttle.shown = 0
 	}
 	f.throttle.earn(share*float64(bytes), f.fullLoadCredit())
 }

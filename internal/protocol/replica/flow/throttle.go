@@ -29,6 +29,7 @@ type throttle struct {
 	askedAt    clock.Instant // when it last applied to a write
 	charged    uint64        // about the index of that write
 	loadedAt   clock.Instant // when it last applied to a bulk load instead; see outrun.go
+	shown      int           // the most bytes of a load that it has had in flight and acknowledged promptly, since it was last late
 }
 
 func (t *throttle) earn(bytes, most float64) {
