@@ -155,6 +155,19 @@ func TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused(t *testing.T) 
 	}
 }
 
+// Other files come to share the disks while the load is high, so no small sync shows that the time is not due to the log's bytes.
+func TestDisksThatBecomeSlowUnderLoadHaveNothingRefused(t *testing.T) {
+	t.Parallel()
+	s := startSurge(t, 10*time.Second)
+	s.offer(1200, time.Second, 900, 0)
+	for _, m := range s.machines {
+		m.capped = 300 * time.Millisecond
+	}
+	if s.offer(1200, 15*time.Second, 1050, 0); s.refused > 0 || s.served.Longest > 1500*time.Millisecond {
+		t.Error("a load that the cluster could carry was held back")
+	}
+}
+
 // The loops carry about 1,400 puts a second. A line that stood for as long as the clients wait would serve none.
 func TestClientsWithShortTimeoutsAreServedInAnOverload(t *testing.T) {
 	t.Parallel()

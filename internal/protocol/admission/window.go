@@ -33,6 +33,10 @@ type window struct {
 	node    *Controller
 	backlog bool  // see NewBacklog
 	pace    *pace // in a BatchQueue, which goes by this and not by the size
+	// strict gives a window for writes the short target. It is set once they take half of the long one, and are known to queue
+	// for a disk. A shorter queue is stable: the log's syncs grow until they have their share of the disk, and the store's other
+	// files wait. To refuse writes then would only give those more. See journal/cost-of-moves.md.
+	strict bool
 
 	succeeded, slowly int           // requests since the last review, and those of them that took over half of the target
 	slowUntil         clock.Instant // most have lately done so
@@ -43,8 +47,8 @@ type window struct {
 	reviewedAt clock.Instant
 }
 
-// patient reports whether the window has the long target. One for writes has not while they are known to queue for a disk.
-func (w *window) patient() bool { return w.backlog && !w.node.anyBacklogged() }
+// patient reports whether the window has the long target.
+func (w *window) patient() bool { return w.backlog && !w.strict }
 
 func (w *window) target() time.Duration {
 	if w.patient() {
@@ -104,6 +108,7 @@ func (w *window) review(running int, age time.Duration) {
 	} else if w.succeeded > 0 {
 		w.slowUntil = min(w.slowUntil, now.Add(w.target()))
 	}
+	w.strict = w.backlog && w.node.anyBacklogged() && (w.strict || w.pressed() || 4*age > backlogTarget)
 	if w.pressed() && float64(running) > w.earned() && 2*age > w.target() {
 		w.open = max(w.open*math.Exp2(-step/float64(halfLife)), leastOpen)
 	} else {
