@@ -120,7 +120,9 @@ func TestWritesThatTheDisksCannotTakeAreRefused(t *testing.T) {
 		m.perKiB = time.Millisecond
 	}
 	s.offer(2500, 12*time.Second, 400, 0.2)
-	s.offer(2500, 12*time.Second, 500, 0.1)
+	if s.offer(2500, 12*time.Second, 500, 0.1); s.served.Mean() > 1600*time.Millisecond {
+		t.Error("the writes that are accepted wait in a line that is mostly refused")
+	}
 	s.offer(300, 10*time.Second, 250, 1)
 	s.expectCalm(300)
 }

@@ -13,6 +13,10 @@ import (
 // longLine is the most requests that wait in a short line.
 const longLine = 128
 
+// A line that stands is swamped while over swampedShare of its last excessMemory requests or so have been refused. Waiting
+// saves many in a slight overload, which ebbs and flows, and none in a heavy one. See journal/queueing-delay.md.
+const swampedShare, excessMemory = 0.25, 256
+
 // A request costs one unit more for so many spans, or bytes.
 const spansPerUnit, bytesPerUnit = 8, 8 << 10
 
@@ -86,6 +90,7 @@ type line[T any] struct {
 	turn            uint64        // of the first, on the scale of FairQueue.turn
 	since           clock.Instant // it has not been empty
 	standsUntil     clock.Instant // see FairQueue.stands
+	excess          float64       // the share of its requests that have lately been refused
 	index           int           // in FairQueue.waiting
 	stranded        bool
 }
@@ -197,6 +202,7 @@ func (q *FairQueue[T]) Next() (request T, ok bool) {
 		l.turn += uint64(q.chargeFor(l.claims[1]))
 		heap.Fix(&q.waiting, 0)
 	}
+	l.excess -= l.excess / excessMemory
 	c := q.pop(l)
 	q.start(c)
 	return c.request, true
@@ -283,6 +289,7 @@ func (q *FairQueue[T]) refuseLate(l *line[T]) {
 	} else {
 		q.node.refuseLate()
 	}
+	l.excess += (1 - l.excess) / excessMemory
 	if now := q.node.clock.Now(); len(l.claims) > longLine || now < l.standsUntil {
 		l.standsUntil = now.Add(q.node.knobs.Timeout / 4)
 	}
@@ -316,10 +323,13 @@ func (q *FairQueue[T]) limit(l *line[T], allowed time.Duration) time.Duration {
 // patience returns how long any request may wait in a line. A burst gets half of the timeout, which leaves time to finish.
 func (q *FairQueue[T]) patience(l *line[T]) time.Duration {
 	timeout := q.node.knobs.Timeout
-	if q.stands(l, timeout) {
-		return timeout / 8
+	switch {
+	case !q.stands(l, timeout):
+		return timeout / 2
+	case l.excess > swampedShare && q.window.pace == nil:
+		return timeout / 64
 	}
-	return timeout / 2
+	return timeout / 8
 }
 
 // stands reports whether a line is no burst to a request with some timeout: it is long, and has stood for half of that
