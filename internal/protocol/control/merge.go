@@ -32,6 +32,9 @@ const (
 	crowdedReplicas = 64
 	// On any other, two groups are brought to the same nodes only if the one that moves weighs at most cheapMove.
 	cheapMove = 48 << 20
+	// An early merge comes just after a change of traffic, when disks have least to spare. Every site would copy the group
+	// with all its history, and then others to even out its nodes again. See journal/cost-of-moves.md.
+	cheapEarlyMove = 16 << 20
 	// Nor is a group moved unless its new nodes could bear lightShare times its work, since they may be the busiest.
 	lightShare = 3
 )
@@ -183,6 +186,9 @@ func (p *planner) hearLeft(q Query, left wire.GroupStatus) {
 	}
 	together := slices.Equal(left.Plan.Replicas, s.group.Plan.Replicas)
 	cheap := own <= cheapMove && !p.replica.Large()
+	if reason == "alike" && !p.merger.old() {
+		cheap = cheap && p.replica.Usage().TotalBytes <= cheapEarlyMove
+	}
 	light := p.node.balancer.Bears(observe.Arrivals(s.recent).Times(lightShare))
 	switch {
 	case together || cheap && (sameSites || reason != "quiet") && (light || reason == "transactions"):

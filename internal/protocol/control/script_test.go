@@ -74,6 +74,9 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 		for i, l := range input {
 			s.groups[i].Line = l
 		}
+	case "move":
+		last := s.groups[len(s.groups)-1]
+		last.Reach(ct.NewReplica(c).Current.Goal)
 	case "policy":
 		s.Members = new(*s.Members)
 		s.Members.Policies = s.Members.Policies.With(ct.Policy(c))
