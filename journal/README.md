@@ -142,6 +142,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [reads-past-the-site](reads-past-the-site.md) | A get goes straight to the reader that the site's replica has just used. |
 | [store-tuning](store-tuning.md) | Fewer sweeps and compactions take a third off a put; checkpoints count rows, and history expires across restarts. |
 | [night-with-few-logs](night-with-few-logs.md) | The whole benchmark against 1b7a7205: no quicker, and its night can collapse. What to try next. |
+| [cost-of-moves](cost-of-moves.md) | The night's collapse was snapshots that cost four times their bytes. An import now writes its values once. |
 | [values-in-the-log](values-in-the-log.md) | Under heavy writes the store borrows the log's segments, and a value is written once. |
 | [sorted-backlog](sorted-backlog.md) | Pebble gets rows in large, sorted batches. |
 | [cache-misses](cache-misses.md) | A replica and its entries are prefetched, since a miss that waits for another costs eight that overlap. |

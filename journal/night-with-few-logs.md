@@ -1,6 +1,6 @@
 # The benchmark after few logs, carried resolves and values in the log
 
-**Summary.** Each of those changes saves something by itself, but the whole day is no quicker, and its night collapses more easily than at 1b7a7205. That is **open, and not traced**.
+**Summary.** Each of those changes saves something by itself, but the whole day is no quicker, and its night collapses more easily than at 1b7a7205. That has since been [traced to moves, and fixed](cost-of-moves.md).
 The nodes write about a tenth fewer bytes, and use 2% less CPU. No answer was wrong in any run.
 
 ## The whole day
