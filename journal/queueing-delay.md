@@ -72,6 +72,14 @@ With 1 s, 27,000 and 9,000 of 910,000 operations failed, and the medians were 1.
 A client with a short timeout waits for an eighth of that, and it is those that the mark helps. With 1.5 s and full loops, 0 to 141 requests timed out in 8 s on eight seeds, with the mark on the queue, where 29 to 560 had.
 With full disks, 545 to 668 a second are served on six seeds, where next to none were.
 
-**What is left.** The aim was a 99th percentile under 1 s. The window's own target is a mean of 450 ms, a line adds 1 s, and the first 4 s of an overload count as a burst. None of this was timed on a real disk that was full.
+**A swamped line waits for 125 ms.** That is one that stands and has lost over a quarter of its last 256 requests, so a slight overload keeps its second. Behind the simulation's full disks the mean went from 2.1 s to 1.2, and 630 a second were served for 649.
+Fifteen real nodes played the night on a disk [held to 170 MB/s](cost-of-moves.md), which is half of what it needs. These are two stretches of one run each, from the nodes' histograms, which count refusals too:
+
+| | writes served a second | answers after over 1 s, for each 100 served | after over 2 s |
+| --- | --- | --- | --- |
+| before | 18,400, 18,900 | 182, 182 | 11, 21 |
+| with this, and [a window that is patient for longer](cost-of-moves.md#what-each-change-gains) | 15,200, 19,500 | 27, 28 | 4, 5 |
+
+**What is left.** The aim was a 99th percentile under 1 s, and that is missed. The window's own target is a mean of 450 ms, and the first 4 s of an overload count as a burst.
 
 **In the history.** The short wait in a standing line came with c0102212. It lost, and 3057fe40 took it out.
