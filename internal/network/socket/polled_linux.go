@@ -51,10 +51,9 @@ type polled struct {
 type direction struct {
 	events  chan struct{} // has a token if there may have been an event
 	blocked atomic.Bool   // somebody may wait for that
-	late    atomic.Bool   // the deadline has passed
 
+	deadline atomic.Pointer[time.Time] // nil if there is none; changed under mu
 	mu       sync.Mutex
-	deadline time.Time
 	timer    *time.Timer
 }
 
@@ -180,7 +179,7 @@ func (s *polled) read(t *transfer) error {
 	switch {
 	case s.released.Load():
 		return s.await(&s.in, t.attempt)
-	case s.drained && !s.ending.Load() && !s.in.late.Load():
+	case s.drained && !s.ending.Load() && !s.in.late():
 		s.yield(forInput)
 	case s.yieldAt != 0 && now() > s.yieldAt:
 		s.yield(forGoroutine)
@@ -216,7 +215,7 @@ func (s *polled) try(d *direction, attempt func(fd uintptr) bool) (finished bool
 	switch {
 	case s.fd < 0:
 		return true, net.ErrClosed
-	case d.late.Load():
+	case d.late():
 		return true, os.ErrDeadlineExceeded
 	}
 	return attempt(uintptr(s.fd)), nil
@@ -238,15 +237,15 @@ func (d *direction) setDeadline(deadline time.Time, wake func()) {
 	if d.timer != nil {
 		d.timer.Stop()
 	}
-	d.deadline = deadline
-	if d.judge(); !deadline.IsZero() {
-		d.timer = time.AfterFunc(time.Until(deadline), func() {
-			d.mu.Lock()
-			d.judge()
-			d.mu.Unlock()
-			wake()
-		})
+	if deadline.IsZero() {
+		d.deadline.Store(nil)
+		return
 	}
+	d.deadline.Store(&deadline)
+	d.timer = time.AfterFunc(time.Until(deadline), wake)
 }
 
-func (d *direction) judge() { d.late.Store(!d.deadline.IsZero() && time.Until(d.deadline) <= 0) }
+func (d *direction) late() bool {
+	deadline := d.deadline.Load()
+	return deadline != nil && time.Until(*deadline) <= 0
+}
