@@ -93,7 +93,7 @@ func (t *tuning) shrink(seed uint64) {
 		k.MaxListings = 0
 	}
 	if t.batches = seed%5 == 2; t.batches { // likewise
-		k.LeastBatchRate = 0.25
+		k.LeastBatchRate = 0.5
 	}
 }
 

@@ -70,7 +70,6 @@ type Controller struct {
 
 	busy                       float64       // the share of time for which the loop works, smoothed
 	waited                     time.Duration // its queueing delay, smoothed
-	lastWait                   time.Duration // and as last reported
 	behind                     bool          // at the last load report, a quarter of the new work was over strainedFrom late
 	started                    int           // new requests since the last load report
 	startedBehind, startedLate int           // those that were over strainedFrom, and over tooLate
@@ -80,10 +79,11 @@ type Controller struct {
 	strained      bool          // this node, at the last load report
 	strainedUntil clock.Instant // this node or a peer
 	farthest      time.Duration // the longest round trip to a peer
-	delays        map[plan.NodeID]heardDelay
 
 	log             logQueue
 	backloggedUntil clock.Instant // this node's disk or a peer's
+
+	delays delays
 
 	threads int // that share the next iteration
 
@@ -99,7 +99,7 @@ type Controller struct {
 
 // New returns the controller of an idle node.
 func New(c *clock.Clock, k *knobs.Knobs) *Controller {
-	controller := &Controller{clock: c, knobs: k, threads: 1, delays: make(map[plan.NodeID]heardDelay)}
+	controller := &Controller{clock: c, knobs: k, threads: 1, delays: delays{peers: make(map[plan.NodeID]report)}}
 	controller.gate = NewGate(controller)
 	return controller
 }
@@ -109,7 +109,7 @@ func New(c *clock.Clock, k *knobs.Knobs) *Controller {
 func (c *Controller) ReportLoad(share float64, waited time.Duration) {
 	c.busy += (share - c.busy) / 4
 	c.waited += (waited - c.waited) / 4
-	c.lastWait = waited
+	c.delays.loop = waited
 	c.behind = 4*c.startedBehind > c.started
 	if share >= busyFrom && 4*c.startedLate > c.started {
 		c.badReports++

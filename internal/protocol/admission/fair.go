@@ -337,6 +337,9 @@ func (q *FairQueue[T]) patience(l *line[T]) time.Duration {
 // each await their answer, and so send no more than is served. But refusals shorten a long line, and may empty it, so that goes
 // on standing for as long as they go on.
 func (q *FairQueue[T]) stands(l *line[T], timeout time.Duration) bool {
+	if q.window.pace != nil {
+		return false // batch work minds a refusal more than a wait
+	}
 	stood := len(l.claims) > longLine && q.node.clock.Since(l.since) > timeout/2
 	return (stood || q.node.clock.Now() < l.standsUntil) && q.window.pressed()
 }

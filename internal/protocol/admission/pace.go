@@ -13,13 +13,15 @@ import (
 const (
 	// batchTarget is the queueing delay that batch work may cause at any node.
 	batchTarget = 400 * time.Microsecond
+	// For each wait for the loop, a request has about coreWaits for a core: one to be read, and one to be written.
+	coreWaits = 2
 	// A node's report of its delay counts for delayLasts.
 	delayLasts = 500 * time.Millisecond
 
 	// In each review a pace rises by up to paceGain of itself, or falls by up to mostFall times that.
 	paceInterval, paceGain, mostFall = 100 * time.Millisecond, 0.06, 3
 	// A pace begins at firstFactor times the least, and returns to that by idleDecay in each review while nothing waits.
-	firstFactor, idleDecay = 20, 0.01
+	firstFactor, idleDecay = 10, 0.01
 	// However busy the nodes are, batch work gets Knobs.LeastBatchRate, and leastShare of all that its coordinator completes.
 	leastShare = 0.05
 
@@ -27,22 +29,63 @@ const (
 	paceBurst, mostDebt = 30 * time.Millisecond, time.Second
 )
 
-type heardDelay struct {
+// delays is what a node knows of its own queues and its peers'. Nobody measures or sends those unless some node has batch work.
+type delays struct {
+	loop  time.Duration // at the last load report
+	cores report
+	peers map[plan.NodeID]report
+
+	pacingUntil clock.Instant // this node has batch work
+	wantedUntil clock.Instant // a peer has
+}
+
+type report struct {
 	delay time.Duration
 	at    clock.Instant
 }
 
-// Delay returns the node's queueing delay at its last load report. A disk that is backlogged counts as a long one.
-func (g *Gate) Delay() time.Duration {
-	if g.Backlogged() {
-		return strainedFrom
+func (r report) current(c *clock.Clock) time.Duration {
+	if c.Since(r.at) > delayLasts {
+		return 0
 	}
-	return g.node.lastWait
+	return r.delay
+}
+
+// ReportCoreWait takes in how long the node's threads have lately waited, each time that one wanted a core.
+func (c *Controller) ReportCoreWait(mean time.Duration) { c.delays.cores = report{mean, c.clock.Now()} }
+
+// Pacing reports whether the node has had batch work that may still be waiting.
+func (g *Gate) Pacing() bool { return g.node.clock.Now() < g.node.delays.pacingUntil }
+
+// HearPacing takes in whether some node is Pacing.
+func (g *Gate) HearPacing(pacing bool) {
+	if pacing {
+		g.node.delays.wantedUntil = g.node.clock.Now().Add(delayLasts)
+	}
+}
+
+// DelayWanted reports whether this node or a peer is Pacing.
+func (g *Gate) DelayWanted() bool {
+	return g.Pacing() || g.node.clock.Now() < g.node.delays.wantedUntil
+}
+
+// Delay returns how long work queues at the node, if that is wanted. A disk that is backlogged counts as a long queue.
+func (g *Gate) Delay() time.Duration {
+	switch d := &g.node.delays; {
+	case !g.DelayWanted():
+		return 0
+	case g.Backlogged():
+		return strainedFrom
+	default:
+		return max(d.loop, coreWaits*d.cores.current(g.node.clock))
+	}
 }
 
 // HearDelay takes in another node's Delay.
 func (g *Gate) HearDelay(from plan.NodeID, delay time.Duration) {
-	g.node.delays[from] = heardDelay{delay, g.node.clock.Now()}
+	if g.Pacing() {
+		g.node.delays.peers[from] = report{delay, g.node.clock.Now()}
+	}
 }
 
 // A pace is the rate at which one node starts batch work. It follows the longest queueing delay of the nodes that this
@@ -72,6 +115,7 @@ func NewBatchQueue[T any](all *FairQueue[T]) BatchQueue[T] {
 
 // Need says that a request which is about to enter will give work to some nodes.
 func (q BatchQueue[T]) Need(nodes plan.Nodes) {
+	q.node.delays.pacingUntil = q.node.clock.Now().Add(q.node.knobs.Timeout / 2)
 	for _, id := range nodes {
 		q.window.pace.needed[id] = q.node.clock.Now()
 	}
@@ -102,9 +146,7 @@ func (p *pace) longestDelay() time.Duration {
 	maps.DeleteFunc(p.needed, func(_ plan.NodeID, at clock.Instant) bool { return c.clock.Since(at) > c.knobs.Timeout/2 })
 	longest := c.gate.Delay()
 	for id := range p.needed {
-		if heard := c.delays[id]; c.clock.Since(heard.at) < delayLasts {
-			longest = max(longest, heard.delay)
-		}
+		longest = max(longest, c.delays.peers[id].current(c.clock))
 	}
 	return longest
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // These are the rates of production.
-const leastRate, firstRate = 100, 2000
+const leastRate, firstRate = 100, 1000
 
 // A batchRig floods a BatchQueue with work that needs node 2.
 type batchRig struct {
@@ -108,6 +108,38 @@ func TestBatchWorkIsRefusedInTimeAndIsNoOverload(t *testing.T) {
 	}
 	if counts := r.node.gate.refused; len(r.started)+len(r.refused) != 20_001 || counts != (Counts{Batch: len(r.refused)}) || r.node.Overloaded() {
 		t.Errorf("%d started, and the refusals are %v", len(r.started), counts)
+	}
+}
+
+func TestManyWorkersOfABatchWaitAndAreNotRefused(t *testing.T) {
+	r := newBatchRig()
+	r.send(2*leastRate, Demand{})
+	for range 200 {
+		r.node.gate.HearDelay(2, time.Second)
+		for range 10 {
+			r.advance(10 * time.Millisecond)
+		}
+		r.batch.Need(plan.Nodes{2})
+		answered := len(r.started)
+		r.started = nil
+		r.send(answered, Demand{})
+	}
+	if len(r.refused) > 0 || r.batch.Rate() != leastRate {
+		t.Errorf("%d were refused, at a pace of %v", len(r.refused), r.batch.Rate())
+	}
+}
+
+func TestANodeReportsItsDelayOnlyWhileThatIsWanted(t *testing.T) {
+	r := newRig()
+	gate := r.node.Gate()
+	r.node.ReportLoad(0.5, time.Millisecond)
+	unwanted := gate.Delay()
+	gate.HearPacing(true)
+	ofLoop := gate.Delay()
+	r.node.ReportCoreWait(time.Millisecond)
+	ofCores := gate.Delay()
+	if r.advance(time.Second); unwanted != 0 || ofLoop != time.Millisecond || ofCores <= ofLoop || gate.Delay() != 0 {
+		t.Error(unwanted, ofLoop, ofCores, gate.Delay())
 	}
 }
 

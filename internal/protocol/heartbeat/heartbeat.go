@@ -220,6 +220,7 @@ func (h *Heartbeater) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wir
 	h.config.Gate.HearStrain(heartbeat.Strained)
 	h.config.Gate.HearBacklog(heartbeat.Backlogged)
 	h.config.Gate.HearDelay(from, heartbeat.Delay)
+	h.config.Gate.HearPacing(heartbeat.Pacing)
 	h.Leases.HearHighest(from, h.Peers.Nonce(from), &heartbeat.Lease, answers)
 	if members := h.Peers.Membership(); heartbeat.Membership < members.Revision && h.pushes < maxMembershipPushes {
 		h.pushes++
@@ -297,7 +298,7 @@ func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat.Clock = h.Time.Sample(to)
 	h.Pledges.Describe(&heartbeat.Clock)
 	heartbeat.Strained, heartbeat.Backlogged = h.config.Gate.Strained(), h.config.Gate.Backlogged()
-	heartbeat.Delay = h.config.Gate.Delay()
+	heartbeat.Pacing, heartbeat.Delay = h.config.Gate.Pacing(), h.config.Gate.Delay()
 	h.Leases.Want(to, &heartbeat.Lease, h.wantedCeiling(h.Peers.RTT(to)))
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())
 	h.Out.Send(to, wire.Control, heartbeat)

@@ -14,6 +14,10 @@ import (
 // waited for that, on average.
 func (h *Host) Worked(share float64, waited time.Duration) { h.node.Worked(share, waited) }
 
+// WaitedForCores tells the host how long its threads have lately waited, each time that one wanted a core. It need be called only
+// while Status.DelayWanted.
+func (h *Host) WaitedForCores(mean time.Duration) { h.node.Admission.ReportCoreWait(mean) }
+
 // drainController carries out what the controller has asked for.
 func (h *Host) drainController() {
 	out := h.node.Controller.Output()

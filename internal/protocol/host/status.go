@@ -20,29 +20,30 @@ import (
 
 // Status is a summary of a host.
 type Status struct {
-	CutOff     bool         // it reaches no majority of the sites, and so refuses clients at once
-	Serving    bool         // it is past its rollback check, has a membership lease, and reaches a majority of the sites
-	Waiting    plan.Blocker // what the node as a whole is waiting for, if anything
-	Unchecked  bool         // it answers no client, until other nodes have checked its clock
-	SlowDisk   bool
-	FullDisk   bool
-	Space      Space
-	Reading    kv.Revision // of the cluster time
-	Present    kv.Revision // the same, or a guess at the other nodes' if this one's may be behind
-	Membership *membership.View
-	Requests   int // that its clients are waiting for
-	LogBytes   int // in memory
-	Applied    int // log entries, since it booted
-	Peers      []PeerStatus
-	Partners   plan.Nodes // the nodes that it shares groups with
-	Awaited    plan.Nodes // those whose word on its disk it is waiting for
-	Link       model.Link // of its site
-	Events     event.Counts
-	Time       clustertime.Status
-	Pledges    pledge.Status
-	Waits      Waits
-	BatchPace  float64 // the cost of the batch work that may start in a second
-	Savings    control.Savings
+	CutOff      bool         // it reaches no majority of the sites, and so refuses clients at once
+	Serving     bool         // it is past its rollback check, has a membership lease, and reaches a majority of the sites
+	Waiting     plan.Blocker // what the node as a whole is waiting for, if anything
+	Unchecked   bool         // it answers no client, until other nodes have checked its clock
+	SlowDisk    bool
+	FullDisk    bool
+	Space       Space
+	Reading     kv.Revision // of the cluster time
+	Present     kv.Revision // the same, or a guess at the other nodes' if this one's may be behind
+	Membership  *membership.View
+	Requests    int // that its clients are waiting for
+	LogBytes    int // in memory
+	Applied     int // log entries, since it booted
+	Peers       []PeerStatus
+	Partners    plan.Nodes // the nodes that it shares groups with
+	Awaited     plan.Nodes // those whose word on its disk it is waiting for
+	Link        model.Link // of its site
+	Events      event.Counts
+	Time        clustertime.Status
+	Pledges     pledge.Status
+	Waits       Waits
+	BatchPace   float64 // the cost of the batch work that may start in a second
+	DelayWanted bool    // this node or a peer has batch work
+	Savings     control.Savings
 	Census
 	Counts
 }
@@ -90,7 +91,7 @@ func (h *Host) Status() Status {
 		s.Blocked = []Blocked{{Blocker: s.Waiting}}
 	}
 	s.Peers, s.BatchPace = n.PeerStatuses(), h.coordinator.BatchPace()
-	s.Savings = n.Controller.Savings()
+	s.Savings, s.DelayWanted = n.Controller.Savings(), n.Admission.Gate().DelayWanted()
 	return s
 }
 

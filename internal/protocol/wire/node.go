@@ -40,7 +40,8 @@ type (
 		Unleased   bool          // the sender has no membership lease, so it takes part only in the system group
 		Strained   bool          // it is short of processor time; see package admission
 		Backlogged bool          // its disk has more to write than it can take; likewise
-		Delay      time.Duration // for which work queues there; likewise
+		Pacing     bool          // it has batch work, and so wants to hear of its peers' delays
+		Delay      time.Duration // for which work queues there, if that is wanted
 
 		Lineage     Lineage
 		Unconfirmed bool // the sender has restarted warm, and some of its replicas have yet to rejoin
@@ -158,6 +159,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, 240, &m.StoreBehind)
 	codec.Bool(c, 260, &m.Backlogged)
 	codec.Int(c, 270, &m.Delay)
+	codec.Bool(c, 271, &m.Pacing)
 }
 
 // Code implements codec.Value.
