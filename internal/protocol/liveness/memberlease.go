@@ -18,6 +18,9 @@ const (
 	renewAfter = 5 * time.Second
 	// pollTakes is longer than a poll of voters that can be reached.
 	pollTakes = time.Second
+	// When the voters are late, every member's renewal is overdue at once. So the members of a large cluster form crowds of
+	// this size, and together ask no more of a voter than one crowd would. See journal/bug-lease-stampede.md.
+	crowdSize = 32
 )
 
 // A MemberLease is a node's right to take part in data groups and to answer clients. Its invariant is:
@@ -166,7 +169,7 @@ func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 	} else if l.pollingSince == 0 {
 		l.pollingSince, l.polledAt = now, 0
 	}
-	if l.polledAt != 0 && now.Sub(l.polledAt) < Interval {
+	if l.polledAt != 0 && now.Sub(l.polledAt) < Interval+l.pause(l.pollingSince) {
 		return nil, nil
 	}
 	l.polledAt = now
@@ -186,10 +189,12 @@ func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 // grantors returns the nodes to ask for a renewal that has been due since some time.
 func (l *MemberLease) grantors(since clock.Instant) plan.Nodes {
 	p := l.peers
-	asked, overdue := l.voters(), p.clock.Since(since) > pollTakes
-	if overdue {
+	asked, overdue := l.voters(), l.overdue(since)
+	// The crowds take turns to look for detours, as that takes heartbeats.
+	turn := pollTakes + l.pause(since)
+	if overdue && (int(p.clock.Since(since)/turn)+int(p.self))%l.crowds() == 0 {
 		for _, id := range l.unheard() {
-			p.Watchlist.seekDetour(id)
+			p.Watchlist.seekDetour(id, turn)
 		}
 	}
 	if overdue || len(asked) == 0 { // the voters may have changed, and any node may know the new ones
@@ -200,6 +205,20 @@ func (l *MemberLease) grantors(since clock.Instant) plan.Nodes {
 		l.searched++
 	}
 	return asked
+}
+
+func (l *MemberLease) overdue(since clock.Instant) bool {
+	return since != 0 && l.peers.clock.Since(since) > pollTakes
+}
+
+func (l *MemberLease) crowds() int { return max(len(l.peers.members.Members)/crowdSize, 1) }
+
+// pause returns the extra time between the polls for a renewal that has been due since some time.
+func (l *MemberLease) pause(since clock.Instant) time.Duration {
+	if !l.overdue(since) {
+		return 0
+	}
+	return time.Duration(l.crowds()-1) * Interval
 }
 
 func (l *MemberLease) voters() plan.Nodes {

@@ -47,10 +47,10 @@ func (w *Watchlist) Watch(id plan.NodeID) {
 
 // seekDetour keeps heartbeats going for a moment with a node that does not answer, since only they find a way round a cut
 // link. Unlike with Watch, no rollback check then waits for that node.
-func (w *Watchlist) seekDetour(id plan.NodeID) {
+func (w *Watchlist) seekDetour(id plan.NodeID, moment time.Duration) {
 	if id != w.peers.self {
 		peer, now := w.peers.peer(id), w.peers.clock.Now()
-		peer.soughtUntil, peer.linkedAt = now.Add(pollTakes), cmp.Or(peer.linkedAt, now)
+		peer.soughtUntil, peer.linkedAt = now.Add(moment), cmp.Or(peer.linkedAt, now)
 	}
 }
 

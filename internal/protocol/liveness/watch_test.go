@@ -90,3 +90,41 @@ func TestANodeWatchesFewOthersThoughEveryAnswerIsLate(t *testing.T) {
 		t.Error("it would still try other replicas")
 	}
 }
+
+func TestSilentVotersAreAskedNoMoreByALargeClusterThanByASmallOne(t *testing.T) {
+	const voter, seconds = 1, 25
+	r := fiveSites(76)
+	var queries, beats, strangers, seekers int
+	for _, m := range r.Members[3:] {
+		var c clock.Clock
+		c.Advance(clock.Instant(time.Hour), time.Time{})
+		p := New(m.ID, wire.Boot{Nonce: 1}, &c, nil)
+		p.SetMembership(r)
+		p.Lease.Learn(wire.System{Epoch: 1, Voters: plan.Nodes{1, 2, 3}})
+		asked, sought := map[plan.NodeID]bool{}, 0
+		for range seconds * time.Second / Interval {
+			c.Advance(c.Now().Add(Interval), time.Time{})
+			p.Watchlist.expire()
+			_, nodes := p.Lease.Poll()
+			for _, id := range nodes {
+				asked[id] = true
+			}
+			if nodes.Has(voter) {
+				queries++
+			}
+			if slices.Contains(p.Linked(), voter) {
+				sought++
+			}
+		}
+		beats, strangers, seekers = beats+sought, max(strangers, len(asked)), seekers+min(sought, 1)
+	}
+	if most := 3 * crowdSize * int(time.Second/Interval); queries/seconds > most || beats/seconds > most {
+		t.Errorf("each second a voter gets %d queries and %d heartbeats", queries/seconds, beats/seconds)
+	}
+	if strangers > crowdSize {
+		t.Errorf("a node asks %d others", strangers)
+	}
+	if seekers != len(r.Members)-3 {
+		t.Errorf("only %d nodes have looked for a detour before their leases would end", seekers)
+	}
+}

@@ -15,8 +15,10 @@ import (
 const (
 	// hedge is how long one address has before the next is tried as well.
 	hedge = 500 * time.Millisecond
-	// retry is the mean pause after an address fails.
-	retry        = 100 * time.Millisecond
+	// The mean pause after an address fails is a tenth of the time for which the applicant has waited, from retry to slowRetry.
+	// Hundreds of applicants would otherwise keep the few nodes that they call too busy to admit any.
+	retry, slowRetry = 100 * time.Millisecond, 2 * time.Second
+
 	maxCalls     = 8
 	reportEvery  = 5 * time.Second
 	explainEvery = time.Minute
@@ -66,13 +68,15 @@ func (p Applicant) apply(ctx context.Context, addresses []string) (Admission, er
 	attempts := make(chan attempt, len(addresses))
 	next := time.NewTimer(0)
 	defer next.Stop()
-	waiting := joinLog{Applicant: p, reportedAt: time.Now()}
+	began := time.Now()
+	pause := func() time.Duration { return min(max(time.Since(began)/10, retry), slowRetry) }
+	waiting := joinLog{Applicant: p, reportedAt: began}
 	for {
 		select {
 		case <-ctx.Done():
 			return Admission{}, ctx.Err()
 		case <-next.C:
-			next.Reset(hedge)
+			next.Reset(max(hedge, 2*pause()))
 			if len(idle) == 0 || len(addresses)-len(idle) >= maxCalls {
 				continue
 			}
@@ -95,7 +99,7 @@ func (p Applicant) apply(ctx context.Context, addresses []string) (Admission, er
 			}
 			waiting.report(tried)
 			idle = append(idle, tried.address)
-			next.Reset(rand.N(2 * retry))
+			next.Reset(rand.N(2 * pause()))
 		}
 	}
 }
