@@ -84,8 +84,8 @@ type (
 		Ticket Ticket
 		Age    Age
 		Txn    *kv.Txn
-		Shares bool  // it passes the pending shares of its keys, if it can; see shares.go
-		Waits  Waits // at the leader; it has no effect
+		Shares bool     // it passes the pending shares of its keys, if it can; see shares.go
+		Waited LockWait // at the leader; it has no effect
 	}
 	// Prepare asks the group to lock its part of a cross-group transaction, and to record whether it could.
 	Prepare struct {
@@ -103,7 +103,7 @@ type (
 		Padded keys.Set
 		// Shares has it share the locks of all the keys that it can; see shares.go. It needs version.RowChecksums.
 		Shares bool
-		Waits  Waits // as in a Write
+		Waited LockWait // as in a Write
 	}
 	// Refuse makes sure that a request never takes effect on Keys, unless it already has. It is two-phase commit's vote
 	// of no, and anybody may ask for it. It does nothing to keys that are already prepared, which keep their vote.
@@ -349,7 +349,7 @@ func (w *Write) Code(c *codec.Coder) {
 	codec.Struct(c, 2, &w.Age)
 	codec.Required(c, 3, &w.Txn)
 	codec.Bool(c, 190, &w.Shares)
-	w.Waits.CodeAs(c, 270)
+	codec.Uint(c, 271, &w.Waited)
 }
 
 // Code implements codec.Value.
@@ -371,7 +371,7 @@ func (p *Prepare) Code(c *codec.Coder) {
 	codec.Struct(c, 7, &p.Padded)
 	codec.Optional(c, 150, &p.Home)
 	codec.Bool(c, 190, &p.Shares)
-	p.Waits.CodeAs(c, 270)
+	codec.Uint(c, 271, &p.Waited)
 }
 
 // Code implements codec.Value.

@@ -26,13 +26,13 @@ type Request struct {
 	fanOut
 
 	// For the write path.
-	missedAt clock.Instant // since when the prepare that an Await asks about has been missing
-	costly   bool          // its comparisons have been tried, and were not cheap
-	addsKeys *bool         // whether it writes a new key; nil until that has been looked up
-	paced    bool          // it has been charged to the allowance of a replica that must not fall far behind
-	offered  bool          // its Shares have been worked out
-	waits    group.Waits   // at the leader, by its entry
-	copies   int           // the most bytes of stored values that it may copy, when that was last worked out
+	missedAt clock.Instant  // since when the prepare that an Await asks about has been missing
+	costly   bool           // its comparisons have been tried, and were not cheap
+	addsKeys *bool          // whether it writes a new key; nil until that has been looked up
+	paced    bool           // it has been charged to the allowance of a replica that must not fall far behind
+	offered  bool           // its Shares have been worked out
+	atLeader group.LockWait // by its entry
+	copies   int            // the most bytes of stored values that it may copy, when that was last worked out
 
 	// For the read path.
 	snapshot

@@ -197,7 +197,7 @@ func (t *table) drop(req *Request) {
 func (t *table) answer(req *Request, reply wire.Reply) {
 	if t.has(req) {
 		t.drop(req)
-		reply.Waits = reply.Waits.Max(req.waits).Max(group.NewWaits(0, req.Waited))
+		reply.Waited = max(reply.Waited, req.atLeader, group.NewLockWait(req.Waited))
 		t.out.reply(req, reply.Disposition == wire.Served, reply)
 	}
 }

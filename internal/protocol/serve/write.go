@@ -187,7 +187,7 @@ func (w *writePath) propose(req *Request, command group.Request) {
 	if len(req.Shares) > 0 {
 		command = sharing(command)
 	}
-	command = group.WithWaits(command, group.NewWaits(w.node.Clock.Since(req.Arrived)-req.Waited, req.Waited))
+	command = group.WithLockWait(command, group.NewLockWait(req.Waited))
 	// The replica that has forwarded the request gets direct acks, and so need not wait for the leader's reply.
 	var direct plan.NodeID
 	_, unlocks := command.(*group.Resolve)
@@ -237,7 +237,7 @@ func (w *writePath) applied(e *replica.Entry) {
 		return
 	}
 	for _, req := range w.about(command.ID()) {
-		req.waits = req.waits.Max(group.WaitsOf(command))
+		req.atLeader = max(req.atLeader, group.LockWaitOf(command))
 		switch {
 		case !w.has(req):
 		case req.command() == nil: // an Await

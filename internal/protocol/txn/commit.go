@@ -115,7 +115,7 @@ func (a *attempt) withdraw(why error) {
 func (a *attempt) decided(outcome tally, ifRefused error) {
 	c, op := a.c, a.op
 	c.tickets.outranked = max(c.tickets.outranked, outcome.outranked)
-	op.timing.hear(outcome.waits)
+	op.timing.hear(outcome.waited)
 	c.queue.Hold(op.claim)
 	a.outcome = outcome.Outcome
 	if a.mayCarry(outcome) {

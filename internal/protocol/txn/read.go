@@ -64,7 +64,7 @@ func (c *Coordinator) gathering(
 		job.Window = min(largeWindow, c.Knobs.Window)
 	}
 	job.Each = func(span keys.Span, reply *wire.Reply) {
-		op.timing.hear(reply.Waits)
+		op.timing.hear(reply.Waited)
 		cutter.Place(span, reply.Answers)
 		got = append(got, part{span, reply})
 		failure := reply.Failure

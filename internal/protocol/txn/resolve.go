@@ -40,7 +40,7 @@ type tally struct {
 	allLeaders bool           // it has that of every group
 	outranked  plan.Session   // as in the wire.Reply of a refusal
 	shared     []sharedPart
-	waits      group.Waits // the longest of the records
+	waited     group.LockWait // the longest of the records
 }
 
 // poll sends a job's requests, whose replies are prepare records, and calls done with the outcome. That is Done if the
@@ -55,7 +55,7 @@ func (r *resolver) poll(job *route.Job, done func(tally, error)) {
 func (r *resolver) collect(job *route.Job, sum group.Outcome, done func(tally, error)) {
 	var leaders []route.Leader
 	var shared []sharedPart
-	var waits group.Waits
+	var waited group.LockWait
 	replies := 0
 	job.Each = func(span keys.Span, reply *wire.Reply) {
 		record := reply.Outcome
@@ -70,14 +70,14 @@ func (r *resolver) collect(job *route.Job, sum group.Outcome, done func(tally, e
 		if record.Shared {
 			shared = append(shared, sharedPart{span, record.Revision})
 		}
-		sum, waits = sum.With(record), waits.Max(reply.Waits)
+		sum, waited = sum.With(record), max(waited, reply.Waited)
 		replies++
 		if reply.Leader != 0 && len(leaders) < maxLeaders {
 			leaders = append(slices.Grow(leaders, max(min(len(job.Keys), maxLeaders)-len(leaders), 0)), route.Leader{Span: span, Node: reply.Leader})
 		}
 	}
 	job.Done = func(err error) {
-		done(tally{Outcome: sum, leaders: leaders, allLeaders: len(leaders) == replies, shared: shared, waits: waits}, err)
+		done(tally{Outcome: sum, leaders: leaders, allLeaders: len(leaders) == replies, shared: shared, waited: waited}, err)
 	}
 	r.Router.Start(job)
 }

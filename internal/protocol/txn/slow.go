@@ -22,12 +22,12 @@ type Labelled interface{ Labels() (user, tag string) }
 
 // timing is what an operation has waited for.
 type timing struct {
-	queued  time.Duration // at this node, before it began
-	lost    time.Duration // in attempts that were refused, which is nearly always for others' locks
-	replica group.Waits   // the longest at any, in this attempt
+	queued  time.Duration  // at this node, before it began
+	lost    time.Duration  // in attempts that were refused, which is nearly always for others' locks
+	replica group.LockWait // the longest at any, in this attempt
 }
 
-func (t *timing) hear(waits group.Waits) { t.replica = t.replica.Max(waits) }
+func (t *timing) hear(wait group.LockWait) { t.replica = max(t.replica, wait) }
 
 type slowLog struct {
 	count    int
@@ -59,16 +59,14 @@ func (c *Coordinator) noteIfSlow(op *operation, err error) {
 }
 
 func (c *Coordinator) describeSlow(op *operation, caller Labelled, t timing, ran time.Duration, err error) event.Event {
-	queues, locks := t.replica.Durations()
-	locks = min(locks+t.lost, ran)
-	queues = min(queues, ran-locks)
+	locks := min(t.lost+t.replica.Duration(), ran)
 	if errors.Is(err, kv.ErrContended) || errors.Is(err, kv.ErrLocked) { // a refusal does not say how long it was kept
-		locks = ran - queues
+		locks = ran
 	}
 	user, tag := caller.Labels()
 	e := event.Event{Kind: event.SlowRequests, Details: []any{
-		"took_ms", (t.queued + ran).Milliseconds(), "queues_ms", (t.queued + queues).Milliseconds(), "locks_ms", locks.Milliseconds(),
-		"replication_ms", (ran - queues - locks).Milliseconds(), "attempts", op.attempts + 1, "failed", err != nil,
+		"took_ms", (t.queued + ran).Milliseconds(), "queues_ms", t.queued.Milliseconds(), "locks_ms", locks.Milliseconds(),
+		"replication_ms", (ran - locks).Milliseconds(), "attempts", op.attempts + 1, "failed", err != nil,
 		"writes", op.demand.Writes, "groups", op.demand.Groups, "bytes", op.size, "batch", op.txn.Batch, "user", user, "tag", tag,
 	}}
 	if first := c.Router.Groups(op.footprint.All, 1); len(first) > 0 {

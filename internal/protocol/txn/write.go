@@ -44,7 +44,7 @@ func (c *Coordinator) write(op *operation) {
 
 func (w *writing) hear(_ keys.Span, reply *wire.Reply) {
 	w.outcome, w.reason = reply.Outcome, reply.Failure.Err()
-	w.op.timing.hear(reply.Waits)
+	w.op.timing.hear(reply.Waited)
 	w.c.tickets.outranked = max(w.c.tickets.outranked, reply.Outranked)
 	if reply.Outranked != 0 && !w.job.SentOnce() {
 		w.reason = kv.ErrUnknown // the higher boot's request may have made the group forget an earlier sending

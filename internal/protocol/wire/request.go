@@ -190,7 +190,7 @@ type Reply struct {
 	Outranked plan.Session
 	// Reader is the replica that a Read was passed on to, if that has answered it at the first try.
 	Reader plan.NodeID
-	Waits  group.Waits
+	Waited group.LockWait
 }
 
 // GroupStatus is a group as its leader sees it.

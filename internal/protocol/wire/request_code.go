@@ -43,7 +43,7 @@ func (m *Reply) Code(c *codec.Coder) {
 	codec.Struct(c, 150, &m.Everywhere)
 	codec.Uint(c, 160, &m.Outranked)
 	codec.Uint(c, 165, &m.Reader)
-	m.Waits.CodeAs(c, 270)
+	codec.Uint(c, 271, &m.Waited)
 }
 
 // Code implements codec.Value.
