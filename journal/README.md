@@ -120,6 +120,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [versions](versions.md) | How multi-version data is laid out in Pebble, cached and garbage-collected. |
 | [range-deletes](range-deletes.md) | Each range deletion is stored once, and scans remember and jump runs of deleted keys. |
 | [whole-voters](whole-voters.md) | Every voter has all retained history, and only a learner is sent a snapshot without it. Backfill is gone. |
+| [holds](holds.md) | A hold on history is a record in the system group, and a node collects only as of its last read of those. |
+| [catching-up-a-watch](catching-up-a-watch.md) | A watch that is behind reads its history in order of key, and sorts the events in a file. |
 | [retention](retention.md) | Snapshots carry history unless the writes outrun them, and a replica that lacks it asks the others. |
 | [full-disks](full-disks.md) | A node keeps a reserve of space; its groups' leaders refuse puts, and its replicas move to other nodes. |
 | [cold-reads](cold-reads.md) | A read that misses the cache leaves the event loop, so it holds up no other. |

@@ -1073,6 +1073,7 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | `TestCompactionFailsABackup` | A backup's hold now stops a `Compact`, which `TestABackupOutlastsACompaction` checks. `TestCompactionFailsABackupWhoseHoldIsReleased` has the old check, after releasing the hold. | |
 | `TestADamagedMissingOrForeignFileIsNamed` | It releases the destination's hold before the `Compact` that is to end its chain. | |
 | The command `retains` of `upkeep`'s scripts | Its state has a span, since a hold is for some keys. No expectation has changed. | |
+| `TestAWatchReadsHistoryAsFastAsItWasWritten` | Its values are random, and it shares its steps with a benchmark. It is still marked. | |
 | `test/layers` | Packages of `internal/server` may import the generated code in `api`. | |
 | The planted bugs `collect-early`, `gap-is-hidden`, `gap-expires-early` and `feed-at-threshold` | They follow the code. | |
 

@@ -38,7 +38,7 @@ So a leg is all the keys of a feed that one node serves, and all legs between tw
 every 5 s. Splits and merges need no code, since the tap is on the store.
 
 History is in order of key, so a scan lists up to 3 MiB of the earliest changes, without values, and those are then fetched in order. A feed that is far behind on many
-keys therefore scans them many times. That was not timed on a large store.
+keys therefore scans them many times. That has [since been replaced](catching-up-a-watch.md) for long history.
 
 ## What failed
 

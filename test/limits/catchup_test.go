@@ -46,7 +46,7 @@ func (s *store) watchHistory(from int64, events int, previous bool) {
 
 // A watch that takes longer to read some changes than they took to write would never catch up.
 func TestAWatchReadsHistoryAsFastAsItWasWritten(t *testing.T) {
-	if labtest.MayFailUnderLoad(t, "watch.md", `to watch`) {
+	if labtest.MayFailUnderLoad(t, "catching-up-a-watch.md", `to watch`) {
 		return
 	}
 	const rows = 100_000
