@@ -40,6 +40,7 @@ package replica
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -192,7 +193,7 @@ func (r *Replica) Steering() *Steering { return &r.steering }
 // Receive takes in a message from another replica.
 func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 	// Rollback checks do without a voter that is gone, so it must count for nobody, itself included.
-	if gone := r.Newest().Gone; gone.Has(from) || gone.Has(r.node.Self) || r.election.Ignores(from) {
+	if gone := r.Newest().Gone; gone.Has(from) || gone.Has(r.node.Self) || r.ignores(from, message) {
 		return
 	}
 	if r.Status() == Active && r.receiveQuietly(from, message) {
@@ -210,6 +211,17 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 	case Active:
 		r.receive(from, message)
 	}
+}
+
+// ignores reports whether a message is from a leader that is being replaced. Large entries are heeded even so. On a thin link they
+// hold up its heartbeats, and so would arrive from a silent leader however often they were sent. See journal/bug-ignored-append.md.
+func (r *Replica) ignores(from plan.NodeID, message wire.ToGroup) bool {
+	const largeEntry = 64 << 10
+	if !r.election.Ignores(from) {
+		return false
+	}
+	m, isRaft := message.(*wire.Raft)
+	return !isRaft || !slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return len(e.Data) >= largeEntry })
 }
 
 // receiveQuietly takes in an acknowledgement that may well leave nothing to do, and reports whether the message was one.
