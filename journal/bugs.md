@@ -276,6 +276,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A leader that was paused for 0.3 s stalled its keys for 3 s](bug-waking-leader.md)
 - [Writes were acknowledged on one disk, in a new cluster and after `recover`](bug-writes-on-one-disk.md)
 - [`init` founded a second cluster beside a silent majority](bug-init-founds-a-second-cluster.md)
+- [A replica behind a thin link ignored the entry that had silenced its leader](bug-ignored-append.md)
 - [A new group had two voters for 2 s](bug-late-put.md)
 - [A store that was older than its log went unnoticed](bug-store-behind-log.md)
 - [A voter that had missed a change of voters never said whom it awaited](bug-stale-majority.md)
