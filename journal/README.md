@@ -153,6 +153,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [pollers](pollers.md) | Two threads read a node's connections as coroutines, so a packet wakes one thread and not two; a ledger of one operation. |
 | [huge-program](huge-program.md) | The program's code has huge pages too. |
 | [queueing-delay](queueing-delay.md) | Admission and the controller go by how long work waits for the loop and the disk; a shorter line failed more operations. |
+| [classes](classes.md) | Batch work starts at a pace that follows the nodes' queues; it protects the mean, and not wholly the 99th percentile. |
 | [dashboard](dashboard.md) | Any node gathers the cluster's picture, and only while somebody watches. |
 | [kubernetes](kubernetes.md) | The binary is its own probe, and a member's note has its own volume; what was and was not tried. |
 | [thresholds](thresholds.md) | The constants and corner cases that the manual leaves out. |

@@ -32,3 +32,6 @@ None of seeds 1 to 22 shows it now, but
 just afterwards takes 1 to 2 s, against 90 ms on a fair link. Where that write waits has not been traced.
 
 **What failed.** Counting the way to a site as full whenever its uplink is thin, with no capacity: that paces no import, and seeds 1 and 4 had 22.0 and 30.4 ms.
+
+**It can be worse than its test shows.** When held writes briefly had about seven more bytes in their entries (2a409c3e), that test's first case left one put of 500 kB timing out for all of three minutes. With twelve nearby sizes and numbers of loaders,
+that happened once with those bytes, and never without them. The bytes are gone, for [other reasons too](classes.md#finding-the-cause), but the starvation was not traced, and another small change may bring it back.
