@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"bytes"
+	"encoding/binary"
 	"sync"
 	"time"
 
@@ -87,8 +88,6 @@ func (s *session) Got(tag uint64, key []byte, answer *fastget.Answer) {
 	}
 }
 
-var spareRangeReplies = sync.Pool{New: func() any { return new(rangeReply) }}
-
 // answerGet reports false if the rules that permitted the get may have changed.
 func (s *session) answerGet(get pendingGet, key []byte, answer *fastget.Answer) bool {
 	if !s.opts.Auth.Holds(get.rules) {
@@ -97,13 +96,53 @@ func (s *session) answerGet(get pendingGet, key []byte, answer *fastget.Answer) 
 	if s.opts.Hot.On() {
 		s.sample(get.stream, func() *kv.Txn { return single(kv.Op{Kind: kv.OpRange, Span: spanOf(key, nil)}) }, 0)
 	}
-	r := spareRangeReplies.Get().(*rangeReply)
-	defer spareRangeReplies.Put(r)
-	r.response.Header, r.response.Kvs, r.response.Count = s.fill(&r.header, answer.Revision), nil, 0
-	if answer.Found {
-		r.list[0] = setKeyValue(&r.value, key, &answer.Record)
-		r.response.Kvs, r.response.Count = r.list[:], 1
-	}
-	reply(get.stream, &r.response)
+	message := spareMessages.Get().(*rpc.Message)
+	defer spareMessages.Put(message)
+	*message = s.appendGetReply(rpc.NewMessage(*message), key, answer)
+	get.stream.Reply(*message)
 	return true
+}
+
+// appendGetReply encodes a RangeResponse as package proto would. That takes two passes by reflection, which cost as much
+// as the get does.
+func (s *service) appendGetReply(b, key []byte, answer *fastget.Answer) []byte {
+	const headerField, kvsField, countField, keyField, valueField, leaseField = 1, 2, 4, 1, 5, 6
+	var scratch [4 * (1 + binary.MaxVarintLen64)]byte
+	header := appendNumbers(scratch[:0], 1, int64(s.opts.Cluster), int64(s.opts.Self), int64(answer.Revision), term)
+	if b = appendBytes(b, headerField, header); !answer.Found {
+		return b
+	}
+	r := &answer.Record
+	numbers := appendNumbers(scratch[:0], keyField+1, int64(r.Created), int64(r.Modified), r.Version)
+	lease := appendNumbers(numbers[len(numbers):], leaseField, r.Lease)
+	b = protowire.AppendTag(b, kvsField, protowire.BytesType)
+	b = protowire.AppendVarint(b, uint64(sizeBytes(key)+len(numbers)+sizeBytes(r.Value)+len(lease)))
+	b = append(appendBytes(b, keyField, key), numbers...)
+	b = append(appendBytes(b, valueField, r.Value), lease...)
+	return appendNumbers(b, countField, 1)
+}
+
+// appendNumbers appends consecutive fields. Like appendBytes, it leaves out those that are zero.
+func appendNumbers(b []byte, first protowire.Number, numbers ...int64) []byte {
+	for i, n := range numbers {
+		if n != 0 {
+			b = protowire.AppendVarint(protowire.AppendTag(b, first+protowire.Number(i), protowire.VarintType), uint64(n))
+		}
+	}
+	return b
+}
+
+func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
+	if len(value) == 0 {
+		return b
+	}
+	return protowire.AppendBytes(protowire.AppendTag(b, field, protowire.BytesType), value)
+}
+
+// sizeBytes returns what appendBytes appends, for a field below 16.
+func sizeBytes(value []byte) int {
+	if len(value) == 0 {
+		return 0
+	}
+	return 1 + protowire.SizeBytes(len(value))
 }
