@@ -22,6 +22,7 @@ const (
 	// time to spread, as they would while real data grew.
 	groupsPerNode = 6
 	spreadTimeout = 2 * time.Minute
+	scatterTries  = 4
 )
 
 // Split divides the tables into about so many groups, of equal size. That lets a little data stand for a
@@ -120,13 +121,23 @@ func (b *Bench) placeAtHome(ctx context.Context, bounds []string) (rest []admin.
 	return rest, homes.Wait()
 }
 
+// scatter places the first group of each call before the others, so that the calls then split on different nodes.
 func scatter(ctx context.Context, node admin.Client, at []admin.Key, home plan.Site) error {
-	request := admin.ScatterRequest{Home: home}
-	for request.Keys = range slices.Chunk(at, admin.MaxScatterKeys) {
-		if err := node.Post(ctx, "/api/scatter", request); err != nil {
+	for _, most := range []int{1, admin.MaxScatterKeys} {
+		var calls errgroup.Group
+		for first := 0; first < len(at); first += admin.MaxScatterKeys {
+			request := admin.ScatterRequest{Keys: at[first:min(first+most, len(at))], Turn: uint32(first), Home: home}
+			calls.Go(func() error {
+				err := node.Post(ctx, "/api/scatter", request)
+				for tries := 1; err != nil && tries < scatterTries; tries++ { // a call that timed out has placed some of them
+					err = node.Post(ctx, "/api/scatter", request)
+				}
+				return err
+			})
+		}
+		if err := calls.Wait(); err != nil {
 			return fmt.Errorf("placing groups around %s: %w", home, err)
 		}
-		request.Turn += admin.MaxScatterKeys
 	}
 	return nil
 }

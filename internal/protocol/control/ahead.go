@@ -96,6 +96,7 @@ func (c *Controller) Scatter(group plan.GroupID, turn uint32, home plan.Site) (d
 	if s == nil {
 		return false
 	}
+	s.group.Turn = &turn
 	if p.placer.Settle(&s.group, home) {
 		s = p.situationOf(s.group)
 	}

@@ -41,7 +41,8 @@ type Group struct {
 	Bytes     float64
 	Leader    plan.NodeID // the node that leads it now
 	Moves     Moves
-	Stalled   bool // it has been waiting for its goal's voters for some time
+	Turn      *uint32 // set while it is being dealt, so that a site which is new to it gets it on the right node at once
+	Stalled   bool    // it has been waiting for its goal's voters for some time
 	Condition func(plan.NodeID) Condition
 	Crowded   plan.Nodes // those to which its leader has so many moves under way that it begins none which can wait
 	Lean      plan.Nodes // those that must be sent much history if they are to vote
@@ -294,6 +295,9 @@ func (g *Group) byMerit(x, y plan.NodeID) int {
 func (a *arrangement) pickNode(site int, taken []plan.NodeID, replacement bool) plan.NodeID {
 	row, number := a.rows[site], mix64(uint64(a.group.ID))
 	place := a.opposite(a.anchor(a.group.Plan.Goal.Replicas), site, a.group.ID)
+	if turn := a.group.Turn; turn != nil && a.group.Sites != 0 {
+		place = a.rankAt(*turn, site, a.group.Sites) % len(row)
+	}
 	side := 1 - 2*int(number>>40&1)
 	var nearest []plan.NodeID
 	for distance := 0; distance <= len(row)/2 && len(nearest) < maxHeirs; distance++ {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 )
 
 // Deal returns the next moves that take a group to the nodes whose turn it is, at most one in each site. Consecutive
@@ -14,13 +15,10 @@ func (m *Map) Deal(g *Group, turn uint32) (moves Moves) {
 	if sites == 0 {
 		return nil
 	}
-	longest := len(m.rows[m.AnchorSite(sites)])
 	for site := range sites.All() {
 		row := m.rows[site]
 		held := slices.DeleteFunc(slices.Clone(replicas), func(node plan.NodeID) bool { return m.Site(node) != site })
-		// A place in the longest row may face two nodes of this one. The laps divide it between them.
-		lap, rank := int(turn)/longest, int(turn)%longest
-		first := (rank*len(row) + lap%len(row)) / longest
+		first := m.rankAt(turn, site, sites)
 		var wanted plan.Nodes
 		for i := range held {
 			wanted = wanted.With(row[(first+i)%len(row)])
@@ -32,6 +30,14 @@ func (m *Map) Deal(g *Group, turn uint32) (moves Moves) {
 		}
 	}
 	return moves
+}
+
+// rankAt returns the place in a site's row whose turn it is, for a group in some sites.
+func (m *Map) rankAt(turn uint32, site int, sites model.Sites) int {
+	longest, row := len(m.rows[m.AnchorSite(sites)]), len(m.rows[site])
+	// A place in the longest row may face two nodes of this one. The laps divide it between them.
+	lap, rank := int(turn)/longest, int(turn)%longest
+	return (rank*row + lap%row) / longest
 }
 
 // Turn returns a turn at which Deal would leave a group where it is in the longest row, and how many turns go round
